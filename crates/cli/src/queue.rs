@@ -5,7 +5,7 @@ use crate::{
     exit::{Exit, Result},
     print::Printer,
 };
-use lockstep_api::{Batch, Host, word};
+use lockstep_api::{Batch, BatchState, ErrorKind, Host, word};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -47,7 +47,16 @@ impl Command {
             Self::Batches { batch: Some(id), farm } => print_batches(printer, &[farm.client()?.batch(&id).await?]),
             Self::Cancel { batch, delete, farm } => {
                 let client = farm.client()?;
-                let cancelled = client.cancel(&batch).await?;
+                let cancelled = match client.cancel(&batch).await {
+                    // A full store takes only the removal.
+                    Err(error) if delete && error.kind == ErrorKind::StoreFull => {
+                        let found = client.batch(&batch).await?;
+                        let state =
+                            if found.state == BatchState::Running { BatchState::Cancelled } else { found.state };
+                        Batch { state, queued: 0, waiting_for: None, ..found }
+                    }
+                    cancelled => cancelled?,
+                };
                 if delete {
                     client.remove_batch(&batch).await?;
                 }

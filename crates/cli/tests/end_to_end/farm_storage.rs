@@ -109,7 +109,7 @@ fn a_full_etcd_says_so_and_the_farm_goes_on_once_it_has_room() {
     let fill =
         |key: &str| nodes.shell(&format!("while head -c 400000 /dev/zero | {etcdctl} put {key}; do :; done 2>&1"));
     nodes.submit("before", &napper("before", 0.0, 0), &[]);
-    nodes.collect("before", 0);
+    let before = nodes.collect("before", 0);
 
     // History that is all the farm's own goes by itself.
     fill("/lockstep/filler");
@@ -125,13 +125,25 @@ fn a_full_etcd_says_so_and_the_farm_goes_on_once_it_has_room() {
     assert!(refusal.stderr.contains("the store is full"), "{}", refusal.stderr);
     assert_eq!(nodes.collect("before", 0).len(), 1);
 
+    let _other =
+        spawn(nodes.command(&[&["controller", "--listen", &nodes.controller_address(1)], &flags[..]].concat()));
+    let shows =
+        |controller, status: &str| nodes.get(controller, "/v1/batches/before").is_some_and(|it| it.contains(status));
+    eventually("the other reads for itself", || nodes.get(1, "/readyz").filter(|it| it.contains("the store is full")));
+    assert!(shows(1, "200 OK"));
+    nodes.lockstep(&["cancel", "before", "--delete"]).ok();
+    assert!(shows(0, "404 Not Found") && shows(1, "404 Not Found"));
+
     // As the manual has it. The compaction would fail if the farm had done one.
     nodes.shell(&format!(
         "revision=$({etcdctl} endpoint status -w fields | sed -n 's/^\"Revision\" : //p') && \
          {etcdctl} compact --physical $revision && {etcdctl} defrag && {etcdctl} alarm disarm"
     ));
-    nodes.leader(&[0]);
+    nodes.leader(&[0, 1]);
     nodes.lockstep(&["run", "e.toml"]).ok();
+    assert!(shows(0, "404 Not Found"));
+    let is_its = |path: &PathBuf| path.to_string_lossy().contains(before[0]["cluster"].as_str().unwrap());
+    eventually("its results have gone", || (!files_in(nodes.path("objects")).iter().any(is_its)).then_some(()));
 }
 
 #[test]

@@ -4,7 +4,7 @@ use crate::{
     Controller, Role,
     farm::{self, Leader},
     store::Head,
-    term::{self, Candidate, Journal, Outlook},
+    term::{self, Candidate, Journal, Outlook, Preview},
 };
 use lockstep_api::{Error, ErrorKind, Result};
 use std::{sync::Arc, time::Duration};
@@ -15,31 +15,71 @@ const PROBE_PATIENCE: Duration = Duration::from_secs(1);
 /// For an object store that takes no writes, and so may well give no reads.
 const PREVIEW_PATIENCE: Duration = Duration::from_secs(3);
 
-/// With the head that it was loaded at.
-pub type ReadFarm = tokio::sync::OnceCell<(Option<Vec<u8>>, Arc<Leader>)>;
+pub type ReadFarm = tokio::sync::Mutex<Option<Arc<Unled>>>;
+
+/// A farm that nobody leads, with the head and the part of the log that it was loaded at.
+pub struct Unled {
+    head: Option<Vec<u8>>,
+    preview: Preview,
+    farm: Arc<Leader>,
+}
 
 impl Controller {
     pub(crate) fn note_request(&self) {
         *self.last_request.lock() = Some(tokio::time::Instant::now());
     }
 
-    /// The farm as it is while nobody leads. It is loaded when a caller first asks.
-    pub(crate) async fn read_farm(self: &Arc<Self>, why: Error, loaded: &ReadFarm) -> Result<Arc<Leader>> {
+    /// Waits for the log only so long, if the object store is why it cannot lead.
+    async fn look_at_log<T>(why: &Error, look: impl Future<Output = Result<T>>) -> Result<T> {
+        let patience = if why.kind == ErrorKind::Unavailable { PREVIEW_PATIENCE } else { Duration::MAX };
+        let found = tokio::time::timeout(patience, look).await.map_err(|_| why.clone())?;
+        found.map_err(|error| if error == *why { error } else { why.kind.because(format!("{why}; {error}")) })
+    }
+
+    async fn load_unled(self: &Arc<Self>, why: &Error, journal: Journal) -> Result<Unled> {
         let crate::Config { store, objects, .. } = &self.config;
         let head = store.head().await?;
-        let load = async || {
-            let preview = term::preview(store, head.as_deref().map(serde_json::from_slice).transpose()?, objects);
-            let patience = if why.kind == ErrorKind::Unavailable { PREVIEW_PATIENCE } else { Duration::MAX };
-            let copy = tokio::time::timeout(patience, preview).await.map_err(|_| why.clone())?;
-            let copy = copy.map_err(|error| why.kind.because(format!("{why}; {error}")))?;
-            Ok::<_, Error>((
-                head.clone(),
-                Leader::load_from(self.clone(), copy, Journal::read_only(why.clone())).await?,
-            ))
-        };
-        let (as_of, farm) = loaded.get_or_try_init(load).await?;
-        let is_current = *as_of == store.head().await?;
-        is_current.then(|| farm.clone()).ok_or_else(|| ErrorKind::Unavailable.because("another controller leads"))
+        let preview = term::preview(store, head.as_deref().map(serde_json::from_slice).transpose()?, objects);
+        let (copy, preview) = Self::look_at_log(why, preview).await?;
+        Ok(Unled { head, preview, farm: Leader::load_from(self.clone(), copy, journal).await? })
+    }
+
+    /// The farm as it is while nobody leads. It is loaded when a caller first asks, and again if the log has moved on.
+    pub(crate) async fn read_farm(self: &Arc<Self>, why: Error, loaded: &ReadFarm) -> Result<Arc<Leader>> {
+        let crate::Config { store, objects, .. } = &self.config;
+        loop {
+            let unled = match &mut *loaded.lock().await {
+                Some(unled) => unled.clone(),
+                none => none.insert(Arc::new(self.load_unled(&why, Journal::read_only(why.clone())).await?)).clone(),
+            };
+            if unled.head != store.head().await? {
+                return Err(ErrorKind::Unavailable.because("another controller leads"));
+            } else if Self::look_at_log(&why, unled.preview.is_current(objects)).await? {
+                return Ok(unled.farm.clone());
+            }
+            loaded.lock().await.take_if(|known| Arc::ptr_eq(known, &unled));
+        }
+    }
+
+    /// Does some work on a farm whose store is full, and commits its changes to the log alone. No host hears of them.
+    pub(crate) async fn change_unled<T, F>(
+        self: &Arc<Self>,
+        why: Error,
+        work: impl FnOnce(Arc<Leader>) -> F,
+    ) -> Result<T>
+    where
+        F: Future<Output = T>,
+    {
+        let (journal, mut take_changes) = Journal::draft(why.clone());
+        let Unled { preview, farm, .. } = self.load_unled(&why, journal).await?;
+        // The next leader does again what loading has done.
+        take_changes();
+        let (done, changes) = (work(farm).await, take_changes());
+        match changes.is_empty() {
+            true => Ok(done),
+            false if preview.may_commit => preview.commit(&self.config.objects, &changes).await.map(|()| done),
+            false => Err(why),
+        }
     }
 
     async fn reaches(&self, url: &str) -> bool {

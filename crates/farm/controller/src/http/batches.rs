@@ -15,6 +15,7 @@ use lockstep_api::{
     BATCH_STAMP, Batch, ErrorKind, Result, SearchStatus, Submission, VerdictLine, pipe, socket::with_beats,
 };
 use serde::Deserialize;
+use serde_json::value::RawValue;
 use std::sync::Arc;
 use utoipa::IntoParams;
 use utoipa_axum::{router::OpenApiRouter, routes};
@@ -27,6 +28,10 @@ pub fn routes() -> OpenApiRouter {
         .routes(routes!(get_search))
         .route_layer(middleware::from_fn(tell_apart))
         .routes(routes!(list_batches))
+}
+
+pub fn is_removal(request: &Request) -> bool {
+    request.method() == Method::DELETE && request.uri().path().starts_with("/v1/batches/")
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -51,8 +56,11 @@ async fn list_batches(Extension(leader): Leading) -> Json<Vec<Batch>> {
 async fn submit_batch(
     Extension(leader): Leading,
     Path(path): Path<BatchPath>,
-    Json(submission): Json<Submission>,
+    Json(text): Json<Box<RawValue>>,
 ) -> Reply<Json<Batch>> {
+    // A large one takes seconds, in which the leader must renew its lease and hear its hosts.
+    let parsed = tokio::task::spawn_blocking(move || Json::from_bytes(text.get().as_bytes())).await?;
+    let Json(submission) = parsed.map_err(|rejection| ErrorKind::BadInput.because(rejection.body_text()))?;
     Ok(Json(Batches::of(&leader).submit(&path.id, submission).await?))
 }
 

@@ -161,6 +161,13 @@ async fn lead_or_follow(
         Role::Waiting => Err(ErrorKind::Unavailable.because("no controller leads yet; is the store up?"))?,
         Role::Following { url } => Ok(proxy::forward(&controller.peers, &url, peer, request, roles).await?),
         Role::Reading { why, .. } if agents::is_theirs(request.uri()) => Err(ErrorKind::Unavailable.because(why))?,
+        Role::Reading { why, .. } if why.kind == ErrorKind::StoreFull && batches::is_removal(&request) => {
+            let remove = |farm| {
+                request.extensions_mut().insert(farm);
+                next.run(request)
+            };
+            Ok(controller.change_unled(why, remove).await?)
+        }
         Role::Reading { why, .. } if request.method() != Method::GET => Err(why)?,
         Role::Reading { why, farm } => {
             request.extensions_mut().insert(controller.read_farm(why, &farm).await?);

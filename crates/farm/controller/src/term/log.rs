@@ -5,10 +5,11 @@
 //! and then goes to the store. A term begins by *claiming* the next number, which is the one that its predecessor needs,
 //! and by giving the store all that it lacks. Whatever a store goes back to is then a beginning of the one log.
 
+mod preview;
 mod recovery;
 mod upgrade;
 
-pub use recovery::preview;
+pub use preview::{Preview, preview};
 
 use super::{Change, Journal, LEASE, deposed};
 use crate::{
@@ -74,7 +75,7 @@ impl<'a> Log<'a> {
         // A store of an earlier format may be a backup, and have been upgraded before.
         let is_upgrade = logged.entry == 0 && logged.gaps.is_empty() && before.snapshots.is_empty();
         if (before.last() < logged.entry || is_upgrade) && !logged.is_torn {
-            let entries = logged.entry + 1..past_gap(logged.entry.max(before.last())) + 1;
+            let entries = logged.entry + 1..past_gap(logged.entry.max(before.last()).max(to_store.term)) + 1;
             logged.entry = entries.end - 1;
             logged.gaps.push(Gap { entries: Some(entries), has_work: false });
             to_store.note(logged.clone());
@@ -104,13 +105,12 @@ impl<'a> Log<'a> {
         log.to_store.durable().await?;
         // The log is new, or has lost objects.
         let begins = !listing.snapshots.last().is_some_and(|snapshot| listing.has_all_after(*snapshot));
-        let beginning = if begins { Some(upgrade::beginning(&log.store).await?) } else { None };
-        // A full disk must not keep a leader from deleting.
-        if let Err(error) = log.objects.relabel(beginning).await {
-            tracing::warn!(%error, "cannot label the log");
-        }
         if begins {
+            // Once there is a snapshot, no later term notes the beginning.
+            log.objects.relabel(Some(upgrade::beginning(&log.store).await?)).await?;
             log.snapshot(claim).await?;
+        } else {
+            log.relabel().await;
         }
         // The store did not know of the last leader, so that one's lease has not been waited out.
         listing.entries.remove(&claim);
@@ -118,6 +118,11 @@ impl<'a> Log<'a> {
             sleep(LEASE).await;
         }
         Ok(log)
+    }
+
+    /// Says whether the log is now this token's. A full disk must not keep a leader from deleting.
+    async fn relabel(&self) -> bool {
+        self.objects.relabel(None).await.inspect_err(|error| tracing::warn!(%error, "cannot label the log")).is_ok()
     }
 
     /// Fails if commits that the store lacks have turned up.
@@ -237,9 +242,10 @@ impl<'a> Log<'a> {
     }
 
     async fn keep_trimming(&self) -> Result<Infallible> {
-        let (mut last, mut gap) = (self.claim, SNAPSHOT_GAP);
+        let (mut last, mut gap, mut is_labelled) = (self.claim, SNAPSHOT_GAP, false);
         loop {
             sleep(gap).await;
+            is_labelled = is_labelled || self.relabel().await;
             let (began, logged) = (Instant::now(), self.to_store.head().and_then(|head| head.logged));
             let Some(Logged { entry, .. }) = logged.filter(|logged| logged.entry > last) else { continue };
             match self.snapshot(entry).await {

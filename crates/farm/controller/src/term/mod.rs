@@ -7,7 +7,7 @@
 
 mod log;
 
-pub use log::{Log, preview};
+pub use log::{Log, Preview, preview};
 
 use crate::store::{Head, Logged, Store, Write};
 use lockstep_api::{Error, ErrorKind, Result};
@@ -226,7 +226,15 @@ pub struct Journal {
 impl Journal {
     /// For reading a store that nobody can write. It drops every change.
     pub fn read_only(why: Error) -> Self {
-        Self { term: 0, changes: mpsc::unbounded_channel().0, head: None, last_renewal: None, refusal: Some(why) }
+        Self::draft(why).0
+    }
+
+    /// The same, with what gives the changes that it has taken since that was last called.
+    pub fn draft(why: Error) -> (Self, impl FnMut() -> Vec<Vec<Write>>) {
+        let (changes, mut taken) = mpsc::unbounded_channel();
+        let writes = |change| if let Change::Writes(writes) = change { Some(writes) } else { None };
+        let take = move || std::iter::from_fn(|| taken.try_recv().ok()).filter_map(writes).collect();
+        (Self { term: 0, changes, head: None, last_renewal: None, refusal: Some(why) }, take)
     }
 
     /// Fails if the farm stands still, so that nobody waits for it.

@@ -118,25 +118,6 @@ pub async fn lacking(log: &LogObjects<'_>, listing: &Listing, logged: &Logged) -
     Ok((changes, snapshot.is_some()))
 }
 
-/// A copy in memory of a store that cannot be written, as the next leader will have it.
-pub async fn preview(store: &Store, head: Option<Head>, objects: &Objects) -> Result<Store> {
-    objects.check_mounted().await?;
-    let logged = match head.and_then(|head| head.logged) {
-        Some(logged) => logged,
-        None => identify(store, objects).await?,
-    };
-    if filled_gap(store.name(), &logged, objects).await?.is_some() {
-        return Err(ErrorKind::Damaged.because("the store is yet to be restored from the log in the object store"));
-    }
-    let log = objects.log(store.name(), logged.log);
-    let listing = log.list_own().await?;
-    // Without its log nothing shows that the store has not gone back.
-    if listing.last() < logged.entry {
-        return Err(ErrorKind::Damaged.because("the log is missing from the object store"));
-    }
-    caught_up(store, &log, &listing, &logged).await
-}
-
 /// A copy in memory of a store, with all that it lacks.
 pub async fn caught_up(store: &Store, log: &LogObjects<'_>, listing: &Listing, logged: &Logged) -> Result<Store> {
     let mut writes = store.contents().await?;

@@ -185,9 +185,16 @@ async fn a_store_of_an_earlier_format_keeps_its_own_contents_and_terms() {
         async |journal: &Journal| put(journal, "term", journal.term() as usize).await.map(|()| journal.term() as usize);
     let term = stores.term(false, work).await.unwrap();
     assert!(term > 70);
+    assert!(stores.term(false, async |journal| Ok(journal.term() as usize)).await.unwrap() > term);
     stores.restore(&old).await;
     let values = stores.term(false, async |journal| stores.values(journal).await).await.unwrap();
     assert_eq!(values, [("old".to_owned(), 1), ("term".to_owned(), term)].into());
+
+    // The date is far past 70, so this shows that it is the store's own terms that it goes on from.
+    let (stores, late) = (Stores::new(), 1u64 << 60);
+    let head = format!(r#"{{"format":3,"leader":"old","term":{late},"process":1,"commits":9}}"#);
+    stores.restore(&(Some(head.into()), old.1)).await;
+    assert!(stores.term(false, async |journal| Ok(journal.term())).await.unwrap() > late);
 }
 
 #[tokio::test]
@@ -383,8 +390,9 @@ async fn an_earlier_release_that_took_no_work_leaves_the_log_in_force() {
 
 #[tokio::test]
 async fn work_on_both_sides_of_an_undone_upgrade_makes_two_histories() {
-    for (count, has_label) in itertools::iproduct!([2, 4], [true, false]) {
+    for ((count, ended_at_s), has_label) in itertools::iproduct!([(2, 0), (4, 0), (2, u64::MAX)], [true, false]) {
         let stores = Stores::undone_upgrade("since", count).await;
+        stores.restore_earlier_release("since", count, ended_at_s).await;
         if !has_label {
             stores.rename("log/embedded/5/label.sealed", "lost");
         }
@@ -484,7 +492,7 @@ async fn a_store_that_cannot_be_written_is_shown_with_all_that_its_log_has() {
     for backup in stores.two_commits().await {
         stores.restore(&backup).await;
         let head = backup.0.map(|head| serde_json::from_slice(&head).unwrap());
-        let shown = preview(&stores.store, head, &stores.objects).await.unwrap();
+        let (shown, _) = preview(&stores.store, head, &stores.objects).await.unwrap();
         assert_eq!(shown.all::<usize>("k/").await.unwrap().len(), 2);
     }
 }
@@ -497,4 +505,44 @@ async fn a_leader_whose_lease_has_lapsed_cannot_answer_though_it_has_nothing_to_
     tokio::time::timeout(LEASE, journal.can_answer()).await.unwrap_err();
     renewed.send_replace(Some(Instant::now()));
     journal.can_answer().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_log_does_not_begin_without_its_label() {
+    let stores = Stores::new();
+    stores.restore_earlier_release("before", 3, 0).await;
+    let label = stores.folder.path().join("log/embedded/5/label.sealed");
+    std::fs::create_dir_all(&label).unwrap();
+    assert_eq!(stores.all_values().await.unwrap_err().kind, ErrorKind::Unavailable);
+    std::fs::remove_dir(label).unwrap();
+    stores.all_values().await.unwrap();
+    stores.restore_earlier_release("since", 4, 0).await;
+    assert_eq!(stores.all_values().await.unwrap(), ["since"]);
+}
+
+impl Stores {
+    async fn preview(&self) -> Preview {
+        let head = self.store.head().await.unwrap().map(|head| serde_json::from_slice(&head).unwrap());
+        preview(&self.store, head, &self.objects).await.unwrap().1
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_to_the_log_alone_reaches_the_next_leader_and_overtakes_no_other() {
+    let (stores, put) = (Stores::new(), |name: &str| vec![vec![Write::put(format!("k/{name}"), &0)]]);
+    stores.term(false, accept).await.unwrap();
+    let (first, rival) = (stores.preview().await, stores.preview().await);
+    assert!(first.may_commit && rival.is_current(&stores.objects).await.unwrap());
+    first.commit(&stores.objects, &put("first")).await.unwrap();
+    assert!(!rival.is_current(&stores.objects).await.unwrap());
+    rival.commit(&stores.objects, &put("rival")).await.unwrap_err();
+
+    let late = stores.preview().await;
+    assert_eq!(stores.all_values().await.unwrap(), ["first", "new"]);
+    late.commit(&stores.objects, &put("late")).await.unwrap_err();
+
+    // A log that turned up would undo it.
+    stores.rename("log", "away");
+    stores.all_values().await.unwrap();
+    assert!(!stores.preview().await.may_commit);
 }
