@@ -32,7 +32,7 @@ pub struct Fetched {
     pub lack: Option<String>,
 }
 
-fn is_loss(error: &lockstep_api::Error) -> bool {
+pub fn is_loss(error: &lockstep_api::Error) -> bool {
     matches!(error.kind, ErrorKind::Damaged | ErrorKind::NotFound)
 }
 

@@ -44,42 +44,69 @@ fn a_leader_that_loses_the_objects_leaves_the_lead_to_one_that_has_them() {
     assert_eq!(nodes.collect("before", 0).len(), 1);
 }
 
+/// Leaves both stores as the last release with no log would have.
+fn undo_upgrade(nodes: &Nodes) {
+    let etcdctl = format!("etcdctl --endpoints {}", nodes.etcd_url(0));
+    nodes.shell(&format!(
+        "edit() {{ {etcdctl} get --print-value-only /lockstep/$1 | jq -cj \"$2\" | {etcdctl} put /lockstep/$1; }}; \
+         edit head '{{format: 3, leader, term: 9, process: 1, commits}}' && \
+         edit mark '{{version, farm: 5, sweeps, sure_since_s}}' && rm -r share/log share/last-mark && \
+         {etcdctl} get --print-value-only /lockstep/mark > share/v1/mark"
+    ));
+}
+
 #[test]
 fn nothing_is_stored_where_a_late_mount_would_hide_it() {
+    on_each_store(|nodes, store| mount_late(nodes, store, |_| ()));
+}
+
+#[test]
+fn nor_is_it_at_the_first_start_after_an_upgrade() {
+    let nodes = Nodes::new(1);
+    let _etcd = nodes.lone_etcd();
+    mount_late(&nodes, &format!("--etcd {}", nodes.etcd_url(0)), undo_upgrade);
+}
+
+fn mount_late(nodes: &Nodes, store: &str, meanwhile: fn(&Nodes)) {
     const MOUNT: &str = "mkdir -p share && mount --bind share objects";
-    on_each_store(|nodes, store| {
-        let mounted = controller(nodes, MOUNT, store);
-        nodes.leader(&[0]);
-        nodes.submit("early", &napper("early", 0.0, 0), &[]);
-        drop(mounted);
+    let mounted = controller(nodes, MOUNT, store);
+    nodes.leader(&[0]);
+    nodes.submit("early", &napper("early", 0.0, 0), &[]);
+    drop(mounted);
+    meanwhile(nodes);
+    // So that it is not merely empty.
+    nodes.shell("mkdir objects/v1");
 
-        // As systemd's ReadWritePaths does, this makes even the bare folder a mount point.
-        let bare = controller(nodes, "mount --bind objects objects", store);
-        if store.contains("--etcd") {
-            let says_why = |answer: &String| answer.contains("503") && answer.contains("is not mounted");
-            eventually("it does not vouch for etcd", || nodes.get(0, "/v1/batches/early").filter(says_why));
-        } else {
-            assert!(nodes.batch("early")["waiting_for"].as_str().unwrap().contains("is missing"));
-        }
-        let upload = format!("/v1/files/{}", blake3::hash(b""));
-        let refusal = nodes.ask(0, "PUT", &upload).unwrap();
-        assert!(refusal.contains("503") && refusal.contains("is not mounted"), "{refusal}");
-        nodes.write("late.toml", napper("late", 0.0, 0));
-        let mut late = spawn(nodes.command(&["run", "late.toml", "--detach", "--batch", "late"]));
-        assert_eq!(files_in(nodes.path("objects")).len(), 0);
+    // As systemd's ReadWritePaths does, this makes even the bare folder a mount point.
+    let bare = controller(nodes, "mount --bind objects objects", store);
+    if store.contains("--etcd") {
+        let refusal = eventually("it says why it does not vouch for etcd", || {
+            let answer = nodes.get(0, "/v1/batches/early").unwrap();
+            assert!(answer.contains("503 Service Unavailable"), "{answer}");
+            answer.contains("is not mounted").then_some(answer)
+        });
+        assert_eq!(refusal.matches("is not mounted").count(), 1, "{refusal}");
+    } else {
+        assert!(nodes.batch("early")["waiting_for"].as_str().unwrap().contains("is missing"));
+    }
+    let upload = format!("/v1/files/{}", blake3::hash(b""));
+    let refusal = nodes.ask(0, "PUT", &upload).unwrap();
+    assert!(refusal.contains("503") && refusal.contains("is not mounted"), "{refusal}");
+    nodes.write("late.toml", napper("late", 0.0, 0));
+    let mut late = spawn(nodes.command(&["run", "late.toml", "--detach", "--batch", "late"]));
+    assert_eq!(files_in(nodes.path("objects")).len(), 0);
 
-        mount_over_objects(nodes, &bare, "share");
-        assert!(late.0.wait().unwrap().success());
-        let agent = nodes.agent("a", 2);
-        eventually("the first goes on", || (nodes.batch("early")["state"] == "finished").then_some(()));
-        assert_eq!(["early", "late"].map(|batch| nodes.collect(batch, 0).len()), [1, 1]);
-        assert_eq!(files_in(nodes.path("objects")).len(), 0);
-        drop((bare, agent));
+    mount_over_objects(nodes, &bare, "share");
+    assert!(late.0.wait().unwrap().success());
+    let agent = nodes.agent("a", 2);
+    eventually("the first goes on", || (nodes.batch("early")["state"] == "finished").then_some(()));
+    assert_eq!(["early", "late"].map(|batch| nodes.collect(batch, 0).len()), [1, 1]);
+    assert_eq!(files_in(nodes.path("objects")).len(), 0);
+    drop((bare, agent));
 
-        // The way on that the refusal names, for a disk that is gone.
-        let _bare = controller(nodes, "mkdir objects/v1 && touch objects/v1/mark", store);
-        nodes.submit("anew", &napper("anew", 0.0, 0), &[]);
-    });
+    // The way on that the refusal names, for a disk that is gone.
+    let _bare = controller(nodes, "touch objects/v1/mark", store);
+    nodes.submit("anew", &napper("anew", 0.0, 0), &[]);
 }
 
 #[test]

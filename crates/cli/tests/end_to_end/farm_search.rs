@@ -118,3 +118,25 @@ fn a_search_runs_again_what_a_lost_host_or_leader_had_begun() {
     let _controller = nodes.controller(0, &["--data", "data"]);
     assert!(nodes.lockstep(&["collect", "hunt"]).exits(1).stdout.contains("booted twice"));
 }
+
+#[test]
+fn collect_writes_the_findings_that_are_intact_and_names_one_that_is_lost() {
+    let nodes = Nodes::new(1);
+    let _running = [nodes.controller(0, &["--data", "data"]), nodes.agent("a", 2)];
+    let victim =
+        |name| format!("[[member]]\nname = '{name}'\ncommand = ['sh', '-c', 'mkdir /b || exit 1; sync; sleep 1h']\n");
+    nodes.write("e.toml", victim("other") + EPISODE);
+    nodes.lockstep(&["search", "e.toml", "--for", "1h", "--detach", "--batch", "hunt"]).ok();
+    eventually("it has two findings", || status(&nodes)["findings"].get(1).cloned());
+    nodes.lockstep(&["cancel", "hunt"]).ok();
+    nodes.lockstep(&["collect", "hunt", "--out", "whole"]).exits(1);
+
+    nodes.shell(&format!(
+        "rm -r data/objects/v1/results/{}",
+        status(&nodes)["findings"][0]["cluster"].as_str().unwrap()
+    ));
+    let collected = nodes.lockstep(&["collect", "hunt", "--out", "out"]).exits(3);
+    assert!(collected.stderr.contains("e.failure-1: its results are lost"), "{}", collected.stderr);
+    let saved: Value = serde_json::from_str(&nodes.read("out/search.json")).unwrap();
+    assert!(saved["folders"][0].is_null() && nodes.path("out/e.failure-2/report.json").exists(), "{saved}");
+}

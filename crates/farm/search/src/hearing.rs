@@ -45,6 +45,7 @@ impl Search {
         }
         let keep = match (purpose, lack) {
             (Purpose::Shrink { finding, ticket }, _) => self.hear_of_try(elapsed, finding, ticket, run, record),
+            (Purpose::Recover { finding }, _) => self.hear_of_lost(elapsed, finding, run, record),
             (Purpose::Retry { trial }, _) => self.retry.as_mut().is_some_and(|retry| {
                 retry.hear(trial, run, record, || self.tally.sift(record));
                 retry.runs().any(|run| run == cluster)

@@ -7,6 +7,7 @@ mod explore;
 mod failure;
 mod hearing;
 mod ledger;
+mod lost;
 mod pace;
 mod retry;
 mod run;
@@ -22,6 +23,7 @@ use ledger::{Ledger, Orphan};
 use lockstep_api::{ClusterId, FailureKind, Finding, Goal, Outcomes, RetrySettings, SearchSettings, SearchStatus};
 use lockstep_episode::Episode;
 use lockstep_record::{Assertion, AssertionKind};
+use lost::Lost;
 use oorandom::Rand64;
 use retry::Retry;
 use run::Plan;
@@ -61,6 +63,11 @@ pub struct Search {
     /// The failure that it is to shrink, if it was told.
     #[serde(default)]
     wanted: Option<FailureKind>,
+    /// Each driver finds these out anew.
+    #[serde(skip)]
+    lost: Vec<Lost>,
+    #[serde(skip)]
+    is_closed: bool,
 }
 
 /// A branch that was cut off. It is run again if others turn out to need as long.
@@ -94,6 +101,10 @@ enum Purpose {
     Retry {
         trial: u32,
     },
+    /// Have a finding's results again.
+    Recover {
+        finding: usize,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -125,6 +136,8 @@ impl Search {
             overruns: Vec::new(),
             retry: None,
             wanted: None,
+            lost: Vec::new(),
+            is_closed: false,
         }
     }
 
@@ -163,7 +176,10 @@ impl Search {
         let looks = self.is_looking(elapsed);
         // Shrinking comes first, but while the search goes on it gets only half of the runs.
         let shrinks = !looks || self.status.shrink_runs <= self.status.branches;
-        let again = self.next_orphan().or_else(|| self.next_overrun());
+        let again = match self.next_lost(elapsed) {
+            None if self.is_over(elapsed) => return None,
+            lost => lost.or_else(|| self.next_orphan()).or_else(|| self.next_overrun()),
+        };
         let is_again = again.is_some();
         let first = again.or_else(|| shrinks.then(|| self.next_shrink())?);
         let (purpose, job, plans) = first.or_else(|| looks.then(|| self.next_look())?)?;
@@ -245,7 +261,7 @@ impl Search {
     fn unheard(&self, elapsed: Duration) -> u64 {
         let overruns = self.overruns.iter().filter_map(|overrun| overrun.job).collect();
         let unheard = self.under_way.unheard(&overruns) + self.orphans.len();
-        if self.wants_verdicts() || !self.is_done(elapsed) { unheard as u64 } else { 0 }
+        if self.wants_verdicts() || !self.is_over(elapsed) { unheard as u64 } else { 0 }
     }
 
     pub fn status(&self, elapsed: Duration) -> SearchStatus {

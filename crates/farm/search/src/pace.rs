@@ -18,7 +18,8 @@ impl Search {
     /// Takes in which of its clusters run, a few times a second. It gives those that are to be cut off, and why.
     pub fn watch(&mut self, elapsed: Duration, running: &[Running]) -> Vec<(ClusterId, String)> {
         let purposes = Vec::from_iter(running.iter().filter_map(|run| Some((*run, self.under_way.purpose(run.job)?))));
-        let passed = self.watch.look(elapsed, purposes.iter().map(|(run, _)| *run));
+        let timed = purposes.iter().filter(|(_, purpose)| !matches!(purpose, Purpose::Recover { .. }));
+        let passed = self.watch.look(elapsed, timed.map(|(run, _)| *run));
         let trunks = running.iter().filter(|run| run.is_trunk);
         self.under_way.note_running_trunks(&trunks.clone().map(|run| run.job).collect());
         let time = &mut self.tally.coverage.core_seconds;
@@ -31,7 +32,7 @@ impl Search {
                 needless.push((run.cluster, "another try has failed first".to_owned()));
             }
             *match purpose {
-                Purpose::Shrink { .. } | Purpose::Confirm => &mut time.shrinking,
+                Purpose::Shrink { .. } | Purpose::Confirm | Purpose::Recover { .. } => &mut time.shrinking,
                 _ if run.is_trunk => &mut time.prefixes,
                 _ => &mut time.branches,
             } += passed.as_secs_f64();
@@ -64,7 +65,7 @@ impl Search {
         wanted && !hopeless && elapsed < self.time()
     }
 
-    fn time(&self) -> Duration {
+    pub(crate) fn time(&self) -> Duration {
         Duration::from_nanos(self.settings.for_ns)
     }
 
@@ -83,10 +84,19 @@ impl Search {
 
     /// Whether it wants no more runs to begin.
     pub fn is_done(&self, elapsed: Duration) -> bool {
+        self.is_over(elapsed) && !self.recovers(elapsed)
+    }
+
+    /// Has it look and shrink no more.
+    pub fn close(&mut self) {
+        self.is_closed = true;
+    }
+
+    pub(crate) fn is_over(&self, elapsed: Duration) -> bool {
         let shrinking = self.found.iter().any(|found| !found.shrinker.is_done());
         let runs_again = self.due_overrun().is_some() || self.overruns.iter().any(|overrun| overrun.job.is_some());
         let runs_again = runs_again || !self.orphans.is_empty() && self.wants_verdicts();
-        !self.is_looking(elapsed) && (!(shrinking || runs_again) || elapsed >= self.deadline())
+        self.is_closed || !self.is_looking(elapsed) && (!(shrinking || runs_again) || elapsed >= self.deadline())
     }
 
     /// Whether a run of this job that has begun must be heard of, even once the search is done. Those that are still
@@ -102,7 +112,8 @@ impl Search {
         let is_owed = || self.wants_verdicts() && self.under_way.is_owed(job, branch) && elapsed < self.deadline();
         match self.under_way.purpose(job) {
             Some(Purpose::Explore { .. }) => self.is_looking(elapsed) || is_owed(),
-            _ => !self.is_done(elapsed),
+            Some(Purpose::Recover { .. }) => self.recovers(elapsed),
+            _ => !self.is_over(elapsed),
         }
     }
 }

@@ -70,6 +70,12 @@ impl Plan {
         Self { seed: episode.seed, spans, forks: episode.as_branch.clone() }
     }
 
+    /// Its episode, if it has all the faults itself.
+    pub fn alone(&self, base: &Episode) -> Episode {
+        let faults = Span::flatten(&self.spans);
+        Episode { faults, seed: self.seed, as_branch: self.forks.clone(), follow: None, ..base.clone() }
+    }
+
     /// Its episode: the faults of `base`, and those of its own that come before a time.
     pub fn episode(&self, base: &Episode, before_ns: u64) -> Episode {
         let drawn = Span::flatten(&self.spans).into_iter().filter(|fault| fault.at_ns < before_ns);

@@ -11,13 +11,13 @@ use crate::{
         destination::Destination,
         folder::BRANCH,
         junit::Cases,
-        save::Saver,
+        save::{Saver, is_loss},
         summary::{Finished, HAPPENINGS_SHOWN},
     },
 };
 use futures_util::TryStreamExt;
 use itertools::Itertools;
-use lockstep_api::{Client, ClusterId, ErrorKind, Goal, Report, SearchStatus, results};
+use lockstep_api::{Client, ClusterId, Goal, Report, SearchStatus, results};
 use lockstep_episode::folder_name;
 use serde_json::{Value, json};
 use std::fs;
@@ -27,8 +27,8 @@ use std::fs;
 struct Saved<'a> {
     #[serde(flatten)]
     status: &'a SearchStatus,
-    /// For each finding.
-    folders: Vec<String>,
+    /// For each finding, unless the farm has lost its results.
+    folders: Vec<Option<String>>,
     /// For each kind of branch with no verdict, if it left results.
     no_verdict_folders: Vec<Option<String>>,
 }
@@ -42,7 +42,7 @@ struct Kept {
     /// Its last words, and how it was found.
     notes: [String; 2],
     /// A run with no verdict may have been lost with its host.
-    report: Option<Report>,
+    report: Result<Report, String>,
 }
 
 /// What the names of a search's folders begin with, for failures and for branches with no verdict.
@@ -107,7 +107,7 @@ impl Findings<'_> {
         let (runs, files) = (self.kept_runs(&status).await?, ["search.html", "search.json"]);
         let is_earlier =
             |name: &str, folder: &ResultFolder| match runs.iter().find(|run| folder_name(&run.name) == name) {
-                Some(run) => !run.report.as_ref().is_some_and(|report| is_saved(folder, report)),
+                Some(run) => !run.report.as_ref().is_ok_and(|report| is_saved(folder, report)),
                 None => prefixes(&status).iter().any(|prefix| {
                     status.goal != Goal::Shrink
                         && name.strip_prefix(prefix).is_some_and(|nth| nth.parse::<u32>().is_ok())
@@ -118,12 +118,16 @@ impl Findings<'_> {
         let saver = Saver::new(self.client, self.destination, false);
         let (mut drawn, mut folders, mut losses) = (Vec::new(), Vec::new(), Vec::new());
         for run in runs {
-            let Some(report) = run.report.clone() else {
-                cases.add_error(&run.name, &run.notes[1]);
-                folders.push(None);
-                continue;
+            let (finished, lack) = match self.save_one(&run, &saver).await? {
+                Ok(saved) => saved,
+                Err(why) => {
+                    let was_stored = run.is_failure || run.report.is_ok();
+                    losses.extend(was_stored.then(|| format!("{}: its results are lost: {why}", run.name)));
+                    cases.add_error(&run.name, &run.notes[1]);
+                    folders.push(None);
+                    continue;
+                }
             };
-            let (finished, lack) = self.save_one(&run, report, &saver).await?;
             losses.extend(lack.map(|lack| format!("{}: {lack}", run.name)));
             if !printer.json {
                 let details =
@@ -140,7 +144,7 @@ impl Findings<'_> {
             drawn.push((finished.folder, run.notes));
         }
         let no_verdict_folders = folders.split_off(status.findings.len());
-        let saved = Saved { status: &status, folders: folders.into_iter().flatten().collect(), no_verdict_folders };
+        let saved = Saved { status: &status, folders, no_verdict_folders };
         let (mut remarks, counts) = (summary::remarks(&status), summary::counts(&status));
         remarks.extend(moved.map(|place| format!("earlier findings were moved to {}", place.display())));
         if is_search {
@@ -173,7 +177,7 @@ impl Findings<'_> {
             finding: json!(finding),
             is_failure: true,
             notes: [harmless(&finding.failure.message).into_owned(), summary::note(finding, status)],
-            report: None,
+            report: Err(String::new()),
         });
         let others = (1..).zip(&status.no_verdict).map(|(nth, kind)| Kept {
             name: format!("{undecided}{nth}"),
@@ -181,31 +185,35 @@ impl Findings<'_> {
             finding: json!(kind),
             is_failure: false,
             notes: [String::new(), summary::note_of_no_verdict(kind)],
-            report: None,
+            report: Err(String::new()),
         });
         let mut runs = Vec::from_iter(failures.chain(others));
-        for Kept { name, cluster, is_failure, report, .. } in &mut runs {
-            *report = match self.client.status(*cluster).await {
-                Err(error) if error.kind == ErrorKind::NotFound && !*is_failure => None,
-                status => status?.report.map(|report| Report { name: name.clone(), ..report }),
+        for Kept { name, cluster, report, .. } in &mut runs {
+            let found = match self.client.status(*cluster).await {
+                Err(error) if is_loss(&error) => Err(error.message),
+                status => status?.report.ok_or_else(|| format!("cluster {cluster} has no report")),
             };
-            if *is_failure && report.is_none() {
-                return Err(Exit::SERVICE.because(format!("cluster {cluster} has no report")));
-            }
+            *report = found.map(|report| Report { name: name.clone(), ..report });
         }
         Ok(runs)
     }
 
-    /// Also says what the farm has lost of the run.
-    async fn save_one(&self, run: &Kept, mut report: Report, saver: &Saver<'_>) -> Result<(Finished, Option<String>)> {
+    /// Also says what the farm has lost of the run. The inner error says that it has too little for a folder.
+    async fn save_one(&self, run: &Kept, saver: &Saver<'_>) -> Result<Result<(Finished, Option<String>), String>> {
         let Kept { name, cluster, .. } = run;
+        let mut report = match run.report.clone() {
+            Ok(report) => report,
+            Err(why) => return Ok(Err(why)),
+        };
         let saved = self.destination.earlier(name)?.find(|folder| is_saved(folder, &report));
         let (folder, lack) = match saved {
             // The user may have edited its files since.
             Some(folder) => folder.mark_as_finding(&run.finding).map(|()| (folder, None))?,
             None => {
-                let fetched = saver.fetch(*cluster, &mut report).await?;
-                let fetched = fetched.map_err(|error| Exit::SERVICE.because(format!("{name}: {error}")))?;
+                let fetched = match saver.fetch(*cluster, &mut report).await? {
+                    Ok(fetched) => fetched,
+                    Err(error) => return Ok(Err(error.message)),
+                };
                 match results::read_episode(fetched.draft.path()) {
                     Err(_) if !run.is_failure => {}
                     episode => fetched.draft.folder.write_episode(&episode?.named(name))?,
@@ -216,6 +224,6 @@ impl Findings<'_> {
             }
         };
         let alone = folder.path().join(BRANCH).exists().then_some(Ok(()));
-        Ok((Finished::new(name.clone(), report, *cluster, folder, None, alone), lack))
+        Ok(Ok((Finished::new(name.clone(), report, *cluster, folder, None, alone), lack)))
     }
 }

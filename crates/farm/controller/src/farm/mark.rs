@@ -50,12 +50,13 @@ struct Retention {
 /// When the last raise began, and the date that it gave.
 pub type LastRaise = tokio::sync::Mutex<Option<(Instant, u64)>>;
 
-/// Keeps the objects from being changed while their folder is not the mount that the store knows.
+/// Keeps the objects from being changed while their folder is not the one that the store knows.
 pub async fn expect_mount(store: &Store, objects: &Objects) -> Result<()> {
     match store.get::<Mark>(MARK).await? {
         // An earlier release noted no mount, but left its mark there.
         Some(Mark { format: None, .. }) => objects.expect_mark(),
-        mark => objects.expect_origin(&mark.map(|mark| mark.origins).unwrap_or_default()),
+        Some(mark) => objects.expect_origin(&mark.origins),
+        None => objects.expect_nothing(),
     }
     Ok(())
 }
@@ -76,7 +77,10 @@ pub async fn last_work_s(store: &Store) -> Result<u64> {
 impl Leader {
     /// Raises the mark past all that is stored so far, and gives the date from which on this store has known of every object.
     pub(super) async fn raise_mark(&self) -> Result<u64> {
-        let asked = Instant::now();
+        self.raise_mark_after(Instant::now()).await
+    }
+
+    async fn raise_mark_after(&self, asked: Instant) -> Result<u64> {
         let mut last = self.last_raise.lock().await;
         if let Some((_, sure_since_s)) = last.filter(|(began, _)| *began > asked) {
             return Ok(sure_since_s);
@@ -94,7 +98,10 @@ impl Leader {
             format: None,
             retentions: BTreeMap::new(),
         };
-        let mut mark = self.store().get(MARK).await?.unwrap_or_else(new);
+        let mut mark = match self.store().get(MARK).await? {
+            Some(mark) => mark,
+            None => objects.begin().await.map(|()| new())?,
+        };
         check_version("the store's mark", mark.version, VERSION)?;
         let read = |bytes: Vec<u8>| serde_json::from_slice::<Mark>(&bytes).ok().filter(|it| it.version == VERSION);
         let weigh = |found: Option<Vec<u8>>| match found.map(read) {
@@ -145,9 +152,15 @@ impl Leader {
         Ok(others.into_values().map(|other| other.life).fold(self.controller.config.retention, Duration::max))
     }
 
-    /// Has a copy of the store from before now be noticed, if it can.
+    /// Has a copy of the store from before now be noticed, if it can. That comes before a batch or a result is confirmed.
     pub(super) async fn outdate_copies(&self) {
-        if let Err(error) = self.raise_mark().await {
+        self.outdate_copies_before(Instant::now()).await;
+    }
+
+    pub(super) async fn outdate_copies_before(&self, moment: Instant) {
+        if self.journal.check_writable().is_ok()
+            && let Err(error) = self.raise_mark_after(moment).await
+        {
             tracing::warn!(%error, "cannot mark the object store");
         }
     }

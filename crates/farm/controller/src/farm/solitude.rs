@@ -27,7 +27,7 @@ pub async fn hears_no_host(store: &Store, leader: &Head) -> bool {
 /// Whether the leader seems to be cut off. It does no I/O.
 #[derive(Default)]
 struct Cut {
-    /// Since when none of several hosts has been heard.
+    /// Since when none of several hosts, or neither a host nor an owner, has been heard.
     since: Option<Instant>,
     /// When those that it has not heard will have had their time to come back.
     over_at: Option<Instant>,
@@ -43,7 +43,7 @@ impl Cut {
     }
 }
 
-/// A cut silences hosts at once. One that fell silent while another was still heard has trouble of its own.
+/// A cut silences hosts and owners at once. One that fell silent while another was still heard has trouble of its own.
 fn fell_silent_together(mut silences: Vec<Duration>) -> bool {
     silences.sort();
     matches!(silences[..], [last, before, ..] if before - last <= FINDING_TIME)
@@ -64,7 +64,8 @@ impl Leader {
             let states: Vec<_> = self.farm().hosts.values().map(|host| (host.state(), host.silence)).collect();
             let hears = states.iter().any(|(state, _)| matches!(state, HostState::Up | HostState::Draining));
             let silences = states.iter().filter(|(state, _)| *state == HostState::Silent).map(|(_, silence)| *silence);
-            let are_all_silent = !hears && fell_silent_together(silences.collect());
+            let are_all_silent =
+                !hears && fell_silent_together(silences.chain(self.farm().silence_of_owners()).collect());
             self.is_cut_off.send_replace(cut.is_on(
                 Instant::now(),
                 are_all_silent,

@@ -57,10 +57,11 @@ impl<'a> Sweeper<'a> {
     }
 
     /// A write that a paused leader had begun can land after its successor has deleted the rest, and no key names it.
-    /// Finding such results lists every object, so it is rare.
+    /// Finding such results lists every object, so it is rare. It goes by the date, so that no change of leader puts it off.
     pub async fn keep_deleting_strays(&self) -> Infallible {
         loop {
-            tokio::time::sleep((self.retention / 4).clamp(SWEEP_GAPS.0, MAX_STRAY_GAP)).await;
+            let gap_ms = (self.retention / 4).clamp(SWEEP_GAPS.0, MAX_STRAY_GAP).as_millis() as u64;
+            tokio::time::sleep(Duration::from_millis(gap_ms - super::date().as_millis() as u64 % gap_ms)).await;
             if let Err(error) = self.delete_strays(ago(self.retention)).await {
                 tracing::warn!(%error, "cannot delete stray results");
             }
@@ -155,7 +156,7 @@ impl<'a> Sweeper<'a> {
         deleted.and(self.delete_files(&file_dates_s).await)
     }
 
-    async fn look_up_uploads(&self) -> Result<()> {
+    pub(super) async fn look_up_uploads(&self) -> Result<()> {
         let unknown = |(id, batch): (&String, &Batch)| {
             batch.uploads.is_none().then(|| (id.clone(), batch.record.submission.clone()))
         };
@@ -237,7 +238,7 @@ pub fn uploads_of(episodes: &mut [Episode]) -> HashSet<String> {
 
 impl Farm {
     /// What a batch or a cluster uses is not known while its own objects are away, and they may come back.
-    fn knows_files_in_use(&self) -> bool {
+    pub(super) fn knows_files_in_use(&self) -> bool {
         self.stranded.is_empty()
             && self.knows_ended_uploads()
             && self.batches.values().all(|batch| batch.uploads.is_some() && !batch.is_stranded())

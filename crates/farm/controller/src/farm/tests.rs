@@ -1,5 +1,6 @@
 //! Stops a leader after each of its writes in turn, and has its successor finish.
 
+mod backups;
 mod storage;
 
 use super::{
@@ -551,5 +552,35 @@ async fn no_host_is_blamed_while_the_store_stalls() {
         Err(error) = writer.run(store) => panic!("{error}"),
         never = watch() => match never {},
         () = until(&leader, is_lost) => {}
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_only_host_is_not_fenced_if_an_owner_has_fallen_silent_with_it() {
+    for owner_is_cut_off in [true, false] {
+        let work = async |leader: &Arc<Leader>| {
+            let _agent = super::hosts::fake::FakeAgent::join(leader, HOST);
+            let origin = Origin::Caller { episode: String::new() };
+            let (hosts, kind) = (vec![HOST.to_owned()], Kind::of(&episode()));
+            let mut cluster = Cluster::new(origin, Arc::new(episode()), kind, hosts, Demand::default());
+            cluster.owner = Some(Owner { name: "me".to_owned(), lease_ms: 30_000 });
+            leader.add_cluster(&mut leader.farm(), ClusterId(1), cluster);
+            let renew = async {
+                for nth in 0..20 {
+                    tokio::time::sleep(Duration::from_secs(3)).await;
+                    if nth == 0 || !owner_is_cut_off {
+                        leader.controller.note_request();
+                        leader.renew_owner("me");
+                    }
+                }
+            };
+            tokio::select! {
+                never = super::Hosts::of(leader).keep_watching_leases() => match never {},
+                never = leader.keep_watching_owners() => match never {},
+                never = leader.keep_listening() => match never {},
+                () = renew => leader.farm().clusters.contains_key(&ClusterId(1)),
+            }
+        };
+        assert_eq!(Stores::new().lead(work).await, owner_is_cut_off);
     }
 }

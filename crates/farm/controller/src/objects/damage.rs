@@ -4,10 +4,11 @@
 //! [`ErrorKind::Unavailable`], and is waited out.
 
 use super::{MARK, Objects, failed};
+use hyper::StatusCode;
 use lockstep_api::{Error, ErrorKind, Result};
-use object_store::{ObjectStoreExt, path::Path};
+use object_store::{ObjectStoreExt, RetryError, path::Path};
 use rustix::io::Errno;
-use std::{io, time::Duration};
+use std::{error::Error as Cause, io, time::Duration};
 use tokio::time::Instant;
 
 /// A stream that has begun can only be cut off. For this long, a reader that tries again is told why at once.
@@ -17,14 +18,20 @@ const DAMAGE_MEMORY: Duration = Duration::from_secs(5);
 const REFUSALS: [Errno; 8] =
     [Errno::ACCESS, Errno::PERM, Errno::IO, Errno::UCLEAN, Errno::BADMSG, Errno::NODATA, Errno::LOOP, Errno::NOTDIR];
 
-/// The file system's error behind another.
-pub fn errno(error: &(dyn std::error::Error + 'static)) -> Option<Errno> {
-    let mut causes = std::iter::successors(Some(error), |error| error.source());
-    causes.find_map(|cause| Errno::from_io_error(cause.downcast_ref()?))
+fn causes<'a>(error: &'a (dyn Cause + 'static)) -> impl Iterator<Item = &'a (dyn Cause + 'static)> {
+    std::iter::successors(Some(error), |&error| error.source())
 }
 
+/// The file system's error behind another.
+pub fn errno(error: &(dyn Cause + 'static)) -> Option<Errno> {
+    causes(error).find_map(|cause| Errno::from_io_error(cause.downcast_ref()?))
+}
+
+/// S3 says 500 of an object whose pieces it has lost. When it is only busy, it says 503 or 429.
 pub fn is_refusal(error: &object_store::Error) -> bool {
+    let status = causes(error).find_map(|cause| cause.downcast_ref::<RetryError>()?.status());
     matches!(error, object_store::Error::PermissionDenied { .. })
+        || status == Some(StatusCode::INTERNAL_SERVER_ERROR)
         || errno(error).is_some_and(|it| REFUSALS.contains(&it))
 }
 

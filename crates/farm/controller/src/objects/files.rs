@@ -3,7 +3,7 @@
 use super::{
     Objects, altered,
     damage::{is_failure, is_refusal},
-    date_s, found, missing, unless_gone, unreadable,
+    date_s, found, missing, seal, unless_gone, unreadable,
 };
 use futures_util::{StreamExt, TryStreamExt, future, stream};
 use lockstep_api::{ByteStream, ErrorKind, Result, upload};
@@ -11,10 +11,10 @@ use object_store::{ObjectMeta, ObjectStoreExt, path::Path};
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::value::RawValue;
 use std::{ops::Range, os::unix::fs::MetadataExt, time::Duration};
-use tokio::time::Instant;
+use tokio::{task::spawn_blocking, time::Instant};
 
 const FILES: &str = "v1/files";
-const SPARE: &str = "spare.sealed";
+const SPARE: &str = "spare";
 const BATCHES: &str = "v1/batches";
 const LOOKS_AT_ONCE: usize = 16;
 /// A larger file is checked only as it is fetched, since a caller that asks for it would wait too long.
@@ -43,7 +43,7 @@ impl Objects {
         Ok(digest)
     }
 
-    async fn read_by_digest<T: DeserializeOwned>(
+    async fn read_by_digest<T: DeserializeOwned + Send + 'static>(
         &self,
         folder: &Path,
         digest: &str,
@@ -54,7 +54,8 @@ impl Objects {
         if blake3::hash(&bytes).to_hex().as_str() != digest {
             return Err(altered(&path));
         }
-        serde_json::from_slice(&bytes).map_err(|error| unreadable(&path, error))
+        // A large one takes seconds, in which the leader must renew its lease.
+        spawn_blocking(move || serde_json::from_slice(&bytes).map_err(|error| unreadable(&path, error))).await?
     }
 }
 
@@ -159,11 +160,15 @@ impl Objects {
 
     /// Stores a value as a file, and gives its digest.
     pub(crate) async fn put_value(&self, value: &impl Serialize) -> Result<String> {
-        self.put_by_digest(&FILES.into(), serde_json::to_vec(value)?).await
+        self.put_json(serde_json::to_vec(value)?).await
+    }
+
+    pub(crate) async fn put_json(&self, json: Vec<u8>) -> Result<String> {
+        self.put_by_digest(&FILES.into(), json).await
     }
 
     /// Its owner waits for one that is damaged and nothing is given up, so any failure may count as that.
-    pub(crate) async fn value<T: DeserializeOwned>(&self, digest: &str) -> Result<T> {
+    pub(crate) async fn value<T: DeserializeOwned + Send + 'static>(&self, digest: &str) -> Result<T> {
         self.read_by_digest(&FILES.into(), digest, is_failure).await
     }
 
@@ -206,27 +211,32 @@ impl Objects {
     }
 
     /// Stores a search's state, and a spare. Each snapshot soon goes, so a copy that lists the objects before it reads them
-    /// may get none, but the spare's name stays.
-    pub(crate) async fn put_snapshot(&self, batch: &str, json: Vec<u8>) -> Result<String> {
-        let spare = folder_of(batch).join(SPARE);
+    /// may get none, but the spare's name stays. Each term has its own, which a deposed leader cannot set back.
+    pub(crate) async fn put_snapshot(&self, batch: &str, term: u64, json: Vec<u8>) -> Result<String> {
+        let spare = folder_of(batch).join(format!("{SPARE}-{term}.{}", seal::EXTENSION));
         let stored = tokio::join!(self.write_sealed_bytes(&spare, json.clone()), self.put_in_batch(batch, json));
         stored.0.and(stored.1)
     }
 
-    /// With its digest, if it is there and whole.
-    pub(crate) async fn spare_snapshot(&self, batch: &str) -> Result<Option<(String, Box<RawValue>)>> {
-        let spare: Option<Box<RawValue>> = self.read_if_whole(folder_of(batch).join(SPARE)).await?;
-        Ok(spare.map(|spare| (blake3::hash(spare.get().as_bytes()).to_string(), spare)))
+    /// A batch's snapshot or spare by its name, with its digest.
+    pub(crate) async fn snapshot(&self, batch: &str, name: &str) -> Result<(String, Box<RawValue>)> {
+        if !name.starts_with(SPARE) {
+            return Ok((name.to_owned(), self.in_batch(batch, name).await?));
+        }
+        let path = folder_of(batch).join(name);
+        let spare: Box<RawValue> = self.read_if_whole(path.clone()).await?.ok_or_else(|| altered(&path))?;
+        Ok((blake3::hash(spare.get().as_bytes()).to_string(), spare))
     }
 
-    pub(crate) async fn in_batch<T: DeserializeOwned>(&self, batch: &str, digest: &str) -> Result<T> {
+    pub(crate) async fn in_batch<T: DeserializeOwned + Send + 'static>(&self, batch: &str, digest: &str) -> Result<T> {
         self.read_by_digest(&folder_of(batch), digest, is_refusal).await
     }
 
-    pub(crate) async fn digests_in_batch(&self, batch: &str) -> Result<Vec<String>> {
+    /// The names of a search's snapshots, and of its spares.
+    pub(crate) async fn snapshots(&self, batch: &str) -> Result<(Vec<String>, Vec<String>)> {
         let objects = self.list(&folder_of(batch)).await?;
-        let names = objects.iter().filter_map(|object| object.location.filename());
-        Ok(names.filter(|name| *name != SPARE).map(str::to_owned).collect())
+        let names = objects.iter().filter_map(|object| object.location.filename()).map(str::to_owned);
+        Ok(names.partition(|name| !name.starts_with(SPARE)))
     }
 
     /// The batches' folders whose objects are all from between two dates.

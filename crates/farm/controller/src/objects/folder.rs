@@ -8,16 +8,28 @@ use std::{
     sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 
+const OBJECTS: &str = "v1";
 const RESERVE: &str = "log/reserve";
 const RESERVE_PIECES: usize = 16;
 const PIECE_BYTES: usize = 64 << 10;
+
+/// What shows that a folder with no mark is the farm's.
+#[derive(Clone, Default)]
+pub enum Expected {
+    /// The farm has stored nothing yet.
+    #[default]
+    Anything,
+    /// It has some objects, and is at the origin that it had when it was last marked, if that is known.
+    Objects(Option<String>),
+    /// Nothing does.
+    Mark,
+}
 
 pub struct Folder {
     /// With no links in it.
     pub path: PathBuf,
     pub flush: bool,
-    /// The origin that it had when the farm last marked it.
-    expected: Mutex<Option<String>>,
+    expected: Mutex<Expected>,
     lacks_reserve: AtomicBool,
 }
 
@@ -42,18 +54,32 @@ impl Folder {
         Some(Path::new(&unescape(&root)).join(rest).components().collect::<PathBuf>().display().to_string())
     }
 
-    pub fn expect(&self, origin: Option<String>) {
-        *self.expected.lock() = origin;
+    pub fn expect(&self, expected: Expected) {
+        *self.expected.lock() = expected;
     }
 
-    /// Fails if this is a bare mount point, where the mount would hide whatever is written.
+    /// Makes it one that has been used, before a store says so.
+    pub async fn begin(&self) -> io::Result<()> {
+        tokio::fs::create_dir_all(self.path.join(OBJECTS)).await?;
+        if self.flush { tokio::fs::File::open(&self.path).await?.sync_all().await } else { Ok(()) }
+    }
+
+    /// Fails if this only stands in for the farm's, which would hide whatever is written once it is mounted or moved back.
     pub async fn check_mounted(&self, mark: &str) -> Result<()> {
-        let (Some(expected), mark) = (self.expected.lock().clone(), self.path.join(mark)) else { return Ok(()) };
-        if tokio::fs::try_exists(&mark).await.unwrap_or(true) || self.origin().is_none_or(|now| now == expected) {
+        let (expected, mark) = (self.expected.lock().clone(), self.path.join(mark));
+        let exists = async |path: &Path| tokio::fs::try_exists(path).await.unwrap_or(true);
+        let is_at = |then: String| self.origin().is_none_or(|now| now == then);
+        let is_own = match expected {
+            Expected::Anything => true,
+            _ if exists(&mark).await => true,
+            Expected::Objects(origin) => exists(&self.path.join(OBJECTS)).await && origin.is_none_or(is_at),
+            Expected::Mark => false,
+        };
+        if is_own {
             return Ok(());
         }
         Err(ErrorKind::Unavailable.because(format!(
-            "the objects' folder {} is not mounted. If they are gone for good, make the empty file {}",
+            "the objects' folder {} is not mounted, or has been moved or emptied. If they are gone for good, make the empty file {}",
             self.path.display(),
             mark.display()
         )))

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `files/<digest>` | an upload, a submission or an episode |
 //! | `batches/<batch>/<digest>` | a chunk of a batch's verdicts, or its search's state |
-//! | `batches/<batch>/spare.sealed` | that state once more |
+//! | `batches/<batch>/spare-<term>.sealed` | that state once more |
 //! | `results/<cluster>/{output,warps}-<part>.sealed` | what a part handed in |
 //! | `results/<cluster>/{status,record}-<term>.sealed` | how the cluster ended, as the leader of that term saw it |
 //! | `mark` | which store the objects belong to |
@@ -29,7 +29,7 @@ pub(crate) use log::{Changes, Listing, LogObjects};
 pub(crate) use results::Ending;
 
 use damage::is_refusal;
-use folder::Folder;
+use folder::{Expected, Folder};
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use lockstep_api::{ByteStream, Error, ErrorKind, Result};
 use object_store::{
@@ -114,12 +114,24 @@ impl Objects {
 
     /// Takes what [`Self::origin`] has given before, to this controller and to others.
     pub(crate) fn expect_origin(&self, origins: &BTreeMap<String, String>) {
-        self.folder.iter().for_each(|folder| folder.expect(origins.get(&folder.path.display().to_string()).cloned()));
+        let Some(folder) = &self.folder else { return };
+        folder.expect(Expected::Objects(origins.get(&folder.path.display().to_string()).cloned()));
     }
 
     /// Takes a folder that has no mark for one that is not mounted, wherever it is.
     pub(crate) fn expect_mark(&self) {
-        self.folder.iter().for_each(|folder| folder.expect(Some(String::new())));
+        self.folder.iter().for_each(|folder| folder.expect(Expected::Mark));
+    }
+
+    /// Takes any folder for the farm's.
+    pub(crate) fn expect_nothing(&self) {
+        self.folder.iter().for_each(|folder| folder.expect(Expected::Anything));
+    }
+
+    /// Comes before a store's first mark, after which an empty folder is not the farm's.
+    pub(crate) async fn begin(&self) -> Result<()> {
+        let Some(folder) = &self.folder else { return Ok(()) };
+        folder.begin().await.map_err(not_stored)
     }
 
     /// Nothing is written or deleted while this fails.

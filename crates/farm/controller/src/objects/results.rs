@@ -5,7 +5,7 @@ use crate::{
     budget::{READINGS, UNKNOWN_BYTES},
     farm::unknown_cluster,
 };
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, future, stream};
 use lockstep_api::{
     ByteStream, Cluster, ClusterId, ClusterState, ErrorKind, Record, Result,
     link::{MAX_INLINE_BYTES, Upload},
@@ -20,7 +20,7 @@ use std::{
 const RESULTS: &str = "v1/results";
 const STATUS: &str = "status";
 const RECORD: &str = "record";
-const DELETIONS_AT_ONCE: usize = 16;
+const CLUSTERS_AT_ONCE: usize = 16;
 
 /// How a cluster ended, as it is stored.
 pub struct Ending {
@@ -125,6 +125,15 @@ impl Objects {
         self.latest(cluster, &self.list(&folder_of(cluster)).await?, RECORD).await
     }
 
+    /// Those of these clusters whose report, record or output is missing or damaged.
+    pub(crate) async fn lacking_results(&self, clusters: Vec<ClusterId>) -> Result<Vec<ClusterId>> {
+        let look = async |cluster| match tokio::try_join!(self.record(cluster), self.output(cluster)) {
+            Err(error) if matches!(error.kind, ErrorKind::NotFound | ErrorKind::Damaged) => Ok(Some(cluster)),
+            results => results.map(|_| None),
+        };
+        stream::iter(clusters).map(look).buffered(CLUSTERS_AT_ONCE).try_filter_map(future::ok).try_collect().await
+    }
+
     /// A leader ends a cluster only if no earlier one's ending was committed, so the latest is the one that counts.
     async fn latest<T: DeserializeOwned>(&self, cluster: ClusterId, objects: &[ObjectMeta], kind: &str) -> Result<T> {
         match (numbered(objects, kind).pop_last(), numbered(objects, STATUS).pop_last()) {
@@ -163,7 +172,7 @@ impl Objects {
         }
         let delete = async |cluster| self.delete_folder(&folder_of(cluster)).await;
         // One that cannot be deleted must not keep the rest.
-        let deleted: Vec<_> = stream::iter(clusters).map(delete).buffer_unordered(DELETIONS_AT_ONCE).collect().await;
+        let deleted: Vec<_> = stream::iter(clusters).map(delete).buffer_unordered(CLUSTERS_AT_ONCE).collect().await;
         deleted.into_iter().collect::<Result<()>>()?;
         self.flush_deletions(RESULTS).await
     }

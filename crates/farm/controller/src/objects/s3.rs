@@ -72,6 +72,7 @@ mod tests {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let builder = AmazonS3Builder::new().with_endpoint(format!("http://{}", listener.local_addr().unwrap()));
         tokio::spawn(axum::serve(listener, server).into_future());
+        let builder = builder.with_retry(RetryConfig { max_retries: 0, ..Default::default() });
         let store = builder.with_bucket_name("b").with_allow_http(true).with_skip_signature(true).build().unwrap();
         crate::Objects::new(store, None)
     }
@@ -84,6 +85,24 @@ mod tests {
         let body = stream::repeat(bytes::Bytes::from(vec![0; 1 << 20])).take(100).map(Ok).boxed();
         let error = serve(server).await.write("large".into(), body).await.unwrap_err();
         assert_eq!((error.kind, error.message.contains("404")), (ErrorKind::Unavailable, true), "{error}");
+    }
+
+    #[tokio::test]
+    async fn an_object_that_always_fails_is_damaged_unless_the_store_is_busy_or_down() {
+        let (broken, busy, absent) =
+            (StatusCode::INTERNAL_SERVER_ERROR, StatusCode::SERVICE_UNAVAILABLE, StatusCode::NOT_FOUND);
+        for (own, others, kind) in [
+            (broken, absent, ErrorKind::Damaged),
+            (broken, broken, ErrorKind::Unavailable),
+            (busy, absent, ErrorKind::Unavailable),
+        ] {
+            let server = axum::Router::new().route("/b/v1/mark", axum::routing::get(async move || others));
+            let objects = serve(server.fallback(async move || own)).await;
+            let chunk = objects.in_batch::<()>("batch", "chunk").await;
+            let status = objects.status_in_term(lockstep_api::ClusterId(1), 1, usize::MAX).await.map(drop);
+            let upload = objects.file("upload").await.map(drop);
+            assert_eq!([chunk, status, upload].map(|read| read.unwrap_err().kind), [kind; 3], "{own} {others}");
+        }
     }
 
     #[tokio::test]

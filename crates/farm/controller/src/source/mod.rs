@@ -175,4 +175,7 @@ pub trait Source: Send {
 
     /// Goes on from what was stored, and gives the runs that it keeps.
     fn restore(&mut self, saved: Saved) -> Result<Vec<ClusterId>>;
+
+    /// Takes in that the results of these runs of its [status](Source::status) are lost.
+    fn recover(&mut self, _: &[ClusterId]) {}
 }

@@ -21,7 +21,9 @@ struct Stored<S> {
     #[serde(default)]
     generation: u64,
     elapsed: Duration,
-    /// Until it has ended.
+    #[serde(default)]
+    has_ended: bool,
+    /// Earlier versions left it out of the last.
     search: Option<S>,
 }
 
@@ -115,7 +117,11 @@ impl Source for Searching {
     }
 
     fn hear(&mut self, slot: Slot, cluster: ClusterId, record: &Record) -> Keep {
-        let keeps = self.search.hear(self.elapsed(), slot.job, slot.branch, cluster, record);
+        let elapsed = self.elapsed();
+        let keeps = self.search.hear(elapsed, slot.job, slot.branch, cluster, record);
+        if let Some(ended) = self.ended.as_mut().filter(|_| keeps) {
+            ended.findings = self.search.status(elapsed).findings;
+        }
         if keeps { Keep::Run } else { Keep::Nothing }
     }
 
@@ -128,7 +134,7 @@ impl Source for Searching {
     }
 
     fn is_done(&self) -> bool {
-        self.ended.is_some() || self.search.is_done(self.elapsed())
+        self.search.is_done(self.elapsed())
     }
 
     fn awaits(&self, slot: Slot) -> bool {
@@ -157,20 +163,33 @@ impl Source for Searching {
 
     fn snapshot(&mut self, is_last: bool) -> Result<Option<Snapshot>> {
         let released = self.search.take_released();
-        let (status, search) = (self.found(), Some(&self.search).filter(|_| !is_last));
-        let stored =
-            Stored { version: SNAPSHOT_VERSION, status, generation: self.generation, elapsed: self.elapsed(), search };
+        let stored = Stored {
+            version: SNAPSHOT_VERSION,
+            status: self.found(),
+            generation: self.generation,
+            elapsed: self.elapsed(),
+            has_ended: is_last || self.ended.is_some(),
+            search: Some(&self.search),
+        };
         let rank = (stored.generation, stored.elapsed);
         Ok(Some(Snapshot { json: serde_json::to_vec(&stored)?, rank, status: stored.status, released }))
     }
 
     fn restore(&mut self, saved: Saved) -> Result<Vec<ClusterId>> {
         let Some(snapshot) = saved.snapshot else { return Ok(Vec::new()) };
-        let Stored { status, generation, elapsed, search, .. } = read(&snapshot)?;
+        let Stored { status, generation, elapsed, has_ended, search, .. } = read(&snapshot)?;
         (self.generation, self.earlier) = (generation + 1, elapsed);
-        let Some(search) = search else { return Ok(self.ended.insert(status).runs().collect()) };
-        self.search = search;
-        self.search.restart();
-        Ok(self.search.kept().collect())
+        self.ended = (has_ended || search.is_none()).then_some(status);
+        if let Some(search) = search {
+            self.search = search;
+            self.search.restart();
+        }
+        let Some(ended) = &self.ended else { return Ok(self.search.kept().collect()) };
+        self.search.close();
+        Ok(ended.runs().collect())
+    }
+
+    fn recover(&mut self, runs: &[ClusterId]) {
+        self.search.recover(self.elapsed(), runs);
     }
 }

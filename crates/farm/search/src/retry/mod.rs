@@ -46,6 +46,9 @@ struct Side {
     rate: Rate,
     /// One for each way in which it failed.
     failures: Vec<Finding>,
+    /// By the places of those.
+    #[serde(default)]
+    plans: BTreeMap<usize, Plan>,
     /// For each fault that has a cue, how often it was placed, and how often on that cue.
     #[serde(default)]
     aims: BTreeMap<usize, [u64; 2]>,
@@ -83,7 +86,7 @@ impl Retry {
             let (name, date_ns, follow, fork_at_ns) = (new.name.clone(), old.date_ns, None, None);
             let episode =
                 Episode { name, date_ns, faults, branches, sweeps, follow, fork_at_ns, signs: true, ..episode.clone() };
-            Side { episode, rate: Rate::default(), failures: Vec::new(), aims: BTreeMap::new() }
+            Side { episode, rate: Rate::default(), failures: Vec::new(), plans: BTreeMap::new(), aims: BTreeMap::new() }
         };
         Self {
             target: Target::new(old, new, &settings.record),
@@ -129,7 +132,7 @@ impl Retry {
     /// Hears how a trial's run ended. `unmuted` gives a failure of it that the user does not know of.
     pub fn hear(&mut self, number: u32, run: Run, record: &Record, unmuted: impl FnOnce() -> Option<FailureKind>) {
         let Some(mut trial) = self.trials.remove(&number) else { return };
-        let Side { episode, rate, failures, aims } = &mut self.sides[number as usize % 2];
+        let Side { episode, rate, failures, plans, aims } = &mut self.sides[number as usize % 2];
         let all = failure::all(record);
         let is_judged = all.is_empty() && lack_of_verdict(episode, record).is_none();
         let step = (is_judged || !all.is_empty()).then(|| self.target.place_next(&mut trial.aimed, record)).flatten();
@@ -145,6 +148,7 @@ impl Retry {
                 known.count += 1;
             } else if is_it || failures.len() < MAX_OTHER_FAILURES {
                 failures.push(run.finding(failure));
+                plans.insert(failures.len() - 1, run.plan);
             }
         } else if trial.follow.take().is_some() && could_not_follow(record) {
             self.go_on(number, trial);
@@ -187,6 +191,18 @@ impl Retry {
     /// The ways in which the new programs failed.
     pub fn findings(&self) -> &[Finding] {
         &self.sides[1].failures
+    }
+
+    /// What gave one of those. An earlier version did not store it.
+    pub fn recipe(&self, finding: usize) -> Option<(Job, Plan)> {
+        let Side { episode, plans, .. } = &self.sides[1];
+        plans.get(&finding).map(|plan| (Job { episode: plan.episode(episode, u64::MAX), follow: None }, plan.clone()))
+    }
+
+    /// Has one of them point to another run of its faults.
+    pub fn replace(&mut self, finding: usize, cluster: ClusterId, failure: FailureKind) {
+        let finding = &mut self.sides[1].failures[finding];
+        (finding.cluster, finding.failure) = (cluster, failure);
     }
 
     /// The runs whose results it needs.

@@ -120,10 +120,9 @@ impl Shrinker {
         let plan = Plan { spans: next.spans.clone(), seed: best.plan.seed, forks: best.plan.forks.clone() };
         self.under_way.insert(self.given, next);
         self.given += 1;
-        let (before, faults) = (Span::flatten(&best.plan.spans), Span::flatten(&plan.spans));
-        let same = before.iter().zip(&faults).take_while(|(one, other)| one == other).count();
-        let edited_ns = [&before, &faults].iter().filter_map(|faults| Some(faults.get(same)?.at_ns)).min();
-        let episode = Episode { faults, seed: plan.seed, as_branch: plan.forks.clone(), follow: None, ..base.clone() };
+        let (before, episode) = (Span::flatten(&best.plan.spans), plan.alone(base));
+        let same = before.iter().zip(&episode.faults).take_while(|(one, other)| one == other).count();
+        let edited_ns = [&before, &episode.faults].iter().filter_map(|faults| Some(faults.get(same)?.at_ns)).min();
         Some((ticket, Job { episode, follow: best.follow_until(edited_ns.unwrap_or(0)) }, plan))
     }
 
@@ -177,6 +176,12 @@ impl Shrinker {
             self.begin(base, Step::Drop { count: usize::MAX });
         }
         smaller
+    }
+
+    /// Goes on from another run of the best one's faults.
+    pub fn replace(&mut self, base: &Episode, failed: Failed) {
+        self.best = failed;
+        self.restart(base);
     }
 
     /// The tries that are under way will never be heard of.

@@ -320,3 +320,33 @@ fn a_shrink_goes_on_without_a_recording_that_hosts_refuse() {
     );
     assert!(farm.search.next(Duration::ZERO).unwrap().1.follow.is_none());
 }
+
+#[test]
+fn a_finding_whose_results_are_lost_is_run_again_long_after_the_time_is_up() {
+    let (ladder, passing) = (Ladder { depth: 1, ..PLAIN }, Ladder { depth: 99, ..PLAIN });
+    for (is_retry, passes) in [(false, 3), (true, 3), (false, u64::MAX)] {
+        let mut farm = Farm::new(episode(SWEEP), Goal::First, 500, 1);
+        let mut before = farm.finish(|episode| ladder.run(episode));
+        if is_retry {
+            let failed = farm.kept[&before.findings[0].cluster].clone();
+            let settings = RetrySettings { record: ladder.run(&failed), runs: Some(2) };
+            farm = Farm::new(episode(SWEEP), Goal::Retry, 500, 1);
+            farm.search = farm.search.retrying(&failed, &episode(SWEEP), &settings);
+            before = farm.finish(|episode| ladder.run(episode));
+        }
+        let (lost, mut runs) = (before.findings[0].cluster, 0);
+        let faults = farm.kept[&lost].faults.clone();
+        farm.change_leader();
+        farm.runs = 5000;
+        farm.search.recover(Duration::from_secs(farm.runs), &[lost]);
+        let mut after = farm.finish(|episode| {
+            assert_eq!(episode.faults, faults);
+            runs += 1;
+            if runs > passes { ladder } else { passing }.run(episode)
+        });
+        let cluster = std::mem::replace(&mut after.findings[0].cluster, lost);
+        assert_eq!((runs, cluster == lost), if passes == 3 { (4, false) } else { (20, true) });
+        assert!(farm.kept.contains_key(&cluster));
+        assert_eq!(SearchStatus { seconds: before.seconds, ..after }, before);
+    }
+}

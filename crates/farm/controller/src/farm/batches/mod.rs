@@ -30,7 +30,7 @@ use std::{
     sync::Arc,
     time::Duration,
 };
-use tokio::sync::watch;
+use tokio::{sync::watch, task::spawn_blocking};
 use tokio_util::task::TaskTracker;
 
 /// The most episodes in a batch, with each repeat and branch counted.
@@ -82,6 +82,8 @@ pub struct Batch {
     damage: Option<Error>,
     /// An upload that has gone from the object store. Nothing is started until it is back.
     lacks: Option<String>,
+    /// When this leader last kept one.
+    last_verdict: Option<tokio::time::Instant>,
     /// Told of each verdict, and of the end.
     progress: watch::Sender<()>,
     /// The writes to its folder that are under way.
@@ -105,13 +107,18 @@ impl BatchRecord {
     async fn latest_snapshot(&self, folder: &str, objects: &Objects) -> Result<Option<(String, Box<RawValue>)>> {
         let named = self.snapshot.as_ref();
         let (mut latest, mut least, mut damage) = (None, self.snapshot_rank, None);
-        let mut digests = objects.digests_in_batch(folder).await?;
-        digests.retain(|digest| Some(digest) != named);
-        digests.extend(named.cloned());
-        for digest in digests {
-            let snapshot: Box<RawValue> = match objects.in_batch(folder, &digest).await {
+        let (mut names, spares) = objects.snapshots(folder).await?;
+        names.retain(|name| Some(name) != named);
+        names.extend(named.cloned());
+        let first_spare = names.len();
+        for (nth, name) in names.into_iter().chain(spares).enumerate() {
+            // A spare may be from much later in a copy than the results are.
+            if nth == first_spare && latest.is_some() {
+                break;
+            }
+            let (digest, snapshot) = match objects.snapshot(folder, &name).await {
                 Err(error) if error.kind == ErrorKind::Damaged => {
-                    damage = (Some(&digest) == named).then_some(error);
+                    damage = damage.or((Some(&name) == named).then_some(error));
                     continue;
                 }
                 snapshot => snapshot?,
@@ -120,10 +127,6 @@ impl BatchRecord {
             if rank >= least {
                 (latest, least) = (Some((digest, snapshot)), rank);
             }
-        }
-        if latest.is_none() {
-            latest = objects.spare_snapshot(folder).await?;
-            latest = latest.filter(|(_, spare)| source::rank_of(spare).is_ok_and(|rank| rank >= least));
         }
         damage.filter(|_| latest.is_none()).map_or(Ok(latest), Err)
     }
@@ -140,6 +143,7 @@ impl Batch {
             stored: Default::default(),
             damage: None,
             lacks: None,
+            last_verdict: None,
             progress: watch::Sender::default(),
             storing: TaskTracker::new(),
         }
@@ -348,8 +352,9 @@ impl<'a> Batches<'a> {
         if let Some(why) = source::refusal(&submission) {
             return refuse(why);
         }
+        let (json, submission) = spawn_blocking(|| (serde_json::to_vec(&submission), submission)).await?;
         let mut batch = Batch::new(BatchRecord {
-            submission: self.leader.objects().put_value(&submission).await?,
+            submission: self.leader.objects().put_json(json?).await?,
             files: submission.episodes.len() as u32,
             repeat: submission.repeat,
             keep_warps: submission.keep_warps,

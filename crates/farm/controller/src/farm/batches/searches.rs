@@ -6,7 +6,7 @@
 use super::{Batch, Batches, Queue};
 use crate::{
     farm::{
-        Farm, Inspector, Leader,
+        Farm, Inspector, Leader, Sweeper,
         clusters::{Cluster, Origin},
     },
     source::{Rank, Saved, Slot, Snapshot, status_in},
@@ -136,7 +136,7 @@ impl<'a> Searches<'a> {
     }
 
     /// Has a batch's source go on from what was stored. If the store does not name the latest snapshot, as an older copy
-    /// does not, that one takes its place with the runs that it keeps.
+    /// does not, that one takes its place with the runs that it keeps. A copy of the objects may lack some of those.
     pub(super) async fn restore(self, id: &str, batch: &mut Batch, mut saved: Saved) -> Result<()> {
         let (digest, snapshot) = match (batch.owes_snapshot(), batch.folder(id)) {
             (true, folder) => batch.record.latest_snapshot(&folder, self.leader.objects()).await?.unzip(),
@@ -149,11 +149,15 @@ impl<'a> Searches<'a> {
             self.leader.journal.write([Write::put(kept_key(id, run), &())]);
         }
         batch.stored.status = source.status();
+        let findings = batch.stored.status.iter().flat_map(|status| &status.findings);
+        let lost = self.leader.objects().lacking_results(findings.map(|finding| finding.cluster).collect()).await?;
+        lost.iter().for_each(|run| tracing::warn!(batch = id, %run, "a finding lacks its results, and is run again"));
+        source.recover(&lost);
         Ok(())
     }
 
     /// The recording of a run that a search has kept, as an upload. There is none if the run's host was lost before it
-    /// had handed that in, and then the same seed and faults still come close.
+    /// had handed that in, or a backup lacks it, and then the same seed and faults still come close.
     pub(in crate::farm) async fn recording(self, id: &str, run: ClusterId) -> Result<Option<Source>> {
         let cell = |batch: &mut Batch| batch.stored.recordings.entry(run).or_default().clone();
         let cell = self.leader.farm().batches.get_mut(id).map(cell).ok_or_else(|| super::unknown(id))?;
@@ -164,7 +168,7 @@ impl<'a> Searches<'a> {
         };
         let _accepting = self.leader.accepting.read().await;
         match cell.get_or_try_init(upload).await {
-            Err(error) if error.kind == ErrorKind::NotFound => Ok(None),
+            Err(error) if matches!(error.kind, ErrorKind::NotFound | ErrorKind::Damaged) => Ok(None),
             recording => recording.cloned().map(Some),
         }
     }
@@ -218,7 +222,8 @@ impl<'a> Searches<'a> {
         };
         // Nothing would ever delete the folder of a batch that the store does not get to know of.
         self.leader.journal.durable().await?;
-        let digest = self.leader.objects().put_snapshot(&folder, json).await?;
+        let digest = self.leader.objects().put_snapshot(&folder, self.leader.journal.term(), json).await?;
+        self.leader.outdate_copies().await;
         let (earlier, uploads) = self.commit(&mut self.leader.farm(), id, (digest, rank, status), is_last);
         self.leader.journal.durable().await?;
         if let Some(earlier) = earlier {
@@ -232,7 +237,11 @@ impl<'a> Searches<'a> {
         if uploads.is_empty() {
             return Ok(());
         }
+        Sweeper::of(self.leader).look_up_uploads().await?;
         let _no_uploads = self.leader.accepting.write().await;
+        if !self.leader.farm().knows_files_in_use() {
+            return Ok(());
+        }
         let in_use = self.leader.farm().files_in_use();
         self.leader.journal.still_leads().await?;
         let unused = uploads.iter().filter(|digest| !in_use.contains(*digest));

@@ -78,6 +78,7 @@ impl Batch {
     pub(super) fn append(&mut self, id: &str, verdict: &VerdictRecord) -> Write {
         let write = Write::put(verdict_key(id, self.kept()), verdict);
         *self.record.outcomes.entry(verdict.outcome).or_default() += 1;
+        self.last_verdict = Some(tokio::time::Instant::now());
         self.progress.send_replace(());
         write
     }
@@ -125,8 +126,10 @@ impl<'a> Verdicts<'a> {
 
     /// Some of the durable verdicts from number `from` on, or none if there are no more yet.
     pub async fn read(self, id: &str, from: u64) -> Result<Vec<VerdictLine>> {
-        let (files, kept) = self.leader.farm().batch(id).map(|batch| (batch.record.files, batch.kept()))?;
+        let extent = |batch: &Batch| (batch.record.files, batch.kept(), batch.last_verdict);
+        let (files, kept, last_verdict) = self.leader.farm().batch(id).map(extent)?;
         let Some(seqs) = by_chunk(from..kept).next() else { return Ok(Vec::new()) };
+        self.leader.outdate_copies_before(last_verdict.unwrap_or(self.leader.since)).await;
         let lost = |seq, what: String, error: &Error| {
             VerdictLine::Lost(LostVerdict { seq, error: error.kind.because(format!("{what}: {error}")) })
         };

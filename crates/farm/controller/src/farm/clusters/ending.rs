@@ -155,6 +155,9 @@ impl Leader {
         }
         if until_stored(id, &gone, || self.objects().put_ending(&status, &record, term)).await.is_some() {
             tracing::debug!(cluster = %id, name = status.name, outcome = ?record.outcome, "cluster ended");
+            if status.batch.is_none() {
+                self.outdate_copies().await;
+            }
             self.keep_ending(id, &Ending { term, record });
         }
         Ok(())

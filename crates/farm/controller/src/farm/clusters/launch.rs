@@ -28,6 +28,7 @@ impl Leader {
     pub(in crate::farm) async fn check_episodes(&self, episodes: &mut [Episode]) -> Result<()> {
         let (hosts, mut digests) = (self.farm().hosts.len(), BTreeSet::new());
         for episode in episodes {
+            tokio::task::coop::consume_budget().await;
             let name = episode.name.clone();
             let refuse = |why: String| ErrorKind::BadInput.because(format!("episode {name:?}: {why}"));
             episode.validate().map_err(|invalid| refuse(format!("{}; {}", invalid.message, invalid.help)))?;

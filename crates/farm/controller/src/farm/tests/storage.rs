@@ -1,32 +1,31 @@
 //! Objects that are away, damaged, late or somebody else's.
 
 use super::*;
-use serde_json::Value;
 use std::{fs, path::PathBuf};
 
-const SEARCH: Option<SearchSettings> = Some(SearchSettings { goal: Goal::Shrink, for_ns: u64::MAX / 4 });
+pub(super) const SEARCH: Option<SearchSettings> = Some(SearchSettings { goal: Goal::Shrink, for_ns: u64::MAX / 4 });
 
 impl Stores {
-    async fn lead<T>(&self, work: impl AsyncFnOnce(&Arc<Leader>) -> T) -> T {
+    pub(super) async fn lead<T>(&self, work: impl AsyncFnOnce(&Arc<Leader>) -> T) -> T {
         self.term(usize::MAX, work).await.unwrap()
     }
 
-    fn path(&self, name: &str) -> PathBuf {
+    pub(super) fn path(&self, name: &str) -> PathBuf {
         self.folder.path().join(name)
     }
 
-    async fn backup(&self) -> Vec<Write> {
+    pub(super) async fn backup(&self) -> Vec<Write> {
         self.controller.config.store.contents().await.unwrap()
     }
 
-    async fn restore(&self, backup: &[Write]) {
+    pub(super) async fn restore(&self, backup: &[Write]) {
         let store = &self.controller.config.store;
         let (head, writes) = (store.head().await.unwrap().unwrap(), [&Write::delete_all()[..], backup].concat());
         assert!(store.swap(Some(&head), &head, &writes).await.unwrap());
     }
 
     /// Has every result look as if it was stored this much later.
-    fn postdate_results(&self, by: Duration) {
+    pub(super) fn postdate_results(&self, by: Duration) {
         for file in self.results().iter().flat_map(|id| self.path(&format!("v1/results/{id}")).read_dir().unwrap()) {
             fs::File::open(file.unwrap().path()).unwrap().set_modified(std::time::SystemTime::now() + by).unwrap();
         }
@@ -39,7 +38,7 @@ impl Stores {
     }
 }
 
-async fn delete_strays(leader: &Arc<Leader>) {
+pub(super) async fn delete_strays(leader: &Arc<Leader>) {
     Sweeper::of(leader).delete_strays(u64::MAX).await.unwrap();
 }
 
@@ -126,46 +125,6 @@ async fn a_copy_of_the_store_from_just_before_a_result_is_noticed() {
     stores.restore(&stores.lead(work).await).await;
     stores.lead(delete_strays).await;
     assert_eq!(stores.results().len(), 1);
-}
-
-#[tokio::test]
-async fn a_search_goes_on_from_its_latest_snapshot_and_from_no_earlier_one() {
-    let stores = Stores::new();
-    let begin = async |leader: &Arc<Leader>| {
-        add_first_job(leader, SEARCH).await;
-        Searches::of(leader).save(BATCH).await.unwrap();
-    };
-    stores.lead(begin).await;
-    let cold = stores.backup().await;
-    let folder = stores.path("v1/batches").read_dir().unwrap().next().unwrap().unwrap().path();
-    let early_spare = fs::read(folder.join("spare.sealed")).unwrap();
-    let go_on = async |leader: &Arc<Leader>| {
-        Searches::of(leader).save(BATCH).await.unwrap();
-        let record: Value = leader.store().get(&format!("batch/{BATCH}")).await.unwrap().unwrap();
-        let folder = leader.farm().batches[BATCH].folder(BATCH);
-        stores.path(&format!("v1/batches/{folder}/{}", record["snapshot"].as_str().unwrap()))
-    };
-    let latest = stores.lead(go_on).await;
-    fs::rename(&latest, stores.path("away")).unwrap();
-    // A slow copy has only the spare.
-    assert!(!stores.lead(async |leader| leader.farm().batches[BATCH].is_stranded()).await);
-    fs::write(latest.with_file_name("spare.sealed"), early_spare).unwrap();
-    assert!(stores.lead(async |leader| leader.farm().batches[BATCH].is_stranded()).await);
-    fs::rename(stores.path("away"), latest).unwrap();
-
-    let find = async |leader: &Arc<Leader>| {
-        let (id, slot) = (ClusterId::random(), leader.farm().queue_mut(BATCH).unwrap().open_next().unwrap());
-        leader.farm().queue_mut(BATCH).unwrap().open_mut(slot).unwrap().replicas.push(Replica::heading_for(id, 1));
-        add(leader, id, Origin::Batch { batch: BATCH.to_owned(), slot }).await;
-        end(leader, id).await;
-        Searches::of(leader).save(BATCH).await.unwrap();
-        id
-    };
-    let found = stores.lead(find).await;
-    let runs =
-        async |leader: &Arc<Leader>| Searches::of(leader).status(BATCH).await.map(|it| Vec::from_iter(it.runs()));
-    stores.restore(&cold).await;
-    assert_eq!(stores.lead(runs).await, Ok(vec![found]));
 }
 
 #[tokio::test]
@@ -280,4 +239,36 @@ async fn a_farm_that_can_only_be_read_does_not_guess_the_state_of_a_live_cluster
     let reader = Leader::load(stores.controller.clone(), journal).await.unwrap();
     let states: Vec<_> = Inspector::of(&reader).list().map(|cluster| cluster.unwrap().state).collect().await;
     assert_eq!(states, [lockstep_api::ClusterState::Unreadable]);
+}
+
+#[tokio::test]
+async fn nothing_is_stored_in_an_empty_folder_that_stands_in_for_the_farms() {
+    let (stores, mut elsewhere) = (Stores::new(), Stores::new());
+    stores.lead(add_trunk).await;
+    Arc::get_mut(&mut elsewhere.controller).unwrap().config.store = stores.controller.config.store.as_of(None);
+    let is_refused = async |leader: &Arc<Leader>| {
+        leader.outdate_copies().await;
+        leader.objects().put_value(&"new").await.is_err_and(|error| error.message.contains("make the empty file"))
+    };
+    assert!(elsewhere.lead(is_refused).await);
+    fs::rename(stores.path("v1"), stores.path("away")).unwrap();
+    assert!(stores.lead(is_refused).await && !stores.path("v1").exists());
+    fs::rename(stores.path("away"), stores.path("v1")).unwrap();
+    assert!(!stores.lead(is_refused).await);
+}
+
+#[tokio::test]
+async fn a_large_submission_is_read_while_the_leader_does_other_work() {
+    static READER: std::sync::OnceLock<std::thread::ThreadId> = std::sync::OnceLock::new();
+    struct Witness;
+    impl<'de> serde::Deserialize<'de> for Witness {
+        fn deserialize<D: serde::Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+            READER.set(std::thread::current().id()).unwrap();
+            <()>::deserialize(from).map(|()| Self)
+        }
+    }
+    let stores = Stores::new();
+    let objects = &stores.controller.config.objects;
+    objects.value::<Witness>(&objects.put_value(&()).await.unwrap()).await.unwrap();
+    assert_ne!(READER.get().unwrap(), &std::thread::current().id());
 }

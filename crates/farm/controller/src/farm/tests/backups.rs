@@ -1,0 +1,158 @@
+//! Stores and objects that are put back from copies.
+
+use super::{
+    storage::{SEARCH, delete_strays},
+    *,
+};
+use lockstep_api::SearchStatus;
+use lockstep_episode::{Action, Fault};
+use std::{fs, path::PathBuf};
+
+impl Stores {
+    /// The search's snapshots, and its spares by their terms.
+    fn snapshots(&self) -> (Vec<PathBuf>, Vec<PathBuf>) {
+        let folder = self.path("v1/batches").read_dir().unwrap().next().unwrap().unwrap().path();
+        let paths = BTreeSet::from_iter(folder.read_dir().unwrap().map(|file| file.unwrap().path()));
+        paths.into_iter().partition(|path| path.extension().is_none())
+    }
+
+    /// Leaves what a copy gets if each snapshot goes between its listing and its reading.
+    fn keep_only_spares(&self) -> Vec<PathBuf> {
+        let (snapshots, spares) = self.snapshots();
+        snapshots.iter().for_each(|path| fs::remove_file(path).unwrap());
+        spares
+    }
+
+    /// Begins a search, and has it find a failure in a later term. It gives the store from between the two.
+    async fn search_and_find(&self, ends: bool) -> (Vec<Write>, ClusterId) {
+        let begin = async |leader: &Arc<Leader>| {
+            // So that there is something to shrink.
+            let faults = vec![Fault { at_ns: 5_000_000_000, action: Action::Heal, optional: false }];
+            add_job_of(leader, Episode { faults, ..episode() }, SEARCH).await;
+            Searches::of(leader).save(BATCH).await.unwrap();
+        };
+        self.lead(begin).await;
+        let cold = self.backup().await;
+        let find = async |leader: &Arc<Leader>| {
+            let id = fail_next_job(leader).await;
+            if ends {
+                tokio::join!(biased; Batches::of(leader).cancel(BATCH), Searches::of(leader).save(BATCH)).0.unwrap();
+            }
+            Searches::of(leader).save(BATCH).await.unwrap();
+            assert_eq!(leader.farm().batches[BATCH].queue.is_none(), ends);
+            id
+        };
+        (cold, self.lead(find).await)
+    }
+}
+
+async fn fail_next_job(leader: &Arc<Leader>) -> ClusterId {
+    let (id, slot) = (ClusterId::random(), leader.farm().queue_mut(BATCH).unwrap().open_next().unwrap());
+    leader.farm().queue_mut(BATCH).unwrap().open_mut(slot).unwrap().replicas.push(Replica::heading_for(id, 1));
+    add(leader, id, Origin::Batch { batch: BATCH.to_owned(), slot }).await;
+    end(leader, id).await;
+    id
+}
+
+/// `None` if the search cannot go on.
+async fn findings(leader: &Arc<Leader>) -> Option<Vec<ClusterId>> {
+    let status: SearchStatus = Searches::of(leader).status(BATCH).await.ok()?;
+    (!leader.farm().batches[BATCH].is_stranded()).then(|| status.runs().collect())
+}
+
+#[tokio::test]
+async fn a_search_goes_on_from_its_latest_snapshot_and_from_no_earlier_one() {
+    for (is_cold, has_snapshots) in itertools::iproduct!([false, true], [false, true]) {
+        let stores = Stores::new();
+        let (cold, found) = stores.search_and_find(false).await;
+        if is_cold {
+            stores.restore(&cold).await;
+        }
+        if !has_snapshots {
+            stores.keep_only_spares();
+        }
+        assert_eq!(stores.lead(findings).await, Some(vec![found]));
+    }
+}
+
+#[tokio::test]
+async fn a_spare_that_is_damaged_or_early_stands_in_for_no_snapshot() {
+    let stores = Stores::new();
+    let (_, found) = stores.search_and_find(false).await;
+    let (snapshots, spares) = stores.snapshots();
+    let (last, whole) = (&spares[1], fs::read_to_string(&spares[1]).unwrap());
+    fs::write(last, whole.replacen("\"count\":1", "\"count\":2", 1)).unwrap();
+    assert_eq!(stores.lead(findings).await, Some(vec![found]));
+
+    let has_finding = |path: &&PathBuf| fs::read_to_string(path).unwrap().contains(&found.to_string());
+    fs::remove_file(snapshots.iter().find(has_finding).unwrap()).unwrap();
+    assert_eq!(stores.lead(findings).await, None);
+    fs::remove_file(last).unwrap();
+    assert_eq!(stores.lead(findings).await, None);
+    fs::write(last, whole).unwrap();
+    assert_eq!(stores.lead(findings).await, Some(vec![found]));
+}
+
+#[tokio::test]
+async fn a_deposed_leader_does_not_set_the_spare_back() {
+    let stores = Stores::new();
+    let (_, found) = stores.search_and_find(false).await;
+    let early = fs::read(&stores.snapshots().1[0]).unwrap();
+    let early = early[..early.len() - 2 * blake3::OUT_LEN].to_vec();
+    let folder = stores.lead(async |leader| leader.farm().batches[BATCH].folder(BATCH)).await;
+    stores.controller.config.objects.put_snapshot(&folder, 1, early).await.unwrap();
+    stores.keep_only_spares();
+    assert_eq!(stores.lead(findings).await, Some(vec![found]));
+}
+
+#[tokio::test]
+async fn a_finding_whose_results_a_copy_lacks_is_run_again() {
+    for (has_ended, lacks) in itertools::iproduct!([false, true], ["", "output", "record", "status"]) {
+        let stores = Stores::new();
+        let (cold, found) = stores.search_and_find(has_ended).await;
+        stores.restore(&cold).await;
+        stores.keep_only_spares();
+        for file in stores.path(&format!("v1/results/{found}")).read_dir().unwrap().map(Result::unwrap) {
+            if file.file_name().to_str().unwrap().starts_with(lacks) {
+                fs::remove_file(file.path()).unwrap();
+            }
+        }
+        // The first leader gets only as far as a snapshot.
+        stores.lead(async |leader| Searches::of(leader).save(BATCH).await.unwrap()).await;
+        let recover = async |leader: &Arc<Leader>| {
+            let again = fail_next_job(leader).await;
+            Searches::of(leader).save(BATCH).await.unwrap();
+            assert_eq!(findings(leader).await, Some(vec![again]));
+            assert!(Searches::of(leader).kept_runs(BATCH).await.unwrap().contains(&again));
+            assert_eq!(Searches::of(leader).status(BATCH).await.unwrap().findings[0].count, 1);
+            assert_eq!(leader.farm().batches[BATCH].queue.is_none(), has_ended);
+        };
+        stores.lead(recover).await;
+    }
+}
+
+#[tokio::test]
+async fn a_copy_of_the_store_is_noticed_once_a_caller_has_read_a_result_that_it_lacks() {
+    for kind in ["verdict", "finding", "cluster"] {
+        let stores = Stores::new();
+        let work = async |leader: &Arc<Leader>| {
+            let first = add_first_job(leader, SEARCH.filter(|_| kind == "finding")).await;
+            let mut backup = stores.backup().await;
+            backup.retain(|put| !matches!(put, Write::Put(key, _) if key.starts_with("cluster/")));
+            end(leader, first).await;
+            match kind {
+                "verdict" => drop(clusters_of_verdicts(leader).await),
+                "finding" => Searches::of(leader).save(BATCH).await.unwrap(),
+                _ => end(leader, add_callers(leader).await).await,
+            }
+            backup
+        };
+        let backup = stores.lead(work).await;
+        let results = stores.results();
+        stores.restore(&backup).await;
+        let _ = fs::remove_dir_all(stores.path("v1/batches"));
+        stores.postdate_results(Duration::ZERO);
+        stores.lead(delete_strays).await;
+        assert_eq!(stores.results(), results, "{kind}");
+    }
+}
