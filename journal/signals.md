@@ -1,5 +1,7 @@
 # Signals must not move deadlines
 
+*Stops and restarts are replaced by [Linux's own rule](bugs/stopped-thread-stays-in-its-call.md).*
+
 No guest timer may fire late in jump mode. Linux ends a wait for any signal that needs attention, even one that turns out to
 do nothing, and then restarts the call. To keep the deadline it saves a restart block for each kind of timed wait. Any kind
 that is missed sleeps its whole length again.

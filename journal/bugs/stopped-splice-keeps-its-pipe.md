@@ -12,5 +12,4 @@ and what it does not write in the end is put back.
 
 **Cost.** None that is known. Speed was not measured.
 
-**Left.** On Linux another reader would get those bytes during the stop. Here it gets only later ones, so none is lost or doubled, but they
-may come out of order.
+**Replaced.** That gave other readers later bytes first. Now [the thread leaves its call](stopped-thread-stays-in-its-call.md).

@@ -68,7 +68,7 @@ static void a_stopped_splice_lets_go_of_its_pipe_and_loses_nothing(void) {
     OK(kill(splicer, SIGKILL));
     EQ(wait_status(splicer), SIGKILL);
     EQ(read(ends[0], data + 1, 9), 1);
-    CHECK(!memcmp(data, "ab", 2) || !memcmp(data, "ba", 2));
+    CHECK(!memcmp(data, "ab", 2));
 }
 
 static void a_splice_that_must_not_block_does_not_wait_for_a_unix_socket(void) {

@@ -39,8 +39,22 @@ static void only_the_leader_is_hung_up_on_until_it_exits(void) {
     CHECK(read(news[0], &letter, 1) == 1 && letter == 'l');
 }
 
+static void a_hang_up_fails_only_the_read_that_it_cuts_short(void) {
+    int master, slave;
+    char letter;
+    OK(openpty(&master, &slave, NULL, NULL, NULL));
+    pid_t reader = CHILD(OK(close(master)); FAILS(read(slave, &letter, 1), EIO); EQ(read(slave, &letter, 1), 0));
+    await_sleep(reader);
+    OK(close(master));
+    EQ(wait_status(reader), 0);
+    FAILS(write(slave, "", 0), EIO);
+    FAILS(tcgetpgrp(slave), EIO);
+    FAILS(tcsetpgrp(slave, getpgrp()), ENOTTY);
+}
+
 int main(void) {
     alarm(100);
     RUN(typing_runs_ahead_of_the_reader);
+    RUN(a_hang_up_fails_only_the_read_that_it_cuts_short);
     RUN(only_the_leader_is_hung_up_on_until_it_exits);
 }

@@ -1,5 +1,6 @@
 // The tree of control groups: its folders, settings and members, the limit on tasks, freezing, and namespaces.
 #include "cgroups.h"
+#include <sys/epoll.h>
 #include <linux/magic.h>
 #include <linux/sched.h>
 #include <sys/mman.h>
@@ -136,6 +137,29 @@ static void freezing(void) {
     EQ(wait_status(member), 5 << 8);
 }
 
+static void a_freeze_takes_threads_out_of_their_calls(void) {
+    int ends[2];
+    pid_t waiters[2];
+    struct epoll_event event = {EPOLLIN | EPOLLEXCLUSIVE};
+    OK(pipe(ends)), OK(mkdir("icy", 0755)), OK(mkdir("mild", 0755));
+    for (int is_mild = 0; is_mild < 2; is_mild++) {
+        await_sleep(waiters[is_mild] = CHILD_IN(is_mild ? "mild" : "icy", {
+            int epoll = OK(epoll_create1(0));
+            OK(epoll_ctl(epoll, EPOLL_CTL_ADD, ends[0], &event));
+            if (is_mild) EQ(epoll_wait(epoll, &event, 1, 100000), 1);
+            else FAILS(epoll_wait(epoll, &event, 1, 100000), EINTR);
+        }));
+    }
+    struct pollfd events = {OK(open("icy/cgroup.events", O_RDONLY)), POLLPRI};
+    char text[64] = "";
+    PUT("icy/cgroup.freeze", "1");
+    while (OK(pread(events.fd, text, sizeof text - 1, 0)), !strstr(text, "frozen 1")) EQ(poll(&events, 1, 10000), 1);
+    EQ(write(ends[1], "x", 1), 1);
+    EQ(wait_status(waiters[1]), 0);
+    PUT("icy/cgroup.freeze", "0");
+    EQ(wait_status(waiters[0]), 0);
+}
+
 static void a_namespace_has_its_own_root(void) {
     OK(mkdir("pod", 0755)), OK(mkdir("pod/inner", 0755));
     join("pod");
@@ -157,5 +181,6 @@ int main(void) {
     RUN(membership);
     RUN_APART(tasks_are_limited);
     RUN(freezing);
+    RUN(a_freeze_takes_threads_out_of_their_calls);
     RUN_APART(a_namespace_has_its_own_root);
 }

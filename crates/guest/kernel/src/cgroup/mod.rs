@@ -47,6 +47,8 @@ pub struct Cgroup {
     /// How many processes here and below have not ended.
     population: Cell<usize>,
     wants_frozen: Cell<bool>,
+    /// What was last announced of that.
+    had_frozen: Cell<bool>,
     /// Announces that it was frozen, thawed, emptied or populated.
     pub changes: Rc<Changes>,
     pub cpu: cpu::Share,
@@ -266,10 +268,12 @@ impl Cgroup {
         if let Some(old) = old {
             old.members.borrow_mut().remove(&process.pid);
             old.count_population(-1);
+            old.review_freeze();
         }
         self.members.borrow_mut().insert(process.pid, Rc::downgrade(process));
         self.doubt_memory();
         update_holds(process);
+        self.review_freeze();
     }
 
     pub fn note_ended(&self) {
@@ -297,16 +301,33 @@ impl Cgroup {
         self.ancestry().any(Self::wants_frozen)
     }
 
-    pub fn set_frozen(self: &Rc<Self>, frozen: bool) {
-        let before: Vec<_> = self.subtree().into_iter().map(|group| (group.is_frozen(), group)).collect();
-        self.wants_frozen.set(frozen);
-        before.iter().filter(|(was, group)| *was != group.is_frozen()).for_each(|(_, group)| group.changes.announce());
-        self.update_all_holds();
+    /// Whether it is frozen, and all its threads have halted.
+    pub fn has_frozen(self: &Rc<Self>) -> bool {
+        self.is_frozen() && !self.all_living().iter().any(|process| process.has_leaving_threads())
     }
 
-    /// Whether its threads must stay off the CPU.
-    pub fn holds_threads(&self) -> bool {
-        self.ancestry().any(|group| group.wants_frozen() || group.cpu.is_throttled())
+    pub fn set_frozen(self: &Rc<Self>, frozen: bool) {
+        let groups = self.subtree();
+        groups.iter().for_each(|group| group.had_frozen.set(group.has_frozen()));
+        self.wants_frozen.set(frozen);
+        self.update_all_holds();
+        groups.iter().for_each(Self::announce_freeze);
+    }
+
+    /// Call it when a process has halted, come or gone.
+    pub fn review_freeze(self: &Rc<Self>) {
+        core::iter::successors(Some(self), |group| group.parent.as_ref()).for_each(Self::announce_freeze);
+    }
+
+    fn announce_freeze(self: &Rc<Self>) {
+        let has_frozen = self.has_frozen();
+        if self.had_frozen.replace(has_frozen) != has_frozen {
+            self.changes.announce();
+        }
+    }
+
+    pub fn is_throttled(&self) -> bool {
+        self.ancestry().any(|group| group.cpu.is_throttled())
     }
 
     fn update_all_holds(self: &Rc<Self>) {

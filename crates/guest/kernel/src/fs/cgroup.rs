@@ -101,7 +101,7 @@ const PIDS: Controllers = Controllers::PIDS;
 static CONTROLS: &[Control] = &[
     Control::new("cgroup.controllers", CORE, |group| names(group.controllers())).also_in_root(),
     Control::new("cgroup.events", CORE, |group| {
-        table([("populated", group.is_populated().into()), ("frozen", group.is_frozen().into())])
+        table([("populated", group.is_populated().into()), ("frozen", group.has_frozen().into())])
     })
     .announced_by(|group| &group.changes),
     Control::new("cgroup.freeze", CORE, |group| line(u8::from(group.wants_frozen())))

@@ -24,7 +24,7 @@ fn futex(thread: &Thread, word: Ptr<u32>, op: u32, value: u32, fourth: usize, ot
     let deadline = || -> Result<Deadline> {
         let Some(timeout) = Ptr::<Timespec>::new(fourth).read_optional()? else { return Ok(Deadline::NEVER) };
         Ok(match command {
-            FUTEX_WAIT => Deadline::At(deadline_after(timeout.to_ns()?)),
+            FUTEX_WAIT => Deadline::At(thread.first_deadline_ns(deadline_after(timeout.to_ns()?))),
             _ if is_realtime || command == FUTEX_LOCK_PI => Deadline::on(Clock::Real, timeout.to_ns()?),
             _ => Deadline::on(Clock::Monotonic, timeout.to_ns()?),
         })

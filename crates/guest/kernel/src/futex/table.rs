@@ -90,7 +90,7 @@ pub(super) fn wait(thread: &Thread, keys: &[Key], bitset: u32, deadline: Deadlin
     outcome
 }
 
-/// Returns how many it woke. A stopped or dying waiter cannot use a wake-up, so it does not count.
+/// Returns how many it woke. A halting or dying waiter cannot use a wake-up, so it does not count.
 pub(super) fn wake(key: Key, bitset: u32, most: usize) -> usize {
     let (mut bucket, mut at, mut count) = (key.bucket().borrow_mut(), 0, 0);
     // It looks no further than it must, since thousands may wait on one word.
@@ -102,7 +102,7 @@ pub(super) fn wake(key: Key, bitset: u32, most: usize) -> usize {
         if thread.futex.woken_by.get().is_none() {
             thread.futex.woken_by.set(Some(index));
             thread.task.wake();
-            count += usize::from(!thread.task.is_held() && !thread.is_ending());
+            count += usize::from(!thread.is_leaving_call() && !thread.is_ending());
         }
     }
     count
@@ -111,7 +111,7 @@ pub(super) fn wake(key: Key, bitset: u32, most: usize) -> usize {
 /// The oldest that is still in its wait.
 pub(super) fn first_waiter(key: Key) -> Option<Rc<Thread>> {
     let bucket = key.bucket().borrow();
-    bucket.iter().find(|waiter| waiter.key == key && !waiter.thread.is_called_away()).map(|it| it.thread.clone())
+    bucket.iter().find(|waiter| waiter.key == key && !waiter.thread.task.is_interrupted()).map(|it| it.thread.clone())
 }
 
 pub(super) fn requeue(from: Key, to: Key, most: usize) -> usize {

@@ -88,9 +88,9 @@ impl Watcher for Item {
         }
     }
 
-    /// An exclusive item does if it would wake a waiter that can run.
+    /// An exclusive item does if it would wake a waiter.
     fn claims_event(&self) -> bool {
-        let is_asleep = |epoll: Rc<Epoll>| epoll.sleepers.borrow().iter().any(|it| it.is_blocked() && !it.is_held());
+        let is_asleep = |epoll: Rc<Epoll>| epoll.sleepers.borrow().iter().any(|it| it.is_blocked());
         self.interest.get() & EPOLLEXCLUSIVE != 0 && self.epoll.upgrade().is_some_and(is_asleep)
     }
 }
@@ -243,7 +243,7 @@ fn wait(thread: &Thread, fd: i32, to: Ptr<Event>, most: i32, timeout_ns: u64) ->
         (Err(Errno::EAGAIN), 1..) => {
             let deadline_ns = if timeout_ns == NEVER { NEVER } else { time::deadline_after(timeout_ns) };
             epoll.sleepers.borrow_mut().push(thread.task.clone());
-            let outcome = signal::retry_until_stopped(thread, (&epoll.queue, Events::IN), deadline_ns, collect);
+            let outcome = epoll.queue.retry(Events::IN, deadline_ns, collect);
             epoll.sleepers.borrow_mut().retain(|task| !Rc::ptr_eq(task, &thread.task));
             outcome
         }

@@ -3,7 +3,6 @@
 use crate::{
     file::{File, OpenFile, Stat, new_inode_number, no_offset},
     prelude::*,
-    process,
     sched::{Events, NEVER, WaitQueue, surcharge},
     signal,
     system::Buffered,
@@ -42,20 +41,8 @@ pub struct Pipe {
     queue: WaitQueue,
 }
 
-/// A splice's hold on one side of a pipe.
-struct Hold {
-    thread: Rc<Thread>,
-    /// How many of the first bytes it is writing.
-    offered_bytes: usize,
-}
-
 /// Those who wait for a splice to let go of any pipe, which is rare.
 static TURNS: Global<LazyCell<WaitQueue>> = Global::new(LazyCell::new(WaitQueue::default));
-
-/// A splice has ended, or its thread may have been stopped.
-pub fn review_holds() {
-    TURNS.notify(Events::IN);
-}
 
 struct Page {
     /// Its unread bytes.
@@ -78,7 +65,19 @@ struct Side {
     open: Cell<usize>,
     /// Those that have closed again too, so that a waiting `open` cannot miss a short visit.
     ever: Cell<u64>,
-    hold: RefCell<Option<Hold>>,
+    /// A splice keeps all others from it.
+    is_held: Cell<bool>,
+}
+
+impl Side {
+    /// Keeps all others from it, during a step that may block.
+    fn hold<T>(&self, step: impl FnOnce() -> T) -> T {
+        self.is_held.set(true);
+        let outcome = step();
+        self.is_held.set(false);
+        TURNS.notify(Events::IN);
+        outcome
+    }
 }
 
 impl Default for Pipe {
@@ -145,46 +144,15 @@ impl Pipe {
         (self.capacity() / PAGE).saturating_sub(self.pages.borrow().len())
     }
 
-    /// Whether a splice keeps others from a side. One that is stopped or frozen does not, since on Linux it would have
-    /// left its call. The bytes that it may yet write go with it.
-    fn is_held(&self, side: &Side) -> bool {
-        let is_stopped = |hold: &mut Hold| hold.thread.task.is_held() && hold.thread.is_called_away();
-        let broken = side.hold.borrow_mut().take_if(is_stopped);
-        broken.inspect(|hold| self.consume(hold.offered_bytes));
-        side.hold.borrow().is_some()
-    }
-
     /// Repeats an attempt at a moment when no splice holds this side. As on Linux, even a non-blocking call waits for that.
     fn retry(&self, side: &Side, interest: Events, deadline_ns: u64, attempt: impl Fn() -> Result) -> Result {
         loop {
-            TURNS.retry(Events::IN, NEVER, || if self.is_held(side) { Err(Errno::EAGAIN) } else { Ok(()) })?;
-            let unless_held = || (!self.is_held(side)).then(&attempt).transpose();
+            TURNS.retry(Events::IN, NEVER, || if side.is_held.get() { Err(Errno::EAGAIN) } else { Ok(()) })?;
+            let unless_held = || (!side.is_held.get()).then(&attempt).transpose();
             if let Some(count) = self.queue.retry(interest, deadline_ns, unless_held)? {
                 return Ok(count);
             }
         }
-    }
-
-    /// Keeps all others from one side, during a step that may block. It also says whether the hold lasted.
-    fn hold<T>(&self, side: &Side, offered_bytes: usize, step: impl FnOnce() -> T) -> (T, bool) {
-        let thread = process::current();
-        side.hold.replace(Some(Hold { thread: thread.clone(), offered_bytes }));
-        let outcome = step();
-        let has_lasted = side.hold.borrow_mut().take_if(|hold| Rc::ptr_eq(&hold.thread, &thread)).is_some();
-        review_holds();
-        (outcome, has_lasted)
-    }
-
-    /// Gives back bytes that a stopped splice took along, and then did not write.
-    fn put_back(&self, bytes: &[u8]) {
-        // They go behind those that another splice is writing.
-        let at = self.readers.hold.borrow().as_ref().map_or(0, |hold| hold.offered_bytes);
-        let mut all = self.bytes.borrow_mut();
-        let later = all.split_off(at);
-        all.extend(bytes.iter().copied().chain(later));
-        drop(all);
-        bytes.chunks(PAGE).rev().for_each(|part| self.pages.borrow_mut().push_front(Page::spliced(part)));
-        self.push(&[], []);
     }
 
     /// Waits for data. Gives how much there is, which is zero at the end.
@@ -238,7 +206,7 @@ impl Pipe {
     /// Waits for room, and adds what `source` gives when it is told how much there is.
     pub(super) fn fill(&self, deadline_ns: u64, source: impl FnOnce(usize) -> Result<Vec<u8>>) -> Result {
         let room = self.await_pages(1, deadline_ns)? * PAGE;
-        let bytes = self.hold(&self.writers, 0, || source(room)).0?;
+        let bytes = self.writers.hold(|| source(room))?;
         self.push(&bytes, bytes.chunks(PAGE).map(Page::spliced));
         Ok(bytes.len())
     }
@@ -248,15 +216,7 @@ impl Pipe {
         if self.await_data(deadline_ns)? == 0 {
             return Ok(0);
         }
-        let bytes = self.peek(most);
-        let (outcome, has_lasted) = self.hold(&self.readers, bytes.len(), || sink(&bytes));
-        let taken = outcome.unwrap_or(0);
-        if has_lasted {
-            self.consume(taken)
-        } else {
-            self.put_back(&bytes[taken..])
-        }
-        outcome
+        self.readers.hold(|| sink(&self.peek(most))).inspect(|&taken| self.consume(taken))
     }
 
     /// Copies its first pages to another pipe, and stays as it was.
@@ -264,7 +224,7 @@ impl Pipe {
         while self.await_data(deadline_ns)? > 0 {
             let free = to.await_pages(1, deadline_ns)?;
             // Another reader may have come during the wait for room.
-            if !self.is_held(&self.readers) && self.len() > 0 {
+            if !self.readers.is_held.get() && self.len() > 0 {
                 let mut left = most;
                 let clip = |page: &Page| {
                     let len = Some(page.len.min(left)).filter(|&len| len > 0)?;

@@ -3,7 +3,7 @@
 use crate::{
     file::FdTable,
     prelude::*,
-    process::{self, Process},
+    process,
     sched::{self, Events, NEVER, Woken, clock},
     signal,
     time::{self, Timespec, Timeval},
@@ -35,14 +35,8 @@ pub(super) fn milliseconds(timeout_ms: i32) -> u64 {
 }
 
 /// Fills in `ready` once some watch has events that `counts` gives for it, and says how many have.
-/// `timeout_ns` becomes the time that was left. It stands still while the process `paused_with` is stopped.
-fn wait(
-    files: &FdTable,
-    watches: &mut [Watch],
-    timeout_ns: &mut u64,
-    paused_with: Option<&Process>,
-    counts: impl Fn(u32) -> u32,
-) -> Result {
+/// `timeout_ns` becomes the time that was left.
+fn wait(files: &FdTable, watches: &mut [Watch], timeout_ns: &mut u64, counts: impl Fn(u32) -> u32) -> Result {
     let check = |watches: &mut [Watch]| {
         let mut count = 0;
         for watch in watches {
@@ -59,10 +53,7 @@ fn wait(
         (0, 1..) => {}
         _ => return Ok(count),
     }
-    let first_deadline_ns = if *timeout_ns == NEVER { NEVER } else { time::deadline_after(*timeout_ns) };
-    let stopped_ns = || paused_with.map_or(0, |process| process.signals.stopped_ns.get());
-    let stopped_before_ns = stopped_ns();
-    let deadline_ns = || first_deadline_ns.saturating_add(stopped_ns() - stopped_before_ns);
+    let deadline_ns = if *timeout_ns == NEVER { NEVER } else { time::deadline_after(*timeout_ns) };
     // As on Linux, a file stays open while it is waited on.
     let subscribe = |watch: &Watch| {
         let open = files.get(watch.fd).ok()?;
@@ -70,15 +61,14 @@ fn wait(
     };
     let _subscriptions: SmallVec<[_; 4]> = watches.iter().filter_map(subscribe).collect();
     let outcome = loop {
-        match (sched::block(deadline_ns()), check(watches)) {
-            (Woken::TimedOut, 0) if deadline_ns() > clock::now() => {}
+        match (sched::block(deadline_ns), check(watches)) {
             (Woken::Notified, 0) => {}
             (Woken::Interrupted, 0) => break Err(Errno::ERESTARTNOHAND),
             (_, count) => break Ok(count),
         }
     };
-    if deadline_ns() != NEVER {
-        *timeout_ns = deadline_ns().saturating_sub(clock::now());
+    if deadline_ns != NEVER {
+        *timeout_ns = deadline_ns.saturating_sub(clock::now());
     }
     outcome
 }
@@ -88,27 +78,23 @@ fn with_timespec(timeout: Ptr<Timespec>, wait: impl FnOnce(&mut u64) -> Result) 
     let given_ns = timeout.read_timeout_ns()?;
     let mut left_ns = given_ns;
     let outcome = wait(&mut left_ns);
-    if left_ns != given_ns && !process::current().process.options.has_sticky_timeouts() {
-        // Linux too lets a timeout in read-only memory pass.
-        let _ = timeout.write(&Timespec::from_ns(left_ns));
-    }
-    outcome
+    if left_ns == given_ns { outcome } else { write_back(outcome, || timeout.write(&Timespec::from_ns(left_ns))) }
 }
 
-fn poll_list(
-    thread: &Thread,
-    list: Ptr<Watch>,
-    len: u32,
-    timeout_ns: &mut u64,
-    paused_with: Option<&Process>,
-) -> Result {
+/// As on Linux, a call whose timeout cannot be updated is not restarted, and fails for nothing else.
+fn write_back(outcome: Result, write: impl FnOnce() -> Result<()>) -> Result {
+    let is_written = !process::current().process.options.has_sticky_timeouts() && write().is_ok();
+    if !is_written && outcome == Err(Errno::ERESTARTNOHAND) { Err(Errno::EINTR) } else { outcome }
+}
+
+fn poll_list(thread: &Thread, list: Ptr<Watch>, len: u32, timeout_ns: &mut u64) -> Result {
     let files = thread.files();
     if len as usize > files.limit.get() {
         return Err(Errno::EINVAL);
     }
     let mut watches: Watches = smallvec![Watch::new_zeroed(); len as usize];
     list.read_slice(&mut watches)?;
-    let outcome = wait(&files, &mut watches, timeout_ns, paused_with, |events| events | POLLERR | POLLHUP);
+    let outcome = wait(&files, &mut watches, timeout_ns, |events| events | POLLERR | POLLHUP);
     // Only `ready` is written, since another thread may have changed the rest meanwhile.
     for (index, watch) in watches.iter().enumerate() {
         list.at(index).cast::<u16>().at(3).write(&watch.ready)?;
@@ -118,12 +104,17 @@ fn poll_list(
 
 /// Linux restarts this one after a stop with its first deadline, and the others with the time that was left.
 fn poll(thread: &Thread, list: Ptr<Watch>, len: u32, timeout_ms: i32) -> Result {
-    poll_list(thread, list, len, &mut milliseconds(timeout_ms), None)
+    let mut timeout_ns = milliseconds(timeout_ms);
+    if timeout_ms > 0 {
+        let now_ns = clock::now();
+        timeout_ns = thread.first_deadline_ns(now_ns + timeout_ns).saturating_sub(now_ns);
+    }
+    poll_list(thread, list, len, &mut timeout_ns)
 }
 
 fn ppoll(thread: &Thread, list: Ptr<Watch>, len: u32, timeout: Ptr<Timespec>, mask: Addr, size: usize) -> Result {
     with_timespec(timeout, |timeout_ns| {
-        signal::with_mask(mask.cast(), size, || poll_list(thread, list, len, timeout_ns, Some(&thread.process)))
+        signal::with_mask(mask.cast(), size, || poll_list(thread, list, len, timeout_ns))
     })
 }
 
@@ -149,7 +140,7 @@ fn select_sets(thread: &Thread, fd_limit: i32, sets: [Ptr<u64>; 3], timeout_ns: 
         }
     }
     let counts = |events| SETS.iter().filter(|set| events & set.0 != 0).fold(0, |all, set| all | set.0 | set.1);
-    wait(&files, &mut watches, timeout_ns, Some(&thread.process), counts)?;
+    wait(&files, &mut watches, timeout_ns, counts)?;
 
     let mut count = 0;
     for (set, (event, others)) in sets.into_iter().zip(SETS).filter(|(set, _)| !set.is_null()) {
@@ -180,10 +171,7 @@ fn select(
     let given_ns = timeout.read_optional()?.map(carried).map_or(Ok(NEVER), Timeval::to_ns)?;
     let mut left_ns = given_ns;
     let outcome = select_sets(thread, fd_limit, [read, write, except], &mut left_ns);
-    if left_ns != given_ns && !thread.process.options.has_sticky_timeouts() {
-        let _ = timeout.write(&Timeval::from_ns(left_ns));
-    }
-    outcome
+    if left_ns == given_ns { outcome } else { write_back(outcome, || timeout.write(&Timeval::from_ns(left_ns))) }
 }
 
 fn pselect(

@@ -45,7 +45,7 @@ impl<Request, Answer> Line<Request, Answer> {
     pub fn serve(&self, attempt: impl Fn(&Thread, &Request) -> Option<Result<Answer>>) -> bool {
         let mut waiters = self.0.borrow_mut();
         let answer_to = |(index, waiter): (usize, &Rc<Waiter<Request, Answer>>)| {
-            if waiter.has_slept.get() && waiter.thread.is_called_away() {
+            if waiter.has_slept.get() && waiter.thread.task.is_interrupted() {
                 // It looks for itself once it is back.
                 waiter.thread.task.wake();
                 return None;
@@ -60,6 +60,10 @@ impl<Request, Answer> Line<Request, Answer> {
     }
 
     pub fn count(&self, is_counted: impl Fn(&Request) -> bool) -> usize {
-        self.0.borrow().iter().filter(|waiter| !waiter.thread.is_called_away() && is_counted(&waiter.request)).count()
+        self.0
+            .borrow()
+            .iter()
+            .filter(|waiter| !waiter.thread.task.is_interrupted() && is_counted(&waiter.request))
+            .count()
     }
 }

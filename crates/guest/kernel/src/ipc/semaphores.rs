@@ -5,7 +5,7 @@ use crate::{
     ns::{IpcNamespace, Pid},
     prelude::*,
     process::Process,
-    signal,
+    sched,
     time::{self, Timespec},
 };
 
@@ -162,7 +162,7 @@ fn semtimedop(thread: &Thread, id: i32, operations: Ptr<Operation>, count: u32, 
     let alters = operations.iter().any(|operation| operation.change != 0);
     object.require(if alters { WRITE } else { READ })?;
     let request = Request { blocker: Cell::new(operations[0]), operations, alters };
-    match set.waiters.wait(request, || set.settle(), || signal::block_until_stopped(thread, deadline_ns)) {
+    match set.waiters.wait(request, || set.settle(), || sched::block(deadline_ns)) {
         Err(Errno::ETIMEDOUT) => Err(Errno::EAGAIN),
         // This call is never restarted.
         Err(Errno::ERESTARTSYS) => Err(Errno::EINTR),

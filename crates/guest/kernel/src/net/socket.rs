@@ -173,12 +173,7 @@ impl SocketFile {
 
     /// A call with a time-out is never restarted after a signal or a stop.
     fn retry<T>(&self, interest: Events, deadline_ns: u64, attempt: impl FnMut() -> Result<T>) -> Result<T> {
-        let thread = if matches!(deadline_ns, 0 | NEVER) { None } else { process::try_current() };
-        let outcome = match thread {
-            Some(thread) => signal::retry_until_stopped(&thread, (&self.common.queue, interest), deadline_ns, attempt),
-            None => self.common.queue.retry(interest, deadline_ns, attempt),
-        };
-        match outcome {
+        match self.common.queue.retry(interest, deadline_ns, attempt) {
             Err(Errno::ERESTARTSYS) if deadline_ns != NEVER => Err(Errno::EINTR),
             result => result,
         }

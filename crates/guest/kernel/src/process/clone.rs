@@ -117,6 +117,8 @@ fn start(thread: &Thread, request: Request) -> Result<u32> {
     }
     if request.has(CLONE_VFORK) {
         child.vfork_parent.replace(Some(thread.task.clone()));
+        // The child may be halted too, so this wait must not put a halt off.
+        thread.leave_call();
         while child.vfork_parent.borrow().is_some() && !thread.is_ending() {
             sched::block_uninterruptibly(NEVER);
         }

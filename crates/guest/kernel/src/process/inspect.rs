@@ -1,7 +1,7 @@
 //! Looking into other threads: enough of `ptrace` for leak checkers and stack samplers, which hold a thread, use its
 //! registers and memory, and let it go, and for a parent that watches its child's signals. No call can be traced.
 
-use super::{Process, State, Status, kill};
+use super::{Process, Status, kill};
 use crate::{
     file::OpenFile,
     machine,
@@ -27,12 +27,18 @@ pub(super) struct Tracing {
     tracer: RefCell<Weak<Process>>,
     /// The signal at which it is held.
     stop: Cell<Option<Info>>,
+    /// The thread has not halted yet.
+    is_untold: Cell<bool>,
     is_unreported: Cell<bool>,
     /// While it waits in mid-delivery: the signal to go on with, or zero.
     verdict: Cell<Option<u32>>,
 }
 
 impl Tracing {
+    pub fn is_stopped(&self) -> bool {
+        self.stop.get().is_some()
+    }
+
     /// The signal of a stop that the tracer has yet to wait for.
     pub fn take_report(&self, keeps: bool) -> Option<u32> {
         let info = self.stop.get().filter(|_| self.is_unreported.get())?;
@@ -42,21 +48,6 @@ impl Tracing {
 }
 
 impl Thread {
-    /// Keeps it off the CPU while its process is stopped, frozen or throttled, or its tracer holds it.
-    pub fn update_hold(&self) {
-        self.task.cgroup.replace(Some(self.process.cgroup()).filter(|group| !group.is_root()));
-        let is_stopped = self.tracing.stop.get().is_some() || self.process.state() == State::Stopped;
-        self.task.set_held(!self.is_ending() && (is_stopped || self.process.cgroup().holds_threads()));
-        if self.task.is_held() {
-            crate::io::pipe::review_holds();
-        }
-    }
-
-    /// Whether on Linux it would have left the call that it waits in, for a signal, a stop or its group's freeze.
-    pub fn is_called_away(&self) -> bool {
-        self.task.is_interrupted() || self.process.state() == State::Stopped || self.process.cgroup().is_frozen()
-    }
-
     pub fn require_may_inspect(&self, target: &Self) -> Result<()> {
         if target.process.pid == self.process.pid {
             return Ok(());
@@ -83,9 +74,20 @@ impl Thread {
 
     fn stop_for_tracer(&self, info: Info) {
         self.tracing.stop.set(Some(info));
-        self.tracing.is_unreported.set(true);
+        self.tracing.is_untold.set(true);
+        self.tracing.is_unreported.set(false);
         self.update_hold();
-        if let Some(tracer) = self.tracing.tracer.borrow().upgrade() {
+        self.tell_tracer();
+    }
+
+    /// Announces a stop for the tracer, once the thread has halted.
+    pub(super) fn tell_tracer(&self) {
+        if !self.is_leaving_call()
+            && self.tracing.is_untold.take()
+            && let Some(info) = self.tracing.stop.get()
+            && let Some(tracer) = self.tracing.tracer.borrow().upgrade()
+        {
+            self.tracing.is_unreported.set(true);
             let mut notice = Info::of_child(SIGCHLD, &self.process, Status::Stopped(info.signal), &tracer);
             notice.code = CLD_TRAPPED as i32;
             let _ = tracer.signals.hears_of_child(SIGCHLD, false).then(|| signal::send(&tracer, None, notice));

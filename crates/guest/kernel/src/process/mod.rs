@@ -10,6 +10,7 @@ mod credentials;
 mod exec;
 mod exit;
 mod groups;
+mod halt;
 mod ids;
 mod inspect;
 mod launch;

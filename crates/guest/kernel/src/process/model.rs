@@ -101,6 +101,7 @@ pub struct Process {
     pub(super) execed_ns: Cell<Option<u64>>,
     pub(super) program: RefCell<Option<Rc<Program>>>,
     pub(super) limits: Limits,
+    pub(super) halting: super::halt::Halting,
     pub(super) tracees: RefCell<Vec<Rc<Thread>>>,
     pub(super) ended_threads_cpu_ns: Cell<u64>,
     pub(super) children_cpu_ns: Cell<u64>,
@@ -219,6 +220,9 @@ pub struct Thread {
     pub context: RefCell<UserContext>,
     /// It will not return to its program.
     pub(super) ending: Cell<bool>,
+    pub(super) stage: Cell<super::halt::Stage>,
+    /// The end of its call's time-out, which a restart keeps.
+    pub(super) first_deadline_ns: Cell<Option<u64>>,
     pub(super) tracing: Tracing,
     pub(super) numbers: RefCell<Pid>,
     /// The task that is held until this thread execs or ends.
@@ -258,6 +262,8 @@ impl Thread {
                 futex: FutexState::default(),
                 context: from.context.into(),
                 ending: Cell::new(false),
+                stage: Cell::default(),
+                first_deadline_ns: Cell::new(None),
                 tracing: Tracing::default(),
                 numbers: numbers.clone().into(),
                 vfork_parent: RefCell::default(),

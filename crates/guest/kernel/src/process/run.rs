@@ -9,13 +9,24 @@ use crate::{
 };
 use lockstep_platform::Registers;
 
+impl Thread {
+    /// The deadline of the running call, as it was reckoned before any restart.
+    #[inline]
+    pub fn first_deadline_ns(&self, reckoned_ns: u64) -> u64 {
+        let deadline_ns = self.first_deadline_ns.get().unwrap_or(reckoned_ns);
+        self.first_deadline_ns.set(Some(deadline_ns));
+        deadline_ns
+    }
+}
+
 pub(super) fn run(thread: &Thread) {
     let traced = machine::boot().strace;
     let (task, mut unfinished) = (&thread.task, None);
     loop {
         // Signals come first, or another thread might take the one for which a call gave up its wait.
         if task.is_interrupted() || unfinished.is_some() {
-            signal::deliver(thread, unfinished.take());
+            thread.leave_call();
+            unfinished = signal::deliver(thread, unfinished);
             if thread.is_ending() {
                 return exit::end_thread(thread);
             }
@@ -24,7 +35,14 @@ pub(super) fn run(thread: &Thread) {
         if task.is_interrupted() {
             continue;
         }
-        let event = trap::run(thread);
+        // A call that no handler has ended goes on without the program running, so none can come between unseen.
+        let event = if unfinished.take().is_some() {
+            sched::preempt_point();
+            Event::Call
+        } else {
+            thread.first_deadline_ns.set(None);
+            trap::run(thread)
+        };
         if !matches!(event, Event::Reading) {
             cgroup::enforce(thread);
         }
@@ -36,7 +54,7 @@ pub(super) fn run(thread: &Thread) {
                 let arguments = [rdi, rsi, rdx, r10, r8, r9];
                 drop(context);
                 let serve = if traced { trace::dispatch } else { syscall::dispatch };
-                let value = match serve(thread, number, &arguments) {
+                let value = match thread.serve_call(|| serve(thread, number, &arguments)) {
                     Ok(value) => value as u64,
                     Err(error @ (Errno::ERESTARTSYS | Errno::ERESTARTNOINTR | Errno::ERESTARTNOHAND)) => {
                         unfinished = Some(error);

@@ -92,10 +92,12 @@ fn take_change(parent: &Process, whom: Whom, options: u32) -> Result<Change> {
         Whom::Process(pid) => id == pid,
         Whom::Group(group) => process.group() == group,
     };
+    let mut awaits_tracee = false;
     for thread in parent.tracees.borrow().iter().filter(|thread| is_named(thread.tid(), &thread.process)) {
         if let Some(signal) = thread.tracing.take_report(options & WNOWAIT != 0) {
             return Ok(Change::new(parent, thread.tid(), &thread.process, Status::Stopped(signal)));
         }
+        awaits_tracee |= thread.tracing.is_stopped() && thread.is_leaving_call();
     }
     let mut children = parent.children();
     children.retain(|child| is_named(child.pid, child));
@@ -107,7 +109,8 @@ fn take_change(parent: &Process, whom: Whom, options: u32) -> Result<Change> {
         Status::Continued => options & WCONTINUED != 0,
     };
     let changed = children.iter().find_map(|child| Some((child, child.unreported.get().filter(wanted)?)));
-    let (child, status) = changed.ok_or(if children.is_empty() { Errno::ECHILD } else { Errno::EAGAIN })?;
+    let (child, status) =
+        changed.ok_or(if children.is_empty() && !awaits_tracee { Errno::ECHILD } else { Errno::EAGAIN })?;
     let change = Change::new(parent, child.pid, child, status);
     if options & WNOWAIT == 0 {
         child.unreported.set(None);

@@ -109,7 +109,7 @@ fn sigtimedwait(
             (Some(info), _) => break to.write_optional(&info).and(Ok(info.signal)),
             (None, Woken::TimedOut) => break Err(Errno::EAGAIN),
             (None, Woken::Interrupted) => break Err(Errno::EINTR),
-            (None, Woken::Notified) => woken = send::block_until_stopped(thread, deadline_ns),
+            (None, Woken::Notified) => woken = sched::block(deadline_ns),
         }
     };
     thread.signals.awaited.take();

@@ -16,7 +16,8 @@ const SYSCALL_INSTRUCTION_BYTES: u64 = 2;
 
 /// Takes every signal that the thread does not block. `unfinished` is
 /// how its last call was interrupted, and the call's number is still in `rax`.
-pub fn deliver(thread: &Thread, mut unfinished: Option<Errno>) {
+/// It is given back if that call is to be served again.
+pub fn deliver(thread: &Thread, mut unfinished: Option<Errno>) -> Option<Errno> {
     let process = &thread.process;
     while !thread.is_ending()
         && let Some(info) = send::take(thread, !thread.signals.blocked())
@@ -44,12 +45,12 @@ pub fn deliver(thread: &Thread, mut unfinished: Option<Errno>) {
             }
         }
     }
-    if unfinished.is_some() {
-        settle_call(thread, true);
-    }
     if let Some(mask) = thread.signals.saved_mask.take() {
+        // A signal that only the old mask lets in does not end the call.
+        unfinished.take().inspect(|_| settle_call(thread, true));
         send::set_mask(thread, mask);
     }
+    unfinished
 }
 
 pub(super) fn trace(tid: u32, signal: u32) {

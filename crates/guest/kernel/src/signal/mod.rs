@@ -1,8 +1,7 @@
 //! Signals.
 //!
-//! A thread's task is marked as interrupted exactly while the thread has a signal to take or must
-//! end, and [`retarget`] restores that rule after each change. A stop interrupts nothing: it keeps
-//! the process's tasks off the CPU, so their waits go on with their original deadlines.
+//! A thread's task is marked as interrupted exactly while the thread has a signal to take, must leave its call in order
+//! to halt, or must end. [`retarget`] restores that rule after each change.
 
 mod calls;
 mod deliver;
@@ -18,8 +17,7 @@ pub use calls::with_mask;
 pub use deliver::{deliver, force, raise_fault};
 pub use frame::FRAME_BYTES;
 pub use info::Info;
-pub use send::retarget;
-pub use send::{block_until_stopped, raise, retry_until_stopped, send, send_from_kernel, send_to_group};
+pub use send::{raise, retarget, review, send, send_from_kernel, send_to_group};
 pub use set::{LAST_SIGNAL, SignalName, SignalSet};
 pub use state::{ProcessSignals, ThreadSignals};
 pub use timers::{Notification, watch_cpu_limit};

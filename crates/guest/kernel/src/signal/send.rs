@@ -4,7 +4,7 @@ use super::{Info, SignalSet, deliver, signalfd, state::Effect};
 use crate::{
     prelude::*,
     process::{self, Process, State, Status},
-    sched::{self, Events, WaitQueue, Woken, clock},
+    sched::Events,
 };
 use linux_raw_sys::general::*;
 
@@ -19,13 +19,12 @@ pub fn send(process: &Process, thread: Option<&Thread>, info: Info) -> Result<()
         }
         SIGCONT => {
             discard(process, |info| SignalSet::STOPPING.has(info.signal));
-            set_stopped(process, Status::Continued);
+            process.go_on();
         }
         _ if SignalSet::STOPPING.has(signal) => discard(process, |info| info.signal == SIGCONT),
         _ => {}
     }
-    // An ignored signal is kept only if it is awaited, traced, or blocked by all who could take it. Were a sleeper
-    // woken just to drop it, the sleep would start again and end late.
+    // An ignored signal is kept only if it is awaited, traced, or blocked by all who could take it.
     let is_held = || {
         let threads = process.threads.borrow();
         let takers = || threads.iter().filter(|taker| thread.is_none_or(|only| only.tid() == taker.tid()));
@@ -108,8 +107,16 @@ pub fn retarget(process: &Process) {
         let (own, open) = (thread.signals.pending(), !thread.signals.blocked());
         let awaited = (own | process.signals.pending()) & thread.signals.awaited.get();
         let has_any = !(offered & offered_to(thread) | (own | unclaimed) & open | awaited).is_empty();
-        thread.task.set_interrupted(was_stopped(thread) || has_any);
+        thread.task.set_interrupted(thread.is_leaving_call() || has_any);
         unclaimed = unclaimed & !open;
+    }
+}
+
+/// [`retarget`], after a change that concerns only this thread.
+pub fn review(thread: &Thread) {
+    match (thread.signals.pending() | thread.process.signals.pending()).is_empty() {
+        true => thread.task.set_interrupted(thread.is_ending() || thread.is_leaving_call()),
+        false => retarget(&thread.process),
     }
 }
 
@@ -137,57 +144,8 @@ pub(super) fn discard(process: &Process, unwanted: impl Fn(&Info) -> bool) {
     retarget(process);
 }
 
-/// Runs one of the few waits that Linux interrupts when their process is stopped, though no handler runs.
-#[inline]
-fn until_stopped<T>(thread: &Thread, wait: impl FnOnce() -> T) -> T {
-    thread.signals.was_stopped.set(Some(false));
-    let outcome = wait();
-    if thread.signals.was_stopped.take() == Some(true) {
-        retarget(&thread.process);
-    }
-    outcome
-}
-
-/// [`WaitQueue::retry`] for such a wait. It ended at the stop, so no event or deadline since then counts.
-#[inline]
-pub fn retry_until_stopped<T>(
-    thread: &Thread,
-    (queue, interest): (&WaitQueue, Events),
-    deadline_ns: u64,
-    mut attempt: impl FnMut() -> Result<T>,
-) -> Result<T> {
-    let attempt = || if was_stopped(thread) { Err(Errno::ERESTARTSYS) } else { attempt() };
-    until_stopped(thread, || queue.retry(interest, deadline_ns, attempt))
-}
-
-/// The same for [`sched::block`].
-pub fn block_until_stopped(thread: &Thread, deadline_ns: u64) -> Woken {
-    until_stopped(thread, || Some(sched::block(deadline_ns)).filter(|_| !was_stopped(thread)))
-        .unwrap_or(Woken::Interrupted)
-}
-
-fn was_stopped(thread: &Thread) -> bool {
-    thread.signals.was_stopped.get() == Some(true)
-}
-
 pub(super) fn stop(process: &Process, signal: u32) {
     if signal == SIGSTOP || !process::is_orphaned(process.group()) {
-        set_stopped(process, Status::Stopped(signal));
-    }
-}
-
-fn set_stopped(process: &Process, status: Status) {
-    let stopped = status != Status::Continued;
-    let (from, to) = if stopped { (State::Running, State::Stopped) } else { (State::Stopped, State::Running) };
-    if process.state() == from {
-        process.state.set(to);
-        let since_ns = process.signals.last_stop_ns.replace(clock::now());
-        process.signals.stopped_ns.update(|total| total + if stopped { 0 } else { clock::now() - since_ns });
-        for thread in process.threads.borrow().iter() {
-            thread.signals.was_stopped.update(|waiting| waiting.and(Some(true)));
-            thread.update_hold();
-        }
-        retarget(process);
-        process::notify_parent(process, status);
+        process.stop(signal);
     }
 }

@@ -85,9 +85,6 @@ pub struct ProcessSignals {
     pub(super) first_takers: RefCell<BTreeMap<u32, Weak<Thread>>>,
     /// It is the first of a PID namespace, and so takes only the signals that it has handlers for.
     pub is_protected: Cell<bool>,
-    /// When it was last stopped or continued, and for how long it had been stopped by then in all.
-    pub(super) last_stop_ns: Cell<u64>,
-    pub stopped_ns: Cell<u64>,
 }
 
 impl ProcessSignals {
@@ -181,8 +178,6 @@ pub struct ThreadSignals {
     pub(super) blocked: Cell<SignalSet>,
     /// What `sigtimedwait` is waiting for. These interrupt the thread though they are blocked.
     pub(super) awaited: Cell<SignalSet>,
-    /// Set during a wait that a stop ends, to whether there has been one.
-    pub(super) was_stopped: Cell<Option<bool>>,
     /// The mask to go back to, after a call that waited under another.
     pub(super) saved_mask: Cell<Option<SignalSet>>,
     pub(super) pending: Pending,

@@ -61,9 +61,13 @@ fn clock_nanosleep(thread: &Thread, id: i32, flags: u32, time: Ptr<Timespec>, le
     let (time_ns, absolute) = (time.read()?.to_ns()?, flags & TIMER_ABSTIME != 0);
     let interrupted = match (Clock::from_id(id), absolute) {
         (Some(clock), true) => sleep_until(thread, Deadline::on(clock, time_ns)),
-        (Some(_), false) => sleep_until(thread, Deadline::At(deadline_after(time_ns))),
+        (Some(_), false) => sleep_until(thread, Deadline::At(thread.first_deadline_ns(deadline_after(time_ns)))),
         (None, true) => sleep_on_cpu_clock(thread, id, time_ns)?,
-        (None, false) => sleep_on_cpu_clock(thread, id, process::cpu_clock_ns(id)?.saturating_add(time_ns))?,
+        (None, false) => sleep_on_cpu_clock(
+            thread,
+            id,
+            thread.first_deadline_ns(process::cpu_clock_ns(id)?.saturating_add(time_ns)),
+        )?,
     };
     let Some(left_ns) = interrupted else { return Ok(()) };
     if !absolute {

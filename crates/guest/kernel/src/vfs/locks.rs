@@ -114,7 +114,8 @@ impl Locks {
 /// Whether a chain of blocked requests leads from one owner to another.
 fn waits_for(from: Owner, to: Owner) -> bool {
     let waits = WAITS.borrow();
-    let next = |&owner: &Owner| Some(waits.iter().find(|it| it.owner == owner && !it.thread.is_called_away())?.holder);
+    let next =
+        |&owner: &Owner| Some(waits.iter().find(|it| it.owner == owner && !it.thread.task.is_interrupted())?.holder);
     core::iter::successors(Some(from), next).take(waits.len() + 1).any(|owner| owner == to)
 }
 

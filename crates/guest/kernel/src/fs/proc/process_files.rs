@@ -130,7 +130,7 @@ fn state(thread: &Thread) -> &'static str {
     match thread.process.state() {
         _ if has_ended => "Z (zombie)",
         _ if thread.is_ending() => "R (running)",
-        State::Stopped => "T (stopped)",
+        State::Stopped if !thread.is_leaving_call() => "T (stopped)",
         _ if thread.task.is_blocked() => "S (sleeping)",
         _ => "R (running)",
     }

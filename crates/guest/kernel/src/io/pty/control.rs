@@ -28,7 +28,7 @@ impl End {
     pub(super) fn control(&self, request: u32, argument: Addr) -> Result {
         let terminal = &self.terminal;
         if terminal.is_hung_up.get() {
-            return Err(Errno::EIO);
+            return Err(if request == TIOCSPGRP { Errno::ENOTTY } else { Errno::EIO });
         }
         let (word, value) = (argument.cast::<u32>(), argument.address as u32);
         // The settings are the slave's, through whichever end they are changed.

@@ -131,6 +131,9 @@ impl Terminal {
 
     /// Follows `VMIN` and `VTIME` outside canonical mode.
     fn read_input(&self, to: &mut Writer, mut deadline_ns: u64) -> Result {
+        if self.is_hung_up.get() {
+            return Ok(0);
+        }
         let (minimum, timer_ns) = self.discipline.borrow().minimum_and_timer().unwrap_or((1, 0));
         if minimum == 0 && (deadline_ns == NEVER || timer_ns == 0) {
             deadline_ns = time::deadline_after(timer_ns);
@@ -139,7 +142,8 @@ impl Terminal {
         loop {
             let attempt = || {
                 self.require_foreground(SIGTTIN)?;
-                if self.is_hung_up.get() { Ok(0) } else { self.discipline.borrow_mut().read(to) }
+                // Only a read that the hang-up cuts short fails.
+                if self.is_hung_up.get() { Err(Errno::EIO) } else { self.discipline.borrow_mut().read(to) }
             };
             let read = self.queue.retry(Events::IN, deadline_ns, attempt);
             if self.feed() {
@@ -208,6 +212,9 @@ impl File for End {
 
     fn write(&self, open: &OpenFile, offset: Option<u64>, from: &mut Reader) -> Result {
         no_offset(offset)?;
+        if self.terminal.is_hung_up.get() {
+            return Err(Errno::EIO);
+        }
         let total = from.remaining();
         while from.remaining() > 0 {
             match self.terminal.queue.retry(Events::OUT, open.deadline_ns(), || self.put(from)) {
