@@ -61,7 +61,7 @@ impl<'a> Frames<'a> {
         let control = if end == self.data_bytes { batch.control } else { TcpControl::None };
         let piece =
             TcpRepr { control, seq_number: batch.seq_number + start, payload: &batch.payload[start..end], ..batch };
-        let mut bytes = wire::batch(packet.from, packet.to, &piece, self.each_bytes);
+        let mut bytes = wire::batch(packet.from, packet.to, &piece, self.each_bytes, packet.tcp_era());
         wire::Marks::of(&packet).apply(packet.to, &mut bytes);
         Some(bytes)
     }

@@ -76,6 +76,11 @@ impl<'a> IpPacket<'a> {
         TcpRepr::parse(&packet, &self.from.into(), &self.to.into(), &ChecksumCapabilities::ignored()).ok()
     }
 
+    /// The era of a TCP packet that has been parsed.
+    pub fn tcp_era(&self) -> u16 {
+        TcpPacket::new_unchecked(self.payload).urgent_at()
+    }
+
     /// A UDP datagram's sender, receiver and data.
     pub fn udp(&self) -> Option<(SocketAddr, SocketAddr, &'a [u8])> {
         let udp = UdpPacket::new_checked(self.payload).ok()?;
@@ -92,12 +97,13 @@ pub fn ip(from: IpAddr, to: IpAddr, protocol: IpProtocol, len: usize, fill: impl
     packet
 }
 
-/// A TCP packet, whose data stands for segments of this size.
-pub fn batch(from: IpAddr, to: IpAddr, segment: &TcpRepr, segment_bytes: usize) -> Vec<u8> {
+/// A TCP packet, whose data stands for segments of this size. `era` says how often its timestamp has wrapped.
+pub fn batch(from: IpAddr, to: IpAddr, segment: &TcpRepr, segment_bytes: usize, era: u16) -> Vec<u8> {
     ip(from, to, IpProtocol::Tcp, segment.buffer_len(), |payload| {
         let mut packet = TcpPacket::new_unchecked(payload);
         segment.emit(&mut packet, &from.into(), &to.into(), &ChecksumCapabilities::ignored());
         packet.set_checksum(segment_bytes as u16);
+        packet.set_urgent_at(era);
     })
 }
 

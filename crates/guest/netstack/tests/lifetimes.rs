@@ -10,9 +10,18 @@ use support::*;
 
 #[test]
 fn a_segment_that_is_4_gib_late_is_not_read() {
+    read_past_a_late_segment(1000 * SECOND);
+}
+
+#[test]
+fn nor_is_one_whose_timestamp_has_come_round_too() {
+    read_past_a_late_segment((1000 << 32) + SECOND);
+}
+
+fn read_past_a_late_segment(late_ns: u64) {
     let mut pair = Pair::new(1);
     let [client, server] = pair.connect(|options| options.no_delay = true);
-    let mut delays_ns = [1000 * SECOND].into_iter();
+    let mut delays_ns = [late_ns].into_iter();
     pair.link = Box::new(move || vec![delays_ns.next().unwrap_or(MS)]);
     pair.send(CLIENT, client, b"old");
     let (block, mut unsent, mut unread) = (vec![0; 1 << 20], (4 << 30) - 3, 4 << 30);
@@ -27,8 +36,8 @@ fn a_segment_that_is_4_gib_late_is_not_read() {
         pair.stacks[SERVER].consume(server, pair.now_ns, len);
         unread -= len;
     }
-    assert!(pair.now_ns < 1000 * SECOND);
-    pair.run_for(1000 * SECOND);
+    assert!(pair.now_ns < late_ns);
+    pair.run_for(late_ns);
     pair.send(CLIENT, client, b"new");
     pair.run_for(SECOND);
     assert_eq!(pair.read(SERVER, server, 9).unwrap(), b"new");

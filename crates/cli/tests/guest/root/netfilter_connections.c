@@ -101,8 +101,9 @@ static void rules_on_loopback(void) {
     build_router();
     nft("table ip t { chain in { type filter hook prerouting priority 0; fib saddr oif missing drop; }\n"
         " chain out { type nat hook output priority -100; udp dport 81 dnat to 10.9.0.2:80; }\n"
+        " chain kind { type filter hook postrouting priority 0; meta iiftype loopback tcp dport 82 drop; }\n"
         " chain last { type nat hook postrouting priority 100; masquerade; }\n}");
-    probe(router, TCP, "10.9.1.1", 80), probe(router, UDP, "127.0.0.1", 81);
+    probe(router, TCP, "10.9.1.1", 80), probe(router, UDP, "127.0.0.1", 81), probe(router, TCP, "10.9.1.1", 82);
 }
 
 int main(void) {

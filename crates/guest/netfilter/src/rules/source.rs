@@ -2,7 +2,7 @@
 
 use super::{Family, Run};
 use crate::{
-    AddressKind, LOOPBACK, MILLISECOND,
+    AddressKind, Hook, LOOPBACK, MILLISECOND,
     conntrack::{Part, Side, Tracking},
     packet::with_octets,
 };
@@ -116,7 +116,11 @@ impl Run<'_, '_> {
             Source::Mark => put(to, &packet.context.mark.to_ne_bytes()),
             Source::Link(side) => put(to, &self.link(side).to_ne_bytes()),
             Source::LinkName(side) => self.put_name(to, self.link(side)),
-            Source::LinkKind(side) => put(to, &routes.describe_link(self.link(side))?.1.to_ne_bytes()),
+            Source::LinkKind(side) => {
+                // For `iiftype`, Linux asks the link that has the packet, which at the last hook is the one that it leaves by.
+                let side = if self.visit.hook == Hook::Postrouting { Side::Destination } else { side };
+                put(to, &routes.describe_link(self.link(side))?.1.to_ne_bytes())
+            }
             Source::Number { modulus, offset, ref last } => {
                 let number = last.as_ref().map_or_else(|| self.random.u32(..modulus), |it| it.get().wrapping_add(1));
                 last.iter().for_each(|last| last.set(number % modulus));

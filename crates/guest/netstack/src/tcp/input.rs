@@ -64,8 +64,8 @@ impl Connection {
     }
 
     /// Takes in a bare acknowledgement while there is nothing that it could let out. It is never answered.
-    pub(super) fn note_ack(&mut self, context: &mut Context, segment: &TcpRepr) {
-        if self.is_lapped(context.now_ns, segment) {
+    pub(super) fn note_ack(&mut self, context: &mut Context, segment: &TcpRepr, sent_ns: u64) {
+        if self.is_lapped(context.now_ns, sent_ns) {
             return;
         }
         let ack = segment.ack_number.map(|number| self.send.origin.position(number, self.send.unacknowledged));
@@ -82,8 +82,14 @@ impl Connection {
     }
 
     /// `may_establish` is false while the listener's queue is full.
-    pub fn input(&mut self, context: &mut Context, segment: &TcpRepr, may_establish: bool) -> Result<(), Stray> {
-        if self.is_lapped(context.now_ns, segment) {
+    pub fn input(
+        &mut self,
+        context: &mut Context,
+        segment: &TcpRepr,
+        sent_ns: u64,
+        may_establish: bool,
+    ) -> Result<(), Stray> {
+        if self.is_lapped(context.now_ns, sent_ns) {
             return Ok(());
         }
         let ack = segment.ack_number.map(|number| self.send.origin.position(number, self.send.unacknowledged));

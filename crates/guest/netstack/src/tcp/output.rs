@@ -3,6 +3,7 @@
 use super::{
     buffers::window_shift,
     connection::{Connection, Context, MAX_BATCH_BYTES, Position, State},
+    laps,
     receiver::AckDue,
     recovery::Phase,
 };
@@ -184,7 +185,7 @@ impl Connection {
         // Addresses come and go while a connection lasts.
         let (link, from, to) = (&mut *context.link, self.local.ip(), self.remote.ip());
         if link.may_send_from(from) {
-            let batch = wire::batch(from, to, segment, self.flights.segment_bytes);
+            let batch = wire::batch(from, to, segment, self.flights.segment_bytes, laps::era(context.now_ns));
             link.send_marked(link.reach(to), context.options.mark, batch);
         }
     }

@@ -53,10 +53,10 @@ impl Connection {
 
 impl Stack {
     /// Takes in a quiet acknowledgement that its connection does not await.
-    pub(super) fn note_ack(&mut self, id: SocketId, now_ns: u64, segment: &TcpRepr) {
+    pub(super) fn note_ack(&mut self, id: SocketId, now_ns: u64, segment: &TcpRepr, sent_ns: u64) {
         self.drive(id, now_ns, |connection, context| {
             context.not_before_ns = connection.timer.filed_ns.unwrap_or(0);
-            connection.note_ack(context, segment);
+            connection.note_ack(context, segment, sent_ns);
         });
     }
 

@@ -3,6 +3,7 @@
 use super::{
     connection::{Connection, Context, Origin, State},
     input::Stray,
+    laps,
     output::bare_segment,
     quiet::says_little,
     receiver::AckDue,
@@ -173,10 +174,11 @@ impl Stack {
     pub(crate) fn receive_tcp(&mut self, now_ns: u64, packet: &IpPacket, back: Reach) {
         let Some(segment) = packet.tcp() else { return };
         let (local, remote) = ((packet.to, segment.dst_port).into(), (packet.from, segment.src_port).into());
+        let sent_ns = laps::sent_ns(now_ns, packet, &segment);
         if back != Reach::Local && says_little(&segment, now_ns) {
             let Some(id) = self.tcp.find(local, remote) else { return };
             if self.connection(id).is_some_and(|it| !it.is_counted) {
-                return self.note_ack(id, now_ns, &segment);
+                return self.note_ack(id, now_ns, &segment, sent_ns);
             }
         }
         self.reap(now_ns);
@@ -189,13 +191,15 @@ impl Stack {
             Some(id) => {
                 let may_establish =
                     self.connection(id).and_then(|child| child.parent).is_none_or(|id| !self.is_full(id));
-                self.drive(id, now_ns, |connection, context| connection.input(context, &segment, may_establish))
+                self.drive(id, now_ns, |connection, context| {
+                    connection.input(context, &segment, sent_ns, may_establish)
+                })
             }
             None if opens => self.receive_syn(now_ns, (local, remote), &segment),
             None => Err(Stray),
         };
         if outcome.is_err() && segment.control != TcpControl::Rst {
-            self.link.send(back, wire::batch(packet.to, packet.from, &reset_for(&segment), 0));
+            self.link.send(back, wire::batch(packet.to, packet.from, &reset_for(&segment), 0, 0));
         }
     }
 }
@@ -211,5 +215,5 @@ fn reset_for(stray: &TcpRepr) -> TcpRepr<'static> {
 pub fn reset(packet: &IpPacket) -> Option<alloc::vec::Vec<u8>> {
     let segment =
         packet.tcp().filter(|it| packet.protocol == smoltcp::wire::IpProtocol::Tcp && it.control != TcpControl::Rst)?;
-    Some(wire::batch(packet.to, packet.from, &reset_for(&segment), 0))
+    Some(wire::batch(packet.to, packet.from, &reset_for(&segment), 0, 0))
 }
