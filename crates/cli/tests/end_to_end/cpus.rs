@@ -53,17 +53,19 @@ fn hand_overs(scratch: &Scratch, keys: &str, arguments: &[&str]) -> Vec<(String,
 #[test]
 fn a_spin_ends_soon_after_the_store_that_it_waits_for() {
     let mut scratch = Scratch::new();
-    scratch.compile("programs/hand_overs.c", &[]);
-    // A round has two hand-overs, and 4,000 of those must fit in 5 s with much to spare. That some runs miss this is a
-    // known issue, so one of four must meet it.
-    let mut ways = Vec::new();
-    let is_quick = (0..4).any(|_| {
-        ways = hand_overs(&scratch, "", &["200", "0"]);
-        ways.len() == 11 && ways.iter().all(|(_, round_ns, _)| *round_ns < 1_000_000)
-    });
-    assert!(is_quick, "{ways:?}");
+    let ways = hand_overs(scratch.compile("programs/hand_overs.c", &[]), "", &["200", "0"]);
+    // A round has two hand-overs, and 4,000 of those must fit in 5 s with much to spare.
+    assert!(ways.len() == 11 && ways.iter().all(|(_, round_ns, _)| *round_ns < 1_000_000), "{ways:?}");
     scratch.set_env("LOCKSTEP_CUT_WINDOWS", "1");
     scratch.check_replay("episode", &[]);
+}
+
+#[test]
+fn a_spin_is_found_after_work_that_was_looked_at_in_vain() {
+    let scratch = Scratch::new();
+    scratch.compile("programs/spin_after_work.c", &[]).run(&(program_episode("1m", &[]) + "cpus = 2"), &[]).ok();
+    let round_ns: u64 = scratch.stdout("episode", "guest").trim().parse().unwrap();
+    assert!(round_ns < 1_000_000, "{round_ns}");
 }
 
 #[test]

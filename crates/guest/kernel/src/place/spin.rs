@@ -19,6 +19,8 @@ use yaxpeax_x86::long_mode::Opcode;
 
 /// The most instructions in a round.
 const MOST_STEPS: usize = 512;
+/// And in one that a glance finds.
+const GLANCE_STEPS: usize = 48;
 /// A loop whose rounds leave more of its memory changed than this is at work.
 const MOST_COUNTERS: usize = 3;
 /// A brief look follows a loop that only reads for this many more, since it may poll several words in turn.
@@ -26,6 +28,17 @@ const POLLING_STEPS: usize = 128;
 /// A loop that branches on what it polls may take other paths of this length in two rounds, and still be the same loop.
 const DETOUR_STEPS: usize = 48;
 const PAUSE: [u8; 2] = [0xf3, 0x90];
+
+/// How far to follow a thread.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Look {
+    /// Until its whole state repeats.
+    Whole,
+    /// Mostly for two rounds. It finds a loop that counts too, and leaves the thread anywhere in that.
+    Brief,
+    /// The same, if the first round is short.
+    Glance,
+}
 
 /// A loop that has the same addresses in each round.
 #[derive(Clone, Serialize, Deserialize)]
@@ -78,16 +91,17 @@ impl Footprint {
 }
 
 /// Looks for a loop that only another's store can end, and stops the thread at a state that the seed draws. So where it stops does
-/// not depend on where in the loop it was. A look that `is_brief` mostly ends after two rounds. It finds one that counts too, and
-/// leaves the thread anywhere in that.
-pub fn find_spin(program: Program, mut is_brief: bool) -> Result<Option<Spin>, Trap> {
+/// not depend on where in the loop it was.
+pub fn find_spin(program: Program, look: Look) -> Result<Option<Spin>, Trap> {
     // A repeated instruction may be half done, and is never so again.
     if !program.step()? {
         return Ok(None);
     }
     let state = || (program.rip(), program.snapshot());
     let (start, stack, mut footprint) = (state(), program.registers().rsp, Footprint::default());
-    let (mut visits, mut first_round, mut steps_left) = (BTreeMap::<_, usize>::new(), None, MOST_STEPS);
+    let (mut visits, mut first_round, mut is_brief) = (BTreeMap::<_, usize>::new(), None, look != Look::Whole);
+    let round_steps = if look == Look::Glance { GLANCE_STEPS } else { MOST_STEPS };
+    let mut steps_left = round_steps;
     while steps_left > 0 && footprint.step(program)? {
         let now = state();
         steps_left -= 1;
@@ -100,7 +114,7 @@ pub fn find_spin(program: Program, mut is_brief: bool) -> Result<Option<Spin>, T
         if is_brief && now.0 == start.0 && program.registers().rsp == stack {
             let round: Vec<_> = footprint.spans.iter().map(|span| span.read()).collect();
             let Some(first_round) = first_round.replace(round.clone()) else {
-                steps_left = MOST_STEPS;
+                steps_left = round_steps;
                 continue;
             };
             let counters = round.iter().zip(&first_round).filter(|(new, old)| new != old).count();

@@ -7,12 +7,12 @@ use super::{
     burst::{self, End, Leg, Stop},
     charge, cpu,
     lap::{self, Lap},
-    measured, spinning,
+    looking, measured, spinning,
     splitting::{self, Cut, FINEST_NS, Split},
 };
 use crate::{
     mm::AddressSpace,
-    place::{self, Program, Spin},
+    place::{self, Look, Program, Spin},
     prelude::*,
 };
 use alloc::collections::BTreeSet;
@@ -27,12 +27,6 @@ const SPIN_RECURS_BURSTS: u32 = 64;
 const STEP_NS: u64 = 10_000;
 const LONGEST_STEPPED_SPIN: usize = 24;
 const MOST_KNOWN_INSTRUCTIONS: usize = 2048;
-/// Looking for spins where there are none gets this share of a member's CPU time, and may be this far ahead of that.
-const CPU_TIME_PER_LOOK: u64 = 100;
-const LOOK_CREDIT_NS: u64 = 2_000_000_000;
-
-/// The member's CPU time at which it will have made up for its vain looks.
-static LOOKS_PAID_NS: Global<Cell<u64>> = Global::new(Cell::new(0));
 
 /// What a thread's spins have shown. It decides only how soon the next is found, so a replay need not have the same.
 #[derive(Default)]
@@ -45,6 +39,8 @@ pub(super) struct Spins {
     is_on_trust: Cell<bool>,
     /// If it is still in a spin, how long to go on with that before it is stopped again.
     next_lap_ns: Cell<u64>,
+    /// The look that has just found a new loop that counts, and its cost. That was vain unless a store ends the loop.
+    unproven: Cell<Option<(Look, u64)>>,
 }
 
 impl Spins {
@@ -54,6 +50,9 @@ impl Spins {
 
     /// It has paid for `spare_ns` of a spin, or less if another's store `has_ended` that.
     pub(super) fn note(&self, spin: &Spin, spare_ns: u64, has_ended: bool) {
+        if let Some((look, cost_ns)) = self.unproven.take().filter(|_| !has_ended) {
+            looking::note_vain(look, cost_ns);
+        }
         let mut code = self.code.borrow_mut();
         self.trusted
             .replace((has_ended && (spin.counts || spin.code.len() > LONGEST_STEPPED_SPIN)).then(|| spin.clone()));
@@ -194,22 +193,23 @@ impl Laps<'_> {
     fn look(&mut self) -> Result<Option<(Stop, Spin)>, Trap> {
         let (program, spins, own_ns) = (self.program, &self.program.thread.task.habits.spins, self.own_ns);
         let is_known = spins.has(program.rip());
-        if !is_known && LOOKS_PAID_NS.get() > cpu::used_ns() + LOOK_CREDIT_NS {
-            return Ok(None);
-        }
         let (used_ns, is_free) = (self.used_ns, charge::is_free());
+        let Some(look) = (if is_known { Some(Look::Brief) } else { looking::afford(used_ns) }) else { return Ok(None) };
         let trusted = spins.trusted.borrow_mut().take_if(|spin| !is_free && spin.code.contains(&program.rip()));
         spins.is_on_trust.set(trusted.is_some());
         let named = |spin| Ok(place::name_soon(program, used_ns)?.map(|place| (Stop::Place(place.into()), spin)));
         let found = self.own(|| match trusted {
             Some(spin) => named(spin),
-            None => match place::find_spin(program, !is_free)? {
+            None => match place::find_spin(program, if is_free { Look::Whole } else { look })? {
                 Some(spin) if spin.counts => named(spin),
                 spin => Ok(spin.map(|spin| (Stop::Spin, spin))),
             },
         });
-        if !is_known && !matches!(found, Ok(Some((Stop::Spin, _)))) {
-            LOOKS_PAID_NS.update(|paid_ns| paid_ns.max(cpu::used_ns()) + CPU_TIME_PER_LOOK * (self.own_ns - own_ns));
+        match found {
+            _ if is_known => {}
+            Ok(Some((Stop::Spin, _))) => {}
+            Ok(Some(_)) => spins.unproven.set(Some((look, self.own_ns - own_ns))),
+            _ => looking::note_vain(look, self.own_ns - own_ns),
         }
         found
     }

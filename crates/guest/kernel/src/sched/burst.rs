@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{
     cgroup, machine,
-    place::{self, FirstStore, Place, Program, Spin},
+    place::{self, FirstStore, Look, Place, Program, Spin},
     prelude::*,
 };
 use core::result::Result;
@@ -202,7 +202,7 @@ pub(super) fn run_long(program: Program) -> End {
         used_ns += lap_ns;
         if charge::is_free() && used_ns >= spin_check_ns {
             spin_check_ns = 4 * used_ns;
-            match place::find_spin(program, false) {
+            match place::find_spin(program, Look::Whole) {
                 Ok(Some(spin)) => return end_free_spin(program, spin),
                 Ok(None) => {}
                 Err(trap) => return end(thread, trap, false),
@@ -403,7 +403,7 @@ fn run_to_spin(program: Program, used_ns: u64, mut goes_on: impl FnMut(bool) -> 
     let mut lap_ns = used_ns.clamp(FINEST_NS, USUAL_TICK_NS);
     loop {
         program.run_for(lap_ns)?;
-        if place::find_spin(program, false)?.is_some() {
+        if place::find_spin(program, Look::Whole)?.is_some() {
             return Ok(true);
         }
         lap_ns = (2 * lap_ns).min(USUAL_TICK_NS);

@@ -10,6 +10,7 @@ mod cpu_set;
 pub mod dice;
 mod exposure;
 mod lap;
+mod looking;
 mod measured;
 mod queue;
 pub mod receiving;
