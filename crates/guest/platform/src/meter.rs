@@ -14,17 +14,21 @@ use lockstep_device::layout::CLOCK_THREAD_TICKS;
 
 /// A lap this short cannot have waited for long enough to matter.
 const SHORT_LAP_NS: u64 = 50_000;
-/// The CPU clock also counts hand-offs, so it is read after this many of them, to keep their sum small.
+/// The CPU clock also counts hand-offs, so it is read after this many of them, or one that is slow, to keep their sum small.
 const HAND_OFFS_PER_READING: u32 = 8;
 /// A hand-off that takes longer than this has waited for the core. So many are then timed before one is taken on trust again.
 const SLOW_HAND_OFF_NS: u64 = 16_000;
 const DOUBTED_HAND_OFFS: u32 = 64;
+const DEAREST_SWITCH_NS: u64 = 60_000;
 /// A lap may use this much with no host tick to show for it.
 const TICK_NS: u64 = 4_000_000;
 
 static LAP_BEGAN_NS: Global<Cell<u64>> = Global::new(Cell::new(0));
 static USED_NS: Global<Cell<u64>> = Global::new(Cell::new(0));
 static LOST_NS: Global<Cell<u64>> = Global::new(Cell::new(0));
+/// The CPU time that it usually takes to lose the core and get it back. A lap that has waited is not charged for that.
+static SWITCH_NS: Global<Cell<u64>> = Global::new(Cell::new(0));
+static IS_COLD: Global<Cell<bool>> = Global::new(Cell::new(false));
 /// What a hand-off usually takes, and how many more are to be timed.
 static HAND_OFF_NS: Global<Cell<u64>> = Global::new(Cell::new(0));
 static DOUBTS: Global<Cell<u32>> = Global::new(Cell::new(DOUBTED_HAND_OFFS));
@@ -80,6 +84,9 @@ pub fn lap() -> u64 {
         let lost_ns = used_ns.saturating_sub(read_cpu());
         LOST_NS.update(|total| total + lost_ns);
         used_ns -= lost_ns;
+        if lost_ns >= SLOW_HAND_OFF_NS {
+            used_ns = used_ns.saturating_sub(SWITCH_NS.get());
+        }
     }
     USED_NS.update(|total| total + used_ns);
     now_ns
@@ -88,12 +95,38 @@ pub fn lap() -> u64 {
 /// Leaves out the time since the last lap, which went on a hand-off. Returns the host's time.
 #[inline]
 pub fn restart() -> u64 {
+    restart_since(LAP_BEGAN_NS.get())
+}
+
+#[inline]
+fn restart_since(hand_off_began_ns: u64) -> u64 {
     // This comes first, so that a hand-off which is timed is like those which are not.
-    LAP_BEGAN_NS.set(host_now_ns());
-    if count_hand_off() {
+    let now_ns = host_now_ns();
+    IS_COLD.set(now_ns.saturating_sub(hand_off_began_ns) >= SLOW_HAND_OFF_NS);
+    LAP_BEGAN_NS.set(now_ns);
+    let is_due = count_hand_off();
+    if is_cold() {
+        note_slow_hand_off();
+    } else if is_due {
         read_cpu();
     }
-    LAP_BEGAN_NS.get()
+    now_ns
+}
+
+#[cold]
+fn note_slow_hand_off() {
+    let is_alone = private().readings.get().hand_offs == 1;
+    let cost_ns = read_cpu().min(DEAREST_SWITCH_NS);
+    if is_alone {
+        SWITCH_NS.update(|usual_ns| (7 * usual_ns + cost_ns) / 8);
+    }
+    LAP_BEGAN_NS.set(host_now_ns());
+}
+
+/// Whether the last hand-off was slow, so that others have probably had the core and its caches.
+#[inline]
+pub fn is_cold() -> bool {
+    IS_COLD.get()
 }
 
 /// Returns whether the CPU clock is to be read.
@@ -110,9 +143,10 @@ pub fn restart_after(hand_off_began_ns: Option<u64>, is_wanted: bool) -> Option<
     let Some(began_ns) = hand_off_began_ns else { return Some(restart()) };
     if !is_wanted && DOUBTS.get() == 0 && !count_hand_off() {
         LAP_BEGAN_NS.set(began_ns + HAND_OFF_NS.get());
+        IS_COLD.set(false);
         return None;
     }
-    let now_ns = restart();
+    let now_ns = restart_since(began_ns);
     match now_ns.saturating_sub(began_ns) {
         took_ns @ ..SLOW_HAND_OFF_NS => {
             HAND_OFF_NS.update(|usual_ns| (7 * usual_ns + took_ns) / 8);

@@ -219,7 +219,7 @@ pub(super) fn note_idle(idle_ns: u64) {
 /// A task's code is about to go on, in its own host process. Moving there has ended a lap.
 #[inline]
 pub(super) fn note_resumed(task: &Rc<Task>) {
-    receiving::note_resumed();
+    let is_cold = receiving::note_resumed();
     count_fixed_costs();
     BOOKS.counted_ns.set(Some(clock::now()));
     let Some(tab) = &*task.tab.borrow() else { return };
@@ -248,7 +248,8 @@ pub(super) fn note_resumed(task: &Rc<Task>) {
     if waker == Some(Waker::Timer) {
         // On Linux that work would have been done before the sleep, and could not make its end late.
         tab.excuse(clock::now() - tab.ran_until_ns.get());
-        if tab.owed_ns() >= DUE_DEBT_NS {
+        // Only a sample at the first step can leave waking up out.
+        if tab.owed_ns() >= DUE_DEBT_NS || is_cold || meter::is_cold() {
             sampling::sample_next_step();
         }
         note_timer_met();

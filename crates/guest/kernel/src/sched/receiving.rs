@@ -2,6 +2,8 @@
 //!
 //! It is charged to the process that ran last, and more packets come while that pays. Unbounded, a flood would make each charge
 //! longer than the one before. Linux gives such work a fair share of a CPU, so here it costs at most half of the time that passes.
+//!
+//! After a slow hand-off it mostly goes on filling the caches again, which says how crowded the host is, and nothing of the guest.
 
 use super::{charge, clock};
 use crate::prelude::*;
@@ -9,25 +11,34 @@ use lockstep_platform::meter;
 
 /// Keeping packets' work apart from a task's takes two readings of the host's clock, so fewer than this are not.
 const MANY_PACKETS: u32 = 16;
+/// The most that fewer cost after a slow hand-off: each of them, and beginning the turn.
+const COLD_PIECE_NS: u64 = 5_000;
 /// How far back unused time can be drawn on.
 const MEMORY_NS: u64 = 2_000_000;
 
 struct Share {
     /// No task has run in the present lap.
     is_apart: Cell<bool>,
+    /// Nor since a slow hand-off.
+    is_cold: Cell<bool>,
     /// Since a task last ran.
     packets: Cell<u32>,
     /// The share of the time before this has been used.
     used_until_ns: Cell<u64>,
 }
 
-static SHARE: Global<Share> =
-    Global::new(Share { is_apart: Cell::new(false), packets: Cell::new(0), used_until_ns: Cell::new(0) });
+static SHARE: Global<Share> = Global::new(Share {
+    is_apart: Cell::new(false),
+    is_cold: Cell::new(false),
+    packets: Cell::new(0),
+    used_until_ns: Cell::new(0),
+});
 
 /// A lap has begun with the member's turn.
 #[inline]
 pub fn note_turn_begun() {
     SHARE.is_apart.set(true);
+    SHARE.is_cold.set(meter::is_cold());
 }
 
 /// A packet is about to be taken in.
@@ -40,13 +51,15 @@ pub fn note_packet() {
     }
 }
 
-/// A task is about to run.
+/// A task is about to run. Returns whether it is the first since a slow hand-off.
 #[inline]
-pub(super) fn note_resumed() {
-    if SHARE.packets.take() >= MANY_PACKETS {
+pub(super) fn note_resumed() -> bool {
+    if SHARE.packets.get() >= MANY_PACKETS || SHARE.is_cold.get() {
         end_lap();
     }
+    SHARE.packets.set(0);
     SHARE.is_apart.set(false);
+    SHARE.is_cold.take()
 }
 
 #[cold]
@@ -61,6 +74,12 @@ pub(super) fn bounded(owed_ns: u64) -> u64 {
     if !SHARE.is_apart.get() {
         return owed_ns;
     }
+    let owed_ns = match SHARE.packets.get() {
+        packets @ ..MANY_PACKETS if SHARE.is_cold.get() => {
+            owed_ns.min(charge::throttled(COLD_PIECE_NS * u64::from(packets + 1)))
+        }
+        _ => owed_ns,
+    };
     let from_ns = SHARE.used_until_ns.get().max(clock::now().saturating_sub(MEMORY_NS));
     let owed_ns = owed_ns.min(clock::now().saturating_sub(from_ns) / 2);
     SHARE.used_until_ns.set(from_ns + 2 * owed_ns);
