@@ -53,4 +53,4 @@ Mapping pages that the agent had marked once would save those, and was not built
 - `fxsave` and `xsave` store zero for the addresses on this CPU, so they needed nothing: 0 of 200 differed. But once x87 arithmetic has left only zeroes, `xsave`'s header
   bit for the x87 differed in 200 of 200. glibc's lazy binding does not ask for that part. A non-zero register from the start would cure it, as `xmm14` does for SSE,
   but every switch of threads would then save the x87, so it was not built.
-- Generated code, and functions with neither table nor symbol, are not searched. Two tests of what a difference looks like now hide their `rdrand` there.
+- Generated code is [searched only in part](bugs/rdrand-spoils-replay-silently.md), and functions with neither table nor symbol are not. Two tests of what a difference looks like now hide their `rdrand` there.

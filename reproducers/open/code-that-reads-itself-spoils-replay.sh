@@ -1,8 +1,8 @@
 #!/bin/bash
-# Known issue: Code that reads itself sees a replay's patch, and the replay differs.
-# Expects: a run replays exactly, or its report says why not (B10, R6). A program takes a checksum of its own text, as an integrity
-# self-test does, while another thread wakes each 10 ms. A replay patches the loop, and the checksum takes in the patch.
-# CONTROL=1 takes the checksum of a copy.
+# Known issue: Writable or generated code that reads itself sees a replay's patch, and the replay differs.
+# Expects: a run replays exactly, or its report says why not (B10, R6). A program makes its text writable and takes a checksum of it,
+# while another thread wakes each 10 ms. A replay patches the loop, and the checksum takes in the patch.
+# CONTROL=1 leaves the text read-only.
 # Exits 1 if the fault shows, 0 if not, and 2 if the harness failed.
 case $LOCKSTEP_BIN in */*) LOCKSTEP_BIN=$(realpath "$LOCKSTEP_BIN");; esac
 unset LOCKSTEP_SERVER; work=$(mktemp -d); cd "$work" || exit 2; trap 'cd /; rm -rf "$work"' EXIT
@@ -22,7 +22,7 @@ extern const unsigned char __executable_start[], etext[];
 static void *ticker(void *unused) { for (;;) usleep(10000); }
 int main(void) {
     const volatile unsigned char *text = __executable_start; long size = etext - __executable_start; unsigned long sum = 0; pthread_t thread;
-    if (atoi(getenv("CONTROL"))) text = memcpy(malloc(size), __executable_start, size);
+    if (!atoi(getenv("CONTROL"))) mprotect((void *)__executable_start, size, PROT_READ | PROT_WRITE | PROT_EXEC);
     pthread_create(&thread, 0, ticker, 0);
     for (int pass = 0; pass < 30000; pass++) for (long at = 0; at < size; at++) sum = sum * 31 + text[at];
     printf("%lx\n", sum);

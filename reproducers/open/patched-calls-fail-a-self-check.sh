@@ -1,7 +1,7 @@
 #!/bin/bash
-# Known issue: A program that checks its own code sees patched calls.
-# Expects: unmodified programs behave as on Linux (G1, B9). A static program takes a checksum of its own text, makes 1,000 calls,
-# and checks the sum again, as a periodic integrity test does. The guest kernel has rewritten the busy call site meanwhile.
+# Known issue: A program sees patched calls if it checks only the code near them, or if they are in the first pages of a large program, as Go's are.
+# Expects: unmodified programs behave as on Linux (G1, B9). A static program takes a checksum of one function, makes 1,000 calls of
+# it, and checks the sum again, as a test for hooks does. The guest kernel has rewritten the busy call site meanwhile.
 # CONTROL=1 makes one call.
 # Exits 1 if the fault shows, 0 if not, and 2 if the harness failed.
 case $LOCKSTEP_BIN in */*) LOCKSTEP_BIN=$(realpath "$LOCKSTEP_BIN");; esac
@@ -18,8 +18,7 @@ mkdir -p app; cat > a.c <<'END'
 #include <time.h>
 #include <unistd.h>
 
-extern const volatile unsigned char __executable_start[], etext[];
-static unsigned long checksum(void) { unsigned long sum = 0; for (const volatile unsigned char *at = __executable_start; at < etext; at++) sum = sum * 31 + *at; return sum; }
+static unsigned long checksum(void) { unsigned long sum = 0; for (const volatile unsigned char *at = (void *)getppid; at < (unsigned char *)getppid + 8; at++) sum = sum * 31 + *at; return sum; }
 int main(void) {
     unsigned long before = checksum();
     for (int calls = atoi(getenv("CONTROL")) ? 1 : 1000; calls--;) getppid();

@@ -1,7 +1,7 @@
 #!/bin/bash
-# Known issue: `rdrand`, `lsl` or a saved x87 state in generated code spoils a replay, and the report does not say so.
-# Expects: a run replays exactly, or its report says why not (B10). A program generates code that takes a number from
-# `rdrand` without asking `cpuid`, and prints it. Any of these would do: the replay is exact, the
+# Known issue: `rdrand` or its like spoils a replay, and the report does not say so, if it is generated in a page that has run since the last call or has run often.
+# Expects: a run replays exactly, or its report says why not (B10). A program generates code, runs it, and at once replaces it with
+# code that takes a number from `rdrand` without asking `cpuid`. Any of these would do: the replay is exact, the
 # report says that it cannot be replayed, or the program gets SIGILL as on a CPU without that instruction.
 # CONTROL=1 takes the number from getrandom.
 # Exits 1 if the fault shows, 0 if not, and 2 if the harness failed.
@@ -28,6 +28,7 @@ int main(void) {
     unsigned long long seed; signal(SIGILL, absent);
     unsigned long long (*generated)(void) = mmap(0, 4096, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     static volatile char code[] = "\x48\x0f\xc7\xf0\xc3";
+    *(volatile char *)generated = 0xc3; generated();
     memcpy(generated, code, 5);
     if (atoi(getenv("CONTROL"))) getrandom(&seed, 8, 0); else seed = generated();
     printf("%llx\n", seed);

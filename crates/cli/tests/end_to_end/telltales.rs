@@ -38,3 +38,28 @@ fn a_run_that_uses_any_other_says_that_it_cannot_be_replayed() {
         assert!(reason.contains("in guest, program") && reason.contains(name), "{reason}");
     }
 }
+
+#[test]
+fn so_does_one_that_generates_a_telltale() {
+    let scratch = Scratch::new();
+    scratch.compile("programs/own_code.c", &["-pthread"]);
+    for way in ["at once", "in turn", "twice"] {
+        for name in ["lsl", "x87 state", "none"] {
+            scratch.run(&program_episode("1m", &[way, name]), &[]).ok();
+            let reason = scratch.report("episode")["not_replayable"].take();
+            assert_eq!(
+                reason.as_str().map(|it| it.contains(name)),
+                (name != "none").then_some(true),
+                "{way}: {reason}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_loop_that_reads_its_own_code_replays() {
+    let scratch = Scratch::new();
+    scratch.compile("programs/own_code.c", &["-pthread"]);
+    scratch.run(&program_episode("1m", &[]), &[]).ok();
+    scratch.check_replay("episode", &[]);
+}

@@ -11,7 +11,8 @@ enum { ENOUGH_TO_PATCH = 100 };
 long compared(long, long, long, long number), skip_call(long result), loaded(void), own_number(long number);
 long stored_not_loaded(void);
 extern char after_call[];
-__asm__(".intel_syntax noprefix\n"
+// In a small program, a site is patched only if a page below it does not run.
+__asm__(".intel_syntax noprefix; .p2align 12; .skip 4096, 0xcc\n"
         "compared: mov rax, rcx; syscall\n"
         "after_call: cmp rax, -4096; jbe 1f; mov eax, 1000; 1: ret\n"
         "skip_call: mov rax, rdi; jmp after_call\n"
@@ -63,9 +64,9 @@ static void a_call_restarts_at_its_own_address(void) {
 static void a_gap_that_a_program_makes_stays_its_own(void) {
     static const char code[] = "\x90\x90\x90\x90\xb8\x27\0\0\0\x0f\x05\xc3";
     int file = OK(memfd_create("code", 0));
-    EQ(write(file, code, sizeof code), sizeof code);
+    EQ(pwrite(file, code, sizeof code, 4096), sizeof code);
     char *room = OK(mmap(NULL, 4L << 30, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0)), *gap = room + 4096;
-    long (*own_id)(void) = OK(mmap(gap + 4096, 4096, PROT_READ | PROT_EXEC, MAP_PRIVATE | MAP_FIXED, file, 0));
+    long (*own_id)(void) = 4096 + OK(mmap(gap + 4096, 8192, PROT_READ | PROT_EXEC, MAP_PRIVATE | MAP_FIXED, file, 0));
     OK(munmap(gap, 4096));
     for (int round = 0; round < ENOUGH_TO_PATCH; round++) EQ(own_id(), getpid());
     OK(mmap(gap, 4096, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0));
@@ -108,7 +109,39 @@ static void flags_outlast_a_preemption(void) {
     EQ(after & (ALIGNMENT_CHECK | DIRECTION), ALIGNMENT_CHECK | DIRECTION);
 }
 
+extern const volatile unsigned char __executable_start[], etext[];
+
+static unsigned long checksum(const volatile unsigned char *from, const volatile unsigned char *to) {
+    unsigned long sum = 0;
+    while (from < to) sum = sum * 31 + *from++;
+    return sum;
+}
+
+static void a_checksum_of_the_code_stays_the_same(void) {
+    unsigned long before = checksum(__executable_start, etext);
+    for (int round = 0; round < 2; round++) {
+        every_way_in_still_works();
+        // The kernel's own loads find all of it readable.
+        EQ(write(OK(memfd_create("", 0)), (void *)__executable_start, etext - __executable_start), etext - __executable_start);
+        EQ(wait_status(CHILD(EQ(checksum(__executable_start, etext), before))), 0);
+        EQ(checksum(__executable_start, etext), before);
+    }
+}
+
+static void so_does_that_of_code_which_runs_in_every_page(void) {
+    static const char code[] = "\x90\x90\x90\x90\xb8\x27\0\0\0\x0f\x05\xc3";
+    int file = OK(memfd_create("code", 0));
+    EQ(pwrite(file, "\xc3", 1, 0), 1), EQ(pwrite(file, code, sizeof code, 4096), sizeof code);
+    unsigned char *pages = OK(mmap(NULL, 8192, PROT_READ | PROT_EXEC, MAP_PRIVATE, file, 0));
+    unsigned long before = checksum(pages, pages + 8192);
+    for (int round = 0; round < ENOUGH_TO_PATCH; round++) EQ(((long (*)(void))pages + 4096)(), getpid());
+    ((void (*)(void))pages)();
+    EQ(checksum(pages, pages + 8192), before);
+}
+
 int main(void) {
+    RUN_APART(a_checksum_of_the_code_stays_the_same);
+    RUN(so_does_that_of_code_which_runs_in_every_page);
     RUN(every_way_in_still_works);
     RUN(registers_survive);
     RUN(flags_outlast_a_call_and_do_it_no_harm);

@@ -62,6 +62,41 @@ pub fn find(read: impl Fn(u64, usize) -> Option<Vec<u8>>) -> Vec<Telltale> {
     kept.map(|(_, telltale)| telltale).take(MOST).collect()
 }
 
+/// One that a thread can reach from the instruction at `entry`, by direct jumps and calls within `code`.
+///
+/// A table may follow a call that never returns. So past a call, only those count whose bytes seldom come by chance.
+pub fn find_from(code: &[u8], entry: usize) -> Option<Kind> {
+    use Opcode::*;
+    suspects(code, false).first()?;
+    let (mut is_seen, mut ways) = (alloc::vec![false; code.len()], [alloc::vec![entry], Vec::new()]);
+    while let Some((at, is_past_call)) = ways[0].pop().zip(Some(false)).or_else(|| ways[1].pop().zip(Some(true))) {
+        if is_seen.get_mut(at).is_none_or(|seen| core::mem::replace(seen, true)) || code[at..].starts_with(&[0, 0]) {
+            continue;
+        }
+        let Ok(instruction) = InstDecoder::default().decode_slice(&code[at..]) else { continue };
+        let (opcode, next) = (instruction.opcode(), at + length(&instruction));
+        if let Some(kind) = kind_of(&instruction).filter(|_| !is_past_call || !matches!(opcode, FNSTENV | FNSAVE | LSL))
+        {
+            return Some(kind);
+        }
+        let distance = (opcode.is_jcc() || matches!(opcode, JMP | CALL)).then(|| distance_of(&instruction)).flatten();
+        ways[usize::from(is_past_call)].extend(distance.map(|distance| next.wrapping_add_signed(distance)));
+        if !matches!(opcode, JMP | RETURN | UD2 | HLT | INT) {
+            ways[usize::from(is_past_call || opcode == CALL)].push(next);
+        }
+    }
+    None
+}
+
+/// How far a jump or a call goes, if it says.
+fn distance_of(instruction: &Instruction) -> Option<isize> {
+    match instruction.operand(0) {
+        Operand::ImmediateI8 { imm } => Some(imm.into()),
+        Operand::ImmediateI32 { imm } => Some(imm as isize),
+        _ => None,
+    }
+}
+
 /// The offsets of bytes that could be the opcode of a telltale, or if `with_aes`, of `aesenc`.
 fn suspects(code: &[u8], with_aes: bool) -> Vec<usize> {
     let is_suspect = |first: u8, second: u8, third: u8| {
@@ -103,12 +138,7 @@ fn in_function(function: &Function, code: &[u8]) -> Option<Vec<(Kind, Telltale)>
     let end = end.map(|(at, it)| at + length(it)).filter(|end| *end == code.len() || !function.is_sized)?;
     let (mut entries, mut has_unknown_entries) = (alloc::vec![end], false);
     for (at, instruction) in all.iter().filter(|(_, it)| it.opcode().is_jcc() || it.opcode() == JMP) {
-        let distance = match instruction.operand(0) {
-            Operand::ImmediateI8 { imm } => Some(imm.into()),
-            Operand::ImmediateI32 { imm } => Some(imm as isize),
-            _ => None,
-        };
-        match distance.map(|distance| (at + length(instruction)).wrapping_add_signed(distance)) {
+        match distance_of(instruction).map(|distance| (at + length(instruction)).wrapping_add_signed(distance)) {
             Some(target) if target < end => entries.push(all[all.binary_search_by_key(&target, |it| it.0).ok()?].0),
             // A switch's table, or a cold part that lies elsewhere, may lead to any instruction.
             target => has_unknown_entries |= target.is_none() || instruction.opcode() != JMP,
@@ -157,6 +187,20 @@ mod tests {
         assert_eq!(rooms(&[&[0x48, 0x89, 0xd9, 0x31, 0xc0, 0xc3]]), []);
         assert_eq!(rooms(&[&[0xc3], &FNSTENV, &[0x06, 0xc3]]), []);
         assert_eq!(rooms(&[&[0xeb, 1], &FNSTENV, &[0xc3]]), []);
+    }
+
+    #[test]
+    fn generated_code_is_followed_only_where_it_can_go() {
+        let found = |parts: &[&[u8]]| find_from(&parts.concat(), 0);
+        let (rdrand, call_rax) = (&[0x0f, 0xc7, 0xf0], &[0xff, 0xd0]);
+        // je over a ret
+        assert_eq!(found(&[&[0x74, 1, 0xc3], &FNSTENV]), Some(Kind::SavesX87));
+        assert_eq!(found(&[call_rax, rdrand]), Some(Kind::ReadsHost("rdrand")));
+        // A table after a return or a call, and the operand of `mov eax`.
+        assert_eq!(
+            [found(&[&[0xc3], rdrand]), found(&[call_rax, &FNSTENV]), found(&[&[0xb8], rdrand, &[0]])],
+            [None; 3]
+        );
     }
 
     proptest! {

@@ -1,7 +1,10 @@
 //! Running a program's code until it needs the kernel.
 
 use crate::{
-    mm::{is_first_store, note_mark, pass_mark, patch, serve_fault, serve_fault_late},
+    mm::{
+        close_opened_code, is_first_store, note_mark, note_wire, pass_mark, pass_wire, patch, serve_fault,
+        serve_fault_late,
+    },
     prelude::*,
     sched::{self, BurstEnd, clock},
     system,
@@ -36,6 +39,7 @@ pub fn run(thread: &Thread) -> Event {
             if let Trap::DispatchedCall = trap {
                 with_registers(thread, |registers| patch::note_dispatched_call(registers));
             }
+            close_opened_code();
             sched::spend(clock::call_ns());
             return Event::Call;
         }
@@ -80,7 +84,10 @@ fn serve(thread: &Thread, fault: Fault) -> Option<Fault> {
     match is_served {
         true => None,
         false if is_first_store(&fault) => Some(fault),
-        false => with_registers(thread, |registers| note_mark(&fault, registers.rip)).or_else(|| serve_fault(fault)),
+        false => {
+            let rip = with_registers(thread, |registers| registers.rip);
+            note_mark(&fault, rip).or_else(|| note_wire(&fault)).or_else(|| serve_fault(fault, rip as usize))
+        }
     }
 }
 
@@ -88,7 +95,7 @@ fn serve(thread: &Thread, fault: Fault) -> Option<Fault> {
 #[cold]
 fn on_fault(thread: &Thread, fault: Fault, is_early: bool) -> Event {
     let Some(fault) = serve_fault_late(fault, is_early) else { return Event::Interrupted };
-    if pass_mark(thread, &fault) {
+    if pass_mark(thread, &fault) || pass_wire(&fault) {
         return Event::Interrupted;
     }
     if let Some(len) = with_registers(thread, |registers| counter_instruction_bytes(&fault, registers.rip)) {

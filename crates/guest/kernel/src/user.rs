@@ -41,9 +41,14 @@ pub fn fill(sink: Sink, most: usize, store: impl Fn(Sink) -> Result) -> Result {
 #[inline]
 fn drain(address: usize, len: usize, mut load: impl FnMut(Source, usize) -> Result) -> Result {
     match load(Source::User { address, len }, 0) {
-        outcome if outcome == Ok(len) || !mm::admit_loads(address..address.saturating_add(len)) => outcome,
-        Ok(taken) => Ok(taken + load(Source::User { address: address + taken, len: len - taken }, taken).unwrap_or(0)),
-        Err(_) => load(Source::User { address, len }, 0),
+        outcome if outcome == Ok(len) => outcome,
+        outcome => mm::admitting_loads(address..address.saturating_add(len), &mut || match outcome {
+            Ok(taken) => {
+                Ok(taken + load(Source::User { address: address + taken, len: len - taken }, taken).unwrap_or(0))
+            }
+            Err(_) => load(Source::User { address, len }, 0),
+        })
+        .unwrap_or(outcome),
     }
 }
 

@@ -74,6 +74,33 @@ static void a_raised_count_of_mappings_is_honoured(void) {
     for (int nth = 0; nth < COUNT; nth += 1600) EQ(*(int *)OK(mremap(pages[nth], 4096, 2 << 20, MREMAP_MAYMOVE)), nth);
 }
 
+static void so_it_is_for_code_and_for_views_that_are_written(void) {
+    enum { COUNT = 70000, KINDS = 5 };
+    static unsigned char *pages[COUNT];
+    int file = OK(memfd_create("", 0)), shared_file = OK(memfd_create("", 0));
+    PUT("vm/max_map_count", "262144");
+    EQ(write(file, "\xb8\7\0\0\0\xc3", 6), 6), OK(ftruncate(shared_file, 4096));
+    for (int nth = 0; nth < COUNT; nth++) {
+        int kind = nth % KINDS;
+        pages[nth] = OK(kind == 0   ? map(4096, RW | PROT_EXEC, MAP_PRIVATE)
+                        : kind == 1 ? mmap(NULL, 4096, RW | PROT_EXEC, MAP_PRIVATE, file, 0)
+                        : kind == 2 ? mmap(NULL, 4096, RW, MAP_SHARED, shared_file, 0)
+                        : kind == 3 ? map(4096, RW, MAP_SHARED)
+                                    : map(2 << 20, RW, MAP_PRIVATE | MAP_NORESERVE));
+        if (nth % 101 == 0 && kind == 0) memcpy(pages[nth], "\xb8\0\0\0\0\xc3", 6);
+        if (nth % 101 == 0) pages[nth][kind == 2 ? nth / 101 : 1] = nth;
+    }
+    EQ(wait_status(CHILD(pages[3][2] = 9, pages[2][4000] = 9)), 0);
+    CHECK(pages[3][2] == 9 && pages[7][4000] == 9);
+    for (int nth = 0; nth < COUNT; nth += 101) {
+        unsigned char byte = nth;
+        if (nth % KINDS < 2) EQ(((int (*)(void))pages[nth])(), byte);
+        else if (nth % KINDS > 2) EQ(pages[nth][1], byte);
+        else CHECK(pread(shared_file, &byte, 1, nth / 101) == 1 && byte == (nth & 255));
+    }
+    EQ(((int (*)(void))pages[1])(), 7);
+}
+
 static int exists(int segment) { return shmctl(segment, IPC_STAT, &(struct shmid_ds){0}) == 0; }
 
 static void segments_can_be_made_to_go_with_their_users(void) {
@@ -180,6 +207,7 @@ int main(void) {
     RUN_APART(one_allocation_may_not_exceed_the_machine);
     RUN_APART(mappings_are_counted);
     RUN_APART(a_raised_count_of_mappings_is_honoured);
+    RUN_APART(so_it_is_for_code_and_for_views_that_are_written);
     RUN_APART(segments_can_be_made_to_go_with_their_users);
     RUN_APART(the_limits_of_ipc_act);
     RUN_APART(a_users_queues_share_one_limit);

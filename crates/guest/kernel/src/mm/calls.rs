@@ -152,7 +152,9 @@ fn mremap(_: &Thread, address: usize, len: usize, new_len: usize, flags: u32, ta
     }
     let placement = if fixed { Placement::Replace(pages(target, new_len)?.start) } else { Placement::Near(0) };
     let start = space.place_in_exchange(placement, new_len, old.len())?.start;
+    space.withdraw_patches_in(&old);
     space.make_room_on_host();
+    space.unfold_views(&old);
     space.forget_pages(&(start..start + new_len));
     if !old.is_empty() {
         [&old, &(start..start + new_len)].into_iter().for_each(|range| _ = space.unguard(range));
@@ -260,7 +262,9 @@ fn msync(_: &Thread, address: usize, len: usize, flags: u32) -> Result<()> {
 }
 
 fn mincore(_: &Thread, address: usize, len: usize, vector: Addr) -> Result<()> {
-    for part in AddressSpace::current().covering(&pages(address, len)?)? {
+    let space = AddressSpace::current();
+    for part in space.covering(&pages(address, len)?)? {
+        space.unfold_views(&(part.start..part.end));
         for start in (part.start..part.end).step_by(PAGE * PAGE) {
             vector.at((start - address) / PAGE).write_slice(&part.residency(start, PAGE)?)?;
         }

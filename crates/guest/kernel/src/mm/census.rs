@@ -214,11 +214,13 @@ impl AddressSpace {
     /// The address and the bytes of each private page of a range in view, which must then be mapped anew.
     pub(super) fn copy_own_pages(&self, range: Range<usize>) -> Result<Vec<(usize, Vec<u8>)>> {
         let (mut private, mut copies) = (Vec::new(), Vec::new());
-        pages::list(range.clone(), |run, state| {
-            if !matches!(state, State::Absent | State::Backed) {
-                private.extend(run.step_by(PAGE).map(|page| (page, state)));
-            }
-        });
+        for part in parts_to_list(range.clone()).unwrap_or_else(|| Vec::from([range.clone()])) {
+            pages::list(part, |run, state| {
+                if !matches!(state, State::Absent | State::Backed) {
+                    private.extend(run.step_by(PAGE).map(|page| (page, state)));
+                }
+            });
+        }
         if !private.is_empty() {
             map::protect(range.start, range.len(), PROT_READ)?;
         }

@@ -1,14 +1,15 @@
 //! Page faults that the host reports, but that are the kernel's to serve or to explain.
 
-use super::{AddressSpace, Backing, Region, page_ceil, page_floor, space::in_view, view};
+use super::{AddressSpace, Backing, Region, page_ceil, page_floor, space::in_view, view, writes};
+use crate::prelude::*;
 use core::ops::Range;
 use linux_raw_sys::general::{BUS_ADRERR, BUS_MCEERR_AR, PROT_EXEC, PROT_NONE, SEGV_MAPERR, SIGBUS, SIGSEGV};
-use lockstep_platform::{Fault, HostError, host_failed};
+use lockstep_platform::{Fault, HostError, host_failed, meter};
 
-const PAGE_FAULT: u64 = 14;
+pub(super) const PAGE_FAULT: u64 = 14;
 /// Bits of a page fault's error code.
 const IS_WRITE: u64 = 1 << 1;
-const IS_FETCH: u64 = 1 << 4;
+pub const IS_FETCH: u64 = 1 << 4;
 
 /// The region that a store has faulted in, if the program may write there.
 fn stored_to(fault: &Fault) -> Option<Region> {
@@ -26,18 +27,18 @@ pub fn is_first_store(fault: &Fault) -> bool {
 pub fn serve_fault_late(fault: Fault, is_early: bool) -> Option<Fault> {
     match stored_to(&fault) {
         Some(_) if is_early => None,
-        Some(_) => serve_fault(fault).filter(|refusal| refusal.signal == SIGBUS),
+        Some(_) => serve_fault(fault, 0).filter(|refusal| refusal.signal == SIGBUS),
         None => Some(fault),
     }
 }
 
-/// Serves a program's fault, so that it can try again, or gives the fault that Linux would raise.
-pub fn serve_fault(fault: Fault) -> Option<Fault> {
+/// Serves a program's fault, so that it can try again, or gives the fault that Linux would raise. Only a fetch needs `rip`.
+pub fn serve_fault(fault: Fault, rip: usize) -> Option<Fault> {
     let (space, page) = (AddressSpace::current(), page_floor(fault.address as usize));
     let refusal = if space.is_watched(page) && fault.error_code & IS_WRITE != 0 {
         Some(fault)
     } else {
-        serve(&space, page, fault)
+        serve(&space, page, fault, rip)
     };
     if refusal.is_none() {
         space.guard_watched();
@@ -45,7 +46,7 @@ pub fn serve_fault(fault: Fault) -> Option<Fault> {
     refusal
 }
 
-fn serve(space: &AddressSpace, page: usize, fault: Fault) -> Option<Fault> {
+fn serve(space: &AddressSpace, page: usize, fault: Fault, rip: usize) -> Option<Fault> {
     if fault.signal == SIGBUS && (BUS_ADRERR..=BUS_MCEERR_AR).contains(&(fault.code as u32)) {
         note_missing_page(page);
     }
@@ -62,6 +63,11 @@ fn serve(space: &AddressSpace, page: usize, fault: Fault) -> Option<Fault> {
         0 => region.protection != PROT_NONE,
         _ => region.protection & PROT_EXEC != 0,
     };
+    let was_folded = is_allowed && !matches!(region.backing, Backing::Zero) && space.unfold(&(page..page + 1));
+    // A first store ends a burst, and must do so only once, whether or not a run had folded its page.
+    if was_folded && !(is_write && region.is_shared_file()) {
+        return None;
+    }
     if is_write && is_allowed && space.serve_guard_fault(&region, page) {
         return None;
     }
@@ -73,6 +79,13 @@ fn serve(space: &AddressSpace, page: usize, fault: Fault) -> Option<Fault> {
             view::admit_store(space, &region, page).err().map(|_| bus_error)
         }
         Backing::File(extent) if is_allowed && region.offset_of(page) >= extent.mappable_bytes() => Some(bus_error),
+        _ if fault.error_code & IS_FETCH != 0 && region.is_generated_code() => {
+            meter::lap();
+            space.open_code(&region, page, rip);
+            meter::restart();
+            meter::leave_out(writes::FAULT_NS);
+            None
+        }
         _ if is_allowed && !(is_write && space.is_guarded(page)) && space.unfold(&(page..page + 1)) => None,
         _ => Some(fault),
     }
@@ -98,6 +111,15 @@ pub fn admit_stores(range: Range<usize>) -> bool {
         };
     }
     changed
+}
+
+/// Does for the kernel's own loads from a range in view what a program's faults would. If that changed anything, it has `load` try again.
+#[cold]
+pub fn admitting_loads(range: Range<usize>, load: &mut dyn FnMut() -> Result) -> Option<Result> {
+    let (space, pages) = (in_view()?, page_floor(range.start)..range.end);
+    let outcome = (space.unfold(&range) | space.lift_wires(&pages)).then(load);
+    space.lay_wires_again(&pages);
+    outcome
 }
 
 /// Takes note that the host had no page for an address in view, and fails the cluster unless it is past a file's end.

@@ -3,7 +3,7 @@
 //! A space that has nearly that many is *folded* now and then: neighbours become one host mapping with no access, which
 //! keeps their private pages. A fault unfolds one region again. No program can tell.
 
-use super::{AddressSpace, Backing, Region, space::in_view, view};
+use super::{AddressSpace, Backing, Region, view};
 use crate::{prelude::*, sched};
 use core::ops::Range;
 use linux_raw_sys::general::{PROT_EXEC, PROT_NONE, PROT_READ, PROT_WRITE};
@@ -14,6 +14,9 @@ const FOLDED_FROM_REGIONS: usize = 60_000;
 const MOST_HOST_PIECES: usize = 64_000;
 /// Folding copies pages, so a longer region that may have some is left alone.
 const LONGEST_COPIED_BYTES: usize = 1 << 20;
+/// Past this many pieces, regions of every kind are folded, but for this many of the longest.
+const MOST_CHEAP_PIECES: usize = 62_000;
+const SPARED_REGIONS: usize = 1000;
 const REGIONS_IN_A_FOLD: usize = 64;
 const LEAST_CHANGES_BETWEEN_FOLDS: usize = 250;
 
@@ -27,8 +30,8 @@ pub(super) struct Folds {
 }
 
 impl AddressSpace {
-    /// Code may be patched, and a page that may be stored to through a shared mapping has a state of its own on the host.
-    fn may_fold(&self, region: &Region) -> bool {
+    /// Others cost more to fold or to unfold, so they are left alone for as long as the host has room.
+    fn is_cheap_to_fold(&self, region: &Region) -> bool {
         match region.backing {
             _ if region.protection & PROT_EXEC != 0 => false,
             Backing::Zero => {
@@ -59,14 +62,23 @@ impl AddressSpace {
     #[cold]
     fn fold_all(&self) {
         self.unguard(&(0..usize::MAX));
-        let (regions, mut pieces) = (self.regions(), 0);
-        let are_together = |one: &Region, other: &Region| self.may_fold(one) && self.may_fold(other);
-        for neighbours in regions.chunk_by(are_together).flat_map(|run| run.chunks(REGIONS_IN_A_FOLD)) {
+        let regions = self.regions();
+        let folds_of = |may_fold: &dyn Fn(&Region) -> bool| -> Vec<_> {
+            let runs = regions.chunk_by(|one, other| may_fold(one) && may_fold(other));
+            runs.flat_map(|run| run.chunks(REGIONS_IN_A_FOLD)).collect()
+        };
+        let mut folds = folds_of(&|region| self.is_cheap_to_fold(region));
+        if folds.len() >= MOST_CHEAP_PIECES {
+            let mut lengths: Vec<_> = regions.iter().map(Region::bytes).collect();
+            let longest_bytes = *lengths.select_nth_unstable(regions.len() - SPARED_REGIONS).1;
+            folds = folds_of(&|region| self.is_cheap_to_fold(region) || region.bytes() <= longest_bytes);
+        }
+        for neighbours in &folds {
             if let [first, .., last] = neighbours {
                 self.fold(neighbours, first.start..last.end).expect("what was mapped can be mapped again");
             }
-            pieces += 1;
         }
+        let pieces = folds.len();
         self.guard_watched();
         let changes_left = (MOST_HOST_PIECES.saturating_sub(pieces) / 2).max(LEAST_CHANGES_BETWEEN_FOLDS);
         self.folds.set(Some(Folds { pieces, changes_left }));
@@ -74,8 +86,11 @@ impl AddressSpace {
 
     /// The gaps between the regions become part of it.
     fn fold(&self, regions: &[Region], span: Range<usize>) -> Result<()> {
-        let opened = regions.iter().map(|it| it.start..it.end).filter(|range| self.census.has_opened(range));
-        let copies = opened.map(|range| self.copy_own_pages(range)).collect::<Result<Vec<_>>>()?.concat();
+        let opened = regions.iter().filter(|it| it.borrows || self.census.has_opened(&(it.start..it.end)));
+        let copies = opened.map(|it| self.copy_own_pages(it.start..it.end)).collect::<Result<Vec<_>>>()?;
+        let copies: Vec<_> = copies.into_iter().flatten().collect();
+        let views = regions.iter().filter(|it| !matches!(it.backing, Backing::Zero));
+        self.folded_views.borrow_mut().extend(views.map(|it| it.start..it.end));
         map::map(
             span.start,
             span.len(),
@@ -92,23 +107,46 @@ impl AddressSpace {
             return false;
         }
         let mut regions: Vec<_> = self.within(range).iter().filter_map(|part| self.region_at(part.start)).collect();
-        // An anonymous one may have grown since it was folded.
-        regions.retain(|region| matches!(region.backing, Backing::Zero) || self.may_fold(region));
+        regions.retain(|region| matches!(region.backing, Backing::Zero) || self.is_folded_view(region));
         regions.iter().for_each(|_| self.make_room_on_host());
-        for region in &regions {
+        // Making room may have folded the others.
+        let had_views = self.unfold_views(range);
+        for region in regions.iter().filter(|it| matches!(it.backing, Backing::Zero)) {
             self.unguard(&(region.start..region.end));
-            let unfolded = match region.backing {
-                Backing::Zero => map::protect(region.start, region.bytes(), region.protection).map_err(Errno::from),
-                _ => self.map_on_host(region),
+            self.protect_on_host(&(region.start..region.end), region.protection);
+        }
+        had_views || !regions.is_empty()
+    }
+
+    fn is_folded_view(&self, region: &Region) -> bool {
+        self.folded_views.borrow().overlaps(&(region.start..region.end))
+    }
+
+    /// Unfolds those that are not private and anonymous, and says whether there were any. Call it before changing their
+    /// protection on the host, which would show the fold's pages. It folds nothing, so it is safe in the middle of a change.
+    pub(super) fn unfold_views(&self, range: &Range<usize>) -> bool {
+        if range.is_empty() || !self.folded_views.borrow().overlaps(range) {
+            return false;
+        }
+        let wholes = self.within(range).into_iter().filter_map(|part| self.region_at(part.start));
+        let runs_in = |it: Region| -> Vec<_> {
+            self.folded_views.borrow().overlapping(it.start..it.end).map(|run| it.clipped(run)).collect()
+        };
+        for part in wholes.flat_map(runs_in) {
+            let folds = self.folds.get().map(|it| Folds { changes_left: it.changes_left.saturating_sub(1), ..it });
+            self.folds.set(folds);
+            let unfolded = match &part.backing {
+                Backing::File(extent) if part.borrows => view::present_around_copies(self, extent, &part),
+                _ => self.map_on_host(&part),
             };
             unfolded.expect("what was mapped can be mapped again");
         }
-        !regions.is_empty()
+        true
     }
-}
 
-/// Does for the kernel's own loads from a range in view what a program's faults would. It says whether that changed anything.
-#[cold]
-pub fn admit_loads(range: Range<usize>) -> bool {
-    in_view().is_some_and(|space| space.unfold(&range))
+    pub(super) fn note_unfolded(&self, range: &Range<usize>) {
+        if !range.is_empty() {
+            self.folded_views.borrow_mut().remove(range.clone());
+        }
+    }
 }

@@ -31,7 +31,7 @@ impl AddressSpace {
         let (regions, allowed) = (regions as u64, tuned(|it| &it.max_map_count));
         let fills_the_host = regions >= MAX_HOST_REGIONS && self.fills_the_host();
         if fills_the_host && allowed > DEFAULT_MAX_MAP_COUNT {
-            machine::unsupported("more than 65,000 mappings", Errno::ENOMEM);
+            machine::unsupported("more than about four million mappings", Errno::ENOMEM);
         }
         regions > allowed || fills_the_host
     }

@@ -6,6 +6,7 @@ mod chores;
 mod extent;
 mod fault;
 mod folding;
+mod generated;
 mod layers;
 mod limits;
 mod locking;
@@ -16,17 +17,21 @@ mod space;
 mod telltales;
 mod view;
 mod window;
+mod wires;
 mod writes;
 
 pub use census::{Precision, held_bytes};
 pub use chores::do_chore;
 pub use extent::{Extent, overlap, parts};
-pub use fault::{admit_stores, is_first_store, note_missing_page, serve_fault, serve_fault_late};
-pub use folding::admit_loads;
+pub use fault::{
+    IS_FETCH, admit_stores, admitting_loads, is_first_store, note_missing_page, serve_fault, serve_fault_late,
+};
+pub use generated::close_opened_code;
 pub use limits::is_past_all_memory;
 pub use region::{Backing, Region};
 pub use space::{AddressSpace, Mapping, Placement, STACK_TOP};
 pub use telltales::{learn_telltales, note_mark, pass_mark};
+pub use wires::{note_wire, pass_wire};
 pub use writes::PageCopy;
 
 use crate::prelude::*;

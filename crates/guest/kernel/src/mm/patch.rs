@@ -10,7 +10,10 @@
 //!
 //! In the second, the stub holds the `cmp`, and a thread that is to go on at the `int3` is sent there.
 
-use super::{AddressSpace, Backing, Mapping, Placement, page_floor, space::MAPPINGS_TOP};
+use super::{
+    AddressSpace, Backing, Mapping, Placement, page_floor,
+    space::{MAPPINGS_TOP, in_view},
+};
 use crate::prelude::*;
 use linux_raw_sys::general::{PROT_EXEC, PROT_READ, PROT_WRITE};
 use lockstep_platform::{Registers, direct_entry_address, map};
@@ -22,6 +25,7 @@ const STUB_BYTES: usize = 32;
 const REACH: usize = 1 << 30;
 const WRITABLE_CODE: u32 = PROT_READ | PROT_WRITE | PROT_EXEC;
 
+const SYSCALL: [u8; 2] = [0x0f, 0x05];
 const MOV_EAX: u8 = 0xb8;
 pub const JMP: u8 = 0xe9;
 const HOP_OVER_INT3: [u8; 3] = [0xeb, 0x01, 0xcc];
@@ -62,20 +66,35 @@ fn patch(space: &AddressSpace, site: usize, number: u64) -> Result<()> {
         return Ok(());
     }
     let code: [u8; 16] = Ptr::new(before).read()?;
-    let (start, replacement) = if loads_number(&code[..8], number) {
+    let (is_loaded, is_compared) = (loads_number(&code[..8], number), code[10..12] == [0x48, 0x3d]);
+    if !(is_loaded || is_compared) || !space.lay_wire(&region, page_floor(site)) {
+        return Ok(());
+    }
+    let (start, replacement) = if is_loaded {
         let stub = allocate_stub(space, site, STUB_BYTES)?;
         Addr::new(stub).write_slice(&[&code[3..8], &enter_kernel(stub + 5, after)[..]].concat())?;
         (site - 5, jump(site - 5, stub))
-    } else if code[10..12] == [0x48, 0x3d] {
+    } else {
         let stub = allocate_stub(space, site, STUB_BYTES)?;
         let back = jump(stub + ENTER_BYTES + 6, after + 6);
         Addr::new(stub).write_slice(&[&enter_kernel(stub, after)[..], &code[10..], &back].concat())?;
         MAY_BE_DISPLACED[after % 256].set(true);
         (site, [&HOP_OVER_INT3, &jump(site + 3, stub)[..]].concat())
-    } else {
-        return Ok(());
     };
-    overwrite_code(start, &replacement, region.protection)
+    if page_floor(start) != page_floor(site) && !space.lay_wire(&region, page_floor(start)) {
+        return Ok(());
+    }
+    overwrite_code(start, &replacement, region.protection)?;
+    space.note_patch(start, &replacement, &code[start - before..][..replacement.len()]);
+    Ok(())
+}
+
+/// Puts back what a patch replaced. Its stub stays, since a thread may be there.
+pub(super) fn withdraw(address: usize, patch: &[u8], original: &[u8], protection: u32) {
+    if patch.starts_with(&HOP_OVER_INT3) {
+        MAY_BE_DISPLACED[(address + HOP_OVER_INT3.len()) % 256].set(true);
+    }
+    overwrite_code(address, original, protection).expect("it was written before");
 }
 
 /// Changes code within one page, which is left with `protection`.
@@ -84,9 +103,12 @@ pub fn overwrite_code(address: usize, bytes: &[u8], protection: u32) -> Result<(
     if address + bytes.len() > page + PAGE {
         return Err(Errno::EFAULT);
     }
+    let space = in_view().ok_or(Errno::EFAULT)?;
+    space.unfold_views(&(page..page + PAGE));
     map::protect(page, PAGE, WRITABLE_CODE)?;
     Addr::new(address).write_slice(bytes)?;
-    Ok(map::protect(page, PAGE, protection)?)
+    space.protect_on_host(&(page..page + PAGE), protection);
+    Ok(())
 }
 
 /// Whether eight bytes end in `mov eax, number`, and not in a longer instruction with the same tail.
@@ -138,14 +160,19 @@ pub fn is_in_stub(space: &AddressSpace, address: usize) -> bool {
     space.stub_rooms.borrow().iter().any(|room| room.end == page_floor(address) + PAGE)
 }
 
-/// If `address` is the `int3` of a patched site, where the instruction that stood there is now.
+/// If `address` is the `int3` of a patched site, where the instruction that stood there is now. If it is
+/// the jump of a patch that has gone, the call that this stood for.
 #[inline]
 pub fn displaced_instruction(address: u64) -> Option<u64> {
     if !MAY_BE_DISPLACED[address as usize % 256].get() {
         return None;
     }
     let site = Ptr::<[u8; 8]>::new((address as usize).wrapping_sub(2));
-    let [0xeb, 0x01, 0xcc, JMP, offset @ ..] = site.read().ok()? else { return None };
+    let [0xeb, 0x01, 0xcc, JMP, offset @ ..] = site.read().ok()? else {
+        let call = address.wrapping_sub(HOP_OVER_INT3.len() as u64);
+        let is_call = || Ptr::new(call as usize).read() == Ok(SYSCALL);
+        return (AddressSpace::current().had_patch_at(call as usize) && is_call()).then_some(call);
+    };
     let stub = (site.address + 8).wrapping_add_signed(i32::from_le_bytes(offset) as isize);
     let is_ours = Ptr::new(stub.wrapping_add(ENTRY_AT)).read() == Ok(direct_entry_address());
     is_ours.then_some((stub + ENTER_BYTES) as u64)

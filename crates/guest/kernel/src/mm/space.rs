@@ -4,10 +4,12 @@ use super::{
     Backing, Region,
     census::{self, Census},
     folding::Folds,
+    generated::Generated,
     page_ceil,
     region::{Regions, Wishes},
     view,
     window::SharedMemory,
+    wires::Wires,
     writes::{self, Writes},
 };
 use crate::{file::OpenFile, prelude::*, sched, vfs};
@@ -104,6 +106,10 @@ pub struct AddressSpace {
     /// The pages of its shared mappings of files to which it may store with no effect on the file's state.
     pub(super) stored: RefCell<RangeSet<usize>>,
     pub(super) folds: Cell<Option<Folds>>,
+    /// The regions in folds, other than private anonymous ones.
+    pub(super) folded_views: RefCell<RangeSet<usize>>,
+    pub(super) wires: RefCell<Wires>,
+    pub(super) generated: Generated,
     pub(super) traps: super::patch::TrapCounts,
 }
 
@@ -112,7 +118,7 @@ impl AddressSpace {
     pub fn new() -> Result<Rc<Self>> {
         let host = Space::blank();
         return_to_own_space();
-        Ok(Self::register(host?, Regions::default(), 0..0, Writes::default(), Census::default()))
+        Ok(Self::register(host?, Regions::default(), 0..0, Writes::default(), Census::default(), Generated::default()))
     }
 
     /// The running task's space.
@@ -129,7 +135,10 @@ impl AddressSpace {
             self.join_pieces();
             self.census.fork()
         });
-        let child = Self::register(self.host.fork()?, regions, self.heap.borrow().clone(), self.writes.clone(), census);
+        let (heap, writes) = (self.heap.borrow().clone(), self.writes.clone());
+        let child = Self::register(self.host.fork()?, regions, heap, writes, census, self.generated.clone());
+        child.wires.replace(self.wires.borrow().clone());
+        child.folded_views.replace(self.folded_views.borrow().clone());
         // As on Linux, its own first store to a page of a file is a fault.
         self.stored.borrow().iter().for_each(|run| child.outdate(run.clone()));
         child.folds.set(self.folds.get());
@@ -149,11 +158,19 @@ impl AddressSpace {
     /// Empties the running task's space, for an exec that reuses it.
     pub fn clear(&self) -> Result<()> {
         self.stub_rooms.take();
+        self.generated.start_afresh();
         self.locks_new_mappings.set(None);
         self.unmap(LOWEST_ADDRESS..GUEST_END).map(|()| self.folds.set(None))
     }
 
-    fn register(host: Space, regions: Regions, heap: Range<usize>, writes: Writes, census: Census) -> Rc<Self> {
+    fn register(
+        host: Space,
+        regions: Regions,
+        heap: Range<usize>,
+        writes: Writes,
+        census: Census,
+        generated: Generated,
+    ) -> Rc<Self> {
         let space = Rc::new(Self {
             host,
             regions: RefCell::new(regions),
@@ -166,6 +183,9 @@ impl AddressSpace {
             openings: Cell::new(0),
             stored: RefCell::default(),
             folds: Cell::new(None),
+            folded_views: RefCell::default(),
+            wires: RefCell::default(),
+            generated,
             traps: Default::default(),
         });
         let mut spaces = SPACES.borrow_mut();
@@ -336,13 +356,19 @@ impl AddressSpace {
     pub(super) fn map_on_host(&self, region: &Region) -> Result<()> {
         self.unguard(&(region.start..region.end));
         self.census.note_emptied(&(region.start..region.end));
-        let pages = match &region.backing {
-            Backing::Zero => Pages::Zero,
-            Backing::File(extent) => return view::present(extent, region),
-            Backing::Shared(memory) => Pages::Shared(memory.0.locate(region.offset, region.bytes())?),
-        };
-        map::map(region.start, region.bytes(), region.protection, pages)?;
-        if region.is_own_memory() { writes::prepare_for_guards(region.start..region.end) } else { Ok(()) }
+        self.note_unfolded(&(region.start..region.end));
+        let map = |pages| map::map(region.start, region.bytes(), region.protection, pages);
+        match &region.backing {
+            Backing::Zero => map(Pages::Zero)?,
+            Backing::File(extent) => view::present(extent, region)?,
+            Backing::Shared(memory) => map(Pages::Shared(memory.0.locate(region.offset, region.bytes())?))?,
+        }
+        if region.is_own_memory() {
+            writes::prepare_for_guards(region.start..region.end)?;
+        }
+        self.close_code(region);
+        self.lay_wires_again(&(region.start..region.end));
+        Ok(())
     }
 
     pub(super) fn record(&self, region: Region) {
@@ -355,6 +381,9 @@ impl AddressSpace {
     pub(super) fn forget_pages(&self, range: &Range<usize>) {
         if !range.is_empty() {
             self.census.note_unmapped(range);
+            self.forget_wires(range);
+            self.generated.forget(range);
+            self.note_unfolded(range);
             self.stored.borrow_mut().remove(range.clone());
         }
     }
@@ -362,6 +391,7 @@ impl AddressSpace {
     /// The host has moved a range's pages.
     pub(super) fn note_moved(&self, from: &Range<usize>, to: usize) {
         self.census.note_moved(from, to);
+        self.generated.note_moved(from, to);
         census::copy_within(&self.stored, from, to);
     }
 
@@ -410,6 +440,7 @@ impl AddressSpace {
             self.check_cut(end, |region| region.start < end && region.protection != protection)?;
         }
         self.unguard(&range);
+        self.withdraw_patches_in(&range);
         let mut next = range.start;
         for part in self.within(&range) {
             if part.start != next {
@@ -422,6 +453,7 @@ impl AddressSpace {
             }
             next = part.end;
             self.make_room_on_host();
+            self.unfold_views(&(part.start..part.end));
             let (borrowed, was_writable) = (part.borrows, part.is_writable());
             let part = with_protection(part, protection);
             if !was_writable {
@@ -435,6 +467,7 @@ impl AddressSpace {
             if part.is_own_memory() && !self.census.has_opened(&(part.start..part.end)) {
                 writes::prepare_for_guards(part.start..part.end)?;
             }
+            self.close_code(&part);
             self.record(part);
         }
         if next == range.end { Ok(()) } else { Err(Errno::ENOMEM) }

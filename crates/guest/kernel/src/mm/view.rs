@@ -151,12 +151,15 @@ pub(super) fn lend_again(extent: &Rc<Extent>, run: &Range<u64>) -> Result<()> {
     })
 }
 
-fn present_around_copies(space: &AddressSpace, extent: &Rc<Extent>, region: &Region) -> Result<()> {
+pub(super) fn present_around_copies(space: &AddressSpace, extent: &Rc<Extent>, region: &Region) -> Result<()> {
     space.unguard(&(region.start..region.end));
+    space.note_unfolded(&(region.start..region.end));
     let copies = space.copy_own_pages(region.start..region.end)?;
     present_with(extent, region, PROT_READ | PROT_WRITE)?;
     copies.iter().try_for_each(|(page, bytes)| Addr::new(*page).write_slice(bytes))?;
-    protect(region, &region.offsets(), region.protection)
+    protect_borrowed(extent, region)?;
+    space.lay_wires_again(&(region.start..region.end));
+    Ok(())
 }
 
 impl Extent {
@@ -177,6 +180,7 @@ pub(super) fn admit_store(space: &AddressSpace, region: &Region, page: usize) ->
     if offset >= extent.mappable_bytes() {
         return Err(Errno::EFAULT);
     }
+    space.unfold_views(&(page..page + 1));
     let stored = space.stored.borrow().get(&page).map(|run| region.clipped(run).offsets());
     let opened = match stored {
         // It lost the right to a guard, to a change of its mapping, or to a fork that has frozen the page since.

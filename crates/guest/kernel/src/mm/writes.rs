@@ -22,7 +22,7 @@ const LEISURELY_NS: u64 = 400_000;
 const LEISURELY_BYTES: usize = 32 << 10;
 const EAGER_NS: u64 = 200_000_000;
 /// What the host takes to report a fault and to go back, which no lap here can leave out.
-const FAULT_NS: u64 = 3_000;
+pub(super) const FAULT_NS: u64 = 3_000;
 /// A lift that takes longer has waited for the host's core.
 const SLOWEST_LIFT_NS: u64 = 200_000;
 /// Guards cut the host's mappings into pieces, of which it allows a process about 65,000.
@@ -53,6 +53,8 @@ pub(super) struct Writes {
     copies: RefCell<Option<Vec<PageCopy>>>,
     /// While stores can be undone, each run that has lost its guard, as it was.
     undo: RefCell<Option<Vec<RunCopy>>>,
+    /// How much more may be kept for that.
+    undo_room: Cell<usize>,
     /// Pages at which a store is not served, but stops the program.
     watched: RefCell<Vec<usize>>,
     /// Whether a store to any guarded page of private memory does too, and the page at which one has.
@@ -174,7 +176,7 @@ impl AddressSpace {
     }
 
     fn guard_run(&self, run: Range<usize>, protection: u32) {
-        map::protect(run.start, run.len(), protection & !PROT_WRITE | PROT_READ).expect("it is mapped");
+        self.protect_on_host(&run, protection & !PROT_WRITE | PROT_READ);
         self.writes.guarded.borrow_mut().insert(run);
     }
 
@@ -196,6 +198,15 @@ impl AddressSpace {
 
     pub(super) fn is_guarded(&self, page: usize) -> bool {
         self.writes.guarded.borrow().contains(&page)
+    }
+
+    pub(super) fn guards_in(&self, range: &Range<usize>) -> Vec<Range<usize>> {
+        self.writes
+            .guarded
+            .borrow()
+            .overlapping(range)
+            .map(|run| run.start.max(range.start)..run.end.min(range.end))
+            .collect()
     }
 
     pub(super) fn is_watched(&self, page: usize) -> bool {
@@ -225,15 +236,17 @@ impl AddressSpace {
         (work(), self.writes.copies.take().unwrap_or_default())
     }
 
-    /// Guards all, and keeps what it takes to come back to the memory as it is now.
-    pub fn begin_undo(&self) {
+    /// Guards all, and keeps what it takes to come back to the memory as it is now, unless that grows past `most_bytes`.
+    pub fn begin_undo(&self, most_bytes: usize) {
         self.guard();
+        self.writes.undo_room.set(most_bytes);
         self.writes.undo.replace(Some(Vec::new()));
     }
 
-    /// Ends what [`begin_undo`](Self::begin_undo) began, if anything. No mapping may have changed since.
-    pub fn end_undo(&self, goes_back: bool) {
-        for (address, bytes) in self.writes.undo.take().into_iter().flatten().rev().filter(|_| goes_back) {
+    /// Ends what [`begin_undo`](Self::begin_undo) began, if anything, and says whether it went back. No mapping may have changed since.
+    pub fn end_undo(&self, goes_back: bool) -> bool {
+        let Some(runs) = self.writes.undo.take().filter(|_| goes_back) else { return false };
+        for (address, bytes) in runs.into_iter().rev() {
             // A store to any other page would make it the program's own.
             for (page, old) in (address..).step_by(PAGE).map(Addr::new).zip(bytes.chunks(PAGE)) {
                 if page.read_vec(PAGE).as_deref() != Ok(old) {
@@ -241,6 +254,7 @@ impl AddressSpace {
                 }
             }
         }
+        true
     }
 
     /// Lifts any guards from a range, and says whether there were any. Call it before changing a mapping on the host.
@@ -252,10 +266,12 @@ impl AddressSpace {
     #[cold]
     fn unguard_some(&self, range: &Range<usize>) -> bool {
         let range = if self.is_crowded() { &(0..usize::MAX) } else { range };
-        let mut guarded = self.writes.guarded.borrow_mut();
-        let runs: Vec<_> =
-            guarded.overlapping(range).map(|run| run.start.max(range.start)..run.end.min(range.end)).collect();
-        guarded.remove(range.clone());
+        let runs = self.guards_in(range);
+        self.writes.guarded.borrow_mut().remove(range.clone());
+        match self.writes.undo_room.get().checked_sub(runs.iter().map(Range::len).sum()) {
+            Some(room) => self.writes.undo_room.set(room),
+            None => drop(self.writes.undo.take()),
+        }
         if let Some(undo) = &mut *self.writes.undo.borrow_mut() {
             undo.extend(
                 runs.iter().filter_map(|run| Some((run.start, Addr::new(run.start).read_vec(run.len()).ok()?))),
@@ -263,7 +279,7 @@ impl AddressSpace {
         }
         // A shared mapping of a file opens its pages by its own rules, at the next fault.
         for part in runs.iter().flat_map(|run| self.within(run)).filter(|part| !part.is_shared_file()) {
-            map::protect(part.start, part.bytes(), part.protection).expect("it is mapped");
+            self.protect_on_host(&(part.start..part.end), part.protection);
         }
         !runs.is_empty()
     }

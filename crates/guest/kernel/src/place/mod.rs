@@ -12,6 +12,7 @@ mod naming;
 mod operands;
 mod program;
 mod seeking;
+mod shadow;
 mod site;
 mod spin;
 

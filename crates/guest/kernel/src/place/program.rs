@@ -143,7 +143,10 @@ impl Program<'_> {
 
     /// Runs a repeated instruction to its end, unless it could be copying the breakpoint that this takes.
     fn run_to(self, end: usize) -> Result<bool, Trap> {
-        let region = AddressSpace::current().region_at(end).filter(|region| !region.is_writable() && !region.shared);
+        let Registers { rsi, rdi, rcx, .. } = self.registers();
+        let may_read_it = [rsi, rdi].iter().any(|at| at.abs_diff(end as u64) / 8 <= rcx);
+        let region =
+            AddressSpace::current().region_at(end).filter(|it| !it.is_writable() && !it.shared && !may_read_it);
         let (Some(region), Ok(byte)) = (region, Addr::new(end).read()) else { return Ok(false) };
         if overwrite_code(end, &[INT3], region.protection).is_err() {
             return Ok(false);

@@ -1,19 +1,25 @@
 //! Running a replayed burst to a recorded place.
 
-use super::{Place, Program, comparator::Comparator, program::Snapshot};
+use super::{Place, Program, Site, comparator::Comparator, program::Snapshot, shadow::Shadow};
 use crate::{
-    mm::{AddressSpace, Region, page_floor, patch::overwrite_code},
+    mm::{AddressSpace, IS_FETCH, Region, page_floor, patch::overwrite_code},
     prelude::*,
 };
+use alloc::collections::BTreeSet;
 use core::result::Result;
-use linux_raw_sys::general::{SIGILL, SIGSEGV};
-use lockstep_platform::{Fault, Trap, UserContext, timer::USUAL_TICK_NS};
+use linux_raw_sys::general::{PROT_READ, SIGILL, SIGSEGV};
+use lockstep_platform::{Fault, Trap, UserContext, map, timer::USUAL_TICK_NS};
 
 /// More than a stack can grow by in a burst.
 const STACK_GROWTH_BYTES: usize = 1 << 30;
+/// A burst that writes more than this gets only one try.
+const MOST_UNDONE_BYTES: usize = 32 << 20;
+
+/// The pages in which a patch has failed, so that a [`Shadow`] comes first.
+static READ_PAGES: Global<RefCell<BTreeSet<usize>>> = Global::new(RefCell::new(BTreeSet::new()));
 
 /// Runs a thread to a place, and says whether it got there. `goes_on` hears of each tick, and of each wrong visit
-/// that is wrong in the same way as the last.
+/// that is wrong in the same way as the last. Each try has its own copy of it.
 ///
 /// Another CPU leaves other bytes in memory, so no visit may agree. Given `patience_ns`, it then goes back to the visit whose
 /// registers agreed and whose memory differed least, once the burst has ended or has run for that long since.
@@ -21,35 +27,34 @@ pub fn seek(
     program: Program,
     place: &Place,
     patience_ns: Option<u64>,
-    goes_on: impl FnMut(bool) -> bool,
+    goes_on: impl FnMut(bool) -> bool + Clone,
 ) -> Result<bool, Trap> {
     let space = AddressSpace::current();
     let writable_bytes: usize = space.regions().iter().filter(|it| it.is_writable()).map(Region::bytes).sum();
     let is_sound = place.is_sound((writable_bytes + STACK_GROWTH_BYTES) / PAGE);
     let Some(region) = space.region_at(place.site.address).filter(|_| is_sound) else { return Ok(false) };
-    let Some(comparator) = Comparator::new(&space, &place.site, &place.probes, &place.registers.general) else {
-        return Ok(false);
-    };
     let page = page_floor(place.site.address);
     space.unguard(&(page..page + PAGE));
-    let search = Search { program, place, space: &space, views: space.writable_views(page), region, comparator };
-    let is_at_site = space.lend(&search.comparator.room, || {
-        Addr::new(search.comparator.entry).write_slice(&search.comparator.code).expect("it is mapped");
-        search.patch();
-        let mut nearest = None;
-        let mut found = search.run(patience_ns, &mut nearest, goes_on);
-        let nearest = nearest.filter(|_| !matches!(found, Ok(true)));
-        space.end_undo(nearest.is_some());
-        if let Some(Visit { context, .. }) = nearest {
-            *program.thread.context.borrow_mut() = context;
-            found = Ok(true);
+    let goal = Goal { program, place, space: &space, protection: region.protection };
+    let by = |has_shadow| match has_shadow {
+        true => goal.seek_in_shadow(goes_on.clone()),
+        false => goal.seek_at(&place.site, None, patience_ns, goes_on.clone()),
+    };
+    let is_at_site = if patience_ns.is_some() || region.is_writable() || region.is_generated_code() {
+        by(false)?
+    } else {
+        // The burst may read the patch, and then it goes another way.
+        let (start, was_read) = (program.thread.context.borrow_mut().duplicate(), READ_PAGES.borrow().contains(&page));
+        space.begin_undo(MOST_UNDONE_BYTES);
+        let found = by(was_read);
+        if space.end_undo(!matches!(found, Ok(true))) {
+            *program.thread.context.borrow_mut() = start;
+            READ_PAGES.borrow_mut().insert(page);
+            by(!was_read)?
+        } else {
+            found?
         }
-        if let Ok(true) = found {
-            program.stand_at(place.site.address, place.registers.flags);
-        }
-        search.restore();
-        found
-    })?;
+    };
     let is_there = is_at_site && program.step_and_stand(place.onward.steps)?;
     if is_there {
         program.stand_at(program.rip(), place.onward.flags);
@@ -65,11 +70,68 @@ struct Visit {
     left_ns: u64,
 }
 
-struct Search<'a> {
+#[derive(Clone, Copy)]
+struct Goal<'a> {
     program: Program<'a>,
     place: &'a Place,
     space: &'a AddressSpace,
-    region: Region,
+    /// That of the place's page.
+    protection: u32,
+}
+
+impl Goal<'_> {
+    fn seek_in_shadow(self, goes_on: impl FnMut(bool) -> bool) -> Result<bool, Trap> {
+        let Some(shadow) = Shadow::new(self.space, self.place.site.address) else { return Ok(false) };
+        self.space.lend(&shadow.room, || {
+            Addr::new(shadow.room.start).write_slice(&shadow.code).expect("it is mapped");
+            self.let_page_run(false);
+            let found = self.seek_at(&shadow.site, Some(&shadow), None, goes_on);
+            self.let_page_run(true);
+            found
+        })
+    }
+
+    fn let_page_run(self, may_run: bool) {
+        let protection = if may_run { self.protection } else { PROT_READ };
+        map::protect(page_floor(self.place.site.address), PAGE, protection).expect("it is mapped");
+    }
+
+    /// `site` is the place's own, or else the shadow's.
+    fn seek_at(
+        self,
+        site: &Site,
+        shadow: Option<&Shadow>,
+        patience_ns: Option<u64>,
+        goes_on: impl FnMut(bool) -> bool,
+    ) -> Result<bool, Trap> {
+        let Self { program, place, space, .. } = self;
+        let Some(comparator) = Comparator::new(space, site, &place.probes, &place.registers.general) else {
+            return Ok(false);
+        };
+        let views = space.writable_views(page_floor(place.site.address));
+        let search = Search { goal: self, site, shadow, views, comparator };
+        space.lend(&search.comparator.room, || {
+            Addr::new(search.comparator.entry).write_slice(&search.comparator.code).expect("it is mapped");
+            search.patch();
+            let mut nearest = None;
+            let mut found = search.run(patience_ns, &mut nearest, goes_on);
+            if let Some(Visit { context, .. }) = nearest.filter(|_| space.end_undo(!matches!(found, Ok(true)))) {
+                *program.thread.context.borrow_mut() = context;
+                found = Ok(true);
+            }
+            if let Ok(true) = found {
+                program.stand_at(place.site.address, place.registers.flags);
+            }
+            search.restore();
+            found
+        })
+    }
+}
+
+struct Search<'a> {
+    goal: Goal<'a>,
+    site: &'a Site,
+    shadow: Option<&'a Shadow>,
     /// The pages through which the program could write the site.
     views: Vec<usize>,
     comparator: Comparator,
@@ -77,21 +139,21 @@ struct Search<'a> {
 
 impl Search<'_> {
     fn swap_code(&self, old: &[u8], new: &[u8]) {
-        let address = self.place.site.address;
+        let address = self.site.address;
         if Addr::new(address).read_vec(old.len()).is_ok_and(|now| now == old) {
-            overwrite_code(address, new, self.region.protection).expect("it is mapped");
+            overwrite_code(address, new, self.goal.protection).expect("it is mapped");
         }
     }
 
     /// The burst may write the site's page, and even the site. So each store there traps, and is then made with no patch.
     fn patch(&self) {
-        self.swap_code(&self.place.site.code, &self.comparator.patch);
-        self.space.watch(&self.views);
+        self.swap_code(&self.site.code, &self.comparator.patch);
+        self.goal.space.watch(&self.views);
     }
 
     fn restore(&self) {
-        self.space.watch(&[]);
-        self.swap_code(&self.comparator.patch, &self.place.site.code);
+        self.goal.space.watch(&[]);
+        self.swap_code(&self.comparator.patch, &self.site.code);
     }
 
     fn unpatched<T>(&self, work: impl FnOnce() -> T) -> T {
@@ -107,7 +169,13 @@ impl Search<'_> {
         nearest: &mut Option<Visit>,
         mut goes_on: impl FnMut(bool) -> bool,
     ) -> Result<bool, Trap> {
-        let Self { program, place: Place { site, registers, memory, .. }, views, comparator, .. } = self;
+        let Self {
+            goal: Goal { program, place: Place { registers, memory, .. }, space, .. },
+            site,
+            views,
+            comparator,
+            ..
+        } = self;
         let (pages, mut suspect) = (memory.pages(), (0, 0));
         loop {
             let (trap, rip) = ((program.run)(), program.rip());
@@ -132,7 +200,7 @@ impl Search<'_> {
                         if let Some(left_ns) = patience_ns.filter(|_| differences < most) {
                             let context = program.thread.context.borrow_mut().duplicate();
                             *nearest = Some(Visit { context, differences, left_ns });
-                            self.space.begin_undo();
+                            space.begin_undo(usize::MAX);
                         }
                         if suspect == last_suspect && !goes_on(false) {
                             return Ok(false);
@@ -150,6 +218,20 @@ impl Search<'_> {
                     if views.contains(&page_floor(address as usize)) =>
                 {
                     self.unpatched(|| program.trap_after_one())?
+                }
+                Trap::Fault(Fault { signal: SIGSEGV, address, error_code, .. })
+                    if error_code & IS_FETCH != 0
+                        && self.shadow.is_some_and(|it| it.page == page_floor(address as usize)) =>
+                {
+                    match self.shadow.and_then(|shadow| shadow.entry_for(rip)) {
+                        _ if !goes_on(false) => return Ok(false),
+                        Some(entry) => program.go_to(entry),
+                        None => {
+                            self.goal.let_page_run(true);
+                            program.trap_after_one()?;
+                            self.goal.let_page_run(false);
+                        }
+                    }
                 }
                 trap => return Err(trap),
             }

@@ -1,6 +1,7 @@
 //! The code at a place, which a replay replaces with a jump and runs elsewhere.
 
 use crate::{mm::patch::JMP as JMP_OPCODE, prelude::*};
+use core::convert::identity;
 use serde::{Deserialize, Serialize};
 use yaxpeax_arch::LengthedInstruction;
 use yaxpeax_x86::long_mode::{InstDecoder, Instruction, Opcode, Operand, RegSpec};
@@ -88,9 +89,9 @@ impl Site {
             let (bytes, at) = (&self.code[start..][..length(&instruction)], to + moved.code.len());
             moved.starts.push((end, at));
             end += bytes.len();
-            moved.code.extend(relocated(&instruction, bytes, end, at)?);
+            moved.code.extend(relocated(&instruction, bytes, end, at, identity)?);
             for bytes in added.iter().filter(|_| start == 0) {
-                moved.code.extend(relocated(&decode(bytes)?, bytes, end, to + moved.code.len())?);
+                moved.code.extend(relocated(&decode(bytes)?, bytes, end, to + moved.code.len(), identity)?);
             }
         }
         moved.code.extend(branch(&[JMP_OPCODE], to + moved.code.len(), end)?);
@@ -115,14 +116,20 @@ fn offset_from_rip(instruction: &Instruction) -> Option<i32> {
     })
 }
 
-/// What does at `to` as an instruction that ends at `end` does there.
-fn relocated(instruction: &Instruction, bytes: &[u8], end: usize, to: usize) -> Option<Vec<u8>> {
+/// What does at `to` as an instruction that ends at `end` does there. A jump goes to what stands in for its target.
+pub(super) fn relocated(
+    instruction: &Instruction,
+    bytes: &[u8],
+    end: usize,
+    to: usize,
+    stand_in: impl Fn(usize) -> usize,
+) -> Option<Vec<u8>> {
     use Opcode::*;
     let target = |offset: i32| end.wrapping_add_signed(offset as isize);
     let first_operand = (instruction.operand_count() > 0).then(|| instruction.operand(0));
     let jump = match first_operand {
-        Some(Operand::ImmediateI8 { imm }) => Some((target(imm.into()), 1)),
-        Some(Operand::ImmediateI32 { imm }) => Some((target(imm), 4)),
+        Some(Operand::ImmediateI8 { imm }) => Some((stand_in(target(imm.into())), 1)),
+        Some(Operand::ImmediateI32 { imm }) => Some((stand_in(target(imm)), 4)),
         _ => None,
     };
     match (instruction.opcode(), jump) {

@@ -363,7 +363,7 @@ fn follow(program: Program) -> End {
     let (thread, leg): (_, Leg) = (program.thread, measured::follow_leg().unwrap_or_default());
     let after_ns = |(fixed_ns, times): (u64, u64)| leg.used_ns.saturating_mul(times).saturating_add(fixed_ns);
     let mut left_ns = after_ns(MISSED_AFTER);
-    let mut goes_on = |is_tick| {
+    let mut goes_on = move |is_tick| {
         if is_tick {
             charge::sample();
             give_way();

@@ -1,0 +1,50 @@
+// Reads or generates its own code. Its arguments say how.
+#define _GNU_SOURCE
+#include <pthread.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+extern const volatile unsigned char __executable_start[], etext[];
+static volatile int ticks;
+
+static void *tick(void *unused) {
+    while (!usleep(10000)) ticks++;
+    return NULL;
+}
+
+static unsigned long __attribute__((noinline)) mix(unsigned long sum, unsigned char byte) { return sum * 31 + byte; }
+
+// Its sum takes in every byte of the loop, in each round that a replay runs.
+static void take_checksums(void) {
+    unsigned long sum = 0;
+    pthread_t thread;
+    pthread_create(&thread, NULL, tick, NULL);
+    while (ticks < 4)
+        for (const volatile unsigned char *at = __executable_start; at < etext; at++) sum = mix(sum, *at);
+    printf("%lx\n", sum);
+}
+
+static void generate(const char *way, const char *name) {
+    int is_shared = !strcmp(way, "twice"), file = memfd_create("", 0), all = PROT_READ | PROT_WRITE | PROT_EXEC;
+    if (ftruncate(file, 4096)) return;
+    char *written = mmap(NULL, 4096, strcmp(way, "at once") ? all & ~PROT_EXEC : all,
+                         is_shared ? MAP_SHARED : MAP_PRIVATE | MAP_ANONYMOUS, is_shared ? file : -1, 0);
+    void (*run)(void *) = is_shared ? mmap(NULL, 4096, PROT_READ | PROT_EXEC, MAP_SHARED, file, 0) : written;
+    // The first has a telltale's bytes only in an operand and in a table.
+    const char *codes[] = {"\xb8\x0f\xc7\xf0\x01\xc3\xd9\x37", !strcmp(name, "lsl") ? "\x0f\x03\xc0\xc3" : "\xd9\x37\xc3"};
+    char saved[28];
+    for (int nth = 0; nth < (strcmp(name, "none") ? 2 : 1); nth++) {
+        if (!strcmp(way, "in turn")) mprotect(written, 4096, all & ~PROT_EXEC);
+        strcpy(written, codes[nth]);
+        if (!strcmp(way, "in turn")) mprotect(written, 4096, all & ~PROT_WRITE);
+        run(saved);
+        getppid();
+    }
+}
+
+int main(int count, char **arguments) {
+    if (count == 1) take_checksums();
+    else generate(arguments[1], arguments[2]);
+}

@@ -1,0 +1,141 @@
+//! Looks for [telltales](lockstep_elf::telltale) in code that has no file to search: what a program generates or maps shared.
+//!
+//! Code and tables lie side by side there, and only a running thread shows which is which. So each page starts *closed*, with no
+//! right to run on the host. A fault opens it, and the code is followed from where the thread came in. The first pages to
+//! be opened close again at the next call, since they may gain code or be entered elsewhere. Nothing is changed, so no program can tell.
+
+use super::{AddressSpace, Backing, Region, census, patch, space::in_view};
+use crate::{machine, place::code_at, prelude::*};
+use core::ops::Range;
+use linux_raw_sys::general::{PROT_EXEC, PROT_READ, PROT_WRITE};
+use lockstep_elf::telltale::{self, Kind};
+use lockstep_platform::map;
+use rangemap::RangeSet;
+
+/// A fault and its search take tens of microseconds, so a space closes pages again only this often.
+const MOST_CLOSINGS: u32 = 1000;
+/// Closed pages cut the host's mappings into pieces. With more runs than this, a fault opens its whole region.
+const MOST_RUNS: usize = 2000;
+
+/// Whether any space may have a page that is to close again. It spares most calls a look.
+static MAY_CLOSE: Global<Cell<bool>> = Global::new(Cell::new(false));
+
+#[derive(Clone, Default)]
+pub(super) struct Generated {
+    closed: RefCell<RangeSet<usize>>,
+    /// The pages that are to close again.
+    opened: RefCell<Vec<usize>>,
+    closings: Cell<u32>,
+    has_told: Cell<bool>,
+}
+
+impl Region {
+    pub fn is_generated_code(&self) -> bool {
+        self.protection & PROT_EXEC != 0 && (self.shared || matches!(self.backing, Backing::Zero))
+    }
+}
+
+impl Generated {
+    pub fn start_afresh(&self) {
+        self.closings.set(0);
+        self.has_told.set(false);
+    }
+
+    pub fn forget(&self, range: &Range<usize>) {
+        self.closed.borrow_mut().remove(range.clone());
+    }
+
+    pub fn note_moved(&self, from: &Range<usize>, to: usize) {
+        census::copy_within(&self.closed, from, to);
+    }
+}
+
+impl AddressSpace {
+    /// Gives pages a protection on the host, less what closed pages and wires lack.
+    pub(super) fn protect_on_host(&self, range: &Range<usize>, protection: u32) {
+        let protect =
+            |run: Range<usize>, protection| map::protect(run.start, run.len(), protection).expect("it is mapped");
+        self.unfold_views(range);
+        if protection & PROT_EXEC == 0 {
+            return protect(range.clone(), protection);
+        }
+        let closed = self.generated.closed.borrow();
+        closed.gaps(range).for_each(|run| protect(run, protection));
+        for run in closed.overlapping(range) {
+            protect(run.start.max(range.start)..run.end.min(range.end), protection & !PROT_EXEC | PROT_READ);
+        }
+        self.lay_wires_again(range);
+    }
+
+    /// Closes all of a region that the host has just mapped or protected, if it is generated code.
+    pub(super) fn close_code(&self, region: &Region) {
+        let range = region.start..region.end;
+        if region.is_generated_code() && !range.is_empty() {
+            self.generated.closed.borrow_mut().insert(range);
+            self.apply(region);
+        } else if !range.is_empty() {
+            self.generated.forget(&range);
+        }
+    }
+
+    /// Tells the host which pages of a region are closed. Their guards stay, and a shared file's pages open for stores by a fault.
+    fn apply(&self, region: &Region) {
+        let range = region.start..region.start + region.bytes_in_file(region.start).unwrap_or(region.bytes());
+        let read_only = region.protection & !PROT_WRITE | PROT_READ;
+        match region.is_shared_file() {
+            _ if range.is_empty() => {}
+            true => self.protect_on_host(&range, read_only),
+            false => {
+                self.protect_on_host(&range, region.protection);
+                self.guards_in(&range).iter().for_each(|run| self.protect_on_host(run, read_only));
+            }
+        }
+    }
+
+    /// Serves a fetch from a page of generated code, by the instruction at `rip`.
+    pub(super) fn open_code(&self, region: &Region, page: usize, rip: usize) {
+        let (generated, range) = (&self.generated, page..page + PAGE);
+        self.unfold(&range);
+        let opened = if generated.closed.borrow().len() > MOST_RUNS { region.clone() } else { region.clipped(&range) };
+        generated.forget(&(opened.start..opened.end));
+        self.apply(&opened);
+        if patch::is_in_stub(self, page) || generated.has_told.get() {
+            return;
+        }
+        if generated.closings.get() < MOST_CLOSINGS {
+            generated.closings.update(|count| count + 1);
+            generated.opened.borrow_mut().push(page);
+            MAY_CLOSE.set(true);
+        }
+        // The first instruction may begin in the page before, and the last may end in the next.
+        let start = page.min(rip.max(page - PAGE));
+        let Ok(mut code) = Addr::new(start).read_vec(range.end - start) else { return };
+        code.extend(code_at(range.end));
+        let Some(kind) = telltale::find_from(&code, rip.wrapping_sub(start)) else { return };
+        let name = String::from_utf8_lossy(&crate::process::current().name()).into_owned();
+        generated.has_told.set(true);
+        machine::not_replayable(&match kind {
+            Kind::SavesX87 => format!("{name} ran generated code that saves the x87 state"),
+            Kind::ReadsHost(it) => format!("{name} ran generated code with `{it}`, whose result comes from the host"),
+        });
+    }
+}
+
+/// Call it at each call.
+#[inline]
+pub fn close_opened_code() {
+    if MAY_CLOSE.get() {
+        close_again();
+    }
+}
+
+#[cold]
+fn close_again() {
+    MAY_CLOSE.set(false);
+    let Some(space) = in_view() else { return };
+    crate::sched::off_the_clock(|| {
+        for page in space.generated.opened.take() {
+            space.within(&(page..page + PAGE)).iter().for_each(|part| space.close_code(part));
+        }
+    });
+}

@@ -1,0 +1,118 @@
+//! Running a page of code from a copy, so that a replay can stop in it while the program still reads it as it was.
+//!
+//! The page loses its right to run, and each of its bytes gets a *slot*: what the instruction that starts there does, and a
+//! jump to the slot of the next. Memory and registers come out as they would have, so return addresses are the page's own.
+
+use super::site::{JUMP_BYTES, Site, branch, decode, length, relocated};
+use crate::{
+    mm::{AddressSpace, page_floor, patch::JMP},
+    prelude::*,
+};
+use core::ops::Range;
+use yaxpeax_x86::long_mode::{Opcode, Operand};
+
+const SLOT_BYTES: usize = 32;
+const SLOTS_BYTES: usize = PAGE * SLOT_BYTES;
+/// After the slots come the code for returns, and a page for what that saves.
+const ROOM_BYTES: usize = SLOTS_BYTES + 2 * PAGE;
+/// The room is sought at multiples of this from the page, well within the reach of its offsets from `rip`.
+const STRIDE_BYTES: isize = 8 << 20;
+const MOST_STRIDES: isize = 64;
+const NOP: [u8; JUMP_BYTES] = [0x0f, 0x1f, 0x44, 0, 0];
+const RET: u8 = 0xc3;
+
+pub(super) struct Shadow {
+    pub page: usize,
+    /// Pages that the program does not use.
+    pub room: Range<usize>,
+    pub code: Vec<u8>,
+    /// An instruction that does nothing, and that is run just before each visit to the true site.
+    pub site: Site,
+    /// For each byte of the page, whether its slot can stand for it. Any other slot leads back to the page.
+    is_moved: Vec<bool>,
+}
+
+impl Shadow {
+    pub fn new(space: &AddressSpace, site: usize) -> Option<Self> {
+        let page = page_floor(site);
+        let starts =
+            (1..MOST_STRIDES).flat_map(|nth| [nth, -nth]).filter_map(|nth| page.checked_add_signed(nth * STRIDE_BYTES));
+        let room = starts.map(|start| start..start + ROOM_BYTES).find(|room| space.can_lend(room))?;
+        let read = |bytes| Addr::new(page).read_vec(bytes);
+        let text = read(PAGE + SLOT_BYTES).or_else(|_| read(PAGE)).ok()?;
+        let own_site = Site { address: room.start + (site - page) * SLOT_BYTES, code: NOP.to_vec() };
+        let mut shadow = Self { page, room, code: Vec::new(), site: own_site, is_moved: Vec::new() };
+        for (offset, address) in (page..page + PAGE).enumerate() {
+            shadow.code.extend(if address == site { &NOP[..] } else { &[] });
+            let at = shadow.room.start + shadow.code.len();
+            let moved = shadow.moved(&text[offset..], address, at);
+            shadow.is_moved.push(moved.is_some());
+            shadow.code.extend(moved.or_else(|| branch(&[JMP], at, address))?);
+            shadow.code.resize((offset + 1) * SLOT_BYTES, 0);
+        }
+        shadow.add_return()?;
+        // A thread that is stepped in the page would pass any other unseen.
+        shadow.is_moved[site - page].then_some(shadow)
+    }
+
+    /// Where a thread that has come to an address of the page goes on, unless it must run one instruction there.
+    pub fn entry_for(&self, address: usize) -> Option<usize> {
+        self.is_moved.get(address.checked_sub(self.page)?)?.then(|| self.stand_in(address))
+    }
+
+    fn stand_in(&self, address: usize) -> usize {
+        if page_floor(address) == self.page { self.room.start + (address - self.page) * SLOT_BYTES } else { address }
+    }
+
+    /// What does at `at` as the instruction that `code` starts with does at `address`, and then goes on.
+    fn moved(&self, code: &[u8], address: usize, at: usize) -> Option<Vec<u8>> {
+        let instruction = decode(code)?;
+        let (bytes, end) = (&code[..length(&instruction)], address + length(&instruction));
+        let (moved, next) = match (instruction.opcode(), bytes) {
+            (Opcode::RETURN, [RET] | [0xf3, RET]) => (Vec::new(), self.room.start + SLOTS_BYTES),
+            (Opcode::CALL, _) => {
+                let Operand::ImmediateI32 { imm } = instruction.operand(0) else { return None };
+                // push low; mov dword [rsp + 4], high
+                let [low, high] = [end as u32, (end >> 32) as u32].map(u32::to_le_bytes);
+                ([&[0x68][..], &low, &[0xc7, 0x44, 0x24, 4], &high].concat(), end.wrapping_add_signed(imm as isize))
+            }
+            _ => (relocated(&instruction, bytes, end, at, |target| self.stand_in(target))?, end),
+        };
+        Some([&moved[..], &branch(&[JMP], at + moved.len(), self.stand_in(next))?].concat())
+    }
+
+    /// A `ret` that goes to a slot in place of the page, which saves a trap. It changes no register and no flag.
+    fn add_return(&mut self) -> Option<()> {
+        let [rax, rcx, target] = [0, 8, 16].map(|offset| self.room.end - PAGE + offset);
+        let constant = |value: usize| [&[0x48, 0xb9][..], &value.to_le_bytes()].concat();
+        let (page_bytes, shift) = ((PAGE as u32).to_le_bytes(), SLOT_BYTES.ilog2() as u8);
+        let parts: [(&[u8], Option<usize>); 15] = [
+            // mov [rax], rax; mov [rcx], rcx; lahf; seto al
+            (&[0x48, 0x89, 0x05], Some(rax)),
+            (&[0x48, 0x89, 0x0d], Some(rcx)),
+            (&[0x9f, 0x0f, 0x90, 0xc0], None),
+            // pop qword [target]; movabs rcx, -page; add rcx, [target]
+            (&[0x8f, 0x05], Some(target)),
+            (&constant(self.page.wrapping_neg()), None),
+            (&[0x48, 0x03, 0x0d], Some(target)),
+            // cmp rcx, PAGE; jae past the next four; shl rcx, shift
+            (&[&[0x48, 0x81, 0xf9][..], &page_bytes, &[0x73, 28, 0x48, 0xc1, 0xe1, shift]].concat(), None),
+            // mov [target], rcx; movabs rcx, slots; add [target], rcx
+            (&[0x48, 0x89, 0x0d], Some(target)),
+            (&constant(self.room.start), None),
+            (&[0x48, 0x01, 0x0d], Some(target)),
+            // add al, 127; sahf
+            (&[0x04, 0x7f], None),
+            (&[0x9e], None),
+            // mov rax, [rax]; mov rcx, [rcx]; jmp [target]
+            (&[0x48, 0x8b, 0x05], Some(rax)),
+            (&[0x48, 0x8b, 0x0d], Some(rcx)),
+            (&[0xff, 0x25], Some(target)),
+        ];
+        for (bytes, operand) in parts {
+            let at = self.room.start + self.code.len();
+            self.code.extend(operand.map_or(Some(bytes.to_vec()), |address| branch(bytes, at, address))?);
+        }
+        Some(())
+    }
+}
