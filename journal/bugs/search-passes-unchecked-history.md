@@ -9,3 +9,6 @@
 **Test.** `a_check_that_was_never_read_is_worse_than_an_early_verdict`.
 
 **Cost.** None.
+
+**A lead that is no false pass,** by the code. A slow check can outlast a search's cut-off. A failure that it finds within the 10 s of the stop still counts. A
+slower one is stopped by force, and the branch counts as cut off, so the search exits with 3 and keeps a branch of that kind. It was not tried.

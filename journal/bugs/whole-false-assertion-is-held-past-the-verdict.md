@@ -16,12 +16,12 @@ the sibling's last piece, so it never counted as stalled.
 second of grace that is meant for a line in mid-write, and passed if the verdict came sooner. Two rules ended that:
 
 - A check that is whole by either reading counts at once, also inside the joint line, and is never given up for a joint line that is no check.
-- Only a line that is plainly in mid-write has that second. One that is no JSON, or that began before a sibling wrote stray text with a closing
-  brace, is unchecked from its first byte. So is a joint line that reads as an event and has a check's fields.
+- Only a line that is plainly in mid-write has that second. One that is no JSON, or that began before a sibling wrote stray text,
+  is unchecked from its first byte, unless the text fits into it and no piece could have closed it. So is a joint line that reads as an event and has a check's fields.
 
 The property `a_false_assertion_is_no_pass_whatever_other_threads_have_half_written` tests them, and `true_assertions_side_by_side_spoil_no_pass_at_any_moment`
-guards the other side. The first found three holes in first attempts: a check's end that completed a sibling's object, a sibling's brace in the middle of the
-check's key, and a joint line that won over a thread's own whole check.
+guards the other side. The first found holes in first attempts: a check's end that completed a sibling's object, a sibling's brace in the middle of the
+check's key, a joint line that won over a thread's own whole check, and stray text with no brace that left the check's last piece inside a string. It then held for a million cases.
 
 **Cost.** A line that passes between threads, and that the verdict cuts after a nested object's end, is now `incomplete`. Speed was not measured.
 

@@ -71,20 +71,6 @@ impl Line {
         self.is_object() && (is_json(text) || is_json(with_nulls(&String::from_utf8_lossy(text)).as_bytes()))
     }
 
-    /// Whether it is no JSON, and may hold the end of another line.
-    pub fn may_end_another(&self) -> bool {
-        self.bytes.contains(&b'}') && !self.is_sound()
-    }
-
-    /// Whether it is no object, and would close none that was open before it, within a string or outside.
-    pub fn is_balanced(&self) -> bool {
-        let stays_open = |start: &[u8]| {
-            let mut line = Self::default();
-            !start.iter().chain(self.bytes.trim_ascii_end()).any(|byte| line.push(*byte))
-        };
-        !self.is_object() && stays_open(b"{") && stays_open(b"{\"")
-    }
-
     /// Whether one of a whole object's own keys is a known one, wherever it stands.
     pub fn has_any_known_key(&self) -> bool {
         let object = || serde_json::from_str(&with_nulls(&String::from_utf8_lossy(&self.bytes)));
@@ -109,6 +95,14 @@ pub fn begins_line(piece: &[u8]) -> bool {
     let first_line = piece.iter().position(|byte| *byte == b'\n').map(|end| &piece[..end]);
     let is_whole = |line: &[u8]| line == b"{" || serde_json::from_slice::<IgnoredAny>(line).is_ok();
     piece.starts_with(b"{") && (has_known_key(piece) || first_line.is_some_and(is_whole))
+}
+
+/// Whether a piece could be the end of an object, in the middle of a string or outside.
+pub fn may_close(piece: &[u8]) -> bool {
+    [&b"{"[..], b"{\""].into_iter().any(|start| {
+        let mut line = Line::default();
+        start.iter().chain(piece.trim_ascii_end()).any(|byte| line.push(*byte))
+    })
 }
 
 /// Python writes these words for floats, though JSON has none such.

@@ -6,7 +6,7 @@
 
 use super::{
     super::assertions::is_check,
-    line::{Line, begins_line},
+    line::{Line, begins_line, may_close},
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -49,6 +49,8 @@ struct Joint {
     inner: Option<(usize, usize)>,
     /// Whether they have written anything that is no JSON object by those readings.
     has_stray_text: bool,
+    /// Whether one of their pieces could have ended a line by yet another reading.
+    may_have_ended: bool,
     sound_bytes: usize,
 }
 
@@ -56,9 +58,19 @@ impl ProcessLines {
     /// Takes a thread's next bytes, and adds the lines that they finish.
     pub fn add(&mut self, thread: u32, stamp: Stamp, piece: &[u8], lines: &mut Vec<Line>) {
         let is_joint = self.join(thread, piece);
+        if let Some(joint) = self.joint.as_mut().filter(|_| is_joint) {
+            joint.may_have_ended |= may_close(piece);
+        }
         let mut own = self.by_thread.remove(&thread).unwrap_or_default();
         if !own.line.bytes.is_empty() && !own.line.is_object() && !is_joint && begins_line(piece) {
             self.release(mem::take(&mut own).line, lines);
+        }
+        let first = own.line.bytes.first().or(piece.trim_ascii_start().first());
+        if !is_joint && first.is_some_and(|byte| *byte != b'{') {
+            self.tear();
+            // Siblings' stray text and this may be the parts of an object whose start another line has taken.
+            let has_quote = piece.contains(&b'"');
+            self.by_thread.values_mut().for_each(|open| open.line.is_torn |= has_quote);
         }
         for (nth, &byte) in piece.iter().enumerate() {
             let given_up = own.line.is_given_up_for(&piece[nth..]).then(|| mem::take(&mut own).line);
@@ -102,16 +114,16 @@ impl ProcessLines {
 
     /// Gives out a line as its thread wrote it.
     fn release(&mut self, line: Line, lines: &mut Vec<Line>) {
-        if !self.by_thread.is_empty() && line.may_end_another() {
-            self.tear(u64::MAX);
+        if !self.by_thread.is_empty() && !line.is_sound() {
+            self.tear();
         }
         lines.push(line);
     }
 
-    /// A thread wrote text at this time that is no JSON by itself. It may be the rest of any object that had begun.
-    fn tear(&mut self, at_ns: u64) {
+    /// A thread has written text that is no JSON by itself. It may be a part of any object that is open.
+    fn tear(&mut self) {
         for line in self.by_thread.values_mut().map(|open| &mut open.line) {
-            line.is_torn |= line.is_object() && line.began_ns <= at_ns;
+            line.is_torn |= line.is_object();
         }
     }
 
@@ -133,7 +145,6 @@ impl ProcessLines {
             let objects = self.by_thread.iter_mut().filter(|(_, open)| open.line.is_object());
             let Some((first, open)) = objects.max_by_key(|(_, open)| open.last_piece) else { return false };
             if open.is_apart {
-                open.line.is_torn |= piece.trim_ascii_start().first().is_some_and(|byte| *byte != b'{');
                 return false;
             }
             self.joint = Some(Joint {
@@ -145,6 +156,7 @@ impl ProcessLines {
                 held: Vec::new(),
                 inner: None,
                 has_stray_text: false,
+                may_have_ended: false,
                 sound_bytes: 0,
             });
         }
@@ -161,12 +173,15 @@ impl ProcessLines {
         let has_stray = has_stray_text || has_ended && open.any(|open| !open.line.is_sound());
         if has_ended && has_stray && line.is_sound() {
             self.by_thread.retain(|thread, _| !threads.contains(thread));
-            self.tear(u64::MAX);
+            self.tear();
             line.is_torn = true;
             return lines.push(line);
         }
         if let Some(first) = self.by_thread.get_mut(&first_thread) {
-            (first.is_apart, first.line.is_torn) = (true, first.line.is_torn || has_stray);
+            first.is_apart = true;
+        }
+        if has_stray {
+            self.tear();
         }
         for mut line in held {
             line.is_torn |= has_stray && line.is_object();
@@ -195,24 +210,27 @@ impl ProcessLines {
         }
         let joint = self.joint.take();
         let joint_of = |thread: u32| joint.as_ref().filter(|joint| joint.threads.contains(&thread));
-        let open =
-            self.by_thread.iter().map(|(thread, open)| (open.last_piece.0, &open.line, joint_of(*thread).is_some()));
-        let held = joint.iter().flat_map(|joint| joint.held.iter().map(|line| (joint.last_piece.0, line, true)));
-        // Whole items, as of a list, are no end of the line that they fit into.
-        let stray = open.chain(held).filter(|(_, line, fits)| line.may_end_another() && !(*fits && line.is_balanced()));
-        let stray_ns = stray.map(|(at_ns, ..)| at_ns).max();
-        stray_ns.into_iter().for_each(|at_ns| self.tear(at_ns));
+        let stray = || self.by_thread.iter().filter(|(_, open)| !open.line.is_sound());
+        let apart_ns =
+            stray().filter(|(thread, _)| joint_of(**thread).is_none()).map(|(_, open)| open.last_piece.0).max();
+        let mixed = joint.as_ref().filter(|joint| joint.has_stray_text || stray().next().is_some());
+        // Stray text that fits into the joint line raises no doubt of that line, until something may have ended it.
+        let is_joint_torn = mixed.is_some_and(|joint| joint.may_have_ended || apart_ns >= Some(joint.line.began_ns));
+        let stray_ns = apart_ns.max(mixed.map(|joint| joint.last_piece.0));
         let stalled_ns = |(at_ns, _): Stamp| at_ns.saturating_add(STALLED_NS);
-        for (thread, Open { line, last_piece, .. }) in self.by_thread {
-            match joint_of(thread) {
+        for (thread, Open { mut line, last_piece, .. }) in self.by_thread {
+            let joint = joint_of(thread);
+            line.is_torn |= line.is_object() && joint.map_or(stray_ns >= Some(line.began_ns), |_| is_joint_torn);
+            match joint {
                 Some(joint) if !line.is_torn => unfinished.push((stalled_ns(joint.last_piece), line)),
                 None if !line.is_torn && line.is_sound() => unfinished.push((stalled_ns(last_piece), line)),
                 _ => ended.push(line),
             }
         }
-        if let Some(Joint { line, last_piece, held, .. }) = joint {
+        if let Some(Joint { mut line, last_piece, held, .. }) = joint {
+            line.is_torn |= is_joint_torn;
             ended.extend(held);
-            unfinished.push((if stray_ns.is_some() { line.began_ns } else { stalled_ns(last_piece) }, line));
+            unfinished.push((if is_joint_torn { line.began_ns } else { stalled_ns(last_piece) }, line));
         }
         unfinished.extend(ended.into_iter().map(|line| (line.began_ns, line)));
         unfinished
