@@ -8,5 +8,5 @@
 - **Test:** `assertions::a_placeholder_that_comes_after_the_boot_does_not_keep_assertions`, with a replaced link, a write through the link, and a root and
   filter of the program's own.
 - **Cost:** One comparison of flags in each `open`. Not measured. With musl or a static glibc, the linker's calls cannot be told from the program's, so
-  one that reads such a file with `O_CLOEXEC` sees Lockstep's too. A container with no library and no variable reports nothing, as anywhere.
+  one that reads such a file with `O_CLOEXEC` sees Lockstep's too.
 - **Not taken:** Giving every reader Lockstep's library would break the checksums of packages and image layers.

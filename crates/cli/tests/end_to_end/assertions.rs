@@ -260,16 +260,41 @@ fn a_placeholder_that_comes_after_the_boot_does_not_keep_assertions() {
     let contained = "os.makedirs('/box/usr/lib'); shutil.copy('/stub.so', '/box' + path); os.chroot('/box')
 rules = ctypes.create_string_buffer(struct.pack('HBBI' * 4, 32, 0, 0, 0, 21, 0, 1, 184, 6, 0, 0, 0x50001, 6, 0, 0, 0x7fff0000))
 assert ctypes.CDLL(None).prctl(22, 2, struct.pack('HP', 4, ctypes.addressof(rules))) == 0";
-    for install in ["os.remove(path); shutil.copy('/stub.so', path)", "shutil.copy('/stub.so', path)", contained] {
+    for install in
+        ["os.remove(path); shutil.copy('/stub.so', path)", "assert not os.system('cp /stub.so ' + path)", contained]
+    {
         let driver = format!(
             r#"import ctypes, os, shutil, struct; path, stub = '/usr/lib/libvoidstar.so', open('/stub.so', 'rb').read()
 {install}
-assert open(path, 'rb').read() == stub
+assert os.path.lexists(path) and open(path, 'rb').read() == stub
 line = b'{{"antithesis_assert":{{"assert_type":"always","message":"m","hit":true,"must_hit":true,"condition":false}}}}'
 ctypes.CDLL(path).fuzz_json_data(line, ctypes.c_size_t(len(line)))"#
         );
         scratch.run(&(python_driver(&driver) + "files = { '/stub.so' = 'stub.so' }\n"), &[]).exits(1);
         assert_eq!(scratch.report("episode")["reason"], "m broke the assertion \"m\"", "{install}");
+    }
+}
+
+#[test]
+fn assertions_count_in_any_root_and_whatever_is_mounted_over_run() {
+    let sdk = r#"import ctypes, os, sys; path = '/usr/lib/libvoidstar.so'
+line = b'{"antithesis_assert":{"assert_type":"always","message":"m","hit":true,"must_hit":true,"condition":false}}'
+exec(sys.argv[1])
+if sys.argv[2] == 'library': os.stat(path); ctypes.CDLL(path).fuzz_json_data(line, ctypes.c_size_t(len(line)))
+else: file = os.open('/run/lockstep/assertions', os.O_RDWR | os.O_CREAT); os.ftruncate(file, 0); os.fchmod(file, 0o644); os.write(file, line)"#;
+    let scratch = Scratch::new();
+    for (linker, hiding, way) in [
+        ("", "assert not os.system('mount -t tmpfs none /run')", "library"),
+        ("", "assert not os.system('mount -t tmpfs none /run; mkdir /run/lockstep')", "file"),
+        ("", "os.mkdir('/box'); os.chroot('/box'); os.setuid(1000)", "library"),
+        ("", "os.mkdir('/box'); os.chroot('/box'); os.setuid(1000)", "file"),
+        ("/lib64/ld-linux-x86-64.so.2", "pass", "library"),
+    ] {
+        let command = ["env", "-i", linker, "/usr/bin/python3", "-c", sdk, hiding, way];
+        scratch
+            .run(&verdict_member("m", &Vec::from_iter(command.into_iter().filter(|word| !word.is_empty()))), &[])
+            .exits(1);
+        assert_eq!(scratch.report("episode")["reason"], "m broke the assertion \"m\"", "{hiding}: {way}");
     }
 }
 

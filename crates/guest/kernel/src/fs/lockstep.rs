@@ -2,16 +2,17 @@
 
 use super::{
     boot::{make_folders, place},
-    disk,
+    disk, open_memory_file,
 };
 use crate::{
+    file::OpenFile,
     machine,
     prelude::*,
     process::{self, Process},
     vfs::{
-        Credentials,
+        self, Credentials, Path, Volume,
         generated::{Generator, Text, link, text},
-        tree::{Body, Name},
+        tree::{Attributes, Body, Inode, Name},
     },
 };
 use linux_raw_sys::auxvec::AT_BASE;
@@ -45,8 +46,52 @@ pub fn install_voidstar(boot: &Boot) {
     }
 }
 
-fn can_load_libraries() -> bool {
-    process::try_current().and_then(|thread| thread.process.program()).is_some_and(|program| program.can_load_libraries)
+/// A dynamic linker that is run by itself can too.
+pub fn can_load_libraries() -> bool {
+    let program = process::try_current().and_then(|thread| thread.process.program());
+    program.is_some_and(|program| {
+        program.can_load_libraries || program.name.starts_with(b"ld-") || program.name == b"ld.so"
+    })
+}
+
+/// A copy of the library that is in no folder.
+pub fn open_voidstar() -> Result<Rc<OpenFile>> {
+    let library = open_memory_file(b"libvoidstar.so", 0o755, 0, 0)?;
+    library.write(Some(0), &mut Reader::kernel(VOIDSTAR))?;
+    Ok(library)
+}
+
+/// A path at which the SDKs look. One that finds nothing there asserts nothing, and says nothing of that. So these lead
+/// somewhere in any root, and whatever is mounted over them.
+#[derive(Clone, Copy, PartialEq)]
+pub enum SdkPath {
+    Library,
+    Assertions,
+}
+
+impl SdkPath {
+    pub fn of(path: &[u8]) -> Option<Self> {
+        let found = match path {
+            b"/usr/lib/libvoidstar.so" if can_load_libraries() => Self::Library,
+            b"/run/lockstep/assertions" if process::try_current().is_some() => Self::Assertions,
+            _ => return None,
+        };
+        wants_voidstar(&machine::boot()).then_some(found)
+    }
+
+    /// What is there if the caller's tree has nothing.
+    pub fn stand_in(self) -> Result<Path> {
+        if self == Self::Library {
+            return Ok(vfs::location_of(&open_voidstar()?));
+        }
+        let ((mode, body), (uid, gid)) = (assertions(), Files.owner(b""));
+        let attributes = Attributes { uid, gid, links: 1, ..Attributes::new(mode, 0) };
+        Ok(Path::outside(Inode::new(Volume::anonymous(), attributes, body)))
+    }
+}
+
+fn assertions() -> (u32, Body) {
+    Text::new(|| Ok(Vec::new())).streamed_to(take_assertions).like_a_terminal().entry()
 }
 
 fn has_dynamic_linker() -> bool {
@@ -85,7 +130,7 @@ impl Generator for Files {
     fn make(&self, name: &[u8]) -> Option<(u32, Body)> {
         let empty = Text::new(|| Ok(Vec::new()));
         match name {
-            b"assertions" => Some(empty.streamed_to(take_assertions).like_a_terminal().entry()),
+            b"assertions" => Some(assertions()),
             b".voidstar" => can_load_libraries().then(|| link("/usr/lib/lockstep/libvoidstar.so")),
             b"branch" => Some(text(|| Ok(branch().into()))),
             b"fault" => {

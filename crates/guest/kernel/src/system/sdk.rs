@@ -2,15 +2,11 @@
 
 use crate::{
     file::OpenFile,
-    fs::{
-        lockstep::{VOIDSTAR, wants_voidstar},
-        open_memory_file,
-    },
+    fs::lockstep::{VOIDSTAR, can_load_libraries, open_voidstar, wants_voidstar},
     machine,
     mm::AddressSpace,
     prelude::*,
     syscall::Arguments,
-    vfs,
 };
 use linux_raw_sys::{
     auxvec::AT_BASE,
@@ -24,7 +20,8 @@ static HAS_STOOD_IN: Global<Cell<bool>> = Global::new(Cell::new(false));
 /// What a thread gets for a file that it has opened. A placeholder of the library would swallow assertions, so whoever loads
 /// one gets the real one, in any root and wherever it came from. Those who only read the file see it as it is.
 pub fn unless_placeholder(thread: &Thread, path: &[u8], flags: u32, open: Rc<OpenFile>) -> Result<Rc<OpenFile>> {
-    let is_library = flags & !O_LARGEFILE == O_RDONLY | O_CLOEXEC && last_name(path) == b"libvoidstar.so";
+    let is_library = flags & !O_LARGEFILE == O_RDONLY | O_CLOEXEC
+        && path.rsplit(|byte| *byte == b'/').next() == Some(b"libvoidstar.so");
     if !is_library || !is_loading(thread) || !wants_voidstar(&machine::boot()) {
         return Ok(open);
     }
@@ -36,13 +33,7 @@ pub fn unless_placeholder(thread: &Thread, path: &[u8], flags: u32, open: Rc<Ope
         let path = path.escape_ascii();
         machine::notice(&format!("Lockstep's library was loaded in place of {path}, so that its assertions count"));
     }
-    let library = open_memory_file(b"libvoidstar.so", 0o755, 0, 0)?;
-    library.write(Some(0), &mut Reader::kernel(VOIDSTAR))?;
-    Ok(library)
-}
-
-fn last_name(path: &[u8]) -> &[u8] {
-    path.rsplit(|byte| *byte == b'/').next().unwrap_or(path)
+    open_voidstar()
 }
 
 /// Whether the call comes from a dynamic linker. A program that has none may be one, or hold one.
@@ -52,7 +43,7 @@ fn is_loading(thread: &Thread) -> bool {
     let Some(caller) = file_at(thread.context.borrow_mut().registers().rip) else { return false };
     match program.auxv.iter().find(|&&[key, base]| key == AT_BASE.into() && base != 0) {
         Some(&[_, base]) => file_at(base).is_some_and(|linker| Rc::ptr_eq(&linker, &caller)),
-        None => program.can_load_libraries || last_name(&vfs::path_of(&caller)).starts_with(b"ld-"),
+        None => can_load_libraries(),
     }
 }
 

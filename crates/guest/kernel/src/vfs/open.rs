@@ -16,7 +16,7 @@ use super::{
 use crate::{
     cgroup::{self, DeviceAccess},
     file::{File, OpenFile, new_inode_number},
-    fs::dev,
+    fs::{dev, lockstep::SdkPath},
     io::pipe,
     prelude::*,
 };
@@ -33,9 +33,12 @@ pub fn open(mut walk: Walk, start: &Path, path: &[u8], flags: u32, mode: u32) ->
     if has(O_CREAT) && has(O_DIRECTORY) || has(__O_TMPFILE) && (!has(O_DIRECTORY) || !has(O_ACCMODE)) {
         return Err(Errno::EINVAL);
     }
-    let (found, is_new) = match has(O_CREAT) {
-        true => find_or_create(&mut walk, start, path, flags, mode)?,
-        false => (walk.resolve(start, path, !has(O_NOFOLLOW))?, false),
+    let (found, is_new) = match walk.sdk_path(path) {
+        Some(SdkPath::Assertions) if !has(O_EXCL | O_NOFOLLOW) => (walk.resolve(start, path, true)?, false),
+        _ if has(O_CREAT) => find_or_create(&mut walk, start, path, flags, mode)?,
+        // Whoever has seen the stand-in, and writes over it, expects a file to stay.
+        Some(SdkPath::Library) if has(O_TRUNC) => find_or_create(&mut walk, start, path, flags, S_IFREG | 0o755)?,
+        _ => (walk.resolve(start, path, !has(O_NOFOLLOW))?, false),
     };
     if has(O_DIRECTORY) {
         found.inode().directory()?;

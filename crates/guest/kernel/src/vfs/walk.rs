@@ -8,7 +8,7 @@ use super::{
     mount::Flags,
     tree::{Body, Name},
 };
-use crate::prelude::*;
+use crate::{fs::lockstep::SdkPath, prelude::*};
 use linux_raw_sys::general::{
     RESOLVE_BENEATH, RESOLVE_IN_ROOT, RESOLVE_NO_MAGICLINKS, RESOLVE_NO_SYMLINKS, RESOLVE_NO_XDEV,
 };
@@ -65,6 +65,18 @@ impl Walk {
 
     /// Resolves a whole path. `follow` says what to do if it ends in a link.
     pub fn resolve(&mut self, start: &Path, path: &[u8], follow: bool) -> Result<Path> {
+        match self.resolve_in_tree(start, path, follow) {
+            Err(Errno::ENOENT) if follow && let Some(sdk_path) = self.sdk_path(path) => sdk_path.stand_in(),
+            found => found,
+        }
+    }
+
+    /// A runtime that looks into a container's root from outside sees only what is there.
+    pub fn sdk_path(&self, path: &[u8]) -> Option<SdkPath> {
+        SdkPath::of(path).filter(|_| self.limits == 0)
+    }
+
+    fn resolve_in_tree(&mut self, start: &Path, path: &[u8], follow: bool) -> Result<Path> {
         let (folder, name, slash) = self.approach(start, path)?;
         let mut found = self.step(&folder, name)?.ok_or_else(|| not_found(&folder, name))?;
         if follow || slash {
