@@ -40,7 +40,7 @@ Our first version agreed with Linux on most cases. Reading Linux's source for th
 | 100 MB at 10 Mbit/s, 0.5 ms and 10% loss | data beyond a hole does not hasten later ACKs, and only one tail probe is out at a time | 0.44 | 0.54 |
 
 Heavy loss on a short path is still up to twice as kind as Linux, and we did not find out why. 82 of 83 cases are within a factor of two, and
-[the manual](../docs/network.md#how-fast-tcp-is) has them.
+[the latest run](measured-against-linux.md#transfers) has them. ([Most of that gap](bugs/heavy-loss-is-kinder-than-on-linux.md) is closed since.)
 
 ## What it costs
 

@@ -1,6 +1,6 @@
 //! The congestion window, in segments: slow start, and then reno (RFC 5681) or cubic (RFC 9438) with Linux's constants.
 
-use super::connection::Position;
+use super::{connection::Position, round_trip::TICK_NS};
 use crate::MILLISECOND;
 
 pub const FIRST_WINDOW: u32 = 10;
@@ -8,6 +8,8 @@ pub const FIRST_WINDOW: u32 = 10;
 const KEPT: u64 = 717;
 /// Its curve rises by one segment when the cube of the time, in milliseconds, does by this much.
 const CUBED_MS_PER_SEGMENT: i128 = 2_500_000_000;
+/// While the window stays as it is, Linux keeps cubic's step for this many more ticks.
+const STEP_KEPT_TICKS: u64 = 7;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Algorithm {
@@ -37,6 +39,14 @@ struct Curve {
     /// The window that reno would have by now, and the acknowledged segments that count toward its next step.
     reno_window: u32,
     reno_credit: u32,
+}
+
+/// Cubic's latest step, and the window and the tick for which it was reckoned.
+#[derive(Default)]
+struct Step {
+    segments: u32,
+    window: u32,
+    tick: u64,
 }
 
 /// One round trip of slow start, as HyStart watches it for signs of a full link.
@@ -71,14 +81,15 @@ pub struct Congestion {
     /// The window at which cubic expects the next loss, or zero.
     last_peak: u32,
     curve: Option<Curve>,
+    step: Step,
     round: Round,
     usage: Usage,
 }
 
 impl Default for Congestion {
     fn default() -> Self {
-        let (round, usage) = Default::default();
-        Self { window: FIRST_WINDOW, threshold: i32::MAX as u32, credit: 0, last_peak: 0, curve: None, round, usage }
+        let (curve, step, round, usage) = Default::default();
+        Self { window: FIRST_WINDOW, threshold: i32::MAX as u32, credit: 0, last_peak: 0, curve, step, round, usage }
     }
 }
 
@@ -101,6 +112,7 @@ impl Congestion {
     /// Starts over after a timeout, with room for one more segment.
     pub fn collapse(&mut self, in_flight: u32) {
         (self.window, self.credit, self.last_peak, self.curve) = (in_flight + 1, 0, 0, None);
+        self.step = Step::default();
     }
 
     /// The sender begins again, with nothing in flight. The window halves for each of these timeouts that it has idled.
@@ -175,15 +187,21 @@ impl Congestion {
         }
     }
 
-    /// How many segments must be delivered for the window to grow by one.
+    /// How many segments must be delivered for the window to grow by one. As on Linux, it is not reckoned anew each time,
+    /// so on a short path one step lasts for many round trips.
     fn cubic_step(&mut self, segments: u32, now_ns: u64, least_trip_ns: u64) -> u32 {
-        let (window, last_peak) = (self.window, self.last_peak);
+        let (window, last_peak, tick) = (self.window, self.last_peak, now_ns / TICK_NS);
+        self.curve.iter_mut().for_each(|curve| curve.reno_credit += segments);
+        if window == self.step.window && tick <= self.step.tick + STEP_KEPT_TICKS {
+            return self.step.segments;
+        }
+        let kept_step = Some(self.step.segments).filter(|_| self.curve.is_some() && tick == self.step.tick);
         let curve = self.curve.get_or_insert_with(|| Curve {
             began_ns: now_ns,
             plateau: last_peak.max(window),
             plateau_ms: cube_root(i128::from(last_peak.saturating_sub(window)) * CUBED_MS_PER_SEGMENT),
             reno_window: window,
-            reno_credit: 0,
+            reno_credit: segments,
         });
         let age_ms = i128::from((now_ns + least_trip_ns).saturating_sub(curve.began_ns) / MILLISECOND);
         let target = i128::from(curve.plateau) + (age_ms - curve.plateau_ms).pow(3) / CUBED_MS_PER_SEGMENT;
@@ -192,14 +210,35 @@ impl Congestion {
             more => (i128::from(window) / more) as u32,
         };
         let reno_step = (window * 15 / 8).max(1);
-        curve.reno_credit += segments;
-        curve.reno_window += curve.reno_credit / reno_step;
-        curve.reno_credit %= reno_step;
+        let reno_growth = curve.reno_credit.saturating_sub(1) / reno_step;
+        curve.reno_window += reno_growth;
+        curve.reno_credit -= reno_growth * reno_step;
         // Until the first loss it grows by a twentieth in each round trip, at least.
-        step_to(target).min(step_to(curve.reno_window.into())).clamp(2, if last_peak == 0 { 20 } else { u32::MAX })
+        let most = if last_peak == 0 { 20 } else { u32::MAX };
+        let segments = kept_step.unwrap_or(step_to(target)).min(step_to(curve.reno_window.into())).clamp(2, most);
+        self.step = Step { segments, window, tick };
+        segments
     }
 }
 
 fn cube_root(cube: i128) -> i128 {
     (0..24).rev().fold(0, |root: i128, bit| if (root | 1 << bit).pow(3) <= cube { root | 1 << bit } else { root })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn on_a_short_path_cubic_keeps_its_step_for_many_round_trips() {
+        let mut congestion = Congestion { window: 2, ..Congestion::default() };
+        congestion.back_off(Algorithm::Cubic);
+        congestion.note_usage(0, 1, 2, true);
+        let mut window_after = |trips: core::ops::Range<u64>| {
+            trips.for_each(|trip| congestion.grow(Algorithm::Cubic, 2, trip * MILLISECOND / 2, MILLISECOND / 2));
+            congestion.window
+        };
+        assert_eq!(window_after(0..64), 2);
+        assert!(window_after(64..68) > 4);
+    }
 }
