@@ -155,8 +155,21 @@ static void play(uint64_t seed) {
     }
 }
 
+// The rounds ignore all errors, so they would not notice that they had nothing to work on.
+static void check_the_setting(void) {
+    enum { LEASED = 26 };
+    CHECK(!mkdir("/tmp/setting", 0777) && !chdir("/tmp/setting"));
+    open_one_of_each();
+    CHECK(fcntl(LEASED, F_GETLEASE) == F_RDLCK && isatty(DESCRIPTORS - 1));
+    playground = OK(mmap(NULL, 1 << 20, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+    map_the_file();
+    static char maps[1 << 16];
+    CHECK(read(open("/proc/self/maps", O_RDONLY), maps, sizeof maps - 1) > 0 && strstr(maps, "/tmp/setting/a"));
+}
+
 int main(int count, char **arguments) {
     CHECK(count == 3 && access("/run/lockstep/branch", R_OK) == 0);
+    EQ(wait_status(CHILD(check_the_setting())), 0);
     tried = OK(mmap(NULL, (LAST_CALL + 1) * sizeof *tried, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
     sigset_t all, none;
     sigfillset(&all), sigemptyset(&none);
