@@ -9,7 +9,7 @@ ended in zeroes, and a stored process id never named a live process. Each hides 
 
 ## The judge
 
-`benches/power_cuts.py` runs 20 patterns on ext4 in Linux 6.1, and kills QEMU. Seven cuts of the 14 finite patterns at nine ages, and 112 samples of each
+`benches/power_cuts.py` runs 20 patterns on ext4 in Linux 6.1, and kills QEMU. Seven cuts of the 14 finite patterns at nine ages from 1 to 43 s, and 112 samples of each
 endless one, gave 159 outcomes.
 
 | model | outcomes that none of 200 seeds gave |
