@@ -6,8 +6,8 @@
 
 **Cause.** Where hosts have refused parts, the parts were matched to the first hosts by name, so the draw that follows a lost peer played no part.
 
-**Fix.** Hosts are matched in the order of that draw, and suspects last.
+**Fix.** Hosts are matched in the order of that draw, and suspects last. Those that have room are tried first, or the episode could wait for a full host beside an idle one.
 
-**Test.** `it_finds_them_too_if_only_one_host_can_run_its_first_part`, in `farm/placing/tests/retries.rs`.
+**Test.** `it_finds_them_too_if_only_one_host_can_run_its_first_part` and `an_episode_that_only_one_host_can_lead_does_not_wait_for_a_full_host_beside_an_idle_one`, in `farm/placing/tests/retries.rs`.
 
-**Cost.** None. The matching still ignores room, so such an episode can wait for a full host beside an idle one.
+**Cost.** None.

@@ -10,6 +10,6 @@
 
 **Test.** `nothing_is_stored_where_a_late_mount_would_hide_it` in `farm_objects.rs`, on both stores, and `verdicts_are_not_packed_while_their_batchs_objects_are_away`.
 
-**Cost.** One `stat` for each write to a folder. If the mounted disk is gone for good and none takes its place, someone must make `v1/mark`. A batch that is accepted into an empty folder which is later replaced by a rename still loses its objects.
+**Cost.** One `stat` for each write to a folder. If the mounted disk is gone for good and none takes its place, someone must make `v1/mark`. [A swap by a rename](objects-folder-swapped-by-rename-loses-a-batch.md) was mended later.
 
 **What failed, or was rejected.** Refusing every write while the mark is missing would stop a farm whose objects are really lost. Asking whether the folder is a mount point fails under systemd, whose `ReadWritePaths` makes it one either way.

@@ -6,7 +6,7 @@
 
 **Cause.** The sweep for strays looked only at results.
 
-**Fix.** It also deletes batches' folders that no key names.
+**Fix.** It also deletes batches' folders that no key names. It runs at set dates, since each new leader used to wait a whole day first; that has no test.
 
 **Test.** `a_late_write_to_a_deleted_batchs_folder_is_a_stray`.
 

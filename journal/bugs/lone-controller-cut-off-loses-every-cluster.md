@@ -8,7 +8,11 @@
 
 **Fix.** While none of several hosts is heard and no request has come since, hosts' and owners' leases stand still, and for up to 5 s after. That lasts at most ten minutes.
 The last two must have fallen silent within 5 s of each other. The first attempt lacked that, and kept a host that had been dead for 7 s once the other was paused too.
+An owner that has missed its usual time to renew counts as one of the two, which covers a farm of one host.
 
-**Test.** `a_lone_controller_that_hears_nobody_fences_nobody`, and a unit test of the rule.
+**Test.** `a_lone_controller_that_hears_nobody_fences_nobody`, `the_only_host_is_not_fenced_if_an_owner_has_fallen_silent_with_it`, and a unit test of the rule.
 
-**Cost.** If all hosts die at once and nobody asks anything, their clusters fail up to ten minutes later. A farm of one host is not covered, nor a cut during which a caller on the controller's side keeps asking.
+**Cost.** If all hosts die at once and nobody asks anything, their clusters fail up to ten minutes later.
+
+**Still open.** With one host and no owner, or a link that closes before the owner is overdue, the controller sees just what a lost host would show it, and that must be fenced. So it is while a caller on the controller's side keeps asking.
+`reproducers/open/lone-controller-of-one-host-cut-off-loses-started-clusters.sh` shows the first. Waiting whenever nobody asks was rejected: a caller that already waits would hear of a dead host ten minutes late.

@@ -10,6 +10,6 @@
 
 **Test.** `an_unreadable_result_is_named_unless_nothing_can_be_read`.
 
-**Cost.** Three more reads after a refused one. A result for which S3 always answers 500 still looks like an outage.
+**Cost.** Three more reads after a refused one. [S3's 500](s3-500-for-one-object-stops-the-farm.md) was mended later.
 
 **What failed, or was rejected.** Blaming an object for any error: a store that has lost one of its servers would have good results named as lost.

@@ -6,8 +6,10 @@
 
 **Cause.** The mark rose only at a sweep, every ten minutes.
 
-**Fix.** On etcd the log brings the batch back. On any store the mark now rises before a submission is confirmed, and once a second while objects are stored.
+**Fix.** On etcd the log brings the batch back. On any store the mark now rises before a submission is confirmed, before a caller is given a verdict, a finding or the end of its own cluster, and once a second while objects are stored.
 
-**Test.** `a_copy_of_the_store_from_just_before_a_batch_is_noticed`, and the same for a result.
+**Test.** `a_copy_of_the_store_from_just_before_a_batch_is_noticed`, and `a_copy_of_the_store_is_noticed_once_a_caller_has_read_a_result_that_it_lacks`.
 
-**Cost.** One more commit, read and write for each submission, and for each second of work. Not measured. A copy from within the last second before a controller died, with no submission after it, is still not noticed.
+**Cost.** One more commit, read and write for each submission, each reading of new verdicts, each new finding, each end of a caller's cluster, and each second of work. Not measured.
+
+**What failed.** Raising it only once a second missed a copy from the last second before a controller died.

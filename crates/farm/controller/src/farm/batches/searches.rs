@@ -209,7 +209,7 @@ impl<'a> Searches<'a> {
 
     /// Stores a snapshot, deletes what only earlier ones needed, and ends a search that is over.
     pub(in crate::farm) async fn save(self, id: &str) -> Result<()> {
-        let (folder, json, rank, status, is_last, _storing) = {
+        let (folder, json, rank, status, is_last, has_new_runs, _storing) = {
             let farm = &mut *self.leader.farm();
             farm.watch(id);
             let awaits_runs = farm.awaits_runs(id);
@@ -218,12 +218,15 @@ impl<'a> Searches<'a> {
             let snapshot = batch.queue.as_mut().map(|queue| queue.source.snapshot(is_last)).transpose()?;
             let Some(Snapshot { json, rank, status, released }) = snapshot.flatten() else { return Ok(()) };
             batch.stored.released.extend(released);
-            (folder, json, rank, status, is_last, batch.storing.token())
+            let has_new_runs = !status.runs().eq(batch.stored.status.iter().flat_map(SearchStatus::runs));
+            (folder, json, rank, status, is_last, has_new_runs, batch.storing.token())
         };
         // Nothing would ever delete the folder of a batch that the store does not get to know of.
         self.leader.journal.durable().await?;
         let digest = self.leader.objects().put_snapshot(&folder, self.leader.journal.term(), json).await?;
-        self.leader.outdate_copies().await;
+        if has_new_runs {
+            self.leader.outdate_copies().await;
+        }
         let (earlier, uploads) = self.commit(&mut self.leader.farm(), id, (digest, rank, status), is_last);
         self.leader.journal.durable().await?;
         if let Some(earlier) = earlier {
@@ -289,7 +292,7 @@ mod tests {
     use crate::farm::tests::{BATCH, Stores, add_trunk};
     use crate::source;
     use lockstep_api::{Cause, Record};
-    use lockstep_episode::{Episode, Member};
+    use lockstep_episode::{Episode, Follow, Member};
 
     #[test]
     fn once_a_search_has_stopped_looking_only_a_job_that_has_begun_waits() {
@@ -317,6 +320,27 @@ mod tests {
             assert_eq!(Searches::of(leader).recording(BATCH, ClusterId(1)).await.unwrap(), None);
         };
         Stores::new().term(usize::MAX, work).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn a_recording_stays_while_a_batch_that_ended_under_an_earlier_leader_has_it() {
+        let stores = Stores::new();
+        let replay = async |leader: &Arc<Leader>| {
+            let digest = leader.objects().put_value(&"a recording").await.unwrap();
+            let follow = Some(Follow { recording: Source::Stored(digest.clone()), until_ns: None });
+            let members = vec![Member { verdict: true, ..Member::new("m", ["true"]) }];
+            let submission =
+                serde_json::json!({ "episodes": [Episode { follow, ..Episode::new("e", members) }], "repeat": 1 });
+            Batches::of(leader).submit(BATCH, serde_json::from_value(submission).unwrap()).await.unwrap();
+            Batches::of(leader).cancel(BATCH).await.unwrap();
+            leader.journal.durable().await.map(|()| digest).unwrap()
+        };
+        let digest = stores.term(usize::MAX, replay).await.unwrap();
+        let release = async |leader: &Arc<Leader>| {
+            Searches::of(leader).delete_unused(vec![digest.clone()]).await.unwrap();
+            leader.objects().file_date_s(&digest).await.unwrap()
+        };
+        assert!(stores.term(usize::MAX, release).await.unwrap().is_some());
     }
 
     #[tokio::test]
