@@ -73,3 +73,19 @@ fn scattered_changes_to_a_given_file_are_not_memory() {
 fn preemption_leaves_no_pieces_in_the_hosts_mappings() {
     passes("arenas", "");
 }
+
+#[test]
+fn saving_a_private_mapping_leaves_its_pages_shared_with_forked_workers() {
+    let saver = "import mmap, os, time
+size, file = 32 << 20, os.open('/table', os.O_RDWR)
+table = mmap.mmap(file, size, mmap.MAP_PRIVATE)
+for at in range(0, size, 1 << 16): table[at:at + (15 << 12)] = b'e' * (15 << 12)
+for _ in range(4):
+    if not os.fork(): time.sleep(5); os._exit(any(table[at:at + 2] != b'se' for at in range(65535, size - 1, 1 << 16)))
+for at in range(0, size, 1 << 20): os.pwrite(file, b's' * (1 << 20), at)
+assert [os.wait()[1] for _ in range(4)] == [0] * 4";
+    let scratch = Scratch::new();
+    scratch.shell("yes | head -c 32M > table");
+    let member = verdict_member("m", &["python3", "-c", saver]);
+    scratch.run(&format!("{member}memory = '96MiB'\nfiles = {{ '/table' = 'table' }}\n"), &[]).exits(0);
+}

@@ -213,7 +213,12 @@ impl Census {
 impl AddressSpace {
     /// The address and the bytes of each private page of a range in view, which must then be mapped anew.
     pub(super) fn copy_own_pages(&self, range: Range<usize>) -> Result<Vec<(usize, Vec<u8>)>> {
-        let (mut private, mut copies) = (Vec::new(), Vec::new());
+        copy_pages(&self.own_pages(range)?)
+    }
+
+    /// The private pages of a range in view. If there are any, the range is left read-only.
+    pub(super) fn own_pages(&self, range: Range<usize>) -> Result<Vec<(usize, State)>> {
+        let (mut private, mut own) = (Vec::new(), Vec::new());
         for part in parts_to_list(range.clone()).unwrap_or_else(|| Vec::from([range.clone()])) {
             pages::list(part, |run, state| {
                 if !matches!(state, State::Absent | State::Backed) {
@@ -225,14 +230,18 @@ impl AddressSpace {
             map::protect(range.start, range.len(), PROT_READ)?;
         }
         for (page, state) in private {
-            let (bytes, is_named) = (Addr::new(page).read_vec(PAGE)?, self.census.private.borrow().contains_key(&page));
+            let is_named = self.census.private.borrow().contains_key(&page);
             // Patched code has no name either, but it is not the page of zeroes.
-            if state != State::Common || is_named || bytes.iter().any(|byte| *byte != 0) {
-                copies.push((page, bytes));
+            if state != State::Common || is_named || Addr::new(page).read_vec(PAGE)?.iter().any(|byte| *byte != 0) {
+                own.push((page, state));
             }
         }
-        Ok(copies)
+        Ok(own)
     }
+}
+
+pub(super) fn copy_pages(pages: &[(usize, State)]) -> Result<Vec<(usize, Vec<u8>)>> {
+    pages.iter().map(|&(page, _)| Ok((page, Addr::new(page).read_vec(PAGE)?))).collect()
 }
 
 /// None of these leaves a trace, so they may be asked at any time.

@@ -103,6 +103,8 @@ pub struct AddressSpace {
     pub(super) locks_new_mappings: Cell<Option<u32>>,
     /// How many runs of its shared mappings have been made writable, since all were last read-only.
     pub(super) openings: Cell<u32>,
+    /// How many gaps between its own pages of files have been mapped anew.
+    pub(super) cuts: Cell<usize>,
     /// The pages of its shared mappings of files to which it may store with no effect on the file's state.
     pub(super) stored: RefCell<RangeSet<usize>>,
     pub(super) folds: Cell<Option<Folds>>,
@@ -142,6 +144,7 @@ impl AddressSpace {
         // As on Linux, its own first store to a page of a file is a fault.
         self.stored.borrow().iter().for_each(|run| child.outdate(run.clone()));
         child.folds.set(self.folds.get());
+        child.cuts.set(self.cuts.get());
         child.openings.set(self.openings.get());
         child.stub_rooms.replace(self.stub_rooms.borrow().clone());
         // These two are done here, since on the host they would also apply to a fork of the whole member.
@@ -158,6 +161,7 @@ impl AddressSpace {
     /// Empties the running task's space, for an exec that reuses it.
     pub fn clear(&self) -> Result<()> {
         self.stub_rooms.take();
+        self.cuts.set(0);
         self.generated.start_afresh();
         self.locks_new_mappings.set(None);
         self.unmap(LOWEST_ADDRESS..GUEST_END).map(|()| self.folds.set(None))
@@ -181,6 +185,7 @@ impl AddressSpace {
             outdated: RefCell::default(),
             locks_new_mappings: Cell::new(None),
             openings: Cell::new(0),
+            cuts: Cell::new(0),
             stored: RefCell::default(),
             folds: Cell::new(None),
             folded_views: RefCell::default(),

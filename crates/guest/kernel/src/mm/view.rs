@@ -8,7 +8,7 @@
 //! mapping *follows* its file.
 
 use super::{
-    AddressSpace, Backing, Extent, Region,
+    AddressSpace, Backing, Extent, Region, census,
     extent::{Home, overlap},
     space::spaces,
     telltales, writes,
@@ -18,11 +18,15 @@ use core::ops::Range;
 use linux_raw_sys::general::{PROT_NONE, PROT_READ, PROT_WRITE};
 use lockstep_platform::{
     map::{self, Pages},
+    pages::State,
     store::Layer,
 };
+use rangemap::RangeSet;
 
 /// Each page that is made writable may cut a host mapping in three, and a host allows a process about 65,000.
 const OPENINGS_BEFORE_RESET: u32 = 12_000;
+/// So may each gap between a borrower's copies that is mapped anew by itself.
+const MOST_CUTS: usize = 8000;
 /// A borrower's copies pass through the kernel's memory in pieces of this size.
 const KEPT_AT_ONCE_BYTES: usize = 1 << 20;
 
@@ -154,9 +158,18 @@ pub(super) fn lend_again(extent: &Rc<Extent>, run: &Range<u64>) -> Result<()> {
 pub(super) fn present_around_copies(space: &AddressSpace, extent: &Rc<Extent>, region: &Region) -> Result<()> {
     space.unguard(&(region.start..region.end));
     space.note_unfolded(&(region.start..region.end));
-    let copies = space.copy_own_pages(region.start..region.end)?;
-    present_with(extent, region, PROT_READ | PROT_WRITE)?;
-    copies.iter().try_for_each(|(page, bytes)| Addr::new(*page).write_slice(bytes))?;
+    let own = space.own_pages(region.start..region.end)?;
+    let runs: RangeSet<_> = own.iter().map(|&(page, _)| page..page + PAGE).collect();
+    let gaps: Vec<_> = runs.gaps(&(region.start..region.end)).collect();
+    // A page that a relative may have too stays where it is, since to write it anew would make it two.
+    if own.iter().any(|(_, state)| *state != State::Exclusive) && space.cuts.get() + gaps.len() <= MOST_CUTS {
+        space.cuts.update(|count| count + gaps.len());
+        gaps.iter().try_for_each(|gap| present_with(extent, &region.clipped(gap), PROT_READ | PROT_WRITE))?;
+    } else if !gaps.is_empty() {
+        let copies = census::copy_pages(&own)?;
+        present_with(extent, region, PROT_READ | PROT_WRITE)?;
+        copies.iter().try_for_each(|(page, bytes)| Addr::new(*page).write_slice(bytes))?;
+    }
     protect_borrowed(extent, region)?;
     space.lay_wires_again(&(region.start..region.end));
     Ok(())
