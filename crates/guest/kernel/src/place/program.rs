@@ -13,10 +13,11 @@ use linux_raw_sys::general::SIGTRAP;
 use lockstep_platform::{Fault, Registers, TRAP_FLAG, Trap, USER_FLAGS, layout::GUEST_END, timer};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
-use yaxpeax_x86::long_mode::Opcode;
+use yaxpeax_x86::long_mode::{Instruction, Opcode};
 
 /// Where an XSAVE area has the XMM registers.
 const XMM_AT: usize = 160;
+const DIRECTION_FLAG: u64 = 0x400;
 
 /// A thread in the middle of a burst. A method's error is the trap that ended that burst.
 #[derive(Clone, Copy)]
@@ -96,7 +97,7 @@ impl Program<'_> {
             _ if at >= GUEST_END || registers.rflags & TRAP_FLAG != 0 => Ok(false),
             // These show the trap flag, change it or trap by themselves.
             PUSHF | POPF | SYSCALL | SYSENTER | INT | CPUID | IRET | IRETD | IRETQ => Ok(false),
-            _ if is_repeated(&instruction) => self.run_to(at + length(&instruction)),
+            _ if is_repeated(&instruction) => self.run_to(&instruction, at + length(&instruction)),
             _ => self.trap_after_one().map(|()| true),
         }
     }
@@ -142,9 +143,12 @@ impl Program<'_> {
     }
 
     /// Runs a repeated instruction to its end, unless it could be copying the breakpoint that this takes.
-    fn run_to(self, end: usize) -> Result<bool, Trap> {
-        let Registers { rsi, rdi, rcx, .. } = self.registers();
-        let may_read_it = [rsi, rdi].iter().any(|at| at.abs_diff(end as u64) / 8 <= rcx);
+    fn run_to(self, instruction: &Instruction, end: usize) -> Result<bool, Trap> {
+        let Registers { rsi, rcx, rflags, .. } = self.registers();
+        let item_bytes = instruction.mem_size().and_then(|size| size.bytes_size()).unwrap_or(1);
+        let ahead =
+            if rflags & DIRECTION_FLAG == 0 { (end as u64).wrapping_sub(rsi) } else { rsi.wrapping_sub(end as u64) };
+        let may_read_it = instruction.opcode() == Opcode::MOVS && ahead / u64::from(item_bytes) < rcx;
         let region =
             AddressSpace::current().region_at(end).filter(|it| !it.is_writable() && !it.shared && !may_read_it);
         let (Some(region), Ok(byte)) = (region, Addr::new(end).read()) else { return Ok(false) };
