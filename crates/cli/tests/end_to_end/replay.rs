@@ -227,6 +227,20 @@ fn callers_faults_and_forks_replay_through_the_api() {
     assert_eq!(farm.replay_through_the_api(copy)["digest"], run["digest"]);
 }
 
+#[test]
+fn a_callers_kill_just_after_the_last_exit_leaves_a_pass_that_replays() {
+    let (farm, episode) =
+        (Farm::up(1), format!("seed = 1\ncomputing = 'free'\n{}{}", judge(2), member("m", &["sleep", "1h"])));
+    let calm = farm.lockstep(&["wait", &farm.start(&episode, &[]), "--json"]).json();
+    let gap_ns = (calm["cluster_seconds"].as_f64().unwrap() * 1e9).round() as u64 - 100_000;
+    let id = farm.start(&episode, &["--until", &format!("{gap_ns}ns")]);
+    farm.lockstep(&["fault", &id, "kill", "judge"]).ok();
+    farm.lockstep(&["resume", &id, "--until", "3s"]);
+    let run = farm.lockstep(&["wait", &id, "--json"]).json();
+    assert_eq!(run["outcome"], "pass", "{run}");
+    assert_eq!(farm.replay_through_the_api(&id)["digest"], run["digest"]);
+}
+
 /// Runs `lockstep` as on a host whose `/usr/src` is the folder `src`, and whose files in `/etc` are those in `etc`.
 #[track_caller]
 fn on_host(scratch: &Scratch, host: &str, arguments: &[&str]) -> Finished {

@@ -281,6 +281,8 @@ impl Recorder {
         let end_ns = replay.recording.clock_ns();
         let Verdict { outcome, cause, reason, culprit } =
             replay.recording.verdict().filter(|_| now_ns >= end_ns)?.clone();
+        // A caller's kill is a planned one here, so nothing waits for its restart.
+        let own = own.filter(|own| own.cause != Some(Cause::Killed) || cause == own.cause);
         let how = match own.as_ref().map(|own| own.outcome) {
             _ if now_ns > end_ns => "it did not end".to_owned(),
             None | Some(Outcome::Pass | Outcome::Incomplete) if outcome == Outcome::Incomplete => {

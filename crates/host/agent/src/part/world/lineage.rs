@@ -49,8 +49,9 @@ impl Lineage {
         self.faults.push(fault);
     }
 
+    /// It may come in the gap after the verdict, which it does not spoil. But a signal must find a process, in a replay too.
     pub fn note_callers_fault(&mut self, action: &Action, at_ns: u64) {
-        self.note_fault(Fault { at_ns, action: action.clone(), optional: false });
+        self.note_fault(Fault { at_ns, action: action.clone(), optional: !matches!(action, Action::Signal { .. }) });
     }
 
     fn faults_at(&self, at_ns: u64) -> u32 {
