@@ -7,7 +7,9 @@ import socket
 import subprocess
 import sys
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
@@ -90,9 +92,65 @@ def test_a_hold_that_begins_beside_a_command_runs_on_after_it(cluster: Cluster) 
             cluster.exec("redis", ["redis-cli", "lpush", "go", "now"])
             command.result()
             assert cluster.status().state == "running"
-    deadline = time.monotonic() + 60
-    while cluster.status().state != "paused":
-        assert time.monotonic() < deadline
+    assert cluster.status().state == "paused"
+
+
+def test_a_block_that_begins_beside_a_command_and_advances_leaves_it_paused(cluster: Cluster) -> None:
+    with ThreadPoolExecutor() as pool:
+        command = pool.submit(cluster.exec, "redis", ["redis-cli", "blpop", "go", "0"])
+        while cluster.status().state == "paused" and not command.done():
+            time.sleep(0.01)
+        with cluster.hold():
+            cluster.advance(0.1)
+            cluster.exec("redis", ["redis-cli", "lpush", "go", "now"])
+            command.result()
+    assert cluster.status().state == "paused"
+
+
+def test_a_cluster_runs_until_the_last_of_its_blocks_ends(cluster: Cluster) -> None:
+    with ExitStack() as first, ExitStack() as second:
+        first.enter_context(cluster.hold())
+        second.enter_context(cluster.hold())
+        cluster.advance(0.1)
+        first.close()
+        assert cluster.status().state == "running"
+    assert cluster.status().state == "paused"
+
+
+def test_a_command_that_begins_in_a_block_outlives_it(cluster: Cluster) -> None:
+    with ThreadPoolExecutor() as pool:
+        with cluster.hold():
+            command = pool.submit(cluster.exec, "redis", ["redis-cli", "blpop", "go", "0"])
+            while "blocked_clients:1" not in cluster.exec("redis", ["redis-cli", "info", "clients"]).stdout:
+                pass
+        state = cluster.status().state
+        cluster.exec("redis", ["redis-cli", "lpush", "go", "now"])
+        command.result()
+    assert (state, cluster.status().state) == ("running", "paused")
+
+
+@pytest.mark.parametrize(
+    "work",
+    [lambda it: it.advance(5), Cluster.wait, lambda it: it.exec("m", ["sleep", "60"])],
+    ids=["advance", "wait", "exec"],
+)
+def test_a_verdict_in_a_block_comes_with_its_report(
+    lockstep_farm: Farm, tmp_path: Path, work: Callable[[Cluster], object]
+) -> None:
+    episode = tmp_path / "episode.toml"
+    episode.write_text("member = [{ name = 'm', verdict = true, command = ['sleep', '2'] }]")
+    with lockstep_farm.start(episode, until=1) as cluster, pytest.raises(ClusterEnded) as ended, cluster.hold():
+        work(cluster)
+    assert ended.value.report.outcome == "pass"
+
+
+def test_half_a_line_matches_only_once_the_time_is_up(lockstep_farm: Farm, tmp_path: Path) -> None:
+    episode = tmp_path / "episode.toml"
+    script = "printf value=12; sleep 5; echo 34; printf prompt; sleep 600"
+    episode.write_text(f"member = [{{ name = 'm', command = ['sh', '-c', '{script}'] }}]")
+    with lockstep_farm.start(episode) as cluster:
+        assert cluster.wait_for_log(r"value=\d+").text == "value=1234"
+        assert cluster.wait_for_log("prompt", within=3).text == "prompt"
 
 
 def test_errors_can_cross_to_another_process(lockstep_farm: Farm, tmp_path: Path) -> None:

@@ -1,13 +1,15 @@
 """One cluster: its time, its faults, its output, and ways into it."""
 
 import contextlib
+import itertools
 import json
 import os
 import re
 import subprocess
 import threading
 import urllib.parse
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from functools import partial
 from typing import Any, NamedTuple, Self
 
 from .connection import Connection, background, program
@@ -44,7 +46,6 @@ class Cluster:
         self._connection = connection
         self._path = f"clusters/{urllib.parse.quote(id, safe='')}"
         self._since_ns = since_ns
-        self._holds: list[str] = []
 
     def __repr__(self) -> str:
         return f"Cluster({self.id})"
@@ -56,10 +57,21 @@ class Cluster:
         self.remove()
 
     def _call(self, method: str, path: str = "", body: object = None) -> Any:
-        return self._connection.call(method, self._path + path, body)
+        with self._unless_ended():
+            return self._connection.call(method, self._path + path, body)
+
+    @contextlib.contextmanager
+    def _unless_ended(self) -> Iterator[None]:
+        """A refusal that the verdict explains comes with the report."""
+        try:
+            yield
+        except LockstepError as error:
+            if error.kind == "conflict":
+                _still_going(self.status())
+            raise
 
     def status(self) -> Status:
-        return Status.model_validate(self._call("GET"))
+        return Status.model_validate(self._connection.call("GET", self._path))
 
     def remove(self) -> None:
         """Ends the cluster and deletes its output, unless that has been done."""
@@ -113,17 +125,14 @@ class Cluster:
         try:
             yield
         finally:
-            if self._holds:
-                with contextlib.suppress(ClusterEnded):
-                    self.resume()
+            for hold in self._connection.holds.copy():
+                # A hold that was lost, or a verdict, is raised at the end of its block.
+                if hold.startswith(f"{self._path}/"):
+                    with contextlib.suppress(LockstepError):
+                        self._connection.call("PUT", hold, _lease(run=True))
 
     def _resume(self, until_ns: int | None) -> Status:
-        try:
-            return Status.model_validate(self._call("POST", "/resume", {"until_ns": until_ns}))
-        except LockstepError as error:
-            if error.kind == "conflict":
-                _still_going(self.status())
-            raise
+        return Status.model_validate(self._call("POST", "/resume", {"until_ns": until_ns}))
 
     # Faults. Each returns once it is in force, with the cluster time of that.
 
@@ -202,9 +211,10 @@ class Cluster:
         """What members have printed so far, merged in cluster time. A fork's output includes its source's."""
         return self._logs(member, nanoseconds(since))
 
-    def _logs(self, member: str | None, since_ns: int) -> Iterator[LogLine]:
+    def _logs(self, member: str | None, since_ns: int, whole: bool = False) -> Iterator[LogLine]:
         only = {} if member is None else {"member": member}
-        return map(LogLine.model_validate_json, self._connection.lines(f"{self._path}/logs", since_ns=since_ns, **only))
+        lines = self._connection.lines(f"{self._path}/logs", since_ns=since_ns, whole=whole, **only)
+        return map(LogLine.model_validate_json, lines)
 
     def warps(self) -> Iterator[Warp]:
         return map(Warp.model_validate_json, self._connection.lines(f"{self._path}/warps"))
@@ -221,6 +231,7 @@ class Cluster:
         """Advances until a line matches the regular expression, and pauses at most ``step`` after it.
 
         Lines from before this object's fork or last fault do not count, unless ``since`` says otherwise.
+        One that has no newline yet counts only once the time is up, or the cluster has ended.
         """
         with self._pausing():
             since_ns = self._since_ns if since is None else nanoseconds(since)
@@ -229,20 +240,30 @@ class Cluster:
     def _advance_to_line(
         self, pattern: str | re.Pattern[str], member: str | None, since_ns: int, within: float, step: float
     ) -> LogLine:
-        status = self.status()
+        status, unread_ns = self.status(), since_ns
         deadline_ns = status.clock_ns + nanoseconds(within)
         if status.state == "running":
-            status = self.pause()
+            status = self._or_verdict(self.pause)
         while True:
-            for line in self._logs(member, since_ns):
+            lines = self._logs(member, unread_ns, whole=True)
+            if status.report or status.clock_ns >= deadline_ns:
+                lines = itertools.chain(lines, self._logs(member, since_ns))
+            for line in lines:
                 if re.search(pattern, line.text):
                     return line
             if _still_going(status).clock_ns >= deadline_ns:
                 raise LogTimeout(
                     f"{member or 'no member'} printed {'no ' if member else ''}{pattern!r} within {within} s"
                 )
-            since_ns = max(since_ns, status.clock_ns)
-            status = self._resume(min(deadline_ns, status.clock_ns + max(1, nanoseconds(step))))
+            unread_ns = max(unread_ns, status.clock_ns)
+            until_ns = min(deadline_ns, status.clock_ns + max(1, nanoseconds(step)))
+            status = self._or_verdict(partial(self._resume, until_ns))
+
+    def _or_verdict(self, steer: Callable[[], Status]) -> Status:
+        try:
+            return steer()
+        except ClusterEnded:
+            return self.status()
 
     # Ways in
 
@@ -252,39 +273,36 @@ class Cluster:
 
         It raises at the end if the hold was lost, since a warp may then have cut across a request.
         """
-        _still_going(self.status())
-        lease = {"lease_ms": round(HOLD_LEASE_S * 1000)}
-        path = f"/holds/{self._call('POST', '/holds', lease)['id']}"
+        path = f"/holds/{self._call('POST', '/holds', _lease())['id']}"
         done = threading.Event()
-        refusals: list[LockstepError] = []
 
         def renew() -> None:
             while not done.wait(HOLD_LEASE_S / 4):
                 try:
-                    self._call("PUT", path, lease)
+                    self._call("PUT", path, _lease())
                 except LockstepError as error:
-                    if error.kind != "unavailable":  # After an outage, the release finds out whether the hold lasted.
-                        refusals.append(error)
+                    if error.kind != "unavailable":
                         return
 
-        threading.Thread(target=renew, name="lockstep hold", daemon=True).start()
-        self._holds.append(path)
-        paused = False
-        try:
-            # Only now, since a cluster that ran for another caller's command may have paused before the hold began.
-            if paused := self.status().state == "paused":
-                self.resume()
-            yield
-        finally:
-            self._holds.remove(path)
-            refusal = next(iter(refusals), None)
-            try:
-                _still_going(self.pause() if paused else self.status())
-            finally:
-                done.set()
+        def release() -> None:
+            """It succeeds only if the hold lasted."""
+            self._connection.holds.remove(self._path + path)
+            done.set()
             self._call("DELETE", path)
-            if refusal:
-                raise refusal
+
+        threading.Thread(target=renew, name="lockstep hold", daemon=True).start()
+        self._connection.holds.add(self._path + path)
+        try:
+            # Only now, so that another thread's `advance` cannot end in a pause that nobody undoes.
+            self._call("PUT", path, _lease(run=True))
+            yield
+        except BaseException as error:
+            try:
+                release()
+            except LockstepError as cause:
+                error.add_note(f"At the end of the block: {cause}")
+            raise
+        release()
 
     @contextlib.contextmanager
     def forward(self, member: str, port: int) -> Iterator[Address]:
@@ -306,7 +324,8 @@ class Cluster:
         self, member: str, command: Sequence[str], *, input: str = "", check: bool = True
     ) -> subprocess.CompletedProcess[str]:
         """Runs a command in a member, under a hold. With ``check``, an exit code other than 0 raises."""
-        output = self._connection.run("exec", "--json", self.id, member, "--", *command, input=input.encode())
+        with self._unless_ended():
+            output = self._connection.run("exec", "--json", self.id, member, "--", *command, input=input.encode())
         ran = json.loads(output)
         done = subprocess.CompletedProcess[str](list(command), ran["exit_code"], ran["stdout"], ran["stderr"])
         if check and done.returncode:
@@ -314,6 +333,10 @@ class Cluster:
             error.add_note(done.stderr)
             raise error
         return done
+
+
+def _lease(run: bool = False) -> dict[str, object]:
+    return {"lease_ms": round(HOLD_LEASE_S * 1000), "run": run}
 
 
 def _still_going(status: Status) -> Status:

@@ -5,6 +5,7 @@ import json
 import os
 import secrets
 import shutil
+import socket
 import ssl
 import subprocess
 import threading
@@ -18,6 +19,13 @@ from .errors import LockstepError
 
 # The farm removes a process's clusters this long after it last heard from it.
 OWNER_LEASE_S = 30.0
+# Only probes tell a reply that takes long from a connection whose end was lost on the way.
+KEEP_ALIVE = [
+    (socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1),
+    (socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 5),
+    (socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 5),
+    (socket.IPPROTO_TCP, socket.TCP_KEEPCNT, 6),
+]
 
 
 def program() -> str:
@@ -56,10 +64,13 @@ class Connection:
         headers = {"Authorization": f"Bearer {token}"}
         # No renewal may wait for a connection, however many threads wait for their clusters.
         limits = httpx.Limits(max_connections=None, max_keepalive_connections=20)
-        self._http = httpx.Client(headers=headers, verify=trust, timeout=timeout, limits=limits, trust_env=False)
+        transport = httpx.HTTPTransport(verify=trust, limits=limits, socket_options=KEEP_ALIVE, trust_env=False)
+        self._http = httpx.Client(headers=headers, timeout=timeout, transport=transport, trust_env=False)
         self._controllers = Controllers(self._http, servers)
         self._owner = secrets.token_hex(16)
         self._closed = threading.Event()
+        self.holds: set[str] = set()
+        """The paths of the holds whose blocks are open, on any cluster."""
         self._renewer: threading.Thread | None = None
 
     def owner(self) -> dict[str, object]:
@@ -122,7 +133,7 @@ class Connection:
             raise LockstepError(f"cannot reach the farm: {error}") from error
 
     def _reach(self, method: str, path: str, options: dict[str, Any]) -> tuple[str, httpx.Response]:
-        """Goes on to another controller only if the request never left, or only reads."""
+        """Tries again, with another controller if there is one, only if the request never left, or only reads."""
 
         def send() -> tuple[str, httpx.Response]:
             server = self._controllers.choose()
@@ -130,7 +141,7 @@ class Connection:
             return server, self._controllers.unless_stalled(server, lambda: self._http.send(request, stream=True))
 
         harmless = (httpx.TransportError,) if method == "GET" else (httpx.ConnectError, httpx.ConnectTimeout)
-        for _ in self._controllers.urls[1:]:
+        for _ in range(max(1, len(self._controllers.urls) - 1)):
             with contextlib.suppress(*harmless):
                 server, response = send()
                 if method != "GET" or response.status_code != httpx.codes.SERVICE_UNAVAILABLE:

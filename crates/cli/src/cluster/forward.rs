@@ -48,6 +48,10 @@ impl Forward {
         }
         let refused = |error| Exit::BAD_INPUT.because(format!("cannot listen on {}: {error}", self.listen));
         let listener = TcpListener::bind(self.listen).await.map_err(refused)?;
+        // Until a reply is whole, any end gives its client a reset, so that it takes no cut reply for a whole one.
+        // Connections inherit this, even those that are never accepted.
+        sockopt::set_socket_linger(&listener, Some(Duration::ZERO)).map_err(io::Error::from)?;
+        crate::nodes::allow_many_descriptors()?;
         let address = listener.local_addr()?;
         let mut interrupt = Interrupt::catch()?;
         printer.value(&serde_json::json!({ "address": address }), || address)?;
@@ -56,8 +60,8 @@ impl Forward {
         let mut ended = std::pin::pin!(client.wait(id));
         loop {
             tokio::select! {
-                accepted = listener.accept() => {
-                    connections.spawn(serve(accepted?.0, is_private, client.clone(), id, member.clone(), port));
+                local = accept(&listener) => {
+                    connections.spawn(serve(local, is_private, client.clone(), id, member.clone(), port));
                 }
                 Some(Ok(served)) = connections.join_next() => {
                     served.unwrap_or_else(|failure| eprintln!("a connection ended: {}", failure.message));
@@ -73,12 +77,27 @@ impl Forward {
     }
 }
 
+/// With no descriptor left, new clients wait, and the others are still served.
+async fn accept(listener: &TcpListener) -> TcpStream {
+    loop {
+        match listener.accept().await {
+            Ok((local, _)) => return local,
+            Err(error) => eprintln!("cannot take a connection now: {error}"),
+        }
+        tokio::time::sleep(PROBE_GAP).await;
+    }
+}
+
 /// The user whose socket is the other end of a connection within this machine. One that has been closed has none.
 fn peer_user(stream: &TcpStream) -> io::Result<Option<u32>> {
     let plain = |address: SocketAddr| (address.ip().to_canonical(), address.port());
     let ends = (plain(stream.peer_addr()?), plain(stream.local_addr()?));
     // A machine with no IPv6 has no table for it.
-    let sockets = [procfs::net::tcp, procfs::net::tcp6].into_iter().flat_map(|table| table().unwrap_or_default());
+    let over_ipv6 = match procfs::net::tcp6() {
+        Err(procfs::ProcError::NotFound(_)) => Ok(Vec::new()),
+        table => table,
+    };
+    let sockets = procfs::net::tcp().map_err(io::Error::other)?.into_iter().chain(over_ipv6.map_err(io::Error::other)?);
     let mut open = sockets.filter(|socket| socket.inode != 0);
     Ok(open.find(|socket| (plain(socket.local_address), plain(socket.remote_address)) == ends).map(|socket| socket.uid))
 }
@@ -95,8 +114,6 @@ async fn serve(
         return Err(Exit::BAD_INPUT.because("it was refused, since no program of yours has it open"));
     }
     local.set_nodelay(true)?;
-    // Until the reply is whole, any end gives the client a reset, so that it takes no cut reply for a whole one.
-    sockopt::set_socket_linger(&local, Some(Duration::ZERO)).map_err(io::Error::from)?;
     sockopt::set_socket_keepalive(&local, true).map_err(io::Error::from)?;
     sockopt::set_tcp_keepidle(&local, PROBE_GAP).map_err(io::Error::from)?;
     sockopt::set_tcp_keepintvl(&local, PROBE_GAP).map_err(io::Error::from)?;

@@ -183,7 +183,7 @@ impl Logs {
             happenings: VecDeque::new(),
             happenings_shown: 0,
         };
-        let query = LogQuery { member: self.member, follow: self.follow, since_ns: 0 };
+        let query = LogQuery { member: self.member, follow: self.follow, ..LogQuery::default() };
         let tells_story = query.member.is_none() && !printer.json;
         if tells_story {
             terminal.expect_happenings(&results.report().await?, self.window);

@@ -51,7 +51,7 @@ fn start_logging(printer: Printer, default_level: &str) -> Result<()> {
 }
 
 /// A node has a few descriptors for each member, link and stream, which the usual soft limit of 1,024 is too low for.
-fn allow_many_descriptors() -> std::io::Result<()> {
+pub fn allow_many_descriptors() -> std::io::Result<()> {
     let most = getrlimit(Resource::Nofile).maximum;
     Ok(setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most })?)
 }

@@ -290,3 +290,30 @@ fn a_command_that_waits_for_a_batch_does_not_take_another_of_its_name_for_it() {
     waiting.signal(Signal::CONT);
     assert_ne!(exit_code(&mut waiting), Some(0));
 }
+
+#[test]
+fn a_forwarder_takes_all_the_descriptors_that_it_may_and_outlives_their_end() {
+    let farm = Farm::up(1);
+    let id = farm.start(&server("kept = []", "kept.append(c); c.sendall(b'hello')"), &["--until", "10s"]);
+    let mut limited = Command::new("prlimit");
+    let forward = farm.command(&["forward", &id, "m:80"]);
+    limited.args(["--nofile=40:200", BINARY]).args(forward.get_args()).stderr(Stdio::null());
+    limited.envs(forward.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    let (_forward, address) = begun(limited);
+    let greeted = || {
+        let mut client = TcpStream::connect(&address)?;
+        client.set_read_timeout(Some(Duration::from_secs(10)))?;
+        // Closing a socket with unread data resets it.
+        client.read_exact(&mut [0; 4]).map(|()| client)
+    };
+    let mut clients: Vec<_> = (0..30).map(|_| greeted().unwrap()).collect();
+    let refusal = loop {
+        match greeted() {
+            Ok(client) => clients.push(client),
+            Err(error) => break error,
+        }
+    };
+    assert_ne!(refusal.kind(), ErrorKind::UnexpectedEof, "no reply may look like an empty one");
+    clients.clear();
+    eventually("it serves again", || greeted().ok());
+}

@@ -168,6 +168,9 @@ pub struct HoldRequest {
     /// The hold ends after this much real time, unless it is renewed.
     #[schema(minimum = 1, maximum = 600_000)]
     pub lease_ms: u32,
+    /// A cluster that is paused now runs until the hold ends, as it would for a command in a member.
+    #[serde(default)]
+    pub run: bool,
 }
 
 /// While it lasts, no warp happens.

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{net::SocketAddr, time::Duration};
 
 /// Agents and controllers must agree on this. It is part of the link's URL.
-pub const VERSION: u32 = 4;
+pub const VERSION: u32 = 5;
 /// A record or a call that is larger than this is a parcel.
 pub const MAX_INLINE_BYTES: usize = 256 << 10;
 /// An agent reports its load at least this often, and the controller answers each report.
@@ -193,6 +193,8 @@ pub enum Command {
     ForkStop { lease_ms: u64 },
     /// Extends a lease, counting from now, and answers [`Answer::Lease`].
     Renew { lease: u64, lease_ms: u64 },
+    /// Lets a paused cluster run until this hold ends, and answers [`Answer::At`]. A batch's cluster stays as it is.
+    RunFor { lease: u64 },
     /// Ends a lease, and answers [`Answer::At`] with the last reading that it covered.
     Release { lease: u64 },
     /// Keeps a fork's copy, on all its parts. Answers [`Answer::At`].

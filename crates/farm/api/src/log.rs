@@ -32,6 +32,9 @@ pub struct LogQuery {
     /// Only lines from this cluster time on.
     #[serde(default)]
     pub since_ns: u64,
+    /// Leaves out a last line that has no newline yet.
+    #[serde(default)]
+    pub whole: bool,
 }
 
 impl LogLine {
@@ -54,7 +57,7 @@ impl LogQuery {
     }
 
     pub fn open(&self, folder: &Path, members: &[String]) -> io::Result<Vec<Lines<BufReader<File>>>> {
-        members.iter().map(|member| Ok(Lines::open(folder, member)?.since(self.since_ns))).collect()
+        members.iter().map(|member| Ok(Lines::open(folder, member)?.since(self.since_ns).whole(self.whole))).collect()
     }
 
     /// The same, from the readers that [`Self::open`] gave.

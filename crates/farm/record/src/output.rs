@@ -94,6 +94,7 @@ pub struct Lines<R> {
     written_ns: [u64; 2],
     is_killed: bool,
     since_ns: u64,
+    is_whole: bool,
 }
 
 impl Lines<BufReader<File>> {
@@ -110,14 +111,29 @@ impl<R: BufRead> Lines<R> {
             return Err(io::Error::new(ErrorKind::InvalidData, "the output index has an unknown format or version"));
         }
         let chunk = Chunk { at_ns: 0, stream: Stream::Stdout, len: 0 };
-        let (entry, unfinished, written_ns, is_killed, since_ns) = Default::default();
-        Ok(Self { index, streams: [stdout, stderr], entry, chunk, unfinished, written_ns, is_killed, since_ns })
+        let (entry, unfinished, written_ns, is_killed, since_ns, is_whole) = Default::default();
+        Ok(Self {
+            index,
+            streams: [stdout, stderr],
+            entry,
+            chunk,
+            unfinished,
+            written_ns,
+            is_killed,
+            since_ns,
+            is_whole,
+        })
     }
 
     /// Leaves out the lines that were last written to before this time. One with no newline may be stamped later than
     /// that, since it comes after what the other stream wrote meanwhile.
     pub fn since(self, since_ns: u64) -> Self {
         Self { since_ns, ..self }
+    }
+
+    /// If so, a last line that has no newline is left out.
+    pub fn whole(self, is_whole: bool) -> Self {
+        Self { is_whole, ..self }
     }
 
     /// The lines that have been finished so far. It can be called again once the files have grown.
@@ -167,7 +183,7 @@ impl<R: BufRead> Iterator for Lines<R> {
     type Item = io::Result<Line>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        self.read_line().transpose().or_else(|| self.finish_any().map(Ok))
+        self.read_line().transpose().or_else(|| (!self.is_whole).then(|| self.finish_any())?.map(Ok))
     }
 }
 

@@ -106,13 +106,13 @@ impl Client {
 
     /// Returns once no warp can begin.
     pub async fn hold(&self, id: ClusterId, lease_ms: u32) -> Result<Hold> {
-        self.post(&["clusters", &id.to_string(), "holds"], &HoldRequest { lease_ms }).await
+        self.post(&["clusters", &id.to_string(), "holds"], &HoldRequest { lease_ms, run: false }).await
     }
 
     /// Starts a hold's lease again. It fails with [`ErrorKind::Conflict`] if the hold was lost.
     pub async fn renew(&self, id: ClusterId, hold: u64, lease_ms: u32) -> Result<Reading> {
         let path = ["clusters", &id.to_string(), "holds", &hold.to_string()];
-        self.ask(|| self.request(Method::PUT, &path).json(&HoldRequest { lease_ms })).await
+        self.ask(|| self.request(Method::PUT, &path).json(&HoldRequest { lease_ms, run: false })).await
     }
 
     /// Ends a hold. Success shows that it lasted until the reading given.

@@ -177,7 +177,7 @@ async fn apply_fault(
 #[utoipa::path(post, path = "/v1/clusters/{id}/holds", params(Id), request_body = HoldRequest,
     responses((status = 200, body = Hold), Failure))]
 async fn take_hold(Extension(leader): Leading, Id(id): Id, Json(request): Json<HoldRequest>) -> Reply<Json<Hold>> {
-    Ok(Json(Steering::of(&leader).hold(id, request.lease_ms).await?))
+    Ok(Json(Steering::of(&leader).hold(id, request).await?))
 }
 
 /// Start a hold's lease again
@@ -191,7 +191,7 @@ async fn renew_hold(
     Path(path): Path<HoldPath>,
     Json(request): Json<HoldRequest>,
 ) -> Reply<Json<Reading>> {
-    Ok(Json(Steering::of(&leader).renew(id, path.hold, request.lease_ms).await?))
+    Ok(Json(Steering::of(&leader).renew(id, path.hold, request).await?))
 }
 
 /// End a hold

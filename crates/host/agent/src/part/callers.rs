@@ -25,7 +25,7 @@ const REQUESTS_PER_ROUND: usize = 64;
 #[derive(Default)]
 pub struct Callers {
     leases: BTreeMap<u64, Lease>,
-    /// The holds that began while a paused cluster ran for other callers. It runs on for these.
+    /// The holds that a paused cluster was asked to run for. Each holds until the cluster has heard of its end.
     visitors: BTreeSet<u64>,
     /// Those that wait for the barrier to grant a hold.
     entering: Vec<Entering>,
@@ -76,7 +76,7 @@ fn crowded<T>() -> Result<T, Error> {
 
 impl Callers {
     pub fn want_hold(&self) -> bool {
-        !self.entering.is_empty() || self.leases.values().any(|lease| !lease.is_fork_stop)
+        !(self.entering.is_empty() && self.visitors.is_empty() && self.leases.values().all(|lease| lease.is_fork_stop))
     }
 
     pub fn expiry_real_ns(&self) -> u64 {
@@ -92,11 +92,20 @@ impl Callers {
     fn begin_hold(&mut self, books: &mut Books, lease_ms: u64, answer: Responder<Answer>) {
         self.last_id += 1;
         if !books.world.control.paused && books.world.control.runs_only_for_visitors() {
-            self.visitors.insert(self.last_id);
-            books.ask(StopReason::Visit { channel: as_channel(self.last_id) }, None);
+            self.visit(books, self.last_id, None);
         }
         self.leases.insert(self.last_id, Lease { is_fork_stop: false, expiry_real_ns: expiry_after(lease_ms) });
         self.unread.push((self.last_id, AtReading::Begins, answer));
+    }
+
+    fn visit(&mut self, books: &mut Books, lease: u64, waiter: Option<Waiter>) {
+        self.visitors.insert(lease);
+        books.ask(StopReason::Visit { channel: as_channel(lease) }, waiter);
+    }
+
+    /// The cluster has heard of this hold's end, and is paused again if it ran for nothing else.
+    pub fn has_left(&mut self, lease: u64) {
+        self.visitors.remove(&lease);
     }
 
     fn is_hold(&self, lease: u64) -> bool {
@@ -112,12 +121,15 @@ impl Callers {
         }
         for (lease, then, answer) in mem::take(&mut self.unread) {
             let reply = match then {
-                AtReading::Ends => self.release(books, lease).map(|()| Answer::At { clock_ns }),
+                AtReading::Ends => {
+                    self.release(books, lease, Some(answer));
+                    continue;
+                }
                 _ if self.is_hold(lease) => Ok(Answer::Lease { lease, clock_ns }),
                 _ => Err(Error::LeaseLost),
             };
             if answer.send(reply).is_err() && matches!(then, AtReading::Begins) {
-                let _ = self.release(books, lease);
+                self.release(books, lease, None);
             }
         }
         false
@@ -188,7 +200,16 @@ impl Callers {
                 self.unread.push((lease, AtReading::Ends, answer));
                 return Ok(());
             }
-            Command::Release { lease } => self.release(books, lease).map(|()| Answer::At { clock_ns }),
+            Command::Release { lease } => {
+                self.release(books, lease, Some(answer));
+                return Ok(());
+            }
+            Command::RunFor { lease } if !self.is_hold(lease) => Err(Error::LeaseLost),
+            Command::RunFor { lease } if books.world.plan.steered => {
+                self.visit(books, lease, Some(Waiter::Caller(answer)));
+                return Ok(());
+            }
+            Command::RunFor { .. } => Ok(Answer::At { clock_ns }),
             Command::StatusAt { lease } if lease > books.world.control.last_fork_stop() => {
                 self.early.push((lease, answer));
                 return Ok(());
@@ -208,19 +229,25 @@ impl Callers {
         Ok(())
     }
 
-    fn release(&mut self, books: &mut Books, lease: u64) -> Result<(), Error> {
-        if self.leases.remove(&lease).ok_or(Error::LeaseLost)?.is_fork_stop {
-            books.ask(StopReason::EndForkStop { id: lease }, None);
-        } else if self.visitors.remove(&lease) {
-            books.ask(StopReason::Leave { channel: as_channel(lease) }, None);
+    fn release(&mut self, books: &mut Books, lease: u64, answer: Option<Responder<Answer>>) {
+        let ended = self.leases.remove(&lease).ok_or(Error::LeaseLost);
+        match ended {
+            Ok(Lease { is_fork_stop: true, .. }) => books.ask(StopReason::EndForkStop { id: lease }, None),
+            Ok(_) if self.visitors.contains(&lease) => {
+                let channel = as_channel(lease);
+                return books.ask(StopReason::Leave { channel }, Some(Waiter::Releaser { lease, answer }));
+            }
+            _ => {}
         }
-        Ok(())
+        if let Some(answer) = answer {
+            let _ = answer.send(ended.map(|_| Answer::At { clock_ns: books.now_ns() }));
+        }
     }
 
     /// Ends a lease that has run out, and returns whether there was one. Until then it holds, so it can be renewed.
     pub fn expire_leases(&mut self, books: &mut Books, real_ns: u64) -> bool {
         let expired = self.leases.iter().find(|(_, lease)| lease.expiry_real_ns <= real_ns).map(|(id, _)| *id);
-        expired.is_some_and(|id| self.release(books, id).is_ok())
+        expired.inspect(|&id| self.release(books, id, None)).is_some()
     }
 
     pub fn knock(&mut self, books: &mut Books, OpenRequest { member, to, answer }: OpenRequest) {

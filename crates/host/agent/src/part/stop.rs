@@ -92,6 +92,10 @@ impl Stop<'_> {
                 self.books.channels.visitors.remove(&channel);
                 drop(farewell);
             }
+            Waiter::Releaser { lease, answer } => {
+                self.callers.has_left(lease);
+                answer.map_or(Ok(()), |answer| self.answer(Waiter::Caller(answer), clock_ns))?;
+            }
             Waiter::Guest { slot, id } => {
                 self.books.world.members[slot].inbox.push(clock_ns, &ToGuest::FaultAnswered { id, accepted: true });
             }

@@ -219,18 +219,24 @@ impl<'a> Steering<'a> {
         reading(join_all(calls).await.into_iter().collect::<Result<Vec<_>>>()?.pop().ok_or_else(unexpected)?)
     }
 
-    pub async fn hold(self, id: ClusterId, lease_ms: u32) -> Result<Hold> {
-        let lease_ms = checked_lease(lease_ms)?;
+    pub async fn hold(self, id: ClusterId, request: api::HoldRequest) -> Result<Hold> {
+        let lease_ms = checked_lease(request.lease_ms)?;
         self.inspector().live(id).await?;
-        match self.leader.call(id, 0, Command::Hold { lease_ms }).await? {
-            Answer::Lease { lease, clock_ns } => Ok(Hold { id: lease, clock_ns }),
-            _ => Err(unexpected()),
+        let Answer::Lease { lease, clock_ns } = self.leader.call(id, 0, Command::Hold { lease_ms }).await? else {
+            return Err(unexpected());
+        };
+        if request.run {
+            self.leader.call(id, 0, Command::RunFor { lease }).await?;
         }
+        Ok(Hold { id: lease, clock_ns })
     }
 
-    pub async fn renew(self, id: ClusterId, lease: u64, lease_ms: u32) -> Result<Reading> {
-        let lease_ms = checked_lease(lease_ms)?;
+    pub async fn renew(self, id: ClusterId, lease: u64, request: api::HoldRequest) -> Result<Reading> {
+        let lease_ms = checked_lease(request.lease_ms)?;
         self.inspector().live(id).await?;
+        if request.run {
+            self.leader.call(id, 0, Command::RunFor { lease }).await?;
+        }
         reading(self.leader.call(id, 0, Command::Renew { lease, lease_ms }).await?)
     }
 

@@ -55,6 +55,7 @@ pub enum Waiter {
     Opener(OpenRequest),
     Extractor(ExtractRequest),
     Leaver { channel: u64, farewell: Farewell },
+    Releaser { lease: u64, answer: Option<Responder<Answer>> },
     Guest { slot: usize, id: u64 },
 }
 

@@ -77,7 +77,8 @@ pub struct Asked {
 pub struct Control {
     pub paused: bool,
     until_ns: Option<u64>,
-    /// The parts' channels for which alone the cluster runs. A pause or a resume overrules them.
+    /// The parts' channels for which alone the cluster runs. A pause or a resume overrules them,
+    /// and the pause at the end of a resume is exact, whatever has opened on the way.
     visitors: BTreeSet<(u16, u64)>,
     fork_stops: BTreeSet<u64>,
     last_fork_stop: u64,
