@@ -65,7 +65,9 @@ impl Thread {
             process.tell_of_stop();
             process.cgroup().review_freeze();
         }
-        sched::spend(0);
+        if self.task.is_held() {
+            sched::spend(0);
+        }
     }
 }
 
