@@ -81,7 +81,7 @@ fn shifted(range: Range<usize>, by: usize) -> Range<usize> {
 }
 
 /// The parts of a run in view that are worth listing, if they can be found.
-fn parts_to_list(run: Range<usize>) -> Option<Vec<Range<usize>>> {
+pub(super) fn parts_to_list(run: Range<usize>) -> Option<Vec<Range<usize>>> {
     let populated = (run.len() > LONGEST_PLAIN_BYTES).then(|| pages::populated(run.clone())).flatten();
     populated.or_else(|| (run.len() <= LONGEST_LISTED_BYTES).then(|| Vec::from([run])))
 }

@@ -68,6 +68,7 @@ fn serve(space: &AddressSpace, page: usize, fault: Fault, rip: usize) -> Option<
     if was_folded && !(is_write && region.is_shared_file()) {
         return None;
     }
+    let was_guarded = space.is_guarded(page);
     if is_write && is_allowed && space.serve_guard_fault(&region, page) {
         return None;
     }
@@ -75,20 +76,30 @@ fn serve(space: &AddressSpace, page: usize, fault: Fault, rip: usize) -> Option<
     match &region.backing {
         // A disk with no room for the page gives this too.
         Backing::File(_) if is_allowed && is_write && region.shared => {
-            view::gather_pieces(space);
-            view::admit_store(space, &region, page).err().map(|_| bus_error)
+            let admit = || {
+                view::gather_pieces(space);
+                view::admit_store(space, &region, page).err().map(|_| bus_error)
+            };
+            // Only the first would be a fault on Linux.
+            if space.stored.borrow().contains(&page) { off_the_clock(!was_guarded, admit) } else { admit() }
         }
         Backing::File(extent) if is_allowed && region.offset_of(page) >= extent.mappable_bytes() => Some(bus_error),
         _ if fault.error_code & IS_FETCH != 0 && region.is_generated_code() => {
-            meter::lap();
-            space.open_code(&region, page, rip);
-            meter::restart();
-            meter::leave_out(writes::FAULT_NS);
+            off_the_clock(true, || space.open_code(&region, page, rip));
             None
         }
         _ if is_allowed && !(is_write && space.is_guarded(page)) && space.unfold(&(page..page + 1)) => None,
         _ => Some(fault),
     }
+}
+
+/// Serves a fault that Linux would not have had. The host's report of it may have been left out already.
+fn off_the_clock<T>(with_report: bool, serve: impl FnOnce() -> T) -> T {
+    meter::lap();
+    let outcome = serve();
+    meter::restart();
+    meter::leave_out(if with_report { writes::FAULT_NS } else { 0 });
+    outcome
 }
 
 /// Does for the kernel's own stores to a range in view what a program's faults would. It says whether that changed anything.

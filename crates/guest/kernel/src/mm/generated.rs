@@ -72,14 +72,14 @@ impl AddressSpace {
         let range = region.start..region.end;
         if region.is_generated_code() && !range.is_empty() {
             self.generated.closed.borrow_mut().insert(range);
-            self.apply(region);
+            self.protect_anew(region);
         } else if !range.is_empty() {
             self.generated.forget(&range);
         }
     }
 
     /// Tells the host which pages of a region are closed. Their guards stay, and a shared file's pages open for stores by a fault.
-    fn apply(&self, region: &Region) {
+    pub(super) fn protect_anew(&self, region: &Region) {
         let range = region.start..region.start + region.bytes_in_file(region.start).unwrap_or(region.bytes());
         let read_only = region.protection & !PROT_WRITE | PROT_READ;
         match region.is_shared_file() {
@@ -98,7 +98,7 @@ impl AddressSpace {
         self.unfold(&range);
         let opened = if generated.closed.borrow().len() > MOST_RUNS { region.clone() } else { region.clipped(&range) };
         generated.forget(&(opened.start..opened.end));
-        self.apply(&opened);
+        self.protect_anew(&opened);
         if patch::is_in_stub(self, page) || generated.has_told.get() {
             return;
         }

@@ -7,7 +7,7 @@ use crate::{
     system::{DEFAULT_MAX_MAP_COUNT, tuned},
 };
 use core::ops::Range;
-use linux_raw_sys::general::{PROT_NONE, RLIMIT_DATA, RLIMIT_STACK};
+use linux_raw_sys::general::{PROT_NONE, RLIMIT_AS, RLIMIT_DATA, RLIMIT_STACK};
 
 /// How near a mapping that grows down may come to the one below it.
 const STACK_GAP_BYTES: usize = 1 << 20;
@@ -63,6 +63,21 @@ impl AddressSpace {
             return Err(Errno::ENOMEM);
         }
         if region.wishes.locked && self.locks_too_much(replaced, len) { Err(Errno::EAGAIN) } else { Ok(()) }
+    }
+
+    /// Whether `len` bytes in place of `replaced` would pass the running process's limit on addresses.
+    pub(super) fn maps_too_much(&self, replaced: &Range<usize>, len: usize) -> bool {
+        let limit = limit_of(RLIMIT_AS);
+        if limit == u64::MAX {
+            return false;
+        }
+        let freed: usize = self.within(replaced).iter().map(Region::bytes).sum();
+        let is_past = |bytes: usize| bytes.saturating_add(len).saturating_sub(freed) as u64 > limit;
+        // Most requests get the same answer however much of the stack has been used.
+        if is_past(self.regions.borrow().bytes()) && !is_past(self.mapped_bytes()) {
+            self.measure_stack();
+        }
+        is_past(self.mapped_bytes())
     }
 
     /// Whether the regions that count for a limit of the running process would pass it, with `len` bytes in place of `replaced`.

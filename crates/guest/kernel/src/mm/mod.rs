@@ -14,6 +14,7 @@ pub mod patch;
 mod region;
 mod residency;
 mod space;
+mod stack;
 mod telltales;
 mod view;
 mod window;

@@ -1,11 +1,14 @@
 //! The kernel's record of what is mapped where.
 
-use super::{Extent, window::SharedMemory};
-use crate::{file::OpenFile, prelude::*};
+use super::{Extent, overlap, window::SharedMemory};
+use crate::{file::OpenFile, prelude::*, sched};
 use alloc::collections::BTreeSet;
 use core::ops::Range;
 use linux_raw_sys::general::PROT_WRITE;
 use rangemap::RangeSet;
+
+/// A search through more is charged to no program.
+const MOST_CHARGED_REGIONS: usize = 500;
 
 /// Where a mapping's pages come from.
 #[derive(Clone)]
@@ -46,6 +49,23 @@ pub struct Region {
 }
 
 impl Region {
+    /// Private zeroes.
+    pub(super) fn anonymous(Range { start, end }: Range<usize>, protection: u32) -> Self {
+        let (backing, wishes) = (Backing::Zero, Wishes::default());
+        Self {
+            start,
+            end,
+            protection,
+            shared: false,
+            may_write: true,
+            backing,
+            offset: 0,
+            file: None,
+            borrows: false,
+            wishes,
+        }
+    }
+
     pub fn is_writable(&self) -> bool {
         self.protection & PROT_WRITE != 0
     }
@@ -126,11 +146,19 @@ pub(super) struct Regions {
 }
 
 impl Regions {
-    pub fn of_extent(&self, extent: &Rc<Extent>) -> Vec<Region> {
+    /// The mappings of a range of an extent, cut to that range.
+    pub fn of_extent(&self, extent: &Rc<Extent>, offsets: &Range<u64>) -> Vec<Region> {
         if !self.extents.contains(&Rc::as_ptr(extent).addr()) {
             return Vec::new();
         }
-        self.iter().filter(|region| region.extent().is_some_and(|own| Rc::ptr_eq(own, extent))).cloned().collect()
+        let part_of = |region: &Region| {
+            let common = overlap(&region.offsets(), offsets);
+            (region.extent().is_some_and(|own| Rc::ptr_eq(own, extent)) && !common.is_empty())
+                .then(|| region.clipped(&(region.address_of(common.start)..region.address_of(common.end))))
+        };
+        let search = || self.iter().filter_map(part_of).collect();
+        // Linux has an index for this.
+        if self.count() > MOST_CHARGED_REGIONS { sched::off_the_clock(search) } else { search() }
     }
 
     /// The first region that starts above an address, and the last that starts at or below it.

@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{file::OpenFile, prelude::*, sched, vfs};
 use core::ops::Range;
-use linux_raw_sys::general::{MADV_DONTNEED, PROT_EXEC, PROT_NONE, PROT_READ, PROT_WRITE, RLIMIT_AS};
+use linux_raw_sys::general::{MADV_DONTNEED, PROT_EXEC, PROT_NONE, PROT_READ, PROT_WRITE};
 use lockstep_platform::{
     Space,
     layout::GUEST_END,
@@ -93,6 +93,8 @@ pub struct AddressSpace {
     pub(super) regions: RefCell<Regions>,
     /// From the start of the `brk` heap to the current break.
     pub heap: RefCell<Range<usize>>,
+    /// From the start of the first stack to the deepest page that is known to have been used.
+    pub(super) unused_stack: RefCell<Range<usize>>,
     /// What is left of each page of stubs for patched call sites.
     pub(super) stub_rooms: RefCell<Vec<Range<usize>>>,
     pub(super) writes: Writes,
@@ -142,7 +144,10 @@ impl AddressSpace {
         child.wires.replace(self.wires.borrow().clone());
         child.folded_views.replace(self.folded_views.borrow().clone());
         // As on Linux, its own first store to a page of a file is a fault.
-        self.stored.borrow().iter().for_each(|run| child.outdate(run.clone()));
+        if self.openings.get() > 0 {
+            self.stored.borrow().iter().for_each(|run| child.outdate(run.clone()));
+        }
+        child.unused_stack.replace(self.unused_stack.borrow().clone());
         child.folds.set(self.folds.get());
         child.cuts.set(self.cuts.get());
         child.openings.set(self.openings.get());
@@ -161,6 +166,7 @@ impl AddressSpace {
     /// Empties the running task's space, for an exec that reuses it.
     pub fn clear(&self) -> Result<()> {
         self.stub_rooms.take();
+        self.unused_stack.take();
         self.cuts.set(0);
         self.generated.start_afresh();
         self.locks_new_mappings.set(None);
@@ -179,6 +185,7 @@ impl AddressSpace {
             host,
             regions: RefCell::new(regions),
             heap: RefCell::new(heap),
+            unused_stack: RefCell::default(),
             stub_rooms: RefCell::default(),
             writes,
             census,
@@ -235,8 +242,9 @@ impl AddressSpace {
         result
     }
 
+    /// What Linux would have mapped.
     pub fn mapped_bytes(&self) -> usize {
-        self.regions.borrow().bytes()
+        self.regions.borrow().bytes() - self.unused_stack_bytes()
     }
 
     /// Everything that is mapped, in order.
@@ -309,14 +317,12 @@ impl AddressSpace {
 
     /// Finds room for `len` bytes, `moved` of which are mapped elsewhere now and count against the limit already.
     pub(super) fn place_in_exchange(&self, placement: Placement, len: usize, moved: usize) -> Result<Range<usize>> {
-        let regions = self.regions.borrow();
         let at = |start: usize| start..start.saturating_add(len);
         let fits = |start: usize| start >= LOWEST_ADDRESS && at(start).end <= GUEST_END;
         let replaced = if let Placement::Replace(start) = placement { at(start) } else { 0..0 };
+        let (is_too_much, regions) = (self.maps_too_much(&replaced, len - moved), self.regions.borrow());
         let start = match placement {
-            _ if self.are_too_many(regions.count()) || self.exceeds(RLIMIT_AS, |_| true, &replaced, len - moved) => {
-                None
-            }
+            _ if self.are_too_many(regions.count()) || is_too_much => None,
             Placement::Near(start) if fits(start) && regions.is_free(&at(start)) => Some(start),
             Placement::Near(_) => regions.find_gap(len, LOWEST_ADDRESS..MAPPINGS_TOP),
             Placement::Below(end) => regions.find_gap(len, LOWEST_ADDRESS..end.min(MAPPINGS_TOP)),

@@ -27,6 +27,8 @@ use rangemap::RangeSet;
 const OPENINGS_BEFORE_RESET: u32 = 12_000;
 /// So may each gap between a borrower's copies that is mapped anew by itself.
 const MOST_CUTS: usize = 8000;
+/// So many runs of pages that have been stored to may stay writable through a fork.
+const MOST_FORKED_RUNS: usize = 32;
 /// A borrower's copies pass through the kernel's memory in pieces of this size.
 const KEPT_AT_ONCE_BYTES: usize = 1 << 20;
 
@@ -108,13 +110,8 @@ fn for_each_mapping(
         return Ok(());
     }
     for space in spaces() {
-        let regions = space.regions.borrow().of_extent(extent);
-        for region in regions {
-            let common = overlap(&region.offsets(), offsets);
-            if !common.is_empty() {
-                each(&space, region.clipped(&(region.address_of(common.start)..region.address_of(common.end))))?;
-            }
-        }
+        let regions = space.regions.borrow().of_extent(extent, offsets);
+        regions.into_iter().try_for_each(|region| each(&space, region))?;
     }
     Ok(())
 }
@@ -207,12 +204,27 @@ pub(super) fn admit_store(space: &AddressSpace, region: &Region, page: usize) ->
     Ok(region.address_of(opened.end))
 }
 
-/// Makes a space's shared mappings read-only again if they may be in too many pieces. No program can tell.
+/// Call it before a store is admitted.
 pub(super) fn gather_pieces(space: &AddressSpace) {
     if space.openings.get() >= OPENINGS_BEFORE_RESET {
-        space.openings.set(0);
-        let is_cut =
-            |region: &Region| region.shared && region.is_writable() && matches!(region.backing, Backing::File(_));
-        space.regions().into_iter().filter(is_cut).for_each(|region| space.outdate(region.start..region.end));
+        close_openings(space);
+    }
+}
+
+/// Call it before a fork of any kind, which would take time for each piece.
+pub(super) fn gather_pieces_for_fork(space: &AddressSpace) {
+    if space.openings.get() > 0 && space.stored.borrow().len() > MOST_FORKED_RUNS {
+        space.visit(|| close_openings(space));
+    }
+}
+
+/// Makes the shared mappings of the space in view read-only again, so that the host joins their pieces. No program can tell.
+fn close_openings(space: &AddressSpace) {
+    space.openings.set(0);
+    let is_cut =
+        |it: &Region| it.is_shared_file() && it.is_writable() && space.stored.borrow().overlaps(&(it.start..it.end));
+    for region in space.regions_where(is_cut) {
+        let unfolded: Vec<_> = space.folded_views.borrow().gaps(&(region.start..region.end)).collect();
+        unfolded.iter().for_each(|run| space.protect_anew(&region.clipped(run)));
     }
 }

@@ -3,7 +3,7 @@
 //! A *guarded* page is read-only on the host, though its program may write it. The first store there faults, and lifts
 //! the guard. So a page that is still guarded has not been written since it was guarded. No program can tell.
 
-use super::{AddressSpace, Backing, Region, overlap, page_floor};
+use super::{AddressSpace, Backing, Region, overlap, page_floor, view};
 use crate::{prelude::*, sched, user::Sink};
 use core::ops::Range;
 use linux_raw_sys::general::{MADV_DONTNEED, PROT_READ, PROT_WRITE};
@@ -159,6 +159,7 @@ impl AddressSpace {
         if self.writes.guarded.borrow().len() > MOST_FORKED_RUNS {
             self.visit(|| self.unguard(&(0..usize::MAX)));
         }
+        view::gather_pieces_for_fork(self);
     }
 
     fn is_crowded(&self) -> bool {

@@ -1,6 +1,6 @@
 //! Resource limits.
 
-use super::{Process, loader, model::MAX_THREADS};
+use super::{Process, all, model::MAX_THREADS};
 use crate::{prelude::*, signal};
 use linux_raw_sys::general::*;
 
@@ -45,6 +45,18 @@ impl Process {
     pub fn limit(&self, resource: u32) -> Limit {
         self.limits.0[resource as usize].get()
     }
+
+    /// The most that its first stack can grow to.
+    pub(super) fn stack_limit(&self) -> u64 {
+        self.limit(RLIMIT_STACK).soft.min(self.limit(RLIMIT_AS).soft)
+    }
+
+    fn resize_stack(&self) {
+        let Some(space) = self.space() else { return };
+        // After a `vfork` it is its parent's stack too.
+        let users = all().into_iter().filter(|other| other.space().is_some_and(|it| Rc::ptr_eq(&it, &space)));
+        space.resize_stack(users.map(|user| user.stack_limit()).fold(self.stack_limit(), u64::max));
+    }
 }
 
 fn prlimit(thread: &Thread, pid: i32, resource: u32, new: Ptr<Limit>, old: Ptr<Limit>) -> Result<()> {
@@ -65,7 +77,7 @@ fn prlimit(thread: &Thread, pid: i32, resource: u32, new: Ptr<Limit>, old: Ptr<L
         slot.set(new);
         match resource {
             RLIMIT_NOFILE => process.threads().iter().for_each(|each| each.files().limit.set(new.soft as usize)),
-            RLIMIT_STACK => process.space().iter().for_each(|space| loader::grow_stack(space, before.soft, new.soft)),
+            RLIMIT_STACK | RLIMIT_AS => process.resize_stack(),
             RLIMIT_CPU => signal::watch_cpu_limit(process),
             _ => {}
         }

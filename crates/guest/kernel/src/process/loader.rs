@@ -98,20 +98,6 @@ impl Executable {
     }
 }
 
-/// The whole stack is mapped at once, since only the pages that are touched cost memory.
-fn stack_bytes(limit: u64) -> usize {
-    page_ceil(limit.clamp(256 << 10, 1000 << 20) as usize)
-}
-
-/// Follows a change of `RLIMIT_STACK`, unless the room below the stack is taken.
-pub(super) fn grow_stack(space: &AddressSpace, old_limit: u64, new_limit: u64) {
-    let start = STACK_TOP - stack_bytes(new_limit);
-    let len = stack_bytes(new_limit).saturating_sub(stack_bytes(old_limit));
-    if len > 0 {
-        let _ = space.visit(|| space.map(Mapping::anonymous(Placement::Exactly(start), len, PROT_READ | PROT_WRITE)));
-    }
-}
-
 /// Fills an empty space, which must be in view.
 pub(super) fn load(
     space: &AddressSpace,
@@ -121,13 +107,13 @@ pub(super) fn load(
     credentials: &Credentials,
     stack_limit: u64,
 ) -> Result<(Program, UserContext)> {
-    let (elf, stack_bytes) = (&executable.elf, stack_bytes(stack_limit));
+    let elf = &executable.elf;
     let bias = executable.bias(MOVABLE_BASE.next_multiple_of(elf.alignment));
     let heap_start = elf.span.end.wrapping_add(bias) as usize;
     space.heap.replace(heap_start..heap_start);
     executable.map(space, bias)?;
     let protection = PROT_READ | PROT_WRITE | if elf.executable_stack { PROT_EXEC } else { 0 };
-    space.map(Mapping::anonymous(Placement::Exactly(STACK_TOP - stack_bytes), stack_bytes, protection))?;
+    space.map_stack(stack_limit, protection)?;
     let (mut entry, mut linker_bias) = (elf.entry.wrapping_add(bias), 0);
     if let Some(linker) = linker {
         let span_bytes = (linker.elf.span.end - linker.elf.span.start) as usize;
@@ -170,6 +156,7 @@ pub(super) fn load(
     let table = [&[args.len() as u64][..], &args, &[0], &env, &[0], auxv.as_flattened()].concat();
     stack.pointer -= (stack.pointer - size_of_val(&*table)) % 16;
     let context = UserContext::new(entry, stack.push(table.as_bytes())?);
+    space.note_stack_pointer(stack.pointer);
     let (file, args, env) = (executable.file.clone(), args_start..args_end, args_end..env_end);
     Ok((
         Program {

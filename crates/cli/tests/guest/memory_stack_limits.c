@@ -1,0 +1,79 @@
+// How the first stack is held to the limits on stack and on addresses.
+#include "check.h"
+#include <sys/mman.h>
+#include <sys/resource.h>
+
+#define MIB (1L << 20)
+
+static void limit(int resource, rlim_t bytes) {
+    struct rlimit now;
+    OK(getrlimit(resource, &now));
+    OK(setrlimit(resource, &(struct rlimit){bytes, now.rlim_max}));
+}
+
+static __attribute__((noinline)) int descend(long bytes) {
+    volatile char frame[4096];
+    frame[0] = 1;
+    return bytes <= 0 ? 0 : descend(bytes - sizeof frame) + frame[0];
+}
+
+static int overflows(long bytes) {
+    int status = wait_status(CHILD(limit(RLIMIT_CORE, 0), descend(bytes)));
+    CHECK(status == 0 || WTERMSIG(status) == SIGSEGV);
+    return status != 0;
+}
+
+static long mapped_bytes(void) {
+    long pages;
+    FILE *sizes = fopen("/proc/self/statm", "r");
+    CHECK(sizes && fscanf(sizes, "%ld", &pages) == 1 && !fclose(sizes));
+    return pages * 4096;
+}
+
+static int can_map(long bytes) {
+    void *pages = mmap(NULL, bytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    return pages != MAP_FAILED && !munmap(pages, bytes);
+}
+
+static void only_the_used_stack_counts_against_addresses(void) {
+    CHECK(mapped_bytes() < 6 * MIB);
+    limit(RLIMIT_AS, mapped_bytes() + 32 * MIB);
+    CHECK(can_map(31 * MIB) && !can_map(33 * MIB));
+    descend(4 * MIB);
+    CHECK(!can_map(29 * MIB) && can_map(27 * MIB));
+}
+
+static void a_program_starts_with_less_addresses_than_stack(void) {
+    limit(RLIMIT_STACK, 900 * MIB), limit(RLIMIT_AS, 24 * MIB);
+    EQ(system("/bin/true"), 0);
+    CHECK(!overflows(12 * MIB) && overflows(25 * MIB));
+}
+
+static void a_lowered_limit_stops_the_stack_until_it_is_raised(void) {
+    limit(RLIMIT_STACK, MIB);
+    CHECK(!overflows(MIB / 2) && overflows(2 * MIB));
+    limit(RLIMIT_STACK, 16 * MIB);
+    CHECK(!overflows(12 * MIB) && overflows(17 * MIB));
+}
+
+static void what_was_used_outlasts_a_lower_limit(void) {
+    descend(4 * MIB);
+    limit(RLIMIT_STACK, MIB);
+    CHECK(!overflows(3 * MIB) && overflows(5 * MIB));
+}
+
+static void a_borrower_of_the_stack_lowers_only_its_own_limit(void) {
+    pid_t child = vfork();
+    if (!child) limit(RLIMIT_STACK, MIB), _exit(0);
+    EQ(wait_status(child), 0);
+    CHECK(!overflows(4 * MIB));
+}
+
+int main(void) {
+    limit(RLIMIT_STACK, 8 * MIB);
+    RUN_APART(only_the_used_stack_counts_against_addresses);
+    RUN_APART(a_program_starts_with_less_addresses_than_stack);
+    RUN_APART(a_lowered_limit_stops_the_stack_until_it_is_raised);
+    RUN_APART(what_was_used_outlasts_a_lower_limit);
+    RUN_APART(a_borrower_of_the_stack_lowers_only_its_own_limit);
+}
