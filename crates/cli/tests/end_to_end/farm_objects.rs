@@ -132,6 +132,45 @@ fn deleting_a_batch_frees_a_full_disk() {
     });
 }
 
+#[test]
+fn no_number_of_commits_uses_up_the_room_that_a_full_disk_keeps_for_the_log() {
+    let nodes = Nodes::new(1);
+    let (_etcd, url) = (nodes.lone_etcd(), nodes.etcd_url(0));
+    let controller = controller(&nodes, "mount -t tmpfs -o size=8m none objects", &format!("--etcd {url}"));
+    nodes.leader(&[0]);
+    nodes.submit("old", &napper("old", 0.0, 0), &[]);
+    // As many batches would, this makes a snapshot larger than one piece of the reserve.
+    nodes.shell(&format!("yes | head -c 100000 | etcdctl --endpoints {url} put /lockstep/loss/unused/0"));
+    let _agent = nodes.agent("a", 1);
+    nodes.collect("old", 0);
+    nodes.shell(&format!("! cat /dev/zero > /proc/{}/cwd/objects/filler", controller.0.id()));
+
+    for _ in 0..300 {
+        nodes.lockstep(&["drain", "a"]).ok();
+    }
+    nodes.lockstep(&["cancel", "old", "--delete"]).ok();
+}
+
+#[test]
+fn an_upgrade_with_no_room_for_a_log_shows_results_and_leaves_the_store_as_it_was() {
+    let nodes = Nodes::new(1);
+    let (_etcd, url) = (nodes.lone_etcd(), nodes.etcd_url(0));
+    let store = format!("--etcd {url}");
+    let first = controller(&nodes, "mkdir share && mount --bind share objects", &store);
+    nodes.leader(&[0]);
+    let before = (first, nodes.agent("a", 1));
+    nodes.submit("old", &napper("old", 0.0, 0), &[]);
+    nodes.collect("old", 0);
+    drop(before);
+    undo_upgrade(&nodes);
+
+    let fill = "mount -t tmpfs -o size=512k none objects && cp -r share/v1 objects";
+    let _upgraded = controller(&nodes, fill, &store);
+    eventually("it says why it cannot lead", || nodes.get(0, "/readyz").filter(|it| it.contains("No space left")));
+    assert_eq!(nodes.collect("old", 0).len(), 1);
+    assert!(nodes.shell(&format!("etcdctl --endpoints {url} get /lockstep/head")).contains("\"format\":3"));
+}
+
 /// The steps are the manual's.
 #[test]
 fn a_backup_brings_a_farm_back_on_an_empty_machine() {

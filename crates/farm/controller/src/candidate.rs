@@ -110,7 +110,11 @@ impl Candidate for Controller {
         }
         // A mark that cannot be read is the term's to deal with.
         let _ = farm::expect_mount(store, objects).await;
-        objects.probe_log().await
+        objects.probe_log().await?;
+        match store.head().await?.as_deref().map(serde_json::from_slice::<Head>).transpose()? {
+            Some(head) if head.format < term::FORMAT => objects.check_room_for_log(store).await,
+            _ => Ok(()),
+        }
     }
 
     /// A leader that reaches only the store would go on renewing its lease, and fence hosts that are healthy.

@@ -27,4 +27,5 @@ pub use prefix::PrefixKey;
 pub use seed::{branch_seed, derive_seed, repeat_seed, trunk_seed};
 pub use signal::Signal;
 pub use sweep::{Span, Sweep, SweepAction, mutes, time_within};
+pub use upgrade::guess_tables;
 pub use validate::Invalid;

@@ -3,7 +3,7 @@
 //! An object that no key names is garbage only if the store has known of all that was stored: to an empty store, an older
 //! copy or another farm's, every result looks like that. So both stores keep a mark, which rises whenever objects are stored.
 
-use super::{Leader, batches, clusters};
+use super::Leader;
 use crate::{
     Objects, Store,
     objects::check_version,
@@ -59,19 +59,6 @@ pub async fn expect_mount(store: &Store, objects: &Objects) -> Result<()> {
         None => objects.expect_nothing(),
     }
     Ok(())
-}
-
-/// When a store last saw a batch begin or end, or a caller's cluster end.
-pub async fn last_work_s(store: &Store) -> Result<u64> {
-    #[derive(Deserialize)]
-    struct Dates {
-        submitted_at_ns: u64,
-        ended_at_s: Option<u64>,
-    }
-    let batches = store.all::<Dates>(batches::FOLDER).await?.into_iter();
-    let batches = batches.map(|(_, it)| it.ended_at_s.unwrap_or(it.submitted_at_ns / 1_000_000_000));
-    let clusters = store.all::<u64>(clusters::ENDED_FOLDER).await?.into_iter().map(|(_, date_s)| date_s);
-    Ok(batches.chain(clusters).max().unwrap_or(0))
 }
 
 impl Leader {

@@ -34,7 +34,7 @@ mod uploads;
 pub use batches::{Batches, Searches, Verdicts};
 pub use clusters::{Inspector, Steering, unknown_cluster};
 pub use hosts::{Hosts, Link};
-pub use mark::{expect_mount, last_work_s};
+pub use mark::expect_mount;
 pub use solitude::hears_no_host;
 
 use crate::{Controller, Objects, Store, metrics::Gauges, term::Journal};

@@ -1,6 +1,7 @@
 //! Stops a leader after each of its writes in turn, and has its successor finish.
 
 mod backups;
+mod records;
 mod storage;
 
 use super::{

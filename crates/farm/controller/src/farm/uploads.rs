@@ -6,16 +6,19 @@ use lockstep_api::{ClusterId, Result};
 use lockstep_episode::Episode;
 
 const FOLDER: &str = "uploads/";
+const MOST_LISTED: usize = 5000;
 
 fn key(id: ClusterId) -> String {
     format!("{FOLDER}{id}")
 }
 
 impl Farm {
-    /// Gives the write that keeps those of a cluster that is ending.
-    pub(super) fn keep_uploads(&mut self, id: ClusterId) -> Write {
+    /// Gives the write that keeps those of a cluster that is ending. With too many there is none, and a later leader
+    /// keeps every upload for as long.
+    pub(super) fn keep_uploads(&mut self, id: ClusterId) -> Option<Write> {
         let uploads = uploads_of(&mut [Episode::clone(&self.clusters[&id].episode)]);
-        Write::put(key(id), self.ended_uploads.entry(id).or_insert(uploads))
+        let uploads = self.ended_uploads.entry(id).or_insert(uploads);
+        (uploads.len() <= MOST_LISTED).then(|| Write::put(key(id), uploads))
     }
 
     pub(super) fn release_uploads(&mut self, id: ClusterId) -> Option<Write> {

@@ -67,6 +67,7 @@ async fn submit_batch(
 /// A batch's progress
 #[utoipa::path(get, path = "/v1/batches/{id}", params(BatchPath), responses((status = 200, body = Batch), Failure))]
 async fn get_batch(Extension(leader): Leading, Path(path): Path<BatchPath>) -> Reply<Json<Batch>> {
+    Batches::of(&leader).complete(&path.id).await?;
     Ok(Json(Batches::of(&leader).describe(&path.id)?))
 }
 

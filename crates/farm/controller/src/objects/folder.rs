@@ -5,12 +5,14 @@ use parking_lot::Mutex;
 use std::{
     fs, io,
     path::{Path, PathBuf},
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
 };
+use tokio::sync::Notify;
 
 const OBJECTS: &str = "v1";
 const RESERVE: &str = "log/reserve";
-const RESERVE_PIECES: usize = 16;
+/// For entries. Room for two snapshots comes on top.
+const LEAST_PIECES: usize = 16;
 const PIECE_BYTES: usize = 64 << 10;
 
 /// What shows that a folder with no mark is the farm's.
@@ -31,6 +33,9 @@ pub struct Folder {
     pub flush: bool,
     expected: Mutex<Expected>,
     lacks_reserve: AtomicBool,
+    reserve_pieces: AtomicUsize,
+    /// Told when the reserve is drawn on.
+    pub spent: Notify,
 }
 
 impl Folder {
@@ -41,6 +46,8 @@ impl Folder {
             flush,
             expected: Mutex::default(),
             lacks_reserve: AtomicBool::new(false),
+            reserve_pieces: AtomicUsize::new(LEAST_PIECES),
+            spent: Notify::new(),
         })
     }
 
@@ -90,13 +97,33 @@ impl Folder {
         self.lacks_reserve.store(true, Relaxed);
     }
 
+    /// Has the reserve hold snapshots of this size too, since only those free the room that entries take.
+    pub fn size_reserve(&self, snapshot_bytes: usize) {
+        self.reserve_pieces.store(LEAST_PIECES + 2 * snapshot_bytes / PIECE_BYTES, Relaxed);
+        self.want_reserve();
+    }
+
+    pub async fn has_had_reserve(&self) -> bool {
+        tokio::fs::try_exists(self.path.join(RESERVE)).await.unwrap_or(true)
+    }
+
+    /// Makes all of a first reserve, or leaves the disk as it was.
+    pub async fn make_reserve(&self) -> io::Result<()> {
+        let made = self.fill_reserve().await;
+        if made.is_err() {
+            let _ = tokio::fs::remove_dir_all(self.path.join(RESERVE)).await;
+        }
+        made
+    }
+
     /// Fails unless the reserve is whole, so that nothing else takes the room that it has given up.
     pub async fn fill_reserve(&self) -> io::Result<()> {
         if !self.lacks_reserve.load(Relaxed) {
             return Ok(());
         }
         tokio::fs::create_dir_all(self.path.join(RESERVE)).await?;
-        for piece in self.pieces() {
+        for piece in (0..self.reserve_pieces.load(Relaxed)).map(|piece| self.path.join(RESERVE).join(piece.to_string()))
+        {
             if !tokio::fs::metadata(&piece).await.is_ok_and(|found| found.len() == PIECE_BYTES as u64) {
                 // Zeros would take no room in a file system that compresses.
                 tokio::fs::write(piece, rand::random_iter().take(PIECE_BYTES).collect::<Vec<u8>>()).await?;
@@ -109,16 +136,14 @@ impl Folder {
     /// Gives up a piece of the reserve, if one is left.
     pub async fn spend_reserve(&self) -> bool {
         self.want_reserve();
-        for piece in self.pieces().rev() {
-            if tokio::fs::remove_file(piece).await.is_ok() {
+        self.spent.notify_one();
+        let Ok(mut pieces) = tokio::fs::read_dir(self.path.join(RESERVE)).await else { return false };
+        while let Ok(Some(piece)) = pieces.next_entry().await {
+            if tokio::fs::remove_file(piece.path()).await.is_ok() {
                 return true;
             }
         }
         false
-    }
-
-    fn pieces(&self) -> impl DoubleEndedIterator<Item = PathBuf> {
-        (0..RESERVE_PIECES).map(|piece| self.path.join(RESERVE).join(piece.to_string()))
     }
 }
 

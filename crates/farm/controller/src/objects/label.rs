@@ -1,8 +1,8 @@
 //! The object that says whose a log is, and when it began.
 
-use super::{LogObjects, check_version, not_stored, seal};
+use super::{LogObjects, check_version, seal};
 use lockstep_api::Result;
-use object_store::ObjectStoreExt;
+use object_store::PutMode;
 use serde::{Deserialize, Serialize};
 
 pub const LABEL: &str = "label.sealed";
@@ -47,7 +47,7 @@ impl LogObjects<'_> {
         let label = Label { version: VERSION, owner: self.objects.owner.clone(), beginning };
         if old.as_ref() != Some(&label) {
             let bytes = seal::sealed(&path, serde_json::to_vec(&label)?);
-            self.objects.store.put(&path, bytes.into()).await.map_err(not_stored)?;
+            self.objects.put_in_log(&path, bytes, PutMode::Overwrite).await?;
         }
         Ok(())
     }

@@ -1,7 +1,7 @@
 //! The objects of a farm's log: numbered entries, and snapshots of the store.
 
 use super::{Objects, check_version, damage::errno, failed, found, label::LABEL, not_stored, seal, unreadable};
-use crate::store::Write;
+use crate::{Store, store::Write};
 use bytes::Bytes;
 use futures_util::TryStreamExt;
 use itertools::Itertools;
@@ -60,8 +60,8 @@ impl Objects {
     }
 
     /// The first of those that is no other farm's.
-    pub(crate) async fn latest_log(&self, farm: &str, except: Option<u64>) -> Result<Option<u64>> {
-        for log in self.logs(farm).await?.into_iter().filter(|log| Some(*log) != except) {
+    pub(crate) async fn latest_log(&self, farm: &str) -> Result<Option<u64>> {
+        for log in self.logs(farm).await? {
             if !self.log(farm, log).is_foreign().await? {
                 return Ok(Some(log));
             }
@@ -80,11 +80,33 @@ impl Objects {
         Ok(())
     }
 
+    /// Fails if a folder has no room to begin a log of this store. An earlier release can still use it then.
+    pub(crate) async fn check_room_for_log(&self, store: &Store) -> Result<()> {
+        let Some(folder) = &self.folder else { return Ok(()) };
+        if !folder.has_had_reserve().await {
+            folder.size_reserve(serde_json::to_vec(&store.contents().await?)?.len());
+            folder.make_reserve().await.map_err(not_stored)?;
+        }
+        Ok(())
+    }
+
+    /// Returns once a log has found its disk full.
+    pub(crate) async fn reserve_spent(&self) {
+        match &self.folder {
+            Some(folder) => folder.spent.notified().await,
+            None => std::future::pending().await,
+        }
+    }
+
     async fn create(&self, path: &Path, bytes: Vec<u8>) -> Result<bool> {
+        self.put_in_log(path, bytes, PutMode::Create).await
+    }
+
+    pub(super) async fn put_in_log(&self, path: &Path, bytes: Vec<u8>, mode: PutMode) -> Result<bool> {
         self.check_mounted().await?;
         let bytes = Bytes::from(bytes);
         loop {
-            let error = match self.store.put_opts(path, bytes.clone().into(), PutMode::Create.into()).await {
+            let error = match self.store.put_opts(path, bytes.clone().into(), mode.clone().into()).await {
                 Ok(_) => return Ok(true),
                 Err(object_store::Error::AlreadyExists { .. }) => return Ok(false),
                 Err(error) => error,
@@ -153,8 +175,8 @@ impl LogObjects<'_> {
     pub async fn put_snapshot(&self, number: u64, changes: &Changes) -> Result<()> {
         let path = self.path(SNAPSHOT, number);
         let bytes = seal::sealed(&path, serde_json::to_vec(&Stored { version: VERSION, changes })?);
-        self.objects.check_mounted().await?;
-        self.objects.store.put(&path, bytes.into()).await.map(drop).map_err(not_stored)
+        self.objects.folder.iter().for_each(|folder| folder.size_reserve(bytes.len()));
+        self.objects.put_in_log(&path, bytes, PutMode::Overwrite).await.map(drop)
     }
 
     async fn read(&self, path: Path) -> Result<Changes> {
@@ -187,6 +209,9 @@ impl LogObjects<'_> {
         let entries = entries.range(..snapshot).filter(|(_, is_claim)| !**is_claim).map(|(number, _)| (ENTRY, number));
         let old = entries.chain(snapshots.range(..snapshot).map(|number| (SNAPSHOT, number)));
         let paths: Vec<_> = old.map(|(kind, number)| self.path(kind, *number)).collect();
-        self.objects.delete_all(paths).await
+        self.objects.delete_all(paths).await?;
+        // The reserve gets back what it can, or entries would take the next snapshot's room.
+        let _ = self.objects.check_writable().await;
+        Ok(())
     }
 }

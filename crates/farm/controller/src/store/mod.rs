@@ -7,6 +7,7 @@ mod head;
 pub use etcd::{Compaction, EtcdTls};
 pub(crate) use head::{Gap, Head, Logged};
 
+use futures_util::future::try_join_all;
 use head::HEAD;
 use lockstep_api::{ErrorKind, Result};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -15,6 +16,26 @@ use tokio::sync::watch;
 
 /// The key that says which farm a store is.
 pub(crate) const MARK: &str = "mark";
+/// These and the head are all that a farm has ever stored. Other keys under its prefix, as of a farm whose prefix is longer, are left alone.
+const KEYS: [&str; 3] = ["alone", MARK, "swept"];
+const FOLDERS: &[&str] = &[
+    "batch/",
+    "chunk/",
+    "cluster/",
+    "discarded/",
+    "ended/",
+    "fork/",
+    "host/",
+    "kept/",
+    "loss/",
+    "owner/",
+    "proven/",
+    "trunk/",
+    "uploads/",
+    "verdict/",
+    #[cfg(test)]
+    "k/",
+];
 const PAGE_KEYS: usize = 2000;
 
 pub struct Store {
@@ -47,14 +68,24 @@ impl Write {
         Self::DeleteRange(under(folder))
     }
 
-    /// Deletes every key but the head.
-    pub fn delete_all() -> [Self; 2] {
-        around_head().map(Self::DeleteRange)
+    /// Deletes each of the farm's keys but the head.
+    pub fn delete_all() -> Vec<Self> {
+        own_ranges().map(Self::DeleteRange).collect()
+    }
+
+    pub fn is_own(&self) -> bool {
+        let key = self.first_key();
+        KEYS.contains(&key.as_str()) || FOLDERS.iter().any(|folder| key.starts_with(folder))
     }
 
     /// Whether it makes or changes a batch or a cluster. The rest is housekeeping, which can be done again.
     pub fn is_work(&self) -> bool {
         matches!(self, Self::Put(key, _) if key.starts_with("batch/") || key.starts_with("cluster/"))
+    }
+
+    /// Whether it stores anything but what an idle leader does.
+    pub fn holds_work(&self) -> bool {
+        matches!(self, Self::Put(key, _) if !KEYS.contains(&key.as_str()) && !key.starts_with("host/"))
     }
 
     /// Whether both may touch one key, which etcd refuses within a transaction.
@@ -89,9 +120,8 @@ fn under(folder: &str) -> Range<String> {
     folder.to_owned()..format!("{}0", folder.strip_suffix('/').expect("a folder's name ends with a slash"))
 }
 
-/// Every key starts with a letter.
-fn around_head() -> [Range<String>; 2] {
-    ["a".to_owned()..HEAD.to_owned(), only(HEAD).end.."~".to_owned()]
+fn own_ranges() -> impl Iterator<Item = Range<String>> {
+    KEYS.into_iter().map(only).chain(FOLDERS.iter().copied().map(under))
 }
 
 fn only(key: &str) -> Range<String> {
@@ -198,10 +228,9 @@ impl Store {
         self.pages(under(folder)).await?.into_iter().map(record).collect()
     }
 
-    /// A write for each key but the head.
+    /// A write for each of the farm's keys but the head.
     pub(crate) async fn contents(&self) -> Result<Vec<Write>> {
-        let [before, after] = around_head();
-        let records = self.pages(before).await?.into_iter().chain(self.pages(after).await?);
+        let records = try_join_all(own_ranges().map(|keys| self.pages(keys))).await?.into_iter().flatten();
         Ok(records.map(|(key, value)| Write::Put(key, String::from_utf8_lossy(&value).into_owned())).collect())
     }
 

@@ -24,11 +24,13 @@ use recovery::{filled_gap, identify, lacking, past_gap};
 use std::{convert::Infallible, time::Duration};
 use tokio::{
     sync::{mpsc, watch},
-    time::{Instant, sleep},
+    time::{Instant, sleep, timeout},
 };
 
 /// The store is at most two entries behind, and a successor must replay those.
 const MAX_CHANGES: usize = 1000;
+/// etcd takes 1.5 MiB by default. Each leader must replay what is logged, so one larger change would stop them all.
+const MAX_CHANGE_BYTES: usize = 1400 << 10;
 /// Well within the lease that a successor on another etcd waits out.
 const WATCH_GAP: Duration = Duration::from_secs(1);
 const SNAPSHOT_GAP: Duration = Duration::from_secs(10);
@@ -145,7 +147,7 @@ impl<'a> Log<'a> {
     async fn snapshot(&self, entry: u64) -> Result<()> {
         self.check_gaps().await?;
         let puts = self.store.contents().await?.into_iter().map(|put| vec![put]);
-        self.objects.put_snapshot(entry, &[Write::delete_all().to_vec()].into_iter().chain(puts).collect()).await?;
+        self.objects.put_snapshot(entry, &[Write::delete_all()].into_iter().chain(puts).collect()).await?;
         self.objects.trim(entry).await
     }
 
@@ -182,6 +184,10 @@ impl<'a> Log<'a> {
             }
             let is_entry = !changes.is_empty();
             if is_entry {
+                debug_assert!(changes.iter().flatten().all(Write::is_own), "a snapshot would lack one of {changes:?}");
+                if changes.iter().any(|writes| writes.iter().map(Write::bytes).sum::<usize>() > MAX_CHANGE_BYTES) {
+                    return Err(ErrorKind::Internal.because("a change is too large for etcd"));
+                }
                 let is_first_work = self.awaits_work() && changes.iter().flatten().any(Write::is_work);
                 if is_first_work {
                     self.check_gaps().await?;
@@ -244,16 +250,20 @@ impl<'a> Log<'a> {
     async fn keep_trimming(&self) -> Result<Infallible> {
         let (mut last, mut gap, mut is_labelled) = (self.claim, SNAPSHOT_GAP, false);
         loop {
-            sleep(gap).await;
+            let _ = timeout(gap, self.all_objects.reserve_spent()).await;
             is_labelled = is_labelled || self.relabel().await;
             let (began, logged) = (Instant::now(), self.to_store.head().and_then(|head| head.logged));
             let Some(Logged { entry, .. }) = logged.filter(|logged| logged.entry > last) else { continue };
-            match self.snapshot(entry).await {
+            let (stored, took) = (self.snapshot(entry).await, began.elapsed());
+            match stored {
                 Ok(()) => last = entry,
                 Err(error) if error.kind == ErrorKind::Damaged => return Err(error),
-                Err(error) => tracing::warn!(%error, "cannot store a snapshot"),
+                Err(error) => {
+                    tracing::warn!(%error, "cannot store a snapshot");
+                    sleep(WATCH_GAP).await;
+                }
             }
-            gap = SNAPSHOT_GAP.max(began.elapsed() * SNAPSHOT_REST);
+            gap = SNAPSHOT_GAP.max(took * SNAPSHOT_REST);
         }
     }
 }

@@ -4,6 +4,7 @@
 //! submitting 40,000 episodes is one object and one key.
 
 mod attempts;
+mod earlier;
 mod queue;
 mod searches;
 mod trunk;
@@ -20,9 +21,11 @@ use crate::{
     source::{self, Rank, Saved},
     store::Write,
 };
+use base64::{Engine, prelude::BASE64_STANDARD};
 use lockstep_api::{self as api, BatchState, Error, ErrorKind, Outcome, Result, SearchSettings, Submission};
 use lockstep_episode::{Episode, derive_seed};
 use queue::{loss_folder, proven_folder, recording_folder};
+use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use std::{
@@ -38,7 +41,7 @@ const MAX_SLOTS: u64 = 1_000_000;
 /// How long the reply to a cancellation waits for the output so far. A host that is silent takes longer.
 const CANCEL_PATIENCE: Duration = Duration::from_secs(5);
 const CANCELLED: &str = "its batch was cancelled";
-pub const FOLDER: &str = "batch/";
+const FOLDER: &str = "batch/";
 
 #[derive(Serialize, Deserialize)]
 pub struct BatchRecord {
@@ -49,8 +52,10 @@ pub struct BatchRecord {
     slots: u64,
     #[serde(default)]
     keep_warps: bool,
+    /// As earlier versions listed them, which can take more than etcd holds under a key.
     #[serde(default)]
     namesakes: Vec<u32>,
+    namesake_bits: Option<String>,
     pub submitted_at_ns: u64,
     /// A cancelled batch has ended only once its clusters have.
     pub state: BatchState,
@@ -103,6 +108,20 @@ fn missing(digest: &str) -> Error {
 }
 
 impl BatchRecord {
+    /// Notes what callers need to know of its submission.
+    fn note(&mut self, submission: &Submission) {
+        let (mut namesakes, mut bytes) = (RoaringBitmap::from_iter(submission.namesakes()), Vec::new());
+        namesakes.optimize();
+        namesakes.serialize_into(&mut bytes).expect("a vector takes any bytes");
+        (self.keep_warps, self.namesakes) = (submission.keep_warps, Vec::new());
+        self.namesake_bits = Some(BASE64_STANDARD.encode(bytes));
+    }
+
+    fn namesakes(&self) -> Vec<u32> {
+        let read = |bits| RoaringBitmap::deserialize_from(&BASE64_STANDARD.decode(bits).ok()?[..]).ok();
+        self.namesake_bits.as_ref().and_then(read).map_or_else(|| self.namesakes.clone(), Vec::from_iter)
+    }
+
     /// A search's, with its digest. An earlier one cannot stand in for the one that this names, whose findings callers have seen.
     async fn latest_snapshot(&self, folder: &str, objects: &Objects) -> Result<Option<(String, Box<RawValue>)>> {
         let named = self.snapshot.as_ref();
@@ -152,6 +171,9 @@ impl Batch {
     fn open(&mut self, id: &str, mut submission: Submission) -> &mut Queue {
         let (seed, date_ns) = (derive_seed(self.record.submitted_at_ns, id), self.record.submitted_at_ns);
         self.uploads = Some(uploads_of(&mut submission.episodes));
+        if self.record.namesake_bits.is_none() {
+            self.record.note(&submission);
+        }
         let jobs = submission.jobs;
         self.queue.insert(Queue::new(source::open(submission, seed, date_ns), jobs))
     }
@@ -217,7 +239,7 @@ impl Batch {
             cluster_failed: count(Outcome::ClusterFailed),
             search: self.record.search,
             keep_warps: self.record.keep_warps,
-            namesakes: self.record.namesakes.clone(),
+            namesakes: self.record.namesakes(),
             waiting_for: damage.or_else(|| self.running_queue()?.waiting_for.clone()),
         }
     }
@@ -358,7 +380,8 @@ impl<'a> Batches<'a> {
             files: submission.episodes.len() as u32,
             repeat: submission.repeat,
             keep_warps: submission.keep_warps,
-            namesakes: submission.namesakes(),
+            namesakes: Vec::new(),
+            namesake_bits: None,
             slots: 0,
             search: submission.search,
             submitted_at_ns: super::date().as_nanos() as u64,
@@ -371,6 +394,8 @@ impl<'a> Batches<'a> {
             ended_at_s: None,
             removed: false,
         });
+        let earlier = self.earlier_digest(id, &batch.record.submission).await?;
+        let digest = earlier.unwrap_or_else(|| batch.record.submission.clone());
         let source = &batch.open(id, submission).source;
         (batch.record.slots, batch.stored.status) = (source.left().unwrap_or(0), source.status());
         match self.leader.farm().batches.entry(id.to_owned()) {
@@ -378,12 +403,13 @@ impl<'a> Batches<'a> {
             Entry::Occupied(old) if old.get().record.removed => {
                 return Err(ErrorKind::Unavailable.because(format!("an earlier batch {id} is still being deleted")));
             }
-            Entry::Occupied(old) if old.get().record.submission == batch.record.submission => {}
+            Entry::Occupied(old) if old.get().record.submission == digest => {}
             Entry::Occupied(_) => return Err(ErrorKind::Conflict.because(format!("another batch has the id {id}"))),
         }
         drop(accepting);
         self.leader.replan.notify_one();
         self.leader.outdate_copies().await;
+        self.complete(id).await?;
         self.describe(id)
     }
 

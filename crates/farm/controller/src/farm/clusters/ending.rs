@@ -172,8 +172,8 @@ impl Leader {
             Some(Origin::Caller { .. }) => {
                 let ended_at_s = crate::farm::date().as_secs();
                 farm.ended.insert(id, ended_at_s);
-                let writes = [Write::put(ended_key(id), &ended_at_s), farm.keep_uploads(id)];
-                let writes = writes.into_iter().chain(farm.save_owner(id)).collect();
+                let writes = [Some(Write::put(ended_key(id), &ended_at_s)), farm.keep_uploads(id), farm.save_owner(id)];
+                let writes = writes.into_iter().flatten().collect();
                 self.retire(farm, id, writes);
             }
         }

@@ -18,7 +18,7 @@ pub use loss::Loss;
 pub use owners::Lease;
 pub use reached::Reached;
 pub use steering::Steering;
-pub use stored::{ClusterRecord, ENDED_FOLDER};
+pub use stored::ClusterRecord;
 
 use super::{
     Farm,

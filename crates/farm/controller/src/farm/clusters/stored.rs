@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use std::{collections::HashMap, sync::Arc};
 
 const FOLDER: &str = "cluster/";
-pub const ENDED_FOLDER: &str = "ended/";
+const ENDED_FOLDER: &str = "ended/";
 
 fn key(id: ClusterId) -> String {
     format!("{FOLDER}{id}")

@@ -43,7 +43,7 @@ const FOLDER: &str = "host/";
 #[derive(Serialize, Deserialize)]
 pub struct HostRecord {
     pub agent: Agent,
-    draining: bool,
+    pub draining: bool,
     /// The date at which its lease ran out.
     pub lost_at_s: Option<u64>,
 }

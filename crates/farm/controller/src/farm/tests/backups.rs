@@ -97,8 +97,8 @@ async fn a_spare_that_is_damaged_or_early_stands_in_for_no_snapshot() {
 async fn a_deposed_leader_does_not_set_the_spare_back() {
     let stores = Stores::new();
     let (_, found) = stores.search_and_find(false).await;
-    let early = fs::read(&stores.snapshots().1[0]).unwrap();
-    let early = early[..early.len() - 2 * blake3::OUT_LEN].to_vec();
+    let mut snapshots = stores.snapshots().0.into_iter().map(|path| fs::read_to_string(path).unwrap());
+    let early = snapshots.find(|json| !json.contains(&found.to_string())).unwrap().into();
     let folder = stores.lead(async |leader| leader.farm().batches[BATCH].folder(BATCH)).await;
     stores.controller.config.objects.put_snapshot(&folder, 1, early).await.unwrap();
     stores.keep_only_spares();

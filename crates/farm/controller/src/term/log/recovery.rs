@@ -8,7 +8,7 @@ use super::upgrade;
 use crate::{
     Objects, Store, farm,
     objects::{Changes, Listing, LogObjects},
-    store::{Gap, Head, Logged, MARK},
+    store::{Gap, Head, Logged, MARK, Write},
 };
 use futures_util::{StreamExt, TryStreamExt, stream};
 use lockstep_api::{ErrorKind, Result};
@@ -67,7 +67,7 @@ pub async fn identify(store: &Store, objects: &Objects) -> Result<Logged> {
         return Ok(start_of(0));
     }
     let is_first = objects.logs(store.name()).await?.is_empty();
-    match objects.latest_log(store.name(), None).await? {
+    match objects.latest_log(store.name()).await? {
         Some(log) => Ok(start_of(log)),
         None if is_first => {
             Ok(Logged { gaps: vec![Gap { entries: None, has_work: false }], ..start_of(rand::random()) })
@@ -79,11 +79,26 @@ pub async fn identify(store: &Store, objects: &Objects) -> Result<Logged> {
     }
 }
 
+/// Another log of this farm's. One with no work, as a start on empty stores leaves, is no rival to a store that has some.
+async fn other_log(name: &str, own: u64, needs_work: bool, objects: &Objects) -> Result<Option<u64>> {
+    for number in objects.logs(name).await?.into_iter().filter(|number| *number != own) {
+        let log = objects.log(name, number);
+        let has_work = async || match lacking(&log, &log.list_own().await?, &Logged::default()).await {
+            Err(error) if error.kind == ErrorKind::Damaged => Ok(true),
+            all => all.map(|(changes, _)| changes.iter().flatten().any(Write::holds_work)),
+        };
+        if !log.is_foreign().await? && (!needs_work || has_work().await?) {
+            return Ok(Some(number));
+        }
+    }
+    Ok(None)
+}
+
 /// The first of a store's gaps in which commits have turned up, and the log that has them.
 pub async fn filled_gap(name: &str, logged: &Logged, objects: &Objects) -> Result<Option<(usize, u64)>> {
     for (index, gap) in logged.gaps.iter().enumerate() {
         let log = match &gap.entries {
-            None => objects.latest_log(name, Some(logged.log)).await?,
+            None => other_log(name, logged.log, gap.has_work, objects).await?,
             Some(numbers) => {
                 let Listing { entries, snapshots } = objects.log(name, logged.log).list_own().await?;
                 let has_entry = entries.range(numbers.clone()).any(|(_, is_claim)| !is_claim);
@@ -108,7 +123,11 @@ pub async fn filled_gap(name: &str, logged: &Logged, objects: &Objects) -> Resul
 pub async fn lacking(log: &LogObjects<'_>, listing: &Listing, logged: &Logged) -> Result<(Changes, bool)> {
     let snapshot = listing.start_for(logged)?;
     let mut changes = match snapshot {
-        Some(snapshot) => log.snapshot(snapshot).await?,
+        Some(snapshot) => {
+            // An earlier version took in, and deleted, other keys under the farm's prefix too.
+            let puts = log.snapshot(snapshot).await?.into_iter().skip(1).filter(|put| put.iter().all(Write::is_own));
+            [Write::delete_all()].into_iter().chain(puts).collect()
+        }
         None => Changes::new(),
     };
     let later = listing.entries.range(snapshot.unwrap_or(logged.entry) + 1..);

@@ -145,7 +145,7 @@ async fn damaged(name: &str, is_lost: bool) {
         put(journal, "b", 2).await.map(|()| before)
     };
     let (before, after) = (stores.term(false, work).await.unwrap(), stores.backup().await);
-    let log = stores.objects.latest_log(stores.store.name(), None).await.unwrap().unwrap();
+    let log = stores.objects.latest_log(stores.store.name()).await.unwrap().unwrap();
     let path = stores.folder.path().join(format!("log/embedded/{log}/{name}.sealed"));
     if is_lost { std::fs::remove_file(path) } else { std::fs::write(path, "") }.unwrap();
     let before = if name.starts_with("snapshot") { empty } else { before };
@@ -202,7 +202,7 @@ async fn files_that_only_look_like_the_logs_stop_nobody() {
     let stores = Stores::new();
     let empty = stores.backup().await;
     stores.term(false, async |journal| put(journal, "a", 1).await).await.unwrap();
-    let log = stores.objects.latest_log(stores.store.name(), None).await.unwrap().unwrap();
+    let log = stores.objects.latest_log(stores.store.name()).await.unwrap().unwrap();
     let folder = stores.folder.path().join(format!("log/embedded/{log}"));
     for name in ["snapshot-999", "snapshot-998.sealed", "entry-997.sealed.bak"] {
         std::fs::copy(folder.join("snapshot-1.sealed"), folder.join(name)).unwrap();
@@ -221,7 +221,7 @@ async fn a_damaged_last_snapshot_is_not_taken_for_a_stray() {
         put(journal, "a", 1).await.map(|()| before)
     };
     let before = stores.term(false, work).await.unwrap();
-    let log = stores.objects.latest_log(stores.store.name(), None).await.unwrap().unwrap();
+    let log = stores.objects.latest_log(stores.store.name()).await.unwrap().unwrap();
     std::fs::write(stores.folder.path().join(format!("log/embedded/{log}/snapshot-2.sealed")), "").unwrap();
     stores.objects.log(stores.store.name(), log).trim(2).await.unwrap();
     stores.restore(&before).await;
@@ -315,7 +315,7 @@ async fn a_damaged_log_leaves_the_store_as_it_was() {
     let stores = Stores::new();
     let [_, old] = stores.two_commits().await;
     stores.term(true, async |journal| put(journal, "c", 3).await).await.unwrap();
-    let log = stores.objects.latest_log(stores.store.name(), None).await.unwrap().unwrap();
+    let log = stores.objects.latest_log(stores.store.name()).await.unwrap().unwrap();
     std::fs::write(stores.folder.path().join(format!("log/embedded/{log}/entry-6.sealed")), "").unwrap();
     stores.restore(&old).await;
     // Any write at all would end this.
@@ -361,7 +361,7 @@ impl Stores {
 
 #[tokio::test]
 async fn what_an_earlier_release_stored_after_an_undone_upgrade_is_kept() {
-    for (count, ended_at_s) in [(4, 0), (2, u64::MAX)] {
+    for (count, ended_at_s) in [(4, 0), (4, u64::MAX)] {
         let stores = Stores::new();
         stores.restore_earlier_release("before", 3, 0).await;
         stores.all_values().await.unwrap();
@@ -545,4 +545,85 @@ async fn a_commit_to_the_log_alone_reaches_the_next_leader_and_overtakes_no_othe
     stores.rename("log", "away");
     stores.all_values().await.unwrap();
     assert!(!stores.preview().await.may_commit);
+}
+
+#[tokio::test]
+async fn no_date_in_a_backup_from_before_an_upgrade_discards_the_log() {
+    for has_changed in [false, true] {
+        let stores = Stores::new();
+        stores.restore_earlier_release("before", 3, u64::MAX).await;
+        let (head, backup) = stores.backup().await;
+        let change = has_changed.then(|| Write::Delete("k/before".to_owned()));
+        let later = backup.iter().cloned().chain([Write::put("k/later".to_owned(), &1)]).chain(change).collect();
+        stores.restore(&(head, later)).await;
+        stores.all_values().await.unwrap();
+        stores.restore_earlier_release("before", 3, u64::MAX).await;
+        if has_changed {
+            // It looks just like a store that the earlier release has gone on from.
+            assert!(stores.all_values().await.unwrap_err().message.contains("Two histories"));
+            assert_eq!(stores.store.get::<usize>("k/before").await, Ok(Some(1)));
+            stores.restore(&(None, Vec::new())).await;
+        }
+        assert_eq!(stores.all_values().await.unwrap(), ["before", "later"][has_changed.into()..]);
+    }
+}
+
+#[tokio::test]
+async fn work_on_an_older_backup_that_only_a_date_vouches_for_is_kept_for_a_person_to_choose() {
+    let stores = Stores::new();
+    stores.restore_earlier_release("before", 3, 0).await;
+    stores.all_values().await.unwrap();
+    stores.restore_earlier_release("since", 2, u64::MAX).await;
+    assert!(stores.all_values().await.unwrap_err().message.contains("Two histories"));
+    stores.rename("log", "deleted");
+    assert_eq!(stores.all_values().await.unwrap(), ["since"]);
+    stores.restore(&(None, Vec::new())).await;
+    assert_eq!(stores.all_values().await.unwrap(), ["since"]);
+}
+
+#[tokio::test]
+async fn keys_of_a_farm_with_a_longer_prefix_are_neither_counted_nor_restored() {
+    let (stores, theirs) = (Stores::new(), |value: usize| vec![Write::put("staging/head".to_owned(), &value)]);
+    stores.restore(&(None, theirs(1))).await;
+    stores.two_commits().await;
+    let log =
+        stores.objects.log(stores.store.name(), stores.objects.latest_log(stores.store.name()).await.unwrap().unwrap());
+    // As an earlier version made it.
+    log.put_snapshot(1, &vec![vec![Write::DeleteRange("i".to_owned().."~".to_owned())], theirs(1)]).await.unwrap();
+    stores.restore(&(None, theirs(2))).await;
+    assert_eq!(stores.all_values().await.unwrap(), ["a", "b"]);
+    assert_eq!(stores.store.get::<usize>("staging/head").await, Ok(Some(2)));
+}
+
+#[tokio::test]
+async fn a_start_on_empty_stores_keeps_no_backup_from_being_restored_unless_it_took_work() {
+    for takes_work in [false, true] {
+        let stores = Stores::new();
+        stores.term(false, accept).await.unwrap();
+        let backup = stores.backup().await;
+        stores.rename("log", "lost");
+        stores.restore(&(None, Vec::new())).await;
+        let meanwhile = async |journal: &Journal| {
+            journal.write([Write::put("host/a".to_owned(), &())]);
+            if takes_work { accept(journal).await } else { journal.durable().await }
+        };
+        stores.term(false, meanwhile).await.unwrap();
+        stores.restore(&backup).await;
+        match stores.all_values().await {
+            Ok(values) => assert!(!takes_work && values == ["new"], "{values:?}"),
+            Err(error) => assert!(takes_work && error.message.contains("Two histories"), "{error}"),
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_change_that_etcd_would_refuse_stays_out_of_the_log() {
+    let stores = Stores::new();
+    let large = async |journal: &Journal| {
+        put(journal, "a", 1).await?;
+        journal.write([Write::Put("k/large".to_owned(), " ".repeat(1536 << 10) + "1")]);
+        journal.durable().await
+    };
+    stores.term(false, large).await.unwrap_err();
+    assert_eq!(stores.all_values().await.unwrap(), ["a"]);
 }

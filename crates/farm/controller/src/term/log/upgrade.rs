@@ -24,11 +24,8 @@ pub struct Mark {
 
 /// All keys and values but those that an idle leader changes.
 async fn work(store: &Store) -> Result<BTreeSet<(String, String)>> {
-    let record = |put| match put {
-        Write::Put(key, value) if key != MARK && key != "swept" && !key.starts_with("host/") => Some((key, value)),
-        _ => None,
-    };
-    Ok(store.contents().await?.into_iter().filter_map(record).collect())
+    let record = |put| if let Write::Put(key, value) = put { Some((key, value)) } else { None };
+    Ok(store.contents().await?.into_iter().filter(Write::holds_work).filter_map(record).collect())
 }
 
 fn digest(work: &BTreeSet<(String, String)>) -> Result<[u8; 32]> {
@@ -56,8 +53,8 @@ pub async fn place(store: &Store, mark: &Mark, objects: &Objects) -> Result<u64>
     }
     let logged = work(&caught_up(store, &log, &listing, &Logged::default()).await?).await?;
     // What a store lacks that is surely no older than the log was deleted on purpose, or given up with the upgrade.
-    let last_work_s = farm::last_work_s(store).await?;
-    let is_later = first.is_some_and(|first| mark.count > first.mark_count || last_work_s > first.date_s);
+    // No date shows that, since one controller's may have been wrong.
+    let is_later = first.is_some_and(|first| mark.count > first.mark_count);
     if first_work == Some(digest(&logged)?) && (is_later || logged.is_subset(&stored)) {
         Ok(past_gap(listing.last()))
     } else if stored == logged || (!is_later && stored.is_subset(&logged)) {

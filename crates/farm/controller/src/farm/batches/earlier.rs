@@ -1,0 +1,47 @@
+//! Batches that an earlier release accepted.
+
+use super::{BatchRecord, Batches};
+use lockstep_api::{ErrorKind, Result, Submission};
+use lockstep_episode::guess_tables;
+use tokio::task::spawn_blocking;
+
+impl Batches<'_> {
+    /// Fills in what an earlier release did not note of a batch, unless its submission is lost.
+    pub async fn complete(self, id: &str) -> Result<()> {
+        let digest = |record: &BatchRecord| record.namesake_bits.is_none().then(|| record.submission.clone());
+        let Some(digest) = digest(&self.leader.farm().batch(id)?.record) else { return Ok(()) };
+        let submission = match self.leader.objects().value(&digest).await {
+            Err(error) if error.kind == ErrorKind::Damaged => return Ok(()),
+            submission => submission?,
+        };
+        let mut farm = self.leader.farm();
+        let same = farm.batches.get_mut(id).filter(|batch| batch.record.submission == digest);
+        same.into_iter().for_each(|batch| batch.record.note(&submission));
+        Ok(())
+    }
+
+    /// The digest of the submission that has this id, if that is this one as an earlier release wrote it.
+    pub(super) async fn earlier_digest(self, id: &str, digest: &str) -> Result<Option<String>> {
+        let stored = self.leader.farm().batch(id).map(|batch| batch.record.submission.clone());
+        let Some(stored) = stored.ok().filter(|stored| stored != digest) else { return Ok(None) };
+        let objects = self.leader.objects();
+        let (old, mut new): (Submission, Submission) =
+            match tokio::try_join!(objects.value(&stored), objects.value(digest)) {
+                Err(error) if error.kind == ErrorKind::Damaged => return Ok(None),
+                both => both?,
+            };
+        let compare = move || {
+            if blake3::hash(&serde_json::to_vec(&old)?).to_hex().as_str() == stored {
+                return Ok(None);
+            } else if old != new {
+                // It may not have had tables.
+                for episode in &mut new.episodes {
+                    episode.members.iter_mut().for_each(|member| member.table.clear());
+                    guess_tables(&mut episode.members);
+                }
+            }
+            Ok((old == new).then_some(stored))
+        };
+        spawn_blocking(compare).await?
+    }
+}
