@@ -1,5 +1,5 @@
 #!/bin/bash
-# Known issue: On a disk that has no room for their copies and no reflinks, one command's folders of results share a read-only copy of each upload, so a forced edit of one spoils the others.
+# Known issue: Past 256 MiB of copies or on a nearly full disk, and without reflinks, one command's folders of results share a read-only copy of each upload, so a forced edit of one spoils the others.
 # Expects: each folder of results stands alone, and "holds all that a replay needs". Eight repeats are given one file of 4 MB, on a disk of 24 MB.
 # One byte of a shared copy is then changed in place, as an editor or a bad block would. The other results must still replay.
 # CONTROL=1 gives the disk room. It mounts in a namespace of its own.

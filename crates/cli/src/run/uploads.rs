@@ -15,9 +15,9 @@ use std::{
 };
 use tokio::{sync::OnceCell, task::spawn_blocking};
 
-/// Copies leave this much of the disk free, or half of what was free before them. Further folders share a copy, since a
-/// full disk would lose their results altogether.
-const SPARED_BYTES: u64 = 8 << 30;
+/// Once a command has copied this much, its further folders share a copy. The room on the disk is no measure of what it may take,
+/// since nobody knows how much of that the farm and the results to come will need.
+const COPIED_BYTES: u64 = 256 << 20;
 
 struct Upload {
     /// This command's own copy, to which folders may have hard links.
@@ -39,14 +39,12 @@ pub struct Uploads<'a> {
     client: &'a Client,
     out: &'a Path,
     fetched: RefCell<HashMap<String, Rc<OnceCell<Fetched>>>>,
-    spared_bytes: Cell<Option<u64>>,
-    /// Of the copies that are under way.
-    copying_bytes: Cell<u64>,
+    copied_bytes: Cell<u64>,
 }
 
 impl<'a> Uploads<'a> {
     pub fn new(client: &'a Client, out: &'a Path) -> Self {
-        Self { client, out, fetched: RefCell::default(), spared_bytes: Cell::new(None), copying_bytes: Cell::new(0) }
+        Self { client, out, fetched: RefCell::default(), copied_bytes: Cell::new(0) }
     }
 
     /// Says why a replay would lack one, if it could not copy all.
@@ -90,25 +88,20 @@ impl<'a> Uploads<'a> {
         }
     }
 
-    /// A file system that gives no figures is taken to have room.
-    fn has_room_for(&self, bytes: u64) -> bool {
-        let Some(disk) = rustix::fs::statvfs(self.out).ok().filter(|disk| disk.f_blocks > 0) else { return true };
-        let free_bytes = disk.f_bavail.saturating_mul(disk.f_frsize);
-        let spared_bytes = self.spared_bytes.get().unwrap_or(SPARED_BYTES.min(free_bytes / 2));
-        self.spared_bytes.set(Some(spared_bytes));
-        free_bytes >= spared_bytes + self.copying_bytes.get() + bytes
+    /// Whether copies of this size in all are few, and at most half of what the disk has free. One that gives no figures has room.
+    fn may_copy(&self, bytes: u64) -> bool {
+        let disk = rustix::fs::statvfs(self.out).ok().filter(|disk| disk.f_blocks > 0);
+        bytes <= disk.map_or(u64::MAX, |disk| disk.f_bavail.saturating_mul(disk.f_frsize) / 2).min(COPIED_BYTES)
     }
 
     async fn give(&self, Upload { shared, archive }: &Upload, to: &Path) -> Result<()> {
         if clone(&archive.path, to).is_ok() {
             return Ok(());
         }
-        let bytes = archive.path.metadata()?.len();
-        if self.has_room_for(bytes) {
-            self.copying_bytes.update(|copying| copying + bytes);
-            let copied = copy(&archive.path, to).await;
-            self.copying_bytes.update(|copying| copying - bytes);
-            return copied;
+        let copied_bytes = self.copied_bytes.get().saturating_add(archive.path.metadata()?.len());
+        if self.may_copy(copied_bytes) {
+            self.copied_bytes.set(copied_bytes);
+            return copy(&archive.path, to).await;
         }
         let path_in = |draft: &Draft| draft.path().join("shared.tar");
         let share = async || -> Result<Draft> {

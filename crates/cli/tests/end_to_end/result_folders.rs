@@ -160,16 +160,24 @@ fn an_interrupt_tells_why_nothing_was_saved() {
 }
 
 #[test]
-fn folders_share_no_upload_while_the_disk_has_room() {
+fn folders_share_no_upload_until_the_copies_would_be_large() {
     let scratch = Scratch::new();
     let episode = script("true") + "files = { '/data' = 'data' }";
     scratch.shell("truncate -s 90M data");
-    scratch.run(&episode, &["--repeat", "4"]).ok();
-    let uploads = [0, 1, 2, 3].map(|nth| files_in(scratch.path(&format!("out/episode-{nth}/uploads"))).remove(0));
-    assert_eq!(uploads.each_ref().map(|path| path.metadata().unwrap().nlink()), [1; 4]);
+    scratch.run(&episode, &["--repeat", "5"]).ok();
+    let mut uploads =
+        [0, 1, 2, 3, 4].map(|nth| files_in(scratch.path(&format!("out/episode-{nth}/uploads"))).remove(0));
+    let names = |path: &std::path::PathBuf| path.metadata().unwrap().nlink();
+    uploads.sort_by_key(names);
+    // Reflinks take no room, so there every folder has one.
+    let has_reflinks = scratch.other_command("cp", &["--reflink", "data", "clone"]).output().unwrap().status.success();
+    assert_eq!(uploads.each_ref().map(names), if has_reflinks { [1; 5] } else { [1, 1, 3, 3, 3] });
+    assert!(has_reflinks || uploads[4].metadata().unwrap().permissions().readonly());
     fs::write(&uploads[0], "edited").unwrap();
     fs::remove_dir_all(scratch.path(".cache")).unwrap();
-    scratch.lockstep(&["replay", "out/episode-1"]).ok();
+    for upload in &uploads[1..3] {
+        scratch.lockstep(&["replay", upload.ancestors().nth(2).unwrap().to_str().unwrap()]).ok();
+    }
 }
 
 #[test]
