@@ -360,6 +360,23 @@ def test_a_failed_test_shows_the_clusters_last_lines(pytester: pytest.Pytester) 
     result.stdout.fnmatch_lines(["*Last lines of the cluster*", "* a | a clue"])
 
 
+def test_marks_share_a_boot_only_if_their_variables_are_spelled_alike(pytester: pytest.Pytester) -> None:
+    member = "[[member]]\nname = 'a'\ncommand = ['sh', '-c', 'echo {v} $(od -An -N8 -tx8 /dev/urandom); sleep 9999']"
+    pytester.makefile(".toml", one=f"[vars]\nv = 0\n{member}")
+    pytester.makepyfile("""
+        import pytest
+
+        boots = {}
+        marked = lambda v: pytest.param(v, marks=pytest.mark.episode("one.toml", until=1, vars={"v": v}))
+
+        @pytest.mark.parametrize("value", [marked(v) for v in [1, 1.0, True, "1"]])
+        def test_it(cluster, value):
+            text, boot = next(iter(cluster.logs())).text.split()
+            assert text == str(value).lower() and boots.setdefault(text, boot) == boot
+    """)
+    pytester.runpytest_subprocess().assert_outcomes(passed=4)
+
+
 def test_a_killed_process_takes_its_clusters_with_it_unless_it_kept_them(lockstep_farm: Farm, tmp_path: Path) -> None:
     (tmp_path / "one.toml").write_text("[[member]]\nname = 'a'\ncommand = ['sleep', '9999']")
     script = """if True:

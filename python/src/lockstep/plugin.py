@@ -11,7 +11,7 @@ import pytest
 
 from .cluster import Cluster
 from .errors import LockstepError
-from .farm import Farm
+from .farm import Farm, _flags
 
 LINES_SHOWN = 40
 _CLUSTER = pytest.StashKey[Cluster]()
@@ -26,7 +26,12 @@ class _Prefix:
     setup: Callable[[Cluster], object] | None = None
     spread: int | None = None
     seed: int | None = None
-    vars: Mapping[str, object] | None = dataclasses.field(default=None, hash=False)
+    vars: Mapping[str, object] | None = dataclasses.field(default=None, compare=False)
+    flags: frozenset[str] = dataclasses.field(init=False)
+
+    def __post_init__(self) -> None:
+        # Python holds 1, 1.0 and True to be equal, and the episode gets another text for each.
+        object.__setattr__(self, "flags", frozenset(_flags(self.vars)))
 
 
 def pytest_addoption(parser: pytest.Parser) -> None:
