@@ -8,6 +8,7 @@ use std::{
     borrow::Cow,
     fmt::Display,
     io::{self, Write},
+    path::PathBuf,
 };
 
 #[derive(Clone, Copy)]
@@ -26,6 +27,14 @@ impl Printer {
     pub fn waiting(self, reason: impl Display) {
         if !self.json {
             let _ = writeln!(io::stderr(), "waiting: {reason}");
+        }
+    }
+
+    /// Tells a person of the sockets and devices that an upload left out.
+    pub fn left_out(self, paths: &[PathBuf]) {
+        if let Some(first) = paths.first().filter(|_| !self.json) {
+            let (count, first) = (paths.len(), first.display());
+            let _ = writeln!(io::stderr(), "notice: sockets and devices are left out ({count}, such as {first})");
         }
     }
 

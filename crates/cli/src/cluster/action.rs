@@ -1,7 +1,9 @@
 //! Faults as people type them at a shell, which eats the quotes that an episode file needs.
 
 use itertools::Itertools;
+use regex::Regex;
 use serde_json::Value;
+use std::ops::Range;
 
 /// Keys that mean `true` when they stand alone.
 const SWITCHES: [&str; 4] = ["heal", "lose_unsynced", "one_way", "full"];
@@ -26,10 +28,35 @@ pub const EXAMPLES: &str = "Examples:
   lockstep fault ID 'kill = \"etcd0\"'";
 
 /// Rewrites words as a one-line fault. It checks nothing: the farm's parser explains what is wrong with the result.
-///
-/// No name or value can hold a quote, a brace, a comma or a space, so it does not matter which of those the shell left.
 pub fn to_line(arguments: &[String]) -> String {
-    let typed = arguments.join(" ").replace(['"', '\'', '{', '}', '='], " ");
+    /// No argument of a program can hold this.
+    const STAND_IN: &str = "\0";
+    let typed = arguments.join(" ");
+    let Some((place, name)) = process_name(arguments, &typed) else { return words_to_line(&typed) };
+    let line = words_to_line(&format!("{} {STAND_IN} {}", &typed[..place.start], &typed[place.end..]));
+    line.replace(&Value::from(STAND_IN).to_string(), &name)
+}
+
+/// The place of a `signal`'s process in what was typed, and its name in quotes. That may be any text, so it is taken whole if it is
+/// in quotes, or is an argument of its own.
+fn process_name(arguments: &[String], typed: &str) -> Option<(Range<usize>, String)> {
+    let quoted = Regex::new(r#"^\s*signal\b.*?\bprocess\s*=\s*("(?:[^"\\]|\\.)*"|'[^']*')"#).expect("it is valid");
+    if let Some(name) = quoted.captures(typed).and_then(|found| found.get(1)) {
+        return Some((name.range(), name.as_str().to_owned()));
+    }
+    let (index, name) = match arguments {
+        [action, ..] if action != "signal" => return None,
+        [_, _, name, _] if !typed.contains('=') => (2, name.as_str()),
+        _ => arguments.iter().enumerate().find_map(|(index, it)| Some((index, it.strip_prefix("process=")?)))?,
+    };
+    let end = arguments[..=index].join(" ").len();
+    let bare = name.trim_matches(['"', '\'', ',', '}']);
+    (!bare.is_empty() && !bare.contains('=')).then(|| (end - name.len()..end, Value::from(bare).to_string()))
+}
+
+/// No other name or value can hold a quote, a brace, a comma or a space, so it does not matter which of those the shell left.
+fn words_to_line(typed: &str) -> String {
+    let typed = typed.replace(['"', '\'', '{', '}', '='], " ");
     let (action, rest) = typed.trim().split_once(' ').unwrap_or((typed.trim(), ""));
     let (given, needed): (_, &[&str]) = match action {
         "partition" => {
@@ -142,6 +169,19 @@ mod tests {
         for (typed, meant) in cases {
             let line = super::to_line(&typed.split(' ').map(String::from).collect::<Vec<_>>());
             assert_eq!(episode.parse_fault(&line), Ok(episode.parse_fault(meant).unwrap()), "{line}");
+        }
+    }
+
+    #[test]
+    fn a_process_may_have_any_name() {
+        let episode = Episode::new("e", vec![Member::new("a", ["x"])]);
+        for name in ["npm start", "nginx: worker", "port", "(sd-pam)", "a,b [c]", "it's"] {
+            let meant = format!("signal = {{ member = 'a', process = \"{name}\", signal = 'STOP' }}");
+            let keyed = format!("process={name}");
+            for typed in [&[&*meant][..], &["signal", "a", name, "STOP"], &["signal", "a", &keyed, "signal=STOP"]] {
+                let line = super::to_line(&typed.iter().map(|word| word.to_string()).collect::<Vec<_>>());
+                assert_eq!(episode.parse_fault(&line), Ok(episode.parse_fault(&meant).unwrap()), "{line}");
+            }
         }
     }
 }

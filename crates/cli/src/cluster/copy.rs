@@ -1,16 +1,21 @@
 //! Copying a member's files out of a cluster.
 
+use super::landing::{self, Landing};
 use crate::{
     connection::Connection,
     exit::{Failure, Result},
+    interrupt::Interrupt,
     print::Printer,
 };
-use lockstep_api::{ClusterId, upload};
+use futures_util::{TryFutureExt, stream};
+use lockstep_api::{ByteStream, ClusterId, upload};
 use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, utimensat};
 use std::{
-    fs, io,
+    fs::{self, File},
+    io,
     path::{Path, PathBuf},
 };
+use tokio::task::spawn_blocking;
 use tokio_util::io::{StreamReader, SyncIoBridge};
 
 #[derive(Clone)]
@@ -44,18 +49,55 @@ pub struct Copy {
 impl Copy {
     pub async fn run(self, printer: Printer) -> Result<()> {
         let Self { from: GuestPath { id, member, path }, to, farm } = self;
-        let folder = if to.is_dir() { &to } else { to.parent().unwrap_or(&to) };
+        let (landing, interrupt) = (Landing::at(&to), &mut Interrupt::catch()?);
         // A copy that breaks off leaves nothing behind.
-        let scratch = tempfile::tempdir_in(Path::new(".").join(folder)).map_err(Failure::bad_path(&to))?;
-        let archive = SyncIoBridge::new(StreamReader::new(farm.client()?.files(id, &member, &path).await?));
-        let into = scratch.path().to_owned();
-        let unpacked = tokio::task::spawn_blocking(move || unpack(archive, &into)).await.map_err(io::Error::from)?;
-        unpacked.map_err(|error| upload::unpack_error(&error))?;
+        let scratch = match &landing {
+            Landing::Replace(folder) if folder.is_dir() => tempfile::tempdir_in(folder),
+            Landing::Replace(place) => tempfile::tempdir_in(place.parent().unwrap_or(place)),
+            Landing::WriteInto => tempfile::tempdir(),
+        };
+        let scratch = scratch.map_err(Failure::bad_path(&to))?;
+        let archive = interrupt.or(farm.client()?.files(id, &member, &path).err_into()).await?;
+        download(archive, scratch.path(), interrupt).await?;
         let top = fs::read_dir(scratch.path())?.next().transpose()?;
         let top = top.ok_or_else(|| Failure::bad_path(Path::new(&path))("it is not a file or a folder"))?;
-        let target = if to.is_dir() { to.join(top.file_name()) } else { to };
-        fs::rename(top.path(), &target).map_err(Failure::bad_path(&target))?;
-        printer.value(&serde_json::json!({ "path": target }), || target.display())
+        let kind = top.file_type()?;
+        let (target, place) = match landing {
+            Landing::Replace(folder) if folder.is_dir() => {
+                let target = to.join(top.file_name());
+                // The user did not name it, and an earlier copy may have left a link that leads anywhere.
+                let is_special = |old: fs::Metadata| !old.is_file() && !old.is_dir() && old.file_type() != kind;
+                if target.symlink_metadata().is_ok_and(is_special) {
+                    return Err(Failure::bad_path(&target)("it is not a plain file; name it to write into it"));
+                }
+                (target.clone(), target)
+            }
+            Landing::Replace(place) if kind.is_file() || !to.is_symlink() => (to, place),
+            Landing::WriteInto if kind.is_file() => {
+                let (mut file, into) = (File::open(top.path())?, to.clone());
+                let writing = spawn_blocking(move || io::copy(&mut file, &mut File::create(into)?));
+                interrupt.or(async { writing.await.map_err(io::Error::from)?.map_err(Failure::writing(&to)) }).await?;
+                return landing::announce(printer, &to);
+            }
+            _ => return Err(Failure::bad_path(&to)("only a file can be copied to a link, a pipe or a device")),
+        };
+        fs::rename(top.path(), place).map_err(Failure::bad_path(&target))?;
+        landing::announce(printer, &target)
+    }
+}
+
+/// However it ends, nothing is written afterwards, so that the folder can be removed.
+async fn download(archive: ByteStream, into: &Path, interrupt: &mut Interrupt) -> Result<()> {
+    let (archive, rest) = stream::abortable(archive);
+    let (archive, into) = (SyncIoBridge::new(StreamReader::new(archive)), into.to_owned());
+    let mut unpacking = spawn_blocking(move || unpack(archive, &into));
+    match interrupt.or(async { Ok((&mut unpacking).await) }).await {
+        Ok(unpacked) => Ok(unpacked.map_err(io::Error::from)?.map_err(|error| upload::unpack_error(&error))?),
+        Err(interrupted) => {
+            rest.abort();
+            let _ = unpacking.await;
+            Err(interrupted)
+        }
     }
 }
 

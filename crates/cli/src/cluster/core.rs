@@ -1,17 +1,16 @@
 //! Saving a process as a core file.
 
-use super::Target;
+use super::{
+    Target,
+    landing::{self, Landing},
+};
 use crate::{
     exit::{Failure, Result},
     interrupt::Interrupt,
     print::Printer,
 };
 use futures_util::TryStreamExt;
-use std::{
-    fs::File,
-    io::Write,
-    path::{Path, PathBuf},
-};
+use std::{fs::File, io::Write, path::PathBuf};
 use tempfile::NamedTempFile;
 
 #[derive(clap::Args)]
@@ -33,14 +32,13 @@ impl Core {
         let Self { target, member, pid, out } = self;
         let mut bytes = target.client()?.core(target.id, &member, pid).await?;
         let path = out.unwrap_or_else(|| format!("{member}.{pid}.core").into());
-        // Only a whole core takes a file's place. A pipe or a device has nothing to lose.
-        let (mut file, draft) = if path.metadata().is_ok_and(|old| !old.is_file()) {
-            (File::create(&path).map_err(Failure::bad_path(&path))?, None)
-        } else {
-            let place = path.canonicalize().unwrap_or_else(|_| Path::new(".").join(&path));
-            let draft = NamedTempFile::new_in(place.parent().unwrap_or(&place));
-            let (file, draft) = draft.map_err(Failure::bad_path(&path))?.into_parts();
-            (file, Some((draft, place)))
+        let (mut file, draft) = match Landing::at(&path) {
+            Landing::Replace(place) if !place.is_dir() => {
+                let draft = NamedTempFile::new_in(place.parent().unwrap_or(&place));
+                let (file, draft) = draft.map_err(Failure::bad_path(&path))?.into_parts();
+                (file, Some((draft, place)))
+            }
+            _ => (File::create(&path).map_err(Failure::bad_path(&path))?, None),
         };
         let copy = async {
             while let Some(chunk) = bytes.try_next().await? {
@@ -55,6 +53,6 @@ impl Core {
             }
             None => copy.await?,
         }
-        printer.value(&serde_json::json!({ "path": path }), || path.display())
+        landing::announce(printer, &path)
     }
 }

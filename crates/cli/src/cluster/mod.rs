@@ -7,6 +7,7 @@ mod exec;
 mod family;
 mod forward;
 mod hold;
+mod landing;
 mod show;
 
 use crate::{
@@ -137,7 +138,7 @@ impl Command {
             Self::Start { file, until, ownership: Ownership { owner }, overrides, farm } => {
                 let mut episodes = [overrides.load(&file, Programs::OnTheFarm)?];
                 let client = farm.client()?;
-                client.upload(&mut episodes).await?;
+                printer.left_out(&client.upload(&mut episodes).await?);
                 let [episode] = episodes;
                 let cluster = client.start(&StartRequest { episode, until_ns: until, owner }).await?;
                 printer.value(&cluster, || cluster.id)?;

@@ -153,10 +153,12 @@ pub struct LocalFarm {
 
 impl LocalFarm {
     pub async fn start(hosts: usize) -> Result<Self> {
-        let (folder, token) = (
-            tempfile::Builder::new().prefix("lockstep-").permissions(Permissions::from_mode(0o700)).tempdir()?,
-            lockstep_api::random_name(),
-        );
+        let folder = tempfile::Builder::new().prefix("lockstep-").permissions(Permissions::from_mode(0o700)).tempdir();
+        let help = "set TMPDIR to a folder that you can write to";
+        let folder = folder.map_err(|error| {
+            ErrorKind::Internal.because(format!("cannot start a temporary farm: {error}\n help: {help}"))
+        })?;
+        let token = lockstep_api::random_name();
         let (listener, url) = super::controller::listen((Ipv4Addr::LOCALHOST, 0).into())?;
         let starting =
             Starting::agents(hosts, &url, &token, folder.path(), vec!["--temporary".into(), folder.path().into()])?;

@@ -179,7 +179,7 @@ impl Run {
         let (jobs, keep_warps) = (self.place.jobs, self.keep_warps);
         let mut submission =
             Submission { episodes: episodes.clone(), repeat, jobs, fresh, keep_warps, search: None, retry: None };
-        interrupt.or(client.upload(&mut submission.episodes).err_into()).await?;
+        printer.left_out(&interrupt.or(client.upload(&mut submission.episodes).err_into()).await?);
         let batch = submit(client, self.place.batch.as_deref(), &submission, interrupt).await?;
         if self.place.detach {
             return printer.value(&batch, || &batch.id).map(|()| Exit::PASSED);

@@ -1,6 +1,7 @@
 //! Copying a member's files out of a cluster.
 
-use crate::support::{Farm, members::*};
+use crate::support::{Farm, eventually, members::*, nodes::spawn};
+use rustix::process::Signal;
 
 const WRITER: &str = "mkdir -p /data/empty; chmod 550 /data/empty; \
                       head -c 5000001 /dev/urandom > /data/large; ln -s large /data/link; \
@@ -36,4 +37,37 @@ fn a_member_that_is_off_gives_its_disk_and_one_that_never_booted_is_refused() {
     farm.lockstep(&["cp", &format!("{id}:m:/data"), "."]).ok();
     farm.shell("cd data; sha256sum < large | cmp - sum");
     assert!(farm.lockstep(&["cp", &format!("{id}:late:/etc"), "."]).stderr.contains("late has not started yet"));
+}
+
+#[test]
+fn a_pipe_is_written_into_and_a_link_is_followed() {
+    let farm = Farm::up(1);
+    let id = farm.start(&member("m", &["sh", "-c", "mkdir /d; echo data > /d/f; sleep 1h"]), &["--until", "1s"]);
+    let cp = |from: &str, to| farm.lockstep(&["cp", &format!("{id}:m:{from}"), to]);
+    farm.shell("mkfifo pipe; ln -s /proc/self/fd/1 output; echo old > file; ln -s file link; ln -s file f");
+    assert_eq!(cp("/d/f", "output").ok(), "data");
+    assert!(cp("/d", "pipe").exits(2).stderr.contains("only a file"));
+    // An earlier copy may have left this link, and then a member chose where it leads.
+    cp("/d/f", ".").exits(2);
+    assert_eq!(farm.read("file").trim(), "old");
+    cp("/d/f", "link").ok();
+    assert_eq!(farm.read("file").trim(), "data");
+    let core = farm.command(&["core", &id, "m", "2", "--out", "output"]).output().unwrap().stdout;
+    assert!(core.starts_with(b"\x7fELF") && !core.ends_with(b"output\n"));
+    farm.shell("test -p pipe -a -L output -a -L link -a -L f");
+}
+
+#[test]
+fn an_interrupted_copy_leaves_nothing() {
+    let farm = Farm::up(1);
+    let id = farm.start(&member("m", &["sh", "-c", "truncate -s 32M /f; sleep 1h"]), &["--until", "1s"]);
+    // With no reader the copy cannot end.
+    farm.shell("mkdir temporary; mkfifo pipe");
+    let mut copy = farm.command(&["cp", &format!("{id}:m:/f"), "pipe"]);
+    copy.env("TMPDIR", farm.path("temporary"));
+    let mut copy = spawn(copy);
+    let entries = || farm.path("temporary").read_dir().unwrap().flatten();
+    eventually("it has begun", || entries().find(|scratch| scratch.path().join("f").exists()));
+    copy.signal(Signal::INT);
+    assert_eq!((copy.0.wait().unwrap().code(), entries().count()), (Some(130), 0));
 }

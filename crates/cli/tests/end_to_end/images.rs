@@ -79,6 +79,16 @@ fn a_folder_in_files_keeps_its_fifos() {
 }
 
 #[test]
+fn a_socket_that_is_left_out_of_a_folder_is_named() {
+    let scratch = Scratch::new();
+    scratch.shell("mkdir given");
+    drop(std::os::unix::net::UnixListener::bind(scratch.path("given/socket")).unwrap());
+    let episode = verdict_member("m", &["test", "!", "-e", "/srv/socket"]) + "files = { '/srv' = 'given' }";
+    let said = scratch.run(&episode, &[]).exits(0).stderr;
+    assert!(said.contains("sockets and devices are left out (1, ") && said.contains("given/socket"), "{said}");
+}
+
+#[test]
 fn a_disk_that_fills_while_an_images_folders_are_made_gives_no_verdict() {
     let scratch = with_images();
     let mut config: serde_json::Value = serde_json::from_str(&scratch.read("config.json")).unwrap();

@@ -197,7 +197,7 @@ impl Shared {
         if let Some(folder) = results {
             interrupt.or(client.upload_replay(folder.path(), &mut episodes[0]).err_into()).await?;
         }
-        interrupt.or(client.upload(&mut episodes).err_into()).await?;
+        printer.left_out(&interrupt.or(client.upload(&mut episodes).err_into()).await?);
         let submission = Submission {
             episodes,
             repeat: 1,

@@ -10,7 +10,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use lockstep_episode::{Episode, GuestFile, Member, Source};
 use reqwest::Method;
 use std::{
-    collections::{HashMap, HashSet},
+    collections::{BTreeSet, HashMap, HashSet},
     fmt::Display,
     fs::File,
     io::Write,
@@ -25,6 +25,18 @@ const PIECES_AT_ONCE: usize = 4;
 /// A local source, with the paths in it that must not be cut into pieces.
 type Wanted = (Source, Vec<PathBuf>);
 
+struct Uploaded {
+    /// Each piece's place in the whole, and its name on the farm.
+    pieces: Vec<(String, Source)>,
+    dropped: Vec<PathBuf>,
+}
+
+impl Uploaded {
+    fn as_one(source: Source) -> Self {
+        Self { pieces: vec![(String::new(), source)], dropped: Vec::new() }
+    }
+}
+
 fn whole(source: &Source) -> Wanted {
     (source.clone(), vec![PathBuf::new()])
 }
@@ -37,8 +49,8 @@ fn entry(member: &Member, file: &GuestFile) -> Wanted {
 
 impl Client {
     /// Uploads every local file and image that the farm lacks, and makes the episodes name them by digest.
-    /// A large folder becomes several entries of `files`.
-    pub async fn upload(&self, episodes: &mut [Episode]) -> Result<()> {
+    /// A large folder becomes several entries of `files`. It gives the sockets and devices that members will lack.
+    pub async fn upload(&self, episodes: &mut [Episode]) -> Result<Vec<PathBuf>> {
         let mut wanted = HashSet::new();
         for episode in &*episodes {
             wanted.extend(episode.follow.iter().map(|follow| whole(&follow.recording)));
@@ -53,12 +65,20 @@ impl Client {
         let upload = async |wanted: Wanted| match self.upload_source(&wanted).await {
             // A farm on this machine can still read in place all that is not private to another user.
             Err(error) if error.kind == ErrorKind::BadInput && self.shares_files() && is_root_folder(&wanted.0) => {
-                Ok((wanted.clone(), vec![(String::new(), wanted.0)]))
+                Ok((wanted.clone(), Uploaded::as_one(wanted.0)))
             }
-            pieces => pieces.map(|pieces| (wanted, pieces)),
+            uploaded => uploaded.map(|uploaded| (wanted, uploaded)),
         };
-        let pieces: HashMap<_, _> =
-            stream::iter(wanted).map(upload).buffer_unordered(SOURCES_AT_ONCE).try_collect().await?;
+        let uploaded: Vec<_> = stream::iter(wanted).map(upload).buffer_unordered(SOURCES_AT_ONCE).try_collect().await?;
+        let (mut pieces, mut lacking) = (HashMap::new(), BTreeSet::new());
+        for (wanted, Uploaded { pieces: its_pieces, dropped }) in uploaded {
+            if let Source::Local(path) = &wanted.0 {
+                // Every boot makes its own `/dev`.
+                let is_missed = |below: &&PathBuf| !(images.contains(&wanted.0) && below.starts_with("dev"));
+                lacking.extend(dropped.iter().filter(is_missed).map(|below| path.join(below)));
+            }
+            pieces.insert(wanted, its_pieces);
+        }
 
         let rename = |source: &mut Source| pieces.get(&whole(source)).map(|pieces| source.clone_from(&pieces[0].1));
         for episode in episodes {
@@ -73,15 +93,14 @@ impl Client {
                 member.files = member.files.iter().flat_map(entries_of).collect();
             }
         }
-        Ok(())
+        Ok(Vec::from_iter(lacking))
     }
 
-    /// Gives each piece's place in the whole, and its name on the farm.
-    async fn upload_source(&self, (source, whole): &Wanted) -> Result<Vec<(String, Source)>> {
-        let Source::Local(path) = source else { return Ok(vec![(String::new(), source.clone())]) };
+    async fn upload_source(&self, (source, whole): &Wanted) -> Result<Uploaded> {
+        let Source::Local(path) = source else { return Ok(Uploaded::as_one(source.clone())) };
         if let Some(digest) = source.packed_digest() {
             self.upload_packed(path, digest).await?;
-            return Ok(vec![(String::new(), Source::Stored(digest.to_owned()))]);
+            return Ok(Uploaded::as_one(Source::Stored(digest.to_owned())));
         }
         let (path, whole) = (path.clone(), whole.clone());
         let upload = async |piece: Piece| {
@@ -92,10 +111,11 @@ impl Client {
             {
                 self.put_file(&archive.path, &digest).await?;
             }
-            Ok((below, Source::Stored(digest)))
+            Result::<_>::Ok((below, Source::Stored(digest)))
         };
         let pieces = spawn_blocking(move || Piece::cut(&path, &whole)).await??;
-        stream::iter(pieces).map(upload).buffered(PIECES_AT_ONCE).try_collect().await
+        let dropped = pieces.iter().flat_map(|piece| piece.dropped.clone()).collect();
+        Ok(Uploaded { pieces: stream::iter(pieces).map(upload).buffered(PIECES_AT_ONCE).try_collect().await?, dropped })
     }
 
     async fn pack(&self, piece: Piece) -> Result<Archive> {
@@ -137,7 +157,7 @@ impl Client {
                 }
             }
         }
-        self.upload(std::slice::from_mut(episode)).await
+        self.upload(std::slice::from_mut(episode)).await.map(drop)
     }
 
     async fn upload_packed(&self, path: &Path, digest: &str) -> Result<()> {

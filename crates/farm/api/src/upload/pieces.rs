@@ -1,12 +1,15 @@
 //! Cutting a large folder into several uploads, so that an edit changes only a small one.
 
-use super::{ROOT, cannot_pack, pack_into};
+use super::{PACKING, ROOT, cannot_pack, pack_into};
 use crate::Result;
 use std::{
     collections::{HashMap, HashSet},
     fs::{File, Metadata},
     io,
-    os::unix::{ffi::OsStrExt, fs::MetadataExt},
+    os::unix::{
+        ffi::OsStrExt,
+        fs::{FileTypeExt, MetadataExt},
+    },
     path::{Path, PathBuf},
     time::{Duration, SystemTime},
 };
@@ -26,6 +29,8 @@ pub struct Piece {
     path: PathBuf,
     /// As the archive would name them.
     left_out: Vec<PathBuf>,
+    /// Its sockets and devices, which no archive carries, by their places in the whole.
+    pub dropped: Vec<PathBuf>,
     pub(super) weight_bytes: u64,
     /// A digest of its inodes, which changes whenever its contents may have. One that has just changed has none.
     pub(super) fingerprint: Option<String>,
@@ -119,19 +124,21 @@ fn gather(root: &Path, listed: &[Listed], tops: &[usize], settled: SystemTime) -
             }
             let (below, path) = (entry.below.to_string_lossy().into_owned(), root.join(&entry.below).iter().collect());
             open.push((pieces.len(), index));
-            let piece = Piece { below, path, left_out: Vec::new(), weight_bytes: 0, fingerprint: None };
-            pieces.push((piece, Some(blake3::Hasher::new())));
+            let piece =
+                Piece { below, path, left_out: Vec::new(), dropped: Vec::new(), weight_bytes: 0, fingerprint: None };
+            pieces.push((piece, Some(blake3::Hasher::new_derive_key(PACKING))));
         }
         let (own, top) = *open.last().expect("the first entry begins a piece");
         let ((piece, hasher), it) = (&mut pieces[own], &entry.metadata);
         piece.weight_bytes += entry.weight_bytes();
+        if !(it.is_file() || it.is_dir() || it.is_symlink() || it.file_type().is_fifo()) {
+            piece.dropped.push(entry.below.clone());
+        }
         // Nobody can set the time of change, so no edit escapes it.
         let changed_at = SystemTime::UNIX_EPOCH + Duration::new(it.ctime().max(0) as u64, it.ctime_nsec() as u32);
         hasher.take_if(|_| changed_at > settled);
         if let Some(hasher) = hasher {
             let inode = (it.dev(), it.ino(), it.mode(), it.len(), it.mtime(), it.mtime_nsec(), changed_at);
-            // An archive that an earlier release left on the shelf has each name as a file.
-            hasher.update(if it.is_file() && it.nlink() > 1 { b"\0linked\0" } else { b"" });
             hasher.update(within(top).as_os_str().as_bytes()).update(format!("\0{inode:?}\0").as_bytes());
         }
     }
@@ -170,5 +177,16 @@ mod tests {
             found.sort();
             assert_eq!(found, Vec::from_iter(files));
         }
+    }
+
+    #[test]
+    fn no_archive_of_the_first_packing_is_found_by_its_fingerprint() {
+        let folder = tempfile::tempdir().unwrap();
+        let it = folder.path().metadata().unwrap();
+        let changed_at = SystemTime::UNIX_EPOCH + Duration::new(it.ctime() as u64, it.ctime_nsec() as u32);
+        let inode = (it.dev(), it.ino(), it.mode(), it.len(), it.mtime(), it.mtime_nsec(), changed_at);
+        let listed = [Listed { below: PathBuf::new(), depth: 0, metadata: it }];
+        let fingerprint = gather(folder.path(), &listed, &[0], changed_at).remove(0).fingerprint.unwrap();
+        assert_ne!(fingerprint, blake3::hash(format!("\0{inode:?}\0").as_bytes()).to_string());
     }
 }
