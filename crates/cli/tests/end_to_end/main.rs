@@ -62,6 +62,7 @@ mod run;
 mod search;
 mod short_work;
 mod signal_faults;
+mod socket_memory;
 mod stored;
 mod streams;
 mod telltales;

@@ -158,6 +158,7 @@ fn tracked_connections_count_against_memory_until_they_expire() {
     let script = r#"
 import socket, subprocess, time
 subprocess.run("iptables -A OUTPUT -m conntrack --ctstate NEW -j ACCEPT".split(), check=True)
+with open("/proc/sys/net/netfilter/nf_conntrack_max", "w") as most: most.write("262144")
 own = socket.socket(type=socket.SOCK_DGRAM); own.bind(("", 9))
 def track(flows):
     for n in range(flows): own.sendto(b"", (f"127.{1 + (n >> 16)}.{n >> 8 & 255}.{n & 255}", 9))

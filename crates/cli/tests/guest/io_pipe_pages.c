@@ -80,11 +80,26 @@ static void a_splice_that_must_not_block_does_not_wait_for_a_unix_socket(void) {
     FAILS(splice(sockets[0], NULL, ends[1], NULL, 9, 0), EAGAIN);
 }
 
+static void a_file_can_be_sent_to_a_pipe_that_appends(void) {
+    int ends[2], file = OK(open("sent", O_RDWR | O_CREAT, 0600));
+    CHECK(!pipe(ends) && !fcntl(ends[1], F_SETFL, O_APPEND) && !ftruncate(file, 9));
+    EQ(syscall(SYS_sendfile, ends[1], file, NULL, 9), 9);
+}
+
+static void a_page_that_is_moved_whole_takes_later_writes(void) {
+    int from[2], to[2];
+    CHECK(!pipe(from) && !pipe2(to, O_NONBLOCK) && fcntl(to[1], F_SETPIPE_SZ, 4096) == 4096);
+    CHECK(write(from[1], "ab", 2) == 2 && splice(from[0], NULL, to[1], NULL, 2, 0) == 2);
+    EQ(write(to[1], "c", 1), 1);
+}
+
 int main(void) {
     alarm(100);
     RUN(writes_take_whole_pages);
     RUN(a_first_packet_joins_the_page_before_it);
     RUN(bytes_that_a_splice_is_writing_go_to_nobody_else);
     RUN(a_stopped_splice_lets_go_of_its_pipe_and_loses_nothing);
+    RUN(a_file_can_be_sent_to_a_pipe_that_appends);
+    RUN(a_page_that_is_moved_whole_takes_later_writes);
     RUN(a_splice_that_must_not_block_does_not_wait_for_a_unix_socket);
 }

@@ -66,6 +66,59 @@ static void each_sender_of_datagrams_has_its_own_buffer(void) {
     EQ(send(small, "x", 1, MSG_DONTWAIT), 1);
 }
 
+static void one_stalled_receiver_holds_up_sends_to_all(void) {
+    Address unnamed = {.local = {AF_UNIX}, .len = sizeof(sa_family_t)};
+    int stalled = bound(SOCK_DGRAM, unnamed), sender = OK(socket(AF_UNIX, SOCK_DGRAM | SOCK_NONBLOCK, 0));
+    Address slow = name_of(stalled), healthy = name_of(bound(SOCK_DGRAM, unnamed));
+    while (sendto(sender, buffer, 50000, 0, (void *)&slow.local, slow.len) > 0) {}
+    FAILS(sendto(sender, "x", 1, 0, (void *)&healthy.local, healthy.len), EAGAIN);
+    CHECK(!(events(sender) & POLLOUT));
+    pid_t waiter = CHILD(close(stalled); EQ(poll(&(struct pollfd){sender, POLLOUT}, 1, 100000), 1));
+    await_sleep(waiter);
+    OK(close(stalled));
+    EQ(wait_status(waiter), 0);
+    EQ(sendto(sender, "x", 1, 0, (void *)&healthy.local, healthy.len), 1);
+}
+
+static void a_refused_datagram_empties_its_senders_queue(void) {
+    int ends[2];
+    OK(socketpair(AF_UNIX, SOCK_DGRAM | SOCK_NONBLOCK, 0, ends));
+    CHECK(write(ends[1], "x", 1) == 1 && !close(ends[1]));
+    FAILS(write(ends[0], "x", 1), ECONNREFUSED);
+    FAILS(read(ends[0], buffer, 1), EAGAIN);
+}
+
+static void a_wait_for_all_ends_where_the_credentials_change(void) {
+    int ends[2];
+    OK(socketpair(AF_UNIX, SOCK_STREAM, 0, ends));
+    OK(set_option(ends[0], SOL_SOCKET, SO_PASSCRED, 1));
+    EQ(wait_status(CHILD(EQ(write(ends[1], "a", 1), 1))), 0);
+    EQ(write(ends[1], "b", 1), 1);
+    EQ(recv(ends[0], buffer, 2, MSG_WAITALL), 1);
+}
+
+static void a_disconnect_gives_up_a_port_that_was_not_asked_for(void) {
+    struct sockaddr_in own;
+    int fd = connected(SOCK_DGRAM, address_of("127.0.0.1", 9));
+    OK(connect(fd, &(struct sockaddr){AF_UNSPEC}, sizeof(struct sockaddr)));
+    OK(getsockname(fd, (void *)&own, &(socklen_t){sizeof own}));
+    EQ(own.sin_port, 0);
+}
+
+// It is timed against one sender, and by CPU time, so that a busy machine does not matter.
+static void reads_cost_no_more_for_many_senders(void) {
+    long long took[2];
+    for (int many = 0; many < 2; many++) {
+        int server = bound(SOCK_DGRAM, (Address){.local = {AF_UNIX}, .len = sizeof(sa_family_t)}), senders[500], count = 0;
+        do senders[count] = connected(SOCK_DGRAM, name_of(server));
+        while (send(senders[count], "x", 1, MSG_DONTWAIT) == 1 && ++count < (many ? 500 : 1));
+        took[many] = -now_ns(CLOCK_THREAD_CPUTIME_ID);
+        for (int i = 0; i < 20000; i++) CHECK(read(server, buffer, 1) == 1 && write(senders[i % count], "x", 1) == 1);
+        took[many] += now_ns(CLOCK_THREAD_CPUTIME_ID);
+    }
+    CHECK(took[1] < 10 * took[0]);
+}
+
 static void pass(int by, int fd) {
     struct cmsghdr control[2] = {{CMSG_LEN(sizeof fd), SOL_SOCKET, SCM_RIGHTS}};
     memcpy(CMSG_DATA(control), &fd, sizeof fd);
@@ -118,5 +171,10 @@ int main(void) {
     RUN(a_batch_ends_at_a_message_that_went_in_part);
     RUN(the_last_socket_that_was_bound_gets_all);
     RUN(each_sender_of_datagrams_has_its_own_buffer);
+    RUN(one_stalled_receiver_holds_up_sends_to_all);
+    RUN(a_refused_datagram_empties_its_senders_queue);
+    RUN(a_wait_for_all_ends_where_the_credentials_change);
+    RUN(a_disconnect_gives_up_a_port_that_was_not_asked_for);
+    RUN_APART(reads_cost_no_more_for_many_senders);
     RUN(a_ring_closes_once_nobody_can_reach_it);
 }

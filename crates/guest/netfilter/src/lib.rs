@@ -135,6 +135,15 @@ impl Netfilter {
         }
     }
 
+    pub fn with_most_connections(mut self, count: u32) -> Self {
+        self.connections.settings.0[conntrack::Setting::Max as usize] = count;
+        self
+    }
+
+    pub fn most_connections(&self) -> u32 {
+        self.connections.settings.0[conntrack::Setting::Max as usize]
+    }
+
     pub fn reseed(&mut self, seed: u64) {
         self.random.seed(seed);
     }

@@ -2,6 +2,7 @@
 
 use crate::{
     Error, MTU, Protocol, Ready, SocketId, Stack, icmp, names,
+    pool::{LEAST_BYTES, Share},
     socket::Role,
     wire::{self, IpPacket, Marks},
 };
@@ -58,6 +59,7 @@ pub struct Envelope {
 #[derive(Default)]
 pub(crate) struct Mailbox {
     pub peer: Option<SocketAddr>,
+    share: Option<Share>,
     pub error: Option<Error>,
     /// A bit for each type of ICMP message that the socket does not want.
     pub icmp_filter: [u8; 32],
@@ -196,14 +198,20 @@ impl Stack {
     }
 
     fn give_room(&mut self, id: SocketId, datagram: &Datagram) {
-        self.mailbox(id).into_iter().for_each(|mailbox| mailbox.queued_bytes -= datagram.cost_bytes());
+        if let Ok(mailbox) = self.mailbox(id) {
+            mailbox.queued_bytes -= datagram.cost_bytes();
+            mailbox.share.iter_mut().for_each(|share| share.set(mailbox.queued_bytes));
+        }
         self.buffered_bytes -= datagram.cost_bytes();
     }
 
-    /// Gives nothing if the socket's buffer is full.
+    /// Gives nothing if the socket's buffer is full, or the pool is.
     fn take_room(&mut self, id: SocketId, datagram: &Datagram) -> Option<&mut Mailbox> {
-        let capacity = self.sockets[id].options.receive_buffer_bytes;
-        self.mailbox(id).ok().filter(|mailbox| mailbox.queued_bytes < capacity)?.queued_bytes += datagram.cost_bytes();
+        let (pool, own_bytes) = (self.udp_pool.clone(), self.sockets[id].options.receive_buffer_bytes);
+        let capacity = if pool.free_bytes() == 0 { own_bytes.min(LEAST_BYTES) } else { own_bytes };
+        let mailbox = self.mailbox(id).ok().filter(|mailbox| mailbox.queued_bytes < capacity)?;
+        mailbox.queued_bytes += datagram.cost_bytes();
+        mailbox.share.get_or_insert_with(|| pool.share()).set(mailbox.queued_bytes);
         self.buffered_bytes += datagram.cost_bytes();
         self.mailbox(id).ok()
     }

@@ -12,6 +12,7 @@ mod frames;
 mod icmp;
 mod link;
 mod names;
+mod pool;
 mod ports;
 mod socket;
 mod stack;

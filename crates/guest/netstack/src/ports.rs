@@ -38,7 +38,7 @@ impl Stack {
             self.sockets[id].local = before;
             return Err(Error::AddressInUse);
         };
-        self.sockets[id].bound_ip = ip;
+        (self.sockets[id].bound_ip, self.sockets[id].chose_port) = (ip, address.port() != 0);
         self.claim_port(id, port, Claim::Bound);
         Ok(())
     }

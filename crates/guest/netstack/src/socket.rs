@@ -205,6 +205,8 @@ pub(crate) struct Socket {
     pub options: Options,
     /// The address given to `bind`. IPv4-mapped addresses are kept as IPv4, here and everywhere.
     pub bound_ip: IpAddr,
+    /// The program named its port.
+    pub chose_port: bool,
     pub local: SocketAddr,
     pub claim: Claim,
     /// How many ports the stack had given out, with this one's.
@@ -217,7 +219,7 @@ impl Socket {
         let role = if protocol == Protocol::Tcp { Role::Fresh } else { Role::Datagrams(Mailbox::default()) };
         let bound_ip = family.unspecified();
         let (options, local) = (Options::new(protocol, sysctls), (bound_ip, 0).into());
-        Self { family, protocol, options, bound_ip, local, claim: Claim::None, nth_claim: 0, role }
+        Self { family, protocol, options, bound_ip, chose_port: false, local, claim: Claim::None, nth_claim: 0, role }
     }
 
     /// Whether packets to this address are for the socket.

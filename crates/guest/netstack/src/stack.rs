@@ -4,6 +4,7 @@ use crate::{
     Error, IpFamily, Options, Protocol, Ready, SocketId, State, Summary, Sysctls,
     frames::Frames,
     link::Link,
+    pool::Pool,
     socket::{Claim, Role, Socket},
     tcp::{Tables, grow_receive_buffer},
     wire::IpPacket,
@@ -36,6 +37,8 @@ pub struct Stack {
     pub(crate) names: Rc<[String]>,
     pub(crate) random: fastrand::Rng,
     pub(crate) buffered_bytes: usize,
+    pub(crate) tcp_pool: Pool,
+    pub(crate) udp_pool: Pool,
 }
 
 impl Stack {
@@ -45,11 +48,18 @@ impl Stack {
         Self::on(Link::new(Rc::new(topology.into()), INITIAL), names.into(), seed)
     }
 
+    /// Gives a new member's buffers and tracked connections the limits that Linux derives from this much memory.
+    pub fn with_memory(self, bytes: usize) -> Self {
+        self.topology().borrow_mut().fit_to_memory(bytes);
+        Self { tcp_pool: Pool::new(bytes / 32 * 3), udp_pool: Pool::new(bytes / 16 * 3), ..self }
+    }
+
     /// The stack of a new namespace of the same member. The namespace goes when its stack does.
     pub fn new_sibling(&self, seed: u64) -> Result<Self, Refusal> {
         let namespace = self.topology().borrow_mut().add_namespace()?;
         let link = Link::new(self.topology().clone(), namespace);
-        Ok(Self { sysctls: self.sysctls.inherited(), ..Self::on(link, self.names.clone(), seed) })
+        let (tcp_pool, udp_pool) = (self.tcp_pool.clone(), self.udp_pool.clone());
+        Ok(Self { sysctls: self.sysctls.inherited(), tcp_pool, udp_pool, ..Self::on(link, self.names.clone(), seed) })
     }
 
     fn on(link: Link, names: Rc<[String]>, seed: u64) -> Self {
@@ -65,6 +75,8 @@ impl Stack {
             names,
             random: fastrand::Rng::with_seed(seed),
             buffered_bytes: 0,
+            tcp_pool: Pool::default(),
+            udp_pool: Pool::default(),
         }
     }
 
@@ -220,6 +232,10 @@ impl Stack {
         }
         let socket = &mut self.sockets[id];
         socket.local.set_ip(socket.bound_ip);
+        if socket.protocol == Protocol::Udp && socket.claim != Claim::None && !socket.chose_port {
+            self.release_port(id);
+            self.sockets[id].local.set_port(0);
+        }
         self.loop_back(now_ns);
     }
 

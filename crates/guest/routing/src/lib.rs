@@ -51,15 +51,27 @@ pub struct Topology {
     /// This member's index, and how many there are.
     member: u16,
     members: u16,
+    /// The default of `nf_conntrack_max`.
+    most_connections: u32,
     random: fastrand::Rng,
 }
+
+/// What Linux tracks with over 4 GiB of memory.
+const MOST_CONNECTIONS: u32 = lockstep_netfilter::SETTINGS[0].1;
 
 impl Topology {
     /// That of a member that has just booted. Hardware addresses are drawn from `seed`.
     pub fn new(member: u16, members: u16, seed: u64) -> Self {
         let (namespaces, filters, neighbours) = Default::default();
-        let mut topology =
-            Self { namespaces, filters, neighbours, member, members, random: fastrand::Rng::with_seed(seed) };
+        let mut topology = Self {
+            namespaces,
+            filters,
+            neighbours,
+            member,
+            members,
+            most_connections: MOST_CONNECTIONS,
+            random: fastrand::Rng::with_seed(seed),
+        };
         topology.namespaces.insert(cluster::initial_namespace(member));
         topology
     }
@@ -103,8 +115,19 @@ impl Topology {
         self.filters.values_mut().for_each(|filter| filter.sweep(now_ns));
     }
 
+    /// Sizes the tables of tracked connections as Linux does for this much memory.
+    pub fn fit_to_memory(&mut self, bytes: usize) {
+        self.most_connections = match bytes {
+            ..=0x4000_0000 => (bytes >> 17).max(1024) as u32,
+            0x4000_0001..=0x1_0000_0000 => 65_536,
+            _ => MOST_CONNECTIONS,
+        };
+    }
+
+    /// A new one starts with the first namespace's limit on connections.
     pub fn netfilter(&mut self, id: NamespaceId) -> &mut Netfilter {
-        self.filters.entry(id).or_insert_with(|| Netfilter::new(self.random.u64(..)))
+        let first = self.filters.get(&INITIAL).map_or(self.most_connections, Netfilter::most_connections);
+        self.filters.entry(id).or_insert_with(|| Netfilter::new(self.random.u64(..)).with_most_connections(first))
     }
 
     /// Whether rules may stop, answer or redirect a namespace's packets.

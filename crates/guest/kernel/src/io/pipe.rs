@@ -177,7 +177,10 @@ impl Pipe {
 
     /// A copy of the first bytes.
     fn peek(&self, most: usize) -> Vec<u8> {
-        self.bytes.borrow().iter().take(most).copied().collect()
+        let bytes = self.bytes.borrow();
+        let (front, back) = bytes.as_slices();
+        let front = &front[..most.min(front.len())];
+        [front, &back[..(most - front.len()).min(back.len())]].concat()
     }
 
     pub(super) fn consume(&self, most: usize) {
@@ -219,8 +222,8 @@ impl Pipe {
         self.readers.hold(|| sink(&self.peek(most))).inspect(|&taken| self.consume(taken))
     }
 
-    /// Copies its first pages to another pipe, and stays as it was.
-    pub(super) fn duplicate(&self, to: &Self, most: usize, deadline_ns: u64) -> Result {
+    /// Copies its first pages to another pipe, or moves them. Only a page that is moved whole takes later writes.
+    pub(super) fn pass_on(&self, to: &Self, most: usize, deadline_ns: u64, moves: bool) -> Result {
         while self.await_data(deadline_ns)? > 0 {
             let free = to.await_pages(1, deadline_ns)?;
             // Another reader may have come during the wait for room.
@@ -229,10 +232,11 @@ impl Pipe {
                 let clip = |page: &Page| {
                     let len = Some(page.len.min(left)).filter(|&len| len > 0)?;
                     left -= len;
-                    Some(Page { len, room: 0, ..*page })
+                    Some(Page { len, room: if moves && len == page.len { page.room } else { 0 }, ..*page })
                 };
                 let pages: Vec<_> = self.pages.borrow().iter().take(free).map_while(clip).collect();
                 to.push(&self.peek(most - left), pages);
+                self.consume(if moves { most - left } else { 0 });
                 return Ok(most - left);
             }
         }

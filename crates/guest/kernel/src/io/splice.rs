@@ -74,7 +74,7 @@ fn copy(from: &Side, to: &Side, len: usize) -> Result {
 fn sendfile(thread: &Thread, to: i32, from: i32, offset: Ptr<i64>, len: usize) -> Result {
     let from = Side::new(thread, from, offset, OpenFile::is_readable)?;
     let to = Side::new(thread, to, Ptr::NULL, OpenFile::is_writable)?;
-    if to.open.has_flag(O_APPEND) || from.open.file.stat()?.mode & S_IFMT == S_IFDIR {
+    if to.open.has_flag(O_APPEND) && to.pipe()?.is_none() || from.open.file.stat()?.mode & S_IFMT == S_IFDIR {
         return Err(Errno::EINVAL);
     }
     match to.pipe()? {
@@ -140,13 +140,16 @@ fn drain(pipe: &pipe::Pipe, to: &Side, len: usize, deadline_ns: u64) -> Result {
     if to.open.has_flag(O_APPEND) || to.open.file.stat()?.mode & S_IFMT == 0 {
         return Err(Errno::EINVAL);
     }
+    // A file that is nearly full would refuse most of a large pipe, whose copy would then be work for nothing.
+    let is_cramped = to.open.has_flag(O_NONBLOCK) && !to.open.file.poll().contains(sched::Events::OUT);
+    let len = if is_cramped { len.min(BUFFER_BYTES) } else { len };
     let written = pipe.drain(len, deadline_ns, |bytes| to.open.write(to.offset, &mut Reader::kernel(bytes)))?;
     to.advance(written).map(|()| written)
 }
 
-/// Copies from one pipe to another, and leaves the first as it was.
-fn duplicate(from: &Rc<pipe::Pipe>, to: &Rc<pipe::Pipe>, len: usize, deadline_ns: u64) -> Result {
-    if Rc::ptr_eq(from, to) { Err(Errno::EINVAL) } else { from.duplicate(to, len, deadline_ns) }
+/// Copies or moves from one pipe to another.
+fn pass_on(from: &Rc<pipe::Pipe>, to: &Rc<pipe::Pipe>, len: usize, deadline_ns: u64, moves: bool) -> Result {
+    if Rc::ptr_eq(from, to) { Err(Errno::EINVAL) } else { from.pass_on(to, len, deadline_ns, moves) }
 }
 
 fn splice(thread: &Thread, from: i32, from_at: Ptr<i64>, to: i32, to_at: Ptr<i64>, len: usize, flags: u32) -> Result {
@@ -158,7 +161,7 @@ fn splice(thread: &Thread, from: i32, from_at: Ptr<i64>, to: i32, to_at: Ptr<i64
     match (from.pipe()?, to.pipe()?) {
         (Some(source), Some(target)) => {
             let deadline_ns = deadline_ns(flags, &[&from.open, &to.open])?;
-            duplicate(&source, &target, len, deadline_ns).inspect(|&moved| source.consume(moved))
+            pass_on(&source, &target, len, deadline_ns, true)
         }
         (Some(source), None) => drain(&source, &to, len, deadline_ns(flags, &[&from.open])?),
         (None, Some(target)) => fill(&from, &target, len, deadline_ns(flags, &[&to.open])?),
@@ -173,7 +176,7 @@ fn tee(thread: &Thread, from: i32, to: i32, len: usize, flags: u32) -> Result {
     let from = Side::new(thread, from, Ptr::NULL, OpenFile::is_readable)?;
     let to = Side::new(thread, to, Ptr::NULL, OpenFile::is_writable)?;
     let (source, target) = from.pipe()?.zip(to.pipe()?).ok_or(Errno::EINVAL)?;
-    duplicate(&source, &target, len, deadline_ns(flags, &[&from.open, &to.open])?)
+    pass_on(&source, &target, len, deadline_ns(flags, &[&from.open, &to.open])?, false)
 }
 
 fn vmsplice(thread: &Thread, fd: i32, vectors: Ptr<IoVec>, count: usize, flags: u32) -> Result {

@@ -73,6 +73,18 @@ impl Queue {
         while self.receivers.serve(|thread, wish| self.take(thread, wish)) {}
     }
 
+    /// The same for a message that has just come, which is the only one that a waiting receiver can want.
+    fn offer(&self, kind: i64) {
+        let wants = |wish: &Wish| choose([kind].into_iter(), wish.wanted, wish.flags & MSG_EXCEPT != 0).is_some();
+        let len = self.len();
+        while self.len() == len && self.receivers.serve(|thread, wish| wants(wish).then(|| self.take(thread, wish))?) {}
+    }
+
+    /// The same for one receiver.
+    fn settle_for(&self, receiver: &Thread) {
+        self.receivers.serve(|thread, wish| core::ptr::eq(thread, receiver).then(|| self.take(thread, wish))?);
+    }
+
     fn take(&self, thread: &Thread, &Wish { wanted, room, flags }: &Wish) -> Option<Result<Message>> {
         if self.removed.get() {
             return Some(Err(Errno::EIDRM));
@@ -140,7 +152,7 @@ fn msgsnd(thread: &Thread, id: i32, from: Ptr<i64>, len: usize, flags: u32) -> R
         .map_err(never_restart)?;
     queue.messages.borrow_mut().push_back((kind, text));
     queue.note_change(queue.bytes.get() + len, &queue.last_sent, thread);
-    queue.settle();
+    queue.offer(kind);
     Ok(())
 }
 
@@ -152,7 +164,8 @@ fn msgrcv(thread: &Thread, id: i32, to: Ptr<i64>, room: isize, wanted: i64, flag
     let object = thread.namespaces().ipc.message_queues.get(id)?;
     let queue = &object.body;
     object.require(READ)?;
-    let waited = queue.receivers.wait(Wish { wanted, room, flags }, || queue.settle(), || sched::block(NEVER));
+    let waited =
+        queue.receivers.wait(Wish { wanted, room, flags }, || queue.settle_for(thread), || sched::block(NEVER));
     let (kind, mut text) = waited.map_err(never_restart)?;
     text.truncate(room);
     to.write(&kind).and(to.at(1).cast().write_slice(&text)).and(Ok(text.len()))

@@ -100,7 +100,8 @@ impl Network {
     /// An empty stack on the member's link.
     pub fn of_machine() -> Rc<Self> {
         let boot = machine::boot();
-        let network = Self::new(Stack::new(boot.index, boot.members.clone(), entropy::random()));
+        let stack = Stack::new(boot.index, boot.members.clone(), entropy::random());
+        let network = Self::new(stack.with_memory(boot.memory_bytes as usize));
         OF_MACHINE.replace(Rc::downgrade(&network));
         network
     }

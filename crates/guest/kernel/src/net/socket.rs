@@ -148,6 +148,11 @@ pub trait SocketFamily: Any {
     fn set_option(&self, _name: Name, _value: &[u8]) -> Option<Result<()>> {
         None
     }
+
+    /// Whether what a stream has next may join what one call has already read.
+    fn continues(&self, _: &Incoming) -> bool {
+        true
+    }
 }
 
 pub struct SocketFile {
@@ -273,6 +278,7 @@ impl SocketFile {
             // An error or the end of the stream is left for the next call.
             let more = self.retry(Events::IN, deadline_ns, || match self.family.queued() {
                 (0, _) if self.family.poll().intersects(Events::ERR | Events::RDHUP) => Err(Errno::EPIPE),
+                _ if !self.family.continues(&message) => Err(Errno::EPIPE),
                 _ => self.family.receive(flags, data),
             });
             let Ok(more) = more else { break };

@@ -35,7 +35,7 @@ pub const SETTINGS: [(&str, u32); 17] = [
 
 /// An index of [`SETTINGS`].
 #[derive(Clone, Copy)]
-enum Setting {
+pub(crate) enum Setting {
     Max,
     Icmp,
     Icmpv6,

@@ -6,7 +6,7 @@ use super::{
     output::timestamp,
     receiver::AckDue,
 };
-use crate::{MILLISECOND, Options, Sysctls, sysctls::buffer_bytes};
+use crate::{MILLISECOND, Options, Sysctls, pool::LEAST_BYTES, sysctls::buffer_bytes};
 use bytes::{Buf, BytesMut};
 use core::ops::Deref;
 use smoltcp::wire::TcpRepr;
@@ -82,8 +82,17 @@ impl Connection {
         let (largest, shift) = (largest_window(options), self.receive.window_shift);
         let free = (options.receive_buffer_bytes.saturating_sub(self.incoming.len()) / 2).min(largest);
         let is_sliver = free < self.receive.segment_bytes.max(largest / 16).min(largest / 2);
+        let free = match self.share.pool.free_bytes() {
+            0 if self.has_its_least(options) => 0,
+            pool_bytes => free.min(pool_bytes.max(4 * self.flights.segment_bytes)),
+        };
         // A buffer that was made smaller than the unit must still let data in.
         if is_sliver || free == 0 { 0 } else { ((free >> shift).clamp(1, u16::MAX.into()) << shift) as Position }
+    }
+
+    /// Whether its reader has something to go on with, so that a full pool may refuse it more.
+    pub(super) fn has_its_least(&self, options: &Options) -> bool {
+        self.incoming.len() >= options.receive_low_water_bytes.max(LEAST_BYTES)
     }
 
     /// Tells the peer of freed space, if that at least doubles a window that could hold it up.

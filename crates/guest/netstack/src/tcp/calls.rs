@@ -78,7 +78,10 @@ impl Stack {
     }
 
     /// How many bytes [`send`](Self::send) would take now. It fails as that would.
-    pub fn send_room(&mut self, id: SocketId) -> Result<usize, Error> {
+    pub fn send_room(&mut self, id: SocketId, now_ns: u64) -> Result<usize, Error> {
+        if self.connection(id).is_some_and(|connection| connection.pool_room() == 0) {
+            self.drive(id, now_ns, |connection, _| connection.send.is_starved = true);
+        }
         match &mut self.sockets[id] {
             Socket { role: Role::Connection(connection), options, .. } => connection.room(options),
             _ => Err(Error::BrokenPipe),

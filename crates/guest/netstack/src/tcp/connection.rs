@@ -10,7 +10,11 @@ use super::{
     scoreboard::{Fate, Scoreboard},
     timers::Timer,
 };
-use crate::{Error, MTU, Options, Ready, SocketId, Sysctls, link::Link};
+use crate::{
+    Error, MTU, Options, Ready, SocketId, Sysctls,
+    link::Link,
+    pool::{LEAST_BYTES, Share},
+};
 use core::net::SocketAddr;
 use smoltcp::wire::TcpSeqNumber;
 
@@ -118,6 +122,8 @@ pub struct Sender {
     pub more: bool,
     /// No cork holds back the data below this.
     pub pushed: Position,
+    /// A write found the pool full. It has no room until some of its own data is acknowledged.
+    pub is_starved: bool,
     /// The program has no more to send.
     pub shut: bool,
 }
@@ -139,6 +145,7 @@ pub struct Connection {
     pub parent: Option<SocketId>,
     /// The stack has counted it among those that await an acknowledgement.
     pub(super) is_counted: bool,
+    pub(super) share: Share,
     pub(super) send: Sender,
     pub(super) flights: Scoreboard,
     pub(super) congestion: Congestion,
@@ -152,7 +159,7 @@ pub struct Connection {
 
 impl Connection {
     /// A connection that has yet to send its SYN.
-    pub fn new(local: SocketAddr, remote: SocketAddr, origin: Origin) -> Self {
+    pub fn new(local: SocketAddr, remote: SocketAddr, origin: Origin, share: Share) -> Self {
         let (outgoing, incoming, congestion, recovery, receive, appetite, round_trip, timer) = Default::default();
         Self {
             state: State::SynSent,
@@ -166,6 +173,7 @@ impl Connection {
             connecting: false,
             parent: None,
             is_counted: false,
+            share,
             send: Sender { origin, data_start: 1, ..Sender::default() },
             flights: Scoreboard::new(536),
             congestion,
@@ -194,7 +202,14 @@ impl Connection {
 
     pub(super) fn has_room(&self, options: &Options) -> bool {
         let limit = options.unsent_low_water_bytes;
-        self.outgoing.len() <= options.send_buffer_bytes / 3 * 2 && (limit == 0 || 2 * self.unsent_bytes() < limit)
+        !self.send.is_starved
+            && self.outgoing.len() <= options.send_buffer_bytes / 3 * 2
+            && (limit == 0 || 2 * self.unsent_bytes() < limit)
+    }
+
+    /// How much more the pool lets it queue.
+    pub(super) fn pool_room(&self) -> usize {
+        self.share.pool.free_bytes().max(LEAST_BYTES.saturating_sub(self.outgoing.len()))
     }
 
     fn unsent_bytes(&self) -> usize {
@@ -222,13 +237,14 @@ impl Connection {
         let below_mark = if limit == 0 { usize::MAX } else { limit.saturating_sub(unsent) };
         match options.send_buffer_bytes.saturating_sub(self.outgoing.len()).min(below_mark) {
             _ if self.send.shut => Err(self.error.take().unwrap_or(Error::BrokenPipe)),
-            room if room == 0 || self.in_handshake() => Err(Error::WouldBlock),
+            room if room == 0 || self.pool_room() == 0 || self.in_handshake() => Err(Error::WouldBlock),
             // Like Linux, it passes either limit to fill a segment.
-            room => Ok((unsent + room).next_multiple_of(self.full_bytes()) - unsent),
+            room => Ok(((unsent + room).next_multiple_of(self.full_bytes()) - unsent).min(self.pool_room())),
         }
     }
 
     pub fn write(&mut self, context: &mut Context, data: &[u8], more: bool) -> Result<usize, Error> {
+        self.send.is_starved = self.pool_room() == 0;
         let len = self.room(context.options)?.min(data.len());
         self.outgoing.extend_from_slice(&data[..len]);
         self.send.more = more;
@@ -250,6 +266,7 @@ impl Connection {
 
     pub fn consume(&mut self, context: &mut Context, len: usize) {
         self.incoming.advance(len);
+        self.share.set(self.buffered_bytes());
         self.note_read(context, len);
         if self.incoming.is_empty() {
             self.receive.note_drained();
@@ -313,7 +330,7 @@ impl Connection {
         self.state = State::Closed;
         self.error = error.or(self.error);
         (self.send.shut, self.receive.shut, self.receive.ack_due) = (true, true, AckDue::Never);
-        self.outgoing = Buffer::default();
+        (self.outgoing, self.send.is_starved) = Default::default();
         self.receive.forget_early();
         self.flights = Scoreboard::new(self.flights.segment_bytes);
         self.timer.stop();

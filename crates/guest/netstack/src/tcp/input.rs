@@ -194,6 +194,8 @@ impl Connection {
         let data_start = ack.min(self.data_end());
         self.outgoing.advance((data_start - self.send.data_start) as usize);
         (self.send.data_start, self.send.unacknowledged) = (data_start, ack);
+        self.share.set(self.buffered_bytes());
+        self.send.is_starved &= self.pool_room() == 0;
         self.timer.stop();
         if !fin_acknowledged {
             return;

@@ -102,6 +102,9 @@ impl Connection {
         if len > 0 && end > before && self.receive.shut && self.send.shut {
             return self.abort(context, Some(Error::Reset));
         }
+        if len > 0 && self.share.pool.overflows() && (start > before || self.has_its_least(context.options)) {
+            return self.send_ack(context);
+        }
         // Linux answers every other segment, so on a lossy link one lost answer costs little. Batches share an answer.
         let segment_bytes = self.flights.segment_bytes;
         if len <= segment_bytes && before - self.receive.acknowledged >= segment_bytes as Position {

@@ -73,7 +73,7 @@ impl Stack {
     pub(super) fn add_connection(&mut self, id: SocketId, remote: SocketAddr) {
         let socket = &mut self.sockets[id];
         let origin = Origin(TcpSeqNumber(self.random.i32(..)));
-        socket.role = Role::Connection(Box::new(Connection::new(socket.local, remote, origin)));
+        socket.role = Role::Connection(Box::new(Connection::new(socket.local, remote, origin, self.tcp_pool.share())));
         self.tcp.connections.insert(key(socket.local, remote), id);
     }
 
@@ -93,6 +93,7 @@ impl Stack {
         let mut context = Context::new(now_ns, options, &self.sysctls, &mut self.link);
         let result = step(connection, &mut context);
         self.buffered_bytes = self.buffered_bytes + connection.buffered_bytes() - had_bytes;
+        connection.share.set(connection.buffered_bytes());
         if !had_room && connection.has_room(context.options) {
             context.wake |= Ready::WRITE;
         }

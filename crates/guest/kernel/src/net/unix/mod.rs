@@ -22,7 +22,7 @@ use crate::{
 };
 use core::{any::Any, fmt::Write};
 use linux_raw_sys::net::*;
-use queue::{Message, Queue};
+use queue::{Message, Queue, Refund};
 
 /// `max_dgram_qlen`, as systemd sets it.
 const MAX_DATAGRAMS: usize = 512;
@@ -48,8 +48,10 @@ pub struct Unix {
     node: core::cell::OnceCell<crate::vfs::Path>,
     role: RefCell<Role>,
     incoming: RefCell<Queue>,
-    /// Sockets that have sent to `incoming`, or that wait for room there or in the backlog.
-    waiting: RefCell<Vec<Weak<Unix>>>,
+    /// What it has sent and nobody has read yet, to all receivers together.
+    sent_bytes: Cell<usize>,
+    /// Sockets that wait for room in `incoming` or in the backlog, by inode.
+    waiting: RefCell<BTreeMap<u64, Weak<Unix>>>,
     /// A listener keeps its own here, for those who connect.
     peer_credentials: RefCell<Option<Credentials>>,
     read_shut: Cell<bool>,
@@ -103,6 +105,7 @@ impl Unix {
                 node,
                 role,
                 incoming,
+                sent_bytes: Cell::new(0),
                 waiting,
                 peer_credentials,
                 read_shut,
@@ -140,20 +143,22 @@ impl Unix {
     /// Has this socket woken when `full` has room again.
     fn wait_for(&self, full: &Self) -> Errno {
         let mut waiting = full.waiting.borrow_mut();
-        if !waiting.iter().any(|other| other.ptr_eq(&self.this)) {
-            waiting.retain(|other| other.strong_count() > 0);
-            waiting.push(self.this.clone());
+        if waiting.insert(self.common.inode, self.this.clone()).is_none() && waiting.len().is_power_of_two() {
+            waiting.retain(|_, other| other.strong_count() > 0);
         }
         Errno::EAGAIN
     }
 
     fn wake_waiting(&self) {
-        self.waiting.take().iter().filter_map(Weak::upgrade).for_each(|socket| socket.common.queue.notify(Events::OUT));
+        self.waiting
+            .take()
+            .values()
+            .filter_map(Weak::upgrade)
+            .for_each(|socket| socket.common.queue.notify(Events::OUT));
     }
 
-    /// What this socket has sent to `peer`, and that has yet to read.
-    fn charge_at(&self, peer: &Self) -> usize {
-        peer.incoming.borrow().charge(self.common.inode)
+    fn has_room(&self) -> bool {
+        self.sent_bytes.get() <= self.setting(SO_SNDBUF) / 4
     }
 
     /// Whether a socket that anyone may send to has too many datagrams.
@@ -161,13 +166,10 @@ impl Unix {
         self.incoming.borrow().count() > MAX_DATAGRAMS && self.peer().is_none()
     }
 
-    /// Whether `poll` calls this socket writable toward `peer`. If not, it is woken later.
-    fn has_room(&self, peer: &Self) -> bool {
-        let room = self.charge_at(peer) <= self.setting(SO_SNDBUF) / 4 && !peer.is_crowded();
-        if !room {
-            self.wait_for(peer);
-        }
-        room
+    /// Whether `poll` calls this socket writable. If not, it is woken later.
+    fn is_writable(&self, peer: Option<Rc<Self>>) -> bool {
+        let crowded = peer.filter(|peer| peer.is_crowded());
+        crowded.map(|peer| self.wait_for(&peer)).is_none() && self.has_room()
     }
 
     fn shut(&self, read: bool, write: bool) {
@@ -192,10 +194,20 @@ impl Unix {
             (None, _) => Err(Errno::ENOTCONN),
             (Some(None), SOCK_DGRAM) => {
                 self.role.take();
+                self.incoming.take();
                 Err(Errno::ECONNREFUSED)
             }
             (Some(peer), _) => peer.ok_or(Errno::EPIPE),
         }
+    }
+}
+
+/// Each message that is used up is an edge for epoll.
+fn refund((sender, bytes): Refund) {
+    let Some(sender) = sender.upgrade() else { return };
+    sender.sent_bytes.update(|sent| sent - bytes);
+    if sender.has_room() {
+        sender.common.queue.notify(Events::OUT);
     }
 }
 
@@ -286,7 +298,10 @@ impl SocketFamily for Unix {
         if stream && data.remaining() == 0 {
             return Ok(());
         }
-        if self.charge_at(&receiver) >= buffer_bytes || receiver.is_crowded() {
+        if self.sent_bytes.get() >= buffer_bytes {
+            return Err(Errno::EAGAIN);
+        }
+        if receiver.is_crowded() {
             return Err(self.wait_for(&receiver));
         }
         let bytes = data.read_vec(if stream { (buffer_bytes / 2).min(36 * 1024) } else { buffer_bytes })?;
@@ -298,9 +313,9 @@ impl SocketFamily for Unix {
         control.others.clear();
         let from = if self.name.borrow().is_empty() { Address::new() } else { self.local_address() };
         rings::note_sent(&receiver, &control.rights);
-        let sender = self.common.inode;
-        receiver.incoming.borrow_mut().push(Message { sender, data: bytes, from, control, arrived_ns: clock::now() });
-        self.wait_for(&receiver);
+        let message = Message { sender: self.this.clone(), data: bytes, from, control, arrived_ns: clock::now() };
+        self.sent_bytes.update(|sent| sent + message.charge());
+        receiver.incoming.borrow_mut().push(message);
         receiver.common.queue.notify(Events::IN);
         Ok(())
     }
@@ -308,7 +323,6 @@ impl SocketFamily for Unix {
     fn receive(&self, flags: u32, data: &mut Writer) -> Result<Incoming> {
         let (peek, pass_credentials) = (flags & MSG_PEEK != 0, self.setting(SO_PASSCRED) != 0);
         let mut incoming = self.incoming.borrow_mut();
-        let count_before = incoming.count();
         let mut message = match (self.kind(), self.peer()) {
             (SOCK_STREAM, None) => return Err(Errno::EINVAL),
             (SOCK_SEQPACKET, None) => return Err(Errno::ENOTCONN),
@@ -321,19 +335,13 @@ impl SocketFamily for Unix {
             (SOCK_STREAM, _) => incoming.read_stream(peek, pass_credentials, data)?,
             _ => incoming.read_datagram(peek, data)?,
         };
-        let has_used_up = incoming.count() < count_before;
+        let refunds = incoming.take_refunds();
         drop(incoming);
         message.control.credentials.take_if(|_| !pass_credentials);
-        // Each message that is used up is an edge for epoll, so senders stay signed up until none of theirs is left.
-        let senders = if has_used_up { self.waiting.take() } else { Vec::new() };
-        for socket in senders.iter().filter_map(Weak::upgrade) {
-            if self.incoming.borrow().charge(socket.common.inode) > 0 {
-                socket.wait_for(self);
-            }
-            if socket.has_room(self) {
-                socket.common.queue.notify(Events::OUT);
-            }
+        if !refunds.is_empty() && !self.is_crowded() {
+            self.wake_waiting();
         }
+        refunds.into_iter().for_each(refund);
         Ok(message)
     }
 
@@ -344,7 +352,7 @@ impl SocketFamily for Unix {
             Role::Listener { pending, .. } => events.set(Events::IN, !pending.is_empty() || read_shut),
             role => {
                 events.set(Events::IN, !self.incoming.borrow().is_empty() || read_shut);
-                events.set(Events::OUT, peer.flatten().is_none_or(|peer| self.has_room(&peer)));
+                events.set(Events::OUT, self.is_writable(peer.flatten()));
                 events.set(Events::HUP, matches!(role, Role::Fresh) && self.kind() != SOCK_DGRAM);
             }
         }
@@ -388,6 +396,11 @@ impl SocketFamily for Unix {
         Ok(())
     }
 
+    fn continues(&self, read: &Incoming) -> bool {
+        let incoming = self.incoming.borrow();
+        read.control.credentials.as_ref().zip(incoming.first_sender()).is_none_or(|(last, next)| last == next)
+    }
+
     fn is_listening(&self) -> bool {
         matches!(*self.role.borrow(), Role::Listener { .. })
     }
@@ -403,6 +416,6 @@ impl SocketFamily for Unix {
     fn queued(&self) -> (usize, usize) {
         let incoming = self.incoming.borrow();
         let readable = if self.kind() == SOCK_DGRAM { incoming.first_len() } else { incoming.unread_bytes() };
-        (readable, self.peer().flatten().map_or(0, |peer| self.charge_at(&peer)))
+        (readable, self.sent_bytes.get())
     }
 }

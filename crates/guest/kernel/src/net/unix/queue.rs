@@ -15,12 +15,21 @@ use crate::{
 const OVERHEAD_BYTES: usize = 768;
 
 pub struct Message {
-    /// The inode of the socket that sent it.
-    pub sender: u64,
+    pub sender: Weak<super::Unix>,
     pub data: Vec<u8>,
     pub from: Address,
     pub control: Control,
     pub arrived_ns: u64,
+}
+
+/// A sender, and the bytes of its buffer that a message held.
+pub type Refund = (Weak<super::Unix>, usize);
+
+impl Message {
+    /// What it holds of its sender's buffer.
+    pub fn charge(&self) -> usize {
+        self.data.len() + OVERHEAD_BYTES
+    }
 }
 
 #[derive(Default)]
@@ -29,8 +38,8 @@ pub struct Queue {
     /// How much of a stream's first message has been read.
     offset: usize,
     data_bytes: usize,
-    /// The bytes held against each sender's buffer.
-    charges: BTreeMap<u64, usize>,
+    /// What senders are owed for messages that have been read.
+    refunds: Vec<Refund>,
     buffered: Buffered,
 }
 
@@ -40,6 +49,7 @@ impl Drop for Queue {
         const MAX_DEPTH: usize = 8;
         static DEPTH: Global<Cell<usize>> = Global::new(Cell::new(0));
         static PUT_OFF: Global<RefCell<Vec<VecDeque<Message>>>> = Global::new(RefCell::new(Vec::new()));
+        self.messages.iter().for_each(|message| super::refund((message.sender.clone(), message.charge())));
         let mut next = Some(core::mem::take(&mut self.messages));
         if DEPTH.get() == MAX_DEPTH {
             return PUT_OFF.borrow_mut().extend(next);
@@ -62,9 +72,9 @@ impl Queue {
         self.messages.len()
     }
 
-    /// The bytes held against this sender's buffer.
-    pub fn charge(&self, sender: u64) -> usize {
-        self.charges.get(&sender).copied().unwrap_or(0)
+    /// Paying them wakes the senders, which may look at this queue.
+    pub fn take_refunds(&mut self) -> Vec<Refund> {
+        core::mem::take(&mut self.refunds)
     }
 
     /// The files that are on their way in it.
@@ -84,20 +94,20 @@ impl Queue {
         self.messages.front().map_or(0, |message| message.data.len())
     }
 
+    pub fn first_sender(&self) -> Option<&Credentials> {
+        self.messages.front()?.control.credentials.as_ref()
+    }
+
     pub fn push(&mut self, message: Message) {
         self.data_bytes += message.data.len();
-        *self.charges.entry(message.sender).or_default() += message.data.len() + OVERHEAD_BYTES;
         self.messages.push_back(message);
         self.count_memory();
     }
 
     fn pop(&mut self) {
-        let Some(Message { sender, data, .. }) = self.messages.pop_front() else { return };
-        (self.data_bytes, self.offset) = (self.data_bytes - data.len(), 0);
-        match self.charge(sender) - data.len() - OVERHEAD_BYTES {
-            0 => self.charges.remove(&sender),
-            left => self.charges.insert(sender, left),
-        };
+        let Some(message) = self.messages.pop_front() else { return };
+        (self.data_bytes, self.offset) = (self.data_bytes - message.data.len(), 0);
+        self.refunds.push((message.sender.clone(), message.charge()));
         self.count_memory();
     }
 

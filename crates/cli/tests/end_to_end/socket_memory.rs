@@ -1,0 +1,57 @@
+//! The limits that a member's memory puts on its sockets and tracked connections.
+
+use crate::support::Scratch;
+
+/// Runs Python in a member of 64 MiB, and gives what it prints.
+fn in_small_member(program: &str) -> String {
+    let episode = "seed = 1\nlimit = '1h'\ncomputing = 'free'\n[[member]]\nname = 'm'\nverdict = true\nmemory = '64MiB'
+        command = ['python3', '/program.py']\nfiles.'/program.py' = 'program.py'";
+    let scratch = Scratch::new();
+    scratch.write("program.py", program).run(episode, &[]).exits(0);
+    scratch.stdout("episode", "m")
+}
+
+/// Nobody reads until every sender waits, and in the end all must arrive.
+const STALLED_READERS: &str = r#"
+import select, socket
+server, block, EACH = socket.create_server(("127.0.0.1", 0)), bytes(1 << 16), 6 << 20
+pairs = [(socket.create_connection(server.getsockname()), server.accept()[0]) for _ in range(150)]
+unsent, unread = ({pair[end]: EACH for pair in pairs} for end in (0, 1))
+def step(readers, timeout):
+    readable, writable, _ = select.select(readers, [it for it in unsent if unsent[it]], [], timeout)
+    for sender in writable:
+        try: unsent[sender] -= sender.send(block[:unsent[sender]], socket.MSG_DONTWAIT)
+        except BlockingIOError: pass
+    for reader in readable:
+        unread[reader] -= len(reader.recv(1 << 16))
+    return readable or writable
+while step([], 5): pass
+print(150 * EACH - sum(unsent.values()) >> 20)
+for sender, reader in pairs:
+    spared = max(0, unsent[sender] - 200_000)
+    unsent[sender] -= spared; unread[reader] -= spared
+while any(unread.values()):
+    assert step(list(unread), 600)
+"#;
+
+#[test]
+fn stalled_readers_make_tcp_senders_wait_and_kill_nobody() {
+    let held_mebibytes: u32 = in_small_member(STALLED_READERS).trim().parse().unwrap();
+    assert!((6..=13).contains(&held_mebibytes), "{held_mebibytes}");
+}
+
+#[test]
+fn unread_datagrams_are_dropped_and_kill_nobody() {
+    let program = "import socket
+held = [socket.socket(type=socket.SOCK_DGRAM) for _ in range(400)]
+for own in held:
+    own.bind(('127.0.0.1', 0))
+    for _ in range(20): own.sendto(bytes(10_000), own.getsockname())
+print(all(own.recv(1, socket.MSG_DONTWAIT) for own in held))";
+    assert_eq!(in_small_member(program), "True\n");
+}
+
+#[test]
+fn a_small_member_tracks_few_connections() {
+    assert_eq!(in_small_member("print(open('/proc/sys/net/netfilter/nf_conntrack_max').read(), end='')"), "1024\n");
+}
