@@ -7,5 +7,4 @@
 - **Test:** `paying_afterwards::a_large_heap_beats_no_time_out`.
 - **Cost:** Real time, for a process that is preempted often and writes many pages. The
   reproducer, which also runs on Linux for about 4 s, went from 9 to 12 s in one pair of runs on a crowded machine.
-- **Tried, and left:** A thread is still up to 8 ms ahead, so a task of 3 ms can beat a time-out of 0.5 ms. `short-task-beats-its-time-out.sh` keeps
-  that open. Only a place for every burst that a timer falls in would end it.
+- **Tried, and left:** A thread is still up to 8 ms ahead, so [a short task can beat its time-out](short-task-beats-its-time-out.md).

@@ -31,10 +31,10 @@ These were `timers::in_jump_mode_no_wait_is_early_or_later_than_on_linux` and `t
 | the median echo, µs | 820 to 858 | 645 to 670 | 637 to 656 |
 | runs of 16 with under 27 prompt echoes | 3 to 8 | 0 | 0 |
 
-**Cost:** Up to four more readings of the host's clocks at a hand-off of over 16 µs. A job that loses its core can read up to 60 µs short.
+**Cost:** Up to four more readings of the host's clocks at a hand-off of over 16 µs. With the change for spins, 150 s of the etcd example took 3 to 5% longer in debug builds (`interleave.py`, three pairs each with one CPU and four). A job that loses its core can read up to 60 µs short.
 
 ## Guesses that failed
 
-We first took all three for [the host's load](host-load-flips-verdict.md), and ran the tests alone. The spin's still failed.
+We first took all three for [the host's load](host-load-flips-verdict.md), and ran the tests alone. The spin's still failed. They run among the others again.
 
 `charges.c` holds the scheduler to 125 µs every time. One reading in a run may be up to 4 ms late, which is [Linux's own lateness](../splits-and-spins.md#three-smaller-things).

@@ -1,7 +1,7 @@
 #!/bin/bash
-# Known issue: A task of a few milliseconds can beat a shorter time-out, since a preempted thread is up to 8 ms ahead.
+# Known issue: A task of a few milliseconds can beat a shorter time-out if it is its thread's first in a while, or if its process is interrupted all the time.
 # Expects: work does not finish before a time-out that it would lose to on Linux (B9, T12). A worker runs 30 tasks. Each computes
-# for about 3 ms, and has a time-out of 0.5 ms. On Linux nearly every task times out.
+# for about 3 ms, and has a time-out of 0.5 ms. The worker makes 40 calls before each. On Linux nearly every task times out.
 # CONTROL=1 has tasks of 100 ms.
 # Exits 1 if the fault shows, 0 if not, and 2 if the harness failed.
 case $LOCKSTEP_BIN in */*) LOCKSTEP_BIN=$(realpath "$LOCKSTEP_BIN");; esac
@@ -24,7 +24,7 @@ static void __attribute__((noinline)) work(long n) { unsigned long x = 1; while 
 
 static sem_t go, ended; static volatile int done; static long rounds;
 static void *worker(void *unused) {
-    for (;;) { sem_wait(&go); usleep(100); work(rounds); done = 1; sem_post(&ended); }
+    for (;;) { sem_wait(&go); for (int i = 0; i < 40; i++) getppid(); usleep(100); work(rounds); done = 1; sem_post(&ended); }
 }
 int main(void) {
     double best = 9; pthread_t thread; int early = 0;

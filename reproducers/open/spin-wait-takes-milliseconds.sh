@@ -1,5 +1,5 @@
 #!/bin/bash
-# Known issue: A spin-wait with a long back-off takes milliseconds for each hand-over.
+# Known issue: A spin-wait whose long back-off counts in memory, or does more than pause and count, takes milliseconds for each hand-over.
 # Expects: a verdict is one that a Linux machine could give (B9, T14). On four CPUs, two threads hand a turn to and fro 4,000 times
 # by spinning on a flag with 1,000 `pause`s between polls, and have 5 s for it. Linux needs milliseconds.
 # CONTROL=1 has `sched_yield` in the loop. It needs two idle cores for the run on Linux.
@@ -23,7 +23,7 @@ enum { TURNS = 4000 };
 static volatile int turn, control;
 static void *player(void *side) {
     for (int mine = (long)side; mine < TURNS; mine += 2) {
-        while (turn != mine) if (control) sched_yield(); else for (int i = 0; i < 1000; i++) __builtin_ia32_pause();
+        while (turn != mine) if (control) sched_yield(); else for (volatile int i = 0; i < 1000; i++) __builtin_ia32_pause();
         turn = mine + 1;
     }
 }

@@ -55,7 +55,7 @@ fn a_spin_ends_soon_after_the_store_that_it_waits_for() {
     let mut scratch = Scratch::new();
     let ways = hand_overs(scratch.compile("programs/hand_overs.c", &[]), "", &["200", "0"]);
     // A round has two hand-overs, and 4,000 of those must fit in 5 s with much to spare.
-    assert!(ways.len() == 11 && ways.iter().all(|(_, round_ns, _)| *round_ns < 1_000_000), "{ways:?}");
+    assert!(ways.len() == 12 && ways.iter().all(|(_, round_ns, _)| *round_ns < 1_000_000), "{ways:?}");
     scratch.set_env("LOCKSTEP_CUT_WINDOWS", "1");
     scratch.check_replay("episode", &[]);
 }
@@ -92,7 +92,7 @@ fn work_that_a_store_only_steers_is_charged_in_full() {
 
 #[test]
 fn with_free_computing_the_seed_names_hand_overs() {
-    for way in ["bare", "tickets", "processes"] {
+    for way in ["bare", "tickets", "processes", "backing_off"] {
         let [first, second] = [false, true].map(|cuts_windows| {
             let mut scratch = Scratch::new();
             if cuts_windows {

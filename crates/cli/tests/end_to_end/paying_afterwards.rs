@@ -26,6 +26,13 @@ fn a_large_heap_beats_no_time_out() {
 }
 
 #[test]
+fn a_short_task_beats_no_time_out() {
+    for cpus in ["cpus = 1", "cpus = 2"] {
+        check("a_short_task_beats_no_time_out", "", cpus, &[]).check_replay("episode", &[]);
+    }
+}
+
+#[test]
 fn a_lifted_throttle_slows_nothing() {
     let plan =
         faults(&[(1, "throttle = { member = 'guest', by = 1000 }"), (2, "throttle = { member = 'guest', by = 1 }")]);
@@ -47,6 +54,11 @@ fn signals_find_a_loop_anywhere() {
 #[test]
 fn work_under_one_lock_takes_turns() {
     check("work_under_one_lock_takes_turns", "", "cpus = 4", &[]).check_replay("episode", &[]);
+}
+
+#[test]
+fn work_under_one_spin_lock_takes_turns() {
+    check("work_under_one_spin_lock_takes_turns", "", "cpus = 4", &[]).check_replay("episode", &[]);
 }
 
 #[test]

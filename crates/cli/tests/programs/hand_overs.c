@@ -30,6 +30,8 @@ static void pausing(long me) { TAKE_TURNS(_mm_pause()); }
 
 static void backing_off(long me) { TAKE_TURNS(for (int nth = 0; nth < 64; nth++) _mm_pause()); }
 
+static void backing_far_off(long me) { TAKE_TURNS(for (int nth = 0; nth < 1000; nth++) _mm_pause()); }
+
 static void counting(long me) {
     long spins = 0;
     TAKE_TURNS(if (++spins % 50000000 == 0) CHECK(NOW));
@@ -97,6 +99,7 @@ static const struct Way {
     {"bare", bare, 2},       {"pausing", pausing, 2}, {"counting", counting, 2}, {"counting_in_memory", counting_in_memory, 2},
     {"lock", lock, 2},       {"tickets", tickets, 2}, {"barrier", barrier, 1},   {"queue", queue, 1},
     {"polling", polling, 2}, {"processes", bare, 2, 1}, {"backing_off", backing_off, 2},
+    {"backing_far_off", backing_far_off, 2},
 };
 
 static void *run_second(void *way) { return ((struct Way *)way)->run(1), way; }

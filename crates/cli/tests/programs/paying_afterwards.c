@@ -86,6 +86,23 @@ static void a_large_heap_beats_no_time_out(void) {
     EQ(early, 0);
 }
 
+static long task_us;
+static noreturn void *do_tasks(void *unused) {
+    for (;;) sem_wait(&go), usleep(100), compute_us(task_us), is_over = 1, sem_post(&ended);
+}
+
+static void a_short_task_beats_no_time_out(void) {
+    int early = 0;
+    start(do_tasks);
+    TIMES(20) {
+        is_over = 0, task_us = round % 2 ? 1500 : 3000;
+        sem_post(&go), usleep(400);
+        early += is_over;
+        sem_wait(&ended);
+    }
+    AT_LEAST(2, early);
+}
+
 static void a_lifted_throttle_slows_nothing(void) {
     struct timespec at = timespec_of(1900 * MS);
     EQ(clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &at, NULL), 0);
@@ -137,6 +154,16 @@ static void work_under_one_lock_takes_turns(void) {
 }
 
 static pthread_spinlock_t spin;
+static void *work_under_the_spin_lock(void *unused) {
+    TIMES(100) pthread_spin_lock(&spin), compute_us(200), pthread_spin_unlock(&spin), (void)NOW;
+    return NULL;
+}
+
+static void work_under_one_spin_lock_takes_turns(void) {
+    pthread_spin_init(&spin, 0);
+    AT_LEAST(TOOK(run_threads(4, work_under_the_spin_lock)), 50 * MS);
+}
+
 static noreturn void *work_and_lock_briefly(void *unused) {
     while (!is_over) compute_us(100), pthread_mutex_lock(&mutex), (void)NOW, pthread_mutex_unlock(&mutex);
     for (;;) compute_us(5), pthread_spin_lock(&spin), (void)NOW, pthread_spin_unlock(&spin);
@@ -156,10 +183,12 @@ int main(int count, char **arguments) {
     OFFER(work_after_timers_overloads_a_cpu);
     OFFER(signals_let_off_no_work_that_polls);
     OFFER(a_large_heap_beats_no_time_out);
+    OFFER(a_short_task_beats_no_time_out);
     OFFER(a_lifted_throttle_slows_nothing);
     OFFER(cancelled_threads_are_unwound);
     OFFER(signals_find_a_loop_anywhere);
     OFFER(work_under_one_lock_takes_turns);
+    OFFER(work_under_one_spin_lock_takes_turns);
     OFFER(a_lock_that_is_held_briefly_can_be_had);
     return 2;
 }

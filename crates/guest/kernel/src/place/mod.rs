@@ -7,6 +7,7 @@
 
 mod comparator;
 mod cost;
+mod delay;
 mod first_store;
 mod naming;
 mod operands;
@@ -18,7 +19,7 @@ mod spin;
 
 pub use cost::{cost_ns, lie_in_wait};
 pub use first_store::FirstStore;
-pub use naming::{name, name_soon};
+pub use naming::{name, name_soon, watched_ns};
 pub use operands::Span;
 pub use program::Program;
 pub use seeking::seek;

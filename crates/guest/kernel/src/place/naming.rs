@@ -35,10 +35,15 @@ pub fn name(program: Program) -> Result<Option<Place>, Trap> {
 /// As [`name`], for a thread that should go no further than it must. If its burst has used little, a replay can afford a trap
 /// in each round of any loop that a few steps do not show.
 pub fn name_soon(program: Program, used_ns: u64) -> Result<Option<Place>, Trap> {
-    if used_ns > 2 * WATCH_NS {
+    if watched_ns(used_ns) > 0 {
         return name(program);
     }
     name_after(program, |program, _| program.step_and_stand(GLANCE_STEPS).map(drop))
+}
+
+/// About how much further than a few steps [`name_soon`] runs a thread.
+pub fn watched_ns(used_ns: u64) -> u64 {
+    if used_ns > 2 * WATCH_NS { WATCH_NS } else { 0 }
 }
 
 fn name_after(program: Program, watch: fn(Program, &AddressSpace) -> Result<(), Trap>) -> Result<Option<Place>, Trap> {

@@ -2,6 +2,7 @@
 
 use super::{
     Program,
+    delay::{MOST_DELAY_ROUNDS, MOST_DELAY_STEPS, PAUSE, skip_delay},
     operands::{Span, spans},
     program::Snapshot,
     site::{code_at, decode},
@@ -27,7 +28,6 @@ const MOST_COUNTERS: usize = 3;
 const POLLING_STEPS: usize = 128;
 /// A loop that branches on what it polls may take other paths of this length in two rounds, and still be the same loop.
 const DETOUR_STEPS: usize = 48;
-const PAUSE: [u8; 2] = [0xf3, 0x90];
 
 /// How far to follow a thread.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -61,6 +61,8 @@ struct Footprint {
     spans: BTreeSet<Span>,
     changed: BTreeSet<Span>,
     has_paused: bool,
+    /// These are off the clock, so a look must not go through many.
+    skipped_rounds: u64,
 }
 
 impl Footprint {
@@ -69,12 +71,13 @@ impl Footprint {
         let fs_base = program.thread.context.borrow_mut().fs_base();
         let code = code_at(program.rip());
         self.has_paused |= code.starts_with(&PAUSE);
+        self.skipped_rounds += skip_delay(program);
         let touched = decode(&code).and_then(|it| spans(&it, &program.registers(), fs_base));
         let read = |span: Span| Some((span, span.read()?));
         let Some(before) = touched.and_then(|all| all.into_iter().map(read).collect::<Option<Vec<_>>>()) else {
             return Ok(false);
         };
-        if !program.step()? {
+        if self.skipped_rounds > 2 * MOST_DELAY_ROUNDS || !program.step()? {
             return Ok(false);
         }
         for (span, bytes) in before {
@@ -90,12 +93,20 @@ impl Footprint {
     }
 }
 
+/// Runs one instruction, and skips any delay that it begins.
+fn step(program: Program) -> Result<bool, Trap> {
+    skip_delay(program);
+    program.step()
+}
+
 /// Looks for a loop that only another's store can end, and stops the thread at a state that the seed draws. So where it stops does
 /// not depend on where in the loop it was.
 pub fn find_spin(program: Program, look: Look) -> Result<Option<Spin>, Trap> {
-    // A repeated instruction may be half done, and is never so again.
-    if !program.step()? {
-        return Ok(None);
+    // A repeated instruction or a delay may be half done, and is never so again.
+    for _ in 0..MOST_DELAY_STEPS {
+        if !step(program)? {
+            return Ok(None);
+        }
     }
     let state = || (program.rip(), program.snapshot());
     let (start, stack, mut footprint) = (state(), program.registers().rsp, Footprint::default());
@@ -143,7 +154,7 @@ fn stop_at_any(program: Program, visits: &BTreeMap<(usize, Snapshot), usize>) ->
         if program.rip() == goal.0 && program.snapshot() == goal.1 {
             return program.step_and_stand(0);
         }
-        if !program.step()? {
+        if !step(program)? {
             break;
         }
     }
@@ -166,7 +177,7 @@ impl Spin {
                     && detour.changed.is_subset(&self.counters)
             } else if steps_left > 0 {
                 steps_left -= 1;
-                program.step()?
+                step(program)?
             } else {
                 return Ok(false);
             };

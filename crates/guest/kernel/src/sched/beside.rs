@@ -6,6 +6,7 @@
 use super::{
     burst::{self, End, Leg, Stop},
     charge, cpu,
+    exposure::SHORTEST_TASK_NS,
     lap::{self, Lap},
     looking, measured, spinning,
     splitting::{self, Cut, FINEST_NS, Split},
@@ -124,7 +125,7 @@ impl Laps<'_> {
         let (outcome, thread) = (self.run_laps(), self.program.thread);
         spinning::note_stores(charge::debt_ns().saturating_sub(self.old_debt_ns));
         if let Some(split) = self.split {
-            split.pay(self.own_ns);
+            split.pay(self.own_ns, matches!(outcome, Ok(Outcome::Stopped(_, Some(_)))));
         }
         match outcome {
             Ok(Outcome::Stopped(stop, spin)) => self.stop(stop, spin),
@@ -170,9 +171,20 @@ impl Laps<'_> {
         if self.used_ns < split_ns {
             return Ok(Outcome::Long);
         }
+        // No tick would ever meet a spin that is always split first.
+        let may_spin = spins.has(program.rip()) || (!self.is_timed && self.used_ns >= SHORTEST_TASK_NS);
+        if cpu::has_several()
+            && may_spin
+            && let Some((stop, spin)) = self.look()?
+        {
+            return Ok(Outcome::Stopped(stop, Some(spin)));
+        }
         self.own_ns += AddressSpace::current().guard_faults_ns();
         let used_ns = self.used_ns;
         let place = self.own(|| place::name_soon(program, used_ns))?;
+        // That was work too, and much of it beside so short a burst.
+        charge::add_unmeasured(place::watched_ns(used_ns));
+        charge::sample();
         Ok(place.map_or(Outcome::Long, |place| Outcome::Stopped(Stop::Place(place.into()), None)))
     }
 

@@ -27,6 +27,8 @@ use serde::{Deserialize, Serialize};
 const LONG_NS: u64 = 2_000_000;
 /// A leg that is to be settled first runs for this long. Many bursts end meanwhile.
 const SHORTEST_LEG_NS: u64 = 3_500_000;
+/// One that has been paid for so far runs this much past the time at which something is due.
+const PAST_DUE_NS: u64 = 100_000;
 /// One that nothing waits for is settled after this long, and so many times what its name would cost. So a paused replay
 /// is never far ahead.
 const LONGEST_LEG: (u64, u64) = (1_000_000_000, 50);
@@ -128,10 +130,10 @@ pub(super) fn run_to_end(program: Program) -> End {
 
 #[inline]
 pub(super) fn end(thread: &Thread, trap: Trap, is_early: bool) -> End {
-    spinning::release();
-    thread.task.habits.exposure.note_end(thread, trap);
+    thread.task.habits.exposure.note_end(thread, trap, spinning::release());
     let (task, is_call) = (&thread.task, matches!(trap, Trap::DirectCall | Trap::DispatchedCall));
     let charge_ns = charge::end_burst(task, is_call.then(|| thread.context.borrow_mut().registers().rax));
+    task.habits.exposure.note_used(charge::unthrottled(charge_ns));
     if is_early {
         task.charge_ns.update(|total| total + charge_ns);
     } else if charge_ns == 0 || charge::pay_in_place(task, charge_ns) {
@@ -152,7 +154,11 @@ fn end_long(thread: &Thread, trap: Option<Trap>, owed_ns: u64) -> End {
 pub(super) fn end_leg(program: Program, leg: &Leg, trap: Option<Trap>, paid_ns: u64) -> End {
     let thread = program.thread;
     let ended = end_long(thread, trap, charge::eased(leg.charged_ns.saturating_sub(paid_ns), leg.percent));
+    thread.task.habits.exposure.note_used(leg.used_ns);
     if trap.is_none() && cpu::has_several() {
+        if leg.wait.is_none() {
+            thread.task.habits.exposure.note_split();
+        }
         cpu::end_run();
     }
     let Some((spin, spare_ns)) = leg.wait.as_ref().filter(|_| trap.is_none()) else { return ended };
@@ -296,6 +302,13 @@ impl Recording<'_> {
         self.timed(run_a_tick)
     }
 
+    fn run_a_lap(&mut self, most_ns: u64) -> Result<(), Trap> {
+        let Lap { ran, used_ns, .. } = Lap::run(self.program, most_ns);
+        self.leg.used_ns += used_ns;
+        self.free_ns += used_ns;
+        ran
+    }
+
     fn timed<T>(&mut self, run: impl FnOnce(Program) -> T) -> T {
         let ran = run(self.program);
         let lap_ns = charge::sample();
@@ -321,9 +334,9 @@ impl Recording<'_> {
                 }
             }
             if strides::are_wanted() {
-                let Lap { ran, used_ns, .. } = Lap::run(self.program, strides::next_ns());
-                self.leg.used_ns += used_ns;
-                ran?;
+                self.run_a_lap(strides::next_ns())?;
+            } else if let due_ns @ 1..USUAL_TICK_NS = cpu::rival_due_ns() {
+                self.run_a_lap(charge::unthrottled(due_ns) + PAST_DUE_NS)?;
             } else {
                 self.run_a_tick()?;
             }

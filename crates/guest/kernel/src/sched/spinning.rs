@@ -3,7 +3,7 @@
 //! Only one thread's code runs at a time, so the store cannot come while the spinner runs. It is stopped as soon as that is
 //! seen, and what it spun is a *spare* charge. A burst that changes what it polls lets it off the rest, from the time of the store.
 
-use super::{Task, charge, cpu, measured::measured, task::pay_charge};
+use super::{Task, charge, cpu, exposure::Exposure, measured::measured, task::pay_charge};
 use crate::{
     mm::AddressSpace,
     place::{Program, Span, Spin},
@@ -66,11 +66,13 @@ pub(super) fn note_stores(at_ns: u64) {
     }
 }
 
-/// Lets off those whose spins the burst that has just ended may have ended.
+/// Lets off those whose spins the burst that has just ended may have ended. Says whether there were any.
 #[inline]
-pub(super) fn release() {
-    if !WAITERS.borrow().is_empty() {
+pub(super) fn release() -> bool {
+    let count = WAITERS.borrow().len();
+    count > 0 && {
         release_some();
+        WAITERS.borrow().len() < count
     }
 }
 
@@ -112,6 +114,7 @@ pub(super) fn wait(program: Program, spin: &Spin, mut spare_ns: u64) -> Result<b
             WAITERS.borrow_mut().retain(|other| !Rc::ptr_eq(other, &waiter));
             // If a signal has come, nothing could let it off after the handler. But rounds that count may have been work.
             if !spin.counts {
+                Exposure::note_vain_spin();
                 task.charge_ns.update(|owed_ns| owed_ns.saturating_sub(spare_ns));
             }
             return Ok(false);

@@ -6,15 +6,16 @@
 //! A brief program earns next to no share. So with several CPUs there is also a *credit*, for threads that are due together.
 //!
 //! Others see a thread only where it pays, so a lock looks always held or never. Two more kinds of split go against that, and
-//! [`Exposure`] has the evidence for each.
+//! [`Exposure`] has the evidence for each. So it has for the last kind, which keeps a task from beating its time-out.
 
 use super::{
     NEVER, charge, clock, cpu,
     dice::{self, Draw},
-    exposure::Exposure,
+    exposure::{Exposure, SHORTEST_TASK_NS},
     spinning,
 };
 use crate::prelude::*;
+use lockstep_platform::timer::USUAL_TICK_NS;
 
 /// Each boot draws its share from these, in thousandths. On one CPU only a wake-up can split a burst, so Linux has fewer races.
 const SHARES: [u64; 4] = [5, 10, 20, 45];
@@ -40,8 +41,13 @@ const DOUBLINGS: u64 = 4;
 const CPU_TIME_PER_STEADY_COST: u64 = 30;
 const MOST_SAVED_NS: u64 = 60_000_000;
 
-/// The member's CPU time at which it will have made up for those.
+/// Tasks are split for one part in so many, and may be this far ahead of that.
+const CPU_TIME_PER_TASK_COST: u64 = 20;
+const TASK_CREDIT_NS: u64 = 2_000_000_000;
+
+/// The member's CPU time at which it will have made up for each of those.
 static STEADY_PAID_NS: Global<Cell<u64>> = Global::new(Cell::new(0));
+static TASKS_PAID_NS: Global<Cell<u64>> = Global::new(Cell::new(0));
 
 struct Spell {
     /// The member's CPU time at which it begins.
@@ -87,18 +93,25 @@ enum Purse {
     Credit,
     Steady,
     Contention,
+    Starving,
+    Task,
 }
 
 impl Split {
-    /// The try has cost this much CPU time, whether or not the burst lasted until its split.
-    pub(super) fn pay(self, cost_ns: u64) {
+    /// The try has cost this much CPU time, whether or not the burst lasted until its split. It `has_spun` if it was stopped in a spin.
+    pub(super) fn pay(self, cost_ns: u64, has_spun: bool) {
         match self.purse {
             Purse::Spell => spend(cost_ns),
             Purse::Credit => spend_credit(cost_ns),
             Purse::Steady => STEADY_PAID_NS.update(|paid_ns| {
                 paid_ns.max(cpu::used_ns().saturating_sub(MOST_SAVED_NS)) + CPU_TIME_PER_STEADY_COST * cost_ns
             }),
-            Purse::Contention => {}
+            // Waiters would use up the tries before the lock's holder has had one.
+            Purse::Contention if !has_spun => Exposure::note_try(),
+            Purse::Contention | Purse::Starving => {}
+            Purse::Task => {
+                TASKS_PAID_NS.update(|paid_ns| paid_ns.max(cpu::used_ns()) + CPU_TIME_PER_TASK_COST * cost_ns)
+            }
         }
     }
 }
@@ -131,17 +144,32 @@ fn is_steady_due(exposure: &Exposure) -> bool {
     exposure.is_seen() && cpu::used_ns() >= STEADY_PAID_NS.get()
 }
 
+#[inline]
+fn is_task_due(exposure: &Exposure) -> bool {
+    exposure.expects_task() && TASKS_PAID_NS.get() <= cpu::used_ns() + TASK_CREDIT_NS
+}
+
 /// Whether a thread on the only CPU might be split now.
 #[inline]
 pub(super) fn is_due(thread: &Thread) -> bool {
-    is_in_spell() || is_steady_due(&thread.task.habits.exposure)
+    let exposure = &thread.task.habits.exposure;
+    is_in_spell() || is_steady_due(exposure) || is_task_due(exposure)
 }
 
 /// Whether to split the burst that is about to begin, and where.
 pub(super) fn plan(thread: &Thread) -> Option<Split> {
-    if let Some(split) = plan_for_locks(thread) {
-        return Some(split);
-    }
+    plan_for_locks(thread).or_else(|| plan_for_races(thread)).or_else(|| plan_for_task(thread))
+}
+
+fn plan_for_task(thread: &Thread) -> Option<Split> {
+    let rival_ns = if is_task_due(&thread.task.habits.exposure) { rival_due_ns(thread) } else { NEVER };
+    (rival_ns < USUAL_TICK_NS).then(|| {
+        let cut = Cut::After((rival_ns + FINEST_NS).max(charge::throttled(SHORTEST_TASK_NS)));
+        Split { cut, stall_ns: stall_ns(rival_ns), purse: Purse::Task }
+    })
+}
+
+fn plan_for_races(thread: &Thread) -> Option<Split> {
     if !is_in_spell() {
         return if CREDIT.left_ns.get() > 0 { plan_on_credit(thread) } else { None };
     }
@@ -160,10 +188,11 @@ pub(super) fn plan(thread: &Thread) -> Option<Split> {
 }
 
 fn plan_for_locks(thread: &Thread) -> Option<Split> {
-    let (is_contended, is_steady) = (Exposure::is_contended(thread), is_steady_due(&thread.task.habits.exposure));
+    let exposure = &thread.task.habits.exposure;
+    let is_starving = exposure.take_starving();
+    let (is_contended, is_steady) = (Exposure::is_contended(thread), is_starving || is_steady_due(exposure));
     let rival_ns = if is_contended || is_steady { rival_due_ns(thread) } else { NEVER };
     if is_contended && rival_ns < LATEST_RIVAL_NS {
-        Exposure::note_try();
         let cut = if rival_ns <= FINEST_NS / 2 { early() } else { Cut::After(rival_ns) };
         // The rival has a CPU of its own.
         return Some(Split { cut, stall_ns: rival_ns + 1_000, purse: Purse::Contention });
@@ -176,7 +205,8 @@ fn plan_for_locks(thread: &Thread) -> Option<Split> {
         1 if rival_ns < LONGEST_STALL_NS => early(),
         _ => soon_after(rival_ns),
     };
-    Some(Split { cut, stall_ns: stall_ns(rival_ns), purse: Purse::Steady })
+    let purse = if is_starving { Purse::Starving } else { Purse::Steady };
+    Some(Split { cut, stall_ns: stall_ns(rival_ns), purse })
 }
 
 #[cold]
