@@ -124,6 +124,11 @@ pub struct Stop {
     pub payload: Vec<u8>,
 }
 
+impl Stop {
+    /// The rank of a stop that has no time of its own, and comes as soon as it can.
+    pub const AT_ONCE: u32 = u32::MAX;
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Event {
     /// A packet from another host, whose time may be still to come. That of a quiet one may be long past.

@@ -40,10 +40,16 @@ impl Token {
         require(vote.packets.iter().all(|(host, _)| *host < self.hosts.len()), "a packet for no host")
     }
 
-    pub(super) fn book(&mut self, mut stop: Stop, floor_ns: u64) {
-        stop.at_ns = stop.at_ns.max(floor_ns);
-        let place = self.schedule.partition_point(|other| (other.at_ns, other.rank) <= (stop.at_ns, stop.rank));
-        self.schedule.insert(place, stop);
+    /// The floor falls when a host votes short of its limit. Stops with no time of their own fall with it, so that
+    /// none is overtaken by a later one, or left beyond the reading at which the cluster pauses.
+    pub(super) fn book(&mut self, asks: Vec<Stop>, floor_ns: u64) {
+        let waiting = self.schedule.extract_if(.., |stop| stop.rank == Stop::AT_ONCE);
+        let waiting = Vec::from_iter(waiting.map(|stop| Stop { at_ns: 0, ..stop }));
+        for mut stop in waiting.into_iter().chain(asks) {
+            stop.at_ns = stop.at_ns.max(floor_ns);
+            let place = self.schedule.partition_point(|other| (other.at_ns, other.rank) <= (stop.at_ns, stop.rank));
+            self.schedule.insert(place, stop);
+        }
     }
 
     fn lands_ns(&self) -> u64 {
@@ -135,7 +141,7 @@ impl Protocol {
         }
         // A host with a grant may already have gone up to its limit.
         let floor_ns = token.hosts.iter().filter_map(|host| host.granted_ns).fold(self.at.now_ns, u64::max);
-        self.asks.drain(..).for_each(|stop| token.book(stop, floor_ns));
+        token.book(mem::take(&mut self.asks), floor_ns);
     }
 
     pub(super) fn others(&self) -> impl Iterator<Item = usize> + use<> {

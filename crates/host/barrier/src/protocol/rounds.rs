@@ -127,7 +127,7 @@ impl Protocol {
         // This host's own progress is in its ballot.
         self.at.now_ns = since_ns;
         self.ran(now_ns, most);
-        asks.into_iter().for_each(|stop| token.book(stop, now_ns));
+        token.book(asks, now_ns);
         for (host, packet) in packets {
             self.note_packet(&mut token.hosts[host], &packet);
             self.kept.extend((host == self.me).then_some(packet));

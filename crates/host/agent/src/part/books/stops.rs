@@ -19,7 +19,7 @@ const MAX_UNANSWERED: usize = 1024;
 pub struct When(u64, u32);
 
 impl When {
-    pub const AT_ONCE: Self = Self(0, u32::MAX);
+    pub const AT_ONCE: Self = Self(0, Stop::AT_ONCE);
 
     /// For what a member did at `at_ns`. It is the same on any placement.
     pub fn after_guest(world: &World, slot: usize, at_ns: u64) -> Self {

@@ -136,6 +136,14 @@ fn stops_asked_for_at_any_moment() {
 }
 
 #[test]
+fn callers_stops_keep_their_order() {
+    for rounds in [false, true] {
+        let budget = Budget { stops: 2, pauses: rounds, ..Budget::default() };
+        check(Scenario { rounds, latency_ns: 7, lookahead_ns: 7, ..scenario(&[3, 4], 20, budget) });
+    }
+}
+
+#[test]
 fn quiet_acknowledgements_among_three_hosts() {
     check(scenario(&[0, 1, 7], 16, Budget { packets: 1, acks: 2, timers: 1, ..Budget::default() }));
 }

@@ -19,6 +19,11 @@ const LAST_STOP: &[u8] = b"end";
 /// The cluster stays at this stop until another, which the first host asks for there.
 const PAUSE: &[u8] = b"pause";
 
+/// The host at which a caller asked for this stop, and how many were left to ask for.
+fn caller_of(stop: &Stop) -> Option<[u8; 2]> {
+    stop.payload.last_chunk().copied().filter(|_| stop.rank == Stop::AT_ONCE)
+}
+
 /// How many of each optional act the world may still make.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Budget {
@@ -298,11 +303,8 @@ impl World {
             Act::Share(at) => (budget.shares -= 1, self.hosts[at].protocol.share_warps(), at).2,
             Act::AskStop(at) => {
                 budget.stops -= 1;
-                self.hosts[at].protocol.ask_stop(Stop {
-                    at_ns: 0,
-                    rank: 2,
-                    payload: if budget.pauses { PAUSE.to_vec() } else { Vec::new() },
-                });
+                let payload = [if budget.pauses { PAUSE } else { b"" }, &[at as u8, budget.stops]].concat();
+                self.hosts[at].protocol.ask_stop(Stop { at_ns: 0, rank: Stop::AT_ONCE, payload });
                 at
             }
             Act::Crash(at) | Act::CrashInStep(at) => {
@@ -389,6 +391,11 @@ impl World {
             let on_time = self.in_transit_ns.iter().all(|arrival_ns| *arrival_ns >= stop.at_ns);
             self.require(self.hosts.iter().all(is_exact) && on_time, "a stop came early or late");
             self.require(stop.rank != 1 || stop.payload == stop.at_ns.to_le_bytes(), "a guest's stop was moved");
+            let overtook = |earlier: &Stop| match (caller_of(earlier), caller_of(&stop)) {
+                (Some([its_host, its_left]), Some([host, left])) => its_host == host && its_left < left,
+                _ => false,
+            };
+            self.require(!self.stops.iter().any(overtook), "a caller's stop overtook another");
             self.stops.push(stop.clone());
         }
         let host = &self.hosts[at];
@@ -404,9 +411,9 @@ impl World {
         let host = &mut self.hosts[at];
         (host.stops_seen, host.stirred) = (nth + 1, true);
         host.gone |= stop.payload == LAST_STOP;
-        host.paused = stop.payload == PAUSE;
+        host.paused = stop.payload.starts_with(PAUSE);
         if host.paused && at == 0 {
-            host.protocol.ask_stop(Stop { at_ns: 0, rank: 3, payload: Vec::new() });
+            host.protocol.ask_stop(Stop { at_ns: 0, rank: Stop::AT_ONCE, payload: Vec::new() });
         }
     }
 
