@@ -28,14 +28,27 @@ fn a_batch_waits_for_a_disk_that_takes_no_writes() {
 
 #[test]
 fn a_cancelled_episode_whose_host_is_lost_still_gets_its_verdict() {
+    cancel_and_lose(&napper("e", 1000.0, 0));
+}
+
+#[test]
+fn so_does_a_trunk_which_counts_as_running_until_then() {
+    cancel_and_lose(&format!(
+        "fork_at = '900s'\nbranch = [{{ name = 'a' }}, {{ name = 'b' }}]\n{}",
+        napper("e", 1000.0, 0)
+    ));
+}
+
+fn cancel_and_lose(episode: &str) {
     let nodes = Nodes::new(1);
     let (_controller, mut agent) = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 1));
-    nodes.submit("batch", &napper("e", 1000.0, 0), &[]);
+    nodes.submit("batch", episode, &[]);
     let runs = || nodes.lockstep(&["status", "--json"]).json_lines().iter().any(|it| it["state"] == "running");
     eventually("it runs", || runs().then_some(()));
     agent.signal(Signal::STOP);
     let _cancel = spawn(nodes.command(&["cancel", "batch"]));
     eventually("it is cancelled", || (nodes.batch("batch")["state"] == "cancelled").then_some(()));
+    assert_eq!(nodes.batch("batch")["running"], 1, "a verdict is still to come");
     kill(&mut agent);
     let report = nodes.collect("batch", 1).remove(0);
     assert!(report["outcome"] == "incomplete" && report["reason"].to_string().contains("was lost"), "{report}");

@@ -231,7 +231,7 @@ impl Batch {
             episodes: self.record.slots,
             repeat: self.record.repeat,
             queued: self.queued(),
-            running: self.queue.as_ref().map_or(0, Queue::running),
+            running: self.queue.as_ref().map_or(0, |queue| queue.running(self.record.state)),
             passed: count(Outcome::Pass),
             failed: count(Outcome::Fail),
             timed_out: count(Outcome::Timeout),

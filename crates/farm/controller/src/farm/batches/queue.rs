@@ -9,7 +9,7 @@ use crate::{
     source::{Job, Slot, Source},
     store::Write,
 };
-use lockstep_api::{Cause, ClusterId, link::Prefix};
+use lockstep_api::{BatchState, Cause, ClusterId, link::Prefix};
 use lockstep_episode::Episode;
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap, HashSet},
@@ -187,8 +187,10 @@ impl Queue {
         self.source.left().unwrap_or(0) + self.waiting().map(|open| open.pending.len() as u64).sum::<u64>()
     }
 
-    pub fn running(&self) -> u64 {
-        self.open.values().map(|open| (open.unfinished - open.pending.len()) as u64).sum()
+    /// A trunk that is being stopped counts too, since one of its branches gets its verdict.
+    pub fn running(&self, state: BatchState) -> u64 {
+        let stopping = |open: &Open| if state == BatchState::Cancelled { open.replicas.len() } else { 0 };
+        self.open.values().map(|open| (open.unfinished - open.pending.len() + stopping(open)) as u64).sum()
     }
 
     /// The jobs that have something pending which their source still wants.
