@@ -8,4 +8,3 @@
 - **Test:** `a_raised_count_of_mappings_is_honoured` and `so_it_is_for_code_and_for_views_that_are_written` in `system_settings.c`.
 - **Cost:** Such a process takes more faults, and each fold copies its mappings' private pages, which relatives then no longer share. 70,000 mappings, half of them code, took 1.3 s. The limit is now about four million.
 - **A wrong step:** A cap on the closed pages of generated code opened them all at once, which unfolded 35,000 mappings and failed the cluster. It now opens one region at a fault.
-- **Not tested:** The digest of a place leaves out shared pages that are folded just then, so a replay of a loop whose only progress is in those could take the wrong visit.

@@ -63,3 +63,11 @@ fn a_loop_that_reads_its_own_code_replays() {
     scratch.run(&program_episode("1m", &[]), &[]).ok();
     scratch.check_replay("episode", &[]);
 }
+
+#[test]
+fn a_loop_among_folded_mappings_replays() {
+    let scratch = Scratch::new();
+    scratch.compile("programs/folded_counter.c", &[]);
+    scratch.run(&program_episode("1m", &[]), &[]).ok();
+    scratch.check_replay("episode", &[]);
+}

@@ -47,6 +47,15 @@ impl AddressSpace {
         self.folds.get().is_some_and(|folds| folds.pieces >= MOST_HOST_PIECES)
     }
 
+    /// Runs `work` with a range in no fold, so that what it does there on the host lasts.
+    pub fn sparing<T>(&self, range: &Range<usize>, work: impl FnOnce() -> T) -> T {
+        self.spared.borrow_mut().push(range.clone());
+        self.unfold(range);
+        let outcome = work();
+        self.spared.borrow_mut().pop();
+        outcome
+    }
+
     /// Call it before each change of a mapping, while the record agrees with the host.
     #[inline]
     pub(super) fn make_room_on_host(&self) {
@@ -62,9 +71,11 @@ impl AddressSpace {
     #[cold]
     fn fold_all(&self) {
         self.unguard(&(0..usize::MAX));
-        let regions = self.regions();
+        let (regions, spared) = (self.regions(), self.spared.borrow().clone());
         let folds_of = |may_fold: &dyn Fn(&Region) -> bool| -> Vec<_> {
-            let runs = regions.chunk_by(|one, other| may_fold(one) && may_fold(other));
+            let is_spared = |span: Range<usize>| spared.iter().any(|it| it.start < span.end && span.start < it.end);
+            let runs =
+                regions.chunk_by(|one, other| may_fold(one) && may_fold(other) && !is_spared(one.start..other.end));
             runs.flat_map(|run| run.chunks(REGIONS_IN_A_FOLD)).collect()
         };
         let mut folds = folds_of(&|region| self.is_cheap_to_fold(region));
@@ -72,6 +83,7 @@ impl AddressSpace {
             let mut lengths: Vec<_> = regions.iter().map(Region::bytes).collect();
             let longest_bytes = *lengths.select_nth_unstable(regions.len() - SPARED_REGIONS).1;
             folds = folds_of(&|region| self.is_cheap_to_fold(region) || region.bytes() <= longest_bytes);
+            self.note_written_before_fold();
         }
         for neighbours in &folds {
             if let [first, .., last] = neighbours {
@@ -147,6 +159,7 @@ impl AddressSpace {
     pub(super) fn note_unfolded(&self, range: &Range<usize>) {
         if !range.is_empty() {
             self.folded_views.borrow_mut().remove(range.clone());
+            self.writes.forget_folded(range);
         }
     }
 }

@@ -112,6 +112,8 @@ pub struct AddressSpace {
     pub(super) folds: Cell<Option<Folds>>,
     /// The regions in folds, other than private anonymous ones.
     pub(super) folded_views: RefCell<RangeSet<usize>>,
+    /// The ranges that may not be folded just now.
+    pub(super) spared: RefCell<Vec<Range<usize>>>,
     pub(super) wires: RefCell<Wires>,
     pub(super) generated: Generated,
     pub(super) traps: super::patch::TrapCounts,
@@ -196,6 +198,7 @@ impl AddressSpace {
             stored: RefCell::default(),
             folds: Cell::new(None),
             folded_views: RefCell::default(),
+            spared: RefCell::default(),
             wires: RefCell::default(),
             generated,
             traps: Default::default(),
@@ -278,7 +281,7 @@ impl AddressSpace {
             Addr::new(start).write_slice(&old)?;
             Ok::<_, Errno>((outcome, map::protect(start, bytes, PROT_NONE)?).0)
         };
-        lent().expect("the range is the program's")
+        self.sparing(range, lent).expect("the range is the program's")
     }
 
     pub fn region_at(&self, address: usize) -> Option<Region> {

@@ -45,6 +45,8 @@ type RunCopy = (usize, Vec<u8>);
 #[derive(Clone, Default)]
 pub(super) struct Writes {
     guarded: RefCell<RangeSet<usize>>,
+    /// The shared pages that may have been written before they were folded. The host no longer lists them.
+    folded: RefCell<RangeSet<usize>>,
     faults: Cell<u64>,
     faults_ns: Cell<u64>,
     /// By the host's clock.
@@ -63,6 +65,10 @@ pub(super) struct Writes {
 }
 
 impl Writes {
+    pub fn forget_folded(&self, range: &Range<usize>) {
+        self.folded.borrow_mut().remove(range.clone());
+    }
+
     /// What is to lose its guards at a store to `page`.
     fn chunk_at(&self, page: usize, now_ns: u64) -> Range<usize> {
         let block = |bytes: usize| page & !(bytes - 1)..(page | (bytes - 1)) + 1;
@@ -113,7 +119,18 @@ impl AddressSpace {
     }
 
     /// The runs of pages that may have been written since [`guard`](Self::guard), or since the space began.
-    pub fn written(&self) -> Vec<Range<usize>> {
+    pub fn written(&self) -> RangeSet<usize> {
+        self.resident().into_iter().chain(self.writes.folded.borrow().iter().cloned()).collect()
+    }
+
+    /// Call it before shared pages that can be written are folded.
+    pub(super) fn note_written_before_fold(&self) {
+        let parts = self.resident().into_iter().flat_map(|run| self.within(&run));
+        self.writes.folded.borrow_mut().extend(parts.filter(|part| part.shared).map(|part| part.start..part.end));
+    }
+
+    /// The runs of unguarded pages that the host has.
+    fn resident(&self) -> Vec<Range<usize>> {
         let (mut runs, mut resident) = (Vec::<Range<usize>>::new(), vec![0; 4 * PAGE]);
         for (range, _) in self.unguarded() {
             for start in range.clone().step_by(resident.len() * PAGE) {

@@ -1,7 +1,6 @@
 //! What a name costs in real time, which is some for each page that it covers.
 
 use crate::{mm::AddressSpace, prelude::*};
-use rangemap::RangeSet;
 
 /// About what a name costs: once, and for each page that it covers.
 const NAME_NS: u64 = 400_000;
@@ -19,7 +18,7 @@ pub fn cost_ns() -> u64 {
 /// If a digest would cost much, makes ready for a [`FirstStore`](super::FirstStore). Says how long to wait for one.
 pub fn lie_in_wait() -> u64 {
     let space = AddressSpace::current();
-    let written: RangeSet<_> = space.written().into_iter().collect();
+    let written = space.written();
     let pages_ns = PAGE_NS * written.iter().map(|run| (run.len() / PAGE) as u64).sum::<u64>();
     if pages_ns < NAME_NS {
         return 0;

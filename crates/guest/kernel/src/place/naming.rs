@@ -48,7 +48,7 @@ pub fn watched_ns(used_ns: u64) -> u64 {
 
 fn name_after(program: Program, watch: fn(Program, &AddressSpace) -> Result<(), Trap>) -> Result<Option<Place>, Trap> {
     let space = AddressSpace::current();
-    let mut written: RangeSet<_> = space.written().into_iter().collect();
+    let mut written = space.written();
     space.guard();
     let (old_registers, old_lanes) = (general(&program.registers()), program.lanes());
     let (site, copies) = space.copying_on_write(|| watch(program, &space).and_then(|()| step_to_site(program, &space)));

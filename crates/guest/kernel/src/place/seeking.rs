@@ -36,9 +36,11 @@ pub fn seek(
     let page = page_floor(place.site.address);
     space.unguard(&(page..page + PAGE));
     let goal = Goal { program, place, space: &space, protection: region.protection };
-    let by = |has_shadow| match has_shadow {
-        true => goal.seek_in_shadow(goes_on.clone()),
-        false => goal.seek_at(&place.site, None, patience_ns, goes_on.clone()),
+    let by = |has_shadow| {
+        space.sparing(&(page..page + PAGE), || match has_shadow {
+            true => goal.seek_in_shadow(goes_on.clone()),
+            false => goal.seek_at(&place.site, None, patience_ns, goes_on.clone()),
+        })
     };
     let is_at_site = if patience_ns.is_some() || region.is_writable() || region.is_generated_code() {
         by(false)?
