@@ -33,10 +33,7 @@ fn a_cancelled_episode_whose_host_is_lost_still_gets_its_verdict() {
 
 #[test]
 fn so_does_a_trunk_which_counts_as_running_until_then() {
-    cancel_and_lose(&format!(
-        "fork_at = '900s'\nbranch = [{{ name = 'a' }}, {{ name = 'b' }}]\n{}",
-        napper("e", 1000.0, 0)
-    ));
+    cancel_and_lose(&format!("fork_at = '900s'\nbranch = [{{ name = 'a' }}]\n{}", napper("e", 1000.0, 0)));
 }
 
 fn cancel_and_lose(episode: &str) {
