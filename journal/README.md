@@ -119,4 +119,5 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [The same episodes on Linux and in Lockstep](comparison-with-linux.md)
 - [Figures for 596ea74](second-release-figures.md)
 - [What the fixes after 82a61bc cost](cost-of-the-fixes.md)
+- [Measured against Linux: TCP and the Linux Test Project](measured-against-linux.md)
 - [Figures for a7cb0ad, against 596ea74](third-release-figures.md)
