@@ -171,6 +171,25 @@ fn an_upgrade_with_no_room_for_a_log_shows_results_and_leaves_the_store_as_it_wa
     assert!(nodes.shell(&format!("etcdctl --endpoints {url} get /lockstep/head")).contains("\"format\":3"));
 }
 
+#[test]
+fn a_folder_with_no_hard_links_holds_a_log() {
+    let nodes = Nodes::new(1);
+    nodes.write("no.c", "#include <errno.h>\nint linkat() { errno = EPERM; return -1; }");
+    nodes.shell("cc -shared -fPIC no.c -o no.so");
+    let (url, listen) = (nodes.etcd_url(0), nodes.controller_address(0));
+    let start = || {
+        let mut command = nodes.command(&["controller", "--listen", &listen, "--etcd", &url, "--objects", "objects"]);
+        command.env("LD_PRELOAD", nodes.path("no.so"));
+        (spawn(command), nodes.lone_etcd(), nodes.leader(&[0]))
+    };
+    let first = start();
+    nodes.submit("kept", &napper("e", 0.0, 0), &[]);
+    drop(first);
+    nodes.shell("rm -r default.etcd");
+    let _second = start();
+    assert_eq!(nodes.batch("kept")["queued"], 1);
+}
+
 /// The steps are the manual's.
 #[test]
 fn a_backup_brings_a_farm_back_on_an_empty_machine() {

@@ -27,11 +27,15 @@ pub fn errno(error: &(dyn Cause + 'static)) -> Option<Errno> {
     causes(error).find_map(|cause| Errno::from_io_error(cause.downcast_ref()?))
 }
 
+/// S3's last answer behind an error.
+pub fn status(error: &object_store::Error) -> Option<StatusCode> {
+    causes(error).find_map(|cause| cause.downcast_ref::<RetryError>()?.status())
+}
+
 /// S3 says 500 of an object whose pieces it has lost. When it is only busy, it says 503 or 429.
 pub fn is_refusal(error: &object_store::Error) -> bool {
-    let status = causes(error).find_map(|cause| cause.downcast_ref::<RetryError>()?.status());
     matches!(error, object_store::Error::PermissionDenied { .. })
-        || status == Some(StatusCode::INTERNAL_SERVER_ERROR)
+        || status(error) == Some(StatusCode::INTERNAL_SERVER_ERROR)
         || errno(error).is_some_and(|it| REFUSALS.contains(&it))
 }
 

@@ -1,9 +1,12 @@
 //! What only a folder of objects needs: that it is the one that was meant, and that its log has room.
 
+use bytes::Bytes;
 use lockstep_api::{ErrorKind, Result};
 use parking_lot::Mutex;
 use std::{
-    fs, io,
+    fs,
+    io::{self, Write},
+    os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
     sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
 };
@@ -90,6 +93,28 @@ impl Folder {
             self.path.display(),
             mark.display()
         )))
+    }
+
+    /// Makes a whole file in a folder that exists, unless its name is taken. The library can do that only with a hard link.
+    pub async fn create_by_rename(&self, name: &str, bytes: Bytes) -> io::Result<bool> {
+        let (path, flush) = (self.path.join(name), self.flush);
+        let create = move || {
+            let folder = path.parent().expect("it is under the objects' folder");
+            let sync = |file: &fs::File| if flush { file.sync_all() } else { Ok(()) };
+            // The library lists no name that ends so.
+            let mut draft = tempfile::Builder::new()
+                .suffix("#0")
+                .permissions(fs::Permissions::from_mode(0o666))
+                .tempfile_in(folder)?;
+            draft.write_all(&bytes)?;
+            sync(draft.as_file())?;
+            match draft.into_temp_path().persist_noclobber(&path) {
+                Ok(()) => sync(&fs::File::open(folder)?).map(|()| true),
+                Err(failed) if failed.error.kind() == io::ErrorKind::AlreadyExists => Ok(false),
+                Err(failed) => Err(failed.error),
+            }
+        };
+        tokio::task::spawn_blocking(create).await?
     }
 
     /// Has room set aside from now on. Deleting results takes a commit, so a log with none could never be given any.

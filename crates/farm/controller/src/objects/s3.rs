@@ -106,6 +106,13 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_claim_that_only_clashed_is_not_taken_for_somebody_elses() {
+        let server = axum::Router::new()
+            .fallback(axum::routing::put(async || StatusCode::CONFLICT).get(async || StatusCode::NOT_FOUND));
+        assert_eq!(serve(server).await.log("farm", 1).claim(1).await.unwrap_err().kind, ErrorKind::Unavailable);
+    }
+
+    #[tokio::test]
     async fn a_server_that_cannot_hold_a_log_is_found_out() {
         let objects = serve(axum::Router::new().fallback(async || [("etag", "1")])).await;
         assert_eq!(objects.probe_log().await.unwrap_err().kind, ErrorKind::BadInput);
