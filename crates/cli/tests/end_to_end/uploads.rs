@@ -1,6 +1,6 @@
 //! Large files are packed, sent and stored once, and a guest never gets a stale one.
 
-use crate::support::{Farm, Scratch, files_in, members::verdict_member, nodes::Nodes};
+use crate::support::{BINARY, Farm, Scratch, files_in, members::verdict_member, nodes::Nodes};
 use rustix::process::Signal;
 use std::{
     collections::BTreeSet,
@@ -95,4 +95,19 @@ fn agents_get_a_file_from_each_other_and_a_stalled_one_costs_only_time() {
     // Now only a peer has the right bytes.
     nodes.shell("for file in $(find data/objects/v1/files -size +9M); do yes | dd of=$file bs=1M count=30 conv=notrunc iflag=fullblock 2>&1; done");
     run_on("c");
+}
+
+#[test]
+fn a_file_that_is_changed_through_a_mapping_is_read_again() {
+    let writer = "import mmap, subprocess, sys, time
+file = open('data', 'r+b'); pages = mmap.mmap(file.fileno(), 0); pages[0] = 0
+time.sleep(2.1)  # Until then, a file is read every time.
+for word in 'one', 'two':
+    pages[:3] = word.encode()
+    subprocess.run([sys.argv[1], 'run', 'e.toml', '--out', word], check=True)";
+    let scratch = Scratch::new();
+    let episode = verdict_member("m", &["head", "-c3", "/data"]) + "files = { '/data' = 'data' }";
+    scratch.write("e.toml", episode).write("data", large("old")).write("writer.py", writer);
+    scratch.shell(&format!("env -u LOCKSTEP_SERVER XDG_CACHE_HOME=$PWD/.cache python3 writer.py {BINARY:?}"));
+    assert_eq!(["one", "two"].map(|out| scratch.read(&format!("{out}/e/m.stdout"))), ["one", "two"]);
 }

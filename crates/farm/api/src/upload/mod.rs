@@ -1,5 +1,6 @@
 //! The form in which files, folders and images travel: a tar archive with one top entry, named by its BLAKE3 digest.
 
+mod mapped;
 mod pieces;
 mod shelf;
 
@@ -74,7 +75,8 @@ pub fn body_of(archive: File) -> ByteStream {
     ReaderStream::with_capacity(tokio::fs::File::from_std(archive), BUFFER_BYTES).boxed()
 }
 
-/// Writes a file or folder as a tar archive whose names start with `root`. A file that grows meanwhile is cut short.
+/// Writes a file or folder as a tar archive whose names start with `root`. A file that grows meanwhile is cut short,
+/// and one that shrinks is an error.
 pub fn write_tree(source: &Path, root: &Path, keep: impl Fn(&Path) -> bool, into: impl Write) -> io::Result<()> {
     let name_of =
         |path: &Path| -> PathBuf { root.join(path.strip_prefix(source).unwrap_or(path)).components().collect() };
@@ -103,7 +105,11 @@ pub fn write_tree(source: &Path, root: &Path, keep: impl Fn(&Path) -> bool, into
                 Err(_) => archive.append_link(&mut header, name, target)?,
             }
         } else if metadata.is_file() {
-            archive.append_data(&mut header, name, File::open(entry.path())?.take(metadata.len()))?;
+            let mut contents = File::open(entry.path())?.take(metadata.len());
+            archive.append_data(&mut header, name, &mut contents)?;
+            if contents.limit() > 0 {
+                return Err(io::Error::other(format!("{} shrank while it was read", entry.path().display())));
+            }
         } else if metadata.is_dir() && name != Path::new("") || metadata.file_type().is_fifo() {
             archive.append_data(&mut header, name, io::empty())?;
         }
@@ -167,6 +173,23 @@ mod tests {
     use super::*;
     use std::fs;
     use tar::EntryType::{Directory, Regular, Symlink};
+
+    #[test]
+    fn a_file_that_shrinks_while_it_is_packed_is_an_error() {
+        struct Shrinker(File);
+        impl Write for Shrinker {
+            fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+                self.0.set_len(900).map(|()| bytes.len())
+            }
+            fn flush(&mut self) -> io::Result<()> {
+                Ok(())
+            }
+        }
+        let (file, path) = tempfile::NamedTempFile::new().unwrap().into_parts();
+        file.set_len(1000).unwrap();
+        let error = write_tree(&path, Path::new(ROOT), |_| true, Shrinker(file)).unwrap_err();
+        assert!(error.to_string().contains("shrank"), "{error}");
+    }
 
     #[test]
     fn no_name_changes_a_mode_outside_the_folder() {
