@@ -13,3 +13,5 @@
 - **Tried, and undone:** Copying for as long as the disk has room [lost later results](copies-of-uploads-crowd-out-later-results.md).
 - **Argued, and not built:** Leaving the upload out of the further folders would lose their replays for certain, where sharing loses them only after a forced
   edit. Turning copies back into links as the disk fills would change finished folders, and cannot keep ahead of a farm's writes.
+  A second shared copy, from which a replay could mend the first, takes as much room again. On the 1,000 MiB disk that showed the loss of later results, that is 130 MiB more than there is.
+  Any way to outlive an edit of the only copy needs another copy, so without reflinks this is a choice between two losses, and the one that needs a forced edit is the rarer.

@@ -42,7 +42,7 @@ fn check(keys: &str, seed: u64) {
         let [run, copy] = [&id, copies.last().unwrap()].map(|id| {
             farm.lockstep(&["resume", id]).ok();
             let report = farm.lockstep(&["wait", id, "--json"]).json();
-            assert_eq!(farm.replay_through_the_api(id)["digest"], report["digest"]);
+            assert_eq!(farm.replay_through_the_api(id).json()["digest"], report["digest"]);
             report
         });
         assert!(run["digest"] == *digest && copy["digest"] != *digest, "on {spread}: {run:#}");

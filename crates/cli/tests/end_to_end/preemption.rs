@@ -107,7 +107,7 @@ fn a_loop_that_nothing_waits_for_is_paused_dumped_and_followed() {
     let episode = spinner + &verdict_member("judge", &["sleep", "0.3"]);
     let id = farm.start(&episode, &["--until", "100ms"]);
     farm.lockstep(&["core", &id, "spinner", "2"]).ok();
-    let run = farm.replay_through_the_api(&id);
+    let run = farm.replay_through_the_api(&id).json();
     assert_eq!((&run["outcome"], run["not_replayable"].as_str()), (&"pass".into(), None), "{run:#}");
 
     farm.run(&episode, &[]).ok();
@@ -119,7 +119,7 @@ fn a_loop_that_nothing_waits_for_is_paused_dumped_and_followed() {
         farm.lockstep(&["wait", id, "--json"]).json()
     });
     assert_eq!((&replayed["digest"], &copied["outcome"]), (&farm.report("episode")["digest"], &"pass".into()));
-    assert_eq!(farm.replay_through_the_api(copy)["digest"], copied["digest"]);
+    assert_eq!(farm.replay_through_the_api(copy).json()["digest"], copied["digest"]);
 }
 
 #[test]

@@ -39,13 +39,13 @@ impl Scratch {
 impl Farm {
     /// Follows the recording of a cluster that is paused or has ended, and gives the report of that.
     #[track_caller]
-    pub fn replay_through_the_api(&self, id: &str) -> Value {
+    pub fn replay_through_the_api(&self, id: &str) -> Finished {
         let post = r#". farm/env; post() { curl -sSf -H "Authorization: Bearer $LOCKSTEP_TOKEN" --json @- "$LOCKSTEP_SERVER/v1/$1"; }"#;
         let start = format!(
             r#"{post}; printf %s "{{\"episode\": $(post clusters/{id}/recording < /dev/null)}}" > start; post clusters < start"#
         );
         let started: Value = serde_json::from_str(&self.shell(&start)).unwrap();
-        self.lockstep(&["wait", started["id"].as_str().unwrap(), "--json"]).json()
+        self.lockstep(&["wait", started["id"].as_str().unwrap(), "--json"])
     }
 }
 
@@ -224,21 +224,32 @@ fn callers_faults_and_forks_replay_through_the_api() {
     farm.lockstep(&["resume", copy]).ok();
     let run = farm.lockstep(&["wait", copy, "--json"]).json();
 
-    assert_eq!(farm.replay_through_the_api(copy)["digest"], run["digest"]);
+    assert_eq!(farm.replay_through_the_api(copy).json()["digest"], run["digest"]);
 }
 
 #[test]
-fn a_callers_kill_just_after_the_last_exit_leaves_a_pass_that_replays() {
-    let (farm, episode) =
-        (Farm::up(1), format!("seed = 1\ncomputing = 'free'\n{}{}", judge(2), member("m", &["sleep", "1h"])));
+fn a_callers_fault_just_after_the_last_exit_leaves_a_pass_and_each_run_replays() {
+    let (farm, episode) = (
+        Farm::up(2),
+        format!("seed = 1\nspread = 2\ncomputing = 'free'\n{}{}", judge(2), member("m", &["sleep", "1h"])),
+    );
     let calm = farm.lockstep(&["wait", &farm.start(&episode, &[]), "--json"]).json();
     let gap_ns = (calm["cluster_seconds"].as_f64().unwrap() * 1e9).round() as u64 - 100_000;
-    let id = farm.start(&episode, &["--until", &format!("{gap_ns}ns")]);
-    farm.lockstep(&["fault", &id, "kill", "judge"]).ok();
-    farm.lockstep(&["resume", &id, "--until", "3s"]);
-    let run = farm.lockstep(&["wait", &id, "--json"]).json();
-    assert_eq!(run["outcome"], "pass", "{run}");
-    assert_eq!(farm.replay_through_the_api(&id)["digest"], run["digest"]);
+    for (at_ns, fault, outcome) in [
+        (gap_ns, "kill judge", "pass"),
+        (gap_ns, "signal m sleep STOP", "pass"),
+        (gap_ns, "signal m absent STOP", "pass"),
+        (gap_ns / 2, "signal m absent STOP", "incomplete"),
+    ] {
+        let id = farm.start(&episode, &["--until", &format!("{at_ns}ns")]);
+        let asked = farm.lockstep(&Vec::from_iter(["fault", &id].into_iter().chain(fault.split(' '))));
+        asked.exits(if fault.contains("absent") { 3 } else { 0 });
+        farm.lockstep(&["resume", &id, "--until", "3s"]);
+        let [run, replay] = [farm.lockstep(&["wait", &id, "--json"]), farm.replay_through_the_api(&id)]
+            .map(|it| serde_json::from_str::<Value>(&it.exits(i32::from(outcome != "pass")).stdout).unwrap());
+        assert_eq!([&run["outcome"], &replay["outcome"]], [outcome; 2], "{fault}: {run} {replay}");
+        assert_eq!((&replay["digest"], &replay["differed"]), (&run["digest"], &false.into()));
+    }
 }
 
 /// Runs `lockstep` as on a host whose `/usr/src` is the folder `src`, and whose files in `/etc` are those in `etc`.

@@ -13,6 +13,9 @@ pub struct Fault {
     /// The episode can pass though it ended before this fault. The undoing of a drawn fault is optional.
     #[serde(default)]
     pub optional: bool,
+    /// A caller asked for it in the run that this replays, so the verdict did not wait for it.
+    #[serde(default)]
+    pub by_caller: bool,
 }
 
 /// What a fault does. Members are given by index.
@@ -107,12 +110,17 @@ pub enum Action {
 impl Fault {
     /// A fault that must happen for the episode to pass.
     pub fn new(at_ns: u64, action: Action) -> Self {
-        Self { at_ns, action, optional: false }
+        Self { at_ns, action, optional: false, by_caller: false }
     }
 
     /// One that a sweep or a search drew. Neither can know whether a process of some name runs on a member by then.
     pub fn drawn(at_ns: u64, action: Action) -> Self {
-        Self { at_ns, optional: matches!(action, Action::Signal { .. }), action }
+        Self { optional: matches!(action, Action::Signal { .. }), ..Self::new(at_ns, action) }
+    }
+
+    /// Whether a verdict that comes before it is no pass.
+    pub fn is_awaited(&self) -> bool {
+        !self.optional && !self.by_caller
     }
 }
 

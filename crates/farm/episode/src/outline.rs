@@ -39,7 +39,7 @@ mod tests {
         let mut episode = Episode::new("e", ["a", "b", "c"].map(|name| Member::new(name, ["run"])).into());
         let faults = |faults: &[(u64, &str)]| -> Vec<_> {
             let action = |line| episode.parse_fault(line).unwrap().remove(0);
-            faults.iter().map(|&(at_ns, line)| Fault { at_ns, action: action(line), optional: false }).collect()
+            faults.iter().map(|&(at_ns, line)| Fault::new(at_ns, action(line))).collect()
         };
         let branch = |name: &str, faults| Branch { name: name.into(), faults, trunk: 0 };
         let outlined = [branch("x", faults(&[(2, "relaunch = 'b'"), (5, "restart = 'a'")])), branch("y", Vec::new())];

@@ -73,7 +73,7 @@ mod tests {
     }
 
     fn freeze(at_ns: u64, member: u16) -> Fault {
-        Fault { at_ns, action: Action::Freeze { member }, optional: false }
+        Fault::new(at_ns, Action::Freeze { member })
     }
 
     #[test]

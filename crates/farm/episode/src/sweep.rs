@@ -268,6 +268,7 @@ impl Sweep {
             at_ns: at_ns + time_within(random, self.lasting_ns),
             action,
             optional: true,
+            by_caller: false,
         });
         Span { start: Fault::drawn(at_ns, action), end }
     }

@@ -52,8 +52,8 @@ fn action() -> impl Strategy<Value = Action> {
 }
 
 fn faults() -> impl Strategy<Value = Vec<Fault>> {
-    let fault =
-        (0..LIMIT_NS, action(), any::<bool>()).prop_map(|(at_ns, action, optional)| Fault { at_ns, action, optional });
+    let fault = (0..LIMIT_NS, action(), any::<bool>())
+        .prop_map(|(at_ns, action, optional)| Fault { optional, ..Fault::new(at_ns, action) });
     vec(fault, 0..4).prop_map(|mut faults| {
         faults.sort_by_key(|fault| fault.at_ns);
         faults

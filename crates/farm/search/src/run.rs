@@ -194,7 +194,7 @@ pub fn is_lost(record: &Record) -> bool {
 /// A run whose checks passed before a fault or a fork that was only drawn for it has a verdict, though it is incomplete.
 pub fn lack_of_verdict(base: &Episode, record: &Record) -> Option<NoVerdictKind> {
     let end_ns = checked_until_ns(base, record);
-    let is_missed = |fault: &Fault| !fault.optional && fault.at_ns > end_ns;
+    let is_missed = |fault: &Fault| fault.is_awaited() && fault.at_ns > end_ns;
     match record.cause() {
         _ if is_lost(record) => Some(NoVerdictKind::Lost),
         Some(Cause::RealLimit | Cause::Cancelled) => Some(NoVerdictKind::CutOff),

@@ -51,7 +51,7 @@ impl Names {
             let at_ns = table.at.ok_or_else(untimed).within(table)?.0;
             for action in self.actions(table)? {
                 episode.check_fault_count(faults.len() + 1).within(table)?;
-                let fault = Fault { at_ns, action, optional: table.optional };
+                let fault = Fault { optional: table.optional, ..Fault::new(at_ns, action) };
                 episode.check_fault(&fault, from_ns).within(table)?;
                 faults.push(fault);
             }

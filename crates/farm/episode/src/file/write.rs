@@ -80,7 +80,7 @@ impl Keys {
             self.begin(table);
             self.set("at", format_duration(fault.at_ns));
             self.action(&fault.action, members);
-            self.set_if(fault.optional, "optional", true);
+            self.set_if(!fault.is_awaited(), "optional", true);
         }
     }
 

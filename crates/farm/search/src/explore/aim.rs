@@ -190,9 +190,10 @@ impl Aim<'_> {
         let end = match (action.undoing(base.latency_ns), sweep.lasting_ns) {
             (None, _) => None,
             (Some(_), [least_ns, _]) if least_ns > left_ns => return None,
-            (Some(action), [least_ns, most_ns]) => {
-                Some(Fault { at_ns: at_ns + skewed(random, [least_ns, most_ns.min(left_ns)]), action, optional: true })
-            }
+            (Some(action), [least_ns, most_ns]) => Some(Fault {
+                optional: true,
+                ..Fault::new(at_ns + skewed(random, [least_ns, most_ns.min(left_ns)]), action)
+            }),
         };
         spans.push(Span { start: Fault::drawn(at_ns, action), end });
         // A step may show nothing until the one after it has been taken too.

@@ -173,7 +173,7 @@ impl Target {
         let at_ns = cued.map_or(usual_ns.max(from_ns), |(.., at_ns)| at_ns).min(self.limit_ns - 1);
         let moved = |fault: &Fault| {
             let at_ns = (at_ns + (fault.at_ns - old_ns)).min(self.limit_ns - 1);
-            aimed.with_cast(Fault { at_ns, action: fault.action.clone(), optional: true })
+            aimed.with_cast(Fault { optional: true, ..Fault::new(at_ns, fault.action.clone()) })
         };
         aimed.spans.push(Span { start: moved(&step.span.start), end: step.span.end.as_ref().map(moved) });
         let (nth, is_on_cue) = (aimed.spans.len() - 1, matches!(cued, Some((0, ..))));

@@ -211,7 +211,7 @@ mod tests {
 
     /// A trunk whose branches fork late, at these times.
     fn queue(times_ns: &[u64]) -> Queue {
-        let fault = |at_ns| Fault { at_ns, action: Action::Heal, optional: false };
+        let fault = |at_ns| Fault::new(at_ns, Action::Heal);
         let branch = |at_ns: &u64| Branch { name: String::new(), faults: vec![fault(*at_ns)], trunk: 0 };
         let branches = times_ns.iter().map(branch).collect();
         let episode = Episode { branches, ..Episode::new("e", vec![Member::new("m", ["true"])]) };

@@ -27,7 +27,7 @@ impl Stores {
     async fn search_and_find(&self, ends: bool) -> (Vec<Write>, ClusterId) {
         let begin = async |leader: &Arc<Leader>| {
             // So that there is something to shrink.
-            let faults = vec![Fault { at_ns: 5_000_000_000, action: Action::Heal, optional: false }];
+            let faults = vec![Fault::new(5_000_000_000, Action::Heal)];
             add_job_of(leader, Episode { faults, ..episode() }, SEARCH).await;
             Searches::of(leader).save(BATCH).await.unwrap();
         };

@@ -51,7 +51,7 @@ impl Lineage {
 
     /// It may come in the gap after the verdict, which it does not spoil. But a signal must find a process, in a replay too.
     pub fn note_callers_fault(&mut self, action: &Action, at_ns: u64) {
-        self.note_fault(Fault { at_ns, action: action.clone(), optional: !matches!(action, Action::Signal { .. }) });
+        self.note_fault(Fault { by_caller: true, ..Fault::new(at_ns, action.clone()) });
     }
 
     fn faults_at(&self, at_ns: u64) -> u32 {

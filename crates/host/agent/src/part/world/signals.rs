@@ -19,7 +19,7 @@ impl World {
     }
 
     /// Comes once the member's kernel, if it is on, has obeyed. Says what is wrong if the fault found no process.
-    pub fn judge_signal(&mut self, slot: usize, Fault { at_ns, action, optional }: &Fault) -> Option<String> {
+    pub fn judge_signal(&mut self, slot: usize, Fault { at_ns, action, optional, .. }: &Fault) -> Option<String> {
         let (member, Action::Signal { signal, .. }) = (&mut self.members[slot], action) else { return None };
         if std::mem::take(&mut member.signals.found_process) {
             return None;

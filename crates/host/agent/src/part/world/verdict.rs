@@ -248,7 +248,7 @@ impl World {
         if is_trunk || self.lineage.next_fork_ns().is_some() || self.lineage.has_branched_after(done_ns) {
             return early("the fork, so none of the branch's faults happened");
         }
-        let missed = self.lineage.faults_after(done_ns).iter().chain(&self.faults).find(|fault| !fault.optional);
+        let missed = self.lineage.faults_after(done_ns).iter().chain(&self.faults).find(|fault| fault.is_awaited());
         missed.map_or(Ending::PASS, |Fault { action, at_ns, .. }| {
             early(&format!("the fault `{}` at {}", action.to_line(&self.plan.names), format_duration(*at_ns)))
         })
