@@ -89,3 +89,13 @@ assert [os.wait()[1] for _ in range(4)] == [0] * 4";
     let member = verdict_member("m", &["python3", "-c", saver]);
     scratch.run(&format!("{member}memory = '96MiB'\nfiles = {{ '/table' = 'table' }}\n"), &[]).exits(0);
 }
+
+#[test]
+fn the_pieces_of_mapped_files_fit_the_host_beside_many_mappings() {
+    let scratch = Scratch::new();
+    scratch.compile("programs/pieces.c", &[]).shell("head -c 60M /dev/zero | tr '\\0' x > table");
+    for way in ["views", "save_last", "save_first", "store_first"] {
+        let member = verdict_member(way, &["/program", way]);
+        scratch.run(&format!("{member}files = {{ '/program' = 'program', '/table' = 'table' }}\n"), &[]).exits(0);
+    }
+}

@@ -1,4 +1,4 @@
-// Calls beside a file that is mapped in many pieces. Each is timed at its quickest, against the same call before.
+// Calls beside mappings that are used in many pieces. Each is timed at its quickest, against the same call before.
 #include "check.h"
 #include <sys/mman.h>
 
@@ -57,11 +57,35 @@ static void many_mappings_do_not_slow_a_change_of_size(void) {
     CHECK(quickest_ns(grow_and_shrink) < MOST_TIMES * before_ns + MS);
 }
 
+enum { CODE_BYTES = 1024 * PAGE };
+
+static char *code;
+
+static void rewrite_code(void) {
+    OK(mprotect(code, CODE_BYTES, PROT_READ | PROT_WRITE));
+    code[0] = '\xc3';
+    OK(mprotect(code, CODE_BYTES, PROT_READ | PROT_EXEC));
+}
+
+static void run_code(void) {
+    for (int at = 0; at < CODE_BYTES; at += 2 * PAGE) ((void (*)(void))(code + at))();
+}
+
+static void rewrite_and_run_code(void) { rewrite_code(), run_code(); }
+
+static void code_is_as_quick_after_a_change_of_protection(void) {
+    code = memset(OK(mmap(NULL, CODE_BYTES, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0)), 0xc3, CODE_BYTES);
+    long long apart_ns = quickest_ns(rewrite_code);
+    apart_ns += quickest_ns(run_code);
+    CHECK(quickest_ns(rewrite_and_run_code) < 5 * apart_ns / 2 + MS / 10);
+}
+
 int main(void) {
     file = OK(open("table", O_RDWR | O_CREAT, 0600));
     OK(unlink("table")), OK(ftruncate(file, PAGES * PAGE));
     table = OK(mmap(NULL, PAGES * PAGE, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0));
     RUN(scattered_stores_do_not_slow_a_fork);
     RUN(both_sides_can_still_store);
+    RUN(code_is_as_quick_after_a_change_of_protection);
     RUN(many_mappings_do_not_slow_a_change_of_size);
 }

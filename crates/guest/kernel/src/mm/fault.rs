@@ -111,16 +111,18 @@ pub fn admit_stores(range: Range<usize>) -> bool {
     let mut changed = space.region_at(page).is_none() && space.grow_down_to(page).is_ok();
     changed |= space.unfold(&range);
     changed |= space.unguard(&(page..page_ceil(range.end)));
-    while let Some(region) = space.region_at(page).filter(|region| page < range.end && region.is_writable()) {
-        page = match region {
-            Region { backing: Backing::File(_), shared: true, .. } => {
-                let Ok(end) = view::admit_store(&space, &region, page) else { break };
-                changed = true;
-                end
-            }
-            _ => region.end,
-        };
-    }
+    space.sparing(&range, || {
+        while let Some(region) = space.region_at(page).filter(|region| page < range.end && region.is_writable()) {
+            page = match region {
+                Region { backing: Backing::File(_), shared: true, .. } => {
+                    let Ok(end) = view::admit_store(&space, &region, page) else { break };
+                    changed = true;
+                    end
+                }
+                _ => region.end,
+            };
+        }
+    });
     changed
 }
 

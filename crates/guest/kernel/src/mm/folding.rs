@@ -9,7 +9,7 @@ use core::ops::Range;
 use linux_raw_sys::general::{PROT_EXEC, PROT_NONE, PROT_READ, PROT_WRITE};
 use lockstep_platform::map::{self, Pages};
 
-const FOLDED_FROM_REGIONS: usize = 60_000;
+const FOLDED_FROM_PIECES: usize = 60_000;
 /// A little under the host's default limit, which also counts the kernel's own mappings.
 const MOST_HOST_PIECES: usize = 64_000;
 /// Folding copies pages, so a longer region that may have some is left alone.
@@ -56,14 +56,28 @@ impl AddressSpace {
         outcome
     }
 
+    /// The most host mappings that it has beyond one for each region, but for those of guards.
+    pub(super) fn extra_pieces(&self) -> usize {
+        2 * (self.cuts.borrow().len() + self.openings.get() as usize + self.generated.cuts())
+    }
+
+    /// How many changes the host surely has room for.
+    pub(super) fn changes_left(&self) -> usize {
+        let unfolded = || MOST_HOST_PIECES.saturating_sub(self.regions.borrow().count() + self.extra_pieces()) / 2;
+        self.folds.get().map_or_else(unfolded, |folds| folds.changes_left)
+    }
+
+    /// Counts changes for which no room was made.
+    pub(super) fn note_changes(&self, count: usize) {
+        self.folds.set(self.folds.get().map(|it| Folds { changes_left: it.changes_left.saturating_sub(count), ..it }));
+    }
+
     /// Call it before each change of a mapping, while the record agrees with the host.
     #[inline]
     pub(super) fn make_room_on_host(&self) {
         match self.folds.get() {
-            None if self.regions.borrow().count() < FOLDED_FROM_REGIONS => {}
-            Some(folds) if folds.changes_left > 0 => {
-                self.folds.set(Some(Folds { changes_left: folds.changes_left - 1, ..folds }));
-            }
+            None if self.regions.borrow().count() + self.extra_pieces() < FOLDED_FROM_PIECES => {}
+            Some(folds) if folds.changes_left > 0 => self.note_changes(1),
             _ => sched::off_the_clock(|| self.fold_all()),
         }
     }
@@ -79,7 +93,7 @@ impl AddressSpace {
             runs.flat_map(|run| run.chunks(REGIONS_IN_A_FOLD)).collect()
         };
         let mut folds = folds_of(&|region| self.is_cheap_to_fold(region));
-        if folds.len() >= MOST_CHEAP_PIECES {
+        if folds.len() + self.extra_pieces() >= MOST_CHEAP_PIECES && regions.len() > SPARED_REGIONS {
             let mut lengths: Vec<_> = regions.iter().map(Region::bytes).collect();
             let longest_bytes = *lengths.select_nth_unstable(regions.len() - SPARED_REGIONS).1;
             folds = folds_of(&|region| self.is_cheap_to_fold(region) || region.bytes() <= longest_bytes);
@@ -90,7 +104,7 @@ impl AddressSpace {
                 self.fold(neighbours, first.start..last.end).expect("what was mapped can be mapped again");
             }
         }
-        let pieces = folds.len();
+        let pieces = folds.len() + self.extra_pieces();
         self.guard_watched();
         let changes_left = (MOST_HOST_PIECES.saturating_sub(pieces) / 2).max(LEAST_CHANGES_BETWEEN_FOLDS);
         self.folds.set(Some(Folds { pieces, changes_left }));
@@ -103,6 +117,7 @@ impl AddressSpace {
         let copies: Vec<_> = copies.into_iter().flatten().collect();
         let views = regions.iter().filter(|it| !matches!(it.backing, Backing::Zero));
         self.folded_views.borrow_mut().extend(views.map(|it| it.start..it.end));
+        self.cuts.borrow_mut().remove(span.clone());
         map::map(
             span.start,
             span.len(),
@@ -145,8 +160,7 @@ impl AddressSpace {
             self.folded_views.borrow().overlapping(it.start..it.end).map(|run| it.clipped(run)).collect()
         };
         for part in wholes.flat_map(runs_in) {
-            let folds = self.folds.get().map(|it| Folds { changes_left: it.changes_left.saturating_sub(1), ..it });
-            self.folds.set(folds);
+            self.note_changes(1);
             let unfolded = match &part.backing {
                 Backing::File(extent) if part.borrows => view::present_around_copies(self, extent, &part),
                 _ => self.map_on_host(&part),
@@ -156,8 +170,10 @@ impl AddressSpace {
         true
     }
 
+    /// A range is to be mapped anew on the host, or not at all.
     pub(super) fn note_unfolded(&self, range: &Range<usize>) {
         if !range.is_empty() {
+            self.cuts.borrow_mut().remove(range.clone());
             self.folded_views.borrow_mut().remove(range.clone());
             self.writes.forget_folded(range);
         }

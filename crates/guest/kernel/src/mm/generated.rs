@@ -14,6 +14,9 @@ use rangemap::RangeSet;
 
 /// A fault and its search take tens of microseconds, so a space closes pages again only this often.
 const MOST_CLOSINGS: u32 = 1000;
+/// Once so many faults have been at pages that had been open, a range that has run is never closed again. A JIT may
+/// change the protection of all its code for each function that it adds.
+const MOST_REOPENINGS: u32 = 2 * MOST_CLOSINGS;
 /// Closed pages cut the host's mappings into pieces. With more runs than this, a fault opens its whole region.
 const MOST_RUNS: usize = 2000;
 
@@ -26,6 +29,9 @@ pub(super) struct Generated {
     /// The pages that are to close again.
     opened: RefCell<Vec<usize>>,
     closings: Cell<u32>,
+    /// The pages that have ever been opened.
+    entered: RefCell<RangeSet<usize>>,
+    reopenings: Cell<u32>,
     has_told: Cell<bool>,
 }
 
@@ -38,15 +44,30 @@ impl Region {
 impl Generated {
     pub fn start_afresh(&self) {
         self.closings.set(0);
+        self.reopenings.set(0);
         self.has_told.set(false);
     }
 
     pub fn forget(&self, range: &Range<usize>) {
+        self.note_open(range);
+        self.entered.borrow_mut().remove(range.clone());
+    }
+
+    fn note_open(&self, range: &Range<usize>) {
         self.closed.borrow_mut().remove(range.clone());
     }
 
+    fn may_close(&self, range: &Range<usize>) -> bool {
+        self.reopenings.get() < MOST_REOPENINGS || !self.entered.borrow().overlaps(range)
+    }
+
+    /// The most runs of closed pages that can cut a region.
+    pub fn cuts(&self) -> usize {
+        self.closed.borrow().len().min(MOST_RUNS)
+    }
+
     pub fn note_moved(&self, from: &Range<usize>, to: usize) {
-        census::copy_within(&self.closed, from, to);
+        [&self.closed, &self.entered].into_iter().for_each(|set| census::copy_within(set, from, to));
     }
 }
 
@@ -70,11 +91,11 @@ impl AddressSpace {
     /// Closes all of a region that the host has just mapped or protected, if it is generated code.
     pub(super) fn close_code(&self, region: &Region) {
         let range = region.start..region.end;
-        if region.is_generated_code() && !range.is_empty() {
+        if region.is_generated_code() && !range.is_empty() && self.generated.may_close(&range) {
             self.generated.closed.borrow_mut().insert(range);
             self.protect_anew(region);
         } else if !range.is_empty() {
-            self.generated.forget(&range);
+            self.generated.note_open(&range);
         }
     }
 
@@ -97,7 +118,9 @@ impl AddressSpace {
         let (generated, range) = (&self.generated, page..page + PAGE);
         self.unfold(&range);
         let opened = if generated.closed.borrow().len() > MOST_RUNS { region.clone() } else { region.clipped(&range) };
-        generated.forget(&(opened.start..opened.end));
+        generated.note_open(&(opened.start..opened.end));
+        generated.reopenings.update(|count| count.saturating_add(generated.entered.borrow().contains(&page).into()));
+        generated.entered.borrow_mut().insert(range.clone());
         self.protect_anew(&opened);
         if patch::is_in_stub(self, page) || generated.has_told.get() {
             return;

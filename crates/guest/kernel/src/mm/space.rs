@@ -105,8 +105,8 @@ pub struct AddressSpace {
     pub(super) locks_new_mappings: Cell<Option<u32>>,
     /// How many runs of its shared mappings have been made writable, since all were last read-only.
     pub(super) openings: Cell<u32>,
-    /// How many gaps between its own pages of files have been mapped anew.
-    pub(super) cuts: Cell<usize>,
+    /// The gaps between its own pages of files that have been mapped anew, each by itself.
+    pub(super) cuts: RefCell<RangeSet<usize>>,
     /// The pages of its shared mappings of files to which it may store with no effect on the file's state.
     pub(super) stored: RefCell<RangeSet<usize>>,
     pub(super) folds: Cell<Option<Folds>>,
@@ -151,7 +151,7 @@ impl AddressSpace {
         }
         child.unused_stack.replace(self.unused_stack.borrow().clone());
         child.folds.set(self.folds.get());
-        child.cuts.set(self.cuts.get());
+        child.cuts.replace(self.cuts.borrow().clone());
         child.openings.set(self.openings.get());
         child.stub_rooms.replace(self.stub_rooms.borrow().clone());
         // These two are done here, since on the host they would also apply to a fork of the whole member.
@@ -169,7 +169,7 @@ impl AddressSpace {
     pub fn clear(&self) -> Result<()> {
         self.stub_rooms.take();
         self.unused_stack.take();
-        self.cuts.set(0);
+        self.openings.set(0);
         self.generated.start_afresh();
         self.locks_new_mappings.set(None);
         self.unmap(LOWEST_ADDRESS..GUEST_END).map(|()| self.folds.set(None))
@@ -194,7 +194,7 @@ impl AddressSpace {
             outdated: RefCell::default(),
             locks_new_mappings: Cell::new(None),
             openings: Cell::new(0),
-            cuts: Cell::new(0),
+            cuts: RefCell::default(),
             stored: RefCell::default(),
             folds: Cell::new(None),
             folded_views: RefCell::default(),
@@ -406,7 +406,7 @@ impl AddressSpace {
     pub(super) fn note_moved(&self, from: &Range<usize>, to: usize) {
         self.census.note_moved(from, to);
         self.generated.note_moved(from, to);
-        census::copy_within(&self.stored, from, to);
+        [&self.stored, &self.cuts].into_iter().for_each(|set| census::copy_within(set, from, to));
     }
 
     pub fn unmap(&self, range: Range<usize>) -> Result<()> {

@@ -145,10 +145,13 @@ pub(super) fn lend_again(extent: &Rc<Extent>, run: &Range<u64>) -> Result<()> {
     for_each_mapping(extent, &overlap(run, &(0..extent.mappable_bytes())), |space, region| {
         let starts = (region.start..region.end).step_by(KEPT_AT_ONCE_BYTES);
         let mut pieces = starts.map(|start| region.clipped(&(start..start + KEPT_AT_ONCE_BYTES)));
-        match follows(&region) {
-            true => Ok(()),
-            false => space.visit(|| pieces.try_for_each(|piece| present_around_copies(space, extent, &piece))),
-        }
+        let present = |piece: Region| {
+            space.make_room_on_host();
+            // What is folded is presented when it is next used.
+            let unfolded: Vec<_> = space.folded_views.borrow().gaps(&(piece.start..piece.end)).collect();
+            unfolded.iter().try_for_each(|run| present_around_copies(space, extent, &piece.clipped(run)))
+        };
+        if follows(&region) { Ok(()) } else { space.visit(|| pieces.try_for_each(present)) }
     })
 }
 
@@ -159,8 +162,11 @@ pub(super) fn present_around_copies(space: &AddressSpace, extent: &Rc<Extent>, r
     let runs: RangeSet<_> = own.iter().map(|&(page, _)| page..page + PAGE).collect();
     let gaps: Vec<_> = runs.gaps(&(region.start..region.end)).collect();
     // A page that a relative may have too stays where it is, since to write it anew would make it two.
-    if own.iter().any(|(_, state)| *state != State::Exclusive) && space.cuts.get() + gaps.len() <= MOST_CUTS {
-        space.cuts.update(|count| count + gaps.len());
+    let room =
+        MOST_CUTS.saturating_sub(space.cuts.borrow().len()).min(space.changes_left() + KEPT_AT_ONCE_BYTES / PAGE / 2);
+    if own.iter().any(|(_, state)| *state != State::Exclusive) && gaps.len() <= room {
+        space.cuts.borrow_mut().extend(gaps.iter().cloned());
+        space.note_changes(gaps.len());
         gaps.iter().try_for_each(|gap| present_with(extent, &region.clipped(gap), PROT_READ | PROT_WRITE))?;
     } else if !gaps.is_empty() {
         let copies = census::copy_pages(&own)?;
@@ -190,13 +196,14 @@ pub(super) fn admit_store(space: &AddressSpace, region: &Region, page: usize) ->
     if offset >= extent.mappable_bytes() {
         return Err(Errno::EFAULT);
     }
-    space.unfold_views(&(page..page + 1));
     let stored = space.stored.borrow().get(&page).map(|run| region.clipped(run).offsets());
     let opened = match stored {
         // It lost the right to a guard, to a change of its mapping, or to a fork that has frozen the page since.
         Some(stored) => overlap(&extent.lift_around(offset)?, &stored),
         None => overlap(&crate::vfs::admit_stores(file, offset)?, &region.offsets()),
     };
+    // To lift it may have folded it.
+    space.unfold_views(&(region.address_of(opened.start)..region.address_of(opened.end)));
     space.stored.borrow_mut().insert(region.address_of(opened.start)..region.address_of(opened.end));
     space.unguard(&(region.address_of(opened.start)..region.address_of(opened.end)));
     protect(region, &opened, region.protection)?;
@@ -209,6 +216,7 @@ pub(super) fn gather_pieces(space: &AddressSpace) {
     if space.openings.get() >= OPENINGS_BEFORE_RESET {
         close_openings(space);
     }
+    space.make_room_on_host();
 }
 
 /// Call it before a fork of any kind, which would take time for each piece.

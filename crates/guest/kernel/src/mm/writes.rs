@@ -180,7 +180,8 @@ impl AddressSpace {
     }
 
     fn is_crowded(&self) -> bool {
-        self.regions.borrow().count() + 2 * self.writes.guarded.borrow().len() > MOST_PIECES
+        let others = self.regions.borrow().count() + self.extra_pieces().saturating_sub(MOST_PIECES);
+        others + 2 * self.writes.guarded.borrow().len() > MOST_PIECES
     }
 
     /// Runs `work`, in which a store to a guarded page of private memory is a trap that the kernel does not serve.
