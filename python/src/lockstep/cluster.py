@@ -8,13 +8,12 @@ import re
 import subprocess
 import threading
 import urllib.parse
-from collections.abc import Callable, Iterator, Sequence
-from functools import partial
+from collections.abc import Iterator, Sequence
 from typing import Any, NamedTuple, Self
 
 from .connection import Connection, background, program
 from .errors import ClusterEnded, LockstepError, LogTimeout
-from .models import LogLine, Report, Status, Warp
+from .models import Assertion, LogLine, Report, Status, Warp
 
 # A test process that dies stops warps for at most this long.
 HOLD_LEASE_S = 20
@@ -67,10 +66,43 @@ class Cluster:
             yield
         except LockstepError as error:
             if error.kind == "conflict":
-                _still_going(self.status())
+                self._still_going(self._status())
             raise
 
+    def _still_going(self, status: Status) -> Status:
+        if status.report:
+            raise ClusterEnded(self._tell(status.report))
+        return status
+
+    def _tell(self, report: Report) -> Report:
+        self._connection.told.update(each.message for each in report.assertions if each.broken)
+        self._connection.told.update([report.reason] if report.reason else [])
+        return report
+
+    def _untold(self) -> tuple[list[Assertion], str | None]:
+        """Its broken assertions, and the reason of its first failure, but for those that the caller has been told."""
+        try:
+            record = self._connection.call("GET", f"{self._path}/record")
+        except LockstepError as error:
+            if error.kind == "not_found":
+                return [], None
+            if error.kind != "conflict":
+                raise
+            # It was just ending.
+            record = self._connection.call("GET", f"{self._path}/record")
+        told, assertions = self._connection.told, map(Assertion.model_validate, record["assertions"])
+        _, reason = record.get("first_failure") or (0, record["reason"] if record["outcome"] == "fail" else None)
+        return [
+            each for each in assertions if each.broken and each.message not in told
+        ], None if reason in told else reason
+
     def status(self) -> Status:
+        status = self._status()
+        if status.report:
+            self._tell(status.report)
+        return status
+
+    def _status(self) -> Status:
         return Status.model_validate(self._connection.call("GET", self._path))
 
     def remove(self) -> None:
@@ -91,7 +123,7 @@ class Cluster:
 
     @property
     def now(self) -> float:
-        return self.status().clock_ns / 1e9
+        return self._status().clock_ns / 1e9
 
     def pause(self) -> Status:
         return Status.model_validate(self._call("POST", "/pause"))
@@ -103,12 +135,12 @@ class Cluster:
     def advance(self, seconds: float) -> Status:
         """Runs for this much cluster time, and pauses."""
         with self._pausing():
-            return _still_going(self._resume(self.status().clock_ns + nanoseconds(seconds)))
+            return self._still_going(self._resume(self._status().clock_ns + nanoseconds(seconds)))
 
     def advance_to(self, time: float) -> Status:
         """Runs to this cluster time, and pauses."""
         with self._pausing():
-            return _still_going(self._resume(nanoseconds(time)))
+            return self._still_going(self._resume(nanoseconds(time)))
 
     def wait(self) -> Report:
         """Runs to the episode's verdict."""
@@ -117,7 +149,7 @@ class Cluster:
         if status.batch is None and status.state in ("running", "paused"):
             with contextlib.suppress(ClusterEnded):
                 self.resume()
-        return Report.model_validate(self._call("GET", "/wait")["report"])
+        return self._tell(Report.model_validate(self._call("GET", "/wait")["report"]))
 
     @contextlib.contextmanager
     def _pausing(self) -> Iterator[None]:
@@ -240,10 +272,10 @@ class Cluster:
     def _advance_to_line(
         self, pattern: str | re.Pattern[str], member: str | None, since_ns: int, within: float, step: float
     ) -> LogLine:
-        status, unread_ns = self.status(), since_ns
+        status, unread_ns = self._status(), since_ns
         deadline_ns = status.clock_ns + nanoseconds(within)
         if status.state == "running":
-            status = self._or_verdict(self.pause)
+            status = self._or_verdict("pause")
         while True:
             lines = self._logs(member, unread_ns, whole=True)
             if status.report or status.clock_ns >= deadline_ns:
@@ -251,19 +283,21 @@ class Cluster:
             for line in lines:
                 if re.search(pattern, line.text):
                     return line
-            if _still_going(status).clock_ns >= deadline_ns:
+            if self._still_going(status).clock_ns >= deadline_ns:
                 raise LogTimeout(
                     f"{member or 'no member'} printed {'no ' if member else ''}{pattern!r} within {within} s"
                 )
             unread_ns = max(unread_ns, status.clock_ns)
             until_ns = min(deadline_ns, status.clock_ns + max(1, nanoseconds(step)))
-            status = self._or_verdict(partial(self._resume, until_ns))
+            status = self._or_verdict("resume", {"until_ns": until_ns})
 
-    def _or_verdict(self, steer: Callable[[], Status]) -> Status:
+    def _or_verdict(self, command: str, body: object = None) -> Status:
         try:
-            return steer()
-        except ClusterEnded:
-            return self.status()
+            return Status.model_validate(self._connection.call("POST", f"{self._path}/{command}", body))
+        except LockstepError as error:
+            if error.kind == "conflict" and (status := self._status()).report:
+                return status
+            raise
 
     # Ways in
 
@@ -337,12 +371,6 @@ class Cluster:
 
 def _lease(run: bool = False) -> dict[str, object]:
     return {"lease_ms": round(HOLD_LEASE_S * 1000), "run": run}
-
-
-def _still_going(status: Status) -> Status:
-    if status.report:
-        raise ClusterEnded(status.report)
-    return status
 
 
 def _keys(**values: object) -> str:

@@ -71,6 +71,8 @@ class Connection:
         self._closed = threading.Event()
         self.holds: set[str] = set()
         """The paths of the holds whose blocks are open, on any cluster."""
+        self.told: set[str] = set()
+        """The reasons, and the messages of broken assertions, in the reports that the caller has been given."""
         self._renewer: threading.Thread | None = None
 
     def owner(self) -> dict[str, object]:

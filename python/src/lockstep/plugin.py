@@ -4,6 +4,7 @@ import collections
 import contextlib
 import dataclasses
 import os
+import warnings
 from collections.abc import Callable, Generator, Iterator, Mapping
 from pathlib import Path
 
@@ -85,7 +86,23 @@ def cluster(request: pytest.FixtureRequest, _lockstep_boot: Callable[[_Prefix], 
     prefix = _Prefix(*mark.args, **mark.kwargs)
     with _lockstep_boot(dataclasses.replace(prefix, file=(request.path.parent / prefix.file).resolve())).fork() as fork:
         request.node.stash[_CLUSTER] = fork
+        fork._connection.told.clear()
         yield fork
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_call(item: pytest.Item) -> Generator[None, None, None]:
+    """Removing a fork deletes its report, so a failure of which the test saw none is told here."""
+    yield
+    if _CLUSTER not in item.stash:
+        return
+    broken, reason = item.stash[_CLUSTER]._untold()
+    if broken:
+        names = ", ".join(f"{each.message!r}{f' at {each.location}' if each.location else ''}" for each in broken)
+        pytest.fail(f"the cluster broke {names}; a test that expects that calls wait() or remove()", pytrace=False)
+    # A test may well have ended a command by `exec`, or have read of its end in the log.
+    if reason:
+        warnings.warn(f"the cluster failed, and the test read no report of that: {reason}", stacklevel=1)
 
 
 @pytest.hookimpl(wrapper=True)

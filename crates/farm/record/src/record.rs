@@ -95,6 +95,9 @@ pub struct Record {
     /// By kind, and then by message.
     #[serde(default)]
     pub assertions: Vec<Assertion>,
+    /// Until it ends, the cluster time and the reason of its first failure. With no verdict member it runs on after one.
+    #[serde(default)]
+    pub first_failure: Option<(u64, String)>,
     pub timeline: Timeline,
     /// Why it cannot be replayed, if it cannot.
     #[serde(default)]
@@ -309,6 +312,7 @@ impl Record {
         // A part that could not boot knows neither.
         (self.seed, self.epoch_ns) = (self.seed.or(other.seed), self.epoch_ns.max(other.epoch_ns));
         self.differed |= other.differed;
+        self.first_failure = self.first_failure.into_iter().chain(other.first_failure).min();
         self.forced |= other.forced;
         self.not_replayable = self.not_replayable.into_iter().chain(other.not_replayable).min();
         self.clock_ns = self.clock_ns.max(other.clock_ns);

@@ -223,7 +223,11 @@ impl Callers {
                 Ok(Answer::Done)
             }
             Command::SaveRecording => refused("the cluster is running: pause it first"),
-            Command::Record => Ok(Answer::Record(Box::new(books.write_out().map(|()| books.snapshot())?))),
+            Command::Record => {
+                let mut record = books.write_out().map(|()| books.snapshot())?;
+                record.first_failure = books.world.first_failure();
+                Ok(Answer::Record(Box::new(record)))
+            }
         };
         let _ = answer.send(reply);
         Ok(())

@@ -193,6 +193,11 @@ impl World {
         members.filter(|((_, member), _)| member.verdict).map(|((index, _), fate)| (index, fate.command))
     }
 
+    /// When and how this part's members first failed the episode.
+    pub fn first_failure(&self) -> Option<(u64, String)> {
+        self.findings.own_failure.as_ref().map(|failure| (failure.at_ns, failure.reason.clone()))
+    }
+
     fn fate(&self, member: u16) -> &Fate {
         &self.findings.fates[usize::from(member)]
     }
