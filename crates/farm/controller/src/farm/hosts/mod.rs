@@ -37,7 +37,7 @@ const LEASE_TICK: Duration = Duration::from_millis(250);
 /// A host with less free disk would only fail what it was given.
 const LEAST_DISK_BYTES: u64 = 32 << 20;
 /// A host that was lost is waited for this long, by an episode that no other can run.
-const AWAITED_S: u64 = 600;
+const AWAITED: Duration = Duration::from_secs(600);
 const FOLDER: &str = "host/";
 
 #[derive(Serialize, Deserialize)]
@@ -46,6 +46,9 @@ pub struct HostRecord {
     pub draining: bool,
     /// The date at which its lease ran out.
     pub lost_at_s: Option<u64>,
+    /// One leader has seen it lost for all of [`AWAITED`]. Dates are no measure of that, since they may be wrong.
+    #[serde(default)]
+    pub given_up: bool,
 }
 
 pub struct Host {
@@ -119,7 +122,7 @@ impl Host {
 
     /// Whether it is open, or may soon be again.
     pub fn is_expected(&self) -> bool {
-        self.record.lost_at_s.is_none_or(|lost_at_s| super::date().as_secs() < lost_at_s + AWAITED_S)
+        self.record.lost_at_s.is_none() || !self.record.given_up
     }
 
     /// Names a host that is not open, and says why not.
@@ -205,7 +208,10 @@ impl<'a> Hosts<'a> {
         let mut old = farm.hosts.remove(&name);
         old.iter_mut().for_each(Host::unlink);
         let draining = old.as_ref().is_some_and(|old| old.record.draining);
-        let host = Host { link: Some(link.clone()), ..Host::new(HostRecord { agent, draining, lost_at_s: None }) };
+        let host = Host {
+            link: Some(link.clone()),
+            ..Host::new(HostRecord { agent, draining, lost_at_s: None, given_up: false })
+        };
         if old.is_none_or(|old| old.record.lost_at_s.is_some()) {
             tracing::info!(host = name, "host joined");
             self.leader.journal.write(host.save());
@@ -289,10 +295,16 @@ impl<'a> Hosts<'a> {
             };
             let farm = &mut *self.leader.farm();
             let mut expired = Vec::new();
-            for (name, host) in farm.hosts.iter_mut().filter(|(_, host)| host.record.lost_at_s.is_none()) {
+            for (name, host) in farm.hosts.iter_mut().filter(|(_, host)| host.is_expected()) {
                 host.silence += LEASE_TICK;
-                host.crowding.tick(LEASE_TICK);
-                expired.extend((host.silence >= LEASE).then(|| name.clone()));
+                if host.record.lost_at_s.is_none() {
+                    host.crowding.tick(LEASE_TICK);
+                    expired.extend((host.silence >= LEASE).then(|| name.clone()));
+                } else if host.silence >= LEASE + AWAITED {
+                    host.record.given_up = true;
+                    self.leader.journal.write(host.save());
+                    self.leader.replan.notify_one();
+                }
             }
             expired.iter().for_each(|name| self.lose_host(farm, name, "its lease ran out"));
         }
@@ -304,7 +316,7 @@ impl<'a> Hosts<'a> {
         tracing::warn!(host = name, why, "host lost");
         self.leader.controller.metrics.hosts_lost.inc();
         host.unlink();
-        host.record.lost_at_s = Some(super::date().as_secs());
+        (host.record.lost_at_s, host.record.given_up) = (Some(super::date().as_secs()), false);
         let saved = host.save();
         farm.clusters_on(name).into_iter().for_each(|id| self.lose_part(farm, id, name, why));
         self.leader.journal.write(saved);

@@ -85,7 +85,11 @@ async fn a_new_leader_waits_for_a_host_that_has_run_an_episode_however_long_it_i
     };
     placing(&stores, begin).await;
     let finish = async |leader: &Arc<Leader>| {
-        leader.farm().hosts.get_mut("new").unwrap().record.lost_at_s = Some(0);
+        leader
+            .farm()
+            .hosts
+            .values_mut()
+            .for_each(|host| (host.record.lost_at_s, host.record.given_up) = (Some(0), true));
         FakeAgent::join(leader, "old").refuse(ErrorKind::BadInput.because("no such program")).await;
         waits_for(leader, BATCH, "host new, which is lost").await;
         let mut agent = FakeAgent::join(leader, "new");
@@ -213,4 +217,24 @@ async fn an_episode_that_only_one_host_can_lead_does_not_wait_for_a_full_host_be
         assert_eq!(leader.farm().clusters[&id].hosts(), ["c", "b"]);
     };
     placing(&Stores::new(), work).await;
+}
+
+#[tokio::test]
+async fn the_wait_for_a_lost_host_goes_by_time_that_has_passed_and_not_by_dates() {
+    for lost_at_s in [0, u64::MAX / 2] {
+        let stores = Stores::new();
+        let lose = async |leader: &Arc<Leader>| {
+            let _agent = FakeAgent::join(leader, "new");
+            leader.farm().hosts.get_mut("new").unwrap().record.lost_at_s = Some(lost_at_s);
+            assert!(leader.farm().hosts["new"].is_expected());
+            leader.farm().hosts.get_mut("new").unwrap().silence = std::time::Duration::from_secs(610);
+            tokio::select! {
+                () = until(|| !leader.farm().hosts["new"].is_expected()) => {}
+                never = Hosts::of(leader).keep_watching_leases() => match never {},
+            }
+            leader.journal.durable().await.unwrap();
+        };
+        placing(&stores, lose).await;
+        placing(&stores, async |leader: &Arc<Leader>| assert!(!leader.farm().hosts["new"].is_expected())).await;
+    }
 }
