@@ -26,7 +26,7 @@ use std::{
     collections::HashMap,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicUsize, Ordering},
+        atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering},
     },
     time::{Duration, Instant},
 };
@@ -40,6 +40,9 @@ use tokio_util::{
 };
 
 pub type ByteStream = BoxStream<'static, std::io::Result<Bytes>>;
+
+/// Has `ID.N` for try `N` of one request. The leader refuses a try that a later one has overtaken.
+pub const TRY_HEADER: &str = "lockstep-try";
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// How soon a controller whose machine has vanished is noticed.
@@ -213,6 +216,7 @@ impl Client {
 
     /// Sends a request that is safe to repeat, and reads its JSON answer.
     async fn ask<T: DeserializeOwned>(&self, request: impl Fn() -> RequestBuilder) -> Result<T> {
+        let request = numbered(request);
         self.patiently(|| async {
             let (mut response, mut body) = (self.promptly(self.send(&request)).await?, Vec::new());
             while let Some(chunk) = self.promptly(async { Ok(response.chunk().await?) }).await? {
@@ -225,6 +229,7 @@ impl Client {
 
     /// The same, for a request that may take any time.
     async fn ask_at_length<T: DeserializeOwned>(&self, request: impl Fn() -> RequestBuilder) -> Result<T> {
+        let request = numbered(request);
         self.patiently(|| async { json(self.send(&request).await?).await }).await
     }
 
@@ -308,6 +313,11 @@ impl Client {
         let config = WebSocketConfig::default().read_buffer_size(16 << 10).max_frame_size(None);
         Ok((Socket::from_raw_socket(upgraded, Role::Client, Some(config)).await, from))
     }
+}
+
+fn numbered(request: impl Fn() -> RequestBuilder) -> impl Fn() -> RequestBuilder {
+    let (id, tries) = (rand::random::<u64>(), AtomicU32::new(0));
+    move || request().header(TRY_HEADER, format!("{id}.{}", tries.fetch_add(1, Ordering::Relaxed)))
 }
 
 fn parse_server(text: &str) -> Result<Url> {

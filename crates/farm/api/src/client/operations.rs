@@ -19,6 +19,8 @@ use std::{
     time::{Duration, Instant},
 };
 
+/// A status stops a spread cluster for a moment, so one who follows its output asks seldom.
+const CLOCK_LOOK_GAP: Duration = Duration::from_secs(1);
 /// The HTTP libraries take none that is longer.
 const MAX_URL_BYTES: usize = 65_534;
 
@@ -175,7 +177,15 @@ impl Client {
         if !query.follow || until_ns == u64::MAX {
             return Ok(lines.try_take_while(is_early).boxed());
         }
-        // Only each member's own lines are followed in order, so after the first late one the others' are read afresh.
+        // A quiet cluster prints no late line. The lines themselves tell of its end, or of an error.
+        let watcher = self.clone();
+        let lines = lines.take_until(async move {
+            let is_past = |cluster: Cluster| cluster.report.is_none() && cluster.clock_ns >= until_ns;
+            while !watcher.status(id).await.is_ok_and(is_past) {
+                tokio::time::sleep(CLOCK_LOOK_GAP).await;
+            }
+        });
+        // Only each member's own lines are followed in order, so what is left is then read afresh.
         let given = Arc::new(Mutex::new(HashMap::<String, u64>::new()));
         let (client, query, counts) = (self.clone(), LogQuery { follow: false, ..query.clone() }, given.clone());
         let count = move |line: &LogLine| *counts.lock().entry(line.member.clone()).or_default() += 1;

@@ -174,6 +174,17 @@ async fn the_verdicts_of_a_trunk_that_ended_early_keep_their_report() {
 }
 
 #[tokio::test]
+async fn one_who_waits_for_a_trunk_is_sent_to_its_batch() {
+    let wait = async |leader: &Arc<Leader>| {
+        let id = add_trunk(leader).await;
+        let discard = async { leader.discard(&mut leader.farm(), id, Vec::new()) };
+        let (waited, ()) = tokio::join!(biased; super::Inspector::of(leader).wait(id), discard);
+        assert!(waited.unwrap_err().message.contains("`lockstep collect "));
+    };
+    Stores::new().term(usize::MAX, wait).await.unwrap();
+}
+
+#[tokio::test]
 async fn the_runs_of_a_search_go_with_its_batch() {
     let search = SearchSettings { goal: Goal::Shrink, for_ns: u64::MAX / 4 };
     let work = async |leader: &Arc<Leader>| end(leader, add_first_job(leader, Some(search)).await).await;

@@ -7,6 +7,7 @@ use super::{
     listener::vanished,
     output::{next_frame, open_in_member},
 };
+use crate::farm::Steering;
 use axum::{
     Extension,
     extract::{
@@ -77,6 +78,7 @@ async fn exec_command(
     ConnectInfo(peer): ConnectInfo<SocketAddr>,
     upgrade: WebSocketUpgrade,
 ) -> Reply<Response> {
+    Steering::of(&leader).check_enterable(id)?;
     let agent =
         open_in_member(&leader, id, &path.member, |member| Target::Exec { member, command: command.arg }).await?;
     Ok(lean(upgrade).on_upgrade(move |caller| splice(caller, peer, agent, None)))
@@ -93,6 +95,7 @@ async fn connect_to_port(
     ConnectInfo(peer): ConnectInfo<SocketAddr>,
     upgrade: WebSocketUpgrade,
 ) -> Reply<Response> {
+    Steering::of(&leader).check_enterable(id)?;
     let agent = open_in_member(&leader, id, &path.member, |member| Target::Port { member, port: path.port }).await?;
     Ok(lean(upgrade).on_upgrade(move |caller| splice(caller, peer, agent, Some(query))))
 }

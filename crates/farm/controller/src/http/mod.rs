@@ -13,6 +13,7 @@ mod proxy;
 mod replay;
 mod spool;
 mod strictness;
+mod tries;
 
 pub use replay::Keeper;
 
@@ -112,6 +113,7 @@ pub async fn serve(listener: TcpListener, controller: Arc<Controller>) -> Result
     let router = Router::from(api())
         .route_layer(middleware::from_fn(once_durable))
         .route_layer(middleware::from_fn(strictness::refuse_undescribed))
+        .route_layer(middleware::from_fn_with_state(Arc::default(), tries::refuse_overtaken))
         .merge(agents::routes())
         .merge(parcels::routes())
         .route_layer(middleware::from_fn_with_state(controller.clone(), lead_or_follow))

@@ -107,10 +107,17 @@ impl<'a> Inspector<'a> {
     }
 
     pub async fn wait(self, id: ClusterId) -> Result<api::Cluster> {
+        let batch = self.leader.farm().clusters.get(&id).and_then(|cluster| cluster.batch().map(str::to_owned));
         if let Some(gone) = self.gone(id) {
             gone.cancelled().await;
         }
-        self.leader.objects().status(id).await
+        self.leader.objects().status(id).await.map_err(|error| match batch {
+            Some(batch) if error.kind == ErrorKind::NotFound => error.kind.because(format!(
+                "cluster {id} has gone with no verdict of its own, as a trunk or a lost attempt does; \
+                 `lockstep collect {batch}` gives its batch's results"
+            )),
+            _ => error,
+        })
     }
 
     /// It never answers from an old report. If a host is out of reach, it waits until it is back or lost.

@@ -151,6 +151,11 @@ impl Cluster {
         if let Origin::Batch { batch, .. } = &self.origin { Some(batch) } else { None }
     }
 
+    /// Whether a batch's branches grow from it.
+    pub fn is_trunk(&self) -> bool {
+        matches!(self.origin, Origin::Batch { slot, .. } if slot.branch.is_none()) && !self.episode.branches.is_empty()
+    }
+
     pub fn is_preparing(&self) -> bool {
         self.parts.iter().any(|part| part.standing == Standing::Held(PartState::Preparing))
     }

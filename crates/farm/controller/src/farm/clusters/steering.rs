@@ -67,6 +67,24 @@ impl<'a> Steering<'a> {
         }
     }
 
+    /// What a caller did in a trunk would be in all its branches, and in none of their other attempts.
+    pub fn check_enterable(self, id: ClusterId) -> Result<()> {
+        let farm = self.leader.farm();
+        let batch = farm.clusters.get(&id).filter(|cluster| cluster.is_trunk()).and_then(Cluster::batch);
+        batch.map_or(Ok(()), |batch| {
+            Err(ErrorKind::Conflict
+                .because(format!("cluster {id} is a trunk of batch {batch}, and so can only be read")))
+        })
+    }
+
+    /// A batch's cluster is paused only by the farm, which also lets it go on.
+    async fn run_for(self, id: ClusterId, lease: u64) -> Result<()> {
+        if self.leader.farm().cluster(id)?.batch().is_none() {
+            self.leader.call(id, 0, Command::RunFor { lease }).await?;
+        }
+        Ok(())
+    }
+
     /// A caller's cluster is mostly paused or held, and its caller is waiting, so only memory can keep it out.
     pub async fn start(self, request: StartRequest) -> Result<api::Cluster> {
         let StartRequest { mut episode, until_ns, owner } = request;
@@ -226,7 +244,7 @@ impl<'a> Steering<'a> {
             return Err(unexpected());
         };
         if request.run {
-            self.leader.call(id, 0, Command::RunFor { lease }).await?;
+            self.run_for(id, lease).await?;
         }
         Ok(Hold { id: lease, clock_ns })
     }
@@ -235,7 +253,7 @@ impl<'a> Steering<'a> {
         let lease_ms = checked_lease(request.lease_ms)?;
         self.inspector().live(id).await?;
         if request.run {
-            self.leader.call(id, 0, Command::RunFor { lease }).await?;
+            self.run_for(id, lease).await?;
         }
         reading(self.leader.call(id, 0, Command::Renew { lease, lease_ms }).await?)
     }
