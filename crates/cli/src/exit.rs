@@ -2,7 +2,12 @@
 
 use crate::print::Printer;
 use lockstep_api::{ErrorKind, Outcome};
-use std::{fmt::Display, io, path::Path, process::ExitCode};
+use std::{
+    fmt::Display,
+    io::{self, Write},
+    path::Path,
+    process::ExitCode,
+};
 
 pub type Result<T, E = Failure> = std::result::Result<T, E>;
 
@@ -16,7 +21,7 @@ impl Exit {
     pub const BAD_INPUT: Self = Self(2);
     pub const SERVICE: Self = Self(3);
     pub const INTERRUPTED: Self = Self(130);
-    const BROKEN_PIPE: Self = Self(141);
+    pub const BROKEN_PIPE: Self = Self(141);
 
     pub fn because(self, message: impl Display) -> Failure {
         Failure { exit: self, message: message.to_string(), kind: None }
@@ -69,14 +74,19 @@ impl Failure {
     }
 
     pub fn report(self, printer: Printer) -> Exit {
-        match self.exit {
+        // The terminal may have hung up.
+        let _ = match self.exit {
             // The reader, such as `head`, has all that it wants.
-            Exit::BROKEN_PIPE => {}
+            Exit::BROKEN_PIPE => Ok(()),
             Exit(code) if printer.json => {
-                eprintln!("{}", serde_json::json!({ "error": self.message, "code": code, "kind": self.kind }));
+                writeln!(
+                    io::stderr(),
+                    "{}",
+                    serde_json::json!({ "error": self.message, "code": code, "kind": self.kind })
+                )
             }
-            _ => eprintln!("error: {}", self.message),
-        }
+            _ => writeln!(io::stderr(), "error: {}", self.message),
+        };
         self.exit
     }
 }

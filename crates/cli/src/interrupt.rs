@@ -1,30 +1,35 @@
 //! Ctrl-C and its kin.
 
 use crate::exit::{Exit, Result};
+use futures_util::{FutureExt, future::select_all};
 use std::time::{Duration, Instant};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 /// Signals this close together are one interrupt: `timeout` signals its child, and then its whole process group.
 const ECHO: Duration = Duration::from_millis(500);
 
-/// From its making, SIGINT and SIGTERM no longer end the process, so that a command can clean up.
+/// From its making, SIGINT, SIGTERM and SIGHUP no longer end the process, so that a command can clean up.
 pub struct Interrupt {
-    signals: [Signal; 2],
+    signals: Vec<Signal>,
     last: Option<Instant>,
+}
+
+/// That is how `nohup` asks a command, and all that it starts, to outlast its terminal.
+fn is_ignored(kind: SignalKind) -> bool {
+    let status = procfs::process::Process::myself().and_then(|own| own.status());
+    status.map_or(true, |status| status.sigign & (1 << (kind.as_raw_value() - 1)) != 0)
 }
 
 impl Interrupt {
     pub fn catch() -> std::io::Result<Self> {
-        Ok(Self { signals: [signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?], last: None })
+        let hangup = Some(SignalKind::hangup()).filter(|hangup| !is_ignored(*hangup));
+        let kinds = [SignalKind::interrupt(), SignalKind::terminate()].into_iter().chain(hangup);
+        Ok(Self { signals: kinds.map(signal).collect::<Result<_, _>>()?, last: None })
     }
 
     pub async fn arrived(&mut self) {
-        let [interrupt, terminate] = &mut self.signals;
         loop {
-            tokio::select! {
-                _ = interrupt.recv() => {}
-                _ = terminate.recv() => {}
-            }
+            select_all(self.signals.iter_mut().map(|signal| signal.recv().boxed())).await;
             if self.last.is_none_or(|last| last.elapsed() >= ECHO) {
                 self.last = Some(Instant::now());
                 return;

@@ -12,7 +12,7 @@ use crate::{
     interrupt::Interrupt,
     print::Printer,
 };
-use futures_util::{StreamExt, TryStreamExt};
+use futures_util::{FutureExt, StreamExt, TryStreamExt};
 use itertools::Itertools;
 use lockstep_api::{Batch, Client, ErrorKind, Outcome, Verdict, results, word};
 use lockstep_episode::Episode;
@@ -33,7 +33,7 @@ pub struct Collection<'a> {
     pub follow: bool,
     /// For episodes that pass, write only the report.
     pub brief: bool,
-    /// Nobody else knows the batch, so an interrupt cancels it.
+    /// Nobody else knows the batch, so an interrupt cancels it, and so does the going of the output's reader.
     pub cancels: bool,
 }
 
@@ -75,15 +75,11 @@ impl Collection<'_> {
             match interrupt.or(&mut collecting).await {
                 Err(failure) if failure.exit == Exit::INTERRUPTED && self.cancels => {
                     printer.waiting("stopping, and saving the output so far; interrupt again to leave at once");
-                    let cancelling = async {
-                        if let Err(error) = self.client.cancel(&self.batch.id).await {
-                            Exit::SERVICE
-                                .because(format!("cannot stop the batch {}: {error}", self.batch.id))
-                                .report(printer);
-                        }
-                    };
-                    let saved = interrupt.or(async { tokio::join!(cancelling, collecting).1 }).await;
+                    let saved = interrupt.or(async { tokio::join!(self.cancel(printer), collecting).1 }).await;
                     Err(saved.err().into_iter().fold(failure, Failure::and))
+                }
+                Err(failure) if failure.exit == Exit::BROKEN_PIPE && self.cancels => {
+                    interrupt.or(self.cancel(printer).map(Ok)).await.and(Err(failure))
                 }
                 collected => collected,
             }
@@ -91,6 +87,12 @@ impl Collection<'_> {
         tally.cases.await_only(self.missing(&tally.heard));
         let exit = tally.summary.finish(&self.destination.out);
         collected.and(exit)
+    }
+
+    async fn cancel(&self, printer: Printer) {
+        if let Err(error) = self.client.cancel(&self.batch.id).await {
+            Exit::SERVICE.because(format!("cannot stop the batch {}: {error}", self.batch.id)).report(printer);
+        }
     }
 
     async fn collect(&self, tally: &mut Tally<'_>) -> Result<()> {

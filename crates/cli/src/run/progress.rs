@@ -3,7 +3,10 @@
 use crate::print::nanoseconds;
 use indicatif::{ProgressBar, ProgressStyle};
 use lockstep_api::{Batch, Client};
-use std::time::Duration;
+use std::{
+    io::{self, Write},
+    time::Duration,
+};
 use tokio::task::JoinHandle;
 
 const TERMINAL_POLL: Duration = Duration::from_millis(250);
@@ -44,7 +47,7 @@ async fn poll(client: Client, id: String, bar: ProgressBar) {
         // The stream of verdicts reports a farm that is gone.
         let Ok(batch) = client.batch(&id).await else { continue };
         if let Some(reason) = batch.waiting_for.as_ref().filter(|_| batch.waiting_for != waiting_for) {
-            bar.suspend(|| eprintln!("waiting: {reason}"));
+            bar.suspend(|| writeln!(io::stderr(), "waiting: {reason}").ok());
         }
         if !bar.is_hidden() {
             bar.set_message(describe(&client, &batch).await);

@@ -4,12 +4,14 @@ use crate::{
     exit::{Exit, Result},
     print::Printer,
 };
-use rustix::process::{Resource, getrlimit};
+use rustix::process::{Pid, Resource, Signal, getrlimit, kill_process};
 use serde::Serialize;
-use std::{fs, path::Path};
+use std::{fs, path::Path, pin::pin, process::Stdio, time::Duration};
 
 const LEAST_KERNEL: [u32; 2] = [5, 12];
 const TRIAL: &str = "a trial episode";
+/// A farm tries an episode again for minutes if its host cannot start it.
+const TRIAL_PATIENCE: Duration = Duration::from_secs(60);
 const APPARMOR_RESTRICTION: &str = "/proc/sys/kernel/apparmor_restrict_unprivileged_userns";
 const APPARMOR_PROFILE: &str = include_str!("../../../../packaging/apparmor/lockstep");
 
@@ -31,8 +33,11 @@ impl Finding {
 pub async fn run(printer: Printer) -> Result<Exit> {
     let mut findings = vec![kernel(&rustix::system::uname().release().to_string_lossy())];
     findings.extend(features(|path| fs::read_to_string(path).ok()));
-    findings.extend(limits());
+    let limits = limits();
+    let has_room = limits.iter().all(|limit| limit.ok);
+    findings.extend(limits);
     findings.push(match tempfile::tempdir() {
+        Ok(_) if !has_room => Finding::new(TRIAL, false, "not tried", "raise those limits, and try again"),
         Ok(folder) => trial(folder.path())
             .await
             .unwrap_or_else(|error| Finding::new(TRIAL, false, error.message, "fix that, and try again")),
@@ -134,7 +139,22 @@ async fn trial(folder: &Path) -> Result<Finding> {
     fs::write(folder.join("trial.toml"), EPISODE)?;
     let program = std::env::current_exe()?;
     let mut run = tokio::process::Command::new(&program);
-    let output = run.args(["run", "trial.toml"]).current_dir(folder).env_remove("LOCKSTEP_SERVER").output().await?;
+    run.args(["run", "trial.toml"]).current_dir(folder).env_remove("LOCKSTEP_SERVER");
+    let child = run.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
+    let pid = child.id().and_then(|pid| Pid::from_raw(pid.cast_signed()));
+    let mut ended = pin!(child.wait_with_output());
+    let Ok(output) = tokio::time::timeout(TRIAL_PATIENCE, &mut ended).await else {
+        pid.map(|pid| kill_process(pid, Signal::TERM));
+        let _ = tokio::time::timeout(TRIAL_PATIENCE, ended).await;
+        let found = format!("no verdict within {}s", TRIAL_PATIENCE.as_secs());
+        return Ok(Finding::new(
+            TRIAL,
+            false,
+            found,
+            "fix the rest first; `lockstep run` of any episode then says more",
+        ));
+    };
+    let output = output?;
     let said = String::from_utf8_lossy(&[output.stderr, output.stdout].concat()).into_owned();
     let found = said.lines().take(if output.status.success() { 1 } else { 2 }).map(str::trim).collect::<Vec<_>>();
     let is_restricted = fs::read_to_string(APPARMOR_RESTRICTION).is_ok_and(|value| value.trim() == "1");

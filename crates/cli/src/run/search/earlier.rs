@@ -12,9 +12,12 @@ use std::{
 const FOLDER: &str = "earlier";
 
 /// Moves the folders of results that `is_earlier` picks by name, with those of the files that are there, and says where to.
+///
+/// With no such folder the files stay, unless they `tell_of_others`.
 pub fn set_aside(
     out: &Path,
     files: &[&str],
+    tell_of_others: bool,
     is_earlier: impl Fn(&str, &ResultFolder) -> bool,
 ) -> Result<Option<PathBuf>> {
     let set_aside = || -> io::Result<_> {
@@ -23,7 +26,7 @@ pub fn set_aside(
             let name = entry?.file_name().to_string_lossy().into_owned();
             names.extend(ResultFolder::at(out.join(&name)).filter(|folder| is_earlier(&name, folder)).map(|_| name));
         }
-        if names.is_empty() {
+        if names.is_empty() && !tell_of_others {
             return Ok(None);
         }
         let mut places = (1..).map(|nth| out.join(FOLDER).join(u32::to_string(&nth)));

@@ -113,7 +113,10 @@ impl Findings<'_> {
                         && name.strip_prefix(prefix).is_some_and(|nth| nth.parse::<u32>().is_ok())
                 }),
             };
-        let moved = earlier::set_aside(out, if is_search { &files } else { &[] }, is_earlier)?;
+        let last = fs::read(out.join(files[1])).ok().and_then(|json| serde_json::from_slice::<Value>(&json).ok());
+        let is_anothers = is_search && last.is_some_and(|last| last["name"] != status.name);
+        let others = earlier::set_aside(out, &files, is_anothers, |_, _| false)?;
+        let moved = earlier::set_aside(out, if is_search { &files } else { &[] }, false, is_earlier)?;
 
         let saver = Saver::new(self.client, self.destination, false);
         let (mut drawn, mut folders, mut losses) = (Vec::new(), Vec::new(), Vec::new());
@@ -132,7 +135,8 @@ impl Findings<'_> {
             if !printer.json {
                 let details =
                     format!("{}\n{}\n{}", finished.headline(), run.notes[1], finished.details(HAPPENINGS_SHOWN));
-                printer.value(&(), || details.lines().join("\n    "))?;
+                // A reader that has gone must not cost the other findings. The last line meets that error again.
+                let _ = printer.value(&(), || details.lines().join("\n    "));
             }
             // A retry passes in spite of failures that the old programs had too.
             if !run.is_failure
@@ -147,6 +151,7 @@ impl Findings<'_> {
         let saved = Saved { status: &status, folders, no_verdict_folders };
         let (mut remarks, counts) = (summary::remarks(&status), summary::counts(&status));
         remarks.extend(moved.map(|place| format!("earlier findings were moved to {}", place.display())));
+        remarks.extend(others.map(|place| format!("another episode's summary was moved to {}", place.display())));
         if is_search {
             let lines = [std::slice::from_ref(&counts), &remarks].concat();
             let page = inspect::page_of_findings(&status, &lines, drawn).await?;
