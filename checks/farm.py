@@ -159,10 +159,10 @@ class Farm:
         for node in self.nodes:
             node.start()
 
-    def rejoin(self, node: Node) -> None:
+    def rejoin(self, node: Node) -> bool:
         """Replaces an etcd member that has lost data, as its manual says. etcd refuses a change while it is unwell.
 
-        If that member's vote has crashed another, etcd has no majority left to change anything, and is started anew.
+        If that member's vote has crashed another, etcd has no majority left to change anything, and this says no.
         """
         node.kill()
         node.replace_disk(old=False)
@@ -189,11 +189,11 @@ class Farm:
         for is_done in is_added, is_healthy:
             while not is_done():
                 if any(other.process.poll() is not None for other in self.etcds if other is not node):
-                    self.renew_etcd(old=False)
-                    return
+                    return False
                 if time.monotonic() > deadline:
                     raise TimeoutError(f"etcd does not take {node.name} back")
                 time.sleep(0.5)
+        return True
 
     def renew_etcd(self, old: bool) -> None:
         """Starts all of etcd again, from its members' copies or from nothing."""

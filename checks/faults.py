@@ -59,10 +59,10 @@ class Faults:
         taken = self._take(nodes, every=nodes is self.farm.etcds and action.endswith("disk"))
         node = taken[0]
         try:
-            self.revive(node)
+            for each in taken:
+                self.revive(each)
             seconds = self.draw.uniform(*(LONG_SECONDS if self.draw.random() < self.long_share else (0.1, 2)))
-            self.emit(Fault(kind="fault", node=node.name, action=action, date=time.time(), seconds=seconds))
-            self._apply(node, action, seconds)
+            self._inflict(node, action, seconds)
         finally:
             with self.lock:
                 self.busy -= {node.name for node in taken}
@@ -83,7 +83,8 @@ class Faults:
                     return taken
             time.sleep(0.1)
 
-    def _apply(self, node: Node, action: str, seconds: float) -> None:
+    def _inflict(self, node: Node, action: str, seconds: float) -> None:
+        self.emit(Fault(kind="fault", node=node.name, action=action, date=time.time(), seconds=seconds))
         if action in ("pause", "freeze"):
             pids = node.family() if action == "freeze" else [node.process.pid]
             node.signal(pids, signal.SIGSTOP)
@@ -115,4 +116,5 @@ class Faults:
             node.start()
             if action != "kill" and node.role == "etcd":
                 time.sleep(FORGETFUL_SECONDS)
-                self.farm.rejoin(node)
+                if not self.farm.rejoin(node):
+                    self._inflict(node, "every-empty-disk", 0)

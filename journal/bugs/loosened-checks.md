@@ -14,3 +14,8 @@ counts as changed, and dropping a trunk is always right. So that change was need
 The guess that a file beside one that a trunk had read would spoil replays was wrong.
 
 **Tests.** `checks/test_checks.py`, and `kubernetes::` for the example. **Cost:** none in the product.
+
+**A second opinion on a795fc5's etcd faults,** by a model that wrote none of them. The 5 s, the 60 s and `member remove` and `member add` are as at 82a61bc, and these faults are no longer optional.
+The fall-back is fair: Raft promises nothing once a member has forgotten its vote, the time-out that it replaces blamed etcd and not the farm, and every rule still holds across the emptied etcd.
+It was gentler in two ways, both mended. A member that had ended *before* the fault was swept up by the new etcd, and never reported: now all three are looked at first.
+And the fall-back left no trace, so a run in which no member ever rejoined looked like any other: now it is in the record as a fault. No rule demands that some member did rejoin.
