@@ -277,11 +277,13 @@ ctypes.CDLL(path).fuzz_json_data(line, ctypes.c_size_t(len(line)))"#
 
 #[test]
 fn assertions_count_in_any_root_and_whatever_is_mounted_over_run() {
-    let sdk = r#"import ctypes, os, sys; path = '/usr/lib/libvoidstar.so'
+    let sdk = r#"import ctypes, os, resource, subprocess, sys
+path, output = '/usr/lib/libvoidstar.so', '/run/lockstep/assertions'
+def sh(script): subprocess.run(['sh', '-ec', script], check=True)
 line = b'{"antithesis_assert":{"assert_type":"always","message":"m","hit":true,"must_hit":true,"condition":false}}'
 exec(sys.argv[1])
 if sys.argv[2] == 'library': os.stat(path); ctypes.CDLL(path).fuzz_json_data(line, ctypes.c_size_t(len(line)))
-else: file = os.open('/run/lockstep/assertions', os.O_RDWR | os.O_CREAT); os.ftruncate(file, 0); os.fchmod(file, 0o644); os.write(file, line)"#;
+else: file = os.open(output, os.O_RDWR | os.O_CREAT); os.ftruncate(file, 0); os.fchmod(file, 0o644); os.write(file, line)"#;
     let scratch = Scratch::new();
     for (linker, hiding, way) in [
         ("", "assert not os.system('mount -t tmpfs none /run')", "library"),
@@ -289,6 +291,16 @@ else: file = os.open('/run/lockstep/assertions', os.O_RDWR | os.O_CREAT); os.ftr
         ("", "os.mkdir('/box'); os.chroot('/box'); os.setuid(1000)", "library"),
         ("", "os.mkdir('/box'); os.chroot('/box'); os.setuid(1000)", "file"),
         ("/lib64/ld-linux-x86-64.so.2", "pass", "library"),
+        ("", "sh('mount -o bind,ro /run/lockstep /run/lockstep')", "file"),
+        ("", "sh('mkdir /l; mount -o bind,ro /run/lockstep /l'); output = '/l/assertions'", "file"),
+        ("", "sh('mount -t tmpfs -o mode=700 none /run'); os.setuid(1000)", "file"),
+        ("", "sh('mount -t tmpfs -o mode=700 none /run'); os.setuid(1000)", "library"),
+        ("", "sh('mkdir -p /box/run; cp -a /run/lockstep /box/run'); os.chroot('/box')", "file"),
+        ("", "os.mkdir('/box'); os.chroot('/box'); os.symlink(output, '/link'); output = '/link'", "file"),
+        ("", "sh('mount -o bind,noexec /usr/lib/lockstep /usr/lib/lockstep')", "library"),
+        ("", "os.chmod(path, 0o600); os.setuid(1000)", "library"),
+        ("", "sh('mount -t tmpfs none /run'); resource.setrlimit(resource.RLIMIT_FSIZE, (0, 0))", "library"),
+        ("", "sh(f'rm {path}; cp {path} /copy; test -f {path}; rm {path}')", "library"),
     ] {
         let command = ["env", "-i", linker, "/usr/bin/python3", "-c", sdk, hiding, way];
         scratch

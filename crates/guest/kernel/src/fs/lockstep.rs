@@ -2,19 +2,20 @@
 
 use super::{
     boot::{make_folders, place},
-    disk, open_memory_file,
+    disk, tmp::make_memory_file,
 };
 use crate::{
-    file::OpenFile,
+    file::new_inode_number,
     machine,
     prelude::*,
     process::{self, Process},
     vfs::{
-        self, Credentials, Path, Volume,
+        Credentials, Path, Volume,
         generated::{Generator, Text, link, text},
         tree::{Attributes, Body, Inode, Name},
     },
 };
+use core::cell::LazyCell;
 use linux_raw_sys::auxvec::AT_BASE;
 use lockstep_device::Boot;
 
@@ -54,15 +55,17 @@ pub fn can_load_libraries() -> bool {
     })
 }
 
-/// A copy of the library that is in no folder.
-pub fn open_voidstar() -> Result<Rc<OpenFile>> {
-    let library = open_memory_file(b"libvoidstar.so", 0o755, 0, 0)?;
-    library.write(Some(0), &mut Reader::kernel(VOIDSTAR))?;
+/// A copy of the library that is in no folder, whatever the caller's limit on files' sizes. All copies pass for one file.
+fn copy_voidstar() -> Result<Path> {
+    static NUMBER: Global<LazyCell<u64>> = Global::new(LazyCell::new(new_inode_number));
+    let library = make_memory_file(**NUMBER, b"libvoidstar.so", 0o755, 0);
+    let file = library.inode().regular().expect("it was made so");
+    file.write(library.inode(), 0, VOIDSTAR.len(), &mut Reader::kernel(VOIDSTAR))?;
     Ok(library)
 }
 
 /// A path at which the SDKs look. One that finds nothing there asserts nothing, and says nothing of that. So these lead
-/// somewhere in any root, and whatever is mounted over them.
+/// somewhere in any root, whatever its folders, mounts and permissions say.
 #[derive(Clone, Copy, PartialEq)]
 pub enum SdkPath {
     Library,
@@ -79,15 +82,25 @@ impl SdkPath {
         wants_voidstar(&machine::boot()).then_some(found)
     }
 
-    /// What is there if the caller's tree has nothing.
+    /// Where it leads, given what the caller's tree has. Another library is left for those who only read or replace it.
+    pub fn settle(self, found: Result<Path>) -> Result<Path> {
+        found.ok().filter(|found| self == Self::Library || takes_assertions(found)).map_or_else(|| self.stand_in(), Ok)
+    }
+
+    /// One that is on none of the caller's mounts.
     pub fn stand_in(self) -> Result<Path> {
         if self == Self::Library {
-            return Ok(vfs::location_of(&open_voidstar()?));
+            return copy_voidstar();
         }
         let ((mode, body), (uid, gid)) = (assertions(), Files.owner(b""));
         let attributes = Attributes { uid, gid, links: 1, ..Attributes::new(mode, 0) };
         Ok(Path::outside(Inode::new(Volume::anonymous(), attributes, body)))
     }
+}
+
+/// By whatever name it was found.
+pub fn takes_assertions(path: &Path) -> bool {
+    matches!(&path.inode().body, Body::Text(text) if text.is_terminal)
 }
 
 fn assertions() -> (u32, Body) {

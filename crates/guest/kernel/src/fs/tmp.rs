@@ -93,15 +93,20 @@ impl Settings for Instance {
 
 /// Opens a new file that lives in memory and has no path.
 pub fn open_memory_file(name: &[u8], permissions: u32, seals: u32, size: u64) -> Result<Rc<OpenFile>> {
+    let path = make_memory_file(crate::file::new_inode_number(), name, permissions, seals);
+    path.inode().regular().map_or(Ok(()), |file| file.resize(path.inode(), size))?;
+    vfs::open_path(path, O_RDWR | O_LARGEFILE)
+}
+
+pub(super) fn make_memory_file(number: u64, name: &[u8], permissions: u32, seals: u32) -> vfs::Path {
     static MOUNT: Global<LazyCell<Rc<Mount>>> = Global::new(LazyCell::new(|| {
         Mount::of(&TMPFS, b"none", MS_NOATIME, "").expect("there is no option to refuse")
     }));
     let (who, file) = (Credentials::effective(), Regular::empty(MOUNT.volume()));
     file.seals.set(seals);
     let attributes = Attributes { uid: who.uid, gid: who.gid, ..Attributes::new(S_IFREG | permissions, now_ns()) };
-    let inode = Inode::new(MOUNT.volume(), attributes, Body::Regular(file));
-    inode.regular().map_or(Ok(()), |file| file.resize(&inode, size))?;
-    vfs::open_path(MOUNT.root().with(MOUNT.root.removed_child(name, inode)), O_RDWR | O_LARGEFILE)
+    let inode = Inode::numbered(number, MOUNT.volume(), attributes, Body::Regular(file));
+    MOUNT.root().with(MOUNT.root.removed_child(name, inode))
 }
 
 #[cfg(test)]

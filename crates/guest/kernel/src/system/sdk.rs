@@ -2,11 +2,12 @@
 
 use crate::{
     file::OpenFile,
-    fs::lockstep::{VOIDSTAR, can_load_libraries, open_voidstar, wants_voidstar},
+    fs::lockstep::{SdkPath, VOIDSTAR, can_load_libraries, wants_voidstar},
     machine,
     mm::AddressSpace,
     prelude::*,
     syscall::Arguments,
+    vfs::{self, Flags},
 };
 use linux_raw_sys::{
     auxvec::AT_BASE,
@@ -17,23 +18,26 @@ pub const CALLS: &[Call] = calls![__NR_tuxcall => report];
 
 static HAS_STOOD_IN: Global<Cell<bool>> = Global::new(Cell::new(false));
 
-/// What a thread gets for a file that it has opened. A placeholder of the library would swallow assertions, so whoever loads
-/// one gets the real one, in any root and wherever it came from. Those who only read the file see it as it is.
-pub fn unless_placeholder(thread: &Thread, path: &[u8], flags: u32, open: Rc<OpenFile>) -> Result<Rc<OpenFile>> {
+/// What a thread gets for a file that it has tried to open. A placeholder of the library would swallow assertions, as would
+/// one that it may not read or run. So whoever loads one gets the real one, in any root and wherever it came from. Those who
+/// only read the file see it as it is.
+pub fn unless_placeholder(thread: &Thread, path: &[u8], flags: u32, open: Result<Rc<OpenFile>>) -> Result<Rc<OpenFile>> {
     let is_library = flags & !O_LARGEFILE == O_RDONLY | O_CLOEXEC
         && path.rsplit(|byte| *byte == b'/').next() == Some(b"libvoidstar.so");
     if !is_library || !is_loading(thread) || !wants_voidstar(&machine::boot()) {
-        return Ok(open);
+        return open;
     }
     let mut start = vec![0; VOIDSTAR.len()];
-    if open.read(Some(0), &mut Writer::kernel(&mut start)).is_err() || start == VOIDSTAR {
-        return Ok(open);
+    match open.and_then(|open| open.read(Some(0), &mut Writer::kernel(&mut start)).map(|_| open)) {
+        Ok(open) if start == VOIDSTAR && !vfs::is_mounted_with(&open, Flags::NO_EXEC) => return Ok(open),
+        Err(error) if SdkPath::of(path).is_none() => return Err(error),
+        _ => {}
     }
-    if !HAS_STOOD_IN.replace(true) {
+    if start != VOIDSTAR && !HAS_STOOD_IN.replace(true) {
         let path = path.escape_ascii();
         machine::notice(&format!("Lockstep's library was loaded in place of {path}, so that its assertions count"));
     }
-    open_voidstar()
+    vfs::open_path(SdkPath::Library.stand_in()?, O_RDONLY | O_LARGEFILE)
 }
 
 /// Whether the call comes from a dynamic linker. A program that has none may be one, or hold one.

@@ -46,7 +46,7 @@ pub struct Text {
     make: Box<dyn Fn() -> Result<Vec<u8>>>,
     accept: Option<Accept>,
     pub(super) changes: Option<Rc<Changes>>,
-    pub(super) is_terminal: bool,
+    pub is_terminal: bool,
     pub(super) open: Option<Open>,
 }
 

@@ -16,7 +16,7 @@ use super::{
 use crate::{
     cgroup::{self, DeviceAccess},
     file::{File, OpenFile, new_inode_number},
-    fs::{dev, lockstep::SdkPath},
+    fs::{dev, lockstep::{SdkPath, takes_assertions}},
     io::pipe,
     prelude::*,
 };
@@ -34,12 +34,14 @@ pub fn open(mut walk: Walk, start: &Path, path: &[u8], flags: u32, mode: u32) ->
         return Err(Errno::EINVAL);
     }
     let (found, is_new) = match walk.sdk_path(path) {
-        Some(SdkPath::Assertions) if !has(O_EXCL | O_NOFOLLOW) => (walk.resolve(start, path, true)?, false),
         _ if has(O_CREAT) => find_or_create(&mut walk, start, path, flags, mode)?,
+        Some(SdkPath::Assertions) if !has(O_PATH) => (walk.resolve(start, path, true)?, false),
         // Whoever has seen the stand-in, and writes over it, expects a file to stay.
         Some(SdkPath::Library) if has(O_TRUNC) => find_or_create(&mut walk, start, path, flags, S_IFREG | 0o755)?,
         _ => (walk.resolve(start, path, !has(O_NOFOLLOW))?, false),
     };
+    // The SDKs also cut it and set its mode, which no mount may refuse.
+    let found = if takes_assertions(&found) && !has(O_PATH) { SdkPath::Assertions.stand_in()? } else { found };
     if has(O_DIRECTORY) {
         found.inode().directory()?;
     }
@@ -65,6 +67,9 @@ pub fn open(mut walk: Walk, start: &Path, path: &[u8], flags: u32, mode: u32) ->
 
 /// Also says whether it made the file.
 fn find_or_create(walk: &mut Walk, start: &Path, path: &[u8], flags: u32, mode: u32) -> Result<(Path, bool)> {
+    if flags & O_EXCL == 0 && walk.sdk_path(path) == Some(SdkPath::Assertions) {
+        return Ok((walk.resolve(start, path, true)?, false));
+    }
     let last = walk.last(start, path)?;
     if last.slash && last.is_plain() {
         return Err(Errno::EISDIR);

@@ -65,9 +65,10 @@ impl Walk {
 
     /// Resolves a whole path. `follow` says what to do if it ends in a link.
     pub fn resolve(&mut self, start: &Path, path: &[u8], follow: bool) -> Result<Path> {
-        match self.resolve_in_tree(start, path, follow) {
-            Err(Errno::ENOENT) if follow && let Some(sdk_path) = self.sdk_path(path) => sdk_path.stand_in(),
-            found => found,
+        let found = self.resolve_in_tree(start, path, follow);
+        match self.sdk_path(path) {
+            Some(sdk_path) if follow => sdk_path.settle(found),
+            _ => found,
         }
     }
 

@@ -1,6 +1,7 @@
 //! Making, removing and moving names.
 
 use crate::{
+    fs::lockstep::SdkPath,
     machine,
     prelude::*,
     vfs::{
@@ -66,8 +67,12 @@ fn unlinkat(_: &Thread, fd: i32, path: Addr, flags: u32) -> Result<()> {
     if flags & !AT_REMOVEDIR != 0 {
         return Err(Errno::EINVAL);
     }
-    let (walk, last) = at::last(fd, &path.read_path()?)?;
-    names::remove(&walk, &last, flags == AT_REMOVEDIR)
+    let path = path.read_path()?;
+    match at::last(fd, &path).and_then(|(walk, last)| names::remove(&walk, &last, flags == AT_REMOVEDIR)) {
+        // Whoever has seen a stand-in expects that it can be removed.
+        Err(Errno::ENOENT) if flags == 0 && SdkPath::of(&path).is_some() => Ok(()),
+        removed => removed,
+    }
 }
 
 fn renameat2(_: &Thread, from_fd: i32, from: Addr, to_fd: i32, to: Addr, flags: u32) -> Result<()> {

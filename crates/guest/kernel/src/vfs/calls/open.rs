@@ -58,7 +58,7 @@ fn openat(thread: &Thread, fd: i32, path: Addr, flags: u32, mode: u32) -> Result
 
 fn install(thread: &Thread, walk: Walk, start: &Path, path: &[u8], flags: u32, mode: u32) -> Result<i32> {
     thread.files().require_room()?;
-    let open = system::unless_placeholder(thread, path, flags, open::open(walk, start, path, flags, mode)?)?;
+    let open = system::unless_placeholder(thread, path, flags, open::open(walk, start, path, flags, mode))?;
     thread.files().install(open, flags & O_CLOEXEC != 0)
 }
 
