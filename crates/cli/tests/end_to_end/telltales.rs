@@ -60,8 +60,10 @@ fn so_does_one_that_generates_a_telltale() {
 fn a_loop_that_reads_its_own_code_replays() {
     let scratch = Scratch::new();
     scratch.compile("programs/own_code.c", &["-pthread"]);
-    scratch.run(&program_episode("1m", &[]), &[]).ok();
-    scratch.check_replay("episode", &[]);
+    for way in [&[][..], &["pointers"], &["compare", "1"], &["compare", "2"]] {
+        scratch.run(&program_episode("1m", way), &[]).ok();
+        scratch.check_replay("episode", &[]);
+    }
 }
 
 #[test]

@@ -26,6 +26,45 @@ static void take_checksums(void) {
     printf("%lx\n", sum);
 }
 
+static unsigned long (*volatile step)(unsigned long, unsigned char) = mix;
+__asm__(".pushsection .text; rotate: rol $7, %rax; ret; .popsection");
+extern void rotate(void);
+static void (*twist)(void) = rotate;
+
+// The same, by each kind of indirect call and jump.
+static void take_checksums_through_pointers(void) {
+    static void *volatile const ways[] = {&&by_register, &&by_memory, &&by_stack};
+    unsigned long sum = 0;
+    pthread_t thread;
+    pthread_create(&thread, NULL, tick, NULL);
+    while (ticks < 4)
+        for (const volatile unsigned char *at = __executable_start; at < etext; at++) {
+            goto *ways[*at % 3];
+        by_register: sum = step(sum, *at); continue;
+        by_memory: __asm__ volatile("sub $128, %%rsp; call *%1; add $128, %%rsp" : "+a"(sum) : "m"(twist) : "cc"); continue;
+        by_stack: __asm__ volatile("sub $128, %%rsp; mov %1, %%r11; push %%r11; notrack call *(%%rsp); call *%%r11; add $136, %%rsp"
+                                   : "+a"(sum) : "m"(twist) : "r11", "cc");
+        }
+    printf("%lx\n", sum);
+}
+
+// It stays in one instruction that reads the code just after itself, through either pointer.
+static int __attribute__((noipa)) compare(int is_first) {
+    static unsigned char copy[4096];
+    extern unsigned char compared[];
+    unsigned char *code = compared - sizeof copy / 2;
+    memcpy(copy, code, sizeof copy);
+    pthread_t thread;
+    pthread_create(&thread, NULL, tick, NULL);
+    while (ticks < 8) {
+        unsigned char *one = is_first ? code : copy, *other = is_first ? copy : code;
+        long left = sizeof copy;
+        __asm__ volatile("repe cmpsb; compared:" : "+S"(one), "+D"(other), "+c"(left) : : "memory", "cc");
+        if (left) return 1;
+    }
+    return 0;
+}
+
 static void generate(const char *way, const char *name) {
     int is_shared = !strcmp(way, "twice"), file = memfd_create("", 0), all = PROT_READ | PROT_WRITE | PROT_EXEC;
     if (ftruncate(file, 4096)) return;
@@ -46,5 +85,7 @@ static void generate(const char *way, const char *name) {
 
 int main(int count, char **arguments) {
     if (count == 1) take_checksums();
+    else if (!strcmp(arguments[1], "pointers")) take_checksums_through_pointers();
+    else if (!strcmp(arguments[1], "compare")) return compare(*arguments[2] == '1');
     else generate(arguments[1], arguments[2]);
 }

@@ -22,7 +22,7 @@ pub use first_store::FirstStore;
 pub use naming::{name, name_soon, watched_ns};
 pub use operands::Span;
 pub use program::Program;
-pub use seeking::seek;
+pub use seeking::{Passed, seek};
 pub use site::{JUMP_BYTES, Site, code_at, decode};
 pub use spin::{Look, Spin, find_spin};
 

@@ -142,13 +142,30 @@ impl Program<'_> {
         }
     }
 
-    /// Runs a repeated instruction to its end, unless it could be copying the breakpoint that this takes.
+    /// Whether the rounds that are left of a repeated instruction could come to read an address.
+    fn may_read(self, instruction: &Instruction, address: usize) -> bool {
+        let Registers { rsi, rdi, rcx, rflags, .. } = self.registers();
+        let pointers: &[u64] = match instruction.opcode() {
+            Opcode::MOVS | Opcode::LODS => &[rsi],
+            Opcode::CMPS => &[rsi, rdi],
+            Opcode::SCAS => &[rdi],
+            _ => &[],
+        };
+        let item_bytes = usize::from(instruction.mem_size().and_then(|size| size.bytes_size()).unwrap_or(1));
+        let space = AddressSpace::current();
+        pointers.iter().map(|&pointer| pointer as usize).any(|pointer| {
+            let is_upwards = rflags & DIRECTION_FLAG == 0;
+            let (low, high) =
+                if is_upwards { (pointer, address) } else { (address, pointer.saturating_add(item_bytes - 1)) };
+            // A search for a string's end has no useful count, but it cannot cross a gap.
+            let mut ends = core::iter::successors(Some(low), |&at| Some(space.region_at(at)?.end));
+            high.checked_sub(low).is_some_and(|ahead| ahead / item_bytes < rcx as usize) && ends.any(|end| end > high)
+        })
+    }
+
+    /// Runs a repeated instruction to its end, unless it could read the breakpoint that this takes.
     fn run_to(self, instruction: &Instruction, end: usize) -> Result<bool, Trap> {
-        let Registers { rsi, rcx, rflags, .. } = self.registers();
-        let item_bytes = instruction.mem_size().and_then(|size| size.bytes_size()).unwrap_or(1);
-        let ahead =
-            if rflags & DIRECTION_FLAG == 0 { (end as u64).wrapping_sub(rsi) } else { rsi.wrapping_sub(end as u64) };
-        let may_read_it = instruction.opcode() == Opcode::MOVS && ahead / u64::from(item_bytes) < rcx;
+        let may_read_it = self.may_read(instruction, end);
         let region =
             AddressSpace::current().region_at(end).filter(|it| !it.is_writable() && !it.shared && !may_read_it);
         let (Some(region), Ok(byte)) = (region, Addr::new(end).read()) else { return Ok(false) };

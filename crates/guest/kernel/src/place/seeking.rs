@@ -18,8 +18,17 @@ const MOST_UNDONE_BYTES: usize = 32 << 20;
 /// The pages in which a patch has failed, so that a [`Shadow`] comes first.
 static READ_PAGES: Global<RefCell<BTreeSet<usize>>> = Global::new(RefCell::new(BTreeSet::new()));
 
-/// Runs a thread to a place, and says whether it got there. `goes_on` hears of each tick, and of each wrong visit
-/// that is wrong in the same way as the last. Each try has its own copy of it.
+/// What a search tells of, so that it can be given up.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Passed {
+    Tick,
+    /// One that is wrong in the same way as the last.
+    WrongVisit,
+    /// A trap on the way into a shadowed page. Its time is the search's own, and no sign of a miss.
+    Entry,
+}
+
+/// Runs a thread to a place, and says whether it got there. Each try has its own copy of `goes_on`.
 ///
 /// Another CPU leaves other bytes in memory, so no visit may agree. Given `patience_ns`, it then goes back to the visit whose
 /// registers agreed and whose memory differed least, once the burst has ended or has run for that long since.
@@ -27,7 +36,7 @@ pub fn seek(
     program: Program,
     place: &Place,
     patience_ns: Option<u64>,
-    goes_on: impl FnMut(bool) -> bool + Clone,
+    goes_on: impl FnMut(Passed) -> bool + Clone,
 ) -> Result<bool, Trap> {
     let space = AddressSpace::current();
     let writable_bytes: usize = space.regions().iter().filter(|it| it.is_writable()).map(Region::bytes).sum();
@@ -82,7 +91,7 @@ struct Goal<'a> {
 }
 
 impl Goal<'_> {
-    fn seek_in_shadow(self, goes_on: impl FnMut(bool) -> bool) -> Result<bool, Trap> {
+    fn seek_in_shadow(self, goes_on: impl FnMut(Passed) -> bool) -> Result<bool, Trap> {
         let Some(shadow) = Shadow::new(self.space, self.place.site.address) else { return Ok(false) };
         self.space.lend(&shadow.room, || {
             Addr::new(shadow.room.start).write_slice(&shadow.code).expect("it is mapped");
@@ -104,7 +113,7 @@ impl Goal<'_> {
         site: &Site,
         shadow: Option<&Shadow>,
         patience_ns: Option<u64>,
-        goes_on: impl FnMut(bool) -> bool,
+        goes_on: impl FnMut(Passed) -> bool,
     ) -> Result<bool, Trap> {
         let Self { program, place, space, .. } = self;
         let Some(comparator) = Comparator::new(space, site, &place.probes, &place.registers.general) else {
@@ -169,7 +178,7 @@ impl Search<'_> {
         &self,
         patience_ns: Option<u64>,
         nearest: &mut Option<Visit>,
-        mut goes_on: impl FnMut(bool) -> bool,
+        mut goes_on: impl FnMut(Passed) -> bool,
     ) -> Result<bool, Trap> {
         let Self {
             goal: Goal { program, place: Place { registers, memory, .. }, space, .. },
@@ -184,7 +193,7 @@ impl Search<'_> {
             match trap {
                 Trap::Tick => {
                     nearest.iter_mut().for_each(|it| it.left_ns = it.left_ns.saturating_sub(USUAL_TICK_NS));
-                    if !goes_on(true) || nearest.as_ref().is_some_and(|it| it.left_ns == 0) {
+                    if !goes_on(Passed::Tick) || nearest.as_ref().is_some_and(|it| it.left_ns == 0) {
                         return Ok(false);
                     }
                 }
@@ -204,7 +213,7 @@ impl Search<'_> {
                             *nearest = Some(Visit { context, differences, left_ns });
                             space.begin_undo(usize::MAX);
                         }
-                        if suspect == last_suspect && !goes_on(false) {
+                        if suspect == last_suspect && !goes_on(Passed::WrongVisit) {
                             return Ok(false);
                         }
                     }
@@ -226,7 +235,7 @@ impl Search<'_> {
                         && self.shadow.is_some_and(|it| it.page == page_floor(address as usize)) =>
                 {
                     match self.shadow.and_then(|shadow| shadow.entry_for(rip)) {
-                        _ if !goes_on(false) => return Ok(false),
+                        _ if !goes_on(Passed::Entry) => return Ok(false),
                         Some(entry) => program.go_to(entry),
                         None => {
                             self.goal.let_page_run(true);

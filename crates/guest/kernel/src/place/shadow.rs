@@ -8,18 +8,21 @@ use crate::{
     mm::{AddressSpace, page_floor, patch::JMP},
     prelude::*,
 };
-use core::ops::Range;
+use core::{convert::identity, ops::Range};
 use yaxpeax_x86::long_mode::{Opcode, Operand};
 
-const SLOT_BYTES: usize = 32;
+const SLOT_BYTES: usize = 64;
 const SLOTS_BYTES: usize = PAGE * SLOT_BYTES;
-/// After the slots come the code for returns, and a page for what that saves.
+/// After the slots come the code for returns and other indirect jumps, and a page for what that saves.
 const ROOM_BYTES: usize = SLOTS_BYTES + 2 * PAGE;
 /// The room is sought at multiples of this from the page, well within the reach of its offsets from `rip`.
 const STRIDE_BYTES: isize = 8 << 20;
 const MOST_STRIDES: isize = 64;
 const NOP: [u8; JUMP_BYTES] = [0x0f, 0x1f, 0x44, 0, 0];
 const RET: u8 = 0xc3;
+const POP_RAX: u8 = 0x58;
+/// To an offset from `rip`, which follows.
+const STORE_RAX: [u8; 3] = [0x48, 0x89, 0x05];
 
 pub(super) struct Shadow {
     pub page: usize,
@@ -50,7 +53,7 @@ impl Shadow {
             shadow.code.extend(moved.or_else(|| branch(&[JMP], at, address))?);
             shadow.code.resize((offset + 1) * SLOT_BYTES, 0);
         }
-        shadow.add_return()?;
+        shadow.add_dispatch()?;
         // A thread that is stepped in the page would pass any other unseen.
         shadow.is_moved[site - page].then_some(shadow)
     }
@@ -68,31 +71,42 @@ impl Shadow {
     fn moved(&self, code: &[u8], address: usize, at: usize) -> Option<Vec<u8>> {
         let instruction = decode(code)?;
         let (bytes, end) = (&code[..length(&instruction)], address + length(&instruction));
+        // push low; mov dword [rsp + 4], high
+        let [low, high] = [end as u32, (end >> 32) as u32].map(u32::to_le_bytes);
+        let push = [&[0x68][..], &low, &[0xc7, 0x44, 0x24, 4], &high].concat();
+        let (save, dispatch) = (branch(&STORE_RAX, at, self.scratch()[0])?, self.room.start + SLOTS_BYTES);
         let (moved, next) = match (instruction.opcode(), bytes) {
-            (Opcode::RETURN, [RET] | [0xf3, RET]) => (Vec::new(), self.room.start + SLOTS_BYTES),
+            (Opcode::RETURN, [RET] | [0xf3, RET]) => ([&save[..], &[POP_RAX]].concat(), dispatch),
+            (opcode @ (Opcode::CALL | Opcode::JMP), _) if let Some(load) = load_of_target(bytes) => {
+                let load = relocated(&decode(&load)?, &load, end, at + save.len(), identity)?;
+                ([save, load, if opcode == Opcode::CALL { push } else { Vec::new() }].concat(), dispatch)
+            }
             (Opcode::CALL, _) => {
                 let Operand::ImmediateI32 { imm } = instruction.operand(0) else { return None };
-                // push low; mov dword [rsp + 4], high
-                let [low, high] = [end as u32, (end >> 32) as u32].map(u32::to_le_bytes);
-                ([&[0x68][..], &low, &[0xc7, 0x44, 0x24, 4], &high].concat(), end.wrapping_add_signed(imm as isize))
+                (push, end.wrapping_add_signed(imm as isize))
             }
             _ => (relocated(&instruction, bytes, end, at, |target| self.stand_in(target))?, end),
         };
         Some([&moved[..], &branch(&[JMP], at + moved.len(), self.stand_in(next))?].concat())
     }
 
-    /// A `ret` that goes to a slot in place of the page, which saves a trap. It changes no register and no flag.
-    fn add_return(&mut self) -> Option<()> {
-        let [rax, rcx, target] = [0, 8, 16].map(|offset| self.room.end - PAGE + offset);
+    /// Where `rax`, `rcx` and a jump's target are kept.
+    fn scratch(&self) -> [usize; 3] {
+        [0, 8, 16].map(|offset| self.room.end - PAGE + offset)
+    }
+
+    /// A jump to `rax` that goes to a slot in place of the page, which saves a trap. It restores `rax`, and changes no
+    /// other register and no flag.
+    fn add_dispatch(&mut self) -> Option<()> {
+        let [rax, rcx, target] = self.scratch();
         let constant = |value: usize| [&[0x48, 0xb9][..], &value.to_le_bytes()].concat();
         let (page_bytes, shift) = ((PAGE as u32).to_le_bytes(), SLOT_BYTES.ilog2() as u8);
-        let parts: [(&[u8], Option<usize>); 15] = [
-            // mov [rax], rax; mov [rcx], rcx; lahf; seto al
-            (&[0x48, 0x89, 0x05], Some(rax)),
+        let parts: [(&[u8], Option<usize>); 14] = [
+            // mov [target], rax; mov [rcx], rcx; lahf; seto al
+            (&STORE_RAX, Some(target)),
             (&[0x48, 0x89, 0x0d], Some(rcx)),
             (&[0x9f, 0x0f, 0x90, 0xc0], None),
-            // pop qword [target]; movabs rcx, -page; add rcx, [target]
-            (&[0x8f, 0x05], Some(target)),
+            // movabs rcx, -page; add rcx, [target]
             (&constant(self.page.wrapping_neg()), None),
             (&[0x48, 0x03, 0x0d], Some(target)),
             // cmp rcx, PAGE; jae past the next four; shl rcx, shift
@@ -114,5 +128,16 @@ impl Shadow {
             self.code.extend(operand.map_or(Some(bytes.to_vec()), |address| branch(bytes, at, address))?);
         }
         Some(())
+    }
+}
+
+/// `mov rax` from the operand of an indirect call or jump.
+fn load_of_target(bytes: &[u8]) -> Option<Vec<u8>> {
+    match *bytes {
+        // `notrack` and `bnd` are only hints.
+        [0x3e | 0xf2, ref rest @ ..] => load_of_target(rest),
+        [0xff, mode, ref rest @ ..] => Some([&[0x48, 0x8b, mode & 0xc7], rest].concat()),
+        [rex @ 0x40..=0x4f, 0xff, mode, ref rest @ ..] => Some([&[0x48 | rex & 3, 0x8b, mode & 0xc7], rest].concat()),
+        _ => None,
     }
 }

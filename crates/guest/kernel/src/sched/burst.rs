@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{
     cgroup, machine,
-    place::{self, FirstStore, Look, Place, Program, Spin},
+    place::{self, FirstStore, Look, Passed, Place, Program, Spin},
     prelude::*,
 };
 use core::result::Result;
@@ -46,6 +46,8 @@ const MISSED_AFTER: (u64, u64) = (2_000_000_000, 20);
 const NEAREST_AFTER: (u64, u64) = (12_000_000, 6);
 /// What a visit to a place's site counts for there, if its memory is wrong and has not changed.
 const WRONG_VISIT_NS: u64 = 4_000;
+/// How much longer it may run for each trap into a shadowed page.
+const ENTRY_NS: u64 = 10_000;
 
 /// The thread whose leg is under way.
 static UNSETTLED: Global<RefCell<Option<Rc<Task>>>> = Global::new(RefCell::new(None));
@@ -375,13 +377,21 @@ impl Recording<'_> {
 fn follow(program: Program) -> End {
     let (thread, leg): (_, Leg) = (program.thread, measured::follow_leg().unwrap_or_default());
     let after_ns = |(fixed_ns, times): (u64, u64)| leg.used_ns.saturating_mul(times).saturating_add(fixed_ns);
-    let mut left_ns = after_ns(MISSED_AFTER);
-    let mut goes_on = move |is_tick| {
-        if is_tick {
+    // No leg enters a page more often than once a nanosecond.
+    let (mut left_ns, mut entries_left) = (after_ns(MISSED_AFTER), leg.used_ns);
+    let mut goes_on = move |passed| {
+        if passed == Passed::Tick {
             charge::sample();
             give_way();
         }
-        left_ns = left_ns.saturating_sub(if is_tick { USUAL_TICK_NS } else { WRONG_VISIT_NS });
+        left_ns = match passed {
+            Passed::Tick => left_ns.saturating_sub(USUAL_TICK_NS),
+            Passed::Entry if entries_left > 0 => {
+                entries_left -= 1;
+                left_ns.saturating_add(ENTRY_NS)
+            }
+            Passed::WrongVisit | Passed::Entry => left_ns.saturating_sub(WRONG_VISIT_NS),
+        };
         left_ns > 0
     };
     let ran = match &leg.stop {
@@ -389,12 +399,12 @@ fn follow(program: Program) -> End {
             let patience_ns = measured::is_loose().then_some(after_ns(NEAREST_AFTER));
             place::seek(program, place, patience_ns, goes_on)
         }
-        Some(Stop::Store(store)) => store.seek(program, || goes_on(true)),
+        Some(Stop::Store(store)) => store.seek(program, || goes_on(Passed::Tick)),
         Some(Stop::Steps(count)) => program.step_and_stand(*count),
         Some(Stop::Spin) => run_to_spin(program, leg.used_ns, goes_on),
         None => loop {
             match program.run_to_tick() {
-                Ok(()) if goes_on(true) => {}
+                Ok(()) if goes_on(Passed::Tick) => {}
                 ran => break ran.map(|()| false),
             }
         },
@@ -412,7 +422,7 @@ fn follow(program: Program) -> End {
 }
 
 /// Runs a thread into the spin that its run came to after about `used_ns`, and says whether it got there.
-fn run_to_spin(program: Program, used_ns: u64, mut goes_on: impl FnMut(bool) -> bool) -> Result<bool, Trap> {
+fn run_to_spin(program: Program, used_ns: u64, mut goes_on: impl FnMut(Passed) -> bool) -> Result<bool, Trap> {
     let mut lap_ns = used_ns.clamp(FINEST_NS, USUAL_TICK_NS);
     loop {
         program.run_for(lap_ns)?;
@@ -420,7 +430,7 @@ fn run_to_spin(program: Program, used_ns: u64, mut goes_on: impl FnMut(bool) -> 
             return Ok(true);
         }
         lap_ns = (2 * lap_ns).min(USUAL_TICK_NS);
-        if !goes_on(true) {
+        if !goes_on(Passed::Tick) {
             return Ok(false);
         }
     }
