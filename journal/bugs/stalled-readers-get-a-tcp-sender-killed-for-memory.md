@@ -9,6 +9,7 @@ but leaves each socket 4 KiB. A starved sender wakes at its own acknowledgements
 
 **Test.** `socket_memory.rs`. The TCP case of `pipes_and_sockets_count_against_a_members_memory` expected a kill at 600 connections, which Linux would not give.
 It now opens up to 9,000 and does not block, so that their least shares pass the cap. Its assertions are unchanged.
+A second model found that the cases of pipes and Unix sockets had gone to 9,000 with it, which a fifteenth of their charge would pass. They are at 600 again.
 
 **Cost.** A few additions for each segment; not measured. Bulk transfers of a member with under about 100 MiB have smaller buffers.
 

@@ -81,12 +81,13 @@ fn pipes_and_sockets_count_against_a_members_memory() {
         "held.append(socket.socketpair()); held[-1][0].send(block)",
         "held.append((socket.create_connection(server.getsockname()), server.accept())); held[-1][0].send(block, socket.MSG_DONTWAIT)",
     ];
-    for fill in fills {
+    // TCP's buffers are bounded in sum, so only very many connections pass the cap.
+    for (fill, count) in fills.into_iter().zip([600, 600, 9000]) {
         let program = format!(
             "import os, resource, socket\n\
              resource.setrlimit(resource.RLIMIT_NOFILE, (29999, 29999))\n\
              block, held, server = bytes(65536), [], socket.create_server(('127.0.0.1', 0))\n\
-             for _ in range(9000): {fill}"
+             for _ in range({count}): {fill}"
         );
         let scratch = Scratch::new();
         scratch.run(&(verdict(&["python3", "-c", &program]) + "memory = '32MiB'\n"), &[]).exits(1);

@@ -72,7 +72,10 @@ static void generate(const char *way, const char *name) {
                          is_shared ? MAP_SHARED : MAP_PRIVATE | MAP_ANONYMOUS, is_shared ? file : -1, 0);
     void (*run)(void *) = is_shared ? mmap(NULL, 4096, PROT_READ | PROT_EXEC, MAP_SHARED, file, 0) : written;
     // The first has a telltale's bytes only in an operand and in a table.
-    const char *codes[] = {"\xb8\x0f\xc7\xf0\x01\xc3\xd9\x37", !strcmp(name, "lsl") ? "\x0f\x03\xc0\xc3" : "\xd9\x37\xc3"};
+    const char *codes[] = {"\xb8\x0f\xc7\xf0\x01\xc3\xd9\x37",
+                           !strcmp(name, "lsl")      ? "\x0f\x03\xc0\xc3"
+                           : !strcmp(name, "rdrand") ? "\x48\x0f\xc7\xf0\xc3"
+                                                     : "\xd9\x37\xc3"};
     char saved[28];
     for (int nth = 0; nth < (strcmp(name, "none") ? 2 : 1); nth++) {
         if (!strcmp(way, "in turn")) mprotect(written, 4096, all & ~PROT_EXEC);
