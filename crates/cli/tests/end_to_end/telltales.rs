@@ -44,7 +44,9 @@ fn so_does_one_that_generates_a_telltale() {
     let scratch = Scratch::new();
     scratch.compile("programs/own_code.c", &["-pthread"]);
     for way in ["at once", "in turn", "twice"] {
-        for name in ["lsl", "x87 state", "none"].into_iter().chain(is_x86_feature_detected!("rdrand").then_some("rdrand")) {
+        for name in
+            ["lsl", "x87 state", "none"].into_iter().chain(is_x86_feature_detected!("rdrand").then_some("rdrand"))
+        {
             scratch.run(&program_episode("1m", &[way, name]), &[]).ok();
             let reason = scratch.report("episode")["not_replayable"].take();
             assert_eq!(

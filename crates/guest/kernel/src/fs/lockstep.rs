@@ -2,7 +2,8 @@
 
 use super::{
     boot::{make_folders, place},
-    disk, tmp::make_memory_file,
+    disk,
+    tmp::make_memory_file,
 };
 use crate::{
     file::new_inode_number,

@@ -21,7 +21,12 @@ static HAS_STOOD_IN: Global<Cell<bool>> = Global::new(Cell::new(false));
 /// What a thread gets for a file that it has tried to open. A placeholder of the library would swallow assertions, as would
 /// one that it may not read or run. So whoever loads one gets the real one, in any root and wherever it came from. Those who
 /// only read the file see it as it is.
-pub fn unless_placeholder(thread: &Thread, path: &[u8], flags: u32, open: Result<Rc<OpenFile>>) -> Result<Rc<OpenFile>> {
+pub fn unless_placeholder(
+    thread: &Thread,
+    path: &[u8],
+    flags: u32,
+    open: Result<Rc<OpenFile>>,
+) -> Result<Rc<OpenFile>> {
     let is_library = flags & !O_LARGEFILE == O_RDONLY | O_CLOEXEC
         && path.rsplit(|byte| *byte == b'/').next() == Some(b"libvoidstar.so");
     if !is_library || !is_loading(thread) || !wants_voidstar(&machine::boot()) {

@@ -16,7 +16,10 @@ use super::{
 use crate::{
     cgroup::{self, DeviceAccess},
     file::{File, OpenFile, new_inode_number},
-    fs::{dev, lockstep::{SdkPath, takes_assertions}},
+    fs::{
+        dev,
+        lockstep::{SdkPath, takes_assertions},
+    },
     io::pipe,
     prelude::*,
 };
