@@ -62,6 +62,24 @@ static void what_was_used_outlasts_a_lower_limit(void) {
     CHECK(!overflows(3 * MIB) && overflows(5 * MIB));
 }
 
+static __attribute__((noinline)) void clear_stack(void) {
+    volatile char room[4 * MIB];
+    for (long at = sizeof room - 1; at >= 0; at -= 4096) room[at] = 0;
+}
+
+static void so_does_what_holds_only_zeroes(void) {
+    clear_stack();
+    EQ(wait_status(CHILD(limit(RLIMIT_STACK, MIB), descend(3 * MIB))), 0);
+    limit(RLIMIT_STACK, MIB);
+    CHECK(!overflows(3 * MIB) && overflows(5 * MIB));
+}
+
+static void the_size_that_is_shown_has_the_used_stack(void) {
+    descend(4 * MIB);
+    limit(RLIMIT_AS, mapped_bytes() + 2 * MIB);
+    CHECK(can_map(MIB) && !can_map(3 * MIB));
+}
+
 static void a_borrower_of_the_stack_lowers_only_its_own_limit(void) {
     pid_t child = vfork();
     if (!child) limit(RLIMIT_STACK, MIB), _exit(0);
@@ -75,5 +93,7 @@ int main(void) {
     RUN_APART(a_program_starts_with_less_addresses_than_stack);
     RUN_APART(a_lowered_limit_stops_the_stack_until_it_is_raised);
     RUN_APART(what_was_used_outlasts_a_lower_limit);
+    RUN_APART(so_does_what_holds_only_zeroes);
+    RUN_APART(the_size_that_is_shown_has_the_used_stack);
     RUN_APART(a_borrower_of_the_stack_lowers_only_its_own_limit);
 }

@@ -230,13 +230,18 @@ impl AddressSpace {
             map::protect(range.start, range.len(), PROT_READ)?;
         }
         for (page, state) in private {
-            let is_named = self.census.private.borrow().contains_key(&page);
-            // Patched code has no name either, but it is not the page of zeroes.
-            if state != State::Common || is_named || Addr::new(page).read_vec(PAGE)?.iter().any(|byte| *byte != 0) {
+            if self.was_written(page, state)? {
                 own.push((page, state));
             }
         }
         Ok(own)
+    }
+
+    /// Whether a private page in view is more than the page of zeroes that a read gives.
+    pub(super) fn was_written(&self, page: usize, state: State) -> Result<bool> {
+        let is_named = self.census.private.borrow().contains_key(&page);
+        // Patched code has no name either, but it is not the page of zeroes.
+        Ok(state != State::Common || is_named || Addr::new(page).read_vec(PAGE)?.iter().any(|byte| *byte != 0))
     }
 }
 

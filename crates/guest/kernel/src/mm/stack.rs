@@ -51,18 +51,19 @@ impl AddressSpace {
         if self.regions.borrow().is_free(range) { Ok(()) } else { Err(Errno::EEXIST) }
     }
 
-    /// Learns how deep the stack of the space in view has been. Pages of zeroes do not count, so this is the same on any host.
-    pub(super) fn measure_stack(&self) {
+    /// Learns how deep it has been. Pages that were only read do not count, since the kernel's own loads differ in a replay.
+    pub fn measure_stack(&self) {
         let unused = self.unused_stack.borrow().clone();
         let deepest = || {
             let mut present = Vec::new();
             for part in census::parts_to_list(unused.clone()).unwrap_or_default() {
-                pages::list(part, |run, state| present.extend((state != State::Absent).then_some(run)));
+                pages::list(part, |run, state| present.extend((state != State::Absent).then_some((run, state))));
             }
-            let is_used = |page: &usize| Addr::new(*page).read_vec(PAGE).is_ok_and(|it| it.iter().any(|&it| it != 0));
-            present.into_iter().flat_map(|run| run.step_by(PAGE)).find(is_used).unwrap_or(unused.end)
+            let mut pages =
+                present.into_iter().flat_map(|(run, state)| run.step_by(PAGE).map(move |page| (page, state)));
+            pages.find(|&(page, state)| self.was_written(page, state) == Ok(true)).map_or(unused.end, |(page, _)| page)
         };
-        self.unused_stack.borrow_mut().end = sched::off_the_clock(deepest);
+        self.unused_stack.borrow_mut().end = sched::off_the_clock(|| self.visit(deepest));
     }
 
     /// How much of it is mapped, and was unused when last measured.

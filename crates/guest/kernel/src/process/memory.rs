@@ -57,10 +57,13 @@ impl Process {
             let is_fresh = cpu_ns < old.cpu_ns + SAMPLE_CPU_NS && at_ns < old.at_ns + SAMPLE_AGE_NS;
             old.mapped_bytes == mapped_bytes && (is_fresh || cpu_ns == old.cpu_ns)
         };
-        let take = || Sample { mapped_bytes, resident_bytes: self.resident_bytes(), cpu_ns, at_ns };
+        let take = || {
+            space.measure_stack();
+            Sample { mapped_bytes: space.mapped_bytes(), resident_bytes: self.resident_bytes(), cpu_ns, at_ns }
+        };
         let sample = self.memory_sample.get().filter(stands).unwrap_or_else(take);
         self.memory_sample.set(Some(sample));
-        (mapped_bytes, sample.resident_bytes)
+        (sample.mapped_bytes, sample.resident_bytes)
     }
 
     /// Its private memory that is in use, for a program to see.
