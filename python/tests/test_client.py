@@ -129,6 +129,16 @@ def test_a_command_that_begins_in_a_block_outlives_it(cluster: Cluster) -> None:
     assert (state, cluster.status().state) == ("running", "paused")
 
 
+def test_a_connection_that_is_backed_up_does_not_outlive_its_block(lockstep_farm: Farm, tmp_path: Path) -> None:
+    episode = tmp_path / "episode.toml"
+    script = "import socket, time; kept = socket.create_server((str(), 7)).accept(); time.sleep(600)"
+    episode.write_text(f"member = [{{ name = 'm', command = ['python3', '-c', '{script}'] }}]")
+    with lockstep_farm.start(episode, until=5) as cluster:
+        with cluster.forward("m", 7) as address, socket.create_connection(address, 0.5) as client:
+            pytest.raises(TimeoutError, client.sendall, bytes(100_000_000))
+        assert cluster.status().state == "paused"
+
+
 @pytest.mark.parametrize(
     "work",
     [lambda it: it.advance(5), Cluster.wait, lambda it: it.exec("m", ["sleep", "60"])],

@@ -307,8 +307,13 @@ class Cluster:
 
         It raises at the end if the hold was lost, since a warp may then have cut across a request.
         """
-        path = f"/holds/{self._call('POST', '/holds', _lease())['id']}"
-        done = threading.Event()
+        with self._hold():
+            yield
+
+    @contextlib.contextmanager
+    def _hold(self) -> Iterator[int]:
+        hold = self._call("POST", "/holds", _lease())["id"]
+        path, done = f"/holds/{hold}", threading.Event()
 
         def renew() -> None:
             while not done.wait(HOLD_LEASE_S / 4):
@@ -329,7 +334,7 @@ class Cluster:
         try:
             # Only now, so that another thread's `advance` cannot end in a pause that nobody undoes.
             self._call("PUT", path, _lease(run=True))
-            yield
+            yield hold
         except BaseException as error:
             try:
                 release()
@@ -341,10 +346,11 @@ class Cluster:
     @contextlib.contextmanager
     def forward(self, member: str, port: int) -> Iterator[Address]:
         """A local address that leads to a member's TCP port, under a hold for the length of the block."""
-        command = [program(), "forward", "--json", "--", self.id, f"{member}:{port}"]
-        with background(command, self._connection.env) as ready, self.hold():
-            host, local_port = ready["address"].rsplit(":", 1)
-            yield Address(host, int(local_port))
+        with self._hold() as hold:
+            command = [program(), "forward", "--json", f"--hold={hold}", "--", self.id, f"{member}:{port}"]
+            with background(command, self._connection.env) as ready:
+                host, local_port = ready["address"].rsplit(":", 1)
+                yield Address(host, int(local_port))
 
     def cp(self, member: str, path: str, to: str | os.PathLike[str]) -> None:
         """Copies a member's file or folder to this machine. The cluster does not run, and stays replayable."""

@@ -75,7 +75,7 @@ impl Copy {
             Landing::Replace(place) if kind.is_file() || !to.is_symlink() => (to, place),
             Landing::WriteInto if kind.is_file() => {
                 let (mut file, into) = (File::open(top.path())?, to.clone());
-                let writing = spawn_blocking(move || io::copy(&mut file, &mut File::create(into)?));
+                let writing = spawn_blocking(move || io::copy(&mut file, &mut landing::open(&into)?));
                 interrupt.or(async { writing.await.map_err(io::Error::from)?.map_err(Failure::writing(&to)) }).await?;
                 return landing::announce(printer, &to);
             }

@@ -10,7 +10,7 @@ use crate::{
     print::Printer,
 };
 use futures_util::TryStreamExt;
-use std::{fs::File, io::Write, path::PathBuf};
+use std::{io::Write, path::PathBuf};
 use tempfile::NamedTempFile;
 
 #[derive(clap::Args)]
@@ -38,7 +38,7 @@ impl Core {
                 let (file, draft) = draft.map_err(Failure::bad_path(&path))?.into_parts();
                 (file, Some((draft, place)))
             }
-            _ => (File::create(&path).map_err(Failure::bad_path(&path))?, None),
+            _ => (landing::open(&path).map_err(Failure::bad_path(&path))?, None),
         };
         let copy = async {
             while let Some(chunk) = bytes.try_next().await? {

@@ -30,6 +30,9 @@ pub struct Forward {
     /// The local address. On loopback it serves only your own programs; on any other, whoever can reach it
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:0", help_heading = None)]
     listen: SocketAddr,
+    /// A paused cluster runs until this hold of the Python client ends
+    #[arg(long, hide = true)]
+    hold: Option<u64>,
 }
 
 fn parse_port(text: &str) -> Result<(String, u16), &'static str> {
@@ -61,7 +64,7 @@ impl Forward {
         loop {
             tokio::select! {
                 local = accept(&listener) => {
-                    connections.spawn(serve(local, is_private, client.clone(), id, member.clone(), port));
+                    connections.spawn(serve(local, is_private, client.clone(), id, member.clone(), port, self.hold));
                 }
                 Some(Ok(served)) = connections.join_next() => {
                     served.unwrap_or_else(|failure| eprintln!("a connection ended: {}", failure.message));
@@ -109,6 +112,7 @@ async fn serve(
     id: ClusterId,
     member: String,
     port: u16,
+    hold: Option<u64>,
 ) -> Result<()> {
     if is_private && peer_user(&local)? != Some(rustix::process::geteuid().as_raw()) {
         return Err(Exit::BAD_INPUT.because("it was refused, since no program of yours has it open"));
@@ -117,7 +121,7 @@ async fn serve(
     sockopt::set_socket_keepalive(&local, true).map_err(io::Error::from)?;
     sockopt::set_tcp_keepidle(&local, PROBE_GAP).map_err(io::Error::from)?;
     sockopt::set_tcp_keepintvl(&local, PROBE_GAP).map_err(io::Error::from)?;
-    let (sink, frames) = client.connect(id, &member, port).await?;
+    let (sink, frames) = client.connect(id, &member, port, hold).await?;
     let twin = Arc::new(TcpStream::from_std(local.as_fd().try_clone_to_owned()?.into())?);
     let watched = twin.clone();
     // A reset would throw away what the client has yet to read.

@@ -46,6 +46,10 @@ fn a_pipe_is_written_into_and_a_link_is_followed() {
     let cp = |from: &str, to| farm.lockstep(&["cp", &format!("{id}:m:{from}"), to]);
     farm.shell("mkfifo pipe; ln -s /proc/self/fd/1 output; echo old > file; ln -s file link; ln -s file f");
     assert_eq!(cp("/d/f", "output").ok(), "data");
+    farm.write("log", "earlier\n");
+    let log = std::fs::File::options().append(true).open(farm.path("log")).unwrap();
+    assert!(farm.command(&["cp", &format!("{id}:m:/d/f"), "output"]).stdout(log).status().unwrap().success());
+    assert_eq!(farm.read("log").trim(), "earlier\ndata");
     assert!(cp("/d", "pipe").exits(2).stderr.contains("only a file"));
     // An earlier copy may have left this link, and then a member chose where it leads.
     cp("/d/f", ".").exits(2);

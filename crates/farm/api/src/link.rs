@@ -269,6 +269,8 @@ pub enum Target {
     Port {
         member: u16,
         port: u16,
+        /// A hold runs the cluster for it.
+        in_hold: bool,
     },
     /// A process as a core file.
     Core {

@@ -152,9 +152,17 @@ impl Client {
     }
 
     /// Connects to a member's TCP port, under a hold. Each direction ends by itself, and `Exit` comes after both.
-    pub async fn connect(&self, id: ClusterId, member: &str, port: u16) -> Result<(FrameSink, FrameStream)> {
+    pub async fn connect(
+        &self,
+        id: ClusterId,
+        member: &str,
+        port: u16,
+        hold: Option<u64>,
+    ) -> Result<(FrameSink, FrameStream)> {
         let path = ["clusters", &id.to_string(), "members", member, "ports", &port.to_string()];
-        self.frames(&path, &[("half_close", "true")]).await
+        let hold = hold.map(|hold| hold.to_string());
+        let query = [("half_close", "true")].into_iter().chain(hold.as_deref().map(|hold| ("hold", hold)));
+        self.frames(&path, &Vec::from_iter(query)).await
     }
 }
 

@@ -65,6 +65,8 @@ struct PortQuery {
     /// When the server ends its direction, say so and go on taking input. Otherwise that ends the connection.
     #[serde(default)]
     half_close: bool,
+    /// A paused cluster runs until this hold ends, and no longer, though the connection's end may take a while to show.
+    hold: Option<u64>,
 }
 
 /// Run a command in a member, under a hold
@@ -96,7 +98,11 @@ async fn connect_to_port(
     upgrade: WebSocketUpgrade,
 ) -> Reply<Response> {
     Steering::of(&leader).check_enterable(id)?;
-    let agent = open_in_member(&leader, id, &path.member, |member| Target::Port { member, port: path.port }).await?;
+    if let Some(hold) = query.hold {
+        Steering::of(&leader).run_for(id, hold).await?;
+    }
+    let target = |member| Target::Port { member, port: path.port, in_hold: query.hold.is_some() };
+    let agent = open_in_member(&leader, id, &path.member, target).await?;
     Ok(lean(upgrade).on_upgrade(move |caller| splice(caller, peer, agent, Some(query))))
 }
 

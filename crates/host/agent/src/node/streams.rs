@@ -44,7 +44,10 @@ impl Node {
             }
             // This is likely to be refused, which the caller is to hear as the answer to its request.
             Target::Exec { member, command } => channel(part.open(member, ChannelTarget::Exec { command }).await?),
-            Target::Port { member, port } => channel(part.open(member, ChannelTarget::Connect { port }).await?),
+            Target::Port { member, port, in_hold } => {
+                let to = ChannelTarget::Connect { port };
+                channel(if in_hold { part.open_in_hold(member, to).await } else { part.open(member, to).await }?)
+            }
             files => {
                 let kept = self.keep_files(id)?;
                 // A part that has been aborted takes no commands, and its files are complete.

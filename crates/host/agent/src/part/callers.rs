@@ -54,7 +54,7 @@ struct Lease {
 
 enum Entering {
     Hold { lease_ms: u64, answer: Responder<Answer> },
-    Channel { slot: usize, to: ChannelTarget, answer: Responder<(ChannelInput, ChannelOutput)> },
+    Channel { slot: usize, to: ChannelTarget, visits: bool, answer: Responder<(ChannelInput, ChannelOutput)> },
 }
 
 pub(super) fn expiry_after(lease_ms: u64) -> u64 {
@@ -254,9 +254,10 @@ impl Callers {
         expired.inspect(|&id| self.release(books, id, None)).is_some()
     }
 
-    pub fn knock(&mut self, books: &mut Books, OpenRequest { member, to, answer }: OpenRequest) {
+    pub fn knock(&mut self, books: &mut Books, OpenRequest { member, to, visits, answer }: OpenRequest) {
         if books.recorder.is_following() {
-            return books.ask(StopReason::StopFollowing, Some(Waiter::Opener(OpenRequest { member, to, answer })));
+            return books
+                .ask(StopReason::StopFollowing, Some(Waiter::Opener(OpenRequest { member, to, visits, answer })));
         }
         // Right after the start, a member that boots at once may not have been reached yet.
         books.world.slot_of(member).into_iter().for_each(|slot| books.world.boot_if_due(slot, books.barrier.now_ns()));
@@ -265,7 +266,7 @@ impl Callers {
                 let how = if matches!(to, ChannelTarget::Connect { .. }) { "forward" } else { "exec" };
                 let reason = format!("a caller reached into {} with `{how}`", books.world.members[slot].record.name);
                 books.recorder.bar(books.barrier.now_ns(), reason);
-                self.entering.push(Entering::Channel { slot, to, answer });
+                self.entering.push(Entering::Channel { slot, to, visits, answer });
             }
             Err(error) => drop(answer.send(Err(error))),
         }
@@ -305,9 +306,9 @@ impl Callers {
             for entering in mem::take(&mut self.entering) {
                 match entering {
                     Entering::Hold { lease_ms, answer } => self.begin_hold(books, lease_ms, answer),
-                    Entering::Channel { slot, to, answer } => {
+                    Entering::Channel { slot, to, visits, answer } => {
                         let (channel, ends) = books.channels.open(&mut books.world, slot, to);
-                        if books.world.plan.steered && books.world.control.runs_only_for_visitors() {
+                        if visits && books.world.plan.steered && books.world.control.runs_only_for_visitors() {
                             books.channels.visitors.insert(channel);
                             books.ask(StopReason::Visit { channel }, None);
                         }

@@ -128,6 +128,8 @@ pub(crate) struct ExtractRequest {
 pub(crate) struct OpenRequest {
     pub member: u16,
     pub to: ChannelTarget,
+    /// Whether a paused cluster runs for it.
+    pub visits: bool,
     pub answer: Responder<(ChannelInput, ChannelOutput)>,
 }
 
@@ -251,7 +253,12 @@ impl Part {
 
     /// Opens a stream into one of this part's members. No warp happens while it is open.
     pub async fn open(&self, member: u16, to: ChannelTarget) -> Result<(ChannelInput, ChannelOutput), Error> {
-        self.ask(|answer| Request::Open(OpenRequest { member, to, answer })).await
+        self.ask(|answer| Request::Open(OpenRequest { member, to, visits: true, answer })).await
+    }
+
+    /// The same for a stream that leaves it to its caller's hold to run a paused cluster.
+    pub async fn open_in_hold(&self, member: u16, to: ChannelTarget) -> Result<(ChannelInput, ChannelOutput), Error> {
+        self.ask(|answer| Request::Open(OpenRequest { member, to, visits: false, answer })).await
     }
 
     /// Takes something out of one of this part's members. The run goes on as if nobody had asked.

@@ -258,6 +258,11 @@ impl<'a> Steering<'a> {
         reading(self.leader.call(id, 0, Command::Renew { lease, lease_ms }).await?)
     }
 
+    /// Lets a paused cluster run until a hold ends.
+    pub async fn run_for(&self, id: ClusterId, lease: u64) -> Result<()> {
+        self.leader.call(id, 0, Command::RunFor { lease }).await.map(drop)
+    }
+
     pub async fn release(self, id: ClusterId, lease: u64) -> Result<Reading> {
         self.inspector().live(id).await?;
         reading(self.leader.call(id, 0, Command::Release { lease }).await?)
