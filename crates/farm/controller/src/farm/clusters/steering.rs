@@ -78,7 +78,7 @@ impl<'a> Steering<'a> {
     }
 
     /// A batch's cluster is paused only by the farm, which also lets it go on.
-    async fn run_for(self, id: ClusterId, lease: u64) -> Result<()> {
+    pub async fn run_for(self, id: ClusterId, lease: u64) -> Result<()> {
         if self.leader.farm().cluster(id)?.batch().is_none() {
             self.leader.call(id, 0, Command::RunFor { lease }).await?;
         }
@@ -256,11 +256,6 @@ impl<'a> Steering<'a> {
             self.run_for(id, lease).await?;
         }
         reading(self.leader.call(id, 0, Command::Renew { lease, lease_ms }).await?)
-    }
-
-    /// Lets a paused cluster run until a hold ends.
-    pub async fn run_for(&self, id: ClusterId, lease: u64) -> Result<()> {
-        self.leader.call(id, 0, Command::RunFor { lease }).await.map(drop)
     }
 
     pub async fn release(self, id: ClusterId, lease: u64) -> Result<Reading> {
