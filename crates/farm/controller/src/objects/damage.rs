@@ -23,7 +23,7 @@ fn causes<'a>(error: &'a (dyn Cause + 'static)) -> impl Iterator<Item = &'a (dyn
 }
 
 /// The file system's error behind another.
-pub fn errno(error: &(dyn Cause + 'static)) -> Option<Errno> {
+fn errno(error: &(dyn Cause + 'static)) -> Option<Errno> {
     causes(error).find_map(|cause| Errno::from_io_error(cause.downcast_ref()?))
 }
 

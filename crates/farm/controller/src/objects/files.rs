@@ -179,7 +179,7 @@ impl Objects {
         Ok(names.filter(|name| upload::is_digest(name)).collect())
     }
 
-    /// Deletes what a controller was still writing when it was killed, before a date. The library names it `<digest>#<n>`.
+    /// Deletes what a controller was still writing when it was killed, before a date. It is named `<digest>#<n>`.
     pub(crate) async fn delete_unfinished_files(&self, before_s: u64) -> Result<()> {
         let Some(folder) = self.folder.as_ref().map(|folder| folder.path.join(FILES)) else { return Ok(()) };
         let is_unfinished = |name: &str| name.split_once('#').is_some_and(|(digest, _)| upload::is_digest(digest));

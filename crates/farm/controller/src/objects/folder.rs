@@ -1,12 +1,11 @@
 //! What only a folder of objects needs: that it is the one that was meant, and that its log has room.
 
+use super::draft::{Draft, make_folders};
 use bytes::Bytes;
 use lockstep_api::{ErrorKind, Result};
 use parking_lot::Mutex;
 use std::{
-    fs,
-    io::{self, Write},
-    os::unix::fs::PermissionsExt,
+    fs, io,
     path::{Path, PathBuf},
     sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
 };
@@ -95,26 +94,22 @@ impl Folder {
         )))
     }
 
-    /// Makes a whole file in a folder that exists, unless its name is taken. The library can do that only with a hard link.
-    pub async fn create_by_rename(&self, name: &str, bytes: Bytes) -> io::Result<bool> {
-        let (path, flush) = (self.path.join(name), self.flush);
-        let create = move || {
-            let folder = path.parent().expect("it is under the objects' folder");
-            let sync = |file: &fs::File| if flush { file.sync_all() } else { Ok(()) };
-            // The library lists no name that ends so.
-            let mut draft = tempfile::Builder::new()
-                .suffix("#0")
-                .permissions(fs::Permissions::from_mode(0o666))
-                .tempfile_in(folder)?;
-            draft.write_all(&bytes)?;
-            sync(draft.as_file())?;
-            match draft.into_temp_path().persist_noclobber(&path) {
-                Ok(()) => sync(&fs::File::open(folder)?).map(|()| true),
-                Err(failed) if failed.error.kind() == io::ErrorKind::AlreadyExists => Ok(false),
-                Err(failed) => Err(failed.error),
-            }
-        };
-        tokio::task::spawn_blocking(create).await?
+    /// Once the farm has stored anything, no write makes the folder or its `v1/`, which are what show that it is there.
+    fn top(&self, name: &str) -> PathBuf {
+        match *self.expected.lock() {
+            Expected::Anything => PathBuf::new(),
+            _ if Path::new(name).starts_with(OBJECTS) => self.path.join(OBJECTS),
+            _ => self.path.clone(),
+        }
+    }
+
+    pub fn draft(&self, name: &str) -> Draft {
+        Draft::new(self.top(name), self.path.join(name), self.flush)
+    }
+
+    /// Gives `false` if it may not replace another, and the name is taken.
+    pub async fn put(&self, name: &str, bytes: Bytes, replaces: bool) -> io::Result<bool> {
+        self.draft(name).append(bytes).await?.finish(replaces).await
     }
 
     /// Has room set aside from now on. Deleting results takes a commit, so a log with none could never be given any.
@@ -146,7 +141,8 @@ impl Folder {
         if !self.lacks_reserve.load(Relaxed) {
             return Ok(());
         }
-        tokio::fs::create_dir_all(self.path.join(RESERVE)).await?;
+        let (top, reserve, flush) = (self.top(RESERVE), self.path.join(RESERVE), self.flush);
+        tokio::task::spawn_blocking(move || make_folders(&top, &reserve, flush)).await??;
         for piece in (0..self.reserve_pieces.load(Relaxed)).map(|piece| self.path.join(RESERVE).join(piece.to_string()))
         {
             if !tokio::fs::metadata(&piece).await.is_ok_and(|found| found.len() == PIECE_BYTES as u64) {

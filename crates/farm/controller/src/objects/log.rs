@@ -1,12 +1,6 @@
 //! The objects of a farm's log: numbered entries, and snapshots of the store.
 
-use super::{
-    Objects, check_version,
-    damage::{errno, status},
-    failed, found,
-    label::LABEL,
-    not_stored, seal, unreadable,
-};
+use super::{Objects, check_version, damage::status, failed, found, label::LABEL, not_stored, seal, unreadable};
 use crate::{Store, store::Write};
 use bytes::Bytes;
 use futures_util::TryStreamExt;
@@ -14,10 +8,10 @@ use hyper::StatusCode;
 use itertools::Itertools;
 use lockstep_api::{ErrorKind, Result};
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, path::Path};
-use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet},
+    io::ErrorKind::{QuotaExceeded, StorageFull},
     ops::RangeBounds,
 };
 
@@ -27,9 +21,6 @@ const PROBE: &str = "log/probe";
 const SNAPSHOT: &str = "snapshot";
 /// A listing tells a claim by its size, which is neither that of another entry nor of one that a disk has emptied.
 const CLAIM: &[u8] = b"claim";
-
-/// What a file system with no hard links says.
-const NO_LINKS: [Errno; 3] = [Errno::PERM, Errno::OPNOTSUPP, Errno::NOSYS];
 
 /// Lists of writes, in order. Those of one list land together.
 pub type Changes = Vec<Vec<Write>>;
@@ -115,32 +106,23 @@ impl Objects {
     pub(super) async fn put_in_log(&self, path: &Path, bytes: Vec<u8>, mode: PutMode) -> Result<bool> {
         self.check_mounted().await?;
         let bytes = Bytes::from(bytes);
+        let Some(folder) = &self.folder else { return self.put_in_s3(path, bytes, mode).await.map_err(not_stored) };
         loop {
-            let error = match self.try_put(path, bytes.clone(), mode.clone()).await {
-                Ok(is_stored) => return Ok(is_stored),
-                Err(error) => error,
-            };
-            let is_full = matches!(errno(&error), Some(Errno::NOSPC | Errno::DQUOT));
-            match &self.folder {
-                Some(folder) if is_full && folder.spend_reserve().await => {}
-                _ => return Err(not_stored(error)),
+            let written = folder.put(path.as_ref(), bytes.clone(), mode != PutMode::Create).await;
+            let is_full = written.as_ref().is_err_and(|error| matches!(error.kind(), StorageFull | QuotaExceeded));
+            if !(is_full && folder.spend_reserve().await) {
+                return self.settle(written).await;
             }
         }
     }
 
     /// Gives `false` only if the name is taken, since a number that is passed over would be a hole in the log.
-    async fn try_put(&self, path: &Path, bytes: Bytes, mode: PutMode) -> object_store::Result<bool> {
-        let is_create = matches!(mode, PutMode::Create);
-        let Err(error) = self.store.put_opts(path, bytes.clone().into(), mode.into()).await else { return Ok(true) };
-        match (&error, &self.folder) {
+    async fn put_in_s3(&self, path: &Path, bytes: Bytes, mode: PutMode) -> object_store::Result<bool> {
+        let Err(error) = self.store.put_opts(path, bytes.into(), mode.into()).await else { return Ok(true) };
+        match &error {
             // The library says the same of a write that kept clashing with another, though neither may have landed.
             _ if status(&error) == Some(StatusCode::CONFLICT) && self.store.head(path).await.is_err() => Err(error),
-            (object_store::Error::AlreadyExists { .. }, _) => Ok(false),
-            (_, Some(folder)) if is_create && errno(&error).is_some_and(|errno| NO_LINKS.contains(&errno)) => {
-                let store = "a folder, which needs hard links or RENAME_NOREPLACE";
-                let created = folder.create_by_rename(path.as_ref(), bytes).await;
-                created.map_err(|error| object_store::Error::Generic { store, source: error.into() })
-            }
+            object_store::Error::AlreadyExists { .. } => Ok(false),
             _ => Err(error),
         }
     }

@@ -16,6 +16,7 @@
 //! Every object is checked as it is read, against the digest that is its name or that ends it.
 
 mod damage;
+mod draft;
 mod files;
 mod folder;
 mod label;
@@ -28,7 +29,9 @@ pub(crate) use label::Beginning;
 pub(crate) use log::{Changes, Listing, LogObjects};
 pub(crate) use results::Ending;
 
+use bytes::Bytes;
 use damage::is_refusal;
+use draft::Draft;
 use folder::{Expected, Folder};
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use lockstep_api::{ByteStream, Error, ErrorKind, Result};
@@ -88,7 +91,7 @@ impl Objects {
     pub fn in_folder(folder: &std::path::Path, flush: bool) -> Result<Self> {
         let folder = Folder::make(folder, flush)?;
         let store = LocalFileSystem::new_with_prefix(&folder.path).map_err(failed)?;
-        Ok(Self::new(store.with_fsync(flush), Some(folder)))
+        Ok(Self::new(store, Some(folder)))
     }
 
     /// `bucket` or `bucket/prefix`, with the endpoint and credentials from the usual `AWS_*` variables.
@@ -180,36 +183,65 @@ impl Objects {
 
     async fn write_bytes(&self, path: &Path, bytes: Vec<u8>) -> Result<()> {
         self.check_writable().await?;
-        self.store.put(path, bytes.into()).await.map_err(not_stored)?;
+        self.put(path, bytes.into()).await?;
         self.written.notify_one();
         Ok(())
     }
 
+    async fn put(&self, path: &Path, bytes: Bytes) -> Result<()> {
+        let Some(folder) = &self.folder else {
+            return self.store.put(path, bytes.into()).await.map(drop).map_err(not_stored);
+        };
+        self.settle(folder.put(path.as_ref(), bytes, true).await).await.map(drop)
+    }
+
+    /// A write to a folder counts only if that is still the farm's.
+    async fn settle<T>(&self, written: io::Result<T>) -> Result<T> {
+        self.check_mounted().await?;
+        written.map_err(not_stored)
+    }
+
     /// The object appears only if the whole body arrives. It cleans up after itself even if its caller has gone.
-    async fn write(&self, path: Path, mut body: ByteStream) -> Result<()> {
-        use tokio::io::AsyncWriteExt;
+    async fn write(&self, path: Path, body: ByteStream) -> Result<()> {
         self.check_writable().await?;
-        let mut writer = BufWriter::new(self.store.clone(), path).with_max_concurrency(4);
-        let (stopping, written) = (self.stopping.clone(), self.written.clone());
+        let objects = self.clone();
         let write = async move {
-            let next = async |body: &mut ByteStream| {
-                let stopped = || ErrorKind::Unavailable.because("the controller is stopping");
-                Ok::<_, Error>(stopping.run_until_cancelled(body.try_next()).await.ok_or_else(stopped)??)
-            };
-            let store = async {
-                while let Some(chunk) = next(&mut body).await? {
-                    writer.put(chunk).await.map_err(not_stored)?;
-                }
-                writer.shutdown().await.map_err(not_stored)
-            };
-            let stored = store.await;
-            match stored {
-                Ok(()) => written.notify_one(),
-                Err(_) => drop(writer.abort().await),
+            match &objects.folder {
+                Some(folder) => objects.write_draft(folder.draft(path.as_ref()), body).await?,
+                None => objects.write_parts(path, body).await?,
             }
-            stored
+            objects.written.notify_one();
+            Ok(())
         };
         self.writes.spawn(write).await?
+    }
+
+    async fn next_chunk(&self, body: &mut ByteStream) -> Result<Option<Bytes>> {
+        let stopped = || ErrorKind::Unavailable.because("the controller is stopping");
+        Ok(self.stopping.run_until_cancelled(body.try_next()).await.ok_or_else(stopped)??)
+    }
+
+    async fn write_draft(&self, mut draft: Draft, mut body: ByteStream) -> Result<()> {
+        while let Some(chunk) = self.next_chunk(&mut body).await? {
+            draft = draft.append(chunk).await.map_err(not_stored)?;
+        }
+        self.settle(draft.finish(true).await).await.map(drop)
+    }
+
+    async fn write_parts(&self, path: Path, mut body: ByteStream) -> Result<()> {
+        use tokio::io::AsyncWriteExt;
+        let mut writer = BufWriter::new(self.store.clone(), path).with_max_concurrency(4);
+        let store = async {
+            while let Some(chunk) = self.next_chunk(&mut body).await? {
+                writer.put(chunk).await.map_err(not_stored)?;
+            }
+            writer.shutdown().await.map_err(not_stored)
+        };
+        let stored = store.await;
+        if stored.is_err() {
+            let _ = writer.abort().await;
+        }
+        stored
     }
 
     async fn list(&self, folder: &Path) -> Result<Vec<ObjectMeta>> {
@@ -264,9 +296,9 @@ impl Objects {
 
     pub(crate) async fn put_mark(&self, mark: Vec<u8>) -> Result<()> {
         self.check_mounted().await?;
-        let put = async |name: &str| self.store.put(&name.into(), mark.clone().into()).await.map_err(not_stored);
+        let put = async |name: &str| self.put(&name.into(), mark.clone().into()).await;
         let (first, second) = tokio::join!(put(MARK), put(LAST_MARK));
-        first.and(second).map(drop)
+        first.and(second)
     }
 }
 

@@ -258,6 +258,27 @@ async fn nothing_is_stored_in_an_empty_folder_that_stands_in_for_the_farms() {
 }
 
 #[tokio::test]
+async fn a_write_that_is_under_way_makes_no_stand_in_for_a_folder_that_is_moved() {
+    for (moved, bytes) in itertools::iproduct!(["objects", "objects/v1"], [1, 9 << 20]) {
+        let mut stores = Stores::new();
+        let (folder, away) = (stores.path(moved), stores.path("away"));
+        let objects = Objects::in_folder(&stores.path("objects"), false).unwrap();
+        Arc::get_mut(&mut stores.controller).unwrap().config.objects = objects;
+        let work = async |leader: &Arc<Leader>| {
+            leader.outdate_copies().await;
+            let (from, to) = (folder.clone(), away.clone());
+            let moving = stream::once(async { fs::rename(from, to).map(|()| vec![2].into()) });
+            let body = stream::iter([Ok(vec![1; bytes].into())]).chain(moving).boxed();
+            let error = leader.objects().put_upload(ClusterId::random(), Upload::Output, 0, body).await.unwrap_err();
+            assert!(error.message.contains("has been moved") && !folder.exists(), "{error}");
+            fs::rename(&away, &folder).unwrap();
+            leader.objects().put_value(&"new").await.unwrap();
+        };
+        stores.lead(work).await;
+    }
+}
+
+#[tokio::test]
 async fn a_large_submission_is_read_while_the_leader_does_other_work() {
     static READER: std::sync::OnceLock<std::thread::ThreadId> = std::sync::OnceLock::new();
     struct Witness;

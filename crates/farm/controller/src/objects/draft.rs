@@ -1,0 +1,98 @@
+//! Writes to a folder of objects. The library's would make the folder again if it had been moved, and so hide that.
+
+use bytes::Bytes;
+use std::{
+    fs,
+    io::{self, Write},
+    os::unix::fs::PermissionsExt,
+    path::{Path, PathBuf},
+};
+use tempfile::NamedTempFile;
+use tokio::task::spawn_blocking;
+
+/// Most objects are smaller, and are written in one step.
+const MOST_BYTES_HELD: usize = 8 << 20;
+
+/// An object that appears whole, or not at all.
+pub struct Draft {
+    /// The folders beneath this one are made as needed.
+    top: PathBuf,
+    path: PathBuf,
+    flush: bool,
+    held: Vec<Bytes>,
+    held_bytes: usize,
+    file: Option<NamedTempFile>,
+}
+
+impl Draft {
+    pub fn new(top: PathBuf, path: PathBuf, flush: bool) -> Self {
+        Self { top, path, flush, held: Vec::new(), held_bytes: 0, file: None }
+    }
+
+    fn folder(&self) -> &Path {
+        self.path.parent().expect("it is under the objects' folder")
+    }
+
+    pub async fn append(mut self, bytes: Bytes) -> io::Result<Self> {
+        self.held_bytes += bytes.len();
+        self.held.push(bytes);
+        if self.held_bytes < MOST_BYTES_HELD {
+            return Ok(self);
+        }
+        spawn_blocking(move || self.write_held().map(|file| Self { file: Some(file), ..self })).await?
+    }
+
+    fn write_held(&mut self) -> io::Result<NamedTempFile> {
+        let mut file = match self.file.take() {
+            Some(file) => file,
+            None => {
+                make_folders(&self.top, self.folder(), self.flush)?;
+                let mut name = self.path.file_name().unwrap_or_default().to_owned();
+                // The library lists no name that ends so.
+                name.push(format!("#{}", rand::random::<u64>()));
+                tempfile::Builder::new()
+                    .prefix(&name)
+                    .rand_bytes(0)
+                    .permissions(fs::Permissions::from_mode(0o666))
+                    .tempfile_in(self.folder())?
+            }
+        };
+        self.held_bytes = 0;
+        self.held.drain(..).try_for_each(|bytes| file.write_all(&bytes)).map(|()| file)
+    }
+
+    /// Gives `false` if it may not replace another, and its name is taken.
+    pub async fn finish(mut self, replaces: bool) -> io::Result<bool> {
+        let finish = move || {
+            let file = self.write_held()?;
+            if self.flush {
+                file.as_file().sync_all()?;
+            }
+            let draft = file.into_temp_path();
+            match if replaces { draft.persist(&self.path) } else { draft.persist_noclobber(&self.path) } {
+                Ok(()) if self.flush => fs::File::open(self.folder())?.sync_all().map(|()| true),
+                Ok(()) => Ok(true),
+                Err(failed) if !replaces && failed.error.kind() == io::ErrorKind::AlreadyExists => Ok(false),
+                Err(failed) => {
+                    let needs = if replaces { "" } else { ", which needs hard links or RENAME_NOREPLACE" };
+                    let why = format!("cannot make {}{needs}: {}", self.path.display(), failed.error);
+                    Err(io::Error::new(failed.error.kind(), why))
+                }
+            }
+        };
+        spawn_blocking(finish).await?
+    }
+}
+
+/// Makes a folder and those above it, but fails if `top` is missing.
+pub fn make_folders(top: &Path, folder: &Path, flush: bool) -> io::Result<()> {
+    let Some(parent) = folder.parent().filter(|_| folder != top && !folder.is_dir()) else { return Ok(()) };
+    make_folders(top, parent, flush)?;
+    match fs::create_dir(folder) {
+        Err(error) if error.kind() != io::ErrorKind::AlreadyExists => {
+            Err(io::Error::new(error.kind(), format!("cannot make {}: {error}", folder.display())))
+        }
+        _ if flush => fs::File::open(parent)?.sync_all(),
+        _ => Ok(()),
+    }
+}
