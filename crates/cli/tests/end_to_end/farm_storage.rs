@@ -110,6 +110,8 @@ fn a_full_etcd_says_so_and_the_farm_goes_on_once_it_has_room() {
         |key: &str| nodes.shell(&format!("while head -c 400000 /dev/zero | {etcdctl} put {key}; do :; done 2>&1"));
     nodes.submit("before", &napper("before", 0.0, 0), &[]);
     let before = nodes.collect("before", 0);
+    let others = ["w", "x", "y", "z"];
+    others.iter().for_each(|batch| nodes.submit(batch, &napper(batch, 0.0, 0), &[]));
 
     // History that is all the farm's own goes by itself.
     fill("/lockstep/filler");
@@ -131,7 +133,17 @@ fn a_full_etcd_says_so_and_the_farm_goes_on_once_it_has_room() {
         |controller, status: &str| nodes.get(controller, "/v1/batches/before").is_some_and(|it| it.contains(status));
     eventually("the other reads for itself", || nodes.get(1, "/readyz").filter(|it| it.contains("the store is full")));
     assert!(shows(1, "200 OK"));
-    nodes.lockstep(&["cancel", "before", "--delete"]).ok();
+    std::thread::scope(|scope| {
+        for (batch, controller) in others.into_iter().zip([0, 1, 0, 1]) {
+            let (nodes, path) = (&nodes, format!("/v1/batches/{batch}"));
+            scope.spawn(move || {
+                let answer = nodes.ask(controller, "DELETE", &path).unwrap();
+                assert!(answer.split(' ').nth(1).unwrap().starts_with('2'), "{answer}");
+                assert!(nodes.get(1 - controller, &path).unwrap().contains("404 Not Found"));
+            });
+        }
+        nodes.lockstep(&["cancel", "before", "--delete"]).ok();
+    });
     assert!(shows(0, "404 Not Found") && shows(1, "404 Not Found"));
 
     // As the manual has it. The compaction would fail if the farm had done one.

@@ -14,6 +14,8 @@ const DIAL_MEMORY: Duration = Duration::from_secs(5);
 const PROBE_PATIENCE: Duration = Duration::from_secs(1);
 /// For an object store that takes no writes, and so may well give no reads.
 const PREVIEW_PATIENCE: Duration = Duration::from_secs(3);
+/// Two controllers that tried again at once could keep cutting each other short.
+const MOST_CLASH_GAP: Duration = Duration::from_millis(500);
 
 pub type ReadFarm = tokio::sync::Mutex<Option<Arc<Unled>>>;
 
@@ -53,7 +55,7 @@ impl Controller {
                 none => none.insert(Arc::new(self.load_unled(&why, Journal::read_only(why.clone())).await?)).clone(),
             };
             if unled.head != store.head().await? {
-                return Err(ErrorKind::Unavailable.because("another controller leads"));
+                return Err(term::deposed());
             } else if Self::look_at_log(&why, unled.preview.is_current(objects)).await? {
                 return Ok(unled.farm.clone());
             }
@@ -62,23 +64,33 @@ impl Controller {
     }
 
     /// Does some work on a farm whose store is full, and commits its changes to the log alone. No host hears of them.
-    pub(crate) async fn change_unled<T, F>(
-        self: &Arc<Self>,
-        why: Error,
-        work: impl FnOnce(Arc<Leader>) -> F,
-    ) -> Result<T>
+    /// The work is done afresh whenever another controller has committed first.
+    pub(crate) async fn change_unled<T, F>(self: &Arc<Self>, why: Error, work: impl Fn(Arc<Leader>) -> F) -> Result<T>
     where
         F: Future<Output = T>,
     {
-        let (journal, mut take_changes) = Journal::draft(why.clone());
-        let Unled { preview, farm, .. } = self.load_unled(&why, journal).await?;
-        // The next leader does again what loading has done.
-        take_changes();
-        let (done, changes) = (work(farm).await, take_changes());
-        match changes.is_empty() {
-            true => Ok(done),
-            false if preview.may_commit => preview.commit(&self.config.objects, &changes).await.map(|()| done),
-            false => Err(why),
+        let first_head = self.config.store.head().await?;
+        let turn = self.changing_unled.lock().await;
+        loop {
+            let (journal, mut take_changes) = Journal::draft(why.clone());
+            let Unled { head, preview, farm } = self.load_unled(&why, journal).await?;
+            if head != first_head {
+                return Err(term::deposed());
+            }
+            // The next leader does again what loading has done.
+            take_changes();
+            let (done, changes) = (work(farm).await, take_changes());
+            if changes.is_empty() {
+                return Ok(done);
+            } else if !preview.may_commit {
+                return Err(why);
+            } else if preview.commit(&self.config.objects, &changes).await? {
+                drop(turn);
+                // The store may have had room, and a leader, since a moment ago.
+                tokio::time::sleep(term::LEASE).await;
+                return Ok(done);
+            }
+            tokio::time::sleep(MOST_CLASH_GAP.mul_f64(rand::random())).await;
         }
     }
 

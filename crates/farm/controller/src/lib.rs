@@ -62,13 +62,16 @@ struct Controller {
     peers: Client,
     /// When an agent or a caller last asked it anything.
     last_request: parking_lot::Mutex<Option<Instant>>,
+    /// Held by the request that is committing to the log alone.
+    changing_unled: tokio::sync::Mutex<()>,
 }
 
 impl Controller {
     fn new(mut config: Config) -> Result<Arc<Self>> {
         config.objects.set_token(&config.token);
         let (peers, role) = (Client::new(&config.url, &config.token)?, watch::Sender::new(Role::Waiting));
-        Ok(Arc::new(Self { config, role, metrics: Metrics::default(), peers, last_request: Default::default() }))
+        let (metrics, last_request, changing_unled) = Default::default();
+        Ok(Arc::new(Self { config, role, metrics, peers, last_request, changing_unled }))
     }
 }
 

@@ -164,9 +164,11 @@ async fn lead_or_follow(
         Role::Following { url } => Ok(proxy::forward(&controller.peers, &url, peer, request, roles).await?),
         Role::Reading { why, .. } if agents::is_theirs(request.uri()) => Err(ErrorKind::Unavailable.because(why))?,
         Role::Reading { why, .. } if why.kind == ErrorKind::StoreFull && batches::is_removal(&request) => {
+            let (parts, _) = request.into_parts();
             let remove = |farm| {
+                let mut request = Request::from_parts(parts.clone(), axum::body::Body::empty());
                 request.extensions_mut().insert(farm);
-                next.run(request)
+                next.clone().run(request)
             };
             Ok(controller.change_unled(why, remove).await?)
         }

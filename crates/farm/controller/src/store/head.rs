@@ -35,6 +35,9 @@ pub struct Logged {
     pub is_torn: bool,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub gaps: Vec<Gap>,
+    /// The latest claims that it has passed. One may have taken the number of an entry that was only late.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub claims: Vec<u64>,
 }
 
 /// Where commits that a store lacks may yet turn up, since it went on without its log.

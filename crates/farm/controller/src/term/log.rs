@@ -15,12 +15,12 @@ use super::{Change, Journal, LEASE, deposed};
 use crate::{
     Objects, Store,
     objects::{Changes, LogObjects},
-    store::{Gap, Logged, Write},
+    store::{Logged, Write},
 };
 use futures_util::{FutureExt, future};
 use lockstep_api::{Error, ErrorKind, Result};
 use parking_lot::Mutex;
-use recovery::{filled_gap, identify, lacking, past_gap};
+use recovery::{check_claims, filled_gap, identify, lacking, past_gap};
 use std::{convert::Infallible, time::Duration};
 use tokio::{
     sync::{mpsc, watch},
@@ -65,7 +65,7 @@ impl<'a> Log<'a> {
             let first = logged.gaps[index].entries.as_ref().map_or(0, |numbers| numbers.end);
             all_objects.log(store.name(), logged.log).delete(first..).await?;
             logged.gaps.truncate(index);
-            logged = Logged { log, entry: 0, is_torn: true, ..logged };
+            logged = Logged { log, entry: 0, is_torn: true, claims: Vec::new(), ..logged };
         }
         let objects = all_objects.log(store.name(), logged.log);
         let mut before = objects.list_own().await?;
@@ -77,9 +77,7 @@ impl<'a> Log<'a> {
         // A store of an earlier format may be a backup, and have been upgraded before.
         let is_upgrade = logged.entry == 0 && logged.gaps.is_empty() && before.snapshots.is_empty();
         if (before.last() < logged.entry || is_upgrade) && !logged.is_torn {
-            let entries = logged.entry + 1..past_gap(logged.entry.max(before.last()).max(to_store.term)) + 1;
-            logged.entry = entries.end - 1;
-            logged.gaps.push(Gap { entries: Some(entries), has_work: false });
+            logged.skip_to(past_gap(logged.entry.max(before.last()).max(to_store.term)));
             to_store.note(logged.clone());
             to_store.durable().await?;
         }
@@ -95,6 +93,7 @@ impl<'a> Log<'a> {
         }
         // Nothing is written until all has been read, so that a store is left as it was if the log is damaged.
         let (changes, is_torn) = lacking(&objects, &listing, &logged).await?;
+        logged.note_claims(&listing);
         let caught_up = Logged { entry: claim, is_torn: false, ..logged.clone() };
         let log = Self { all_objects, objects, logged: Mutex::new(caught_up.clone()), store, to_store, claim };
         if is_torn {
@@ -134,6 +133,11 @@ impl<'a> Log<'a> {
         filled_gap(self.store.name(), &logged, self.all_objects).await?.map_or(Ok(()), |_| Err(found()))
     }
 
+    async fn check_claims(&self) -> Result<()> {
+        let logged = self.logged.lock().clone();
+        check_claims(&self.objects, &self.objects.list().await?, &logged).await
+    }
+
     /// Whether the store could still be restored from a log that turns up.
     fn awaits_work(&self) -> bool {
         self.logged.lock().gaps.iter().any(|gap| !gap.has_work)
@@ -145,7 +149,7 @@ impl<'a> Log<'a> {
 
     /// The store must have this entry. What the snapshot catches of later ones is made whole when they are replayed.
     async fn snapshot(&self, entry: u64) -> Result<()> {
-        self.check_gaps().await?;
+        tokio::try_join!(self.check_gaps(), self.check_claims())?;
         let puts = self.store.contents().await?.into_iter().map(|put| vec![put]);
         self.objects.put_snapshot(entry, &[Write::delete_all()].into_iter().chain(puts).collect()).await?;
         self.objects.trim(entry).await
@@ -241,7 +245,14 @@ impl<'a> Log<'a> {
             match tokio::join!(self.objects.is_claim(self.claim), self.objects.is_claim(entry + 1)) {
                 (Ok(None), _) => return Err(ErrorKind::Unavailable.because("its claim has gone from the log")),
                 (_, Ok(Some(true))) => return Err(superseded()),
-                (Ok(_), _) if self.awaits_work() => self.check_gaps().await?,
+                (Ok(Some(is_claim)), _) => {
+                    if !is_claim {
+                        self.check_claims().await?;
+                    }
+                    if self.awaits_work() {
+                        self.check_gaps().await?;
+                    }
+                }
                 _ => {}
             }
         }

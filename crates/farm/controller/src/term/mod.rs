@@ -32,7 +32,7 @@ const MAX_WRITES: usize = 100;
 /// And 1.5 MiB in a request.
 const MAX_BYTES: usize = 512 << 10;
 
-fn deposed() -> Error {
+pub fn deposed() -> Error {
     ErrorKind::Unavailable.because("another controller leads")
 }
 

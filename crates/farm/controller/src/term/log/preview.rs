@@ -1,12 +1,7 @@
 //! A farm whose store cannot be written: reading it, and committing to its log alone.
 
 use super::recovery::{caught_up, filled_gap, identify};
-use crate::{
-    Objects, Store,
-    objects::Changes,
-    store::Head,
-    term::{LEASE, deposed},
-};
+use crate::{Objects, Store, objects::Changes, store::Head};
 use lockstep_api::{ErrorKind, Result};
 
 /// How much of its log a copy of a store has.
@@ -45,15 +40,9 @@ impl Preview {
         Ok(objects.log(&self.name, self.log).is_claim(self.last + 1).await?.is_none())
     }
 
-    /// Has a term of one entry, unless the log has moved on.
-    pub async fn commit(self, objects: &Objects, changes: &Changes) -> Result<()> {
+    /// Has a term of one entry, or gives `false` if the log has moved on.
+    pub async fn commit(self, objects: &Objects, changes: &Changes) -> Result<bool> {
         let (log, claim) = (objects.log(&self.name, self.log), self.last + 1);
-        if !(log.claim(claim).await? && log.list_own().await?.last() == claim && log.append(claim + 1, changes).await?)
-        {
-            return Err(deposed());
-        }
-        // The store may have had room, and a leader, since a moment ago.
-        tokio::time::sleep(LEASE).await;
-        Ok(())
+        Ok(log.claim(claim).await? && log.list_own().await?.last() == claim && log.append(claim + 1, changes).await?)
     }
 }

@@ -14,12 +14,29 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use lockstep_api::{ErrorKind, Result};
 
 const ENTRIES_AT_ONCE: usize = 16;
+const CLAIMS_NOTED: usize = 16;
 const GAP_ENTRIES: u64 = 1 << 36;
 
 /// Where a log is begun again, past every number that the one it replaces may have. That one may itself have been begun
 /// again from the same backup, so the date decides: no log gains an entry each microsecond.
 pub fn past_gap(entry: u64) -> u64 {
     Some(farm::date().as_micros() as u64).filter(|date_us| *date_us > entry).unwrap_or(entry + GAP_ENTRIES)
+}
+
+impl Logged {
+    /// Goes on at a later number. Tries that got no further, as on a full disk, share one gap.
+    pub(super) fn skip_to(&mut self, entry: u64) {
+        let is_last = |gap: &mut Gap| gap.entries.as_ref().is_some_and(|it| it.end == self.entry + 1);
+        let first = self.gaps.pop_if(is_last).and_then(|gap| gap.entries).map_or(self.entry + 1, |it| it.start);
+        self.gaps.push(Gap { entries: Some(first..entry + 1), has_work: false });
+        self.entry = entry;
+    }
+
+    pub(super) fn note_claims(&mut self, listing: &Listing) {
+        let noted = self.claims.last().map_or(self.entry, |last| self.entry.max(*last));
+        self.claims.extend(listing.entries.range(noted + 1..).filter_map(|(number, is)| is.then_some(number)));
+        self.claims.drain(..self.claims.len().saturating_sub(CLAIMS_NOTED));
+    }
 }
 
 impl Listing {
@@ -119,9 +136,29 @@ pub async fn filled_gap(name: &str, logged: &Logged, objects: &Objects) -> Resul
     Ok(None)
 }
 
+/// Fails if a commit has been copied over a claim, so that the store has gone on without it.
+pub async fn check_claims(log: &LogObjects<'_>, listing: &Listing, logged: &Logged) -> Result<()> {
+    let passed = logged.claims.iter().filter(|number| **number <= logged.entry);
+    for number in passed.filter(|number| listing.entries.get(number) == Some(&false)) {
+        match log.entry(*number).await {
+            Ok(_) => {
+                return Err(ErrorKind::Damaged.because(format!(
+                    "entry {number} was copied into the log after the farm had gone on without it; see `Two \
+                     histories` in the manual"
+                )));
+            }
+            // A disk has spoilt the claim.
+            Err(error) if error.kind == ErrorKind::Damaged => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(())
+}
+
 /// All that a store lacks, read and checked, and whether that begins with a snapshot.
 pub async fn lacking(log: &LogObjects<'_>, listing: &Listing, logged: &Logged) -> Result<(Changes, bool)> {
     let snapshot = listing.start_for(logged)?;
+    check_claims(log, listing, logged).await?;
     let mut changes = match snapshot {
         Some(snapshot) => {
             // An earlier version took in, and deleted, other keys under the farm's prefix too.

@@ -533,13 +533,13 @@ async fn a_commit_to_the_log_alone_reaches_the_next_leader_and_overtakes_no_othe
     stores.term(false, accept).await.unwrap();
     let (first, rival) = (stores.preview().await, stores.preview().await);
     assert!(first.may_commit && rival.is_current(&stores.objects).await.unwrap());
-    first.commit(&stores.objects, &put("first")).await.unwrap();
+    assert_eq!(first.commit(&stores.objects, &put("first")).await, Ok(true));
     assert!(!rival.is_current(&stores.objects).await.unwrap());
-    rival.commit(&stores.objects, &put("rival")).await.unwrap_err();
+    assert_eq!(rival.commit(&stores.objects, &put("rival")).await, Ok(false));
 
     let late = stores.preview().await;
     assert_eq!(stores.all_values().await.unwrap(), ["first", "new"]);
-    late.commit(&stores.objects, &put("late")).await.unwrap_err();
+    assert_eq!(late.commit(&stores.objects, &put("late")).await, Ok(false));
 
     // A log that turned up would undo it.
     stores.rename("log", "away");
@@ -626,4 +626,77 @@ async fn a_change_that_etcd_would_refuse_stays_out_of_the_log() {
     };
     stores.term(false, large).await.unwrap_err();
     assert_eq!(stores.all_values().await.unwrap(), ["a"]);
+}
+
+impl Stores {
+    fn entry_path(&self, log: u64, number: u64) -> std::path::PathBuf {
+        self.folder.path().join(format!("log/embedded/{log}/entry-{number}.sealed"))
+    }
+
+    /// An old store, beside a copy of its log that is yet to bring the entries from this one on. `b` is in the fourth.
+    async fn with_late_entries(first: u64) -> Self {
+        let stores = Self::new();
+        stores.restore(&stores.two_commits().await[1]).await;
+        let log = stores.objects.latest_log(stores.store.name()).await.unwrap().unwrap();
+        stores.rename("log", "away");
+        stores.bring_log_back(false);
+        (first..=4).for_each(|number| std::fs::remove_file(stores.entry_path(log, number)).unwrap());
+        stores
+    }
+}
+
+#[tokio::test]
+async fn a_commit_that_is_copied_over_a_claim_makes_two_histories() {
+    for keeps_new in [false, true] {
+        let stores = Stores::with_late_entries(4).await;
+        let meanwhile = async |journal: &Journal| {
+            accept(journal).await?;
+            stores.bring_log_back(false);
+            sleep(Duration::from_secs(60)).await;
+            Ok(())
+        };
+        assert!(stores.term(false, meanwhile).await.unwrap_err().message.contains("Two histories"));
+        assert!(stores.all_values().await.unwrap_err().message.contains("Two histories"));
+        stores.rename("log", "deleted");
+        if !keeps_new {
+            stores.rename("away", "log");
+            stores.restore(&(None, Vec::new())).await;
+        }
+        assert_eq!(stores.all_values().await.unwrap(), ["a", if keeps_new { "new" } else { "b" }]);
+    }
+}
+
+/// The first late entry is a claim, so the one that it overwrites looks as before.
+#[tokio::test]
+#[should_panic(expected = "a commit is lost")]
+async fn a_commit_that_is_copied_over_another_is_noticed() {
+    let stores = Stores::with_late_entries(3).await;
+    stores.term(false, accept).await.unwrap();
+    stores.bring_log_back(false);
+    assert!(!stores.all_values().await.is_ok_and(|values| values != ["a", "b", "new"]), "a commit is lost");
+}
+
+#[tokio::test]
+async fn an_emptied_claim_stops_no_store_that_has_passed_it() {
+    let stores = Stores::new();
+    stores.two_commits().await;
+    let log = stores.objects.latest_log(stores.store.name()).await.unwrap().unwrap();
+    std::fs::write(stores.entry_path(log, 3), "").unwrap();
+    assert_eq!(stores.all_values().await.unwrap(), ["a", "b"]);
+}
+
+#[tokio::test]
+async fn tries_at_a_log_that_cannot_be_begun_again_do_not_grow_the_head() {
+    let stores = Stores::new();
+    stores.two_commits().await;
+    stores.rename("log", "away");
+    // Nothing can be written now.
+    stores.objects.expect_mark();
+    for _ in 0..3 {
+        assert_eq!(stores.all_values().await.unwrap_err().kind, ErrorKind::Unavailable);
+    }
+    let head: crate::store::Head = serde_json::from_slice(&stores.store.head().await.unwrap().unwrap()).unwrap();
+    assert_eq!(head.logged.unwrap().gaps.iter().filter(|gap| gap.entries.is_some()).count(), 1);
+    stores.objects.expect_nothing();
+    assert_eq!(stores.all_values().await.unwrap(), ["a", "b"]);
 }
