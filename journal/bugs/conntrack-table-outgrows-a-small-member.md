@@ -4,7 +4,7 @@
 
 **Cause.** `nf_conntrack_max` was 262,144 whatever the memory.
 
-**Fix.** The default follows Linux 6.1's rule, as remembered and not compared with a run. A new namespace starts with the first one's value.
+**Fix.** The default follows Linux 6.1's rule, which was later checked against `nf_conntrack_init_start`, and not against a run. A new namespace starts with the first one's value.
 
 **Test.** `a_small_member_tracks_few_connections`. `tracked_connections_count_against_memory_until_they_expire` now raises the limit first, and asserts what it did.
 

@@ -99,7 +99,10 @@ fn an_address_moves_between_members() {
 fn a_full_table_takes_new_connections_only_when_old_ones_are_over() {
     let script = "iptables -A OUTPUT -m conntrack --ctstate INVALID -j DROP; busybox httpd -h /etc
         echo 2 > /proc/sys/net/netfilter/nf_conntrack_max
-        for pause in 1 1 1 130; do sleep $pause; curl -s -m 2 127.0.0.1/hostname || echo $?; done";
+        for held in 0 1 1 0; do
+            if [ $held = 1 ]; then sleep 20 | busybox nc 127.0.0.1 80 & sleep 1; else wait; fi
+            curl -s -m 2 127.0.0.1/hostname || echo $?
+        done";
     let scratch = Scratch::new();
     scratch.run(&verdict_member("guest", &["sh", "-ec", script]), &[]).exits(0);
     assert_eq!(scratch.stdout("episode", "guest"), "guest\nguest\n28\nguest\n");

@@ -55,3 +55,27 @@ print(all(own.recv(1, socket.MSG_DONTWAIT) for own in held))";
 fn a_small_member_tracks_few_connections() {
     assert_eq!(in_small_member("print(open('/proc/sys/net/netfilter/nf_conntrack_max').read(), end='')"), "1024\n");
 }
+
+/// Four tables' worth of each kind pass by a translated question that awaits its answer, or a half-closed connection.
+const SHORT_CONNECTIONS: &str = r#"
+import socket, subprocess
+subprocess.run("iptables -t nat -A OUTPUT -d 127.9.9.9 -j DNAT --to 127.0.0.1".split(), check=True)
+server = socket.create_server(("127.0.0.1", 80))
+def connect(): return socket.create_connection(("127.9.9.9", 80), 0.5), server.accept()[0]
+asker, answerer = (socket.socket(type=socket.SOCK_DGRAM) for _ in range(2))
+answerer.bind(("127.0.0.1", 53)); asker.connect(("127.9.9.9", 53)); asker.settimeout(0.5); asker.send(b"?")
+reader, writer = connect()
+reader.shutdown(socket.SHUT_WR)
+for _ in range(4096):
+    for end in connect(): end.close()
+answerer.sendto(b"answer", answerer.recvfrom(1)[1])
+print(asker.recv(9))
+for n in range(4096): answerer.sendto(b"", (f"127.1.{n >> 8}.{n & 255}", 53))
+writer.send(b"rest")
+print(reader.recv(9))
+"#;
+
+#[test]
+fn a_full_table_of_connections_forgets_those_that_nobody_misses() {
+    assert_eq!(in_small_member(SHORT_CONNECTIONS), "b'answer'\nb'rest'\n");
+}

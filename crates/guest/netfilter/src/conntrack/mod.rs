@@ -9,7 +9,7 @@ use crate::{
     Packet, SECOND, Verdict,
     packet::{ICMP, ICMPV6, TCP, UDP},
 };
-use alloc::{collections::BTreeMap, rc::Rc};
+use alloc::{collections::BTreeMap, rc::Rc, vec::Vec};
 use core::{cell::RefCell, net::IpAddr};
 
 /// The files of `/proc/sys/net/netfilter`, each after `nf_conntrack_`, with Linux's defaults. Times are in seconds.
@@ -77,7 +77,9 @@ pub const DYING: u32 = 1 << 9;
 
 /// UDP counts as a stream once it has gone both ways for this long.
 const STREAM_AFTER_NS: u64 = 2 * SECOND;
-/// A search takes as long as the table is large, so a flood must not cause one for each packet.
+/// A search takes as long as the table is large, so a flood must not cause one for each packet. It frees one entry
+/// in this many, and the next one must wait if it cannot.
+const FREED_ONE_IN: usize = 32;
 const SEARCH_EVERY_NS: u64 = SECOND / 10;
 /// The type and code of an echo request and of its reply, for each version of ICMP.
 const ECHOES: [(u8, [u16; 2]); 2] = [(ICMP, [8 << 8, 0]), (ICMPV6, [128 << 8, 129 << 8])];
@@ -223,18 +225,14 @@ impl Connections {
         connection.status |= DYING;
     }
 
-    fn retain(&mut self, keeps: impl Fn(&Connection) -> bool) {
+    /// Forgets those that have expired.
+    pub fn sweep(&mut self, now_ns: u64) {
         self.by_tuple.retain(|_, connection| {
             let mut connection = connection.borrow_mut();
-            connection.status |= if keeps(&connection) { 0 } else { DYING };
+            connection.status |= if connection.expires_ns > now_ns { 0 } else { DYING };
             connection.status & DYING == 0
         });
         self.sweep_at = 2 * self.by_tuple.len() + 256;
-    }
-
-    /// Forgets those that have expired.
-    pub fn sweep(&mut self, now_ns: u64) {
-        self.retain(|connection| connection.expires_ns > now_ns);
     }
 
     /// How many it holds, with those that have expired since the last sweep.
@@ -252,16 +250,22 @@ impl Connections {
         self.settings.get(Setting::Max)
     }
 
-    /// A full table makes room by forgetting those that never got going.
+    /// A full table makes room by forgetting a few of those that can be [spared](Connection::worth).
     fn make_room(&mut self, now_ns: u64) -> bool {
         let most = self.limit() as usize;
         let is_full = |this: &Self| most != 0 && this.count() >= most;
-        if self.by_tuple.len() >= self.sweep_at || is_full(self) && now_ns >= self.next_search_ns {
-            self.sweep(now_ns);
-            if is_full(self) {
-                self.retain(|connection| connection.status & ASSURED != 0);
+        if is_full(self) && now_ns >= self.next_search_ns {
+            let mut spare: Vec<_> =
+                self.all(now_ns).filter_map(|it| Some((it.borrow().worth()?, it.clone()))).collect();
+            let excess = (self.count() + most.div_ceil(FREED_ONE_IN)).saturating_sub(most);
+            if excess < spare.len() {
+                spare.select_nth_unstable_by_key(excess, |&(worth, _)| worth);
+            } else if excess > spare.len() {
+                self.next_search_ns = now_ns + SEARCH_EVERY_NS;
             }
-            self.next_search_ns = now_ns + SEARCH_EVERY_NS;
+            spare.iter().take(excess).for_each(|(_, connection)| self.remove(connection));
+        } else if self.by_tuple.len() >= self.sweep_at {
+            self.sweep(now_ns);
         }
         !is_full(self)
     }
@@ -333,6 +337,17 @@ impl Connections {
 }
 
 impl Connection {
+    /// Its place among those that Linux would forget in a full table. The least likely to be missed come first.
+    fn worth(&self) -> Option<(u8, u64, u32)> {
+        use tcp::Phase::{Close, CloseWait, FinWait, LastAck, TimeWait};
+        match self.tcp.as_ref().map(|tracker| tracker.phase) {
+            Some(TimeWait | Close) => Some((0, self.expires_ns, self.id)),
+            _ if self.status & ASSURED == 0 => Some((1, self.began_ns, self.id)),
+            Some(FinWait | CloseWait | LastAck) => Some((2, self.expires_ns, self.id)),
+            _ => None,
+        }
+    }
+
     fn observe(&mut self, now_ns: u64, settings: &Settings, is_reply: bool, payload: &[u8]) -> Effect {
         if let Some(tracker) = &mut self.tcp {
             return tracker.observe(settings, &mut self.status, is_reply, payload);
