@@ -97,9 +97,8 @@ impl Connection {
 
     /// Tells the peer of freed space, if that at least doubles a window that could hold it up.
     pub(super) fn reopen_window(&mut self, context: &mut Context) {
-        let known = (self.receive.window_end - self.receive.next).max(0);
         let open = matches!(self.state, State::Established | State::FinWait1 | State::FinWait2);
-        if open && self.possible_window(context.options) >= (2 * known).max(1) {
+        if open && self.possible_window(context.options) >= (2 * self.receive.window()).max(1) {
             self.receive.ack_due = AckDue::Now;
         }
     }

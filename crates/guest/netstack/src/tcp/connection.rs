@@ -111,6 +111,8 @@ pub struct Sender {
     /// The first position that has never been sent.
     pub next: Position,
     pub window_end: Position,
+    /// The peer has closed its window on data that it had allowed, and drops that. Only timers send meanwhile.
+    pub is_refused: bool,
     pub largest_window: Position,
     /// The peer advertises windows in units of `1 << window_shift` bytes.
     pub window_shift: u8,

@@ -124,6 +124,9 @@ impl Connection {
                     self.establish(context);
                 }
                 self.take_ack(context, segment, ack);
+                if ack == self.send.unacknowledged {
+                    self.heed_refusal(context, segment.window_len == 0);
+                }
                 self.take_data(context, segment, start);
                 self.note_timestamp(segment, start);
                 self.transmit(context);
@@ -188,12 +191,27 @@ impl Connection {
         }
     }
 
+    /// Waits for a peer that takes its window back as long as it answers, and sends again as soon as it reopens.
+    fn heed_refusal(&mut self, context: &mut Context, is_closed: bool) {
+        let send = &mut self.send;
+        // What is left of a window reads as zero also when it is less than a unit.
+        let is_dropped = (send.window_end - send.unacknowledged) >> send.window_shift > 0 || self.timer.retransmits > 0;
+        let is_refused = is_closed && is_dropped && send.next > send.unacknowledged;
+        let was_refused = core::mem::replace(&mut send.is_refused, is_refused);
+        if is_refused && context.options.user_timeout_ns == 0 && !self.orphan {
+            self.timer.troubled_ns = None;
+        } else if was_refused && !is_closed && self.has_undelivered() {
+            self.time_out(context);
+            self.timer.stop();
+        }
+    }
+
     /// Drops what the peer has newly acknowledged.
     fn advance(&mut self, context: &mut Context, ack: Position) {
         let fin_acknowledged = ack > self.data_end();
         let data_start = ack.min(self.data_end());
         self.outgoing.advance((data_start - self.send.data_start) as usize);
-        (self.send.data_start, self.send.unacknowledged) = (data_start, ack);
+        (self.send.data_start, self.send.unacknowledged, self.send.is_refused) = (data_start, ack, false);
         self.share.set(self.buffered_bytes());
         self.send.is_starved &= self.pool_room() == 0;
         self.timer.stop();

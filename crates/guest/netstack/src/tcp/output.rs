@@ -50,6 +50,9 @@ impl Connection {
         if self.in_handshake() || !self.has_undelivered() {
             return;
         }
+        if self.send.is_refused {
+            return self.arm(context, false);
+        }
         self.resend_lost(context);
         let (before, full_bytes, timeout_ns) = (self.send.next, self.full_bytes(), self.round_trip.timeout_ns());
         let shrinks = context.sysctls.tcp_slow_start_after_idle != 0 && self.recovery.phase == Phase::Open;
@@ -167,10 +170,11 @@ impl Connection {
 
     /// A header that acknowledges all that has come.
     fn header(&mut self, context: &Context, control: TcpControl, position: Position) -> TcpRepr<'static> {
-        let window_end = self.receive.next + self.possible_window(context.options);
+        let possible = self.possible_window(context.options);
         let receive = &mut self.receive;
-        receive.window_end = receive.window_end.max(window_end);
-        let (ranges, window) = (receive.report(), (receive.window_end - receive.next).max(0));
+        receive.window_end = receive.window_end.max(receive.next + possible);
+        receive.is_refusing &= possible == 0;
+        let (ranges, window) = (receive.report(), receive.window());
         let number = |position| receive.origin.number(position).0.cast_unsigned();
         TcpRepr {
             ack_number: Some(receive.origin.number(receive.next)),

@@ -29,6 +29,7 @@ pub(super) fn says_little(segment: &TcpRepr, now_ns: u64) -> bool {
     let is_recent = |echo: u32| echo != 0 && timestamp(now_ns).wrapping_sub(echo) < timestamp(RECENT_NS);
     segment.control == TcpControl::None
         && segment.payload.is_empty()
+        && segment.window_len > 0
         && segment.sack_ranges[0].is_none()
         && segment.timestamp.is_some_and(|stamp| is_recent(stamp.tsecr))
 }
@@ -42,6 +43,7 @@ impl Connection {
             State::Established | State::CloseWait | State::FinWait2 => {
                 self.send.next < self.data_end()
                     || !self.has_room(options)
+                    || self.send.is_refused
                     || !self.is_untroubled()
                     || self.recovery.probed_end.is_some()
                     || self.timer.probes > 0

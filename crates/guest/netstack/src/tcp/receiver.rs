@@ -28,6 +28,8 @@ pub struct Receiver {
     pub acknowledged: Position,
     /// The furthest that we have let the peer send.
     pub window_end: Position,
+    /// It dropped the last data for lack of memory, and so advertises no window until it could offer a new one.
+    pub is_refusing: bool,
     /// Windows are advertised in units of `1 << window_shift` bytes.
     pub window_shift: u8,
     /// Data that arrived past a hole.
@@ -55,6 +57,11 @@ pub struct Receiver {
 }
 
 impl Receiver {
+    /// How much more the peer is told that it may send.
+    pub fn window(&self) -> Position {
+        if self.is_refusing { 0 } else { (self.window_end - self.next).max(0) }
+    }
+
     pub fn forget_early(&mut self) {
         (self.early, self.early_bytes, self.islands) = Default::default();
     }
@@ -102,7 +109,9 @@ impl Connection {
         if len > 0 && end > before && self.receive.shut && self.send.shut {
             return self.abort(context, Some(Error::Reset));
         }
-        if len > 0 && self.share.pool.overflows() && (start > before || self.has_its_least(context.options)) {
+        let lacks_memory = len > 0 && self.share.pool.overflows();
+        self.receive.is_refusing = lacks_memory && self.has_its_least(context.options);
+        if self.receive.is_refusing || (lacks_memory && start > before) {
             return self.send_ack(context);
         }
         // Linux answers every other segment, so on a lossy link one lost answer costs little. Batches share an answer.
