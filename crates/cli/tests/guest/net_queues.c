@@ -119,6 +119,30 @@ static void reads_cost_no_more_for_many_senders(void) {
     CHECK(took[1] < 10 * took[0]);
 }
 
+static void a_datagram_socket_that_leaves_its_peer_drops_what_is_unread(void) {
+    int ends[2], other = bound(SOCK_DGRAM, (Address){.local = {AF_UNIX}, .len = sizeof(sa_family_t)});
+    Address to = name_of(other);
+    OK(socketpair(AF_UNIX, SOCK_DGRAM | SOCK_NONBLOCK, 0, ends));
+    while (write(ends[0], buffer, 1000) > 0) continue;
+    OK(connect_to(ends[1], to));
+    FAILS(read(ends[1], buffer, 1), EAGAIN);
+    FAILS(sendto(ends[0], "x", 1, 0, &to.any, to.len), ECONNRESET);
+    EQ(sendto(ends[0], "x", 1, 0, &to.any, to.len), 1);
+}
+
+static void a_waiting_writer_hears_of_its_peers_end_without_a_signal(void) {
+    for (int closes = 0; closes < 2; closes++) {
+        int ends[2];
+        OK(socketpair(AF_UNIX, SOCK_STREAM, 0, ends));
+        while (send(ends[0], buffer, 1000, MSG_DONTWAIT) > 0) continue;
+        pid_t writer = CHILD(signal(SIGPIPE, SIG_DFL), close(ends[1]); FAILS(write(ends[0], "x", 1), closes ? ECONNRESET : EPIPE));
+        await_sleep(writer);
+        OK(closes ? close(ends[1]) : shutdown(ends[1], SHUT_RD));
+        EQ(wait_status(writer), 0);
+        FAILS(send(ends[0], "x", 1, MSG_NOSIGNAL), EPIPE);
+    }
+}
+
 static void pass(int by, int fd) {
     struct cmsghdr control[2] = {{CMSG_LEN(sizeof fd), SOL_SOCKET, SCM_RIGHTS}};
     memcpy(CMSG_DATA(control), &fd, sizeof fd);
@@ -176,5 +200,7 @@ int main(void) {
     RUN(a_wait_for_all_ends_where_the_credentials_change);
     RUN(a_disconnect_gives_up_a_port_that_was_not_asked_for);
     RUN_APART(reads_cost_no_more_for_many_senders);
+    RUN(a_datagram_socket_that_leaves_its_peer_drops_what_is_unread);
+    RUN(a_waiting_writer_hears_of_its_peers_end_without_a_signal);
     RUN(a_ring_closes_once_nobody_can_reach_it);
 }

@@ -223,7 +223,13 @@ impl SocketFile {
         if message.flags & MSG_FASTOPEN != 0 && self.is_tcp() {
             self.connect_by(deadline_ns, &message.to)?;
         }
+        let (is_unix_stream, mut has_waited) = (kind == SOCK_STREAM && !self.is_tcp(), false);
         let result = self.retry(Events::OUT, deadline_ns, || {
+            // What ends a wait for room on a Unix stream raises no signal.
+            if core::mem::replace(&mut has_waited, true) && is_unix_stream {
+                message.flags |= MSG_NOSIGNAL;
+                self.family.take_error().map_or(Ok(()), Err)?;
+            }
             loop {
                 // An error is left for the next call, which has no count to report.
                 if data.done() > before && self.family.poll().contains(Events::ERR) {

@@ -186,6 +186,19 @@ impl Unix {
         }
     }
 
+    /// A datagram socket that leaves its peer drops what it has not read. A peer that was connected to it is told.
+    fn leave_peer(&self) {
+        let Some(peer) = self.peer() else { return };
+        self.role.take();
+        let unread = self.incoming.take();
+        let is_mutual = |peer: &Rc<Self>| peer.peer().flatten().is_some_and(|it| it.this.ptr_eq(&self.this));
+        if let Some(peer) = peer.filter(|peer| !unread.is_empty() && is_mutual(peer)) {
+            peer.error.set(Some(Errno::ECONNRESET));
+            peer.common.queue.notify(Events::ERR);
+        }
+        self.wake_waiting();
+    }
+
     fn receiver(&self, to: &[u8]) -> Result<Rc<Self>> {
         match (self.peer(), self.kind()) {
             (_, SOCK_DGRAM) if !to.is_empty() => names::find(self, to),
@@ -193,8 +206,7 @@ impl Unix {
             (None, SOCK_STREAM) if !to.is_empty() => Err(Errno::EOPNOTSUPP),
             (None, _) => Err(Errno::ENOTCONN),
             (Some(None), SOCK_DGRAM) => {
-                self.role.take();
-                self.incoming.take();
+                self.leave_peer();
                 Err(Errno::ECONNREFUSED)
             }
             (Some(peer), _) => peer.ok_or(Errno::EPIPE),
@@ -242,12 +254,17 @@ impl SocketFamily for Unix {
 
     fn connect(&self, address: &[u8]) -> Result<()> {
         if self.kind() == SOCK_DGRAM && address::domain_of(address)? == AF_UNSPEC {
-            self.role.take();
+            self.leave_peer();
             return Ok(());
         }
         let other = names::find(self, address)?;
         if self.kind() == SOCK_DGRAM {
-            return self.check_welcome(&other).map(|()| self.join(&other, None));
+            self.check_welcome(&other)?;
+            if !self.peer().flatten().is_some_and(|peer| Rc::ptr_eq(&peer, &other)) {
+                self.leave_peer();
+            }
+            self.join(&other, None);
+            return Ok(());
         }
         match (&*other.role.borrow(), &*self.role.borrow()) {
             (Role::Fresh | Role::Connected(..), _) => return Err(Errno::ECONNREFUSED),
@@ -286,7 +303,7 @@ impl SocketFamily for Unix {
             return Err(Errno::EMSGSIZE);
         }
         match self.kind() {
-            SOCK_SEQPACKET if let Some(error) = self.error.take() => return Err(error),
+            SOCK_SEQPACKET | SOCK_DGRAM if let Some(error) = self.error.take() => return Err(error),
             SOCK_DGRAM if self.write_shut.get() => return Err(Errno::EPIPE),
             _ => {}
         }
@@ -326,7 +343,7 @@ impl SocketFamily for Unix {
         let mut message = match (self.kind(), self.peer()) {
             (SOCK_STREAM, None) => return Err(Errno::EINVAL),
             (SOCK_SEQPACKET, None) => return Err(Errno::ENOTCONN),
-            (SOCK_SEQPACKET, _) if let Some(error) = self.error.take() => return Err(error),
+            (SOCK_SEQPACKET | SOCK_DGRAM, _) if let Some(error) = self.error.take() => return Err(error),
             (SOCK_DGRAM, _) if incoming.is_empty() && self.read_shut.get() => return Incoming::after_shutdown(flags),
             _ if incoming.is_empty() => {
                 let nothing = if self.read_shut.get() { Ok(Incoming::default()) } else { Err(Errno::EAGAIN) };
