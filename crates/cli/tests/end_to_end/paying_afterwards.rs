@@ -62,6 +62,11 @@ fn work_under_one_spin_lock_takes_turns() {
 }
 
 #[test]
+fn short_turns_take_their_sum() {
+    check("short_turns_take_their_sum", "", "cpus = 4", &[]).check_replay("episode", &[]);
+}
+
+#[test]
 fn a_lock_that_is_held_briefly_can_be_had() {
     for cpus in ["cpus = 1", "cpus = 2"] {
         check("a_lock_that_is_held_briefly_can_be_had", "", cpus, &[]).check_replay("episode", &[]);

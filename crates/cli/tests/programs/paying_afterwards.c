@@ -164,6 +164,20 @@ static void work_under_one_spin_lock_takes_turns(void) {
     AT_LEAST(TOOK(run_threads(4, work_under_the_spin_lock)), 50 * MS);
 }
 
+static _Atomic int next_ticket, served_ticket;
+static void *work_in_short_turns(void *unused) {
+    TIMES(200) {
+        for (int ticket = next_ticket++; served_ticket != ticket;) __builtin_ia32_pause();
+        compute_us(18), served_ticket++;
+    }
+    return NULL;
+}
+
+static void short_turns_take_their_sum(void) {
+    // A thread's first spin may be charged for milliseconds, which would hide the rest.
+    AT_LEAST(QUICKEST(4, run_threads(3, work_in_short_turns)), 3 * 200 * 18000 * 3 / 4);
+}
+
 static noreturn void *work_and_lock_briefly(void *unused) {
     while (!is_over) compute_us(100), pthread_mutex_lock(&mutex), (void)NOW, pthread_mutex_unlock(&mutex);
     for (;;) compute_us(5), pthread_spin_lock(&spin), (void)NOW, pthread_spin_unlock(&spin);
@@ -189,6 +203,7 @@ int main(int count, char **arguments) {
     OFFER(signals_find_a_loop_anywhere);
     OFFER(work_under_one_lock_takes_turns);
     OFFER(work_under_one_spin_lock_takes_turns);
+    OFFER(short_turns_take_their_sum);
     OFFER(a_lock_that_is_held_briefly_can_be_had);
     return 2;
 }

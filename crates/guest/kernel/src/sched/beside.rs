@@ -192,10 +192,11 @@ impl Laps<'_> {
         let debt_ns = charge::debt_ns();
         let Lap { ran, used_ns: lap_ns, own_ns } = Lap::run(self.program, most_ns);
         self.own_ns += own_ns;
-        // What happened in a lap is put at its middle, but most that spin after one lap did so at once. A store comes last in
-        // the burst's last lap, or the spinner could run before this thread has come to wait for it in turn.
+        // What happened in a lap is put at its middle, but most that spin after one lap did so at once, unless they have ended
+        // another's spin. A store comes last in the burst's last lap, or the spinner could run before this thread has come to wait for it in turn.
         let lap_debt_ns = charge::debt_ns().saturating_sub(debt_ns);
-        let before_ns = if ran.is_err() { lap_debt_ns } else { lap_debt_ns / 2 * u64::from(self.used_ns > 0) };
+        let has_worked = self.used_ns > 0 || spinning::has_new_store();
+        let before_ns = if ran.is_err() { lap_debt_ns } else { lap_debt_ns / 2 * u64::from(has_worked) };
         spinning::note_stores((debt_ns + before_ns).saturating_sub(self.old_debt_ns));
         (self.spare_ns, self.used_ns) = (lap_debt_ns - before_ns, self.used_ns + lap_ns.max(1));
         ran

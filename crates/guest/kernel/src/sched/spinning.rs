@@ -46,6 +46,10 @@ impl Waiter {
     fn sees_change(&self, space: &Rc<AddressSpace>) -> bool {
         self.polled_in(space).any(|(span, old)| span.read().is_some_and(|new| *new != *old))
     }
+
+    fn sees_new_store(&self, space: &Rc<AddressSpace>) -> bool {
+        self.stored_ns.get().is_none() && self.sees_change(space)
+    }
 }
 
 /// Whether the running thread could end another's spin. Its burst must then not end unseen.
@@ -58,10 +62,16 @@ pub(super) fn is_watched() -> bool {
     }
 }
 
+/// Whether the running burst has made a store that ends a spin, and that has yet to be [noted](note_stores).
+pub(super) fn has_new_store() -> bool {
+    let space = AddressSpace::current();
+    WAITERS.borrow().iter().any(|waiter| waiter.sees_new_store(&space))
+}
+
 /// Takes any store that has not been seen before to have come this far into the running burst.
 pub(super) fn note_stores(at_ns: u64) {
     let space = AddressSpace::current();
-    for waiter in WAITERS.borrow().iter().filter(|it| it.stored_ns.get().is_none() && it.sees_change(&space)) {
+    for waiter in WAITERS.borrow().iter().filter(|it| it.sees_new_store(&space)) {
         waiter.stored_ns.set(Some(at_ns));
     }
 }
