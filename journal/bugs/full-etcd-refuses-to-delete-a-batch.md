@@ -12,4 +12,3 @@ since etcd may just have been given room and a leader. Controllers that only rea
 **Test.** `a_full_etcd_says_so_and_the_farm_goes_on_once_it_has_room`, with two controllers, and `a_commit_to_the_log_alone_reaches_the_next_leader_and_overtakes_no_other`.
 
 **Cost.** Such a removal takes 4 s. It frees nothing by itself: the batch's clusters, results and keys go once etcd has room. Each read of a farm with no leader makes one request to the object store.
-It is still refused if the store has gone on without its log and taken no work since, because a log that turned up would undo it.

@@ -104,6 +104,16 @@ impl Objects {
             .or_else(|error: lockstep_api::Error| if error.kind == ErrorKind::Damaged { Ok(()) } else { Err(error) })
     }
 
+    /// S3 may still describe a file whose contents it has lost.
+    async fn note_refusal<T>(&self, digest: &str, read: Result<T>) -> Result<T> {
+        if read.as_ref().is_err_and(|error| error.kind == ErrorKind::Damaged)
+            && let Some(object) = self.look(digest).await?
+        {
+            self.checked_files.lock().insert(digest.to_owned(), Check { object, damaged_at: Some(Instant::now()) });
+        }
+        read
+    }
+
     /// One of these files that is not there or is known to be damaged, if any is.
     pub(crate) async fn missing_file(&self, digests: Vec<String>) -> Result<Option<String>> {
         let look = |digest: String| async move {
@@ -116,7 +126,7 @@ impl Objects {
     /// Whoever fetches it checks it too. One that is damaged counts as missing from then on, so that callers send it again.
     pub(crate) async fn file(&self, digest: &str) -> Result<ByteStream> {
         let (path, objects, digest) = (file(digest), self.clone(), digest.to_owned());
-        let object = self.get(&path).await?;
+        let object = self.note_refusal(&digest, self.get(&path).await).await?;
         let (meta, mut hasher) = (object.meta.clone(), blake3::Hasher::new());
         if self.damage_of(&digest, &meta).flatten().is_some_and(|found| found.elapsed() <= RECHECK_GAP) {
             return Err(altered(&path));
@@ -148,7 +158,8 @@ impl Objects {
 
     pub(crate) async fn part_of_file(&self, digest: &str, bytes: Range<u64>) -> Result<bytes::Bytes> {
         let path = file(digest);
-        self.reading(&path, is_refusal, || self.store.get_range(&path, bytes.clone())).await
+        let part = self.reading(&path, is_refusal, || self.store.get_range(&path, bytes.clone())).await;
+        self.note_refusal(digest, part).await
     }
 
     pub(crate) async fn put_file(&self, digest: &str, body: ByteStream) -> Result<()> {

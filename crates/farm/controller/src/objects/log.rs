@@ -60,14 +60,15 @@ impl Objects {
         Ok(logs.sorted().rev().map(|(_, log)| log).unique().collect())
     }
 
-    /// The first of those that is no other farm's.
-    pub(crate) async fn latest_log(&self, farm: &str) -> Result<Option<u64>> {
+    /// Those of them that are no other farm's.
+    pub(crate) async fn own_logs(&self, farm: &str) -> Result<Vec<u64>> {
+        let mut own = Vec::new();
         for log in self.logs(farm).await? {
             if !self.log(farm, log).is_foreign().await? {
-                return Ok(Some(log));
+                own.push(log);
             }
         }
-        Ok(None)
+        Ok(own)
     }
 
     /// Fails unless a log can be written.

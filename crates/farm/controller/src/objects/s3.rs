@@ -106,6 +106,23 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_file_that_can_be_described_but_not_read_counts_as_missing() {
+        for reader in ["caller", "host", "swarm"] {
+            let headers = [("etag", "1"), ("last-modified", "Thu, 01 Jan 2026 00:00:00 GMT")];
+            let file = axum::routing::head(async move || (headers, "contents"))
+                .get(async || StatusCode::INTERNAL_SERVER_ERROR);
+            let objects = serve(axum::Router::new().route("/b/v1/files/f", file)).await;
+            assert_eq!(objects.missing_file(vec!["f".to_owned()]).await, Ok(None));
+            match reader {
+                "caller" => assert_eq!(objects.intact_file_date_s("f").await, Ok(None)),
+                "host" => assert!(objects.file("f").await.is_err()),
+                _ => assert!(objects.part_of_file("f", 0..1).await.is_err()),
+            }
+            assert_eq!(objects.missing_file(vec!["f".to_owned()]).await, Ok(Some("f".to_owned())), "{reader}");
+        }
+    }
+
+    #[tokio::test]
     async fn a_claim_that_only_clashed_is_not_taken_for_somebody_elses() {
         let server = axum::Router::new()
             .fallback(axum::routing::put(async || StatusCode::CONFLICT).get(async || StatusCode::NOT_FOUND));

@@ -94,6 +94,7 @@ impl<'a> Log<'a> {
         // Nothing is written until all has been read, so that a store is left as it was if the log is damaged.
         let (changes, is_torn) = lacking(&objects, &listing, &logged).await?;
         logged.note_claims(&listing);
+        logged.note_work(&changes);
         let caught_up = Logged { entry: claim, is_torn: false, ..logged.clone() };
         let log = Self { all_objects, objects, logged: Mutex::new(caught_up.clone()), store, to_store, claim };
         if is_torn {
@@ -192,8 +193,7 @@ impl<'a> Log<'a> {
                 if changes.iter().any(|writes| writes.iter().map(Write::bytes).sum::<usize>() > MAX_CHANGE_BYTES) {
                     return Err(ErrorKind::Internal.because("a change is too large for etcd"));
                 }
-                let is_first_work = self.awaits_work() && changes.iter().flatten().any(Write::is_work);
-                if is_first_work {
+                if self.awaits_work() && changes.iter().flatten().any(Write::is_work) {
                     self.check_gaps().await?;
                 }
                 entry += 1;
@@ -205,10 +205,10 @@ impl<'a> Log<'a> {
                         deposed()
                     });
                 }
-                self.forward(changes);
                 let mut logged = self.logged.lock();
                 logged.entry = entry;
-                logged.gaps.iter_mut().for_each(|gap| gap.has_work |= is_first_work);
+                logged.note_work(&changes);
+                self.forward(changes);
                 self.to_store.note(logged.clone());
             }
             barriers.into_iter().for_each(|barrier| drop(self.to_store.changes.send(barrier)));

@@ -9,7 +9,7 @@ pub struct Preview {
     name: String,
     log: u64,
     last: u64,
-    /// The next leader will replay what is added, and no log that turns up can take its place.
+    /// The next leader will replay what is added.
     pub may_commit: bool,
 }
 
@@ -17,7 +17,7 @@ pub struct Preview {
 pub async fn preview(store: &Store, head: Option<Head>, objects: &Objects) -> Result<(Store, Preview)> {
     objects.check_mounted().await?;
     let (stored, name) = (head.and_then(|head| head.logged), store.name().to_owned());
-    let may_commit = stored.as_ref().is_some_and(|it| it.entry > 0 && it.gaps.iter().all(|gap| gap.has_work));
+    let may_commit = stored.as_ref().is_some_and(|it| it.entry > 0);
     let logged = match stored {
         Some(logged) => logged,
         None => identify(store, objects).await?,

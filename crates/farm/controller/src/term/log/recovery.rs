@@ -32,6 +32,11 @@ impl Logged {
         self.entry = entry;
     }
 
+    pub(super) fn note_work(&mut self, changes: &Changes) {
+        let is_work = changes.iter().flatten().any(Write::is_work);
+        self.gaps.iter_mut().for_each(|gap| gap.has_work |= is_work);
+    }
+
     pub(super) fn note_claims(&mut self, listing: &Listing) {
         let noted = self.claims.last().map_or(self.entry, |last| self.entry.max(*last));
         self.claims.extend(listing.entries.range(noted + 1..).filter_map(|(number, is)| is.then_some(number)));
@@ -84,7 +89,7 @@ pub async fn identify(store: &Store, objects: &Objects) -> Result<Logged> {
         return Ok(start_of(0));
     }
     let is_first = objects.logs(store.name()).await?.is_empty();
-    match objects.latest_log(store.name()).await? {
+    match log_to_join(store.name(), objects).await? {
         Some(log) => Ok(start_of(log)),
         None if is_first => {
             Ok(Logged { gaps: vec![Gap { entries: None, has_work: false }], ..start_of(rand::random()) })
@@ -96,41 +101,70 @@ pub async fn identify(store: &Store, objects: &Objects) -> Result<Logged> {
     }
 }
 
-/// Another log of this farm's. One with no work, as a start on empty stores leaves, is no rival to a store that has some.
-async fn other_log(name: &str, own: u64, needs_work: bool, objects: &Objects) -> Result<Option<u64>> {
-    for number in objects.logs(name).await?.into_iter().filter(|number| *number != own) {
-        let log = objects.log(name, number);
-        let has_work = async || match lacking(&log, &log.list_own().await?, &Logged::default()).await {
-            Err(error) if error.kind == ErrorKind::Damaged => Ok(true),
-            all => all.map(|(changes, _)| changes.iter().flatten().any(Write::holds_work)),
-        };
-        if !log.is_foreign().await? && (!needs_work || has_work().await?) {
-            return Ok(Some(number));
+/// A start on empty stores leaves a log with no work, which is no rival to one that has some.
+async fn holds_work(log: &LogObjects<'_>) -> Result<bool> {
+    match lacking(log, &log.list_own().await?, &Logged::default()).await {
+        Err(error) if error.kind == ErrorKind::Damaged => Ok(true),
+        all => all.map(|(changes, _)| changes.iter().flatten().any(Write::holds_work)),
+    }
+}
+
+async fn logs_with_work(name: &str, logs: &[u64], objects: &Objects) -> Result<Vec<u64>> {
+    let mut found = Vec::new();
+    for &log in logs {
+        if holds_work(&objects.log(name, log)).await? {
+            found.push(log);
         }
     }
-    Ok(None)
+    Ok(found)
+}
+
+/// The log for an empty store. Dates, which a copy changes, decide only among those that have nothing to lose.
+async fn log_to_join(name: &str, objects: &Objects) -> Result<Option<u64>> {
+    let own = objects.own_logs(name).await?;
+    let with_work = if own.len() > 1 { logs_with_work(name, &own, objects).await? } else { Vec::new() };
+    if let [one, other, ..] = with_work[..] {
+        return Err(ErrorKind::Damaged.because(format!(
+            "etcd is empty, and logs {one} and {other} in the object store both have work; see `Two histories` in the \
+             manual"
+        )));
+    }
+    Ok(with_work.first().or(own.first()).copied())
+}
+
+/// The log in which commits have turned up in a gap.
+async fn filler(name: &str, own: u64, gap: &Gap, objects: &Objects) -> Result<Option<u64>> {
+    let Some(numbers) = &gap.entries else {
+        let mut others = objects.own_logs(name).await?;
+        others.retain(|other| *other != own);
+        let with_work = logs_with_work(name, &others, objects).await?;
+        return Ok(with_work.first().or(others.first().filter(|_| !gap.has_work)).copied());
+    };
+    let Listing { entries, snapshots } = objects.log(name, own).list_own().await?;
+    let has_entry = entries.range(numbers.clone()).any(|(_, is_claim)| !is_claim);
+    Ok((has_entry || snapshots.range(numbers.clone()).next().is_some()).then_some(own))
+}
+
+/// Whether a store is yet to get work from its log, as after a commit to the log alone.
+async fn lacks_work(log: &LogObjects<'_>, logged: &Logged) -> Result<bool> {
+    match lacking(log, &log.list_own().await?, logged).await {
+        Err(error) if error.kind == ErrorKind::Damaged => Ok(false),
+        all => all.map(|(changes, _)| changes.iter().flatten().any(Write::is_work)),
+    }
 }
 
 /// The first of a store's gaps in which commits have turned up, and the log that has them.
 pub async fn filled_gap(name: &str, logged: &Logged, objects: &Objects) -> Result<Option<(usize, u64)>> {
     for (index, gap) in logged.gaps.iter().enumerate() {
-        let log = match &gap.entries {
-            None => other_log(name, logged.log, gap.has_work, objects).await?,
-            Some(numbers) => {
-                let Listing { entries, snapshots } = objects.log(name, logged.log).list_own().await?;
-                let has_entry = entries.range(numbers.clone()).any(|(_, is_claim)| !is_claim);
-                (has_entry || snapshots.range(numbers.clone()).next().is_some()).then_some(logged.log)
-            }
-        };
-        match log {
-            Some(log) if gap.has_work => {
-                return Err(ErrorKind::Damaged.because(format!(
-                    "log {log} in the object store has commits that the store lacks, and the farm took work while \
-                     they were away; see `Two histories` in the manual"
-                )));
-            }
-            Some(log) => return Ok(Some((index, log))),
-            None => {}
+        let Some(log) = filler(name, logged.log, gap, objects).await? else { continue };
+        if !gap.has_work && !lacks_work(&objects.log(name, logged.log), logged).await? {
+            return Ok(Some((index, log)));
+        }
+        if let Some(log) = filler(name, logged.log, &Gap { has_work: true, ..gap.clone() }, objects).await? {
+            return Err(ErrorKind::Damaged.because(format!(
+                "log {log} in the object store has commits that the store lacks, and the farm took work while they \
+                 were away; see `Two histories` in the manual"
+            )));
         }
     }
     Ok(None)

@@ -145,7 +145,7 @@ async fn damaged(name: &str, is_lost: bool) {
         put(journal, "b", 2).await.map(|()| before)
     };
     let (before, after) = (stores.term(false, work).await.unwrap(), stores.backup().await);
-    let log = stores.objects.latest_log(stores.store.name()).await.unwrap().unwrap();
+    let log = stores.objects.own_logs(stores.store.name()).await.unwrap()[0];
     let path = stores.folder.path().join(format!("log/embedded/{log}/{name}.sealed"));
     if is_lost { std::fs::remove_file(path) } else { std::fs::write(path, "") }.unwrap();
     let before = if name.starts_with("snapshot") { empty } else { before };
@@ -202,7 +202,7 @@ async fn files_that_only_look_like_the_logs_stop_nobody() {
     let stores = Stores::new();
     let empty = stores.backup().await;
     stores.term(false, async |journal| put(journal, "a", 1).await).await.unwrap();
-    let log = stores.objects.latest_log(stores.store.name()).await.unwrap().unwrap();
+    let log = stores.objects.own_logs(stores.store.name()).await.unwrap()[0];
     let folder = stores.folder.path().join(format!("log/embedded/{log}"));
     for name in ["snapshot-999", "snapshot-998.sealed", "entry-997.sealed.bak"] {
         std::fs::copy(folder.join("snapshot-1.sealed"), folder.join(name)).unwrap();
@@ -221,7 +221,7 @@ async fn a_damaged_last_snapshot_is_not_taken_for_a_stray() {
         put(journal, "a", 1).await.map(|()| before)
     };
     let before = stores.term(false, work).await.unwrap();
-    let log = stores.objects.latest_log(stores.store.name()).await.unwrap().unwrap();
+    let log = stores.objects.own_logs(stores.store.name()).await.unwrap()[0];
     std::fs::write(stores.folder.path().join(format!("log/embedded/{log}/snapshot-2.sealed")), "").unwrap();
     stores.objects.log(stores.store.name(), log).trim(2).await.unwrap();
     stores.restore(&before).await;
@@ -315,7 +315,7 @@ async fn a_damaged_log_leaves_the_store_as_it_was() {
     let stores = Stores::new();
     let [_, old] = stores.two_commits().await;
     stores.term(true, async |journal| put(journal, "c", 3).await).await.unwrap();
-    let log = stores.objects.latest_log(stores.store.name()).await.unwrap().unwrap();
+    let log = stores.objects.own_logs(stores.store.name()).await.unwrap()[0];
     std::fs::write(stores.folder.path().join(format!("log/embedded/{log}/entry-6.sealed")), "").unwrap();
     stores.restore(&old).await;
     // Any write at all would end this.
@@ -540,11 +540,49 @@ async fn a_commit_to_the_log_alone_reaches_the_next_leader_and_overtakes_no_othe
     let late = stores.preview().await;
     assert_eq!(stores.all_values().await.unwrap(), ["first", "new"]);
     assert_eq!(late.commit(&stores.objects, &put("late")).await, Ok(false));
+}
 
-    // A log that turned up would undo it.
-    stores.rename("log", "away");
-    stores.all_values().await.unwrap();
-    assert!(!stores.preview().await.may_commit);
+#[tokio::test]
+async fn a_log_that_turns_up_undoes_no_work_that_only_the_new_log_has() {
+    for (backup, is_replayed) in itertools::iproduct!(0..2, [false, true]) {
+        let stores = Stores::new();
+        let backups = stores.two_commits().await;
+        stores.term(false, accept).await.unwrap();
+        stores.restore(&backups[backup]).await;
+        stores.rename("log", "away");
+        stores.all_values().await.unwrap();
+        let (preview, removal) = (stores.preview().await, vec![vec![Write::put("batch/old".to_owned(), &())]]);
+        assert!(preview.may_commit && preview.commit(&stores.objects, &removal).await.unwrap());
+        if is_replayed {
+            stores.all_values().await.unwrap();
+        }
+        stores.bring_log_back(false);
+        assert!(stores.all_values().await.unwrap_err().message.contains("Two histories"));
+    }
+}
+
+#[tokio::test]
+async fn an_empty_store_joins_the_only_log_with_work_whatever_its_date() {
+    for takes_work in [false, true] {
+        let stores = Stores::new();
+        let [empty, _] = stores.two_commits().await;
+        let own = stores.objects.own_logs(stores.store.name()).await.unwrap()[0];
+        stores.rename("log", "away");
+        stores.restore(&empty).await;
+        stores.term(false, async |journal| if takes_work { accept(journal).await } else { Ok(()) }).await.unwrap();
+        let other = stores.objects.own_logs(stores.store.name()).await.unwrap()[0];
+        let snapshot = stores.entry_path(other, 1).with_file_name("snapshot-1.sealed");
+        let later = std::time::SystemTime::now() + Duration::from_secs(60);
+        std::fs::File::open(snapshot).unwrap().set_modified(later).unwrap();
+        stores.bring_log_back(false);
+        assert_eq!(stores.objects.own_logs(stores.store.name()).await.unwrap(), [other, own]);
+        stores.restore(&empty).await;
+        if takes_work {
+            assert!(stores.all_values().await.unwrap_err().message.contains("Two histories"));
+            stores.rename(&format!("log/embedded/{other}"), "deleted");
+        }
+        assert_eq!(stores.all_values().await.unwrap(), ["a", "b"]);
+    }
 }
 
 #[tokio::test]
@@ -586,8 +624,7 @@ async fn keys_of_a_farm_with_a_longer_prefix_are_neither_counted_nor_restored() 
     let (stores, theirs) = (Stores::new(), |value: usize| vec![Write::put("staging/head".to_owned(), &value)]);
     stores.restore(&(None, theirs(1))).await;
     stores.two_commits().await;
-    let log =
-        stores.objects.log(stores.store.name(), stores.objects.latest_log(stores.store.name()).await.unwrap().unwrap());
+    let log = stores.objects.log(stores.store.name(), stores.objects.own_logs(stores.store.name()).await.unwrap()[0]);
     // As an earlier version made it.
     log.put_snapshot(1, &vec![vec![Write::DeleteRange("i".to_owned().."~".to_owned())], theirs(1)]).await.unwrap();
     stores.restore(&(None, theirs(2))).await;
@@ -637,7 +674,7 @@ impl Stores {
     async fn with_late_entries(first: u64) -> Self {
         let stores = Self::new();
         stores.restore(&stores.two_commits().await[1]).await;
-        let log = stores.objects.latest_log(stores.store.name()).await.unwrap().unwrap();
+        let log = stores.objects.own_logs(stores.store.name()).await.unwrap()[0];
         stores.rename("log", "away");
         stores.bring_log_back(false);
         (first..=4).for_each(|number| std::fs::remove_file(stores.entry_path(log, number)).unwrap());
@@ -680,7 +717,7 @@ async fn a_commit_that_is_copied_over_another_is_noticed() {
 async fn an_emptied_claim_stops_no_store_that_has_passed_it() {
     let stores = Stores::new();
     stores.two_commits().await;
-    let log = stores.objects.latest_log(stores.store.name()).await.unwrap().unwrap();
+    let log = stores.objects.own_logs(stores.store.name()).await.unwrap()[0];
     std::fs::write(stores.entry_path(log, 3), "").unwrap();
     assert_eq!(stores.all_values().await.unwrap(), ["a", "b"]);
 }

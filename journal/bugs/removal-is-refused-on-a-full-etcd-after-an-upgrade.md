@@ -1,0 +1,14 @@
+# A removal was refused on a full etcd after an upgrade
+
+**Found by** a tester of the controller, a model.
+
+**How it showed.** If the farm had taken no work since its upgrade, `cancel --delete` said that the store is full.
+
+**Cause.** It was refused on purpose while a gap had no work, since a log that turned up would have undone it. Only the head said whether a gap had work, and a full etcd's head cannot change.
+
+**Fix.** Work that is only in the log counts too, both when a gap is found filled and when a leader catches up. So a backup from early in a gap no longer forgets that work came later.
+
+**Test.** `a_log_that_turns_up_undoes_no_work_that_only_the_new_log_has`. It replaces the check of the refusal in `a_commit_to_the_log_alone_reaches_the_next_leader_and_overtakes_no_other`.
+
+**Cost.** A store that catches up from a snapshot with any batch in it counts as having taken work, so a log that turns up later needs a person.
+If another log takes the place of the one that has the removal before etcd has room, the batch is back, and whole.
