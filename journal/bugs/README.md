@@ -29,6 +29,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [broken-core-replaces-the-old-one](broken-core-replaces-the-old-one.md) | A `core` that broke off destroyed the old file | mended |
 | [broken-history-within-bound-is-undecided](broken-history-within-bound-is-undecided.md) | A broken history within the stated bound was `incomplete` | mended |
 | [busy-connection-jumps-to-stale-address-holder](busy-connection-jumps-to-stale-address-holder.md) | A healthy connection jumped to an address's old holder | mended |
+| [busy-farm-adopts-a-stand-in-for-its-moved-folder](busy-farm-adopts-a-stand-in-for-its-moved-folder.md) | A busy farm adopted a stand-in for its moved folder | mended |
 | [callers-fault-just-after-the-last-exit-spoils-the-pass](callers-fault-just-after-the-last-exit-spoils-the-pass.md) | A caller's fault just after the last exit spoiled the pass | mended |
 | [cancel-before-late-mount-loses-verdicts](cancel-before-late-mount-loses-verdicts.md) | A cancel before a late mount lost every confirmed verdict of the batch | mended |
 | [cancelled-episode-on-a-lost-host-has-no-verdict](cancelled-episode-on-a-lost-host-has-no-verdict.md) | A cancelled episode whose host was lost got no verdict | mended |
@@ -118,6 +119,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [forward-drops-input-after-servers-half-close](forward-drops-input-after-servers-half-close.md) | `forward` dropped a client's bytes after the server's half-close | mended |
 | [forward-resets-a-reply-that-was-whole](forward-resets-a-reply-that-was-whole.md) | `forward` reset a reply that was whole | mended |
 | [forward-turns-reset-into-clean-end](forward-turns-reset-into-clean-end.md) | `forward` turned a reset into a clean end | mended |
+| [forwarded-reply-test-fails-by-chance](forwarded-reply-test-fails-by-chance.md) | The test of a forwarded reply failed once | mended |
 | [freeze-makes-a-signals-death-a-failure](freeze-makes-a-signals-death-a-failure.md) | Other faults used up a wrapper's time to pass a signal's code on | mended |
 | [frozen-member-still-writes-back](frozen-member-still-writes-back.md) | A frozen member's disk still wrote back | mended |
 | [full-disk-panics-young-cluster](full-disk-panics-young-cluster.md) | A full disk at the first block of warps panicked the agent's thread | mended |
@@ -183,6 +185,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [leader-on-the-old-etcd-answers-from-the-past](leader-on-the-old-etcd-answers-from-the-past.md) | While controllers moved to a new etcd, the leader on the old one answered from the past | mended |
 | [link-targets-are-rewritten](link-targets-are-rewritten.md) | A link's target was rewritten on its way into a member | mended |
 | [lock-holder-differs-in-replay](lock-holder-differs-in-replay.md) | Which holder of a lock was met first differed in a replay | mended |
+| [log-copied-under-a-leader-overwrites-its-entries](log-copied-under-a-leader-overwrites-its-entries.md) | A log that is copied back under a leader overwrites its entries (narrowed) | mended |
 | [logs-of-large-ended-cluster-never-come](logs-of-large-ended-cluster-never-come.md) | The logs of a large ended cluster never came from a slow store | mended |
 | [lone-controller-cut-off-loses-every-cluster](lone-controller-cut-off-loses-every-cluster.md) | A lone controller that was cut off for 10 s lost every caller's cluster | narrowed |
 | [long-branch-name-cannot-be-replayed](long-branch-name-cannot-be-replayed.md) | A branch with a long name could not be replayed, shrunk or run alone | mended |
@@ -264,6 +267,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [recent-backup-is-not-noticed](recent-backup-is-not-noticed.md) | A recent backup was not noticed, and later results were swept | mended |
 | [reconnect-from-fixed-port-refused](reconnect-from-fixed-port-refused.md) | A client with a fixed port could not connect again for 60 s | mended |
 | [refused-upgrade-locks-out-both-versions](refused-upgrade-locks-out-both-versions.md) | A refused upgrade locked out both versions | mended |
+| [removals-side-by-side-fail-on-a-full-etcd](removals-side-by-side-fail-on-a-full-etcd.md) | Removals side by side failed on a full etcd | mended |
 | [removed-address-still-sends](removed-address-still-sends.md) | A member went on sending from an address that it had deleted | mended |
 | [removed-parts-folder-comes-back](removed-parts-folder-comes-back.md) | A removed part's folder could come back | mended |
 | [replaced-etc-file-stays-old](replaced-etc-file-stays-old.md) | Guests kept an old `/etc/passwd` and `ld.so.cache` until the agent restarted | mended |
@@ -371,6 +375,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [tiny-receive-buffer-closes-window](tiny-receive-buffer-closes-window.md) | A tiny receive buffer could close a window for good | mended |
 | [toggled-code-runs-twenty-times-slower](toggled-code-runs-twenty-times-slower.md) | Code whose protection was toggled was charged twenty times over | mended |
 | [transit-is-counted-as-short-gaps](transit-is-counted-as-short-gaps.md) | Over half of packets' flights were reported as short gaps | mended |
+| [tries-without-a-log-grow-the-head](tries-without-a-log-grow-the-head.md) | Each failed try to begin a log again grew the head | mended |
 | [trunk-that-fills-the-only-disk-stops-the-farm](trunk-that-fills-the-only-disk-stops-the-farm.md) | A trunk that filled the only disk stopped the farm | mended |
 | [two-commands-mix-one-folder-of-results](two-commands-mix-one-folder-of-results.md) | Two commands mixed one folder of results | mended |
 | [unix-datagram-sender-has-a-buffer-for-each-receiver](unix-datagram-sender-has-a-buffer-for-each-receiver.md) | A Unix datagram sender had a buffer for each receiver | mended |
@@ -392,6 +397,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [vsyscall-fails-the-cluster](vsyscall-fails-the-cluster.md) | A call into the vsyscall page failed the cluster | mended |
 | [wait-for-log-gives-half-a-line](wait-for-log-gives-half-a-line.md) | `wait_for_log` gave half a line | mended |
 | [wait-for-log-matches-output-from-before-fault](wait-for-log-matches-output-from-before-fault.md) | `wait_for_log` matched output from before the fault | mended |
+| [wait-for-log-overshoots-a-last-line-with-no-newline](wait-for-log-overshoots-a-last-line-with-no-newline.md) | `wait_for_log` ran past a last line with no newline | mended |
 | [warp-passes-flush-after-freeze](warp-passes-flush-after-freeze.md) | After a freeze, warps passed a flush that was in flight | mended |
 | [watcher-never-hears-of-unmount](watcher-never-hears-of-unmount.md) | inotify said nothing at an unmount | mended |
 | [whole-false-assertion-is-held-past-the-verdict](whole-false-assertion-is-held-past-the-verdict.md) | A whole false assertion was held past the verdict | mended |

@@ -154,6 +154,17 @@ def test_a_verdict_in_a_block_comes_with_its_report(
     assert ended.value.report.outcome == "pass"
 
 
+@pytest.mark.parametrize(("rest", "fault"), [("", ""), ("; sleep 600", "fault = [{ at = '5s', restart = 'm' }]")])
+def test_a_line_that_can_no_longer_grow_matches_at_once(
+    lockstep_farm: Farm, tmp_path: Path, rest: str, fault: str
+) -> None:
+    episode = tmp_path / "episode.toml"
+    episode.write_text(f"{fault}\nmember = [{{ name = 'm', command = ['sh', '-c', 'sleep 2; printf done{rest}'] }}]")
+    with lockstep_farm.start(episode) as cluster:
+        assert cluster.wait_for_log("done").text == "done"
+        assert cluster.now <= 6
+
+
 def test_half_a_line_matches_only_once_the_time_is_up(lockstep_farm: Farm, tmp_path: Path) -> None:
     episode = tmp_path / "episode.toml"
     script = "printf value=12; sleep 5; echo 34; printf prompt; sleep 600"

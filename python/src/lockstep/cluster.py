@@ -263,7 +263,7 @@ class Cluster:
         """Advances until a line matches the regular expression, and pauses at most ``step`` after it.
 
         Lines from before this object's fork or last fault do not count, unless ``since`` says otherwise.
-        One that has no newline yet counts only once the time is up, or the cluster has ended.
+        One that has no newline counts only once its member has exited or been killed, or the time is up.
         """
         with self._pausing():
             since_ns = self._since_ns if since is None else nanoseconds(since)
@@ -276,11 +276,16 @@ class Cluster:
         deadline_ns = status.clock_ns + nanoseconds(within)
         if status.state == "running":
             status = self._or_verdict("pause")
+        exited: set[str] = set()
         while True:
-            lines = self._logs(member, unread_ns, whole=True)
+            sources: list[Iterator[LogLine]] = [
+                (line for line in self._logs(member, unread_ns, whole=True) if line.at_ns >= since_ns)
+            ]
             if status.report or status.clock_ns >= deadline_ns:
-                lines = itertools.chain(lines, self._logs(member, since_ns))
-            for line in lines:
+                sources.append(self._logs(member, since_ns))
+            had_exited, exited = exited, {name for name, it in status.members.items() if it.exit_code is not None}
+            sources += [self._logs(name, since_ns) for name in sorted(exited - had_exited) if member in (None, name)]
+            for line in itertools.chain(*sources):
                 if re.search(pattern, line.text):
                     return line
             if self._still_going(status).clock_ns >= deadline_ns:

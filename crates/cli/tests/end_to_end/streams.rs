@@ -87,12 +87,13 @@ fn a_forwarded_connection_ends_one_direction_at_a_time() {
 #[test]
 fn a_reply_that_was_whole_outlives_its_cluster_and_the_forwarder() {
     let farm = Farm::up(1);
-    let episode = server("", "c.sendall(bytes(300000)); c.close(); break") + "verdict = true";
+    // More than a channel's window would leave its end in the member, which the verdict may then power off.
+    let episode = server("", "c.sendall(bytes(250000)); c.close(); break") + "verdict = true";
     let id = farm.start(&episode, &["--until", "10s"]);
     let (mut forward, address) = begun(farm.command(&["forward", &id, "m:80"]));
     let mut client = TcpStream::connect(address).unwrap();
     assert_eq!(exit_code(&mut forward), Some(0));
-    assert_eq!(io::copy(&mut client, &mut io::sink()).unwrap(), 300_000);
+    assert_eq!(io::copy(&mut client, &mut io::sink()).unwrap(), 250_000);
 }
 
 #[test]

@@ -152,7 +152,10 @@ impl<R: BufRead> Lines<R> {
                 let Some(bytes) = read_whole(&mut self.index, &mut self.entry)? else { return Ok(None) };
                 let chunk = Chunk::from_bytes(bytes);
                 self.is_killed = chunk.len == 0;
-                if !self.is_killed {
+                if self.is_killed && self.is_whole {
+                    // To this reader, a line is new when it has ended.
+                    self.written_ns = [chunk.at_ns; 2];
+                } else if !self.is_killed {
                     (self.chunk, self.written_ns[chunk.stream as usize]) = (chunk, chunk.at_ns);
                 }
             }
