@@ -152,3 +152,54 @@ The last three were [mended afterwards](splits-and-spins.md#brief-programs-and-b
 | two members, 3,000 calls; 50 calls in two writes with no `TCP_NODELAY` | pass; fail | 0.1 to 0.2 s; 2.2 s | 1.7 s, of which 1.5 is latency; 2.0 s |
 | 3,000 datagrams to a slow reader; to a quick one | fail; pass | 400 to 452 arrive; all | 489 to 495; all |
 | three members compute between heartbeats; one for too long | pass; fail | gaps of 11 to 22 ms; 328 ms | 9 to 10 ms; 354 to 363 ms |
+
+## Thirty-five more, at 16a5438
+
+A tester that was a model wrote 35 new episodes of real programs, 18 of them meant to fail. Both sides read the same file. On Linux 7.3, at a load of about 50, each member had its own
+namespaces and a tmpfs root, and each episode ran once. A kill lost no write there, so Lockstep had `lose_unsynced = false`. The two power losses ran on Linux 6.1 under QEMU, on ext4.
+Four scripts were wrong at first. Each gave the same unintended verdict on both sides, and was then corrected.
+
+| episode | faults | Linux | Lockstep |
+|---|---|---|---|
+| pg async promote | partition, kill | fail | fail |
+| pg full wal | disk | fail | fail |
+| mariadb dead lock holder | kill | fail | fail |
+| redis full disk | disk | fail | fail |
+| redis stopped replica | signal | fail | fail |
+| etcd lease port cut | partition | fail | fail |
+| nats core loss | partition, relaunch | fail | fail |
+| rabbit transient | relaunch | fail | fail |
+| java retry books twice | partition | fail | fail |
+| python pool loses workers | signal | fail | fail |
+| etcd full disk | disk | fail | fail |
+| mnesia splits | partition | fail | fail |
+| logrotate copytruncate | freeze | fail | fail |
+| node out of descriptors | signal | fail | fail |
+| make crashes | relaunch | fail | fail |
+| redis gets sigsegv | signal | fail | fail |
+| pg file size limit | relaunch | fail | fail |
+| redis never power | restart | fail, 3 of 3 (QEMU) | fail in 26 of 30 seeds |
+| pg sync crash | crash, relaunch, restart | pass | pass |
+| pg logical lossy | link, freeze, signal | pass | pass |
+| mariadb xa crash | signal, relaunch | pass | pass |
+| redis cluster | kill, restart | pass | pass |
+| etcd watch defrag | partition, signal, relaunch | pass | pass |
+| nats leaf lame duck | link, signal | pass | pass |
+| zookeeper observer | signal, relaunch, freeze | pass | pass |
+| node cluster reload | link, signal | pass | pass |
+| go hands over its socket | link, signal | pass | pass |
+| busybox git tmux | crash, relaunch, disk | pass | pass |
+| mariadb waits for space | disk | pass | pass |
+| rsync dtls tftp lossy | link, freeze | pass | pass |
+| make is terminated | signal | pass | pass |
+| jvm tools | signal | pass | pass |
+| pg finds dead clients | kill, freeze, partition, signal, crash | pass | pass |
+| terminal jobs |  | pass | pass |
+| redis always power | restart | pass, 2 of 2 (QEMU) | pass in 30 of 30 seeds |
+
+**One verdict differed in some seeds.** With no flush, the seed kept a whole append that was 12 s old in 5 runs of 31. The disk's model allows that, and three cuts of ext4 never did.
+
+Each episode kept its verdict with 4 CPUs, on two hosts and as forked branches, in 140 runs. Another 140 under drawn faults had no failed cluster. All replayed. Fifteen signals to each of seven programs
+gave the same 105 exit codes on both sides. Further probes found two bugs: forked workers stalled a member, and `psutil` raised.
+
+**Not compared:** latency, jitter and duplicates, slow or failing disks, clock steps, throttles and memory caps. Linux ran with BBR.

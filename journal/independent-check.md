@@ -271,3 +271,8 @@ passed. One more, of links between pages, was not given the pages.
   removed only once the faults had stopped, and never asked for again.
 - **Random faults seldom hit a window of milliseconds.** The deposed leader showed once in over two hours of faults. It now has a
   step of its own.
+
+## The whole soak on 8d9fc9c
+
+Twelve rounds of 300 s, with etcd's members on old and empty disks for 5 s each, ran beside other work at a load of 50 to 100. They had 1,024 faults and 62,340 verdicts, and lost nothing.
+One rule was broken once: [a cancelled trunk was not counted as running](bugs/cancelled-trunk-is-not-counted-as-running.md).
