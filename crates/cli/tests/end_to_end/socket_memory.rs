@@ -79,3 +79,20 @@ print(reader.recv(9))
 fn a_full_table_of_connections_forgets_those_that_nobody_misses() {
     assert_eq!(in_small_member(SHORT_CONNECTIONS), "b'answer'\nb'rest'\n");
 }
+
+const CORKED: &str = r#"
+import socket, threading, time
+server, block = socket.create_server(("127.0.0.1", 0)), bytes(1 << 20)
+pairs = [(socket.create_connection(server.getsockname()), server.accept()[0]) for _ in range(21)]
+sender, reader = pairs.pop()
+for stalled, _ in pairs: stalled.send(block, socket.MSG_DONTWAIT)
+sender.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
+began = time.monotonic()
+threading.Thread(target=lambda: (sender.sendall(block), sender.close())).start()
+print(len(reader.makefile("rb").read()), int(time.monotonic() - began))
+"#;
+
+#[test]
+fn a_cork_does_not_hold_the_data_that_a_full_pool_waits_for() {
+    assert_eq!(in_small_member(CORKED), "1048576 0\n");
+}

@@ -80,7 +80,8 @@ impl Stack {
     /// How many bytes [`send`](Self::send) would take now. It fails as that would.
     pub fn send_room(&mut self, id: SocketId, now_ns: u64) -> Result<usize, Error> {
         if self.connection(id).is_some_and(|connection| connection.pool_room() == 0) {
-            self.drive(id, now_ns, |connection, _| connection.send.is_starved = true);
+            self.drive(id, now_ns, Connection::check_pool);
+            self.loop_back(now_ns);
         }
         match &mut self.sockets[id] {
             Socket { role: Role::Connection(connection), options, .. } => connection.room(options),

@@ -245,8 +245,17 @@ impl Connection {
         }
     }
 
-    pub fn write(&mut self, context: &mut Context, data: &[u8], more: bool) -> Result<usize, Error> {
+    /// A writer that finds the pool full waits for its own data to be acknowledged, so no cork may hold that.
+    pub(super) fn check_pool(&mut self, context: &mut Context) {
         self.send.is_starved = self.pool_room() == 0;
+        if self.send.is_starved {
+            self.send.pushed = self.data_end();
+            self.transmit(context);
+        }
+    }
+
+    pub fn write(&mut self, context: &mut Context, data: &[u8], more: bool) -> Result<usize, Error> {
+        self.check_pool(context);
         let len = self.room(context.options)?.min(data.len());
         self.outgoing.extend_from_slice(&data[..len]);
         self.send.more = more;

@@ -137,7 +137,9 @@ impl Connection {
         }
         let next = self.receive.next;
         self.receive.islands.retain(|island| island.start > next);
-        self.schedule_ack(context.now_ns, len, had_hole || data.len() < len);
+        // A sender that shares a full pool has less than a segment of loopback to send until it is answered.
+        let is_urgent = had_hole || data.len() < len || self.share.pool.free_bytes() == 0;
+        self.schedule_ack(context.now_ns, len, is_urgent);
         if next > before {
             self.receive.received_ns = context.now_ns;
             self.time_sender(context.now_ns, segment);

@@ -112,7 +112,7 @@ impl Inet {
     }
 
     fn send_stream(&self, flags: u32, data: &mut Reader) -> Result<()> {
-        let room = self.stack().send_room(self.id, clock::now())?;
+        let room = self.act(Stack::send_room)?;
         let bytes = data.read_vec(room.min(CHUNK_BYTES))?;
         // Where a chunk ends must not leave a short segment.
         let more = flags & MSG_MORE != 0 || (data.remaining() > 0 && bytes.len() == CHUNK_BYTES && room > CHUNK_BYTES);
