@@ -4,7 +4,6 @@ use super::{
     storage::{SEARCH, delete_strays},
     *,
 };
-use lockstep_api::SearchStatus;
 use lockstep_episode::{Action, Fault};
 use std::{fs, path::PathBuf};
 
@@ -56,8 +55,10 @@ async fn fail_next_job(leader: &Arc<Leader>) -> ClusterId {
 
 /// `None` if the search cannot go on.
 async fn findings(leader: &Arc<Leader>) -> Option<Vec<ClusterId>> {
-    let status: SearchStatus = Searches::of(leader).status(BATCH).await.ok()?;
-    (!leader.farm().batches[BATCH].is_stranded()).then(|| status.runs().collect())
+    if leader.farm().batches[BATCH].is_stranded() {
+        return None;
+    }
+    Some(Searches::of(leader).status(BATCH).await.unwrap().runs().collect())
 }
 
 #[tokio::test]
