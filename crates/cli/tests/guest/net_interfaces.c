@@ -1,6 +1,8 @@
 // The ways to list interfaces agree on loopback.
 #include "sockets.h"
 #include <ifaddrs.h>
+#include <linux/ethtool.h>
+#include <linux/sockios.h>
 #include <net/if.h>
 
 static void netlink(void) {
@@ -31,6 +33,9 @@ static void ioctls(void) {
     CHECK(!strcmp(requests->ifr_name, "lo") && !memcmp(&requests->ifr_addr, &v4.any, v4.len));
     OK(ioctl(fd, SIOCGIFMTU, requests));
     EQ(requests->ifr_mtu, 65536);
+    struct ethtool_cmd speed = {ETHTOOL_GSET};
+    FAILS(ioctl(fd, SIOCETHTOOL, &(struct ifreq){.ifr_name = "lo", .ifr_data = (void *)&speed}), EOPNOTSUPP);
+    FAILS(ioctl(fd, SIOCETHTOOL, &(struct ifreq){.ifr_name = "absent0", .ifr_data = (void *)&speed}), ENODEV);
 }
 
 static void proc_lists_a_listener(void) {

@@ -1,7 +1,10 @@
-// Holding another process's thread, and reading its registers and memory.
+// Looking at another process: its registers, its memory and its files in /proc.
 #include "check.h"
 #include <sys/mman.h>
 #include <sys/ptrace.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/uio.h>
 #include <sys/user.h>
 
@@ -39,4 +42,25 @@ static void a_held_thread_can_be_read(void) {
     EQ(wait_status(child), SIGKILL);
 }
 
-int main(void) { RUN(a_held_thread_can_be_read); }
+static void has_line(const char *path, const char *start) {
+    char line[512];
+    FILE *file = fopen(path, "r");
+    do CHECK(file && fgets(line, sizeof line, file)); while (strncmp(line, start, strlen(start)));
+}
+
+static void a_monitor_finds_what_it_reads(void) {
+    has_line("/proc/stat", "softirq ");
+    has_line("/proc/self/status", "voluntary_ctxt_switches:\t");
+    has_line("/proc/1/task/1/status", "nonvoluntary_ctxt_switches:\t");
+    struct stat status;
+    OK(lstat("/proc/1/cwd", &status));
+    OK(lstat("/proc/1/smaps", &status));
+    OK(syscall(SYS_getpriority, PRIO_PROCESS, 1));
+    OK(syscall(SYS_ioprio_get, 1, 1));
+    CHECK(!prlimit(1, RLIMIT_NOFILE, 0, &(struct rlimit){0}) || errno == EPERM);
+}
+
+int main(void) {
+    RUN(a_held_thread_can_be_read);
+    RUN(a_monitor_finds_what_it_reads);
+}

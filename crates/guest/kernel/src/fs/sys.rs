@@ -18,7 +18,7 @@ pub static SYSFS: FileSystem = FileSystem {
 
 const ROOT: Table = Table(&[
     ("block", Folder(&[])),
-    ("class", Folder(&[("net", Entry(|| folder(super::network::Links)))])),
+    ("class", Folder(&[("net", Entry(|| folder(super::network::Links))), ("power_supply", Folder(&[]))])),
     ("devices", Folder(&[("system", Folder(&[("cpu", Entry(|| folder(super::cpus::Cpus)))]))])),
     ("fs", Folder(&[("cgroup", Folder(&[]))])),
     ("kernel", Folder(&[("mm", Folder(&[("transparent_hugepage", Folder(HUGE_PAGES))]))])),

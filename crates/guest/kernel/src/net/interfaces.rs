@@ -11,6 +11,7 @@ use linux_raw_sys::{general::CAP_NET_ADMIN, ioctl::*, net::AF_INET};
 use lockstep_routing::{Address, Change, IpNet, Link, Namespace};
 
 const NAME_BYTES: usize = 16;
+const SIOCETHTOOL: u32 = 0x8946;
 
 /// Linux's `ifreq`.
 #[derive(FromBytes, IntoBytes, Immutable)]
@@ -53,6 +54,10 @@ pub fn ioctl(network: &Network, request: u32, argument: Addr) -> Result<()> {
             let asked = argument.cast().read()?;
             super::may(CAP_NET_ADMIN).then_some(()).ok_or(Errno::EPERM)?;
             change(network, request, &asked).inspect(|()| netlink::announce_changes())
+        }
+        SIOCETHTOOL => {
+            network.tables().link_named(argument.cast::<Request>().read()?.name())?;
+            Err(crate::machine::unsupported("ioctl SIOCETHTOOL", Errno::EOPNOTSUPP))
         }
         _ => Err(Errno::ENOTTY),
     }

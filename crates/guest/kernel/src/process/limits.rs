@@ -60,7 +60,13 @@ impl Process {
 }
 
 fn prlimit(thread: &Thread, pid: i32, resource: u32, new: Ptr<Limit>, old: Ptr<Limit>) -> Result<()> {
-    let (new, target) = (new.read_optional()?, thread.or_other(pid)?);
+    let new = new.read_optional()?;
+    if thread.process.names_kernel(pid as u32) {
+        thread.credentials().require(CAP_SYS_RESOURCE)?;
+        let limit = Limits::default().0.get(resource as usize).ok_or(Errno::EINVAL)?.get();
+        return if new.is_some() { Err(Errno::EPERM) } else { old.write_optional(&limit) };
+    }
+    let target = thread.or_other(pid)?;
     let (caller, process) = (thread.credentials(), &target.process);
     caller.require_control_of(&target.credentials(), CAP_SYS_RESOURCE)?;
     let slot = process.limits.0.get(resource as usize).ok_or(Errno::EINVAL)?;

@@ -2,7 +2,6 @@
 
 use crate::{
     prelude::*,
-    process,
     sched::{self, CpuSet, SLICE_NS},
     time::Timespec,
 };
@@ -67,7 +66,11 @@ fn named(thread: &Thread, tid: i32) -> Result<Rc<Thread>> {
 }
 
 fn settings(thread: &Thread, tid: i32) -> Result<Scheduling> {
-    if tid as u32 == process::INIT_PID { Ok(Scheduling::default()) } else { Ok(named(thread, tid)?.scheduling.get()) }
+    if thread.process.names_kernel(tid as u32) {
+        Ok(Scheduling::default())
+    } else {
+        Ok(named(thread, tid)?.scheduling.get())
+    }
 }
 
 fn sched_yield(_: &Thread) -> Result<()> {
@@ -192,8 +195,16 @@ fn rank(nice: i32) -> u64 {
     (20 - nice) as u64
 }
 
+/// The settings of those threads, or of the kernel.
+fn selected_settings(thread: &Thread, kind: u32, id: u32) -> Result<Vec<Scheduling>> {
+    if kind == PRIO_PROCESS && thread.process.names_kernel(id) {
+        return Ok(vec![Scheduling::default()]);
+    }
+    Ok(select(thread, kind, id)?.iter().map(|target| target.scheduling.get()).collect())
+}
+
 fn getpriority(thread: &Thread, kind: u32, id: u32) -> Result<u64> {
-    Ok(select(thread, kind, id)?.iter().map(|target| rank(target.scheduling.get().nice)).fold(0, u64::max))
+    Ok(selected_settings(thread, kind, id)?.iter().map(|settings| rank(settings.nice)).fold(0, u64::max))
 }
 
 fn setpriority(thread: &Thread, kind: u32, id: u32, nice: i32) -> Result<()> {
@@ -210,7 +221,7 @@ fn setpriority(thread: &Thread, kind: u32, id: u32, nice: i32) -> Result<()> {
 
 /// These two number their kinds from one.
 fn ioprio_get(thread: &Thread, kind: u32, id: u32) -> Result<u32> {
-    Ok(select(thread, kind.wrapping_sub(1), id)?[0].scheduling.get().io_priority)
+    Ok(selected_settings(thread, kind.wrapping_sub(1), id)?[0].io_priority)
 }
 
 fn ioprio_set(thread: &Thread, kind: u32, id: u32, io_priority: u32) -> Result<()> {

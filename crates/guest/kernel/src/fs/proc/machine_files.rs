@@ -77,7 +77,10 @@ fn statistics() -> String {
     let (count, booted) = (cpu_count(), (clock::epoch_ns() + clock::boot_ns()) / SECOND_NS);
     let share = |parts| format!("{} 0 0 {} 0 0 0 0 0 0", (up * count - idle) / parts, idle / parts);
     let (all, each) = (share(1), (0..count).map(|cpu| format!("cpu{cpu} {}\n", share(count))).collect::<String>());
-    format!("cpu  {all}\n{each}intr 0\nctxt 0\nbtime {booted}\nprocesses 0\nprocs_running 1\nprocs_blocked 0\n")
+    format!(
+        "cpu  {all}\n{each}intr 0\nctxt 0\nbtime {booted}\nprocesses 0\nprocs_running 1\nprocs_blocked 0\nsoftirq{}\n",
+        " 0".repeat(11)
+    )
 }
 
 fn file_systems() -> String {

@@ -51,6 +51,8 @@ const KERNELS_DESCRIPTORS: Table = Table(&[
     ("2", Node::Entry(|| portal(location_of(&machine::open_console(Stream::Stderr))))),
 ]);
 
+const KERNELS_THREADS: Table = Table(&[("1", Node::Folder(process_files::INIT.0))]);
+
 /// A thread that may have gone since its folder was opened.
 #[derive(Clone)]
 struct Subject {
@@ -106,7 +108,7 @@ impl Generator for Kernel {
         process_files::INIT
             .names()
             .into_iter()
-            .chain(["fd", "mountinfo", "mounts", "net", "ns", "root"].map(name_of))
+            .chain(["cwd", "fd", "mountinfo", "mounts", "net", "ns", "root", "task"].map(name_of))
             .collect()
     }
 
@@ -118,7 +120,8 @@ impl Generator for Kernel {
             b"mounts" => Some(mounts.mounts_file(mounts.root()).entry()),
             b"net" => Some(folder(Tables(ns::initial().net.clone()))),
             b"ns" => Some(folder(namespaces::Links(|| Some((ns::initial(), ns::initial().pid.clone()))))),
-            b"root" => Some(portal(mounts.root())),
+            b"cwd" | b"root" => Some(portal(mounts.root())),
+            b"task" => Some(folder(KERNELS_THREADS)),
             _ => process_files::INIT.make(name),
         }
     }

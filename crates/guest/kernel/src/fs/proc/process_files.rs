@@ -88,12 +88,16 @@ pub const INIT: Table = Table(&[
     ("cmdline", Fixed("")),
     ("comm", Fixed("init\n")),
     ("environ", Made(|| machine::boot().env.iter().map(|entry| format!("{entry}\0")).collect())),
+    ("maps", Fixed("")),
+    ("smaps", Fixed("")),
+    ("smaps_rollup", Fixed("")),
     ("stat", Made(|| format!("1 (init) S 0 1 1 0 -1 0 0 0 0 0 0 0 0 0 20 0 1{}\n", " 0".repeat(32)))),
     ("statm", Fixed("0 0 0 0 0 0 0\n")),
     (
         "status",
         Fixed(
-            "Name:\tinit\nState:\tS (sleeping)\nTgid:\t1\nPid:\t1\nPPid:\t0\nUid:\t0\t0\t0\t0\nGid:\t0\t0\t0\t0\nThreads:\t1\n",
+            "Name:\tinit\nState:\tS (sleeping)\nTgid:\t1\nPid:\t1\nPPid:\t0\nUid:\t0\t0\t0\t0\nGid:\t0\t0\t0\t0\nThreads:\t1\n\
+             voluntary_ctxt_switches:\t0\nnonvoluntary_ctxt_switches:\t0\n",
         ),
     ),
 ]);
@@ -205,6 +209,8 @@ fn status(thread: &Thread, view: &View) -> String {
         ("Seccomp_filters", thread.seccomp.borrow().filters().len().to_string()),
         ("Cpus_allowed", thread.task.allowed_cpus().mask(crate::sched::all_cpus().len())),
         ("Cpus_allowed_list", thread.task.allowed_cpus().to_string()),
+        ("voluntary_ctxt_switches", "0".into()),
+        ("nonvoluntary_ctxt_switches", "0".into()),
     ];
     lines.iter().map(|(name, value)| format!("{name}:\t{value}\n")).collect()
 }
