@@ -91,6 +91,29 @@ assert [os.wait()[1] for _ in range(4)] == [0] * 4";
 }
 
 #[test]
+fn idle_workers_hide_no_growth_of_their_relatives() {
+    let server = "import mmap, os, time
+size = 96 << 20
+data = mmap.mmap(-1, size, mmap.MAP_PRIVATE)
+def touch():
+    for at in range(0, size, 4096): data[at] = 1
+def work():
+    sum(range(10_000_000))
+touch()
+for _ in range(8):
+    if not os.fork(): time.sleep(100); os._exit(0)
+work()
+if not (copier := os.fork()):
+    open('/proc/self/oom_score_adj', 'w').write('1000')
+    work(); print('shared', flush=True); touch(); work(); os._exit(0)
+assert os.wait() == (copier, 9)";
+    let scratch = Scratch::new();
+    let member = verdict_member("m", &["python3", "-c", server]);
+    scratch.run(&format!("seed = 1\n{member}memory = '160MiB'\n"), &[]).exits(0);
+    assert_eq!(scratch.stdout("episode", "m"), "shared\n");
+}
+
+#[test]
 fn the_pieces_of_mapped_files_fit_the_host_beside_many_mappings() {
     let scratch = Scratch::new();
     scratch.compile("programs/pieces.c", &[]).shell("head -c 60M /dev/zero | tr '\\0' x > table");

@@ -18,6 +18,7 @@ mod member;
 mod memory;
 #[allow(unsafe_code)]
 mod raw;
+mod tally;
 mod trees;
 mod usage;
 mod warden;
@@ -31,6 +32,7 @@ pub use memory::MemoryFile;
 pub use raw::{
     limit_allocator, monotonic_ns, release_freed_memory, set_preempting, shorten_time_slice, trap_like_guests,
 };
+pub use tally::Tally;
 
 use std::{
     io, thread,

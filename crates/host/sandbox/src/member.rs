@@ -4,6 +4,7 @@ use crate::{
     Death, Demise, Doing, MemoryFile, SandboxGroup,
     audit::FileId,
     confine, patiently,
+    tally::{self, Counters, Tally},
     usage::field,
     wire::{self, Answer, News, ToInit},
 };
@@ -21,7 +22,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-/// How long a new process may go unseen by [`Member::private_bytes`].
+/// How long a new process may go unseen by [`Member::tally`].
 const CENSUS_AGE: Duration = Duration::from_millis(20);
 /// An init has two minutes to answer. Counting looks leaves out time for which the agent was stopped too.
 const LOOK_EVERY: Duration = Duration::from_millis(20);
@@ -35,6 +36,7 @@ pub struct Member {
     /// Its memory file, its warp page and its end of the control socket.
     own: Vec<FileId>,
     known: Mutex<Known>,
+    counters: Mutex<Counters>,
 }
 
 /// What the init has said so far.
@@ -48,7 +50,7 @@ struct Known {
 
 impl Member {
     pub(crate) fn new(sandbox_group: SandboxGroup, line: OwnedFd, control: OwnedFd, own: Vec<FileId>) -> Self {
-        Self { sandbox_group, line, control, own, known: Mutex::default() }
+        Self { sandbox_group, line, control, own, known: Mutex::default(), counters: Mutex::default() }
     }
 
     /// Why the member is dead, if a process of its ended abnormally. It does not block.
@@ -129,27 +131,15 @@ impl Member {
         self.listed(Duration::ZERO)
     }
 
-    /// The memory that its processes hold outside the memory file, page tables included.
-    /// A page that several processes share since a fork counts for each.
-    pub fn private_bytes(&self) -> io::Result<u64> {
-        self.listed(CENSUS_AGE)?.into_iter().map(private_bytes_of).sum()
+    /// Reads the host's counters for its processes, which takes no longer for large ones.
+    pub fn tally(&self) -> io::Result<Tally> {
+        self.counters.lock().read(&self.listed(CENSUS_AGE)?)
     }
 
     /// Its share of the host's memory, in which a page is divided among all that have it, in any fork. But it is no less than
-    /// what its largest process holds. It walks their page tables, so it takes milliseconds for each gigabyte.
+    /// what its largest process holds. It walks their page tables, so it takes milliseconds for each gigabyte of each.
     pub fn share_bytes(&self) -> io::Result<u64> {
-        let (mut shares_bytes, mut largest_bytes) = (0, 0);
-        for pid in self.listed(CENSUS_AGE)? {
-            let (share_bytes, whole_bytes) = match read_about(pid, "smaps_rollup") {
-                Ok(rollup) => {
-                    (bytes_in(&rollup, &["Pss_Anon:", "SwapPss:"]), bytes_in(&rollup, &["Anonymous:", "Swap:"]))
-                }
-                Err(_) => private_bytes_of(pid).map(|bytes| (bytes, bytes))?,
-            };
-            shares_bytes += share_bytes;
-            largest_bytes = whole_bytes.max(largest_bytes);
-        }
-        Ok(shares_bytes.max(largest_bytes))
+        tally::share_bytes(&self.listed(CENSUS_AGE)?)
     }
 
     /// Moves a parked member to these CPUs.
@@ -220,20 +210,4 @@ pub(crate) fn identify(files: &[BorrowedFd]) -> io::Result<Vec<FileId>> {
 fn host_pid(pidfd: &OwnedFd) -> Option<Pid> {
     let info = fs::read_to_string(format!("/proc/self/fdinfo/{}", pidfd.as_raw_fd())).ok()?;
     Pid::from_raw(field::<i32>(&info, "Pid:")?.max(0))
-}
-
-fn private_bytes_of(pid: Pid) -> io::Result<u64> {
-    Ok(bytes_in(&read_about(pid, "status")?, &["RssAnon:", "VmSwap:", "VmPTE:"]))
-}
-
-/// A file of `/proc`, which is empty only if its process is gone.
-fn read_about(pid: Pid, name: &str) -> io::Result<String> {
-    match fs::read_to_string(format!("/proc/{}/{name}", pid.as_raw_pid())) {
-        Err(error) if matches!(Errno::from_io_error(&error), Some(Errno::NOENT | Errno::SRCH)) => Ok(String::new()),
-        text => text.doing("measuring a member's memory"),
-    }
-}
-
-fn bytes_in(text: &str, names: &[&str]) -> u64 {
-    names.iter().filter_map(|name| field::<u64>(text, name)).sum::<u64>() * 1024
 }

@@ -3,13 +3,14 @@
 //! Only the guest kernel's own count decides a kill. The host's figures say when to ask for it, and whether to give up on
 //! a kernel that takes far more than any use of its caps explains.
 
-use super::Slot;
+use super::{Slot, walked::Walked};
 use crate::{
     files,
     part::{Flow, real_ns, world::World},
 };
 use lockstep_device::{ClusterPage, Phase, layout::MOST_BYTES_PER_NS};
 use lockstep_episode::{Member, units::format_size};
+use lockstep_sandbox::Tally;
 use std::{ops::RangeInclusive, sync::atomic::AtomicBool};
 use walkdir::WalkDir;
 
@@ -38,9 +39,24 @@ pub struct MemoryUse {
     given_bytes: Option<u64>,
     /// Every measurement since then has found it far past its caps.
     overrun_since_real_ns: Option<u64>,
+    /// Its processes' share of the host's memory.
+    share: Option<Walked>,
+    /// Its kernel's count.
+    count: Option<Walked>,
+    /// What it held outside its processes when that was last carried forward.
+    outside_bytes: u64,
 }
 
 impl MemoryUse {
+    /// That of a copy, which shares its pages with its source.
+    pub fn of_copy(&self) -> Self {
+        Self { share: None, count: None, ..*self }
+    }
+
+    fn walks(&mut self) -> impl Iterator<Item = &mut Walked> {
+        self.share.iter_mut().chain(&mut self.count)
+    }
+
     /// Whether it has never been measured, or has run for a while since.
     pub fn is_stale(&self) -> bool {
         self.bytes == 0 || self.unmeasured_ns >= *MEASURE_AFTER_NS.start()
@@ -49,6 +65,7 @@ impl MemoryUse {
     /// The member has run for `took_ns` more. If this returns true, the caller measures it.
     pub fn is_due_after(&mut self, took_ns: u64, buffered_bytes: u64) -> bool {
         self.unmeasured_ns += took_ns;
+        self.walks().for_each(|walked| walked.note_running(took_ns));
         let safe_ns = self.spare_bytes.saturating_sub(buffered_bytes) / MOST_BYTES_PER_NS;
         let is_due = self.unmeasured_ns >= safe_ns.clamp(*MEASURE_AFTER_NS.start(), *MEASURE_AFTER_NS.end());
         if is_due {
@@ -90,23 +107,33 @@ impl Slot {
             self.memory.least_store_bytes = store_bytes;
         }
         self.memory.least_store_bytes = self.memory.least_store_bytes.min(store_bytes);
+        let (private_bytes, file_bytes) = self.measure_memory(world, slot)?;
+        let outside_bytes = file_bytes.saturating_sub(store_bytes) + member.activity.buffered_bytes;
+        let before_bytes = std::mem::replace(&mut self.memory.outside_bytes, outside_bytes);
+        if let Some(count) = &mut self.memory.count {
+            count.gained_bytes += outside_bytes.saturating_sub(before_bytes);
+        }
         // This counts a page once for each process that has it, and the kernel's heap with the shared memory.
-        let mut held_bytes =
-            self.measure_memory(world, slot)?.saturating_sub(store_bytes) + member.activity.buffered_bytes;
+        let mut held_bytes = private_bytes + outside_bytes;
         if held_bytes > spec.memory_bytes {
-            held_bytes = self.guest.held_bytes(page, cancelled).map_err(|why| member.lost(why))?;
+            let ask = || self.guest.held_bytes(page, cancelled).map_err(|why| member.lost(why));
+            let count = Walked::renew(self.memory.count, spec.memory_bytes, real_ns, ask)?;
+            held_bytes = self.memory.count.insert(count).most_bytes();
         }
         self.memory.spare_bytes = (spec.memory_bytes + member.activity.buffered_bytes).saturating_sub(held_bytes);
         Ok(held_bytes > spec.memory_bytes)
     }
 
-    /// Measures what a member takes of the host, and gives a bound on that. One that stays or grows far past its caps is lost.
-    pub fn measure_memory(&mut self, world: &World, slot: usize) -> Flow<u64> {
+    /// Measures what a member takes of the host, and gives a bound on that, in its processes and in its files.
+    /// One that stays or grows far past its caps is lost.
+    pub fn measure_memory(&mut self, world: &World, slot: usize) -> Flow<(u64, u64)> {
         let (guest, member, spec) = (&self.guest, &world.members[slot], world.spec(slot));
-        let (private_bytes, file_bytes) = (guest.processes.private_bytes()?, guest.file_bytes()?);
-        let share_bytes =
-            if private_bytes > spec.memory_bytes { guest.processes.share_bytes()? } else { private_bytes };
-        let bytes = share_bytes + file_bytes;
+        let (file_bytes, Tally { private_bytes, gained_bytes }) = (guest.file_bytes()?, guest.processes.tally()?);
+        self.memory.walks().for_each(|walked| walked.gained_bytes += gained_bytes);
+        let limit_bytes = whole_cap_bytes(spec).saturating_sub(file_bytes);
+        let share = || Walked::renew(self.memory.share, limit_bytes, real_ns, || guest.processes.share_bytes());
+        self.memory.share = (private_bytes > spec.memory_bytes).then(share).transpose()?;
+        let bytes = self.memory.share.map_or(private_bytes, |share| share.bytes) + file_bytes;
         let past_bytes = bytes.saturating_sub(whole_cap_bytes(spec));
         let is_far_past = past_bytes > 0 && past_bytes > self.given_bytes(spec);
 
@@ -117,7 +144,7 @@ impl Slot {
         if since_ns.is_some_and(|since_ns| has_grown || real_ns() - since_ns > OVERRUN_NS) {
             return Err(member.lost(format!("it took {}, far past its caps", format_size(bytes))));
         }
-        Ok(private_bytes + file_bytes)
+        Ok((private_bytes, file_bytes))
     }
 
     /// A change to a file that it was given copies more of that file than counts against its disk.

@@ -6,6 +6,7 @@ mod inbox;
 mod memory_use;
 mod shortcuts;
 pub mod validate;
+mod walked;
 mod window;
 
 pub use activity::Activity;
