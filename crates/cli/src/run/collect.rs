@@ -16,7 +16,12 @@ use futures_util::{FutureExt, StreamExt, TryStreamExt};
 use itertools::Itertools;
 use lockstep_api::{Batch, Client, ErrorKind, Outcome, Verdict, results, word};
 use lockstep_episode::Episode;
-use std::{collections::HashSet, path::Path, pin::pin};
+use std::{
+    collections::HashSet,
+    path::Path,
+    pin::pin,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+};
 
 /// Enough to hide a distant farm's round trips.
 const DOWNLOADS_AT_ONCE: usize = 32;
@@ -71,9 +76,11 @@ impl Collection<'_> {
     pub async fn run(self, printer: Printer, cases: &mut Cases, interrupt: &mut Interrupt) -> Result<Exit> {
         let mut tally = Tally { summary: Summary::new(printer, self.batch.episodes), cases, heard: HashSet::new() };
         let collected = {
-            let mut collecting = pin!(self.collect(&mut tally));
+            let stopping = AtomicBool::new(false);
+            let mut collecting = pin!(self.collect(&mut tally, &stopping));
             match interrupt.or(&mut collecting).await {
                 Err(failure) if failure.exit == Exit::INTERRUPTED && self.cancels => {
+                    stopping.store(true, Relaxed);
                     printer.waiting("stopping, and saving the output so far; interrupt again to leave at once");
                     let saved = interrupt.or(async { tokio::join!(self.cancel(printer), collecting).1 }).await;
                     Err(saved.err().into_iter().fold(failure, Failure::and))
@@ -95,22 +102,28 @@ impl Collection<'_> {
         }
     }
 
-    async fn collect(&self, tally: &mut Tally<'_>) -> Result<()> {
+    /// Once `stopping`, it saves what it cannot print: a hang-up takes the terminal away, and Ctrl-C also ends a `tee`.
+    async fn collect(&self, tally: &mut Tally<'_>, stopping: &AtomicBool) -> Result<()> {
         let progress = Progress::follow(self.client, &self.batch);
         let verdicts = self.client.verdicts(&self.batch.id, 0, self.follow);
         let saver = Saver::new(self.client, self.destination, self.batch.keep_warps);
         let mut saved = pin!(verdicts.map(|verdict| self.save(verdict, &saver)).buffer_unordered(DOWNLOADS_AT_ONCE));
+        let mut printed = Ok(());
         while let Some(Saved { finished, damage }) = saved.try_next().await? {
-            progress.count(|| {
+            printed = printed.and(progress.count(|| {
+                let mut added = Ok(());
                 if let Some((slot, finished)) = finished {
                     tally.cases.add(&finished);
                     tally.heard.insert(slot);
-                    tally.summary.add(&finished)?;
+                    added = tally.summary.add(&finished);
                 }
-                damage.map_or(Ok(()), |why| tally.summary.add_damaged(&why))
-            })?;
+                added.and(damage.map_or(Ok(()), |why| tally.summary.add_damaged(&why)))
+            }));
+            if printed.is_err() && !stopping.load(Relaxed) {
+                break;
+            }
         }
-        Ok(())
+        printed
     }
 
     /// The names of the episodes that were not heard of. A command that did not submit them can only count them.

@@ -62,6 +62,23 @@ fn an_interrupt_keeps_the_output_and_gives_each_episode_an_error() {
 }
 
 #[test]
+fn an_interrupt_saves_every_running_episode_though_nothing_can_be_printed() {
+    let farm = Farm::up(1);
+    let member = "[[member]]\nname = 'm'\nverdict = true\ncommand = ['sh', '-c', 'echo the clue; sleep 30m']";
+    farm.write("episode.toml", format!("warp = 'off'\n{member}"));
+    let mut run = farm.command(&["run", "episode.toml", "--repeat", "2", "--jobs", "2"]);
+    let mut run = Running(run.stdout(std::io::pipe().unwrap().1).spawn().unwrap());
+    eventually("both have printed", || {
+        let clusters = farm.lockstep(&["status", "--json"]).json_lines();
+        let logs = clusters.iter().map(|cluster| farm.lockstep(&["logs", cluster["id"].as_str().unwrap()]).stdout);
+        (logs.filter(|log| log.contains("the clue")).count() == 2).then_some(())
+    });
+    run.signal(Signal::INT);
+    assert_eq!(run.0.wait().unwrap().code(), Some(130));
+    assert_eq!(["episode-0", "episode-1"].map(|name| farm.stdout(name, "m")), ["the clue\n"; 2]);
+}
+
+#[test]
 fn a_failing_branchs_file_gives_the_same_chance_again() {
     let scratch = Scratch::new();
     let episode = r#"
