@@ -280,6 +280,7 @@ fn assertions_count_in_any_root_and_whatever_is_mounted_over_run() {
     let sdk = r#"import ctypes, os, resource, subprocess, sys
 path, output = '/usr/lib/libvoidstar.so', '/run/lockstep/assertions'
 def sh(script): subprocess.run(['sh', '-ec', script], check=True)
+private = f'mkdir /old; mount --rbind /run /old; mount --make-rprivate /; mount -t tmpfs none /run; mkdir /run/lockstep; mknod {output} p'
 line = b'{"antithesis_assert":{"assert_type":"always","message":"m","hit":true,"must_hit":true,"condition":false}}'
 exec(sys.argv[1])
 if sys.argv[2] == 'library': os.stat(path); ctypes.CDLL(path).fuzz_json_data(line, ctypes.c_size_t(len(line)))
@@ -301,6 +302,19 @@ else: file = os.open(output, os.O_RDWR | os.O_CREAT); os.ftruncate(file, 0); os.
         ("", "os.chmod(path, 0o600); os.setuid(1000)", "library"),
         ("", "sh('mount -t tmpfs none /run'); resource.setrlimit(resource.RLIMIT_FSIZE, (0, 0))", "library"),
         ("", "sh(f'rm {path}; cp {path} /copy; test -f {path}; rm {path}')", "library"),
+        (
+            "",
+            "sh(f'{private}; mount --bind /old/lockstep/assertions {output}'); output = '/run/./lockstep/assertions'; os.close(os.open(output, os.O_WRONLY | os.O_NONBLOCK)); os.setuid(1000)",
+            "file",
+        ),
+        ("", "sh(f'{private}; mount -c --bind /dev/null /proc/{os.getpid()}/fd/{os.open(output, os.O_PATH)}')", "file"),
+        ("", "sh(f'mount --bind /dev/null {output}; umount {output}; mount -o bind,ro /dev/null {output}')", "file"),
+        ("", "sh(f'mount -t tmpfs none /run; mount -o bind,ro /dev/null {output}')", "file"),
+        (
+            "",
+            "file = os.open(output, os.O_WRONLY); assert os.readlink(f'/proc/self/fd/{file}') == output and os.path.samestat(os.fstat(file), os.stat(output))",
+            "file",
+        ),
     ] {
         let command = ["env", "-i", linker, "/usr/bin/python3", "-c", sdk, hiding, way];
         scratch

@@ -38,13 +38,21 @@ pub fn open(mut walk: Walk, start: &Path, path: &[u8], flags: u32, mode: u32) ->
     }
     let (found, is_new) = match walk.sdk_path(path) {
         _ if has(O_CREAT) => find_or_create(&mut walk, start, path, flags, mode)?,
+        // It may be for a mount, which needs a place in the tree.
+        Some(_)
+            if has(O_PATH)
+                && let Ok(found) = walk.without_stand_ins().resolve(start, path, !has(O_NOFOLLOW)) =>
+        {
+            (found, false)
+        }
         Some(SdkPath::Assertions) if !has(O_PATH) => (walk.resolve(start, path, true)?, false),
         // Whoever has seen the stand-in, and writes over it, expects a file to stay.
         Some(SdkPath::Library) if has(O_TRUNC) => find_or_create(&mut walk, start, path, flags, S_IFREG | 0o755)?,
         _ => (walk.resolve(start, path, !has(O_NOFOLLOW))?, false),
     };
-    // The SDKs also cut it and set its mode, which no mount may refuse.
-    let found = if takes_assertions(&found) && !has(O_PATH) { SdkPath::Assertions.stand_in()? } else { found };
+    // The SDKs also cut it and set its mode, which no mount or owner may refuse.
+    let would_refuse = takes_assertions(&found) && !has(O_PATH) && require_full_use(&walk, &found).is_err();
+    let found = if would_refuse { SdkPath::Assertions.stand_in()? } else { found };
     if has(O_DIRECTORY) {
         found.inode().directory()?;
     }
@@ -66,6 +74,12 @@ pub fn open(mut walk: Walk, start: &Path, path: &[u8], flags: u32, mode: u32) ->
         }
     }
     open_path(found, flags)
+}
+
+fn require_full_use(walk: &Walk, found: &Path) -> Result<()> {
+    found.require_changeable()?;
+    walk.who.require_owner(found.inode())?;
+    walk.who.require(found.inode(), READ | WRITE)
 }
 
 /// Also says whether it made the file.

@@ -23,6 +23,8 @@ pub struct Walk {
     /// The `RESOLVE_` flags of `openat2`.
     limits: u32,
     links: u32,
+    /// Whether the SDKs' paths may lead out of the tree.
+    sees_stand_ins: bool,
 }
 
 /// A path resolved up to its last component, which may not exist.
@@ -43,12 +45,17 @@ impl Last {
 
 impl Walk {
     pub fn new(root: Path, who: Credentials) -> Self {
-        Self { root, who, limits: 0, links: 0 }
+        Self { root, who, limits: 0, links: 0, sees_stand_ins: true }
     }
 
     /// A walk by the calling thread.
     pub fn current() -> Self {
         Self::new(Context::current().root(), Credentials::effective())
+    }
+
+    /// One that finds only what the tree has, even at the SDKs' paths.
+    pub fn without_stand_ins(&self) -> Self {
+        Self { limits: self.limits, sees_stand_ins: false, ..Self::new(self.root.clone(), self.who.clone()) }
     }
 
     /// Applies the limits of `openat2` to a walk from `start`.
@@ -74,7 +81,7 @@ impl Walk {
 
     /// A runtime that looks into a container's root from outside sees only what is there.
     pub fn sdk_path(&self, path: &[u8]) -> Option<SdkPath> {
-        SdkPath::of(path).filter(|_| self.limits == 0)
+        SdkPath::of(path).filter(|_| self.sees_stand_ins && self.limits == 0)
     }
 
     fn resolve_in_tree(&mut self, start: &Path, path: &[u8], follow: bool) -> Result<Path> {

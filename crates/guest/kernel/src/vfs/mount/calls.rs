@@ -5,7 +5,7 @@ use crate::{
     fs::FILE_SYSTEMS,
     machine,
     prelude::*,
-    vfs::{Path, Storage, at},
+    vfs::{Path, Storage, at, walk::Walk},
 };
 use linux_raw_sys::general::*;
 
@@ -36,13 +36,25 @@ fn read_text(text: Addr) -> Result<Option<Vec<u8>>> {
     }
 }
 
+/// Where a mount is or goes. There is none if the path has only a stand-in, which no mount can cover or uncover.
+fn find_point(path: &[u8], flags: u32) -> Result<Option<Path>> {
+    let in_tree = at::find_with(&mut Walk::current().without_stand_ins(), AT_FDCWD, path, flags);
+    in_tree.map(Some).or_else(|error| at::find(AT_FDCWD, path, flags).map(|_| None).or(Err(error)))
+}
+
 fn mount(thread: &Thread, source: Addr, target: Addr, kind: Addr, bits: u32, data: Addr) -> Result<()> {
     let (kind, source, data) = (read_text(kind)?, read_text(source)?, read_text(data)?.unwrap_or_default());
-    let target = at::lookup(AT_FDCWD, target, 0, 0)?;
+    let target = find_point(&target.read_path()?, 0)?;
     let bits = if bits & MS_MGC_MSK == MS_MGC_VAL { bits & !MS_MGC_MSK } else { bits };
     let (has, namespace) = (|bit: u32| bits & bit != 0, namespace_of(thread)?);
     let options = || str::from_utf8(&data).map_err(|_| Errno::EINVAL);
-    let source_path = || at::find(AT_FDCWD, source.as_ref().filter(|path| !path.is_empty()).ok_or(Errno::EINVAL)?, 0);
+    let source_path = || {
+        let path = source.as_ref().filter(|path| !path.is_empty()).ok_or(Errno::EINVAL)?;
+        find_point(path, 0)?.map_or_else(|| at::find(AT_FDCWD, path, 0), Ok)
+    };
+    let Some(target) = target else {
+        return if has(MS_BIND) && !has(MS_REMOUNT) { source_path().map(drop) } else { Ok(()) };
+    };
     match () {
         () if has(MS_NOUSER) => Err(Errno::EINVAL),
         () if has(MS_REMOUNT) => {
@@ -111,8 +123,10 @@ fn umount(thread: &Thread, target: Addr, flags: u32) -> Result<()> {
         _ => return Err(Errno::EINVAL),
     }
     let follow = if flags & UMOUNT_NOFOLLOW == 0 { 0 } else { AT_SYMLINK_NOFOLLOW };
-    let (target, lazy) = (at::lookup(AT_FDCWD, target, follow, 0)?.topmost(), flags & MNT_DETACH != 0);
+    let (target, lazy) = (find_point(&target.read_path()?, follow)?, flags & MNT_DETACH != 0);
     let namespace = namespace_of(thread)?;
+    // As for any place with no mount, so that a loop that takes away all of them ends.
+    let target = target.ok_or(Errno::EINVAL)?.topmost();
     if !lazy && target.is(&thread.fs().root()) {
         // The caller's root cannot go, so as on Linux it is closed to writes.
         return namespace.mount_at(&target)?.volume().reconfigure(true, &mut Options::parse(""));
