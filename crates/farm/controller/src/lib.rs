@@ -7,6 +7,8 @@ mod budget;
 mod candidate;
 mod farm;
 mod http;
+#[cfg(test)]
+mod idle;
 mod metrics;
 mod objects;
 mod source;

@@ -44,6 +44,10 @@ pub type ByteStream = BoxStream<'static, std::io::Result<Bytes>>;
 /// Has `ID.N` for try `N` of one request. The leader refuses a try that a later one has overtaken.
 pub const TRY_HEADER: &str = "lockstep-try";
 
+/// For every pool of connections, so that what a burst opened is soon given back. A pool looks only once in this time,
+/// so one may stay for twice as long.
+pub const IDLE_CONNECTION_LIFE: Duration = Duration::from_secs(10);
+
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// How soon a controller whose machine has vanished is noticed.
 const DEAD_PEER_TIMEOUT: Duration = Duration::from_secs(8);
@@ -84,7 +88,7 @@ impl Client {
             reqwest::Client::builder()
                 .tls_backend_preconfigured(rustls::ClientConfig::clone(&tls))
                 .no_proxy()
-                .pool_idle_timeout(Duration::from_secs(10))
+                .pool_idle_timeout(IDLE_CONNECTION_LIFE)
                 .connect_timeout(CONNECT_TIMEOUT)
                 .tcp_keepalive(KEEP_ALIVE_GAP)
                 .tcp_keepalive_interval(KEEP_ALIVE_GAP)

@@ -1,8 +1,8 @@
 //! The client of S3, and how long it waits.
 
-use lockstep_api::{ErrorKind, Result};
+use lockstep_api::{ErrorKind, IDLE_CONNECTION_LIFE, Result};
 use object_store::{
-    ClientOptions, ObjectStore, RetryConfig,
+    ClientConfigKey, ClientOptions, ObjectStore, RetryConfig,
     aws::AmazonS3Builder,
     client::{
         HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
@@ -31,7 +31,10 @@ struct Connector;
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
         // By default a whole request has 30 s, which a large download or a slow reader cannot keep to.
-        let options = options.clone().with_timeout_disabled();
+        let mut options = options.clone().with_timeout_disabled();
+        if options.get_config_value(&ClientConfigKey::PoolIdleTimeout).is_none() {
+            options = options.with_pool_idle_timeout(IDLE_CONNECTION_LIFE);
+        }
         let reading = ReqwestConnector {}.connect(&options.clone().with_read_timeout(PATIENCE))?;
         let sending = ReqwestConnector {}.connect(&options.with_read_timeout_disabled())?;
         Ok(HttpClient::new(Clients { reading, sending }))
@@ -75,6 +78,19 @@ mod tests {
         let builder = builder.with_retry(RetryConfig { max_retries: 0, ..Default::default() });
         let store = builder.with_bucket_name("b").with_allow_http(true).with_skip_signature(true).build().unwrap();
         crate::Objects::new(store, None)
+    }
+
+    #[tokio::test]
+    async fn an_idle_connection_is_soon_closed() {
+        let _ = lockstep_api::tls::provider().install_default();
+        crate::idle::expect_closed(async |url| {
+            let client = Connector.connect(&ClientOptions::new().with_allow_http(true)).unwrap();
+            let mut request = HttpRequest::new(Vec::new().into());
+            *request.uri_mut() = url.parse().unwrap();
+            client.execute(request).await.unwrap().into_body().bytes().await.unwrap();
+            client
+        })
+        .await;
     }
 
     #[tokio::test]

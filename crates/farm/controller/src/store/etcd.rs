@@ -2,7 +2,7 @@
 
 use super::{HEAD, Page, Write, under};
 use base64::{Engine, prelude::BASE64_STANDARD};
-use lockstep_api::{ErrorKind, Result};
+use lockstep_api::{ErrorKind, IDLE_CONNECTION_LIFE, Result};
 use reqwest::{Certificate, Identity, StatusCode, Url};
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
@@ -98,7 +98,7 @@ impl Etcd {
         };
         let endpoints = endpoints.iter().map(parse).collect::<Result<_>>()?;
         let _ = lockstep_api::tls::provider().install_default();
-        let mut http = reqwest::Client::builder().no_proxy();
+        let mut http = reqwest::Client::builder().no_proxy().pool_idle_timeout(IDLE_CONNECTION_LIFE);
         if let Some(pem) = tls.authority {
             let certificates = Certificate::from_pem_bundle(&pem).ok().filter(|found| !found.is_empty());
             let why = "the file for etcd's authority has no certificate in PEM";
@@ -254,6 +254,16 @@ mod tests {
         net::TcpListener,
         process::{Command, Stdio},
     };
+
+    #[tokio::test]
+    async fn an_idle_connection_is_soon_closed() {
+        crate::idle::expect_closed(async |url| {
+            let etcd = Etcd::new(&[url], "/test", EtcdTls::default(), Compaction::Never).unwrap();
+            etcd.post::<Value>(&etcd.endpoints[0], "kv/range", &json!({}), UPKEEP_TIMEOUT).await.unwrap();
+            etcd
+        })
+        .await;
+    }
 
     #[tokio::test]
     async fn a_real_etcd_swaps_and_drops_only_history_that_is_the_farms() {
