@@ -6,6 +6,7 @@ import select
 import socket
 import subprocess
 import sys
+import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -127,6 +128,46 @@ def test_a_command_that_begins_in_a_block_outlives_it(cluster: Cluster) -> None:
         cluster.exec("redis", ["redis-cli", "lpush", "go", "now"])
         command.result()
     assert (state, cluster.status().state) == ("running", "paused")
+
+
+def test_an_advance_ends_though_new_connections_run_the_cluster_again(cluster: Cluster) -> None:
+    done = threading.Event()
+
+    def connect(address: tuple[str, int]) -> None:
+        while not done.is_set():
+            with redis.Redis(*address) as client:
+                client.ping()
+
+    with ThreadPoolExecutor() as pool, cluster.forward("redis", 6379) as address:
+        clients = [pool.submit(connect, address) for _ in range(3)]
+        steps = pool.submit(lambda: [cluster.advance(0.001).clock_ns for _ in range(500)])
+        try:
+            assert len(set(steps.result(timeout=240))) == 500
+        finally:
+            done.set()
+        for client in clients:
+            client.result()
+
+
+def test_a_block_runs_on_after_an_advance_that_was_cut_short(cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
+    resume, until_ns = cluster._resume, cluster.status().clock_ns + 2 * 10**9
+    with ThreadPoolExecutor() as pool, cluster.hold():
+
+        def cut_short(_: int) -> None:
+            cluster.pause()
+            paused_ns = cluster.status().clock_ns
+            pool.submit(resume, max(until_ns, paused_ns + 10**9))
+            while cluster.status().clock_ns == paused_ns:
+                time.sleep(0.01)
+            raise LockstepError("the controller has gone")
+
+        monkeypatch.setattr(cluster, "_resume", cut_short)
+        with pytest.raises(LockstepError):
+            cluster.advance(2)
+        deadline = time.monotonic() + 120
+        while cluster.status().clock_ns <= until_ns + 2 * 10**9:
+            assert time.monotonic() < deadline
+            time.sleep(0.1)
 
 
 def test_a_connection_that_is_backed_up_does_not_outlive_its_block(lockstep_farm: Farm, tmp_path: Path) -> None:

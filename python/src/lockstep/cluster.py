@@ -153,15 +153,26 @@ class Cluster:
 
     @contextlib.contextmanager
     def _pausing(self) -> Iterator[None]:
-        """Surrounds what ends in a pause. Inside a hold the cluster then runs on, as its clients need it to."""
+        """Surrounds what ends in a pause. Inside a hold the cluster then runs on, as its clients need it to.
+
+        A call that was cut short may still be on its way to the pause, so the hold's renewals look for that.
+        """
+        has_paused = False
         try:
             yield
+            has_paused = True
+        except LogTimeout:
+            has_paused = True
+            raise
         finally:
-            for hold in self._connection.holds.copy():
-                # A hold that was lost, or a verdict, is raised at the end of its block.
+            for hold, owed in self._connection.holds.copy().items():
                 if hold.startswith(f"{self._path}/"):
+                    owed.set()
+                    # A hold that was lost, or a verdict, is raised at the end of its block.
                     with contextlib.suppress(LockstepError):
                         self._connection.call("PUT", hold, _lease(run=True))
+                        if has_paused:
+                            owed.clear()
 
     def _resume(self, until_ns: int | None) -> Status:
         return Status.model_validate(self._call("POST", "/resume", {"until_ns": until_ns}))
@@ -318,24 +329,27 @@ class Cluster:
     @contextlib.contextmanager
     def _hold(self) -> Iterator[int]:
         hold = self._call("POST", "/holds", _lease())["id"]
-        path, done = f"/holds/{hold}", threading.Event()
+        path, done, owed = f"/holds/{hold}", threading.Event(), threading.Event()
 
         def renew() -> None:
             while not done.wait(HOLD_LEASE_S / 4):
                 try:
                     self._call("PUT", path, _lease())
+                    if owed.is_set() and self._status().state == "paused":
+                        self._call("PUT", path, _lease(run=True))
+                        owed.clear()
                 except LockstepError as error:
                     if error.kind != "unavailable":
                         return
 
         def release() -> None:
             """It succeeds only if the hold lasted."""
-            self._connection.holds.remove(self._path + path)
+            del self._connection.holds[self._path + path]
             done.set()
             self._call("DELETE", path)
 
         threading.Thread(target=renew, name="lockstep hold", daemon=True).start()
-        self._connection.holds.add(self._path + path)
+        self._connection.holds[self._path + path] = owed
         try:
             # Only now, so that another thread's `advance` cannot end in a pause that nobody undoes.
             self._call("PUT", path, _lease(run=True))

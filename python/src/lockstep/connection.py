@@ -69,8 +69,8 @@ class Connection:
         self._controllers = Controllers(self._http, servers)
         self._owner = secrets.token_hex(16)
         self._closed = threading.Event()
-        self.holds: set[str] = set()
-        """The paths of the holds whose blocks are open, on any cluster."""
+        self.holds: dict[str, threading.Event] = {}
+        """The holds whose blocks are open, on any cluster, by path. An event says that a pause is to be undone."""
         self.told: set[str] = set()
         """The reasons, and the messages of broken assertions, in the reports that the caller has been given."""
         self._renewer: threading.Thread | None = None

@@ -155,7 +155,7 @@ pub enum Request {
     /// Keeps a copy of a part that has a prefix and is paused at its fork. A refusal says why it cannot serve others.
     KeepTrunk,
     Command(Command),
-    /// Answers once the part is not running.
+    /// Answers once the part is not running, or runs only for commands, connections and holds.
     Settle,
     /// Copies a part at the fork stop that this lease keeps. A copy that is not committed within the lease ends.
     Fork {

@@ -54,9 +54,15 @@ impl Node {
     }
 }
 
+/// A pause may be over before it is seen, if a caller's connection runs the cluster again.
 async fn settle(part: &Part) -> Result<()> {
-    match part.state().wait_for(|state| *state != State::Running).await.as_deref() {
-        Ok(State::Paused { .. }) => Ok(()),
-        _ => Err(ended()),
+    let (mut state, mut rests) = (part.state(), part.rests());
+    tokio::select! {
+        biased;
+        state = state.wait_for(|state| *state != State::Running) => match state.as_deref() {
+            Ok(State::Paused { .. }) => Ok(()),
+            _ => Err(ended()),
+        },
+        Ok(_) = rests.wait_for(|rests| *rests) => Ok(()),
     }
 }

@@ -186,6 +186,7 @@ pub(crate) struct PartEndpoint {
     pub mailbox: Arc<Mailbox>,
     pub requests: mpsc::Receiver<Request>,
     pub state: watch::Sender<State>,
+    pub rests: watch::Sender<bool>,
 }
 
 struct Owner(Arc<Mailbox>);
@@ -201,6 +202,7 @@ impl Drop for Owner {
 pub struct Part {
     owner: Arc<Owner>,
     state: watch::Receiver<State>,
+    rests: watch::Receiver<bool>,
 }
 
 impl Part {
@@ -209,9 +211,10 @@ impl Part {
         let (bell, (gauges, deadline)) = (Bell::new()?, Default::default());
         let mailbox = Arc::new(Mailbox { requests: sender, bell, removed: false.into(), gauges, deadline });
         let (state, watcher) = watch::channel(state);
+        let (tells_rest, rests) = watch::channel(false);
         Ok((
-            Self { owner: Arc::new(Owner(mailbox.clone())), state: watcher },
-            PartEndpoint { mailbox, requests, state },
+            Self { owner: Arc::new(Owner(mailbox.clone())), state: watcher, rests },
+            PartEndpoint { mailbox, requests, state, rests: tells_rest },
         ))
     }
 
@@ -239,6 +242,11 @@ impl Part {
     /// The sender closes when the part's thread is gone.
     pub fn state(&self) -> watch::Receiver<State> {
         self.state.clone()
+    }
+
+    /// Whether it is paused, or would be but for callers' commands, connections and holds.
+    pub fn rests(&self) -> watch::Receiver<bool> {
+        self.rests.clone()
     }
 
     pub fn gauges(&self) -> &Gauges {

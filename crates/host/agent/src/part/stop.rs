@@ -73,6 +73,7 @@ impl Stop<'_> {
             self.upkeep.set_running(self.books, self.turns, state == State::Running)?;
             endpoint.state.send_replace(state);
         }
+        endpoint.rests.send_replace(self.books.world.control.runs_only_for_visitors());
         Ok(())
     }
 
