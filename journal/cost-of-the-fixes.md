@@ -14,6 +14,17 @@
 
 The host's CPU time for all four was 64, 73 and 77 s, against 87, 124 and 81.
 
+**With some 80 more fixes,** at 48514ef, by the same method:
+
+| example | 82a61bc | 48514ef | ratio of the medians |
+|---|---|---|---|
+| `etcd/etcd.toml` | 14.3, 12.7, 17.6 | 16.2, 15.3, 18.2 | 1.13 |
+| `sentinel/sentinel.toml` | 2.5, 2.6, 2.6 | 3.3, 2.9, 3.3 | 1.27 |
+| `kubernetes/eviction.toml` | 9.8, 9.0, 11.2 | 10.9, 10.9, 12.3 | 1.11 |
+| `kubernetes/helm.toml` | 37.7, 35.1, 40.1 | 43.1, 42.3, 48.3 | 1.14 |
+
+The host's CPU time was 77, 65 and 82 s, against 85, 113 and 115. That rise was not traced.
+
 **What it does not show.** The span includes a7cb0ad, which had made etcd and Sentinel faster, so the fixes alone cost more than this. The kernel's profile was not
 remade, and functions that changed are built without it. No figure is split by fix.
 

@@ -25,6 +25,18 @@ def test_report(cluster): assert cluster.wait().outcome == "fail"
 def test_unseen_after_another_saw_it(cluster): cluster.advance(10)
 def test_removed(cluster): cluster.advance(10), cluster.remove()
 
+def test_unseen_after_an_earlier_copy_saw_it(cluster):
+    with cluster.fork() as copy:
+        copy.wait()
+    cluster.advance(10)
+
+@pytest.fixture
+def settled(cluster):
+    yield cluster
+    cluster.advance(10)
+
+def test_in_a_teardown(settled): pass
+
 def test_report_of_a_copy(cluster):
     cluster.advance(10)
     with cluster.fork() as copy:
@@ -51,5 +63,5 @@ def test_a_broken_assertion_fails_a_test_and_a_crash_warns_unless_it_read_a_repo
     pytester.makefile(".toml", free=EPISODE, judged=EPISODE + "verdict = true")
     pytester.makepyfile(TESTS)
     result = pytester.runpytest_subprocess()
-    result.assert_outcomes(failed=3, passed=7, warnings=1)
-    result.stdout.fnmatch_lines(["the cluster broke 'one leader'*", "*m exited with 7", *["FAILED *test_unseen*"] * 3])
+    result.assert_outcomes(failed=4, errors=1, passed=8, warnings=1)
+    result.stdout.fnmatch_lines(["the cluster broke 'one leader'*", "*m exited with 7", *["FAILED *test_unseen*"] * 4])

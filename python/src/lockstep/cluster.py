@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import json
+import math
 import os
 import re
 import subprocess
@@ -45,6 +46,8 @@ class Cluster:
         self._connection = connection
         self._path = f"clusters/{urllib.parse.quote(id, safe='')}"
         self._since_ns = since_ns
+        self._shared_ns: dict[str, float] = {id: math.inf}
+        """Up to when its past is also that of each of these clusters."""
 
     def __repr__(self) -> str:
         return f"Cluster({self.id})"
@@ -75,8 +78,9 @@ class Cluster:
         return status
 
     def _tell(self, report: Report) -> Report:
-        self._connection.told.update(each.message for each in report.assertions if each.broken)
-        self._connection.told.update([report.reason] if report.reason else [])
+        told, texts = self._connection.told, [each.message for each in report.assertions if each.broken]
+        for text, (id, shared_ns) in itertools.product([*texts, report.reason or ""], self._shared_ns.items()):
+            told[id, text] = max(told.get((id, text), 0), shared_ns)
         return report
 
     def _untold(self) -> tuple[list[Assertion], str | None]:
@@ -90,11 +94,15 @@ class Cluster:
                 raise
             # It was just ending.
             record = self._connection.call("GET", f"{self._path}/record")
-        told, assertions = self._connection.told, map(Assertion.model_validate, record["assertions"])
-        _, reason = record.get("first_failure") or (0, record["reason"] if record["outcome"] == "fail" else None)
-        return [
-            each for each in assertions if each.broken and each.message not in told
-        ], None if reason in told else reason
+        at_end = record["clock_ns"], record["reason"] if record["outcome"] == "fail" else None
+        failed_ns, reason = record.get("first_failure") or at_end
+
+        def is_untold(text: str) -> bool:
+            return bool(self._connection.told.get((self.id, text), -1) < failed_ns)
+
+        assertions = map(Assertion.model_validate, record["assertions"])
+        broken = [each for each in assertions if each.broken and is_untold(each.message)]
+        return broken, reason if reason and is_untold(reason) else None
 
     def status(self) -> Status:
         status = self._status()
@@ -117,7 +125,9 @@ class Cluster:
         """A paused copy of the whole cluster, at the same time. Only with ``keep`` does it outlive this process."""
         owner = None if keep else self._connection.owner()
         (copy,) = self._call("POST", "/forks", {"count": 1, "paused": True, "owner": owner})
-        return Cluster(self._connection, copy["id"], since_ns=copy["clock_ns"])
+        fork = Cluster(self._connection, copy["id"], since_ns=copy["clock_ns"])
+        fork._shared_ns |= {id: min(shared_ns, copy["clock_ns"]) for id, shared_ns in self._shared_ns.items()}
+        return fork
 
     # Time
 

@@ -71,8 +71,8 @@ class Connection:
         self._closed = threading.Event()
         self.holds: dict[str, threading.Event] = {}
         """The holds whose blocks are open, on any cluster, by path. An event says that a pause is to be undone."""
-        self.told: set[str] = set()
-        """The reasons, and the messages of broken assertions, in the reports that the caller has been given."""
+        self.told: dict[tuple[str, str], float] = {}
+        """By cluster and reason or broken assertion: up to when a report that the caller was given speaks for it."""
         self._renewer: threading.Thread | None = None
 
     def owner(self) -> dict[str, object]:

@@ -13,9 +13,11 @@ import pytest
 from .cluster import Cluster
 from .errors import LockstepError
 from .farm import Farm, _flags
+from .models import Assertion
 
 LINES_SHOWN = 40
 _CLUSTER = pytest.StashKey[Cluster]()
+_IS_CLEAN = pytest.StashKey[bool]()
 
 
 @dataclasses.dataclass(frozen=True)
@@ -88,6 +90,15 @@ def cluster(request: pytest.FixtureRequest, _lockstep_boot: Callable[[_Prefix], 
         request.node.stash[_CLUSTER] = fork
         fork._connection.told.clear()
         yield fork
+        # Other fixtures may have run it since.
+        if request.node.stash.get(_IS_CLEAN, False):
+            _fail_if_broken(fork._untold()[0])
+
+
+def _fail_if_broken(broken: list[Assertion]) -> None:
+    if broken:
+        names = ", ".join(f"{each.message!r}{f' at {each.location}' if each.location else ''}" for each in broken)
+        pytest.fail(f"the cluster broke {names}; a test that expects that calls wait() or remove()", pytrace=False)
 
 
 @pytest.hookimpl(wrapper=True)
@@ -97,9 +108,8 @@ def pytest_runtest_call(item: pytest.Item) -> Generator[None, None, None]:
     if _CLUSTER not in item.stash:
         return
     broken, reason = item.stash[_CLUSTER]._untold()
-    if broken:
-        names = ", ".join(f"{each.message!r}{f' at {each.location}' if each.location else ''}" for each in broken)
-        pytest.fail(f"the cluster broke {names}; a test that expects that calls wait() or remove()", pytrace=False)
+    _fail_if_broken(broken)
+    item.stash[_IS_CLEAN] = True
     # A test may well have ended a command by `exec`, or have read of its end in the log.
     if reason:
         warnings.warn(f"the cluster failed, and the test read no report of that: {reason}", stacklevel=1)
