@@ -8,3 +8,5 @@
 within the few milliseconds that Python takes to exit. Otherwise the reply is not whole, and a reset is right.
 
 **Fix.** The test sends 250,000 bytes. Its client still reads nothing until the forwarder has exited, so a reset at that exit still fails it.
+
+**Second opinion,** by the tester of the record, a model: the old test was wrong, and the new one is as strict. 1 MB was reset in 1 run of 12 and 3 MB in 4, and no cut reply ended cleanly. 300,000 bytes did not fail again in 45.
