@@ -150,6 +150,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [hold-replies-give-stale-clock](hold-replies-give-stale-clock.md) | A spread cluster's hold replies were seconds behind its clock | mended |
 | [host-load-flips-verdict](host-load-flips-verdict.md) | The host's load can flip a verdict (narrowed) | open |
 | [idle-connections-get-server-killed-for-memory](idle-connections-get-server-killed-for-memory.md) | Idle connections kept their buffers, so a small server was killed for memory | mended |
+| [idle-connections-to-etcd-stay-for-minutes](idle-connections-to-etcd-stay-for-minutes.md) | Idle connections to etcd stayed for minutes | mended |
 | [idle-old-controller-discards-the-log](idle-old-controller-discards-the-log.md) | An idle controller of the earlier release had the log discarded | mended |
 | [ignored-second-signal-cancels-the-firsts-excuse](ignored-second-signal-cancels-the-firsts-excuse.md) | A second signal that was ignored failed a right shutdown | mended |
 | [image-folder-replaced-by-file-refused](image-folder-replaced-by-file-refused.md) | An image in which a file replaces a folder was refused | mended |
@@ -209,6 +210,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [memory-caps-spread-a-small-cluster](memory-caps-spread-a-small-cluster.md) | Memory caps alone spread a small cluster | mended |
 | [mended-link-spoils-replay](mended-link-spoils-replay.md) | A link that was faulted, mended and faulted again spoiled replays | mended |
 | [missing-upload-at-takeover-fails-batch](missing-upload-at-takeover-fails-batch.md) | One upload that was restored late failed every episode of its batch | mended |
+| [mount-on-the-assertions-path-fails](mount-on-the-assertions-path-fails.md) | A mount on `/run/lockstep/assertions` failed | mended |
 | [muted-assertion-hides-another](muted-assertion-hides-another.md) | A muted assertion hid one that was not muted | mended |
 | [new-leader-forgets-the-only-fit-host](new-leader-forgets-the-only-fit-host.md) | A new leader forgot the only host that could run an episode | mended |
 | [nonblocking-splice-from-unix-socket-hangs](nonblocking-splice-from-unix-socket-hangs.md) | A nonblocking `splice` from a Unix socket blocked | mended |

@@ -1,6 +1,6 @@
 # Assertions were lost where `/run` was read-only or closed
 
-- **Found by:** A tester of the day's fixes, which was a model.
+- **Found by:** A tester of recent fixes, which was a model.
 - **How it showed:** A Go service under `ProtectSystem=strict` passed over a false assertion. So did any SDK whose user could not search `/run`, one in a root with a copy of `/run/lockstep`, and one under `ulimit -f 0`.
 - **Cause:** The kernel stood in for the SDKs' two paths only when the walk said `ENOENT`, and then still asked the mount and the caller's limits. An SDK that meets any error does nothing.
 - **Fix:** The caller's tree has no say. Any error of the walk gets the stand-in, and so does any other file at the assertions' path. Each opening of that file, by any name, is on none of the caller's mounts.

@@ -1,6 +1,6 @@
 # A mount on `/run/lockstep/assertions` failed
 
-- **Found by:** A tester of the day's fixes (after-d), which was a model.
+- **Found by:** A tester of recent fixes, which was a model.
 - **How it showed:** A wrapper that bound the real file into a private `/run` no longer started its program. For the open file, `/proc/PID/fd` gave `/`, and `fstat` differed from `stat`.
 - **Cause:** A regression of 02d1dd9. Every lookup that follows links got the stand-in, which is on no mount, in place of another file there. Every opening got it in place of the real file too.
 - **Fix:** `mount`, `umount2` and `O_PATH` take what the tree has. A mount where there is only a stand-in succeeds and does nothing. An opening keeps the real file unless its mount, owner or mode would refuse an SDK.

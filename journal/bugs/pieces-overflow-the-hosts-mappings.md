@@ -1,6 +1,6 @@
 # The pieces of mapped files overflowed the host's mappings
 
-- **Found by:** A tester of the day's fixes to mappings, which was a model, as `write-to-a-much-mapped-file-fails-the-cluster` and `saving-a-private-mapping-overflows-the-hosts-mappings`.
+- **Found by:** A tester of recent fixes to mappings, which was a model, as `write-to-a-much-mapped-file-fails-the-cluster` and `saving-a-private-mapping-overflows-the-hosts-mappings`.
 - **How it showed:** "The host could not change a mapping", and a failed cluster. One program wrote a file that it had 70,000 private mappings of. Another had 52,000 mappings, and saved a scattered private one after a `fork`.
   Scattered stores to a shared mapping did the same beside 52,000 mappings, whichever came first.
 - **Cause:** A write unfolded every mapping of its file. And only regions counted towards folding, though gaps between copies, opened pages and closed code each had a budget of their own on top.

@@ -1,6 +1,6 @@
 # Saving a scattered private mapping gets forked workers killed for memory (narrowed)
 
-- **Found by:** A tester of the day's fixes to mappings, which was a model.
+- **Found by:** A tester of recent fixes to mappings, which was a model.
 - **How it showed:** A program stored to every other page of a private mapping, forked four idle workers, and saved it to its file. Each process got its own copy of the pages, and one was killed.
 - **Cause:** [Shared pages stay in place](saving-a-private-mapping-kills-forked-workers.md) only if each gap between them can be a mapping of its own on the host. A process may have 8,000, and got none back before an `exec`.
 - **Fix:** The kernel keeps the gaps themselves, so one that is unmapped, folded or cut again no longer counts.

@@ -1,6 +1,6 @@
 # A self-check that called through a pointer spoiled a replay
 
-- **Found by:** A tester of the day's fixes, which was a model.
+- **Found by:** A tester of recent fixes, which was a model.
 - **How it showed:** A loop took a checksum of its own page, and called its step through a pointer. Its replay stopped with 3.
 - **Cause:** The page's shadow had no slot for an indirect call, so each round trapped. The traps' time counted as a miss of the place.
 - **Fix:** Indirect calls and jumps stay in the shadow, by the code that returns used. The traps that are left, as of a return from another page, lengthen the search, up to one for each nanosecond of the leg.
