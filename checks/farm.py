@@ -162,7 +162,8 @@ class Farm:
     def rejoin(self, node: Node) -> bool:
         """Replaces an etcd member that has lost data, as its manual says. etcd refuses a change while it is unwell.
 
-        If that member's vote has crashed another, etcd has no majority left to change anything, and this says no.
+        That member's vote may have crashed another, or left it running with a history that takes no more entries.
+        Then etcd has no majority left to change anything, and this says no.
         """
         node.kill()
         node.replace_disk(old=False)
@@ -188,12 +189,22 @@ class Farm:
         deadline = time.monotonic() + REJOIN_SECONDS
         for is_done in is_added, is_healthy:
             while not is_done():
-                if any(other.process.poll() is not None for other in self.etcds if other is not node):
+                crashed = any(other.process.poll() is not None for other in self.etcds if other is not node)
+                if crashed or time.monotonic() > deadline:
                     return False
-                if time.monotonic() > deadline:
-                    raise TimeoutError(f"etcd does not take {node.name} back")
                 time.sleep(0.5)
         return True
+
+    def back_up_etcd(self) -> None:
+        """Copies every member at one moment.
+
+        Among copies of different moments, the two older can outvote the newest, which never takes an entry again.
+        """
+        for node in self.etcds:
+            node.kill()
+        for node in self.etcds:
+            node.copy_disk()
+            node.start()
 
     def renew_etcd(self, old: bool) -> None:
         """Starts all of etcd again, from its members' copies or from nothing."""

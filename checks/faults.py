@@ -95,10 +95,7 @@ class Faults:
             time.sleep(seconds)
             node.plug(True)
         elif action == "every-backed-up-disk":
-            for member in self.farm.etcds:
-                member.kill()
-                member.copy_disk()
-                member.start()
+            self.farm.back_up_etcd()
             time.sleep(FORGETFUL_SECONDS + seconds)
             self.farm.renew_etcd(old=True)
         elif action == "every-empty-disk":

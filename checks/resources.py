@@ -68,10 +68,20 @@ def settle(farm: Farm, client: Client, first: Resources | None) -> Resources:
     deadline = time.monotonic() + SETTLE_SECONDS
     while True:
         now = measure(farm, client)
-        if not any(no_leak(now, first or now)) or time.monotonic() > deadline:
+        leaks = any(no_leak(now, first or now))
+        if not leaks or time.monotonic() > deadline:
+            if leaks:
+                print_descriptors(farm)
             drain(client, False)
             return now
         time.sleep(0.5)
+
+
+def print_descriptors(farm: Farm) -> None:
+    """A count does not say what has leaked, and the farm is gone by the time that somebody reads it."""
+    for node in farm.controllers + farm.agents:
+        subprocess.run(["ls", "-l", f"/proc/{node.process.pid}/fd"], check=False)
+        subprocess.run([*node.inside, "ss", "--tcp", "--numeric", "--processes", "--options"], check=False)
 
 
 def measure(farm: Farm, client: Client) -> Resources:

@@ -1,0 +1,13 @@
+# The fault check fails by chance, since its own backup breaks etcd
+
+**Found by** the developer, a model, in ten runs of `checks/test_checks.py` at 5742118, five at once. Two ended with `etcd does not take etcd1 back`.
+
+- **It showed** when an `old-disk` of one member came soon after `every-backed-up-disk`. etcd ignored `member remove` for 60 s, with "possible unapplied conf change", and no member had crashed.
+- **The first guess** was that the forgetful member's vote had done it. The logs say otherwise: the harm was done before that fault began.
+- **Cause:** The check copied the three members one after another, with the others running. In one run the copies had committed 12, 13 and 15 entries.
+  Once restored, the two older elected a leader and wrote other entries at 15. The third lived on and voted, but never took an entry again. So the next loss of a member left no majority.
+  The check then raised an error, left etcd as it was, and every caller gave up. No promise of Lockstep was broken.
+- **Fix:** All members are stopped before any is copied, so the backup is of one moment, as one that etcd's manual restores. That is also a longer outage than before.
+  A forgetful member's vote can leave such a member too. So if etcd has not taken a member back in the same 60 s, it is started anew and empty, as after a crash, and the record says so.
+  For the farm that is the harder fault: a minute with no etcd, and then an empty one. No rule, limit or load has changed.
+- **Test:** `checks/test_checks.py`. **Cost:** none in the product.
