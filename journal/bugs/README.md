@@ -86,6 +86,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [ended-charge-passes-as-busy](ended-charge-passes-as-busy.md) | Idle time after a fault passed as busy, with no warp on record | mended |
 | [ended-cluster-loses-its-files-before-retention](ended-cluster-loses-its-files-before-retention.md) | An ended cluster's uploads were deleted before its results | mended |
 | [episode-that-needs-two-hosts-waits-for-an-empty-one](episode-that-needs-two-hosts-waits-for-an-empty-one.md) | An episode that needs two hosts waited for an empty one | mended |
+| [etcd-does-not-take-a-member-back](etcd-does-not-take-a-member-back.md) | The fault check fails by chance, since its own backup breaks etcd | mended |
 | [etcd-member-on-old-disk-loses-batch](etcd-member-on-old-disk-loses-batch.md) | One etcd member on an old disk made the farm forget a confirmed batch | mended |
 | [exec-hangs-when-until-pauses-its-cluster](exec-hangs-when-until-pauses-its-cluster.md) | A command stands still once `--until` pauses its cluster, and the manual said otherwise | manual corrected |
 | [exec-in-a-trunk-changes-its-branches](exec-in-a-trunk-changes-its-branches.md) | `exec` in a batch's trunk changed its branches' verdicts | mended |
