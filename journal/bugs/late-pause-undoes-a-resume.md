@@ -7,4 +7,4 @@
 - **Fix:** The client numbers the tries of such requests, and the leader refuses one that a later try has overtaken.
 - **Test:** `loose_ends::a_pause_that_was_sent_again_does_nothing_when_its_first_try_arrives`.
 - **Cost:** One optional header, and a scan of up to 16,384 ids for each such request that writes. Not measured.
-- **Left:** The ids are in memory, so a try that also [outlasts a change of leader](late-try-outlasts-a-change-of-leader.md) is taken. A request that ended in an error may still take effect later.
+- **Left then, and mended since:** A try that also [outlasted a change of leader](late-try-outlasts-a-change-of-leader.md), and a request that [was never sent again](abandoned-order-undoes-a-later-one.md).

@@ -1,10 +1,11 @@
-# A first try that outlasts a change of leader is obeyed
+# A first try that outlasted a change of leader was obeyed
 
-**Found by** the tester of the project's record, a model, from what [an earlier fix](late-pause-undoes-a-resume.md) left. It is open.
+**Found by** the tester of the project's record, a model, from what [an earlier fix](late-pause-undoes-a-resume.md) left.
 
-- **It shows** with a proxy that keeps the first try of a `pause`, a `drain` and a batch's submission, and passes them on after the controller's restart.
-  The resumed cluster is paused, the host drains again, and the deleted batch is back. With no restart all three get 409.
-- **Cause:** The ids of requests that were sent again are only in the leader's memory (`http/tries.rs`).
-- **Left to try:** Store the id and number of each later try in the same write as its change, and load them with the lead. Or have each try name the
-  leader's term that it was made for, and refuse those of earlier terms. The first changes the store and the second the API. Neither was attempted.
-- **Test:** `reproducers/open/late-try-outlasts-a-change-of-leader.sh`.
+- **It showed** with a proxy that kept the first try of a `pause`, a `drain` and a batch's submission, and passed them on after the controller's restart.
+  The resumed cluster was paused, the host drained again, and the deleted batch was back.
+- **Cause:** The ids of requests that were sent again were only in the leader's memory.
+- **Fix:** A later try is stored under `retried/` before anything that it changes, and each leader loads those. That covers every caller that numbers its tries.
+  The project's own clients also [name a moment](abandoned-order-undoes-a-later-one.md), which no other leader takes.
+- **Test:** `late_requests::a_later_leader_knows_which_tries_were_overtaken`.
+- **Cost:** One small write for each try after the first that reaches a leader, and up to 16,384 keys. Earlier builds ignore them. Not measured.

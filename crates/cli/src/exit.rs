@@ -98,6 +98,7 @@ impl From<lockstep_api::Error> for Failure {
             ErrorKind::Conflict
             | ErrorKind::NoRoom
             | ErrorKind::Unavailable
+            | ErrorKind::Overtaken
             | ErrorKind::StoreFull
             | ErrorKind::Damaged
             | ErrorKind::Internal => Exit::SERVICE,

@@ -19,6 +19,11 @@ from .errors import LockstepError
 
 # The farm removes a process's clusters this long after it last heard from it.
 OWNER_LEASE_S = 30.0
+# The farm refuses an order that has this header from a ping, if its cluster has had another since.
+MOMENT = "Lockstep-Moment"
+ORDERS = ("/pause", "/resume", "/faults")
+# One that is overtaken this often races with other callers, and then takes whatever turn it gets.
+MOST_OVERTAKINGS = 3
 # Only probes tell a reply that takes long from a connection whose end was lost on the way.
 KEEP_ALIVE = [
     (socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1),
@@ -111,26 +116,46 @@ class Connection:
         return done.stdout
 
     def call(self, method: str, path: str, body: object = None) -> Any:
-        with self._send(method, path, json=body) as chunks:
-            return json.loads(b"".join(chunks) or b"null")
+        for _ in range(MOST_OVERTAKINGS if method == "POST" and path.endswith(ORDERS) else 0):
+            try:
+                return self._ask(method, path, json=body, headers=self._moment())[1]
+            except LockstepError as error:
+                if error.kind != "overtaken":
+                    raise
+        return self._ask(method, path, json=body)[1]
+
+    def _moment(self) -> dict[str, str]:
+        """What keeps an order from undoing a later one, however late it arrives. An earlier version has none."""
+        try:
+            headers = self._ask("GET", "ping")[0]
+        except LockstepError as error:
+            if error.kind != "not_found":
+                raise
+            return {}
+        return {MOMENT: headers[MOMENT]} if MOMENT in headers else {}
+
+    def _ask(self, method: str, path: str, **options: Any) -> tuple[httpx.Headers, Any]:
+        with self._send(method, path, **options) as (headers, chunks):
+            return headers, json.loads(b"".join(chunks) or b"null")
 
     def lines(self, path: str, **query: object) -> Iterator[bytes]:
         """A reply's lines as they arrive. Only a newline ends one, whatever the text in it."""
-        with self._send("GET", path, params=query) as chunks:
+        with self._send("GET", path, params=query) as (_, chunks):
             rest = b""
             for chunk in chunks:
                 *whole, rest = (rest + chunk).split(b"\n")
                 yield from filter(None, whole)
 
     @contextlib.contextmanager
-    def _send(self, method: str, path: str, **options: Any) -> Iterator[Iterator[bytes]]:
+    def _send(self, method: str, path: str, **options: Any) -> Iterator[tuple[httpx.Headers, Iterator[bytes]]]:
         try:
             server, response = self._reach(method, path, options)
             with contextlib.closing(response):
                 if response.is_error:
                     raise _refusal(response)
                 chunks = response.iter_bytes()
-                yield iter(lambda: self._controllers.unless_stalled(server, lambda: next(chunks, b"")), b"")
+                watched = iter(lambda: self._controllers.unless_stalled(server, lambda: next(chunks, b"")), b"")
+                yield response.headers, watched
         except httpx.HTTPError as error:
             raise LockstepError(f"cannot reach the farm: {error}") from error
 

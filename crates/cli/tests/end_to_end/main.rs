@@ -42,6 +42,7 @@ mod inspect;
 mod kept_trunks;
 mod kubernetes;
 mod lanes;
+mod late_requests;
 mod loose_ends;
 mod members;
 mod memory;

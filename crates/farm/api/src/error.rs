@@ -32,6 +32,8 @@ pub enum ErrorKind {
     /// Something that was stored is missing from the object store, or has been altered there.
     Damaged,
     Internal,
+    /// Another order or another leader came after the moment that the request names. It did nothing.
+    Overtaken,
 }
 
 impl ErrorKind {
@@ -46,6 +48,7 @@ impl ErrorKind {
             Self::NotFound => 404,
             Self::Conflict | Self::NoRoom => 409,
             Self::Damaged => 410,
+            Self::Overtaken => 412,
             Self::Internal => 500,
             Self::Unavailable => 503,
             Self::StoreFull => 507,

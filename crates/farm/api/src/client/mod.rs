@@ -43,6 +43,8 @@ pub type ByteStream = BoxStream<'static, std::io::Result<Bytes>>;
 
 /// Has `ID.N` for try `N` of one request. The leader refuses a try that a later one has overtaken.
 pub const TRY_HEADER: &str = "lockstep-try";
+/// Comes with the answer to a ping. The leader refuses an order that has it if another has come for its subject since.
+pub const MOMENT_HEADER: &str = "lockstep-moment";
 
 /// For every pool of connections, so that what a burst opened is soon given back. A pool looks only once in this time,
 /// so one may stay for twice as long.
@@ -58,6 +60,8 @@ const ANSWER_PATIENCE: Duration = Duration::from_secs(20);
 /// and for one that does, and may be reading a slow store.
 const SLOW_ANSWER_PATIENCE: Duration = Duration::from_secs(600);
 const KEEP_ALIVE_GAP: Duration = Duration::from_secs(2);
+/// An order that is overtaken this often races with other callers, and then takes whatever turn it gets.
+const MOST_OVERTAKINGS: usize = 3;
 const RETRY_GAP: Duration = Duration::from_millis(200);
 
 /// A connection to a farm. Clones share it.
@@ -184,6 +188,30 @@ impl Client {
         }
     }
 
+    /// The same, for an order that must not undo a later one, however late it arrives.
+    async fn order(&self, request: impl Fn() -> RequestBuilder) -> Result<Response> {
+        for _ in 0..MOST_OVERTAKINGS {
+            let Some(moment) = self.moment().await? else { break };
+            match self.send(|| request().header(MOMENT_HEADER, &moment)).await {
+                Err(error) if error.kind == ErrorKind::Overtaken => {}
+                answer => return answer,
+            }
+        }
+        self.send(request).await
+    }
+
+    /// A farm of an earlier version has none.
+    async fn moment(&self) -> Result<Option<HeaderValue>> {
+        let answer = match self.send(|| self.request(Method::GET, &["ping"])).await {
+            Err(error) if error.kind == ErrorKind::NotFound => return Ok(None),
+            answer => answer?,
+        };
+        let moment = answer.headers().get(MOMENT_HEADER).cloned();
+        // Only then is its connection used again.
+        answer.bytes().await?;
+        Ok(moment)
+    }
+
     async fn check(&self, response: Response) -> Result<Response> {
         self.answered.store(true, Ordering::Relaxed);
         let status = response.status();
@@ -221,8 +249,21 @@ impl Client {
     /// Sends a request that is safe to repeat, and reads its JSON answer.
     async fn ask<T: DeserializeOwned>(&self, request: impl Fn() -> RequestBuilder) -> Result<T> {
         let request = numbered(request);
+        self.ask_by(|| self.send(&request)).await
+    }
+
+    /// The same, for an order.
+    async fn insist<T: DeserializeOwned>(&self, request: impl Fn() -> RequestBuilder) -> Result<T> {
+        let request = numbered(request);
+        self.ask_by(|| self.order(&request)).await
+    }
+
+    async fn ask_by<T: DeserializeOwned, F: Future<Output = Result<Response>>>(
+        &self,
+        send: impl Fn() -> F,
+    ) -> Result<T> {
         self.patiently(|| async {
-            let (mut response, mut body) = (self.promptly(self.send(&request)).await?, Vec::new());
+            let (mut response, mut body) = (self.promptly(send()).await?, Vec::new());
             while let Some(chunk) = self.promptly(async { Ok(response.chunk().await?) }).await? {
                 body.extend_from_slice(&chunk);
             }
@@ -231,7 +272,7 @@ impl Client {
         .await
     }
 
-    /// The same, for a request that may take any time.
+    /// Sends a request that is safe to repeat, and may take any time.
     async fn ask_at_length<T: DeserializeOwned>(&self, request: impl Fn() -> RequestBuilder) -> Result<T> {
         let request = numbered(request);
         self.patiently(|| async { json(self.send(&request).await?).await }).await

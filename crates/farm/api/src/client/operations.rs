@@ -1,6 +1,6 @@
 //! One method for each operation of the API.
 
-use super::{ByteStream, Client, RETRY_GAP, json, json_lines};
+use super::{ByteStream, Client, RETRY_GAP, json, json_lines, numbered};
 use crate::{
     socket::{FrameSink, FrameStream},
     *,
@@ -12,6 +12,7 @@ use futures_util::{
 use lockstep_episode::Episode;
 use parking_lot::Mutex;
 use reqwest::Method;
+use serde::{Serialize, de::DeserializeOwned};
 use std::{
     collections::HashMap,
     path::Path,
@@ -29,7 +30,8 @@ impl Client {
     /// Queues a batch under an id of the caller's choice, such as [`random_name`]. The same submission under the same
     /// id is not run again. The batch is durable when this returns.
     pub async fn submit(&self, id: &str, submission: &Submission) -> Result<Batch> {
-        self.ask_at_length(|| self.request(Method::PUT, &["batches", id]).json(submission)).await
+        let request = numbered(|| self.request(Method::PUT, &["batches", id]).json(submission));
+        self.patiently(|| async { json(self.order(&request).await?).await }).await
     }
 
     pub async fn batches(&self) -> Result<Vec<Batch>> {
@@ -48,12 +50,12 @@ impl Client {
     /// Stops what is running and drops what is queued. Verdicts so far are kept, and each episode that was
     /// stopped gets the verdict `incomplete`, with its output.
     pub async fn cancel(&self, id: &str) -> Result<Batch> {
-        self.ask(|| self.request(Method::POST, &["batches", id, "cancel"])).await
+        self.insist(|| self.request(Method::POST, &["batches", id, "cancel"])).await
     }
 
     /// Cancels a batch, and deletes its results.
     pub async fn remove_batch(&self, id: &str) -> Result<()> {
-        json(self.send(|| self.request(Method::DELETE, &["batches", id])).await?).await
+        json(self.order(|| self.request(Method::DELETE, &["batches", id])).await?).await
     }
 }
 
@@ -89,11 +91,15 @@ impl Client {
     }
 
     pub async fn pause(&self, id: ClusterId) -> Result<Cluster> {
-        self.ask(|| self.request(Method::POST, &["clusters", &id.to_string(), "pause"])).await
+        self.insist(|| self.request(Method::POST, &["clusters", &id.to_string(), "pause"])).await
+    }
+
+    async fn steer<T: DeserializeOwned>(&self, id: ClusterId, how: &str, body: &impl Serialize) -> Result<T> {
+        json(self.order(|| self.request(Method::POST, &["clusters", &id.to_string(), how]).json(body)).await?).await
     }
 
     pub async fn resume(&self, id: ClusterId, until_ns: Option<u64>) -> Result<Cluster> {
-        self.post(&["clusters", &id.to_string(), "resume"], &ResumeRequest { until_ns }).await
+        self.steer(id, "resume", &ResumeRequest { until_ns }).await
     }
 
     /// Makes all the copies or none. Each one's `clock_ns` is the reading at the fork.
@@ -103,7 +109,7 @@ impl Client {
 
     /// Returns when a fault such as `kill = "etcd3"` is in force.
     pub async fn fault(&self, id: ClusterId, action: &str) -> Result<Reading> {
-        self.post(&["clusters", &id.to_string(), "faults"], &FaultRequest { action: action.to_owned() }).await
+        self.steer(id, "faults", &FaultRequest { action: action.to_owned() }).await
     }
 
     /// Returns once no warp can begin.
@@ -257,6 +263,6 @@ impl Client {
     }
 
     pub async fn drain(&self, name: &str, drain: bool) -> Result<Host> {
-        self.ask(|| self.request(Method::PUT, &["hosts", name, "drain"]).json(&DrainRequest { drain })).await
+        self.insist(|| self.request(Method::PUT, &["hosts", name, "drain"]).json(&DrainRequest { drain })).await
     }
 }

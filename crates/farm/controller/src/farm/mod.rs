@@ -14,6 +14,7 @@
 //! | callers' own clusters | [`Steering`] |
 //! | reading a cluster | [`Inspector`] |
 //! | spreading uploads among agents | [`swarms`] |
+//! | refusing orders that come late | [`orders`] |
 //! | telling whose the objects are | [`mark`] |
 //! | noticing that the leader is cut off | [`solitude`] |
 //! | deleting what is old | [`Sweeper`] |
@@ -23,6 +24,7 @@ mod batches;
 mod clusters;
 mod hosts;
 mod mark;
+mod orders;
 mod placing;
 mod solitude;
 mod swarms;
@@ -35,6 +37,7 @@ pub use batches::{Batches, Searches, Verdicts};
 pub use clusters::{Inspector, Steering, unknown_cluster};
 pub use hosts::{Hosts, Link};
 pub use mark::expect_mount;
+pub use orders::{Moment, Sent, Try};
 pub use solitude::hears_no_host;
 
 use crate::{Controller, Objects, Store, metrics::Gauges, term::Journal};
@@ -84,6 +87,8 @@ pub struct Leader {
     store: Store,
     since: tokio::time::Instant,
     farm: Mutex<Farm>,
+    /// It is locked before the farm.
+    orders: Mutex<orders::Orders>,
     /// Told whenever there may be new work, or new room.
     replan: Notify,
     /// Told when a batch is removed.
@@ -126,6 +131,7 @@ impl Leader {
             journal,
             since: tokio::time::Instant::now(),
             farm: Mutex::default(),
+            orders: Mutex::default(),
             replan,
             sweep,
             packing,
@@ -143,6 +149,7 @@ impl Leader {
         let (hosts, batches) = (Hosts::of(&leader).load().await?, Batches::of(&leader).load().await?);
         let mut farm = Farm { hosts, batches, ..Farm::default() };
         leader.load_discarded(&mut farm).await?;
+        leader.load_tries().await?;
         leader.load_uploads(&mut farm).await?;
         leader.load_clusters(&mut farm).await?;
         *leader.farm() = farm;

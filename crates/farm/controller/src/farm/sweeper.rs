@@ -203,7 +203,7 @@ impl<'a> Sweeper<'a> {
     pub async fn delete_batch(&self, id: &str) -> Result<()> {
         let leader = self.leader;
         // It is not found if a caller has removed it already.
-        let _ = Batches::of(leader).remove(id);
+        let _ = Batches::of(leader).hide(id);
         let found = leader.farm().batches.get(id).map(|batch| (batch.kept(), batch.folder(id), batch.storing.clone()));
         let Some((kept, folder, storing)) = found else { return Ok(()) };
         storing.close();

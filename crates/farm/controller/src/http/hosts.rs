@@ -1,13 +1,14 @@
 //! Hosts, as callers see them.
 
 use super::{Failure, Leading, Reply, proxy::FORWARDED};
-use crate::farm::Hosts;
+use crate::farm::{Hosts, Moment};
 use axum::{
     Extension, Json,
     extract::{Path, Query},
     http::HeaderMap,
+    response::IntoResponse,
 };
-use lockstep_api::{DrainRequest, ErrorKind, Host};
+use lockstep_api::{DrainRequest, ErrorKind, Host, MOMENT_HEADER};
 use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::{router::OpenApiRouter, routes};
@@ -29,8 +30,9 @@ struct HostQuery {
 ///
 /// The leader answers, so any answer shows that requests get through. A caller that knows several controllers asks all.
 #[utoipa::path(get, path = "/v1/ping", responses((status = 200, body = bool, content_type = "application/json"), Failure))]
-async fn ping(headers: HeaderMap) -> Json<bool> {
-    Json(!headers.contains_key(FORWARDED))
+async fn ping(Extension(leader): Leading, headers: HeaderMap) -> impl IntoResponse {
+    let Moment { term, orders } = leader.moment();
+    ([(MOMENT_HEADER, format!("{term}.{orders}"))], Json(!headers.contains_key(FORWARDED)))
 }
 
 /// List the agents

@@ -7,13 +7,13 @@ mod clusters;
 mod files;
 mod hosts;
 mod listener;
+mod orders;
 mod output;
 mod parcels;
 mod proxy;
 mod replay;
 mod spool;
 mod strictness;
-mod tries;
 
 pub use replay::Keeper;
 
@@ -73,6 +73,7 @@ impl IntoResponses for Failure {
             (404, "No such thing exists"),
             (409, "It does not suit the present state, or there is no room"),
             (410, "What was stored is missing from the object store, or has been altered"),
+            (412, "It was overtaken after the moment that it names, and did nothing"),
             (503, "A part of the farm is out of reach, and asking again may work"),
             (507, "The store is full"),
         ];
@@ -113,7 +114,7 @@ pub async fn serve(listener: TcpListener, controller: Arc<Controller>) -> Result
     let router = Router::from(api())
         .route_layer(middleware::from_fn(once_durable))
         .route_layer(middleware::from_fn(strictness::refuse_undescribed))
-        .route_layer(middleware::from_fn_with_state(Arc::default(), tries::refuse_overtaken))
+        .route_layer(middleware::from_fn(orders::refuse_overtaken))
         .merge(agents::routes())
         .merge(parcels::routes())
         .route_layer(middleware::from_fn_with_state(controller.clone(), lead_or_follow))

@@ -30,6 +30,7 @@ const FOLDERS: &[&str] = &[
     "loss/",
     "owner/",
     "proven/",
+    "retried/",
     "trunk/",
     "uploads/",
     "verdict/",
@@ -85,7 +86,8 @@ impl Write {
 
     /// Whether it stores anything but what an idle leader does.
     pub fn holds_work(&self) -> bool {
-        matches!(self, Self::Put(key, _) if !KEYS.contains(&key.as_str()) && !key.starts_with("host/"))
+        let is_idle = |key: &str| KEYS.contains(&key) || key.starts_with("host/") || key.starts_with("retried/");
+        matches!(self, Self::Put(key, _) if !is_idle(key))
     }
 
     /// Whether both may touch one key, which etcd refuses within a transaction.

@@ -15,7 +15,7 @@ pub use searches::Searches;
 pub use trunk::{Activity, Recording, Replica};
 pub use verdicts::{Verdicts, by_chunk};
 
-use super::{Farm, Leader, sweeper::uploads_of};
+use super::{Farm, Leader, orders::Subject, sweeper::uploads_of};
 use crate::{
     Objects,
     source::{self, Rank, Saved},
@@ -398,6 +398,16 @@ impl<'a> Batches<'a> {
         let digest = earlier.unwrap_or_else(|| batch.record.submission.clone());
         let source = &batch.open(id, submission).source;
         (batch.record.slots, batch.stored.status) = (source.left().unwrap_or(0), source.status());
+        self.leader.obey(Subject::Batch(id.to_owned()), || self.add(id, batch, &digest))??;
+        drop(accepting);
+        self.leader.replan.notify_one();
+        self.leader.outdate_copies().await;
+        self.complete(id).await?;
+        self.describe(id)
+    }
+
+    /// Does nothing if the batch of this id has the submission with this digest.
+    fn add(self, id: &str, batch: Batch, digest: &str) -> Result<()> {
         match self.leader.farm().batches.entry(id.to_owned()) {
             Entry::Vacant(new) => self.leader.journal.write([new.insert(batch).save(id)]),
             Entry::Occupied(old) if old.get().record.removed => {
@@ -406,11 +416,7 @@ impl<'a> Batches<'a> {
             Entry::Occupied(old) if old.get().record.submission == digest => {}
             Entry::Occupied(_) => return Err(ErrorKind::Conflict.because(format!("another batch has the id {id}"))),
         }
-        drop(accepting);
-        self.leader.replan.notify_one();
-        self.leader.outdate_copies().await;
-        self.complete(id).await?;
-        self.describe(id)
+        Ok(())
     }
 
     pub fn describe(self, id: &str) -> Result<api::Batch> {
@@ -427,19 +433,24 @@ impl<'a> Batches<'a> {
 
     /// Drops what is queued, and has what is running hand in its output so far.
     pub async fn cancel(self, id: &str) -> Result<api::Batch> {
-        {
+        self.leader.obey(Subject::Batch(id.to_owned()), || {
             let farm = &mut *self.leader.farm();
             if let Some(batch) = farm.batches.get_mut(id).filter(|batch| batch.record.state == BatchState::Running) {
                 batch.record.state = BatchState::Cancelled;
                 self.leader.journal.write([batch.save(id)]);
                 self.end_if_over(farm, id);
             }
-        }
+        })?;
         let _ = tokio::time::timeout(CANCEL_PATIENCE, Verdicts::of(self.leader).await_one(id, u64::MAX)).await;
         self.describe(id)
     }
 
     pub fn remove(self, id: &str) -> Result<()> {
+        self.leader.obey(Subject::Batch(id.to_owned()), || self.hide(id))?
+    }
+
+    /// Ends a batch, and leaves it to the sweeper.
+    pub(super) fn hide(self, id: &str) -> Result<()> {
         let farm = &mut *self.leader.farm();
         farm.batch(id)?;
         self.end(farm, id, BatchState::Cancelled);

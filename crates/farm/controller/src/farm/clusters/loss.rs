@@ -98,7 +98,7 @@ impl From<Error> for Loss {
             ErrorKind::NoRoom => Cause::NoRoom,
             ErrorKind::Internal | ErrorKind::Unauthorized => Cause::HostFault,
             // Its source or one of its parts has ended, and that says why.
-            ErrorKind::Conflict => Cause::Aborted,
+            ErrorKind::Conflict | ErrorKind::Overtaken => Cause::Aborted,
             ErrorKind::NotFound | ErrorKind::Damaged => Cause::Broken,
         };
         Self::new(cause, message)

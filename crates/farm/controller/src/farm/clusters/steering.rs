@@ -3,6 +3,7 @@
 use super::{Cluster, Inspector, Origin, launch::unexpected};
 use crate::farm::{
     Hosts, Leader,
+    orders::Subject,
     placing::{Demand, Kind},
 };
 use futures_util::future::join_all;
@@ -214,13 +215,13 @@ impl<'a> Steering<'a> {
 
     pub async fn pause(self, id: ClusterId) -> Result<api::Cluster> {
         self.check_steerable(id).await?;
-        self.leader.call(id, 0, Command::Pause).await?;
+        self.leader.obey(Subject::Cluster(id), || self.leader.call(id, 0, Command::Pause))?.await?;
         self.inspector().status(id).await
     }
 
     pub async fn resume(self, id: ClusterId, until_ns: Option<u64>) -> Result<api::Cluster> {
         self.check_steerable(id).await?;
-        self.leader.call(id, 0, Command::Resume { until_ns }).await?;
+        self.leader.obey(Subject::Cluster(id), || self.leader.call(id, 0, Command::Resume { until_ns }))?.await?;
         if until_ns.is_some() { self.settle(id).await } else { self.inspector().status(id).await }
     }
 
@@ -234,6 +235,7 @@ impl<'a> Steering<'a> {
             _ => 0,
         });
         let calls = by_part.into_iter().map(|(part, actions)| self.leader.call(id, part, Command::Fault(actions)));
+        let calls = self.leader.obey(Subject::Cluster(id), || Vec::from_iter(calls))?;
         reading(join_all(calls).await.into_iter().collect::<Result<Vec<_>>>()?.pop().ok_or_else(unexpected)?)
     }
 

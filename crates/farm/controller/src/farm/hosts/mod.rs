@@ -10,6 +10,7 @@ pub use link::Link;
 use super::{
     Farm, Leader,
     clusters::{Loss, Reached, Standing},
+    orders::Subject,
     placing::Offer,
 };
 use crate::store::Write;
@@ -391,10 +392,12 @@ impl<'a> Hosts<'a> {
     }
 
     pub fn drain(self, name: &str, drain: bool) -> Result<api::Host> {
-        if let Some(host) = self.leader.farm().hosts.get_mut(name) {
-            host.record.draining = drain;
-            self.leader.journal.write(host.save());
-        }
+        self.leader.obey(Subject::Host(name.to_owned()), || {
+            if let Some(host) = self.leader.farm().hosts.get_mut(name) {
+                host.record.draining = drain;
+                self.leader.journal.write(host.save());
+            }
+        })?;
         self.leader.replan.notify_one();
         let host = self.list().into_iter().find(|host| host.name == name);
         host.ok_or_else(|| ErrorKind::NotFound.because(format!("no host is named {name:?}")))

@@ -1,0 +1,130 @@
+//! Requests that arrive after their callers have given them up, and given other orders.
+
+use crate::support::{
+    eventually,
+    nodes::{Nodes, TOKEN, kill, napper, spawn},
+};
+use std::{
+    io::{BufRead, BufReader, Read, Write},
+    net::{TcpListener, TcpStream},
+    sync::mpsc,
+};
+
+/// Stands before the controller, and hands each request that would change something to the test instead.
+struct Proxy {
+    url: String,
+    kept: mpsc::Receiver<(String, TcpStream)>,
+}
+
+impl Proxy {
+    fn new(nodes: &Nodes) -> Self {
+        let (listener, (keep, kept)) = (TcpListener::bind((nodes.address, 0)).unwrap(), mpsc::channel());
+        let (url, controller) = (format!("http://{}", listener.local_addr().unwrap()), nodes.controller_address(0));
+        std::thread::spawn(move || {
+            for mut caller in listener.incoming().map_while(Result::ok) {
+                let Some(request) = read_request(&caller) else { continue };
+                if !request.starts_with("GET") {
+                    keep.send((request, caller)).unwrap();
+                } else if let Ok(answer) = deliver(&controller, &request) {
+                    let _ = caller.write_all(answer.as_bytes());
+                }
+            }
+        });
+        Self { url, kept }
+    }
+
+    fn next(&self) -> (String, TcpStream) {
+        eventually("a request is kept", || self.kept.try_recv().ok())
+    }
+
+    /// The request of a command that was killed as it waited.
+    fn abandoned(&self, nodes: &Nodes, args: &[&str]) -> String {
+        let mut command = spawn(nodes.command(&[args, &["--server", &self.url]].concat()));
+        let (request, _caller) = self.next();
+        kill(&mut command);
+        request
+    }
+}
+
+fn read_request(caller: &TcpStream) -> Option<String> {
+    let mut reader = BufReader::new(caller);
+    let head = Vec::from_iter((&mut reader).lines().map_while(Result::ok).take_while(|line| !line.is_empty()));
+    head.first()?;
+    let length = head.iter().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
+    let mut request = format!("{}\r\nconnection: close\r\n\r\n", head.join("\r\n"));
+    reader.take(length.unwrap_or(0)).read_to_string(&mut request).ok().map(|_| request)
+}
+
+fn deliver(controller: &str, request: &str) -> std::io::Result<String> {
+    let (mut stream, mut answer) = (TcpStream::connect(controller)?, String::new());
+    stream.write_all(request.as_bytes())?;
+    stream.read_to_string(&mut answer).map(|_| answer)
+}
+
+fn status_of(nodes: &Nodes, request: &str) -> String {
+    deliver(&nodes.controller_address(0), request).unwrap().split(' ').nth(1).unwrap().to_owned()
+}
+
+#[test]
+fn an_order_whose_caller_has_gone_undoes_no_later_one_under_any_leader() {
+    let nodes = Nodes::new(1);
+    let (mut controller, _agent) = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 1));
+    let (id, proxy) = (nodes.start(&napper("slow", 999.0, 0)), Proxy::new(&nodes));
+    nodes.write("gone.toml", napper("quick", 0.0, 0));
+    let submit = ["run", "gone.toml", "--detach", "--batch", "gone"];
+    let late = [&["pause", &id][..], &["drain", "a"], &submit].map(|args| proxy.abandoned(&nodes, args));
+    for args in [&["resume", &id][..], &["drain", "a", "--undo"], &submit, &["cancel", "gone", "--delete"]] {
+        nodes.lockstep(args).ok();
+    }
+    let nothing_changes = || {
+        let answers = late.each_ref().map(|request| status_of(&nodes, request));
+        assert_eq!(nodes.status(&id)["state"], "running");
+        assert_eq!(nodes.host("a").unwrap()["state"], "up");
+        assert!(nodes.get(0, "/v1/batches/gone").unwrap().contains("not_found"));
+        assert_eq!(answers, ["412"; 3]);
+    };
+    nothing_changes();
+    kill(&mut controller);
+    let _controller = nodes.controller(0, &["--data", "data"]);
+    nothing_changes();
+}
+
+#[test]
+fn an_order_whose_caller_still_waits_is_obeyed_whatever_overtakes_it() {
+    let nodes = Nodes::new(1);
+    let (mut controller, _agent) = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 1));
+    let (id, proxy) = (nodes.start(&napper("slow", 999.0, 0)), Proxy::new(&nodes));
+    let mut resume = spawn(nodes.command(&["resume", &id, "--server", &proxy.url]));
+    for nth in 0.. {
+        let (request, mut caller) = proxy.next();
+        if nth == 0 {
+            kill(&mut controller);
+            controller = nodes.controller(0, &["--data", "data"]);
+        }
+        nodes.lockstep(&["pause", &id]).ok();
+        let answer = deliver(&nodes.controller_address(0), &request).unwrap();
+        caller.write_all(answer.as_bytes()).unwrap();
+        if !answer.contains("overtaken") {
+            assert_eq!(nth, 3, "{answer}");
+            break;
+        }
+    }
+    assert!(resume.0.wait().unwrap().success());
+    assert_eq!(nodes.status(&id)["state"], "running");
+}
+
+#[test]
+fn a_later_leader_knows_which_tries_were_overtaken() {
+    let nodes = Nodes::new(1);
+    let (mut controller, _agent) = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 1));
+    let drain = |nth: &str| {
+        let head = format!("Authorization: Bearer {TOKEN}\r\nContent-Type: application/json\r\nLockstep-Try: {nth}");
+        let request =
+            format!("PUT /v1/hosts/a/drain HTTP/1.0\r\n{head}\r\nContent-Length: 14\r\n\r\n{{\"drain\":true}}");
+        status_of(&nodes, &request)
+    };
+    assert_eq!(["7.1", "7.2", "8.1"].map(drain), ["200"; 3]);
+    kill(&mut controller);
+    let _controller = nodes.controller(0, &["--data", "data"]);
+    assert_eq!(["7.0", "7.1", "8.0", "7.3", "9.0"].map(drain), ["409", "409", "409", "200", "200"]);
+}
