@@ -51,6 +51,7 @@ mod netfilter;
 mod network;
 mod onlookers;
 mod orders;
+mod other_cpus;
 mod overdue;
 mod paying_afterwards;
 mod power_loss;

@@ -6,7 +6,6 @@ use crate::support::{
     programs::program_episode,
     repository,
 };
-use lockstep_record::recording::Piece;
 
 /// Each of these programs ends only if its loops are preempted.
 fn check_is_preempted_and_replays(scratch: &Scratch, episode: &str) {
@@ -133,21 +132,6 @@ fn with_free_computing_the_seed_names_a_run_that_spins() {
         scratch.report("episode")["digest"].clone()
     });
     assert_eq!(others, [first.clone(), first]);
-    scratch.check_replay("episode", &[]);
-}
-
-#[test]
-fn on_a_cpu_with_other_registers_the_nearest_visit_stands_for_a_place() {
-    let scratch = Scratch::new();
-    scratch.compile("programs/busy_loops.c", &[]).run(&program_episode("1m", &["litter"]), &[]).ok();
-    scratch.lockstep(&["replay", "out/episode"]).exits(3);
-
-    let folder = scratch.path("out/episode/recording");
-    let whole = std::fs::read(folder.join("0")).unwrap();
-    let (header, body) = whole.split_at(whole.iter().position(|byte| *byte == b'\n').unwrap());
-    let mut piece: Piece = postcard::from_bytes(&body[1..]).unwrap();
-    piece.members[0].register_sets ^= 1 << 5;
-    piece.write(&folder, 0, str::from_utf8(header).unwrap().split_once(' ').unwrap().1).unwrap();
     scratch.check_replay("episode", &[]);
 }
 

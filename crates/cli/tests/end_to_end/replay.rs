@@ -40,12 +40,18 @@ impl Farm {
     /// Follows the recording of a cluster that is paused or has ended, and gives the report of that.
     #[track_caller]
     pub fn replay_through_the_api(&self, id: &str) -> Finished {
+        self.lockstep(&["wait", &self.follow_recording_of(id), "--json"])
+    }
+
+    /// Starts that, and gives its id. The request stays in the file `start`.
+    #[track_caller]
+    pub fn follow_recording_of(&self, id: &str) -> String {
         let post = r#". farm/env; post() { curl -sSf -H "Authorization: Bearer $LOCKSTEP_TOKEN" --json @- "$LOCKSTEP_SERVER/v1/$1"; }"#;
         let start = format!(
             r#"{post}; printf %s "{{\"episode\": $(post clusters/{id}/recording < /dev/null)}}" > start; post clusters < start"#
         );
         let started: Value = serde_json::from_str(&self.shell(&start)).unwrap();
-        self.lockstep(&["wait", started["id"].as_str().unwrap(), "--json"])
+        started["id"].as_str().unwrap().to_owned()
     }
 }
 

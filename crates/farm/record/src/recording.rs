@@ -62,6 +62,11 @@ pub struct MemberRecording {
     pub results: [u8; 16],
 }
 
+impl MemberRecording {
+    /// Those of a member that ran on hosts which differ in them. No host has these.
+    pub const MIXED_REGISTER_SETS: u32 = 0;
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BaseEntry {
     /// Absolute.

@@ -93,9 +93,9 @@ impl Memory {
         self.runs.iter().flat_map(addresses).collect()
     }
 
-    /// How many groups of its `pages` hold something else now, counting up to `most`.
+    /// How many groups of its `pages` hold something else now, counting up to `most`. If fewer do, the digest is that of all.
     /// It begins at the `suspect` group, and leaves that at one that differs, with its digest.
-    fn differences(&self, pages: &[usize], most: usize, suspect: &mut (usize, u64)) -> usize {
+    fn differences(&self, pages: &[usize], most: usize, suspect: &mut (usize, u64)) -> (usize, u64) {
         let (count, mut digests, mut found) = (self.groups.len(), vec![0; self.groups.len()], 0);
         for nth in (suspect.0..count).chain(0..suspect.0) {
             digests[nth] = groups(pages).nth(nth).map_or(0, digest_of);
@@ -106,7 +106,8 @@ impl Memory {
                 }
             }
         }
-        found.max((xxh3_64(digests.as_bytes()).to_le_bytes() != self.digest).into())
+        let digest = xxh3_64(digests.as_bytes());
+        (found.max((digest.to_le_bytes() != self.digest).into()), digest)
     }
 }
 

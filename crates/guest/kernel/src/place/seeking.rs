@@ -2,6 +2,7 @@
 
 use super::{Place, Program, Site, comparator::Comparator, program::Snapshot, shadow::Shadow};
 use crate::{
+    machine,
     mm::{AddressSpace, IS_FETCH, Region, page_floor, patch::overwrite_code},
     prelude::*,
 };
@@ -17,6 +18,7 @@ const MOST_UNDONE_BYTES: usize = 32 << 20;
 
 /// The pages in which a patch has failed, so that a [`Shadow`] comes first.
 static READ_PAGES: Global<RefCell<BTreeSet<usize>>> = Global::new(RefCell::new(BTreeSet::new()));
+static HAS_TAKEN_NEAREST: Global<Cell<bool>> = Global::new(Cell::new(false));
 
 /// What a search tells of, so that it can be given up.
 #[derive(Clone, Copy, PartialEq)]
@@ -32,6 +34,7 @@ pub enum Passed {
 ///
 /// Another CPU leaves other bytes in memory, so no visit may agree. Given `patience_ns`, it then goes back to the visit whose
 /// registers agreed and whose memory differed least, once the burst has ended or has run for that long since.
+/// If two with different memory are as near as each other, nothing says which was the run's, and it takes neither.
 pub fn seek(
     program: Program,
     place: &Place,
@@ -77,8 +80,9 @@ pub fn seek(
 struct Visit {
     context: UserContext,
     differences: usize,
-    /// For how much longer to look for a nearer one.
-    left_ns: u64,
+    digest: u64,
+    /// For how much longer to look for a nearer one. It has no end if another was as near.
+    left_ns: Option<u64>,
 }
 
 #[derive(Clone, Copy)]
@@ -126,9 +130,16 @@ impl Goal<'_> {
             search.patch();
             let mut nearest = None;
             let mut found = search.run(patience_ns, &mut nearest, goes_on);
-            if let Some(Visit { context, .. }) = nearest.filter(|_| space.end_undo(!matches!(found, Ok(true)))) {
+            let is_wanted = |it: &Visit| space.end_undo(it.left_ns.is_some() && !matches!(found, Ok(true)));
+            if let Some(Visit { context, .. }) = nearest.filter(is_wanted) {
                 *program.thread.context.borrow_mut() = context;
                 found = Ok(true);
+                if !HAS_TAKEN_NEAREST.replace(true) {
+                    machine::notice(
+                        "it was recorded on a CPU with other vector registers, so its memory is not all as it was, \
+                         and it is preempted where that is most alike",
+                    );
+                }
             }
             if let Ok(true) = found {
                 program.stand_at(place.site.address, place.registers.flags);
@@ -192,26 +203,32 @@ impl Search<'_> {
             let (trap, rip) = ((program.run)(), program.rip());
             match trap {
                 Trap::Tick => {
-                    nearest.iter_mut().for_each(|it| it.left_ns = it.left_ns.saturating_sub(USUAL_TICK_NS));
-                    if !goes_on(Passed::Tick) || nearest.as_ref().is_some_and(|it| it.left_ns == 0) {
+                    let left_ns = nearest.as_mut().and_then(|it| it.left_ns.as_mut());
+                    left_ns.into_iter().for_each(|ns| *ns = ns.saturating_sub(USUAL_TICK_NS));
+                    if !goes_on(Passed::Tick) || nearest.as_ref().is_some_and(|it| it.left_ns == Some(0)) {
                         return Ok(false);
                     }
                 }
                 Trap::Fault(Fault { trap_number: Fault::BREAKPOINT, .. }) if rip == comparator.breakpoint() + 1 => {
                     // Models differ in the flags that an instruction leaves undefined. So those are set, and not compared.
                     if (Snapshot { flags: registers.flags, ..program.snapshot() }) == *registers {
-                        let most = patience_ns.map_or(1, |_| nearest.as_ref().map_or(usize::MAX, |it| it.differences));
+                        let least = nearest.as_ref().map_or(usize::MAX, |it| it.differences);
+                        let most = patience_ns.map_or(1, |_| least.saturating_add(1));
                         let last_suspect = suspect;
                         let mut count = || memory.differences(&pages, most, &mut suspect);
                         // The digest may cover the site, if that can be written.
-                        let differences = if views.is_empty() { count() } else { self.unpatched(count) };
+                        let (differences, digest) = if views.is_empty() { count() } else { self.unpatched(count) };
                         if differences == 0 {
                             return Ok(true);
                         }
-                        if let Some(left_ns) = patience_ns.filter(|_| differences < most) {
+                        if patience_ns.is_some() && differences < least {
                             let context = program.thread.context.borrow_mut().duplicate();
-                            *nearest = Some(Visit { context, differences, left_ns });
+                            *nearest = Some(Visit { context, differences, digest, left_ns: patience_ns });
                             space.begin_undo(usize::MAX);
+                        } else if let Some(rival) =
+                            nearest.as_mut().filter(|it| differences == least && it.digest != digest)
+                        {
+                            rival.left_ns = None;
                         }
                         if suspect == last_suspect && !goes_on(Passed::WrongVisit) {
                             return Ok(false);

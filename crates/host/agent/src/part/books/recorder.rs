@@ -269,6 +269,9 @@ impl Recorder {
     /// From this stop on, the run is a new one.
     pub fn stop_following(&mut self, world: &mut World, now_ns: u64) {
         if self.following.take().is_some() {
+            // Its later places will show this host's registers, and its earlier ones another's.
+            let others = self.members.iter_mut().filter(|own| own.register_sets != host_register_sets());
+            others.for_each(|own| own.register_sets = MemberRecording::MIXED_REGISTER_SETS);
             world.members.iter_mut().for_each(|member| member.inbox.push(now_ns, &ToGuest::MeasureAfresh));
         }
     }
