@@ -12,3 +12,7 @@
 
 **Cost.** A store that catches up from a snapshot with any batch in it counts as having taken work, so a log that turns up later needs a person.
 If another log takes the place of the one that has the removal before etcd has room, the batch is back, and whole.
+
+**Second opinion,** by a model that did not write the change: the new test was looser. The old one's store had gone on without a log that it was known to have had, and the new one brought that log back only as a copy.
+Mounted over the new log, it undid a confirmed removal with no error. So such a store refuses the removal again until it has taken work, and the test checks that, and a mount after a replay.
+An upgraded store still takes it, so the last cost above remains for a backup from before the upgrade whose log is away: nothing tells that from a first upgrade.

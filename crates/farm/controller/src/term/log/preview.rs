@@ -9,7 +9,7 @@ pub struct Preview {
     name: String,
     log: u64,
     last: u64,
-    /// The next leader will replay what is added.
+    /// The next leader will replay what is added, and no log that the store is known to have had can take its place.
     pub may_commit: bool,
 }
 
@@ -17,7 +17,10 @@ pub struct Preview {
 pub async fn preview(store: &Store, head: Option<Head>, objects: &Objects) -> Result<(Store, Preview)> {
     objects.check_mounted().await?;
     let (stored, name) = (head.and_then(|head| head.logged), store.name().to_owned());
-    let may_commit = stored.as_ref().is_some_and(|it| it.entry > 0);
+    // Each upgraded store has a gap with no numbers, and must still take a removal.
+    let may_commit = stored
+        .as_ref()
+        .is_some_and(|it| it.entry > 0 && it.gaps.iter().all(|gap| gap.has_work || gap.entries.is_none()));
     let logged = match stored {
         Some(logged) => logged,
         None => identify(store, objects).await?,

@@ -544,7 +544,7 @@ async fn a_commit_to_the_log_alone_reaches_the_next_leader_and_overtakes_no_othe
 
 #[tokio::test]
 async fn a_log_that_turns_up_undoes_no_work_that_only_the_new_log_has() {
-    for (backup, is_replayed) in itertools::iproduct!(0..2, [false, true]) {
+    for (backup, (is_replayed, is_mount)) in itertools::iproduct!(0..2, [(false, false), (true, false), (true, true)]) {
         let stores = Stores::new();
         let backups = stores.two_commits().await;
         stores.term(false, accept).await.unwrap();
@@ -552,11 +552,13 @@ async fn a_log_that_turns_up_undoes_no_work_that_only_the_new_log_has() {
         stores.rename("log", "away");
         stores.all_values().await.unwrap();
         let (preview, removal) = (stores.preview().await, vec![vec![Write::put("batch/old".to_owned(), &())]]);
-        assert!(preview.may_commit && preview.commit(&stores.objects, &removal).await.unwrap());
+        // The log that the later backup had would undo it, if it were mounted over the new one before a replay.
+        assert_eq!(preview.may_commit, backup == 0);
+        assert!(preview.commit(&stores.objects, &removal).await.unwrap());
         if is_replayed {
             stores.all_values().await.unwrap();
         }
-        stores.bring_log_back(false);
+        stores.bring_log_back(is_mount);
         assert!(stores.all_values().await.unwrap_err().message.contains("Two histories"));
     }
 }
