@@ -13,3 +13,6 @@ Only a search that frees less puts the next one off. The default sizes agree wit
 connections to block a third, which holds on Linux only until the next collection. It now fills the table with two open ones, and expects the same output.
 
 **Cost.** A search of a full table for each thirty-second of it that is replaced; not measured. Linux's stall of up to a minute does not show, as in the last release.
+
+**Second opinion,** by a model that did not write the change: the old test was wrong, since Linux's `tcp_can_early_drop` gives up closed connections. The new one is as strict about the limit.
+But the old one also showed that entries which only expire make room, and nothing did any more. `a_full_table_takes_new_connections_once_idle_ones_have_expired` now does, and passed at once.

@@ -19,3 +19,7 @@ The guess that a file beside one that a trunk had read would spoil replays was w
 The fall-back is fair: Raft promises nothing once a member has forgotten its vote, the time-out that it replaces blamed etcd and not the farm, and every rule still holds across the emptied etcd.
 It was gentler in two ways, both mended. A member that had ended *before* the fault was swept up by the new etcd, and never reported: now all three are looked at first.
 And the fall-back left no trace, so a run in which no member ever rejoined looked like any other: now it is in the record as a fault. No rule demands that some member did rejoin.
+
+**A second opinion on a795fc5's `checks/trunks.py` and 1abbfe4's `pods.py`,** by a model that wrote neither. Both are stricter than what they replaced.
+`trunks.py` differs from its form before e44287c only in leaving an unedited file's folder alone, which lets more trunks be used again, and so tests more.
+`pods.py` keeps its 10 s, and waits over a refusal, the deleted pod's node or an empty answer, where it waited over any. It passes only on the right node's name, as before.

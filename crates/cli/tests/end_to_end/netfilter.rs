@@ -108,6 +108,17 @@ fn a_full_table_takes_new_connections_only_when_old_ones_are_over() {
     assert_eq!(scratch.stdout("episode", "guest"), "guest\nguest\n28\nguest\n");
 }
 
+#[test]
+fn a_full_table_takes_new_connections_once_idle_ones_have_expired() {
+    let script = "iptables -A OUTPUT -m conntrack --ctstate INVALID -j DROP; busybox httpd -h /etc
+        cd /proc/sys/net/netfilter; echo 2 > nf_conntrack_max; echo 10 > nf_conntrack_tcp_timeout_established
+        for held in 1 2; do sleep 40 | busybox nc 127.0.0.1 80 & done
+        for pause in 1 10; do sleep $pause; curl -s -m 2 127.0.0.1/hostname || echo $?; done";
+    let scratch = Scratch::new();
+    scratch.run(&verdict_member("guest", &["sh", "-ec", script]), &[]).exits(0);
+    assert_eq!(scratch.stdout("episode", "guest"), "28\nguest\n");
+}
+
 /// Three members run this, after `ME` and helpers for the moving address `V`.
 fn failover(script: &str, faults: &str) -> Scratch {
     let script = format!(
