@@ -8,5 +8,5 @@
   link that breaks is logged.
 - **Test:** `farm_sizes::a_host_joins_again_with_ended_records_that_no_message_could_hold_together`, end to end.
 - **Cost:** The link's protocol changes. Large endings are stored one or a few at a time. An agent still holds several copies of each large record,
-  which placement does not count.
+  of which placement [counts one](placement-ignores-the-agents-own-memory.md).
 - **Tried, and left:** A higher limit, or fragments on the link, would have held up everybody's calls and bounded no memory.

@@ -95,6 +95,23 @@ fn a_fork_counts_what_the_agent_itself_keeps_for_each_copy() {
     nodes.lockstep(&["fork", &id, "--count", "2", "--paused"]).ok();
 }
 
+/// The cap on kept trunks goes by the figure that placement and shedding do.
+#[test]
+fn a_cluster_is_as_large_as_its_guests_and_what_the_agent_keeps_for_it() {
+    let nodes = Nodes::new(1);
+    let _controller = nodes.controller(0, &["--data", "data"]);
+    let _agent = spawn(nodes.command(&["agent", "--name", "h", "--data", "h", "--trunk-memory", "50MiB"]));
+    let is_kept = |variables: u32| {
+        let env: String = (0..variables).map(|nth| format!("V{nth} = 'x'\n")).collect();
+        let late = member("late", &["true"]) + "count = 12\nstart = '1m'\n[member.env]\n" + &env;
+        let early = verdict_member("m", &["sleep", "2"]);
+        let episode = format!("fork_at = '1s'\nseed = {variables}\n{early}{late}[[branch]]\nname = 'b'\n");
+        (0..2).for_each(|_| _ = nodes.run(&episode, &[]).exits(0));
+        nodes.report("episode.b")["shared_seconds"].as_f64() > Some(0.0)
+    };
+    assert_eq!([1, 20_000].map(is_kept), [true, false]);
+}
+
 #[test]
 fn a_cluster_that_outgrows_one_host_gets_two() {
     let nodes = Nodes::new(1);

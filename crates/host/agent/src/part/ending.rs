@@ -48,11 +48,13 @@ impl PartRunner {
 
         let peering = Some(self.into_peering()).filter(|_| ending.outcome != Outcome::ClusterFailed);
         endpoint.mailbox.gauges.memory_bytes.store(0, Ordering::Relaxed);
-        endpoint.state.send_replace(State::Ended(record.clone()));
+        endpoint.state.send_replace(State::Ended(record));
         peering.into_iter().for_each(Peering::close);
         while !endpoint.mailbox.removed.load(Ordering::Relaxed) {
             for request in endpoint.requests.try_iter() {
-                if let Request::Command(Command::Record, answer) = request {
+                if let Request::Command(Command::Record, answer) = request
+                    && let State::Ended(record) = &*endpoint.state.borrow()
+                {
                     let _ = answer.send(Ok(Answer::Record(record.clone())));
                 }
             }

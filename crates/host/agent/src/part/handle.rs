@@ -79,6 +79,7 @@ pub struct Gauges {
     pub clock_ns: AtomicU64,
     pub warps: AtomicU64,
     pub skipped_ns: AtomicU64,
+    /// Its guests', and what the agent itself keeps for it.
     pub memory_bytes: AtomicU64,
     pub processes: AtomicU64,
     /// How long the thread has slept in all, and since when if it is asleep now.

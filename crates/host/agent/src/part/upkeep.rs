@@ -70,7 +70,9 @@ impl Upkeep {
         gauges.clock_ns.store(position.now_ns, Ordering::Relaxed);
         gauges.warps.store(position.seq, Ordering::Relaxed);
         gauges.skipped_ns.store(position.offset_ns, Ordering::Relaxed);
-        gauges.memory_bytes.store(turns.slots.iter().map(|slot| slot.memory.bytes).sum(), Ordering::Relaxed);
+        let guests_bytes: u64 = turns.slots.iter().map(|slot| slot.memory.bytes).sum();
+        let books_bytes = books.world.held_bytes() + books.recorder.held_bytes();
+        gauges.memory_bytes.store(guests_bytes + books_bytes as u64, Ordering::Relaxed);
         gauges.processes.store(turns.slots.iter().map(|slot| slot.guest.process_count()).sum(), Ordering::Relaxed);
     }
 

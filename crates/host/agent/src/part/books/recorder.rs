@@ -5,7 +5,10 @@ use crate::{
     Host,
     part::{
         Flow,
-        world::{Ending, World},
+        world::{
+            Ending, World,
+            footprint::{members_bytes, share_of},
+        },
     },
     replay::{Replay, TRAPS_CPUID, VERSION, host_register_sets, seconds},
     stand_ins,
@@ -35,6 +38,7 @@ pub struct Recorder {
     members: Vec<MemberRecording>,
     /// The episode's members before their files were fetched and their images laid in.
     pub submitted: Arc<[Member]>,
+    submitted_bytes: usize,
     files: HostFiles,
     kept_bytes: usize,
     barred: Option<Barred>,
@@ -61,6 +65,7 @@ impl Recorder {
         let mut new = Self {
             host: host.clone(),
             members: world.members.iter().map(|it| member(it.record.index)).collect(),
+            submitted_bytes: members_bytes(&submitted),
             submitted: submitted.into(),
             files: HostFiles::new(host.0.digests.view()?),
             kept_bytes: 0,
@@ -72,8 +77,20 @@ impl Recorder {
         Ok(new)
     }
 
+    /// What each copy of it takes of the agent's memory.
     pub fn kept_bytes(&self) -> usize {
-        self.kept_bytes
+        self.kept_bytes.min(MAX_KEPT_BYTES)
+    }
+
+    /// The same, with its part of what a fork's copies share.
+    pub fn held_bytes(&self) -> usize {
+        let followed = |replay: &Arc<Replay>| {
+            let members = (0..replay.recording.member_count() as u16).map(|index| replay.recording.member(index));
+            share_of(replay, members.map(|member| member.measured.len()).sum())
+        };
+        self.kept_bytes()
+            + share_of(&self.submitted, self.submitted_bytes)
+            + self.following.as_ref().map_or(0, followed)
     }
 
     /// Whether all that it has recorded is how a replay's recording begins.
@@ -94,7 +111,7 @@ impl Recorder {
 
     /// Goes on as the run of an episode with these members.
     pub fn begin_sequel(&mut self, submitted: &[Member]) {
-        self.submitted = submitted.into();
+        (self.submitted, self.submitted_bytes) = (submitted.into(), members_bytes(submitted));
         self.files.begin_sequel();
     }
 
@@ -318,11 +335,13 @@ impl Recorder {
 
     /// Writes the recording so far to the part's folder. The cluster must be at a stop.
     pub fn save(&mut self, world: &World, folder: &Path, clock_ns: u64, verdict: Option<Verdict>) -> io::Result<()> {
-        let (plan, members) = (&world.plan, self.members.clone());
+        let (plan, members) = (&world.plan, std::mem::take(&mut self.members));
         let mut piece = Piece { parts: plan.hosts.len().max(1) as u16, clock_ns, verdict, members, ..Piece::default() };
         self.add_bar(self.files.fill_in(&mut piece));
         piece.barred = self.barred.clone();
-        piece.write(&folder.join(recording::FOLDER), plan.part, &VERSION)?;
+        let written = piece.write(&folder.join(recording::FOLDER), plan.part, &VERSION);
+        self.members = piece.members;
+        written?;
         if plan.part == 0 {
             let episode = serde_json::to_vec_pretty(&world.as_it_ran(&self.submitted))?;
             fs::write(folder.join(recording::EPISODE_FILE), episode)?;

@@ -7,6 +7,7 @@
 mod assertions;
 mod control;
 mod faults;
+pub mod footprint;
 mod history;
 mod lineage;
 mod lines;
@@ -36,8 +37,6 @@ use switch::Switch;
 use verdict::Findings;
 
 const MAX_EVENTS: usize = 30_000;
-/// What the allocator may add to each block.
-const ALLOCATION_BYTES: usize = 24;
 
 #[derive(Clone)]
 pub struct World {
@@ -97,21 +96,6 @@ impl World {
             copy.faults.make_contiguous().sort_by_key(|fault| fault.at_ns);
         }
         copy
-    }
-
-    /// About how much of the agent's memory a copy of it takes, by all that guests and episodes can make large.
-    pub fn heap_bytes(&self) -> usize {
-        let text = |text: &String| text.len() + ALLOCATION_BYTES;
-        let assertion = |it: &Assertion| size_of_val(it) + text(&it.message) + it.location.as_ref().map_or(0, text);
-        let member = |it: &Member| {
-            let notices: usize = it.record.notices.iter().map(|notice| size_of_val(notice) + text(&notice.text)).sum();
-            size_of_val(it) + notices + it.inbox.bytes() + it.assertion_lines.unfinished_bytes()
-        };
-        self.assertions.iter().map(assertion).sum::<usize>()
-            + self.events.iter().map(|event| size_of_val(event) + text(&event.text)).sum::<usize>()
-            + self.members.iter().map(member).sum::<usize>()
-            + self.plan.episode.faults.len() * (size_of::<Fault>() + ALLOCATION_BYTES)
-            + self.switch.heap_bytes()
     }
 
     pub fn slot_of(&self, member: u16) -> Option<usize> {

@@ -1,5 +1,6 @@
 //! What a part was asked to run, and where.
 
+use super::footprint;
 use crate::PeerHost;
 use lockstep_device::Cpu;
 use lockstep_episode::Episode;
@@ -8,6 +9,8 @@ use lockstep_episode::Episode;
 #[derive(Clone)]
 pub struct Plan {
     pub episode: Episode,
+    /// What that takes of the agent's memory.
+    pub episode_bytes: usize,
     pub names: Vec<String>,
     pub hosts: Vec<PeerHost>,
     pub part: u16,
@@ -36,7 +39,8 @@ impl Plan {
         };
         let homes = placement.iter().enumerate().map(home).collect();
         let cpus = vec![Cpu::of_this_host(); placement.len()];
-        Self { names: episode.member_names(), episode, hosts, part, homes, epoch_ns, steered, own_seed: None, cpus }
+        let (names, episode_bytes) = (episode.member_names(), footprint::episode_bytes(&episode));
+        Self { names, episode, episode_bytes, hosts, part, homes, epoch_ns, steered, own_seed: None, cpus }
     }
 
     pub fn is_spread(&self) -> bool {

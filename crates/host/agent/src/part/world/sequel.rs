@@ -45,7 +45,8 @@ impl World {
         }
         copy.lineage.go_on_as(&episode);
         copy.faults = episode.faults.iter().filter(|fault| fault.at_ns > now_ns).cloned().collect();
-        copy.plan = Arc::new(Plan { episode, own_seed, ..Plan::clone(&self.plan) });
+        let episode_bytes = super::footprint::episode_bytes(&episode);
+        copy.plan = Arc::new(Plan { episode, episode_bytes, own_seed, ..Plan::clone(&self.plan) });
         copy
     }
 }
