@@ -79,3 +79,33 @@ fn an_edit_while_a_trunk_is_kept_is_no_change_to_the_run_that_first_reads_the_fi
     assert!(nodes.report("episode.b")["shared_seconds"].as_f64() > Some(0.0));
     nodes.lockstep(&["replay", "out/episode.b", "--out", "again"]).exits(0);
 }
+
+/// The writer maps the file once, so its later stores find their page dirty.
+fn store_through_a_mapping_under_a_kept_trunk(nodes: &Nodes) {
+    let writer = "import mmap, subprocess, sys
+file = open('src/file', 'r+b'); pages = mmap.mmap(file.fileno(), 0); pages[:3] = b'one'
+def run(out): subprocess.run([sys.argv[1], 'run', 'e.toml', '--out', out], check=True)
+run('first'); run('same'); pages[:3] = b'two'; run('changed')";
+    let episode = "fork_at = '1s'\n[[member]]\nname = 'm'\nverdict = true\n\
+                   command = ['sh', '-c', 'read word < /usr/src/file; sleep 2; echo $word']\n[[branch]]\nname = 'b'\n";
+    nodes.write("src/file", "old\n").write("e.toml", episode).write("writer.py", writer);
+    let _farm = farm_with_own_host_files(nodes);
+    assert!(nodes.other_command("python3", &["writer.py", BINARY]).status().unwrap().success());
+    let seen = ["first", "same", "changed"].map(|out| {
+        let report: serde_json::Value = serde_json::from_str(&nodes.read(&format!("{out}/e.b/report.json"))).unwrap();
+        (nodes.read(&format!("{out}/e.b/m.stdout")), report["shared_seconds"].as_f64() > Some(0.0))
+    });
+    assert_eq!(seen, [("one\n".into(), false), ("one\n".into(), true), ("two\n".into(), false)]);
+}
+
+#[test]
+fn a_store_through_a_mapping_drops_a_trunk_that_read_the_file() {
+    store_through_a_mapping_under_a_kept_trunk(&Nodes::new(1));
+}
+
+#[test]
+fn a_store_through_a_mapping_drops_a_trunk_that_read_the_file_on_tmpfs() {
+    let (nodes, in_memory) = (Nodes::new(1), tempfile::tempdir_in("/dev/shm").unwrap());
+    std::os::unix::fs::symlink(in_memory.path(), nodes.path("src")).unwrap();
+    store_through_a_mapping_under_a_kept_trunk(&nodes);
+}

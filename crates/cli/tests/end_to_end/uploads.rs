@@ -97,17 +97,23 @@ fn agents_get_a_file_from_each_other_and_a_stalled_one_costs_only_time() {
     run_on("c");
 }
 
+/// From a user namespace of its own, the command cannot see the writer's mappings.
 #[test]
 fn a_file_that_is_changed_through_a_mapping_is_read_again() {
     let writer = "import mmap, subprocess, sys, time
-file = open('data', 'r+b'); pages = mmap.mmap(file.fileno(), 0); pages[0] = 0
+def mapped(name):
+    with open(name, 'r+b') as file: return mmap.mmap(file.fileno(), 0)
+held = mapped('held'); held[0] = 0
 time.sleep(2.1)  # Until then, a file is read every time.
-for word in 'one', 'two':
-    pages[:3] = word.encode()
-    subprocess.run([sys.argv[1], 'run', 'e.toml', '--out', word], check=True)";
-    let scratch = Scratch::new();
-    let episode = verdict_member("m", &["head", "-c3", "/data"]) + "files = { '/data' = 'data' }";
-    scratch.write("e.toml", episode).write("data", large("old")).write("writer.py", writer);
+for word in b'one', b'two':
+    held[:3] = word
+    with mapped('in-memory') as pages: pages[:3] = pages[:3] and word
+    subprocess.run(['unshare', '--map-user=1000', '--map-group=1000', sys.argv[1], 'run', 'e.toml', '--out', word], check=True)";
+    let (scratch, in_memory) = (Scratch::new(), tempfile::NamedTempFile::new_in("/dev/shm").unwrap());
+    std::os::unix::fs::symlink(in_memory.path(), scratch.path("in-memory")).unwrap();
+    let episode = verdict_member("m", &["head", "-qc3", "/a", "/b"]) + "files = { '/a' = 'held', '/b' = 'in-memory' }";
+    scratch.write("e.toml", episode).write("writer.py", writer);
+    scratch.write("held", large("old")).write("in-memory", large("old"));
     scratch.shell(&format!("env -u LOCKSTEP_SERVER XDG_CACHE_HOME=$PWD/.cache python3 writer.py {BINARY:?}"));
-    assert_eq!(["one", "two"].map(|out| scratch.read(&format!("{out}/e/m.stdout"))), ["one", "two"]);
+    assert_eq!(["one", "two"].map(|out| scratch.read(&format!("{out}/e/m.stdout"))), ["oneone", "twotwo"]);
 }

@@ -45,13 +45,25 @@ pub struct Found {
     /// When it was last touched in a way that a change in its count of links does not explain.
     disturbed_at: SystemTime,
     links: u64,
+    /// Its times will show any change. Otherwise it is read at each look.
+    is_stamped: bool,
+}
+
+/// What one reading of a path gave.
+struct Contents {
+    digest: Digest,
+    carried: Option<Carried>,
+    is_stamped: bool,
 }
 
 /// What a path, device and inode held when they were last read.
 type Cached = Arc<Mutex<Option<Found>>>;
 
 #[derive(Default)]
-struct Cache(Mutex<HashMap<(PathBuf, u64, u64), Cached>>);
+struct Cache {
+    entries: Mutex<HashMap<(PathBuf, u64, u64), Cached>>,
+    cleared_at: Mutex<Option<SystemTime>>,
+}
 
 /// The digests of this host's files, for all its runs.
 pub struct Digests {
@@ -103,7 +115,7 @@ impl BaseView {
         let _ = self.wanted.send((self.tree.clone(), path.to_owned()));
     }
 
-    /// It reads a file only if its inode has changed since the last time.
+    /// It reads a file only if its inode has changed since the last time, or would not show that.
     pub fn find(&self, path: &Path) -> io::Result<Option<Found>> {
         self.cache.find(&self.tree, path)
     }
@@ -118,15 +130,19 @@ impl BaseView {
     }
 
     /// Whether a guest might see anything else at a path than it did at some time since `since`.
-    pub fn has_changed(&self, path: &Path, since: SystemTime) -> bool {
+    pub fn has_changed(&self, path: &Path, was_read: bool, since: SystemTime) -> bool {
         // A name that is missing came or went with the nearest folder that is there.
         let nearest = path.ancestors().find_map(|path| Some((path, self.tree.status(path).transpose()?)));
         let Some((path, Ok(metadata))) = nearest else { return true };
         // A file may only have gained a link. Otherwise the same contents show nothing: there may have been others
         // meanwhile, and a folder may hold other things under the same names.
         let is_unwritten = metadata.is_file() && metadata.modified().is_ok_and(|at| at < since);
-        let is_same = || is_unwritten && matches!(self.find(path), Ok(Some(found)) if found.disturbed_at < since);
-        touched_at(&metadata) >= since && !is_same()
+        let is_same = || matches!(self.find(path), Ok(Some(found)) if found.disturbed_at < since);
+        if touched_at(&metadata) >= since {
+            return !(is_unwritten && is_same());
+        }
+        // A store through a mapping may have left no stamp.
+        was_read && metadata.is_file() && !is_same()
     }
 }
 
@@ -135,23 +151,26 @@ impl Cache {
         tree.status(path)?.map(|metadata| self.look(path, &metadata, || tree.read(path, &metadata))).transpose()
     }
 
-    fn look(
-        &self,
-        path: &Path,
-        metadata: &Metadata,
-        read: impl FnOnce() -> io::Result<(Digest, Option<Carried>)>,
-    ) -> io::Result<Found> {
-        let (touched_at, inode, mut entries) = (touched_at(metadata), metadata.ino(), self.0.lock());
+    fn look(&self, path: &Path, metadata: &Metadata, read: impl FnOnce() -> io::Result<Contents>) -> io::Result<Found> {
+        let (touched_at, inode, mut entries) = (touched_at(metadata), metadata.ino(), self.entries.lock());
         if entries.len() >= MAX_CACHED {
             entries.clear();
+            *self.cleared_at.lock() = Some(SystemTime::now());
         }
         let entry = entries.entry((path.to_owned(), metadata.dev(), inode)).or_default().clone();
         drop(entries);
         let mut known = entry.lock();
-        if let Some(found) = known.as_ref().filter(|found| found.touched_at == touched_at) {
+        if let Some(found) = known.as_mut().filter(|found| found.touched_at == touched_at) {
+            if !found.is_stamped {
+                let Contents { digest, carried, .. } = read()?;
+                if digest != found.digest {
+                    (found.digest, found.carried) = (digest, carried.map(Arc::new));
+                    [found.changed_at, found.disturbed_at] = [SystemTime::now(); 2];
+                }
+            }
             return Ok(found.clone());
         }
-        let (digest, carried) = read()?;
+        let Contents { digest, carried, is_stamped } = read()?;
         let same = known.as_ref().filter(|before| before.digest == digest);
         let changed_at = match same {
             Some(before) => before.changed_at,
@@ -161,7 +180,11 @@ impl Cache {
         };
         let (is_folder, links, carried) = (metadata.is_dir(), metadata.nlink(), carried.map(Arc::new));
         let disturbed_at = same.filter(|before| before.links != links).map_or(touched_at, |before| before.disturbed_at);
-        let found = Found { digest, carried, is_folder, inode, changed_at, touched_at, disturbed_at, links };
+        // Of a file with no stamps, only a digest that was forgotten could have shown a change.
+        let forgotten_at = self.cleared_at.lock().filter(|_| !is_stamped && known.is_none());
+        let disturbed_at = forgotten_at.map_or(disturbed_at, |at| at.max(disturbed_at));
+        let found =
+            Found { digest, carried, is_folder, inode, changed_at, touched_at, disturbed_at, links, is_stamped };
         Ok(known.insert(found).clone())
     }
 }
@@ -229,19 +252,21 @@ impl Tree {
     }
 
     /// That guests cannot read a file is all that they see of it, so no digest gives its contents away.
-    fn read(&self, path: &Path, metadata: &Metadata) -> io::Result<(Digest, Option<Carried>)> {
+    fn read(&self, path: &Path, metadata: &Metadata) -> io::Result<Contents> {
         match self.read_as_guest(path, metadata) {
-            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok((UNREADABLE, None)),
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+                Ok(Contents { digest: UNREADABLE, carried: None, is_stamped: true })
+            }
             read => read,
         }
     }
 
-    fn read_as_guest(&self, path: &Path, metadata: &Metadata) -> io::Result<(Digest, Option<Carried>)> {
+    fn read_as_guest(&self, path: &Path, metadata: &Metadata) -> io::Result<Contents> {
         // The guests of an agent that is root run as nobody.
         if rustix::process::geteuid().is_root() && metadata.mode() & Mode::ROTH.bits() == 0 {
             return Err(io::ErrorKind::PermissionDenied.into());
         }
-        let (mut hasher, mut carried) = (blake3::Hasher::new(), None);
+        let (mut hasher, mut carried, mut is_stamped) = (blake3::Hasher::new(), None, true);
         hasher.update(&metadata.mode().to_le_bytes());
         if metadata.is_symlink() {
             hasher.update(readlinkat(self.open(path, OFlags::PATH)?, c"", Vec::new())?.as_bytes());
@@ -253,10 +278,13 @@ impl Tree {
             if keeps_its_time(path.as_os_str().as_bytes()) {
                 hasher.update(&metadata.mtime().to_le_bytes());
             }
-            hasher.update_reader(self.open(path, OFlags::RDONLY | OFlags::NONBLOCK)?)?;
+            let file = self.open(path, OFlags::RDONLY | OFlags::NONBLOCK)?;
+            is_stamped = lockstep_stamps::arm(&file);
+            hasher.update_reader(file)?;
             carried = self.read_carried(path)?.and_then(|contents| carry(path, &contents));
         }
-        Ok((*hasher.finalize().as_bytes().first_chunk().expect("a hash has 32 bytes"), carried))
+        let digest = *hasher.finalize().as_bytes().first_chunk().expect("a hash has 32 bytes");
+        Ok(Contents { digest, carried, is_stamped })
     }
 }
 
@@ -269,7 +297,7 @@ mod tests {
     fn a_file_has_changed_only_if_its_contents_have() {
         let folder = tempfile::tempdir().unwrap();
         let [path, link] = ["file", "link"].map(|name| folder.path().join(name));
-        let read = || Ok((fs::read(&path)?.try_into().unwrap(), None));
+        let read = || Ok(Contents { digest: fs::read(&path)?.try_into().unwrap(), carried: None, is_stamped: true });
         let changed_at = |cache: &Cache| cache.look(&path, &path.metadata().unwrap(), read).unwrap().changed_at;
         // Files' times move in ticks of up to 10 ms.
         let tick = || std::thread::sleep(Duration::from_millis(20));
@@ -309,8 +337,8 @@ mod tests {
         let tree = Tree(Arc::new(File::open(folder.path()).unwrap().into()));
         let view = BaseView { tree, cache: Arc::default(), wanted: mpsc::channel().0 };
         let (later, missing) = (SystemTime::now() + Duration::from_secs(60), Path::new("/missing"));
-        assert!(!view.has_changed(missing, later) && matches!(view.look(missing), Ok(None)));
+        assert!(!view.has_changed(missing, true, later) && matches!(view.look(missing), Ok(None)));
         let refused = Path::new("/../elsewhere");
-        assert!(view.has_changed(refused, later) && view.look(refused).is_err() && view.find(refused).is_err());
+        assert!(view.has_changed(refused, true, later) && view.look(refused).is_err() && view.find(refused).is_err());
     }
 }

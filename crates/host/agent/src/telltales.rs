@@ -32,16 +32,21 @@ type Known = Mutex<VecDeque<(FileId, Vec<Telltale>)>>;
 
 pub struct Telltales {
     known: Arc<Known>,
-    /// A tree's root, and a path in it.
-    wanted: mpsc::SyncSender<(Arc<OwnedFd>, PathBuf)>,
+    wanted: mpsc::SyncSender<Wanted>,
+}
+
+struct Wanted {
+    root: Arc<OwnedFd>,
+    path: PathBuf,
+    /// It is one of the host's own files, which others may store to.
+    is_borrowed: bool,
 }
 
 impl Telltales {
     pub fn new() -> io::Result<Self> {
-        let (known, (wanted, files)) =
-            (Arc::<Known>::default(), mpsc::sync_channel::<(Arc<OwnedFd>, PathBuf)>(MOST_WAITING));
+        let (known, (wanted, files)) = (Arc::<Known>::default(), mpsc::sync_channel::<Wanted>(MOST_WAITING));
         let filled = known.clone();
-        let fill = move || files.iter().for_each(|(root, path)| _ = search(&filled, &root, &path));
+        let fill = move || files.iter().for_each(|file| _ = search(&filled, &file));
         std::thread::Builder::new().name("telltales".to_owned()).spawn(fill)?;
         Ok(Self { known, wanted })
     }
@@ -60,7 +65,8 @@ impl Host {
             Some(image) => open(files::local(image)?)?,
             None => Arc::new(self.0.sandbox.host_base()?),
         };
-        self.0.telltales.wanted.try_send((root, as_path(path).into())).map_err(io::Error::other)
+        let wanted = Wanted { root, path: as_path(path).into(), is_borrowed: is_in_base && member.image.is_none() };
+        self.0.telltales.wanted.try_send(wanted).map_err(io::Error::other)
     }
 }
 
@@ -69,10 +75,11 @@ fn identity(file: &File) -> Option<FileId> {
     Some([found.dev(), found.ino(), found.ctime() as u64, found.ctime_nsec() as u64])
 }
 
-fn search(known: &Known, root: &OwnedFd, path: &Path) -> Option<()> {
+fn search(known: &Known, Wanted { root, path, is_borrowed }: &Wanted) -> Option<()> {
     let id = identity(&open_beneath(root, path, OFlags::PATH).ok()?)?;
     known.lock().iter().all(|(other, _)| *other != id).then_some(())?;
     let file = open_beneath(root, path, OFlags::RDONLY | OFlags::NONBLOCK).ok()?;
+    (!is_borrowed || lockstep_stamps::arm(&file)).then_some(())?;
     let failed = std::cell::Cell::new(false);
     let found = telltale::find(|offset, len| {
         let mut bytes = vec![0; len];

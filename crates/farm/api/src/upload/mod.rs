@@ -1,6 +1,5 @@
 //! The form in which files, folders and images travel: a tar archive with one top entry, named by its BLAKE3 digest.
 
-mod mapped;
 mod pieces;
 mod shelf;
 
@@ -20,8 +19,9 @@ use tokio_util::io::{ReaderStream, StreamReader, SyncIoBridge};
 
 /// The top entry's name. A later form of the archive would use another.
 const ROOT: &str = "v1";
-/// A part of every fingerprint. Change it with what [`write_tree`] writes, or the shelf goes on giving the earlier archives.
-const PACKING: &str = "lockstep packing 2";
+/// A part of every fingerprint. Change it with what [`write_tree`] writes or a fingerprint vouches for, or the shelf goes
+/// on giving the earlier archives.
+const PACKING: &str = "lockstep packing 3";
 const BUFFER_BYTES: usize = 256 << 10;
 
 /// Whether this could be a digest, and so is safe as a file name.

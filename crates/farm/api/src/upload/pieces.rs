@@ -1,10 +1,6 @@
 //! Cutting a large folder into several uploads, so that an edit changes only a small one.
 
-use super::{
-    PACKING, ROOT, cannot_pack,
-    mapped::{FileId, MappedFiles},
-    pack_into,
-};
+use super::{PACKING, ROOT, cannot_pack, pack_into};
 use crate::Result;
 use std::{
     collections::{HashMap, HashSet},
@@ -15,7 +11,6 @@ use std::{
         fs::{FileTypeExt, MetadataExt},
     },
     path::{Path, PathBuf},
-    sync::{Arc, OnceLock},
     time::{Duration, SystemTime},
 };
 
@@ -37,12 +32,10 @@ pub struct Piece {
     /// Its sockets and devices, which no archive carries, by their places in the whole.
     pub dropped: Vec<PathBuf>,
     pub(super) weight_bytes: u64,
-    /// A digest of its inodes, which changes whenever its contents may have, unless it [is mapped](Self::is_mapped).
+    /// A digest of its inodes, which changes whenever its contents may have, once its stamps [are armed](Self::arm_stamps).
     /// One that has just changed has none.
     pub(super) fingerprint: Option<String>,
-    files: HashSet<FileId>,
-    /// One list does for all the pieces, since the first store to a later mapping changes the file's times.
-    mapped: Arc<OnceLock<MappedFiles>>,
+    files: Vec<PathBuf>,
 }
 
 struct Listed {
@@ -83,9 +76,9 @@ impl Piece {
         cut().map_err(cannot_pack(source))
     }
 
-    /// Whether a process could store to one of its files with no trace. Ask before it is packed.
-    pub(super) fn is_mapped(&self) -> bool {
-        self.mapped.get_or_init(MappedFiles::list).has_any_of(&self.files)
+    /// Says whether each later store to one of its files will change its fingerprint. Call it before it is packed.
+    pub(super) fn arm_stamps(&self) -> bool {
+        self.files.iter().all(|path| File::open(path).is_ok_and(|file| lockstep_stamps::arm(&file)))
     }
 
     /// Writes its archive, and gives the digest.
@@ -127,7 +120,6 @@ fn tops(listed: &[Listed], least_bytes: u64, may_cut: impl Fn(&Listed) -> bool) 
 
 fn gather(root: &Path, listed: &[Listed], tops: &[usize], settled: SystemTime) -> Vec<Piece> {
     let mut pieces: Vec<(Piece, Option<blake3::Hasher>)> = Vec::new();
-    let mapped = Arc::new(OnceLock::new());
     // The pieces that enclose the entry, by the index of each and of its top.
     let mut open: Vec<(usize, usize)> = Vec::new();
     for (index, entry) in listed.iter().enumerate() {
@@ -139,8 +131,8 @@ fn gather(root: &Path, listed: &[Listed], tops: &[usize], settled: SystemTime) -
             }
             let (below, path) = (entry.below.to_string_lossy().into_owned(), root.join(&entry.below).iter().collect());
             open.push((pieces.len(), index));
-            let (left_out, dropped, files, mapped) = (Vec::new(), Vec::new(), HashSet::new(), mapped.clone());
-            let piece = Piece { below, path, left_out, dropped, weight_bytes: 0, fingerprint: None, files, mapped };
+            let (left_out, dropped, files) = Default::default();
+            let piece = Piece { below, path, left_out, dropped, weight_bytes: 0, fingerprint: None, files };
             pieces.push((piece, Some(blake3::Hasher::new_derive_key(PACKING))));
         }
         let (own, top) = *open.last().expect("the first entry begins a piece");
@@ -149,7 +141,7 @@ fn gather(root: &Path, listed: &[Listed], tops: &[usize], settled: SystemTime) -
         if !(it.is_file() || it.is_dir() || it.is_symlink() || it.file_type().is_fifo()) {
             piece.dropped.push(entry.below.clone());
         }
-        piece.files.extend(it.is_file().then(|| (it.dev(), it.ino())));
+        piece.files.extend(it.is_file().then(|| root.join(&entry.below).iter().collect()));
         // Nobody can set the time of change.
         let changed_at = SystemTime::UNIX_EPOCH + Duration::new(it.ctime().max(0) as u64, it.ctime_nsec() as u32);
         hasher.take_if(|_| changed_at > settled);

@@ -94,7 +94,7 @@ impl Shelf {
         if let Some(archive) = link.as_ref().and_then(known) {
             return Ok(archive);
         }
-        let (link, draft) = (link.filter(|_| !piece.is_mapped()), self.draft()?);
+        let (link, draft) = (link.filter(|_| piece.arm_stamps()), self.draft()?);
         let digest = piece.pack_into(draft.as_file())?;
         let archive = self.keep_if(shelf.is_some(), draft, digest);
         if let Some(link) = link {

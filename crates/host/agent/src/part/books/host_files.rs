@@ -80,7 +80,8 @@ impl HostFiles {
         }
         let mut replaced = self.stand_ins.keys().chain(stand_ins.keys().filter(|path| self.has_seen(path)));
         let other = replaced.find(|path| self.stand_ins.get(*path) != stand_ins.get(*path));
-        let has_changed = |(path, seen): &(&Vec<u8>, &Seen)| self.base.has_changed(as_path(path), seen.since);
+        let has_changed =
+            |(path, seen): &(&Vec<u8>, &Seen)| self.base.has_changed(as_path(path), seen.is_used, seen.since);
         let changed = other.or_else(|| self.seen.iter().find(has_changed).map(|(path, _)| path));
         changed.map_or(Ok(()), |path| Err(format!("{} has changed on its host", as_path(path).display())))
     }
