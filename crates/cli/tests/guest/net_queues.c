@@ -80,6 +80,19 @@ static void one_stalled_receiver_holds_up_sends_to_all(void) {
     EQ(sendto(sender, "x", 1, 0, (void *)&healthy.local, healthy.len), 1);
 }
 
+static void a_full_sender_learns_nothing_of_its_receiver(void) {
+    int ends[2];
+    Address nobody = {.local = {AF_UNIX, "nobody"}, .len = sizeof nobody.local};
+    OK(socketpair(AF_UNIX, SOCK_DGRAM | SOCK_NONBLOCK, 0, ends));
+    while (write(ends[0], buffer, 50000) > 0) {}
+    OK(shutdown(ends[1], SHUT_RD));
+    FAILS(write(ends[0], "x", 1), EAGAIN);
+    FAILS(sendto(ends[0], "x", 1, 0, (void *)&nobody.local, nobody.len), EAGAIN);
+    while (read(ends[1], buffer, 1) > 0) {}
+    FAILS(write(ends[0], "x", 1), EPIPE);
+    FAILS(sendto(ends[0], "x", 1, 0, (void *)&nobody.local, nobody.len), ENOENT);
+}
+
 static void a_refused_datagram_empties_its_senders_queue(void) {
     int ends[2];
     OK(socketpair(AF_UNIX, SOCK_DGRAM | SOCK_NONBLOCK, 0, ends));
@@ -196,6 +209,7 @@ int main(void) {
     RUN(the_last_socket_that_was_bound_gets_all);
     RUN(each_sender_of_datagrams_has_its_own_buffer);
     RUN(one_stalled_receiver_holds_up_sends_to_all);
+    RUN(a_full_sender_learns_nothing_of_its_receiver);
     RUN(a_refused_datagram_empties_its_senders_queue);
     RUN(a_wait_for_all_ends_where_the_credentials_change);
     RUN(a_disconnect_gives_up_a_port_that_was_not_asked_for);

@@ -302,9 +302,12 @@ impl SocketFamily for Unix {
         if !stream && data.remaining() > buffer_bytes - 32 {
             return Err(Errno::EMSGSIZE);
         }
+        let is_full = self.sent_bytes.get() >= buffer_bytes;
         match self.kind() {
             SOCK_SEQPACKET | SOCK_DGRAM if let Some(error) = self.error.take() => return Err(error),
             SOCK_DGRAM if self.write_shut.get() => return Err(Errno::EPIPE),
+            // Linux makes the datagram before it looks at the receiver.
+            SOCK_DGRAM if is_full && (!message.to.is_empty() || self.peer().is_some()) => return Err(Errno::EAGAIN),
             _ => {}
         }
         let receiver = self.receiver(&message.to)?;
@@ -315,7 +318,7 @@ impl SocketFamily for Unix {
         if stream && data.remaining() == 0 {
             return Ok(());
         }
-        if self.sent_bytes.get() >= buffer_bytes {
+        if is_full {
             return Err(Errno::EAGAIN);
         }
         if receiver.is_crowded() {
