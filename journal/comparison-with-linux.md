@@ -197,7 +197,7 @@ Four scripts were wrong at first. Each gave the same unintended verdict on both 
 | terminal jobs |  | pass | pass |
 | redis always power | restart | pass, 2 of 2 (QEMU) | pass in 30 of 30 seeds |
 
-**One verdict differed in some seeds.** With no flush, the seed kept a whole append that was 12 s old in 5 runs of 31. The disk's model allows that, and three cuts of ext4 never did.
+**One verdict differed in some seeds.** With no flush, the seed kept a whole append that was 12 s old in 5 runs of 31. The disk's model allows that, and three cuts of ext4 never did. [Other cuts did](bugs/young-append-survives-a-power-loss.md), as when the writer had a control group of its own.
 
 Each episode kept its verdict with 4 CPUs, on two hosts and as forked branches, in 140 runs. Another 140 under drawn faults had no failed cluster. All replayed. Fifteen signals to each of seven programs
 gave the same 105 exit codes on both sides. Further probes found two bugs: forked workers stalled a member, and `psutil` raised.
