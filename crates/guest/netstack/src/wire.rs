@@ -78,7 +78,11 @@ impl<'a> IpPacket<'a> {
 
     /// The era of a TCP packet that has been parsed.
     pub fn tcp_era(&self) -> u16 {
-        TcpPacket::new_unchecked(self.payload).urgent_at()
+        if self.to.is_ipv4() {
+            Ipv4Packet::new_unchecked(self.whole).ident()
+        } else {
+            Ipv6Packet::new_unchecked(self.whole).flow_label() as u16
+        }
     }
 
     /// A UDP datagram's sender, receiver and data.
@@ -99,12 +103,17 @@ pub fn ip(from: IpAddr, to: IpAddr, protocol: IpProtocol, len: usize, fill: impl
 
 /// A TCP packet, whose data stands for segments of this size. `era` says how often its timestamp has wrapped.
 pub fn batch(from: IpAddr, to: IpAddr, segment: &TcpRepr, segment_bytes: usize, era: u16) -> Vec<u8> {
-    ip(from, to, IpProtocol::Tcp, segment.buffer_len(), |payload| {
+    let mut bytes = ip(from, to, IpProtocol::Tcp, segment.buffer_len(), |payload| {
         let mut packet = TcpPacket::new_unchecked(payload);
         segment.emit(&mut packet, &from.into(), &to.into(), &ChecksumCapabilities::ignored());
         packet.set_checksum(segment_bytes as u16);
-        packet.set_urgent_at(era);
-    })
+    });
+    if to.is_ipv4() {
+        Ipv4Packet::new_unchecked(&mut bytes).set_ident(era);
+    } else {
+        Ipv6Packet::new_unchecked(&mut bytes).set_flow_label(era.into());
+    }
+    bytes
 }
 
 /// The caller has checked that `data` fits.
@@ -117,4 +126,21 @@ pub fn udp(from: SocketAddr, to: SocketAddr, data: &[u8]) -> Vec<u8> {
         udp.set_len(len as u16);
         udp.payload_mut().copy_from_slice(data);
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_era_and_the_marks_leave_each_other_alone() {
+        let marks = Marks { hop_limit: 9, traffic_class: 0xab };
+        for address in ["127.0.0.1", "::1"].map(|text| text.parse().unwrap()) {
+            let bare = ip(address, address, IpProtocol::Tcp, 20, |tcp| (tcp[1], tcp[3], tcp[12]) = (1, 2, 5 << 4));
+            let mut bytes = batch(address, address, &IpPacket::parse(&bare).unwrap().tcp().unwrap(), 0, 0xfedc);
+            marks.apply(address, &mut bytes);
+            let packet = IpPacket::parse(&bytes).unwrap();
+            assert_eq!((packet.tcp_era(), Marks::of(&packet)), (0xfedc, marks));
+        }
+    }
 }

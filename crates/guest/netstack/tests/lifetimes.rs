@@ -3,8 +3,9 @@
 mod support;
 
 use fastrand::Rng;
-use lockstep_netstack::{Envelope, Error, IpFamily, Protocol, State};
+use lockstep_netstack::{Envelope, Error, Frames, IpFamily, Protocol, State};
 use lockstep_routing::cluster::member_v4;
+use smoltcp::wire::{Ipv4Packet, TcpPacket};
 use std::net::{IpAddr, SocketAddr};
 use support::*;
 
@@ -16,6 +17,18 @@ fn a_segment_that_is_4_gib_late_is_not_read() {
 #[test]
 fn nor_is_one_whose_timestamp_has_come_round_too() {
     read_past_a_late_segment((1000 << 32) + SECOND);
+}
+
+#[test]
+fn the_urgent_pointer_stays_zero_once_timestamps_have_come_round() {
+    let mut pair = Pair::new(1);
+    pair.run_for(1000 << 32);
+    let [client, _] = pair.connect(|_| {});
+    pair.send(CLIENT, client, &[0; 3000]);
+    let (_, batch) = pair.stacks[CLIENT].next_packet().unwrap();
+    for packet in [Frames::of(&batch).cut(1, 1).unwrap(), batch] {
+        assert_eq!(TcpPacket::new_checked(Ipv4Packet::new_checked(&packet).unwrap().payload()).unwrap().urgent_at(), 0);
+    }
 }
 
 fn read_past_a_late_segment(late_ns: u64) {

@@ -191,16 +191,14 @@ impl Connection {
         }
     }
 
-    /// Waits for a peer that takes its window back as long as it answers, and sends again as soon as it reopens.
+    /// Notes that the peer has taken its window back, and sends again as soon as it reopens.
     fn heed_refusal(&mut self, context: &mut Context, is_closed: bool) {
         let send = &mut self.send;
         // What is left of a window reads as zero also when it is less than a unit.
         let is_dropped = (send.window_end - send.unacknowledged) >> send.window_shift > 0 || self.timer.retransmits > 0;
         let is_refused = is_closed && is_dropped && send.next > send.unacknowledged;
         let was_refused = core::mem::replace(&mut send.is_refused, is_refused);
-        if is_refused && context.options.user_timeout_ns == 0 && !self.orphan {
-            self.timer.troubled_ns = None;
-        } else if was_refused && !is_closed && self.has_undelivered() {
+        if was_refused && !is_closed && self.has_undelivered() {
             self.time_out(context);
             self.timer.stop();
         }

@@ -1,7 +1,8 @@
 //! Telling a segment that is so late that its sequence numbers may have come round, which is the job of RFC 7323's PAWS.
 //!
 //! All members' timestamps are of one clock, so a segment's own says how old it is. A timestamp wraps in 71 minutes,
-//! so the urgent pointer, which is otherwise unused, holds its *era*: how often it has.
+//! so a packet also holds its *era*: how often it has. That is in IPv4's identification or IPv6's flow label, which may
+//! be anything on Linux too.
 
 use super::{connection::Connection, output::timestamp};
 use crate::wire::IpPacket;

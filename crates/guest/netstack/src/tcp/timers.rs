@@ -10,6 +10,9 @@ use super::{
 use crate::{Error, Options, SECOND, Sysctls};
 
 const MAX_TIMEOUT_NS: u64 = 120 * SECOND;
+/// How long a peer that has taken its window back may be silent. While it answers, it is waited for.
+/// Linux's long timers run about a second late, which counts against its two timeouts.
+const REFUSER_SILENCE_NS: u64 = 2 * MAX_TIMEOUT_NS - SECOND;
 /// `tcp_syn_linear_timeouts`: this many SYNs are repeated before backing off.
 const LINEAR_SYN_RETRIES: u32 = 4;
 /// What a `tcp_orphan_retries` of zero stands for.
@@ -220,7 +223,7 @@ impl Connection {
     }
 
     fn gives_up(&self, context: &Context, action: Action, elapsed_ns: u64) -> bool {
-        let Timer { retransmits, probes, .. } = self.timer;
+        let Timer { armed, retransmits, probes, heard_ns, .. } = self.timer;
         let (options, sysctls) = (context.sysctls.complete(context.options), context.sysctls);
         let retries = match sysctls.tcp_orphan_retries {
             _ if !self.orphan => sysctls.tcp_retries2,
@@ -239,6 +242,11 @@ impl Connection {
             }
             _ if self.orphan && self.timeout_ns() == MAX_TIMEOUT_NS => true,
             _ if action == Action::ProbeWindow => probes >= retries || elapsed_ns >= limit_ns(u64::MAX),
+            _ if self.send.is_refused && !self.orphan => {
+                // A timer that runs late, as after a freeze, has not given the peer more chances.
+                armed.is_some_and(|(_, due_ns)| due_ns > heard_ns + REFUSER_SILENCE_NS)
+                    || elapsed_ns >= limit_ns(u64::MAX)
+            }
             _ => retransmits > 0 && elapsed_ns >= limit_ns(patience_ns(retries, MIN_TIMEOUT_NS)),
         }
     }
