@@ -29,6 +29,17 @@ pub type Changes = Vec<Vec<Write>>;
 struct Stored<T> {
     version: u32,
     changes: T,
+    #[serde(default)]
+    lineage: Lineage,
+}
+
+/// What tells a commit from one of another history that has its number.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Lineage {
+    /// Random for each term.
+    pub author: Option<u64>,
+    /// That of the commit before, if it is known.
+    pub after: Option<u64>,
 }
 
 #[derive(Default)]
@@ -174,34 +185,33 @@ impl LogObjects<'_> {
     }
 
     /// Makes an entry, unless the number is taken.
-    pub async fn append(&self, number: u64, changes: &Changes) -> Result<bool> {
-        let path = self.path(ENTRY, number);
-        self.objects
-            .create(&path, seal::sealed(&path, serde_json::to_vec(&Stored { version: VERSION, changes })?))
-            .await
+    pub async fn append(&self, number: u64, changes: &Changes, lineage: Lineage) -> Result<bool> {
+        let (path, stored) = (self.path(ENTRY, number), Stored { version: VERSION, changes, lineage });
+        self.objects.create(&path, seal::sealed(&path, serde_json::to_vec(&stored)?)).await
     }
 
     pub async fn put_snapshot(&self, number: u64, changes: &Changes) -> Result<()> {
         let path = self.path(SNAPSHOT, number);
-        let bytes = seal::sealed(&path, serde_json::to_vec(&Stored { version: VERSION, changes })?);
+        let stored = Stored { version: VERSION, changes, lineage: Lineage::default() };
+        let bytes = seal::sealed(&path, serde_json::to_vec(&stored)?);
         self.objects.folder.iter().for_each(|folder| folder.size_reserve(bytes.len()));
         self.objects.put_in_log(&path, bytes, PutMode::Overwrite).await.map(drop)
     }
 
-    async fn read(&self, path: Path) -> Result<Changes> {
+    async fn read(&self, path: Path) -> Result<(Changes, Lineage)> {
         let bytes: Vec<u8> = self.objects.read_checked(path.clone()).await?.map_ok(Vec::from).try_concat().await?;
         let stored: Stored<&serde_json::value::RawValue> =
             serde_json::from_slice(&bytes).map_err(|error| unreadable(&path, error))?;
         check_version(path.as_ref(), stored.version, VERSION)?;
-        serde_json::from_str(stored.changes.get()).map_err(|error| unreadable(&path, error))
+        Ok((serde_json::from_str(stored.changes.get()).map_err(|error| unreadable(&path, error))?, stored.lineage))
     }
 
-    pub async fn entry(&self, number: u64) -> Result<Changes> {
+    pub async fn entry(&self, number: u64) -> Result<(Changes, Lineage)> {
         self.read(self.path(ENTRY, number)).await
     }
 
     pub async fn snapshot(&self, number: u64) -> Result<Changes> {
-        self.read(self.path(SNAPSHOT, number)).await
+        Ok(self.read(self.path(SNAPSHOT, number)).await?.0)
     }
 
     /// Deletes a history that is given up.
@@ -213,8 +223,7 @@ impl LogObjects<'_> {
     }
 
     /// Deletes what a snapshot replaces. Claims stay, since a leader that was paused may wake at any time.
-    pub async fn trim(&self, snapshot: u64) -> Result<()> {
-        let Listing { entries, snapshots } = self.list().await?;
+    pub async fn trim(&self, snapshot: u64, Listing { entries, snapshots }: Listing) -> Result<()> {
         let entries = entries.range(..snapshot).filter(|(_, is_claim)| !**is_claim).map(|(number, _)| (ENTRY, number));
         let old = entries.chain(snapshots.range(..snapshot).map(|number| (SNAPSHOT, number)));
         let paths: Vec<_> = old.map(|(kind, number)| self.path(kind, *number)).collect();

@@ -26,7 +26,7 @@ mod s3;
 mod seal;
 
 pub(crate) use label::Beginning;
-pub(crate) use log::{Changes, Listing, LogObjects};
+pub(crate) use log::{Changes, Lineage, Listing, LogObjects};
 pub(crate) use results::Ending;
 
 use bytes::Bytes;
@@ -328,7 +328,7 @@ fn unless_gone(deleted: io::Result<()>) -> Result<()> {
 }
 
 /// Turns "not found" into `None`.
-fn found<T>(result: Result<T>) -> Result<Option<T>> {
+pub(crate) fn found<T>(result: Result<T>) -> Result<Option<T>> {
     match result {
         Err(error) if error.kind == ErrorKind::NotFound => Ok(None),
         result => result.map(Some),

@@ -38,6 +38,18 @@ pub struct Logged {
     /// The latest claims that it has passed. One may have taken the number of an entry that was only late.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub claims: Vec<u64>,
+    /// The commits of the latest terms that it has passed.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub runs: Vec<Run>,
+}
+
+/// The entries that one term has made.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Run {
+    pub first: u64,
+    pub last: u64,
+    /// What the term drew, unless it was an earlier build's.
+    pub author: Option<u64>,
 }
 
 /// Where commits that a store lacks may yet turn up, since it went on without its log.

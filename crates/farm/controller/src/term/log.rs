@@ -14,13 +14,13 @@ pub use preview::{Preview, preview};
 use super::{Change, Journal, LEASE, deposed};
 use crate::{
     Objects, Store,
-    objects::{Changes, LogObjects},
+    objects::{Changes, Lineage, Listing, LogObjects},
     store::{Logged, Write},
 };
 use futures_util::{FutureExt, future};
 use lockstep_api::{Error, ErrorKind, Result};
 use parking_lot::Mutex;
-use recovery::{check_claims, filled_gap, identify, lacking, past_gap};
+use recovery::{Lack, check_passed, filled_gap, identify, lacking, past_gap};
 use std::{convert::Infallible, time::Duration};
 use tokio::{
     sync::{mpsc, watch},
@@ -65,7 +65,7 @@ impl<'a> Log<'a> {
             let first = logged.gaps[index].entries.as_ref().map_or(0, |numbers| numbers.end);
             all_objects.log(store.name(), logged.log).delete(first..).await?;
             logged.gaps.truncate(index);
-            logged = Logged { log, entry: 0, is_torn: true, claims: Vec::new(), ..logged };
+            logged = Logged { log, entry: 0, is_torn: true, claims: Vec::new(), runs: Vec::new(), ..logged };
         }
         let objects = all_objects.log(store.name(), logged.log);
         let mut before = objects.list_own().await?;
@@ -92,10 +92,10 @@ impl<'a> Log<'a> {
             return Err(deposed());
         }
         // Nothing is written until all has been read, so that a store is left as it was if the log is damaged.
-        let (changes, is_torn) = lacking(&objects, &listing, &logged).await?;
+        let Lack { changes, is_torn, runs } = lacking(&objects, &listing, &logged).await?;
         logged.note_claims(&listing);
         logged.note_work(&changes);
-        let caught_up = Logged { entry: claim, is_torn: false, ..logged.clone() };
+        let caught_up = Logged { entry: claim, is_torn: false, runs, ..logged.clone() };
         let log = Self { all_objects, objects, logged: Mutex::new(caught_up.clone()), store, to_store, claim };
         if is_torn {
             tracing::warn!("the store has gone back, and is restored from the object store");
@@ -134,9 +134,11 @@ impl<'a> Log<'a> {
         filled_gap(self.store.name(), &logged, self.all_objects).await?.map_or(Ok(()), |_| Err(found()))
     }
 
-    async fn check_claims(&self) -> Result<()> {
+    /// Gives the listing in which it has found nothing of another history.
+    async fn check_passed(&self) -> Result<Listing> {
         let logged = self.logged.lock().clone();
-        check_claims(&self.objects, &self.objects.list().await?, &logged).await
+        let listing = self.objects.list().await?;
+        check_passed(&self.objects, &listing, &logged).await.map(|()| listing)
     }
 
     /// Whether the store could still be restored from a log that turns up.
@@ -150,10 +152,10 @@ impl<'a> Log<'a> {
 
     /// The store must have this entry. What the snapshot catches of later ones is made whole when they are replayed.
     async fn snapshot(&self, entry: u64) -> Result<()> {
-        tokio::try_join!(self.check_gaps(), self.check_claims())?;
+        tokio::try_join!(self.check_gaps(), self.check_passed())?;
         let puts = self.store.contents().await?.into_iter().map(|put| vec![put]);
         self.objects.put_snapshot(entry, &[Write::delete_all()].into_iter().chain(puts).collect()).await?;
-        self.objects.trim(entry).await
+        self.objects.trim(entry, self.check_passed().await?).await
     }
 
     /// The term's journal, and the work behind it, which returns when the term is over.
@@ -176,6 +178,7 @@ impl<'a> Log<'a> {
 
     async fn keep_appending(&self, mut taken: mpsc::UnboundedReceiver<Change>) -> Result<Infallible> {
         let (mut entry, mut stored) = (self.claim, future::ready(Ok(())).boxed());
+        let author = Some(rand::random());
         loop {
             let (mut all, mut changes, mut barriers) = (Vec::new(), Changes::new(), Vec::new());
             if taken.recv_many(&mut all, MAX_CHANGES).await == 0 {
@@ -197,7 +200,8 @@ impl<'a> Log<'a> {
                     self.check_gaps().await?;
                 }
                 entry += 1;
-                if !self.objects.append(entry, &changes).await? {
+                let lineage = Lineage { author, after: self.logged.lock().last_author() };
+                if !self.objects.append(entry, &changes, lineage).await? {
                     // Or else it has met its own write, whose answer was lost.
                     return Err(if self.objects.is_claim(entry).await? == Some(true) {
                         superseded()
@@ -207,6 +211,7 @@ impl<'a> Log<'a> {
                 }
                 let mut logged = self.logged.lock();
                 logged.entry = entry;
+                logged.note_commit(entry, author);
                 logged.note_work(&changes);
                 self.forward(changes);
                 self.to_store.note(logged.clone());
@@ -247,7 +252,7 @@ impl<'a> Log<'a> {
                 (_, Ok(Some(true))) => return Err(superseded()),
                 (Ok(Some(is_claim)), _) => {
                     if !is_claim {
-                        self.check_claims().await?;
+                        self.check_passed().await?;
                     }
                     if self.awaits_work() {
                         self.check_gaps().await?;
@@ -264,7 +269,12 @@ impl<'a> Log<'a> {
             let _ = timeout(gap, self.all_objects.reserve_spent()).await;
             is_labelled = is_labelled || self.relabel().await;
             let (began, logged) = (Instant::now(), self.to_store.head().and_then(|head| head.logged));
-            let Some(Logged { entry, .. }) = logged.filter(|logged| logged.entry > last) else { continue };
+            let Some(Logged { entry, .. }) = logged.filter(|logged| logged.entry > last) else {
+                match self.check_passed().await {
+                    Err(error) if error.kind == ErrorKind::Damaged => return Err(error),
+                    _ => continue,
+                }
+            };
             let (stored, took) = (self.snapshot(entry).await, began.elapsed());
             match stored {
                 Ok(()) => last = entry,

@@ -1,7 +1,11 @@
 //! A farm whose store cannot be written: reading it, and committing to its log alone.
 
 use super::recovery::{caught_up, filled_gap, identify};
-use crate::{Objects, Store, objects::Changes, store::Head};
+use crate::{
+    Objects, Store,
+    objects::{Changes, Lineage},
+    store::Head,
+};
 use lockstep_api::{ErrorKind, Result};
 
 /// How much of its log a copy of a store has.
@@ -46,6 +50,9 @@ impl Preview {
     /// Has a term of one entry, or gives `false` if the log has moved on.
     pub async fn commit(self, objects: &Objects, changes: &Changes) -> Result<bool> {
         let (log, claim) = (objects.log(&self.name, self.log), self.last + 1);
-        Ok(log.claim(claim).await? && log.list_own().await?.last() == claim && log.append(claim + 1, changes).await?)
+        let lineage = Lineage { author: Some(rand::random()), after: None };
+        Ok(log.claim(claim).await?
+            && log.list_own().await?.last() == claim
+            && log.append(claim + 1, changes, lineage).await?)
     }
 }

@@ -7,14 +7,15 @@
 use super::upgrade;
 use crate::{
     Objects, Store, farm,
-    objects::{Changes, Listing, LogObjects},
-    store::{Gap, Head, Logged, MARK, Write},
+    objects::{Changes, Listing, LogObjects, found},
+    store::{Gap, Head, Logged, MARK, Run, Write},
 };
 use futures_util::{StreamExt, TryStreamExt, stream};
-use lockstep_api::{ErrorKind, Result};
+use lockstep_api::{Error, ErrorKind, Result};
 
 const ENTRIES_AT_ONCE: usize = 16;
 const CLAIMS_NOTED: usize = 16;
+const RUNS_NOTED: usize = 8;
 const GAP_ENTRIES: u64 = 1 << 36;
 
 /// Where a log is begun again, past every number that the one it replaces may have. That one may itself have been begun
@@ -35,6 +36,18 @@ impl Logged {
     pub(super) fn note_work(&mut self, changes: &Changes) {
         let is_work = changes.iter().flatten().any(Write::is_work);
         self.gaps.iter_mut().for_each(|gap| gap.has_work |= is_work);
+    }
+
+    pub(super) fn note_commit(&mut self, number: u64, author: Option<u64>) {
+        match self.runs.last_mut().filter(|run| run.author == author) {
+            Some(run) => run.last = number,
+            None => self.runs.push(Run { first: number, last: number, author }),
+        }
+        self.runs.drain(..self.runs.len().saturating_sub(RUNS_NOTED));
+    }
+
+    pub(super) fn last_author(&self) -> Option<u64> {
+        self.runs.last()?.author
     }
 
     pub(super) fn note_claims(&mut self, listing: &Listing) {
@@ -105,7 +118,7 @@ pub async fn identify(store: &Store, objects: &Objects) -> Result<Logged> {
 async fn holds_work(log: &LogObjects<'_>) -> Result<bool> {
     match lacking(log, &log.list_own().await?, &Logged::default()).await {
         Err(error) if error.kind == ErrorKind::Damaged => Ok(true),
-        all => all.map(|(changes, _)| changes.iter().flatten().any(Write::holds_work)),
+        all => all.map(|lack| lack.changes.iter().flatten().any(Write::holds_work)),
     }
 }
 
@@ -149,7 +162,7 @@ async fn filler(name: &str, own: u64, gap: &Gap, objects: &Objects) -> Result<Op
 async fn lacks_work(log: &LogObjects<'_>, logged: &Logged) -> Result<bool> {
     match lacking(log, &log.list_own().await?, logged).await {
         Err(error) if error.kind == ErrorKind::Damaged => Ok(false),
-        all => all.map(|(changes, _)| changes.iter().flatten().any(Write::is_work)),
+        all => all.map(|lack| lack.changes.iter().flatten().any(Write::is_work)),
     }
 }
 
@@ -170,29 +183,43 @@ pub async fn filled_gap(name: &str, logged: &Logged, objects: &Objects) -> Resul
     Ok(None)
 }
 
-/// Fails if a commit has been copied over a claim, so that the store has gone on without it.
-pub async fn check_claims(log: &LogObjects<'_>, listing: &Listing, logged: &Logged) -> Result<()> {
-    let passed = logged.claims.iter().filter(|number| **number <= logged.entry);
-    for number in passed.filter(|number| listing.entries.get(number) == Some(&false)) {
-        match log.entry(*number).await {
-            Ok(_) => {
-                return Err(ErrorKind::Damaged.because(format!(
-                    "entry {number} was copied into the log after the farm had gone on without it; see `Two \
-                     histories` in the manual"
-                )));
-            }
-            // A disk has spoilt the claim.
-            Err(error) if error.kind == ErrorKind::Damaged => {}
-            Err(error) => return Err(error),
+fn copied_in(number: u64) -> Error {
+    ErrorKind::Damaged.because(format!(
+        "entry {number} was copied into the log after the farm had gone on without it; see `Two histories` in the manual"
+    ))
+}
+
+/// Fails if a commit has been copied over one of the store's claims or commits, so that it has gone on without it.
+/// What came late begins where a term did, so each term's first commit that is there shows it.
+pub async fn check_passed(log: &LogObjects<'_>, listing: &Listing, logged: &Logged) -> Result<()> {
+    let claims = logged.claims.iter().filter(|number| **number <= logged.entry).map(|number| (*number..=*number, None));
+    let runs = logged.runs.iter().map(|run| (run.first..=run.last, Some(run.author)));
+    for (numbers, author) in Vec::from_iter(claims.chain(runs)) {
+        // A claim among them may be that of a controller that woke after they were trimmed.
+        let Some((&number, _)) = listing.entries.range(numbers).find(|(_, is_claim)| !**is_claim) else { continue };
+        match found(log.entry(number).await) {
+            Ok(Some((_, lineage))) if Some(lineage.author) != author => return Err(copied_in(number)),
+            Err(error) if error.kind != ErrorKind::Damaged => return Err(error),
+            // It is the store's own, or a disk has spoilt it.
+            _ => {}
         }
     }
     Ok(())
 }
 
-/// All that a store lacks, read and checked, and whether that begins with a snapshot.
-pub async fn lacking(log: &LogObjects<'_>, listing: &Listing, logged: &Logged) -> Result<(Changes, bool)> {
+/// All that a store lacks.
+pub struct Lack {
+    pub changes: Changes,
+    /// Whether they begin with a snapshot.
+    pub is_torn: bool,
+    /// The store's, once it has them.
+    pub runs: Vec<Run>,
+}
+
+/// Reads and checks it.
+pub async fn lacking(log: &LogObjects<'_>, listing: &Listing, logged: &Logged) -> Result<Lack> {
     let snapshot = listing.start_for(logged)?;
-    check_claims(log, listing, logged).await?;
+    check_passed(log, listing, logged).await?;
     let mut changes = match snapshot {
         Some(snapshot) => {
             // An earlier version took in, and deleted, other keys under the farm's prefix too.
@@ -203,15 +230,23 @@ pub async fn lacking(log: &LogObjects<'_>, listing: &Listing, logged: &Logged) -
     };
     let later = listing.entries.range(snapshot.unwrap_or(logged.entry) + 1..);
     let later: Vec<_> = later.filter_map(|(number, is_claim)| (!is_claim).then_some(*number)).collect();
-    let entries = stream::iter(later).map(|number| log.entry(number)).buffered(ENTRIES_AT_ONCE);
-    changes.extend(entries.try_concat().await?);
-    Ok((changes, snapshot.is_some()))
+    let read = |number| async move { log.entry(number).await.map(|entry| (number, entry)) };
+    let mut entries = stream::iter(later).map(read).buffered(ENTRIES_AT_ONCE);
+    let mut passed = if snapshot.is_some() { Logged::default() } else { logged.clone() };
+    while let Some((number, (more, lineage))) = entries.try_next().await? {
+        if lineage.after.zip(passed.last_author()).is_some_and(|(its, own)| its != own) {
+            return Err(copied_in(number));
+        }
+        passed.note_commit(number, lineage.author);
+        changes.extend(more);
+    }
+    Ok(Lack { changes, is_torn: snapshot.is_some(), runs: passed.runs })
 }
 
 /// A copy in memory of a store, with all that it lacks.
 pub async fn caught_up(store: &Store, log: &LogObjects<'_>, listing: &Listing, logged: &Logged) -> Result<Store> {
     let mut writes = store.contents().await?;
-    writes.extend(lacking(log, listing, logged).await?.0.concat());
+    writes.extend(lacking(log, listing, logged).await?.changes.concat());
     let copy = Store::in_memory();
     copy.swap(None, &Head::default().to_bytes(), &writes).await?;
     Ok(copy)

@@ -223,7 +223,8 @@ async fn a_damaged_last_snapshot_is_not_taken_for_a_stray() {
     let before = stores.term(false, work).await.unwrap();
     let log = stores.objects.own_logs(stores.store.name()).await.unwrap()[0];
     std::fs::write(stores.folder.path().join(format!("log/embedded/{log}/snapshot-2.sealed")), "").unwrap();
-    stores.objects.log(stores.store.name(), log).trim(2).await.unwrap();
+    let log = stores.objects.log(stores.store.name(), log);
+    log.trim(2, log.list().await.unwrap()).await.unwrap();
     stores.restore(&before).await;
     assert_eq!(stores.term(false, async |_| Ok(())).await.unwrap_err().kind, ErrorKind::Damaged);
 }
@@ -707,12 +708,71 @@ async fn a_commit_that_is_copied_over_a_claim_makes_two_histories() {
 
 /// The first late entry is a claim, so the one that it overwrites looks as before.
 #[tokio::test]
-#[should_panic(expected = "a commit is lost")]
 async fn a_commit_that_is_copied_over_another_is_noticed() {
+    for (is_trimmed, keeps_new) in itertools::iproduct!([false, true], [false, true]) {
+        let stores = Stores::with_late_entries(3).await;
+        stores.term(false, accept).await.unwrap();
+        stores.term(is_trimmed, async |_| Ok(())).await.unwrap();
+        stores.bring_log_back(false);
+        assert!(stores.all_values().await.unwrap_err().message.contains("Two histories"));
+        stores.rename("log", "deleted");
+        if !keeps_new {
+            stores.rename("away", "log");
+            stores.restore(&(None, Vec::new())).await;
+        }
+        assert_eq!(stores.all_values().await.unwrap(), ["a", if keeps_new { "new" } else { "b" }]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_with_nothing_to_write_notices_that_its_commit_was_copied_over() {
     let stores = Stores::with_late_entries(3).await;
-    stores.term(false, accept).await.unwrap();
-    stores.bring_log_back(false);
-    assert!(!stores.all_values().await.is_ok_and(|values| values != ["a", "b", "new"]), "a commit is lost");
+    let log = stores.objects.own_logs(stores.store.name()).await.unwrap()[0];
+    let meanwhile = async |journal: &Journal| {
+        accept(journal).await?;
+        while !stores.objects.log(stores.store.name(), log).list().await?.snapshots.iter().eq(&[4]) {
+            sleep(SNAPSHOT_GAP).await;
+        }
+        stores.bring_log_back(false);
+        sleep(3 * SNAPSHOT_GAP).await;
+        Ok(())
+    };
+    assert!(stores.term(false, meanwhile).await.unwrap_err().message.contains("Two histories"));
+}
+
+/// The copy leaves the names that exist alone, and so adds only its last entries.
+#[tokio::test]
+async fn commits_of_another_history_are_not_replayed_after_the_stores_own() {
+    for has_claim_between in [false, true] {
+        let stores = Stores::new();
+        stores.term(false, async |journal| put(journal, "a", 1).await).await.unwrap();
+        let (old, log) = (stores.backup().await, stores.objects.own_logs(stores.store.name()).await.unwrap()[0]);
+        let late = async |journal: &Journal| {
+            put(journal, "b", 2).await?;
+            if has_claim_between { Ok(()) } else { put(journal, "c", 3).await }
+        };
+        stores.term(false, late).await.unwrap();
+        stores.term(false, async |journal| put(journal, "d", 4).await).await.unwrap();
+        let take = |number| {
+            let path = stores.entry_path(log, number);
+            std::fs::read(&path).ok().inspect(|_| std::fs::remove_file(&path).unwrap()).map(|bytes| (path, bytes))
+        };
+        let away = Vec::from_iter((3..).map_while(take));
+        stores.restore(&old).await;
+        stores.term(false, accept).await.unwrap();
+        away.iter().filter(|(path, _)| !path.exists()).for_each(|(path, bytes)| std::fs::write(path, bytes).unwrap());
+        assert!(stores.all_values().await.unwrap_err().message.contains("Two histories"));
+    }
+}
+
+#[tokio::test]
+async fn a_late_claim_in_the_place_of_a_trimmed_commit_stops_nothing() {
+    let stores = Stores::new();
+    stores.two_commits().await;
+    stores.term(true, async |_| Ok(())).await.unwrap();
+    let log = stores.objects.own_logs(stores.store.name()).await.unwrap()[0];
+    assert!(stores.objects.log(stores.store.name(), log).claim(4).await.unwrap());
+    assert_eq!(stores.all_values().await.unwrap(), ["a", "b"]);
 }
 
 #[tokio::test]
