@@ -1,6 +1,7 @@
 //! Stops a leader after each of its writes in turn, and has its successor finish.
 
 mod backups;
+mod late_writes;
 mod records;
 mod storage;
 
@@ -464,7 +465,7 @@ async fn a_late_write_does_not_bring_a_removed_cluster_back() {
                 None => Steering::of(leader).remove(id).await.unwrap(),
             }
             until(leader, |farm| farm.discarded.is_empty()).await;
-            leader.objects().put_ending(&status, &Record::default(), 0).await.unwrap();
+            leader.objects().put_ending(&status, None, &Record::default(), 0).await.unwrap();
             assert_eq!(leader.check_not_removed(id).await.unwrap_err().kind, ErrorKind::NotFound);
         }
     };

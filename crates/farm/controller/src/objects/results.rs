@@ -11,7 +11,7 @@ use lockstep_api::{
     link::{MAX_INLINE_BYTES, Upload},
 };
 use object_store::{ObjectMeta, path::Path};
-use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{
     collections::{BTreeMap, HashSet},
     ops::Range,
@@ -26,6 +26,21 @@ const CLUSTERS_AT_ONCE: usize = 16;
 pub struct Ending {
     pub term: u64,
     pub record: Record,
+}
+
+/// Whose a stored status is.
+#[derive(Deserialize)]
+pub struct Belonging {
+    pub batch: Option<String>,
+    /// Which batch of that name. Earlier versions did not store it.
+    pub batch_stamp: Option<u64>,
+}
+
+#[derive(Serialize)]
+struct Stamped<'a> {
+    #[serde(flatten)]
+    status: &'a Cluster,
+    batch_stamp: Option<u64>,
 }
 
 fn folder_of(cluster: ClusterId) -> Path {
@@ -80,9 +95,15 @@ impl Objects {
         Ok(bodies.try_flatten().boxed())
     }
 
-    pub(crate) async fn put_ending(&self, status: &Cluster, record: &Record, term: u64) -> Result<()> {
+    pub(crate) async fn put_ending(
+        &self,
+        status: &Cluster,
+        batch_stamp: Option<u64>,
+        record: &Record,
+        term: u64,
+    ) -> Result<()> {
         let paths = [STATUS, RECORD].map(|kind| sealed(status.id, kind, term));
-        let (status, record) = (serde_json::to_vec(status)?, serde_json::to_vec(record)?);
+        let (status, record) = (serde_json::to_vec(&Stamped { status, batch_stamp })?, serde_json::to_vec(record)?);
         let (status, record) = (self.write_sealed_bytes(&paths[0], status), self.write_sealed_bytes(&paths[1], record));
         tokio::try_join!(status, record).map(drop)
     }
@@ -118,6 +139,10 @@ impl Objects {
     }
 
     pub(crate) async fn status(&self, cluster: ClusterId) -> Result<Cluster> {
+        self.latest(cluster, &self.list(&folder_of(cluster)).await?, STATUS).await
+    }
+
+    pub(crate) async fn belonging(&self, cluster: ClusterId) -> Result<Belonging> {
         self.latest(cluster, &self.list(&folder_of(cluster)).await?, STATUS).await
     }
 

@@ -34,6 +34,7 @@ const FOLDERS: &[&str] = &[
     "trunk/",
     "uploads/",
     "verdict/",
+    "void/",
     #[cfg(test)]
     "k/",
 ];

@@ -214,9 +214,14 @@ impl Batch {
         Write::put(key(id), &self.record)
     }
 
+    /// Names those of its clusters that do not count, whatever turns up of them in the object store.
+    pub fn void_folder(id: &str) -> String {
+        format!("void/{id}/")
+    }
+
     /// The writes that take it out of the store.
     pub fn erase(id: &str) -> Vec<Write> {
-        let folders = verdicts::folders(id).into_iter().chain([searches::kept_folder(id)]);
+        let folders = verdicts::folders(id).into_iter().chain([searches::kept_folder(id), Self::void_folder(id)]);
         folders.map(|folder| Write::delete_under(&folder)).chain([Write::Delete(key(id))]).collect()
     }
 

@@ -6,7 +6,7 @@
 
 use super::{owners::owner_key, stored::ended_key, unknown_cluster};
 use crate::{
-    farm::{Farm, Leader},
+    farm::{Batch, Farm, Leader},
     store::Write,
 };
 use lockstep_api::{ClusterId, ErrorKind, Result};
@@ -18,6 +18,10 @@ const RETRY_GAP: Duration = Duration::from_secs(1);
 
 fn key(id: ClusterId) -> String {
     format!("{FOLDER}{id}")
+}
+
+fn void_key(batch: &str, id: ClusterId) -> String {
+    format!("{}{id}", Batch::void_folder(batch))
 }
 
 impl Leader {
@@ -36,6 +40,9 @@ impl Leader {
             entry.insert(farm.clusters.get(&id).map(|cluster| cluster.storing.clone()).unwrap_or_default());
             writes.push(Write::put(key(id), &()));
         }
+        // An earlier leader or this one may have begun to store its ending, which can land after the deletion.
+        let in_doubt = farm.clusters.get(&id).filter(|it| it.inherited || it.closing && !it.storing.is_empty());
+        writes.extend(in_doubt.and_then(|it| it.batch()).map(|batch| Write::put(void_key(batch, id), &())));
         writes.extend(farm.ended.remove(&id).map(|_| Write::Delete(ended_key(id))));
         writes.extend(farm.release_uploads(id));
         writes.extend(farm.leases.remove(&id).map(|_| Write::Delete(owner_key(id))));
@@ -56,13 +63,18 @@ impl Leader {
                 return Ok(());
             }
         }
-        let batch = match self.objects().status(id).await {
+        let its = match self.objects().belonging(id).await {
             // The rest of its results may still be read.
             Err(error) if error.kind == ErrorKind::Damaged => return Ok(()),
-            status => status?.batch,
+            its => its?,
         };
-        let is_kept = |batch: String| self.farm().batches.get(&batch).is_some_and(|batch| !batch.record.removed);
-        if batch.is_some_and(is_kept) { Ok(()) } else { Err(unknown_cluster(id)) }
+        let is_its = |batch: &Batch| {
+            !batch.record.removed && its.batch_stamp.is_none_or(|stamp| stamp == batch.record.submitted_at_ns)
+        };
+        match its.batch.as_ref().filter(|batch| self.farm().batches.get(*batch).is_some_and(is_its)) {
+            Some(batch) if self.store().get::<()>(&void_key(batch, id)).await?.is_none() => Ok(()),
+            _ => Err(unknown_cluster(id)),
+        }
     }
 
     pub(in crate::farm) async fn keep_deleting_discarded(self: &Arc<Self>) -> Infallible {

@@ -153,7 +153,9 @@ impl Leader {
             self.discard(&mut self.farm(), id, Vec::new());
             return Ok(());
         }
-        if until_stored(id, &gone, || self.objects().put_ending(&status, &record, term)).await.is_some() {
+        let stamp =
+            status.batch.as_ref().and_then(|batch| Some(self.farm().batches.get(batch)?.record.submitted_at_ns));
+        if until_stored(id, &gone, || self.objects().put_ending(&status, stamp, &record, term)).await.is_some() {
             tracing::debug!(cluster = %id, name = status.name, outcome = ?record.outcome, "cluster ended");
             if status.batch.is_none() {
                 self.outdate_copies().await;
