@@ -1,8 +1,8 @@
 #!/bin/bash
-# Known issue: Writable or generated code that reads itself sees a replay's patch, and the replay differs.
-# Expects: a run replays exactly, or its report says why not (B10, R6). A program makes its text writable and takes a checksum of it,
+# Known issue: A loop that reads its own code sees a replay's patch, and the replay differs, if its burst also writes over 32 MiB.
+# Expects: a run replays exactly, or its report says why not (B10, R6). A program takes a checksum of its text, and stores it all over 128 MiB,
 # while another thread wakes each 10 ms. A replay patches the loop, and the checksum takes in the patch.
-# CONTROL=1 leaves the text read-only.
+# CONTROL=1 stores it over 1 MiB.
 # Exits 1 if the fault shows, 0 if not, and 2 if the harness failed.
 case $LOCKSTEP_BIN in */*) LOCKSTEP_BIN=$(realpath "$LOCKSTEP_BIN");; esac
 unset LOCKSTEP_SERVER; work=$(mktemp -d); cd "$work" || exit 2; trap 'cd /; rm -rf "$work"' EXIT
@@ -22,9 +22,9 @@ extern const unsigned char __executable_start[], etext[];
 static void *ticker(void *unused) { for (;;) usleep(10000); }
 int main(void) {
     const volatile unsigned char *text = __executable_start; long size = etext - __executable_start; unsigned long sum = 0; pthread_t thread;
-    if (!atoi(getenv("CONTROL"))) mprotect((void *)__executable_start, size, PROT_READ | PROT_WRITE | PROT_EXEC);
+    long bytes = atoi(getenv("CONTROL")) ? 1 << 20 : 128 << 20; volatile char *heap = memset(malloc(bytes), 1, bytes);
     pthread_create(&thread, 0, ticker, 0);
-    for (int pass = 0; pass < 30000; pass++) for (long at = 0; at < size; at++) sum = sum * 31 + text[at];
+    for (int pass = 0; pass < 3000; pass++) for (long at = 0; at < size; at++) heap[(at << 16) & (bytes - 1)] = sum = sum * 31 + text[at];
     printf("%lx\n", sum);
 }
 END

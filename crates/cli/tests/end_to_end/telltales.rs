@@ -69,6 +69,16 @@ fn a_loop_that_reads_its_own_code_replays() {
 }
 
 #[test]
+fn so_does_one_whose_code_is_writable_or_generated() {
+    let scratch = Scratch::new();
+    scratch.compile("programs/own_code.c", &["-pthread"]);
+    for way in [&["writable"][..], &["generated", "at once"], &["generated", "in turn"], &["generated", "twice"]] {
+        scratch.run(&program_episode("1m", way), &[]).ok();
+        scratch.check_replay("episode", &[]);
+    }
+}
+
+#[test]
 fn a_loop_among_folded_mappings_replays() {
     let scratch = Scratch::new();
     scratch.compile("programs/folded_counter.c", &[]);

@@ -65,6 +65,28 @@ static int __attribute__((noipa)) compare(int is_first) {
     return 0;
 }
 
+// The same for generated code, which is in writable memory, is made read-only, or is mapped twice. Unless it is
+// read-only, it rewrites the factor in its own loop before each pass.
+static void take_checksums_of_generated(const char *way) {
+    extern const char summing[], rewriting[], summing_end[];
+    __asm__(".pushsection .rodata; rewriting: addl $2, factor - summing(%rdx); summing: mov %rdi, %rax; mov $100, %r8d;"
+            "1: xor %ecx, %ecx; 2: movzbl (%rsi, %rcx), %r9d; imul $0x10001, %rax, %rax; factor = . - 4; add %r9, %rax;"
+            "inc %ecx; cmp $4096, %ecx; jne 2b; dec %r8d; jnz 1b; ret; summing_end: .popsection");
+    int is_shared = !strcmp(way, "twice"), file = memfd_create("", 0), all = PROT_READ | PROT_WRITE | PROT_EXEC;
+    if (ftruncate(file, 4096)) return;
+    char *written = mmap(NULL, 4096, is_shared ? all & ~PROT_EXEC : all,
+                         is_shared ? MAP_SHARED : MAP_PRIVATE | MAP_ANONYMOUS, is_shared ? file : -1, 0);
+    char *run = is_shared ? mmap(NULL, 4096, all & ~PROT_WRITE, MAP_SHARED, file, 0) : written;
+    memcpy(written, rewriting, summing_end - rewriting);
+    int is_fixed = !strcmp(way, "in turn"), head = summing - rewriting;
+    if (is_fixed) mprotect(written, 4096, all & ~PROT_WRITE);
+    unsigned long sum = 0, (*pass)(unsigned long, char *, char *) = (void *)(run + is_fixed * head);
+    pthread_t thread;
+    pthread_create(&thread, NULL, tick, NULL);
+    while (ticks < 4) sum = pass(sum, run, written + head);
+    printf("%lx\n", sum);
+}
+
 static void generate(const char *way, const char *name) {
     int is_shared = !strcmp(way, "twice"), file = memfd_create("", 0), all = PROT_READ | PROT_WRITE | PROT_EXEC;
     if (ftruncate(file, 4096)) return;
@@ -90,5 +112,9 @@ int main(int count, char **arguments) {
     if (count == 1) take_checksums();
     else if (!strcmp(arguments[1], "pointers")) take_checksums_through_pointers();
     else if (!strcmp(arguments[1], "compare")) return compare(*arguments[2] == '1');
-    else generate(arguments[1], arguments[2]);
+    else if (!strcmp(arguments[1], "generated")) take_checksums_of_generated(arguments[2]);
+    else if (!strcmp(arguments[1], "writable")) {
+        if (mprotect((void *)__executable_start, etext - __executable_start, PROT_READ | PROT_WRITE | PROT_EXEC)) return 1;
+        take_checksums();
+    } else generate(arguments[1], arguments[2]);
 }

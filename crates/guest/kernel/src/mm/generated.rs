@@ -33,6 +33,8 @@ pub(super) struct Generated {
     entered: RefCell<RangeSet<usize>>,
     reopenings: Cell<u32>,
     has_told: Cell<bool>,
+    /// A page of any code that a replay runs from a copy. No fault opens it.
+    shadowed: Cell<Option<usize>>,
 }
 
 impl Region {
@@ -82,7 +84,8 @@ impl AddressSpace {
         }
         let closed = self.generated.closed.borrow();
         closed.gaps(range).for_each(|run| protect(run, protection));
-        for run in closed.overlapping(range) {
+        let shadowed = self.generated.shadowed.get().filter(|page| range.contains(page)).map(|page| page..page + PAGE);
+        for run in closed.overlapping(range).chain(&shadowed) {
             protect(run.start.max(range.start)..run.end.min(range.end), protection & !PROT_EXEC | PROT_READ);
         }
         self.lay_wires_again(range);
@@ -111,6 +114,16 @@ impl AddressSpace {
                 self.guards_in(&range).iter().for_each(|run| self.protect_on_host(run, read_only));
             }
         }
+    }
+
+    /// Takes from one page its right to run on the host, or gives that back.
+    pub fn set_shadowed(&self, page: usize, is_shadowed: bool) {
+        self.generated.shadowed.set(is_shadowed.then_some(page));
+        self.within(&(page..page + PAGE)).iter().for_each(|part| self.protect_anew(part));
+    }
+
+    pub(super) fn is_shadowed(&self, page: usize) -> bool {
+        self.generated.shadowed.get() == Some(page)
     }
 
     /// Serves a fetch from a page of generated code, by the instruction at `rip`.

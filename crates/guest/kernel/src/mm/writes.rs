@@ -42,6 +42,27 @@ pub type PageCopy = (usize, Vec<u32>);
 /// The same for the bytes of several pages.
 type RunCopy = (usize, Vec<u8>);
 
+/// What it takes to undo stores.
+#[derive(Clone, Default)]
+struct Undo {
+    /// Each run as it was when it first lost its guard.
+    copies: Vec<RunCopy>,
+    copied: RangeSet<usize>,
+    /// How much more may be kept.
+    room_bytes: usize,
+}
+
+impl Undo {
+    fn keep(mut self, runs: &[Range<usize>]) -> Option<Self> {
+        let new: Vec<_> = runs.iter().flat_map(|run| self.copied.gaps(run)).collect();
+        self.room_bytes = self.room_bytes.checked_sub(new.iter().map(Range::len).sum())?;
+        let copy = |run: &Range<usize>| Some((run.start, Addr::new(run.start).read_vec(run.len()).ok()?));
+        self.copies.extend(new.iter().filter_map(copy));
+        self.copied.extend(new);
+        Some(self)
+    }
+}
+
 #[derive(Clone, Default)]
 pub(super) struct Writes {
     guarded: RefCell<RangeSet<usize>>,
@@ -53,10 +74,7 @@ pub(super) struct Writes {
     last_fault_ns: Cell<u64>,
     eager_until_ns: Cell<u64>,
     copies: RefCell<Option<Vec<PageCopy>>>,
-    /// While stores can be undone, each run that has lost its guard, as it was.
-    undo: RefCell<Option<Vec<RunCopy>>>,
-    /// How much more may be kept for that.
-    undo_room: Cell<usize>,
+    undo: RefCell<Option<Undo>>,
     /// Pages at which a store is not served, but stops the program.
     watched: RefCell<Vec<usize>>,
     /// Whether a store to any guarded page of private memory does too, and the page at which one has.
@@ -258,14 +276,13 @@ impl AddressSpace {
     /// Guards all, and keeps what it takes to come back to the memory as it is now, unless that grows past `most_bytes`.
     pub fn begin_undo(&self, most_bytes: usize) {
         self.guard();
-        self.writes.undo_room.set(most_bytes);
-        self.writes.undo.replace(Some(Vec::new()));
+        self.writes.undo.replace(Some(Undo { room_bytes: most_bytes, ..Undo::default() }));
     }
 
     /// Ends what [`begin_undo`](Self::begin_undo) began, if anything, and says whether it went back. No mapping may have changed since.
     pub fn end_undo(&self, goes_back: bool) -> bool {
-        let Some(runs) = self.writes.undo.take().filter(|_| goes_back) else { return false };
-        for (address, bytes) in runs.into_iter().rev() {
+        let Some(undo) = self.writes.undo.take().filter(|_| goes_back) else { return false };
+        for (address, bytes) in undo.copies.into_iter().rev() {
             // A store to any other page would make it the program's own.
             for (page, old) in (address..).step_by(PAGE).map(Addr::new).zip(bytes.chunks(PAGE)) {
                 if page.read_vec(PAGE).as_deref() != Ok(old) {
@@ -287,15 +304,7 @@ impl AddressSpace {
         let range = if self.is_crowded() { &(0..usize::MAX) } else { range };
         let runs = self.guards_in(range);
         self.writes.guarded.borrow_mut().remove(range.clone());
-        match self.writes.undo_room.get().checked_sub(runs.iter().map(Range::len).sum()) {
-            Some(room) => self.writes.undo_room.set(room),
-            None => drop(self.writes.undo.take()),
-        }
-        if let Some(undo) = &mut *self.writes.undo.borrow_mut() {
-            undo.extend(
-                runs.iter().filter_map(|run| Some((run.start, Addr::new(run.start).read_vec(run.len()).ok()?))),
-            );
-        }
+        self.writes.undo.replace(self.writes.undo.take().and_then(|undo| undo.keep(&runs)));
         // A shared mapping of a file opens its pages by its own rules, at the next fault.
         for part in runs.iter().flat_map(|run| self.within(run)).filter(|part| !part.is_shared_file()) {
             self.protect_on_host(&(part.start..part.end), part.protection);

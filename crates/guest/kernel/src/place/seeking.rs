@@ -8,8 +8,8 @@ use crate::{
 };
 use alloc::collections::BTreeSet;
 use core::result::Result;
-use linux_raw_sys::general::{PROT_READ, SIGILL, SIGSEGV};
-use lockstep_platform::{Fault, Trap, UserContext, map, timer::USUAL_TICK_NS};
+use linux_raw_sys::general::{SIGILL, SIGSEGV};
+use lockstep_platform::{Fault, Trap, UserContext, timer::USUAL_TICK_NS};
 
 /// More than a stack can grow by in a burst.
 const STACK_GROWTH_BYTES: usize = 1 << 30;
@@ -54,12 +54,15 @@ pub fn seek(
             false => goal.seek_at(&place.site, None, patience_ns, goes_on.clone()),
         })
     };
-    let is_at_site = if patience_ns.is_some() || region.is_writable() || region.is_generated_code() {
+    let is_at_site = if patience_ns.is_some() {
         by(false)?
     } else {
         // The burst may read the patch, and then it goes another way.
         let (start, was_read) = (program.thread.context.borrow_mut().duplicate(), READ_PAGES.borrow().contains(&page));
         space.begin_undo(MOST_UNDONE_BYTES);
+        // What is kept of the site's page must be from before its patch.
+        space.watch(&space.writable_views(page));
+        space.watch(&[]);
         let found = by(was_read);
         if space.end_undo(!matches!(found, Ok(true))) {
             *program.thread.context.borrow_mut() = start;
@@ -96,9 +99,9 @@ struct Goal<'a> {
 
 impl Goal<'_> {
     fn seek_in_shadow(self, goes_on: impl FnMut(Passed) -> bool) -> Result<bool, Trap> {
-        let Some(shadow) = Shadow::new(self.space, self.place.site.address) else { return Ok(false) };
+        let Some((shadow, code)) = Shadow::new(self.space, self.place.site.address) else { return Ok(false) };
         self.space.lend(&shadow.room, || {
-            Addr::new(shadow.room.start).write_slice(&shadow.code).expect("it is mapped");
+            Addr::new(shadow.room.start).write_slice(&code).expect("it is mapped");
             self.let_page_run(false);
             let found = self.seek_at(&shadow.site, Some(&shadow), None, goes_on);
             self.let_page_run(true);
@@ -107,8 +110,7 @@ impl Goal<'_> {
     }
 
     fn let_page_run(self, may_run: bool) {
-        let protection = if may_run { self.protection } else { PROT_READ };
-        map::protect(page_floor(self.place.site.address), PAGE, protection).expect("it is mapped");
+        self.space.set_shadowed(page_floor(self.place.site.address), !may_run);
     }
 
     /// `site` is the place's own, or else the shadow's.
@@ -185,6 +187,13 @@ impl Search<'_> {
         outcome
     }
 
+    /// Runs one instruction that may write the site's page, and says whether the search can go on.
+    fn pass_store(&self) -> Result<bool, Trap> {
+        let Goal { program, protection, .. } = self.goal;
+        let keeps_up = |()| self.shadow.is_none_or(|shadow| shadow.keep_up(program.rip(), protection));
+        self.unpatched(|| program.trap_after_one().map(keeps_up))
+    }
+
     fn run(
         &self,
         patience_ns: Option<u64>,
@@ -242,11 +251,6 @@ impl Search<'_> {
                         None => self.unpatched(|| program.trap_after_one())?,
                     }
                 }
-                Trap::Fault(Fault { signal: SIGSEGV, address, .. })
-                    if views.contains(&page_floor(address as usize)) =>
-                {
-                    self.unpatched(|| program.trap_after_one())?
-                }
                 Trap::Fault(Fault { signal: SIGSEGV, address, error_code, .. })
                     if error_code & IS_FETCH != 0
                         && self.shadow.is_some_and(|it| it.page == page_floor(address as usize)) =>
@@ -256,9 +260,20 @@ impl Search<'_> {
                         Some(entry) => program.go_to(entry),
                         None => {
                             self.goal.let_page_run(true);
-                            program.trap_after_one()?;
+                            if views.is_empty() {
+                                program.trap_after_one()?;
+                            } else if !self.pass_store()? {
+                                return Ok(false);
+                            }
                             self.goal.let_page_run(false);
                         }
+                    }
+                }
+                Trap::Fault(Fault { signal: SIGSEGV, address, .. })
+                    if views.contains(&page_floor(address as usize)) =>
+                {
+                    if !self.pass_store()? {
+                        return Ok(false);
                     }
                 }
                 trap => return Err(trap),

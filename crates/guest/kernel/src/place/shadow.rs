@@ -5,13 +5,17 @@
 
 use super::site::{JUMP_BYTES, Site, branch, decode, length, relocated};
 use crate::{
-    mm::{AddressSpace, page_floor, patch::JMP},
+    mm::{
+        AddressSpace, page_floor,
+        patch::{JMP, overwrite_code},
+    },
     prelude::*,
 };
 use core::{convert::identity, ops::Range};
 use yaxpeax_x86::long_mode::{Opcode, Operand};
 
 const SLOT_BYTES: usize = 64;
+const LONGEST_INSTRUCTION_BYTES: usize = 15;
 const SLOTS_BYTES: usize = PAGE * SLOT_BYTES;
 /// After the slots come the code for returns and other indirect jumps, and a page for what that saves.
 const ROOM_BYTES: usize = SLOTS_BYTES + 2 * PAGE;
@@ -28,39 +32,65 @@ pub(super) struct Shadow {
     pub page: usize,
     /// Pages that the program does not use.
     pub room: Range<usize>,
-    pub code: Vec<u8>,
     /// An instruction that does nothing, and that is run just before each visit to the true site.
     pub site: Site,
+    /// The bytes that the slots were made from. They go on into the next page, unless that can change.
+    text: RefCell<Vec<u8>>,
     /// For each byte of the page, whether its slot can stand for it. Any other slot leads back to the page.
-    is_moved: Vec<bool>,
+    is_moved: Vec<Cell<bool>>,
 }
 
 impl Shadow {
-    pub fn new(space: &AddressSpace, site: usize) -> Option<Self> {
+    /// Returns the code for its room too.
+    pub fn new(space: &AddressSpace, site: usize) -> Option<(Self, Vec<u8>)> {
         let page = page_floor(site);
         let starts =
             (1..MOST_STRIDES).flat_map(|nth| [nth, -nth]).filter_map(|nth| page.checked_add_signed(nth * STRIDE_BYTES));
         let room = starts.map(|start| start..start + ROOM_BYTES).find(|room| space.can_lend(room))?;
-        let read = |bytes| Addr::new(page).read_vec(bytes);
-        let text = read(PAGE + SLOT_BYTES).or_else(|_| read(PAGE)).ok()?;
-        let own_site = Site { address: room.start + (site - page) * SLOT_BYTES, code: NOP.to_vec() };
-        let mut shadow = Self { page, room, code: Vec::new(), site: own_site, is_moved: Vec::new() };
-        for (offset, address) in (page..page + PAGE).enumerate() {
-            shadow.code.extend(if address == site { &NOP[..] } else { &[] });
-            let at = shadow.room.start + shadow.code.len();
-            let moved = shadow.moved(&text[offset..], address, at);
-            shadow.is_moved.push(moved.is_some());
-            shadow.code.extend(moved.or_else(|| branch(&[JMP], at, address))?);
-            shadow.code.resize((offset + 1) * SLOT_BYTES, 0);
+        let read = |bytes| Addr::new(page).read_vec(bytes).ok();
+        let more_bytes = if space.writable_views(page + PAGE).is_empty() { SLOT_BYTES } else { 0 };
+        let text = read(PAGE + more_bytes).or_else(|| read(PAGE))?.into();
+        let site = Site { address: room.start + (site - page) * SLOT_BYTES, code: NOP.to_vec() };
+        let shadow = Self { page, room, site, text, is_moved: vec![Cell::new(false); PAGE] };
+        let mut code = Vec::new();
+        for offset in 0..PAGE {
+            code.extend(shadow.make_slot(offset)?);
         }
-        shadow.add_dispatch()?;
-        // A thread that is stepped in the page would pass any other unseen.
-        shadow.is_moved[site - page].then_some(shadow)
+        shadow.add_dispatch(&mut code)?;
+        Some((shadow, code))
+    }
+
+    fn make_slot(&self, offset: usize) -> Option<Vec<u8>> {
+        let (address, slot) = (self.page + offset, self.stand_in(self.page + offset));
+        let mut code = if slot == self.site.address { NOP.to_vec() } else { Vec::new() };
+        let at = slot + code.len();
+        let moved = self.moved(&self.text.borrow()[offset..], address, at);
+        self.is_moved[offset].set(moved.is_some());
+        code.extend(moved.or_else(|| branch(&[JMP], at, address))?);
+        code.resize(SLOT_BYTES, 0);
+        Some(code)
+    }
+
+    /// Makes anew the slots that a store to the page has outdated. It fails if the thread, which is at `rip`, is half way through one.
+    pub fn keep_up(&self, rip: usize, protection: u32) -> bool {
+        let Ok(now) = Addr::new(self.page).read_vec(PAGE) else { return false };
+        let changed: Vec<_> = now.iter().zip(&*self.text.borrow()).map(|(new, old)| new != old).collect();
+        let (Some(first), Some(last)) = (changed.iter().position(|it| *it), changed.iter().rposition(|it| *it)) else {
+            return true;
+        };
+        self.text.borrow_mut()[..PAGE].copy_from_slice(&now);
+        (first.saturating_sub(LONGEST_INSTRUCTION_BYTES)..=last).all(|offset| {
+            let slot = self.stand_in(self.page + offset);
+            self.make_slot(offset).is_some_and(|code| {
+                Addr::new(slot).read_vec(SLOT_BYTES).as_ref() == Ok(&code)
+                    || !(slot + 1..slot + SLOT_BYTES).contains(&rip) && overwrite_code(slot, &code, protection).is_ok()
+            })
+        })
     }
 
     /// Where a thread that has come to an address of the page goes on, unless it must run one instruction there.
     pub fn entry_for(&self, address: usize) -> Option<usize> {
-        self.is_moved.get(address.checked_sub(self.page)?)?.then(|| self.stand_in(address))
+        self.is_moved.get(address.checked_sub(self.page)?)?.get().then(|| self.stand_in(address))
     }
 
     fn stand_in(&self, address: usize) -> usize {
@@ -97,7 +127,7 @@ impl Shadow {
 
     /// A jump to `rax` that goes to a slot in place of the page, which saves a trap. It restores `rax`, and changes no
     /// other register and no flag.
-    fn add_dispatch(&mut self) -> Option<()> {
+    fn add_dispatch(&self, code: &mut Vec<u8>) -> Option<()> {
         let [rax, rcx, target] = self.scratch();
         let constant = |value: usize| [&[0x48, 0xb9][..], &value.to_le_bytes()].concat();
         let (page_bytes, shift) = ((PAGE as u32).to_le_bytes(), SLOT_BYTES.ilog2() as u8);
@@ -124,8 +154,8 @@ impl Shadow {
             (&[0xff, 0x25], Some(target)),
         ];
         for (bytes, operand) in parts {
-            let at = self.room.start + self.code.len();
-            self.code.extend(operand.map_or(Some(bytes.to_vec()), |address| branch(bytes, at, address))?);
+            let at = self.room.start + code.len();
+            code.extend(operand.map_or(Some(bytes.to_vec()), |address| branch(bytes, at, address))?);
         }
         Some(())
     }
