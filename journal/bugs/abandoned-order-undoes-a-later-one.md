@@ -2,8 +2,8 @@
 
 **Found by** a model, from what [an earlier fix](late-pause-undoes-a-resume.md) left.
 
-- **It showed** with a proxy that kept a `pause`, a `drain` and a submission whose commands were then killed. Passed on after `resume`, `drain --undo` and
-  `cancel --delete`, each took effect. So did Python's `resume` after a later `pause`.
+- **It showed** with a proxy that kept a `pause` whose command was then killed. Passed on after `resume`, it paused the cluster. Python's `resume` likewise undid a later `pause`.
+  Nothing guarded a fault, a drain or a batch's requests either.
 - **Cause:** Only a later try of the same request overtook one. And that was checked on arrival, though a submission may then wait long for the object store.
 - **Fix:** A client pings before each order, and sends back the *moment* in the answer: the term and its count of orders. The leader refuses the order with 412 if its
   cluster, batch or host has had another since, or if the term is not its own. It checks that, and the try's number, in one step with the change. A caller that still waits asks again.
