@@ -189,11 +189,19 @@ class Farm:
         deadline = time.monotonic() + REJOIN_SECONDS
         for is_done in is_added, is_healthy:
             while not is_done():
-                crashed = any(other.process.poll() is not None for other in self.etcds if other is not node)
-                if crashed or time.monotonic() > deadline:
+                if any(other.process.poll() is not None for other in self.etcds if other is not node):
+                    return False
+                if time.monotonic() > deadline:
+                    if self.etcd_commits():
+                        raise TimeoutError(f"etcd has its majority, and does not take {node.name} back")
                     return False
                 time.sleep(0.5)
         return True
+
+    def etcd_commits(self) -> bool:
+        """A read would not do, since a member that takes no entries still answers its leader."""
+        nothing = ["etcdctl", f"--endpoints={self.store}", "del", "no-such-key"]
+        return not subprocess.run(nothing, capture_output=True, check=False).returncode
 
     def back_up_etcd(self) -> None:
         """Copies every member at one moment.

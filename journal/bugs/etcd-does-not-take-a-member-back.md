@@ -11,3 +11,8 @@
   A forgetful member's vote can leave such a member too. So if etcd has not taken a member back in the same 60 s, it is started anew and empty, as after a crash, and the record says so.
   For the farm that is the harder fault: a minute with no etcd, and then an empty one. No rule, limit or load has changed.
 - **Test:** `checks/test_checks.py`. **Cost:** none in the product.
+
+**Second opinion,** by a model that did not write the change. The old backup was wrong: etcd promises nothing of members' disks from different moments. The new one still rolls the whole of etcd back after the same wait.
+An empty etcd in place of one that is rebuilt from a member's disk is as strict: the farm must get everything from its log, and old data has a fault of its own. The printing of descriptors changes no rule.
+But any 60 s without the member counted as a lost majority, so a replacement that never worked would have passed unseen. Now etcd is started anew only if it also commits nothing, and otherwise the check fails as before.
+That branch was not met in a run of the check; its probe was tried on an etcd with and without a majority.
