@@ -245,6 +245,9 @@ their hosts' files. One member on an empty disk had lost data once in 18 tries. 
 etcd was emptied. Only the two fields that the changelog names had gone from the results. Its 18 examples outside `hunts` gave their verdicts, and its 36 Python tests and 3 of Kubernetes
 passed. One more, of links between pages, was not given the pages.
 
+**From 82a61bc,** on 5742118, with its own client, tests and examples unchanged, so with no upgrade step. Its 40 Python tests passed. Its 15 examples outside `hunts` and `kubernetes` gave
+their verdicts, seven of them on four hosts too, and four results replayed. The four hunts that need no Kubernetes each found a failure, whose replay failed too. Only exit codes were compared.
+
 **An idle controller's memory** crept from 35 to 48 MiB over seven local rounds, and from 41 to 54 over three longer ones. Neither run shows that it stops. On S3, one that had carried kubeadm's programs held 152 MiB, and kept that after it was deposed. Five uploads of 200 MB took another from
 27 MiB to between 35 and 76, with no trend. That fits memory that the allocator keeps, but a slow leak is not ruled out. The [108 MiB](forgetful-etcd.md#the-price) did not come again.
 
