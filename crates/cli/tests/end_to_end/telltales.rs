@@ -59,6 +59,17 @@ fn so_does_one_that_generates_a_telltale() {
 }
 
 #[test]
+fn so_does_one_that_rewrites_code_which_has_just_run() {
+    let scratch = Scratch::new();
+    scratch.compile("programs/own_code.c", &["-pthread"]);
+    for name in ["none"].into_iter().chain(is_x86_feature_detected!("rdrand").then_some("rdrand")) {
+        scratch.run(&program_episode("1m", &["with no call", name]), &[]).ok();
+        let reason = scratch.report("episode")["not_replayable"].take();
+        assert_eq!(reason.as_str().map(|it| it.contains(name)), (name != "none").then_some(true), "{reason}");
+    }
+}
+
+#[test]
 fn a_loop_that_reads_its_own_code_replays() {
     let scratch = Scratch::new();
     scratch.compile("programs/own_code.c", &["-pthread"]);

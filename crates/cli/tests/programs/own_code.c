@@ -90,7 +90,7 @@ static void take_checksums_of_generated(const char *way) {
 static void generate(const char *way, const char *name) {
     int is_shared = !strcmp(way, "twice"), file = memfd_create("", 0), all = PROT_READ | PROT_WRITE | PROT_EXEC;
     if (ftruncate(file, 4096)) return;
-    char *written = mmap(NULL, 4096, strcmp(way, "at once") ? all & ~PROT_EXEC : all,
+    char *written = mmap(NULL, 4096, is_shared || !strcmp(way, "in turn") ? all & ~PROT_EXEC : all,
                          is_shared ? MAP_SHARED : MAP_PRIVATE | MAP_ANONYMOUS, is_shared ? file : -1, 0);
     void (*run)(void *) = is_shared ? mmap(NULL, 4096, PROT_READ | PROT_EXEC, MAP_SHARED, file, 0) : written;
     // The first has a telltale's bytes only in an operand and in a table.
@@ -104,7 +104,7 @@ static void generate(const char *way, const char *name) {
         strcpy(written, codes[nth]);
         if (!strcmp(way, "in turn")) mprotect(written, 4096, all & ~PROT_WRITE);
         run(saved);
-        getppid();
+        if (strcmp(way, "with no call")) getppid();
     }
 }
 

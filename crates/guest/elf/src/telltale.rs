@@ -65,10 +65,12 @@ pub fn find(read: impl Fn(u64, usize) -> Option<Vec<u8>>) -> Vec<Telltale> {
 /// One that a thread can reach from the instruction at `entry`, by direct jumps and calls within `code`.
 ///
 /// A table may follow a call that never returns. So past a call, only those count whose bytes seldom come by chance.
-pub fn find_from(code: &[u8], entry: usize) -> Option<Kind> {
+/// So it is from the start, unless the entry `is_sure` to be an instruction.
+pub fn find_from(code: &[u8], entry: usize, is_sure: bool) -> Option<Kind> {
     use Opcode::*;
     suspects(code, false).first()?;
-    let (mut is_seen, mut ways) = (alloc::vec![false; code.len()], [alloc::vec![entry], Vec::new()]);
+    let (mut is_seen, mut ways) = (alloc::vec![false; code.len()], [Vec::new(), Vec::new()]);
+    ways[usize::from(!is_sure)].push(entry);
     while let Some((at, is_past_call)) = ways[0].pop().zip(Some(false)).or_else(|| ways[1].pop().zip(Some(true))) {
         if is_seen.get_mut(at).is_none_or(|seen| core::mem::replace(seen, true)) || code[at..].starts_with(&[0, 0]) {
             continue;
@@ -191,11 +193,12 @@ mod tests {
 
     #[test]
     fn generated_code_is_followed_only_where_it_can_go() {
-        let found = |parts: &[&[u8]]| find_from(&parts.concat(), 0);
+        let found = |parts: &[&[u8]]| find_from(&parts.concat(), 0, true);
         let (rdrand, call_rax) = (&[0x0f, 0xc7, 0xf0], &[0xff, 0xd0]);
         // je over a ret
         assert_eq!(found(&[&[0x74, 1, 0xc3], &FNSTENV]), Some(Kind::SavesX87));
         assert_eq!(found(&[call_rax, rdrand]), Some(Kind::ReadsHost("rdrand")));
+        assert_eq!([&FNSTENV[..], rdrand].map(|code| find_from(code, 0, false).is_some()), [false, true]);
         // A table after a return or a call, and the operand of `mov eax`.
         assert_eq!(
             [found(&[&[0xc3], rdrand]), found(&[call_rax, &FNSTENV]), found(&[&[0xb8], rdrand, &[0]])],

@@ -2,7 +2,8 @@
 //!
 //! Code and tables lie side by side there, and only a running thread shows which is which. So each page starts *closed*, with no
 //! right to run on the host. A fault opens it, and the code is followed from where the thread came in. The first pages to
-//! be opened close again at the next call, since they may gain code or be entered elsewhere. Nothing is changed, so no program can tell.
+//! be opened close again at the next call, since they may gain code or be entered elsewhere. They are then followed once more, in case
+//! they were rewritten while open. Nothing is changed, so no program can tell.
 
 use super::{AddressSpace, Backing, Region, census, patch, space::in_view};
 use crate::{machine, place::code_at, prelude::*};
@@ -26,8 +27,8 @@ static MAY_CLOSE: Global<Cell<bool>> = Global::new(Cell::new(false));
 #[derive(Clone, Default)]
 pub(super) struct Generated {
     closed: RefCell<RangeSet<usize>>,
-    /// The pages that are to close again.
-    opened: RefCell<Vec<usize>>,
+    /// The pages that are to close again, and the instruction that opened each.
+    opened: RefCell<Vec<(usize, usize)>>,
     closings: Cell<u32>,
     /// The pages that have ever been opened.
     entered: RefCell<RangeSet<usize>>,
@@ -140,16 +141,21 @@ impl AddressSpace {
         }
         if generated.closings.get() < MOST_CLOSINGS {
             generated.closings.update(|count| count + 1);
-            generated.opened.borrow_mut().push(page);
+            generated.opened.borrow_mut().push((page, rip));
             MAY_CLOSE.set(true);
         }
+        self.search_code(page, rip, true);
+    }
+
+    /// Bars the replay if a thread can come to a telltale in a page from `rip`, which `is_sure` if a thread stands there.
+    fn search_code(&self, page: usize, rip: usize, is_sure: bool) {
         // The first instruction may begin in the page before, and the last may end in the next.
         let start = page.min(rip.max(page - PAGE));
-        let Ok(mut code) = Addr::new(start).read_vec(range.end - start) else { return };
-        code.extend(code_at(range.end));
-        let Some(kind) = telltale::find_from(&code, rip.wrapping_sub(start)) else { return };
+        let Ok(mut code) = Addr::new(start).read_vec(page + PAGE - start) else { return };
+        code.extend(code_at(page + PAGE));
+        let Some(kind) = telltale::find_from(&code, rip.wrapping_sub(start), is_sure) else { return };
         let name = String::from_utf8_lossy(&crate::process::current().name()).into_owned();
-        generated.has_told.set(true);
+        self.generated.has_told.set(true);
         machine::not_replayable(&match kind {
             Kind::SavesX87 => format!("{name} ran generated code that saves the x87 state"),
             Kind::ReadsHost(it) => format!("{name} ran generated code with `{it}`, whose result comes from the host"),
@@ -170,7 +176,10 @@ fn close_again() {
     MAY_CLOSE.set(false);
     let Some(space) = in_view() else { return };
     crate::sched::off_the_clock(|| {
-        for page in space.generated.opened.take() {
+        for (page, rip) in space.generated.opened.take() {
+            if !space.generated.has_told.get() && space.region_at(page).is_some_and(|it| it.is_generated_code()) {
+                space.search_code(page, rip, false);
+            }
             space.within(&(page..page + PAGE)).iter().for_each(|part| space.close_code(part));
         }
     });
