@@ -2,8 +2,11 @@
 
 mod controllers;
 mod files;
+mod lifeline;
 mod operations;
 mod verdicts;
+
+pub use lifeline::LIFELINE_HEADER;
 
 use crate::{
     BATCH_STAMP, Error, ErrorKind, Result,
@@ -77,6 +80,7 @@ pub struct Client {
     answered: Arc<AtomicBool>,
     /// The stamp of each batch that it has dealt with, so that it never takes a later one of that name for it.
     stamps: Arc<Mutex<HashMap<String, HeaderValue>>>,
+    lifelines: Arc<lifeline::Lifelines>,
     token: Arc<str>,
     shelf: Shelf,
     /// For a farm that reads the shelf itself, the archives that it needs.
@@ -106,6 +110,7 @@ impl Client {
             chosen: Arc::default(),
             answered: Arc::default(),
             stamps: Arc::default(),
+            lifelines: Arc::new(lifeline::Lifelines::new()),
             token: token.into(),
             shelf: Shelf::default(),
             lent: None,
@@ -334,7 +339,10 @@ impl Client {
     /// Opens a WebSocket that speaks frames, and is cut if its controller stalls.
     async fn frames(&self, path: &[&str], query: &[(&str, &str)]) -> Result<(FrameSink, FrameStream)> {
         let (socket, from) = self.open_socket(path, query).await?;
-        let (sink, frames) = socket::frames(socket);
+        let ((sink, frames), lifeline) = (socket::frames(socket), self.lifeline(&from));
+        let frames = frames.inspect(move |_| {
+            let _ = &lifeline;
+        });
         Ok((sink, self.watched(&from, frames)))
     }
 
@@ -347,6 +355,7 @@ impl Client {
         let request = || {
             self.request_by(&self.streaming, Method::GET, path)
                 .query(query)
+                .header(LIFELINE_HEADER, self.lifelines.id)
                 .header(header::CONNECTION, "upgrade")
                 .header(header::UPGRADE, "websocket")
                 .header(header::SEC_WEBSOCKET_VERSION, "13")

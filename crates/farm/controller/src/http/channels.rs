@@ -3,15 +3,15 @@
 use super::{
     Failure, Leading, Reply,
     agents::lean,
+    callers::Caller,
     clusters::Id,
-    listener::vanished,
     output::{next_frame, open_in_member},
 };
 use crate::farm::Steering;
 use axum::{
     Extension,
     extract::{
-        ConnectInfo, Path, Query, WebSocketUpgrade,
+        Path, Query, WebSocketUpgrade,
         ws::{Message, WebSocket},
     },
     response::Response,
@@ -24,7 +24,6 @@ use lockstep_api::{
 };
 use serde::Deserialize;
 use std::{
-    net::SocketAddr,
     pin::pin,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
@@ -77,7 +76,7 @@ async fn exec_command(
     Id(id): Id,
     Path(path): Path<MemberPath>,
     axum_extra::extract::Query(command): axum_extra::extract::Query<Command>,
-    ConnectInfo(peer): ConnectInfo<SocketAddr>,
+    peer: Caller,
     upgrade: WebSocketUpgrade,
 ) -> Reply<Response> {
     Steering::of(&leader).check_enterable(id)?;
@@ -94,7 +93,7 @@ async fn connect_to_port(
     Id(id): Id,
     Path(path): Path<PortPath>,
     Query(query): Query<PortQuery>,
-    ConnectInfo(peer): ConnectInfo<SocketAddr>,
+    peer: Caller,
     upgrade: WebSocketUpgrade,
 ) -> Reply<Response> {
     Steering::of(&leader).check_enterable(id)?;
@@ -107,7 +106,7 @@ async fn connect_to_port(
 }
 
 /// Joins a caller's WebSocket to a member's, until the caller has gone.
-async fn splice(caller: WebSocket, peer: SocketAddr, agent: WebSocket, port: Option<PortQuery>) {
+async fn splice(caller: WebSocket, peer: Caller, agent: WebSocket, port: Option<PortQuery>) {
     let ((mut to_caller, mut from_caller), (mut to_agent, from_agent)) = (caller.split(), agent.split());
     let (is_backed_up, half_close) = (AtomicBool::new(false), port.as_ref().is_some_and(|port| port.half_close));
     // The agent starts a command only now, so a request that was refused has run nothing.
@@ -149,7 +148,7 @@ async fn splice(caller: WebSocket, peer: SocketAddr, agent: WebSocket, port: Opt
             is_backed_up.store(false, Relaxed);
         }
     };
-    let mut vanished = pin!(vanished(peer));
+    let mut vanished = pin!(peer.vanished());
     tokio::select! {
         sent = output => if sent.is_err() { return },
         () = input => return,

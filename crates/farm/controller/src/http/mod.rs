@@ -2,6 +2,7 @@
 
 mod agents;
 mod batches;
+mod callers;
 mod channels;
 mod clusters;
 mod files;
@@ -21,7 +22,7 @@ use crate::{Controller, Role, farm::Leader, metrics::Gauges};
 use axum::{
     Extension, Json, Router,
     body::Body,
-    extract::{ConnectInfo, DefaultBodyLimit, Request, State},
+    extract::{DefaultBodyLimit, Request, State},
     http::{Method, StatusCode, header},
     middleware::{self, Next},
     response::{IntoResponse, Response},
@@ -118,6 +119,7 @@ pub async fn serve(listener: TcpListener, controller: Arc<Controller>) -> Result
         .merge(agents::routes())
         .merge(parcels::routes())
         .route_layer(middleware::from_fn_with_state(controller.clone(), lead_or_follow))
+        .route("/v1/lifelines/{id}", get(callers::keep_lifeline))
         .route("/metrics", get(metrics).with_state(controller.clone()))
         .route_layer(middleware::from_fn_with_state(blake3::hash(controller.config.token.as_bytes()), authorize))
         .route("/healthz", get(async || "ok\n"))
@@ -152,7 +154,7 @@ fn leader_changed() -> Error {
 
 async fn lead_or_follow(
     State(controller): State<Arc<Controller>>,
-    ConnectInfo(peer): ConnectInfo<SocketAddr>,
+    caller: callers::Caller,
     mut request: Request,
     next: Next,
 ) -> Reply<Response> {
@@ -162,7 +164,7 @@ async fn lead_or_follow(
     let role = roles.borrow_and_update().clone();
     match role {
         Role::Waiting => Err(ErrorKind::Unavailable.because("no controller leads yet; is the store up?"))?,
-        Role::Following { url } => Ok(proxy::forward(&controller.peers, &url, peer, request, roles).await?),
+        Role::Following { url } => Ok(proxy::forward(&controller.peers, &url, caller, request, roles).await?),
         Role::Reading { why, .. } if agents::is_theirs(request.uri()) => Err(ErrorKind::Unavailable.because(why))?,
         Role::Reading { why, .. } if why.kind == ErrorKind::StoreFull && batches::is_removal(&request) => {
             let (parts, _) = request.into_parts();

@@ -1,6 +1,6 @@
 //! Passes a request on to the leader, WebSockets included.
 
-use super::{leader_changed, listener::vanished};
+use super::{callers::Caller, leader_changed};
 use crate::Role;
 use axum::{
     body::Body,
@@ -10,8 +10,7 @@ use axum::{
 };
 use futures_util::{StreamExt, stream};
 use hyper_util::rt::TokioIo;
-use lockstep_api::{Client, Error, Result};
-use std::net::SocketAddr;
+use lockstep_api::{Client, Error, LIFELINE_HEADER, Result};
 use tokio::sync::watch;
 
 /// Marks a request that has been passed on, so that two controllers that each take the other for the leader stop.
@@ -23,7 +22,7 @@ const SHORT_BODY_BYTES: u64 = 16 << 10;
 pub async fn forward(
     peers: &Client,
     url: &str,
-    peer: SocketAddr,
+    peer: Caller,
     mut request: Request,
     mut roles: watch::Receiver<Role>,
 ) -> Result<Response> {
@@ -34,6 +33,8 @@ pub async fn forward(
     let caller = hyper::upgrade::on(&mut request);
     let (mut head, body) = request.into_parts();
     head.headers.remove(header::HOST);
+    // It leads to this controller, and says nothing of the way on.
+    head.headers.remove(LIFELINE_HEADER);
     let url = format!("{}{}", url.trim_end_matches('/'), head.uri.path_and_query().map_or("/", |path| path.as_str()));
     let has_body = !axum::body::HttpBody::is_end_stream(&body);
     let is_short = axum::body::HttpBody::size_hint(&body).upper().is_some_and(|bytes| bytes <= SHORT_BODY_BYTES);
@@ -56,7 +57,7 @@ pub async fn forward(
             tokio::select! {
                 _ = tokio::io::copy_bidirectional(&mut caller, &mut leader) => {}
                 _ = roles.changed() => {}
-                () = vanished(peer), if !is_agents => {}
+                () = peer.vanished(), if !is_agents => {}
             }
         });
     } else {
