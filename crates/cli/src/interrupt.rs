@@ -15,7 +15,7 @@ pub struct Interrupt {
 }
 
 /// That is how `nohup` asks a command, and all that it starts, to outlast its terminal.
-fn is_ignored(kind: SignalKind) -> bool {
+pub fn is_ignored(kind: SignalKind) -> bool {
     let status = procfs::process::Process::myself().and_then(|own| own.status());
     status.map_or(true, |status| status.sigign & (1 << (kind.as_raw_value() - 1)) != 0)
 }

@@ -1,56 +1,80 @@
 //! Runs a local command so that all that it starts can be killed, and nothing else is.
 //!
-//! A process group of its own would take the command off the terminal, and a child may leave it. So this process adopts
-//! the command's orphans, and takes each of its own children for one of the family.
+//! A process group of its own would take the command off the terminal, and a child may leave it. So a fresh process, the
+//! keeper, starts the command, adopts its orphans, and takes each of its own children for one of the family. It kills them
+//! when it is told to end, or when its starter dies, by whatever signal.
 
 use crate::{
     exit::{Exit, Failure, Result},
-    interrupt::Interrupt,
+    interrupt::{Interrupt, is_ignored},
 };
+use nix::sys::signal::{SIGTERM, SigSet};
 use procfs::process::{Stat, all_processes};
-use rustix::process::{
-    Pid, Signal, WaitId, WaitIdOptions, WaitOptions, getpid, getppid, kill_process, set_child_subreaper,
-    set_parent_process_death_signal, wait, waitid, waitpid,
+use rustix::{
+    io::retry_on_intr,
+    process::{
+        Pid, Signal, WaitId, WaitIdOptions, WaitOptions, WaitStatus, getpid, getppid, kill_process,
+        set_child_subreaper, set_parent_process_death_signal, wait, waitid, waitpid,
+    },
 };
-use std::{env, ffi::OsString, io, path::Path, process::Command, time::Duration};
+use std::{env, ffi::OsString, io, os::unix::process::CommandExt, path::Path, process::Command, time::Duration};
 use tokio::signal::unix::{self, SignalKind};
 
-/// Names the process that started this one to do its work.
+/// Names the process that started this one as its keeper.
 const STARTER: &str = "LOCKSTEP_STARTED_BY";
 /// A parent may have left `SIGCHLD` blocked.
 const LOOK_GAP: Duration = Duration::from_millis(100);
 
-/// A shell's children stay with its process across `exec`, and a first process adopts everybody's orphans. Either has
-/// its whole command line carried out by a fresh process, whose exit code this gives.
-pub async fn leave_strangers() -> Result<Option<Exit>> {
-    if let Ok(starter) = env::var(STARTER) {
-        set_parent_process_death_signal(Some(Signal::KILL)).map_err(io::Error::from)?;
-        let is_orphan = starter.parse().ok() != getppid().map(Pid::as_raw_pid);
-        return Ok(is_orphan.then_some(Exit::INTERRUPTED));
-    }
+/// Starts this program's command line again, which must lead to [`keep`]. Dropping this kills the whole family.
+pub async fn run() -> Result<Exit> {
+    // A shell's children stay with its process across `exec`, and a first process adopts everybody's orphans.
     let peek = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
-    if waitid(WaitId::All, peek).is_err() && !getpid().is_init() {
-        return Ok(None);
+    let has_strangers = waitid(WaitId::All, peek).is_ok() || getpid().is_init();
+    if !has_strangers {
+        set_child_subreaper(Some(getpid())).map_err(io::Error::from)?;
     }
-    let (mut interrupt, mut command) = (Interrupt::catch()?, Command::new(env::current_exe()?));
-    let mut fresh = Child::spawn(command.args(env::args_os().skip(1)).env(STARTER, std::process::id().to_string()))?;
-    loop {
-        tokio::select! {
-            exit = fresh.end() => return Ok(Some(exit?)),
-            () = interrupt.arrived() => kill_process(fresh.pid, Signal::TERM).map_err(io::Error::from)?,
-        }
+    // The running program itself, even if its file has been replaced.
+    let (mut command, mut words) = (Command::new("/proc/self/exe"), env::args_os());
+    command.arg0(words.next().unwrap_or_default()).args(words).env(STARTER, std::process::id().to_string());
+    let mut keeper = Child::spawn(&mut command)?;
+    let dismissal = Dismiss(keeper.pid);
+    let status = keeper.end().await?;
+    std::mem::forget(dismissal);
+    if status.signaled() && !has_strangers {
+        drop(KillDescendants);
     }
+    Ok(exit_of(status))
 }
 
-/// Dropping this kills the command, and all that it has started. [`leave_strangers`] must come first.
-pub async fn run(words: &[OsString]) -> Result<Exit> {
+/// If this process is a keeper, runs the command and gives its exit code.
+pub async fn keep(words: &[OsString]) -> Result<Option<Exit>> {
+    let Ok(starter) = env::var(STARTER) else { return Ok(None) };
+    let _ = rustix::thread::set_name(c"lockstep");
+    let mut interrupt = Interrupt::catch()?;
+    // A terminal sends it to the starter too, and the command may outlast it.
+    let _quits = (!is_ignored(SignalKind::quit())).then(|| unix::signal(SignalKind::quit())).transpose()?;
+    SigSet::from(SIGTERM).thread_unblock().map_err(io::Error::from)?;
+    set_parent_process_death_signal(Some(Signal::TERM)).map_err(io::Error::from)?;
+    if starter.parse().ok() != getppid().map(Pid::as_raw_pid) {
+        return Ok(Some(Exit::INTERRUPTED));
+    }
     let program = Path::new(&words[0]);
     set_child_subreaper(Some(getpid())).map_err(io::Error::from)?;
     let child = Child::spawn(Command::new(program).args(&words[1..]).env_remove(STARTER));
     let (mut child, killer) = (child.map_err(Failure::bad_path(program))?, KillDescendants);
-    let exit = child.end().await?;
-    std::mem::forget(killer);
-    Ok(exit)
+    tokio::select! {
+        biased;
+        () = interrupt.arrived() => Ok(Some(Exit::INTERRUPTED)),
+        status = child.end() => {
+            let status = status?;
+            std::mem::forget(killer);
+            Ok(Some(exit_of(status)))
+        }
+    }
+}
+
+fn exit_of(status: WaitStatus) -> Exit {
+    Exit(status.exit_status().unwrap_or(128 + status.terminating_signal().unwrap_or(0)) as u8)
 }
 
 struct Child {
@@ -65,16 +89,25 @@ impl Child {
     }
 
     /// Meanwhile it reaps the other children, since to `kill -0` a zombie is alive.
-    async fn end(&mut self) -> io::Result<Exit> {
+    async fn end(&mut self) -> io::Result<WaitStatus> {
         loop {
             let _ = tokio::time::timeout(LOOK_GAP, self.ends.recv()).await;
             while let Some((pid, status)) = wait(WaitOptions::NOHANG)? {
                 if pid == self.pid {
-                    let killed = 128 + status.terminating_signal().unwrap_or(0);
-                    return Ok(Exit(status.exit_status().unwrap_or(killed) as u8));
+                    return Ok(status);
                 }
             }
         }
+    }
+}
+
+/// Ends a keeper, even a suspended one, and waits until its family has gone.
+struct Dismiss(Pid);
+
+impl Drop for Dismiss {
+    fn drop(&mut self) {
+        let told = kill_process(self.0, Signal::TERM).and_then(|()| kill_process(self.0, Signal::CONT));
+        let _ = told.and_then(|()| retry_on_intr(|| waitpid(Some(self.0), WaitOptions::empty())));
     }
 }
 

@@ -23,10 +23,10 @@ pub struct Hold {
 
 impl Hold {
     pub async fn run(self, printer: Printer) -> Result<Exit> {
-        if let Some(exit) = family::leave_strangers().await? {
+        if let Some(exit) = family::keep(&self.command).await? {
             return Ok(exit);
         }
-        let work = async { Interrupt::catch()?.or(family::run(&self.command)).await };
+        let work = async { Interrupt::catch()?.or(family::run()).await };
         let (exit, span_ns) = during(&self.target.client()?, self.target.id, work).await?;
         if printer.json {
             let span = serde_json::json!({ "exit_code": exit.0, "from_ns": span_ns.start, "to_ns": span_ns.end });
