@@ -12,16 +12,12 @@ use crate::{
     interrupt::Interrupt,
     print::Printer,
 };
-use futures_util::{FutureExt, StreamExt, TryStreamExt};
+use futures_util::{FutureExt, StreamExt, TryStreamExt, future::maybe_done};
 use itertools::Itertools;
 use lockstep_api::{Batch, Client, ErrorKind, Outcome, Verdict, results, word};
 use lockstep_episode::Episode;
-use std::{
-    collections::HashSet,
-    path::Path,
-    pin::pin,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
-};
+use std::{collections::HashSet, path::Path, pin::pin};
+use tokio::sync::Notify;
 
 /// Enough to hide a distant farm's round trips.
 const DOWNLOADS_AT_ONCE: usize = 32;
@@ -76,17 +72,13 @@ impl Collection<'_> {
     pub async fn run(self, printer: Printer, cases: &mut Cases, interrupt: &mut Interrupt) -> Result<Exit> {
         let mut tally = Tally { summary: Summary::new(printer, self.batch.episodes), cases, heard: HashSet::new() };
         let collected = {
-            let stopping = AtomicBool::new(false);
-            let mut collecting = pin!(self.collect(&mut tally, &stopping));
+            let stop = Notify::new();
+            let mut collecting = pin!(self.collect_until(&stop, printer, &mut tally));
             match interrupt.or(&mut collecting).await {
                 Err(failure) if failure.exit == Exit::INTERRUPTED && self.cancels => {
-                    stopping.store(true, Relaxed);
+                    stop.notify_one();
                     printer.waiting("stopping, and saving the output so far; interrupt again to leave at once");
-                    let saved = interrupt.or(async { tokio::join!(self.cancel(printer), collecting).1 }).await;
-                    Err(saved.err().into_iter().fold(failure, Failure::and))
-                }
-                Err(failure) if failure.exit == Exit::BROKEN_PIPE && self.cancels => {
-                    interrupt.or(self.cancel(printer).map(Ok)).await.and(Err(failure))
+                    Err(interrupt.or(collecting).await.err().into_iter().fold(failure, Failure::and))
                 }
                 collected => collected,
             }
@@ -96,14 +88,29 @@ impl Collection<'_> {
         collected.and(exit)
     }
 
+    /// Once it is told to `stop`, it cancels the batch, and saves the episodes that this ends.
+    async fn collect_until(&self, stop: &Notify, printer: Printer, tally: &mut Tally<'_>) -> Result<()> {
+        let mut collecting = pin!(maybe_done(self.collect(tally, stop)));
+        let is_told = tokio::select! {
+            biased;
+            () = stop.notified() => true,
+            () = &mut collecting => stop.notified().now_or_never().is_some(),
+        };
+        if is_told {
+            tokio::join!(self.cancel(printer), &mut collecting);
+        }
+        collecting.take_output().expect("it has ended")
+    }
+
     async fn cancel(&self, printer: Printer) {
         if let Err(error) = self.client.cancel(&self.batch.id).await {
             Exit::SERVICE.because(format!("cannot stop the batch {}: {error}", self.batch.id)).report(printer);
         }
     }
 
-    /// Once `stopping`, it saves what it cannot print: a hang-up takes the terminal away, and Ctrl-C also ends a `tee`.
-    async fn collect(&self, tally: &mut Tally<'_>, stopping: &AtomicBool) -> Result<()> {
+    /// Of a batch that nobody else knows, it saves what it cannot print. A hang-up takes the terminal away, and Ctrl-C
+    /// also ends a `tee`, and either may show before its signal does.
+    async fn collect(&self, tally: &mut Tally<'_>, stop: &Notify) -> Result<()> {
         let progress = Progress::follow(self.client, &self.batch);
         let verdicts = self.client.verdicts(&self.batch.id, 0, self.follow);
         let saver = Saver::new(self.client, self.destination, self.batch.keep_warps);
@@ -119,8 +126,10 @@ impl Collection<'_> {
                 }
                 added.and(damage.map_or(Ok(()), |why| tally.summary.add_damaged(&why)))
             }));
-            if printed.is_err() && !stopping.load(Relaxed) {
-                break;
+            match &printed {
+                Err(_) if !self.cancels => break,
+                Err(failure) if failure.exit == Exit::BROKEN_PIPE => stop.notify_one(),
+                _ => {}
             }
         }
         printed
