@@ -6,4 +6,3 @@
 - **Fix:** There is no trial under a limit that is too low. Any other is stopped after a minute.
 - **Test:** `loose_ends::doctor_tries_no_episode_under_a_limit_that_is_too_low`. The minute has none.
 - **Cost:** Under a low limit, a fault that only the trial finds shows at the second `doctor`.
-- **Left:** `run` under such a limit still makes its 30 attempts.

@@ -3,8 +3,9 @@
 use futures_util::future::select_all;
 use lockstep_api::{Client, ErrorKind, Result};
 use lockstep_controller::{Config, Objects, Store};
+use lockstep_sandbox::{LEAST_OPEN_FILES, MemoryFile};
 use parking_lot::Mutex;
-use rustix::process::{self, Pid, PidfdFlags, Signal, WaitOptions};
+use rustix::process::{self, Pid, PidfdFlags, Resource, Signal, WaitOptions};
 use std::{
     ffi::OsString,
     fs::Permissions,
@@ -84,12 +85,30 @@ impl Nursery {
     }
 }
 
+/// Agents inherit these limits, under which every attempt at every episode would fail.
+fn check_limits() -> Result<()> {
+    let current = |resource| process::getrlimit(resource).current;
+    let why = match (current(Resource::Nofile), current(Resource::Fsize)) {
+        (Some(files), _) if files < LEAST_OPEN_FILES => {
+            format!("the limit on open files is {files}, and a guest needs {LEAST_OPEN_FILES} to start")
+        }
+        (_, Some(bytes)) if bytes < MemoryFile::BYTES => {
+            format!("the limit on a file's size is {bytes} bytes, and a guest's memory is a huge sparse file")
+        }
+        _ => return Ok(()),
+    };
+    Err(ErrorKind::Internal.because(format!("{why}\n help: `lockstep doctor` says how to raise it")))
+}
+
 /// The agents of a farm whose controller is not yet serving.
 pub struct Starting(Agents, Vec<AsyncFd<OwnedFd>>);
 
 impl Starting {
     pub fn agents(hosts: usize, url: &str, token: &str, data: &Path, flags: Vec<OsString>) -> Result<Self> {
         super::allow_many_descriptors()?;
+        if hosts > 0 {
+            check_limits()?;
+        }
         process::set_child_subreaper(Some(process::getpid())).map_err(io::Error::from)?;
         let processes = Mutex::new(Some((0..hosts).map(|_| None).collect()));
         let nursery = Nursery { url: url.to_owned(), token: token.to_owned(), data: data.to_owned(), flags, processes };

@@ -17,6 +17,8 @@ pub const MAX_GROUP_PROCESSES: u64 = 8192;
 pub const NOBODY: u32 = 65_534;
 /// A guest's descriptors stay below this. The kernel is executed from this very number, so no guest can exec again.
 pub const DESCRIPTOR_LIMIT: RawFd = 256;
+/// No guest starts under a lower limit on open files: its nine descriptors and its kernel are first moved above that number.
+pub const LEAST_OPEN_FILES: u64 = DESCRIPTOR_LIMIT as u64 + 1 + 9 + 1;
 
 /// The root of a container that maps one ordinary user is that user, and has no other to become.
 pub fn is_root() -> bool {

@@ -16,6 +16,9 @@ use std::{
 pub struct MemoryFile(OwnedFd);
 
 impl MemoryFile {
+    /// The size of each, nearly all of which is a hole.
+    pub const BYTES: u64 = MEMORY_FILE_BYTES;
+
     pub fn new() -> io::Result<Self> {
         let file = fs::memfd_create("lockstep-member", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?;
         fs::ftruncate(&file, MEMORY_FILE_BYTES)?;
