@@ -58,6 +58,7 @@ impl Channels {
         let id = self.last_id;
         let (channel, input, output) = Channel::new(id, slot, &self.mailbox);
         self.open.insert(id, channel);
+        world.members[slot].is_crashed &= !matches!(to, ChannelTarget::Exec { .. });
         world.members[slot].inbox.push_outside(&ToGuest::Open { channel: id, to });
         (id, (input, output))
     }

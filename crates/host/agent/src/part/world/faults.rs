@@ -81,11 +81,14 @@ impl World {
                 did_nothing(member, "computing is free");
             }
             Action::Crash { .. } => {
+                if std::mem::replace(&mut member.is_crashed, true) {
+                    did_nothing(member, "the member had crashed");
+                }
                 member.record.exit_code.get_or_insert(KILLED_CODE);
                 member.inbox.push(at_ns, &ToGuest::Crash { relaunch: false });
             }
             Action::Relaunch { .. } => {
-                member.record.exit_code = None;
+                (member.record.exit_code, member.is_crashed) = (None, false);
                 member.inbox.push(at_ns, &ToGuest::Crash { relaunch: true });
             }
             Action::Signal { ref process, signal, .. } => {

@@ -26,6 +26,8 @@ pub struct Member {
     pub record: MemberRecord,
     pub power: Power,
     pub frozen: bool,
+    /// A `crash` has killed its processes, and nothing has been started in it since.
+    pub is_crashed: bool,
     /// Until then it has no disk.
     pub has_booted: bool,
     /// The sum of its date's steps. Like a hardware clock, it outlasts a power loss.
@@ -44,6 +46,7 @@ impl Member {
             record: MemberRecord { index, name: spec.name.clone(), ..MemberRecord::default() },
             power: Power::Waiting { start_ns: spec.start_ns },
             frozen: false,
+            is_crashed: false,
             has_booted: false,
             date_ahead_ns: 0,
             last_arrival_ns: 0,
@@ -90,7 +93,7 @@ impl Member {
     }
 
     fn go_off(&mut self, order: &ToGuest, at_ns: u64) {
-        (self.power, self.frozen) = (Power::Off, false);
+        (self.power, self.frozen, self.is_crashed) = (Power::Off, false, false);
         self.assertion_lines.forget_unfinished(None, at_ns);
         self.inbox.release_withheld();
         self.inbox.push(at_ns, order);
