@@ -7,4 +7,5 @@
   thread's next.
 - **Test:** `result_folders::a_guest_may_ask_for_a_fault_of_several_pages`.
 - **Cost:** None.
-- **Tried, and left:** A piece that ends after a partition's last bracket is taken for the whole fault, and the rest is refused with a notice.
+- **Later:** [Other cuts](fault-line-cut-by-stdio-is-refused.md) wait too.
+- **Tried, and left:** A piece that ends just at a partition's last bracket is taken for the whole fault, and the rest is refused with a notice.
