@@ -6,5 +6,5 @@
 - **Fix:** The caller's tree has no say. Any error of the walk gets the stand-in, and so does any other file at the assertions' path. Each opening of that file, by any name, is on none of the caller's mounts.
   A loader gets a copy of the library if the tree's cannot be read or run. Copies are written past the limit on files' sizes, and have one inode number, for `cp`. `unlink` of a stand-in succeeds.
 - **Test:** Ten more cases of `assertions::assertions_count_in_any_root_and_whatever_is_mounted_over_run`.
-- **Cost:** Two comparisons for each lookup; not measured. A file that a program puts at `/run/lockstep/assertions` can no longer be opened by that path. `/proc/PID/fd` does not give that path for an open stand-in. Mounts on that path [broke](mount-on-the-assertions-path-fails.md).
+- **Cost:** Two comparisons for each lookup; not measured. A file that a program puts at `/run/lockstep/assertions` can no longer be opened by that path. Mounts on that path [broke](mount-on-the-assertions-path-fails.md).
 - **Left:** `lstat` does not see a stand-in, since installers would try to back it up. So an `rm` that calls it first, as BusyBox's does, still fails. A copy of the file under another name is a dead device.

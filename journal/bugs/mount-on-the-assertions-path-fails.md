@@ -7,4 +7,4 @@
   Any other file that is mounted there is still passed over, so assertions count.
 - **Test:** Five more cases of `assertions::assertions_count_in_any_root_and_whatever_is_mounted_over_run`.
 - **Cost:** A second walk for a mount's path that is missing; not measured.
-- **Left:** An open stand-in, as under a read-only `/run`, has no path in `/proc/PID/fd`. It cannot be a bind's source, and `umount2` of it says `EINVAL`.
+- **Left:** A stand-in cannot be a bind's source, and `umount2` of it says `EINVAL`.

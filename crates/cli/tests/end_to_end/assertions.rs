@@ -312,6 +312,11 @@ else: file = os.open(output, os.O_RDWR | os.O_CREAT); os.ftruncate(file, 0); os.
         ("", "sh(f'mount -t tmpfs none /run; mount -o bind,ro /dev/null {output}')", "file"),
         (
             "",
+            "sh('mount -t tmpfs none /run'); output = os.readlink(f'/proc/self/fd/{os.open(output, os.O_WRONLY)}')",
+            "file",
+        ),
+        (
+            "",
             "file = os.open(output, os.O_WRONLY); assert os.readlink(f'/proc/self/fd/{file}') == output and os.path.samestat(os.fstat(file), os.stat(output))",
             "file",
         ),

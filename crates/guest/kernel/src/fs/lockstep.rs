@@ -22,6 +22,8 @@ use lockstep_device::Boot;
 
 const DRIVER_LIBRARY: &str = include_str!("../../../../../python/src/lockstep_guest.py");
 
+pub const ASSERTIONS_PATH: &[u8] = b"/run/lockstep/assertions";
+
 pub const VOIDSTAR: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/libvoidstar.so"));
 
 /// Whether the member sends the SDKs' lines to Lockstep.
@@ -77,7 +79,7 @@ impl SdkPath {
     pub fn of(path: &[u8]) -> Option<Self> {
         let found = match path {
             b"/usr/lib/libvoidstar.so" if can_load_libraries() => Self::Library,
-            b"/run/lockstep/assertions" if process::try_current().is_some() => Self::Assertions,
+            ASSERTIONS_PATH if process::try_current().is_some() => Self::Assertions,
             _ => return None,
         };
         wants_voidstar(&machine::boot()).then_some(found)

@@ -9,6 +9,7 @@ use super::{
 };
 use crate::{
     file::{FdTable, OpenFile, new_inode_number},
+    fs::lockstep::{ASSERTIONS_PATH, takes_assertions},
     prelude::*,
 };
 use linux_raw_sys::general::{IN_CLOSE_NOWRITE, IN_CLOSE_WRITE, IN_OPEN, O_PATH, S_IFREG};
@@ -126,6 +127,7 @@ pub(super) fn describe(path: &Path) -> Vec<u8> {
     let spelled = || path.spell(&Context::current().root());
     match path.inode().object_name() {
         Some(name) if path.mount.point().is_none() => name,
+        _ if takes_assertions(path) && path.mount.point().is_none() => ASSERTIONS_PATH.to_vec(),
         _ if path.dentry.is_removed() => [&spelled(), &b" (deleted)"[..]].concat(),
         _ => spelled(),
     }
