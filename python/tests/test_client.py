@@ -464,3 +464,22 @@ def test_a_killed_process_takes_its_clusters_with_it_unless_it_kept_them(lockste
     for id in kept:
         with lockstep_farm.cluster(id) as cluster:
             assert cluster.status().state == "paused"
+
+
+def test_an_advance_gives_its_own_pause_though_other_threads_begin_blocks(lockstep_farm: Farm, tmp_path: Path) -> None:
+    episode = tmp_path / "episode.toml"
+    episode.write_text("member = [{ name = 'm', command = ['sleep', '9999'] }]")
+    with lockstep_farm.start(episode, until=1) as cluster, ThreadPoolExecutor() as pool:
+
+        def step() -> set[str]:
+            return {cluster.advance(0.02).state for _ in range(60)}
+
+        def hold_often() -> None:
+            while not steps.done():
+                with cluster.hold():
+                    time.sleep(0.003)
+
+        steps = pool.submit(step)
+        for holder in [pool.submit(hold_often) for _ in range(4)]:
+            holder.result()
+        assert steps.result() == {"paused"}

@@ -46,6 +46,7 @@ class Cluster:
         self._connection = connection
         self._path = f"clusters/{urllib.parse.quote(id, safe='')}"
         self._since_ns = since_ns
+        self._no_new_advance, self._advances = connection.advances.setdefault(id, (threading.Lock(), set()))
         self._shared_ns: dict[str, float] = {id: math.inf}
         """Up to when its past is also that of each of these clusters."""
 
@@ -167,22 +168,32 @@ class Cluster:
 
         A call that was cut short may still be on its way to the pause, so the hold's renewals look for that.
         """
-        has_paused = False
+        has_paused, advance = False, object()
         try:
+            with self._no_new_advance:
+                self._advances.add(advance)
             yield
             has_paused = True
         except LogTimeout:
             has_paused = True
             raise
         finally:
+            self._advances.discard(advance)
             for hold, owed in self._connection.holds.copy().items():
                 if hold.startswith(f"{self._path}/"):
                     owed.set()
                     # A hold that was lost, or a verdict, is raised at the end of its block.
                     with contextlib.suppress(LockstepError):
-                        self._connection.call("PUT", hold, _lease(run=True))
-                        if has_paused:
+                        if self._run_for(hold) and has_paused:
                             owed.clear()
+
+    def _run_for(self, hold: str) -> bool:
+        """Lets a paused cluster run for a hold. An advance that is under way does so later, once it has its time."""
+        with self._no_new_advance:
+            if self._advances:
+                return False
+            self._connection.call("PUT", hold, _lease(run=True))
+            return True
 
     def _resume(self, until_ns: int | None) -> Status:
         return Status.model_validate(self._call("POST", "/resume", {"until_ns": until_ns}))
@@ -345,8 +356,7 @@ class Cluster:
             while not done.wait(HOLD_LEASE_S / 4):
                 try:
                     self._call("PUT", path, _lease())
-                    if owed.is_set() and self._status().state == "paused":
-                        self._call("PUT", path, _lease(run=True))
+                    if owed.is_set() and self._status().state == "paused" and self._run_for(self._path + path):
                         owed.clear()
                 except LockstepError as error:
                     if error.kind != "unavailable":
@@ -362,7 +372,8 @@ class Cluster:
         self._connection.holds[self._path + path] = owed
         try:
             # Only now, so that another thread's `advance` cannot end in a pause that nobody undoes.
-            self._call("PUT", path, _lease(run=True))
+            with self._unless_ended():
+                self._run_for(self._path + path)
             yield hold
         except BaseException as error:
             try:

@@ -76,6 +76,8 @@ class Connection:
         self._closed = threading.Event()
         self.holds: dict[str, threading.Event] = {}
         """The holds whose blocks are open, on any cluster, by path. An event says that a pause is to be undone."""
+        self.advances: dict[str, tuple[threading.Lock, set[object]]] = {}
+        """By cluster, the calls that are on their way to a pause. None begins while the lock is held."""
         self.told: dict[tuple[str, str], float] = {}
         """By cluster and reason or broken assertion: up to when a report that the caller was given speaks for it."""
         self._renewer: threading.Thread | None = None
