@@ -4,10 +4,13 @@
 - **How it showed:** One changed byte kept every folder with that upload from replaying.
 - **Cause:** Folders had hard links to the shelf.
 - **Fix:** Each folder gets a reflink, or else a copy. One command's copies take at most 256 MiB, and at most half of what the disk has free.
-- **Left:** Its further folders share one read-only copy of that command's own. Those still spoil each other if the mode is overridden, so the reproducer
-  stays open with that case.
+- **Second fix:** Its further folders share one read-only copy of that command's own. A replay that finds its upload altered or missing now takes an intact one,
+  by its digest, from the shelf or a folder beside its own. Before, the shelf served only a temporary farm. That takes no room, and the reproducer passed on its 24 MB disk.
+- **Left:** An upload that never got a second copy, since it came past 256 MiB of copies or half the disk's room, and that the shelf and the farm no longer have. The reproducer
+  stays open with a disk of 7 MB, which has no room for two.
 - **Test:** `folders_share_no_upload_until_the_copies_would_be_large` and `copies_of_uploads_leave_a_small_disk_room_for_all_results` in `result_folders.rs`. The tests in
   `uploads.rs` compared the inodes of the folders' uploads to show that nothing is packed twice, and now compare those on the shelf.
+  The second fix has `mishaps::a_replay_takes_an_intact_upload_from_beside_its_folder`.
 - **Cost:** Without reflinks each command copies its uploads once, and up to 256 MiB more. So a further kubeadm run takes 813 MB again, where it took
   under 1 MB. Time was not measured.
 - **Tried, and undone:** Copying for as long as the disk has room [lost later results](copies-of-uploads-crowd-out-later-results.md).

@@ -11,7 +11,6 @@ use lockstep_episode::{Episode, GuestFile, Member, Source};
 use reqwest::Method;
 use std::{
     collections::{BTreeSet, HashMap, HashSet},
-    fmt::Display,
     fs::File,
     io::Write,
     path::{Path, PathBuf},
@@ -161,15 +160,17 @@ impl Client {
     }
 
     async fn upload_packed(&self, path: &Path, digest: &str) -> Result<()> {
-        if self.find(digest).await?.is_some_and(|archive| self.lend(archive).is_ok()) || self.has_file(digest).await? {
+        let shelved = match self.find(digest).await?.map(|archive| self.lend(archive)) {
+            Some(Ok(())) => return Ok(()),
+            kept => kept.and_then(Result::err),
+        };
+        if self.has_file(digest).await? {
             return Ok(());
         }
-        let bad = |why: &dyn Display| ErrorKind::BadInput.because(format!("{}: {why}", path.display()));
-        let file = File::open(path).map_err(|error| bad(&error))?;
-        if spawn_blocking(move || upload::digest_of(&file)).await?? != digest {
-            return Err(bad(&"it has changed since the run"));
-        }
-        self.put_file(path, digest).await
+        let (path, wanted) = (path.to_owned(), digest.to_owned());
+        let intact = spawn_blocking(move || results::intact_upload(&path, &wanted)).await?;
+        let intact = intact.or_else(|error| shelved.as_ref().map(|archive| archive.path.clone()).ok_or(error))?;
+        self.put_file(&intact, digest).await
     }
 
     /// The archive of an upload. It comes from the farm only if this machine lacks it.
