@@ -46,6 +46,7 @@ mod late_requests;
 mod loose_ends;
 mod members;
 mod memory;
+mod mishaps;
 mod mounts;
 mod netfilter;
 mod network;

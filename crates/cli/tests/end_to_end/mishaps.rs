@@ -1,0 +1,123 @@
+//! What becomes of a command's work when it is killed, cannot print, lacks room, or finds its files altered.
+
+use crate::support::{
+    BINARY, Farm, Finished, Running, Scratch, eventually,
+    members::{member, verdict_member},
+    nodes::napper,
+};
+use rustix::process::{Pid, Signal, kill_process, kill_process_group};
+use std::{
+    io::{BufRead, BufReader},
+    os::unix::process::CommandExt,
+    path::Path,
+    process::Stdio,
+};
+
+#[test]
+fn a_hold_that_is_killed_leaves_nothing_of_its_command() {
+    let farm = Farm::up(1);
+    let id = farm.start(&member("m", &["sleep", "9999"]), &["--until", "1s"]);
+    let script = "trap '' QUIT; setsid sleep 200 & echo $PPID $$ $!; wait";
+    for whom in ["starter", "group", "keeper"] {
+        let signals = ["--default-signal=QUIT", "--block-signal=TERM"];
+        let words = [&signals[..], &["prlimit", "--core=0", BINARY, "hold", &id, "--", "sh", "-c", script]].concat();
+        let mut hold = farm.other_command("env", &words);
+        let mut hold = Running(hold.process_group(0).stdout(Stdio::piped()).spawn().unwrap());
+        let line = BufReader::new(hold.0.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+        let pids = Vec::from_iter(line.split(' '));
+        match whom {
+            "starter" => hold.signal(Signal::KILL),
+            "group" => kill_process_group(Pid::from_child(&hold.0), Signal::QUIT).unwrap(),
+            _ => kill_process(Pid::from_raw(pids[0].parse().unwrap()).unwrap(), Signal::KILL).unwrap(),
+        }
+        assert!(!hold.0.wait().unwrap().success());
+        eventually(whom, || pids[1..].iter().all(|pid| !Path::new("/proc").join(pid).exists()).then_some(()));
+    }
+}
+
+#[test]
+fn a_run_that_cannot_print_still_saves_what_was_running() {
+    let farm = Farm::up(1);
+    let waiting = |name: &str| {
+        let script = "echo the clue; until [ -e /go ]; do sleep 0.05; done";
+        format!("name = '{name}'\nwarp = 'off'\n{}", verdict_member("m", &["sh", "-c", script]))
+    };
+    farm.write("a.toml", waiting("a")).write("b.toml", waiting("b"));
+    // A full disk stands for a terminal that has hung up, whose signal is yet to come.
+    let full = std::fs::File::options().write(true).open("/dev/full").unwrap();
+    let (_, unread) = std::io::pipe().unwrap();
+    for (output, code) in [(Stdio::from(unread), 141), (full.into(), 130)] {
+        farm.shell("rm -rf out");
+        let mut run = Running(farm.command(&["run", "a.toml", "b.toml", "-j", "2"]).stdout(output).spawn().unwrap());
+        let [a, _] = ["a", "b"].map(|name| {
+            eventually("it has printed", || {
+                let clusters = farm.lockstep(&["status", "--json"]).json_lines();
+                let id = clusters.iter().find(|it| it["name"] == name && it["state"] == "running")?["id"].as_str()?;
+                farm.lockstep(&["logs", id]).stdout.contains("the clue").then(|| id.to_owned())
+            })
+        });
+        // The verdict may cut the command short.
+        farm.lockstep(&["exec", &a, "m", "--", "touch", "/go"]);
+        if code == 130 {
+            eventually("one is saved", || farm.path("out/a/report.json").exists().then_some(()));
+            run.signal(Signal::INT);
+        }
+        assert_eq!(run.0.wait().unwrap().code(), Some(code));
+        assert_eq!(farm.stdout("b", "m"), "the clue\n");
+    }
+}
+
+#[test]
+fn a_run_says_at_once_which_limit_is_too_low() {
+    let scratch = Scratch::new();
+    scratch.write("e.toml", napper("e", 0.0, 0));
+    let run = |limit: &str| {
+        Finished::of(scratch.other_command("prlimit", &[limit, "timeout", "50", BINARY, "run", "e.toml"]))
+    };
+    let least = lockstep_sandbox::LEAST_OPEN_FILES;
+    assert!(run(&format!("--nofile={}", least - 1)).exits(3).stderr.contains("limit on open files"));
+    assert!(run("--fsize=100000000").exits(3).stderr.contains("limit on a file's size"));
+    run(&format!("--nofile={least}")).ok();
+}
+
+#[test]
+fn a_replay_takes_an_intact_upload_from_beside_its_folder() {
+    let scratch = Scratch::new();
+    let episode = verdict_member("m", &["grep", "-q", "given", "/data"]) + "files = { '/data' = 'data' }";
+    scratch.write("data", "given").run(&episode, &["--repeat", "3"]).ok();
+    scratch.shell("rm -rf data .cache; for tar in out/episode-[01]/uploads/*; do echo edited > $tar; done");
+    scratch.lockstep(&["replay", "out/episode-0"]).ok();
+    scratch.shell("rm -rf .cache out/episode-2");
+    assert!(scratch.lockstep(&["replay", "out/episode-0"]).exits(2).stderr.contains("has changed since the run"));
+}
+
+#[test]
+fn a_crash_of_a_member_that_is_still_crashed_says_that_it_did_nothing() {
+    let actions = ["crash", "crash", "relaunch", "crash", "restart", "crash"];
+    let faults = (1..).zip(actions).map(|(at, action)| format!("[[fault]]\nat = '{at}s'\n{action} = 's'\n"));
+    let members = verdict_member("m", &["sleep", "9"]) + &member("s", &["sleep", "99"]);
+    let scratch = Scratch::new();
+    scratch.run(&(members + &String::from_iter(faults)), &[]).ok();
+    let notices = scratch.report("episode")["notices"].clone();
+    assert_eq!(
+        Vec::from_iter(notices.as_array().unwrap().iter().map(|it| it["at_ns"].as_u64())),
+        [Some(2_000_000_000)]
+    );
+}
+
+#[test]
+fn faults_may_be_cut_at_the_end_of_a_c_librarys_buffer() {
+    let driver = r#"import ctypes
+libc = ctypes.CDLL(None); libc.fopen.restype = ctypes.c_void_p
+def put(text):
+    file = ctypes.c_void_p(libc.fopen(b'/run/lockstep/fault', b'w'))
+    assert libc.fputs(text.encode(), file) >= 0 and libc.fclose(file) == 0
+put('link = {' + ' ' * 9000 + 'from = "m", to = "s", latency = "1ms" }\n')
+put('partition = [["m"],' + ' ' * 4065 + '["s"]], one_way = true\n')
+put(('heal = true' + ' ' * 1011 + '\n') * 5)"#;
+    let members = verdict_member("m", &["python3", "-c", driver]) + &member("s", &["sleep", "99"]);
+    let scratch = Scratch::new();
+    scratch.run(&format!("guest_faults = true\n{members}"), &[]).ok();
+    let faults = scratch.report("episode")["faults"].clone();
+    assert!(faults.as_array().unwrap().len() == 7 && faults[1].to_string().contains("one_way"), "{faults}");
+}
