@@ -45,6 +45,16 @@ fn visits_that_cannot_be_told_apart_are_a_difference() {
 }
 
 #[test]
+fn a_replay_that_cannot_undo_stores_does_not_go_back_to_a_visit() {
+    let scratch = Scratch::new();
+    scratch.compile("programs/two_counts.c", &[]).run(&program_episode("1m", &[]), &[]).ok();
+    assert_eq!(scratch.stdout("episode", "guest"), "equal\n");
+    swap_cpus(&scratch);
+    let said = scratch.lockstep(&["replay", "out/episode"]).exits(3).stdout;
+    assert!(said.contains("did not come to the place"), "{said}");
+}
+
+#[test]
 fn a_run_that_went_on_from_another_cpus_recording_replays_on_that_cpu() {
     let farm = Farm::up(1);
     count_on_another_cpu(&farm, &["apart", "print"]);

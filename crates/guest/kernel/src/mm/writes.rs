@@ -173,9 +173,13 @@ impl AddressSpace {
     pub fn guard(&self) {
         self.writes.faults.set(0);
         self.writes.faults_ns.set(0);
-        if self.regions.borrow().count() <= MOST_PIECES / 3 {
+        if self.has_room_for_guards() {
             self.unguarded().into_iter().for_each(|(run, protection)| self.guard_run(run, protection));
         }
+    }
+
+    fn has_room_for_guards(&self) -> bool {
+        self.regions.borrow().count() <= MOST_PIECES / 3
     }
 
     /// Guards the longer runs of private memory that are not among the [`written`](Self::written). They have no pages,
@@ -274,9 +278,12 @@ impl AddressSpace {
     }
 
     /// Guards all, and keeps what it takes to come back to the memory as it is now, unless that grows past `most_bytes`.
+    /// There is no way back if some stores would meet no guard.
     pub fn begin_undo(&self, most_bytes: usize) {
         self.guard();
-        self.writes.undo.replace(Some(Undo { room_bytes: most_bytes, ..Undo::default() }));
+        let is_too_long = |it: &Region| it.is_writable() && it.bytes() > LONGEST_REGION_BYTES;
+        let sees_all = self.has_room_for_guards() && !self.regions.borrow().iter().any(is_too_long);
+        self.writes.undo.replace(sees_all.then(|| Undo { room_bytes: most_bytes, ..Undo::default() }));
     }
 
     /// Ends what [`begin_undo`](Self::begin_undo) began, if anything, and says whether it went back. No mapping may have changed since.
