@@ -5,7 +5,7 @@ The manual gives the methods and the limits. These are the runs behind them.
 ## Transfers
 
 `benches/transfers.py` gave these median seconds to connect and download, on Linux 6.1 / between members, with the conditions in both directions.
-The members' figures are from after [cubic's step was mended](bugs/heavy-loss-is-kinder-than-on-linux.md), on a crowded machine.
+The members' figures are from after [cubic's step was mended](bugs/heavy-loss-is-kinder-than-on-linux.md), on a crowded machine. A later fix, in the same entry, brought the 250 s to 320.
 
 | bandwidth | round trip | loss | 10 kB | 1 MB | 100 MB |
 |---|---|---|---|---|---|

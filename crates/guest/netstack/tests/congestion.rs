@@ -72,15 +72,18 @@ fn holes_are_repaired_in_one_round_trip_and_each_algorithm_keeps_its_share() {
     }
 }
 
-/// With netem's 10% of loss each way on a round trip of 0.5 ms, Linux 6.1 takes 3.6 to 3.8 s for each megabyte.
+/// With netem's 10% of loss each way on a round trip of 0.5 ms, Linux 6.1 takes 3.4 to 3.8 s for each megabyte. That is a
+/// mean: a few long time-outs put its single transfers of 20 MB between 2.3 and 4.0.
 #[test]
-#[should_panic(expected = "kinder than Linux")]
 fn heavy_loss_on_a_short_path_costs_what_it_does_on_linux() {
-    let (mut pair, ends) = roomy(Algorithm::Cubic);
-    let mut random = Rng::with_seed(1);
-    pair.link = Box::new(move || if random.u8(..10) == 0 { Vec::new() } else { vec![MS / 4] });
-    let took_ms: u64 = (0..20).map(|_| deliver(&mut pair, ends, 2_000_000 / SEGMENT)).sum();
-    assert!(took_ms / 40 >= 3_000, "{took_ms} ms for 40 MB is kinder than Linux");
+    let ms_for_40_mb = |seed| {
+        let (mut pair, ends) = roomy(Algorithm::Cubic);
+        let mut random = Rng::with_seed(seed);
+        pair.link = Box::new(move || if random.u8(..10) == 0 { Vec::new() } else { vec![MS / 4] });
+        (0..20).map(|_| deliver(&mut pair, ends, 2_000_000 / SEGMENT)).sum::<u64>()
+    };
+    let each_ms = (1..=10).map(ms_for_40_mb).sum::<u64>() / 400;
+    assert!((3_200..4_200).contains(&each_ms), "{each_ms} ms for each megabyte");
 }
 
 #[test]

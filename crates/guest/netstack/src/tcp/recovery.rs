@@ -100,7 +100,7 @@ impl Connection {
         }
         if self.recovery.phase == Phase::Repair {
             self.pace_repair(delivery.segments, advances && self.flights.count(Fate::Lost) == lost_before);
-        } else if advances || self.flights.has_reordered {
+        } else if advances || self.flights.reordering > DUPLICATES {
             let (algorithm, least_ns) = (context.options.algorithm, self.round_trip.least_ns);
             if let Some((_, last_ns)) = delivery.sent_ns.filter(|_| algorithm == Algorithm::Cubic) {
                 self.congestion.watch_start(now_ns, ack, next, now_ns - last_ns, least_ns);

@@ -47,6 +47,8 @@ pub struct Scoreboard {
     arrived_end: [Position; 2],
     /// The link has let one segment overtake another.
     pub has_reordered: bool,
+    /// The most segments, itself included, that one was found to be behind by. Duplicates alone show no such distance.
+    pub reordering: u32,
     pub total_resent: u32,
 }
 
@@ -136,7 +138,10 @@ impl Scoreboard {
         if !flight.was_resent {
             delivery.sent_ns =
                 Some((delivery.sent_ns.map_or(flight.sent_ns, |(first_ns, _)| first_ns), flight.sent_ns));
-            self.has_reordered |= flight.end < self.arrived_end[0];
+            if flight.end < self.arrived_end[0] {
+                self.has_reordered = true;
+                self.reordering = self.reordering.max(self.segments(flight.start..self.arrived_end[0]));
+            }
         }
         self.arrived_end[1] = self.arrived_end[1].max(flight.end);
         // An answer that comes too soon is for an earlier copy.
