@@ -1,6 +1,6 @@
 //! Members that run on an image. `crates/host/oci/tests` has the archive formats one by one.
 
-use crate::support::{BINARY, Farm, Finished, Running, Scratch, TWO_HOSTS, members::verdict_member};
+use crate::support::{BINARY, Farm, Finished, Running, Scratch, TWO_HOSTS, eventually, members::verdict_member};
 use serde_json::json;
 use std::{
     fs,
@@ -260,4 +260,50 @@ fn an_image_on_the_shelf_is_unpacked_again_if_a_cleaner_has_taken_from_it() {
     scratch.run(episode, &[]).exits(0);
     assert!(!scratch.shell("find .cache -name greeting -print -delete").is_empty());
     scratch.run(episode, &[]).exits(0);
+}
+
+/// Its verdict is a fail for as long as it can see `old`.
+const FINDS_OLD: &str = "[[member]]\nname = 'box'\nverdict = true\nimage = 'image.tar'\nfiles = { '/given' = 'given' }
+    command = ['sh', '-c', 'busybox sleep 200; ! ls /given/old/ /srv/old/ | busybox grep -c kept | busybox grep 2']";
+
+fn farm_with_old_files() -> Farm {
+    let scratch = with_images();
+    scratch.shell("rm upper/srv/.wh.old root/srv/old");
+    scratch.write("given/old/kept", "").write("root/srv/old/kept", "");
+    pack_image(&scratch);
+    Farm::up_in(scratch, 1)
+}
+
+/// As `systemd-tmpfiles` does, it leaves each folder with the date that it had.
+fn clean(farm: &Farm, place: &str) {
+    let each = "touch -r ${1%/*} date; rm $1; touch -r date ${1%/*}; echo $1";
+    assert_ne!(farm.shell(&format!("find farm .cache -path '{place}/kept' -exec sh -c '{each}' - {{}} ';'; true")), "");
+}
+
+#[test]
+fn what_a_cleaner_takes_from_an_idle_agent_is_fetched_again() {
+    let farm = farm_with_old_files();
+    farm.run(FINDS_OLD, &[]).exits(1);
+    for place in ["*/cache/*/old", "*/srv/old"] {
+        clean(&farm, place);
+        farm.run(FINDS_OLD, &[]).exits(1);
+    }
+    farm.shell("cd $(find farm -name work); rm -r *");
+    farm.run(FINDS_OLD, &[]).exits(1);
+    eventually("the marker", || farm.shell("find farm -name made-by-lockstep-agent").contains("work").then_some(()));
+}
+
+#[test]
+fn a_cluster_whose_files_a_cleaner_takes_has_no_verdict_and_spoils_no_other() {
+    let farm = farm_with_old_files();
+    for place in ["*/trees/*/given/old", "*/srv/old"] {
+        let id = farm.start(FINDS_OLD, &["--until", "100s"]);
+        let copies = farm.fork(&id, &["--paused"]);
+        clean(&farm, place);
+        farm.run(FINDS_OLD, &[]).exits(1);
+        for id in [&id, &copies[0]] {
+            farm.lockstep(&["resume", id]);
+            assert!(farm.lockstep(&["wait", id, "--json"]).exits(3).stdout.contains("cluster-failed"));
+        }
+    }
 }

@@ -2,6 +2,7 @@
 
 use crate::hard_links::HardLinks;
 use lockstep_episode::{GuestFile, Source};
+use lockstep_stamps::Seal;
 use parking_lot::Mutex;
 use std::{
     collections::{HashMap, HashSet},
@@ -13,6 +14,8 @@ use std::{
 };
 use tempfile::TempDir;
 use walkdir::WalkDir;
+
+const ROOT: &str = "root";
 
 type Key = Vec<(String, Source)>;
 
@@ -26,6 +29,7 @@ pub struct FileTree {
     /// A private one, whose one entry is the tree.
     folder: TempDir,
     pub hard_links: HardLinks,
+    pub seal: Seal,
 }
 
 /// A file's device and inode.
@@ -39,14 +43,16 @@ impl FileTrees {
     pub fn get(&self, files: &[GuestFile]) -> io::Result<Arc<FileTree>> {
         let lock = || self.trees.lock();
         let key: Key = files.iter().map(|file| (file.path.clone(), file.source.clone())).collect();
-        if let Some(tree) = lock().get(&key).and_then(Weak::upgrade) {
+        let shared = lock().get(&key).and_then(Weak::upgrade);
+        if let Some(tree) = shared.filter(|tree| tree.seal.check().is_ok()) {
             return Ok(tree);
         }
+        fs::create_dir_all(&self.folder)?;
         let private = Permissions::from_mode(0o700);
         let folder = tempfile::Builder::new().prefix("files-").permissions(private).tempdir_in(&self.folder)?;
-        let mut tree = FileTree { folder, hard_links: HardLinks::default() };
-        tree.fill(files)?;
-        tree.hard_links = HardLinks::find(&tree.root());
+        let root = folder.path().join(ROOT);
+        fill(&root, files)?;
+        let tree = FileTree { folder, seal: Seal::new(&root)?, hard_links: HardLinks::find(&root) };
         let (tree, mut trees) = (Arc::new(tree), lock());
         trees.retain(|_, tree| tree.strong_count() > 0);
         trees.insert(key, Arc::downgrade(&tree));
@@ -63,25 +69,25 @@ pub fn local(source: &Source) -> io::Result<&Path> {
 
 impl FileTree {
     pub fn root(&self) -> PathBuf {
-        self.folder.path().join("root")
+        self.folder.path().join(ROOT)
     }
+}
 
-    fn fill(&self, files: &[GuestFile]) -> io::Result<()> {
-        let mut files: Vec<_> = files.iter().collect();
-        // What is laid inside another entry's folder comes after it, and wins.
-        files.sort_by_key(|file| file.path.len());
-        let mut used = HashSet::new();
-        for file in files {
-            let source = local(&file.source)?;
-            let failed = |error: io::Error| io::Error::new(error.kind(), format!("{}: {error}", source.display()));
-            let source = source.canonicalize().map_err(failed)?;
-            let target = self.root().join(file.path.trim_start_matches('/'));
-            let parents: Vec<_> = target.ancestors().skip(1).take_while(|path| *path != self.folder.path()).collect();
-            parents.into_iter().rev().try_for_each(make_folder)?;
-            copy_tree(&source, &target, &mut used).map_err(failed)?;
-        }
-        Ok(())
+fn fill(root: &Path, files: &[GuestFile]) -> io::Result<()> {
+    let mut files: Vec<_> = files.iter().collect();
+    // What is laid inside another entry's folder comes after it, and wins.
+    files.sort_by_key(|file| file.path.len());
+    let mut used = HashSet::new();
+    for file in files {
+        let source = local(&file.source)?;
+        let failed = |error: io::Error| io::Error::new(error.kind(), format!("{}: {error}", source.display()));
+        let source = source.canonicalize().map_err(failed)?;
+        let target = root.join(file.path.trim_start_matches('/'));
+        let parents: Vec<_> = target.ancestors().skip(1).take_while(|path| path.starts_with(root)).collect();
+        parents.into_iter().rev().try_for_each(make_folder)?;
+        copy_tree(&source, &target, &mut used).map_err(failed)?;
     }
+    Ok(())
 }
 
 /// Removes a file or a link that an earlier entry left here, so that nothing is ever written through a link.

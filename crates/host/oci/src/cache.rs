@@ -1,16 +1,17 @@
 //! The folder in which a host keeps unpacked images.
 
 use crate::{archive, tree::Tree};
+use lockstep_stamps::Seal;
 use oci_spec::image::Config;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use std::{
-    collections::BTreeSet,
+    collections::BTreeMap,
     fs::{self, DirBuilder, File},
     io,
     os::unix::fs::{DirBuilderExt, MetadataExt},
     path::{Path, PathBuf},
-    sync::{Mutex, PoisonError},
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
 };
 
 /// Written last, when an entry is whole.
@@ -23,8 +24,27 @@ struct Receipt {
     settings: Config,
 }
 
-/// The images whose entries this process has counted, which takes too long to do for each member.
-static COUNTED: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
+/// The root folders whose entries this process has counted, which takes too long to do for each member.
+fn counted() -> MutexGuard<'static, BTreeMap<PathBuf, Arc<Seal>>> {
+    static COUNTED: Mutex<BTreeMap<PathBuf, Arc<Seal>>> = Mutex::new(BTreeMap::new());
+    COUNTED.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// What shows whether a root folder that [`prepare`](crate::prepare) has unpacked is still whole.
+pub fn seal_of(root: &Path) -> Option<Arc<Seal>> {
+    counted().get(root).cloned()
+}
+
+fn remember(root: &Path, seal: Seal) {
+    let mut counted = counted();
+    counted.retain(|root, _| root.exists());
+    counted.insert(root.to_owned(), Arc::new(seal));
+}
+
+fn is_whole(root: &Path, receipt: &Receipt) -> bool {
+    let recount = || Seal::new(root).ok().filter(|_| receipt.entries == count_entries(root));
+    seal_of(root).is_some_and(|seal| seal.check().is_ok()) || recount().map(|seal| remember(root, seal)).is_some()
+}
 
 fn count_entries(root: &Path) -> usize {
     walkdir::WalkDir::new(root).into_iter().count()
@@ -50,9 +70,7 @@ pub fn unpacked(image: &Path, cache: &Path) -> io::Result<(PathBuf, Config)> {
     let (root, receipt_path) = (entry.join("root"), entry.join("receipt.json"));
     let boot_id = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
     let receipt = fs::read(&receipt_path).ok().and_then(|bytes| serde_json::from_slice::<Receipt>(&bytes).ok());
-    let is_first_use = COUNTED.lock().unwrap_or_else(PoisonError::into_inner).insert(entry.clone());
-    let is_whole = |receipt: &Receipt| !is_first_use || receipt.entries == count_entries(&root);
-    if let Some(receipt) = receipt.filter(|receipt| receipt.boot_id == boot_id && is_whole(receipt)) {
+    if let Some(receipt) = receipt.filter(|receipt| receipt.boot_id == boot_id && is_whole(&root, receipt)) {
         return Ok((root, receipt.settings));
     }
     let _ = fs::remove_file(&receipt_path);
@@ -63,6 +81,7 @@ pub fn unpacked(image: &Path, cache: &Path) -> io::Result<(PathBuf, Config)> {
     let contents = layout.map_or_else(|| archive::extract(file, &work.path().join("archive")), Ok)?;
     let settings = archive::unpack(&contents, &work.path().join("root"))?;
     fs::rename(work.path().join("root"), &root)?;
+    remember(&root, Seal::new(&root)?);
     let receipt = Receipt { boot_id, entries: count_entries(&root), settings };
     fs::write(receipt_path, serde_json::to_vec(&receipt)?)?;
     Ok((root, receipt.settings))

@@ -5,6 +5,8 @@ mod cache;
 mod layer;
 mod tree;
 
+pub use cache::seal_of;
+
 use lockstep_episode::{DEFAULT_PATH, Member, Source};
 use std::{io, path::Path};
 use tree::Tree;

@@ -3,6 +3,10 @@
 //! Linux stamps a file at the store that makes a mapped page dirty, and at no other until that page is written back.
 //! On `tmpfs` it never is, and a page that was read first is stored to with no stamp at all.
 
+mod seal;
+
+pub use seal::Seal;
+
 use rustix::ioctl::{Opcode, Updater, ioctl, opcode};
 use std::fs::File;
 

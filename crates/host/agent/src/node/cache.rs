@@ -7,6 +7,7 @@ use lockstep_api::{
     upload::{self, Shelf},
 };
 use lockstep_episode::Source;
+use lockstep_stamps::Seal;
 use parking_lot::Mutex;
 use std::{
     collections::{BTreeSet, HashMap},
@@ -42,15 +43,21 @@ pub struct Cache {
 /// One upload. It stays on disk for as long as anyone holds this.
 pub struct Entry {
     own: PathBuf,
-    /// Its folder on the shelf, if it is there and not in its own.
-    fetched: OnceCell<Option<PathBuf>>,
+    /// Its folder on the shelf, if it is there and not in its own, and the seal of its content.
+    fetched: OnceCell<(Option<PathBuf>, Seal)>,
     bytes: AtomicU64,
     has_images: AtomicBool,
 }
 
 impl Entry {
     fn shelved(&self) -> Option<&PathBuf> {
-        self.fetched.get()?.as_ref()
+        self.fetched.get()?.0.as_ref()
+    }
+
+    /// Fails if it has lost a file.
+    pub async fn check(self: &Arc<Self>) -> io::Result<()> {
+        let entry = self.clone();
+        spawn_blocking(move || entry.fetched.get().map_or(Ok(()), |(_, seal)| seal.check())).await?
     }
 
     fn folder(&self) -> &Path {
@@ -105,7 +112,26 @@ impl Cache {
         self.folder.join("images")
     }
 
-    pub async fn get(&self, client: &Client, digest: &str) -> Result<Arc<Entry>> {
+    /// One that has lost a file is fetched again.
+    async fn get(&self, client: &Client, digest: &str) -> Result<Arc<Entry>> {
+        let entry = self.get_unchecked(client, digest).await?;
+        let Err(error) = entry.check().await else { return Ok(entry) };
+        tracing::warn!(%error, "an upload is fetched again");
+        self.retire(digest, &entry);
+        self.get_unchecked(client, digest).await
+    }
+
+    /// Hands it out no more, and leaves what remains of it to be evicted once nobody holds it.
+    fn retire(&self, digest: &str, entry: &Arc<Entry>) {
+        let mut entries = self.entries.lock();
+        if entries.get(digest).is_some_and(|(known, _)| Arc::ptr_eq(known, entry))
+            && let Some(retired) = entries.remove(digest).filter(|_| entry.shelved().is_none())
+        {
+            entries.insert(lockstep_api::random_name(), retired);
+        }
+    }
+
+    async fn get_unchecked(&self, client: &Client, digest: &str) -> Result<Arc<Entry>> {
         let entry = {
             let mut entries = self.entries.lock();
             let (entry, used) = entries.entry(digest.to_owned()).or_insert_with(|| {
@@ -119,23 +145,25 @@ impl Cache {
         };
         let fetch = async || {
             self.evict(self.capacity_bytes).await;
-            match self.fetch(client, digest, &entry).await {
+            let shelved = match self.fetch(client, digest, &entry).await {
                 // Its size is not known beforehand.
                 Err(error) if error.kind == ErrorKind::Internal && self.evict(0).await => {
                     self.fetch(client, digest, &entry).await
                 }
                 fetched => fetched,
-            }
+            }?;
+            let content = upload::content(shelved.as_ref().unwrap_or(&entry.own));
+            Ok::<_, lockstep_api::Error>((shelved, spawn_blocking(move || Seal::new(&content)).await??))
         };
         entry.fetched.get_or_try_init(fetch).await?;
         Ok(entry)
     }
 
-    /// Fetches several side by side.
-    pub async fn get_all(&self, client: &Client, sources: BTreeSet<Source>) -> Result<Vec<Arc<Entry>>> {
+    /// Fetches several side by side, and gives them by digest.
+    pub async fn get_all(&self, client: &Client, sources: BTreeSet<Source>) -> Result<HashMap<String, Arc<Entry>>> {
         let stored =
             sources.into_iter().filter_map(|it| if let Source::Stored(digest) = it { Some(digest) } else { None });
-        let get = async |digest: String| self.get(client, &digest).await;
+        let get = async |digest: String| self.get(client, &digest).await.map(|entry| (digest, entry));
         // A fetch that was dropped half way would leave a thread writing in its folder.
         let all: Vec<_> = stream::iter(stored).map(get).buffer_unordered(FETCHES_AT_ONCE).collect().await;
         all.into_iter().collect()
@@ -204,6 +232,7 @@ impl Node {
     pub(super) async fn keep_disk_free(&self) -> Infallible {
         loop {
             tokio::time::sleep(DISK_CHECK_GAP).await;
+            let _ = self.data.keep_marked();
             self.cache.evict(u64::MAX).await;
             if self.keeps_trunks() && self.cache.room().1 {
                 self.make_room().await;

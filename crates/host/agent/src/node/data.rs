@@ -56,6 +56,12 @@ impl DataFolder {
         lockstep_modes::set(&marker, 0o4644).map_err(|_| refusal("its file system has no extended attributes"))?;
         Ok(Self { work, _lock: lock })
     }
+
+    /// A cleaner of caches takes the marker once it is old, and the next agent would refuse the folder.
+    pub fn keep_marked(&self) -> io::Result<()> {
+        let marker = self.work.join(MARKER);
+        if marker.exists() { Ok(()) } else { File::create(marker)?.sync_all() }
+    }
 }
 
 #[cfg(test)]

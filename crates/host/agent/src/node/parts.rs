@@ -8,6 +8,7 @@ use lockstep_api::{
 };
 use lockstep_episode::{Branch, Episode, Programs, Source, Warp};
 use std::{
+    collections::HashMap,
     io,
     path::Path,
     sync::Arc,
@@ -36,7 +37,7 @@ pub struct ForkLineage {
     pub prefix: Option<Prefix>,
     /// Those on this host.
     pub members: Vec<String>,
-    _files: Vec<Arc<Entry>>,
+    files: Vec<Arc<Entry>>,
 }
 
 pub struct Held {
@@ -74,6 +75,12 @@ impl Held {
 
 pub fn ended() -> Error {
     crate::Error::Ended.into()
+}
+
+/// Points a source at its fetched copy, and gives that.
+fn localize(fetched: &HashMap<String, Arc<Entry>>, source: &mut Source) -> Option<Arc<Entry>> {
+    let Source::Stored(digest) = source else { return None };
+    fetched.get(digest).cloned().inspect(|entry| *source = Source::Local(entry.content()))
 }
 
 impl State {
@@ -133,17 +140,8 @@ impl Node {
                 own_seed,
                 folder,
             });
-            held.lineage = Arc::new(ForkLineage {
-                part,
-                parts,
-                epoch_ns,
-                keeping,
-                steered,
-                takes_turns,
-                prefix,
-                members,
-                _files: files,
-            });
+            held.lineage =
+                Arc::new(ForkLineage { part, parts, epoch_ns, keeping, steered, takes_turns, prefix, members, files });
             Ok(())
         }
     }
@@ -152,21 +150,19 @@ impl Node {
     async fn fetch_files(&self, episode: &mut Episode, members: &[usize]) -> Result<Vec<Arc<Entry>>> {
         let here = members.iter().map(|index| &episode.members[*index]);
         let sources = here.flat_map(|member| member.files.iter().map(|file| &file.source).chain(&member.image));
-        let _fetched = self.cache.get_all(&self.client, sources.cloned().collect()).await?;
-        let mut entries = Vec::new();
+        let fetched = self.cache.get_all(&self.client, sources.cloned().collect()).await?;
         for index in members {
             let member = &mut episode.members[*index];
             for file in &mut member.files {
-                entries.extend(self.localize(&mut file.source).await?);
+                localize(&fetched, &mut file.source);
             }
             let Some(image) = &mut member.image else {
                 let missing = |invalid| ErrorKind::BadInput.because(invalid);
                 Programs::OnThisMachine.check(member, None).map_err(missing)?;
                 continue;
             };
-            let entry = self.localize(image).await?;
+            let entry = localize(&fetched, image);
             let images = entry.as_ref().map_or_else(|| self.cache.local_images(), |entry| entry.images());
-            entries.extend(entry.clone());
             let mut resolved = member.clone();
             let unpacked = tokio::task::spawn_blocking(move || {
                 lockstep_oci::prepare(&mut resolved, &images)?;
@@ -178,7 +174,7 @@ impl Node {
                 _ => ErrorKind::Internal.because(error),
             })?;
         }
-        Ok(entries)
+        Ok(fetched.into_values().collect())
     }
 
     /// Reads what a replay follows, and checks that this host can give these members what they had then.
@@ -191,7 +187,8 @@ impl Node {
         let Some(follow) = &mut episode.follow else { return Ok(None) };
         // Real time cannot be repeated: if its limit cut the run off, the recording says where.
         episode.real_limit_ns.take_if(|_| follow.until_ns.is_none());
-        let _kept = self.localize(&mut follow.recording).await?;
+        let fetched = self.cache.get_all(&self.client, [follow.recording.clone()].into()).await?;
+        localize(&fetched, &mut follow.recording);
         let (folder, episode, host) = (files::local(&follow.recording)?.to_owned(), episode.clone(), self.host.clone());
         let members: Vec<_> = members.iter().map(|member| *member as u16).collect();
         let prepare = move || Replay::prepare(&folder, &episode, &members, pause_ns, &host.0.digests.view()?);
@@ -200,13 +197,6 @@ impl Node {
             Unfit::Unknown(error) => error.into(),
         })?;
         Ok(Some(Arc::new(replay)))
-    }
-
-    async fn localize(&self, source: &mut Source) -> Result<Option<Arc<Entry>>> {
-        let Source::Stored(digest) = source else { return Ok(None) };
-        let entry = self.cache.get(&self.client, digest).await?;
-        *source = Source::Local(entry.content());
-        Ok(Some(entry))
     }
 
     pub(super) async fn launch(self: &Arc<Self>, id: ClusterId) -> Result<()> {
@@ -321,6 +311,12 @@ impl Node {
                 break Box::new(Record::failed(Cause::Broken, reason));
             }
         };
+        // Members' trees were laid out from these.
+        if record.outcome != Some(Outcome::ClusterFailed)
+            && let Err(error) = futures_util::future::try_join_all(lineage.files.iter().map(Entry::check)).await
+        {
+            record.end(Cause::HostFault, format_args!("on host {}, {error}", self.agent.name));
+        }
         let has_failed = record.outcome == Some(Outcome::ClusterFailed);
         if let Some((cause, reason)) = overdue.filter(|_| has_failed) {
             record.force(cause, reason);

@@ -21,6 +21,7 @@ impl PartRunner {
             // Peers need the stop that ended the cluster. One that has gone since cannot change the verdict.
             let _ = peering.send(&mut books.barrier);
             let finished = wind_down(books, turns).and_then(|()| {
+                turns.check_files()?;
                 books.recorder.finish(&books.world, &books.output.folder, books.barrier.now_ns(), &ending)
             });
             ending = finished.err().unwrap_or(ending);

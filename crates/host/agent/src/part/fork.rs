@@ -144,8 +144,7 @@ impl Fork<'_> {
                     .fork((warp_page.as_fd(), copys_page), *core, page, cancelled)
                     .map_err(|why| member.lost(why))?;
                 match guest.and_then(|guest| Ok((guest, output.fork(folder)?))) {
-                    Ok((guest, output)) => made
-                        .push(Some((Slot { guest, memory: slot.memory.of_copy(), files: slot.files.clone() }, output))),
+                    Ok((guest, output)) => made.push(Some((slot.of_copy(guest), output))),
                     Err(error) => return Ok(Err(error)),
                 }
             }

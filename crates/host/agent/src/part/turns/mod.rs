@@ -25,6 +25,7 @@ use crate::{
 };
 use lockstep_device::{ClusterPage, Mapped};
 use lockstep_sandbox::SandboxGroup;
+use lockstep_stamps::Seal;
 use memory_use::MemoryUse;
 use std::{io, os::fd::AsFd, sync::Arc};
 use window::{Scratch, StallWatch};
@@ -48,6 +49,15 @@ pub struct Slot {
     pub memory: MemoryUse,
     /// Keeps the member's `files` on disk.
     pub files: Option<Arc<FileTree>>,
+    /// Set if this host has unpacked the member's image.
+    pub image: Option<Arc<Seal>>,
+}
+
+impl Slot {
+    /// That of this member's copy in a fork.
+    pub fn of_copy(&self, guest: Guest) -> Self {
+        Self { guest, memory: self.memory.of_copy(), files: self.files.clone(), image: self.image.clone() }
+    }
 }
 
 impl Turns {
@@ -77,7 +87,15 @@ impl Turns {
         let base = member.image.as_ref().map(files::local).transpose()?;
         let (files, page) = (tree.as_ref().map(|tree| tree.root()), books.log.page_file().as_fd());
         let guest = Guest::launch(group, page, base, files.as_deref(), self.seating.home, slot)?;
-        Ok(Slot { guest, memory: MemoryUse::default(), files: tree })
+        Ok(Slot { guest, memory: MemoryUse::default(), files: tree, image: base.and_then(lockstep_oci::seal_of) })
+    }
+
+    /// Fails if a member may have missed one of its files.
+    pub fn check_files(&self) -> io::Result<()> {
+        let trees = self.slots.iter().filter_map(|slot| Some(&slot.files.as_ref()?.seal));
+        let mut seals: Vec<_> = trees.chain(self.slots.iter().filter_map(|slot| slot.image.as_deref())).collect();
+        seals.dedup_by(|one, other| std::ptr::eq(*one, *other));
+        seals.into_iter().try_for_each(Seal::check)
     }
 
     pub fn first_death(&self, world: &World) -> Option<Ending> {
