@@ -57,6 +57,11 @@ fn work_under_one_lock_takes_turns() {
 }
 
 #[test]
+fn work_under_one_semaphore_takes_turns() {
+    check("work_under_one_semaphore_takes_turns", "", "cpus = 4", &[]).check_replay("episode", &[]);
+}
+
+#[test]
 fn work_under_one_spin_lock_takes_turns() {
     check("work_under_one_spin_lock_takes_turns", "", "cpus = 4", &[]).check_replay("episode", &[]);
 }

@@ -153,6 +153,17 @@ static void work_under_one_lock_takes_turns(void) {
     AT_LEAST(TOOK(run_threads(4, work_under_the_lock)), 80 * MS);
 }
 
+static sem_t turn;
+static void *work_under_the_semaphore(void *unused) {
+    TIMES(200) sem_wait(&turn), compute_us(200), sem_post(&turn), (void)NOW;
+    return NULL;
+}
+
+static void work_under_one_semaphore_takes_turns(void) {
+    sem_init(&turn, 0, 1);
+    AT_LEAST(TOOK(run_threads(4, work_under_the_semaphore)), 80 * MS);
+}
+
 static pthread_spinlock_t spin;
 static void *work_under_the_spin_lock(void *unused) {
     TIMES(100) pthread_spin_lock(&spin), compute_us(200), pthread_spin_unlock(&spin), (void)NOW;
@@ -202,6 +213,7 @@ int main(int count, char **arguments) {
     OFFER(cancelled_threads_are_unwound);
     OFFER(signals_find_a_loop_anywhere);
     OFFER(work_under_one_lock_takes_turns);
+    OFFER(work_under_one_semaphore_takes_turns);
     OFFER(work_under_one_spin_lock_takes_turns);
     OFFER(short_turns_take_their_sum);
     OFFER(a_lock_that_is_held_briefly_can_be_had);

@@ -9,6 +9,7 @@ pub use table::FutexState;
 use crate::{
     machine,
     prelude::*,
+    sched,
     time::{Clock, Deadline, Timespec, deadline_after},
 };
 use linux_raw_sys::general::*;
@@ -36,6 +37,7 @@ fn futex(thread: &Thread, word: Ptr<u32>, op: u32, value: u32, fourth: usize, ot
         FUTEX_WAIT_BITSET | FUTEX_WAKE_BITSET if last == 0 => Err(Errno::EINVAL),
         FUTEX_WAIT | FUTEX_WAIT_BITSET => {
             let (deadline, key) = (deadline()?, key_of(word)?);
+            sched::note_futex_wait(thread, word.address);
             expect(word, value)?;
             match table::wait(thread, &[key], if command == FUTEX_WAIT { ANY } else { last }, deadline) {
                 Err(Errno::ERESTARTSYS) if fourth != 0 => Err(Errno::ERESTARTNOHAND),

@@ -32,6 +32,8 @@ pub(super) struct Exposure {
     calm_bursts: Cell<u32>,
     /// Its process, if such a burst has ended in the call that follows an unlocking.
     unlocks_in: Cell<Option<u32>>,
+    /// The futex that it last waited for.
+    awaited: Cell<usize>,
 }
 
 impl Exposure {
@@ -105,12 +107,20 @@ fn note_contention(pid: u32) {
     CONTENDED.update(|(_, tries)| (pid, (tries + TRIES_PER_CONTENTION).min(MOST_TRIES)));
 }
 
-/// The mutexes of C, C++ and Rust are zero when they wake a waiter. Conditions and semaphores are not.
+pub fn note_futex_wait(thread: &Thread, address: usize) {
+    thread.task.habits.exposure.awaited.set(address);
+}
+
+/// The mutexes of C, C++ and Rust are zero when they wake a waiter, and conditions are not. A semaphore that serves as a
+/// lock is one, and is given back by a thread that has had to wait for it.
 #[cold]
 fn has_unlocked(thread: &Thread, trap: Trap) -> bool {
     let &mut Registers { rax, rdi, rsi, .. } = thread.context.borrow_mut().registers();
     matches!(trap, Trap::DirectCall | Trap::DispatchedCall)
         && cpu::has_several()
         && (rax as u32, rsi as u32 & !FUTEX_PRIVATE_FLAG) == (__NR_futex, FUTEX_WAKE)
-        && Ptr::<u32>::new(rdi as usize).read() == Ok(0)
+        && match Ptr::<u32>::new(rdi as usize).read() {
+            Ok(1) => thread.task.habits.exposure.awaited.get() == rdi as usize,
+            word => word == Ok(0),
+        }
 }

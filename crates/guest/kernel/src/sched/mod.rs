@@ -33,6 +33,7 @@ pub use cpu::{Demand, LONG_CHARGE_NS, SLICE_NS, busy_ns, cpu_ns, current, demand
 pub use cpu::{all_cpus, cpu_of, leave_forbidden_cpu, set_cpu_count};
 pub use cpu::{note_woken, paid_by_ns, pay, run, run_killed, run_services, try_current, used_ns};
 pub use cpu_set::CpuSet;
+pub use exposure::note_futex_wait;
 pub use lockstep_device::NEVER;
 pub use measured::{add_to_follow, follow_loosely, measure_afresh, measured, sighted, take_measurements};
 pub use task::{TIMER_SLACK_NS, Task, TaskKind, Woken, block, block_uninterruptibly, spawn};
