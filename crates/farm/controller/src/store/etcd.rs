@@ -3,7 +3,7 @@
 use super::{HEAD, Page, Write, under};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use lockstep_api::{ErrorKind, IDLE_CONNECTION_LIFE, Result};
-use reqwest::{Certificate, Identity, StatusCode, Url};
+use reqwest::{Certificate, Identity, StatusCode, Url, header::CONTENT_TYPE};
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 use std::{
@@ -12,9 +12,12 @@ use std::{
     sync::atomic::{AtomicUsize, Ordering},
     time::Duration,
 };
+use tokio::time;
 
-/// Short enough to try another member within a leader's lease.
+/// For how long a member may be silent. It is short enough to try another within a leader's lease.
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A request gets this much more for each of its bytes, since nothing shows how far it has got.
+const BYTE_TIME: Duration = Duration::from_micros(1);
 const NO_GATEWAY: &str = "its JSON gateway is off; set `enable-grpc-gateway: true` in its configuration file";
 /// Rewriting a database of several gigabytes takes this long at most.
 const UPKEEP_TIMEOUT: Duration = Duration::from_secs(300);
@@ -123,11 +126,18 @@ impl Etcd {
     async fn post<T: DeserializeOwned>(&self, member: &Url, path: &str, body: &Value, timeout: Duration) -> Result<T> {
         let mut url = member.clone();
         url.set_path(&format!("/v3/{path}"));
-        let response = self.http.post(url).json(body).timeout(timeout).send().await?;
+        let (body, silent) = (serde_json::to_vec(body)?, |_| ErrorKind::Unavailable.because("operation timed out"));
+        let first_timeout = timeout + BYTE_TIME * body.len() as u32;
+        let request = self.http.post(url).header(CONTENT_TYPE, "application/json").body(body);
+        let mut response = time::timeout(first_timeout, request.send()).await.map_err(silent)??;
+        let mut answer = Vec::new();
+        while let Some(chunk) = time::timeout(timeout, response.chunk()).await.map_err(silent)?? {
+            answer.extend_from_slice(&chunk);
+        }
         match response.status() {
-            StatusCode::OK => Ok(response.json().await?),
+            StatusCode::OK => Ok(serde_json::from_slice(&answer)?),
             StatusCode::NOT_FOUND => Err(ErrorKind::Unavailable.because(NO_GATEWAY)),
-            _ => Err(ErrorKind::Unavailable.because(response.text().await?.trim_end())),
+            _ => Err(ErrorKind::Unavailable.because(String::from_utf8_lossy(&answer).trim_end())),
         }
     }
 
@@ -225,7 +235,7 @@ impl Etcd {
             if let Err(error) = compact().await {
                 tracing::warn!(%error, "cannot compact the store");
             }
-            tokio::time::sleep(self.compaction.history_kept()).await;
+            time::sleep(self.compaction.history_kept()).await;
         }
     }
 

@@ -9,7 +9,7 @@ pub(crate) use head::{Gap, Head, Logged, Run};
 
 use futures_util::future::try_join_all;
 use head::HEAD;
-use lockstep_api::{ErrorKind, Result};
+use lockstep_api::{Error, ErrorKind, Result};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{convert::Infallible, ops::Range, path::Path, sync::Arc};
 use tokio::sync::watch;
@@ -39,6 +39,9 @@ const FOLDERS: &[&str] = &[
     "k/",
 ];
 const PAGE_KEYS: usize = 2000;
+/// etcd limits an answer only by keys, and says nothing until it has all of it. So pages begin short, and grow to this size.
+const PAGE_BYTES: usize = 2 << 20;
+const FIRST_PAGE_KEYS: usize = 64;
 
 pub struct Store {
     backend: Arc<Backend>,
@@ -182,6 +185,14 @@ impl Store {
         }
     }
 
+    /// Returns if another store has taken this one's place, which a leader with nothing to write would not notice.
+    pub(crate) async fn displaced(&self) -> Error {
+        match &*self.backend {
+            Backend::Embedded(store) => store.displaced().await,
+            Backend::Etcd(_) => std::future::pending().await,
+        }
+    }
+
     /// etcd keeps every old value until it is told not to, and stops when they fill its quota.
     pub(crate) async fn keep_compacting(&self) -> Infallible {
         match &*self.backend {
@@ -219,30 +230,40 @@ impl Store {
         }
     }
 
-    /// The records in a short range of keys. etcd counts all the keys of a range, however few are asked for.
+    /// The small records in a short range of keys. etcd counts all the keys of a range, however few are asked for.
     pub(crate) async fn values<T: DeserializeOwned>(&self, keys: Range<String>) -> Result<Vec<T>> {
-        self.range(keys, PAGE_KEYS).await?.iter().map(|(_, value)| Ok(serde_json::from_slice(value)?)).collect()
+        self.pages(keys, PAGE_KEYS).await?.iter().map(|(_, value)| Ok(serde_json::from_slice(value)?)).collect()
     }
 
     /// All of a folder's records, by name.
     pub(crate) async fn all<T: DeserializeOwned>(&self, folder: &str) -> Result<Vec<(String, T)>> {
         let record =
             |(key, value): (String, Vec<u8>)| Ok((key[folder.len()..].to_owned(), serde_json::from_slice(&value)?));
-        self.pages(under(folder)).await?.into_iter().map(record).collect()
+        self.pages(under(folder), FIRST_PAGE_KEYS).await?.into_iter().map(record).collect()
     }
 
     /// A write for each of the farm's keys but the head.
     pub(crate) async fn contents(&self) -> Result<Vec<Write>> {
-        let records = try_join_all(own_ranges().map(|keys| self.pages(keys))).await?.into_iter().flatten();
+        let records =
+            try_join_all(own_ranges().map(|keys| self.pages(keys, FIRST_PAGE_KEYS))).await?.into_iter().flatten();
         Ok(records.map(|(key, value)| Write::Put(key, String::from_utf8_lossy(&value).into_owned())).collect())
     }
 
-    async fn pages(&self, keys: Range<String>) -> Result<Page> {
+    async fn pages(&self, keys: Range<String>, mut limit: usize) -> Result<Page> {
         let mut records = Page::new();
         loop {
             let from = records.last().map_or_else(|| keys.start.clone(), |(key, _)| only(key).end);
-            let page = self.range(from..keys.end.clone(), PAGE_KEYS).await?;
-            let is_last = page.len() < PAGE_KEYS;
+            let page = match self.range(from..keys.end.clone(), limit).await {
+                // These records may be far larger than the last.
+                Err(error) if error.kind == ErrorKind::Unavailable && limit > 1 => {
+                    limit = limit.div_ceil(8);
+                    continue;
+                }
+                page => page?,
+            };
+            let is_last = page.len() < limit;
+            let bytes: usize = page.iter().map(|(key, value)| key.len() + value.len()).sum();
+            limit = (limit * PAGE_BYTES / bytes.max(1)).clamp(1, PAGE_KEYS.min(4 * limit));
             records.extend(page);
             if is_last {
                 return Ok(records);
@@ -250,3 +271,6 @@ impl Store {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -301,7 +301,11 @@ pub struct Writer {
 
 impl Writer {
     /// Returns when the term is over.
-    pub async fn run(mut self, store: &Store) -> Result<Infallible> {
+    pub async fn run(self, store: &Store) -> Result<Infallible> {
+        tokio::select! { ended = self.keep_committing(store) => ended, error = store.displaced() => Err(error) }
+    }
+
+    async fn keep_committing(mut self, store: &Store) -> Result<Infallible> {
         let (mut next, mut committed) = (None, Instant::now());
         let renewal = if store.is_shared() { RENEWAL } else { Duration::from_secs(86_400) };
         loop {

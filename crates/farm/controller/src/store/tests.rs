@@ -1,0 +1,46 @@
+use super::*;
+use base64::{Engine, prelude::BASE64_STANDARD};
+use futures_util::{StreamExt, stream};
+use serde_json::{Value, json};
+use std::time::Duration;
+
+/// An etcd with these values under `k/`. It fails at an answer of over 8 MiB, and sends others in pieces, this far apart.
+async fn etcd_with(values: Vec<String>, gap: Duration) -> Store {
+    let records = values.iter().enumerate().map(|(nth, value)| (format!("/p/k/{nth:05}"), json!(value).to_string()));
+    let records = Arc::new(Vec::from_iter(records));
+    let answer = async move |axum::Json(request): axum::Json<Value>| {
+        let asked = &request["success"][0]["request_range"];
+        let from = String::from_utf8(BASE64_STANDARD.decode(asked["key"].as_str().unwrap()).unwrap()).unwrap();
+        let page = records.iter().filter(|(key, _)| *key >= from).take(asked["limit"].as_u64().unwrap() as usize);
+        if page.clone().map(|(_, value)| value.len()).sum::<usize>() > 8 << 20 {
+            return Err(hyper::StatusCode::GATEWAY_TIMEOUT);
+        }
+        let encode = |text: &String| BASE64_STANDARD.encode(text);
+        let kvs = Vec::from_iter(page.map(|(key, value)| json!({"key": encode(key), "value": encode(value)})));
+        let body = json!({"responses": [{"response_range": {"kvs": kvs}}, {"response_range": {}}]}).to_string();
+        let pieces = Vec::from_iter(body.as_bytes().chunks(body.len().div_ceil(20)).map(<[u8]>::to_vec));
+        let send = move |piece| async move {
+            tokio::time::sleep(gap).await;
+            Ok::<_, Infallible>(piece)
+        };
+        Ok(axum::body::Body::from_stream(stream::iter(pieces).then(send)))
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let router = axum::Router::new().route("/v3/kv/txn", axum::routing::post(answer));
+    tokio::spawn(axum::serve(listener, router).into_future());
+    Store::in_etcd(&[url], "/p", EtcdTls::default(), Compaction::Never).unwrap()
+}
+
+#[tokio::test]
+async fn large_records_are_read_in_short_pages_even_after_small_ones() {
+    let values = Vec::from_iter((0..3100).map(|nth| "x".repeat(if (3000..3040).contains(&nth) { 300_000 } else { 1 })));
+    let read = etcd_with(values.clone(), Duration::ZERO).await.all::<String>("k/").await.unwrap();
+    assert!(read.into_iter().map(|(_, value)| value).eq(values));
+}
+
+#[tokio::test]
+async fn an_answer_may_take_long_while_it_keeps_coming() {
+    let store = etcd_with(vec!["slow".to_owned()], Duration::from_millis(100)).await;
+    assert_eq!(store.get("k/00000").await, Ok(Some("slow".to_owned())));
+}
