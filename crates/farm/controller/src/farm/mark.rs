@@ -12,7 +12,7 @@ use crate::{
 };
 use lockstep_api::Result;
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, convert::Infallible, time::Duration};
+use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
 use tokio::time::Instant;
 
 const VERSION: u32 = 1;
@@ -32,11 +32,27 @@ struct Mark {
     /// For each folder in which a leader has had the objects, where that was in its file system.
     #[serde(default)]
     origins: BTreeMap<String, String>,
+    /// A folder with a lower count is an old copy. The last raise may never have reached the farm's own, as on a full disk.
+    #[serde(default)]
+    least_count: u64,
     /// The store's. An earlier release drops it, and so shows that it has been used since.
     format: Option<u32>,
     /// By the store that its leader was on. An empty etcd takes over the log that it finds, perhaps by mistake.
     #[serde(default)]
     retentions: BTreeMap<u64, Retention>,
+}
+
+impl Mark {
+    fn read(bytes: &[u8]) -> Option<Self> {
+        serde_json::from_slice::<Self>(bytes).ok().filter(|it| it.version == VERSION)
+    }
+
+    fn expect_folder(&self, objects: &Objects) {
+        let Self { farm, least_count, .. } = *self;
+        let is_outdated =
+            move |bytes: &[u8]| Self::read(bytes).is_some_and(|it| it.farm == farm && it.count < least_count);
+        objects.expect_origin(&self.origins, Arc::new(is_outdated));
+    }
 }
 
 /// For how long a leader has promised to keep results.
@@ -55,7 +71,7 @@ pub async fn expect_mount(store: &Store, objects: &Objects) -> Result<()> {
     match store.get::<Mark>(MARK).await? {
         // An earlier release noted no mount, but left its mark there.
         Some(Mark { format: None, .. }) => objects.expect_mark(),
-        Some(mark) => objects.expect_origin(&mark.origins),
+        Some(mark) => mark.expect_folder(objects),
         None => objects.expect_nothing(),
     }
     Ok(())
@@ -82,6 +98,7 @@ impl Leader {
             count: 0,
             sure_since_s,
             origins: BTreeMap::new(),
+            least_count: 0,
             format: None,
             retentions: BTreeMap::new(),
         };
@@ -90,8 +107,7 @@ impl Leader {
             None => objects.begin().await.map(|()| new())?,
         };
         check_version("the store's mark", mark.version, VERSION)?;
-        let read = |bytes: Vec<u8>| serde_json::from_slice::<Mark>(&bytes).ok().filter(|it| it.version == VERSION);
-        let weigh = |found: Option<Vec<u8>>| match found.map(read) {
+        let weigh = |found: Option<Vec<u8>>| match found.as_deref().map(Mark::read) {
             None => (mark.count, None),
             Some(Some(found)) if found.farm == mark.farm => {
                 (found.count, (found.count > mark.count).then_some(now_s + 1))
@@ -107,11 +123,16 @@ impl Leader {
             tracing::warn!("another store, or a later copy of this one, has used the object store; what it left stays");
             mark.sure_since_s = mark.sure_since_s.max(date_s);
         }
+        let mut has_moved = false;
         // While the objects' disk is full, each commit takes some of the little that the log has left.
         if count >= mark.count || last.is_none() {
             mark.count = mark.count.max(count) + 1;
+            let origin = objects.origin();
+            has_moved =
+                origin.as_ref().is_some_and(|(folder, now)| mark.origins.get(folder).is_some_and(|it| it != now));
+            mark.least_count = mark.least_count.max(count);
             mark.format = Some(FORMAT);
-            mark.origins.extend(objects.origin());
+            mark.origins.extend(origin);
             let life = self.controller.config.retention;
             mark.retentions.retain(|_, other| other.life > life && other.until_s > now_s);
             let until_s = now_s.saturating_add(life.as_secs());
@@ -120,7 +141,15 @@ impl Leader {
             self.journal.durable().await?;
         }
         match objects.put_mark(serde_json::to_vec(&mark)?).await {
-            Ok(()) => objects.expect_origin(&mark.origins),
+            Ok(()) => {
+                // The folder that it came from has the count before this one.
+                if has_moved {
+                    mark.least_count = mark.count;
+                    self.journal.write([Write::put(MARK.to_owned(), &mark)]);
+                    self.journal.durable().await?;
+                }
+                mark.expect_folder(objects);
+            }
             // Only other stores need it, and deleting may be what makes room for it.
             Err(error) => tracing::warn!(%error, "cannot mark the object store"),
         }

@@ -1,13 +1,19 @@
 //! What only a folder of objects needs: that it is the one that was meant, and that its log has room.
 
-use super::draft::{Draft, make_folders};
+use super::{
+    LAST_MARK, MARK,
+    draft::{Draft, make_folders},
+};
 use bytes::Bytes;
 use lockstep_api::{ErrorKind, Result};
 use parking_lot::Mutex;
 use std::{
     fs, io,
     path::{Path, PathBuf},
-    sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    },
 };
 use tokio::sync::Notify;
 
@@ -17,6 +23,9 @@ const RESERVE: &str = "log/reserve";
 const LEAST_PIECES: usize = 16;
 const PIECE_BYTES: usize = 64 << 10;
 
+/// Whether a mark is one that the farm's own folder has long replaced.
+pub type IsOutdated = Arc<dyn Fn(&[u8]) -> bool + Send + Sync>;
+
 /// What shows that a folder with no mark is the farm's.
 #[derive(Clone, Default)]
 pub enum Expected {
@@ -24,7 +33,8 @@ pub enum Expected {
     #[default]
     Anything,
     /// It has some objects, and is at the origin that it had when it was last marked, if that is known.
-    Objects(Option<String>),
+    /// Elsewhere, a mark will not do either if it is outdated.
+    Objects(Option<String>, IsOutdated),
     /// Nothing does.
     Mark,
 }
@@ -74,14 +84,26 @@ impl Folder {
     }
 
     /// Fails if this only stands in for the farm's, which would hide whatever is written once it is mounted or moved back.
-    pub async fn check_mounted(&self, mark: &str) -> Result<()> {
-        let (expected, mark) = (self.expected.lock().clone(), self.path.join(mark));
+    pub async fn check_mounted(&self) -> Result<()> {
+        let (expected, mark) = (self.expected.lock().clone(), self.path.join(MARK));
         let exists = async |path: &Path| tokio::fs::try_exists(path).await.unwrap_or(true);
         let is_at = |then: String| self.origin().is_none_or(|now| now == then);
+        let last_mark = self.path.join(LAST_MARK);
+        if let Expected::Objects(Some(origin), is_outdated) = &expected
+            && tokio::fs::read(&last_mark).await.is_ok_and(|found| is_outdated(&found))
+            && tokio::fs::read(&mark).await.is_ok_and(|found| is_outdated(&found))
+            && !is_at(origin.clone())
+        {
+            return Err(ErrorKind::Unavailable.because(format!(
+                "the objects' folder {} is not mounted, and holds an old copy of them. To go on from that copy, delete {}",
+                self.path.display(),
+                last_mark.display()
+            )));
+        }
         let is_own = match expected {
             Expected::Anything => true,
             _ if exists(&mark).await => true,
-            Expected::Objects(origin) => exists(&self.path.join(OBJECTS)).await && origin.is_none_or(is_at),
+            Expected::Objects(origin, _) => exists(&self.path.join(OBJECTS)).await && origin.is_none_or(is_at),
             Expected::Mark => false,
         };
         if is_own {

@@ -32,7 +32,7 @@ pub(crate) use results::Ending;
 use bytes::Bytes;
 use damage::is_refusal;
 use draft::Draft;
-use folder::{Expected, Folder};
+use folder::{Expected, Folder, IsOutdated};
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use lockstep_api::{ByteStream, Error, ErrorKind, Result};
 use object_store::{
@@ -116,9 +116,9 @@ impl Objects {
     }
 
     /// Takes what [`Self::origin`] has given before, to this controller and to others.
-    pub(crate) fn expect_origin(&self, origins: &BTreeMap<String, String>) {
+    pub(crate) fn expect_origin(&self, origins: &BTreeMap<String, String>, is_outdated: IsOutdated) {
         let Some(folder) = &self.folder else { return };
-        folder.expect(Expected::Objects(origins.get(&folder.path.display().to_string()).cloned()));
+        folder.expect(Expected::Objects(origins.get(&folder.path.display().to_string()).cloned(), is_outdated));
     }
 
     /// Takes a folder that has no mark for one that is not mounted, wherever it is.
@@ -140,12 +140,12 @@ impl Objects {
     /// Nothing is written or deleted while this fails.
     pub(crate) async fn check_mounted(&self) -> Result<()> {
         let Some(folder) = &self.folder else { return Ok(()) };
-        folder.check_mounted(MARK).await
+        folder.check_mounted().await
     }
 
     async fn check_writable(&self) -> Result<()> {
         let Some(folder) = &self.folder else { return Ok(()) };
-        folder.check_mounted(MARK).await?;
+        folder.check_mounted().await?;
         folder.fill_reserve().await.map_err(not_stored)
     }
 

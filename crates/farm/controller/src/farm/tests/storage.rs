@@ -293,3 +293,35 @@ async fn a_large_submission_is_read_while_the_leader_does_other_work() {
     objects.value::<Witness>(&objects.put_value(&()).await.unwrap()).await.unwrap();
     assert_ne!(READER.get().unwrap(), &std::thread::current().id());
 }
+
+#[tokio::test]
+async fn a_folder_on_another_mount_is_the_farms_unless_it_is_an_old_copy() {
+    let stores = Stores::new();
+    // As if the last leader had had the folder on another mount.
+    let move_folder = async || {
+        let mut mark: serde_json::Value = stores.controller.config.store.get("mark").await.unwrap().unwrap();
+        mark["origins"].as_object_mut().unwrap().values_mut().for_each(|origin| *origin = "/elsewhere".into());
+        stores.restore(&[Write::put("mark".to_owned(), &mark)]).await;
+    };
+    let store =
+        async || stores.lead(async |leader| leader.raise_mark().await.and(leader.objects().put_value(&1).await)).await;
+    let read_marks = || ["v1/mark", "last-mark"].map(|name| (stores.path(name), fs::read(stores.path(name)).unwrap()));
+    let put_back = |marks: &[(PathBuf, Vec<u8>)]| marks.iter().for_each(|(path, it)| fs::write(path, it).unwrap());
+
+    // A full disk has missed some raises before it is copied.
+    store().await.unwrap();
+    let old = read_marks();
+    for _ in 0..2 {
+        store().await.unwrap();
+        put_back(&old);
+    }
+    move_folder().await;
+    store().await.unwrap();
+
+    put_back(&old);
+    move_folder().await;
+    assert!(store().await.unwrap_err().message.contains("holds an old copy"));
+    assert_eq!(read_marks(), old);
+    fs::remove_file(stores.path("last-mark")).unwrap();
+    store().await.unwrap();
+}
