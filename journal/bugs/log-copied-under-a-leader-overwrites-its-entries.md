@@ -24,3 +24,6 @@ and `commits_of_another_history_are_not_replayed_after_the_stores_own`.
 - Going on past a gap after every catch-up. The first snapshot would trim the entries that the late ones follow, and the claim that fences the last leader must still take the next number.
 - Writing an overwritten entry again. That would destroy the other history's commit, which was confirmed too.
 - Taking a claim in a commit's place as a sign. A controller that wakes late makes such claims in a sound log.
+
+**Second opinion,** by a model that did not write the change, on `a_commit_that_is_copied_over_another_is_noticed`, which replaced a test that was expected to panic. Its checks are stricter: the old one took any error, and the new one
+wants `Two histories` and tries both ways out. But it always had another term before the copy, which the old one did not. That case is back, and passes.

@@ -16,3 +16,7 @@ If another log takes the place of the one that has the removal before etcd has r
 **Second opinion,** by a model that did not write the change: the new test was looser. The old one's store had gone on without a log that it was known to have had, and the new one brought that log back only as a copy.
 Mounted over the new log, it undid a confirmed removal with no error. So such a store refuses the removal again until it has taken work, and the test checks that, and a mount after a replay.
 An upgraded store still takes it, so the last cost above remains for a backup from before the upgrade whose log is away: nothing tells that from a first upgrade.
+
+**Third opinion,** by another model, on that change to the test: it keeps each earlier case and adds the mount, but it was looser in one way. It no longer had any store with a numbered gap take the removal,
+and the store that did take it was an empty one, not an upgraded one. An upgrade's gap does have numbers, from 1, so this bug was back. Such a gap now allows the removal, as was meant.
+`an_upgraded_store_takes_a_commit_to_its_log_alone_before_any_other_work` checks it, and failed before.

@@ -1,7 +1,10 @@
 //! The objects of a farm's log: numbered entries, and snapshots of the store.
 
 use super::{Objects, check_version, damage::status, failed, found, label::LABEL, not_stored, seal, unreadable};
-use crate::{Store, store::Write};
+use crate::{
+    Store,
+    store::{Gap, Write},
+};
 use bytes::Bytes;
 use futures_util::TryStreamExt;
 use hyper::StatusCode;
@@ -31,6 +34,9 @@ struct Stored<T> {
     changes: T,
     #[serde(default)]
     lineage: Lineage,
+    /// The numbers that a snapshot's history has left out. An earlier build gave none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    gaps: Option<Vec<Gap>>,
 }
 
 /// What tells a commit from one of another history that has its number.
@@ -186,32 +192,33 @@ impl LogObjects<'_> {
 
     /// Makes an entry, unless the number is taken.
     pub async fn append(&self, number: u64, changes: &Changes, lineage: Lineage) -> Result<bool> {
-        let (path, stored) = (self.path(ENTRY, number), Stored { version: VERSION, changes, lineage });
+        let (path, stored) = (self.path(ENTRY, number), Stored { version: VERSION, changes, lineage, gaps: None });
         self.objects.create(&path, seal::sealed(&path, serde_json::to_vec(&stored)?)).await
     }
 
-    pub async fn put_snapshot(&self, number: u64, changes: &Changes) -> Result<()> {
+    pub async fn put_snapshot(&self, number: u64, changes: &Changes, gaps: Option<Vec<Gap>>) -> Result<()> {
         let path = self.path(SNAPSHOT, number);
-        let stored = Stored { version: VERSION, changes, lineage: Lineage::default() };
+        let stored = Stored { version: VERSION, changes, lineage: Lineage::default(), gaps };
         let bytes = seal::sealed(&path, serde_json::to_vec(&stored)?);
         self.objects.folder.iter().for_each(|folder| folder.size_reserve(bytes.len()));
         self.objects.put_in_log(&path, bytes, PutMode::Overwrite).await.map(drop)
     }
 
-    async fn read(&self, path: Path) -> Result<(Changes, Lineage)> {
+    async fn read(&self, path: Path) -> Result<Stored<Changes>> {
         let bytes: Vec<u8> = self.objects.read_checked(path.clone()).await?.map_ok(Vec::from).try_concat().await?;
         let stored: Stored<&serde_json::value::RawValue> =
             serde_json::from_slice(&bytes).map_err(|error| unreadable(&path, error))?;
         check_version(path.as_ref(), stored.version, VERSION)?;
-        Ok((serde_json::from_str(stored.changes.get()).map_err(|error| unreadable(&path, error))?, stored.lineage))
+        let changes = serde_json::from_str(stored.changes.get()).map_err(|error| unreadable(&path, error))?;
+        Ok(Stored { version: stored.version, changes, lineage: stored.lineage, gaps: stored.gaps })
     }
 
     pub async fn entry(&self, number: u64) -> Result<(Changes, Lineage)> {
-        self.read(self.path(ENTRY, number)).await
+        self.read(self.path(ENTRY, number)).await.map(|entry| (entry.changes, entry.lineage))
     }
 
-    pub async fn snapshot(&self, number: u64) -> Result<Changes> {
-        Ok(self.read(self.path(SNAPSHOT, number)).await?.0)
+    pub async fn snapshot(&self, number: u64) -> Result<(Changes, Option<Vec<Gap>>)> {
+        self.read(self.path(SNAPSHOT, number)).await.map(|snapshot| (snapshot.changes, snapshot.gaps))
     }
 
     /// Deletes a history that is given up.

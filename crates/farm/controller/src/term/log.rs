@@ -53,6 +53,34 @@ fn superseded() -> Error {
     ErrorKind::Conflict.because("a later leader has taken over the log")
 }
 
+/// Takes the next number of a log, or begins that again if it is behind the store. The listing ends with the claim.
+async fn claim_next(objects: &LogObjects<'_>, logged: &mut Logged, to_store: &Journal) -> Result<(u64, Listing)> {
+    let mut before = objects.list_own().await?;
+    if before.start_for(logged).is_err() {
+        // The last leader may have been trimming it. If not, a claim could take the number of an entry that is late.
+        before = objects.list_own().await?;
+        before.start_for(logged)?;
+    }
+    // A store of an earlier format may be a backup, and have been upgraded before.
+    let is_upgrade = logged.entry == 0 && logged.gaps.is_empty() && before.snapshots.is_empty();
+    if (before.last() < logged.entry || is_upgrade) && !logged.is_torn {
+        logged.skip_to(past_gap(logged.entry.max(before.last()).max(to_store.term)));
+        to_store.note(logged.clone());
+        to_store.durable().await?;
+    }
+    // A claim's number is its term's, so a new log goes on from the terms that the store has had.
+    let last = if logged.is_torn { before.last() } else { before.last().max(logged.entry) };
+    let mut claim = if last > 0 { last + 1 } else { to_store.term };
+    while !objects.claim(claim).await? {
+        claim += 1;
+    }
+    let listing = objects.list_own().await?;
+    if listing.last() != claim {
+        return Err(deposed());
+    }
+    Ok((claim, listing))
+}
+
 impl<'a> Log<'a> {
     /// Fences every earlier term, and brings the store up to date.
     pub async fn open(store: &Store, all_objects: &'a Objects, to_store: Journal) -> Result<Self> {
@@ -68,33 +96,27 @@ impl<'a> Log<'a> {
             logged = Logged { log, entry: 0, is_torn: true, claims: Vec::new(), runs: Vec::new(), ..logged };
         }
         let objects = all_objects.log(store.name(), logged.log);
-        let mut before = objects.list_own().await?;
-        if before.start_for(&logged).is_err() {
-            // The last leader may have been trimming it. If not, a claim could take the number of an entry that is late.
-            before = objects.list_own().await?;
-            before.start_for(&logged)?;
-        }
-        // A store of an earlier format may be a backup, and have been upgraded before.
-        let is_upgrade = logged.entry == 0 && logged.gaps.is_empty() && before.snapshots.is_empty();
-        if (before.last() < logged.entry || is_upgrade) && !logged.is_torn {
-            logged.skip_to(past_gap(logged.entry.max(before.last()).max(to_store.term)));
-            to_store.note(logged.clone());
-            to_store.durable().await?;
-        }
-        // A claim's number is its term's, so a new log goes on from the terms that the store has had.
-        let last = if logged.is_torn { before.last() } else { before.last().max(logged.entry) };
-        let mut claim = if last > 0 { last + 1 } else { to_store.term };
-        while !objects.claim(claim).await? {
-            claim += 1;
-        }
-        let mut listing = objects.list_own().await?;
-        if listing.last() != claim {
-            return Err(deposed());
-        }
         // Nothing is written until all has been read, so that a store is left as it was if the log is damaged.
-        let Lack { changes, is_torn, runs } = lacking(&objects, &listing, &logged).await?;
+        let (claim, mut listing, Lack { changes, is_torn, runs, gaps, .. }) = loop {
+            let (claim, listing) = claim_next(&objects, &mut logged, &to_store).await?;
+            let lack = lacking(&objects, &listing, &logged).await?;
+            let Some(first) = lack.outrun_from else { break (claim, listing, lack) };
+            tracing::warn!("the log was begun from an earlier copy of the store, and is begun again from this one");
+            // Its leader must see the claim before that goes.
+            if store.is_shared() {
+                sleep(LEASE).await;
+            }
+            if objects.list_own().await?.last() != claim {
+                return Err(deposed());
+            }
+            objects.delete(first..).await?;
+        };
         logged.note_claims(&listing);
         logged.note_work(&changes);
+        if let Some(gaps) = gaps {
+            logged.gaps.retain(|gap| gap.entries.is_none());
+            logged.gaps.extend(gaps);
+        }
         let caught_up = Logged { entry: claim, is_torn: false, runs, ..logged.clone() };
         let log = Self { all_objects, objects, logged: Mutex::new(caught_up.clone()), store, to_store, claim };
         if is_torn {
@@ -154,7 +176,8 @@ impl<'a> Log<'a> {
     async fn snapshot(&self, entry: u64) -> Result<()> {
         tokio::try_join!(self.check_gaps(), self.check_passed())?;
         let puts = self.store.contents().await?.into_iter().map(|put| vec![put]);
-        self.objects.put_snapshot(entry, &[Write::delete_all()].into_iter().chain(puts).collect()).await?;
+        let gaps = self.logged.lock().gaps.iter().filter(|gap| gap.entries.is_some()).cloned().collect();
+        self.objects.put_snapshot(entry, &[Write::delete_all()].into_iter().chain(puts).collect(), Some(gaps)).await?;
         self.objects.trim(entry, self.check_passed().await?).await
     }
 

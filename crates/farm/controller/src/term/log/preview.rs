@@ -1,6 +1,6 @@
 //! A farm whose store cannot be written: reading it, and committing to its log alone.
 
-use super::recovery::{caught_up, filled_gap, identify};
+use super::recovery::{caught_up, filled_gap, identify, idle_since};
 use crate::{
     Objects, Store,
     objects::{Changes, Lineage},
@@ -21,10 +21,7 @@ pub struct Preview {
 pub async fn preview(store: &Store, head: Option<Head>, objects: &Objects) -> Result<(Store, Preview)> {
     objects.check_mounted().await?;
     let (stored, name) = (head.and_then(|head| head.logged), store.name().to_owned());
-    // Each upgraded store has a gap with no numbers, and must still take a removal.
-    let may_commit = stored
-        .as_ref()
-        .is_some_and(|it| it.entry > 0 && it.gaps.iter().all(|gap| gap.has_work || gap.entries.is_none()));
+    let may_commit = stored.as_ref().is_some_and(|it| it.entry > 0 && idle_since(&it.gaps).is_none());
     let logged = match stored {
         Some(logged) => logged,
         None => identify(store, objects).await?,
@@ -43,8 +40,9 @@ pub async fn preview(store: &Store, head: Option<Head>, objects: &Objects) -> Re
 }
 
 impl Preview {
+    /// The next entry alone would not show it, since a leader on another etcd soon trims that.
     pub async fn is_current(&self, objects: &Objects) -> Result<bool> {
-        Ok(objects.log(&self.name, self.log).is_claim(self.last + 1).await?.is_none())
+        Ok(objects.log(&self.name, self.log).list_own().await?.last() == self.last)
     }
 
     /// Has a term of one entry, or gives `false` if the log has moved on.

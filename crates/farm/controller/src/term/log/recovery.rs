@@ -3,6 +3,8 @@
 //! A log that seems lost may only be late, as behind a mount or in a copy that is under way. The farm goes on from the
 //! store, and notes a [`Gap`]. If commits turn up there, they are the farm's true past: the store is restored from them,
 //! unless it has taken work of its own meanwhile. Then there are two histories, and a person must choose.
+//!
+//! Snapshots list the gaps too, since the commits may also turn up in a store, such as a later backup. The same rule holds.
 
 use super::upgrade;
 use crate::{
@@ -24,6 +26,21 @@ pub fn past_gap(entry: u64) -> u64 {
     Some(farm::date().as_micros() as u64).filter(|date_us| *date_us > entry).unwrap_or(entry + GAP_ENTRIES)
 }
 
+fn leave_out(gaps: &[Gap], entry: u64) -> Option<&Gap> {
+    gaps.iter().find(|gap| gap.entries.as_ref().is_some_and(|numbers| numbers.contains(&entry)))
+}
+
+/// The entry from which on a history has only gone on without its log, and taken no work. What a store held before its
+/// first log has no number, so that counts as work.
+pub fn idle_since(gaps: &[Gap]) -> Option<u64> {
+    gaps.iter().filter(|gap| !gap.has_work).filter_map(|gap| Some(gap.entries.as_ref()?.start - 1)).find(|it| *it > 0)
+}
+
+fn note_work(gaps: &mut [Gap], changes: &Changes) {
+    let is_work = changes.iter().flatten().any(Write::is_work);
+    gaps.iter_mut().for_each(|gap| gap.has_work |= is_work);
+}
+
 impl Logged {
     /// Goes on at a later number. Tries that got no further, as on a full disk, share one gap.
     pub(super) fn skip_to(&mut self, entry: u64) {
@@ -34,8 +51,24 @@ impl Logged {
     }
 
     pub(super) fn note_work(&mut self, changes: &Changes) {
-        let is_work = changes.iter().flatten().any(Write::is_work);
-        self.gaps.iter_mut().for_each(|gap| gap.has_work |= is_work);
+        note_work(&mut self.gaps, changes);
+    }
+
+    /// Where a log with these gaps was begun again from an earlier copy of this store, if that is all that it has.
+    /// It fails if each has work that the other lacks.
+    fn outruns(&self, gaps: &[Gap]) -> Result<Option<u64>> {
+        let reached = idle_since(&self.gaps).unwrap_or(self.entry);
+        let Some(numbers) = leave_out(gaps, reached).filter(|_| !self.is_torn).and_then(|gap| gap.entries.as_ref())
+        else {
+            return Ok(None);
+        };
+        match idle_since(gaps) {
+            Some(entry) if entry < reached && leave_out(&self.gaps, entry).is_none() => Ok(Some(numbers.end)),
+            _ => Err(ErrorKind::Damaged.because(
+                "the store has commits that the log in the object store was begun without, and the log has work that \
+                 the store lacks; see `Two histories` in the manual",
+            )),
+        }
     }
 
     pub(super) fn note_commit(&mut self, number: u64, author: Option<u64>) {
@@ -214,19 +247,24 @@ pub struct Lack {
     pub is_torn: bool,
     /// The store's, once it has them.
     pub runs: Vec<Run>,
+    /// Its gaps with numbers, if a snapshot gives it those of another store.
+    pub gaps: Option<Vec<Gap>>,
+    /// Where the part of the log begins that is only an earlier copy of the store. It must take none of the changes then.
+    pub outrun_from: Option<u64>,
 }
 
 /// Reads and checks it.
 pub async fn lacking(log: &LogObjects<'_>, listing: &Listing, logged: &Logged) -> Result<Lack> {
     let snapshot = listing.start_for(logged)?;
     check_passed(log, listing, logged).await?;
-    let mut changes = match snapshot {
+    let (mut changes, mut gaps) = match snapshot {
         Some(snapshot) => {
+            let (puts, gaps) = log.snapshot(snapshot).await?;
             // An earlier version took in, and deleted, other keys under the farm's prefix too.
-            let puts = log.snapshot(snapshot).await?.into_iter().skip(1).filter(|put| put.iter().all(Write::is_own));
-            [Write::delete_all()].into_iter().chain(puts).collect()
+            let puts = puts.into_iter().skip(1).filter(|put| put.iter().all(Write::is_own));
+            ([Write::delete_all()].into_iter().chain(puts).collect(), gaps)
         }
-        None => Changes::new(),
+        None => (Changes::new(), None),
     };
     let later = listing.entries.range(snapshot.unwrap_or(logged.entry) + 1..);
     let later: Vec<_> = later.filter_map(|(number, is_claim)| (!is_claim).then_some(*number)).collect();
@@ -238,15 +276,21 @@ pub async fn lacking(log: &LogObjects<'_>, listing: &Listing, logged: &Logged) -
             return Err(copied_in(number));
         }
         passed.note_commit(number, lineage.author);
+        gaps.iter_mut().for_each(|gaps| note_work(gaps, &more));
         changes.extend(more);
     }
-    Ok(Lack { changes, is_torn: snapshot.is_some(), runs: passed.runs })
+    let outrun_from = logged.outruns(gaps.as_deref().unwrap_or_default())?;
+    Ok(Lack { changes, is_torn: snapshot.is_some(), runs: passed.runs, gaps, outrun_from })
 }
 
 /// A copy in memory of a store, with all that it lacks.
 pub async fn caught_up(store: &Store, log: &LogObjects<'_>, listing: &Listing, logged: &Logged) -> Result<Store> {
     let mut writes = store.contents().await?;
-    writes.extend(lacking(log, listing, logged).await?.changes.concat());
+    let lack = lacking(log, listing, logged).await?;
+    if lack.outrun_from.is_some() {
+        return Err(ErrorKind::Damaged.because("the log in the object store is of an earlier copy of the store"));
+    }
+    writes.extend(lack.changes.concat());
     let copy = Store::in_memory();
     copy.swap(None, &Head::default().to_bytes(), &writes).await?;
     Ok(copy)

@@ -3,6 +3,8 @@ use crate::{farm, store::MARK, term::campaign};
 use proptest::{collection::vec, prelude::any, sample::Index};
 use std::collections::BTreeMap;
 
+mod later_copies;
+
 struct Stores {
     store: Store,
     objects: Objects,
@@ -565,6 +567,14 @@ async fn a_log_that_turns_up_undoes_no_work_that_only_the_new_log_has() {
 }
 
 #[tokio::test]
+async fn an_upgraded_store_takes_a_commit_to_its_log_alone_before_any_other_work() {
+    let stores = Stores::new();
+    stores.restore_earlier_release("before", 3, 0).await;
+    stores.all_values().await.unwrap();
+    assert!(stores.preview().await.may_commit);
+}
+
+#[tokio::test]
 async fn an_empty_store_joins_the_only_log_with_work_whatever_its_date() {
     for takes_work in [false, true] {
         let stores = Stores::new();
@@ -629,7 +639,9 @@ async fn keys_of_a_farm_with_a_longer_prefix_are_neither_counted_nor_restored() 
     stores.two_commits().await;
     let log = stores.objects.log(stores.store.name(), stores.objects.own_logs(stores.store.name()).await.unwrap()[0]);
     // As an earlier version made it.
-    log.put_snapshot(1, &vec![vec![Write::DeleteRange("i".to_owned().."~".to_owned())], theirs(1)]).await.unwrap();
+    log.put_snapshot(1, &vec![vec![Write::DeleteRange("i".to_owned().."~".to_owned())], theirs(1)], None)
+        .await
+        .unwrap();
     stores.restore(&(None, theirs(2))).await;
     assert_eq!(stores.all_values().await.unwrap(), ["a", "b"]);
     assert_eq!(stores.store.get::<usize>("staging/head").await, Ok(Some(2)));
@@ -709,10 +721,12 @@ async fn a_commit_that_is_copied_over_a_claim_makes_two_histories() {
 /// The first late entry is a claim, so the one that it overwrites looks as before.
 #[tokio::test]
 async fn a_commit_that_is_copied_over_another_is_noticed() {
-    for (is_trimmed, keeps_new) in itertools::iproduct!([false, true], [false, true]) {
+    for (next_term_trims, keeps_new) in itertools::iproduct!([None, Some(false), Some(true)], [false, true]) {
         let stores = Stores::with_late_entries(3).await;
         stores.term(false, accept).await.unwrap();
-        stores.term(is_trimmed, async |_| Ok(())).await.unwrap();
+        if let Some(trims) = next_term_trims {
+            stores.term(trims, async |_| Ok(())).await.unwrap();
+        }
         stores.bring_log_back(false);
         assert!(stores.all_values().await.unwrap_err().message.contains("Two histories"));
         stores.rename("log", "deleted");

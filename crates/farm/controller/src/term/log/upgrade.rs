@@ -28,6 +28,11 @@ async fn work(store: &Store) -> Result<BTreeSet<(String, String)>> {
     Ok(store.contents().await?.into_iter().filter(Write::holds_work).filter_map(record).collect())
 }
 
+/// The batches, and the clusters that have ended.
+fn names(work: &BTreeSet<(String, String)>) -> BTreeSet<&String> {
+    work.iter().map(|(key, _)| key).filter(|key| key.starts_with("batch/") || key.starts_with("ended/")).collect()
+}
+
 fn digest(work: &BTreeSet<(String, String)>) -> Result<[u8; 32]> {
     Ok(blake3::hash(&serde_json::to_vec(work)?).into())
 }
@@ -43,11 +48,16 @@ pub async fn place(store: &Store, mark: &Mark, objects: &Objects) -> Result<u64>
     let listing = log.list_own().await?;
     // An earlier release replaces the objects' mark as it leads, but so does a backup.
     let found = objects.mark().await?.and_then(|bytes| serde_json::from_slice::<Mark>(&bytes).ok());
-    if listing.snapshots.is_empty() || found.is_some_and(|found| found.farm == mark.farm && found.format.is_some()) {
+    let is_backup = found.is_some_and(|found| found.farm == mark.farm && found.format.is_some());
+    if listing.snapshots.is_empty() {
         return Ok(0);
     }
-    let (stored, first) = (work(store).await?, log.beginning().await?);
-    let first_work = first.map(|first| first.work);
+    let first = log.beginning().await?;
+    // The log may have begun from an earlier backup still.
+    if is_backup && first.is_none_or(|first| mark.count < first.mark_count) {
+        return Ok(0);
+    }
+    let (stored, first_work) = (work(store).await?, first.map(|first| first.work));
     if first_work == Some(digest(&stored)?) {
         return Ok(0);
     }
@@ -55,9 +65,11 @@ pub async fn place(store: &Store, mark: &Mark, objects: &Objects) -> Result<u64>
     // What a store lacks that is surely no older than the log was deleted on purpose, or given up with the upgrade.
     // No date shows that, since one controller's may have been wrong.
     let is_later = first.is_some_and(|first| mark.count > first.mark_count);
+    // That release raised its mark only every ten minutes. In that time a backup may be behind in what the log knows of.
+    let is_known = if is_backup { names(&stored).is_subset(&names(&logged)) } else { stored.is_subset(&logged) };
     if first_work == Some(digest(&logged)?) && (is_later || logged.is_subset(&stored)) {
         Ok(past_gap(listing.last()))
-    } else if stored == logged || (!is_later && stored.is_subset(&logged)) {
+    } else if stored == logged || (!is_later && is_known) {
         Ok(0)
     } else {
         Err(ErrorKind::Damaged.because(

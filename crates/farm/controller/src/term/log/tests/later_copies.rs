@@ -1,0 +1,97 @@
+//! A store that has more than the one from which its log was begun, and a copy in memory that has less than its log.
+
+use super::*;
+
+impl Stores {
+    /// Loses the log after `b`, and begins another from a backup that has only `a`. It gives both backups.
+    async fn begun_from_the_earlier_backup() -> (Self, [Backup; 2]) {
+        let stores = Self::new();
+        let [_, earlier] = stores.two_commits().await;
+        let later = stores.backup().await;
+        stores.rename("log", "lost");
+        stores.restore(&earlier).await;
+        assert_eq!(stores.all_values().await.unwrap(), ["a"]);
+        (stores, [earlier, later])
+    }
+}
+
+#[tokio::test]
+async fn a_later_backup_replaces_the_idle_log_of_an_earlier_one() {
+    for is_emptied in [false, true] {
+        let (stores, [earlier, later]) = Stores::begun_from_the_earlier_backup().await;
+        let mistaken = stores.backup().await;
+        if is_emptied {
+            stores.restore(&(None, Vec::new())).await;
+            stores.term(true, async |_| Ok(())).await.unwrap();
+        }
+        stores.restore(&later).await;
+        let head = later.0.as_ref().map(|head| serde_json::from_slice(head).unwrap());
+        assert!(preview(&stores.store, head, &stores.objects).await.is_err());
+        assert_eq!(stores.all_values().await.unwrap(), ["a", "b"]);
+        stores.term(false, accept).await.unwrap();
+        for backup in [earlier, mistaken, later, (None, Vec::new())] {
+            stores.restore(&backup).await;
+            assert_eq!(stores.term(true, async |journal| Ok(stores.values(journal).await?.len())).await, Ok(3));
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_later_backup_and_work_on_an_earlier_one_make_two_histories() {
+    for is_trimmed in [false, true] {
+        let (stores, [_, later]) = Stores::begun_from_the_earlier_backup().await;
+        stores.term(false, accept).await.unwrap();
+        stores.term(is_trimmed, async |_| Ok(())).await.unwrap();
+        let (worked, has) =
+            (stores.backup().await, async |key| stores.store.get::<usize>(key).await.unwrap().is_some());
+        stores.restore(&later).await;
+        assert!(stores.all_values().await.unwrap_err().message.contains("Two histories"));
+        assert!(has("k/b").await && !has("k/new").await);
+
+        // So it is the other way round, though the log is idle then.
+        stores.rename("log", "deleted");
+        assert_eq!(stores.all_values().await.unwrap(), ["a", "b"]);
+        stores.restore(&worked).await;
+        assert!(stores.all_values().await.unwrap_err().message.contains("Two histories"));
+        assert!(!has("k/b").await && has("k/new").await);
+    }
+}
+
+#[tokio::test]
+async fn a_later_backup_from_before_an_upgrade_is_kept_though_the_objects_mark_is_not_put_back() {
+    for (count, takes_work) in itertools::iproduct!([3, 4], [false, true]) {
+        let stores = Stores::new();
+        stores.restore_earlier_release("before", count, 0).await;
+        let (head, mut later) = stores.backup().await;
+        later.extend([Write::put("batch/later".to_owned(), &()), Write::put("k/later".to_owned(), &1)]);
+        stores.restore_earlier_release("before", 3, 0).await;
+        stores.term(false, async |journal| if takes_work { accept(journal).await } else { Ok(()) }).await.unwrap();
+        stores.objects.put_mark(br#"{"farm":5,"sweeps":5,"format":4}"#.to_vec()).await.unwrap();
+        stores.restore(&(head, later)).await;
+        match stores.all_values().await {
+            Ok(values) => assert!(!takes_work && values == ["before", "later"], "{values:?}"),
+            Err(error) => assert!(takes_work && error.message.contains("Two histories"), "{error}"),
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_backup_from_just_before_an_upgrade_catches_up() {
+    let stores = Stores::undone_upgrade("just before", 3).await;
+    stores.objects.put_mark(br#"{"farm":5,"sweeps":4,"format":4}"#.to_vec()).await.unwrap();
+    assert_eq!(stores.all_values().await.unwrap(), ["before", "new"]);
+}
+
+#[tokio::test]
+async fn a_copy_is_not_current_once_the_entries_that_it_lacks_are_trimmed() {
+    let stores = Stores::new();
+    let work = async |journal: &Journal| {
+        let copy = stores.preview().await;
+        put(journal, "a", 1).await?;
+        put(journal, "b", 2).await.map(|()| copy)
+    };
+    let copy = stores.term(false, work).await.unwrap();
+    stores.term(true, async |_| Ok(())).await.unwrap();
+    assert_eq!(copy.is_current(&stores.objects).await, Ok(false));
+    assert_eq!(stores.preview().await.is_current(&stores.objects).await, Ok(true));
+}
