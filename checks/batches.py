@@ -46,8 +46,10 @@ def fetch_evidence(client: Client, cluster: str) -> Evidence:
     )
 
 
-def digest_output(client: Client, cluster: str) -> str:
-    lines = hashlib.sha256(client.get(f"/clusters/{cluster}/logs").strip())
+def digest_output(client: Client, cluster: str, report: Json) -> str:
+    """Only a run that the farm failed may lack members, and its logs then end in an error."""
+    is_excused = report["outcome"] == "cluster-failed" or was_lost_while_cancelled(report)
+    lines = hashlib.sha256(b"" if is_excused else client.get(f"/clusters/{cluster}/logs").strip())
     digest = hashlib.sha256()
     with tarfile.open(fileobj=io.BytesIO(client.get(f"/clusters/{cluster}/output")), ignore_zeros=True) as archive:
         files = [(entry.name, file.read()) for entry in archive if (file := archive.extractfile(entry))]
@@ -119,9 +121,9 @@ class Submission:
         rest = f"{self.path}/verdicts?from={len(verdicts)}"
         verdicts += persist(lambda: self.client.lines(rest), refusals=False)
         self.entry["readings"].append(verdicts)
-        for cluster in {verdict["cluster"] for verdict in verdicts[:: self.every]}:
+        for cluster, report in {verdict["cluster"]: verdict["report"] for verdict in verdicts[:: self.every]}.items():
             if all_output or cluster not in self.entry["outputs"]:
-                digest = persist(partial(digest_output, self.client, cluster), refusals=False)
+                digest = persist(partial(digest_output, self.client, cluster, report), refusals=False)
                 self.entry["outputs"].setdefault(cluster, []).append(digest)
         return verdicts
 
@@ -154,7 +156,8 @@ class Submission:
             for verdict in (it for it in verdicts if not was_lost_while_cancelled(it["report"])):
                 yield from _traced(self.client, self.episodes[verdict["episode"]], verdict, calm)
                 cluster = verdict["cluster"]
-                if witnesses := [member for member in verdict["report"]["hosts"] if member.startswith("witness")]:
+                witnesses = [member for member in verdict["report"]["hosts"] if member.startswith("witness")]
+                if witnesses and verdict["report"]["outcome"] != "cluster-failed":
                     fetch = partial(fetch_boots, self.client, cluster, witnesses)
                     self.entry["boots"][cluster] = persist(fetch, refusals=False)
         except Failed as error:

@@ -27,7 +27,11 @@ pub struct Explain {
 
 impl Explain {
     pub async fn run(self, printer: Printer) -> Result<()> {
-        let (name, record) = Results::find_one(&self.source, &self.farm)?.record().await?;
+        let results = Results::find_one(&self.source, &self.farm)?;
+        let (name, record) = results.record().await?;
+        if let Some(loss) = results.loss(&record, None).await? {
+            return Err(loss.into());
+        }
         let explanation = Explanation::new(&name, &record);
         printer.value(&explanation, || &explanation)
     }

@@ -73,8 +73,23 @@ pub trait LineSink {
 }
 
 impl Results {
-    /// Feeds the sink the lines of the record's members, in cluster time.
-    pub async fn read_lines(
+    /// Feeds the sink the lines of the record's members, in cluster time, and says whose were lost with their host.
+    pub async fn read_what_is_left(
+        &self,
+        record: &Record,
+        query: &LogQuery,
+        window: Window,
+        sink: &mut impl LineSink,
+    ) -> Result<Option<lockstep_api::Error>> {
+        let loss = self.loss(record, query.member.as_deref()).await?;
+        match self.read_lines(record, query, window, sink).await {
+            // A stream that lacks members ends in an error that cannot say so.
+            Err(_) if loss.is_some() => Ok(loss),
+            read => read.map(|()| loss),
+        }
+    }
+
+    async fn read_lines(
         &self,
         record: &Record,
         query: &LogQuery,
@@ -188,11 +203,12 @@ impl Logs {
         if tells_story {
             terminal.expect_happenings(&results.report().await?, self.window);
         }
-        results.read_lines(&record, &query, self.window, &mut terminal).await?;
+        let loss = results.read_what_is_left(&record, &query, self.window, &mut terminal).await?;
         if tells_story && self.follow {
             terminal.expect_happenings(&results.report().await?, self.window);
         }
         terminal.show_happenings(u64::MAX)?;
-        terminal.pause()
+        terminal.pause()?;
+        loss.map_or(Ok(()), |loss| Err(loss.into()))
     }
 }

@@ -13,7 +13,8 @@ use crate::{
     print::Printer,
     run::ResultFolder,
 };
-use lockstep_api::{Client, ClusterId, Record, Report};
+use itertools::Itertools;
+use lockstep_api::{Client, ClusterId, ErrorKind, Outcome, Record, Report};
 use std::path::Path;
 
 #[derive(clap::Subcommand)]
@@ -67,12 +68,29 @@ impl Results {
     /// The episode's report, or as much of it as its record gives so far.
     async fn report(&self) -> Result<Report> {
         let (name, record) = self.record().await?;
-        let whole = match self {
-            Self::Folder(folder) => folder.report(),
-            Self::Farm(client, id) => client.status(*id).await?.report,
-        };
+        let whole = self.final_report().await?;
         let so_far = Report::new(name, &record, Default::default(), Vec::new());
         Ok(Report { retries: whole.map(|whole| whole.retries).unwrap_or_default(), ..so_far })
+    }
+
+    async fn final_report(&self) -> Result<Option<Report>> {
+        Ok(match self {
+            Self::Folder(folder) => folder.report(),
+            Self::Farm(client, id) => client.status(*id).await?.report,
+        })
+    }
+
+    /// Names the members of which a lost host left nothing, if there are any, or `only` is one.
+    async fn loss(&self, record: &Record, only: Option<&str>) -> Result<Option<lockstep_api::Error>> {
+        if !matches!(record.outcome, Some(Outcome::ClusterFailed | Outcome::Incomplete)) {
+            return Ok(None);
+        }
+        let Some(report) = self.final_report().await?.filter(|report| !report.bad_input) else { return Ok(None) };
+        let asked = report.hosts.keys().filter(|name| only.is_none_or(|only| only == *name));
+        let lost = asked.filter(|name| record.members.iter().all(|member| member.name != **name)).join(", ");
+        let why = report.reason.unwrap_or_default();
+        Ok((!lost.is_empty())
+            .then(|| ErrorKind::Damaged.because(format!("there is no output or record of {lost}: {why}"))))
     }
 
     /// The episode's name and record.

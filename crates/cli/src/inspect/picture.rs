@@ -47,7 +47,7 @@ pub struct Picture {
     pub record: Record,
     /// In cluster time.
     pub lines: Vec<KeptLine>,
-    /// What a search has to say of it.
+    /// What a search has to say of it, or what it lacks.
     notes: Vec<String>,
 }
 
@@ -56,8 +56,8 @@ impl Picture {
     async fn of(results: &Results, window: Window, count: usize) -> Result<Self> {
         let (name, record) = results.record().await?;
         let mut sample = Sample::new(&record, LINES / count);
-        results.read_lines(&record, &LogQuery::default(), window, &mut sample).await?;
-        Ok(Self { name, record, lines: sample.finish(), notes: Vec::new() })
+        let loss = results.read_what_is_left(&record, &LogQuery::default(), window, &mut sample).await?;
+        Ok(Self { name, record, lines: sample.finish(), notes: Vec::from_iter(loss.map(|loss| loss.message)) })
     }
 }
 

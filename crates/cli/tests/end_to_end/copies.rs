@@ -50,6 +50,10 @@ fn a_pipe_is_written_into_and_a_link_is_followed() {
     let log = std::fs::File::options().append(true).open(farm.path("log")).unwrap();
     assert!(farm.command(&["cp", &format!("{id}:m:/d/f"), "output"]).stdout(log).status().unwrap().success());
     assert_eq!(farm.read("log").trim(), "earlier\ndata");
+    let script = "exec 3>> log; \"$0\" cp $1:m:/d/f /dev/fd/3 && echo later >&3";
+    let mut shell = farm.other_command("sh", &["-c", script, env!("CARGO_BIN_EXE_lockstep"), &id]);
+    assert!(shell.output().unwrap().status.success());
+    assert_eq!(farm.read("log").trim(), "earlier\ndata\ndata\nlater");
     assert!(cp("/d", "pipe").exits(2).stderr.contains("only a file"));
     // An earlier copy may have left this link, and then a member chose where it leads.
     cp("/d/f", ".").exits(2);

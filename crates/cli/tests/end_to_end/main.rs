@@ -44,6 +44,7 @@ mod kubernetes;
 mod lanes;
 mod late_requests;
 mod loose_ends;
+mod lost_output;
 mod members;
 mod memory;
 mod mishaps;

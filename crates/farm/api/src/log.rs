@@ -32,7 +32,7 @@ pub struct LogQuery {
     /// Only lines from this cluster time on.
     #[serde(default)]
     pub since_ns: u64,
-    /// Leaves out a last line that has no newline yet.
+    /// Leaves out a last line that has no newline yet. One that a kill ends comes at the kill, with the time of its last write.
     #[serde(default)]
     pub whole: bool,
 }

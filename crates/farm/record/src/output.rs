@@ -92,7 +92,8 @@ pub struct Lines<R> {
     unfinished: [Vec<u8>; 2],
     /// When each stream was last written.
     written_ns: [u64; 2],
-    is_killed: bool,
+    /// When the member's programs were killed, if that was the last entry.
+    killed_ns: Option<u64>,
     since_ns: u64,
     is_whole: bool,
 }
@@ -111,7 +112,7 @@ impl<R: BufRead> Lines<R> {
             return Err(io::Error::new(ErrorKind::InvalidData, "the output index has an unknown format or version"));
         }
         let chunk = Chunk { at_ns: 0, stream: Stream::Stdout, len: 0 };
-        let (entry, unfinished, written_ns, is_killed, since_ns, is_whole) = Default::default();
+        let (entry, unfinished, written_ns, killed_ns, since_ns, is_whole) = Default::default();
         Ok(Self {
             index,
             streams: [stdout, stderr],
@@ -119,7 +120,7 @@ impl<R: BufRead> Lines<R> {
             chunk,
             unfinished,
             written_ns,
-            is_killed,
+            killed_ns,
             since_ns,
             is_whole,
         })
@@ -131,7 +132,8 @@ impl<R: BufRead> Lines<R> {
         Self { since_ns, ..self }
     }
 
-    /// If so, a last line that has no newline is left out.
+    /// If so, a last line that has no newline is left out. One that a kill ends counts as new at the kill, and has the stamp
+    /// of its own last write.
     pub fn whole(self, is_whole: bool) -> Self {
         Self { is_whole, ..self }
     }
@@ -144,18 +146,15 @@ impl<R: BufRead> Lines<R> {
     fn read_line(&mut self) -> io::Result<Option<Line>> {
         loop {
             while self.chunk.len == 0 {
-                if self.is_killed
+                if self.killed_ns.is_some()
                     && let Some(line) = self.finish_any()
                 {
                     return Ok(Some(line));
                 }
                 let Some(bytes) = read_whole(&mut self.index, &mut self.entry)? else { return Ok(None) };
                 let chunk = Chunk::from_bytes(bytes);
-                self.is_killed = chunk.len == 0;
-                if self.is_killed && self.is_whole {
-                    // To this reader, a line is new when it has ended.
-                    self.written_ns = [chunk.at_ns; 2];
-                } else if !self.is_killed {
+                self.killed_ns = (chunk.len == 0).then_some(chunk.at_ns);
+                if self.killed_ns.is_none() {
                     (self.chunk, self.written_ns[chunk.stream as usize]) = (chunk, chunk.at_ns);
                 }
             }
@@ -174,7 +173,12 @@ impl<R: BufRead> Lines<R> {
 
     fn finish(&mut self, stream: Stream) -> Option<Line> {
         let text = std::mem::take(&mut self.unfinished[stream as usize]);
-        (self.written_ns[stream as usize] >= self.since_ns).then_some(Line { at_ns: self.chunk.at_ns, stream, text })
+        let written_ns = self.written_ns[stream as usize];
+        let (new_ns, at_ns) = match self.killed_ns {
+            Some(killed_ns) if self.is_whole => (killed_ns, written_ns),
+            _ => (written_ns, self.chunk.at_ns),
+        };
+        (new_ns >= self.since_ns).then_some(Line { at_ns, stream, text })
     }
 
     fn finish_any(&mut self) -> Option<Line> {
@@ -252,6 +256,14 @@ mod tests {
         let overtaken = [(1, Stdout, "ready"), (6, Stderr, "late\n")];
         assert_eq!(said(&overtaken, 0), ["6:late", "6:ready"]);
         assert_eq!([said(&killed, 5), said(&overtaken, 5)], [["6:again"], ["6:late"]]);
+    }
+
+    #[test]
+    fn a_line_that_a_kill_makes_whole_is_new_then_and_stamped_with_its_own_write() {
+        let writes = [(1, Stdout, "elected"), (4, Stderr, "tick\n"), (5, Stdout, "")];
+        let read = |since_ns| Vec::from_iter(lines(&writes).since(since_ns).whole(true).map(Result::unwrap));
+        assert_eq!(read(5), [Line { at_ns: 1, stream: Stdout, text: b"elected".into() }]);
+        assert_eq!(read(6), []);
     }
 
     #[test]

@@ -1,7 +1,10 @@
 //! Streams into and out of a cluster. A live part's come from its agent, and an ended cluster's from the object store.
 
 use super::{Failure, JSON_LINES, Leading, Reply, clusters::Id, streamed};
-use crate::farm::{Inspector, Leader};
+use crate::{
+    farm::{Inspector, Leader},
+    objects::Output,
+};
 use axum::{
     Extension,
     extract::{
@@ -90,7 +93,13 @@ fn unknown_member(name: &str, members: &[String]) -> lockstep_api::Error {
     ErrorKind::NotFound.because(format!("no member is named {name:?}; the members are {}", members.join(", ")))
 }
 
+fn lost_output(id: ClusterId, members: &[String]) -> lockstep_api::Error {
+    ErrorKind::Damaged.because(format!("cluster {id} failed, and left no output of {}", members.join(", ")))
+}
+
 /// What members printed, a line at a time, merged in cluster time
+///
+/// If some members' output was lost with their host, the stream is cut off after the others' lines.
 #[utoipa::path(get, path = "/v1/clusters/{id}/logs", params(Id, LogQuery),
     responses((status = 200, body = LogLine, content_type = "application/x-ndjson"), Failure))]
 async fn get_logs(Extension(leader): Leading, Id(id): Id, Query(query): Query<LogQuery>) -> Reply<Response> {
@@ -111,19 +120,25 @@ async fn get_logs(Extension(leader): Leading, Id(id): Id, Query(query): Query<Lo
             lines.ready_chunks(512).map(encode).boxed()
         }
         None => {
-            let (folder, archives) = (tempfile::tempdir()?, leader.objects().output(id).await?);
+            let (folder, mut output) = (tempfile::tempdir()?, leader.objects().output(id).await?);
+            output.lost.retain(|name| query.member.as_ref().is_none_or(|only| only == name));
+            let loss = (!output.lost.is_empty()).then(|| lost_output(id, &output.lost));
+            if let Some(loss) = loss.clone().filter(|_| query.member.is_some() || output.lost.len() == members.len()) {
+                Err(loss)?;
+            }
             // A task of its own deletes the folder only once nothing writes to it.
             let mut unpacking = tokio::spawn(async move {
-                upload::unpack_output(archives, folder.path().to_owned()).await?;
+                upload::unpack_output(output.archives, folder.path().to_owned()).await?;
                 Result::<_>::Ok(pipe::pipe(move |into| {
                     query.write_log(folder.path(), &query.members_in(folder.path(), members), into)
                 }))
             });
             // Only a reply that has not begun can say why it fails, but a slow store may outlast its caller's patience.
-            match tokio::time::timeout(10 * HEARTBEAT, &mut unpacking).await {
+            let lines = match tokio::time::timeout(10 * HEARTBEAT, &mut unpacking).await {
                 Ok(lines) => lines??,
                 Err(_) => stream::once(async { io::Result::Ok(unpacking.await??) }).try_flatten().boxed(),
-            }
+            };
+            lines.chain(stream::iter(loss.map(|loss| Err(loss.into())))).boxed()
         }
     };
     Ok(streamed(JSON_LINES, lines))
@@ -171,14 +186,19 @@ async fn get_warps(Extension(leader): Leading, Id(id): Id) -> Reply<Response> {
 /// All of a cluster's files
 ///
 /// The body is one tar archive after another, one for each host. GNU tar reads it with `--ignore-zeros`.
+/// If it lacks members whose host was lost, the header `Lockstep-Lost-Members` says how many.
 #[utoipa::path(get, path = "/v1/clusters/{id}/output", params(Id),
     responses((status = 200, content_type = "application/x-tar"), Failure))]
 async fn get_output(Extension(leader): Leading, Id(id): Id) -> Reply<Response> {
-    let archives = match from_agents(&leader, id, usize::MAX, Target::Output).await? {
-        Some(parts) => stream::iter(parts).flatten().boxed(),
+    let Output { archives, lost } = match from_agents(&leader, id, usize::MAX, Target::Output).await? {
+        Some(parts) => Output { archives: stream::iter(parts).flatten().boxed(), lost: Vec::new() },
         None => leader.objects().output(id).await?,
     };
-    Ok(streamed("application/x-tar", archives))
+    let mut response = streamed("application/x-tar", archives);
+    if !lost.is_empty() {
+        response.headers_mut().insert("lockstep-lost-members", lost.len().into());
+    }
+    Ok(response)
 }
 
 #[cfg(test)]

@@ -27,7 +27,7 @@ mod seal;
 
 pub(crate) use label::Beginning;
 pub(crate) use log::{Changes, Lineage, Listing, LogObjects};
-pub(crate) use results::Ending;
+pub(crate) use results::{Ending, Output};
 
 use bytes::Bytes;
 use damage::is_refusal;

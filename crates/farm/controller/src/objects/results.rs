@@ -8,7 +8,7 @@ use crate::{
 use futures_util::{StreamExt, TryStreamExt, future, stream};
 use lockstep_api::{
     ByteStream, Cluster, ClusterId, ClusterState, ErrorKind, Record, Result,
-    link::{MAX_INLINE_BYTES, Upload},
+    link::{MAX_INLINE_BYTES, Upload, part_of},
 };
 use object_store::{ObjectMeta, path::Path};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -26,6 +26,14 @@ const CLUSTERS_AT_ONCE: usize = 16;
 pub struct Ending {
     pub term: u64,
     pub record: Record,
+}
+
+/// What a cluster's parts handed in.
+pub struct Output {
+    /// One after another.
+    pub archives: ByteStream,
+    /// The members whose part handed in nothing. Only a cluster that failed has any.
+    pub lost: Vec<String>,
 }
 
 /// Whose a stored status is.
@@ -62,18 +70,21 @@ impl Objects {
         self.write_sealed(sealed(cluster, kind.as_str(), part.into()), body).await
     }
 
-    /// What each part handed in, one after another. Only a cluster that failed may lack some.
-    pub(crate) async fn output(&self, cluster: ClusterId) -> Result<ByteStream> {
+    pub(crate) async fn output(&self, cluster: ClusterId) -> Result<Output> {
         let (objects, kind) = (self.list(&folder_of(cluster)).await?, Upload::Output.as_str());
         let (status, parts): (Cluster, _) = (self.latest(cluster, &objects, STATUS).await?, numbered(&objects, kind));
         let hosts: HashSet<_> = status.members.values().map(|member| &member.host).collect();
         let lacking = (0..hosts.len() as u64).find(|part| !parts.contains_key(part));
-        match lacking.filter(|_| status.state == ClusterState::Ended) {
-            Some(part) => Err(missing(&sealed(cluster, kind, part))),
+        let could_boot = status.report.as_ref().is_none_or(|report| !report.bad_input);
+        let is_lost = |index: u16| could_boot && !parts.contains_key(&(part_of(index.into(), hosts.len()) as u64));
+        let lost = status.members.iter().filter(|(_, it)| is_lost(it.index)).map(|(name, _)| name.clone()).collect();
+        let archives = match lacking.filter(|_| status.state == ClusterState::Ended) {
+            Some(part) => return Err(missing(&sealed(cluster, kind, part))),
             // Two blocks of zeroes are an archive of nothing.
-            None if parts.is_empty() => Ok(stream::iter([Ok(vec![0; 1024].into())]).boxed()),
-            None => self.read_in_turn(parts.into_values().collect()),
-        }
+            None if parts.is_empty() => stream::iter([Ok(vec![0; 1024].into())]).boxed(),
+            None => self.read_in_turn(parts.into_values().collect())?,
+        };
+        Ok(Output { archives, lost })
     }
 
     /// The longest warp log that a part handed in. After a failure, a part that had nothing to do may lack the last warps.

@@ -168,9 +168,20 @@ impl<'a> Inspector<'a> {
     }
 
     pub async fn record(self, id: ClusterId) -> Result<Record> {
-        let Some(parts) = self.parts(id) else {
-            return self.leader.objects().record(id).await;
-        };
+        if let Some(parts) = self.parts(id) {
+            let has_begun = !self.leader.farm().cluster(id).is_ok_and(|cluster| cluster.is_preparing());
+            match self.ask_records(id, parts).await {
+                Err(error) if has_begun && matches!(error.kind, ErrorKind::Conflict | ErrorKind::NotFound) => {}
+                record => return record,
+            }
+            // A part has ended, so the record is on its way to the object store.
+            let slow = |_| ErrorKind::Unavailable.because(format!("cluster {id} has ended, and is not yet stored"));
+            tokio::time::timeout(STATUS_PATIENCE, self.wait(id)).await.map_err(slow)??;
+        }
+        self.leader.objects().record(id).await
+    }
+
+    async fn ask_records(self, id: ClusterId, parts: usize) -> Result<Record> {
         let record = |answer| if let Answer::Record(record) = answer { Ok(*record) } else { Err(unexpected()) };
         let answers = try_join_all((0..parts).map(|part| self.leader.call(id, part, Command::Record))).await?;
         Ok(Record::merge(answers.into_iter().map(record).collect::<Result<Vec<_>>>()?))
