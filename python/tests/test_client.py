@@ -483,3 +483,9 @@ def test_an_advance_gives_its_own_pause_though_other_threads_begin_blocks(lockst
         for holder in [pool.submit(hold_often) for _ in range(4)]:
             holder.result()
         assert steps.result() == {"paused"}
+
+
+def test_a_forward_that_is_refused_says_why(cluster: Cluster) -> None:
+    with pytest.raises(LockstepError, match="no member `nobody`") as refused, cluster.forward("nobody", 7):
+        pass
+    assert refused.value.kind == "bad_input"

@@ -1,5 +1,8 @@
 """Orders that reach the farm after later ones."""
 
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
 import httpx
 import pytest
 
@@ -38,3 +41,35 @@ def test_an_order_is_obeyed_however_often_it_is_overtaken(cluster: Cluster, monk
     monkeypatch.setattr(http, "send", overtake)
     cluster.kill("redis")
     assert cluster.status().members["redis"].state != "running"
+
+
+def test_an_advance_that_another_order_stops_short_raises(cluster: Cluster) -> None:
+    with ThreadPoolExecutor() as pool, cluster.hold():
+        cluster.pause()
+        advance = pool.submit(cluster.advance, 600)
+        while not advance.done():
+            cluster.pause()
+    with pytest.raises(LockstepError, match="on its way to"):
+        advance.result()
+
+
+@pytest.mark.parametrize("kind", ["not_found", "unavailable"])
+def test_a_pause_in_a_block_lasts_after_an_error(cluster: Cluster, monkeypatch: pytest.MonkeyPatch, kind: str) -> None:
+    call, renewals = cluster._connection.call, threading.Semaphore(0)
+
+    def count(method: str, path: str, body: object = None) -> object:
+        if path.endswith("/resume"):
+            raise LockstepError("it failed", kind)
+        if method == "PUT":
+            renewals.release()
+        return call(method, path, body)
+
+    monkeypatch.setattr(cluster._connection, "call", count)
+    monkeypatch.setattr("lockstep.cluster._lease", lambda run=False: {"lease_ms": 20_000, "run": run})
+    monkeypatch.setattr("lockstep.cluster.HOLD_LEASE_S", 0.1)
+    with cluster.hold():
+        pytest.raises(LockstepError, cluster.advance, 1)
+        paused_ns = cluster.pause().clock_ns
+        renewals = threading.Semaphore(0)
+        assert all(renewals.acquire(timeout=60) for _ in range(3))
+        assert (cluster.status().state, cluster.status().clock_ns) == ("paused", paused_ns)

@@ -55,13 +55,83 @@ def test_crash(cluster): cluster.advance(10)
 
 @pytest.mark.episode("free.toml", vars={"act": "exit 8"})
 def test_crash_in_a_report(cluster): cluster.wait()
+
+@pytest.mark.episode("two.toml")
+def test_unseen_after_a_copy_saw_an_earlier_crash(cluster):
+    cluster.advance(1)
+    with cluster.fork() as copy:
+        copy.wait()
+    cluster.advance(10)
+
+@pytest.mark.episode("two.toml")
+def test_report_of_a_copy_of_a_copy(cluster):
+    cluster.advance(10)
+    with cluster.fork() as copy, copy.fork() as further:
+        further.wait()
+
+@pytest.mark.episode("judged.toml")
+def test_unseen_behind_an_expected_error(cluster):
+    with pytest.raises(KeyError), cluster.hold():
+        cluster.wait_for_log("next", step=10)
+        raise KeyError
+
+@pytest.mark.episode("free.toml", vars={"act": "echo lockstep_history > /run/lockstep/assertions"})
+def test_unchecked(cluster): cluster.wait_for_log("next", step=10)
+
+@pytest.mark.episode("judged.toml", vars={"act": "true"})
+def test_timeout(cluster): cluster.wait_for_log("next", within=100, step=100)
+"""
+LOSSES = """
+import os, time, pytest
+from lockstep import ClusterEnded, Farm
+
+pytestmark = pytest.mark.episode("two.toml", spread=2, until=1)
+
+def lose_host(farm, cluster, member):
+    cluster.advance(10)
+    name = cluster.status().members[member].host
+    os.kill(next(host.pid for host in farm.hosts() if host.name == name), 9)
+    while any(each.state != "failed" for each in farm.clusters()) or any(it.state != "up" for it in farm.hosts()):
+        time.sleep(0.05)
+
+def test_lost_host(cluster, lockstep_farm): lose_host(lockstep_farm, cluster, "m")
+
+def test_logs_tell_of_the_loss(cluster, lockstep_farm):
+    lose_host(lockstep_farm, cluster, "n")
+    lines = cluster.logs()
+    assert next(lines).text == "next"
+    pytest.raises(ClusterEnded, next, lines)
+
+def test_removed_by_others(cluster, lockstep_farm):
+    with Farm(lockstep_farm.server, lockstep_farm.token) as other:
+        for each in other.clusters():
+            other.cluster(each.id).remove()
+
+def test_its_source_boots_again(cluster): assert cluster.now == 1
 """
 
 
-def test_a_broken_assertion_fails_a_test_and_a_crash_warns_unless_it_read_a_report(pytester: pytest.Pytester) -> None:
+@pytest.fixture(autouse=True)
+def episodes(pytester: pytest.Pytester) -> None:
     pytester.makefile(".json", line=json.dumps({"antithesis_assert": BROKEN}))
-    pytester.makefile(".toml", free=EPISODE, judged=EPISODE + "verdict = true")
+    crashing = "[[member]]\nname = 'n'\ncommand = ['false']"
+    pytester.makefile(".toml", free=EPISODE, judged=EPISODE + "verdict = true", two=EPISODE + crashing)
+
+
+def test_a_broken_assertion_fails_a_test_and_a_crash_warns_unless_it_read_a_report(pytester: pytest.Pytester) -> None:
     pytester.makepyfile(TESTS)
     result = pytester.runpytest_subprocess()
-    result.assert_outcomes(failed=4, errors=1, passed=8, warnings=1)
-    result.stdout.fnmatch_lines(["the cluster broke 'one leader'*", "*m exited with 7", *["FAILED *test_unseen*"] * 4])
+    result.assert_outcomes(failed=7, errors=1, passed=10, warnings=2)
+    result.stdout.fnmatch_lines(["the cluster broke 'one leader'*", "*m exited with 7", *["FAILED *test_unseen*"] * 6])
+    result.stdout.fnmatch_lines(["the cluster could not be checked: *history*", "*at the limit*", "FAILED *unchecked*"])
+
+
+def test_a_fork_that_is_lost_fails_its_own_test_and_no_later_one(
+    pytester: pytest.Pytester, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.delenv("LOCKSTEP_SERVER", raising=False)
+    pytester.makepyfile(LOSSES)
+    result = pytester.runpytest_subprocess("--lockstep-hosts=2", timeout=240)
+    result.assert_outcomes(failed=2, passed=2)
+    unchecked = ["the cluster could not be checked: *"] * 2
+    result.stdout.fnmatch_lines([*unchecked, "FAILED *test_lost_host*", "FAILED *test_removed_by_others*"])

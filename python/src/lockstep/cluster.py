@@ -3,7 +3,6 @@
 import contextlib
 import itertools
 import json
-import math
 import os
 import re
 import subprocess
@@ -14,7 +13,8 @@ from typing import Any, NamedTuple, Self
 
 from .connection import Connection, background, program
 from .errors import ClusterEnded, LockstepError, LogTimeout
-from .models import Assertion, LogLine, Report, Status, Warp
+from .models import LogLine, Report, Status, Warp
+from .watch import Findings
 
 # A test process that dies stops warps for at most this long.
 HOLD_LEASE_S = 20
@@ -47,8 +47,6 @@ class Cluster:
         self._path = f"clusters/{urllib.parse.quote(id, safe='')}"
         self._since_ns = since_ns
         self._no_new_advance, self._advances = connection.advances.setdefault(id, (threading.Lock(), set()))
-        self._shared_ns: dict[str, float] = {id: math.inf}
-        """Up to when its past is also that of each of these clusters."""
 
     def __repr__(self) -> str:
         return f"Cluster({self.id})"
@@ -79,31 +77,13 @@ class Cluster:
         return status
 
     def _tell(self, report: Report) -> Report:
-        told, texts = self._connection.told, [each.message for each in report.assertions if each.broken]
-        for text, (id, shared_ns) in itertools.product([*texts, report.reason or ""], self._shared_ns.items()):
-            told[id, text] = max(told.get((id, text), 0), shared_ns)
+        """Only for a report that goes on to the caller."""
+        for watch in self._connection.watches:
+            watch.tell(self.id, report)
         return report
 
-    def _untold(self) -> tuple[list[Assertion], str | None]:
-        """Its broken assertions, and the reason of its first failure, but for those that the caller has been told."""
-        try:
-            record = self._connection.call("GET", f"{self._path}/record")
-        except LockstepError as error:
-            if error.kind == "not_found":
-                return [], None
-            if error.kind != "conflict":
-                raise
-            # It was just ending.
-            record = self._connection.call("GET", f"{self._path}/record")
-        at_end = record["clock_ns"], record["reason"] if record["outcome"] == "fail" else None
-        failed_ns, reason = record.get("first_failure") or at_end
-
-        def is_untold(text: str) -> bool:
-            return bool(self._connection.told.get((self.id, text), -1) < failed_ns)
-
-        assertions = map(Assertion.model_validate, record["assertions"])
-        broken = [each for each in assertions if each.broken and is_untold(each.message)]
-        return broken, reason if reason and is_untold(reason) else None
+    def _record(self) -> Any:
+        return self._connection.call("GET", f"{self._path}/record")
 
     def status(self) -> Status:
         status = self._status()
@@ -116,6 +96,8 @@ class Cluster:
 
     def remove(self) -> None:
         """Ends the cluster and deletes its output, unless that has been done."""
+        for watch in self._connection.watches:
+            watch.is_over |= watch.id == self.id
         try:
             self._call("DELETE")
         except LockstepError as error:
@@ -127,7 +109,11 @@ class Cluster:
         owner = None if keep else self._connection.owner()
         (copy,) = self._call("POST", "/forks", {"count": 1, "paused": True, "owner": owner})
         fork = Cluster(self._connection, copy["id"], since_ns=copy["clock_ns"])
-        fork._shared_ns |= {id: min(shared_ns, copy["clock_ns"]) for id, shared_ns in self._shared_ns.items()}
+        for watch in self._connection.watches:
+            if self.id in watch.copies:
+                watch.copies[fork.id] = watch.copies[self.id]
+            elif self.id == watch.id:
+                watch.copies[fork.id] = Findings(fork._record())
         return fork
 
     # Time
@@ -137,6 +123,9 @@ class Cluster:
         return self._status().clock_ns / 1e9
 
     def pause(self) -> Status:
+        # This pause is meant to last.
+        for owed in self._holds().values():
+            owed.clear()
         return Status.model_validate(self._call("POST", "/pause"))
 
     def resume(self) -> Status:
@@ -146,20 +135,26 @@ class Cluster:
     def advance(self, seconds: float) -> Status:
         """Runs for this much cluster time, and pauses."""
         with self._pausing():
-            return self._still_going(self._resume(self._status().clock_ns + nanoseconds(seconds)))
+            return self._run_to(self._status().clock_ns + nanoseconds(seconds))
 
     def advance_to(self, time: float) -> Status:
         """Runs to this cluster time, and pauses."""
         with self._pausing():
-            return self._still_going(self._resume(nanoseconds(time)))
+            return self._run_to(nanoseconds(time))
+
+    def _run_to(self, until_ns: int) -> Status:
+        status = self._still_going(self._resume(until_ns))
+        if status.clock_ns < until_ns:
+            at, asked = status.clock_ns / 1e9, until_ns / 1e9
+            raise LockstepError(f"another order paused the cluster at {at} s, on its way to {asked} s", "conflict")
+        return status
 
     def wait(self) -> Report:
         """Runs to the episode's verdict."""
         # One that runs only for a command, or up to some time, is about to pause.
-        status = self.status()
+        status = self._status()
         if status.batch is None and status.state in ("running", "paused"):
-            with contextlib.suppress(ClusterEnded):
-                self.resume()
+            self._or_verdict("resume", {"until_ns": None})
         return self._tell(Report.model_validate(self._call("GET", "/wait")["report"]))
 
     @contextlib.contextmanager
@@ -174,18 +169,21 @@ class Cluster:
                 self._advances.add(advance)
             yield
             has_paused = True
-        except LogTimeout:
-            has_paused = True
+        except (LogTimeout, LockstepError) as error:
+            # Nothing more comes of a request that was refused.
+            has_paused = isinstance(error, LogTimeout) or error.kind in ("bad_input", "not_found", "conflict")
             raise
         finally:
             self._advances.discard(advance)
-            for hold, owed in self._connection.holds.copy().items():
-                if hold.startswith(f"{self._path}/"):
-                    owed.set()
-                    # A hold that was lost, or a verdict, is raised at the end of its block.
-                    with contextlib.suppress(LockstepError):
-                        if self._run_for(hold) and has_paused:
-                            owed.clear()
+            for hold, owed in self._holds().items():
+                owed.set()
+                # A hold that was lost, or a verdict, is raised at the end of its block.
+                with contextlib.suppress(LockstepError):
+                    if self._run_for(hold) and has_paused:
+                        owed.clear()
+
+    def _holds(self) -> dict[str, threading.Event]:
+        return {hold: owed for hold, owed in self._connection.holds.copy().items() if hold.startswith(f"{self._path}/")}
 
     def _run_for(self, hold: str) -> bool:
         """Lets a paused cluster run for a hold. An advance that is under way does so later, once it has its time."""
@@ -272,13 +270,21 @@ class Cluster:
     # Output
 
     def logs(self, member: str | None = None, *, since: float = 0) -> Iterator[LogLine]:
-        """What members have printed so far, merged in cluster time. A fork's output includes its source's."""
+        """What members have printed so far, merged in cluster time. A fork's output includes its source's.
+
+        If some was lost with a host, ``ClusterEnded`` follows what is left.
+        """
         return self._logs(member, nanoseconds(since))
 
     def _logs(self, member: str | None, since_ns: int, whole: bool = False) -> Iterator[LogLine]:
         only = {} if member is None else {"member": member}
         lines = self._connection.lines(f"{self._path}/logs", since_ns=since_ns, whole=whole, **only)
-        return map(LogLine.model_validate_json, lines)
+        try:
+            yield from map(LogLine.model_validate_json, lines)
+        except LockstepError as error:
+            if error.kind in ("unavailable", "damaged") and (status := self._status()).state == "failed":
+                self._still_going(status)
+            raise
 
     def warps(self) -> Iterator[Warp]:
         return map(Warp.model_validate_json, self._connection.lines(f"{self._path}/warps"))
@@ -350,13 +356,15 @@ class Cluster:
     @contextlib.contextmanager
     def _hold(self) -> Iterator[int]:
         hold = self._call("POST", "/holds", _lease())["id"]
-        path, done, owed = f"/holds/{hold}", threading.Event(), threading.Event()
+        path, done, owed = f"{self._path}/holds/{hold}", threading.Event(), threading.Event()
 
         def renew() -> None:
             while not done.wait(HOLD_LEASE_S / 4):
                 try:
-                    self._call("PUT", path, _lease())
-                    if owed.is_set() and self._status().state == "paused" and self._run_for(self._path + path):
+                    self._connection.call("PUT", path, _lease())
+                    is_paused = owed.is_set() and self._status().state == "paused"
+                    # A `pause()` may have come meanwhile.
+                    if is_paused and owed.is_set() and self._run_for(path):
                         owed.clear()
                 except LockstepError as error:
                     if error.kind != "unavailable":
@@ -364,31 +372,39 @@ class Cluster:
 
         def release() -> None:
             """It succeeds only if the hold lasted."""
-            del self._connection.holds[self._path + path]
+            del self._connection.holds[path]
             done.set()
-            self._call("DELETE", path)
+            self._connection.call("DELETE", path)
 
         threading.Thread(target=renew, name="lockstep hold", daemon=True).start()
-        self._connection.holds[self._path + path] = owed
+        self._connection.holds[path] = owed
         try:
             # Only now, so that another thread's `advance` cannot end in a pause that nobody undoes.
             with self._unless_ended():
-                self._run_for(self._path + path)
+                self._run_for(path)
             yield hold
         except BaseException as error:
             try:
                 release()
             except LockstepError as cause:
-                error.add_note(f"At the end of the block: {cause}")
+                error.add_note(f"At the end of the block: {self._explained(cause)}")
             raise
-        release()
+        with self._unless_ended():
+            release()
+
+    def _explained(self, refusal: LockstepError) -> LockstepError:
+        """For a note, which does not count as telling the caller of a report."""
+        with contextlib.suppress(LockstepError):
+            if refusal.kind == "conflict" and (report := self._status().report):
+                return ClusterEnded(report)
+        return refusal
 
     @contextlib.contextmanager
     def forward(self, member: str, port: int) -> Iterator[Address]:
         """A local address that leads to a member's TCP port, under a hold for the length of the block."""
         with self._hold() as hold:
             command = [program(), "forward", "--json", f"--hold={hold}", "--", self.id, f"{member}:{port}"]
-            with background(command, self._connection.env) as ready:
+            with background(command, self._connection.env, relay_errors=True) as ready:
                 host, local_port = ready["address"].rsplit(":", 1)
                 yield Address(host, int(local_port))
 

@@ -10,12 +10,13 @@ import ssl
 import subprocess
 import threading
 from collections.abc import Iterator
-from typing import Any
+from typing import IO, Any
 
 import httpx
 
 from .controllers import EXTENSIONS, Controllers
 from .errors import LockstepError
+from .watch import Watch
 
 # The farm removes a process's clusters this long after it last heard from it.
 OWNER_LEASE_S = 30.0
@@ -40,14 +41,42 @@ def program() -> str:
     return found
 
 
+def _failure(errors: bytes, code: int) -> LockstepError:
+    """What a command that was given ``--json`` said as it failed."""
+    message = errors.decode(errors="replace").strip()
+    said = {"error": message or f"the lockstep program exited with {code}"}
+    with contextlib.suppress(ValueError):
+        said = json.loads(message.rpartition("\n")[2])
+    return LockstepError(said["error"], said.get("kind") or ("bad_input" if code == 2 else "internal"))
+
+
+def _relay(errors: IO[bytes]) -> None:
+    for line in errors:
+        with contextlib.suppress(OSError):
+            os.write(2, line)
+
+
 @contextlib.contextmanager
-def background(command: list[str], env: dict[str, str] | None = None) -> Iterator[Any]:
-    """Runs a command that serves, and gives the JSON line with which it says that it is ready."""
-    with subprocess.Popen(command, env=env, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+def background(command: list[str], env: dict[str, str] | None = None, *, relay_errors: bool = False) -> Iterator[Any]:
+    """Runs a command that serves, and gives the JSON line with which it says that it is ready.
+
+    With ``relay_errors``, its own error is raised if it never is. It must then have no children, and say little first.
+    """
+    errors = subprocess.PIPE if relay_errors else None
+    with (
+        subprocess.Popen(command, env=env, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=errors) as process,
+        contextlib.ExitStack() as relays,
+    ):
         try:
             assert process.stdout
             if not (line := process.stdout.readline()):
+                if process.stderr:
+                    raise _failure(process.stderr.read(), process.wait())
                 raise LockstepError(f"{' '.join(command)} exited with {process.wait()}; see its standard error")
+            if process.stderr:
+                relay = threading.Thread(target=_relay, args=[process.stderr], name="lockstep-errors", daemon=True)
+                relay.start()
+                relays.callback(relay.join)
             yield json.loads(line)
         finally:
             process.terminate()
@@ -78,8 +107,7 @@ class Connection:
         """The holds whose blocks are open, on any cluster, by path. An event says that a pause is to be undone."""
         self.advances: dict[str, tuple[threading.Lock, set[object]]] = {}
         """By cluster, the calls that are on their way to a pause. None begins while the lock is held."""
-        self.told: dict[tuple[str, str], float] = {}
-        """By cluster and reason or broken assertion: up to when a report that the caller was given speaks for it."""
+        self.watches: tuple[Watch, ...] = ()
         self._renewer: threading.Thread | None = None
 
     def owner(self) -> dict[str, object]:
@@ -109,12 +137,7 @@ class Connection:
         """
         done = subprocess.run([program(), *args], env=self.env, input=input, capture_output=True)
         if not done.stdout or (strict and b'"error":' in done.stderr):
-            message = done.stderr.decode(errors="replace").strip()
-            said = {"error": message}
-            with contextlib.suppress(ValueError):
-                said = json.loads(message.rpartition("\n")[2])
-            kind = said.get("kind") or ("bad_input" if done.returncode == 2 else "internal")
-            raise LockstepError(said["error"], kind)
+            raise _failure(done.stderr, done.returncode)
         return done.stdout
 
     def call(self, method: str, path: str, body: object = None) -> Any:

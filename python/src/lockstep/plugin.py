@@ -11,12 +11,13 @@ from pathlib import Path
 import pytest
 
 from .cluster import Cluster
-from .errors import LockstepError
+from .errors import ClusterEnded, LockstepError
 from .farm import Farm, _flags
-from .models import Assertion
+from .watch import Watch
 
 LINES_SHOWN = 40
 _CLUSTER = pytest.StashKey[Cluster]()
+_WATCH = pytest.StashKey[Watch]()
 _IS_CLEAN = pytest.StashKey[bool]()
 
 
@@ -60,45 +61,70 @@ def lockstep_farm(pytestconfig: pytest.Config) -> Iterator[Farm]:
 
 
 @pytest.fixture(scope="session")
-def _lockstep_boot(lockstep_farm: Farm) -> Iterator[Callable[[_Prefix], Cluster]]:
+def _lockstep_fork(lockstep_farm: Farm) -> Iterator[Callable[[_Prefix], Cluster]]:
     booted: dict[_Prefix, Cluster] = {}
 
     def boot(prefix: _Prefix) -> Cluster:
-        if prefix not in booted:
-            source = lockstep_farm.start(
-                prefix.file, until=prefix.until, spread=prefix.spread, seed=prefix.seed, vars=prefix.vars
-            )
-            clusters.enter_context(source)
-            if prefix.setup:
-                prefix.setup(source)
-                source.pause()
-            booted[prefix] = source
-        return booted[prefix]
+        source = lockstep_farm.start(
+            prefix.file, until=prefix.until, spread=prefix.spread, seed=prefix.seed, vars=prefix.vars
+        )
+        clusters.enter_context(source)
+        if prefix.setup:
+            prefix.setup(source)
+            source.pause()
+        return source
+
+    def fork(prefix: _Prefix) -> Cluster:
+        if prefix in booted:
+            try:
+                return booted[prefix].fork()
+            except LockstepError as error:
+                # It is paused, so only the loss of its host or of its lease ends it.
+                if not isinstance(error, ClusterEnded) and error.kind != "not_found":
+                    raise
+        booted[prefix] = boot(prefix)
+        return booted[prefix].fork()
 
     with contextlib.ExitStack() as clusters:
-        yield boot
+        yield fork
 
 
 @pytest.fixture
-def cluster(request: pytest.FixtureRequest, _lockstep_boot: Callable[[_Prefix], Cluster]) -> Iterator[Cluster]:
+def cluster(request: pytest.FixtureRequest, _lockstep_fork: Callable[[_Prefix], Cluster]) -> Iterator[Cluster]:
     """A paused fork, for this test alone, of the cluster that its ``episode`` mark names."""
     mark = request.node.get_closest_marker("episode")
     if mark is None:
         pytest.fail('the cluster fixture needs a mark, such as @pytest.mark.episode("etcd.toml")', pytrace=False)
     prefix = _Prefix(*mark.args, **mark.kwargs)
-    with _lockstep_boot(dataclasses.replace(prefix, file=(request.path.parent / prefix.file).resolve())).fork() as fork:
-        request.node.stash[_CLUSTER] = fork
-        fork._connection.told.clear()
+    with _lockstep_fork(dataclasses.replace(prefix, file=(request.path.parent / prefix.file).resolve())) as fork:
+        watch, connection = Watch(fork.id), fork._connection
+        request.node.stash[_CLUSTER], request.node.stash[_WATCH] = fork, watch
+        connection.watches += (watch,)
         yield fork
+        connection.watches = tuple(each for each in connection.watches if each is not watch)
         # Other fixtures may have run it since.
         if request.node.stash.get(_IS_CLEAN, False):
-            _fail_if_broken(fork._untold()[0])
+            _judge(fork, watch)
 
 
-def _fail_if_broken(broken: list[Assertion]) -> None:
-    if broken:
+def _judge(fork: Cluster, watch: Watch) -> str | None:
+    """Fails the test unless the fork is known to have broken nothing that the test was not told of.
+
+    It gives the reason of any other trouble of which the test has not been told.
+    """
+    if watch.is_over:
+        return None
+    try:
+        untold = watch.untold(fork._record())
+    except LockstepError as error:
+        raise pytest.fail.Exception(f"the cluster could not be checked: {error}", pytrace=False) from None
+    advice = "a test that expects that calls wait() or remove()"
+    if broken := untold.broken.values():
         names = ", ".join(f"{each.message!r}{f' at {each.location}' if each.location else ''}" for each in broken)
-        pytest.fail(f"the cluster broke {names}; a test that expects that calls wait() or remove()", pytrace=False)
+        pytest.fail(f"the cluster broke {names}; {advice}", pytrace=False)
+    if untold.is_unknown:
+        pytest.fail(f"the cluster could not be checked: {untold.reason}; {advice}", pytrace=False)
+    return untold.reason
 
 
 @pytest.hookimpl(wrapper=True)
@@ -107,12 +133,11 @@ def pytest_runtest_call(item: pytest.Item) -> Generator[None, None, None]:
     yield
     if _CLUSTER not in item.stash:
         return
-    broken, reason = item.stash[_CLUSTER]._untold()
-    _fail_if_broken(broken)
+    reason = _judge(item.stash[_CLUSTER], item.stash[_WATCH])
     item.stash[_IS_CLEAN] = True
     # A test may well have ended a command by `exec`, or have read of its end in the log.
     if reason:
-        warnings.warn(f"the cluster failed, and the test read no report of that: {reason}", stacklevel=1)
+        warnings.warn(f"the cluster did not pass, and the test read no report of that: {reason}", stacklevel=1)
 
 
 @pytest.hookimpl(wrapper=True)
@@ -120,7 +145,8 @@ def pytest_runtest_makereport(item: pytest.Item) -> Generator[None, pytest.TestR
     """Shows the cluster's last lines under a failed test."""
     report = yield
     if report.failed and report.when == "call" and _CLUSTER in item.stash:
+        last: collections.deque[object] = collections.deque(maxlen=LINES_SHOWN)
         with contextlib.suppress(LockstepError):
-            last = collections.deque(item.stash[_CLUSTER].logs(), maxlen=LINES_SHOWN)
-            report.sections.append(("Last lines of the cluster", "\n".join(map(str, last))))
+            last.extend(item.stash[_CLUSTER].logs())
+        report.sections.append(("Last lines of the cluster", "\n".join(map(str, last))))
     return report

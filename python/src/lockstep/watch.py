@@ -1,0 +1,49 @@
+"""What a cluster's record holds against it, and how much of that its caller has been told."""
+
+from collections.abc import Iterable
+from typing import Any
+
+from .models import Assertion, Report
+
+
+def _broken(assertions: Iterable[Assertion]) -> dict[tuple[str, str], Assertion]:
+    return {(each.kind, each.message): each for each in assertions if each.broken}
+
+
+class Findings:
+    """What a record says has gone wrong."""
+
+    def __init__(self, record: dict[str, Any]) -> None:
+        self.broken = _broken(map(Assertion.model_validate, record["assertions"]))
+        self.reason: str | None = (record.get("first_failure") or (0, record["reason"]))[1]
+        """Why it has not passed, or will not."""
+        self.is_unknown = bool(
+            record["outcome"] == "cluster-failed" or record.get("cause") == "unchecked" or record.get("forced")
+        )
+        """It may have broken more than is known."""
+
+
+class Watch:
+    """Follows one cluster and its copies, until its caller removes it or gets its report."""
+
+    def __init__(self, id: str) -> None:
+        self.id = id
+        self.is_over = False
+        self.copies: dict[str, Findings] = {}
+        """For each copy, or copy of a copy: what had gone wrong in the cluster when their pasts parted."""
+        self._told_broken: set[tuple[str, str]] = set()
+        self._told_reasons: set[str | None] = set()
+
+    def tell(self, id: str, report: Report) -> None:
+        """The caller has got this report. A copy's speaks only of the past that they share."""
+        self.is_over |= id == self.id
+        if shared := self.copies.get(id):
+            self._told_broken |= shared.broken.keys() & _broken(report.assertions).keys()
+            self._told_reasons |= {shared.reason} & {report.reason}
+
+    def untold(self, record: dict[str, Any]) -> Findings:
+        found = Findings(record)
+        found.broken = {key: each for key, each in found.broken.items() if key not in self._told_broken}
+        if found.reason in self._told_reasons and not found.is_unknown:
+            found.reason = None
+        return found
