@@ -2,7 +2,7 @@
 
 mod support;
 
-use lockstep_netstack::{Envelope, Error, IpFamily, Protocol, Ready, State};
+use lockstep_netstack::{Envelope, Error, IpFamily, Options, Protocol, Ready, State};
 use support::*;
 
 #[test]
@@ -222,6 +222,49 @@ fn a_cork_holds_a_short_segment_for_one_timeout() {
     pair.run_for(0);
     pair.expect(&["1000 > . 1", "1000 < ."]);
     pair.expect_silence();
+}
+
+#[test]
+fn a_corked_writer_with_little_room_never_waits_for_its_cork() {
+    let limits: [fn(&mut Options); 2] = [|it| it.send_buffer_bytes = 3000, |it| it.unsent_low_water_bytes = 3000];
+    for limit in limits {
+        let mut pair = Pair::new(1);
+        let [client, server] = pair.connect(|options| options.corked = true);
+        pair.set(CLIENT, client, limit);
+        let began_ns = pair.now_ns;
+        for _ in 0..1000 {
+            let mut left = 500;
+            while left > 0 {
+                match pair.stacks[CLIENT].send(client, pair.now_ns, &[0; 500][..left], false) {
+                    Ok(sent) => left -= sent,
+                    Err(_) => pair.run_for(MS),
+                }
+                let _ = pair.read(SERVER, server, usize::MAX);
+            }
+        }
+        assert!(pair.now_ns - began_ns < 200 * MS, "{}", pair.now_ns - began_ns);
+    }
+}
+
+#[test]
+fn a_corked_tail_waits_for_no_window_probe_once_the_window_is_open() {
+    for (corked, wait_ns) in [(true, 250 * MS), (false, 0)] {
+        let mut pair = Pair::new(1);
+        let [client, server] =
+            pair.connect(|options| (options.receive_buffer_bytes, options.no_delay) = (32_768, true));
+        let mut written = 0;
+        while pair.stacks[CLIENT].tcp_info(client).unsent_bytes == 0 {
+            pair.send(CLIENT, client, &[0; 100]);
+            pair.run_for(50 * MS);
+            written += 100;
+        }
+        pair.set(CLIENT, client, |options| options.corked = corked);
+        pair.stacks[CLIENT].send(client, pair.now_ns, b"x", !corked).unwrap();
+        pair.run_for(15 * SECOND);
+        written -= pair.read(SERVER, server, usize::MAX).unwrap().len();
+        pair.run_for(wait_ns);
+        assert_eq!(pair.read(SERVER, server, usize::MAX).map(|rest| rest.len()), Ok(written + 1));
+    }
 }
 
 #[test]

@@ -79,8 +79,10 @@ impl Stack {
 
     /// How many bytes [`send`](Self::send) would take now. It fails as that would.
     pub fn send_room(&mut self, id: SocketId, now_ns: u64) -> Result<usize, Error> {
-        if self.connection(id).is_some_and(|connection| connection.pool_room() == 0) {
-            self.drive(id, now_ns, Connection::check_pool);
+        if let Socket { role: Role::Connection(connection), options, .. } = &self.sockets[id]
+            && connection.free_bytes(options) == 0
+        {
+            self.drive(id, now_ns, Connection::push_if_full);
             self.loop_back(now_ns);
         }
         match &mut self.sockets[id] {

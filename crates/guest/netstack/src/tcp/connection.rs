@@ -235,27 +235,32 @@ impl Connection {
 
     /// How many bytes a write would take now.
     pub fn room(&mut self, options: &Options) -> Result<usize, Error> {
-        let (limit, unsent) = (options.unsent_low_water_bytes, self.unsent_bytes());
-        let below_mark = if limit == 0 { usize::MAX } else { limit.saturating_sub(unsent) };
-        match options.send_buffer_bytes.saturating_sub(self.outgoing.len()).min(below_mark) {
+        match self.free_bytes(options) {
             _ if self.send.shut => Err(self.error.take().unwrap_or(Error::BrokenPipe)),
-            room if room == 0 || self.pool_room() == 0 || self.in_handshake() => Err(Error::WouldBlock),
-            // Like Linux, it passes either limit to fill a segment.
-            room => Ok(((unsent + room).next_multiple_of(self.full_bytes()) - unsent).min(self.pool_room())),
+            room if room == 0 || self.in_handshake() => Err(Error::WouldBlock),
+            room => Ok(room),
         }
     }
 
-    /// A writer that finds the pool full waits for its own data to be acknowledged, so no cork may hold that.
-    pub(super) fn check_pool(&mut self, context: &mut Context) {
+    /// Like Linux, it passes the buffer's size and the mark for unsent data to fill a segment.
+    pub(super) fn free_bytes(&self, options: &Options) -> usize {
+        let (limit, unsent) = (options.unsent_low_water_bytes, self.unsent_bytes());
+        let below_mark = if limit == 0 { usize::MAX } else { limit.saturating_sub(unsent) };
+        let room = options.send_buffer_bytes.saturating_sub(self.outgoing.len()).min(below_mark);
+        ((unsent + room).next_multiple_of(self.full_bytes()) - unsent).min(self.pool_room())
+    }
+
+    /// A writer that finds no room waits for its own data to be acknowledged, so no cork may hold that.
+    pub(super) fn push_if_full(&mut self, context: &mut Context) {
         self.send.is_starved = self.pool_room() == 0;
-        if self.send.is_starved {
+        if self.free_bytes(context.options) == 0 {
             self.send.pushed = self.data_end();
             self.transmit(context);
         }
     }
 
     pub fn write(&mut self, context: &mut Context, data: &[u8], more: bool) -> Result<usize, Error> {
-        self.check_pool(context);
+        self.push_if_full(context);
         let len = self.room(context.options)?.min(data.len());
         self.outgoing.extend_from_slice(&data[..len]);
         self.send.more = more;

@@ -129,6 +129,8 @@ impl Connection {
                 }
                 self.take_data(context, segment, start);
                 self.note_timestamp(segment, start);
+                // `MSG_MORE` holds data back only until the peer is next heard.
+                self.send.more = false;
                 self.transmit(context);
             }
             _ if !segment.is_empty() => self.take_misplaced(context, start..end),

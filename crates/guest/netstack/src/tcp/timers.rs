@@ -109,9 +109,14 @@ impl Connection {
 
     /// Arms the timer for what is undelivered. `sent_new` says that a segment just went for the first time.
     pub(super) fn arm(&mut self, context: &Context, sent_new: bool) {
-        let in_flight = self.send.next > self.send.unacknowledged;
+        let (in_flight, is_open) = (self.send.next > self.send.unacknowledged, self.send.window_end > self.send.next);
         match self.timer.armed {
             None if !in_flight => self.arm_for(context, Action::ProbeWindow),
+            // The window has opened, and what is left waits only for its cork.
+            Some((Action::ProbeWindow, _)) if !in_flight && is_open && self.timer.backoff > 0 => {
+                self.timer.stop();
+                self.arm_for(context, Action::ProbeWindow);
+            }
             None | Some((Action::ProbeWindow, _)) if in_flight => {
                 (self.timer.troubled_ns, self.timer.backoff) = (None, 0);
                 self.restart_timeout(context);
