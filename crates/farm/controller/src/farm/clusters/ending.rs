@@ -148,6 +148,10 @@ impl Leader {
         gone: CancellationToken,
     ) -> Result<()> {
         let (id, term) = (status.id, self.journal.term());
+        let confirmed = self.farm().clusters.get(&id).and_then(|cluster| cluster.confirmed.clone());
+        if let Some(confirmed) = confirmed {
+            let Some(()) = gone.run_until_cancelled(confirmed.cancelled()).await else { return Ok(()) };
+        }
         if is_withheld && !matches!(gone.run_until_cancelled(self.call(id, 0, Request::HandIn)).await, Some(Ok(_))) {
             // The jobs that were to follow this run start afresh from its seed and faults.
             self.discard(&mut self.farm(), id, Vec::new());

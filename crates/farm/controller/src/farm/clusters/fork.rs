@@ -4,14 +4,19 @@
 //! that were not committed end.
 //!
 //! A caller's copies are too many for one write to the store. So one key lists them from before the first is stored
-//! until all exist, and a leader that finds such a key removes them.
+//! until all exist, and a leader that finds such a key removes them. No copy's ending is stored until that key has gone,
+//! so one that is there shows that the fork was confirmed, and that the store is a backup from the middle of it.
 
 use super::{Cluster, Origin, Reached, launch::unexpected};
 use crate::{
     farm::{Farm, Leader},
     store::Write,
 };
-use futures_util::future::{join_all, try_join_all};
+use futures_util::{
+    StreamExt, TryStreamExt,
+    future::{join_all, try_join_all},
+    stream,
+};
 use lockstep_api::{
     ClusterId, ErrorKind, Result,
     link::{Answer, Command, PartStatus, Request},
@@ -19,6 +24,7 @@ use lockstep_api::{
 use std::sync::Arc;
 
 const FOLDER: &str = "fork/";
+const ENDINGS_AT_ONCE: usize = 16;
 const LEASE_MS: u64 = 10_000;
 const LEASE_MS_PER_COPY: u64 = 500;
 
@@ -45,7 +51,12 @@ impl Leader {
 
     pub(super) async fn abandon_unconfirmed_forks(self: &Arc<Self>, farm: &mut Farm) -> Result<()> {
         for (_, copies) in self.store().all::<Vec<ClusterId>>(FOLDER).await? {
-            self.abandon_copies(farm, &copies);
+            let endings = stream::iter(copies.clone()).map(|copy| self.objects().ending(copy));
+            let endings = endings.buffer_unordered(ENDINGS_AT_ONCE);
+            match endings.try_any(async |ending| ending.is_some()).await? {
+                true => self.confirm_copies(&copies),
+                false => self.abandon_copies(farm, &copies),
+            }
         }
         Ok(())
     }

@@ -105,6 +105,8 @@ pub struct Cluster {
     pub inherited: bool,
     /// Its search has heard of its end, and wants the output that it withheld.
     pub is_wanted: bool,
+    /// For a caller's copy, this is cancelled once its fork is confirmed.
+    confirmed: Option<CancellationToken>,
     /// Its ending is being stored.
     pub closing: bool,
     status: Arc<shared_read::SharedRead<lockstep_api::Cluster>>,
@@ -138,6 +140,7 @@ impl Cluster {
             cut_off: None,
             inherited: false,
             is_wanted: false,
+            confirmed: None,
             closing: false,
             gone,
         }

@@ -15,6 +15,7 @@ use lockstep_api::{
 use lockstep_episode::{Action, Episode, derive_seed};
 use std::{sync::Arc, time::Duration};
 use tokio::sync::oneshot;
+use tokio_util::sync::CancellationToken;
 
 const REMOVAL_PATIENCE: Duration = Duration::from_secs(2);
 const MAX_LEASE_MS: u32 = 600_000;
@@ -136,7 +137,8 @@ impl<'a> Steering<'a> {
         check_owner(request.owner.as_ref())?;
         self.check_steerable(source).await?;
         let (leader, (mut answer, answered)) = (self.leader.clone(), oneshot::channel());
-        let copies = self.add_copies(source, &request)?;
+        let confirmed = CancellationToken::new();
+        let copies = self.add_copies(source, &request, &confirmed)?;
         self.leader.spawn(async move {
             let state = if request.paused { ClusterState::Paused } else { ClusterState::Running };
             let made = leader.copy(source, &copies, !request.paused).await.and_then(|statuses| {
@@ -154,14 +156,17 @@ impl<'a> Steering<'a> {
             if made.is_err() {
                 leader.abandon_copies(&mut leader.farm(), &copies);
             }
-            if let Err(Ok(_)) = answer.send(made) {
-                leader.abandon_copies(&mut leader.farm(), &copies);
+            let is_made = made.is_ok();
+            match answer.send(made) {
+                Err(Ok(_)) => leader.abandon_copies(&mut leader.farm(), &copies),
+                Ok(()) if is_made && leader.journal.durable().await.is_ok() => confirmed.cancel(),
+                _ => {}
             }
         });
         answered.await.map_err(|_| ErrorKind::Unavailable.because("the controller stopped leading"))?
     }
 
-    fn add_copies(self, id: ClusterId, request: &ForkRequest) -> Result<Vec<ClusterId>> {
+    fn add_copies(self, id: ClusterId, request: &ForkRequest, confirmed: &CancellationToken) -> Result<Vec<ClusterId>> {
         let farm = &mut *self.leader.farm();
         let source = farm.cluster(id)?;
         let expected = Demand { cores: if request.paused { 0.0 } else { 1.0 }, memory_bytes: 0, ..source.expected };
@@ -177,7 +182,8 @@ impl<'a> Steering<'a> {
         self.leader.doubt_copies(&copies);
         for copy in &copies {
             let cluster = Cluster::new(origin.clone(), episode.clone(), kind, hosts.clone(), expected).forked_from(id);
-            self.leader.add_cluster(farm, *copy, Cluster { owner: request.owner.clone(), ..cluster });
+            let (owner, confirmed) = (request.owner.clone(), Some(confirmed.clone()));
+            self.leader.add_cluster(farm, *copy, Cluster { owner, confirmed, ..cluster });
         }
         Ok(copies)
     }

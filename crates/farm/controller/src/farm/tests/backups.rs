@@ -157,3 +157,23 @@ async fn a_copy_of_the_store_is_noticed_once_a_caller_has_read_a_result_that_it_
         assert_eq!(stores.results(), results, "{kind}");
     }
 }
+
+#[tokio::test]
+async fn a_copy_of_the_store_from_within_a_fork_keeps_its_copies_only_if_one_has_ended() {
+    for has_ended in [true, false] {
+        let stores = Stores::new();
+        let fork = async |leader: &Arc<Leader>| {
+            let copies = [add_callers(leader).await, add_callers(leader).await];
+            leader.journal.write([crate::store::Write::put(format!("fork/{}", copies[0]), &copies)]);
+            leader.journal.durable().await.unwrap();
+            if has_ended {
+                let status = leader.farm().clusters[&copies[1]].describe(copies[1], &[]);
+                leader.objects().put_ending(&status, None, &Record::default(), 1).await.unwrap();
+            }
+            copies
+        };
+        let copies = stores.term(usize::MAX, fork).await.unwrap();
+        let kept = async |leader: &Arc<Leader>| copies.map(|copy| leader.farm().clusters.contains_key(&copy));
+        assert_eq!(stores.term(usize::MAX, kept).await.unwrap(), [has_ended; 2]);
+    }
+}
