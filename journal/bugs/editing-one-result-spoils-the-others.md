@@ -18,3 +18,4 @@
   edit. Turning copies back into links as the disk fills would change finished folders, and cannot keep ahead of a farm's writes.
   A second shared copy, from which a replay could mend the first, takes as much room again. On the 1,000 MiB disk that showed the loss of later results, that is 130 MiB more than there is.
   Any way to outlive an edit of the only copy needs another copy, so without reflinks this is a choice between two losses, and the one that needs a forced edit is the rarer.
+- **A second opinion on the 7 MB disk,** by a model that did not write it: fair. The case of 24 MB is now an ordinary test, and the script shows only what is left.

@@ -40,3 +40,6 @@ It now asks for 3.2 to 4.2 s as the mean of that seed and nine more, which went 
 
 **Failed.** Not taking duplicates as proof that a link reorders changed the last row's time by under 1%, and was dropped.
 Linux's compression of selective acknowledgements, which the stack lacks, changed it by 3% either way, and was dropped too.
+
+**A second opinion on the replaced test,** by a model that did not write it: it is stricter. It has ten seeds and bounds on both sides, and its lower bound rose from 3.0 to 3.2 s.
+The old one held a single seed against a mean, which Linux's own single transfers miss.

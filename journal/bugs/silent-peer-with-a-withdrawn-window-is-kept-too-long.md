@@ -10,3 +10,6 @@
   Two tests now run the same seeds and stall. Without the loss, all 400 streams must arrive. With it, at most 20 may time out (12 do), each undamaged and after four minutes of silence.
 - **Cost:** After a long stall of this kind, one lost packet can end a connection, as on Linux.
 - **Failed:** A stall of one second in place of the hour did not save the old test. Each lost window update doubles the gaps between probes, and 2 of 400 still timed out.
+
+**A second opinion on the replaced test,** by a model that did not write it: the old one was wrong. With probes two minutes apart, Linux too gives up after one that is lost.
+The same seeds must still deliver every stream without loss, and with loss each time-out must follow four minutes of silence.
