@@ -18,6 +18,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [arranged-hosts-retry-the-same-cut-pair](arranged-hosts-retry-the-same-cut-pair.md) | An episode that only one host could lead retried the same cut pair for ever | mended |
 | [assertions-are-lost-where-run-is-hidden](assertions-are-lost-where-run-is-hidden.md) | Assertions were lost in another root, or under a mount over `/run` | mended |
 | [assertions-are-lost-where-run-is-read-only](assertions-are-lost-where-run-is-read-only.md) | Assertions were lost where `/run` was read-only or closed | mended |
+| [backup-during-a-fork-deletes-its-copies-results](backup-during-a-fork-deletes-its-copies-results.md) | A backup from the middle of a fork deletes its copies' results | mended |
 | [backup-from-before-upgrade-discards-the-log](backup-from-before-upgrade-discards-the-log.md) | Restoring a backup from before the upgrade discarded the log | mended |
 | [batch-that-cannot-fit-starves-the-rest](batch-that-cannot-fit-starves-the-rest.md) | A batch that did not fit beside a paused cluster stopped all later ones | mended |
 | [batch-with-a-later-date-discards-the-log](batch-with-a-later-date-discards-the-log.md) | One stored date that was ahead made a restore discard the log | mended |
@@ -59,12 +60,16 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [conntrack-entries-escape-memory-cap](conntrack-entries-escape-memory-cap.md) | Conntrack's entries escaped the memory cap | mended |
 | [conntrack-table-outgrows-a-small-member](conntrack-table-outgrows-a-small-member.md) | The table of tracked connections outgrew a small member | mended |
 | [controller-death-in-a-fork-leaves-its-copies](controller-death-in-a-fork-leaves-its-copies.md) | A controller's death in a fork left its copies listed | mended |
+| [controller-on-the-full-etcd-answers-from-the-past](controller-on-the-full-etcd-answers-from-the-past.md) | A controller on a full etcd answered from the past | mended |
 | [copies-of-uploads-crowd-out-later-results](copies-of-uploads-crowd-out-later-results.md) | Copies of uploads took the room that later results needed | mended |
 | [core-changes-the-run](core-changes-the-run.md) | `core` changed the run | mended |
+| [cork-stalls-a-writer-with-a-small-buffer](cork-stalls-a-writer-with-a-small-buffer.md) | A corked writer with a small buffer stalls each time that it fills | mended |
+| [corked-tail-waits-for-the-window-probe](corked-tail-waits-for-the-window-probe.md) | A corked tail waits for the window probe | mended |
 | [correct-history-with-timeouts-is-undecided](correct-history-with-timeouts-is-undecided.md) | A right history with time-outs was `incomplete` | mended |
 | [cp-loses-times-and-modes](cp-loses-times-and-modes.md) | `cp` kept neither times nor all modes | mended |
 | [cp-of-run-folder-destroys-cluster](cp-of-run-folder-destroys-cluster.md) | `cp` of `/run` panicked the guest's kernel | mended |
 | [cp-replaces-a-pipe-or-device](cp-replaces-a-pipe-or-device.md) | `cp` replaced a pipe, a device or a link with a plain file | mended |
+| [cp-to-a-descriptor-replaces-its-file](cp-to-a-descriptor-replaces-its-file.md) | `cp` to `/dev/fd/3` replaced the file behind it | mended |
 | [cp-to-stdout-replaces-the-redirected-file](cp-to-stdout-replaces-the-redirected-file.md) | `cp` to `/dev/stdout` replaced the file that the output went to | mended |
 | [cp-turns-early-times-into-1970](cp-turns-early-times-into-1970.md) | `cp` turned times before 1970 into 1970 | mended |
 | [cpu-timer-signals-the-sleeping-thread](cpu-timer-signals-the-sleeping-thread.md) | A CPU timer's signal went to a sleeping thread | mended |
@@ -142,13 +147,14 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [full-old-etcd-denies-confirmed-batches](full-old-etcd-denies-confirmed-batches.md) | An etcd that was both full and old denied confirmed batches | mended |
 | [full-tcp-pool-stalls-a-corked-sender](full-tcp-pool-stalls-a-corked-sender.md) | A full TCP pool stalled a corked sender | mended |
 | [full-tcp-pool-times-out-live-connections](full-tcp-pool-times-out-live-connections.md) | A full TCP pool timed out live connections | mended |
+| [full-temporary-folder-stops-collect](full-temporary-folder-stops-collect.md) | A full temporary folder stopped `collect` | mended |
 | [full-unix-sender-hears-of-its-receiver](full-unix-sender-hears-of-its-receiver.md) | A Unix datagram sender with a full buffer got its receiver's errors | mended |
 | [go-loop-is-never-preempted](go-loop-is-never-preempted.md) | Go could never preempt some loops | mended |
 | [guest-output-breaks-junit](guest-output-breaks-junit.md) | A guest's U+FFFF made the JUnit file invalid | mended |
 | [hang-up-gives-a-blocked-reader-eof](hang-up-gives-a-blocked-reader-eof.md) | A terminal's hang-up gave a blocked reader the end of its file | mended |
 | [hang-up-saves-only-the-first-running-episode](hang-up-saves-only-the-first-running-episode.md) | A hang-up, or Ctrl-C on `run or tee`, saved only the first running episode | mended |
 | [hard-links-in-the-base-come-apart](hard-links-in-the-base-come-apart.md) | Hard links in images and `files` came apart | mended |
-| [heavy-loss-is-kinder-than-on-linux](heavy-loss-is-kinder-than-on-linux.md) | TCP under heavy loss on a short path was kinder than Linux's | open |
+| [heavy-loss-is-kinder-than-on-linux](heavy-loss-is-kinder-than-on-linux.md) | TCP under heavy loss on a short path was kinder than Linux's | mended |
 | [history-with-large-integers-passes](history-with-large-integers-passes.md) | A stale read passed if its values were over 64 bits | mended |
 | [hold-beside-a-command-stands-still](hold-beside-a-command-stands-still.md) | A hold stood still once another caller's command had ended | mended |
 | [hold-hangs-with-sigchld-blocked](hold-hangs-with-sigchld-blocked.md) | `hold` never ended if its parent had blocked `SIGCHLD` | mended |
@@ -188,6 +194,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [large-records-lock-host-out](large-records-lock-host-out.md) | A host whose ended records passed 64 MiB could not join again | mended |
 | [large-reservation-escapes-memory-cap](large-reservation-escapes-memory-cap.md) | Copies in a vast reservation escaped the memory cap | mended |
 | [large-reservation-kills-forked-workers](large-reservation-kills-forked-workers.md) | A vast reservation got forked workers killed | mended |
+| [large-store-is-never-read-from-etcd](large-store-is-never-read-from-etcd.md) | A large store was never read from etcd | mended |
 | [large-submission-outlasts-the-lease](large-submission-outlasts-the-lease.md) | Reading a large submission could outlast the leader's lease | mended |
 | [large-sweep-breaks-agents-links](large-sweep-breaks-agents-links.md) | A large sweep kept breaking agents' links | mended |
 | [large-sweep-exhausts-the-controller](large-sweep-exhausts-the-controller.md) | A large sweep exhausted the controller's memory | mended |
@@ -195,16 +202,19 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [late-log-after-pre-upgrade-backup-drops-a-batch](late-log-after-pre-upgrade-backup-drops-a-batch.md) | A late log replaced what a backup from before the upgrade had accepted | mended |
 | [late-mount-at-upgrade-strands-an-accepted-batch](late-mount-at-upgrade-strands-an-accepted-batch.md) | A late mount at the first start after an upgrade hid an accepted batch | mended |
 | [late-mount-goes-unseen-if-a-controller-exports-the-folder](late-mount-goes-unseen-if-a-controller-exports-the-folder.md) | A late mount went unseen if one controller had the objects on its own disk | mended |
+| [late-mount-of-the-data-folder-loses-batches](late-mount-of-the-data-folder-loses-batches.md) | A late mount of the data folder lost the batches that came after it | mended |
 | [late-pause-undoes-a-resume](late-pause-undoes-a-resume.md) | The first try of a `pause` could arrive after the next `resume` | mended |
 | [late-segment-corrupts-stream-after-4-gib](late-segment-corrupts-stream-after-4-gib.md) | After 4 GiB, a late TCP segment was read as new data | mended |
 | [late-try-outlasts-a-change-of-leader](late-try-outlasts-a-change-of-leader.md) | A first try that outlasted a change of leader was obeyed | mended |
 | [late-writes-stay-for-ever](late-writes-stay-for-ever.md) | Writes that landed after their batch was deleted stayed for ever | mended |
+| [later-backup-is-replaced-by-an-earlier-ones-log](later-backup-is-replaced-by-an-earlier-ones-log.md) | A later backup of etcd was replaced by an earlier one's log | mended |
 | [leader-change-gives-branches-their-trunks-verdict](leader-change-gives-branches-their-trunks-verdict.md) | A change of leader gave branches their trunk's verdict | mended |
 | [leader-cut-off-from-s3-keeps-the-lead](leader-cut-off-from-s3-keeps-the-lead.md) | A leader that had lost the object store kept the lead | mended |
 | [leader-on-the-old-etcd-answers-from-the-past](leader-on-the-old-etcd-answers-from-the-past.md) | While controllers moved to a new etcd, the leader on the old one answered from the past | mended |
 | [link-targets-are-rewritten](link-targets-are-rewritten.md) | A link's target was rewritten on its way into a member | mended |
 | [lock-holder-differs-in-replay](lock-holder-differs-in-replay.md) | Which holder of a lock was met first differed in a replay | mended |
 | [log-copied-under-a-leader-overwrites-its-entries](log-copied-under-a-leader-overwrites-its-entries.md) | A log that was copied back under a leader overwrote its entries unseen | mended |
+| [logs-of-a-lost-cluster-look-whole](logs-of-a-lost-cluster-look-whole.md) | The logs of a cluster that lost a host looked whole | mended |
 | [logs-of-large-ended-cluster-never-come](logs-of-large-ended-cluster-never-come.md) | The logs of a large ended cluster never came from a slow store | mended |
 | [lone-controller-cut-off-loses-every-cluster](lone-controller-cut-off-loses-every-cluster.md) | A lone controller that was cut off for 10 s lost every caller's cluster | narrowed |
 | [long-branch-name-cannot-be-replayed](long-branch-name-cannot-be-replayed.md) | A branch with a long name could not be replayed, shrunk or run alone | mended |
@@ -267,8 +277,13 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [profile-puts-all-time-on-clock-readings](profile-puts-all-time-on-clock-readings.md) | A profile puts all of a loop's time on its clock readings | open |
 | [protected-results-are-half-deleted](protected-results-are-half-deleted.md) | Results that could not be replaced were half deleted | mended |
 | [psutil-raises-in-a-member](psutil-raises-in-a-member.md) | Some of psutil's functions raised in a member | mended |
+| [pytest-excuses-an-assertion-after-an-earlier-failure](pytest-excuses-an-assertion-after-an-earlier-failure.md) | A copy's report excused a later assertion, after any earlier failure | mended |
+| [pytest-is-silent-about-an-incomplete-fork](pytest-is-silent-about-an-incomplete-fork.md) | pytest was silent about a fork that ended as `incomplete` | mended |
 | [pytest-marks-with-unlike-vars-share-a-boot](pytest-marks-with-unlike-vars-share-a-boot.md) | pytest marks whose variables were `1`, `1.0` and `True` shared a boot | mended |
 | [pytest-misses-a-broken-assertion-in-teardown-or-after-a-copy](pytest-misses-a-broken-assertion-in-teardown-or-after-a-copy.md) | pytest missed an assertion that broke in a teardown, or after a copy's report | mended |
+| [pytest-passes-if-a-block-ends-in-an-expected-error](pytest-passes-if-a-block-ends-in-an-expected-error.md) | pytest passed if a block ended in an expected error | mended |
+| [pytest-passes-once-its-forks-host-is-lost](pytest-passes-once-its-forks-host-is-lost.md) | pytest passed once its fork's host was lost | mended |
+| [pytest-passes-once-its-forks-lease-ran-out](pytest-passes-once-its-forks-lease-ran-out.md) | pytest passed once its fork's lease had run out | mended |
 | [pytest-passes-over-a-broken-assertion](pytest-passes-over-a-broken-assertion.md) | A pytest test passed though its cluster had broken an assertion | mended |
 | [python-advance-after-the-end-has-no-report](python-advance-after-the-end-has-no-report.md) | Python's `advance` after the verdict had no report | mended |
 | [python-block-beside-exec-lets-the-cluster-run-free](python-block-beside-exec-lets-the-cluster-run-free.md) | A Python block beside an `exec` left a paused cluster running free | mended |
@@ -276,10 +291,13 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [python-cluster-ended-cannot-be-unpickled](python-cluster-ended-cannot-be-unpickled.md) | `ClusterEnded` could not be unpickled | mended |
 | [python-error-kind-is-unavailable-for-refusals](python-error-kind-is-unavailable-for-refusals.md) | Python called some refusals `unavailable` | mended |
 | [python-forward-block-stops-running](python-forward-block-stops-running.md) | A Python `forward` block stopped running after a wait in it | mended |
+| [python-forward-calls-a-wrong-member-unavailable](python-forward-calls-a-wrong-member-unavailable.md) | Python's `forward` called a wrong member `unavailable` | mended |
 | [python-hangs-for-ever-after-a-network-cut](python-hangs-for-ever-after-a-network-cut.md) | Python's `wait` never returned after a cut of the client's network | mended |
 | [python-hold-is-never-renewed](python-hold-is-never-renewed.md) | Python never renewed a hold | mended |
 | [python-hundred-waits-lose-every-cluster](python-hundred-waits-lose-every-cluster.md) | A hundred waiting Python threads lost every cluster | mended |
 | [python-overlapping-blocks-stop-each-other](python-overlapping-blocks-stop-each-other.md) | The end of one Python block paused the cluster under another | mended |
+| [python-pause-in-a-block-is-undone-after-an-error](python-pause-in-a-block-is-undone-after-an-error.md) | A `pause()` in a Python block was undone after an earlier error | mended |
+| [python-request-that-was-given-up-lands-later](python-request-that-was-given-up-lands-later.md) | A request that the Python client had given up landed later | mended |
 | [python-sends-its-token-in-the-clear](python-sends-its-token-in-the-clear.md) | Python took a remote `http` URL beside an `https` one | mended |
 | [python-verdict-in-a-block-has-no-report](python-verdict-in-a-block-has-no-report.md) | A verdict in a Python block came with no report | mended |
 | [python-wait-hangs-beside-exec](python-wait-hangs-beside-exec.md) | Python's `wait` hung beside an `exec` | mended |
@@ -291,6 +309,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [reading-verdicts-exhausts-the-controller](reading-verdicts-exhausts-the-controller.md) | Reading large verdicts exhausted the controller's memory | mended |
 | [recent-backup-is-not-noticed](recent-backup-is-not-noticed.md) | A recent backup was not noticed, and later results were swept | mended |
 | [reconnect-from-fixed-port-refused](reconnect-from-fixed-port-refused.md) | A client with a fixed port could not connect again for 60 s | mended |
+| [record-is-refused-as-its-cluster-ends](record-is-refused-as-its-cluster-ends.md) | `GET /record` was refused as its cluster ended | mended |
 | [refused-upgrade-locks-out-both-versions](refused-upgrade-locks-out-both-versions.md) | A refused upgrade locked out both versions | mended |
 | [removal-is-refused-on-a-full-etcd-after-an-upgrade](removal-is-refused-on-a-full-etcd-after-an-upgrade.md) | A removal was refused on a full etcd after an upgrade | mended |
 | [removals-side-by-side-fail-on-a-full-etcd](removals-side-by-side-fail-on-a-full-etcd.md) | Removals side by side failed on a full etcd | mended |
@@ -380,6 +399,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [spread-episode-refused-before-every-host-was-asked](spread-episode-refused-before-every-host-was-asked.md) | A spread episode was bad input before every host was asked | mended |
 | [spread-episode-retries-the-same-cut-pair-for-ever](spread-episode-retries-the-same-cut-pair-for-ever.md) | A spread episode was tried on the same two hosts for ever | mended |
 | [spread-pauses-pass-a-millisecond](spread-pauses-pass-a-millisecond.md) | Spread clusters on crowded cores pause for over 1 ms at p99 | open |
+| [stale-copy-under-a-late-mount-takes-results](stale-copy-under-a-late-mount-takes-results.md) | An old copy of the objects under a late mount took results | mended |
 | [stalled-leader-hangs-exec-and-keeps-its-hold](stalled-leader-hangs-exec-and-keeps-its-hold.md) | A stalled leader kept the hold of an `exec` | mended |
 | [stalled-readers-get-a-tcp-sender-killed-for-memory](stalled-readers-get-a-tcp-sender-killed-for-memory.md) | Stalled readers got a TCP sender killed for memory | mended |
 | [static-program-draws-same-numbers-in-branches](static-program-draws-same-numbers-in-branches.md) | A static program's `get_random()` was the same in every branch (narrowed) | open |
@@ -433,6 +453,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [wait-for-log-gives-half-a-line](wait-for-log-gives-half-a-line.md) | `wait_for_log` gave half a line | mended |
 | [wait-for-log-matches-output-from-before-fault](wait-for-log-matches-output-from-before-fault.md) | `wait_for_log` matched output from before the fault | mended |
 | [wait-for-log-overshoots-a-last-line-with-no-newline](wait-for-log-overshoots-a-last-line-with-no-newline.md) | `wait_for_log` ran past a last line with no newline | mended |
+| [wait-for-log-takes-an-old-half-line-at-a-later-kill](wait-for-log-takes-an-old-half-line-at-a-later-kill.md) | `wait_for_log` took an old half line at a later kill | mended |
 | [waiting-unix-writer-gets-sigpipe](waiting-unix-writer-gets-sigpipe.md) | A writer that waited on a Unix stream got SIGPIPE | mended |
 | [warp-passes-flush-after-freeze](warp-passes-flush-after-freeze.md) | After a freeze, warps passed a flush that was in flight | mended |
 | [watcher-never-hears-of-unmount](watcher-never-hears-of-unmount.md) | inotify said nothing at an unmount | mended |
