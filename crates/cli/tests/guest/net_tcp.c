@@ -34,6 +34,17 @@ static void a_fresh_socket(void) {
     FAILS(shutdown(OK(socket(AF_INET, SOCK_STREAM, 0)), SHUT_RDWR), ENOTCONN);
 }
 
+// If acknowledgements then waited for a reply, Nagle's rule would hold the peer's short writes for 40 ms.
+static void a_shutdown_is_no_reply(void) {
+    int client, server;
+    pair(&client, &server);
+    WRITES(client, "first");
+    READS(server, "first");
+    OK(shutdown(server, SHUT_WR));
+    EQ(option(server, IPPROTO_TCP, TCP_QUICKACK), 1);
+    close(client), close(server);
+}
+
 static void a_closed_port_refuses(void) {
     Address closed = name_of(bound(SOCK_STREAM, address_of(loopback, 0)));
     int fd = OK(socket(closed.any.sa_family, SOCK_STREAM, 0));
@@ -262,6 +273,7 @@ int main(void) {
         RUN(edge_triggered_waits);
         RUN(options);
         RUN(shutdown_wakes_an_acceptor);
+        RUN(a_shutdown_is_no_reply);
         RUN_APART(no_descriptor_loses_no_connection);
     }
     RUN(a_close_lingers_and_an_exit_does_not);

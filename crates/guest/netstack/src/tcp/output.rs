@@ -111,7 +111,10 @@ impl Connection {
     /// The range may end with the FIN's position.
     pub(super) fn send_data(&mut self, context: &mut Context, range: Range<Position>) {
         self.recovery.note_sent(self.flights.segments(range.clone()));
-        self.receive.note_reply(context.now_ns);
+        // A bare FIN is no reply, and none can follow it for an acknowledgement to wait for.
+        if range.start < self.data_end() {
+            self.receive.note_reply(context.now_ns);
+        }
         self.send.sent_ns = context.now_ns;
         let control = if range.end > self.data_end() { TcpControl::Fin } else { TcpControl::Psh };
         let header = self.header(context, control, range.start);
