@@ -87,6 +87,15 @@ static void a_borrower_of_the_stack_lowers_only_its_own_limit(void) {
     CHECK(!overflows(4 * MIB));
 }
 
+static void or_raises_it(void) {
+    for (volatile int execs = 0; execs < 2; execs++) {
+        pid_t child = vfork();
+        if (!child) limit(RLIMIT_STACK, 64 * MIB), _exit(execs && execl("/bin/true", "true", NULL));
+        EQ(wait_status(child), 0);
+        CHECK(!overflows(4 * MIB) && overflows(12 * MIB));
+    }
+}
+
 int main(void) {
     limit(RLIMIT_STACK, 8 * MIB);
     RUN_APART(only_the_used_stack_counts_against_addresses);
@@ -96,4 +105,5 @@ int main(void) {
     RUN_APART(so_does_what_holds_only_zeroes);
     RUN_APART(the_size_that_is_shown_has_the_used_stack);
     RUN_APART(a_borrower_of_the_stack_lowers_only_its_own_limit);
+    RUN_APART(or_raises_it);
 }

@@ -122,6 +122,8 @@ fn start(thread: &Thread, request: Request) -> Result<u32> {
         while child.vfork_parent.borrow().is_some() && !thread.is_ending() {
             sched::block_uninterruptibly(NEVER);
         }
+        // The child's limits no longer count for it.
+        thread.process.resize_stack();
     }
     Ok(tid)
 }

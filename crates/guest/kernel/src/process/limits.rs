@@ -51,7 +51,7 @@ impl Process {
         self.limit(RLIMIT_STACK).soft.min(self.limit(RLIMIT_AS).soft)
     }
 
-    fn resize_stack(&self) {
+    pub(super) fn resize_stack(&self) {
         let Some(space) = self.space() else { return };
         // After a `vfork` it is its parent's stack too.
         let users = all().into_iter().filter(|other| other.space().is_some_and(|it| Rc::ptr_eq(&it, &space)));
