@@ -1,8 +1,10 @@
 // Mappings of files, locked memory and the limits on both.
 #include "files.h"
+#include <linux/magic.h>
 #include <setjmp.h>
 #include <sys/file.h>
 #include <sys/resource.h>
+#include <sys/vfs.h>
 
 #define PAGE 4096
 #define RW (PROT_READ | PROT_WRITE)
@@ -50,6 +52,45 @@ static void the_end_of_a_file(void) {
         OK(ftruncate(fd, 4 * PAGE));
         EQ(at[2 * PAGE], 0);
     }
+}
+
+static void a_write_back_clears_what_is_past_the_end(void) {
+    for (int is_memory = 0; is_memory < 2; is_memory++) {
+        int fd = is_memory ? OK(memfd_create("file", 0)) : sized("file", 0);
+        struct statfs volume;
+        OK(ftruncate(fd, 2 * PAGE + 10)), OK(fstatfs(fd, &volume));
+        volatile char *at = view(fd, 3, RW, MAP_SHARED), *last = at + 2 * PAGE + 9, kept = volume.f_type == TMPFS_MAGIC;
+        last[0] = last[1] = 1;
+        OK(fsync(fd));
+        CHECK(last[0] == 1 && last[1] == kept);
+        // What lies beyond a hole in the range is written back too.
+        last[0] = 2, last[1] = 1;
+        OK(munmap((char *)at + PAGE, PAGE));
+        FAILS(msync((char *)at, 3 * PAGE, MS_SYNC), ENOMEM);
+        CHECK(last[0] == 2 && last[1] == kept);
+    }
+}
+
+static void the_end_of_anonymous_shared_memory(void) {
+    int ends[2];
+    OK(pipe(ends));
+    volatile char *at = view(-1, 2, RW, MAP_SHARED | MAP_ANONYMOUS);
+    at[PAGE] = 1;
+    at = OK(mremap((char *)at, 2 * PAGE, PAGE, 0));
+    for (int pages = 1; pages < 100; pages *= 8) {
+        at = OK(mremap((char *)at, pages * PAGE, 8 * pages * PAGE, MREMAP_MAYMOVE));
+        EQ(at[PAGE], 1);
+        EQ(SIGNAL_OF(at[2 * PAGE] = 1), SIGBUS);
+        EQ(SIGNAL_OF((void)at[7 * PAGE]), SIGBUS);
+        FAILS(write(ends[1], (char *)at + 2 * PAGE, 1), EFAULT);
+        FAILS(getcwd((char *)at + 2 * PAGE, PAGE) ? 0 : -1, EFAULT);
+    }
+    OK(mprotect((char *)at, 8 * PAGE, PROT_READ | PROT_EXEC));
+    EQ(SIGNAL_OF((void)at[2 * PAGE]), SIGBUS);
+    EQ(SIGNAL_OF(at[2 * PAGE] = 1), SIGSEGV);
+    OK(mprotect((char *)at, 8 * PAGE, RW));
+    EQ(wait_status(CHILD(at[PAGE] = 2; EQ(SIGNAL_OF(at[2 * PAGE] = 1), SIGBUS))), 0);
+    EQ(at[PAGE], 2);
 }
 
 static void the_kernel_stores_through_a_mapping(void) {
@@ -265,6 +306,8 @@ int main(void) {
     RUN(stores_to_a_sparse_file_take_only_their_pages);
     RUN(neighbours_keep_their_own_openings_of_a_file);
     RUN(the_end_of_a_file);
+    RUN(a_write_back_clears_what_is_past_the_end);
+    RUN(the_end_of_anonymous_shared_memory);
     RUN(the_kernel_stores_through_a_mapping);
     RUN(a_store_is_a_change);
     RUN_APART(scattered_stores);

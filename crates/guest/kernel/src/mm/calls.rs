@@ -253,12 +253,15 @@ fn msync(_: &Thread, address: usize, len: usize, flags: u32) -> Result<()> {
     if flags & !(MS_SYNC | MS_ASYNC | MS_INVALIDATE) != 0 || (flags & MS_SYNC != 0 && flags & MS_ASYNC != 0) {
         return Err(Errno::EINVAL);
     }
-    let parts = AddressSpace::current().covering(&pages(address, len)?)?;
+    // As on Linux, the parts that are mapped are flushed even if others are not.
+    let (space, range) = (AddressSpace::current(), pages(address, len)?);
+    let (parts, whole) = (space.within(&range), space.covering(&range));
     if flags & MS_INVALIDATE != 0 && parts.iter().any(|part| part.wishes.locked) {
         return Err(Errno::EBUSY);
     }
     let mut to_flush = parts.iter().filter(|part| flags & MS_SYNC != 0 && part.shared && part.may_write);
-    to_flush.try_for_each(|part| part.file.as_deref().map_or(Ok(()), |file| vfs::sync_mapped(file, part.offsets())))
+    to_flush.try_for_each(|part| part.file.as_deref().map_or(Ok(()), |file| vfs::sync_mapped(file, part.offsets())))?;
+    whole.map(drop)
 }
 
 fn mincore(_: &Thread, address: usize, len: usize, vector: Addr) -> Result<()> {

@@ -213,6 +213,19 @@ impl Extent {
         if tail.is_empty() { Ok(()) } else { self.discard(tail) }
     }
 
+    /// Forgets what a mapping stored past the end, if the last page is among those that go to the disk.
+    pub fn clear_tail_among(self: &Rc<Self>, pages: &Range<u64>) -> Result<()> {
+        let (size, end) = (self.size(), self.mappable_bytes());
+        let is_open = size < end && pages.contains(&size) && self.open.borrow().contains(&size);
+        let Some(Home::Store(layer)) = self.homes.borrow().get(&size).copied().filter(|_| is_open) else {
+            return Ok(());
+        };
+        let mut tail = vec![0; (end - size) as usize];
+        layer.read(self.window()?.start + size, user::Sink::Kernel(&mut tail))?;
+        // To clear it may copy its chunk, and hardly any program stores there.
+        if tail.iter().any(|byte| *byte != 0) { self.clear_tail(end) } else { Ok(()) }
+    }
+
     /// Zeroes a range and frees its memory.
     pub fn discard(self: &Rc<Self>, range: Range<u64>) -> Result<()> {
         if range.is_empty() || self.homes.borrow().is_empty() {

@@ -83,7 +83,7 @@ fn serve(space: &AddressSpace, page: usize, fault: Fault, rip: usize) -> Option<
             // Only the first would be a fault on Linux.
             if space.stored.borrow().contains(&page) { off_the_clock(!was_guarded, admit) } else { admit() }
         }
-        Backing::File(extent) if is_allowed && region.offset_of(page) >= extent.mappable_bytes() => Some(bus_error),
+        _ if is_allowed && page >= region.backed().end => Some(bus_error),
         _ if fault.error_code & IS_FETCH != 0 && region.is_generated_code() && !space.is_shadowed(page) => {
             off_the_clock(true, || space.open_code(&region, page, rip));
             None

@@ -105,7 +105,7 @@ impl AddressSpace {
 
     /// Tells the host which pages of a region are closed. Their guards stay, and a shared file's pages open for stores by a fault.
     pub(super) fn protect_anew(&self, region: &Region) {
-        let range = region.start..region.start + region.bytes_in_file(region.start).unwrap_or(region.bytes());
+        let range = region.backed();
         let read_only = region.protection & !PROT_WRITE | PROT_READ;
         match region.is_shared_file() {
             _ if range.is_empty() => {}

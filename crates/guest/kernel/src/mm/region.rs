@@ -105,6 +105,16 @@ impl Region {
         self.end - self.start
     }
 
+    /// Its addresses up to the end of its backing. The rest have no access on the host, and give `SIGBUS`.
+    pub(super) fn backed(&self) -> Range<usize> {
+        let size = match &self.backing {
+            Backing::Zero => return self.start..self.end,
+            Backing::File(extent) => extent.mappable_bytes(),
+            Backing::Shared(memory) => memory.size,
+        };
+        self.start..self.start + (size.saturating_sub(self.offset) as usize).min(self.bytes())
+    }
+
     /// The part of this region inside `range`.
     pub(super) fn clipped(&self, range: &Range<usize>) -> Self {
         let start = self.start.max(range.start);

@@ -11,8 +11,7 @@ const PAGES_AT_ONCE: usize = 4096;
 impl Region {
     /// How much of it, from `start` on, lies inside its file. All that is in memory, whatever the host's cache holds.
     pub fn bytes_in_file(&self, start: usize) -> Option<usize> {
-        let Backing::File(extent) = &self.backing else { return None };
-        Some((extent.mappable_bytes().saturating_sub(self.offset_of(start)) as usize).min(self.end - start))
+        matches!(self.backing, Backing::File(_)).then(|| self.backed().end.saturating_sub(start))
     }
 
     /// One or zero for each page from `start`, up to `most` of them, for a program to see.

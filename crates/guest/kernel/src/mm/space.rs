@@ -309,7 +309,7 @@ impl AddressSpace {
         let window = match &region.backing {
             Backing::Zero => return None,
             Backing::File(extent) => extent.window().ok()?,
-            Backing::Shared(memory) => &memory.0,
+            Backing::Shared(memory) => &memory.window,
         };
         window.locate(region.offset_of(address), 0).ok()
     }
@@ -347,7 +347,7 @@ impl AddressSpace {
         }
         let Range { start, end } = self.place(placement, page_ceil(len))?;
         if shared && matches!(backing, Backing::Zero) {
-            (backing, offset) = (Backing::Shared(SharedMemory::new()?), 0);
+            (backing, offset) = (Backing::Shared(SharedMemory::new((end - start) as u64)?), 0);
         }
         wishes.locked |= self.locks_new_mappings.get().is_some();
         let region =
@@ -375,7 +375,13 @@ impl AddressSpace {
         match &region.backing {
             Backing::Zero => map(Pages::Zero)?,
             Backing::File(extent) => view::present(extent, region)?,
-            Backing::Shared(memory) => map(Pages::Shared(memory.0.locate(region.offset, region.bytes())?))?,
+            Backing::Shared(memory) => {
+                map(Pages::Shared(memory.window.locate(region.offset, region.bytes())?))?;
+                let past_end = region.backed().end..region.end;
+                if !past_end.is_empty() {
+                    map::map(past_end.start, past_end.len(), PROT_NONE, Pages::Zero)?;
+                }
+            }
         }
         if region.is_own_memory() {
             writes::prepare_for_guards(region.start..region.end)?;
@@ -476,7 +482,8 @@ impl AddressSpace {
             match &part.backing {
                 Backing::File(extent) if borrowed => view::protect_borrowed(extent, &part)?,
                 Backing::File(extent) => view::present(extent, &part)?,
-                _ => map::protect(part.start, part.bytes(), protection)?,
+                _ if part.backed().is_empty() => {}
+                _ => map::protect(part.start, part.backed().len(), protection)?,
             }
             if part.is_own_memory() && !self.census.has_opened(&(part.start..part.end)) {
                 writes::prepare_for_guards(part.start..part.end)?;

@@ -38,21 +38,26 @@ impl Drop for Window {
 }
 
 /// The pages of an anonymous shared mapping. A fork of the member copies them.
-pub struct SharedMemory(pub(super) Window);
+pub struct SharedMemory {
+    pub(super) window: Window,
+    /// The length of the first mapping. One that has grown since has nothing from there on.
+    pub(super) size: u64,
+}
 
 impl SharedMemory {
-    pub(super) fn new() -> Result<Rc<Self>> {
-        Ok(Rc::new(Self(Window::new()?)))
+    pub(super) fn new(size: u64) -> Result<Rc<Self>> {
+        Ok(Rc::new(Self { window: Window::new()?, size }))
     }
 
     /// What it holds. As on Linux, that includes pages which are no longer mapped.
     pub(super) fn bytes(&self) -> u64 {
-        store::shared_bytes_in(self.0.start, Window::BYTES).expect("a window is in the store")
+        store::shared_bytes_in(self.window.start, Window::BYTES).expect("a window is in the store")
     }
 
     /// Zeroes a range and frees its memory.
     pub(super) fn discard(&self, range: Range<u64>) {
-        store::discard_shared(self.0.start + range.start, range.end - range.start).expect("a window is in the store");
+        store::discard_shared(self.window.start + range.start, range.end - range.start)
+            .expect("a window is in the store");
     }
 }
 

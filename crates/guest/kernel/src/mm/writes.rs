@@ -130,7 +130,8 @@ impl AddressSpace {
                     open.for_each(|run| add(&overlap(run, &(0..extent.mappable_bytes()))));
                 }
                 Backing::File(extent) => add(&(0..extent.mappable_bytes())),
-                _ => add(&region.offsets()),
+                Backing::Shared(memory) => add(&(0..memory.size)),
+                Backing::Zero => add(&region.offsets()),
             }
         }
         runs

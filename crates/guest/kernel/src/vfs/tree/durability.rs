@@ -132,9 +132,11 @@ impl Regular {
         })
     }
 
-    /// Has the next store through a mapping make its page dirty again.
+    /// Has the next store through a mapping make its page dirty again. As on ext4, those past the end are lost.
     fn watch_stores(&self, range: &Range<u64>) {
-        self.extent.close(&pages_around(range)).expect("what was mapped can be mapped again");
+        let pages = pages_around(range);
+        let watched = self.extent.clear_tail_among(&pages).and_then(|()| self.extent.close(&pages));
+        watched.expect("what was mapped can be mapped again");
     }
 
     /// Writes the file back at once, and says whether that changed its size or blocks.
