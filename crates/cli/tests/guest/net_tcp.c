@@ -45,6 +45,25 @@ static void a_shutdown_is_no_reply(void) {
     close(client), close(server);
 }
 
+static void a_refused_shutdown_counts(void) {
+    int listener = listening(SOCK_STREAM, address_of(loopback, 0));
+    for (int how = SHUT_RD; how <= SHUT_RDWR; how++) {
+        int fd = OK(socket(name_of(listener).any.sa_family, SOCK_STREAM, 0));
+        int ended = how == SHUT_WR ? 0 : POLLIN | POLLRDHUP;
+        FAILS(shutdown(fd, how), ENOTCONN);
+        EQ(events(fd), POLLOUT | POLLHUP | ended);
+        EQ(read(fd, buffer, 1), ended ? 0 : -1);
+        OK(connect_to(fd, name_of(listener)));
+        EQ(events(fd), POLLOUT | ended | (how == SHUT_RDWR ? POLLHUP : 0));
+        EQ(recv(fd, buffer, 1, MSG_DONTWAIT), ended ? 0 : -1);
+        EQ(send(fd, "x", 1, MSG_NOSIGNAL), how == SHUT_RD ? 1 : -1);
+        OK(connect(fd, &(struct sockaddr){AF_UNSPEC}, sizeof(struct sockaddr)));
+        CHECK(!(events(fd) & POLLRDHUP));
+        close(fd);
+    }
+    close(listener);
+}
+
 static void a_closed_port_refuses(void) {
     Address closed = name_of(bound(SOCK_STREAM, address_of(loopback, 0)));
     int fd = OK(socket(closed.any.sa_family, SOCK_STREAM, 0));
@@ -274,6 +293,7 @@ int main(void) {
         RUN(options);
         RUN(shutdown_wakes_an_acceptor);
         RUN(a_shutdown_is_no_reply);
+        RUN(a_refused_shutdown_counts);
         RUN_APART(no_descriptor_loses_no_connection);
     }
     RUN(a_close_lingers_and_an_exit_does_not);

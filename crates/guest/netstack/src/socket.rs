@@ -212,6 +212,24 @@ pub(crate) struct Socket {
     /// How many ports the stack had given out, with this one's.
     pub nth_claim: u64,
     pub role: Role,
+    pub shut_early: ShutEarly,
+}
+
+/// What `shutdown` was asked of a TCP socket with no connection. Linux refuses, but heeds it until the socket is disconnected.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ShutEarly {
+    pub read: bool,
+    pub write: bool,
+}
+
+impl ShutEarly {
+    /// Adds to what the socket is otherwise ready for.
+    pub fn ready(self, mut ready: Ready) -> Ready {
+        if self.read {
+            ready |= Ready::READ | Ready::READ_HANG_UP;
+        }
+        if self.write && ready.contains(Ready::READ_HANG_UP) { ready | Ready::HANG_UP } else { ready }
+    }
 }
 
 impl Socket {
@@ -219,7 +237,18 @@ impl Socket {
         let role = if protocol == Protocol::Tcp { Role::Fresh } else { Role::Datagrams(Mailbox::default()) };
         let bound_ip = family.unspecified();
         let (options, local) = (Options::new(protocol, sysctls), (bound_ip, 0).into());
-        Self { family, protocol, options, bound_ip, chose_port: false, local, claim: Claim::None, nth_claim: 0, role }
+        Self {
+            family,
+            protocol,
+            options,
+            bound_ip,
+            chose_port: false,
+            local,
+            claim: Claim::None,
+            nth_claim: 0,
+            role,
+            shut_early: ShutEarly::default(),
+        }
     }
 
     /// Whether packets to this address are for the socket.

@@ -232,6 +232,7 @@ impl Stack {
         }
         let socket = &mut self.sockets[id];
         socket.local.set_ip(socket.bound_ip);
+        socket.shut_early = Default::default();
         if socket.protocol == Protocol::Udp && socket.claim != Claim::None && !socket.chose_port {
             self.release_port(id);
             self.sockets[id].local.set_port(0);
@@ -241,7 +242,11 @@ impl Stack {
 
     pub fn shutdown(&mut self, id: SocketId, now_ns: u64, read: bool, write: bool) -> Result<(), Error> {
         let result = match &mut self.sockets[id].role {
-            Role::Fresh => Err(Error::NotConnected),
+            Role::Fresh => {
+                let shut = &mut self.sockets[id].shut_early;
+                (shut.read, shut.write) = (shut.read || read, shut.write || write);
+                Err(Error::NotConnected)
+            }
             Role::Listener(_) if read => {
                 self.stop_listening(id, now_ns);
                 Ok(())
@@ -284,10 +289,10 @@ impl Stack {
     pub fn ready(&self, id: SocketId) -> Ready {
         let socket = &self.sockets[id];
         match &socket.role {
-            Role::Fresh => Ready::WRITE | Ready::HANG_UP,
+            Role::Fresh => socket.shut_early.ready(Ready::WRITE | Ready::HANG_UP),
             Role::Listener(listener) if listener.accepted.is_empty() => Ready::empty(),
             Role::Listener(_) => Ready::READ,
-            Role::Connection(connection) => connection.ready(&socket.options),
+            Role::Connection(connection) => socket.shut_early.ready(connection.ready(&socket.options)),
             Role::Datagrams(mailbox) => mailbox.ready(),
         }
     }

@@ -86,14 +86,16 @@ impl Stack {
             self.loop_back(now_ns);
         }
         match &mut self.sockets[id] {
-            Socket { role: Role::Connection(connection), options, .. } => connection.room(options),
+            Socket { role: Role::Connection(connection), options, shut_early, .. } if !shut_early.write => {
+                connection.room(options)
+            }
             _ => Err(Error::BrokenPipe),
         }
     }
 
     /// Takes as much of `data` as fits in the send buffer. With `more`, it waits for the next write as under a cork.
     pub fn send(&mut self, id: SocketId, now_ns: u64, data: &[u8], more: bool) -> Result<usize, Error> {
-        self.connection(id).ok_or(Error::BrokenPipe)?;
+        self.connection(id).filter(|_| !self.sockets[id].shut_early.write).ok_or(Error::BrokenPipe)?;
         let result = self.drive(id, now_ns, |connection, context| connection.write(context, data, more));
         self.loop_back(now_ns);
         result
@@ -101,16 +103,23 @@ impl Stack {
 
     /// The data that has come and was not yet [consumed](Self::consume). It is empty only at the end of the stream.
     pub fn peek(&mut self, id: SocketId) -> Result<&[u8], Error> {
-        match &mut self.sockets[id].role {
-            Role::Connection(connection) => connection.readable(),
+        let Socket { role, shut_early, .. } = &mut self.sockets[id];
+        match role {
+            Role::Connection(connection) => match connection.readable() {
+                Err(Error::WouldBlock) if shut_early.read => Ok(&[]),
+                outcome => outcome,
+            },
+            Role::Fresh if shut_early.read => Ok(&[]),
             _ => Err(Error::NotConnected),
         }
     }
 
     /// Drops the first `len` bytes of what [`peek`](Self::peek) just gave.
     pub fn consume(&mut self, id: SocketId, now_ns: u64, len: usize) {
-        self.drive(id, now_ns, |connection, context| connection.consume(context, len));
-        self.loop_back(now_ns);
+        if self.connection(id).is_some() {
+            self.drive(id, now_ns, |connection, context| connection.consume(context, len));
+            self.loop_back(now_ns);
+        }
     }
 
     /// Acts on `TCP_QUICKACK`, which lasts only until the traffic suggests otherwise.

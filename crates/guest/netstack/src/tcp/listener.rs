@@ -56,7 +56,7 @@ impl Stack {
                 connection.abort(context, None);
             });
         }
-        self.sockets[id].role = Role::Fresh;
+        (self.sockets[id].role, self.sockets[id].shut_early) = (Role::Fresh, Default::default());
         self.tcp.listeners.remove(&(self.sockets[id].local.port(), id));
     }
 
