@@ -63,6 +63,9 @@ static void a_write_back_clears_what_is_past_the_end(void) {
         last[0] = last[1] = 1;
         OK(fsync(fd));
         CHECK(last[0] == 1 && last[1] == kept);
+        last[1] = 1;
+        EQ(posix_fadvise(fd, 0, 0, POSIX_FADV_DONTNEED), 0);
+        CHECK(last[0] == 1 && last[1] == kept);
         // What lies beyond a hole in the range is written back too.
         last[0] = 2, last[1] = 1;
         OK(munmap((char *)at + PAGE, PAGE));

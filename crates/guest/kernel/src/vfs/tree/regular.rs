@@ -242,6 +242,8 @@ impl Regular {
         if !durability::prepare(inode) {
             return Ok(());
         }
+        // Linux begins to write the dirty ones back first.
+        self.extent.clear_tail_among(&pages_around(range))?;
         self.track(inode, |changes| {
             changes.clean_parts(range).for_each(|clean| self.cache.evict(&self.extent, &clean));
             changes.evict(&self.extent, range)
