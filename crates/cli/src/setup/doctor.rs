@@ -139,7 +139,8 @@ async fn trial(folder: &Path) -> Result<Finding> {
     fs::write(folder.join("trial.toml"), EPISODE)?;
     let program = std::env::current_exe()?;
     let mut run = tokio::process::Command::new(&program);
-    run.args(["run", "trial.toml"]).current_dir(folder).env_remove("LOCKSTEP_SERVER");
+    // It stays in this folder, to which a path in the environment may be relative.
+    run.arg("run").arg(folder.join("trial.toml")).arg("--out").arg(folder.join("out")).env_remove("LOCKSTEP_SERVER");
     let child = run.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
     let pid = child.id().and_then(|pid| Pid::from_raw(pid.cast_signed()));
     let mut ended = pin!(child.wait_with_output());

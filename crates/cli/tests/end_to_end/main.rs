@@ -70,6 +70,7 @@ mod signal_faults;
 mod socket_memory;
 mod stored;
 mod streams;
+mod surroundings;
 mod telltales;
 mod time;
 mod timers;

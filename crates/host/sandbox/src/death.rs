@@ -2,7 +2,7 @@
 
 use lockstep_device::layout::BROKEN_EXIT_CODE;
 use nix::sys::signal;
-use rustix::process::WaitStatus;
+use rustix::process::{Resource, WaitStatus, getrlimit};
 use serde::{Deserialize, Serialize};
 use std::io;
 
@@ -22,10 +22,19 @@ pub enum Demise {
     Crashed,
 }
 
+impl Demise {
+    /// Guests inherit a limit on address space, under which they are refused memory however much is free.
+    fn hint(self) -> String {
+        let limit = getrlimit(Resource::As).current.filter(|_| self == Self::Refused { errno: libc::ENOMEM });
+        let hint = |bytes| format!("; `ulimit -v` limits its address space to {bytes} bytes, and should be unlimited");
+        limit.map(hint).unwrap_or_default()
+    }
+}
+
 impl Death {
     pub(crate) fn refused(what: &str, error: &io::Error) -> Self {
         let demise = Demise::Refused { errno: error.raw_os_error().unwrap_or(libc::EIO) };
-        Self { demise, reason: format!("{what}: {error}") }
+        Self { demise, reason: format!("{what}: {error}{}", demise.hint()) }
     }
 
     pub(crate) fn of_process(status: WaitStatus, last_words: &str) -> Self {
@@ -45,6 +54,6 @@ impl Death {
             }
         };
         let colon = if last_words.is_empty() { "" } else { ": " };
-        Self { demise, reason: format!("one of its host processes {how}{colon}{last_words}") }
+        Self { demise, reason: format!("one of its host processes {how}{colon}{last_words}{}", demise.hint()) }
     }
 }

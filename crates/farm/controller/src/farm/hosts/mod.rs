@@ -381,6 +381,11 @@ impl<'a> Hosts<'a> {
             let is_paused = part.standing == Standing::Held(PartState::Paused);
             *busy_cores += part.load.busy_cores.filter(|_| !is_paused).unwrap_or(0.0);
         }
+        for host in farm.stranded.values().flat_map(|(record, _)| &record.hosts) {
+            if farm.hosts.get(host).is_some_and(|host| host.state() != HostState::Lost) {
+                work.entry(host).or_default().0 += 1;
+            }
+        }
         let describe = |(name, host): (&String, &Host)| {
             let (clusters, busy_cores) = work.get(name.as_str()).copied().unwrap_or_default();
             let Agent { pid, address, cores, memory_bytes, .. } = host.record.agent;
