@@ -6,4 +6,4 @@
 - **Fix:** A block that begins during an advance of its cluster leaves the running to that call, which asks for it once it has its reply.
 - **Test:** `test_an_advance_gives_its_own_pause_though_other_threads_begin_blocks`.
 - **Cost:** One cluster's blocks begin one at a time. Not measured.
-- **Left:** A new connection of `forward`, an `exec`, or another process's hold can still run the cluster before the reply.
+- **Later:** A new connection of `forward`, an `exec`, or another process's hold did the same, and [the reply now has the pause itself](reply-passes-its-own-pause.md).

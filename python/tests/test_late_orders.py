@@ -29,6 +29,24 @@ def test_a_resume_that_was_given_up_undoes_no_later_pause(cluster: Cluster, monk
     assert cluster.status().state == "paused"
 
 
+def test_a_late_copy_of_a_blocks_request_to_run_undoes_no_pause(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    http, kept = cluster._connection._http, []
+    send = http.send
+
+    def keep(request: httpx.Request, *, stream: bool = False, **_: object) -> httpx.Response:
+        if b"true" in request.content:
+            kept.append(request)
+        return send(request, stream=stream)
+
+    monkeypatch.setattr(http, "send", keep)
+    with cluster.hold():
+        paused = cluster.pause()
+        send(kept[0])
+        assert cluster.status() == paused
+
+
 def test_an_order_is_obeyed_however_often_it_is_overtaken(cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
     http = cluster._connection._http
     send = http.send

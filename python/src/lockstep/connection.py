@@ -141,7 +141,8 @@ class Connection:
         return done.stdout
 
     def call(self, method: str, path: str, body: object = None) -> Any:
-        for _ in range(MOST_OVERTAKINGS if method == "POST" and path.endswith(ORDERS) else 0):
+        runs_for_hold = isinstance(body, dict) and body.get("run")
+        for _ in range(MOST_OVERTAKINGS if runs_for_hold or (method == "POST" and path.endswith(ORDERS)) else 0):
             try:
                 return self._ask(method, path, json=body, headers=self._moment())[1]
             except LockstepError as error:

@@ -4,6 +4,7 @@ use crate::support::{
     eventually,
     nodes::{Nodes, TOKEN, kill, napper, spawn},
 };
+use serde_json::json;
 use std::{
     io::{BufRead, BufReader, Read, Write},
     net::{TcpListener, TcpStream},
@@ -111,6 +112,32 @@ fn an_order_whose_caller_still_waits_is_obeyed_whatever_overtakes_it() {
     }
     assert!(resume.0.wait().unwrap().success());
     assert_eq!(nodes.status(&id)["state"], "running");
+}
+
+#[test]
+fn a_hold_whose_caller_has_gone_runs_no_cluster_that_was_paused_since() {
+    let nodes = Nodes::new(1);
+    let (_controller, _agent) = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 1));
+    let id = nodes.start("member = [{ name = 'm', command = ['sleep', '1000'] }]\nwarp = 'off'");
+    let holds = format!("/v1/clusters/{id}/holds");
+    let hold = nodes.call("POST", &holds, &json!({ "lease_ms": 600_000 }))["id"].clone();
+    let ping = nodes.get(0, "/v1/ping").unwrap();
+    let moment = ping.lines().find(|line| line.starts_with("lockstep-moment")).unwrap();
+    let late = |target: &str, run: bool| {
+        let body = json!({ "lease_ms": 600_000, "run": run }).to_string();
+        let head = format!("Authorization: Bearer {TOKEN}\r\nContent-Type: application/json\r\n{moment}");
+        status_of(&nodes, &format!("{target} HTTP/1.0\r\n{head}\r\nContent-Length: {}\r\n\r\n{body}", body.len()))
+    };
+    let paused = nodes.lockstep(&["pause", &id, "--json"]).json();
+    let (take, renew) = (format!("POST {holds}"), format!("PUT {holds}/{hold}"));
+    let answers = [late(&take, true), late(&renew, true), late(&renew, false)];
+    assert_eq!(nodes.status(&id), paused);
+    assert_eq!(answers, ["412", "412", "200"]);
+    let next = hold.as_u64().unwrap() + 1;
+    eventually("the refused hold has ended", || {
+        let renewed = nodes.call("PUT", &format!("{holds}/{next}"), &json!({ "lease_ms": 600_000 }));
+        (renewed["kind"] == "conflict").then_some(())
+    });
 }
 
 #[test]

@@ -12,6 +12,7 @@ mod copies;
 mod cores;
 mod cpus;
 mod disk;
+mod exact_pauses;
 mod examples;
 mod farm_failures;
 mod farm_forgetting;

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{net::SocketAddr, time::Duration};
 
 /// Agents and controllers must agree on this. It is part of the link's URL.
-pub const VERSION: u32 = 5;
+pub const VERSION: u32 = 6;
 /// A record or a call that is larger than this is a parcel.
 pub const MAX_INLINE_BYTES: usize = 256 << 10;
 /// An agent reports its load at least this often, and the controller answers each report.
@@ -206,6 +206,9 @@ pub enum Command {
     Status,
     /// The same, once this part has reached the stop of a [`Command::ForkStop`] that another part answered.
     StatusAt { lease: u64 },
+    /// Answers [`Answer::Status`] as of the last pause, though commands, connections and holds may have run the
+    /// cluster since. It is refused once the cluster has been resumed.
+    StatusAtPause,
     /// Like `Status`, but answers [`Answer::Record`] with the record so far.
     Record,
     /// Writes the recording so far to the folder of a part that is paused.

@@ -93,6 +93,15 @@ impl Nodes {
         )
     }
 
+    /// The first controller's answer to a request with a body, which may be an error.
+    pub fn call(&self, method: &str, path: &str, body: &Value) -> Value {
+        let head = format!("Authorization: Bearer {TOKEN}\r\nContent-Type: application/json");
+        let length = body.to_string().len();
+        let request = format!("{method} {path} HTTP/1.0\r\n{head}\r\nContent-Length: {length}\r\n\r\n{body}");
+        let response = http(&self.controller_address(0), &request, None).unwrap();
+        serde_json::from_str(response.split_once("\r\n\r\n").unwrap().1).unwrap()
+    }
+
     pub fn metric(&self, controller: usize, name: &str) -> f64 {
         let metrics = self.get(controller, "/metrics").unwrap();
         metrics.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')?.parse().ok()).unwrap_or(0.0)

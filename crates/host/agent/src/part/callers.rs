@@ -36,6 +36,8 @@ pub struct Callers {
     /// Those that wait to be told the cluster's reading, with their holds. A part that is bound by its vote may be far behind.
     unread: Vec<(u64, AtReading, Responder<Answer>)>,
     last_id: u64,
+    /// The status at the cluster's pause, for as long as it runs for nothing but visitors.
+    at_pause: Option<PartStatus>,
 }
 
 /// What becomes of a hold once its caller has been told the reading.
@@ -106,6 +108,14 @@ impl Callers {
     /// The cluster has heard of this hold's end, and is paused again if it ran for nothing else.
     pub fn has_left(&mut self, lease: u64) {
         self.visitors.remove(&lease);
+    }
+
+    /// Call it at the end of each stop. A pause or a resume at that stop makes any pause a new one.
+    pub fn note_pause(&mut self, books: &Books, clock_ns: u64, is_new: bool) {
+        let earlier = self.at_pause.take().filter(|_| !is_new);
+        if books.world.control.runs_only_for_visitors() {
+            self.at_pause = earlier.or_else(|| Some(PartStatus { paused: true, clock_ns, ..status(books) }));
+        }
     }
 
     fn is_hold(&self, lease: u64) -> bool {
@@ -216,6 +226,9 @@ impl Callers {
             }
             Command::Status | Command::StatusAt { .. } => {
                 Ok(Answer::Status(books.write_out().map(|()| status(books))?))
+            }
+            Command::StatusAtPause => {
+                self.at_pause.clone().map_or_else(|| refused("the cluster is running"), |it| Ok(Answer::Status(it)))
             }
             Command::SaveRecording if books.world.control.paused => {
                 turns.settle_bursts(books)?;

@@ -34,7 +34,7 @@ impl Stop<'_> {
         while let Some(fault) = self.books.world.due_fault(at_ns) {
             self.apply(&Fault { at_ns, ..fault }, FaultSource::Episode)?;
         }
-        let mut done = Vec::new();
+        let (mut done, mut was_steered) = (Vec::new(), false);
         while let Some(Asked { part, ticket, reason }) = self.books.world.next_request(at_ns) {
             if let StopReason::Fault(_, FaultSource::Caller) | StopReason::CutOff(..) | StopReason::StopFollowing =
                 reason
@@ -49,6 +49,7 @@ impl Stop<'_> {
                     }
                 }
                 StopReason::Commit { .. } => self.upkeep.commit_by_real_ns = NEVER,
+                StopReason::Pause | StopReason::Resume { .. } => was_steered = true,
                 _ => {}
             }
             match (self.books.stops.settle(part, ticket), miss) {
@@ -56,6 +57,7 @@ impl Stop<'_> {
                 (waiter, _) => done.extend(waiter),
             }
         }
+        self.callers.note_pause(self.books, at_ns, was_steered);
         self.books.ask_next_tick();
         let ending = self.books.recorder.ending_as_recorded(self.books.world.ending(at_ns), at_ns);
         let ending = ending.filter(|_| self.books.world.control.may_end());

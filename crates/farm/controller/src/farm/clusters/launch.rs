@@ -126,7 +126,22 @@ impl Leader {
         parts: usize,
         stop: Option<u64>,
     ) -> impl Future<Output = Result<Vec<PartStatus>>> + use<> {
-        let request = stop.map_or(Command::Status, |lease| Command::StatusAt { lease });
+        self.ask_each_part(id, parts, stop.map_or(Command::Status, |lease| Command::StatusAt { lease }))
+    }
+
+    /// What a cluster's status was as it paused, unless it has been resumed or has ended since.
+    pub(super) async fn status_at_pause(&self, id: ClusterId) -> Result<api::Cluster> {
+        let parts = self.farm().cluster(id)?.parts.len();
+        let statuses = self.ask_each_part(id, parts, Command::StatusAtPause).await?;
+        Ok(self.farm().cluster(id)?.describe_at(id, &statuses))
+    }
+
+    fn ask_each_part(
+        &self,
+        id: ClusterId,
+        parts: usize,
+        request: Command,
+    ) -> impl Future<Output = Result<Vec<PartStatus>>> + use<> {
         let answers = try_join_all((0..parts).map(|part| self.call(id, part, request.clone())));
         async move {
             let status = |answer| if let Answer::Status(status) = answer { Ok(status) } else { Err(unexpected()) };

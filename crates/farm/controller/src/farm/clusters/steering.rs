@@ -1,6 +1,6 @@
 //! What callers do to clusters.
 
-use super::{Cluster, Inspector, Origin, launch::unexpected};
+use super::{Cluster, Inspector, Origin, inspector::STATUS_RETRY_GAP, launch::unexpected};
 use crate::farm::{
     Hosts, Leader,
     orders::Subject,
@@ -87,6 +87,14 @@ impl<'a> Steering<'a> {
         Ok(())
     }
 
+    /// The same as an order, since it undoes a pause.
+    async fn order_run_for(self, id: ClusterId, lease: u64) -> Result<()> {
+        if self.leader.farm().cluster(id)?.batch().is_none() {
+            self.leader.obey(Subject::Cluster(id), || self.leader.call(id, 0, Command::RunFor { lease }))?.await?;
+        }
+        Ok(())
+    }
+
     /// A caller's cluster is mostly paused or held, and its caller is waiting, so only memory can keep it out.
     pub async fn start(self, request: StartRequest) -> Result<api::Cluster> {
         let StartRequest { mut episode, until_ns, owner } = request;
@@ -114,18 +122,36 @@ impl<'a> Steering<'a> {
             .launch(id, || episode.outline(), until_ns, Keeping::OutputAndWarps, Default::default())
             .await
             .map_err(|(_, error)| error)?;
-        let status = if until_ns.is_some() { self.settle(id).await? } else { self.inspector().status(id).await? };
+        let status = self.settle(id, until_ns).await?;
         // The reply waits for this anyway, and its caller may go meanwhile.
         self.leader.journal.durable().await?;
         scopeguard::ScopeGuard::into_inner(unclaimed);
         Ok(status)
     }
 
-    /// Waits until a cluster is paused or has a report.
-    async fn settle(self, id: ClusterId) -> Result<api::Cluster> {
+    /// If a cluster is to pause, waits until it has or has a report.
+    async fn settle(self, id: ClusterId, until_ns: Option<u64>) -> Result<api::Cluster> {
+        let Some(until_ns) = until_ns else { return self.inspector().status(id).await };
         match self.leader.await_pause(id).await {
-            Ok(()) => self.inspector().status(id).await,
+            Ok(()) => self.as_paused(id, until_ns).await,
             Err(_) => self.inspector().wait(id).await,
+        }
+    }
+
+    /// The status at a pause that was due at this time, whatever commands, connections and holds have run it since.
+    async fn as_paused(self, id: ClusterId, due_ns: u64) -> Result<api::Cluster> {
+        loop {
+            // After this every part has passed the pause, and has made its warps durable.
+            let present = self.inspector().status(id).await?;
+            if present.report.is_some() || (present.state, present.clock_ns) == (ClusterState::Paused, due_ns) {
+                return Ok(present);
+            }
+            match self.leader.status_at_pause(id).await {
+                Ok(paused) if paused.clock_ns <= present.clock_ns => return Ok(paused),
+                Err(error) if error.kind == ErrorKind::Unavailable => tokio::time::sleep(STATUS_RETRY_GAP).await,
+                // It has had another order since, or is ending.
+                _ => return self.inspector().status(id).await,
+            }
         }
     }
 
@@ -221,14 +247,14 @@ impl<'a> Steering<'a> {
 
     pub async fn pause(self, id: ClusterId) -> Result<api::Cluster> {
         self.check_steerable(id).await?;
-        self.leader.obey(Subject::Cluster(id), || self.leader.call(id, 0, Command::Pause))?.await?;
-        self.inspector().status(id).await
+        let at = self.leader.obey(Subject::Cluster(id), || self.leader.call(id, 0, Command::Pause))?.await?;
+        self.as_paused(id, reading(at)?.clock_ns).await
     }
 
     pub async fn resume(self, id: ClusterId, until_ns: Option<u64>) -> Result<api::Cluster> {
         self.check_steerable(id).await?;
         self.leader.obey(Subject::Cluster(id), || self.leader.call(id, 0, Command::Resume { until_ns }))?.await?;
-        if until_ns.is_some() { self.settle(id).await } else { self.inspector().status(id).await }
+        self.settle(id, until_ns).await
     }
 
     pub async fn fault(self, id: ClusterId, line: &str) -> Result<Reading> {
@@ -252,7 +278,8 @@ impl<'a> Steering<'a> {
             return Err(unexpected());
         };
         if request.run {
-            self.run_for(id, lease).await?;
+            let release = |_: &Error| drop(self.leader.call(id, 0, Command::Release { lease }));
+            self.order_run_for(id, lease).await.inspect_err(release)?;
         }
         Ok(Hold { id: lease, clock_ns })
     }
@@ -261,7 +288,7 @@ impl<'a> Steering<'a> {
         let lease_ms = checked_lease(request.lease_ms)?;
         self.inspector().live(id).await?;
         if request.run {
-            self.run_for(id, lease).await?;
+            self.order_run_for(id, lease).await?;
         }
         reading(self.leader.call(id, 0, Command::Renew { lease, lease_ms }).await?)
     }
