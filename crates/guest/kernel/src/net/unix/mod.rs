@@ -229,7 +229,8 @@ impl Drop for Unix {
         self.wake_waiting();
         rings::note_closed(self);
         if let Some(Some(peer)) = self.peer().filter(|_| self.kind() != SOCK_DGRAM) {
-            if !self.incoming.borrow().is_empty() {
+            // Linux overlooks one empty message.
+            if self.incoming.borrow().count() > 1 || self.incoming.borrow().unread_bytes() > 0 {
                 peer.error.set(Some(Errno::ECONNRESET));
             }
             peer.shut(true, true);
