@@ -4,7 +4,7 @@
 - **How it showed:** 25 s after a suspended `exec` had dropped off the network, its paused cluster was still held and running.
 - **Cause:** Linux probes a shut window ever more seldom, up to two minutes apart, and sends no keep-alive meanwhile.
 - **Fix:** A client keeps one idle connection, its *lifeline*, to the controller of its sockets. Keep-alive goes on there, and a suspended process's kernel
-  answers it. A socket is dropped if its lifeline has ended and its own next probe is over 6 s away. So a lifeline that alone is cut, or that never came,
+  answers it. A socket is dropped if its lifeline has [timed out](proxy-time-out-on-the-lifeline-kills-a-living-exec.md) and its own next probe is over 6 s away. So a lifeline that alone is cut, or that never came,
   costs a reading caller nothing. A follower judges its own callers.
 - **Test:** `reproducers/mended/vanished-caller-that-had-stopped-reading-keeps-its-hold.sh`, which now also has a living caller that is suspended for as long.
   The hold ended after 11 to 14 s in ten runs. `callers.rs` has unit tests.

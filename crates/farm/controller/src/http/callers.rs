@@ -2,7 +2,7 @@
 
 use super::{
     Failure, Reply,
-    listener::{MOST_PROBES, PROBE_GAP},
+    listener::{MOST_PROBES, PROBE_GAP, Peer},
 };
 use axum::{
     body::Body,
@@ -35,29 +35,22 @@ static LIFELINES: parking_lot::Mutex<BTreeMap<u64, Weak<Lifeline>>> = parking_lo
 struct Lifeline {
     id: u64,
     /// Of the latest connection. There is none until one has come here: a balancer may send it to another controller.
-    connection: parking_lot::Mutex<Option<Weak<()>>>,
+    peer: parking_lot::Mutex<Option<Peer>>,
 }
 
 impl Lifeline {
     fn of(id: u64) -> Arc<Self> {
         let mut all = LIFELINES.lock();
         all.get(&id).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let lifeline = Arc::new(Self { id, connection: <_>::default() });
+            let lifeline = Arc::new(Self { id, peer: <_>::default() });
             all.insert(id, Arc::downgrade(&lifeline));
             lifeline
         })
     }
 
-    /// It is whole until this is dropped.
-    fn connect(&self) -> Arc<()> {
-        let mut latest = self.connection.lock();
-        let connection = latest.as_ref().and_then(Weak::upgrade).unwrap_or_default();
-        *latest = Some(Arc::downgrade(&connection));
-        connection
-    }
-
-    fn is_cut(&self) -> bool {
-        self.connection.lock().as_ref().is_some_and(|connection| connection.strong_count() == 0)
+    /// A proxy may close or reset it at any time, which says nothing of the caller.
+    fn fell_silent(&self) -> bool {
+        self.peer.lock().as_ref().is_some_and(Peer::fell_silent)
     }
 }
 
@@ -71,11 +64,11 @@ impl Drop for Lifeline {
 }
 
 /// The reply never ends, and is dropped with its connection.
-pub async fn keep_lifeline(Path(id): Path<u64>) -> Body {
+pub async fn keep_lifeline(Path(id): Path<u64>, ConnectInfo(peer): ConnectInfo<Peer>) -> Body {
     let lifeline = Lifeline::of(id);
-    let kept = (lifeline.connect(), lifeline);
+    *lifeline.peer.lock() = Some(peer);
     Body::from_stream(stream::poll_fn(move |_| {
-        let _ = &kept;
+        let _ = &lifeline;
         Poll::<Option<Result<Bytes, Infallible>>>::Pending
     }))
 }
@@ -90,13 +83,13 @@ impl<S: Send + Sync> FromRequestParts<S> for Caller {
     type Rejection = Failure;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Reply<Self> {
-        let &ConnectInfo(peer) = parts.extensions.get().expect("the server tells each request its peer");
+        let ConnectInfo::<Peer>(peer) = parts.extensions.get().expect("the server tells each request its peer");
         let bad = || ErrorKind::BadInput.because(format!("{LIFELINE_HEADER} is not a number"));
         let id = parts
             .headers
             .get(LIFELINE_HEADER)
             .map(|id| id.to_str().ok().and_then(|id| id.parse().ok()).ok_or_else(bad));
-        Ok(Self { peer, lifeline: id.transpose()?.map(Lifeline::of) })
+        Ok(Self { peer: peer.address, lifeline: id.transpose()?.map(Lifeline::of) })
     }
 }
 
@@ -118,7 +111,7 @@ impl Caller {
             }
             match last.as_ref().and_then(|(_, peers)| peers.get(&peer)) {
                 Some(Doubt::Unanswering) => return,
-                Some(Doubt::Unasked) if self.lifeline.as_ref().is_some_and(|lifeline| lifeline.is_cut()) => return,
+                Some(Doubt::Unasked) if self.lifeline.as_ref().is_some_and(|lifeline| lifeline.fell_silent()) => return,
                 _ => {}
             }
         }
@@ -173,17 +166,26 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_lifeline_is_cut_only_once_it_has_come_and_all_its_connections_have_gone() {
+    async fn a_lifeline_tells_against_its_caller_only_if_its_latest_connection_ended_unanswered() {
+        use std::io::ErrorKind::{ConnectionReset, HostUnreachable, TimedOut};
         let lifeline = Lifeline::of(7);
-        assert!(!lifeline.is_cut());
-        let (old, new) = (keep_lifeline(Path(7)).await, keep_lifeline(Path(7)).await);
-        drop(old);
-        assert!(!lifeline.is_cut());
-        drop(new);
-        assert!(lifeline.is_cut());
-        let again = keep_lifeline(Path(7)).await;
-        assert!(!lifeline.is_cut());
-        drop((again, lifeline));
+        let connect = async || {
+            let peer = Peer::new("192.168.1.2:50000".parse().unwrap());
+            drop(keep_lifeline(Path(7), ConnectInfo(peer.clone())).await);
+            peer
+        };
+        assert!(!lifeline.fell_silent());
+        let (old, new) = (connect().await, connect().await);
+        old.note(&TimedOut.into());
+        new.note(&ConnectionReset.into());
+        assert!(!lifeline.fell_silent());
+        for silence in [TimedOut, HostUnreachable] {
+            let peer = connect().await;
+            assert!(!lifeline.fell_silent());
+            peer.note(&silence.into());
+            assert!(lifeline.fell_silent());
+        }
+        drop(lifeline);
         assert!(!LIFELINES.lock().contains_key(&7));
     }
 }

@@ -31,7 +31,7 @@ use axum::{
 };
 use futures_util::{StreamExt, TryStreamExt};
 use lockstep_api::{ByteStream, Error, ErrorKind, Result};
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 use tokio::net::TcpListener;
 use utoipa::{
     IntoResponses, OpenApi,
@@ -127,12 +127,12 @@ pub async fn serve(listener: TcpListener, controller: Arc<Controller>) -> Result
         .route("/openapi.json", get(async || ([(header::CONTENT_TYPE, "application/json")], openapi())))
         .layer(middleware::map_response(explain_rejection))
         .layer(DefaultBodyLimit::max(MAX_JSON_BYTES))
-        .into_make_service_with_connect_info::<SocketAddr>();
+        .into_make_service_with_connect_info::<listener::Peer>();
     let is_loopback = listener.local_addr()?.ip().is_loopback();
-    let listener = listener.tap_io(listener::tune);
+    let listener = listener::Plain(listener);
+    // Only a tapped listener tells handlers its peers.
     match is_loopback {
-        true => Ok(axum::serve(listener, router).await?),
-        // Only a tapped listener tells handlers its peers' addresses.
+        true => Ok(axum::serve(listener.tap_io(|_| ()), router).await?),
         false => Ok(axum::serve(listener::Tls::new(listener, &controller.config.token).tap_io(|_| ()), router).await?),
     }
 }
