@@ -7,10 +7,10 @@
 **Cause.** The store excused a part that a failed cluster lacked, and told no reader of it.
 
 **Fix.** The store names the lost members. `/logs` gives 410 if all that were asked for are lost, and otherwise the others' lines and then a cut. `/output` counts them in the header `Lockstep-Lost-Members`.
-For an id or a folder, `logs` shows what there is and exits with 3, `explain` exits with 3, and `timeline`'s page has a note. Python's `logs()` raises `ClusterEnded` after the last line.
+For an id or a folder, `logs` shows what there is and exits with 3, `explain` exits with 3, and `timeline`'s page or trace has a note. Python's `logs()` raises `ClusterEnded` after the last line.
 
 **Tests.** `lost_output::no_reader_takes_what_a_lost_host_left_for_the_whole`, and `test_unseen_failures.py` for Python.
 
-**Cost.** A script that reads such a cluster's logs now gets an error. A Perfetto trace has no such note.
+**Cost.** A script that reads such a cluster's logs now gets an error.
 
 **What failed.** `/output` first gave 410 too. That broke callers that fetch every verdict's files, as 82a61bc let them, and `a_cancelled_episode_whose_host_is_lost_still_gets_its_verdict`. So a caller that reads neither the header nor the report still takes that archive for the whole.

@@ -13,7 +13,7 @@ fn micros(ns: u64) -> f64 {
     ns as f64 / 1e3
 }
 
-fn events(number: usize, Picture { name, record, lines, .. }: &Picture) -> Vec<Value> {
+fn events(number: usize, Picture { name, record, lines, notes }: &Picture) -> Vec<Value> {
     // Thread ids must differ between processes. The process's own id is the thread of the whole cluster.
     let pid = number * 1000;
     let tid = |member: Option<usize>| pid + member.map_or(0, |member| member + 1);
@@ -30,6 +30,7 @@ fn events(number: usize, Picture { name, record, lines, .. }: &Picture) -> Vec<V
     };
 
     let mut events = vec![label("process_name", None, name.as_str()), label("thread_name", None, "cluster")];
+    events.extend(notes.iter().map(|note| instant("note", 0, None, note)));
     events.extend(counter("skipped".to_owned(), &record.timeline.skipped_ns));
     for (index, member) in record.members.iter().enumerate() {
         events.push(label("thread_name", Some(index), &member.name));

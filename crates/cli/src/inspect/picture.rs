@@ -48,7 +48,7 @@ pub struct Picture {
     /// In cluster time.
     pub lines: Vec<KeptLine>,
     /// What a search has to say of it, or what it lacks.
-    notes: Vec<String>,
+    pub notes: Vec<String>,
 }
 
 impl Picture {

@@ -27,6 +27,8 @@ fn no_reader_takes_what_a_lost_host_left_for_the_whole() {
     }
     nodes.lockstep(&["timeline", &id, "--out", "page.html"]).ok();
     assert!(["no output or record of a:", "b is up"].iter().all(|text| nodes.read("page.html").contains(text)));
+    nodes.lockstep(&["timeline", &id, "--perfetto", "--out", "trace.json"]).ok();
+    assert!(nodes.read("trace.json").contains("no output or record of a:"));
     let head = |path| nodes.ask(0, "HEAD", &format!("/v1/clusters/{id}/{path}")).unwrap();
     assert!(head("logs?member=a").contains("410 Gone"));
     assert!(head("output").contains("lockstep-lost-members: 1"));
