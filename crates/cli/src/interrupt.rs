@@ -15,15 +15,20 @@ pub struct Interrupt {
 }
 
 /// That is how `nohup` asks a command, and all that it starts, to outlast its terminal.
-pub fn is_ignored(kind: SignalKind) -> bool {
+fn is_ignored(kind: SignalKind) -> bool {
     let status = procfs::process::Process::myself().and_then(|own| own.status());
     status.map_or(true, |status| status.sigign & (1 << (kind.as_raw_value() - 1)) != 0)
 }
 
 impl Interrupt {
     pub fn catch() -> std::io::Result<Self> {
-        let hangup = Some(SignalKind::hangup()).filter(|hangup| !is_ignored(*hangup));
-        let kinds = [SignalKind::interrupt(), SignalKind::terminate()].into_iter().chain(hangup);
+        Self::catch_with(&[])
+    }
+
+    /// These count too, unless they are ignored.
+    pub fn catch_with(others: &[SignalKind]) -> std::io::Result<Self> {
+        let others = others.iter().copied().chain([SignalKind::hangup()]).filter(|kind| !is_ignored(*kind));
+        let kinds = [SignalKind::interrupt(), SignalKind::terminate()].into_iter().chain(others);
         Ok(Self { signals: kinds.map(signal).collect::<Result<_, _>>()?, last: None })
     }
 

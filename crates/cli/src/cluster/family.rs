@@ -6,7 +6,7 @@
 
 use crate::{
     exit::{Exit, Failure, Result},
-    interrupt::{Interrupt, is_ignored},
+    interrupt::Interrupt,
 };
 use nix::sys::signal::{SIGTERM, SigSet};
 use procfs::process::{Stat, all_processes};
@@ -17,13 +17,18 @@ use rustix::{
         set_child_subreaper, set_parent_process_death_signal, wait, waitid, waitpid,
     },
 };
-use std::{env, ffi::OsString, io, os::unix::process::CommandExt, path::Path, process::Command, time::Duration};
+use std::{env, ffi::{OsStr, OsString}, fs, io, os::unix::{ffi::OsStrExt, process::CommandExt}, path::Path, process::Command, time::Duration};
 use tokio::signal::unix::{self, SignalKind};
 
 /// Names the process that started this one as its keeper.
 const STARTER: &str = "LOCKSTEP_STARTED_BY";
 /// A parent may have left `SIGCHLD` blocked.
 const LOOK_GAP: Duration = Duration::from_millis(100);
+/// Sent to the process group, these end the starter, and the command may outlast them.
+const FATAL: [SignalKind; 4] =
+    [SignalKind::quit(), SignalKind::alarm(), SignalKind::user_defined1(), SignalKind::user_defined2()];
+/// Any wait lets the runtime pass on the signals that have already come.
+const ONE_TURN: Duration = Duration::from_millis(1);
 
 /// Starts this program's command line again, which must lead to [`keep`]. Dropping this kills the whole family.
 pub async fn run() -> Result<Exit> {
@@ -33,15 +38,17 @@ pub async fn run() -> Result<Exit> {
     if !has_strangers {
         set_child_subreaper(Some(getpid())).map_err(io::Error::from)?;
     }
-    // The running program itself, even if its file has been replaced.
-    let (mut command, mut words) = (Command::new("/proc/self/exe"), env::args_os());
+    // The running program itself, even if its file has been replaced. If that is the dynamic loader, only the kernel has all its words.
+    let (mut command, line) = (Command::new("/proc/self/exe"), fs::read("/proc/self/cmdline")?);
+    let mut words = line.strip_suffix(b"\0").unwrap_or(&line).split(|byte| *byte == 0).map(OsStr::from_bytes);
     command.arg0(words.next().unwrap_or_default()).args(words).env(STARTER, std::process::id().to_string());
     let mut keeper = Child::spawn(&mut command)?;
+    let orphans = (!has_strangers).then(|| KillDescendants);
     let dismissal = Dismiss(keeper.pid);
     let status = keeper.end().await?;
     std::mem::forget(dismissal);
-    if status.signaled() && !has_strangers {
-        drop(KillDescendants);
+    if !status.signaled() {
+        std::mem::forget(orphans);
     }
     Ok(exit_of(status))
 }
@@ -50,9 +57,7 @@ pub async fn run() -> Result<Exit> {
 pub async fn keep(words: &[OsString]) -> Result<Option<Exit>> {
     let Ok(starter) = env::var(STARTER) else { return Ok(None) };
     let _ = rustix::thread::set_name(c"lockstep");
-    let mut interrupt = Interrupt::catch()?;
-    // A terminal sends it to the starter too, and the command may outlast it.
-    let _quits = (!is_ignored(SignalKind::quit())).then(|| unix::signal(SignalKind::quit())).transpose()?;
+    let mut interrupt = Interrupt::catch_with(&FATAL)?;
     SigSet::from(SIGTERM).thread_unblock().map_err(io::Error::from)?;
     set_parent_process_death_signal(Some(Signal::TERM)).map_err(io::Error::from)?;
     if starter.parse().ok() != getppid().map(Pid::as_raw_pid) {
@@ -62,10 +67,16 @@ pub async fn keep(words: &[OsString]) -> Result<Option<Exit>> {
     set_child_subreaper(Some(getpid())).map_err(io::Error::from)?;
     let child = Child::spawn(Command::new(program).args(&words[1..]).env_remove(STARTER));
     let (mut child, killer) = (child.map_err(Failure::bad_path(program))?, KillDescendants);
+    let ended = async {
+        let status = child.end().await;
+        // It may have died of a signal to the whole group, which this process then has too.
+        tokio::time::sleep(ONE_TURN).await;
+        status
+    };
     tokio::select! {
         biased;
         () = interrupt.arrived() => Ok(Some(Exit::INTERRUPTED)),
-        status = child.end() => {
+        status = ended => {
             let status = status?;
             std::mem::forget(killer);
             Ok(Some(exit_of(status)))

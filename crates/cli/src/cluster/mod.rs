@@ -191,6 +191,11 @@ impl Command {
 
 /// Says so if a cluster ended when it was to be paused. That is an error unless it passed.
 pub fn check_reached(cluster: &Cluster, until_ns: Option<u64>) -> Result<()> {
+    if let Some(until_ns) = until_ns.filter(|until_ns| cluster.report.is_none() && cluster.clock_ns < *until_ns) {
+        let [at, asked] = [cluster.clock_ns, until_ns].map(print::nanoseconds);
+        let message = format!("another order paused the cluster at {at}, on its way to {asked}");
+        return Err(lockstep_api::ErrorKind::Conflict.because(message).into());
+    }
     let expected = until_ns.is_none() && cluster.state != ClusterState::Failed;
     let Some(report) = cluster.report.as_ref().filter(|_| !expected) else { return Ok(()) };
     let message = format!("the cluster did not pause: {}", show::headline(cluster));

@@ -36,6 +36,53 @@ fn a_hold_that_is_killed_leaves_nothing_of_its_command() {
 }
 
 #[test]
+fn a_signal_that_ends_a_hold_and_its_command_together_leaves_no_child() {
+    let farm = Farm::up(1);
+    let id = farm.start(&member("m", &["sleep", "9999"]), &["--until", "1s"]);
+    let script = "echo $PPID; setsid sh -c 'echo $PPID $$; exec sleep 200' & wait";
+    for signal in [Signal::INT, Signal::QUIT, Signal::USR1, Signal::ALARM] {
+        let words = ["--default-signal", "prlimit", "--core=0", BINARY, "hold", &id, "--", "sh", "-c", script];
+        let mut hold = farm.other_command("env", &words);
+        let mut hold = Running(hold.process_group(0).stdout(Stdio::piped()).spawn().unwrap());
+        let line = BufReader::new(hold.0.stdout.take().unwrap()).lines().take(2).map(Result::unwrap);
+        let line = Vec::from_iter(line).join(" ");
+        let [keeper, command, child] = Vec::from_iter(line.split(' '))[..] else { panic!("{line}") };
+        let is_in = |pid: &str, state: &str| {
+            std::fs::read_to_string(format!("/proc/{pid}/stat")).unwrap().contains(state).then_some(())
+        };
+        // With the starter suspended, nothing but the signal itself tells the keeper.
+        hold.signal(Signal::STOP);
+        eventually("the starter is suspended", || is_in(&hold.0.id().to_string(), ") T "));
+        kill_process_group(Pid::from_child(&hold.0), signal).unwrap();
+        eventually("the keeper has ended", || is_in(keeper, ") Z "));
+        let is_left = [command, child].map(|pid| Path::new("/proc").join(pid).exists());
+        hold.signal(Signal::CONT);
+        assert_eq!(is_left, [false; 2], "{signal:?}");
+        assert!(!hold.0.wait().unwrap().success());
+    }
+}
+
+#[test]
+fn a_hold_can_be_started_through_the_dynamic_loader() {
+    let farm = Farm::up(1);
+    let id = farm.start(&member("m", &["sleep", "9999"]), &["--until", "1s"]);
+    let words = [BINARY, "hold", &id, "--", "sh", "-c", "exit $#", "sh", "", "a b", "c", "d", ""];
+    assert_eq!(farm.other_command("/lib64/ld-linux-x86-64.so.2", &words).status().unwrap().code(), Some(5));
+}
+
+#[test]
+fn a_resume_that_another_caller_pauses_short_of_its_time_fails() {
+    let farm = Farm::up(1);
+    let id = farm.start(&format!("warp = 'off'\n{}", member("m", &["sleep", "9999"])), &["--until", "1ms"]);
+    std::thread::scope(|scope| {
+        let resume = scope.spawn(|| farm.lockstep(&["resume", &id, "--until", "500s"]));
+        eventually("it runs", || (farm.status(&id)["state"] == "running").then_some(()));
+        farm.lockstep(&["pause", &id]).ok();
+        assert!(resume.join().unwrap().exits(3).stderr.contains("another order paused the cluster"));
+    });
+}
+
+#[test]
 fn a_run_that_cannot_print_still_saves_what_was_running() {
     let farm = Farm::up(1);
     let waiting = |name: &str| {
