@@ -17,7 +17,15 @@ use rustix::{
         set_child_subreaper, set_parent_process_death_signal, wait, waitid, waitpid,
     },
 };
-use std::{env, ffi::{OsStr, OsString}, fs, io, os::unix::{ffi::OsStrExt, process::CommandExt}, path::Path, process::Command, time::Duration};
+use std::{
+    env,
+    ffi::{OsStr, OsString},
+    fs, io,
+    os::unix::{ffi::OsStrExt, process::CommandExt},
+    path::Path,
+    process::Command,
+    time::Duration,
+};
 use tokio::signal::unix::{self, SignalKind};
 
 /// Names the process that started this one as its keeper.
