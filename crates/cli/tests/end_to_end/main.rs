@@ -11,6 +11,7 @@ mod containers;
 mod copies;
 mod cores;
 mod cpus;
+mod crowds;
 mod disk;
 mod exact_pauses;
 mod examples;

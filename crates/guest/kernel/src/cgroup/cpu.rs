@@ -41,6 +41,15 @@ struct Standing {
     floor_ns: Cell<u64>,
 }
 
+impl Standing {
+    /// That of the child in which a path ends, or with an empty one, that of its own threads.
+    fn had_ns(&self, path: &[&Cgroup]) -> u64 {
+        let had_ns = path.last().map_or(&self.of_threads_ns, |child| &child.cpu.standing.of_group_ns);
+        had_ns.update(|ns| ns.max(self.floor_ns.get()));
+        had_ns.get()
+    }
+}
+
 #[derive(Default)]
 pub struct Share {
     standing: Standing,
@@ -128,18 +137,28 @@ pub fn most_deserving<'a>(threads: impl Iterator<Item = (usize, &'a Rc<Task>)>) 
     loop {
         let level = rivals.iter_mut().filter_map(|(_, path)| path.pop()).last()?;
         let standing = &level.cpu.standing;
-        let had_ns = |path: &[&Cgroup]| {
-            let had_ns = path.last().map_or(&standing.of_threads_ns, |child| &child.cpu.standing.of_group_ns);
-            had_ns.update(|ns| ns.max(standing.floor_ns.get()));
-            had_ns.get()
-        };
-        let least = rivals.iter().map(|(at, path)| (had_ns(path), *at, path.last().copied())).min_by_key(|it| it.0);
+        let sides = rivals.iter().map(|(at, path)| (standing.had_ns(path), *at, path.last().copied()));
+        let least = sides.min_by_key(|it| it.0);
         let (least_ns, at, child) = least.expect("the queue is not empty");
         standing.floor_ns.set(least_ns);
         standing.threads.set(rivals.iter().filter(|(_, path)| path.is_empty()).count() as u64);
         let Some(child) = child else { return Some(at) };
         rivals.retain(|(_, path)| path.last().is_some_and(|other| core::ptr::eq(*other, child)));
     }
+}
+
+/// The CPU time that a rival's side needs to draw level with a thread's, in the group where their paths part.
+/// Nothing if they compete as threads of one group.
+pub fn lead_ns(task: &Task, rival: &Task) -> Option<u64> {
+    let groups = [task, rival].map(group_of);
+    let [mut own, mut rivals]: [Path; 2] = groups.each_ref().map(|group| weighed_ancestry(group).collect());
+    let mut level = None;
+    while own.last().zip(rivals.last()).is_some_and(|(one, other)| core::ptr::eq(*one, *other)) {
+        level = own.pop().and(rivals.pop());
+    }
+    let standing = &level.filter(|_| !own.is_empty() || !rivals.is_empty())?.cpu.standing;
+    let weight = rivals.last().map_or(DEFAULT_WEIGHT * standing.threads.get().max(1), |it| it.cpu.settings().weight);
+    Some(standing.had_ns(&own).saturating_sub(standing.had_ns(&rivals)).saturating_mul(weight) / DEFAULT_WEIGHT)
 }
 
 impl Cgroup {

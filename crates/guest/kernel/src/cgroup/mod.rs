@@ -235,8 +235,9 @@ impl Cgroup {
 
     /// Threads and zombies, here and below.
     pub fn task_count(self: &Rc<Self>) -> u64 {
-        let count =
-            |process: Rc<Process>| 1 + process.threads().iter().filter(|it| it.tid() != process.pid).count() as u64;
+        let count = |process: Rc<Process>| {
+            1 + process.survey_threads(|all| all.iter().filter(|it| it.tid() != process.pid).count()) as u64
+        };
         self.subtree().iter().flat_map(|group| group.members()).map(count).sum()
     }
 

@@ -1,6 +1,10 @@
 //! Who waits on which word.
 
-use crate::{prelude::*, sched::Woken, time::Deadline};
+use crate::{
+    prelude::*,
+    sched::{Woken, off_the_clock_if_many},
+    time::Deadline,
+};
 
 const BUCKET_BITS: u32 = 6;
 /// The bitset that matches every other.
@@ -81,7 +85,10 @@ pub(super) fn wait(thread: &Thread, keys: &[Key], bitset: u32, deadline: Deadlin
             (Woken::Interrupted, None) => break Err(Errno::ERESTARTSYS),
         }
     };
-    let leave = |bucket: &Bucket| bucket.borrow_mut().retain(|waiter| !core::ptr::eq(&*waiter.thread, thread));
+    let leave = |bucket: &Bucket| {
+        let mut bucket = bucket.borrow_mut();
+        off_the_clock_if_many(bucket.len(), || bucket.retain(|waiter| !core::ptr::eq(&*waiter.thread, thread)));
+    };
     match thread.futex.was_moved.take() {
         _ if outcome.is_ok() && keys.len() == 1 => {}
         true => BUCKETS.iter().for_each(leave),

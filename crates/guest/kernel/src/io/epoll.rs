@@ -3,7 +3,7 @@
 use crate::{
     file::{File, OpenFile, Stat, anonymous_stat, install_anonymous},
     prelude::*,
-    sched::{Events, NEVER, Subscription, Task, WaitQueue, Watcher},
+    sched::{Events, NEVER, Subscription, Turn, WaitQueue, Watcher},
     signal,
     time::{self, Timespec},
 };
@@ -43,8 +43,6 @@ struct Epoll {
     /// The items of other epolls that watch this one.
     watched_by: RefCell<Vec<Weak<Item>>>,
     queue: WaitQueue,
-    /// Those in `epoll_wait`, and not those that watch it in another way.
-    sleepers: RefCell<Vec<Rc<Task>>>,
 }
 
 /// It does not keep its file open. Once that has closed, the item is never ready.
@@ -90,7 +88,7 @@ impl Watcher for Item {
 
     /// An exclusive item does if it would wake a waiter.
     fn claims_event(&self) -> bool {
-        let is_asleep = |epoll: Rc<Epoll>| epoll.sleepers.borrow().iter().any(|it| it.is_blocked());
+        let is_asleep = |epoll: Rc<Epoll>| epoll.queue.has_sleeper_in_line();
         self.interest.get() & EPOLLEXCLUSIVE != 0 && self.epoll.upgrade().is_some_and(is_asleep)
     }
 }
@@ -242,10 +240,7 @@ fn wait(thread: &Thread, fd: i32, to: Ptr<Event>, most: i32, timeout_ns: u64) ->
     let outcome = match (collect(), timeout_ns) {
         (Err(Errno::EAGAIN), 1..) => {
             let deadline_ns = if timeout_ns == NEVER { NEVER } else { time::deadline_after(timeout_ns) };
-            epoll.sleepers.borrow_mut().push(thread.task.clone());
-            let outcome = epoll.queue.retry(Events::IN, deadline_ns, collect);
-            epoll.sleepers.borrow_mut().retain(|task| !Rc::ptr_eq(task, &thread.task));
-            outcome
+            epoll.queue.retry_in_turn(Turn::Newest, Events::IN, deadline_ns, collect)
         }
         (outcome, _) => outcome,
     };

@@ -3,7 +3,7 @@
 use crate::{
     file::{File, OpenFile, Stat, new_inode_number, no_offset},
     prelude::*,
-    sched::{Events, NEVER, WaitQueue, surcharge},
+    sched::{Events, NEVER, Turn, WaitQueue, surcharge},
     signal,
     system::Buffered,
 };
@@ -149,7 +149,7 @@ impl Pipe {
         loop {
             TURNS.retry(Events::IN, NEVER, || if side.is_held.get() { Err(Errno::EAGAIN) } else { Ok(()) })?;
             let unless_held = || (!side.is_held.get()).then(&attempt).transpose();
-            if let Some(count) = self.queue.retry(interest, deadline_ns, unless_held)? {
+            if let Some(count) = self.queue.retry_in_turn(Turn::Oldest, interest, deadline_ns, unless_held)? {
                 return Ok(count);
             }
         }

@@ -89,9 +89,7 @@ impl AddressSpace {
         len: usize,
     ) -> bool {
         let inside = |region: &Region| region.end.min(replaced.end).saturating_sub(region.start.max(replaced.start));
-        let others = || -> usize {
-            self.regions.borrow().iter().filter(|it| counts(it)).map(|region| region.bytes() - inside(region)).sum()
-        };
+        let others = || self.regions.borrow().sum(|it| if counts(it) { it.bytes() - inside(it) } else { 0 });
         let limit = limit_of(resource);
         limit != u64::MAX && others().saturating_add(len) as u64 > limit
     }

@@ -22,7 +22,7 @@ impl AddressSpace {
     }
 
     pub fn locked_bytes(&self) -> usize {
-        self.regions.borrow().iter().filter(|region| region.wishes.locked).map(Region::bytes).sum()
+        self.regions.borrow().sum(|region| if region.wishes.locked { region.bytes() } else { 0 })
     }
 
     /// Brings a range's pages in. As on Linux, one that cannot be had is no error.

@@ -7,9 +7,6 @@ use core::ops::Range;
 use linux_raw_sys::general::PROT_WRITE;
 use rangemap::RangeSet;
 
-/// A search through more is charged to no program.
-const MOST_CHARGED_REGIONS: usize = 500;
-
 /// Where a mapping's pages come from.
 #[derive(Clone)]
 pub enum Backing {
@@ -166,9 +163,12 @@ impl Regions {
             (region.extent().is_some_and(|own| Rc::ptr_eq(own, extent)) && !common.is_empty())
                 .then(|| region.clipped(&(region.address_of(common.start)..region.address_of(common.end))))
         };
-        let search = || self.iter().filter_map(part_of).collect();
-        // Linux has an index for this.
-        if self.count() > MOST_CHARGED_REGIONS { sched::off_the_clock(search) } else { search() }
+        sched::off_the_clock_if_many(self.count(), || self.iter().filter_map(part_of).collect())
+    }
+
+    /// The total of a figure for each region.
+    pub fn sum(&self, figure: impl Fn(&Region) -> usize) -> usize {
+        sched::off_the_clock_if_many(self.count(), || self.iter().map(figure).sum())
     }
 
     /// The first region that starts above an address, and the last that starts at or below it.

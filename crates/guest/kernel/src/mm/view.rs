@@ -109,11 +109,14 @@ fn for_each_mapping(
     if Rc::strong_count(extent) == 1 || offsets.is_empty() {
         return Ok(());
     }
-    for space in spaces() {
-        let regions = space.regions.borrow().of_extent(extent, offsets);
-        regions.into_iter().try_for_each(|region| each(&space, region))?;
-    }
-    Ok(())
+    // Each process that maps it is searched, and has a few dozen regions at least.
+    crate::sched::off_the_clock_if_many(Rc::strong_count(extent) * 24, || {
+        for space in spaces() {
+            let regions = space.regions.borrow().of_extent(extent, offsets);
+            regions.into_iter().try_for_each(|region| each(&space, region))?;
+        }
+        Ok(())
+    })
 }
 
 /// Has the mappings that `is_affected` picks present some pages anew, before their spaces are next used.

@@ -162,6 +162,11 @@ pub struct SocketFile {
     last_arrival_ns: Cell<Option<u64>>,
 }
 
+/// A call with a time-out is never restarted after a signal or a stop.
+fn unless_timed(error: Errno, deadline_ns: u64) -> Errno {
+    if error == Errno::ERESTARTSYS && deadline_ns != NEVER { Errno::EINTR } else { error }
+}
+
 impl SocketFile {
     pub fn new(common: Rc<Common>, family: Rc<dyn SocketFamily>) -> Rc<Self> {
         Rc::new(Self { common, family, last_arrival_ns: Cell::new(None) })
@@ -176,12 +181,14 @@ impl SocketFile {
         }
     }
 
-    /// A call with a time-out is never restarted after a signal or a stop.
     fn retry<T>(&self, interest: Events, deadline_ns: u64, attempt: impl FnMut() -> Result<T>) -> Result<T> {
-        match self.common.queue.retry(interest, deadline_ns, attempt) {
-            Err(Errno::ERESTARTSYS) if deadline_ns != NEVER => Err(Errno::EINTR),
-            result => result,
-        }
+        self.common.queue.retry(interest, deadline_ns, attempt).map_err(|error| unless_timed(error, deadline_ns))
+    }
+
+    /// Waits for a connection or a datagram, which wakes only one of those that do.
+    fn take_next<T>(&self, deadline_ns: u64, attempt: impl FnMut() -> Result<T>) -> Result<T> {
+        let taken = self.common.queue.retry_in_turn(sched::Turn::Oldest, Events::IN, deadline_ns, attempt);
+        taken.map_err(|error| unless_timed(error, deadline_ns))
     }
 
     pub fn connect(&self, open: &OpenFile, address: &[u8]) -> Result<()> {
@@ -207,7 +214,7 @@ impl SocketFile {
 
     pub fn accept(&self, open: &OpenFile) -> Result<(Rc<Self>, Address)> {
         let deadline_ns = self.deadline_ns(open, 0, Events::IN);
-        match self.retry(Events::IN, deadline_ns, || self.family.accept()) {
+        match self.take_next(deadline_ns, || self.family.accept()) {
             // A Unix listener that is shut down only ends a wait.
             Err(Errno::EINVAL) if deadline_ns == 0 && self.family.is_listening() => Err(Errno::EAGAIN),
             result => result,
@@ -263,9 +270,9 @@ impl SocketFile {
         }
         let (deadline_ns, before) = (self.deadline_ns(open, flags, Events::IN), data.done());
         let flags = if deadline_ns == 0 { flags | MSG_DONTWAIT } else { flags };
-        let next = |data: &mut Writer| self.retry(Events::IN, deadline_ns, || self.family.receive(flags, data));
         if !stream {
-            return next(data).inspect(|it| self.last_arrival_ns.set(it.arrived_ns)).map(|it| self.stamped(it));
+            let next = self.take_next(deadline_ns, || self.family.receive(flags, data));
+            return next.inspect(|it| self.last_arrival_ns.set(it.arrived_ns)).map(|it| self.stamped(it));
         }
         let low_water = self.common.settings.borrow().get((SOL_SOCKET, SO_RCVLOWAT)) as usize;
         let (waits_for_all, peeks) = (flags & MSG_WAITALL != 0, flags & MSG_PEEK != 0);
@@ -278,7 +285,7 @@ impl SocketFile {
             }
             least = 0;
         }
-        let mut message = next(data)?;
+        let mut message = self.retry(Events::IN, deadline_ns, || self.family.receive(flags, data))?;
         // More may be wanted than the buffers hold, so it is taken as it comes.
         while !peeks && (1..least).contains(&message.len) && message.control.rights.is_empty() {
             // An error or the end of the stream is left for the next call.

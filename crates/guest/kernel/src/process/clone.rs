@@ -150,7 +150,7 @@ fn user_is_at_limit(thread: &Thread) -> bool {
     let owned = || model::all().into_iter().filter(|process| process.real_uid() == uid);
     uid != 0
         && model::thread_count() >= limit
-        && owned().map(|process| process.threads().len().max(1)).sum::<usize>() >= limit
+        && owned().map(|process| process.threads.borrow().len().max(1)).sum::<usize>() >= limit
 }
 
 fn inherit(thread: &Thread, request: &Request, group: &Rc<Cgroup>) -> Result<Inheritance> {

@@ -52,7 +52,7 @@ impl Process {
     pub fn recent_memory_bytes(&self) -> (usize, usize) {
         let Some(space) = self.space() else { return (0, 0) };
         let mapped_bytes = space.mapped_bytes();
-        let (cpu_ns, at_ns) = (self.cpu_ns(), sched::clock::now());
+        let (cpu_ns, at_ns) = (self.survey_threads(|_| self.cpu_ns()), sched::clock::now());
         let stands = |old: &Sample| {
             let is_fresh = cpu_ns < old.cpu_ns + SAMPLE_CPU_NS && at_ns < old.at_ns + SAMPLE_AGE_NS;
             old.mapped_bytes == mapped_bytes && (is_fresh || cpu_ns == old.cpu_ns)

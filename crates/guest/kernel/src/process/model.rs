@@ -163,6 +163,13 @@ impl Process {
         self.threads.borrow().clone()
     }
 
+    /// Looks through its threads, for something that Linux finds without that.
+    #[inline]
+    pub fn survey_threads<T>(&self, look: impl FnOnce(&[Rc<Thread>]) -> T) -> T {
+        let threads = self.threads.borrow();
+        sched::off_the_clock_if_many(threads.len(), || look(&threads))
+    }
+
     /// The thread whose id is the process's. It may have ended, but is there until the process is reaped.
     pub fn leader(&self) -> Option<Rc<Thread>> {
         self.numbers.thread()

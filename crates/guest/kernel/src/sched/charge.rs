@@ -30,6 +30,8 @@ const GRID_NS: u64 = 2_000_000;
 const GRID_SPREAD_NS: u64 = 100_000;
 /// There, a member that stays busy may owe this share of its busy spell, up to the grid's size.
 const SPELLS_PER_DEBT: u64 = 8;
+/// A walk through no more things than this takes about as long as leaving it off the clock would.
+const MOST_CHARGED_ITEMS: usize = 200;
 /// With free computing, a thread that never waits pays up to this many times the fixed costs, or a loop that is
 /// paced by the clock would go round far more often than on Linux.
 const MOST_HASTE: u32 = 64;
@@ -315,6 +317,12 @@ pub fn off_the_clock<T>(work: impl FnOnce() -> T) -> T {
     book_laps();
     BOOKS.is_own_work.set(was_own_work);
     outcome
+}
+
+/// Does work on each of so many things, such as a process's threads, where Linux has an index or a running total.
+#[inline]
+pub fn off_the_clock_if_many<T>(count: usize, work: impl FnOnce() -> T) -> T {
+    if count > MOST_CHARGED_ITEMS { off_the_clock(work) } else { work() }
 }
 
 /// Adds what has been measured to the open tab. Returns the CPU time, and what is now owed for it.

@@ -8,7 +8,7 @@ use super::{
     account::{self, Account},
     burst, charge, clock,
     dice::{self, Draw},
-    queue::Queue,
+    queue::{self, Queue},
     task::{State, TIMER_SLACK_NS, Waker},
     timer,
 };
@@ -218,11 +218,20 @@ pub(super) fn enqueue_woken(task: Rc<Task>, is_new: bool) {
     }
     let (mut queue, mut slices, now_ns) = (CPUS.queue.borrow_mut(), CPUS.slices.borrow_mut(), clock::now());
     let free = (free_cpus(&slices) & task.allowed_cpus()).len() as usize;
+    if is_new {
+        queue.place_new(&task.claim);
+    }
     let Some(waker) = &*CPUS.current.borrow() else {
         if CPUS.blames_timer.take() {
             task.account.borrow().wakeups.update(|count| count + 1);
         }
         task.woken_by.set(Some(if timer::is_firing() { Waker::Timer } else { Waker::Message }));
+        let mut holders = slices.iter().filter(|slice| task.allowed_cpus().has(slice.cpu));
+        if queue.urgent_count() >= free
+            && (queue.would_wrong_any(&task) || free == 0 && holders.all(|it| queue::is_far_ahead(&task, &it.task)))
+        {
+            return queue.push(task);
+        }
         queue.push_urgent(task);
         if queue.urgent_count() > free {
             slices.iter_mut().for_each(|slice| cut_short(slice, slice.began_ns + SHORT_SLICE_NS));
@@ -280,6 +289,8 @@ fn end_slices_if(is_chosen: impl Fn(&Slice) -> bool) -> bool {
         if task.state.get() == State::Running {
             task.state.set(State::Runnable);
             CPUS.queue.borrow_mut().push(task);
+        } else {
+            CPUS.queue.borrow_mut().note_left(&task.claim);
         }
     }
     note_next_end();

@@ -27,7 +27,8 @@ mod wait;
 pub use account::accounts;
 pub use burst::{End as BurstEnd, hurry, run as run_burst, settle};
 pub use charge::{
-    book_laps, note_timer_met, off_the_clock, put_off_charge, resume_charge, start_charging, throttle, unthrottled,
+    book_laps, note_timer_met, off_the_clock, off_the_clock_if_many, put_off_charge, resume_charge, start_charging,
+    throttle, unthrottled,
 };
 pub use cpu::{Demand, LONG_CHARGE_NS, SLICE_NS, busy_ns, cpu_ns, current, demand, end_expired_slices, end_slices};
 pub use cpu::{all_cpus, cpu_of, leave_forbidden_cpu, set_cpu_count};
@@ -39,4 +40,4 @@ pub use measured::{add_to_follow, follow_loosely, measure_afresh, measured, sigh
 pub use task::{TIMER_SLACK_NS, Task, TaskKind, Woken, block, block_uninterruptibly, spawn};
 pub use task::{pay_charge, preempt_point, spend, yield_now};
 pub use timer::Timer;
-pub use wait::{Events, Subscription, WaitQueue, Watcher};
+pub use wait::{Events, Subscription, Turn, WaitQueue, Watcher};

@@ -1,10 +1,12 @@
-//! The threads that wait for a CPU. Those that a timer or a packet woke go first, and then whichever has had least for its
-//! niceness. Control groups share the rest by their weights.
+//! The threads that wait for a CPU. Those that a timer or a packet woke go first, unless they have had far more than their
+//! share, and then whichever has had least for its niceness. Control groups share the rest by their weights.
 
 use super::{CpuSet, Task, cpu::LONGEST_SLICE_NS};
 use crate::{cgroup, prelude::*};
 
 const USUAL_WEIGHT: u64 = 1024;
+/// Taking turns puts no thread further behind another than this, in its own CPU time.
+const MOST_LAG_NS: u64 = 2 * LONGEST_SLICE_NS;
 
 /// A thread's claim on the CPUs.
 pub(super) struct Claim {
@@ -20,6 +22,11 @@ impl Default for Claim {
 }
 
 impl Claim {
+    /// For a thread that this one's makes, so far into its slice. Threads that each start the next then gain nothing by it.
+    pub(super) fn for_child(&self, ran_ns: u64) -> Self {
+        Self { weight: self.weight.clone(), had_ns: Cell::new(self.had_ns.get() + self.weighed_ns(ran_ns)) }
+    }
+
     /// As on Linux, each step of niceness is worth a factor of 1.25.
     pub(super) fn set_nice(&self, nice: i32) {
         let (up, down) = if nice < 0 { (5_u128, 4_u128) } else { (4, 5) };
@@ -42,6 +49,15 @@ impl Claim {
     }
 }
 
+/// Whether a thread, or the group that it competes in, has had far more than its share beside a rival.
+pub(super) fn is_far_ahead(task: &Task, rival: &Task) -> bool {
+    let of_groups_ns = cgroup::is_divided().then(|| cgroup::cpu::lead_ns(task, rival)).flatten();
+    match of_groups_ns {
+        Some(lead_ns) => lead_ns > MOST_LAG_NS,
+        None => task.claim.had_ns.get() > rival.claim.had_ns.get() + rival.claim.weighed_ns(MOST_LAG_NS),
+    }
+}
+
 pub(super) struct Queue {
     urgent: VecDeque<Rc<Task>>,
     /// One whose waker has made way for it.
@@ -50,11 +66,13 @@ pub(super) struct Queue {
     waiting: VecDeque<Rc<Task>>,
     /// The least that any runnable thread has had. One that was asleep starts from here, and has saved nothing up.
     floor_ns: u64,
+    /// New threads start no lower. Threads that work and then end or sleep for good would otherwise never raise the floor.
+    start_ns: u64,
 }
 
 impl Queue {
     pub(super) const EMPTY: Self =
-        Self { urgent: VecDeque::new(), favoured: None, waiting: VecDeque::new(), floor_ns: 0 };
+        Self { urgent: VecDeque::new(), favoured: None, waiting: VecDeque::new(), floor_ns: 0, start_ns: 0 };
 
     #[inline]
     pub(super) fn is_empty(&self) -> bool {
@@ -73,8 +91,28 @@ impl Queue {
     /// Nor is a thread far behind for having run while nobody waited, or for its group's weight.
     #[inline]
     fn bring_near(&self, claim: &Claim) {
-        let most_ns = self.floor_ns + claim.weighed_ns(2 * LONGEST_SLICE_NS);
+        let most_ns = self.floor_ns + claim.weighed_ns(MOST_LAG_NS);
         claim.had_ns.update(|had_ns| had_ns.clamp(self.floor_ns, most_ns));
+    }
+
+    /// A thread has given up its CPU and wants none.
+    #[inline]
+    pub(super) fn note_left(&mut self, claim: &Claim) {
+        let lead_ns = claim.had_ns.get().saturating_sub(self.floor_ns).min(claim.weighed_ns(MOST_LAG_NS));
+        // The next new thread need not be as nice.
+        let lead_ns = lead_ns * claim.weight.get().min(USUAL_WEIGHT) / USUAL_WEIGHT;
+        self.start_ns = self.start_ns.max(self.floor_ns + lead_ns);
+    }
+
+    pub(super) fn place_new(&self, claim: &Claim) {
+        claim.had_ns.update(|had_ns| had_ns.max(self.start_ns));
+    }
+
+    /// Whether a thread would go before one that waits for the same CPUs and has had far less.
+    #[inline]
+    pub(super) fn would_wrong_any(&self, task: &Task) -> bool {
+        let rivals = self.waiting.iter().filter(|rival| !(rival.allowed_cpus() & task.allowed_cpus()).is_empty());
+        rivals.take(if cgroup::is_divided() { usize::MAX } else { 1 }).any(|rival| is_far_ahead(task, rival))
     }
 
     #[inline]
@@ -102,7 +140,7 @@ impl Queue {
     /// Has a thread that yields come behind the others, apart from those that are far nicer.
     pub(super) fn put_behind(&self, claim: &Claim) {
         let last_ns = self.waiting.back().map_or(0, |last| last.claim.had_ns.get());
-        claim.had_ns.update(|had_ns| last_ns.clamp(had_ns, had_ns + 2 * LONGEST_SLICE_NS));
+        claim.had_ns.update(|had_ns| last_ns.clamp(had_ns, had_ns + MOST_LAG_NS));
     }
 
     /// The next of those that may have one of these CPUs.
@@ -119,8 +157,8 @@ impl Queue {
     #[inline]
     fn pop_waiting(&mut self, fits: impl Fn(&Rc<Task>) -> bool) -> Option<Rc<Task>> {
         let mut rivals = self.waiting.iter().enumerate().filter(|(_, task)| fits(task));
-        let is_weighed = self.waiting.len() > 1 && cgroup::is_divided();
-        let at = if is_weighed { cgroup::cpu::most_deserving(rivals)? } else { rivals.next()?.0 };
+        // Even a choice among one raises the groups' floors.
+        let at = if cgroup::is_divided() { cgroup::cpu::most_deserving(rivals)? } else { rivals.next()?.0 };
         self.waiting.remove(at)
     }
 }

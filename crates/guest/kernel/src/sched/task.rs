@@ -97,7 +97,7 @@ pub fn spawn(kind: TaskKind, body: impl FnOnce() + 'static) -> Rc<Task> {
             tab: RefCell::new(None),
             set_aside_ns: Cell::new(0),
             woken_by: Cell::new(None),
-            claim: Claim::default(),
+            claim: cpu::try_current().map_or_else(Claim::default, |it| it.claim.for_child(cpu::present_slice_ns(&it))),
             cpu_ns: Cell::new(0),
             slice_ended_ns: Cell::new(0),
             cost_ns: Cell::new(0),

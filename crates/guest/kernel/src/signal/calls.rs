@@ -113,7 +113,7 @@ fn sigtimedwait(
         }
     };
     thread.signals.awaited.take();
-    send::retarget(&thread.process);
+    send::review(thread);
     outcome
 }
 

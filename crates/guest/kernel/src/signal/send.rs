@@ -25,11 +25,13 @@ pub fn send(process: &Process, thread: Option<&Thread>, info: Info) -> Result<()
         _ => {}
     }
     // An ignored signal is kept only if it is awaited, traced, or blocked by all who could take it.
-    let is_held = || {
-        let threads = process.threads.borrow();
-        let takers = || threads.iter().filter(|taker| thread.is_none_or(|only| only.tid() == taker.tid()));
-        takers().any(|taker| taker.signals.awaited.get().has(signal) || taker.is_traced())
-            || takers().all(|taker| taker.signals.blocked().has(signal))
+    let looks_for_it = |taker: &Thread| taker.signals.awaited.get().has(signal) || taker.is_traced();
+    let blocks_it = |taker: &Thread| taker.signals.blocked().has(signal);
+    let is_held = || match thread {
+        Some(only) => only.is_ending() || looks_for_it(only) || blocks_it(only),
+        None => {
+            process.survey_threads(|all| all.iter().any(|it| looks_for_it(it)) || all.iter().all(|it| blocks_it(it)))
+        }
     };
     match signals.effect(signal) {
         Effect::Nothing if !is_held() => return Ok(()),
@@ -57,7 +59,7 @@ pub fn send(process: &Process, thread: Option<&Thread>, info: Info) -> Result<()
     }
     pending.push(info);
     signalfd::ARRIVALS.notify(Events::IN);
-    retarget(process);
+    thread.map_or_else(|| retarget(process), review);
     Ok(())
 }
 
@@ -67,7 +69,8 @@ fn takes_signals(process: &Process) -> bool {
 }
 
 fn is_queue_full(process: &Process) -> bool {
-    let of_threads: usize = process.threads.borrow().iter().map(|it| it.signals.pending.queue.borrow().len()).sum();
+    let of_threads: usize =
+        process.survey_threads(|all| all.iter().map(|it| it.signals.pending.queue.borrow().len()).sum());
     let queued = of_threads + process.signals.pending.queue.borrow().len();
     queued as u64 >= process.limit(RLIMIT_SIGPENDING).soft.min(1 << 16)
 }
@@ -93,7 +96,10 @@ pub fn raise(signal: u32) {
 /// Interrupts exactly the threads that have something to take. A signal for
 /// the whole process goes to those in `sigtimedwait` for it, or else to its first taker or the oldest that does not block it.
 pub fn retarget(process: &Process) {
-    let threads = process.threads.borrow();
+    process.survey_threads(|threads| retarget_among(process, threads));
+}
+
+fn retarget_among(process: &Process, threads: &[Rc<Thread>]) {
     let living = || threads.iter().filter(|thread| !thread.is_ending());
     let mut unclaimed = living().fold(process.signals.pending(), |set, thread| set & !thread.signals.awaited.get());
     let takers = process.signals.first_takers.borrow();
@@ -114,26 +120,32 @@ pub fn retarget(process: &Process) {
 
 /// [`retarget`], after a change that concerns only this thread.
 pub fn review(thread: &Thread) {
-    match (thread.signals.pending() | thread.process.signals.pending()).is_empty() {
-        true => thread.task.set_interrupted(thread.is_ending() || thread.is_leaving_call()),
-        false => retarget(&thread.process),
+    if !thread.process.signals.pending().is_empty() {
+        return retarget(&thread.process);
     }
+    let has_any = !(thread.signals.pending() & (!thread.signals.blocked() | thread.signals.awaited.get())).is_empty();
+    thread.task.set_interrupted(thread.is_ending() || thread.is_leaving_call() || has_any);
 }
 
 /// Takes the first of these signals that is pending for the thread or its process.
 pub(super) fn take(thread: &Thread, wanted: SignalSet) -> Option<Info> {
     let signals = &thread.process.signals;
-    let mut info = thread.signals.pending.take(wanted).or_else(|| signals.pending.take(wanted))?;
+    let own = thread.signals.pending.take(wanted);
+    let mut info = own.or_else(|| signals.pending.take(wanted))?;
     signals.timers.note_taken(&mut info);
     signals.first_takers.borrow_mut().remove(&info.signal);
-    retarget(&thread.process);
+    if own.is_some() {
+        review(thread)
+    } else {
+        retarget(&thread.process)
+    }
     Some(info)
 }
 
 pub(super) fn set_mask(thread: &Thread, mask: SignalSet) {
     thread.signals.blocked.set(mask & !SignalSet::UNBLOCKABLE);
     if !(thread.signals.pending() | thread.process.signals.pending()).is_empty() {
-        retarget(&thread.process);
+        review(thread);
     }
 }
 

@@ -193,9 +193,10 @@ fn user_of(clock: &CpuClock, process: &Process) -> Weak<Thread> {
     if let CpuClock::Thread(thread) = clock {
         return thread.clone();
     }
-    let mut threads = process.threads();
-    let latest_ns = threads.iter().map(|thread| thread.task.had_cpu_until_ns()).max();
-    threads.retain(|thread| Some(thread.task.had_cpu_until_ns()) == latest_ns);
+    let threads: Vec<_> = process.survey_threads(|all| {
+        let latest_ns = all.iter().map(|thread| thread.task.had_cpu_until_ns()).max();
+        all.iter().filter(|thread| Some(thread.task.had_cpu_until_ns()) == latest_ns).cloned().collect()
+    });
     threads.get(dice::below(Draw::Taker, threads.len() as u64) as usize).map(Rc::downgrade).unwrap_or_default()
 }
 

@@ -127,6 +127,10 @@ impl Layers {
         Ok(Some(child))
     }
 
+    pub fn known_names(&self) -> usize {
+        self.all().map(|layer| layer.known_names()).sum()
+    }
+
     pub fn list(&self, volume: &Rc<Volume>) -> Result<Vec<Listed>> {
         let mut names = BTreeSet::new();
         for layer in self.all() {

@@ -7,7 +7,7 @@ use super::{
     Dentry,
     tree::{Inode, Listed, Name, hash_name},
 };
-use crate::prelude::*;
+use crate::{prelude::*, sched::off_the_clock_if_many};
 use core::ops::Range;
 use linux_raw_sys::general::S_IFDIR;
 
@@ -30,7 +30,7 @@ pub(super) fn note_removed(name: &Name) {
     removed.push_back((position_after(name), name.clone()));
 }
 
-/// A folder's entries as they were when listing began.
+/// A folder's entries as they were when listing began. Linux makes no such copy, so a program pays only for those that it takes.
 pub(super) struct Listing {
     entries: Vec<Listed>,
     /// The last position that was given, and the index of the entry that follows it.
@@ -42,7 +42,8 @@ impl Listing {
         let dot = |name: &[u8], inode: &Inode| Listed { name: name.into(), number: inode.number, kind: S_IFDIR };
         let (own, above) = (folder.own_inode(), folder.parent());
         let dots = [dot(b".", own), dot(b"..", above.as_ref().map_or(own, |above| above.own_inode()))];
-        Ok(Self { entries: dots.into_iter().chain(own.list()?).collect(), last: (0, 0) })
+        let copy = || Ok(Self { entries: dots.into_iter().chain(own.list()?).collect(), last: (0, 0) });
+        off_the_clock_if_many(own.known_names(), copy)
     }
 
     /// Offers the entries from a position on, each with the position after it, until `take` declines one.
@@ -80,7 +81,15 @@ impl Listing {
             let (_, name) = removed.iter().rfind(|(after, _)| *after == position)?;
             Some(named.partition_point(|entry| entry.name <= *name))
         };
-        let present = named.iter().position(|entry| position_after(&entry.name) == position);
-        DOTS + present.map(|index| index + 1).or_else(after_removed).unwrap_or(0)
+        off_the_clock_if_many(named.len() + REMOVED.borrow().len(), || {
+            let present = named.iter().position(|entry| position_after(&entry.name) == position);
+            DOTS + present.map(|index| index + 1).or_else(after_removed).unwrap_or(0)
+        })
+    }
+}
+
+impl Drop for Listing {
+    fn drop(&mut self) {
+        off_the_clock_if_many(self.entries.len(), || self.entries = Vec::new());
     }
 }

@@ -130,7 +130,8 @@ fn memory_of(thread: &Thread, part: fn(&Program) -> &Range<usize>) -> Vec<u8> {
 
 fn state(thread: &Thread) -> &'static str {
     // One that has only been told to end still holds its files and locks.
-    let has_ended = thread.process.threads.borrow().iter().all(|other| other.tid() != thread.tid());
+    let has_ended =
+        thread.is_ending() && thread.process.threads.borrow().iter().all(|other| other.tid() != thread.tid());
     match thread.process.state() {
         _ if has_ended => "Z (zombie)",
         _ if thread.is_ending() => "R (running)",
@@ -147,7 +148,7 @@ fn stat(thread: &Thread, view: &View) -> Vec<u8> {
         [thread.tid(), process.parent_pid(), process.group(), process.session()].map(|id| view.namespace.number_of(id));
     let cpu_ns = if view.is_process { process.cpu_ns() } else { thread.cpu_ns() };
     let (ticks, children_ticks) = (cpu_ns / TICK_NS, process.children_cpu_ns() / TICK_NS);
-    let (nice, threads) = (scheduling.nice, process.threads().len().max(1));
+    let (nice, threads) = (scheduling.nice, process.threads.borrow().len().max(1));
     let started = process.started_ns.saturating_sub(clock::boot_ns()) / TICK_NS;
     let stack = process.program().map_or(0, |program| program.stack_pointer);
     let rest = format!(
@@ -193,7 +194,7 @@ fn status(thread: &Thread, view: &View) -> String {
         ("VmLck", kib(process.space().map_or(0, |space| space.locked_bytes()))),
         ("VmRSS", kib(resident)),
         ("VmSwap", kib(0)),
-        ("Threads", process.threads().len().max(1).to_string()),
+        ("Threads", process.threads.borrow().len().max(1).to_string()),
         ("SigPnd", bits(thread.signals.pending().0)),
         ("ShdPnd", bits(process.signals.pending().0)),
         ("SigBlk", bits(thread.signals.blocked().0)),

@@ -199,6 +199,14 @@ impl Inode {
         Ok(entries.iter().filter_map(line).collect())
     }
 
+    /// About how many names it has, of those that are in memory.
+    pub fn known_names(&self) -> usize {
+        match self.layers() {
+            Some(layers) => layers.known_names(),
+            None => self.directory().map_or(0, |directory| directory.entries.borrow().len()),
+        }
+    }
+
     /// Whether a name that it listed is gone. As on Linux, an overlay's folder does not tell.
     pub fn has_lost(&self, name: &[u8]) -> bool {
         self.directory().is_ok_and(|it| it.generator().is_none() && !it.entries.borrow().contains_key(name))

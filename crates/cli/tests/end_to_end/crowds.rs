@@ -1,0 +1,38 @@
+//! A thread among many others gets its share of the CPU, and pays only for what Linux would do for it.
+
+use crate::support::{Scratch, programs::program_episode};
+
+/// A test for each of these functions of a program, in an episode with these keys.
+macro_rules! checks {
+    ($program:literal, $keys:literal, $($name:ident)*) => {$(
+        #[test]
+        fn $name() {
+            let episode = format!("seed = 1\n{}\n{}", $keys, program_episode("1h", &[stringify!($name)]));
+            Scratch::new().compile($program, &[]).run(&episode, &[]).exits(0);
+        }
+    )*};
+}
+
+checks! {
+    "programs/fair_shares.c", "computing = 'free'",
+    threads_that_start_the_next_last
+    threads_that_start_the_next_first
+    threads_that_stay_asleep
+    processes_that_start_the_next
+    napping_equals
+    nice_nappers
+    nappers_of_a_light_group
+    a_thread_within_its_share_wakes_on_time
+    a_group_within_its_share_wakes_on_time
+}
+
+checks! {
+    "programs/bystanders.c", "",
+    pipe_readers
+    epoll_waiters
+    acceptors
+    datagram_receivers
+    signals
+    names
+    regions_under_a_limit
+}
