@@ -11,4 +11,5 @@
 - **Options:** The shelf's census looks at every file, which is too slow for each member of each branch. Folders' dates of modification are not enough, since `systemd-tmpfiles` sets them back.
 - **Tests:** the two with `cleaner` at the end of `images.rs`. The tester's script passes too, with `ALL=1` as well.
 - **Cost:** one `lstat` for each such folder, at a part's start and at its end. It was not measured.
-- **Not noticed:** a file that is rewritten in place, which no cleaner does, and one that is deleted in the moments between its unpacking and the seal.
+- **Not noticed:** a file that is rewritten in place, which no cleaner does, and one that is taken from a member's tree while that is being linked, before the cleaner has come to its upload.
+- **A tester of this fix** found [two](seal-breaks-by-itself-on-an-overlay.md) [regressions](clock-step-makes-two-runs-fail-each-other.md), and [three](cleaner-during-a-download-is-sealed-in.md) [holes](exec-in-a-cleaned-cluster-passes.md) [more](kept-trunk-on-a-cleaned-root-folder-passes.md).

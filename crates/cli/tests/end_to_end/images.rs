@@ -307,3 +307,18 @@ fn a_cluster_whose_files_a_cleaner_takes_has_no_verdict_and_spoils_no_other() {
         }
     }
 }
+
+#[test]
+fn nor_does_it_answer_a_caller_from_what_is_left() {
+    let farm = farm_with_old_files();
+    let on_a_folder = FINDS_OLD.replace("image.tar", "root");
+    for command in ["exec ID box -- ls /", "cp ID:box:/given copy", "fork ID", "resume ID --until 150s"] {
+        for (episode, place) in [(FINDS_OLD, "*/trees/*/given/old"), (&on_a_folder, "*/v1/srv/old")] {
+            let id = farm.start(episode, &["--until", "100s"]);
+            clean(&farm, place);
+            farm.lockstep(&Vec::from_iter(command.replace("ID", &id).split(' ')));
+            let status = eventually(command, || Some(farm.status(&id)).filter(|status| status["state"] == "failed"));
+            assert!(status["report"]["reason"].as_str().unwrap().contains("another program changed"), "{status}");
+        }
+    }
+}

@@ -81,11 +81,13 @@ fn fill(root: &Path, files: &[GuestFile]) -> io::Result<()> {
     for file in files {
         let source = local(&file.source)?;
         let failed = |error: io::Error| io::Error::new(error.kind(), format!("{}: {error}", source.display()));
+        let seal = Seal::of(source);
         let source = source.canonicalize().map_err(failed)?;
         let target = root.join(file.path.trim_start_matches('/'));
         let parents: Vec<_> = target.ancestors().skip(1).take_while(|path| path.starts_with(root)).collect();
         parents.into_iter().rev().try_for_each(make_folder)?;
         copy_tree(&source, &target, &mut used).map_err(failed)?;
+        seal.map_or(Ok(()), |seal| seal.check())?;
     }
     Ok(())
 }

@@ -1,6 +1,7 @@
 //! Finds an image's configuration and layers in an archive, and checks them against their digests.
 
 use crate::{about, blame, invalid, plain_path, tree::Tree};
+use lockstep_stamps::Seal;
 use oci_spec::image::{
     ANNOTATION_REF_NAME, Arch, Config, Descriptor, ImageConfiguration, ImageIndex, ImageManifest, MediaType, Os,
     Platform,
@@ -37,7 +38,7 @@ pub fn extract(archive: File, scratch: &Path) -> io::Result<Tree> {
 }
 
 /// Builds the image in the new folder `root`, from an archive's files.
-pub fn unpack(contents: &Tree, root: &Path) -> io::Result<Config> {
+pub fn unpack(contents: &Tree, root: &Path) -> io::Result<(Config, Seal)> {
     fs::create_dir(root)?;
     let mut image = Tree::new(root);
     let parts = parts(contents)?;
@@ -60,7 +61,7 @@ pub fn unpack(contents: &Tree, root: &Path) -> io::Result<Config> {
             _ => {}
         }
     }
-    Ok(settings)
+    Ok((settings, Seal::with(root, &image.files)?))
 }
 
 fn lay_checked(image: &mut Tree, contents: &Tree, path: &str, digest: &str) -> io::Result<()> {

@@ -11,7 +11,7 @@ use std::{
     io,
     os::unix::fs::{DirBuilderExt, MetadataExt},
     path::{Path, PathBuf},
-    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    sync::{Arc, Mutex, PoisonError},
 };
 
 /// Written last, when an entry is whole.
@@ -24,26 +24,17 @@ struct Receipt {
     settings: Config,
 }
 
-/// The root folders whose entries this process has counted, which takes too long to do for each member.
-fn counted() -> MutexGuard<'static, BTreeMap<PathBuf, Arc<Seal>>> {
-    static COUNTED: Mutex<BTreeMap<PathBuf, Arc<Seal>>> = Mutex::new(BTreeMap::new());
-    COUNTED.lock().unwrap_or_else(PoisonError::into_inner)
-}
-
-/// What shows whether a root folder that [`prepare`](crate::prepare) has unpacked is still whole.
-pub fn seal_of(root: &Path) -> Option<Arc<Seal>> {
-    counted().get(root).cloned()
-}
-
+/// Keeps the seal of a root folder whose entries have been counted, which takes too long to do for each member.
 fn remember(root: &Path, seal: Seal) {
-    let mut counted = counted();
+    static COUNTED: Mutex<BTreeMap<PathBuf, Arc<Seal>>> = Mutex::new(BTreeMap::new());
+    let mut counted = COUNTED.lock().unwrap_or_else(PoisonError::into_inner);
     counted.retain(|root, _| root.exists());
-    counted.insert(root.to_owned(), Arc::new(seal));
+    counted.insert(root.to_owned(), seal.share());
 }
 
 fn is_whole(root: &Path, receipt: &Receipt) -> bool {
     let recount = || Seal::new(root).ok().filter(|_| receipt.entries == count_entries(root));
-    seal_of(root).is_some_and(|seal| seal.check().is_ok()) || recount().map(|seal| remember(root, seal)).is_some()
+    Seal::of(root).is_some_and(|seal| seal.check().is_ok()) || recount().map(|seal| remember(root, seal)).is_some()
 }
 
 fn count_entries(root: &Path) -> usize {
@@ -79,10 +70,10 @@ pub fn unpacked(image: &Path, cache: &Path) -> io::Result<(PathBuf, Config)> {
     }
     let work = tempfile::tempdir_in(&entry)?;
     let contents = layout.map_or_else(|| archive::extract(file, &work.path().join("archive")), Ok)?;
-    let settings = archive::unpack(&contents, &work.path().join("root"))?;
-    fs::rename(work.path().join("root"), &root)?;
-    remember(&root, Seal::new(&root)?);
+    let (settings, seal) = archive::unpack(&contents, &root).inspect_err(|_| _ = crate::tree::remove(&root))?;
     let receipt = Receipt { boot_id, entries: count_entries(&root), settings };
+    seal.check()?;
+    remember(&root, seal);
     fs::write(receipt_path, serde_json::to_vec(&receipt)?)?;
     Ok((root, receipt.settings))
 }

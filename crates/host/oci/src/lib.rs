@@ -5,8 +5,6 @@ mod cache;
 mod layer;
 mod tree;
 
-pub use cache::seal_of;
-
 use lockstep_episode::{DEFAULT_PATH, Member, Source};
 use std::{io, path::Path};
 use tree::Tree;
@@ -72,7 +70,9 @@ fn blame(error: &io::Error) -> io::ErrorKind {
     use io::ErrorKind::*;
     const EIO: i32 = 5;
     match error.kind() {
-        kind @ (StorageFull | QuotaExceeded | OutOfMemory | ReadOnlyFilesystem | PermissionDenied) => kind,
+        kind @ (StorageFull | QuotaExceeded | OutOfMemory | ReadOnlyFilesystem | PermissionDenied | ResourceBusy) => {
+            kind
+        }
         // EIO and EMFILE share a kind that has no public name.
         kind if kind == io::Error::from_raw_os_error(EIO).kind() => kind,
         _ => InvalidData,

@@ -9,7 +9,7 @@ use crate::{
 };
 use lockstep_modes::{Owners, ROOT};
 use std::{
-    collections::HashSet,
+    collections::{BTreeSet, HashSet},
     ffi::OsStr,
     fs::{self, File},
     io::{self, Read},
@@ -34,11 +34,14 @@ pub struct Tree {
     fresh: HashSet<PathBuf>,
     /// The folders in whose place the present layer has put something else.
     replaced: HashSet<PathBuf>,
+    /// The files that it should hold by now.
+    pub files: BTreeSet<PathBuf>,
 }
 
 impl Tree {
     pub fn new(root: &Path) -> Self {
-        Self { root: root.to_owned(), bytes: 0, entries: 0, fresh: HashSet::new(), replaced: HashSet::new() }
+        let (fresh, replaced, files) = Default::default();
+        Self { root: root.to_owned(), bytes: 0, entries: 0, fresh, replaced, files }
     }
 
     /// The host's path, free of links, of something that exists in the tree.
@@ -117,8 +120,8 @@ impl Tree {
         let owners = entry.owners.map(|id| u32::try_from(id).unwrap_or(NOBODY));
         match (is_folder(&place), kind.is_dir()) {
             (true, true) => {}
-            (true, false) => remove(&place).map(|()| _ = self.replaced.insert(place.clone()))?,
-            (false, _) => remove(&place)?,
+            (true, false) => self.remove(&place).map(|()| _ = self.replaced.insert(place.clone()))?,
+            (false, _) => self.remove(&place)?,
         }
         match kind {
             EntryType::Directory => make_folder(&place, *mode, owners)?,
@@ -135,7 +138,17 @@ impl Tree {
             _ => {}
         }
         self.mark_fresh(&place);
+        if matches!(kind, EntryType::Link | EntryType::Regular | EntryType::Continuous | EntryType::GnuSparse) {
+            self.files.insert(place);
+        }
         Ok(())
+    }
+
+    fn remove(&mut self, path: &Path) -> io::Result<()> {
+        while let Some(file) = self.files.range(path.to_owned()..).next().filter(|it| it.starts_with(path)).cloned() {
+            self.files.remove(&file);
+        }
+        remove(path)
     }
 
     fn mark_fresh(&mut self, place: &Path) {
@@ -168,15 +181,15 @@ impl Tree {
     }
 
     /// Removes what lower layers put at a path.
-    fn hide(&self, path: &Path) -> io::Result<()> {
+    fn hide(&mut self, path: &Path) -> io::Result<()> {
         match self.fresh.contains(path) {
-            false => remove(path),
+            false => self.remove(path),
             true if is_folder(path) => self.hide_inside(path),
             true => Ok(()),
         }
     }
 
-    fn hide_inside(&self, folder: &Path) -> io::Result<()> {
+    fn hide_inside(&mut self, folder: &Path) -> io::Result<()> {
         fs::read_dir(folder)?.try_for_each(|entry| self.hide(&entry?.path()))
     }
 }

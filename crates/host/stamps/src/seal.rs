@@ -1,21 +1,30 @@
 //! Notices when a tree that should never change loses a file, as it does to a cleaner of caches.
 
 use std::{
+    collections::BTreeMap,
     io,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
+    sync::{Arc, Mutex, PoisonError, Weak},
 };
 use walkdir::WalkDir;
 
-/// An inode, and for a folder the time of its last change, which a cleaner cannot set back.
-type Stamp = (u64, Option<(i64, i64)>);
+#[derive(Clone, Copy, PartialEq)]
+enum Stamp {
+    /// The time of its last change, which a cleaner cannot set back. Its inode need not last on an overlay.
+    Folder(i64, i64),
+    /// Its inode. Each new link changes its time.
+    File(u64),
+}
 
 /// The stamps of a tree's root and folders. Its files are not looked at, so a check is quick.
 pub struct Seal(Vec<(PathBuf, Stamp)>);
 
+static SHARED: Mutex<BTreeMap<PathBuf, Weak<Seal>>> = Mutex::new(BTreeMap::new());
+
 fn stamp(path: &Path) -> io::Result<Stamp> {
     let found = path.symlink_metadata()?;
-    Ok((found.ino(), found.is_dir().then(|| (found.ctime(), found.ctime_nsec()))))
+    Ok(if found.is_dir() { Stamp::Folder(found.ctime(), found.ctime_nsec()) } else { Stamp::File(found.ino()) })
 }
 
 impl Seal {
@@ -27,11 +36,37 @@ impl Seal {
         Ok(Self([(root.to_owned(), stamp(root)?)].into_iter().chain(stamped).collect()))
     }
 
+    /// Lets whoever is given the root's path find this, for as long as it is held.
+    pub fn share(self) -> Arc<Self> {
+        let (seal, mut shared) = (Arc::new(self), SHARED.lock().unwrap_or_else(PoisonError::into_inner));
+        shared.retain(|_, seal| seal.strong_count() > 0);
+        shared.insert(seal.0[0].0.clone(), Arc::downgrade(&seal));
+        seal
+    }
+
+    pub fn of(root: &Path) -> Option<Arc<Self>> {
+        SHARED.lock().unwrap_or_else(PoisonError::into_inner).get(root)?.upgrade()
+    }
+
     /// Fails if any name has come or gone since.
     pub fn check(&self) -> io::Result<()> {
         match self.0.iter().find(|(path, sealed)| stamp(path).ok() != Some(*sealed)) {
-            Some((path, _)) => Err(io::Error::other(format!("another program changed {}", path.display()))),
+            Some((path, _)) => Err(changed(path)),
             None => Ok(()),
         }
     }
+
+    /// Seals a tree that has just been written, and fails if it has already lost one of these.
+    pub fn with<'a>(root: &Path, paths: impl IntoIterator<Item = &'a PathBuf>) -> io::Result<Self> {
+        let seal = Self::new(root)?;
+        match paths.into_iter().find(|path| path.symlink_metadata().is_err()) {
+            Some(path) => Err(changed(path)),
+            None => Ok(seal),
+        }
+    }
+}
+
+/// Its kind is a host's trouble, and no fault of what the tree was made from.
+fn changed(path: &Path) -> io::Error {
+    io::Error::new(io::ErrorKind::ResourceBusy, format!("another program changed {}", path.display()))
 }

@@ -8,6 +8,7 @@ pub use shelf::{Archive, Shelf};
 
 use crate::{ByteStream, ErrorKind, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
+use lockstep_stamps::Seal;
 use std::{
     collections::HashMap,
     fs::File,
@@ -118,10 +119,11 @@ pub fn write_tree(source: &Path, root: &Path, keep: impl Fn(&Path) -> bool, into
 }
 
 /// Unpacks an upload into an empty folder. [`content`] then gives the file or folder that was packed.
-pub fn unpack(archive: impl Read, folder: &Path) -> io::Result<()> {
+pub fn unpack(archive: impl Read, folder: &Path) -> io::Result<Seal> {
     let mut archive = tar::Archive::new(io::BufReader::with_capacity(BUFFER_BYTES, archive));
     // Each entry starts out open to its owner alone, and never set-id.
     archive.set_mask(0o7077);
+    let mut paths = Vec::new();
     for entry in archive.entries()? {
         let mut entry = entry?;
         let (name, mode) = (entry.path()?.into_owned(), entry.header().mode()?);
@@ -135,10 +137,11 @@ pub fn unpack(archive: impl Read, folder: &Path) -> io::Result<()> {
             true => std::fs::remove_file(&path).and_then(|()| lockstep_modes::make_fifo(&path, mode))?,
             false => lockstep_modes::set(&path, mode)?,
         }
+        paths.push(path);
     }
     // A link here would be followed on the host.
     match content(folder).symlink_metadata() {
-        Ok(top) if top.is_file() || top.is_dir() => Ok(()),
+        Ok(top) if top.is_file() || top.is_dir() => Seal::with(&content(folder), &paths),
         _ => Err(io::Error::new(io::ErrorKind::InvalidData, format!("the upload has no file or folder named {ROOT}"))),
     }
 }
@@ -189,6 +192,23 @@ mod tests {
         file.set_len(1000).unwrap();
         let error = write_tree(&path, Path::new(ROOT), |_| true, Shrinker(file)).unwrap_err();
         assert!(error.to_string().contains("shrank"), "{error}");
+    }
+
+    #[test]
+    fn a_file_that_is_deleted_while_later_ones_are_unpacked_is_an_error() {
+        /// Ends the archive, once it has deleted a file.
+        struct Cleaner(PathBuf);
+        impl Read for Cleaner {
+            fn read(&mut self, _: &mut [u8]) -> io::Result<usize> {
+                fs::remove_file(&self.0).map(|()| 0)
+            }
+        }
+        let [source, target] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        fs::write(source.path().join("old"), "text").unwrap();
+        let mut archive = Vec::new();
+        write_tree(source.path(), Path::new(ROOT), |_| true, &mut archive).unwrap();
+        let cleaned = archive[..archive.len() - 1024].chain(Cleaner(content(target.path()).join("old")));
+        assert!(unpack(cleaned, target.path()).is_err_and(|error| error.to_string().contains("another program")));
     }
 
     #[test]

@@ -9,10 +9,11 @@
 //! | `drafts/` | archives that are being written |
 //!
 //! It is only a cache, and commands share it: whoever uses an archive has a shared lock on its folder. Nothing is
-//! flushed, so a file counts only while its date is that of the machine's boot. Any write changes that too.
+//! flushed, so a file counts only while its date is the one that stands for this boot. Any write changes that too.
 
 use super::{Piece, content, digest_of, unpack};
 use crate::Result;
+use lockstep_stamps::Seal;
 use std::{
     fs::{self, DirBuilder, File},
     io,
@@ -55,8 +56,11 @@ impl Archive {
     }
 }
 
+/// A date that the boot's id gives, since its real date moves with the clock. It is from 2033 to 2037: no cleaner finds
+/// that old, and every file system can hold it.
 fn boot_date() -> Option<SystemTime> {
-    let seconds = fs::read_to_string("/proc/stat").ok()?.split("\nbtime ").nth(1)?.lines().next()?.parse().ok()?;
+    let hash = blake3::hash(&fs::read("/proc/sys/kernel/random/boot_id").ok()?);
+    let seconds = 2_000_000_000 + u64::from_le_bytes(*hash.as_bytes().first_chunk()?) % 140_000_000;
     Some(SystemTime::UNIX_EPOCH + Duration::from_secs(seconds))
 }
 
@@ -132,20 +136,25 @@ impl Shelf {
     }
 
     /// Unpacks an archive that is here beside itself, once however many processes ask, and gives that folder.
-    pub fn unpacked(&self, archive: &Archive) -> io::Result<PathBuf> {
+    pub fn unpacked(&self, archive: &Archive) -> io::Result<(PathBuf, Seal)> {
         let (_, boot) = self.0.as_ref().ok_or(io::ErrorKind::NotFound)?;
         let (folder, whole) = (archive.path.with_file_name(UNPACKED), archive.path.with_file_name("whole"));
         let turn = File::options().create(true).append(true).open(&whole)?;
         turn.lock()?;
-        let is_intact = || Some(fs::read_to_string(&whole).ok()? == census(&folder).ok()?);
-        if date_of(&whole) != Some(*boot) || is_intact() != Some(true) {
-            let _ = fs::remove_dir_all(&folder);
-            fs::create_dir(&folder)?;
-            unpack(File::open(&archive.path)?, &folder)?;
-            fs::write(&whole, census(&folder)?)?;
-            turn.set_modified(*boot)?;
+        let is_intact = |_: &Seal| fs::read_to_string(&whole).is_ok_and(|it| census(&folder).ok() == Some(it));
+        if date_of(&whole) == Some(*boot)
+            && let Some(seal) = Seal::new(&content(&folder)).ok().filter(is_intact)
+        {
+            return Ok((folder, seal));
         }
-        Ok(folder)
+        let _ = fs::remove_dir_all(&folder);
+        fs::create_dir(&folder)?;
+        let seal = unpack(File::open(&archive.path)?, &folder)?;
+        let census = census(&folder)?;
+        seal.check()?;
+        fs::write(&whole, census)?;
+        turn.set_modified(*boot)?;
+        Ok((folder, seal))
     }
 }
 
@@ -213,7 +222,7 @@ mod tests {
         fs::write(source.join("large"), vec![1; 1 << 20]).unwrap();
         fs::write(source.join("small"), "kept").unwrap();
         let archive = shelf.pack(&Piece::cut(&source, &[]).unwrap()[0]).unwrap();
-        let unpacked = shelf.unpacked(&archive).unwrap();
+        let (unpacked, _) = shelf.unpacked(&archive).unwrap();
         let (beside, small) = (unpacked.join("beside"), content(&unpacked).join("small"));
         fs::hard_link(&small, &beside).unwrap();
         shelf.unpacked(&archive).unwrap();

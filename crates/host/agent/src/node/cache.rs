@@ -44,7 +44,7 @@ pub struct Cache {
 pub struct Entry {
     own: PathBuf,
     /// Its folder on the shelf, if it is there and not in its own, and the seal of its content.
-    fetched: OnceCell<(Option<PathBuf>, Seal)>,
+    fetched: OnceCell<(Option<PathBuf>, Arc<Seal>)>,
     bytes: AtomicU64,
     has_images: AtomicBool,
 }
@@ -55,7 +55,7 @@ impl Entry {
     }
 
     /// Fails if it has lost a file.
-    pub async fn check(self: &Arc<Self>) -> io::Result<()> {
+    async fn check(self: &Arc<Self>) -> io::Result<()> {
         let entry = self.clone();
         spawn_blocking(move || entry.fetched.get().map_or(Ok(()), |(_, seal)| seal.check())).await?
     }
@@ -64,7 +64,7 @@ impl Entry {
         self.shelved().unwrap_or(&self.own)
     }
 
-    async fn unpack(&self, digest: &str, mut archive: impl Read + Send + 'static) -> Result<()> {
+    async fn unpack(&self, digest: &str, mut archive: impl Read + Send + 'static) -> Result<Seal> {
         let folder = self.own.clone();
         let unpacked = spawn_blocking(move || {
             fs::create_dir_all(&folder)?;
@@ -72,17 +72,17 @@ impl Entry {
             let unpacked = match upload::unpack(&mut archive, &folder) {
                 Err(error) if error.kind() == io::ErrorKind::StorageFull => Err(error),
                 Err(error) => Err(error).inspect_err(|_| drop(io::copy(&mut archive, &mut io::sink()))),
-                Ok(()) => io::copy(&mut archive, &mut io::sink()),
+                Ok(seal) => io::copy(&mut archive, &mut io::sink()).map(|_| seal),
             };
-            unpacked.map(|_| tree_bytes(&folder)).inspect_err(|_| drop(fs::remove_dir_all(&folder)))
+            unpacked.map(|seal| (seal, tree_bytes(&folder))).inspect_err(|_| drop(fs::remove_dir_all(&folder)))
         });
-        let bytes = unpacked.await?.map_err(|error| {
+        let (seal, bytes) = unpacked.await?.map_err(|error| {
             let error = upload::unpack_error(&error);
             let kind = if error.kind == ErrorKind::Unavailable { error.kind } else { ErrorKind::Internal };
             kind.because(format!("cannot unpack the file {digest}: {error}"))
         })?;
         self.bytes.store(bytes, Relaxed);
-        Ok(())
+        Ok(seal)
     }
 
     pub fn content(&self) -> PathBuf {
@@ -145,15 +145,13 @@ impl Cache {
         };
         let fetch = async || {
             self.evict(self.capacity_bytes).await;
-            let shelved = match self.fetch(client, digest, &entry).await {
+            match self.fetch(client, digest, &entry).await {
                 // Its size is not known beforehand.
                 Err(error) if error.kind == ErrorKind::Internal && self.evict(0).await => {
                     self.fetch(client, digest, &entry).await
                 }
                 fetched => fetched,
-            }?;
-            let content = upload::content(shelved.as_ref().unwrap_or(&entry.own));
-            Ok::<_, lockstep_api::Error>((shelved, spawn_blocking(move || Seal::new(&content)).await??))
+            }
         };
         entry.fetched.get_or_try_init(fetch).await?;
         Ok(entry)
@@ -170,7 +168,7 @@ impl Cache {
     }
 
     /// Takes an upload from the shelf, or else from other agents, or else from the farm.
-    async fn fetch(&self, client: &Client, digest: &str, entry: &Entry) -> Result<Option<PathBuf>> {
+    async fn fetch(&self, client: &Client, digest: &str, entry: &Entry) -> Result<(Option<PathBuf>, Arc<Seal>)> {
         fs::create_dir_all(&self.folder)?;
         let (shelf, wanted, probe) = (self.shelf.clone(), digest.to_owned(), entry.own.clone());
         let find = move || {
@@ -180,18 +178,18 @@ impl Cache {
             Some((is_near.then(|| shelf.unpacked(&archive).ok()).flatten(), archive))
         };
         let nearby = match spawn_blocking(find).await? {
-            Some((Some(folder), _)) => return Ok(Some(folder)),
+            Some((Some((folder, seal)), _)) => return Ok((Some(folder), seal.share())),
             Some((None, archive)) => Some(File::open(archive.path)?),
             None => self.swarm.fetch(digest, &self.folder).await?,
         };
-        match nearby {
+        let seal = match nearby {
             Some(archive) => entry.unpack(digest, archive).await?,
             None => {
                 let archive = upload::checked(digest, client.download(&["files", digest], &()).await?);
-                entry.unpack(digest, SyncIoBridge::new(StreamReader::new(archive))).await?;
+                entry.unpack(digest, SyncIoBridge::new(StreamReader::new(archive))).await?
             }
-        }
-        Ok(None)
+        };
+        Ok((None, seal.share()))
     }
 
     /// The bytes that are free on its disk, and whether that is short.

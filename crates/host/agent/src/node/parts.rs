@@ -37,7 +37,7 @@ pub struct ForkLineage {
     pub prefix: Option<Prefix>,
     /// Those on this host.
     pub members: Vec<String>,
-    files: Vec<Arc<Entry>>,
+    _files: Vec<Arc<Entry>>,
 }
 
 pub struct Held {
@@ -140,8 +140,17 @@ impl Node {
                 own_seed,
                 folder,
             });
-            held.lineage =
-                Arc::new(ForkLineage { part, parts, epoch_ns, keeping, steered, takes_turns, prefix, members, files });
+            held.lineage = Arc::new(ForkLineage {
+                part,
+                parts,
+                epoch_ns,
+                keeping,
+                steered,
+                takes_turns,
+                prefix,
+                members,
+                _files: files,
+            });
             Ok(())
         }
     }
@@ -311,12 +320,6 @@ impl Node {
                 break Box::new(Record::failed(Cause::Broken, reason));
             }
         };
-        // Members' trees were laid out from these.
-        if record.outcome != Some(Outcome::ClusterFailed)
-            && let Err(error) = futures_util::future::try_join_all(lineage.files.iter().map(Entry::check)).await
-        {
-            record.end(Cause::HostFault, format_args!("on host {}, {error}", self.agent.name));
-        }
         let has_failed = record.outcome == Some(Outcome::ClusterFailed);
         if let Some((cause, reason)) = overdue.filter(|_| has_failed) {
             record.force(cause, reason);

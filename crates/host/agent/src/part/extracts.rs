@@ -24,6 +24,7 @@ pub fn serve(books: &mut Books, turns: &mut Turns, ExtractRequest { member, what
         Extract::Core { pid } => dump_core(books, turns, slot, pid)?,
         Extract::Files { path } => copy_out(books, turns, slot, &path)?,
     };
+    turns.check_files()?;
     let _ = answer.send(file.map_err(Error::Refused));
     Ok(())
 }

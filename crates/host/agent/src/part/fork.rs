@@ -45,6 +45,7 @@ impl Fork<'_> {
     /// The outer error ends the source. After the inner one it is as it was.
     fn fork(&mut self, specs: Vec<CopySpec>, lease_ms: u64) -> Flow<Result<Vec<Part>, Error>> {
         let failed = |error: io::Error| Ok(Err(Error::Host(format!("the fork failed: {error}"))));
+        self.turns.check_files()?;
         self.turns.seating.give_back(&self.turns.slots)?;
         self.turns.settle_bursts(self.books)?;
         for slot in 0..self.books.world.members.len() {

@@ -86,7 +86,10 @@ impl Upkeep {
             }
         }
         self.update_gauges(books, turns);
-        if running { turns.seating.resume(&turns.slots) } else { turns.seating.review(&turns.slots, true, PERIOD_NS) }
+        if running {
+            return turns.seating.resume(&turns.slots);
+        }
+        turns.seating.review(&turns.slots, true, PERIOD_NS).and_then(|()| turns.check_files())
     }
 }
 

@@ -30,9 +30,13 @@ impl Books {
         slot: usize,
         mut outbox: &[u8],
         span_ns: RangeInclusive<u64>,
+        check_files: impl Fn() -> std::io::Result<()>,
     ) -> Flow {
         while !outbox.is_empty() {
             let message = validate::next_message(&mut outbox, &span_ns);
+            if matches!(message, Some(FromGuest::Closed { .. })) {
+                check_files()?;
+            }
             self.act_on(shortcuts, slot, message.ok_or_else(|| self.world.members[slot].lost(garbled()))?)?;
         }
         self.output.count_growth(slot);

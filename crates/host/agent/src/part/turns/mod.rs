@@ -60,6 +60,13 @@ impl Slot {
     }
 }
 
+fn check_files(slots: &[Slot]) -> io::Result<()> {
+    let trees = slots.iter().filter_map(|slot| Some(&slot.files.as_ref()?.seal));
+    let mut seals: Vec<_> = trees.chain(slots.iter().filter_map(|slot| slot.image.as_deref())).collect();
+    seals.dedup_by(|one, other| std::ptr::eq(*one, *other));
+    seals.into_iter().try_for_each(Seal::check)
+}
+
 impl Turns {
     /// It has no guests yet.
     pub fn new(host: &Host, mailbox: &Arc<Mailbox>, books: &Books) -> io::Result<Self> {
@@ -87,15 +94,12 @@ impl Turns {
         let base = member.image.as_ref().map(files::local).transpose()?;
         let (files, page) = (tree.as_ref().map(|tree| tree.root()), books.log.page_file().as_fd());
         let guest = Guest::launch(group, page, base, files.as_deref(), self.seating.home, slot)?;
-        Ok(Slot { guest, memory: MemoryUse::default(), files: tree, image: base.and_then(lockstep_oci::seal_of) })
+        Ok(Slot { guest, memory: MemoryUse::default(), files: tree, image: base.and_then(Seal::of) })
     }
 
-    /// Fails if a member may have missed one of its files.
+    /// Fails if a member may have missed one of its files. It comes before each answer that rests on them.
     pub fn check_files(&self) -> io::Result<()> {
-        let trees = self.slots.iter().filter_map(|slot| Some(&slot.files.as_ref()?.seal));
-        let mut seals: Vec<_> = trees.chain(self.slots.iter().filter_map(|slot| slot.image.as_deref())).collect();
-        seals.dedup_by(|one, other| std::ptr::eq(*one, *other));
-        seals.into_iter().try_for_each(Seal::check)
+        check_files(&self.slots)
     }
 
     pub fn first_death(&self, world: &World) -> Option<Ending> {

@@ -1,6 +1,6 @@
 //! Opening a window for the members, and hearing what they did in it.
 
-use super::{Turns, WARPED_IN_FLIGHT};
+use super::{Turns, WARPED_IN_FLIGHT, check_files};
 use crate::{
     guest::{self, garbled},
     hooks,
@@ -189,7 +189,7 @@ impl Turns {
     fn hear(&mut self, books: &mut Books, slot: usize, span_ns: RangeInclusive<u64>) -> Flow {
         let outbox = &mut self.scratch.outbox;
         self.slots[slot].guest.take_messages(outbox).map_err(|why| books.world.members[slot].lost(why))?;
-        books.hear(&self.shortcuts, slot, outbox, span_ns)
+        books.hear(&self.shortcuts, slot, outbox, span_ns, || check_files(&self.slots))
     }
 
     fn hear_panic(&mut self, books: &mut Books, slot: usize) -> Flow {
