@@ -42,10 +42,13 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [cgroup-kills-for-pages-only-read](cgroup-kills-for-pages-only-read.md) | A control group killed for pages that were only read | mended |
 | [cgroup-misses-pages-copied-after-fork](cgroup-misses-pages-copied-after-fork.md) | A control group missed pages that were copied after a fork | mended |
 | [cgroup-misses-private-file-pages](cgroup-misses-private-file-pages.md) | A control group missed the private pages of files | mended |
+| [changes-of-leader-spend-the-reserve-of-inodes](changes-of-leader-spend-the-reserve-of-inodes.md) | Changes of leader spend the log's reserve on a disk with no free inodes (open) | open |
 | [check-fails-correct-register-while-threads-run](check-fails-correct-register-while-threads-run.md) | `History.check()` failed a right history while threads still ran | mended |
 | [clashing-claims-leave-a-hole-in-the-log](clashing-claims-leave-a-hole-in-the-log.md) | A claim that S3 kept answering with 409 could leave a hole in the log | mended |
 | [cleaned-agent-cache-changes-verdicts](cleaned-agent-cache-changes-verdicts.md) | A cleaner of caches changes verdicts | mended |
 | [cleaned-shelf-gives-member-missing-files](cleaned-shelf-gives-member-missing-files.md) | A partly cleaned shelf gave a member missing files | mended |
+| [cleaner-during-a-download-is-sealed-in](cleaner-during-a-download-is-sealed-in.md) | What a cleaner takes during a download is sealed as whole | mended |
+| [clock-step-makes-two-runs-fail-each-other](clock-step-makes-two-runs-fail-each-other.md) | After a step of the clock, two commands fail each other's clusters | mended |
 | [closed-raw-socket-crashes-kernel](closed-raw-socket-crashes-kernel.md) | A raw socket that was bound and closed panicked the guest kernel | mended |
 | [closed-terminal-kills-leaders-children](closed-terminal-kills-leaders-children.md) | Closing a terminal killed a living leader's children | mended |
 | [code-that-reads-itself-spoils-replay](code-that-reads-itself-spoils-replay.md) | Code that read itself saw a replay's patch (narrowed) | open |
@@ -74,12 +77,14 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [cp-turns-early-times-into-1970](cp-turns-early-times-into-1970.md) | `cp` turned times before 1970 into 1970 | mended |
 | [cpu-timer-signals-the-sleeping-thread](cpu-timer-signals-the-sleeping-thread.md) | A CPU timer's signal went to a sleeping thread | mended |
 | [crash-in-recovery-is-excused-by-the-signal](crash-in-recovery-is-excused-by-the-signal.md) | A second server's own death was excused by the first one's signal | mended |
+| [ctrl-c-of-hold-leaves-its-commands-children](ctrl-c-of-hold-leaves-its-commands-children.md) | Ctrl-C or Ctrl-\ of `hold` left its command's children running | mended |
 | [cut-at-the-end-hangs-episode-for-ever](cut-at-the-end-hangs-episode-for-ever.md) | A cut between agents as an episode ended hung it for ever | mended |
 | [cut-link-defeats-real-limit-and-cancel](cut-link-defeats-real-limit-and-cancel.md) | While a link between agents was cut, neither `real_limit` nor `cancel` ended an episode | mended |
 | [cut-off-leader-keeps-the-lead](cut-off-leader-keeps-the-lead.md) | A leader that reached only etcd kept the lead, and failed healthy hosts' clusters | mended |
 | [dead-exec-caller-holds-cluster-for-ever](dead-exec-caller-holds-cluster-for-ever.md) | A dead caller with unread input held its cluster for ever | mended |
 | [deep-result-folder-fails-the-cluster](deep-result-folder-fails-the-cluster.md) | A long path in the results turned a pass into `cluster-failed` | mended |
 | [deposed-leader-sets-a-spare-back](deposed-leader-sets-a-spare-back.md) | A deposed leader could overwrite a search's spare snapshot | mended |
+| [doctor-fails-with-a-relative-tmpdir](doctor-fails-with-a-relative-tmpdir.md) | `doctor` failed its trial if `TMPDIR` was relative | mended |
 | [doctor-fails-without-tmpdir](doctor-fails-without-tmpdir.md) | `doctor` gave no finding if `TMPDIR` was missing | mended |
 | [doctor-hangs-with-few-open-files](doctor-hangs-with-few-open-files.md) | `doctor` was silent for four minutes with 256 open files | mended |
 | [drain-is-forgotten-after-retention](drain-is-forgotten-after-retention.md) | A drain was forgotten once its host had been off for `--retention` | mended |
@@ -97,6 +102,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [etcd-does-not-take-a-member-back](etcd-does-not-take-a-member-back.md) | The fault check fails by chance, since its own backup breaks etcd | mended |
 | [etcd-member-on-old-disk-loses-batch](etcd-member-on-old-disk-loses-batch.md) | One etcd member on an old disk made the farm forget a confirmed batch | mended |
 | [exec-hangs-when-until-pauses-its-cluster](exec-hangs-when-until-pauses-its-cluster.md) | A command stands still once `--until` pauses its cluster, and the manual said otherwise | manual corrected |
+| [exec-in-a-cleaned-cluster-passes](exec-in-a-cleaned-cluster-passes.md) | A cluster whose files a cleaner took goes on answering | mended |
 | [exec-in-a-trunk-changes-its-branches](exec-in-a-trunk-changes-its-branches.md) | `exec` in a batch's trunk changed its branches' verdicts | mended |
 | [exec-panics-when-controller-restarts-during-input](exec-panics-when-controller-restarts-during-input.md) | `exec` panicked if its controller died during its input | mended |
 | [exec-refused-with-503-has-run](exec-refused-with-503-has-run.md) | An `exec` that was answered with 503 had run | mended |
@@ -110,6 +116,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [false-assertion-is-dropped-and-episode-passes](false-assertion-is-dropped-and-episode-passes.md) | A false assertion passed if its line was long, split or indented | mended |
 | [farms-on-two-etcds-that-share-objects-become-one](farms-on-two-etcds-that-share-objects-become-one.md) | A new farm on an empty etcd took over another farm, and deleted its results | mended |
 | [farms-that-share-objects-delete-each-others-results](farms-that-share-objects-delete-each-others-results.md) | Two farms on one object store deleted each other's results | mended |
+| [fault-line-cut-after-a-value-is-another-fault](fault-line-cut-after-a-value-is-another-fault.md) | A fault line that stdio cuts after a value is obeyed as another fault (open) | open |
 | [fault-line-cut-by-stdio-is-refused](fault-line-cut-by-stdio-is-refused.md) | A fault line that stdio cut in two was refused | mended |
 | [fault-refuses-a-process-name-with-a-space](fault-refuses-a-process-name-with-a-space.md) | `fault` refused a process whose name has a space | mended |
 | [file-calls-read-too-long](file-calls-read-too-long.md) | File calls read longer than on ext4 (open) | open |
@@ -150,6 +157,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [full-temporary-folder-stops-collect](full-temporary-folder-stops-collect.md) | A full temporary folder stopped `collect` | mended |
 | [full-unix-sender-hears-of-its-receiver](full-unix-sender-hears-of-its-receiver.md) | A Unix datagram sender with a full buffer got its receiver's errors | mended |
 | [go-loop-is-never-preempted](go-loop-is-never-preempted.md) | Go could never preempt some loops | mended |
+| [grown-shared-memory-has-no-end](grown-shared-memory-has-no-end.md) | Anonymous shared memory grew with its mapping | mended |
 | [guest-output-breaks-junit](guest-output-breaks-junit.md) | A guest's U+FFFF made the JUnit file invalid | mended |
 | [hang-up-gives-a-blocked-reader-eof](hang-up-gives-a-blocked-reader-eof.md) | A terminal's hang-up gave a blocked reader the end of its file | mended |
 | [hang-up-saves-only-the-first-running-episode](hang-up-saves-only-the-first-running-episode.md) | A hang-up, or Ctrl-C on `run or tee`, saved only the first running episode | mended |
@@ -162,6 +170,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [hold-never-reaps-its-commands-daemons](hold-never-reaps-its-commands-daemons.md) | `hold` never reaped its command's daemons | mended |
 | [hold-replies-give-stale-clock](hold-replies-give-stale-clock.md) | A spread cluster's hold replies were seconds behind its clock | mended |
 | [host-load-flips-verdict](host-load-flips-verdict.md) | The host's load can flip a verdict (narrowed) | open |
+| [host-with-a-stranded-cluster-looks-empty](host-with-a-stranded-cluster-looks-empty.md) | `hosts` left out a cluster whose episode could not be read | mended |
 | [idle-connections-get-server-killed-for-memory](idle-connections-get-server-killed-for-memory.md) | Idle connections kept their buffers, so a small server was killed for memory | mended |
 | [idle-connections-to-etcd-stay-for-minutes](idle-connections-to-etcd-stay-for-minutes.md) | Idle connections to etcd stayed for minutes | mended |
 | [idle-old-controller-discards-the-log](idle-old-controller-discards-the-log.md) | An idle controller of the earlier release had the log discarded | mended |
@@ -183,6 +192,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [kept-trunk-flattens-file-times](kept-trunk-flattens-file-times.md) | On a kept trunk, a late member's new files all had one time | mended |
 | [kept-trunk-has-an-old-date](kept-trunk-has-an-old-date.md) | A kept trunk's old date made a new certificate not yet valid | mended |
 | [kept-trunk-misses-stores-through-a-mapping](kept-trunk-misses-stores-through-a-mapping.md) | A kept trunk outlived a store through a mapping to a host's file | mended |
+| [kept-trunk-on-a-cleaned-root-folder-passes](kept-trunk-on-a-cleaned-root-folder-passes.md) | A kept trunk on a cleaned root folder goes on serving | mended |
 | [kernel-tables-escape-memory-cap](kernel-tables-escape-memory-cap.md) | A program that grew its kernel's tables failed the cluster | mended |
 | [kill-before-start-panics-kernel](kill-before-start-panics-kernel.md) | Killing a member before its `start` panicked its kernel at the end | mended |
 | [killed-hold-leaves-its-command-running](killed-hold-leaves-its-command-running.md) | SIGKILL or SIGQUIT of `hold` left its command running | mended |
@@ -199,12 +209,14 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [large-sweep-breaks-agents-links](large-sweep-breaks-agents-links.md) | A large sweep kept breaking agents' links | mended |
 | [large-sweep-exhausts-the-controller](large-sweep-exhausts-the-controller.md) | A large sweep exhausted the controller's memory | mended |
 | [late-ending-brings-a-cluster-back](late-ending-brings-a-cluster-back.md) | An ending that the object store took in late brought a deleted cluster back | mended |
+| [late-hold-undoes-a-pause](late-hold-undoes-a-pause.md) | A hold with `run` that came late ran a cluster that had been paused since | mended |
 | [late-log-after-pre-upgrade-backup-drops-a-batch](late-log-after-pre-upgrade-backup-drops-a-batch.md) | A late log replaced what a backup from before the upgrade had accepted | mended |
 | [late-mount-at-upgrade-strands-an-accepted-batch](late-mount-at-upgrade-strands-an-accepted-batch.md) | A late mount at the first start after an upgrade hid an accepted batch | mended |
 | [late-mount-goes-unseen-if-a-controller-exports-the-folder](late-mount-goes-unseen-if-a-controller-exports-the-folder.md) | A late mount went unseen if one controller had the objects on its own disk | mended |
 | [late-mount-of-the-data-folder-loses-batches](late-mount-of-the-data-folder-loses-batches.md) | A late mount of the data folder lost the batches that came after it | mended |
 | [late-pause-undoes-a-resume](late-pause-undoes-a-resume.md) | The first try of a `pause` could arrive after the next `resume` | mended |
 | [late-segment-corrupts-stream-after-4-gib](late-segment-corrupts-stream-after-4-gib.md) | After 4 GiB, a late TCP segment was read as new data | mended |
+| [late-start-leaves-an-unclaimed-cluster](late-start-leaves-an-unclaimed-cluster.md) | A `start` or `fork` that comes after its caller has gone leaves a cluster (open) | open |
 | [late-try-outlasts-a-change-of-leader](late-try-outlasts-a-change-of-leader.md) | A first try that outlasted a change of leader was obeyed | mended |
 | [late-writes-stay-for-ever](late-writes-stay-for-ever.md) | Writes that landed after their batch was deleted stayed for ever | mended |
 | [later-backup-is-replaced-by-an-earlier-ones-log](later-backup-is-replaced-by-an-earlier-ones-log.md) | A later backup of etcd was replaced by an earlier one's log | mended |
@@ -224,6 +236,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [loosened-checks](loosened-checks.md) | Four checks had been made gentler, with no second opinion | mended |
 | [lost-hold-leaves-commands-children-running](lost-hold-leaves-commands-children-running.md) | A lost hold left its command's children running | mended |
 | [lost-host-strands-episodes-with-large-caps](lost-host-strands-episodes-with-large-caps.md) | A lost host left an episode with large caps queued beside an idle one | mended |
+| [low-limit-on-address-space-is-not-named](low-limit-on-address-space-is-not-named.md) | A low `ulimit -v` showed only as "exited with status 12" | mended |
 | [many-senders-slow-a-unix-datagram-socket](many-senders-slow-a-unix-datagram-socket.md) | Many senders slowed each read of a Unix datagram socket | mended |
 | [many-small-files-run-out-of-memory](many-small-files-run-out-of-memory.md) | Many small files gave a false kill for memory | mended |
 | [mapped-store-keeps-old-mtime](mapped-store-keeps-old-mtime.md) | A mapped store changed a file and not its times | mended |
@@ -276,6 +289,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [private-mapping-misses-shared-stores](private-mapping-misses-shared-stores.md) | A private mapping missed stores through a shared one | mended |
 | [profile-puts-all-time-on-clock-readings](profile-puts-all-time-on-clock-readings.md) | A profile puts all of a loop's time on its clock readings | open |
 | [protected-results-are-half-deleted](protected-results-are-half-deleted.md) | Results that could not be replaced were half deleted | mended |
+| [proxy-time-out-on-the-lifeline-kills-a-living-exec](proxy-time-out-on-the-lifeline-kills-a-living-exec.md) | A proxy's time-out on the lifeline killed a living `exec` | mended |
 | [psutil-raises-in-a-member](psutil-raises-in-a-member.md) | Some of psutil's functions raised in a member | mended |
 | [pytest-excuses-an-assertion-after-an-earlier-failure](pytest-excuses-an-assertion-after-an-earlier-failure.md) | A copy's report excused a later assertion, after any earlier failure | mended |
 | [pytest-is-silent-about-an-incomplete-fork](pytest-is-silent-about-an-incomplete-fork.md) | pytest was silent about a fork that ended as `incomplete` | mended |
@@ -324,6 +338,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [replay-passes-another-failure](replay-passes-another-failure.md) | A replay that broke another assertion counted as exact | mended |
 | [replay-x87-pointer](replay-x87-pointer.md) | Saving the x87 state spoiled a replay on AMD | mended |
 | [replayable-after-host-file-goes](replayable-after-host-file-goes.md) | A run whose host file went or was swapped was called replayable | mended |
+| [reply-passes-its-own-pause](reply-passes-its-own-pause.md) | `resume --until` gave a later time, or `running`, if another caller ran the cluster at once | mended |
 | [rerun-deletes-users-files](rerun-deletes-users-files.md) | A later run deleted the user's `.pcap`, `.core` and `.stdout` files | mended |
 | [restart-after-the-verdict-runs-it-again](restart-after-the-verdict-runs-it-again.md) | A `restart` just after the last exit ran the verdict member again | mended |
 | [restart-of-only-fit-host-fails-the-queue](restart-of-only-fit-host-fails-the-queue.md) | A restart of the only host with a program failed hundreds of episodes | mended |
@@ -332,6 +347,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [results-hold-edited-image](results-hold-edited-image.md) | An image that was edited in mid-run was saved as edited | mended |
 | [results-on-a-mount-are-silently-lost](results-on-a-mount-are-silently-lost.md) | `results` under a mount were left out with no notice | mended |
 | [results-with-odd-names-overwrite-each-other](results-with-odd-names-overwrite-each-other.md) | Results whose names are not UTF-8 overwrote each other | mended |
+| [resume-that-is-paused-short-exits-with-0](resume-that-is-paused-short-exits-with-0.md) | `resume --until` exited with 0 when another caller paused the cluster first | mended |
 | [resumed-listing-skips-files](resumed-listing-skips-files.md) | A listing that was resumed on a new descriptor skipped files | mended |
 | [retry-fixed-before-the-restart](retry-fixed-before-the-restart.md) | `retry` said `fixed` though no run reached the restart | mended |
 | [retry-fixed-by-rewording-a-line](retry-fixed-by-rewording-a-line.md) | `retry` said `fixed` though no fault found its line | mended |
@@ -350,6 +366,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [saving-a-private-mapping-kills-forked-workers](saving-a-private-mapping-kills-forked-workers.md) | Saving a private mapping to its file got forked workers killed for memory | narrowed |
 | [saving-a-scattered-private-mapping-kills-forked-workers](saving-a-scattered-private-mapping-kills-forked-workers.md) | Saving a scattered private mapping gets forked workers killed for memory (narrowed) | open |
 | [scattered-stores-slow-every-fork](scattered-stores-slow-every-fork.md) | Scattered stores to a mapped file slowed every `fork` | mended |
+| [seal-breaks-by-itself-on-an-overlay](seal-breaks-by-itself-on-an-overlay.md) | A seal breaks by itself on an overlay | mended |
 | [search-drops-branches-with-leader](search-drops-branches-with-leader.md) | A search dropped its running branches with the leader | narrowed |
 | [search-fails-killed-verdict-member](search-fails-killed-verdict-member.md) | A search failed a right program as "killed and not restarted" | mended |
 | [search-forgets-branches-of-lost-host](search-forgets-branches-of-lost-host.md) | A search forgot the branches of a lost host | mended |
@@ -399,6 +416,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [spread-episode-refused-before-every-host-was-asked](spread-episode-refused-before-every-host-was-asked.md) | A spread episode was bad input before every host was asked | mended |
 | [spread-episode-retries-the-same-cut-pair-for-ever](spread-episode-retries-the-same-cut-pair-for-ever.md) | A spread episode was tried on the same two hosts for ever | mended |
 | [spread-pauses-pass-a-millisecond](spread-pauses-pass-a-millisecond.md) | Spread clusters on crowded cores pause for over 1 ms at p99 | open |
+| [stack-outgrows-the-address-limit](stack-outgrows-the-address-limit.md) | The first stack's growth ignores other mappings under `RLIMIT_AS` | open |
 | [stale-copy-under-a-late-mount-takes-results](stale-copy-under-a-late-mount-takes-results.md) | An old copy of the objects under a late mount took results | mended |
 | [stalled-leader-hangs-exec-and-keeps-its-hold](stalled-leader-hangs-exec-and-keeps-its-hold.md) | A stalled leader kept the hold of an `exec` | mended |
 | [stalled-readers-get-a-tcp-sender-killed-for-memory](stalled-readers-get-a-tcp-sender-killed-for-memory.md) | Stalled readers got a TCP sender killed for memory | mended |
@@ -417,6 +435,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [syncfs-confirms-lost-data](syncfs-confirms-lost-data.md) | `syncfs` confirmed data whose write-back had failed | mended |
 | [table-name-takes-in-another-member](table-name-takes-in-another-member.md) | The table `db` took in a separate member `db3` | mended |
 | [taken-over-guest-changes-its-forks](taken-over-guest-changes-its-forks.md) | A guest that took over its kernel could change its forks | mended |
+| [tcp-differs-after-shutdown](tcp-differs-after-shutdown.md) | TCP differed from Linux after `shutdown` | mended |
 | [temporary-farm-waits-for-a-lent-file](temporary-farm-waits-for-a-lent-file.md) | A temporary farm waited for ever for a file that it had only been lent | mended |
 | [terminal-deadlocks-on-small-input](terminal-deadlocks-on-small-input.md) | A terminal deadlocked at 4 KiB of input | mended |
 | [thawed-member-stalls-for-seconds](thawed-member-stalls-for-seconds.md) | A thawed member stalled for seconds | mended |
@@ -434,6 +453,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [unix-sockets-in-a-ring-never-close](unix-sockets-in-a-ring-never-close.md) | Unix sockets in a ring never closed | mended |
 | [unmounted-reader-on-old-etcd-denies-batches](unmounted-reader-on-old-etcd-denies-batches.md) | A controller with an old etcd and no mount denied confirmed batches | mended |
 | [unmounted-reader-on-pre-upgrade-etcd-denies-batches](unmounted-reader-on-pre-upgrade-etcd-denies-batches.md) | With no mount, an etcd from before the upgrade was shown as the farm | mended |
+| [unread-empty-packet-resets-the-peer](unread-empty-packet-resets-the-peer.md) | One unread empty packet made a close reset its peer | mended |
 | [unreadable-false-assertion-passes](unreadable-false-assertion-passes.md) | An unreadable assertion passed if its keys came in another order | mended |
 | [unrelated-install-spoils-replay](unrelated-install-spoils-replay.md) | Installing an unused library, user or module lost a replay | mended |
 | [unused-cache-fills-a-small-disk-for-good](unused-cache-fills-a-small-disk-for-good.md) | An agent's cache never gave way to a full disk | mended |
@@ -448,6 +468,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [variable-1-10-becomes-1-1](variable-1-10-becomes-1-1.md) | `version = 1.10` ran version 1.1 | mended |
 | [verdict-ignores-exit-just-before-limit-or-kill](verdict-ignores-exit-just-before-limit-or-kill.md) | An exit just before `limit` or a fault got the wrong outcome | mended |
 | [verdict-near-limit-depends-on-placement](verdict-near-limit-depends-on-placement.md) | A verdict just before `limit` depended on the placement | mended |
+| [vfork-child-enlarges-its-parents-stack](vfork-child-enlarges-its-parents-stack.md) | A `vfork` child's raised stack limit stayed with its parent | mended |
 | [voidstar-placeholder-installed-later-swallows-assertions](voidstar-placeholder-installed-later-swallows-assertions.md) | A placeholder library that came after the boot swallowed assertions | mended |
 | [vsyscall-fails-the-cluster](vsyscall-fails-the-cluster.md) | A call into the vsyscall page failed the cluster | mended |
 | [wait-for-log-gives-half-a-line](wait-for-log-gives-half-a-line.md) | `wait_for_log` gave half a line | mended |
@@ -464,6 +485,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [work-between-spins-is-left-off-the-clock](work-between-spins-is-left-off-the-clock.md) | Work between two spins was left off the clock | mended |
 | [work-under-one-lock-runs-side-by-side](work-under-one-lock-runs-side-by-side.md) | Work under one lock ran side by side (narrowed) | open |
 | [write-back-error-outlives-reboot](write-back-error-outlives-reboot.md) | `fsync` failed on a healthy disk after a reboot | mended |
+| [write-back-keeps-stores-past-the-end](write-back-keeps-stores-past-the-end.md) | Stores past a file's end outlasted a write-back | mended |
 | [wrong-date-changes-the-wait-for-a-host](wrong-date-changes-the-wait-for-a-host.md) | A controller's date changed the wait for a lost host | mended |
 | [young-append-survives-a-power-loss](young-append-survives-a-power-loss.md) | Some seeds keep an unflushed append that is 12 s old (not changed) | mended |
 | [zeroing-on-full-disk-gives-up-blocks](zeroing-on-full-disk-gives-up-blocks.md) | A refused `FALLOC_FL_ZERO_RANGE` gave up the file's blocks | mended |
