@@ -10,4 +10,5 @@ among one thread too, or a group that had long been asleep would have seemed far
 
 **Tests.** `crowds::napping_equals`, `nice_nappers` and `nappers_of_a_light_group` failed before, with 12%. Two `*_within_its_share_wakes_on_time` tests guard what must not change, and passed before too.
 
-**Cost.** A thread that has had more than its share no longer has a CPU within 50 µs of its timer, as on Linux. With control groups, each wake-up of a busy member looks at all waiting threads. Speed was not measured.
+**Cost.** A thread that has had more than its share no longer has a CPU within 50 µs of its timer, as on Linux. With control groups, each wake-up of a busy member looks at all waiting threads.
+One run each of `pods.toml`, side by side on a crowded host with debug builds, took 235 s before and 246 s after this and the fixes that came with it.
