@@ -7,7 +7,7 @@
 **Cause.** The store excused a part that a failed cluster lacked, and told no reader of it.
 
 **Fix.** The store names the lost members. `/logs` gives 410 if all that were asked for are lost, and otherwise the others' lines and then a cut. `/output` counts them in the header `Lockstep-Lost-Members`.
-For an id or a folder, `logs` shows what there is and exits with 3, `explain` exits with 3, and `timeline`'s page or trace has a note. Python's `logs()` raises `ClusterEnded` after the last line.
+For an id or a folder, `logs` shows what there is and exits with 3, `explain` exits with 3, and `timeline`'s page or trace has a note. `run`, `collect` and `search` read the header, and count the lost members in the episode's line. Python's `logs()` raises `ClusterEnded` after the last line.
 
 **Tests.** `lost_output::no_reader_takes_what_a_lost_host_left_for_the_whole`, and `test_unseen_failures.py` for Python.
 

@@ -155,6 +155,7 @@ impl Collection<'_> {
         };
         let (passed, episode) = (report.outcome == Outcome::Pass, self.episodes.get(index as usize));
         let about = format!("{name}, whose outcome was {}", word(report.outcome));
+        let mut lost_members = 0;
         let (folder, alone, damage) = if passed && self.brief {
             (saver.place_report_alone(&name, &report)?, None, None)
         } else {
@@ -166,10 +167,11 @@ impl Collection<'_> {
             if let Some(Ok(alone)) = &alone {
                 fetched.draft.folder.write_episode(alone)?;
             }
+            lost_members = fetched.lost_members;
             let damage = fetched.lack.as_ref().map(|lack| format!("{about}: {lack}"));
             (saver.place(&name, fetched, &report)?, alone.map(|alone| alone.map(drop)), damage)
         };
-        let finished = Finished::new(name, report, cluster, folder, episode, alone);
+        let finished = Finished::new(name, report, cluster, folder, episode, alone, lost_members);
         Ok(Saved { finished: Some(((index, repeat, branch), finished)), damage })
     }
 }

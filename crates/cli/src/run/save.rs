@@ -30,6 +30,8 @@ pub struct Fetched {
     record: Record,
     /// What it has lost, though the output is intact.
     pub lack: Option<String>,
+    /// How many members' files went with their host.
+    pub lost_members: usize,
 }
 
 pub fn is_loss(error: &lockstep_api::Error) -> bool {
@@ -46,9 +48,9 @@ impl<'a> Saver<'a> {
         let (draft, out) = (Draft::new(&self.destination.out)?, &self.destination.out);
         let (record, output) =
             tokio::join!(self.client.record(cluster), self.client.save_output(cluster, draft.path()));
-        let record = match output.and(record) {
+        let (lost_members, record) = match output.and_then(|lost| Ok((lost, record?))) {
             Err(error) if is_loss(&error) => return Ok(Err(error)),
-            record => record.map_err(Failure::writing(out))?,
+            both => both.map_err(Failure::writing(out))?,
         };
         capture::join_parts(draft.path()).map_err(Failure::writing(out))?;
         let lack = self.uploads.copy_into(draft.path()).await?;
@@ -66,7 +68,7 @@ impl<'a> Saver<'a> {
                 saved => saved.map_err(Failure::writing(out))?,
             }
         }
-        Ok(Ok(Fetched { draft, record, lack }))
+        Ok(Ok(Fetched { draft, record, lack, lost_members }))
     }
 
     async fn fetch_warps(&self, cluster: ClusterId, folder: &Path) -> lockstep_api::Result<()> {
@@ -84,7 +86,7 @@ impl<'a> Saver<'a> {
 
     /// A copy that lacks something does not replace an earlier one of the same run, which may be the only good one.
     pub fn place(&self, name: &str, fetched: Fetched, report: &Report) -> Result<ResultFolder> {
-        let Fetched { draft, record, lack } = fetched;
+        let Fetched { draft, record, lack, .. } = fetched;
         if lack.is_some()
             && let Some(earlier) = self.destination.earlier(name)?.find(|folder| folder.holds(report))
         {

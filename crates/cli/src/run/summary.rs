@@ -35,6 +35,9 @@ pub struct Finished {
     cluster: ClusterId,
     #[serde(serialize_with = "path_of")]
     pub folder: ResultFolder,
+    /// How many members' files its folder lacks, since they went with their host.
+    #[serde(skip_serializing_if = "is_zero")]
+    lost_members: usize,
     /// Its name, with the number of its repeat.
     #[serde(skip)]
     pub title: String,
@@ -44,6 +47,10 @@ pub struct Finished {
     /// For a failing branch, whether it has an episode file of its own, or why not.
     #[serde(skip)]
     alone: Option<Result<(), &'static str>>,
+}
+
+fn is_zero(count: &usize) -> bool {
+    *count == 0
 }
 
 fn path_of<S: serde::Serializer>(folder: &ResultFolder, serializer: S) -> Result<S::Ok, S::Error> {
@@ -58,12 +65,13 @@ impl Finished {
         folder: ResultFolder,
         episode: Option<&Episode>,
         alone: Option<Result<(), &'static str>>,
+        lost_members: usize,
     ) -> Self {
         let members = episode.iter().flat_map(|episode| &episode.members);
         let unfinished = members.filter(|member| member.verdict && report.exit_codes.get(&member.name) != Some(&0));
         let suspects = report.culprit.iter().chain(unfinished.map(|member| &member.name));
         let suspects = suspects.unique().take(SUSPECTS_SHOWN).cloned().collect();
-        Self { report, cluster, folder, title, suspects, alone }
+        Self { report, cluster, folder, lost_members, title, suspects, alone }
     }
 
     pub fn headline(&self) -> String {
@@ -79,8 +87,12 @@ impl Finished {
         let speed = cluster_seconds / (wall_seconds + shared_seconds).max(1e-6);
         let speed = if speed < 10.0 { format!("{speed:.1}") } else { HumanCount(speed as u64).to_string() };
         let report = &self.report;
-        let others =
-            [(report.faults.len(), "fault"), (report.notices.len(), "notice"), (report.retries.len(), "lost attempt")];
+        let others = [
+            (report.faults.len(), "fault"),
+            (report.notices.len(), "notice"),
+            (report.retries.len(), "lost attempt"),
+            (self.lost_members, "lost member"),
+        ];
         let others =
             others.into_iter().filter(|(count, _)| *count > 0).map(|(count, what)| counted(count as u64, what));
         let counts = std::iter::once(counted(warps, "warp")).chain(others).join(", ");
@@ -127,7 +139,8 @@ impl Finished {
         }
         self.suspects.iter().for_each(|member| lines.extend(self.last_words(member, LAST_LINES)));
         let typed = |path: &Path| shell_word(&path.to_string_lossy());
-        lines.push(format!("all members' output: lockstep logs {}", typed(self.folder.path())));
+        let whose = if self.lost_members == 0 { "all members' output" } else { "the output that was not lost" };
+        lines.push(format!("{whose}: lockstep logs {}", typed(self.folder.path())));
         lines.extend(self.folder.cores().iter().map(|path| format!("a crash's core: gdb PROGRAM {}", typed(path))));
         lines.push(match &self.report.not_replayable {
             Some(_) if self.report.differed => "compare it with the output of the recorded run".to_owned(),

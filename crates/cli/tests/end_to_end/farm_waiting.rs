@@ -50,6 +50,9 @@ fn cancel_and_lose(episode: &str) {
     let report = nodes.collect("batch", 1).remove(0);
     assert!(report["outcome"] == "incomplete" && report["reason"].to_string().contains("was lost"), "{report}");
     assert!(report["digest"].is_null(), "{report}");
+    assert_eq!(report["lost_members"], 1);
+    let shown = nodes.lockstep(&["collect", "batch", "--out", "again"]).exits(1).stdout;
+    assert!(shown.contains(", 1 lost member"), "{shown}");
     assert_eq!(report["not_replayable"], "it was lost while it was being stopped");
     let output = nodes.get(0, &format!("/v1/clusters/{}/output", report["cluster"].as_str().unwrap())).unwrap();
     assert!(output.ends_with(&"\0".repeat(1024)), "its output is no archive: {output}");

@@ -211,6 +211,7 @@ impl Findings<'_> {
             Err(why) => return Ok(Err(why)),
         };
         let saved = self.destination.earlier(name)?.find(|folder| is_saved(folder, &report));
+        let mut lost_members = 0;
         let (folder, lack) = match saved {
             // The user may have edited its files since.
             Some(folder) => folder.mark_as_finding(&run.finding).map(|()| (folder, None))?,
@@ -224,11 +225,12 @@ impl Findings<'_> {
                     episode => fetched.draft.folder.write_episode(&episode?.named(name))?,
                 }
                 fetched.draft.folder.mark_as_finding(&run.finding)?;
+                lost_members = fetched.lost_members;
                 let lack = fetched.lack.clone();
                 (saver.place(name, fetched, &report)?, lack)
             }
         };
         let alone = folder.path().join(BRANCH).exists().then_some(Ok(()));
-        Ok(Ok((Finished::new(name.clone(), report, *cluster, folder, None, alone), lack)))
+        Ok(Ok((Finished::new(name.clone(), report, *cluster, folder, None, alone, lost_members), lack)))
     }
 }

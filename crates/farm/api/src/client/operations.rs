@@ -241,11 +241,12 @@ impl Client {
     }
 
     /// Fills a folder, made if need be, with the files of all the cluster's parts, as [`lockstep_record`] lists them.
-    /// A cluster that failed may lack some or all of them.
-    pub async fn save_output(&self, id: ClusterId, folder: &Path) -> Result<()> {
+    /// A cluster that failed may lack some or all of them, so this gives the number of members whose files were lost.
+    pub async fn save_output(&self, id: ClusterId, folder: &Path) -> Result<usize> {
         self.patiently(|| async {
-            let archives = self.download(&["clusters", &id.to_string(), "output"], &()).await?;
-            upload::unpack_output(archives, folder.to_owned()).await
+            let (headers, archives) = self.download_with_headers(&["clusters", &id.to_string(), "output"], &()).await?;
+            upload::unpack_output(archives, folder.to_owned()).await?;
+            Ok(headers.get(crate::LOST_MEMBERS_HEADER).and_then(|count| count.to_str().ok()?.parse().ok()).unwrap_or(0))
         })
         .await
     }

@@ -196,7 +196,7 @@ async fn get_output(Extension(leader): Leading, Id(id): Id) -> Reply<Response> {
     };
     let mut response = streamed("application/x-tar", archives);
     if !lost.is_empty() {
-        response.headers_mut().insert("lockstep-lost-members", lost.len().into());
+        response.headers_mut().insert(lockstep_api::LOST_MEMBERS_HEADER, lost.len().into());
     }
     Ok(response)
 }
