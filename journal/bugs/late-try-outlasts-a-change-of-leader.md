@@ -5,7 +5,8 @@
 - **It showed** with a proxy that kept the first try of a `pause`, a `drain` and a batch's submission, and passed them on after the controller's restart.
   The resumed cluster was paused, the host drained again, and the deleted batch was back.
 - **Cause:** The ids of requests that were sent again were only in the leader's memory.
-- **Fix:** A later try is stored under `retried/` before anything that it changes, and each leader loads those. That covers every caller that numbers its tries.
-  The project's own clients also [name a moment](abandoned-order-undoes-a-later-one.md), which no other leader takes.
-- **Test:** `late_requests::a_later_leader_knows_which_tries_were_overtaken`.
-- **Cost:** One small write for each try after the first that reaches a leader, and up to 16,384 keys. Earlier builds ignore them. Not measured.
+- **Fix:** The commands and both clients [name a moment](abandoned-order-undoes-a-later-one.md) with each order, which no other leader takes. A caller that only numbers its tries is guarded within one term.
+- **Tried, and undone:** Each later try was also stored, up to 16,384 of them, and loaded by each leader. The soak's rule `no_leak` failed on those keys in its first round, and the moment had made them needless.
+  Letting them expire would have traded the guarantee for a time limit.
+- **Test:** `late_requests::a_first_try_that_outlasts_its_leader_is_refused_and_no_try_is_stored`. The tester's script passes too.
+- **Cost:** that of the moment.

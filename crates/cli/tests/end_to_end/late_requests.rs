@@ -141,17 +141,25 @@ fn a_hold_whose_caller_has_gone_runs_no_cluster_that_was_paused_since() {
 }
 
 #[test]
-fn a_later_leader_knows_which_tries_were_overtaken() {
+fn a_first_try_that_outlasts_its_leader_is_refused_and_no_try_is_stored() {
     let nodes = Nodes::new(1);
-    let (mut controller, _agent) = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 1));
-    let drain = |nth: &str| {
-        let head = format!("Authorization: Bearer {TOKEN}\r\nContent-Type: application/json\r\nLockstep-Try: {nth}");
-        let request =
-            format!("PUT /v1/hosts/a/drain HTTP/1.0\r\n{head}\r\nContent-Length: 14\r\n\r\n{{\"drain\":true}}");
-        status_of(&nodes, &request)
+    let (_etcd, url) = (nodes.lone_etcd(), nodes.etcd_url(0));
+    let start = || nodes.controller(0, &["--etcd", &url, "--objects", "objects"]);
+    let (mut controller, _agent) = (start(), nodes.agent("a", 1));
+    let ping = format!("curl -sfo /dev/null -H 'Authorization: Bearer {TOKEN}' -w '%header{{lockstep-moment}}'");
+    let moment = || nodes.shell(&format!("{ping} http://{}/v1/ping", nodes.controller_address(0)));
+    let drain = |nth: &str, moment: &str| {
+        let head = format!("Authorization: Bearer {TOKEN}\r\nLockstep-Try: {nth}\r\nLockstep-Moment: {moment}");
+        let body = "Content-Type: application/json\r\nContent-Length: 14\r\n\r\n{\"drain\":true}";
+        status_of(&nodes, &format!("PUT /v1/hosts/a/drain HTTP/1.0\r\n{head}\r\n{body}"))
     };
-    assert_eq!(["7.1", "7.2", "8.1"].map(drain), ["200"; 3]);
+    let first = moment();
     kill(&mut controller);
-    let _controller = nodes.controller(0, &["--data", "data"]);
-    assert_eq!(["7.0", "7.1", "8.0", "7.3", "9.0"].map(drain), ["409", "409", "409", "200", "200"]);
+    let _controller = start();
+    nodes.await_host("a", "state", "up");
+    assert_eq!([drain("7.0", &first), drain("7.1", &moment()), drain("7.0", &moment())], ["412", "200", "409"]);
+    let keys = || nodes.shell(&format!("etcdctl --endpoints {url} get --prefix --keys-only /"));
+    let before = keys();
+    assert_eq!(drain("8.1", &moment()), "200");
+    assert_eq!(keys(), before);
 }

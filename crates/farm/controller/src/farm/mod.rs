@@ -149,7 +149,6 @@ impl Leader {
         let (hosts, batches) = (Hosts::of(&leader).load().await?, Batches::of(&leader).load().await?);
         let mut farm = Farm { hosts, batches, ..Farm::default() };
         leader.load_discarded(&mut farm).await?;
-        leader.load_tries().await?;
         leader.load_uploads(&mut farm).await?;
         leader.load_clusters(&mut farm).await?;
         *leader.farm() = farm;

@@ -2,16 +2,13 @@
 //!
 //! A `pause` that a stalled controller or a proxy passes on after its caller has given up would undo that caller's next
 //! `resume`. So a request may name a [`Moment`] from before it was sent, and counts only if its subject has had no order
-//! since. A caller that is still there asks again. It may also number its tries, of which only the latest counts.
+//! since. A caller that is still there asks again. It may also number its tries, of which a leader obeys only the latest.
 
 use super::Leader;
-use crate::store::Write;
 use lockstep_api::{ClusterId, ErrorKind, Result};
-use serde::{Deserialize, Serialize};
 use std::collections::{HashMap, VecDeque};
 
 const MOST_KEPT: usize = 16_384;
-const FOLDER: &str = "retried/";
 
 tokio::task_local! {
     /// Of the request that this task serves.
@@ -25,7 +22,7 @@ pub struct Sent {
     pub after: Option<Moment>,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy)]
 pub struct Try {
     pub id: u64,
     pub nth: u32,
@@ -54,33 +51,23 @@ pub(super) struct Orders {
     last: HashMap<Subject, u64>,
     /// No other subject has had one since this count.
     forgotten: u64,
-    /// The highest try of each request that was lately sent again, by the number of its key, the latest last.
-    retried: VecDeque<(u64, Try)>,
-}
-
-fn key(number: u64) -> String {
-    format!("{FOLDER}{number:020}")
+    /// The highest try of each request that was lately sent again, the latest last.
+    retried: VecDeque<Try>,
 }
 
 impl Orders {
-    /// Gives what a later leader must know of a try.
-    fn admit(&mut self, new: Try) -> Result<Vec<Write>> {
-        let next = self.retried.back().map_or(0, |(number, _)| number + 1);
-        match self.retried.iter_mut().rfind(|(_, known)| known.id == new.id) {
-            Some((_, known)) if known.nth > new.nth => {
-                Err(ErrorKind::Conflict.because("a later try of this request has overtaken it"))
+    fn admit(&mut self, sent: Sent) -> Result<()> {
+        let Some(new) = sent.as_try else { return Ok(()) };
+        match self.retried.iter_mut().rfind(|known| known.id == new.id) {
+            Some(known) if known.nth > new.nth => {
+                return Err(ErrorKind::Conflict.because("a later try of this request has overtaken it"));
             }
-            Some((number, known)) if known.nth < new.nth => {
-                *known = new;
-                Ok(vec![Write::put(key(*number), &new)])
-            }
-            None if new.nth > 0 => {
-                self.retried.push_back((next, new));
-                let oldest = self.retried.drain(..self.retried.len().saturating_sub(MOST_KEPT));
-                Ok(oldest.map(|(number, _)| Write::Delete(key(number))).chain([Write::put(key(next), &new)]).collect())
-            }
-            _ => Ok(Vec::new()),
+            Some(known) => *known = new,
+            None if new.nth > 0 => self.retried.push_back(new),
+            None => {}
         }
+        self.retried.drain(..self.retried.len().saturating_sub(MOST_KEPT));
+        Ok(())
     }
 
     fn take(&mut self, subject: Subject, term: u64, after: Option<Moment>) -> Result<()> {
@@ -99,12 +86,6 @@ impl Orders {
 }
 
 impl Leader {
-    pub(super) async fn load_tries(&self) -> Result<()> {
-        let stored = self.store().all(FOLDER).await?.into_iter();
-        self.orders.lock().retried = stored.filter_map(|(name, it)| Some((name.parse().ok()?, it))).collect();
-        Ok(())
-    }
-
     fn nonce(&self) -> u64 {
         self.journal.head().map_or(0, |head| head.nonce)
     }
@@ -113,16 +94,9 @@ impl Leader {
         Moment { term: self.nonce(), orders: self.orders.lock().count }
     }
 
-    /// A try is stored before anything that it changes, and so before its reply.
-    fn admit(&self, orders: &mut Orders, sent: Sent) -> Result<()> {
-        let writes = sent.as_try.map(|it| orders.admit(it)).transpose()?;
-        writes.into_iter().filter(|writes| !writes.is_empty()).for_each(|writes| self.journal.write(writes));
-        Ok(())
-    }
-
     /// Does a request's work, unless a later try has overtaken it.
     pub async fn serve<T>(&self, sent: Sent, work: impl Future<Output = T>) -> Result<T> {
-        self.admit(&mut self.orders.lock(), sent)?;
+        self.orders.lock().admit(sent)?;
         Ok(SENT.scope(sent, work).await)
     }
 
@@ -130,7 +104,7 @@ impl Leader {
     /// The farm must not be locked.
     pub(super) fn obey<T>(&self, subject: Subject, change: impl FnOnce() -> T) -> Result<T> {
         let (sent, mut orders) = (SENT.try_get().unwrap_or_default(), self.orders.lock());
-        self.admit(&mut orders, sent)?;
+        orders.admit(sent)?;
         orders.take(subject, self.nonce(), sent.after)?;
         Ok(change())
     }
@@ -151,14 +125,5 @@ mod tests {
         assert_eq!(orders.last.len(), 1);
         assert!(orders.take(host(0), 7, after(0)).is_err());
         orders.take(host(0), 7, after(orders.count)).unwrap();
-    }
-
-    #[test]
-    fn the_oldest_try_leaves_the_store_as_it_is_forgotten() {
-        let retried = (0..MOST_KEPT as u64).map(|id| (id, Try { id, nth: 1 })).collect();
-        let mut orders = Orders { retried, ..Orders::default() };
-        let writes = orders.admit(Try { id: u64::MAX, nth: 1 }).unwrap();
-        assert!(matches!(&writes[..], [Write::Delete(old), Write::Put(..)] if *old == key(0)));
-        assert!(orders.admit(Try { id: 1, nth: 0 }).is_err());
     }
 }

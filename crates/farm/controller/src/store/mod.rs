@@ -30,7 +30,6 @@ const FOLDERS: &[&str] = &[
     "loss/",
     "owner/",
     "proven/",
-    "retried/",
     "trunk/",
     "uploads/",
     "verdict/",
@@ -90,7 +89,7 @@ impl Write {
 
     /// Whether it stores anything but what an idle leader does.
     pub fn holds_work(&self) -> bool {
-        let is_idle = |key: &str| KEYS.contains(&key) || key.starts_with("host/") || key.starts_with("retried/");
+        let is_idle = |key: &str| KEYS.contains(&key) || key.starts_with("host/");
         matches!(self, Self::Put(key, _) if !is_idle(key))
     }
 
