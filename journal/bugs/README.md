@@ -122,6 +122,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [file-calls-read-too-long](file-calls-read-too-long.md) | File calls read longer than on ext4 (open) | open |
 | [file-lock-outlives-its-process](file-lock-outlives-its-process.md) | A file lock outlived its process | mended |
 | [files-entry-fails-the-cluster](files-entry-fails-the-cluster.md) | Some entries of `files` failed the cluster | mended |
+| [first-name-of-a-large-folder-costs-all](first-name-of-a-large-folder-costs-all.md) | Reading a folder's first names was charged for all of them | mended |
 | [flood-stalls-member-long-after-it-ends](flood-stalls-member-long-after-it-ends.md) | A flood stalled a member's programs long after it had ended | mended |
 | [flood-to-frozen-member-spoils-replay](flood-to-frozen-member-spoils-replay.md) | A flood to a frozen member spoiled replays | mended |
 | [folded-mappings-spoil-replay](folded-mappings-spoil-replay.md) | A loop among folded mappings did not replay | mended |
@@ -174,6 +175,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [idle-connections-get-server-killed-for-memory](idle-connections-get-server-killed-for-memory.md) | Idle connections kept their buffers, so a small server was killed for memory | mended |
 | [idle-connections-to-etcd-stay-for-minutes](idle-connections-to-etcd-stay-for-minutes.md) | Idle connections to etcd stayed for minutes | mended |
 | [idle-old-controller-discards-the-log](idle-old-controller-discards-the-log.md) | An idle controller of the earlier release had the log discarded | mended |
+| [idle-threads-slow-every-signal](idle-threads-slow-every-signal.md) | A signal was charged for every thread of its process | mended |
 | [ignored-second-signal-cancels-the-firsts-excuse](ignored-second-signal-cancels-the-firsts-excuse.md) | A second signal that was ignored failed a right shutdown | mended |
 | [image-folder-replaced-by-file-refused](image-folder-replaced-by-file-refused.md) | An image in which a file replaces a folder was refused | mended |
 | [image-loses-files-after-a-sized-folder](image-loses-files-after-a-sized-folder.md) | An image lost the files after a folder or link with a size | mended |
@@ -245,7 +247,9 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [missing-upload-at-takeover-fails-batch](missing-upload-at-takeover-fails-batch.md) | One upload that was restored late failed every episode of its batch | mended |
 | [mount-on-the-assertions-path-fails](mount-on-the-assertions-path-fails.md) | A mount on `/run/lockstep/assertions` failed | mended |
 | [muted-assertion-hides-another](muted-assertion-hides-another.md) | A muted assertion hid one that was not muted | mended |
+| [napping-threads-ignore-niceness](napping-threads-ignore-niceness.md) | Threads that napped took the CPU whatever their niceness or weight | mended |
 | [new-leader-forgets-the-only-fit-host](new-leader-forgets-the-only-fit-host.md) | A new leader forgot the only host that could run an episode | mended |
+| [new-threads-starve-old-ones](new-threads-starve-old-ones.md) | Threads that each started the next kept older ones off the CPU | mended |
 | [nonblocking-splice-from-unix-socket-hangs](nonblocking-splice-from-unix-socket-hangs.md) | A nonblocking `splice` from a Unix socket blocked | mended |
 | [object-store-outage-uses-up-attempts](object-store-outage-uses-up-attempts.md) | An outage of the object store used up attempts | mended |
 | [objects-folder-swapped-by-rename-loses-a-batch](objects-folder-swapped-by-rename-loses-a-batch.md) | A batch lost its objects if their folder was swapped by a rename | mended |
@@ -254,6 +258,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [old-data-lost-by-late-close-or-rename](old-data-lost-by-late-close-or-rename.md) | A close, rename or removal kept data unsafe past 40 s | mended |
 | [old-etcd-before-late-mount-splits-the-log](old-etcd-before-late-mount-splits-the-log.md) | An old etcd and a late mount together gave the log two histories | mended |
 | [old-shelf-keeps-rewritten-links](old-shelf-keeps-rewritten-links.md) | The shelf of 82a61bc went on giving archives with rewritten links | mended |
+| [one-event-wakes-every-idle-worker](one-event-wakes-every-idle-worker.md) | Each event woke every idle worker, and all of that was charged | mended |
 | [one-large-batch-stops-an-etcd-farm-for-good](one-large-batch-stops-an-etcd-farm-for-good.md) | One large batch stopped an etcd farm for good | mended |
 | [one-large-episode-starves-its-whole-kind-for-ever](one-large-episode-starves-its-whole-kind-for-ever.md) | One large episode kept its whole kind from starting | mended |
 | [one-unreadable-object-keeps-every-controller-from-leading](one-unreadable-object-keeps-every-controller-from-leading.md) | One unreadable object kept the whole farm down | mended |
