@@ -6,3 +6,5 @@
 - **Fix:** Only a lifeline whose latest connection ended for want of answers counts: a time-out, or the "unreachable" that Linux gives in its place. The listener notes that, since the HTTP server hides it.
 - **Test:** `reproducers/mended/proxy-time-out-on-the-lifeline-kills-a-living-exec.sh`, and a unit test in `callers.rs`.
 - **Cost:** A caller that had long stopped reading is noticed only by its own socket if it vanishes behind a proxy, or if its machine restarts within seconds and resets the lifeline. Time was not measured.
+
+**A second opinion on the replaced unit test,** by a model that did not write it: the old one asserted the faulty rule, that any end of a lifeline counts. The new one checks both sides of the right rule, and still checks the clean-up.
