@@ -2,7 +2,12 @@
 
 - **Found by:** A lead from a tester or a fixer, which was a model. Another model showed it.
 - **How it shows:** On etcd, with the objects on a tmpfs that has no inodes left, the ninth quick restart of the controller could not lead, and so no batch could be deleted.
-- **Cause:** The reserve is 16 files. Each term takes one for its claim, which stays for good, and a short one takes another for an entry that no snapshot has yet replaced.
+- **Cause:** The reserve was 16 files. Each term takes one for its claim, which stays for good, and a short one takes another for an entry that no snapshot has yet replaced.
 - **Not mended:** Claims fence leaders that may wake at any time, so none can go. Hard links between them would let a copy over one change all, and tmpfs counts links as inodes.
-  A larger reserve only puts it off.
-- **Script:** `reproducers/open/changes-of-leader-spend-the-reserve-of-inodes.sh`.
+  Renaming an old claim takes its fence away too. Old claims could go if a leader looked for its own after each append, but a leader of an earlier build does not,
+  and the stray entry would pass for another history. Those were reasoned through, and not built.
+- **Narrowed:** The reserve also holds 256 empty files, or a quarter of the free inodes if that is less. They are spent last, and no fence changes. That only puts it off.
+  With 200 inodes in all, a batch was deleted after 20 starts. The figure for 256 is reckoned at two inodes a term, and not measured.
+- **Test:** `farm_objects::the_log_keeps_more_inodes_than_its_reserve_has_pieces`.
+- **Cost:** Those inodes, and a listing of them after each snapshot. Not measured.
+- **Script:** `reproducers/open/changes-of-leader-spend-the-reserve-of-inodes.sh`. It now takes the spare files away first, to stay quick.

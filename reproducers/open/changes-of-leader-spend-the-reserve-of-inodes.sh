@@ -1,7 +1,7 @@
 #!/bin/bash
-# Known issue: After about ten changes of leader while the objects' disk has no free inode, no batch can be deleted until something else frees some.
+# Known issue: After over a hundred changes of leader (fewer on a disk that never had 1,024 inodes to spare) while the objects' disk has no free inode, no batch can be deleted until something else frees some.
 # Expects: `cancel --delete` makes room on a full disk, however many leaders there have been. A controller on etcd is started
-# up to 20 times while the disk of its objects has no inodes left.
+# up to 20 times while the disk of its objects has no inodes left. To save time, the spare ones are taken first, as earlier leaders would.
 # CONTROL=1 starts it twice.
 # Exits 1 if the fault shows, 0 if not, and 2 if the harness failed.
 case $LOCKSTEP_BIN in */*) LOCKSTEP_BIN=$(realpath "$LOCKSTEP_BIN");; esac
@@ -24,6 +24,7 @@ lead() {
 }
 echo "member = [{ name = 'm', command = ['true'], verdict = true }]" > e.toml
 lead && "$LOCKSTEP_BIN" run e.toml --detach --batch old > /dev/null || { cat log; echo 'harness: cannot submit'; exit 2; }
+mv objects/log/reserve/spares objects/taken || { echo 'harness: there are no spares'; exit 2; }
 for n in $(seq 200); do true > "objects/filler-$n" || break; done 2> /dev/null
 [ "${CONTROL:-0}" = 1 ] && starts=2 || starts=20
 for n in $(seq $starts); do lead || break; done

@@ -152,6 +152,19 @@ fn no_number_of_commits_uses_up_the_room_that_a_full_disk_keeps_for_the_log() {
 }
 
 #[test]
+fn the_log_keeps_more_inodes_than_its_reserve_has_pieces() {
+    let nodes = Nodes::new(1);
+    let (_etcd, url) = (nodes.lone_etcd(), nodes.etcd_url(0));
+    let controller = controller(&nodes, "mount -t tmpfs -o nr_inodes=200 none objects", &format!("--etcd {url}"));
+    nodes.leader(&[0]);
+    nodes.submit("old", &napper("old", 0.0, 0), &[]);
+    // The pieces' inodes go for good, as they do to the claims of many leaders.
+    let disk = format!("/proc/{}/cwd/objects", controller.0.id());
+    nodes.shell(&format!("mv {disk}/log/reserve/[0-9]* {disk} && while mktemp -p {disk}; do :; done"));
+    nodes.lockstep(&["cancel", "old", "--delete"]).ok();
+}
+
+#[test]
 fn an_upgrade_with_no_room_for_a_log_shows_results_and_leaves_the_store_as_it_was() {
     let nodes = Nodes::new(1);
     let (_etcd, url) = (nodes.lone_etcd(), nodes.etcd_url(0));

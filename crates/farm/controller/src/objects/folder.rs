@@ -22,6 +22,10 @@ const RESERVE: &str = "log/reserve";
 /// For entries. Room for two snapshots comes on top.
 const LEAST_PIECES: usize = 16;
 const PIECE_BYTES: usize = 64 << 10;
+/// Empty files, which hold inodes. Each term's claim takes one for good.
+const SPARES: &str = "log/reserve/spares";
+/// About as many claims as the pieces have blocks for.
+const MOST_SPARES: u64 = 256;
 
 /// Whether a mark is one that the farm's own folder has long replaced.
 pub type IsOutdated = Arc<dyn Fn(&[u8]) -> bool + Send + Sync>;
@@ -172,6 +176,9 @@ impl Folder {
                 tokio::fs::write(piece, rand::random_iter().take(PIECE_BYTES).collect::<Vec<u8>>()).await?;
             }
         }
+        let spares = self.path.join(SPARES);
+        // A log can do without them.
+        let _ = tokio::task::spawn_blocking(move || make_spares(&spares)).await;
         self.lacks_reserve.store(false, Relaxed);
         Ok(())
     }
@@ -180,14 +187,24 @@ impl Folder {
     pub async fn spend_reserve(&self) -> bool {
         self.want_reserve();
         self.spent.notify_one();
-        let Ok(mut pieces) = tokio::fs::read_dir(self.path.join(RESERVE)).await else { return false };
-        while let Ok(Some(piece)) = pieces.next_entry().await {
-            if tokio::fs::remove_file(piece.path()).await.is_ok() {
-                return true;
+        for folder in [RESERVE, SPARES] {
+            let Ok(mut pieces) = tokio::fs::read_dir(self.path.join(folder)).await else { return false };
+            while let Ok(Some(piece)) = pieces.next_entry().await {
+                if tokio::fs::remove_file(piece.path()).await.is_ok() {
+                    return true;
+                }
             }
         }
         false
     }
+}
+
+/// They take at most a quarter of the free inodes, so that they never fill a disk themselves.
+fn make_spares(folder: &Path) -> io::Result<()> {
+    make_folders(folder.parent().expect("it is in the reserve"), folder, false)?;
+    let held = fs::read_dir(folder)?.count() as u64;
+    let wanted = MOST_SPARES.min(rustix::fs::statvfs(folder)?.f_favail.saturating_add(held) / 4);
+    (held..wanted).try_for_each(|_| fs::File::create(folder.join(rand::random::<u64>().to_string())).map(drop))
 }
 
 /// As `mountinfo` writes paths.
