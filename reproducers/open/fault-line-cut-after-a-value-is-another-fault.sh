@@ -1,7 +1,7 @@
 #!/bin/bash
-# Known issue: A guest's fault line that a C library's buffer cuts just after a value, or inside a number, is obeyed as far as the cut, and the rest is refused.
+# Known issue: A guest's fault line that a buffer cuts just after a value, in a write that is no multiple of 1 KiB, is obeyed as far as the cut, and the rest is refused with an error.
 # Expects: only a fault that was asked for is put in force. A driver writes many faults to one stdio stream, with no flush between
-# them. The 4,096th byte is the `3` of a partition's `port = 2379`.
+# them. The 4,000th byte is the `3` of a partition's `port = 2379`.
 # CONTROL=1 flushes after each line.
 # Exits 1 if the fault shows, 0 if not, and 2 if the harness failed.
 case $LOCKSTEP_BIN in */*) LOCKSTEP_BIN=$(realpath "$LOCKSTEP_BIN");; esac
@@ -11,8 +11,9 @@ cat > driver.py <<'END'
 import ctypes, sys
 libc = ctypes.CDLL(None); libc.fopen.restype = ctypes.c_void_p
 file = ctypes.c_void_p(libc.fopen(b"/run/lockstep/fault", b"w"))
+buffer = ctypes.create_string_buffer(4000); libc.setvbuf(file, buffer, 0, ctypes.c_size_t(4000))
 last = 'partition = [["m"], ["s"]], port = 2379\n'
-for line in ["heal = true".ljust(4096 - 7 * 512 - last.index("79") - 1) + "\n"] + ["heal = true".ljust(511) + "\n"] * 7 + [last]:
+for line in ["heal = true".ljust(4000 - 7 * 512 - last.index("79") - 1) + "\n"] + ["heal = true".ljust(511) + "\n"] * 7 + [last]:
     libc.fputs(line.encode(), file)
     if sys.argv[1] == "1":
         libc.fflush(file)

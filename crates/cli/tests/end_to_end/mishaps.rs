@@ -168,3 +168,41 @@ put(('heal = true' + ' ' * 1011 + '\n') * 5)"#;
     let faults = scratch.report("episode")["faults"].clone();
     assert!(faults.as_array().unwrap().len() == 7 && faults[1].to_string().contains("one_way"), "{faults}");
 }
+
+#[test]
+fn no_fault_at_the_end_of_a_long_write_is_lost_or_taken_for_another() {
+    let driver = r#"import errno, os, threading
+def begin(last, size):
+    file = os.open('/run/lockstep/fault', os.O_WRONLY)
+    assert os.write(file, b'\n' * (size - len(last)) + last) == size
+    return file
+cut = b'partition = [["m"], ["s"]], port = '
+file = begin(cut + b'23', 4096)
+os.close(begin(cut + b'1', 1024))
+other = threading.Thread(target=os.write, args=(file, b'79\n'))
+other.start(); other.join()
+begin(cut + b'3,', 1500)
+for wrong in b'kill = "s', b'heal = true\nkill s', b'partition = [["m"], ["s"]':
+    try:
+        os.close(begin(wrong, 1500))
+        exit(wrong)
+    except OSError as error:
+        assert error.errno == errno.EINVAL
+if os.fork() == 0:
+    begin(cut + b'44', 4096)
+    os._exit(0)
+os.wait()"#;
+    let members = verdict_member("m", &["python3", "-c", driver]) + &member("s", &["sleep", "99"]);
+    let scratch = Scratch::new();
+    scratch.run(&format!("guest_faults = true\n{members}"), &[]).ok();
+    let faults = scratch.report("episode")["faults"].clone();
+    let faults = Vec::from_iter(faults.as_array().unwrap().iter().map(|fault| fault.to_string()));
+    assert_eq!(faults.len(), 4, "{faults:?}");
+    for (fault, wanted) in faults.iter().zip(["port = 1", "port = 2379", "port = 3", "heal"]) {
+        assert!(fault.contains(wanted), "{faults:?}");
+    }
+    let notices = &scratch.record("episode").members[0].notices;
+    for wanted in ["waited for the rest", "refused: partition = [[\"m\"], [\"s\"]], port = 44"] {
+        assert!(notices.iter().any(|notice| notice.text.contains(wanted)), "{notices:?}");
+    }
+}

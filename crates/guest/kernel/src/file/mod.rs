@@ -69,6 +69,11 @@ pub trait File: Any {
         Err(Errno::EINVAL)
     }
 
+    /// Gives the result of a `close` call, and may wait. It does not hear of descriptors that go in other ways.
+    fn close(&self) -> Result<()> {
+        Ok(())
+    }
+
     fn seek(&self, _offset: i64, _whence: u32) -> Result<u64> {
         Err(Errno::ESPIPE)
     }

@@ -150,8 +150,10 @@ impl Generator for Files {
             b".voidstar" => can_load_libraries().then(|| link("/usr/lib/lockstep/libvoidstar.so")),
             b"branch" => Some(text(|| Ok(branch().into()))),
             b"fault" => {
-                let lines = machine::FaultLines::default();
-                Some(empty.streamed_to(move |from| may_ask_for_faults().and_then(|()| lines.write(from))).entry())
+                let lines = Rc::new(machine::FaultLines::default());
+                let closing = lines.clone();
+                let file = empty.streamed_to(move |from| may_ask_for_faults().and_then(|()| lines.write(from)));
+                Some(file.closed_by(move || closing.close()).entry())
             }
             b"lockstep_guest.py" => Some(text(|| Ok(DRIVER_LIBRARY.into()))),
             _ => None,

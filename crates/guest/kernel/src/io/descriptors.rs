@@ -20,7 +20,9 @@ const CLOSE_RANGE_CLOEXEC: u32 = 4;
 const STATUS_FLAGS: u32 = O_APPEND | O_NONBLOCK | O_DIRECT | O_NOATIME | FASYNC;
 
 fn close(thread: &Thread, fd: i32) -> Result<()> {
-    thread.files().close(fd)
+    let open = thread.files().descriptor(fd)?.open;
+    thread.files().close(fd)?;
+    open.file.close()
 }
 
 fn close_range(thread: &Thread, first: u32, last: u32, flags: u32) -> Result<()> {

@@ -1,49 +1,86 @@
 //! Puts together the faults that programs write to `/run/lockstep/fault`.
+//!
+//! A line that may have been cut waits for its newline, or for `close`. No sign of a cut is sure, so a notice tells of the
+//! wait, and of a line that is left unfinished.
 
 use super::{notice, requests::request_fault};
 use crate::{
     prelude::*,
-    process::{self, Thread},
+    process::{self, Process},
 };
-use alloc::rc::Weak;
 use lockstep_device::layout::MAX_FAULT_BYTES;
 
-/// The smallest buffer of a C library. A shorter write stands alone, so that a wrong one is refused at once.
-const LEAST_PIECE_BYTES: usize = 1024;
+/// Libraries' buffers are multiples of this. A shorter write stands alone, so that a wrong one is refused at once.
+const BUFFER_BYTES: usize = 1024;
 
-/// The starts of lines that a C library has cut at the end of its buffer.
 #[derive(Default)]
-pub struct FaultLines(RefCell<Vec<(Weak<Thread>, Vec<u8>)>>);
+pub struct FaultLines {
+    starts: RefCell<Vec<Start>>,
+    has_waited: Cell<bool>,
+}
+
+/// A line so far. Its pieces may come from any thread.
+struct Start {
+    writer: Weak<Process>,
+    bytes: Vec<u8>,
+}
+
+/// Its writer may have died before it wrote the rest, so what there is must not be obeyed.
+impl Drop for Start {
+    fn drop(&mut self) {
+        if !self.bytes.is_empty() {
+            notice(&format!("an unfinished fault was refused: {}", String::from_utf8_lossy(&self.bytes)));
+        }
+    }
+}
 
 impl FaultLines {
     /// Asks for each fault of a write in turn, and waits until it is in force.
     pub fn write(&self, from: &mut Reader) -> Result {
-        let (writer, len) = (Rc::downgrade(&process::current()), from.remaining());
-        let mut bytes = self.take_start(&writer);
+        let len = from.remaining();
+        let mut bytes = self.take_start();
         if bytes.len() + len > MAX_FAULT_BYTES {
             notice(&format!("a fault of over {} KiB was refused", MAX_FAULT_BYTES >> 10));
             return Err(Errno::EINVAL);
         }
         bytes.extend(from.read_vec(len)?);
-        let last_line = bytes.iter().rposition(|byte| *byte == b'\n').map_or(0, |at| at + 1);
-        let is_piece = (len >= LEAST_PIECE_BYTES || bytes.len() > len) && bytes.contains(&b'=');
-        let start = (is_piece && is_unfinished(&bytes[last_line..])).then(|| bytes.split_off(last_line));
-        let lines = str::from_utf8(&bytes).map_err(|_| Errno::EINVAL)?.lines();
-        lines.filter(|line| !line.trim().is_empty()).try_for_each(request_fault)?;
-        self.0.borrow_mut().extend(start.map(|start| (writer, start)));
+        let last_at = bytes.iter().rposition(|byte| *byte == b'\n').map_or(0, |at| at + 1);
+        let last = bytes[last_at..].trim_ascii();
+        let may_be_piece = bytes.len() > len || len >= BUFFER_BYTES && bytes.contains(&b'=');
+        let is_cut = may_be_piece && !last.is_empty() && (len.is_multiple_of(BUFFER_BYTES) || is_unfinished(last));
+        let start = is_cut.then(|| bytes.split_off(last_at));
+        request_faults(&bytes)?;
+        if let Some(bytes) = start {
+            if !self.has_waited.replace(true) {
+                notice("a long write to /run/lockstep/fault ended in mid-line, so that fault waited for the rest");
+            }
+            self.starts.borrow_mut().push(Start { writer: Rc::downgrade(&process::current().process), bytes });
+        }
         Ok(len)
     }
 
-    fn take_start(&self, writer: &Weak<Thread>) -> Vec<u8> {
-        let mut starts = self.0.borrow_mut();
-        starts.retain(|(thread, _)| thread.strong_count() > 0);
-        let own = starts.iter().position(|(thread, _)| thread.ptr_eq(writer));
-        own.map(|at| starts.swap_remove(at).1).unwrap_or_default()
+    /// Asks for the caller's last line as it stands.
+    pub fn close(&self) -> Result<()> {
+        request_faults(&self.take_start())
     }
+
+    fn take_start(&self) -> Vec<u8> {
+        let (mut starts, writer) = (self.starts.borrow_mut(), Rc::downgrade(&process::current().process));
+        starts.retain(|start| start.writer.strong_count() > 0);
+        let own = starts.iter().position(|start| start.writer.ptr_eq(&writer));
+        own.map(|at| core::mem::take(&mut starts.swap_remove(at).bytes)).unwrap_or_default()
+    }
+}
+
+fn request_faults(bytes: &[u8]) -> Result<()> {
+    let lines = str::from_utf8(bytes).map_err(|_| Errno::EINVAL)?.lines();
+    lines.filter(|line| !line.trim().is_empty()).try_for_each(request_fault)
 }
 
 /// Whether a line stops where no fault can: inside quotes or brackets, or before its last value is whole.
 fn is_unfinished(line: &[u8]) -> bool {
+    let line = line.trim_ascii();
+    let line = line.strip_suffix(b",").unwrap_or(line);
     let (mut quote, mut depth, mut value) = (None, 0, None);
     let mut bytes = line.iter().enumerate();
     while let Some((at, &byte)) = bytes.next() {
@@ -59,7 +96,7 @@ fn is_unfinished(line: &[u8]) -> bool {
         }
     }
     let is_cut = |value: &[u8]| [&b"tru"[..], b"fals"].iter().any(|word| word.starts_with(value.trim_ascii()));
-    !line.trim_ascii().is_empty() && (quote.is_some() || depth > 0 || value.is_none_or(is_cut))
+    quote.is_some() || depth > 0 || value.is_none_or(is_cut)
 }
 
 #[cfg(test)]
@@ -75,7 +112,8 @@ mod tests {
             ("signal = { member = 'a', process = '}]\"', signal = 'KILL' }", &[]),
         ] {
             let starts = (1..=line.len()).map(|len| &line[..len]);
-            assert!(starts.filter(|start| !is_unfinished(start.as_bytes())).eq(whole.iter().copied().chain([line])));
+            let whole = whole.iter().flat_map(|whole| ["", ",", ", "].map(|end| &line[..whole.len() + end.len()]));
+            assert!(starts.filter(|start| !is_unfinished(start.as_bytes())).eq(whole.chain([line])));
         }
     }
 }

@@ -45,6 +45,7 @@ type Accept = Box<dyn Fn(&mut Reader) -> Result>;
 pub struct Text {
     make: Box<dyn Fn() -> Result<Vec<u8>>>,
     accept: Option<Accept>,
+    pub(super) close: Option<Box<dyn Fn() -> Result<()>>>,
     pub(super) changes: Option<Rc<Changes>>,
     pub is_terminal: bool,
     pub(super) open: Option<Open>,
@@ -81,7 +82,7 @@ impl Changes {
 
 impl Text {
     pub fn new(make: impl Fn() -> Result<Vec<u8>> + 'static) -> Self {
-        Self { make: Box::new(make), accept: None, changes: None, is_terminal: false, open: None }
+        Self { make: Box::new(make), accept: None, close: None, changes: None, is_terminal: false, open: None }
     }
 
     /// One that is no text at all: each opening makes a file that behaves in its own way.
@@ -102,6 +103,10 @@ impl Text {
 
     pub fn streamed_to(self, accept: impl Fn(&mut Reader) -> Result + 'static) -> Self {
         Self { accept: Some(Box::new(accept)), ..self }
+    }
+
+    pub fn closed_by(self, close: impl Fn() -> Result<()> + 'static) -> Self {
+        Self { close: Some(Box::new(close)), ..self }
     }
 
     /// It passes for a terminal, so that C libraries hand over each line at once.

@@ -211,6 +211,13 @@ impl File for Handle {
         }
     }
 
+    fn close(&self) -> Result<()> {
+        match &self.inode().body {
+            Body::Text(Text { close: Some(close), .. }) => close(),
+            _ => Ok(()),
+        }
+    }
+
     fn seek(&self, offset: i64, whence: u32) -> Result<u64> {
         let from =
             |origin: u64| (origin as i64).checked_add(offset).and_then(|to| to.try_into().ok()).ok_or(Errno::EINVAL);
