@@ -71,6 +71,8 @@ struct Farm {
     ended_uploads: HashMap<ClusterId, HashSet<String>>,
     /// Callers' clusters whose episodes cannot be read from the object store. Their hosts keep them meanwhile.
     stranded: HashMap<ClusterId, (clusters::ClusterRecord, Error)>,
+    /// The copies of each fork that an earlier leader left unconfirmed, while they are stranded.
+    doubted: Vec<Vec<ClusterId>>,
     /// Callers' clusters that have an owner.
     leases: HashMap<ClusterId, clusters::Lease>,
     /// Clusters whose results are still to be deleted, with the writes that must end first.

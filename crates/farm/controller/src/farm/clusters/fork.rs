@@ -51,14 +51,32 @@ impl Leader {
 
     pub(super) async fn abandon_unconfirmed_forks(self: &Arc<Self>, farm: &mut Farm) -> Result<()> {
         for (_, copies) in self.store().all::<Vec<ClusterId>>(FOLDER).await? {
-            let endings = stream::iter(copies.clone()).map(|copy| self.objects().ending(copy));
-            let endings = endings.buffer_unordered(ENDINGS_AT_ONCE);
-            match endings.try_any(async |ending| ending.is_some()).await? {
-                true => self.confirm_copies(&copies),
-                false => self.abandon_copies(farm, &copies),
+            match self.has_any_ended(&copies).await {
+                Err(_) if !copies.iter().any(|copy| farm.clusters.contains_key(copy)) => farm.doubted.push(copies),
+                has_ended => self.settle_fork(farm, &copies, has_ended?),
             }
         }
         Ok(())
+    }
+
+    /// Settles the forks whose copies were stranded, once the objects can be read.
+    pub(super) async fn settle_doubted_forks(self: &Arc<Self>) {
+        let doubted = self.farm().doubted.clone();
+        for copies in doubted {
+            let Ok(has_ended) = self.has_any_ended(&copies).await else { continue };
+            let farm = &mut *self.farm();
+            farm.doubted.retain(|others| *others != copies);
+            self.settle_fork(farm, &copies, has_ended);
+        }
+    }
+
+    async fn has_any_ended(&self, copies: &[ClusterId]) -> Result<bool> {
+        let endings = stream::iter(copies.to_vec()).map(|copy| self.objects().ending(copy));
+        endings.buffer_unordered(ENDINGS_AT_ONCE).try_any(async |ending| ending.is_some()).await
+    }
+
+    fn settle_fork(self: &Arc<Self>, farm: &mut Farm, copies: &[ClusterId], was_confirmed: bool) {
+        if was_confirmed { self.confirm_copies(copies) } else { self.abandon_copies(farm, copies) }
     }
 
     /// Makes clusters that the farm already counts, and gives the status that they start with.

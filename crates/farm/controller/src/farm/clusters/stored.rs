@@ -100,7 +100,8 @@ impl Leader {
     }
 
     /// Takes in the stranded clusters whose episodes are back in the object store.
-    pub(in crate::farm) async fn revive_clusters(&self) {
+    pub(in crate::farm) async fn revive_clusters(self: &Arc<Self>) {
+        self.settle_doubted_forks().await;
         let digest_of = |(id, (record, _)): (&ClusterId, &(ClusterRecord, Error))| match &record.origin {
             Origin::Caller { episode } => Some((*id, episode.clone())),
             Origin::Batch { .. } => None,
@@ -109,6 +110,9 @@ impl Leader {
         for (id, digest) in stranded {
             let Ok(episode) = self.objects().value(&digest).await else { continue };
             let farm = &mut *self.farm();
+            if farm.doubted.iter().any(|copies| copies.contains(&id)) {
+                continue;
+            }
             let Some((record, _)) = farm.stranded.remove(&id) else { continue };
             // An agent says what it holds when it connects.
             record.hosts.iter().filter_map(|host| farm.link(host).ok()).for_each(|link| link.closed.cancel());

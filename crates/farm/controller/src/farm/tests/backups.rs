@@ -160,9 +160,10 @@ async fn a_copy_of_the_store_is_noticed_once_a_caller_has_read_a_result_that_it_
 
 #[tokio::test]
 async fn a_copy_of_the_store_from_within_a_fork_keeps_its_copies_only_if_one_has_ended() {
-    for has_ended in [true, false] {
+    for (has_ended, is_mounted_late) in [(true, false), (false, false), (true, true), (false, true)] {
         let stores = Stores::new();
         let fork = async |leader: &Arc<Leader>| {
+            storage::delete_strays(leader).await;
             let copies = [add_callers(leader).await, add_callers(leader).await];
             leader.journal.write([crate::store::Write::put(format!("fork/{}", copies[0]), &copies)]);
             leader.journal.durable().await.unwrap();
@@ -173,7 +174,19 @@ async fn a_copy_of_the_store_from_within_a_fork_keeps_its_copies_only_if_one_has
             copies
         };
         let copies = stores.term(usize::MAX, fork).await.unwrap();
-        let kept = async |leader: &Arc<Leader>| copies.map(|copy| leader.farm().clusters.contains_key(&copy));
+        if is_mounted_late {
+            std::fs::rename(stores.path("v1"), stores.path("away")).unwrap();
+        }
+        let kept = async |leader: &Arc<Leader>| {
+            if is_mounted_late {
+                leader.revive_clusters().await;
+                assert_eq!(leader.farm().stranded.len(), 2);
+                std::fs::rename(stores.path("away"), stores.path("v1")).unwrap();
+                leader.revive_clusters().await;
+            }
+            assert!(leader.farm().stranded.is_empty());
+            copies.map(|copy| leader.farm().clusters.contains_key(&copy))
+        };
         assert_eq!(stores.term(usize::MAX, kept).await.unwrap(), [has_ended; 2]);
     }
 }
