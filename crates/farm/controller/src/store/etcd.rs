@@ -2,6 +2,7 @@
 
 use super::{HEAD, Page, Write, under};
 use base64::{Engine, prelude::BASE64_STANDARD};
+use futures_util::{StreamExt, stream::FuturesUnordered};
 use lockstep_api::{ErrorKind, IDLE_CONNECTION_LIFE, Result};
 use reqwest::{Certificate, Identity, StatusCode, Url, header::CONTENT_TYPE};
 use serde::{Deserialize, de::DeserializeOwned};
@@ -12,11 +13,12 @@ use std::{
     sync::atomic::{AtomicUsize, Ordering},
     time::Duration,
 };
-use tokio::time;
+use tokio::{sync::Notify, time};
 
 /// For how long a member may be silent. It is short enough to try another within a leader's lease.
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
-/// A request gets this much more for each of its bytes, since nothing shows how far it has got.
+/// A request gets this much more for each of its bytes, since nothing shows how far it has got. An answer that takes
+/// longer for each of its own lags.
 const BYTE_TIME: Duration = Duration::from_micros(1);
 const NO_GATEWAY: &str = "its JSON gateway is off; set `enable-grpc-gateway: true` in its configuration file";
 /// Rewriting a database of several gigabytes takes this long at most.
@@ -124,15 +126,30 @@ impl Etcd {
     }
 
     async fn post<T: DeserializeOwned>(&self, member: &Url, path: &str, body: &Value, timeout: Duration) -> Result<T> {
+        self.post_watched(member, path, body, timeout, || ()).await
+    }
+
+    /// It says if the answer lags, and reads on.
+    async fn post_watched<T: DeserializeOwned>(
+        &self,
+        member: &Url,
+        path: &str,
+        body: &Value,
+        timeout: Duration,
+        on_lag: impl FnOnce(),
+    ) -> Result<T> {
         let mut url = member.clone();
         url.set_path(&format!("/v3/{path}"));
         let (body, silent) = (serde_json::to_vec(body)?, |_| ErrorKind::Unavailable.because("operation timed out"));
         let first_timeout = timeout + BYTE_TIME * body.len() as u32;
         let request = self.http.post(url).header(CONTENT_TYPE, "application/json").body(body);
         let mut response = time::timeout(first_timeout, request.send()).await.map_err(silent)??;
-        let mut answer = Vec::new();
+        let (mut answer, began, mut on_lag) = (Vec::new(), time::Instant::now(), Some(on_lag));
         while let Some(chunk) = time::timeout(timeout, response.chunk()).await.map_err(silent)?? {
             answer.extend_from_slice(&chunk);
+            if let Some(tell) = on_lag.take_if(|_| began.elapsed() > timeout + BYTE_TIME * answer.len() as u32) {
+                tell();
+            }
         }
         match response.status() {
             StatusCode::OK => Ok(serde_json::from_slice(&answer)?),
@@ -141,14 +158,33 @@ impl Etcd {
         }
     }
 
-    /// Tries each member once. A repeated transaction does no harm, since it changes the head that it compares.
+    /// Tries each member once: the next when one fails, or beside one that lags, since all may be as slow.
+    /// A repeated transaction does no harm, since it changes the head that it compares.
     async fn call<T: DeserializeOwned>(&self, path: &str, request: &Value) -> Result<T> {
         let first = self.current.load(Ordering::Relaxed);
-        let mut failure = String::new();
-        for index in (first..self.endpoints.len()).chain(0..first) {
-            self.current.store(index, Ordering::Relaxed);
-            match self.post(&self.endpoints[index], path, request, REQUEST_TIMEOUT).await {
-                Ok(answer) => return Ok(answer),
+        let (mut failure, lags) = (String::new(), &Notify::new());
+        let ask = |index: usize| async move {
+            let member = &self.endpoints[index];
+            (index, self.post_watched(member, path, request, REQUEST_TIMEOUT, || lags.notify_one()).await)
+        };
+        let (mut untried, mut tries) = ((first..self.endpoints.len()).chain(0..first), FuturesUnordered::new());
+        loop {
+            if let Some(index) = untried.next() {
+                // Other calls stay with a member that lags until another has done better.
+                if tries.is_empty() {
+                    self.current.store(index, Ordering::Relaxed);
+                }
+                tries.push(ask(index));
+            }
+            let ended = tokio::select! { ended = tries.next() => ended, () = lags.notified() => continue };
+            let Some((index, answer)) = ended else { break };
+            match answer {
+                Ok(answer) => {
+                    if index != first {
+                        self.current.store(index, Ordering::Relaxed);
+                    }
+                    return Ok(answer);
+                }
                 Err(error) if error.message.contains(QUOTA_REACHED) => return Err(ErrorKind::StoreFull.because(FULL)),
                 Err(error) => failure = error.message,
             }

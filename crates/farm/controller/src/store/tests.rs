@@ -5,7 +5,7 @@ use serde_json::{Value, json};
 use std::time::Duration;
 
 /// An etcd with these values under `k/`. It fails at an answer of over 8 MiB, and sends others in pieces, this far apart.
-async fn etcd_with(values: Vec<String>, gap: Duration) -> Store {
+async fn member_with(values: &[String], gap: Duration) -> String {
     let records = values.iter().enumerate().map(|(nth, value)| (format!("/p/k/{nth:05}"), json!(value).to_string()));
     let records = Arc::new(Vec::from_iter(records));
     let answer = async move |axum::Json(request): axum::Json<Value>| {
@@ -29,7 +29,15 @@ async fn etcd_with(values: Vec<String>, gap: Duration) -> Store {
     let url = format!("http://{}", listener.local_addr().unwrap());
     let router = axum::Router::new().route("/v3/kv/txn", axum::routing::post(answer));
     tokio::spawn(axum::serve(listener, router).into_future());
-    Store::in_etcd(&[url], "/p", EtcdTls::default(), Compaction::Never).unwrap()
+    url
+}
+
+fn store_on(members: &[String]) -> Store {
+    Store::in_etcd(members, "/p", EtcdTls::default(), Compaction::Never).unwrap()
+}
+
+async fn etcd_with(values: Vec<String>, gap: Duration) -> Store {
+    store_on(&[member_with(&values, gap).await])
 }
 
 #[tokio::test]
@@ -42,5 +50,19 @@ async fn large_records_are_read_in_short_pages_even_after_small_ones() {
 #[tokio::test]
 async fn an_answer_may_take_long_while_it_keeps_coming() {
     let store = etcd_with(vec!["slow".to_owned()], Duration::from_millis(100)).await;
+    assert_eq!(store.get("k/00000").await, Ok(Some("slow".to_owned())));
+}
+
+#[tokio::test]
+async fn a_slow_member_is_left_for_a_faster_one() {
+    let member = async |name: &str, gap_ms| member_with(&[name.to_owned()], Duration::from_millis(gap_ms)).await;
+    let store = store_on(&[member("slow", 1000).await, member("fast", 0).await]);
+    assert_eq!(store.get("k/00000").await, Ok(Some("fast".to_owned())));
+}
+
+#[tokio::test]
+async fn a_slow_member_is_heard_out_if_the_others_fail() {
+    let failing = member_with(&["x".repeat(9 << 20)], Duration::ZERO).await;
+    let store = store_on(&[member_with(&["slow".to_owned()], Duration::from_millis(100)).await, failing]);
     assert_eq!(store.get("k/00000").await, Ok(Some("slow".to_owned())));
 }
