@@ -20,3 +20,5 @@ So does a backup from within ten minutes of the upgrade, if one of its batches h
 Two backups from before the upgrade with one mark and the same batches count as one.
 
 **Rejected.** Noting the gaps in the label, which a log that is copied back overwrites while the snapshot stays.
+
+**Since then,** terms and commits [order two backups with one mark](removed-cluster-comes-back-from-a-backup-before-an-upgrade.md), so one from just before the upgrade needs no person.

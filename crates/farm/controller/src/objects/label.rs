@@ -1,6 +1,7 @@
 //! The object that says whose a log is, and when it began.
 
 use super::{LogObjects, check_version, seal};
+use crate::store::Moment;
 use lockstep_api::Result;
 use object_store::PutMode;
 use serde::{Deserialize, Serialize};
@@ -24,6 +25,9 @@ pub struct Beginning {
     /// A digest of its batches, verdicts and clusters.
     #[serde(default)]
     pub work: [u8; 32],
+    /// Where a release that kept no log had left it, if that is known.
+    #[serde(default)]
+    pub left_at: Option<Moment>,
 }
 
 impl LogObjects<'_> {

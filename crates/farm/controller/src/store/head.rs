@@ -4,6 +4,10 @@ use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
 pub const HEAD: &str = "head";
+const FIRST_FORMAT_WITH_LOG: u32 = 4;
+
+/// A term and a commit of it, which order the backups of one history.
+pub type Moment = (u64, u64);
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Head {
@@ -18,6 +22,9 @@ pub struct Head {
     pub commits: u64,
     #[serde(default)]
     pub logged: Option<Logged>,
+    /// What [`Self::left_at`] gave as the term began, until the store is changed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub upgraded_at: Option<Moment>,
 }
 
 /// How much of the farm's log a store holds.
@@ -64,6 +71,11 @@ pub struct Gap {
 impl Head {
     pub fn to_bytes(&self) -> Vec<u8> {
         serde_json::to_vec(self).expect("the head is plain data")
+    }
+
+    /// The last commit of a release that kept no log, if the store is still as that left it.
+    pub fn left_at(&self) -> Option<Moment> {
+        if self.format < FIRST_FORMAT_WITH_LOG { Some((self.term, self.commits)) } else { self.upgraded_at }
     }
 
     /// Whether a stored head is this one, or a later one of its term.

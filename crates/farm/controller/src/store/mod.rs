@@ -5,7 +5,7 @@ mod etcd;
 mod head;
 
 pub use etcd::{Compaction, EtcdTls};
-pub(crate) use head::{Gap, Head, Logged, Run};
+pub(crate) use head::{Gap, Head, Logged, Moment, Run};
 
 use futures_util::future::try_join_all;
 use head::HEAD;

@@ -85,9 +85,10 @@ impl<'a> Log<'a> {
     /// Fences every earlier term, and brings the store up to date.
     pub async fn open(store: &Store, all_objects: &'a Objects, to_store: Journal) -> Result<Self> {
         let (store, logged) = (to_store.view(store), to_store.head().and_then(|head| head.logged));
+        let left_at = to_store.head().and_then(|head| head.left_at());
         let mut logged = match logged {
             Some(logged) => logged,
-            None => identify(&store, all_objects).await?,
+            None => identify(&store, left_at, all_objects).await?,
         };
         if let Some((index, log)) = filled_gap(store.name(), &logged, all_objects).await? {
             let first = logged.gaps[index].entries.as_ref().map_or(0, |numbers| numbers.end);
@@ -131,7 +132,8 @@ impl<'a> Log<'a> {
         let begins = !listing.snapshots.last().is_some_and(|snapshot| listing.has_all_after(*snapshot));
         if begins {
             // Once there is a snapshot, no later term notes the beginning.
-            log.objects.relabel(Some(upgrade::beginning(&log.store).await?)).await?;
+            let left_at = log.to_store.head().and_then(|head| head.left_at());
+            log.objects.relabel(Some(upgrade::beginning(&log.store, left_at).await?)).await?;
             log.snapshot(claim).await?;
         } else {
             log.relabel().await;

@@ -145,9 +145,10 @@ pub async fn stand(
                 candidate.tell(Outlook::ReadOnly(&error));
             }
         } else {
+            let upgraded_at = old.as_ref().and_then(Head::left_at);
             let Head { term, logged, .. } = old.unwrap_or_default();
             let (term, leader, nonce) = (term + 1, url.to_owned(), rand::random());
-            let head = Head { format: FORMAT, leader, term, process, nonce, commits: 0, logged };
+            let head = Head { format: FORMAT, leader, term, process, nonce, commits: 0, logged, upgraded_at };
             let (renewed, last_renewal) = watch::channel(Some(Instant::now()));
             let swapped = swap(store, seen.as_deref(), &head, &[]).await;
             if cuts_short {
@@ -343,7 +344,9 @@ impl Writer {
 
     async fn commit(&mut self, store: &Store, writes: &[Write]) -> Result<()> {
         let (old, began) = (self.committed.borrow().clone(), Instant::now());
-        let new = Head { commits: old.commits + 1, logged: self.logged.take().or(old.logged.clone()), ..old.clone() };
+        let logged = self.logged.take().or(old.logged.clone());
+        let upgraded_at = old.upgraded_at.filter(|_| writes.is_empty());
+        let new = Head { commits: old.commits + 1, logged, upgraded_at, ..old.clone() };
         swap(store, Some(&old.to_bytes()), &new, writes).await?;
         self.committed.send_replace(new);
         self.renewed.send_replace(Some(began));

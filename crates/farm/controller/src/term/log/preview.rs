@@ -20,11 +20,12 @@ pub struct Preview {
 /// A copy in memory of a store, as the next leader will have it.
 pub async fn preview(store: &Store, head: Option<Head>, objects: &Objects) -> Result<(Store, Preview)> {
     objects.check_mounted().await?;
+    let left_at = head.as_ref().and_then(Head::left_at);
     let (stored, name) = (head.and_then(|head| head.logged), store.name().to_owned());
     let may_commit = stored.as_ref().is_some_and(|it| it.entry > 0 && idle_since(&it.gaps).is_none());
     let logged = match stored {
         Some(logged) => logged,
-        None => identify(store, objects).await?,
+        None => identify(store, left_at, objects).await?,
     };
     if filled_gap(&name, &logged, objects).await?.is_some() {
         return Err(ErrorKind::Damaged.because("the store is yet to be restored from the log in the object store"));

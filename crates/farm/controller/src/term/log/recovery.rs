@@ -10,7 +10,7 @@ use super::upgrade;
 use crate::{
     Objects, Store, farm,
     objects::{Changes, Listing, LogObjects, found},
-    store::{Gap, Head, Logged, MARK, Run, Write},
+    store::{Gap, Head, Logged, MARK, Moment, Run, Write},
 };
 use futures_util::{StreamExt, TryStreamExt, stream};
 use lockstep_api::{Error, ErrorKind, Result};
@@ -58,8 +58,9 @@ impl Logged {
     /// It fails if each has work that the other lacks.
     fn outruns(&self, gaps: &[Gap]) -> Result<Option<u64>> {
         let reached = idle_since(&self.gaps).unwrap_or(self.entry);
-        let Some(numbers) = leave_out(gaps, reached).filter(|_| !self.is_torn).and_then(|gap| gap.entries.as_ref())
-        else {
+        // An upgrade that has only skipped to its first number has made no commit there.
+        let has_commit = !self.is_torn && leave_out(&self.gaps, reached).is_none();
+        let Some(numbers) = leave_out(gaps, reached).filter(|_| has_commit).and_then(|gap| gap.entries.as_ref()) else {
             return Ok(None);
         };
         match idle_since(gaps) {
@@ -124,10 +125,10 @@ impl Listing {
 }
 
 /// The place in a log of a store that names none, as it is empty or of an earlier format.
-pub async fn identify(store: &Store, objects: &Objects) -> Result<Logged> {
+pub async fn identify(store: &Store, left_at: Option<Moment>, objects: &Objects) -> Result<Logged> {
     let start_of = |log| Logged { log, store: rand::random(), ..Logged::default() };
     if let Some(mark) = store.get::<upgrade::Mark>(MARK).await? {
-        let entry = upgrade::place(store, &mark, objects).await?;
+        let entry = upgrade::place(store, &mark, left_at, objects).await?;
         return Ok(Logged { entry, ..start_of(mark.farm) });
     }
     // Format 1 had no mark.

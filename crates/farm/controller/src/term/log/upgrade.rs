@@ -6,11 +6,11 @@ use super::recovery::{caught_up, past_gap};
 use crate::{
     Objects, Store, farm,
     objects::Beginning,
-    store::{Logged, MARK, Write},
+    store::{Logged, MARK, Moment, Write},
 };
 use lockstep_api::{ErrorKind, Result};
 use serde::Deserialize;
-use std::collections::BTreeSet;
+use std::{cmp::Ordering, collections::BTreeSet};
 
 /// What logs need of a store's mark.
 #[derive(Deserialize)]
@@ -37,13 +37,22 @@ fn digest(work: &BTreeSet<(String, String)>) -> Result<[u8; 32]> {
     Ok(blake3::hash(&serde_json::to_vec(work)?).into())
 }
 
-pub async fn beginning(store: &Store) -> Result<Beginning> {
+pub async fn beginning(store: &Store, left_at: Option<Moment>) -> Result<Beginning> {
     let mark_count = store.get::<Mark>(MARK).await?.map_or(0, |mark| mark.count);
-    Ok(Beginning { date_s: farm::date().as_secs(), mark_count, work: digest(&work(store).await?)? })
+    Ok(Beginning { date_s: farm::date().as_secs(), mark_count, work: digest(&work(store).await?)?, left_at })
+}
+
+/// How a store lies to the one that a log began from, if that is known. No date shows it, since one may have been wrong.
+fn order(mark: &Mark, left_at: Option<Moment>, first: Beginning) -> Option<Ordering> {
+    match mark.count.cmp(&first.mark_count) {
+        // That release raised its mark only every ten minutes.
+        Ordering::Equal => Some(left_at?.cmp(&first.left_at?)),
+        unequal => Some(unequal),
+    }
 }
 
 /// The entry that the store counts as having: none if it is to catch up, or one past a log that has nothing to give.
-pub async fn place(store: &Store, mark: &Mark, objects: &Objects) -> Result<u64> {
+pub async fn place(store: &Store, mark: &Mark, left_at: Option<Moment>, objects: &Objects) -> Result<u64> {
     let log = objects.log(store.name(), mark.farm);
     let listing = log.list_own().await?;
     // An earlier release replaces the objects' mark as it leads, but so does a backup.
@@ -53,8 +62,9 @@ pub async fn place(store: &Store, mark: &Mark, objects: &Objects) -> Result<u64>
         return Ok(0);
     }
     let first = log.beginning().await?;
+    let order = first.and_then(|first| order(mark, left_at, first));
     // The log may have begun from an earlier backup still.
-    if is_backup && first.is_none_or(|first| mark.count < first.mark_count) {
+    if is_backup && order.is_none_or(Ordering::is_lt) {
         return Ok(0);
     }
     let (stored, first_work) = (work(store).await?, first.map(|first| first.work));
@@ -63,11 +73,12 @@ pub async fn place(store: &Store, mark: &Mark, objects: &Objects) -> Result<u64>
     }
     let logged = work(&caught_up(store, &log, &listing, &Logged::default()).await?).await?;
     // What a store lacks that is surely no older than the log was deleted on purpose, or given up with the upgrade.
-    // No date shows that, since one controller's may have been wrong.
+    // The earlier release may have gone on from an older backup, and so have higher terms without being later.
     let is_later = first.is_some_and(|first| mark.count > first.mark_count);
-    // That release raised its mark only every ten minutes. In that time a backup may be behind in what the log knows of.
+    let is_later_backup = is_backup && order.is_some_and(Ordering::is_gt);
+    // A backup with the log's first mark has nothing to lose if the log knows of all its work.
     let is_known = if is_backup { names(&stored).is_subset(&names(&logged)) } else { stored.is_subset(&logged) };
-    if first_work == Some(digest(&logged)?) && (is_later || logged.is_subset(&stored)) {
+    if first_work == Some(digest(&logged)?) && (is_later || is_later_backup || logged.is_subset(&stored)) {
         Ok(past_gap(listing.last()))
     } else if stored == logged || (!is_later && is_known) {
         Ok(0)

@@ -95,3 +95,78 @@ async fn a_copy_is_not_current_once_the_entries_that_it_lacks_are_trimmed() {
     assert_eq!(copy.is_current(&stores.objects).await, Ok(false));
     assert_eq!(stores.preview().await.is_current(&stores.objects).await, Ok(true));
 }
+
+impl Stores {
+    /// A backup that the earlier release made at this term and commit, with these clusters.
+    async fn before_upgrade(&self, (term, commits): (u64, u64), ended: &[&str]) -> Backup {
+        self.restore_earlier_release("before", 3, 0).await;
+        let (_, mut puts) = self.backup().await;
+        puts.extend(ended.iter().map(|id| Write::put(format!("ended/{id}"), &0)));
+        let head = serde_json::json!({"format": 3, "leader": "old", "term": term, "process": 1, "commits": commits});
+        (Some(head.to_string().into()), puts)
+    }
+
+    /// Upgrades one backup, and then puts back only the store from another. It gives the clusters that are left.
+    async fn upgrade_and_restore(&self, [upgraded, restored]: [&Backup; 2], takes_work: bool) -> Result<usize> {
+        self.restore(upgraded).await;
+        // The first leader gets no further than its head.
+        campaign(&self.store, "leader", 1, |_| {}).await?;
+        self.term(false, async |journal| if takes_work { accept(journal).await } else { Ok(()) }).await?;
+        self.objects.put_mark(br#"{"farm":5,"sweeps":4,"format":4}"#.to_vec()).await?;
+        self.restore(restored).await;
+        let head = restored.0.as_ref().map(|head| serde_json::from_slice(head).unwrap());
+        let shown = preview(&self.store, head, &self.objects).await;
+        self.all_values().await?;
+        let ended = self.store.all::<u64>("ended/").await?;
+        if let Ok((copy, _)) = shown {
+            assert_eq!(copy.all("ended/").await?, ended);
+        }
+        Ok(ended.len())
+    }
+}
+
+#[tokio::test]
+async fn a_cluster_that_was_removed_between_a_backup_and_an_upgrade_stays_removed() {
+    for (backed_up_at, takes_work) in itertools::iproduct!([(7, 8), (6, 500)], [false, true]) {
+        let stores = Stores::new();
+        let (backup, last) =
+            (stores.before_upgrade(backed_up_at, &["2"]).await, stores.before_upgrade((7, 9), &[]).await);
+        assert_eq!(stores.upgrade_and_restore([&last, &backup], takes_work).await, Ok(1));
+    }
+}
+
+#[tokio::test]
+async fn a_removal_is_kept_if_the_backup_from_before_it_was_upgraded_first() {
+    let stores = Stores::new();
+    let (backup, last) = (stores.before_upgrade((7, 8), &["2"]).await, stores.before_upgrade((7, 9), &[]).await);
+    assert_eq!(stores.upgrade_and_restore([&backup, &last], false).await, Ok(1));
+}
+
+#[tokio::test]
+async fn a_backup_catches_up_with_a_log_whose_beginning_has_no_commit_noted() {
+    let stores = Stores::new();
+    let (backup, mut last) = (stores.before_upgrade((7, 8), &["2"]).await, stores.before_upgrade((7, 9), &[]).await);
+    last.0 = Some(br#"{"format":4,"leader":"old","term":8,"process":1,"commits":0}"#.to_vec());
+    assert_eq!(stores.upgrade_and_restore([&last, &backup], true).await, Ok(1));
+}
+
+#[tokio::test]
+async fn a_backup_from_before_an_upgrades_first_claim_catches_up() {
+    for (is_retried, takes_work) in itertools::iproduct!([false, true], [false, true]) {
+        let stores = Stores::new();
+        stores.restore_earlier_release("before", 3, 0).await;
+        let (journal, writer) = campaign(&stores.store, "leader", 1, |_| {}).await.unwrap();
+        let (log, mut logged) = (stores.objects.log(stores.store.name(), 5), Logged { log: 5, ..Logged::default() });
+        tokio::select! {
+            Err(error) = writer.run(&stores.store) => panic!("{error}"),
+            claimed = claim_next(&log, &mut logged, &journal) => drop(claimed.unwrap()),
+        }
+        let backup = stores.backup().await;
+        if is_retried {
+            stores.rename("log", "unwritten");
+        }
+        stores.term(false, async |journal| if takes_work { accept(journal).await } else { Ok(()) }).await.unwrap();
+        stores.restore(&backup).await;
+        assert_eq!(stores.all_values().await.unwrap(), ["before", "new"][..=takes_work.into()]);
+    }
+}
