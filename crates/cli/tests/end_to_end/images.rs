@@ -322,3 +322,12 @@ fn nor_does_it_answer_a_caller_from_what_is_left() {
         }
     }
 }
+
+#[test]
+fn one_that_only_runs_fails_too() {
+    let farm = farm_with_old_files();
+    let id = farm.start(&format!("warp = 'off'\n{}", FINDS_OLD.replace("200", "9999")), &["--until", "1ms"]);
+    farm.lockstep(&["resume", &id]).exits(0);
+    clean(&farm, "*/trees/*/given/old");
+    eventually("it has failed", || (farm.status(&id)["state"] == "failed").then_some(()));
+}

@@ -6,6 +6,7 @@ use std::{
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::{Arc, Mutex, PoisonError, Weak},
+    time::{Duration, Instant},
 };
 use walkdir::WalkDir;
 
@@ -18,7 +19,15 @@ enum Stamp {
 }
 
 /// The stamps of a tree's root and folders. Its files are not looked at, so a check is quick.
-pub struct Seal(Vec<(PathBuf, Stamp)>);
+pub struct Seal {
+    /// The root's comes first.
+    stamps: Vec<(PathBuf, Stamp)>,
+    due: Mutex<Instant>,
+}
+
+/// Routine checks rest for this many times as long as the last one took.
+const REST: u32 = 200;
+const LONGEST_REST: Duration = Duration::from_secs(60);
 
 static SHARED: Mutex<BTreeMap<PathBuf, Weak<Seal>>> = Mutex::new(BTreeMap::new());
 
@@ -33,14 +42,15 @@ impl Seal {
         let below = WalkDir::new(root).follow_root_links(false).min_depth(1).into_iter().flatten();
         let folders = below.filter(|entry| entry.file_type().is_dir()).map(walkdir::DirEntry::into_path);
         let stamped = folders.filter_map(|path| stamp(&path).ok().map(|stamp| (path, stamp)));
-        Ok(Self([(root.to_owned(), stamp(root)?)].into_iter().chain(stamped).collect()))
+        let stamps = [(root.to_owned(), stamp(root)?)].into_iter().chain(stamped).collect();
+        Ok(Self { stamps, due: Mutex::new(Instant::now()) })
     }
 
     /// Lets whoever is given the root's path find this, for as long as it is held.
     pub fn share(self) -> Arc<Self> {
         let (seal, mut shared) = (Arc::new(self), SHARED.lock().unwrap_or_else(PoisonError::into_inner));
         shared.retain(|_, seal| seal.strong_count() > 0);
-        shared.insert(seal.0[0].0.clone(), Arc::downgrade(&seal));
+        shared.insert(seal.stamps[0].0.clone(), Arc::downgrade(&seal));
         seal
     }
 
@@ -50,10 +60,17 @@ impl Seal {
 
     /// Fails if any name has come or gone since.
     pub fn check(&self) -> io::Result<()> {
-        match self.0.iter().find(|(path, sealed)| stamp(path).ok() != Some(*sealed)) {
+        match self.stamps.iter().find(|(path, sealed)| stamp(path).ok() != Some(*sealed)) {
             Some((path, _)) => Err(changed(path)),
             None => Ok(()),
         }
+    }
+
+    /// The same, unless it was lately found whole or is being checked.
+    pub fn check_if_due(&self) -> io::Result<()> {
+        let began = Instant::now();
+        let Some(mut due) = self.due.try_lock().ok().filter(|due| **due <= began) else { return Ok(()) };
+        self.check().inspect(|()| *due = began + (began.elapsed() * REST).min(LONGEST_REST))
     }
 
     /// Seals a tree that has just been written, and fails if it has already lost one of these.

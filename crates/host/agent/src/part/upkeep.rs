@@ -52,6 +52,9 @@ impl Upkeep {
         if std::mem::replace(&mut self.spot_check, check) != check && !books.world.members.is_empty() {
             let slot = check as usize % turns.slots.len();
             turns.slots[slot].measure_memory(&books.world, slot)?;
+            if !books.world.control.paused {
+                turns.check_files_if_due()?;
+            }
         }
         self.update_gauges(books, turns);
         Ok(turns.seating.review(&turns.slots, books.world.control.paused, PERIOD_NS)?)

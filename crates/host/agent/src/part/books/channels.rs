@@ -15,6 +15,8 @@ use std::{
 pub struct Channels {
     mailbox: Arc<Mailbox>,
     open: BTreeMap<u64, Channel>,
+    /// Those of the open ones that run a command.
+    commands: BTreeSet<u64>,
     /// The channels that a paused cluster was asked to run for. Each holds until the cluster has heard of its end.
     pub visitors: BTreeSet<u64>,
     /// Visitors that have ended, and have yet to say so.
@@ -34,7 +36,8 @@ impl Drop for Farewell {
 impl Channels {
     pub fn new(mailbox: &Arc<Mailbox>) -> Self {
         let mailbox = mailbox.clone();
-        Self { mailbox, open: BTreeMap::new(), visitors: BTreeSet::new(), leavers: Vec::new(), last_id: 0 }
+        let (open, commands, visitors, leavers) = Default::default();
+        Self { mailbox, open, commands, visitors, leavers, last_id: 0 }
     }
 
     /// Callers stay with a fork's source, so to the copy they have hung up.
@@ -49,6 +52,10 @@ impl Channels {
         self.open.len()
     }
 
+    pub fn is_command(&self, id: u64) -> bool {
+        self.commands.contains(&id)
+    }
+
     pub fn want_hold(&self) -> bool {
         !(self.open.is_empty() && self.visitors.is_empty())
     }
@@ -58,7 +65,10 @@ impl Channels {
         let id = self.last_id;
         let (channel, input, output) = Channel::new(id, slot, &self.mailbox);
         self.open.insert(id, channel);
-        world.members[slot].is_crashed &= !matches!(to, ChannelTarget::Exec { .. });
+        if let ChannelTarget::Exec { .. } = to {
+            world.members[slot].is_crashed = false;
+            self.commands.insert(id);
+        }
         world.members[slot].inbox.push_outside(&ToGuest::Open { channel: id, to });
         (id, (input, output))
     }
@@ -111,6 +121,7 @@ impl Channels {
 
     /// A visitor's caller hears last, so that it finds the cluster paused again.
     fn close(&mut self, id: u64, result: Result<i32, String>) {
+        self.commands.remove(&id);
         let farewell = self.open.remove(&id).map(|channel| (id, Farewell(channel, result)));
         self.leavers.extend(farewell.filter(|_| self.visitors.contains(&id)));
     }

@@ -30,11 +30,14 @@ impl Books {
         slot: usize,
         mut outbox: &[u8],
         span_ns: RangeInclusive<u64>,
-        check_files: impl Fn() -> std::io::Result<()>,
+        check_files: impl FnOnce() -> std::io::Result<()>,
     ) -> Flow {
+        let mut check_files = Some(check_files);
         while !outbox.is_empty() {
             let message = validate::next_message(&mut outbox, &span_ns);
-            if matches!(message, Some(FromGuest::Closed { .. })) {
+            if let Some(FromGuest::Closed { channel, .. }) = message
+                && let Some(check_files) = check_files.take_if(|_| self.channels.is_command(channel))
+            {
                 check_files()?;
             }
             self.act_on(shortcuts, slot, message.ok_or_else(|| self.world.members[slot].lost(garbled()))?)?;

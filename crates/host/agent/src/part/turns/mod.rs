@@ -60,11 +60,11 @@ impl Slot {
     }
 }
 
-fn check_files(slots: &[Slot]) -> io::Result<()> {
+fn check_files(slots: &[Slot], check: fn(&Seal) -> io::Result<()>) -> io::Result<()> {
     let trees = slots.iter().filter_map(|slot| Some(&slot.files.as_ref()?.seal));
     let mut seals: Vec<_> = trees.chain(slots.iter().filter_map(|slot| slot.image.as_deref())).collect();
     seals.dedup_by(|one, other| std::ptr::eq(*one, *other));
-    seals.into_iter().try_for_each(Seal::check)
+    seals.into_iter().try_for_each(check)
 }
 
 impl Turns {
@@ -97,9 +97,14 @@ impl Turns {
         Ok(Slot { guest, memory: MemoryUse::default(), files: tree, image: base.and_then(Seal::of) })
     }
 
-    /// Fails if a member may have missed one of its files. It comes before each answer that rests on them.
+    /// Fails if a member may have missed one of its files. It comes before a verdict, an exit code, a copy or a pause.
     pub fn check_files(&self) -> io::Result<()> {
-        check_files(&self.slots)
+        check_files(&self.slots, Seal::check)
+    }
+
+    /// The same, in a small share of the time.
+    pub fn check_files_if_due(&self) -> io::Result<()> {
+        check_files(&self.slots, Seal::check_if_due)
     }
 
     pub fn first_death(&self, world: &World) -> Option<Ending> {

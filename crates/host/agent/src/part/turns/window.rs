@@ -189,7 +189,7 @@ impl Turns {
     fn hear(&mut self, books: &mut Books, slot: usize, span_ns: RangeInclusive<u64>) -> Flow {
         let outbox = &mut self.scratch.outbox;
         self.slots[slot].guest.take_messages(outbox).map_err(|why| books.world.members[slot].lost(why))?;
-        books.hear(&self.shortcuts, slot, outbox, span_ns, || check_files(&self.slots))
+        books.hear(&self.shortcuts, slot, outbox, span_ns, || check_files(&self.slots, lockstep_stamps::Seal::check))
     }
 
     fn hear_panic(&mut self, books: &mut Books, slot: usize) -> Flow {
