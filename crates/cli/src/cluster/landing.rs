@@ -1,7 +1,10 @@
 //! Where a download goes, given the name that the user chose for it.
 
 use crate::{exit::Result, print::Printer};
-use rustix::fs::{fstat, stat};
+use rustix::{
+    fs::{OFlags, PROC_SUPER_MAGIC, fstat, stat, statfs},
+    io::Errno,
+};
 use std::{
     fs::File,
     io,
@@ -15,7 +18,7 @@ const MAX_LINKS: usize = 40;
 pub enum Landing {
     /// Only a whole download takes this place. Links have been followed.
     Replace(PathBuf),
-    /// A pipe, a device, one of this command's descriptors or a link to no file that has a name. It must itself stay.
+    /// A pipe, a device, a process's descriptor or a link to no file that has a name. It must itself stay.
     WriteInto,
 }
 
@@ -23,7 +26,7 @@ impl Landing {
     pub fn at(path: &Path) -> Self {
         let place = if path.is_symlink() { path.canonicalize() } else { Ok(Path::new(".").join(path)) };
         match place {
-            _ if own_output(path).is_some() || (is_descriptor(path) && !path.is_dir()) => Self::WriteInto,
+            _ if own_output(path).is_some() || (descriptor(path).is_some() && !path.is_dir()) => Self::WriteInto,
             Ok(place) if place.is_file() || place.is_dir() || !place.exists() => Self::Replace(place),
             _ => Self::WriteInto,
         }
@@ -41,20 +44,33 @@ fn own_output(path: &Path) -> Option<io::Result<File>> {
     Some(own.try_clone_to_owned().map(File::from))
 }
 
-/// Whether it leads through a name such as `/dev/fd/3`. Whoever opened that file would not see one that took its place.
-fn is_descriptor(path: &Path) -> bool {
-    let Ok(descriptors) = Path::new("/proc/self/fd").canonicalize() else { return false };
+/// The name such as `/proc/12/fd/3` through which it leads. Whoever opened that file would not see one that took its place.
+fn descriptor(path: &Path) -> Option<PathBuf> {
     let follow = |link: &PathBuf| Some(link.parent()?.join(link.read_link().ok()?));
+    let lists_descriptors =
+        |folder: &PathBuf| folder.ends_with("fd") && statfs(folder).is_ok_and(|it| it.f_type == PROC_SUPER_MAGIC);
     let mut links = std::iter::successors(Some(Path::new(".").join(path)), follow).take(MAX_LINKS);
-    links.any(|link| link.parent().and_then(|folder| folder.canonicalize().ok()).is_some_and(|it| it == descriptors))
+    links.find_map(|link| Some(link.parent()?.canonicalize().ok().filter(lists_descriptors)?.join(link.file_name()?)))
+}
+
+/// Whether this command opened it for itself. Those close on exec, which none that it was given does.
+fn is_private(descriptor: &Path) -> io::Result<bool> {
+    let (Some(folder), Some(number)) = (descriptor.parent(), descriptor.file_name()) else { return Ok(false) };
+    if !folder.starts_with(Path::new("/proc/self").canonicalize()?) {
+        return Ok(false);
+    }
+    let facts = std::fs::read_to_string(folder.with_file_name("fdinfo").join(number))?;
+    let flags = facts.lines().find_map(|line| u32::from_str_radix(line.strip_prefix("flags:")?.trim(), 8).ok());
+    Ok(flags.is_some_and(|flags| flags & OFlags::CLOEXEC.bits() != 0))
 }
 
 /// Opens what a download is written into. This command's own output goes on from where it is, and another descriptor
 /// from its file's end.
 pub fn open(path: &Path) -> io::Result<File> {
-    own_output(path).unwrap_or_else(|| match is_descriptor(path) {
-        true => File::options().append(true).open(path),
-        false => File::create(path),
+    own_output(path).unwrap_or_else(|| match descriptor(path) {
+        Some(descriptor) if is_private(&descriptor)? => Err(Errno::NOENT.into()),
+        Some(_) => File::options().append(true).open(path),
+        None => File::create(path),
     })
 }
 

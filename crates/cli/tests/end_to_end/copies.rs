@@ -54,6 +54,10 @@ fn a_pipe_is_written_into_and_a_link_is_followed() {
     let mut shell = farm.other_command("sh", &["-c", script, env!("CARGO_BIN_EXE_lockstep"), &id]);
     assert!(shell.output().unwrap().status.success());
     assert_eq!(farm.read("log").trim(), "earlier\ndata\ndata\nlater");
+    let script = "exec 7> held; \"$0\" cp $1:m:/d/f /proc/$$/fd/7 && test held -ef /dev/fd/7 && grep data held && \
+                  for n in $(seq 8 16); do test -e /proc/$$/fd/$n || ! \"$0\" cp $1:m:/d/f /dev/fd/$n || exit; done";
+    let mut shell = farm.other_command("sh", &["-c", script, env!("CARGO_BIN_EXE_lockstep"), &id]);
+    assert!(shell.output().unwrap().status.success());
     assert!(cp("/d", "pipe").exits(2).stderr.contains("only a file"));
     // An earlier copy may have left this link, and then a member chose where it leads.
     cp("/d/f", ".").exits(2);
