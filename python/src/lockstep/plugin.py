@@ -18,6 +18,7 @@ from .watch import Watch
 LINES_SHOWN = 40
 _CLUSTER = pytest.StashKey[Cluster]()
 _WATCH = pytest.StashKey[Watch]()
+_IN_BODY = pytest.StashKey[bool]()
 _IS_CLEAN = pytest.StashKey[bool]()
 
 
@@ -97,7 +98,7 @@ def cluster(request: pytest.FixtureRequest, _lockstep_fork: Callable[[_Prefix], 
         pytest.fail('the cluster fixture needs a mark, such as @pytest.mark.episode("etcd.toml")', pytrace=False)
     prefix = _Prefix(*mark.args, **mark.kwargs)
     with _lockstep_fork(dataclasses.replace(prefix, file=(request.path.parent / prefix.file).resolve())) as fork:
-        watch, connection = Watch(fork.id), fork._connection
+        watch, connection = Watch(fork.id, lambda: request.node.stash.get(_IN_BODY, False)), fork._connection
         request.node.stash[_CLUSTER], request.node.stash[_WATCH] = fork, watch
         connection.watches += (watch,)
         yield fork
@@ -118,7 +119,7 @@ def _judge(fork: Cluster, watch: Watch) -> str | None:
         untold = watch.untold(fork._record())
     except LockstepError as error:
         raise pytest.fail.Exception(f"the cluster could not be checked: {error}", pytrace=False) from None
-    advice = "a test that expects that calls wait() or remove()"
+    advice = "a test that expects that calls wait() in its body, or remove()"
     if broken := untold.broken.values():
         names = ", ".join(f"{each.message!r}{f' at {each.location}' if each.location else ''}" for each in broken)
         pytest.fail(f"the cluster broke {names}; {advice}", pytrace=False)
@@ -130,7 +131,11 @@ def _judge(fork: Cluster, watch: Watch) -> str | None:
 @pytest.hookimpl(wrapper=True)
 def pytest_runtest_call(item: pytest.Item) -> Generator[None, None, None]:
     """Removing a fork deletes its report, so a failure of which the test saw none is told here."""
-    yield
+    item.stash[_IN_BODY] = True
+    try:
+        yield
+    finally:
+        item.stash[_IN_BODY] = False
     if _CLUSTER not in item.stash:
         return
     reason = _judge(item.stash[_CLUSTER], item.stash[_WATCH])

@@ -1,6 +1,6 @@
 """What a cluster's record holds against it, and how much of that its caller has been told."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import Any
 
 from .models import Assertion, Report
@@ -24,11 +24,12 @@ class Findings:
 
 
 class Watch:
-    """Follows one cluster and its copies, until its caller removes it or gets its report."""
+    """Follows one cluster and its copies, until its caller removes it or gets its report while it listens."""
 
-    def __init__(self, id: str) -> None:
+    def __init__(self, id: str, is_listening: Callable[[], bool]) -> None:
         self.id = id
         self.is_over = False
+        self._is_listening = is_listening
         self.copies: dict[str, Findings] = {}
         """For each copy, or copy of a copy: what had gone wrong in the cluster when their pasts parted."""
         self._told_broken: set[tuple[str, str]] = set()
@@ -36,6 +37,8 @@ class Watch:
 
     def tell(self, id: str, report: Report) -> None:
         """The caller has got this report. A copy's speaks only of the past that they share."""
+        if not self._is_listening():
+            return
         self.is_over |= id == self.id
         if shared := self.copies.get(id):
             self._told_broken |= shared.broken.keys() & _broken(report.assertions).keys()
