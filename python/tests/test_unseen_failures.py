@@ -37,6 +37,19 @@ def settled(cluster):
 
 def test_in_a_teardown(settled): pass
 
+@pytest.fixture
+def finished(cluster):
+    yield cluster
+    cluster.wait()
+
+def test_report_in_a_teardown(finished): pass
+
+@pytest.fixture
+def ended(cluster): cluster.wait()
+
+def test_unseen_after_a_fixture_saw_it(ended): pass
+def test_report_after_a_fixtures(ended, cluster): cluster.status()
+
 def test_report_of_a_copy(cluster):
     cluster.advance(10)
     with cluster.fork() as copy:
@@ -82,8 +95,8 @@ def test_unchecked(cluster): cluster.wait_for_log("next", step=10)
 def test_timeout(cluster): cluster.wait_for_log("next", within=100, step=100)
 """
 LOSSES = """
-import os, time, pytest
-from lockstep import ClusterEnded, Farm
+import itertools, os, time, pytest
+from lockstep import ClusterEnded, Farm, LockstepError
 
 pytestmark = pytest.mark.episode("two.toml", spread=2, until=1)
 
@@ -98,6 +111,19 @@ def test_lost_host(cluster, lockstep_farm): lose_host(lockstep_farm, cluster, "m
 
 def test_logs_tell_of_the_loss(cluster, lockstep_farm):
     lose_host(lockstep_farm, cluster, "n")
+    lines = cluster.logs()
+    assert next(lines).text == "next"
+    pytest.raises(ClusterEnded, next, lines)
+
+def test_logs_that_break_go_on(cluster, lockstep_farm, monkeypatch):
+    lose_host(lockstep_farm, cluster, "n")
+    whole = cluster._connection.lines
+    def broken(count):
+        yield from itertools.islice(whole(cluster._path + "/logs"), count)
+        raise LockstepError("cut", "unavailable")
+    tries = [broken(0), broken(0), broken(1), whole(cluster._path + "/logs")]
+    monkeypatch.setattr(cluster._connection, "lines", lambda *_, **__: tries.pop(0))
+    assert pytest.raises(LockstepError, list, cluster.logs()).type is LockstepError
     lines = cluster.logs()
     assert next(lines).text == "next"
     pytest.raises(ClusterEnded, next, lines)
@@ -121,8 +147,8 @@ def episodes(pytester: pytest.Pytester) -> None:
 def test_a_broken_assertion_fails_a_test_and_a_crash_warns_unless_it_read_a_report(pytester: pytest.Pytester) -> None:
     pytester.makepyfile(TESTS)
     result = pytester.runpytest_subprocess()
-    result.assert_outcomes(failed=7, errors=1, passed=10, warnings=2)
-    result.stdout.fnmatch_lines(["the cluster broke 'one leader'*", "*m exited with 7", *["FAILED *test_unseen*"] * 6])
+    result.assert_outcomes(failed=8, errors=2, passed=12, warnings=2)
+    result.stdout.fnmatch_lines(["the cluster broke 'one leader'*", "*m exited with 7", *["FAILED *test_unseen*"] * 7])
     result.stdout.fnmatch_lines(["the cluster could not be checked: *history*", "*at the limit*", "FAILED *unchecked*"])
 
 
@@ -132,6 +158,6 @@ def test_a_fork_that_is_lost_fails_its_own_test_and_no_later_one(
     monkeypatch.delenv("LOCKSTEP_SERVER", raising=False)
     pytester.makepyfile(LOSSES)
     result = pytester.runpytest_subprocess("--lockstep-hosts=2", timeout=240)
-    result.assert_outcomes(failed=2, passed=2)
+    result.assert_outcomes(failed=2, passed=3)
     unchecked = ["the cluster could not be checked: *"] * 2
     result.stdout.fnmatch_lines([*unchecked, "FAILED *test_lost_host*", "FAILED *test_removed_by_others*"])

@@ -1,5 +1,6 @@
 """One cluster: its time, its faults, its output, and ways into it."""
 
+import collections
 import contextlib
 import itertools
 import json
@@ -278,13 +279,25 @@ class Cluster:
 
     def _logs(self, member: str | None, since_ns: int, whole: bool = False) -> Iterator[LogLine]:
         only = {} if member is None else {"member": member}
-        lines = self._connection.lines(f"{self._path}/logs", since_ns=since_ns, whole=whole, **only)
-        try:
-            yield from map(LogLine.model_validate_json, lines)
-        except LockstepError as error:
-            if error.kind in ("unavailable", "damaged") and (status := self._status()).state == "failed":
-                self._still_going(status)
-            raise
+        given: collections.Counter[str] = collections.Counter()
+        # The loss of a host breaks the stream, and what is left must then come from the store.
+        for is_last_try in (False, True):
+            lines = self._connection.lines(f"{self._path}/logs", since_ns=since_ns, whole=whole, **only)
+            read: collections.Counter[str] = collections.Counter()
+            try:
+                for line in map(LogLine.model_validate_json, lines):
+                    read[line.member] += 1
+                    if read[line.member] > given[line.member]:
+                        given[line.member] += 1
+                        yield line
+                return
+            except LockstepError as error:
+                if error.kind not in ("unavailable", "damaged") or (status := self._status()).state != "failed":
+                    raise
+                if error.kind == "damaged":
+                    self._still_going(status)
+                if is_last_try:
+                    raise
 
     def warps(self) -> Iterator[Warp]:
         return map(Warp.model_validate_json, self._connection.lines(f"{self._path}/warps"))

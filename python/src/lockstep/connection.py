@@ -165,12 +165,17 @@ class Connection:
             return headers, json.loads(b"".join(chunks) or b"null")
 
     def lines(self, path: str, **query: object) -> Iterator[bytes]:
-        """A reply's lines as they arrive. Only a newline ends one, whatever the text in it."""
-        with self._send("GET", path, params=query) as (_, chunks):
+        """A reply's lines as they arrive. Only a newline ends one, whatever the text in it.
+
+        If they lack members that were lost, an error of the kind ``damaged`` follows the last.
+        """
+        with self._send("GET", path, params=query, headers={"lockstep-loss-allowed": "1"}) as (headers, chunks):
             rest = b""
             for chunk in chunks:
                 *whole, rest = (rest + chunk).split(b"\n")
                 yield from filter(None, whole)
+        if lost := headers.get("lockstep-lost-members"):
+            raise LockstepError(f"the output of {lost} of the members was lost", "damaged")
 
     @contextlib.contextmanager
     def _send(self, method: str, path: str, **options: Any) -> Iterator[tuple[httpx.Headers, Iterator[bytes]]]:

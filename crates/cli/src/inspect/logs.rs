@@ -82,9 +82,10 @@ impl Results {
         sink: &mut impl LineSink,
     ) -> Result<Option<lockstep_api::Error>> {
         let loss = self.loss(record, query.member.as_deref()).await?;
-        match self.read_lines(record, query, window, sink).await {
-            // A stream that lacks members ends in an error that cannot say so.
-            Err(_) if loss.is_some() => Ok(loss),
+        let query = LogQuery { allows_loss: loss.is_some(), ..query.clone() };
+        let is_any_left = record.members.iter().any(|it| query.member.as_ref().is_none_or(|only| *only == it.name));
+        match self.read_lines(record, &query, window, sink).await {
+            Err(_) if loss.is_some() && !is_any_left => Ok(loss),
             read => read.map(|()| loss),
         }
     }

@@ -1,15 +1,21 @@
-//! Reading a cluster that has lost a host, or is just ending.
+//! Reading a cluster that has lost a host, or is just starting or ending.
 
 use crate::support::{
+    eventually,
     members::{member, verdict_member},
-    nodes::{Nodes, kill},
+    nodes::{Nodes, kill, spawn},
 };
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 #[test]
 fn no_reader_takes_what_a_lost_host_left_for_the_whole() {
     let nodes = Nodes::new(1);
-    let _controller = nodes.controller(0, &["--data", "controller"]);
+    nodes.shell("mkdir spool");
+    let mut controller =
+        nodes.command(&["controller", "--listen", &nodes.controller_address(0), "--data", "controller"]);
+    controller.env("TMPDIR", nodes.path("spool"));
+    let _controller = spawn(controller);
+    nodes.leader(&[0]);
     let mut agents = ["one", "two"].map(|name| (name, nodes.agent(name, 1)));
     let episode = ["a", "b"].map(|name| member(name, &["sh", "-c", &format!("echo {name} is up; sleep 1h")])).concat();
     let id = nodes.write("two.toml", episode).lockstep(&["start", "two.toml", "--spread=2", "--until=1s"]).ok();
@@ -31,7 +37,34 @@ fn no_reader_takes_what_a_lost_host_left_for_the_whole() {
     assert!(nodes.read("trace.json").contains("no output or record of a:"));
     let head = |path| nodes.ask(0, "HEAD", &format!("/v1/clusters/{id}/{path}")).unwrap();
     assert!(head("logs?member=a").contains("410 Gone"));
-    assert!(head("output").contains("lockstep-lost-members: 1"));
+    assert!(["logs", "output"].iter().all(|path| head(path).contains("lockstep-lost-members: 1")));
+
+    // Another failure is not taken for the loss.
+    nodes.shell("mv spool gone");
+    let read = nodes.lockstep(&["logs", &id]).exits(3);
+    assert!(read.stderr.contains("TMPDIR") && read.stderr.contains("spool"), "{}", read.stderr);
+}
+
+#[test]
+fn a_cluster_can_be_read_as_soon_as_it_is_listed() {
+    let nodes = Nodes::new(1);
+    let _farm = (nodes.controller(0, &["--data", "controller"]), nodes.agent("one", 1));
+    nodes.write("big.toml", member("m", &["sleep", "1h"]) + "files = { '/big' = 'big' }\n");
+    for path in ["record", "logs", "warps", "output"] {
+        nodes.shell(&format!("yes {path} | head -c 30M > big"));
+        let id = std::thread::scope(|scope| {
+            let start = scope.spawn(|| nodes.lockstep(&["start", "big.toml", "--until=1s"]).ok());
+            let id = eventually("it is listed", || {
+                let listing = nodes.get(0, "/v1/clusters")?;
+                let clusters: serde_json::Value = serde_json::from_str(listing.split_once("\r\n\r\n")?.1).ok()?;
+                Some(clusters[0]["id"].as_str()?.to_owned())
+            });
+            let answer = nodes.ask(0, "HEAD", &format!("/v1/clusters/{id}/{path}")).unwrap();
+            assert!(answer.contains("200 OK"), "{path}: {answer}");
+            start.join().unwrap()
+        });
+        nodes.lockstep(&["rm", &id]).ok();
+    }
 }
 
 #[test]

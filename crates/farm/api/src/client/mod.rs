@@ -46,7 +46,9 @@ pub type ByteStream = BoxStream<'static, std::io::Result<Bytes>>;
 
 /// Has `ID.N` for try `N` of one request. The leader refuses a try that a later one has overtaken.
 pub const TRY_HEADER: &str = "lockstep-try";
-/// On a cluster's output, it counts the members whose files were lost with their host.
+/// Asks that a log which lacks lost members end in good order, so that any cut is a failure.
+pub const LOSS_ALLOWED_HEADER: &str = "lockstep-loss-allowed";
+/// On a cluster's output or log, it counts the members whose files were lost with their host.
 pub const LOST_MEMBERS_HEADER: &str = "lockstep-lost-members";
 /// Comes with the answer to a ping. The leader refuses an order that has it if another has come for its subject since.
 pub const MOMENT_HEADER: &str = "lockstep-moment";
@@ -316,16 +318,17 @@ impl Client {
 
     /// The body of a `GET`, as it arrives.
     pub async fn download(&self, path: &[&str], query: &(impl Serialize + ?Sized)) -> Result<ByteStream> {
-        Ok(self.download_with_headers(path, query).await?.1)
+        Ok(self.download_with_headers(path, query, header::HeaderMap::new()).await?.1)
     }
 
     async fn download_with_headers(
         &self,
         path: &[&str],
         query: &(impl Serialize + ?Sized),
+        headers: header::HeaderMap,
     ) -> Result<(header::HeaderMap, ByteStream)> {
-        let response =
-            self.patiently(|| self.promptly(self.send(|| self.request(Method::GET, path).query(query)))).await?;
+        let request = || self.request(Method::GET, path).query(query).headers(headers.clone());
+        let response = self.patiently(|| self.promptly(self.send(request))).await?;
         let (from, headers) = (response.url().clone(), response.headers().clone());
         Ok((headers, self.watched(&from, response.bytes_stream().map_err(Error::from)).map_err(Into::into).boxed()))
     }

@@ -12,6 +12,7 @@ use futures_util::{
 use lockstep_episode::Episode;
 use parking_lot::Mutex;
 use reqwest::Method;
+use reqwest::header::HeaderMap;
 use serde::{Serialize, de::DeserializeOwned};
 use std::{
     collections::HashMap,
@@ -176,7 +177,11 @@ impl Client {
 impl Client {
     /// What members printed, merged in cluster time.
     pub async fn logs(&self, id: ClusterId, query: &LogQuery) -> Result<BoxStream<'static, Result<LogLine>>> {
-        Ok(json_lines(self.download(&["clusters", &id.to_string(), "logs"], query).await?))
+        let mut headers = HeaderMap::new();
+        if query.allows_loss {
+            headers.insert(crate::LOSS_ALLOWED_HEADER, 1.into());
+        }
+        Ok(json_lines(self.download_with_headers(&["clusters", &id.to_string(), "logs"], query, headers).await?.1))
     }
 
     /// The same, without the lines from `until_ns` on. It ends once no earlier one can come.
@@ -244,7 +249,8 @@ impl Client {
     /// A cluster that failed may lack some or all of them, so this gives the number of members whose files were lost.
     pub async fn save_output(&self, id: ClusterId, folder: &Path) -> Result<usize> {
         self.patiently(|| async {
-            let (headers, archives) = self.download_with_headers(&["clusters", &id.to_string(), "output"], &()).await?;
+            let (headers, archives) =
+                self.download_with_headers(&["clusters", &id.to_string(), "output"], &(), HeaderMap::new()).await?;
             upload::unpack_output(archives, folder.to_owned()).await?;
             Ok(headers.get(crate::LOST_MEMBERS_HEADER).and_then(|count| count.to_str().ok()?.parse().ok()).unwrap_or(0))
         })

@@ -16,6 +16,7 @@ use std::{
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     net::{TcpListener, TcpStream},
+    sync::Notify,
     task::JoinSet,
 };
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
@@ -43,11 +44,21 @@ fn tune(stream: &TcpStream) {
 pub struct Peer {
     pub address: SocketAddr,
     fell_silent: Arc<AtomicBool>,
+    flushes: Arc<Notify>,
 }
 
 impl Peer {
     pub fn new(address: SocketAddr) -> Self {
-        Self { address, fell_silent: Arc::default() }
+        Self { address, fell_silent: Arc::default(), flushes: Arc::default() }
+    }
+
+    /// For a reply's body: waits until the socket has all that the body has given. The server and TLS each flush the
+    /// connection only once their own buffer is empty.
+    pub async fn written(&self) {
+        let flushed = self.flushes.notified();
+        // With nothing buffered, the server may not flush until it is woken.
+        tokio::task::yield_now().await;
+        flushed.await;
     }
 
     /// Whether the connection ended for want of answers. A close or a reset comes from a machine that is there.
@@ -63,7 +74,7 @@ impl Peer {
     }
 }
 
-/// Notes how it ends in its `Peer`, since the HTTP server tells no handler.
+/// Notes its flushes and how it ends in its `Peer`, since the HTTP server tells no handler.
 pub struct Connection {
     stream: TcpStream,
     peer: Peer,
@@ -97,6 +108,7 @@ impl AsyncWrite for Connection {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        self.peer.flushes.notify_waiters();
         Pin::new(&mut self.stream).poll_flush(context)
     }
 

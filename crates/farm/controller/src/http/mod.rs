@@ -21,8 +21,8 @@ pub use replay::Keeper;
 use crate::{Controller, Role, farm::Leader, metrics::Gauges};
 use axum::{
     Extension, Json, Router,
-    body::Body,
-    extract::{DefaultBodyLimit, Request, State},
+    body::{Body, HttpBody},
+    extract::{ConnectInfo, DefaultBodyLimit, Request, State},
     http::{Method, StatusCode, header},
     middleware::{self, Next},
     response::{IntoResponse, Response},
@@ -43,7 +43,6 @@ use utoipa_axum::router::OpenApiRouter;
 const MAX_JSON_BYTES: usize = 256 << 20;
 /// How long a request waits for a leader to be chosen.
 const ELECTION_PATIENCE: Duration = Duration::from_secs(2);
-const FLUSH_PATIENCE: Duration = Duration::from_millis(50);
 const JSON_LINES: &str = "application/x-ndjson";
 
 type Leading = Extension<Arc<Leader>>;
@@ -126,6 +125,7 @@ pub async fn serve(listener: TcpListener, controller: Arc<Controller>) -> Result
         .route("/readyz", get(ready).with_state(controller.clone()))
         .route("/openapi.json", get(async || ([(header::CONTENT_TYPE, "application/json")], openapi())))
         .layer(middleware::map_response(explain_rejection))
+        .layer(middleware::map_response(write_before_failing))
         .layer(DefaultBodyLimit::max(MAX_JSON_BYTES))
         .into_make_service_with_connect_info::<listener::Peer>();
     let is_loopback = listener.local_addr()?.ip().is_loopback();
@@ -208,6 +208,21 @@ async fn explain_rejection(response: Response) -> Response {
     Failure(kind.because(if text.is_empty() { "the API has no such path" } else { &text })).into_response()
 }
 
+/// The server drops what it has buffered when a body fails, so the failure waits behind that.
+async fn write_before_failing(ConnectInfo(peer): ConnectInfo<listener::Peer>, response: Response) -> Response {
+    if response.body().size_hint().exact().is_some() {
+        return response;
+    }
+    let fail = move |error| {
+        let peer = peer.clone();
+        async move {
+            peer.written().await;
+            Err::<_, axum::Error>(error)
+        }
+    };
+    response.map(|body| Body::from_stream(body.into_data_stream().or_else(fail)))
+}
+
 async fn ready(State(controller): State<Arc<Controller>>) -> (StatusCode, String) {
     match &*controller.role.borrow() {
         Role::Waiting => (StatusCode::SERVICE_UNAVAILABLE, "no leader\n".to_owned()),
@@ -226,14 +241,44 @@ async fn metrics(State(controller): State<Arc<Controller>>) -> impl IntoResponse
 
 /// A failure part way ends the response without its last chunk, which a client sees as an error.
 fn streamed(kind: &'static str, bytes: ByteStream) -> Response {
-    // The server drops what it has buffered when a body fails, and sends that while the body waits.
-    let bytes = bytes.or_else(async |error| {
-        tokio::time::sleep(FLUSH_PATIENCE).await;
-        Err(error)
-    });
     ([(header::CONTENT_TYPE, kind)], Body::from_stream(bytes)).into_response()
 }
 
 fn body_stream(body: Body) -> ByteStream {
     body.into_data_stream().map_err(|error| ErrorKind::Unavailable.because(error).into()).boxed()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use futures_util::stream;
+    use tokio::{
+        io::{AsyncReadExt, AsyncWriteExt},
+        net::TcpSocket,
+    };
+
+    #[tokio::test]
+    async fn a_slow_reader_gets_all_that_came_before_a_failure() {
+        for bytes in [0, 10, 200_000] {
+            let reply = async move || {
+                let pieces = [Ok(vec![b'~'; bytes].into()), Err(std::io::Error::other("lost"))];
+                streamed(JSON_LINES, stream::iter(pieces).boxed())
+            };
+            let router = Router::new().route("/", get(reply)).layer(middleware::map_response(write_before_failing));
+            let [server, client] = [(); 2].map(|()| TcpSocket::new_v4().unwrap());
+            server.set_send_buffer_size(8192).and(client.set_recv_buffer_size(8192)).unwrap();
+            server.bind(([127, 0, 0, 1], 0).into()).unwrap();
+            let address = server.local_addr().unwrap();
+            let listener = listener::Plain(server.listen(1).unwrap()).tap_io(|_| ());
+            let service = router.into_make_service_with_connect_info::<listener::Peer>();
+            tokio::spawn(axum::serve(listener, service).into_future());
+
+            let (mut client, mut read) = (client.connect(address).await.unwrap(), String::new());
+            client.write_all(b"GET / HTTP/1.1\r\nHost: farm\r\n\r\n").await.unwrap();
+            tokio::time::sleep(Duration::from_millis(200)).await;
+            client.read_to_string(&mut read).await.unwrap();
+            assert!(read.starts_with("HTTP/1.1 200") && !read.ends_with("\r\n0\r\n\r\n"));
+            assert_eq!(read.matches('~').count(), bytes);
+        }
+    }
 }

@@ -1,6 +1,6 @@
 //! Streams into and out of a cluster. A live part's come from its agent, and an ended cluster's from the object store.
 
-use super::{Failure, JSON_LINES, Leading, Reply, clusters::Id, streamed};
+use super::{Failure, JSON_LINES, Leading, Reply, clusters::Id, spool::unpacked, streamed};
 use crate::{
     farm::{Inspector, Leader},
     objects::Output,
@@ -11,6 +11,7 @@ use axum::{
         Query,
         ws::{Message, WebSocket},
     },
+    http::HeaderMap,
     response::Response,
 };
 use bytes::Bytes;
@@ -20,11 +21,11 @@ use futures_util::{
     stream::{self, BoxStream},
 };
 use lockstep_api::{
-    ByteStream, ClusterId, ErrorKind, LogLine, LogQuery, Result, WarpRecord, json_lines,
+    ByteStream, ClusterId, ErrorKind, LOSS_ALLOWED_HEADER, LOST_MEMBERS_HEADER, LogLine, LogQuery, Result, WarpRecord,
+    json_lines,
     link::{HEARTBEAT, Request, SILENCE, Target, part_of},
     pipe,
     socket::{Frame, broken, unless_silent},
-    upload,
 };
 use std::{collections::HashMap, io, sync::Arc};
 use tokio::sync::oneshot;
@@ -36,6 +37,10 @@ pub fn routes() -> OpenApiRouter {
 
 /// Has a part's agent open a stream to this controller. Each has its own connection, so TCP does the flow control.
 async fn open(leader: &Arc<Leader>, id: ClusterId, part: usize, target: Target) -> Result<WebSocket> {
+    Inspector::of(leader).once_started(id, || open_now(leader, id, part, target.clone())).await
+}
+
+async fn open_now(leader: &Arc<Leader>, id: ClusterId, part: usize, target: Target) -> Result<WebSocket> {
     let (stream, (sender, socket)) = (rand::random(), oneshot::channel());
     leader.streams.lock().insert(stream, sender);
     scopeguard::defer!(drop(leader.streams.lock().remove(&stream)));
@@ -99,14 +104,21 @@ fn lost_output(id: ClusterId, members: &[String]) -> lockstep_api::Error {
 
 /// What members printed, a line at a time, merged in cluster time
 ///
-/// If some members' output was lost with their host, the stream is cut off after the others' lines.
+/// If some members' output was lost with their host, the header `Lockstep-Lost-Members` says how many, and the stream
+/// is cut off after the others' lines. It ends in good order if the request has the header `Lockstep-Loss-Allowed`.
 #[utoipa::path(get, path = "/v1/clusters/{id}/logs", params(Id, LogQuery),
     responses((status = 200, body = LogLine, content_type = "application/x-ndjson"), Failure))]
-async fn get_logs(Extension(leader): Leading, Id(id): Id, Query(query): Query<LogQuery>) -> Reply<Response> {
+async fn get_logs(
+    Extension(leader): Leading,
+    Id(id): Id,
+    Query(query): Query<LogQuery>,
+    headers: HeaderMap,
+) -> Reply<Response> {
     let members = Inspector::of(&leader).member_names(id).await?;
     if let Some(name) = query.member.as_ref().filter(|name| !members.contains(name)) {
         Err(unknown_member(name, &members))?;
     }
+    let mut lost = 0;
     let lines = match from_agents(&leader, id, usize::MAX, Target::Logs(query.clone())).await? {
         Some(mut parts) if parts.len() == 1 => parts.remove(0),
         Some(parts) => {
@@ -120,15 +132,16 @@ async fn get_logs(Extension(leader): Leading, Id(id): Id, Query(query): Query<Lo
             lines.ready_chunks(512).map(encode).boxed()
         }
         None => {
-            let (folder, mut output) = (tempfile::tempdir()?, leader.objects().output(id).await?);
+            let mut output = leader.objects().output(id).await?;
             output.lost.retain(|name| query.member.as_ref().is_none_or(|only| only == name));
-            let loss = (!output.lost.is_empty()).then(|| lost_output(id, &output.lost));
-            if let Some(loss) = loss.clone().filter(|_| query.member.is_some() || output.lost.len() == members.len()) {
+            lost = output.lost.len();
+            let loss = (lost > 0).then(|| lost_output(id, &output.lost));
+            if let Some(loss) = loss.clone().filter(|_| query.member.is_some() || lost == members.len()) {
                 Err(loss)?;
             }
             // A task of its own deletes the folder only once nothing writes to it.
             let mut unpacking = tokio::spawn(async move {
-                upload::unpack_output(output.archives, folder.path().to_owned()).await?;
+                let folder = unpacked(output.archives).await?;
                 Result::<_>::Ok(pipe::pipe(move |into| {
                     query.write_log(folder.path(), &query.members_in(folder.path(), members), into)
                 }))
@@ -138,10 +151,18 @@ async fn get_logs(Extension(leader): Leading, Id(id): Id, Query(query): Query<Lo
                 Ok(lines) => lines??,
                 Err(_) => stream::once(async { io::Result::Ok(unpacking.await??) }).try_flatten().boxed(),
             };
-            lines.chain(stream::iter(loss.map(|loss| Err(loss.into())))).boxed()
+            let cut = loss.filter(|_| !headers.contains_key(LOSS_ALLOWED_HEADER));
+            lines.chain(stream::iter(cut.map(|loss| Err(loss.into())))).boxed()
         }
     };
-    Ok(streamed(JSON_LINES, lines))
+    Ok(lacking(lost, streamed(JSON_LINES, lines)))
+}
+
+fn lacking(members: usize, mut response: Response) -> Response {
+    if members > 0 {
+        response.headers_mut().insert(LOST_MEMBERS_HEADER, members.into());
+    }
+    response
 }
 
 type LogLines = BoxStream<'static, Result<LogLine>>;
@@ -194,11 +215,7 @@ async fn get_output(Extension(leader): Leading, Id(id): Id) -> Reply<Response> {
         Some(parts) => Output { archives: stream::iter(parts).flatten().boxed(), lost: Vec::new() },
         None => leader.objects().output(id).await?,
     };
-    let mut response = streamed("application/x-tar", archives);
-    if !lost.is_empty() {
-        response.headers_mut().insert(lockstep_api::LOST_MEMBERS_HEADER, lost.len().into());
-    }
-    Ok(response)
+    Ok(lacking(lost.len(), streamed("application/x-tar", archives)))
 }
 
 #[cfg(test)]

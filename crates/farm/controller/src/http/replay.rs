@@ -4,6 +4,7 @@ use super::{
     Failure, Leading, Reply,
     clusters::Id,
     output::{bytes_of, from_agents, open_in_member},
+    spool::unpacked,
     streamed,
 };
 use crate::farm::Leader;
@@ -40,8 +41,7 @@ impl Leader {
             Some(parts) => stream::iter(parts).flatten().boxed(),
             None => self.objects().output(id).await?.archives,
         };
-        let folder = tempfile::tempdir()?;
-        upload::unpack_output(archives, folder.path().to_owned()).await?;
+        let folder = unpacked(archives).await?;
         let pack = move || {
             let recording = folder.path().join(FOLDER);
             if keeper == Keeper::Farm {

@@ -13,6 +13,7 @@ use lockstep_api::{
 };
 use lockstep_episode::{Episode, member_address};
 use std::{sync::Arc, time::Duration};
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 /// Longer than a host's lease, by which time a cluster that cannot answer has failed.
@@ -167,11 +168,26 @@ impl<'a> Inspector<'a> {
         Ok(self.leader.farm().cluster(id)?.describe_at(id, &statuses?))
     }
 
+    /// Asks again while the cluster is starting, since a host refuses alike for a part that is to come and one that has gone.
+    pub async fn once_started<T, F: Future<Output = Result<T>>>(self, id: ClusterId, ask: impl Fn() -> F) -> Result<T> {
+        let deadline = Instant::now() + STATUS_PATIENCE;
+        loop {
+            let is_starting = self.leader.farm().cluster(id).is_ok_and(|cluster| cluster.is_preparing());
+            match ask().await {
+                Err(error) if is_starting && may_lack_part(&error) => {}
+                answer => return answer,
+            }
+            if Instant::now() > deadline {
+                return Err(ErrorKind::Unavailable.because(format!("cluster {id} is still starting")));
+            }
+            tokio::time::sleep(STATUS_RETRY_GAP).await;
+        }
+    }
+
     pub async fn record(self, id: ClusterId) -> Result<Record> {
         if let Some(parts) = self.parts(id) {
-            let has_begun = !self.leader.farm().cluster(id).is_ok_and(|cluster| cluster.is_preparing());
-            match self.ask_records(id, parts).await {
-                Err(error) if has_begun && matches!(error.kind, ErrorKind::Conflict | ErrorKind::NotFound) => {}
+            match self.once_started(id, || self.ask_records(id, parts)).await {
+                Err(error) if may_lack_part(&error) => {}
                 record => return record,
             }
             // A part has ended, so the record is on its way to the object store.
@@ -212,6 +228,10 @@ impl<'a> Inspector<'a> {
         let ended = stream::iter(ended).map(read).buffer_unordered(16).try_filter_map(future::ok);
         stream::iter(clusters).map(Ok).chain(ended)
     }
+}
+
+fn may_lack_part(error: &api::Error) -> bool {
+    matches!(error.kind, ErrorKind::Conflict | ErrorKind::NotFound)
 }
 
 fn unreadable(id: ClusterId) -> api::Cluster {
