@@ -91,3 +91,34 @@ def test_a_pause_in_a_block_lasts_after_an_error(cluster: Cluster, monkeypatch: 
         renewals = threading.Semaphore(0)
         assert all(renewals.acquire(timeout=60) for _ in range(3))
         assert (cluster.status().state, cluster.status().clock_ns) == ("paused", paused_ns)
+
+
+def test_a_pause_comes_after_a_renewers_request_to_run_that_is_on_its_way(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    http, on_its_way, paused, landed = cluster._connection._http, *(threading.Event() for _ in range(3))
+    send = http.send
+
+    def delay(request: httpx.Request, *, stream: bool = False, **_: object) -> httpx.Response:
+        if b"true" not in request.content:
+            return send(request, stream=stream)
+        on_its_way.set()
+        # Only a pause that fails to wait ends this early.
+        paused.wait(1)
+        response = send(request, stream=stream)
+        if response.is_success:
+            landed.set()
+        return response
+
+    monkeypatch.setattr("lockstep.cluster._lease", lambda run=False: {"lease_ms": 20_000, "run": run})
+    monkeypatch.setattr("lockstep.cluster.HOLD_LEASE_S", 0.1)
+    with cluster.hold():
+        cluster.pause()
+        monkeypatch.setattr(http, "send", delay)
+        for owed in cluster._holds().values():
+            owed.set()
+        assert on_its_way.wait(60)
+        cluster.pause()
+        paused.set()
+        assert landed.wait(60)
+        assert cluster.status().state == "paused"

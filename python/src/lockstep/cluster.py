@@ -124,9 +124,10 @@ class Cluster:
         return self._status().clock_ns / 1e9
 
     def pause(self) -> Status:
-        # This pause is meant to last.
-        for owed in self._holds().values():
-            owed.clear()
+        # This pause is meant to last, so it waits for a request to run that is on its way.
+        with self._no_new_advance:
+            for owed in self._holds().values():
+                owed.clear()
         return Status.model_validate(self._call("POST", "/pause"))
 
     def resume(self) -> Status:
@@ -186,10 +187,10 @@ class Cluster:
     def _holds(self) -> dict[str, threading.Event]:
         return {hold: owed for hold, owed in self._connection.holds.copy().items() if hold.startswith(f"{self._path}/")}
 
-    def _run_for(self, hold: str) -> bool:
+    def _run_for(self, hold: str, if_owed: threading.Event | None = None) -> bool:
         """Lets a paused cluster run for a hold. An advance that is under way does so later, once it has its time."""
         with self._no_new_advance:
-            if self._advances:
+            if self._advances or (if_owed and not if_owed.is_set()):
                 return False
             self._connection.call("PUT", hold, _lease(run=True))
             return True
@@ -377,7 +378,7 @@ class Cluster:
                     self._connection.call("PUT", path, _lease())
                     is_paused = owed.is_set() and self._status().state == "paused"
                     # A `pause()` may have come meanwhile.
-                    if is_paused and owed.is_set() and self._run_for(path):
+                    if is_paused and self._run_for(path, if_owed=owed):
                         owed.clear()
                 except LockstepError as error:
                     if error.kind != "unavailable":
