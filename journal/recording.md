@@ -87,3 +87,17 @@ its siblings share its boot, and replicas of its trunk follow a recording withou
 A core is made in one go into the kernel's outbox, with no yield, so it cannot change the run. A stream with credit would have needed a paused cluster
 to run. The price is a second copy of the process's memory while it drains. Untouched memory is left out by splitting segments, not by holes, which the
 results' tar archive would have filled: a process with 256 MB mapped gives a core of 475 KB.
+
+## Replays of the four slowest examples
+
+`benches/replay.py` ran them on 5742118 for 100 minutes, with six workers at the lowest priority, on a machine whose load was 50 to 125 on 32 cores.
+
+| example | runs | not replayable | differed | did not pass |
+|---|---|---|---|---|
+| `hunts/statefulset` | 50 | 0 | 0 | 17 |
+| `hunts/kubelet` | 37 | 0 | 0 | 23 |
+| `kubernetes/control-planes` | 18 | 0 | 0 | 2 |
+| `profile` | 12 | 0 | 0 | 0 |
+
+That is short of the 100 runs of each that were wanted. The hunts draw faults, and are meant to fail at times. The benchmark keeps no report of a run that replays,
+so why two of `control-planes` did not pass is not known.

@@ -6,4 +6,4 @@
 - **Cause:** The shelf told boots apart by `btime`, which moves with the clock. So each command took the other's unpacked folder for one from before a reboot, and unpacked it again in place.
 - **Fix:** The shelf's date comes from the boot's id. An upload's seal is checked only while a member's tree is laid out from it, unless the member runs on it in place.
 - **Test:** `reproducers/mended/clock-step-makes-two-runs-fail-each-other.sh`, with a time namespace.
-- **Cost:** Archives on the shelf have a date in the 2030s. A command of an earlier version that shares the shelf still unpacks under a later one.
+- **Cost:** Archives on the shelf have a date in the 2030s.

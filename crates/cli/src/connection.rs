@@ -35,7 +35,7 @@ impl Connection {
     }
 }
 
-/// Where this user's commands keep large uploads.
+/// Where this user's commands keep large uploads. Versions that lay them out differently must not share it.
 pub fn shelf() -> Shelf {
-    dirs::cache_dir().map(|folder| Shelf::at(folder.join("lockstep/uploads-v1"))).unwrap_or_default()
+    dirs::cache_dir().map(|folder| Shelf::at(folder.join("lockstep/uploads-v2"))).unwrap_or_default()
 }

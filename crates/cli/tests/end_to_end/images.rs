@@ -331,3 +331,15 @@ fn one_that_only_runs_fails_too() {
     clean(&farm, "*/trees/*/given/old");
     eventually("it has failed", || (farm.status(&id)["state"] == "failed").then_some(()));
 }
+
+#[test]
+fn the_shelf_of_82a61bc_is_left_alone() {
+    let scratch = with_images();
+    scratch.shell("head -c 1100000 /dev/urandom > root/weight");
+    let episode = verdict_member("box", &["ls"]) + "image = 'root'";
+    scratch.run(&episode, &[]).exits(0);
+    scratch.shell("cd .cache/lockstep; [ -d uploads-v1 ] || mv uploads-* uploads-v1");
+    scratch.shell("cd .cache/lockstep/uploads-v1/archives/*; : > whole; touch unpacked/in-use");
+    scratch.run(&episode, &[]).exits(0);
+    scratch.shell("test -e .cache/lockstep/uploads-v1/archives/*/unpacked/in-use");
+}
