@@ -74,6 +74,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [cp-of-run-folder-destroys-cluster](cp-of-run-folder-destroys-cluster.md) | `cp` of `/run` panicked the guest's kernel | mended |
 | [cp-replaces-a-pipe-or-device](cp-replaces-a-pipe-or-device.md) | `cp` replaced a pipe, a device or a link with a plain file | mended |
 | [cp-to-a-descriptor-replaces-its-file](cp-to-a-descriptor-replaces-its-file.md) | `cp` to `/dev/fd/3` replaced the file behind it | mended |
+| [cp-to-a-descriptor-that-it-was-not-given](cp-to-a-descriptor-that-it-was-not-given.md) | `cp` mistook descriptors that it had not been given | mended |
 | [cp-to-stdout-replaces-the-redirected-file](cp-to-stdout-replaces-the-redirected-file.md) | `cp` to `/dev/stdout` replaced the file that the output went to | mended |
 | [cp-turns-early-times-into-1970](cp-turns-early-times-into-1970.md) | `cp` turned times before 1970 into 1970 | mended |
 | [cpu-timer-signals-the-sleeping-thread](cpu-timer-signals-the-sleeping-thread.md) | A CPU timer's signal went to a sleeping thread | mended |
@@ -127,6 +128,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [file-lock-outlives-its-process](file-lock-outlives-its-process.md) | A file lock outlived its process | mended |
 | [files-entry-fails-the-cluster](files-entry-fails-the-cluster.md) | Some entries of `files` failed the cluster | mended |
 | [first-name-of-a-large-folder-costs-all](first-name-of-a-large-folder-costs-all.md) | Reading a folder's first names was charged for all of them | mended |
+| [fixtures-report-excuses-its-test](fixtures-report-excuses-its-test.md) | A report that a pytest fixture got excused the test's broken assertion | mended |
 | [flood-stalls-member-long-after-it-ends](flood-stalls-member-long-after-it-ends.md) | A flood stalled a member's programs long after it had ended | mended |
 | [flood-to-frozen-member-spoils-replay](flood-to-frozen-member-spoils-replay.md) | A flood to a frozen member spoiled replays | mended |
 | [folded-mappings-spoil-replay](folded-mappings-spoil-replay.md) | A loop among folded mappings did not replay | mended |
@@ -322,6 +324,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [python-hundred-waits-lose-every-cluster](python-hundred-waits-lose-every-cluster.md) | A hundred waiting Python threads lost every cluster | mended |
 | [python-overlapping-blocks-stop-each-other](python-overlapping-blocks-stop-each-other.md) | The end of one Python block paused the cluster under another | mended |
 | [python-pause-in-a-block-is-undone-after-an-error](python-pause-in-a-block-is-undone-after-an-error.md) | A `pause()` in a Python block was undone after an earlier error | mended |
+| [python-renewer-sends-again-and-undoes-a-pause](python-renewer-sends-again-and-undoes-a-pause.md) | Python's renewer sends an overtaken request again, and undoes a pause | mended |
 | [python-request-that-was-given-up-lands-later](python-request-that-was-given-up-lands-later.md) | A request that the Python client had given up landed later | mended |
 | [python-sends-its-token-in-the-clear](python-sends-its-token-in-the-clear.md) | Python took a remote `http` URL beside an `https` one | mended |
 | [python-verdict-in-a-block-has-no-report](python-verdict-in-a-block-has-no-report.md) | A verdict in a Python block came with no report | mended |
@@ -399,6 +402,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [shared-mapping-counts-twice-in-cgroup](shared-mapping-counts-twice-in-cgroup.md) | A control group counted a split shared mapping twice | mended |
 | [shared-memory-escapes-memory-cap](shared-memory-escapes-memory-cap.md) | Anonymous shared memory escaped the memory cap | mended |
 | [shelf-misses-stores-through-a-mapping](shelf-misses-stores-through-a-mapping.md) | The shelf gave an old copy of a file that was changed through a mapping | mended |
+| [shelf-shared-with-the-last-release-fails-its-runs](shelf-shared-with-the-last-release-fails-its-runs.md) | A shelf that is shared with the last release fails that release's runs | mended |
 | [short-race-never-shows](short-race-never-shows.md) | A short race never showed (narrowed) | open |
 | [short-task-beats-its-time-out](short-task-beats-its-time-out.md) | A task of a few milliseconds can beat a shorter time-out (narrowed) | open |
 | [shortage-on-second-host-uses-up-attempts](shortage-on-second-host-uses-up-attempts.md) | A full disk on a spread cluster's second host was blamed on the episode | mended |
@@ -420,6 +424,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [slow-object-store-collect-loops-for-ever](slow-object-store-collect-loops-for-ever.md) | With a slow object store, `collect` looped in silence | mended |
 | [slow-object-store-large-output-never-ends](slow-object-store-large-output-never-ends.md) | With a slow object store, a large output was sent again for ever | mended |
 | [slow-reader-cuts-exec-and-logs](slow-reader-cuts-exec-and-logs.md) | A reader that paused for 8 s was cut off | mended |
+| [slow-reader-loses-survivors-last-lines](slow-reader-loses-survivors-last-lines.md) | A slow reader of a lost cluster's logs missed the survivors' last lines | mended |
 | [sockets-and-devices-are-dropped-silently](sockets-and-devices-are-dropped-silently.md) | A folder's sockets and devices were left out with no word | mended |
 | [sockets-differ-in-small-ways](sockets-differ-in-small-ways.md) | Sockets differed from Linux in five small ways | mended |
 | [space-after-comma-splits-a-partitions-side](space-after-comma-splits-a-partitions-side.md) | A space after a comma split a partition's side | mended |
@@ -433,6 +438,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [stale-copy-under-a-late-mount-takes-results](stale-copy-under-a-late-mount-takes-results.md) | An old copy of the objects under a late mount took results | mended |
 | [stalled-leader-hangs-exec-and-keeps-its-hold](stalled-leader-hangs-exec-and-keeps-its-hold.md) | A stalled leader kept the hold of an `exec` | mended |
 | [stalled-readers-get-a-tcp-sender-killed-for-memory](stalled-readers-get-a-tcp-sender-killed-for-memory.md) | Stalled readers got a TCP sender killed for memory | mended |
+| [starting-cluster-is-said-to-have-ended](starting-cluster-is-said-to-have-ended.md) | A starting cluster was said to have ended | mended |
 | [static-program-draws-same-numbers-in-branches](static-program-draws-same-numbers-in-branches.md) | A static program's `get_random()` was the same in every branch (narrowed) | open |
 | [status-omits-ended-clusters-on-store-error](status-omits-ended-clusters-on-store-error.md) | `status` left out ended clusters while the object store failed | mended |
 | [status-or-fault-hangs-as-an-exec-ends](status-or-fault-hangs-as-an-exec-ends.md) | A status or a fault hung as a command ended on a spread cluster | mended |
