@@ -118,6 +118,22 @@ fn an_interactive_end_delays_its_acknowledgement_until_that_once_fails_to_pay() 
 }
 
 #[test]
+fn a_write_that_has_been_read_is_acknowledged_though_it_is_as_long_as_any() {
+    for len in [1000, SEGMENT] {
+        let mut pair = Pair::new(1);
+        let [client, server] = pair.connect(|options| options.no_delay = true);
+        // A connection's first acknowledgements are quick anyway.
+        for _ in 0..40 {
+            pair.send(CLIENT, client, &vec![0; len]);
+            pair.run_for(0);
+            pair.read(SERVER, server, len).unwrap();
+            pair.run_for(0);
+            pair.expect(&[&format!("0 > . {len}"), "0 < ."]);
+        }
+    }
+}
+
+#[test]
 fn a_batch_is_as_large_as_its_pieces_together() {
     let mut random = Rng::with_seed(1);
     for _ in 0..100 {

@@ -47,9 +47,10 @@ pub struct Receiver {
     quick_acks: u32,
     /// Replies follow requests closely, so an acknowledgement had better wait for one.
     pub is_interactive: bool,
-    /// The largest segment seen, and how many smaller ones have come since the last acknowledgement.
+    /// The largest segment seen.
     pub segment_bytes: usize,
-    short_segments: u32,
+    /// How many smaller ones have come since the last acknowledgement, and at least one if a write has ended.
+    pushes: u32,
     pub received_ns: u64,
     pub ignores_probes_until_ns: u64,
     /// The program or the peer ended this direction.
@@ -71,7 +72,7 @@ impl Receiver {
         if core::mem::take(&mut self.ack_due) != AckDue::Never {
             self.quick_acks = self.quick_acks.saturating_sub(1);
         }
-        (self.acknowledged, self.short_segments) = (self.next, 0);
+        (self.acknowledged, self.pushes) = (self.next, 0);
         let mut ranges = self.duplicate.take().into_iter().chain(self.islands.iter().rev().cloned());
         core::array::from_fn(|_| ranges.next())
     }
@@ -80,9 +81,9 @@ impl Receiver {
         self.is_interactive |= self.next > 1 && now_ns < self.received_ns + ACK_DELAY_NS;
     }
 
-    /// Acknowledges at once when the program has read all of a short message, unless a reply is likely.
+    /// Acknowledges at once when the program has read all of a message, unless a reply is likely.
     pub fn note_drained(&mut self) {
-        if self.ack_due != AckDue::Never && self.short_segments > self.is_interactive.into() {
+        if self.ack_due != AckDue::Never && self.pushes > self.is_interactive.into() {
             self.ack_due = AckDue::Now;
         }
     }
@@ -139,7 +140,7 @@ impl Connection {
         self.receive.islands.retain(|island| island.start > next);
         // A sender that shares a full pool has less than a segment of loopback to send until it is answered.
         let is_urgent = had_hole || data.len() < len || self.share.pool.free_bytes() == 0;
-        self.schedule_ack(context.now_ns, len, is_urgent);
+        self.schedule_ack(context.now_ns, segment, is_urgent);
         if next > before {
             self.receive.received_ns = context.now_ns;
             self.time_sender(context.now_ns, segment);
@@ -172,13 +173,14 @@ impl Connection {
         self.send_ack(context);
     }
 
-    fn schedule_ack(&mut self, now_ns: u64, len: usize, is_urgent: bool) {
-        let receive = &mut self.receive;
+    fn schedule_ack(&mut self, now_ns: u64, segment: &TcpRepr, is_urgent: bool) {
+        let (receive, len) = (&mut self.receive, segment.payload.len());
         if receive.segment_bytes == 0 || now_ns > receive.received_ns + self.round_trip.timeout_ns() {
             receive.quick_acks = QUICK_ACKS;
         }
         receive.segment_bytes = receive.segment_bytes.max(len).max(536).min(self.flights.segment_bytes);
-        receive.short_segments += u32::from(len < receive.segment_bytes);
+        receive.pushes += u32::from(len < receive.segment_bytes);
+        receive.pushes = receive.pushes.max((segment.control == TcpControl::Psh).into());
         let is_quick = receive.quick_acks > 0 && !receive.is_interactive;
         if is_urgent || is_quick || receive.next - receive.acknowledged > receive.segment_bytes as Position {
             receive.ack_due = AckDue::Now;
