@@ -62,6 +62,11 @@ fn work_under_one_semaphore_takes_turns() {
 }
 
 #[test]
+fn so_it_does_among_other_waits() {
+    check("so_it_does_among_other_waits", "", "cpus = 4", &[]).check_replay("episode", &[]);
+}
+
+#[test]
 fn work_under_one_spin_lock_takes_turns() {
     check("work_under_one_spin_lock_takes_turns", "", "cpus = 4", &[]).check_replay("episode", &[]);
 }

@@ -1,6 +1,7 @@
 // What could go wrong because code runs first and pays afterwards. usage: paying_afterwards NAME
 // Work is timed against the quickest of several tries, and each bound lies far from both the right and the wrong figure.
 #include "../guest/check.h"
+#include <linux/futex.h>
 #include <semaphore.h>
 #include <stdnoreturn.h>
 #include <sys/time.h>
@@ -164,6 +165,20 @@ static void work_under_one_semaphore_takes_turns(void) {
     AT_LEAST(TOOK(run_threads(4, work_under_the_semaphore)), 80 * MS);
 }
 
+static void *work_under_the_semaphore_and_wait(void *unused) {
+    int never = 0;
+    TIMES(400) {
+        sem_wait(&turn), compute_us(60), sem_post(&turn);
+        syscall(SYS_futex, &never, FUTEX_WAIT_PRIVATE, 0, &(struct timespec){0, 10000});
+    }
+    return NULL;
+}
+
+static void so_it_does_among_other_waits(void) {
+    sem_init(&turn, 0, 1);
+    AT_LEAST(TOOK(run_threads(4, work_under_the_semaphore_and_wait)), 48 * MS);
+}
+
 static pthread_spinlock_t spin;
 static void *work_under_the_spin_lock(void *unused) {
     TIMES(100) pthread_spin_lock(&spin), compute_us(200), pthread_spin_unlock(&spin), (void)NOW;
@@ -214,6 +229,7 @@ int main(int count, char **arguments) {
     OFFER(signals_find_a_loop_anywhere);
     OFFER(work_under_one_lock_takes_turns);
     OFFER(work_under_one_semaphore_takes_turns);
+    OFFER(so_it_does_among_other_waits);
     OFFER(work_under_one_spin_lock_takes_turns);
     OFFER(short_turns_take_their_sum);
     OFFER(a_lock_that_is_held_briefly_can_be_had);

@@ -14,6 +14,9 @@ const MOST_TRIES: u32 = 48;
 const TASK_RECURS_BURSTS: u32 = 16;
 pub(super) const SHORTEST_TASK_NS: u64 = 250_000;
 
+/// A thread may wait for so many other futexes between two waits for its semaphore.
+const OTHER_FUTEXES: usize = 15;
+
 /// The process that last had one, and the tries that are left.
 static CONTENDED: Global<Cell<(u32, u32)>> = Global::new(Cell::new((0, 0)));
 
@@ -32,8 +35,8 @@ pub(super) struct Exposure {
     calm_bursts: Cell<u32>,
     /// Its process, if such a burst has ended in the call that follows an unlocking.
     unlocks_in: Cell<Option<u32>>,
-    /// The futex that it last waited for.
-    awaited: Cell<usize>,
+    /// The futexes that it last waited for, each once, with the latest first.
+    awaited: RefCell<[usize; 1 + OTHER_FUTEXES]>,
 }
 
 impl Exposure {
@@ -108,7 +111,10 @@ fn note_contention(pid: u32) {
 }
 
 pub fn note_futex_wait(thread: &Thread, address: usize) {
-    thread.task.habits.exposure.awaited.set(address);
+    let mut awaited = thread.task.habits.exposure.awaited.borrow_mut();
+    let nth = awaited.iter().position(|it| *it == address).unwrap_or(OTHER_FUTEXES);
+    awaited[..=nth].rotate_right(1);
+    awaited[0] = address;
 }
 
 /// The mutexes of C, C++ and Rust are zero when they wake a waiter, and conditions are not. A semaphore that serves as a
@@ -120,7 +126,7 @@ fn has_unlocked(thread: &Thread, trap: Trap) -> bool {
         && cpu::has_several()
         && (rax as u32, rsi as u32 & !FUTEX_PRIVATE_FLAG) == (__NR_futex, FUTEX_WAKE)
         && match Ptr::<u32>::new(rdi as usize).read() {
-            Ok(1) => thread.task.habits.exposure.awaited.get() == rdi as usize,
+            Ok(1) => thread.task.habits.exposure.awaited.borrow().contains(&(rdi as usize)),
             word => word == Ok(0),
         }
 }
