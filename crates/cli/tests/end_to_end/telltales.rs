@@ -90,6 +90,16 @@ fn so_does_one_whose_code_is_writable_or_generated() {
 }
 
 #[test]
+fn so_does_one_that_lies_across_the_end_of_a_page() {
+    let scratch = Scratch::new();
+    scratch.compile("programs/own_code.c", &["-pthread"]);
+    for edge in ["within", "between"] {
+        scratch.run(&program_episode("1m", &["across", edge]), &[]).ok();
+        scratch.check_replay("episode", &[]);
+    }
+}
+
+#[test]
 fn a_loop_among_folded_mappings_replays() {
     let scratch = Scratch::new();
     scratch.compile("programs/folded_counter.c", &[]);

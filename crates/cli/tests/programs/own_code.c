@@ -87,6 +87,21 @@ static void take_checksums_of_generated(const char *way) {
     printf("%lx\n", sum);
 }
 
+// A generated loop that reads itself, and crosses the end of a page in an instruction or between two. Before each pass it
+// rewrites a constant on each side.
+static void take_checksums_across_pages(int is_within) {
+    extern const char crossing[], crossing_edge[], crossing_end[];
+    __asm__(".pushsection .rodata; crossing: mov %rdi, %rax; addl $2, 3f - 4(%rip); addl $2, 4f - 4(%rip); xor %ecx, %ecx;"
+            "1: movzbl %cl, %edx; movzbl -128(%rsi, %rdx), %edx; imul $0x10001, %rax, %rax; 3: crossing_edge: add %rdx, %rax;"
+            "imul $0x10001, %rax, %rax; 4: inc %ecx; cmp $1000000, %ecx; jne 1b; ret; crossing_end: .popsection");
+    char *edge = mmap(NULL, 8192, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) + 4096;
+    unsigned long sum = 0, (*pass)(unsigned long, char *) = memcpy(edge - (crossing_edge - crossing) - is_within, crossing, crossing_end - crossing);
+    pthread_t thread;
+    pthread_create(&thread, NULL, tick, NULL);
+    while (ticks < 8) sum = pass(sum, edge);
+    printf("%lx\n", sum);
+}
+
 static void generate(const char *way, const char *name) {
     int is_shared = !strcmp(way, "twice"), file = memfd_create("", 0), all = PROT_READ | PROT_WRITE | PROT_EXEC;
     if (ftruncate(file, 4096)) return;
@@ -113,6 +128,7 @@ int main(int count, char **arguments) {
     else if (!strcmp(arguments[1], "pointers")) take_checksums_through_pointers();
     else if (!strcmp(arguments[1], "compare")) return compare(*arguments[2] == '1');
     else if (!strcmp(arguments[1], "generated")) take_checksums_of_generated(arguments[2]);
+    else if (!strcmp(arguments[1], "across")) take_checksums_across_pages(!strcmp(arguments[2], "within"));
     else if (!strcmp(arguments[1], "writable")) {
         if (mprotect((void *)__executable_start, etext - __executable_start, PROT_READ | PROT_WRITE | PROT_EXEC)) return 1;
         take_checksums();

@@ -34,8 +34,8 @@ pub(super) struct Generated {
     entered: RefCell<RangeSet<usize>>,
     reopenings: Cell<u32>,
     has_told: Cell<bool>,
-    /// A page of any code that a replay runs from a copy. No fault opens it.
-    shadowed: Cell<Option<usize>>,
+    /// Pages of any code that a replay runs from a copy. No fault opens them.
+    shadowed: RefCell<Range<usize>>,
 }
 
 impl Region {
@@ -85,7 +85,8 @@ impl AddressSpace {
         }
         let closed = self.generated.closed.borrow();
         closed.gaps(range).for_each(|run| protect(run, protection));
-        let shadowed = self.generated.shadowed.get().filter(|page| range.contains(page)).map(|page| page..page + PAGE);
+        let shadowed = Some(self.generated.shadowed.borrow().clone())
+            .filter(|run| run.start.max(range.start) < run.end.min(range.end));
         for run in closed.overlapping(range).chain(&shadowed) {
             protect(run.start.max(range.start)..run.end.min(range.end), protection & !PROT_EXEC | PROT_READ);
         }
@@ -117,14 +118,14 @@ impl AddressSpace {
         }
     }
 
-    /// Takes from one page its right to run on the host, or gives that back.
-    pub fn set_shadowed(&self, page: usize, is_shadowed: bool) {
-        self.generated.shadowed.set(is_shadowed.then_some(page));
-        self.within(&(page..page + PAGE)).iter().for_each(|part| self.protect_anew(part));
+    /// Takes from some pages their right to run on the host, or gives that back.
+    pub fn set_shadowed(&self, pages: &Range<usize>, is_shadowed: bool) {
+        self.generated.shadowed.replace(if is_shadowed { pages.clone() } else { 0..0 });
+        self.within(pages).iter().for_each(|part| self.protect_anew(part));
     }
 
     pub(super) fn is_shadowed(&self, page: usize) -> bool {
-        self.generated.shadowed.get() == Some(page)
+        self.generated.shadowed.borrow().contains(&page)
     }
 
     /// Serves a fetch from a page of generated code, by the instruction at `rip`.

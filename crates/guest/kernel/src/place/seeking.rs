@@ -7,7 +7,7 @@ use crate::{
     prelude::*,
 };
 use alloc::collections::BTreeSet;
-use core::result::Result;
+use core::{ops::Range, result::Result};
 use linux_raw_sys::general::{SIGILL, SIGSEGV};
 use lockstep_platform::{Fault, Trap, UserContext, timer::USUAL_TICK_NS};
 
@@ -50,7 +50,7 @@ pub fn seek(
     let goal = Goal { program, place, space: &space, protection: region.protection };
     let by = |has_shadow| {
         space.sparing(&(page..page + PAGE), || match has_shadow {
-            true => goal.seek_in_shadow(goes_on.clone()),
+            true => goal.seek_in_shadow(page..page + PAGE, goes_on.clone()),
             false => goal.seek_at(&place.site, None, patience_ns, goes_on.clone()),
         })
     };
@@ -98,19 +98,21 @@ struct Goal<'a> {
 }
 
 impl Goal<'_> {
-    fn seek_in_shadow(self, goes_on: impl FnMut(Passed) -> bool) -> Result<bool, Trap> {
-        let Some((shadow, code)) = Shadow::new(self.space, self.place.site.address) else { return Ok(false) };
-        self.space.lend(&shadow.room, || {
+    fn seek_in_shadow(self, pages: Range<usize>, mut goes_on: impl FnMut(Passed) -> bool) -> Result<bool, Trap> {
+        let Self { place, space, .. } = self;
+        let Some((shadow, code)) = Shadow::new(space, place.site.address, pages) else { return Ok(false) };
+        let found = space.lend(&shadow.room, || {
             Addr::new(shadow.room.start).write_slice(&code).expect("it is mapped");
-            self.let_page_run(false);
-            let found = self.seek_at(&shadow.site, Some(&shadow), None, goes_on);
-            self.let_page_run(true);
+            space.set_shadowed(&shadow.pages, true);
+            let found = self.seek_at(&shadow.site, Some(&shadow), None, &mut goes_on);
+            space.set_shadowed(&shadow.pages, false);
             found
-        })
-    }
-
-    fn let_page_run(self, may_run: bool) {
-        self.space.set_shadowed(page_floor(self.place.site.address), !may_run);
+        });
+        match shadow.wider(space) {
+            // The search ended at a trap on the way in, so the thread is in its own code, and goes on from there.
+            Some(pages) => space.sparing(&pages, || self.seek_in_shadow(pages.clone(), goes_on)),
+            None => found,
+        }
     }
 
     /// `site` is the place's own, or else the shadow's.
@@ -125,7 +127,9 @@ impl Goal<'_> {
         let Some(comparator) = Comparator::new(space, site, &place.probes, &place.registers.general) else {
             return Ok(false);
         };
-        let views = space.writable_views(page_floor(place.site.address));
+        let page = page_floor(place.site.address);
+        let pages = shadow.map_or(page..page + PAGE, |it| it.pages.clone());
+        let views = pages.step_by(PAGE).flat_map(|page| space.writable_views(page)).collect();
         let search = Search { goal: self, site, shadow, views, comparator };
         space.lend(&search.comparator.room, || {
             Addr::new(search.comparator.entry).write_slice(&search.comparator.code).expect("it is mapped");
@@ -156,7 +160,7 @@ struct Search<'a> {
     goal: Goal<'a>,
     site: &'a Site,
     shadow: Option<&'a Shadow>,
-    /// The pages through which the program could write the site.
+    /// The pages through which the program could write the site, or what is shadowed.
     views: Vec<usize>,
     comparator: Comparator,
 }
@@ -253,19 +257,20 @@ impl Search<'_> {
                 }
                 Trap::Fault(Fault { signal: SIGSEGV, address, error_code, .. })
                     if error_code & IS_FETCH != 0
-                        && self.shadow.is_some_and(|it| it.page == page_floor(address as usize)) =>
+                        && let Some(shadow) = self.shadow.filter(|it| it.pages.contains(&(address as usize))) =>
                 {
-                    match self.shadow.and_then(|shadow| shadow.entry_for(rip)) {
-                        _ if !goes_on(Passed::Entry) => return Ok(false),
+                    shadow.note_entry(rip);
+                    match shadow.entry_for(rip) {
+                        _ if shadow.wider(space).is_some() || !goes_on(Passed::Entry) => return Ok(false),
                         Some(entry) => program.go_to(entry),
                         None => {
-                            self.goal.let_page_run(true);
+                            space.set_shadowed(&shadow.pages, false);
                             if views.is_empty() {
                                 program.trap_after_one()?;
                             } else if !self.pass_store()? {
                                 return Ok(false);
                             }
-                            self.goal.let_page_run(false);
+                            space.set_shadowed(&shadow.pages, true);
                         }
                     }
                 }
