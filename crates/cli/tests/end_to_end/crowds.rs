@@ -24,6 +24,14 @@ checks! {
     nappers_of_a_light_group
     a_thread_within_its_share_wakes_on_time
     a_group_within_its_share_wakes_on_time
+    a_group_owes_nothing_for_ticking_alone
+    a_thread_owes_nothing_for_an_idle_cpu
+    a_thread_owes_nothing_for_work_before_a_wake
+    a_group_owes_nothing_for_work_before_a_wake
+    all_readers_hear_of_a_close
+    all_writers_hear_of_a_close
+    all_receivers_hear_of_a_shutdown
+    all_acceptors_hear_of_a_shutdown
 }
 
 checks! {

@@ -12,6 +12,9 @@ const DEFAULT_WEIGHT: u64 = 100;
 /// The root is not charged while it is the only group, so it goes by the scheduler's count.
 pub(super) static USED_AT_BOOT_NS: Global<Cell<u64>> = Global::new(Cell::new(0));
 
+/// How often no thread has wanted a CPU.
+static IDLE_SPELLS: Global<Cell<u64>> = Global::new(Cell::new(0));
+
 #[derive(Clone, Copy)]
 pub struct Settings {
     pub weight: u64,
@@ -29,7 +32,7 @@ pub struct Counts {
     pub throttled_ns: u64,
 }
 
-/// CPU time that was had while others waited, divided by weight.
+/// CPU time that was had while others waited, divided by weight. It counts from the last idle spell.
 #[derive(Default)]
 struct Standing {
     /// Against its siblings.
@@ -39,12 +42,21 @@ struct Standing {
     threads: Cell<u64>,
     /// The least among those inside it at the last choice. One that was asleep starts from here, and has saved nothing up.
     floor_ns: Cell<u64>,
+    idle_spells: Cell<u64>,
 }
 
 impl Standing {
+    fn renewed(&self) -> &Self {
+        if self.idle_spells.replace(IDLE_SPELLS.get()) != IDLE_SPELLS.get() {
+            [&self.of_group_ns, &self.of_threads_ns, &self.floor_ns].iter().for_each(|ns| ns.set(0));
+        }
+        self
+    }
+
     /// That of the child in which a path ends, or with an empty one, that of its own threads.
     fn had_ns(&self, path: &[&Cgroup]) -> u64 {
-        let had_ns = path.last().map_or(&self.of_threads_ns, |child| &child.cpu.standing.of_group_ns);
+        let had_ns =
+            path.last().map_or(&self.renewed().of_threads_ns, |child| &child.cpu.standing.renewed().of_group_ns);
         had_ns.update(|ns| ns.max(self.floor_ns.get()));
         had_ns.get()
     }
@@ -116,6 +128,12 @@ pub fn charge(task: &Task, ran_ns: u64, is_contested: bool) {
     }
 }
 
+/// No thread wants a CPU, so no group is owed anything.
+#[inline]
+pub fn note_idle() {
+    IDLE_SPELLS.update(|count| count + 1);
+}
+
 fn group_of(task: &Task) -> Rc<Cgroup> {
     task.cgroup.borrow().clone().unwrap_or_else(super::root)
 }
@@ -131,6 +149,17 @@ type Path<'a> = SmallVec<[&'a Cgroup; 6]>;
 /// Of some threads and their places in a queue, the place of the one to run next. From the root down, the choice falls on whichever has had least:
 /// one of a group's children, or its own threads. Of equals, it is the one that has waited longest.
 pub fn most_deserving<'a>(threads: impl Iterator<Item = (usize, &'a Rc<Task>)>) -> Option<usize> {
+    choose(threads, false)
+}
+
+/// A thread goes before these, whatever it has had. The floors rise all the same: a group that was asleep would otherwise
+/// seem to be owed all the time that such threads have had.
+pub fn note_preferred<'a>(task: &'a Rc<Task>, waiting: impl Iterator<Item = &'a Rc<Task>>) {
+    choose(core::iter::once(task).chain(waiting).enumerate(), true);
+}
+
+/// Raises the floor of each group on the way down to the thread that is chosen.
+fn choose<'a>(threads: impl Iterator<Item = (usize, &'a Rc<Task>)>, prefers_first: bool) -> Option<usize> {
     let groups: SmallVec<[_; 8]> = threads.map(|(at, task)| (at, group_of(task))).collect();
     let mut rivals: SmallVec<[(usize, Path); 8]> =
         groups.iter().map(|(at, group)| (*at, weighed_ancestry(group).collect())).collect();
@@ -138,9 +167,9 @@ pub fn most_deserving<'a>(threads: impl Iterator<Item = (usize, &'a Rc<Task>)>) 
         let level = rivals.iter_mut().filter_map(|(_, path)| path.pop()).last()?;
         let standing = &level.cpu.standing;
         let sides = rivals.iter().map(|(at, path)| (standing.had_ns(path), *at, path.last().copied()));
-        let least = sides.min_by_key(|it| it.0);
-        let (least_ns, at, child) = least.expect("the queue is not empty");
-        standing.floor_ns.set(least_ns);
+        let least = sides.clone().min_by_key(|it| it.0)?;
+        let (_, at, child) = if prefers_first { sides.clone().next()? } else { least };
+        standing.floor_ns.set(least.0);
         standing.threads.set(rivals.iter().filter(|(_, path)| path.is_empty()).count() as u64);
         let Some(child) = child else { return Some(at) };
         rivals.retain(|(_, path)| path.last().is_some_and(|other| core::ptr::eq(*other, child)));

@@ -290,7 +290,7 @@ fn end_slices_if(is_chosen: impl Fn(&Slice) -> bool) -> bool {
             task.state.set(State::Runnable);
             CPUS.queue.borrow_mut().push(task);
         } else {
-            CPUS.queue.borrow_mut().note_left(&task.claim);
+            CPUS.queue.borrow_mut().note_left(&task.claim, was_last);
         }
     }
     note_next_end();

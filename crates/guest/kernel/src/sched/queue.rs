@@ -68,11 +68,13 @@ pub(super) struct Queue {
     floor_ns: u64,
     /// New threads start no lower. Threads that work and then end or sleep for good would otherwise never raise the floor.
     start_ns: u64,
+    /// The most that any thread had had when it left.
+    top_ns: u64,
 }
 
 impl Queue {
     pub(super) const EMPTY: Self =
-        Self { urgent: VecDeque::new(), favoured: None, waiting: VecDeque::new(), floor_ns: 0, start_ns: 0 };
+        Self { urgent: VecDeque::new(), favoured: None, waiting: VecDeque::new(), floor_ns: 0, start_ns: 0, top_ns: 0 };
 
     #[inline]
     pub(super) fn is_empty(&self) -> bool {
@@ -95,9 +97,16 @@ impl Queue {
         claim.had_ns.update(|had_ns| had_ns.clamp(self.floor_ns, most_ns));
     }
 
-    /// A thread has given up its CPU and wants none.
+    /// A thread has given up its CPU and wants none. If none waits, it owes nothing. If it `was_last` to run too, nobody does.
     #[inline]
-    pub(super) fn note_left(&mut self, claim: &Claim) {
+    pub(super) fn note_left(&mut self, claim: &Claim, was_last: bool) {
+        self.top_ns = self.top_ns.max(claim.had_ns.get());
+        if self.is_empty() {
+            self.floor_ns = self.floor_ns.max(if was_last { self.top_ns } else { claim.had_ns.get() });
+            if was_last {
+                cgroup::cpu::note_idle();
+            }
+        }
         let lead_ns = claim.had_ns.get().saturating_sub(self.floor_ns).min(claim.weighed_ns(MOST_LAG_NS));
         // The next new thread need not be as nice.
         let lead_ns = lead_ns * claim.weight.get().min(USUAL_WEIGHT) / USUAL_WEIGHT;
@@ -148,7 +157,11 @@ impl Queue {
     pub(super) fn pop(&mut self, free: CpuSet) -> Option<Rc<Task>> {
         let fits = |task: &Rc<Task>| !(task.allowed_cpus() & free).is_empty();
         let urgent = self.urgent.iter().position(fits).and_then(|at| self.urgent.remove(at));
-        let task = urgent.or_else(|| self.favoured.take_if(|task| fits(task))).or_else(|| self.pop_waiting(fits))?;
+        let preferred = urgent.or_else(|| self.favoured.take_if(|task| fits(task)));
+        if let Some(task) = preferred.as_ref().filter(|_| cgroup::is_divided()) {
+            cgroup::cpu::note_preferred(task, self.waiting.iter().filter(|task| fits(task)));
+        }
+        let task = preferred.or_else(|| self.pop_waiting(fits))?;
         let least_ns = self.waiting.front().unwrap_or(&task).claim.had_ns.get().min(task.claim.had_ns.get());
         self.floor_ns = self.floor_ns.max(least_ns);
         Some(task)

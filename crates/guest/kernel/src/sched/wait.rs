@@ -94,8 +94,12 @@ impl WaitQueue {
             }
             is_claimed |= claims;
         }
+        // An end is news for all, and the first in line may be long in getting a CPU to pass it on.
+        if events.intersects(Events::ERR | Events::HUP | Events::RDHUP) {
+            return self.0.line.borrow().iter().for_each(|(_, task)| task.wake());
+        }
         for interest in [Events::IN, Events::OUT] {
-            if events.intersects(interest | Events::ERR | Events::HUP) {
+            if events.intersects(interest) {
                 self.wake_next(interest);
             }
         }
@@ -123,7 +127,7 @@ impl WaitQueue {
         retry_with(|| self.subscribe_current(interest), deadline_ns, attempt)
     }
 
-    /// As [`Self::retry`], but an event wakes only one of those that wait this way, for `IN` or for `OUT`.
+    /// As [`Self::retry`], but `IN` or `OUT` wakes only one of those that wait for it this way. An error or a hang-up wakes all.
     /// So whenever one's attempt gives `EAGAIN`, so must those of the others with its interest.
     pub fn retry_in_turn<T>(
         &self,
