@@ -279,3 +279,9 @@ their verdicts, seven of them on four hosts too, and four results replayed. The 
 
 Twelve rounds of 300 s, with etcd's members on old and empty disks for 5 s each, ran beside other work at a load of 50 to 100. They had 1,024 faults and 62,340 verdicts, and lost nothing.
 One rule was broken once: [a cancelled trunk was not counted as running](bugs/cancelled-trunk-is-not-counted-as-running.md).
+
+## Nine rounds of the soak on 25de836f
+
+They ran beside other work at a load of 50 to 100, and were then stopped to free the machine. Only `no_leak` broke, in each round, on the keys of [stored tries](bugs/late-try-outlasts-a-change-of-leader.md), which are gone since.
+A tester's own load, with faults of S3 too, ran for 200 s on each store at 8a62553f. It broke no rule on etcd, and [one](bugs/late-write-outlives-its-deleted-batch.md) on the embedded store.
+Its checker had to be taught that an object may lie outside any folder, as `last-mark` does.

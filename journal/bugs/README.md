@@ -99,9 +99,11 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [empty-etcd-before-late-mount-forgets-the-farm](empty-etcd-before-late-mount-forgets-the-farm.md) | An empty etcd and a late mount together forgot the farm | mended |
 | [empty-etcd-joins-the-leftover-log-of-an-empty-start](empty-etcd-joins-the-leftover-log-of-an-empty-start.md) | An empty etcd joined the leftover log of a start on empty stores | mended |
 | [end-cuts-an-assertion-and-spoils-the-pass](end-cuts-an-assertion-and-spoils-the-pass.md) | The cluster's own stop cut an assertion, and spoiled the pass | mended |
+| [end-of-a-pipe-waits-for-a-nicer-reader](end-of-a-pipe-waits-for-a-nicer-reader.md) | A pipe's end waited for a nicer reader | mended |
 | [ended-charge-passes-as-busy](ended-charge-passes-as-busy.md) | Idle time after a fault passed as busy, with no warp on record | mended |
 | [ended-cluster-loses-its-files-before-retention](ended-cluster-loses-its-files-before-retention.md) | An ended cluster's uploads were deleted before its results | mended |
 | [episode-that-needs-two-hosts-waits-for-an-empty-one](episode-that-needs-two-hosts-waits-for-an-empty-one.md) | An episode that needs two hosts waited for an empty one | mended |
+| [equal-writes-wait-for-delayed-acks](equal-writes-wait-for-delayed-acks.md) | Equal writes waited for delayed acknowledgements | mended |
 | [etcd-does-not-take-a-member-back](etcd-does-not-take-a-member-back.md) | The fault check fails by chance, since its own backup breaks etcd | mended |
 | [etcd-member-on-old-disk-loses-batch](etcd-member-on-old-disk-loses-batch.md) | One etcd member on an old disk made the farm forget a confirmed batch | mended |
 | [exec-hangs-when-until-pauses-its-cluster](exec-hangs-when-until-pauses-its-cluster.md) | A command stands still once `--until` pauses its cluster, and the manual said otherwise | manual corrected |
@@ -228,11 +230,13 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [late-segment-corrupts-stream-after-4-gib](late-segment-corrupts-stream-after-4-gib.md) | After 4 GiB, a late TCP segment was read as new data | mended |
 | [late-start-leaves-an-unclaimed-cluster](late-start-leaves-an-unclaimed-cluster.md) | A `start` or `fork` that comes after its caller has gone leaves a cluster (open) | open |
 | [late-try-outlasts-a-change-of-leader](late-try-outlasts-a-change-of-leader.md) | A first try that outlasted a change of leader was obeyed | mended |
+| [late-write-outlives-its-deleted-batch](late-write-outlives-its-deleted-batch.md) | A late write outlives its deleted batch | open |
 | [late-writes-stay-for-ever](late-writes-stay-for-ever.md) | Writes that landed after their batch was deleted stayed for ever | mended |
 | [later-backup-is-replaced-by-an-earlier-ones-log](later-backup-is-replaced-by-an-earlier-ones-log.md) | A later backup of etcd was replaced by an earlier one's log | mended |
 | [leader-change-gives-branches-their-trunks-verdict](leader-change-gives-branches-their-trunks-verdict.md) | A change of leader gave branches their trunk's verdict | mended |
 | [leader-cut-off-from-s3-keeps-the-lead](leader-cut-off-from-s3-keeps-the-lead.md) | A leader that had lost the object store kept the lead | mended |
 | [leader-on-the-old-etcd-answers-from-the-past](leader-on-the-old-etcd-answers-from-the-past.md) | While controllers moved to a new etcd, the leader on the old one answered from the past | mended |
+| [light-group-is-starved-for-its-past](light-group-is-starved-for-its-past.md) | A control group that only ticked was starved for its past | mended |
 | [link-targets-are-rewritten](link-targets-are-rewritten.md) | A link's target was rewritten on its way into a member | mended |
 | [lock-holder-differs-in-replay](lock-holder-differs-in-replay.md) | Which holder of a lock was met first differed in a replay | mended |
 | [log-copied-under-a-leader-overwrites-its-entries](log-copied-under-a-leader-overwrites-its-entries.md) | A log that was copied back under a leader overwrote its entries unseen | mended |
@@ -349,6 +353,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [replay-differs-on-lsl](replay-differs-on-lsl.md) | `lsl` spoiled a replay | mended |
 | [replay-goes-back-without-its-memory](replay-goes-back-without-its-memory.md) | Past 10,000 mappings, a replay went back to a visit without its memory | mended |
 | [replay-misses-files-looked-for](replay-misses-files-looked-for.md) | Paths that were only looked for were not recorded | mended |
+| [replay-of-code-across-a-page-end-takes-minutes](replay-of-code-across-a-page-end-takes-minutes.md) | A replay of code across a page's end took minutes | mended |
 | [replay-on-another-cpu-guesses-its-place](replay-on-another-cpu-guesses-its-place.md) | A replay on a CPU with other vector registers guessed its places, and did not say so | mended |
 | [replay-passes-another-failure](replay-passes-another-failure.md) | A replay that broke another assertion counted as exact | mended |
 | [replay-x87-pointer](replay-x87-pointer.md) | Saving the x87 state spoiled a replay on AMD | mended |
@@ -397,6 +402,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [second-upgrade-drops-verdicts-of-a-running-batch](second-upgrade-drops-verdicts-of-a-running-batch.md) | A second upgrade dropped the verdicts of a running batch | mended |
 | [second-upgrade-restores-a-stale-log](second-upgrade-restores-a-stale-log.md) | A second upgrade restored the first one's log | mended |
 | [self-check-through-a-pointer-spoils-replay](self-check-through-a-pointer-spoils-replay.md) | A self-check that called through a pointer spoiled a replay | mended |
+| [semaphore-among-other-waits-runs-side-by-side](semaphore-among-other-waits-runs-side-by-side.md) | Short jobs under a semaphore ran side by side if their threads also waited for something else | mended |
 | [semaphore-waiter-misses-its-wake-up](semaphore-waiter-misses-its-wake-up.md) | System V semaphores' waiters missed their wake-up | mended |
 | [sent-message-lost-when-queue-is-removed](sent-message-lost-when-queue-is-removed.md) | A message that was sent to a waiting receiver was lost when its queue was removed | mended |
 | [shared-mapping-counts-twice-in-cgroup](shared-mapping-counts-twice-in-cgroup.md) | A control group counted a split shared mapping twice | mended |
@@ -502,6 +508,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [wild-write-fails-the-cluster](wild-write-fails-the-cluster.md) | A bad index into the stack failed the cluster | mended |
 | [work-after-timers-is-free](work-after-timers-is-free.md) | Work after a timer was free | mended |
 | [work-between-spins-is-left-off-the-clock](work-between-spins-is-left-off-the-clock.md) | Work between two spins was left off the clock | mended |
+| [work-on-an-idle-cpu-makes-a-nice-timer-late](work-on-an-idle-cpu-makes-a-nice-timer-late.md) | Work on an idle CPU made a nice thread's timer late | mended |
 | [work-under-one-lock-runs-side-by-side](work-under-one-lock-runs-side-by-side.md) | Work under one lock ran side by side (narrowed) | open |
 | [write-back-error-outlives-reboot](write-back-error-outlives-reboot.md) | `fsync` failed on a healthy disk after a reboot | mended |
 | [write-back-keeps-stores-past-the-end](write-back-keeps-stores-past-the-end.md) | Stores past a file's end outlasted a write-back | mended |

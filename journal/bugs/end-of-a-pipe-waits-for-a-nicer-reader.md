@@ -1,6 +1,6 @@
 # A pipe's end waited for a nicer reader
 
-Found by a tester of the guest kernel (breaker3d), a model. An ordinary reader saw the end up to 177 ms late, behind one of niceness 19 that waited for the CPU. Linux takes under 1 ms.
+Found by a tester of the guest kernel, a model. An ordinary reader saw the end up to 177 ms late, behind one of niceness 19 that waited for the CPU. Linux takes under 1 ms.
 It was a regression of deeed9b5.
 
 **Cause.** `WaitQueue::notify` woke only the first in line for a hang-up or an error too. The others heard of it once that one had run.

@@ -1,6 +1,6 @@
 # Reading a folder's first names was charged for all of them
 
-Found by the tester of the core (core3), a model. `opendir`, one `readdir` and `closedir` among 60,000 files read 4 to 5 ms, where Linux takes 0.3.
+Found by the tester of the core, a model. `opendir`, one `readdir` and `closedir` among 60,000 files read 4 to 5 ms, where Linux takes 0.3.
 
 **Cause.** The first `getdents` copies the whole folder, and that was charged.
 

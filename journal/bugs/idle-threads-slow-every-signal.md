@@ -1,6 +1,6 @@
 # A signal was charged for every thread of its process
 
-Found by the tester of the core (core3), a model. Beside 3,000 sleeping threads, `raise` read 110 to 150 µs, where Linux takes 4.
+Found by the tester of the core, a model. Beside 3,000 sleeping threads, `raise` read 110 to 150 µs, where Linux takes 4.
 
 **Cause.** `retarget` walked all threads at each send, take and change of mask.
 

@@ -1,6 +1,6 @@
 # A control group that only ticked was starved for its past
 
-Found by a tester of the guest kernel (breaker3d), a model. After 20 s of ticks at 2% of the CPU, a group's timers were 578 ms late once another group became busy.
+Found by a tester of the guest kernel, a model. After 20 s of ticks at 2% of the CPU, a group's timers were 578 ms late once another group became busy.
 It was a regression of deeed9b5, though the cause is older than its effect on timers.
 
 **Cause.** A group is charged whenever any thread waits, even its own. The floors rose only at an ordinary choice, and not for a thread that a timer or a packet woke, or that its waker made way for.

@@ -1,6 +1,6 @@
 # Threads that napped took the CPU whatever their niceness or weight
 
-Found by the tester of the core (core3), a model. Four threads of niceness 19 that napped between jobs left a busy one 30% of the CPU, where Linux leaves it 94%.
+Found by the tester of the core, a model. Four threads of niceness 19 that napped between jobs left a busy one 30% of the CPU, where Linux leaves it 94%.
 
 **Cause.** Every thread that a timer or a packet woke went before all others, whatever it had had.
 

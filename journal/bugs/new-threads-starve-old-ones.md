@@ -1,6 +1,6 @@
 # Threads that each started the next kept older ones off the CPU
 
-Found by the tester of the core (core3), a model. Beside a chain of short threads, 50 ms of work took 4 s or more, where Linux takes 0.1 s.
+Found by the tester of the core, a model. Beside a chain of short threads, 50 ms of work took 4 s or more, where Linux takes 0.1 s.
 
 **Cause.** A new thread started at the run queue's floor, and the floor rises only to the least of those that wait. A fresh thread was always waiting, so it never rose.
 

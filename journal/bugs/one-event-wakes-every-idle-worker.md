@@ -1,6 +1,6 @@
 # Each event woke every idle worker, and all of that was charged
 
-Found by the tester of the core (core3), a model. With 500 workers in `read` on a pipe, `epoll_wait` or `accept`, a request read 500 to 640 µs, where Linux takes 10 to 100.
+Found by the tester of the core, a model. With 500 workers in `read` on a pipe, `epoll_wait` or `accept`, a request read 500 to 640 µs, where Linux takes 10 to 100.
 
 **Cause.** `WaitQueue::notify` woke every waiter.
 

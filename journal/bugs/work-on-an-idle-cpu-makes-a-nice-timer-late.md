@@ -1,6 +1,6 @@
 # Work on an idle CPU made a nice thread's timer late
 
-Found by a tester of the guest kernel (breaker3d), a model. A thread of niceness 19 worked for 2.5 ms alone and slept. If another had become busy since, its timer was up to 175 ms late.
+Found by a tester of the guest kernel, a model. A thread of niceness 19 worked for 2.5 ms alone and slept. If another had become busy since, its timer was up to 175 ms late.
 It was a regression of deeed9b5.
 
 **Cause.** The floor rose only at a slice's start, so a thread's last slice stayed as a lead, though nobody had waited. A light group had the same lead if it woke another at the end of its job.
