@@ -7,4 +7,4 @@
   A starter that is cut short also kills what it has adopted. It takes its words from the kernel, so that it works under `ld.so lockstep`.
 - **Tests:** `mishaps::a_signal_that_ends_a_hold_and_its_command_together_leaves_no_child` and `a_hold_can_be_started_through_the_dynamic_loader`.
 - **Cost:** A wait of a millisecond or two for each `hold`; not measured.
-- **Left:** SIGKILL, or a rarer fatal signal, to the whole group leaves the children that have left the group.
+- **Later:** SIGKILL to the whole group has [a fix of its own](killed-group-of-hold-leaves-a-daemon.md).

@@ -3,6 +3,9 @@
 //! A process group of its own would take the command off the terminal, and a child may leave it. So a fresh process, the
 //! keeper, starts the command, adopts its orphans, and takes each of its own children for one of the family. It kills them
 //! when it is told to end, or when its starter dies, by whatever signal.
+//!
+//! The keeper shares the command's group, so SIGKILL to that group ends it too. Its starter is therefore one more process,
+//! the guard, which leaves the session and kills what a dead keeper has left.
 
 use crate::{
     exit::{Exit, Failure, Result},
@@ -14,7 +17,7 @@ use rustix::{
     io::retry_on_intr,
     process::{
         Pid, Signal, WaitId, WaitIdOptions, WaitOptions, WaitStatus, getpid, getppid, kill_process,
-        set_child_subreaper, set_parent_process_death_signal, wait, waitid, waitpid,
+        set_child_subreaper, set_parent_process_death_signal, setsid, wait, waitid, waitpid,
     },
 };
 use std::{
@@ -28,8 +31,10 @@ use std::{
 };
 use tokio::signal::unix::{self, SignalKind};
 
-/// Names the process that started this one as its keeper.
+/// Names the process that started this one as its guard or keeper.
 const STARTER: &str = "LOCKSTEP_STARTED_BY";
+/// Is set in a keeper.
+const GUARDED: &str = "LOCKSTEP_GUARDED";
 /// A parent may have left `SIGCHLD` blocked.
 const LOOK_GAP: Duration = Duration::from_millis(100);
 /// Sent to the process group, these end the starter, and the command may outlast them.
@@ -40,6 +45,10 @@ const ONE_TURN: Duration = Duration::from_millis(1);
 
 /// Starts this program's command line again, which must lead to [`keep`]. Dropping this kills the whole family.
 pub async fn run() -> Result<Exit> {
+    start_again(false).await
+}
+
+async fn start_again(is_guard: bool) -> Result<Exit> {
     // A shell's children stay with its process across `exec`, and a first process adopts everybody's orphans.
     let peek = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
     let has_strangers = waitid(WaitId::All, peek).is_ok() || getpid().is_init();
@@ -50,10 +59,13 @@ pub async fn run() -> Result<Exit> {
     let (mut command, line) = (Command::new("/proc/self/exe"), fs::read("/proc/self/cmdline")?);
     let mut words = line.strip_suffix(b"\0").unwrap_or(&line).split(|byte| *byte == 0).map(OsStr::from_bytes);
     command.arg0(words.next().unwrap_or_default()).args(words).env(STARTER, std::process::id().to_string());
-    let mut keeper = Child::spawn(&mut command)?;
+    let mut child = Child::spawn(command.envs(is_guard.then_some((GUARDED, "1"))))?;
     let orphans = (!has_strangers).then(|| KillDescendants);
-    let dismissal = Dismiss(keeper.pid);
-    let status = keeper.end().await?;
+    let dismissal = Dismiss(child.pid);
+    if is_guard {
+        setsid().map_err(io::Error::from)?;
+    }
+    let status = child.end().await?;
     std::mem::forget(dismissal);
     if !status.signaled() {
         std::mem::forget(orphans);
@@ -61,7 +73,7 @@ pub async fn run() -> Result<Exit> {
     Ok(exit_of(status))
 }
 
-/// If this process is a keeper, runs the command and gives its exit code.
+/// If this process is a guard or a keeper, runs the command and gives its exit code.
 pub async fn keep(words: &[OsString]) -> Result<Option<Exit>> {
     let Ok(starter) = env::var(STARTER) else { return Ok(None) };
     let _ = rustix::thread::set_name(c"lockstep");
@@ -71,9 +83,16 @@ pub async fn keep(words: &[OsString]) -> Result<Option<Exit>> {
     if starter.parse().ok() != getppid().map(Pid::as_raw_pid) {
         return Ok(Some(Exit::INTERRUPTED));
     }
+    if env::var_os(GUARDED).is_none() {
+        return tokio::select! {
+            biased;
+            () = interrupt.arrived() => Ok(Some(Exit::INTERRUPTED)),
+            exit = start_again(true) => exit.map(Some),
+        };
+    }
     let program = Path::new(&words[0]);
     set_child_subreaper(Some(getpid())).map_err(io::Error::from)?;
-    let child = Child::spawn(Command::new(program).args(&words[1..]).env_remove(STARTER));
+    let child = Child::spawn(Command::new(program).args(&words[1..]).env_remove(STARTER).env_remove(GUARDED));
     let (mut child, killer) = (child.map_err(Failure::bad_path(program))?, KillDescendants);
     let ended = async {
         let status = child.end().await;
@@ -120,7 +139,7 @@ impl Child {
     }
 }
 
-/// Ends a keeper, even a suspended one, and waits until its family has gone.
+/// Ends a guard or a keeper, even a suspended one, and waits until its family has gone.
 struct Dismiss(Pid);
 
 impl Drop for Dismiss {

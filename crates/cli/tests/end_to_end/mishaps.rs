@@ -5,6 +5,7 @@ use crate::support::{
     members::{member, verdict_member},
     nodes::napper,
 };
+use procfs::process::Process;
 use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 use std::{
     io::{BufRead, BufReader},
@@ -40,21 +41,21 @@ fn a_signal_that_ends_a_hold_and_its_command_together_leaves_no_child() {
     let farm = Farm::up(1);
     let id = farm.start(&member("m", &["sleep", "9999"]), &["--until", "1s"]);
     let script = "echo $PPID; setsid sh -c 'echo $PPID $$; exec sleep 200' & wait";
-    for signal in [Signal::INT, Signal::QUIT, Signal::USR1, Signal::ALARM] {
+    for signal in [Signal::INT, Signal::QUIT, Signal::USR1, Signal::ALARM, Signal::KILL, Signal::PROF] {
         let words = ["--default-signal", "prlimit", "--core=0", BINARY, "hold", &id, "--", "sh", "-c", script];
         let mut hold = farm.other_command("env", &words);
         let mut hold = Running(hold.process_group(0).stdout(Stdio::piped()).spawn().unwrap());
         let line = BufReader::new(hold.0.stdout.take().unwrap()).lines().take(2).map(Result::unwrap);
         let line = Vec::from_iter(line).join(" ");
         let [keeper, command, child] = Vec::from_iter(line.split(' '))[..] else { panic!("{line}") };
-        let is_in = |pid: &str, state: &str| {
-            std::fs::read_to_string(format!("/proc/{pid}/stat")).unwrap().contains(state).then_some(())
-        };
+        let stat = |pid| Process::new(pid).and_then(|process| process.stat());
+        let guard = stat(keeper.parse().unwrap()).unwrap().ppid;
+        eventually("the guard has left the group", || (stat(guard).unwrap().pgrp == guard).then_some(()));
         // With the starter suspended, nothing but the signal itself tells the keeper.
         hold.signal(Signal::STOP);
-        eventually("the starter is suspended", || is_in(&hold.0.id().to_string(), ") T "));
+        eventually("the starter is suspended", || (stat(hold.0.id() as i32).unwrap().state == 'T').then_some(()));
         kill_process_group(Pid::from_child(&hold.0), signal).unwrap();
-        eventually("the keeper has ended", || is_in(keeper, ") Z "));
+        eventually("the guard has ended", || (!stat(guard).is_ok_and(|stat| stat.state != 'Z')).then_some(()));
         let is_left = [command, child].map(|pid| Path::new("/proc").join(pid).exists());
         hold.signal(Signal::CONT);
         assert_eq!(is_left, [false; 2], "{signal:?}");
