@@ -162,4 +162,6 @@ fn a_first_try_that_outlasts_its_leader_is_refused_and_no_try_is_stored() {
     let before = keys();
     assert_eq!(drain("8.1", &moment()), "200");
     assert_eq!(keys(), before);
+    let answers = ["7.2", "7.1", "8.0", "7.3", "9.0"].map(|nth| drain(nth, &moment()));
+    assert_eq!(answers, ["200", "409", "409", "200", "200"]);
 }
