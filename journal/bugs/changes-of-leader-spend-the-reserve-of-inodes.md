@@ -11,3 +11,6 @@
 - **Test:** `farm_objects::the_log_keeps_more_inodes_than_its_reserve_has_pieces`.
 - **Cost:** Those inodes, and a listing of them after each snapshot. Not measured.
 - **Script:** `reproducers/open/changes-of-leader-spend-the-reserve-of-inodes.sh`. It now takes the spare files away first, to stay quick.
+
+**Checked by a model that did not write the change:** the script is harsher than its forerunner, with the same disk, starts and demand, and no spares. At a6def2a0 it fails after 10 starts, and the forerunner passes.
+So it shows what happens once the spares are gone, and not how long they last.

@@ -16,3 +16,5 @@ For an id or a folder, `logs` shows what there is and exits with 3, `explain` ex
 **What failed.** `/output` first gave 410 too. That broke callers that fetch every verdict's files, as 82a61bc let them, and `a_cancelled_episode_whose_host_is_lost_still_gets_its_verdict`. So a caller that reads neither the header nor the report still takes that archive for the whole.
 
 **A second opinion on the change to `checks/batches.py`,** by a model that did not write it: it is as strict. It skips `/logs` only for runs that the farm failed, which other rules judge, and it still digests their `/output`.
+
+**Checked by a model that did not write the change:** the same commit also skips the witnesses' boots of a `cluster-failed` run. That loosens nothing, since `verdicts_are_right` fails on any such verdict.

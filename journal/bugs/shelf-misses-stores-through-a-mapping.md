@@ -10,3 +10,6 @@
 - **Cost:** When a large piece is packed, about 0.4 ms for each small file that is still dirty and 26 µs for a clean one, from Python on a crowded machine. Files on `tmpfs`, NFS, ZFS and the like are read at every run. One more crate has `unsafe`.
 - **What failed:** The first fix looked for writable shared mappings in `/proc`. It missed those of a process that the user cannot see, and later ones on `tmpfs`. The test now has both.
 - **Considered:** `fdatasync`. It flushes the disk's cache for each file, and succeeds on `tmpfs`, where it does nothing.
+
+**Checked by a model that did not write the change:** `a_file_that_is_changed_through_a_mapping_is_read_again` is stricter. It keeps its first case, now hidden from the command, and adds one on `tmpfs`.
+Neither masks the other, since they are two uploads. Run by hand, its steps give old bytes for both at 82a61bc and 5742118, and for neither at a6def2a0.

@@ -11,3 +11,5 @@
 - **Cost:** One more connection for each `exec`, and for a `forward` while it has clients. Time was not measured. Older clients and controllers work as before.
 - **Left:** A program that opens the WebSocket itself must open a lifeline too. A client of `forward --listen` on another machine is plain TCP, and has none.
 - **Argued, and not built:** Credits and pongs would wait behind input that the member is not reading. A suspended caller sends no pings. `TCP_RTO_MAX_MS` needs Linux 6.15 and `unsafe`.
+
+**Checked by a model that did not write the change:** the script is stricter than its open form. It keeps the 25 s and the back-off that it waits for, and adds the living caller.
