@@ -64,6 +64,45 @@ static void a_refused_shutdown_counts(void) {
     close(listener);
 }
 
+static void dissolve(int fd) { OK(connect(fd, &(struct sockaddr){AF_UNSPEC}, sizeof(struct sockaddr))); }
+
+static void a_dissolved_connection_is_reported_once(void) {
+    for (int way = 0; way < 3; way++) {
+        int client, server;
+        pair(&client, &server), dissolve(client);
+        EQ(events(client), POLLOUT | POLLERR | POLLHUP);
+        if (way == 0) EQ(option(client, SOL_SOCKET, SO_ERROR), ECONNRESET);
+        if (way == 1) FAILS(read(client, buffer, 1), ECONNRESET);
+        if (way == 2) FAILS(send(client, "x", 1, MSG_NOSIGNAL), ECONNRESET);
+        EQ(events(client), POLLOUT | POLLHUP);
+        FAILS(read(client, buffer, 1), ENOTCONN);
+        close(client), close(server);
+    }
+}
+
+static void and_frees_a_port_that_was_not_named(void) {
+    int listener = listening(SOCK_STREAM, address_of(loopback, 0)), client = bound(SOCK_STREAM, address_of(loopback, 0));
+    OK(connect_to(client, name_of(listener))), dissolve(client);
+    OK(bind_to(client, address_of(loopback, 0)));
+    OK(connect_to(client, name_of(listener)));
+    EQ(events(client), POLLOUT);
+    close(client), dissolve(listener);
+    OK(bind_to(listener, address_of(loopback, 0)));
+    close(listener);
+}
+
+static void and_ends_a_wait_to_connect(void) {
+    int listener = bound(SOCK_STREAM, address_of(loopback, 0)), client = bound(SOCK_STREAM, address_of(loopback, 0));
+    OK(listen(listener, 0));
+    int first = connected(SOCK_STREAM, name_of(listener));
+    await(listener, POLLIN);
+    // Which error it is depends on the version of Linux.
+    pid_t child = CHILD(alarm(60), CHECK(connect_to(client, name_of(listener)) && (errno == ECONNRESET || errno == EPIPE)));
+    await_sleep(child), dissolve(client);
+    EQ(wait_status(child), 0);
+    close(first), close(client), close(listener);
+}
+
 static void a_closed_port_refuses(void) {
     Address closed = name_of(bound(SOCK_STREAM, address_of(loopback, 0)));
     int fd = OK(socket(closed.any.sa_family, SOCK_STREAM, 0));
@@ -282,6 +321,9 @@ int main(void) {
     for (int v6 = 0; v6 < 2; v6++) {
         loopback = v6 ? "::1" : "127.0.0.1";
         RUN(a_fresh_socket);
+        RUN(a_dissolved_connection_is_reported_once);
+        RUN(and_frees_a_port_that_was_not_named);
+        RUN(and_ends_a_wait_to_connect);
         RUN(a_closed_port_refuses);
         RUN(a_non_blocking_connect);
         RUN(half_close);

@@ -213,6 +213,8 @@ pub(crate) struct Socket {
     pub nth_claim: u64,
     pub role: Role,
     pub shut_early: ShutEarly,
+    /// What a TCP socket has yet to report of a connection that it has dissolved.
+    pub left_error: Option<Error>,
 }
 
 /// What `shutdown` was asked of a TCP socket with no connection. Linux refuses, but heeds it until the socket is disconnected.
@@ -248,6 +250,7 @@ impl Socket {
             nth_claim: 0,
             role,
             shut_early: ShutEarly::default(),
+            left_error: None,
         }
     }
 

@@ -225,6 +225,7 @@ impl Stack {
 
     /// Dissolves the socket's tie to its peer, as connecting to `AF_UNSPEC` does.
     pub fn disconnect(&mut self, id: SocketId, now_ns: u64) {
+        let was_fresh = matches!(self.sockets[id].role, Role::Fresh);
         match &mut self.sockets[id].role {
             Role::Datagrams(mailbox) => mailbox.peer = None,
             Role::Connection(_) => self.forget_connection(id, now_ns),
@@ -233,9 +234,15 @@ impl Stack {
         let socket = &mut self.sockets[id];
         socket.local.set_ip(socket.bound_ip);
         socket.shut_early = Default::default();
-        if socket.protocol == Protocol::Udp && socket.claim != Claim::None && !socket.chose_port {
-            self.release_port(id);
-            self.sockets[id].local.set_port(0);
+        // A port that the program did not name is given up, though a TCP socket still shows it.
+        match socket.protocol {
+            _ if socket.claim == Claim::None || socket.chose_port => {}
+            Protocol::Tcp if !was_fresh => self.release_port(id),
+            Protocol::Udp => {
+                self.release_port(id);
+                self.sockets[id].local.set_port(0);
+            }
+            _ => {}
         }
         self.loop_back(now_ns);
     }
@@ -248,7 +255,7 @@ impl Stack {
                 Err(Error::NotConnected)
             }
             Role::Listener(_) if read => {
-                self.stop_listening(id, now_ns);
+                self.disconnect(id, now_ns);
                 Ok(())
             }
             Role::Listener(_) => Ok(()),
@@ -289,7 +296,10 @@ impl Stack {
     pub fn ready(&self, id: SocketId) -> Ready {
         let socket = &self.sockets[id];
         match &socket.role {
-            Role::Fresh => socket.shut_early.ready(Ready::WRITE | Ready::HANG_UP),
+            Role::Fresh => {
+                let error = if socket.left_error.is_some() { Ready::ERROR } else { Ready::empty() };
+                socket.shut_early.ready(Ready::WRITE | Ready::HANG_UP | error)
+            }
             Role::Listener(listener) if listener.accepted.is_empty() => Ready::empty(),
             Role::Listener(_) => Ready::READ,
             Role::Connection(connection) => socket.shut_early.ready(connection.ready(&socket.options)),
@@ -302,7 +312,7 @@ impl Stack {
         match &mut self.sockets[id].role {
             Role::Connection(connection) => connection.error.take(),
             Role::Datagrams(mailbox) => mailbox.error.take(),
-            Role::Fresh | Role::Listener(_) => None,
+            Role::Fresh | Role::Listener(_) => self.sockets[id].left_error.take(),
         }
     }
 

@@ -101,6 +101,11 @@ pub trait SocketFamily: Any {
     fn receive(&self, flags: u32, data: &mut Writer) -> Result<Incoming>;
     fn poll(&self) -> Events;
 
+    /// Goes on with a `connect` whose caller has been waiting.
+    fn finish_connect(&self, address: &[u8]) -> Result<()> {
+        self.connect(address)
+    }
+
     /// Reads the error queue.
     fn receive_error(&self, _data: &mut Writer) -> Result<Incoming> {
         Err(Errno::EAGAIN)
@@ -197,7 +202,9 @@ impl SocketFile {
 
     fn connect_by(&self, deadline_ns: u64, address: &[u8]) -> Result<()> {
         let mut unfinished = None;
-        let mut attempt = || match self.family.connect(address) {
+        let step =
+            |has_begun| if has_begun { self.family.finish_connect(address) } else { self.family.connect(address) };
+        let mut attempt = || match step(unfinished.is_some()) {
             Err(error @ (Errno::EINPROGRESS | Errno::EALREADY)) => {
                 unfinished.get_or_insert(error);
                 Err(Errno::EAGAIN)

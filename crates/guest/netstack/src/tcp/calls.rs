@@ -18,7 +18,7 @@ impl Stack {
         match connection.state {
             State::SynSent | State::SynReceived => Err(Error::AlreadyInProgress),
             State::Closed => {
-                let error = connection.error.unwrap_or(Error::Aborted);
+                let error = connection.error.take().unwrap_or(Error::Aborted);
                 self.disconnect(id, now_ns);
                 Err(error)
             }
@@ -26,6 +26,14 @@ impl Stack {
                 connection.connecting = false;
                 Ok(())
             }
+        }
+    }
+
+    /// Gives the outcome of a [`connect`](Self::connect) that is in progress, and begins no other.
+    pub fn finish_connect(&mut self, id: SocketId, now_ns: u64, to: SocketAddr) -> Result<(), Error> {
+        match self.sockets[id].role {
+            Role::Fresh => Err(self.take_error(id).unwrap_or(Error::Aborted)),
+            _ => self.connect(id, now_ns, to),
         }
     }
 
@@ -57,6 +65,7 @@ impl Stack {
         if let Some(old) = self.tcp.find(self.sockets[id].local, remote) {
             self.drive(old, now_ns, |connection, context| connection.finish(context, None));
         }
+        self.sockets[id].left_error = None;
         self.add_connection(id, remote);
         self.drive(id, now_ns, |connection, context| {
             connection.connecting = true;
@@ -72,7 +81,7 @@ impl Stack {
 
     /// Resets the connection, and leaves the socket fit to connect again.
     pub(crate) fn forget_connection(&mut self, id: SocketId, now_ns: u64) {
-        self.drive(id, now_ns, |connection, context| connection.abort(context, None));
+        self.sockets[id].left_error = self.drive(id, now_ns, Connection::dissolve);
         self.buffered_bytes -= self.sockets[id].buffered_bytes();
         self.sockets[id].role = Role::Fresh;
     }
@@ -89,7 +98,7 @@ impl Stack {
             Socket { role: Role::Connection(connection), options, shut_early, .. } if !shut_early.write => {
                 connection.room(options)
             }
-            _ => Err(Error::BrokenPipe),
+            Socket { left_error, .. } => Err(left_error.take().unwrap_or(Error::BrokenPipe)),
         }
     }
 
@@ -103,14 +112,14 @@ impl Stack {
 
     /// The data that has come and was not yet [consumed](Self::consume). It is empty only at the end of the stream.
     pub fn peek(&mut self, id: SocketId) -> Result<&[u8], Error> {
-        let Socket { role, shut_early, .. } = &mut self.sockets[id];
+        let Socket { role, shut_early, left_error, .. } = &mut self.sockets[id];
         match role {
             Role::Connection(connection) => match connection.readable() {
                 Err(Error::WouldBlock) if shut_early.read => Ok(&[]),
                 outcome => outcome,
             },
-            Role::Fresh if shut_early.read => Ok(&[]),
-            _ => Err(Error::NotConnected),
+            Role::Fresh if shut_early.read && left_error.is_none() => Ok(&[]),
+            _ => Err(left_error.take().unwrap_or(Error::NotConnected)),
         }
     }
 

@@ -341,6 +341,17 @@ impl Connection {
         self.finish(context, error);
     }
 
+    /// Aborts it for a socket that lives on, and gives the error that this has yet to report.
+    pub fn dissolve(&mut self, context: &mut Context) -> Option<Error> {
+        let is_cut_short = match self.state {
+            State::Closed | State::TimeWait => false,
+            State::Closing | State::LastAck => self.send.next <= self.data_end(),
+            _ => true,
+        };
+        self.abort(context, is_cut_short.then_some(Error::Reset));
+        self.error
+    }
+
     /// Ends the connection in silence. What was received can still be read.
     pub fn finish(&mut self, context: &mut Context, error: Option<Error>) {
         self.state = State::Closed;

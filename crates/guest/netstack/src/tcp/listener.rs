@@ -35,7 +35,7 @@ impl Stack {
             if self.conflicts(id, port, |other| self.may_share(id, other)) {
                 return Err(Error::AddressInUse);
             }
-            self.sockets[id].role = Role::Listener(Listener::default());
+            (self.sockets[id].role, self.sockets[id].left_error) = (Role::Listener(Listener::default()), None);
             self.tcp.listeners.insert((port, id));
         }
         self.listener(id)?.backlog = backlog;

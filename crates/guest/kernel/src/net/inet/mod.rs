@@ -190,6 +190,11 @@ impl SocketFamily for Inet {
         self.act(|stack, id, now_ns| stack.connect(id, now_ns, to))
     }
 
+    fn finish_connect(&self, address: &[u8]) -> Result<()> {
+        let to = self.decode_destination(address)?;
+        self.act(|stack, id, now_ns| stack.finish_connect(id, now_ns, to))
+    }
+
     fn local_address(&self) -> Address {
         self.encode(self.stack().summary(self.id).local)
     }
