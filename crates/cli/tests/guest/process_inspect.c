@@ -42,6 +42,24 @@ static void a_held_thread_can_be_read(void) {
     EQ(wait_status(child), SIGKILL);
 }
 
+static void a_copy_between_processes_ends_at_the_first_bad_page(void) {
+    static char own[3 * 4096];
+    char *shared = OK(mmap(NULL, 4096, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
+    // It has no pages past its first length.
+    shared = OK(mremap(shared, 4096, sizeof own, MREMAP_MAYMOVE));
+    pid_t child = CHILD(pause());
+    struct iovec good = {own, sizeof own}, cut[] = {{shared, 10}, {shared + 4000, 200}}, bad = {shared + 4096, 1};
+    shared[4095] = 7;
+    EQ(process_vm_readv(child, &good, 1, cut, 2, 0), 106);
+    EQ(own[105]++, 7);
+    EQ(process_vm_writev(child, &good, 1, cut, 2, 0), 106);
+    EQ(shared[4095], 8);
+    FAILS(process_vm_readv(child, &good, 1, &bad, 1, 0), EFAULT);
+    FAILS(process_vm_writev(child, &good, 1, &bad, 1, 0), EFAULT);
+    kill(child, SIGKILL);
+    EQ(wait_status(child), SIGKILL);
+}
+
 static void has_line(const char *path, const char *start) {
     char line[512];
     FILE *file = fopen(path, "r");
@@ -62,5 +80,6 @@ static void a_monitor_finds_what_it_reads(void) {
 
 int main(void) {
     RUN(a_held_thread_can_be_read);
+    RUN(a_copy_between_processes_ends_at_the_first_bad_page);
     RUN(a_monitor_finds_what_it_reads);
 }

@@ -219,6 +219,11 @@ impl Cursor {
         self.rest.iter().all(|span| span.is_empty() || (span.start | span.end).is_multiple_of(bytes))
     }
 
+    /// How much of the present buffer lies in the present page.
+    fn bytes_in_page(&self) -> usize {
+        self.rest.iter().rfind(|span| !span.is_empty()).map_or(0, |span| span.len().min(PAGE - span.start % PAGE))
+    }
+
     /// Offers up to `most` bytes to `step`, a piece at a time with the count so far,
     /// until it takes less than a whole piece. An error counts only if nothing moved.
     #[inline]
@@ -307,6 +312,19 @@ impl<'a> Reader<'a> {
         Ok(bytes)
     }
 
+    /// The same a page at a time, so that all before a bad page count.
+    pub fn read_pages(&mut self, most: usize) -> Result<Vec<u8>> {
+        let mut bytes = Vec::new();
+        while bytes.len() < most && self.remaining() > 0 {
+            match self.read_vec((most - bytes.len()).min(self.cursor.bytes_in_page())) {
+                Ok(piece) => bytes.extend(piece),
+                Err(error) if bytes.is_empty() => return Err(error),
+                Err(_) => break,
+            }
+        }
+        Ok(bytes)
+    }
+
     pub fn skip(&mut self, most: usize) -> usize {
         self.cursor.advance(most, |span, _| Ok(span.len())).unwrap_or(0)
     }
@@ -362,6 +380,12 @@ impl<'a> Writer<'a> {
         self.fill_with(bytes.len(), |sink, moved| copy(Source::Kernel(&bytes[moved..]), sink))
     }
 
+    /// The same a page at a time, so that all before a bad page count.
+    pub fn write_pages(&mut self, bytes: &[u8]) -> Result {
+        let before = self.done();
+        self.generate(bytes.len(), |to, len| to.write(&bytes[to.done() - before..][..len]))
+    }
+
     /// Counts up to `most` bytes as written, and leaves them as they are.
     pub fn skip(&mut self, most: usize) -> usize {
         self.cursor.advance(most, |span, _| Ok(span.len())).unwrap_or(0)
@@ -376,8 +400,7 @@ impl<'a> Writer<'a> {
     pub fn generate(&mut self, most: usize, mut fill: impl FnMut(&mut Self, usize) -> Result) -> Result {
         let mut done = 0;
         while done < most && self.remaining() > 0 {
-            let next = self.cursor.rest.last().map_or(0, |span| span.start);
-            match fill(self, (most - done).min(self.remaining()).min(PAGE - next % PAGE)) {
+            match fill(self, (most - done).min(self.cursor.bytes_in_page())) {
                 Ok(len) => done += len,
                 Err(error) if done == 0 => return Err(error),
                 Err(_) => break,

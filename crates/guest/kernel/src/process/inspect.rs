@@ -225,8 +225,8 @@ fn transfer<const WRITES: bool>(
     while to.remaining() > 0 && from.remaining() > 0 {
         let most = to.remaining().min(16 * PAGE);
         let step = match WRITES {
-            true => from.read_vec(most).and_then(|bytes| space.visit(|| to.write(&bytes))),
-            false => space.visit(|| from.read_vec(most)).and_then(|bytes| to.write(&bytes)),
+            true => from.read_pages(most).and_then(|bytes| space.visit(|| to.write_pages(&bytes))),
+            false => space.visit(|| from.read_pages(most)).and_then(|bytes| to.write_pages(&bytes)),
         };
         match step {
             Err(error) if to.done() == 0 => return Err(error),
