@@ -207,6 +207,18 @@ static void a_full_queue_takes_only_what_kill_sends(void) {
     FAILS(sigtimedwait(&all, NULL, &(struct timespec){}), EAGAIN);
 }
 
+static void *kill_the_first(void *first) {
+    EQ(pthread_join(*(pthread_t *)first, NULL), 0);
+    OK(tgkill(getpid(), getpid(), SIGTERM));
+    OK(tgkill(getpid(), getpid(), SIGKILL));
+    _exit(7);
+}
+
+static void a_signal_for_a_first_thread_that_has_exited_is_lost(void) {
+    static pthread_t first, second;
+    EQ(wait_status(CHILD(first = pthread_self(), pthread_create(&second, NULL, kill_the_first, &first), syscall(SYS_exit, 0))), 7 << 8);
+}
+
 int main(void) {
     RUN_APART(flags_and_masks);
     RUN_APART(only_realtime_signals_queue);
@@ -217,4 +229,5 @@ int main(void) {
     RUN_APART(faults);
     RUN_APART(a_process_signal_finds_a_willing_thread);
     RUN_APART(a_full_queue_takes_only_what_kill_sends);
+    RUN_APART(a_signal_for_a_first_thread_that_has_exited_is_lost);
 }

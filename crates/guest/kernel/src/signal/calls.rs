@@ -135,7 +135,9 @@ fn send_as(sender: &Thread, process: &Process, thread: Option<&Thread>, mut info
     }
     // Only those outside a namespace can stop or kill its first process.
     let is_spared = is_inside && process.is_init() && matches!(info.signal, SIGKILL | SIGSTOP);
-    if info.signal == 0 || is_spared { Ok(()) } else { send::send(process, thread, info) }
+    // One for a thread that has exited is lost, even if it would have killed the others.
+    let is_lost = thread.is_some_and(Thread::is_ending);
+    if info.signal == 0 || is_spared || is_lost { Ok(()) } else { send::send(process, thread, info) }
 }
 
 fn kill(sender: &Thread, pid: i32, signal: u32) -> Result<()> {
