@@ -66,6 +66,10 @@ static void a_write_back_clears_what_is_past_the_end(void) {
         last[1] = 1;
         EQ(posix_fadvise(fd, 0, 0, POSIX_FADV_DONTNEED), 0);
         CHECK(last[0] == 1 && last[1] == kept);
+        last[1] = 1;
+        OK(sync_file_range(fd, 0, 0, SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE));
+        CHECK(last[0] == 1 && last[1] == kept);
+        FAILS(sync_file_range(fd, INT64_MAX, 1, 0), EINVAL);
         // What lies beyond a hole in the range is written back too.
         last[0] = 2, last[1] = 1;
         OK(munmap((char *)at + PAGE, PAGE));

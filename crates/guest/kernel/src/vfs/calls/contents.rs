@@ -33,7 +33,8 @@ pub const CALLS: &[Call] = calls![
 ];
 
 const SEALS: u32 = F_SEAL_SEAL | F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_WRITE | F_SEAL_FUTURE_WRITE | F_SEAL_EXEC;
-/// `SYNC_FILE_RANGE_WAIT_BEFORE`, `SYNC_FILE_RANGE_WRITE` and `SYNC_FILE_RANGE_WAIT_AFTER`.
+const SYNC_FILE_RANGE_WRITE: u32 = 2;
+/// That, `SYNC_FILE_RANGE_WAIT_BEFORE` and `SYNC_FILE_RANGE_WAIT_AFTER`.
 const SYNC_RANGE_FLAGS: u32 = 7;
 
 fn resize(target: &Path, size: u64) -> Result<()> {
@@ -136,10 +137,14 @@ fn syncfs(thread: &Thread, fd: i32) -> Result<()> {
 /// As on Linux, this promises nothing about a power loss.
 fn sync_file_range(thread: &Thread, fd: i32, offset: i64, len: i64, flags: u32) -> Result<()> {
     let inode = inode_of(&thread.files().get(fd)?);
-    if offset < 0 || len < 0 || flags & !SYNC_RANGE_FLAGS != 0 {
+    if offset < 0 || len < 0 || offset.checked_add(len).is_none() || flags & !SYNC_RANGE_FLAGS != 0 {
         return Err(Errno::EINVAL);
     }
-    if matches!(inode.kind(), S_IFREG | S_IFDIR) { Ok(()) } else { Err(Errno::ESPIPE) }
+    match inode.regular() {
+        Some(file) if flags & SYNC_FILE_RANGE_WRITE != 0 => file.begin_write_back(&inode, &advised(offset, len)),
+        _ if matches!(inode.kind(), S_IFREG | S_IFDIR) => Ok(()),
+        _ => Err(Errno::ESPIPE),
+    }
 }
 
 /// Only the advice that a program could tell from none is taken.

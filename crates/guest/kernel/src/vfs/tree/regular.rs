@@ -237,13 +237,18 @@ impl Regular {
         self.cache.fetch(&self.extent, range)
     }
 
+    /// Does what a program could see of a write-back that no flush follows.
+    pub fn begin_write_back(&self, inode: &Rc<Inode>, range: &Range<u64>) -> Result<()> {
+        if inode.volume.is_disk() { self.extent.clear_tail_among(&pages_around(range)) } else { Ok(()) }
+    }
+
     /// Drops a range's clean pages from the cache, also those that differ from the disk.
     pub fn evict(&self, inode: &Rc<Inode>, range: &Range<u64>) -> Result<()> {
         if !durability::prepare(inode) {
             return Ok(());
         }
         // Linux begins to write the dirty ones back first.
-        self.extent.clear_tail_among(&pages_around(range))?;
+        self.begin_write_back(inode, range)?;
         self.track(inode, |changes| {
             changes.clean_parts(range).for_each(|clean| self.cache.evict(&self.extent, &clean));
             changes.evict(&self.extent, range)
