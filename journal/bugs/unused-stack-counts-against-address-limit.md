@@ -8,7 +8,7 @@
   The stack follows the lower of the two limits both ways, and keeps what has been used. Of processes that share it after a `vfork`, the highest limit counts.
 - **Test:** `memory_stack_limits.c`.
 - **Cost:** A look at the stack's pages for each mapping that comes within the stack's size of the limit, off the clock. Not measured.
-- **What remains:** The stack may grow to the whole of `RLIMIT_AS`, whatever else is mapped. `VmSize` may be as old as the resident size is.
+- **What remains:** `VmSize` may be as old as the resident size is. The room that other mappings leave got [its own fix](stack-outgrows-the-address-limit.md).
 - **A wrong step:** The first fix took pages of zeroes for unused, and did not look for `VmSize`. A tester, which was a model, saw both.
 - **Considered:** Growing it by faults, as Linux does. But a mapping would then change in the middle of most programs' bursts, which a replay's undoing does not allow for.
   Logging the depth as a measurement, but a fault in a burst can ask for it.

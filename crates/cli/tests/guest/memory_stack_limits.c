@@ -1,7 +1,9 @@
 // How the first stack is held to the limits on stack and on addresses.
 #include "check.h"
+#include <sched.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
+#include <sys/shm.h>
 
 #define MIB (1L << 20)
 
@@ -96,6 +98,42 @@ static void or_raises_it(void) {
     }
 }
 
+static int raise_limit(void *) { return limit(RLIMIT_STACK, 64 * MIB), 0; }
+
+static void so_does_one_with_a_stack_of_its_own(void) {
+    static char stack[1 << 16];
+    EQ(wait_status(OK(clone(raise_limit, stack + sizeof stack, CLONE_VM | SIGCHLD, NULL))), 0);
+    CHECK(!overflows(4 * MIB) && overflows(12 * MIB));
+}
+
+static void has_room_for(long bytes) { CHECK(!overflows(bytes - MIB / 2) && overflows(bytes + MIB / 2)); }
+
+static void other_mappings_take_its_room_and_give_it_back(void) {
+    limit(RLIMIT_AS, mapped_bytes() + 32 * MIB);
+    char *pages = OK(mmap(NULL, 30 * MIB, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+    has_room_for(2 * MIB);
+    OK(mremap(pages, 30 * MIB, 26 * MIB, 0)), has_room_for(6 * MIB);
+    OK(sbrk(2 * MIB)), has_room_for(4 * MIB);
+    int id = OK(shmget(IPC_PRIVATE, 2 * MIB, 0600));
+    void *segment = OK(shmat(id, NULL, 0));
+    OK(shmctl(id, IPC_RMID, NULL)), has_room_for(2 * MIB);
+    OK(shmdt(segment)), has_room_for(4 * MIB);
+    descend(3 * MIB);
+    CHECK(can_map(MIB / 2) && !can_map(2 * MIB));
+    has_room_for(4 * MIB);
+    OK(munmap(pages, 26 * MIB)), has_room_for(8 * MIB);
+}
+
+// As a Java virtual machine does.
+static void it_grows_back_to_what_a_program_has_put_in_its_way(void) {
+    char *guard = (char *)((uintptr_t)__builtin_frame_address(0) & -4096) - 6 * MIB;
+    OK(mmap(guard, 4096, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0));
+    limit(RLIMIT_AS, mapped_bytes() + 32 * MIB);
+    void *pages = OK(mmap(NULL, 30 * MIB, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+    OK(mprotect(guard, 4096, PROT_NONE)), has_room_for(2 * MIB);
+    OK(munmap(pages, 30 * MIB)), has_room_for(6 * MIB);
+}
+
 int main(void) {
     limit(RLIMIT_STACK, 8 * MIB);
     RUN_APART(only_the_used_stack_counts_against_addresses);
@@ -106,4 +144,7 @@ int main(void) {
     RUN_APART(the_size_that_is_shown_has_the_used_stack);
     RUN_APART(a_borrower_of_the_stack_lowers_only_its_own_limit);
     RUN_APART(or_raises_it);
+    RUN_APART(so_does_one_with_a_stack_of_its_own);
+    RUN_APART(other_mappings_take_its_room_and_give_it_back);
+    RUN_APART(it_grows_back_to_what_a_program_has_put_in_its_way);
 }

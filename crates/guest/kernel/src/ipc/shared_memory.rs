@@ -128,10 +128,12 @@ fn shmat(thread: &Thread, id: i32, address: usize, flags: u32) -> Result {
         PROT_READ | if has(SHM_RDONLY) { 0 } else { PROT_WRITE } | if has(SHM_EXEC) { PROT_EXEC } else { 0 };
     let segment = &object.body;
     let mapping = Mapping::anonymous(placement, segment.size, protection).of_file(&segment.file, 0, true)?;
-    let start = match AddressSpace::current().map(Mapping { may_write: !has(SHM_RDONLY), ..mapping }) {
+    let space = AddressSpace::current();
+    let start = match space.map(Mapping { may_write: !has(SHM_RDONLY), ..mapping }) {
         Err(Errno::EEXIST) => Err(Errno::EINVAL),
         outcome => outcome,
     }?;
+    space.fit_stack();
     segment.last_pid.replace(thread.process.numbers.clone());
     segment.attached_at.set(date());
     segment.was_attached.set(true);
@@ -151,6 +153,7 @@ fn shmdt(thread: &Thread, address: usize) -> Result<()> {
     for region in parts.into_iter().filter(|region| segment.backs(region)) {
         space.unmap(region.start..region.end)?;
     }
+    space.fit_stack();
     segment.last_pid.replace(thread.process.numbers.clone());
     segment.detached_at.set(date());
     segments(&thread.namespaces().ipc);

@@ -89,6 +89,7 @@ fn mmap(thread: &Thread, address: usize, len: usize, protection: u32, flags: u32
         Some(open) if open.is_readable() => mapping.of_file(&open, offset, shared)?,
         Some(_) => return Err(Errno::EACCES),
     })?;
+    space.fit_stack();
     if wishes.locked || flags & (MAP_POPULATE | MAP_NONBLOCK) == MAP_POPULATE {
         space.fill(&pages(start, len)?);
     } else {
@@ -99,7 +100,8 @@ fn mmap(thread: &Thread, address: usize, len: usize, protection: u32, flags: u32
 
 fn munmap(_: &Thread, address: usize, len: usize) -> Result<()> {
     let range = pages(address, len).ok().filter(|range| !range.is_empty()).ok_or(Errno::EINVAL)?;
-    AddressSpace::current().unmap(range)
+    let space = AddressSpace::current();
+    space.unmap(range).map(|()| space.fit_stack())
 }
 
 fn mprotect(_: &Thread, address: usize, len: usize, protection: u32) -> Result<()> {
@@ -114,7 +116,14 @@ fn mprotect(_: &Thread, address: usize, len: usize, protection: u32) -> Result<(
 }
 
 fn mremap(_: &Thread, address: usize, len: usize, new_len: usize, flags: u32, target: usize) -> Result {
-    let (space, mut old, new_len) = (AddressSpace::current(), pages(address, len)?, page_ceil(new_len));
+    let space = AddressSpace::current();
+    let outcome = remap(&space, pages(address, len)?, page_ceil(new_len), flags, target);
+    space.fit_stack();
+    outcome
+}
+
+fn remap(space: &AddressSpace, mut old: Range<usize>, new_len: usize, flags: u32, target: usize) -> Result {
+    let address = old.start;
     let [may_move, fixed, keeps_old] = [MREMAP_MAYMOVE, MREMAP_FIXED, MREMAP_DONTUNMAP].map(|flag| flags & flag != 0);
     let is_known = flags & !(MREMAP_MAYMOVE | MREMAP_FIXED | MREMAP_DONTUNMAP) == 0;
     if !is_known || (fixed || keeps_old) && !may_move || new_len == 0 || keeps_old && new_len != old.len() {
@@ -209,6 +218,7 @@ fn brk(_: &Thread, wanted: usize) -> Result {
         };
     if moved {
         space.heap.borrow_mut().end = wanted;
+        space.fit_stack();
     }
     Ok(space.heap.borrow().end)
 }

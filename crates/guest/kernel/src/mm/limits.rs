@@ -25,6 +25,11 @@ fn is_promised(region: &Region) -> bool {
     is_memory && !region.wishes.unreserved && region.end <= MAPPINGS_TOP
 }
 
+/// How far a stack above this region may grow.
+pub(super) fn end_of_gap(below: &Region) -> usize {
+    below.end + if below.protection == PROT_NONE || below.wishes.grows_down { 0 } else { STACK_GAP_BYTES }
+}
+
 impl AddressSpace {
     /// Whether with this many regions it may have no more.
     pub(super) fn are_too_many(&self, regions: usize) -> bool {
@@ -99,10 +104,7 @@ impl AddressSpace {
         let regions = self.regions.borrow();
         let (above, below) = regions.around(page);
         let above = above.filter(|above| above.wishes.grows_down).ok_or(Errno::EFAULT)?;
-        let is_in_the_way = |below: &Region| {
-            below.end + STACK_GAP_BYTES > page && below.protection != PROT_NONE && !below.wishes.grows_down
-        };
-        if below.is_some_and(is_in_the_way) || (above.end - page) as u64 > limit_of(RLIMIT_STACK) {
+        if below.is_some_and(|below| end_of_gap(below) > page) || (above.end - page) as u64 > limit_of(RLIMIT_STACK) {
             return Err(Errno::ENOMEM);
         }
         let growth = Mapping::anonymous(Placement::Exactly(page), above.start - page, above.protection);

@@ -31,6 +31,7 @@ pub use generated::close_opened_code;
 pub use limits::is_past_all_memory;
 pub use region::{Backing, Region};
 pub use space::{AddressSpace, Mapping, Placement, STACK_TOP};
+pub use stack::StackLimits;
 pub use telltales::{learn_telltales, note_mark, pass_mark};
 pub use wires::{note_wire, pass_wire};
 pub use writes::PageCopy;

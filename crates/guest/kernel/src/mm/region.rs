@@ -24,6 +24,8 @@ pub struct Wishes {
     pub locked: bool,
     /// `MAP_NORESERVE`: it may be larger than the machine.
     pub unreserved: bool,
+    /// The kernel has mapped it for the [first stack](super::stack), and may take it back while it is unused.
+    pub is_first_stack: bool,
 }
 
 /// A run of pages that are all alike.

@@ -1,7 +1,7 @@
 //! An address space: a host process, and the record of what it maps.
 
 use super::{
-    Backing, Region,
+    Backing, Region, StackLimits,
     census::{self, Census},
     folding::Folds,
     generated::Generated,
@@ -95,6 +95,7 @@ pub struct AddressSpace {
     pub heap: RefCell<Range<usize>>,
     /// From the start of the first stack to the deepest page that is known to have been used.
     pub(super) unused_stack: RefCell<Range<usize>>,
+    pub(super) stack_limits: Cell<StackLimits>,
     /// What is left of each page of stubs for patched call sites.
     pub(super) stub_rooms: RefCell<Vec<Range<usize>>>,
     pub(super) writes: Writes,
@@ -150,6 +151,7 @@ impl AddressSpace {
             self.stored.borrow().iter().for_each(|run| child.outdate(run.clone()));
         }
         child.unused_stack.replace(self.unused_stack.borrow().clone());
+        child.stack_limits.set(self.stack_limits.get());
         child.folds.set(self.folds.get());
         child.cuts.replace(self.cuts.borrow().clone());
         child.openings.set(self.openings.get());
@@ -188,6 +190,7 @@ impl AddressSpace {
             regions: RefCell::new(regions),
             heap: RefCell::new(heap),
             unused_stack: RefCell::default(),
+            stack_limits: Cell::default(),
             stub_rooms: RefCell::default(),
             writes,
             census,

@@ -1,7 +1,8 @@
 //! A program's first stack. Linux grows it by faults. Here all that it may grow to is mapped at once, since only the pages
-//! that are touched cost memory. The part that is not yet used counts against no limit, and goes if a limit is lowered.
+//! that are touched cost memory. The part that is not yet used counts against no limit, and goes if a limit
+//! is lowered or other mappings need the room.
 
-use super::{AddressSpace, Region, STACK_TOP, census, page_ceil, page_floor};
+use super::{AddressSpace, Region, STACK_TOP, census, limits::end_of_gap, page_ceil, page_floor, region::Wishes};
 use crate::{prelude::*, sched};
 use core::ops::Range;
 use lockstep_platform::pages::{self, State};
@@ -11,44 +12,95 @@ const MOST_BYTES: u64 = 1000 << 20;
 /// What Linux maps below a new program's arguments.
 const FIRST_BYTES: usize = 128 << 10;
 
-fn start_for(limit: u64) -> usize {
-    STACK_TOP - page_ceil(limit.clamp(LEAST_BYTES, MOST_BYTES) as usize)
+/// A process's limits on its stack and on all its addresses. `u64::MAX` is none.
+#[derive(Clone, Copy, Default)]
+pub struct StackLimits {
+    pub stack_bytes: u64,
+    pub address_bytes: u64,
+}
+
+impl StackLimits {
+    /// The higher of each.
+    pub fn max(self, other: Self) -> Self {
+        Self {
+            stack_bytes: self.stack_bytes.max(other.stack_bytes),
+            address_bytes: self.address_bytes.max(other.address_bytes),
+        }
+    }
+
+    /// Where a stack may start while this much else is mapped.
+    fn start_beside(self, other_bytes: usize) -> usize {
+        let bytes = self.stack_bytes.min(page_floor(self.address_bytes as usize).saturating_sub(other_bytes) as u64);
+        STACK_TOP - page_ceil(bytes.clamp(LEAST_BYTES, MOST_BYTES) as usize)
+    }
+}
+
+fn piece(range: Range<usize>, protection: u32) -> Region {
+    Region { wishes: Wishes { is_first_stack: true, ..Wishes::default() }, ..Region::anonymous(range, protection) }
 }
 
 impl AddressSpace {
-    /// Maps it in an empty space.
-    pub fn map_stack(&self, limit: u64, protection: u32) -> Result<()> {
-        let start = start_for(limit);
-        self.check_free(&(start..STACK_TOP))?;
-        self.unused_stack.replace(start..STACK_TOP);
-        self.install(Region::anonymous(start..STACK_TOP, protection))
+    /// Maps it in a new program's space.
+    pub fn map_stack(&self, limits: StackLimits, protection: u32) -> Result<()> {
+        let range = limits.start_beside(0)..STACK_TOP;
+        if !self.regions.borrow().is_free(&range) {
+            return Err(Errno::EEXIST);
+        }
+        self.stack_limits.set(limits);
+        self.unused_stack.replace(range.clone());
+        self.install(piece(range, protection))
     }
 
-    /// Call it once the arguments are there.
+    /// Call it once the program is mapped and its arguments are there.
     pub fn note_stack_pointer(&self, pointer: usize) {
-        let unused = &mut *self.unused_stack.borrow_mut();
-        unused.end = (page_floor(pointer) - FIRST_BYTES).max(unused.start);
+        let start = self.unused_stack.borrow().start;
+        self.unused_stack.replace(start..(page_floor(pointer) - FIRST_BYTES).max(start));
+        self.fit_stack();
     }
 
-    /// Follows a change of its limit, unless the room below it is taken. What has been used stays.
-    pub fn resize_stack(&self, limit: u64) {
-        let (old, wanted) = (self.unused_stack.borrow().start, start_for(limit));
-        let Some(top) = self.region_at(STACK_TOP - 1).filter(|_| wanted != old) else { return };
-        let resized = self.visit(|| {
-            if wanted < old {
-                self.check_free(&(wanted..old))?;
-                return self.install(Region::anonymous(wanted..old, top.protection)).map(|()| wanted);
+    pub fn limit_stack(&self, limits: StackLimits) {
+        self.stack_limits.set(limits);
+        self.resize_stack();
+    }
+
+    /// Gives it what other mappings leave of the limit on addresses. It follows each call that changes their size.
+    pub fn fit_stack(&self) {
+        if self.stack_limits.get().address_bytes != u64::MAX {
+            self.resize_stack();
+        }
+    }
+
+    /// What has been used stays, and so does what a program has mapped in its way.
+    fn resize_stack(&self) {
+        let old = self.unused_stack.borrow().start;
+        let Some(top) = self.region_at(STACK_TOP - 1) else { return };
+        let other_bytes =
+            self.regions.borrow().bytes() - self.stack_in(&(old..STACK_TOP)).map(|it| it.bytes()).sum::<usize>();
+        let wanted = self.stack_limits.get().start_beside(other_bytes);
+        let start = if wanted < old { wanted.max(self.lowest_start_below(old)).min(old) } else { wanted };
+        if start == old {
+            return;
+        }
+        let resize = || {
+            if start < old {
+                return self.install(piece(start..old, top.protection)).map(|()| start);
             }
             self.measure_stack();
-            let start = wanted.min(self.unused_stack.borrow().end);
-            let parts = self.within(&(old..start)).into_iter();
-            parts.filter(Region::is_own_memory).try_for_each(|part| self.unmap(part.start..part.end)).map(|()| start)
-        });
-        self.unused_stack.borrow_mut().start = resized.unwrap_or(old);
+            let start = start.min(self.unused_stack.borrow().end);
+            let mut parts = self.stack_in(&(old..start)).filter(Region::is_own_memory);
+            parts.try_for_each(|part| self.unmap(part.start..part.end)).map(|()| start)
+        };
+        self.unused_stack.borrow_mut().start = sched::off_the_clock(|| self.visit(resize)).unwrap_or(old);
     }
 
-    fn check_free(&self, range: &Range<usize>) -> Result<()> {
-        if self.regions.borrow().is_free(range) { Ok(()) } else { Err(Errno::EEXIST) }
+    /// How far the next mapping down lets it grow.
+    fn lowest_start_below(&self, start: usize) -> usize {
+        start.checked_sub(1).and_then(|below| self.regions.borrow().around(below).1.map(end_of_gap)).unwrap_or(0)
+    }
+
+    /// Its parts in a range.
+    fn stack_in(&self, range: &Range<usize>) -> impl Iterator<Item = Region> + use<> {
+        self.within(range).into_iter().filter(|part| part.wishes.is_first_stack)
     }
 
     /// Learns how deep it has been. Pages that were only read do not count, since the kernel's own loads differ in a replay.
@@ -68,6 +120,6 @@ impl AddressSpace {
 
     /// How much of it is mapped, and was unused when last measured.
     pub(super) fn unused_stack_bytes(&self) -> usize {
-        self.within(&self.unused_stack.borrow()).iter().map(Region::bytes).sum()
+        self.stack_in(&self.unused_stack.borrow()).map(|part| part.bytes()).sum()
     }
 }

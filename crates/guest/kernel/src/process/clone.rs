@@ -192,6 +192,7 @@ fn new_process(thread: &Thread, pid: &Pid, request: &Request, group: &Rc<Cgroup>
         program: source.program.clone(),
         oom_adjustment: source.oom_adjustment.clone(),
         limits: source.limits.clone(),
+        has_own_stack: (request.has(CLONE_VM) && !request.has(CLONE_VFORK)).into(),
         ..Process::new(pid.clone())
     });
     process.signals.is_protected.set(process.is_init());

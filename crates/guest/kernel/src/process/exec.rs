@@ -60,9 +60,9 @@ pub(super) fn exec(thread: &Thread, file: Rc<OpenFile>, mut invocation: Invocati
     let mode = if vfs::is_mounted_with(&executable.file, vfs::Flags::NO_SET_ID) { 0 } else { stat.mode };
     let credentials =
         thread.credentials().after_exec(mode, stat.uid, stat.gid, vfs::FileCapabilities::of(&executable.file))?;
-    let stack_limit = process.stack_limit();
+    let stack_limits = process.stack_limits();
     let load = |space: &AddressSpace| {
-        loader::load(space, &executable, linker.as_ref(), &invocation, &credentials, stack_limit)
+        loader::load(space, &executable, linker.as_ref(), &invocation, &credentials, stack_limits)
     };
     let (space, (program, context)) = match thread.space().filter(|space| Rc::strong_count(space) == SOLE_USER) {
         // Reusing it saves a host fork. As on Linux, a failure past this point kills.
@@ -91,6 +91,7 @@ pub(super) fn exec(thread: &Thread, file: Rc<OpenFile>, mut invocation: Invocati
     process.signals.reset_for_exec();
     process.program.replace(Some(Rc::new(program)));
     process.exit_signal.set(SIGCHLD);
+    process.has_own_stack.set(false);
     process.execed_ns.set(Some(crate::sched::clock::now()));
     if thread.is_traced() {
         crate::signal::raise(SIGTRAP);

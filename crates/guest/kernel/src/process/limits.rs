@@ -1,7 +1,7 @@
 //! Resource limits.
 
 use super::{Process, all, model::MAX_THREADS};
-use crate::{prelude::*, signal};
+use crate::{mm::StackLimits, prelude::*, signal};
 use linux_raw_sys::general::*;
 
 pub const CALLS: &[Call] = calls![
@@ -46,16 +46,16 @@ impl Process {
         self.limits.0[resource as usize].get()
     }
 
-    /// The most that its first stack can grow to.
-    pub(super) fn stack_limit(&self) -> u64 {
-        self.limit(RLIMIT_STACK).soft.min(self.limit(RLIMIT_AS).soft)
+    pub(super) fn stack_limits(&self) -> StackLimits {
+        StackLimits { stack_bytes: self.limit(RLIMIT_STACK).soft, address_bytes: self.limit(RLIMIT_AS).soft }
     }
 
     pub(super) fn resize_stack(&self) {
         let Some(space) = self.space() else { return };
         // After a `vfork` it is its parent's stack too.
-        let users = all().into_iter().filter(|other| other.space().is_some_and(|it| Rc::ptr_eq(&it, &space)));
-        space.resize_stack(users.map(|user| user.stack_limit()).fold(self.stack_limit(), u64::max));
+        let sharers = all().into_iter().filter(|other| other.space().is_some_and(|it| Rc::ptr_eq(&it, &space)));
+        let limits = sharers.filter(|sharer| !sharer.has_own_stack.get()).map(|user| user.stack_limits());
+        space.limit_stack(limits.reduce(StackLimits::max).unwrap_or(self.stack_limits()));
     }
 }
 

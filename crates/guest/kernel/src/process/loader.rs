@@ -4,7 +4,7 @@ use super::{Credentials, usage::TICK_NS};
 use crate::{
     entropy,
     file::OpenFile,
-    mm::{AddressSpace, Mapping, Placement, STACK_TOP, page_ceil},
+    mm::{AddressSpace, Mapping, Placement, STACK_TOP, StackLimits, page_ceil},
     prelude::*,
     signal::FRAME_BYTES,
     time::SECOND_NS,
@@ -105,7 +105,7 @@ pub(super) fn load(
     linker: Option<&Executable>,
     invocation: &Invocation,
     credentials: &Credentials,
-    stack_limit: u64,
+    stack_limits: StackLimits,
 ) -> Result<(Program, UserContext)> {
     let elf = &executable.elf;
     let bias = executable.bias(MOVABLE_BASE.next_multiple_of(elf.alignment));
@@ -113,7 +113,7 @@ pub(super) fn load(
     space.heap.replace(heap_start..heap_start);
     executable.map(space, bias)?;
     let protection = PROT_READ | PROT_WRITE | if elf.executable_stack { PROT_EXEC } else { 0 };
-    space.map_stack(stack_limit, protection)?;
+    space.map_stack(stack_limits, protection)?;
     let (mut entry, mut linker_bias) = (elf.entry.wrapping_add(bias), 0);
     if let Some(linker) = linker {
         let span_bytes = (linker.elf.span.end - linker.elf.span.start) as usize;

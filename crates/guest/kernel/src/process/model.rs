@@ -99,6 +99,8 @@ pub struct Process {
     pub(super) exit_signal: Cell<u32>,
     /// When it last began another program, if it has.
     pub(super) execed_ns: Cell<Option<u64>>,
+    /// It runs beside its parent in that one's memory, so its limits are not those of the first stack.
+    pub(super) has_own_stack: Cell<bool>,
     pub(super) program: RefCell<Option<Rc<Program>>>,
     pub(super) limits: Limits,
     pub(super) halting: super::halt::Halting,
