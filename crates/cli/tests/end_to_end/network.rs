@@ -124,3 +124,19 @@ while True: own.sendto(b'x', ('10.0.0.1', 9)); time.sleep(0.0002)";
     let longest: f64 = scratch.stdout("episode", "ticker").trim().parse().unwrap();
     assert!(longest < 5.0, "a nap of 0.1 s took {longest} s");
 }
+
+/// Linux sends it with the next acknowledgement, too soon before its time-out for a test to judge.
+#[test]
+fn a_long_write_over_loopback_holds_no_tail_back_for_more() {
+    let writer = "import fcntl, socket, struct
+SIOCOUTQNSD = 0x894b
+listener = socket.create_server(('127.0.0.1', 0))
+own = socket.create_connection(listener.getsockname())
+own.setsockopt(socket.SOL_TCP, socket.TCP_NOTSENT_LOWAT, 4096)
+for size in 40000, 100:
+    print(own.send(bytes(size), socket.MSG_MORE), *struct.unpack('i', fcntl.ioctl(own, SIOCOUTQNSD, bytes(4))))";
+    let scratch = Scratch::new();
+    let members = member("writer", &["python3", "-c", writer]) + "verdict = true\n";
+    scratch.run(&format!("computing = 'free'\n{members}"), &[]).exits(0);
+    assert_eq!(scratch.stdout("episode", "writer"), "40000 0\n100 100\n");
+}

@@ -152,6 +152,11 @@ impl Stack {
         }
     }
 
+    /// Whether this connection's peer is in this stack.
+    pub fn is_over_loopback(&self, id: SocketId) -> bool {
+        self.connection(id).is_some_and(|connection| self.link.own().owns(connection.remote.ip()))
+    }
+
     /// Whether this connection has data or a FIN that its peer has not confirmed.
     pub fn has_undelivered(&self, id: SocketId) -> bool {
         self.connection(id).is_some_and(Connection::has_undelivered)

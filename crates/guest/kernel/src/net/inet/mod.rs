@@ -113,9 +113,13 @@ impl Inet {
 
     fn send_stream(&self, flags: u32, data: &mut Reader) -> Result<()> {
         let room = self.act(Stack::send_room)?;
+        let is_later_chunk = data.done() > 0;
         let bytes = data.read_vec(room.min(CHUNK_BYTES))?;
+        // Over loopback the earlier chunks are acknowledged already. On Linux that comes after the call, and ends the flag's hold.
+        let is_answered = is_later_chunk && data.remaining() == 0 && self.stack().is_over_loopback(self.id);
+        let is_held = flags & MSG_MORE != 0 && !is_answered;
         // Where a chunk ends must not leave a short segment.
-        let more = flags & MSG_MORE != 0 || (data.remaining() > 0 && bytes.len() == CHUNK_BYTES && room > CHUNK_BYTES);
+        let more = is_held || (data.remaining() > 0 && bytes.len() == CHUNK_BYTES && room > CHUNK_BYTES);
         self.act(|stack, id, now_ns| stack.send(id, now_ns, &bytes, more)).map(drop)
     }
 
