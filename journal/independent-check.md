@@ -284,4 +284,4 @@ One rule was broken once: [a cancelled trunk was not counted as running](bugs/ca
 
 They ran beside other work at a load of 50 to 100, and were then stopped to free the machine. Only `no_leak` broke, in each round, on the keys of [stored tries](bugs/late-try-outlasts-a-change-of-leader.md), which are gone since.
 A tester's own load, with faults of S3 too, ran for 200 s on each store at 8a62553f. It broke no rule on etcd, and [one](bugs/late-write-outlives-its-deleted-batch.md) on the embedded store.
-Its checker had to be taught that an object may lie outside any folder, as `last-mark` does.
+Its checker had to be taught that an object may lie outside any folder, as [`last-mark` then did](bugs/last-mark-lies-outside-every-folder.md).

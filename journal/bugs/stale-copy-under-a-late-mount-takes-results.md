@@ -13,6 +13,6 @@ A folder on another mount whose `v1/mark` and `last-mark` are both this farm's a
 
 **Cost.** One field in the mark. Each check of the folder, which comes before and after a write, reads one small file. Not measured.
 
-**Limits.** A copy that has no `last-mark`, as of 82a61bc, looks like a restored backup, and is taken. So is one at the same path within its file system as the farm's own.
+**Limits.** A copy at the same path within its file system as the farm's own is taken. One that has no `last-mark`, as of 82a61bc, [was too](old-copy-with-no-last-mark-takes-results.md).
 
 **Rejected.** Comparing with the store's present count. On a full disk the raises do not reach the folder, so the move to a larger disk would itself be refused.

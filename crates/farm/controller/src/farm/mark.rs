@@ -6,7 +6,7 @@
 use super::Leader;
 use crate::{
     Objects, Store,
-    objects::check_version,
+    objects::{OldCopy, check_version},
     store::{MARK, Write},
     term::FORMAT,
 };
@@ -35,6 +35,9 @@ struct Mark {
     /// A folder with a lower count is an old copy. The last raise may never have reached the farm's own, as on a full disk.
     #[serde(default)]
     least_count: u64,
+    /// The date at which a folder was first found on its present mount.
+    #[serde(default)]
+    arrived_at_ms: Option<u64>,
     /// The store's. An earlier release drops it, and so shows that it has been used since.
     format: Option<u32>,
     /// By the store that its leader was on. An empty etcd takes over the log that it finds, perhaps by mistake.
@@ -51,7 +54,8 @@ impl Mark {
         let Self { farm, least_count, .. } = *self;
         let is_outdated =
             move |bytes: &[u8]| Self::read(bytes).is_some_and(|it| it.farm == farm && it.count < least_count);
-        objects.expect_origin(&self.origins, Arc::new(is_outdated));
+        let old = OldCopy { is_outdated: Arc::new(is_outdated), left_by_ms: self.arrived_at_ms.unwrap_or(0) };
+        objects.expect_origin(&self.origins, old);
     }
 }
 
@@ -99,6 +103,7 @@ impl Leader {
             sure_since_s,
             origins: BTreeMap::new(),
             least_count: 0,
+            arrived_at_ms: None,
             format: None,
             retentions: BTreeMap::new(),
         };
@@ -115,8 +120,9 @@ impl Leader {
             Some(_) => (mark.count, Some(now_s + STRANGERS_TIME_S)),
         };
         let (mut count, mut unknown_until_s) = weigh(objects.mark().await?);
-        if last.is_none() {
-            let (last_count, last_until_s) = weigh(objects.last_mark().await?);
+        let (last_mark, former) = if last.is_none() { objects.last_marks().await? } else { (None, None) };
+        let has_former = former.is_some();
+        for (last_count, last_until_s) in [last_mark, former].into_iter().filter(Option::is_some).map(weigh) {
             (count, unknown_until_s) = (count.max(last_count), unknown_until_s.max(last_until_s));
         }
         if let Some(date_s) = unknown_until_s {
@@ -131,6 +137,7 @@ impl Leader {
             has_moved =
                 origin.as_ref().is_some_and(|(folder, now)| mark.origins.get(folder).is_some_and(|it| it != now));
             mark.least_count = mark.least_count.max(count);
+            mark.arrived_at_ms = mark.arrived_at_ms.filter(|_| !has_moved).or(Some(super::date().as_millis() as u64));
             mark.format = Some(FORMAT);
             mark.origins.extend(origin);
             let life = self.controller.config.retention;
@@ -149,6 +156,9 @@ impl Leader {
                     self.journal.durable().await?;
                 }
                 mark.expect_folder(objects);
+                if has_former && let Err(error) = objects.delete_former_last_mark().await {
+                    tracing::warn!(%error, "cannot delete an earlier build's mark");
+                }
             }
             // Only other stores need it, and deleting may be what makes room for it.
             Err(error) => tracing::warn!(%error, "cannot mark the object store"),

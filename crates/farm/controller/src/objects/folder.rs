@@ -1,7 +1,7 @@
 //! What only a folder of objects needs: that it is the one that was meant, and that its log has room.
 
 use super::{
-    LAST_MARK, MARK,
+    FORMER_LAST_MARK, LAST_MARK, MARK,
     draft::{Draft, make_folders},
 };
 use bytes::Bytes;
@@ -9,6 +9,7 @@ use lockstep_api::{ErrorKind, Result};
 use parking_lot::Mutex;
 use std::{
     fs, io,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -27,8 +28,16 @@ const SPARES: &str = "log/reserve/spares";
 /// About as many claims as the pieces have blocks for.
 const MOST_SPARES: u64 = 256;
 
-/// Whether a mark is one that the farm's own folder has long replaced.
-pub type IsOutdated = Arc<dyn Fn(&[u8]) -> bool + Send + Sync>;
+type IsOutdated = Arc<dyn Fn(&[u8]) -> bool + Send + Sync>;
+
+/// What gives away a folder that the farm has left behind.
+#[derive(Clone)]
+pub struct OldCopy {
+    /// Whether a mark is one that the farm's own folder has long replaced.
+    pub is_outdated: IsOutdated,
+    /// The date by which the farm was on its present mount.
+    pub left_by_ms: u64,
+}
 
 /// What shows that a folder with no mark is the farm's.
 #[derive(Clone, Default)]
@@ -38,7 +47,7 @@ pub enum Expected {
     Anything,
     /// It has some objects, and is at the origin that it had when it was last marked, if that is known.
     /// Elsewhere, a mark will not do either if it is outdated.
-    Objects(Option<String>, IsOutdated),
+    Objects(Option<String>, OldCopy),
     /// Nothing does.
     Mark,
 }
@@ -92,16 +101,13 @@ impl Folder {
         let (expected, mark) = (self.expected.lock().clone(), self.path.join(MARK));
         let exists = async |path: &Path| tokio::fs::try_exists(path).await.unwrap_or(true);
         let is_at = |then: String| self.origin().is_none_or(|now| now == then);
-        let last_mark = self.path.join(LAST_MARK);
-        if let Expected::Objects(Some(origin), is_outdated) = &expected
-            && tokio::fs::read(&last_mark).await.is_ok_and(|found| is_outdated(&found))
-            && tokio::fs::read(&mark).await.is_ok_and(|found| is_outdated(&found))
+        if let Expected::Objects(Some(origin), old) = &expected
+            && let Some(remedy) = self.remedy_if_old(old).await
             && !is_at(origin.clone())
         {
             return Err(ErrorKind::Unavailable.because(format!(
-                "the objects' folder {} is not mounted, and holds an old copy of them. To go on from that copy, delete {}",
-                self.path.display(),
-                last_mark.display()
+                "the objects' folder {} is not mounted, and holds an old copy of them. To go on from that copy, {remedy}",
+                self.path.display()
             )));
         }
         let is_own = match expected {
@@ -118,6 +124,32 @@ impl Folder {
             self.path.display(),
             mark.display()
         )))
+    }
+
+    /// If this looks like an old copy, what would make it pass for a restored backup, whose mark is outdated too.
+    async fn remedy_if_old(&self, old: &OldCopy) -> Option<String> {
+        let mark = self.path.join(MARK);
+        tokio::fs::read(&mark).await.ok().filter(|found| (old.is_outdated)(found))?;
+        let mut last_marks = Vec::new();
+        for path in [LAST_MARK, FORMER_LAST_MARK].map(|name| self.path.join(name)) {
+            match tokio::fs::read(&path).await {
+                Ok(found) if (old.is_outdated)(&found) => last_marks.push(path.display().to_string()),
+                Ok(_) => return None,
+                Err(_) => {}
+            }
+        }
+        let touch = format!("touch {}", mark.display());
+        if !last_marks.is_empty() {
+            return Some(format!("delete {}, and {touch}", last_marks.join(" and ")));
+        }
+        // An earlier release left no last mark. But a restore makes or moves files, and no tool keeps their time of change.
+        for path in [&self.path, &mark] {
+            let found = tokio::fs::metadata(path).await.ok()?;
+            if u64::try_from(found.ctime() * 1000 + found.ctime_nsec() / 1_000_000).ok()? >= old.left_by_ms {
+                return None;
+            }
+        }
+        Some(touch)
     }
 
     /// Once the farm has stored anything, no write makes the folder or its `v1/`, which are what show that it is there.

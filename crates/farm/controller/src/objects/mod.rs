@@ -11,6 +11,7 @@
 //!
 //! Beside `v1/`, `log/<etcd prefix>/<log>/{entry,snapshot}-<number>.sealed` is the second copy of a store in etcd.
 //! `label.sealed` beside those says whose it is. In a folder, `log/reserve/` holds room for it.
+//! `marks/last` is the mark once more.
 //!
 //! A deposed leader may still write here, so nothing that it could write has the name of what its successor writes.
 //! Every object is checked as it is read, against the digest that is its name or that ends it.
@@ -25,6 +26,7 @@ mod results;
 mod s3;
 mod seal;
 
+pub(crate) use folder::OldCopy;
 pub(crate) use label::Beginning;
 pub(crate) use log::{Changes, Lineage, Listing, LogObjects};
 pub(crate) use results::{Ending, Output};
@@ -32,7 +34,7 @@ pub(crate) use results::{Ending, Output};
 use bytes::Bytes;
 use damage::is_refusal;
 use draft::Draft;
-use folder::{Expected, Folder, IsOutdated};
+use folder::{Expected, Folder};
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use lockstep_api::{ByteStream, Error, ErrorKind, Result};
 use object_store::{
@@ -51,8 +53,10 @@ use tokio::{sync::Notify, time::Instant};
 use tokio_util::{io::ReaderStream, sync::CancellationToken, task::TaskTracker};
 
 const MARK: &str = "v1/mark";
-/// The same, where a backup that is copied over the objects does not set it back.
-const LAST_MARK: &str = "last-mark";
+/// The same, where a backup that is copied over the objects does not set it back, and giving up `log/` does not lose it.
+const LAST_MARK: &str = "marks/last";
+/// Where an earlier build put that. It counts until a leader has replaced it.
+const FORMER_LAST_MARK: &str = "last-mark";
 /// How long a stopping controller waits for the object store to drop its unfinished uploads.
 const ABORT_PATIENCE: Duration = Duration::from_secs(3);
 
@@ -116,9 +120,9 @@ impl Objects {
     }
 
     /// Takes what [`Self::origin`] has given before, to this controller and to others.
-    pub(crate) fn expect_origin(&self, origins: &BTreeMap<String, String>, is_outdated: IsOutdated) {
+    pub(crate) fn expect_origin(&self, origins: &BTreeMap<String, String>, old: OldCopy) {
         let Some(folder) = &self.folder else { return };
-        folder.expect(Expected::Objects(origins.get(&folder.path.display().to_string()).cloned(), is_outdated));
+        folder.expect(Expected::Objects(origins.get(&folder.path.display().to_string()).cloned(), old));
     }
 
     /// Takes a folder that has no mark for one that is not mounted, wherever it is.
@@ -290,8 +294,14 @@ impl Objects {
         found(self.read_bytes(&MARK.into(), |_| false).await)
     }
 
-    pub(crate) async fn last_mark(&self) -> Result<Option<Vec<u8>>> {
-        found(self.read_bytes(&LAST_MARK.into(), |_| false).await)
+    /// Under its name, and under its former one.
+    pub(crate) async fn last_marks(&self) -> Result<(Option<Vec<u8>>, Option<Vec<u8>>)> {
+        let read = async |name: &str| found(self.read_bytes(&name.into(), |_| false).await);
+        tokio::try_join!(read(LAST_MARK), read(FORMER_LAST_MARK))
+    }
+
+    pub(crate) async fn delete_former_last_mark(&self) -> Result<()> {
+        self.delete(&FORMER_LAST_MARK.into()).await
     }
 
     pub(crate) async fn put_mark(&self, mark: Vec<u8>) -> Result<()> {

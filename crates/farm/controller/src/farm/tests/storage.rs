@@ -94,6 +94,22 @@ async fn a_copy_of_the_store_is_noticed_though_its_mark_is_put_back_too() {
 }
 
 #[tokio::test]
+async fn a_last_mark_under_its_former_name_counts_and_is_replaced() {
+    let stores = Stores::new();
+    stores.lead(delete_strays).await;
+    let (backup, mark) = (stores.backup().await, fs::read(stores.path("v1/mark")).unwrap());
+    stores.lead(async |leader| end(leader, add_trunk(leader).await).await).await;
+    fs::rename(stores.path("marks/last"), stores.path("last-mark")).unwrap();
+    fs::remove_dir(stores.path("marks")).unwrap();
+    stores.restore(&backup).await;
+    fs::write(stores.path("v1/mark"), mark).unwrap();
+    stores.lead(delete_strays).await;
+    assert_eq!(stores.results().len(), 1);
+    assert!(stores.path("marks/last").exists());
+    assert!(stores.path("").read_dir().unwrap().all(|entry| entry.unwrap().path().is_dir()));
+}
+
+#[tokio::test]
 async fn an_earlier_releases_store_waits_for_the_folder_that_it_has_marked() {
     let stores = Stores::new();
     let mark = serde_json::json!({"version": 1, "farm": 5, "sweeps": 3, "sure_since_s": 0});
@@ -294,34 +310,75 @@ async fn a_large_submission_is_read_while_the_leader_does_other_work() {
     assert_ne!(READER.get().unwrap(), &std::thread::current().id());
 }
 
+impl Stores {
+    async fn edit_mark(&self, edit: impl FnOnce(&mut serde_json::Value)) {
+        let mut mark = self.controller.config.store.get("mark").await.unwrap().unwrap();
+        edit(&mut mark);
+        self.restore(&[Write::put("mark".to_owned(), &mark)]).await;
+    }
+
+    /// As if the last leader had had the folder on another mount.
+    async fn move_folder(&self) {
+        self.edit_mark(|mark| {
+            mark["origins"].as_object_mut().unwrap().values_mut().for_each(|origin| *origin = "/elsewhere".into());
+        })
+        .await;
+    }
+
+    async fn store_something(&self) -> lockstep_api::Result<String> {
+        self.lead(async |leader| leader.raise_mark().await.and(leader.objects().put_value(&1).await)).await
+    }
+}
+
 #[tokio::test]
 async fn a_folder_on_another_mount_is_the_farms_unless_it_is_an_old_copy() {
-    let stores = Stores::new();
-    // As if the last leader had had the folder on another mount.
-    let move_folder = async || {
-        let mut mark: serde_json::Value = stores.controller.config.store.get("mark").await.unwrap().unwrap();
-        mark["origins"].as_object_mut().unwrap().values_mut().for_each(|origin| *origin = "/elsewhere".into());
-        stores.restore(&[Write::put("mark".to_owned(), &mark)]).await;
-    };
-    let store =
-        async || stores.lead(async |leader| leader.raise_mark().await.and(leader.objects().put_value(&1).await)).await;
-    let read_marks = || ["v1/mark", "last-mark"].map(|name| (stores.path(name), fs::read(stores.path(name)).unwrap()));
-    let put_back = |marks: &[(PathBuf, Vec<u8>)]| marks.iter().for_each(|(path, it)| fs::write(path, it).unwrap());
+    for last_mark in ["marks/last", "last-mark"] {
+        let stores = Stores::new();
+        let read_marks = |last| ["v1/mark", last].map(|name| (stores.path(name), fs::read(stores.path(name)).unwrap()));
+        let put_back = |marks: &[(PathBuf, Vec<u8>)]| marks.iter().for_each(|(path, it)| fs::write(path, it).unwrap());
 
-    // A full disk has missed some raises before it is copied.
-    store().await.unwrap();
-    let old = read_marks();
-    for _ in 0..2 {
-        store().await.unwrap();
+        // A full disk has missed some raises before it is copied.
+        stores.store_something().await.unwrap();
+        let old = read_marks("marks/last");
+        for _ in 0..2 {
+            stores.store_something().await.unwrap();
+            put_back(&old);
+        }
+        stores.move_folder().await;
+        stores.store_something().await.unwrap();
+
         put_back(&old);
+        fs::rename(stores.path("marks/last"), stores.path(last_mark)).unwrap();
+        let old = read_marks(last_mark);
+        stores.move_folder().await;
+        // Its last mark gives it away, however lately it was made.
+        stores.edit_mark(|mark| mark["arrived_at_ms"] = 1.into()).await;
+        let refusal = stores.store_something().await.unwrap_err().message;
+        assert!(refusal.contains("holds an old copy") && refusal.contains(last_mark), "{refusal}");
+        assert_eq!(read_marks(last_mark), old);
+        fs::remove_file(stores.path(last_mark)).unwrap();
+        stores.store_something().await.unwrap();
     }
-    move_folder().await;
-    store().await.unwrap();
+}
 
-    put_back(&old);
-    move_folder().await;
-    assert!(store().await.unwrap_err().message.contains("holds an old copy"));
-    assert_eq!(read_marks(), old);
-    fs::remove_file(stores.path("last-mark")).unwrap();
-    store().await.unwrap();
+#[tokio::test]
+async fn a_folder_with_no_last_mark_is_an_old_copy_unless_it_was_put_there_after_the_farm_left() {
+    let stores = Stores::new();
+    stores.store_something().await.unwrap();
+    let old = fs::read(stores.path("v1/mark")).unwrap();
+    stores.move_folder().await;
+    stores.store_something().await.unwrap();
+    fs::write(stores.path("v1/mark"), &old).unwrap();
+    fs::remove_dir_all(stores.path("marks")).unwrap();
+    stores.move_folder().await;
+
+    // No file's time of change can be set, so the farm's move is.
+    let move_by = async |ms: i64| {
+        stores.edit_mark(|mark| mark["arrived_at_ms"] = (mark["arrived_at_ms"].as_i64().unwrap() + ms).into()).await;
+    };
+    move_by(3_600_000).await;
+    assert!(stores.store_something().await.unwrap_err().message.contains("holds an old copy"));
+    assert_eq!(fs::read(stores.path("v1/mark")).unwrap(), old);
+    move_by(-7_200_000).await;
+    stores.store_something().await.unwrap();
 }
