@@ -3,6 +3,7 @@
 mod backups;
 mod late_writes;
 mod records;
+mod starting;
 mod storage;
 
 use super::{

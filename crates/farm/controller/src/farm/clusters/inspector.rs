@@ -184,6 +184,19 @@ impl<'a> Inspector<'a> {
         }
     }
 
+    /// Comes before an order to a cluster that may be starting, since an order is given only once.
+    pub async fn await_start(self, id: ClusterId) -> Result<()> {
+        let Some(parts) = self.leader.farm().clusters.get(&id).filter(|it| it.is_preparing()).map(|it| it.parts.len())
+        else {
+            return Ok(());
+        };
+        let ask = || try_join_all((0..parts).map(|part| self.leader.call(id, part, Command::Status)));
+        match self.once_started(id, ask).await {
+            Err(error) if may_lack_part(&error) => self.live(id).await.and(Err(error)),
+            answers => answers.map(drop),
+        }
+    }
+
     pub async fn record(self, id: ClusterId) -> Result<Record> {
         if let Some(parts) = self.parts(id) {
             match self.once_started(id, || self.ask_records(id, parts)).await {

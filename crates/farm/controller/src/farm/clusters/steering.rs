@@ -63,10 +63,10 @@ impl<'a> Steering<'a> {
     /// A batch's verdicts must follow from its files alone.
     async fn check_steerable(self, id: ClusterId) -> Result<Arc<Episode>> {
         let (episode, _) = self.inspector().live(id).await?;
-        match &self.leader.farm().cluster(id)?.origin {
-            Origin::Caller { .. } => Ok(episode),
-            Origin::Batch { batch, .. } => Err(of_a_batch(id, batch)),
+        if let Some(batch) = self.leader.farm().cluster(id)?.batch() {
+            return Err(of_a_batch(id, batch));
         }
+        self.inspector().await_start(id).await.map(|()| episode)
     }
 
     /// What a caller did in a trunk would be in all its branches, and in none of their other attempts.
@@ -274,6 +274,7 @@ impl<'a> Steering<'a> {
     pub async fn hold(self, id: ClusterId, request: api::HoldRequest) -> Result<Hold> {
         let lease_ms = checked_lease(request.lease_ms)?;
         self.inspector().live(id).await?;
+        self.inspector().await_start(id).await?;
         let Answer::Lease { lease, clock_ns } = self.leader.call(id, 0, Command::Hold { lease_ms }).await? else {
             return Err(unexpected());
         };
