@@ -6,3 +6,5 @@
 - **Fix:** It counts on each of its hosts that is not lost.
 - **Test:** `surroundings::a_host_counts_a_cluster_whose_episode_is_away`.
 - **Cost:** None.
+
+**Since then,** a model saw that it still counted after its agent had started again without it, so a drained host never looked empty. It now counts only until its host connects without it. The same test shows that.

@@ -27,15 +27,20 @@ fn a_limit_on_address_space_is_named_when_a_guest_meets_it() {
 fn a_host_counts_a_cluster_whose_episode_is_away() {
     let nodes = Nodes::new(1);
     let flags = ["--data", "data", "--objects", "objects"];
-    let (mut controller, _agent) = (nodes.controller(0, &flags), nodes.agent("a", 1));
-    let id = nodes.start(&napper("slow", 999.0, 0));
+    let (mut controller, mut agent) = (nodes.controller(0, &flags), nodes.agent("a", 1));
+    let [id, _] = [(); 2].map(|()| nodes.start(&napper("slow", 999.0, 0)));
     nodes.lockstep(&["drain", "a"]).ok();
     kill(&mut controller);
     nodes.shell("mv objects/v1/files away");
     let _controller = nodes.controller(0, &flags);
     nodes.await_host("a", "state", "draining");
-    assert_eq!(nodes.lockstep(&["status", "--json"]).json()["state"], "unreadable");
-    assert_eq!(nodes.host("a").unwrap()["clusters"], 1);
+    assert_eq!(nodes.host("a").unwrap()["clusters"], 2);
     nodes.lockstep(&["rm", &id]).ok();
-    nodes.await_host("a", "clusters", 0);
+    nodes.await_host("a", "clusters", 1);
+    assert_eq!(nodes.lockstep(&["status", "--json"]).json()["state"], "unreadable");
+
+    // The other dies with its agent.
+    kill(&mut agent);
+    let _agent = nodes.agent("a", 1);
+    assert_eq!(nodes.host("a").unwrap()["clusters"], 0);
 }

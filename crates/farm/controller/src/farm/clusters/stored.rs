@@ -12,7 +12,10 @@ use lockstep_api::{
 };
 use lockstep_episode::Episode;
 use serde::{Deserialize, Serialize};
-use std::{collections::HashMap, sync::Arc};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+};
 
 const FOLDER: &str = "cluster/";
 const ENDED_FOLDER: &str = "ended/";
@@ -35,6 +38,25 @@ pub struct ClusterRecord {
     owner: Option<Owner>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     horizon_ns: Option<u64>,
+    /// Those of its hosts that have connected without it, while it is stranded.
+    #[serde(skip)]
+    lacking: HashSet<String>,
+}
+
+impl ClusterRecord {
+    /// Notes what a host says of it as it connects.
+    pub fn note_holding(&mut self, host: &str, is_held: bool) {
+        if is_held {
+            self.lacking.remove(host);
+        } else if self.hosts.iter().any(|own| own == host) {
+            self.lacking.insert(host.to_owned());
+        }
+    }
+
+    /// The hosts that may still have it.
+    pub fn holders(&self) -> impl Iterator<Item = &String> {
+        self.hosts.iter().filter(|host| !self.lacking.contains(*host))
+    }
 }
 
 impl Cluster {
@@ -42,14 +64,15 @@ impl Cluster {
         self.saved = self.reached;
         let (origin, hosts, owner) = (self.origin.clone(), self.hosts(), self.owner.clone());
         let Self { source, reached, horizon_ns, .. } = *self;
-        [Write::put(key(id), &ClusterRecord { origin, hosts, source, reached, owner, horizon_ns })]
+        let lacking = HashSet::new();
+        [Write::put(key(id), &ClusterRecord { origin, hosts, source, reached, owner, horizon_ns, lacking })]
     }
 }
 
 impl Farm {
     /// Counts a cluster that an earlier leader placed.
     fn inherit(&mut self, id: ClusterId, episode: Arc<Episode>, record: ClusterRecord) {
-        let ClusterRecord { origin, hosts, source, reached, owner, horizon_ns } = record;
+        let ClusterRecord { origin, hosts, source, reached, owner, horizon_ns, .. } = record;
         // The last leader may have stopped between fencing a host and ending its clusters. Such a host's lease runs
         // out again, or it comes back and says what it holds.
         for host in &hosts {

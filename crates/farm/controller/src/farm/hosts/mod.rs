@@ -219,8 +219,9 @@ impl<'a> Hosts<'a> {
         }
         farm.hosts.insert(name.clone(), host);
 
-        // Whoever was launching a part that is only prepared lost the link that it needed.
         let mut held: HashMap<_, _> = parts.into_iter().collect();
+        farm.stranded.iter_mut().for_each(|(id, (record, _))| record.note_holding(&name, held.contains_key(id)));
+        // Whoever was launching a part that is only prepared lost the link that it needed.
         for id in farm.clusters_on(&name) {
             match held.remove(&id) {
                 None | Some(PartState::Preparing) => self.lose_part(farm, id, &name, "it no longer has the cluster"),
@@ -381,7 +382,7 @@ impl<'a> Hosts<'a> {
             let is_paused = part.standing == Standing::Held(PartState::Paused);
             *busy_cores += part.load.busy_cores.filter(|_| !is_paused).unwrap_or(0.0);
         }
-        for host in farm.stranded.values().flat_map(|(record, _)| &record.hosts) {
+        for host in farm.stranded.values().flat_map(|(record, _)| record.holders()) {
             if farm.hosts.get(host).is_some_and(|host| host.state() != HostState::Lost) {
                 work.entry(host).or_default().0 += 1;
             }
