@@ -18,10 +18,12 @@
 //! | telling whose the objects are | [`mark`] |
 //! | noticing that the leader is cut off | [`solitude`] |
 //! | deleting what is old | [`Sweeper`] |
+//! | deleting what is stored late | [`deleted`] |
 //! | a cluster's life from launch to verdict, which all of those share | [`Leader`] itself, in [`clusters`] |
 
 mod batches;
 mod clusters;
+mod deleted;
 mod hosts;
 mod mark;
 mod orders;
@@ -77,6 +79,7 @@ struct Farm {
     leases: HashMap<ClusterId, clusters::Lease>,
     /// Clusters whose results are still to be deleted, with the writes that must end first.
     discarded: HashMap<ClusterId, TaskTracker>,
+    deleted: deleted::Deleted,
     /// Clusters that an earlier leader placed, and that nothing wants.
     orphans: Vec<ClusterId>,
     demands: placing::Demands,
@@ -149,7 +152,7 @@ impl Leader {
         });
         expect_mount(leader.store(), leader.objects()).await?;
         let (hosts, batches) = (Hosts::of(&leader).load().await?, Batches::of(&leader).load().await?);
-        let mut farm = Farm { hosts, batches, ..Farm::default() };
+        let mut farm = Farm { hosts, batches, deleted: leader.load_deleted().await?, ..Farm::default() };
         leader.load_discarded(&mut farm).await?;
         leader.load_uploads(&mut farm).await?;
         leader.load_clusters(&mut farm).await?;
@@ -172,6 +175,7 @@ impl Leader {
             never = sweeper.keep_sweeping() => never,
             never = sweeper.keep_deleting_strays() => never,
             never = self.keep_deleting_discarded() => never,
+            never = self.keep_deleting_again() => never,
             never = self.store().keep_compacting() => never,
             () = self.deposed.cancelled() => return Err(ErrorKind::Internal.because("a task has panicked")),
         };

@@ -6,7 +6,7 @@
 
 use super::{owners::owner_key, stored::ended_key, unknown_cluster};
 use crate::{
-    farm::{Batch, Farm, Leader},
+    farm::{Batch, Farm, Leader, deleted::Folder},
     store::Write,
 };
 use lockstep_api::{ClusterId, ErrorKind, Result};
@@ -109,6 +109,7 @@ impl Leader {
         let mut farm = self.farm();
         for id in discarded.into_keys() {
             farm.discarded.remove(&id);
+            farm.deleted.note([Folder::Results(id)]);
             self.journal.write([Write::Delete(key(id))]);
         }
         Ok(())
