@@ -7,3 +7,5 @@
 - **Test:** None for that. What is left has its script in `reproducers/open`.
 - **Left:** Over 8,000 gaps at once. The tester's 38,400 would need more mappings than a host allows.
 - **Only argued:** Presenting the range at its next use would spare only workers that never read it. Leaving the copies out of the count needs to know which are written later, which takes a guard on each.
+- **A failed attempt:** With the limit of 8,000 lifted, so that only the count of the host's room held, the script's 12,288 gaps passed. At 38,400 the host refused a mapping, and the member was lost
+  in every attempt, which is worse than a kill for memory. So it was undone. A higher limit would only move the edge, and take room that guards and shared mappings count on.
