@@ -11,3 +11,5 @@
 - **Why the rest cannot be mended:** musl's static `dlopen` fails with no call, and Go without cgo has none. A draw is then arithmetic on the process's own memory, with no
   call or trap. Two branches can differ in it only if a fork changes that memory or the code, and nothing marks the SDK's generator off from one that the program
   has seeded on purpose, which must go on as it would have. In Rust and Go they are even the same one, `rand::random` and `math/rand`.
+- **Checked since:** Under `strace` on Linux, a Go 1.26 program without cgo made no call in 1,000 draws from `math/rand`, and never used `getrandom`, `/dev/urandom` or `MADV_WIPEONFORK`.
+  So a branch has nothing to answer otherwise. No fix was built, and musl was not tried.
