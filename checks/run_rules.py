@@ -15,6 +15,7 @@ SURE_TO_FIND = 100
 """About one blind branch in five meets the known bug."""
 CANCELLED = "its batch was cancelled"
 LOST_WHILE_STOPPING = "it was lost while it was being stopped"
+FORCED = "it was stopped by force, since a host or a guest's kernel did not answer"
 UNJUDGED = ["incomplete", "lost", "cut_off"]
 REPLAYED = ["outcome", "reason", "culprit", "exit_codes", "cluster_seconds", "seed", "date", "faults", "digest"]
 
@@ -95,6 +96,9 @@ def runs_are_replayable(batch: Batch) -> Iterator[str]:
             # Its recording went with its host, and its report must say just that.
             if report["not_replayable"] != LOST_WHILE_STOPPING:
                 yield f"{report['name']} was lost, and says of its replay: {report['not_replayable']}"
+        elif was_cancelled(batch, verdict) and not batch.get("calm", False) and report["not_replayable"] == FORCED:
+            # A fault kept one of its hosts from stopping.
+            continue
         elif batch["expected"].get(report["name"]) and "cpuid" not in (report["not_replayable"] or "cpuid"):
             yield f"{report['name']} cannot be replayed: {report['not_replayable']}"
 

@@ -13,6 +13,7 @@ from caller_rules import held_spells
 from check import Checker
 from guest_rules import Trace, acknowledgements
 from history import Batch, Cluster, EditedRun, Entry, Evidence, Json, Replay, Resources, Results, Retry, Search
+from run_rules import CANCELLED, FORCED
 
 SHORT = ["--agents=3", "--batches=1", "--sessions=1", "--seconds=12", "--gap=0.5", "--long-share=0", "--bulk=0"]
 SECOND = 10**9
@@ -370,6 +371,17 @@ def lost_run_that_claims_a_replay(record: Record) -> None:
     record.cancelled_batch()["readings"][-1][-1]["report"]["not_replayable"] = None
 
 
+def force_on_a_calm_farm(record: Record) -> None:
+    crash_behind_a_cancellation(record)
+    record.cancelled_batch()["calm"] = True
+    record.cancelled_batch()["readings"][-1][-1]["report"].update(reason=CANCELLED, not_replayable=FORCED)
+
+
+def force_without_a_cancellation(record: Record) -> None:
+    record.batch()["calm"] = False
+    record.report("calm")["not_replayable"] = FORCED
+
+
 def session_that_replays_otherwise(record: Record) -> None:
     record.call("replay")[1]["lines"] = "others"
 
@@ -553,6 +565,8 @@ PLANTS = [
     (replay_that_is_refused, "replays_are_exact"),
     (excuse_for_not_replaying, "runs_are_replayable"),
     (lost_run_that_claims_a_replay, "runs_are_replayable"),
+    (force_on_a_calm_farm, "runs_are_replayable"),
+    (force_without_a_cancellation, "runs_are_replayable"),
     (session_that_replays_otherwise, "sessions_replay"),
     (exec_that_is_not_owned_up_to, "entering_is_reported"),
     (stream_that_is_cut_short, "streams_are_whole"),

@@ -24,3 +24,6 @@ That rule then passed over these verdicts.
 loose. It took any excuse, and it also passed a lost run that claimed to be replayable. The product's excuse was wrong as well, "it has no verdict", and came
 only from the missing digest. The controller now says "it was lost while it was being stopped", and the rule demands just that.
 `lost_run_that_claims_a_replay` plants the case.
+
+**The same rule was wrong once more.** In a soak of a6def2a0, a batch was cancelled while one host of a cluster was frozen for 14.9 s. As the manual says, the cluster was stopped by force after 10 s, and its report said that it cannot be replayed.
+The rule now allows exactly that reason, for a cancelled episode in a round with faults. Two planted cases show that it still objects on a calm farm, and without a cancellation.

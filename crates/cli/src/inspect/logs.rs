@@ -8,7 +8,7 @@ use crate::{
 };
 use futures_util::{FutureExt, TryStreamExt};
 use itertools::Itertools;
-use lockstep_api::{LogQuery, Record, Report};
+use lockstep_api::{ErrorKind, LogQuery, Record, Report};
 use lockstep_episode::units;
 use lockstep_record::output::{self, Stream};
 use std::{
@@ -82,21 +82,21 @@ impl Results {
         sink: &mut impl LineSink,
     ) -> Result<Option<lockstep_api::Error>> {
         let loss = self.loss(record, query.member.as_deref()).await?;
-        let query = LogQuery { allows_loss: loss.is_some(), ..query.clone() };
         let is_any_left = record.members.iter().any(|it| query.member.as_ref().is_none_or(|only| *only == it.name));
-        match self.read_lines(record, &query, window, sink).await {
+        match self.read_lines(record, query, window, sink).await {
             Err(_) if loss.is_some() && !is_any_left => Ok(loss),
-            read => read.map(|()| loss),
+            read => read.map(|since_the_record| loss.or(since_the_record)),
         }
     }
 
+    /// Gives the loss that a farm tells of after its lines.
     async fn read_lines(
         &self,
         record: &Record,
         query: &LogQuery,
         window: Window,
         sink: &mut impl LineSink,
-    ) -> Result<()> {
+    ) -> Result<Option<lockstep_api::Error>> {
         let range_ns = window.range_ns();
         match self {
             Self::Folder(folder) => {
@@ -128,12 +128,17 @@ impl Results {
                             lines.try_next().await
                         }
                     };
-                    let Some(line) = next? else { break };
+                    let line = match next {
+                        Ok(Some(line)) => line,
+                        Ok(None) => break,
+                        Err(loss) if loss.kind == ErrorKind::Damaged => return sink.pause().map(|()| Some(loss)),
+                        Err(error) => return Err(error.into()),
+                    };
                     sink.line(Line { at_ns: line.at_ns, member: &line.member, stream: line.stream, text: &line.text })?;
                 }
             }
         }
-        sink.pause()
+        sink.pause().map(|()| None)
     }
 }
 

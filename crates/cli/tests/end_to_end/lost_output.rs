@@ -46,6 +46,48 @@ fn no_reader_takes_what_a_lost_host_left_for_the_whole() {
 }
 
 #[test]
+fn readers_get_what_is_left_and_hear_of_the_rest_all_through_the_loss_of_a_host() {
+    let nodes = Nodes::new(1);
+    let _controller = nodes.controller(0, &["--data", "controller"]);
+    let mut agents = ["one", "two"].map(|name| (name, nodes.agent(name, 1)));
+    let talker = |name| member(name, &["sh", "-c", &format!("echo {name} is up; sleep 20; echo late; sleep 1h")]);
+    nodes.write("two.toml", ["a", "b"].map(talker).concat());
+    for _ in 0..3 {
+        let id = nodes.lockstep(&["start", "two.toml", "--spread=2", "--until=30s"]).ok();
+        let (host, has_ended) = (nodes.status(&id)["members"]["b"]["host"].clone(), AtomicBool::new(false));
+        let ask = |path| {
+            while !has_ended.load(Relaxed) {
+                let answer = nodes.ask(0, "HEAD", &format!("/v1/clusters/{id}/{path}")).unwrap();
+                assert!(!answer.contains("409 Conflict"), "{path}: {answer}");
+            }
+        };
+        let print = || {
+            while !has_ended.load(Relaxed) {
+                let read = nodes.lockstep(&["logs", &id, "--until=10s"]);
+                if !read.stdout.contains("b is up") {
+                    read.exits(3);
+                }
+            }
+        };
+        let state = std::thread::scope(|scope| {
+            ["logs", "output"].into_iter().for_each(|path| drop(scope.spawn(move || ask(path))));
+            (0..6).for_each(|_| drop(scope.spawn(print)));
+            let loss = scope.spawn(|| {
+                nodes.lockstep(&["logs", &id]).ok();
+                let (name, agent) = agents.iter_mut().find(|(name, _)| host == *name).unwrap();
+                kill(agent);
+                *agent = nodes.agent(name, 1);
+                nodes.status(&id)["state"].clone()
+            });
+            let state = loss.join();
+            has_ended.store(true, Relaxed);
+            state.unwrap()
+        });
+        assert_eq!(state, "failed");
+    }
+}
+
+#[test]
 fn a_cluster_can_be_read_as_soon_as_it_is_listed() {
     let nodes = Nodes::new(1);
     let _farm = (nodes.controller(0, &["--data", "controller"]), nodes.agent("one", 1));

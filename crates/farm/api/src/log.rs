@@ -35,9 +35,6 @@ pub struct LogQuery {
     /// Leaves out a last line that has no newline yet. One that a kill ends comes at the kill, with the time of its last write.
     #[serde(default)]
     pub whole: bool,
-    /// The caller knows of members whose output was lost, and wants no error for them. A header says so.
-    #[serde(skip)]
-    pub allows_loss: bool,
 }
 
 impl LogLine {

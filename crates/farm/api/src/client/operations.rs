@@ -175,26 +175,35 @@ impl Client {
 
 /// What a cluster has written, while it runs or afterwards.
 impl Client {
-    /// What members printed, merged in cluster time.
-    pub async fn logs(&self, id: ClusterId, query: &LogQuery) -> Result<BoxStream<'static, Result<LogLine>>> {
+    /// The lines before the first that is not early. If some members' were lost, an error follows the last.
+    async fn logs(
+        &self,
+        id: ClusterId,
+        query: &LogQuery,
+        until_ns: u64,
+    ) -> Result<BoxStream<'static, Result<LogLine>>> {
         let mut headers = HeaderMap::new();
-        if query.allows_loss {
-            headers.insert(crate::LOSS_ALLOWED_HEADER, 1.into());
-        }
-        Ok(json_lines(self.download_with_headers(&["clusters", &id.to_string(), "logs"], query, headers).await?.1))
+        headers.insert(crate::LOSS_ALLOWED_HEADER, 1.into());
+        let (headers, bytes) =
+            self.download_with_headers(&["clusters", &id.to_string(), "logs"], query, headers).await?;
+        let lost = lost_members(&headers);
+        let loss =
+            ErrorKind::Damaged.because(format!("cluster {id} failed, and left no output of {lost} of its members"));
+        let lines = json_lines(bytes).try_take_while(move |line: &LogLine| future::ok(line.at_ns < until_ns));
+        Ok(lines.chain(stream::iter((lost > 0).then_some(Err(loss)))).boxed())
     }
 
-    /// The same, without the lines from `until_ns` on. It ends once no earlier one can come.
+    /// What members printed before `until_ns`, merged in cluster time. It ends once no earlier line can come,
+    /// and with an error of the kind `Damaged` if some members' output was lost.
     pub async fn logs_until(
         &self,
         id: ClusterId,
         query: &LogQuery,
         until_ns: u64,
     ) -> Result<BoxStream<'static, Result<LogLine>>> {
-        let is_early = move |line: &LogLine| future::ok(line.at_ns < until_ns);
-        let lines = self.logs(id, query).await?;
+        let lines = self.logs(id, query, until_ns).await?;
         if !query.follow || until_ns == u64::MAX {
-            return Ok(lines.try_take_while(is_early).boxed());
+            return Ok(lines);
         }
         // A quiet cluster prints no late line. The lines themselves tell of its end, or of an error.
         let watcher = self.clone();
@@ -216,9 +225,9 @@ impl Client {
             let is_new = move |line: &LogLine| {
                 future::ready(given.get_mut(&line.member).filter(|left| **left > 0).map(|left| *left -= 1).is_none())
             };
-            Result::<_>::Ok(client.logs(id, &query).await?.try_take_while(is_early).try_filter(is_new))
+            Result::<_>::Ok(client.logs(id, &query, until_ns).await?.try_filter(is_new))
         };
-        Ok(lines.try_take_while(is_early).inspect_ok(count).chain(stream::once(rest).try_flatten()).boxed())
+        Ok(lines.inspect_ok(count).chain(stream::once(rest).try_flatten()).boxed())
     }
 
     pub async fn warps(&self, id: ClusterId) -> Result<BoxStream<'static, Result<WarpRecord>>> {
@@ -252,7 +261,7 @@ impl Client {
             let (headers, archives) =
                 self.download_with_headers(&["clusters", &id.to_string(), "output"], &(), HeaderMap::new()).await?;
             upload::unpack_output(archives, folder.to_owned()).await?;
-            Ok(headers.get(crate::LOST_MEMBERS_HEADER).and_then(|count| count.to_str().ok()?.parse().ok()).unwrap_or(0))
+            Ok(lost_members(&headers))
         })
         .await
     }
@@ -272,4 +281,8 @@ impl Client {
     pub async fn drain(&self, name: &str, drain: bool) -> Result<Host> {
         self.insist(|| self.request(Method::PUT, &["hosts", name, "drain"]).json(&DrainRequest { drain })).await
     }
+}
+
+fn lost_members(headers: &HeaderMap) -> usize {
+    headers.get(crate::LOST_MEMBERS_HEADER).and_then(|count| count.to_str().ok()?.parse().ok()).unwrap_or(0)
 }

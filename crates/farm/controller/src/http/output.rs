@@ -90,6 +90,10 @@ pub(super) async fn from_agents(
     match try_join_all((0..parts.min(most)).map(|part| open(leader, id, part, target.clone()))).await {
         Ok(sockets) => Ok(Some(sockets.into_iter().map(bytes_of).collect())),
         Err(_) if Inspector::of(leader).parts(id).is_none() => Ok(None),
+        // Only a recording has other conflicts than its part's end.
+        Err(error) if error.kind == ErrorKind::Conflict && !matches!(target, Target::Recording) => {
+            Inspector::of(leader).await_storing(id).await.map(|()| None)
+        }
         Err(error) => Err(error),
     }
 }

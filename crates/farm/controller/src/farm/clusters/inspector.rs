@@ -203,11 +203,15 @@ impl<'a> Inspector<'a> {
                 Err(error) if may_lack_part(&error) => {}
                 record => return record,
             }
-            // A part has ended, so the record is on its way to the object store.
-            let slow = |_| ErrorKind::Unavailable.because(format!("cluster {id} has ended, and is not yet stored"));
-            tokio::time::timeout(STATUS_PATIENCE, self.wait(id)).await.map_err(slow)??;
+            self.await_storing(id).await?;
         }
         self.leader.objects().record(id).await
+    }
+
+    /// Once a host says that a part has ended, the cluster's files are on their way to the object store.
+    pub async fn await_storing(self, id: ClusterId) -> Result<()> {
+        let slow = |_| ErrorKind::Unavailable.because(format!("cluster {id} has ended, and is not yet stored"));
+        tokio::time::timeout(STATUS_PATIENCE, self.wait(id)).await.map_err(slow)?.map(drop)
     }
 
     async fn ask_records(self, id: ClusterId, parts: usize) -> Result<Record> {
