@@ -1,9 +1,9 @@
-# `exec` passes on the answer of a cleaned member of another host
+# `exec` passed on the answer of a cleaned member of another host
 
-**Found by** a tester of [the checks of seals](exec-in-a-cleaned-cluster-passes.md), a model. It is open.
-
-- **It shows** in a cluster on two hosts. A cleaner takes a failing test from the server's host, and a command on the other host asks that server and exits with 0.
-- **Cause:** Only the part that has the command checks its seals before the exit code leaves.
-- **Narrowed:** A paused cluster fails just after that. A running one used to stay healthy until its end, and now fails at its next [routine check](closing-connections-stalls-a-cluster-with-many-folders.md).
-- **Left to try:** Have each exit code wait for a stop at which every part has checked. That costs each `exec` two crossings between hosts.
-- **Test:** `reproducers/open/exec-passes-on-a-cleaned-member-of-another-host.sh`.
+- **Found by:** A tester of [the checks of seals](exec-in-a-cleaned-cluster-passes.md), a model.
+- **How it showed:** In a cluster on two hosts, a cleaner took a failing test from the server's host. A command on the other host asked that server, and exited with 0.
+- **Cause:** Only the part that had the command checked its seals before the exit code left.
+- **Fix:** In a spread cluster the exit code waits for two stops. Every part checks at the first. Nobody acknowledges a stop, but the second needs every part's vote, which one that failed never gives. `cp` and `core` wait likewise.
+- **Test:** `images::nor_does_a_member_of_another_host`.
+- **Cost:** Two more stops, and a check on each host. With both agents on one busy machine, the median of 80 `exec`s of `true` was 23.2 ms before (a release build) and 23.3 ms after (a debug build), which is within the noise. Not measured between machines.
+- **What remains:** If the episode ends between a command's exit and those stops, the code is given with only its own part's check. The episode's report has the others'. Output and forwarded bytes do not wait.

@@ -6,4 +6,4 @@
 - **Fix:** The agent writes a file's dirty pages back before it takes its digest, as the shelf does. Where that cannot be done, it reads the file at each check and compares digests, and remembers no telltales.
 - **Test:** `a_store_through_a_mapping_drops_a_trunk_that_read_the_file`, and the same `_on_tmpfs`. The telltales' part has none.
 - **Cost:** A trunk's first copy waits for the digests, which the end of a run did already. Where system folders are on `tmpfs`, squashfs, NFS or ZFS, each run hashes the files that it read two or three times. Not measured.
-- **What remains:** [A store just before the agent's first look](store-just-after-a-first-reading-leaves-a-trunk-stale.md).
+- **What it left:** [A store just before the agent's first look](store-just-after-a-first-reading-leaves-a-trunk-stale.md).

@@ -85,9 +85,8 @@ impl Results {
         if !matches!(record.outcome, Some(Outcome::ClusterFailed | Outcome::Incomplete)) {
             return Ok(None);
         }
-        let Some(report) = self.final_report().await?.filter(|report| !report.bad_input) else { return Ok(None) };
-        let asked = report.hosts.keys().filter(|name| only.is_none_or(|only| only == *name));
-        let lost = asked.filter(|name| record.members.iter().all(|member| member.name != **name)).join(", ");
+        let Some(report) = self.final_report().await? else { return Ok(None) };
+        let lost = lost_members(&report, record).filter(|name| only.is_none_or(|only| only == *name)).join(", ");
         let why = report.reason.unwrap_or_default();
         Ok((!lost.is_empty())
             .then(|| ErrorKind::Damaged.because(format!("there is no output or record of {lost}: {why}"))))
@@ -100,4 +99,9 @@ impl Results {
             Self::Farm(client, id) => Ok((client.status(*id).await?.name, client.record(*id).await?)),
         }
     }
+}
+
+/// The members of which a lost host left nothing.
+pub fn lost_members<'a>(report: &'a lockstep_api::Report, record: &'a Record) -> impl Iterator<Item = &'a String> {
+    report.hosts.keys().filter(|name| !report.bad_input && record.members.iter().all(|member| member.name != **name))
 }

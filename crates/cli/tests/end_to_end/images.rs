@@ -1,6 +1,9 @@
 //! Members that run on an image. `crates/host/oci/tests` has the archive formats one by one.
 
-use crate::support::{BINARY, Farm, Finished, Running, Scratch, TWO_HOSTS, eventually, members::verdict_member};
+use crate::support::{
+    BINARY, Farm, Finished, Running, Scratch, TWO_HOSTS, eventually,
+    members::{member, verdict_member},
+};
 use serde_json::json;
 use std::{
     fs,
@@ -320,6 +323,23 @@ fn nor_does_it_answer_a_caller_from_what_is_left() {
             let status = eventually(command, || Some(farm.status(&id)).filter(|status| status["state"] == "failed"));
             assert!(status["report"]["reason"].as_str().unwrap().contains("another program changed"), "{status}");
         }
+    }
+}
+
+#[test]
+fn nor_does_a_member_of_another_host() {
+    let scratch = Scratch::new();
+    scratch.write("given/old/kept", "");
+    let farm = Farm::up_in(scratch, 2);
+    let members = member("client", &["sleep", "1d"]) + &member("server", &["sleep", "1d"]);
+    let episode = format!("spread = 2\n{members}files = {{ '/given' = 'given' }}");
+    for command in ["exec ID client -- true", "cp ID:client:/etc/hostname copy"] {
+        let id = farm.start(&episode, &["--until", "1s"]);
+        let command = command.replace("ID", &id);
+        let ask = || farm.lockstep(&Vec::from_iter(command.split(' ')));
+        ask().exits(0);
+        clean(&farm, "*/trees/*/given/old");
+        assert_ne!(ask().code, Some(0), "{command}");
     }
 }
 

@@ -171,6 +171,19 @@ put(('heal = true' + ' ' * 1011 + '\n') * 5)"#;
 }
 
 #[test]
+fn a_fault_whose_line_never_ends_is_missed() {
+    let scratch = Scratch::new();
+    let begin = "import os, time\nfile = os.open('/run/lockstep/fault', os.O_WRONLY)\n\
+                 os.write(file, b'heal = true'.rjust(1024))";
+    for (then, is_missed) in [("", true), ("os.close(file)", false), ("os.write(file, b'\\n')", false)] {
+        let driver = member("driver", &["python3", "-c", &format!("{begin}\n{then}\ntime.sleep(99)")]);
+        let episode = format!("guest_faults = true\n{driver}{}", verdict_member("m", &["sleep", "50"]));
+        scratch.run(&episode, &[]).exits(is_missed.into());
+        assert_eq!(scratch.report("episode")["outcome"], if is_missed { "incomplete" } else { "pass" }, "{then}");
+    }
+}
+
+#[test]
 fn no_fault_at_the_end_of_a_long_write_is_lost_or_taken_for_another() {
     let driver = r#"import errno, os, threading
 def begin(last, size):
@@ -195,7 +208,8 @@ if os.fork() == 0:
 os.wait()"#;
     let members = verdict_member("m", &["python3", "-c", driver]) + &member("s", &["sleep", "99"]);
     let scratch = Scratch::new();
-    scratch.run(&format!("guest_faults = true\n{members}"), &[]).ok();
+    scratch.run(&format!("guest_faults = true\n{members}"), &[]).exits(1);
+    assert!(scratch.report("episode")["reason"].to_string().contains("its line never ended"));
     let faults = scratch.report("episode")["faults"].clone();
     let faults = Vec::from_iter(faults.as_array().unwrap().iter().map(|fault| fault.to_string()));
     assert_eq!(faults.len(), 4, "{faults:?}");

@@ -49,6 +49,21 @@ fn a_search_hands_over_a_shrunk_failure_that_replays() {
     assert!(scratch.report("episode.failure-1") == report && scratch.path("out/episode.failure-1.again").exists());
 }
 
+/// A search keeps a run with lost members only after 30 lost hosts, so the saved record is made to look like one.
+#[test]
+fn a_finding_that_is_saved_already_still_counts_its_lost_members() {
+    let farm = Farm::up(1);
+    farm.write("episode.toml", after_a_restart("exit 7", "faults = 1"));
+    farm.lockstep(&["search", "episode.toml", "--first", "--jobs", "1", "--batch", "hunt"]).exits(1);
+    let collect = || farm.lockstep(&["collect", "hunt"]).exits(1).stdout;
+    assert!(!collect().contains("lost member"));
+    let path = "out/episode.failure-1/record.json";
+    let mut saved: Value = serde_json::from_str(&farm.read(path)).unwrap();
+    saved["record"]["members"].as_array_mut().unwrap().pop();
+    farm.write(path, saved.to_string());
+    assert!(collect().contains("1 lost member"));
+}
+
 #[test]
 fn a_detached_search_of_a_mended_program_finds_nothing_and_names_what_it_missed() {
     let farm = Farm::up(1);

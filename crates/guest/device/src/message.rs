@@ -165,6 +165,12 @@ pub enum FromGuest<'a> {
         process: u32,
         at_ns: u64,
     },
+    /// The start of a fault's line has been written, and waits for the rest.
+    FaultBegun {
+        at_ns: u64,
+    },
+    /// Such a line has been taken up again. One that is refused at an exit never is.
+    FaultResumed,
     /// What pipes, sockets and message queues hold now, to within 1 MiB.
     Buffers {
         bytes: u64,
@@ -223,6 +229,11 @@ pub enum FromGuest<'a> {
     Closed {
         channel: u64,
         result: Result<i32, &'a str>,
+    },
+    /// A program is about to read this file of the host's own system folders. The turn ends, so the agent hears first.
+    BaseOpened {
+        #[serde(serialize_with = "whole")]
+        path: &'a [u8],
     },
     /// A program first read this file, followed this link or listed this folder of the host's own system folders.
     BaseUsed {
@@ -346,6 +357,8 @@ pub struct Boot {
     pub cpus: u16,
     /// The base is the host's own system folders, and not an image.
     pub host_base: bool,
+    /// It may become a kept trunk, so the agent must hear of those files before they are read.
+    pub may_be_kept: bool,
     pub memory_bytes: u64,
     pub disk_bytes: u64,
     /// The contents of `/run/lockstep/branch`.

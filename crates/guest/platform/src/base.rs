@@ -108,6 +108,7 @@ pub struct BaseFile {
     id: u64,
     size: u64,
     modified: (i64, u64),
+    on_first_opening: Cell<Option<OnUse>>,
     on_first_use: Cell<Option<OnUse>>,
 }
 
@@ -116,7 +117,7 @@ pub(crate) type OpenFiles = [Cell<(u64, i32)>; 8];
 
 impl BaseFile {
     /// Does not touch the host.
-    pub fn new(layer: Layer, path: CString, stat: &Stat, on_first_use: OnUse) -> Self {
+    pub fn new(layer: Layer, path: CString, stat: &Stat, on_first_opening: OnUse, on_first_use: OnUse) -> Self {
         static LAST_ID: Global<Cell<u64>> = Global::new(Cell::new(0));
         LAST_ID.set(LAST_ID.get() + 1);
         Self {
@@ -126,6 +127,7 @@ impl BaseFile {
             id: LAST_ID.get(),
             size: stat.st_size as u64,
             modified: (stat.st_mtime, stat.st_mtime_nsec),
+            on_first_opening: Cell::new(Some(on_first_opening)),
             on_first_use: Cell::new(Some(on_first_use)),
         }
     }
@@ -147,7 +149,12 @@ impl BaseFile {
         }
     }
 
+    pub fn note_opening(&self) {
+        self.on_first_opening.take().inspect(|tell| tell(self.layer, &self.path));
+    }
+
     pub fn note_use(&self) {
+        self.note_opening();
         self.on_first_use.take().inspect(|tell| tell(self.layer, &self.path));
     }
 

@@ -28,6 +28,8 @@ use std::{
 
 /// Past this many paths, the cache starts afresh.
 const MAX_CACHED: usize = 200_000;
+/// No cluster stands still for the digest of a larger file.
+const MAX_AWAITED_BYTES: u64 = 32 << 20;
 const UNREADABLE: Digest = [0; 16];
 
 pub type Digest = [u8; 16];
@@ -115,6 +117,15 @@ impl BaseView {
         let _ = self.wanted.send((self.tree.clone(), path.to_owned()));
     }
 
+    /// Sees to it that any change of a file from now on will show, and says whether that could be done.
+    pub fn watch(&self, path: &Path) -> io::Result<bool> {
+        let Some(metadata) = self.tree.status(path)?.filter(Metadata::is_file) else { return Ok(true) };
+        let arm = || self.tree.open(path, OFlags::RDONLY | OFlags::NONBLOCK).is_ok_and(|it| lockstep_stamps::arm(&it));
+        Ok(self.cache.has_read(path, &metadata)
+            || arm()
+            || metadata.len() <= MAX_AWAITED_BYTES && self.find(path)?.is_some())
+    }
+
     /// It reads a file only if its inode has changed since the last time, or would not show that.
     pub fn find(&self, path: &Path) -> io::Result<Option<Found>> {
         self.cache.find(&self.tree, path)
@@ -147,6 +158,12 @@ impl BaseView {
 }
 
 impl Cache {
+    /// It does not wait for a reading that is under way.
+    fn has_read(&self, path: &Path, metadata: &Metadata) -> bool {
+        let entry = self.entries.lock().get(&(path.to_owned(), metadata.dev(), metadata.ino())).cloned();
+        entry.and_then(|entry| Some(entry.try_lock()?.as_ref()?.touched_at)) == Some(touched_at(metadata))
+    }
+
     fn find(&self, tree: &Tree, path: &Path) -> io::Result<Option<Found>> {
         tree.status(path)?.map(|metadata| self.look(path, &metadata, || tree.read(path, &metadata))).transpose()
     }

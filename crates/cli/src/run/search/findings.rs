@@ -211,10 +211,13 @@ impl Findings<'_> {
             Err(why) => return Ok(Err(why)),
         };
         let saved = self.destination.earlier(name)?.find(|folder| is_saved(folder, &report));
-        let mut lost_members = 0;
+        let lost_members;
         let (folder, lack) = match saved {
             // The user may have edited its files since.
-            Some(folder) => folder.mark_as_finding(&run.finding).map(|()| (folder, None))?,
+            Some(folder) => {
+                lost_members = folder.record().map_or(0, |(_, record)| inspect::lost_members(&report, &record).count());
+                folder.mark_as_finding(&run.finding).map(|()| (folder, None))?
+            }
             None => {
                 let fetched = match saver.fetch(*cluster, &mut report).await? {
                     Ok(fetched) => fetched,

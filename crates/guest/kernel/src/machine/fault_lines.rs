@@ -1,14 +1,15 @@
 //! Puts together the faults that programs write to `/run/lockstep/fault`.
 //!
 //! A line that may have been cut waits for its newline, or for `close`. No sign of a cut is sure, so a notice tells of the
-//! wait, and of a line that is left unfinished.
+//! wait, and of a line that is left unfinished. The agent counts that one as a missed fault.
 
-use super::{notice, requests::request_fault};
+use super::{notice, outbox, requests::request_fault};
 use crate::{
     prelude::*,
     process::{self, Process},
+    sched::clock,
 };
-use lockstep_device::layout::MAX_FAULT_BYTES;
+use lockstep_device::{FromGuest, layout::MAX_FAULT_BYTES};
 
 /// Libraries' buffers are multiples of this. A shorter write stands alone, so that a wrong one is refused at once.
 const BUFFER_BYTES: usize = 1024;
@@ -54,6 +55,7 @@ impl FaultLines {
             if !self.has_waited.replace(true) {
                 notice("a long write to /run/lockstep/fault ended in mid-line, so that fault waited for the rest");
             }
+            outbox::send(&FromGuest::FaultBegun { at_ns: clock::now() });
             self.starts.borrow_mut().push(Start { writer: Rc::downgrade(&process::current().process), bytes });
         }
         Ok(len)
@@ -68,7 +70,9 @@ impl FaultLines {
         let (mut starts, writer) = (self.starts.borrow_mut(), Rc::downgrade(&process::current().process));
         starts.retain(|start| start.writer.strong_count() > 0);
         let own = starts.iter().position(|start| start.writer.ptr_eq(&writer));
-        own.map(|at| core::mem::take(&mut starts.swap_remove(at).bytes)).unwrap_or_default()
+        let Some(at) = own else { return Vec::new() };
+        outbox::send(&FromGuest::FaultResumed);
+        core::mem::take(&mut starts.swap_remove(at).bytes)
     }
 }
 

@@ -16,8 +16,8 @@ mod turn;
 pub use console::{end_assertions, open as open_console, print_line, report_assertions};
 pub use fault_lines::FaultLines;
 pub use outbox::{
-    astray, base_seen, base_used, missing_file, not_replayable, notice, panicked, report_buffers, scanned, send_core,
-    send_packet, trace, unsupported,
+    astray, base_opened, base_seen, base_used, missing_file, not_replayable, notice, panicked, report_buffers, scanned,
+    send_core, send_packet, trace, unsupported,
 };
 pub use power::{boot, branch, is_on};
 pub use requests::{await_disk, read_disk, start_flush};

@@ -135,6 +135,12 @@ fn running_name() -> String {
     leader.map_or_else(|| "the kernel".into(), |leader| String::from_utf8_lossy(&leader.name()).into())
 }
 
+/// Lets the agent see to it that any later change of this file shows, before the next call can read it.
+pub fn base_opened(path: &[u8]) {
+    send(&FromGuest::BaseOpened { path });
+    end_turn_now();
+}
+
 /// Says that the run depends on this path in the host's own system folders.
 pub fn base_used(path: &[u8]) {
     send(&FromGuest::BaseUsed { path });

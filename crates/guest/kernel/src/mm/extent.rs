@@ -99,6 +99,10 @@ impl Extent {
         self.base.is_some()
     }
 
+    pub fn note_opening(&self) {
+        self.base.iter().for_each(BaseFile::note_opening);
+    }
+
     pub fn note_use(&self) {
         self.base.iter().for_each(BaseFile::note_use);
     }

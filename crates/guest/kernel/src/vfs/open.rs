@@ -153,7 +153,10 @@ pub fn open_path(path: Path, flags: u32) -> Result<Rc<OpenFile>> {
         Body::Device(_) if inode.kind() == S_IFBLK => return Err(Errno::ENXIO),
         &Body::Device(device) if !dev::is_simple(device) => dev::open(device, &path, flags)?,
         Body::Foreign(open) => return reopen(open, flags),
-        _ => Handle::new(path.clone()),
+        _ => {
+            inode.note_opening();
+            Handle::new(path.clone())
+        }
     };
     Ok(Anchor::attach(OpenFile::new(file, flags & !PASSING_FLAGS), path))
 }

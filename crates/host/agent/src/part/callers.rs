@@ -165,7 +165,7 @@ impl Callers {
                 Request::Open(open) if books.world.plan.part == 0 => self.knock(books, open),
                 // Part 0 may have told this caller of a resume or a restart that this part has yet to hear of.
                 Request::Open(open) => books.ask(StopReason::Tick, Some(Waiter::Opener(open))),
-                Request::Extract(request) => books.ask(StopReason::Tick, Some(Waiter::Extractor(request))),
+                Request::Extract(request) => books.ask_after_check(Waiter::Extractor(request)),
                 Request::Channel { channel, act } => books.channels.act(&mut books.world, channel, act),
             }
         }
@@ -330,8 +330,13 @@ impl Callers {
                 }
             }
         }
-        if let Some((channel, farewell)) = books.channels.leavers.pop() {
-            books.ask(StopReason::Leave { channel }, Some(Waiter::Leaver { channel, farewell }));
+        if let Some((channel, needs_check)) = books.channels.leavers.pop() {
+            if needs_check {
+                books.ask(StopReason::Leave { channel }, None);
+                books.ask_after_check(Waiter::Leaver { channel });
+            } else {
+                books.ask(StopReason::Leave { channel }, Some(Waiter::Leaver { channel }));
+            }
             return Ok(true);
         }
         let last_fork_stop = books.world.control.last_fork_stop();

@@ -47,6 +47,9 @@ impl PartRunner {
         record.culprit = ending.culprit.map(|index| books.world.plan.names[usize::from(index)].clone());
         (record.outcome, record.cause, record.reason) = (Some(ending.outcome), ending.cause, ending.reason);
 
+        if ending.outcome != Outcome::ClusterFailed {
+            books.channels.say_all_farewells();
+        }
         let peering = Some(self.into_peering()).filter(|_| ending.outcome != Outcome::ClusterFailed);
         endpoint.mailbox.gauges.memory_bytes.store(0, Ordering::Relaxed);
         endpoint.state.send_replace(State::Ended(record));

@@ -48,6 +48,7 @@ impl Stop<'_> {
                         miss = miss.or(self.apply(&Fault::new(at_ns, action), source)?);
                     }
                 }
+                StopReason::CheckFiles => self.turns.check_files()?,
                 StopReason::Commit { .. } => self.upkeep.commit_by_real_ns = NEVER,
                 StopReason::Pause | StopReason::Resume { .. } => was_steered = true,
                 _ => {}
@@ -91,10 +92,8 @@ impl Stop<'_> {
             }
             Waiter::Opener(open) => self.callers.knock(self.books, open),
             Waiter::Extractor(request) => extracts::serve(self.books, self.turns, request)?,
-            Waiter::Leaver { channel, farewell } => {
-                self.books.channels.visitors.remove(&channel);
-                drop(farewell);
-            }
+            Waiter::Checker(waiter) => self.books.ask(StopReason::Tick, Some(*waiter)),
+            Waiter::Leaver { channel } => self.books.channels.say_farewell(channel),
             Waiter::Releaser { lease, answer } => {
                 self.callers.has_left(lease);
                 answer.map_or(Ok(()), |answer| self.answer(Waiter::Caller(answer), clock_ns))?;

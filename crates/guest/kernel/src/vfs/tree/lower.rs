@@ -102,7 +102,7 @@ impl Lower {
             FileType::RegularFile => {
                 contents.iter().for_each(|_| self.note_use());
                 let is_carried = is_hosts(self.layer) && is_carried(path);
-                let file = BaseFile::new(self.layer, self.path, &stat, note_use);
+                let file = BaseFile::new(self.layer, self.path, &stat, note_opening, note_use);
                 let regular = Regular::over(file, if contents.is_some() { 0 } else { stat.st_size as u64 }, volume);
                 if let Some(contents) = contents {
                     regular.extent.write(0, contents.len(), &mut Reader::kernel(&contents)).expect("it is short");
@@ -142,6 +142,18 @@ impl Lower {
 
 fn is_hosts(layer: Layer) -> bool {
     layer == Layer::Base && machine::boot().host_base
+}
+
+impl Inode {
+    pub fn note_opening(&self) {
+        self.regular().inspect(|file| file.extent.note_opening());
+    }
+}
+
+fn note_opening(layer: Layer, path: &CStr) {
+    if is_hosts(layer) && machine::boot().may_be_kept {
+        machine::base_opened(path.to_bytes());
+    }
 }
 
 /// A replay needs the host's own files to be as they were. Images and `files` come with the recording.

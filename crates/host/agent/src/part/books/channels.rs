@@ -19,25 +19,27 @@ pub struct Channels {
     commands: BTreeSet<u64>,
     /// The channels that a paused cluster was asked to run for. Each holds until the cluster has heard of its end.
     pub visitors: BTreeSet<u64>,
-    /// Visitors that have ended, and have yet to say so.
-    pub leavers: Vec<(u64, Farewell)>,
+    /// Those that have ended and have yet to tell the cluster, and whether other parts must check their files for each.
+    pub leavers: Vec<(u64, bool)>,
+    /// Those whose callers wait for the cluster to have heard.
+    farewells: BTreeMap<u64, Farewell>,
     last_id: u64,
 }
 
-/// Tells a caller how its channel ended, when this is dropped.
-pub struct Farewell(Channel, Result<i32, String>);
+/// How a channel ended. If this is dropped, its caller hears only that the cluster has.
+struct Farewell(Channel, Result<i32, String>);
 
-impl Drop for Farewell {
-    fn drop(&mut self) {
-        self.0.close(self.1.clone());
+impl Farewell {
+    fn say(self) {
+        self.0.close(self.1);
     }
 }
 
 impl Channels {
     pub fn new(mailbox: &Arc<Mailbox>) -> Self {
         let mailbox = mailbox.clone();
-        let (open, commands, visitors, leavers) = Default::default();
-        Self { mailbox, open, commands, visitors, leavers, last_id: 0 }
+        let (open, commands, visitors, leavers, farewells) = Default::default();
+        Self { mailbox, open, commands, visitors, leavers, farewells, last_id: 0 }
     }
 
     /// Callers stay with a fork's source, so to the copy they have hung up.
@@ -57,7 +59,7 @@ impl Channels {
     }
 
     pub fn want_hold(&self) -> bool {
-        !(self.open.is_empty() && self.visitors.is_empty())
+        !(self.open.is_empty() && self.visitors.is_empty() && self.farewells.is_empty())
     }
 
     pub fn open(&mut self, world: &mut World, slot: usize, to: ChannelTarget) -> (u64, (ChannelInput, ChannelOutput)) {
@@ -87,7 +89,7 @@ impl Channels {
                 ToGuest::Credit { channel: id, bytes }
             }
             ChannelAct::Close => {
-                self.close(id, Err("its caller closed it".to_owned()));
+                self.close(id, Err("its caller closed it".to_owned()), false);
                 ToGuest::Close { channel: id }
             }
         };
@@ -95,7 +97,7 @@ impl Channels {
     }
 
     /// Takes a guest's message about a channel. One for a channel that has just been closed is dropped.
-    pub fn hear(&mut self, slot: usize, message: FromGuest) -> Result<(), Overdrawn> {
+    pub fn hear(&mut self, slot: usize, message: FromGuest, is_spread: bool) -> Result<(), Overdrawn> {
         let (FromGuest::ChannelOutput { channel: id, .. }
         | FromGuest::ChannelFile { channel: id, .. }
         | FromGuest::Credit { channel: id, .. }
@@ -108,7 +110,9 @@ impl Channels {
             FromGuest::ChannelOutput { stream, bytes, .. } => channel.output(stream_of(stream), bytes)?,
             FromGuest::ChannelFile { path, .. } => channel.file(path),
             FromGuest::Credit { bytes, .. } => channel.credit(bytes)?,
-            FromGuest::Closed { result, .. } => self.close(id, result.map_err(str::to_owned)),
+            FromGuest::Closed { result, .. } => {
+                self.close(id, result.map_err(str::to_owned), is_spread && self.is_command(id))
+            }
             _ => {}
         }
         Ok(())
@@ -116,13 +120,27 @@ impl Channels {
 
     pub fn close_those_of(&mut self, slot: usize, why: &str) {
         let ids: Vec<_> = self.open.iter().filter(|(_, channel)| channel.slot == slot).map(|(id, _)| *id).collect();
-        ids.into_iter().for_each(|id| self.close(id, Err(why.to_owned())));
+        ids.into_iter().for_each(|id| self.close(id, Err(why.to_owned()), false));
     }
 
-    /// A visitor's caller hears last, so that it finds the cluster paused again.
-    fn close(&mut self, id: u64, result: Result<i32, String>) {
+    /// A visitor's caller hears last, so that it finds the cluster paused again. So does one whose result needs a check.
+    fn close(&mut self, id: u64, result: Result<i32, String>, needs_check: bool) {
         self.commands.remove(&id);
-        let farewell = self.open.remove(&id).map(|channel| (id, Farewell(channel, result)));
-        self.leavers.extend(farewell.filter(|_| self.visitors.contains(&id)));
+        let Some(farewell) = self.open.remove(&id).map(|channel| Farewell(channel, result)) else { return };
+        if needs_check || self.visitors.contains(&id) {
+            self.leavers.push((id, needs_check));
+            self.farewells.insert(id, farewell);
+        } else {
+            farewell.say();
+        }
+    }
+
+    pub fn say_farewell(&mut self, id: u64) {
+        self.visitors.remove(&id);
+        self.farewells.remove(&id).into_iter().for_each(Farewell::say);
+    }
+
+    pub fn say_all_farewells(&mut self) {
+        std::mem::take(&mut self.farewells).into_values().for_each(Farewell::say);
     }
 }

@@ -85,6 +85,8 @@ impl Books {
             // Whoever asked is gone.
             FromGuest::Fault { .. } if member.power == Power::Off => {}
             FromGuest::Fault { id, at_ns, line } => self.ask_guest_fault(slot, id, at_ns, line),
+            FromGuest::FaultBegun { at_ns } => member.unfinished_faults.add(at_ns),
+            FromGuest::FaultResumed => member.unfinished_faults.remove(),
             FromGuest::Exited { code, at_ns, by_fault } => {
                 if let Some(reason) = self.world.exited(slot, code, at_ns, by_fault) {
                     self.ask_for_guest(slot, at_ns, reason, None);
@@ -128,6 +130,7 @@ impl Books {
             }
             FromGuest::Core { pid, offset, bytes } => self.write_core(slot, pid, offset, bytes)?,
             FromGuest::Astray { .. }
+            | FromGuest::BaseOpened { .. }
             | FromGuest::BaseSeen { .. }
             | FromGuest::BaseUsed { .. }
             | FromGuest::Measured(_)
@@ -137,7 +140,8 @@ impl Books {
             | FromGuest::ChannelFile { .. }
             | FromGuest::Credit { .. }
             | FromGuest::Closed { .. } => {
-                self.channels.hear(slot, message).map_err(|Overdrawn| member.lost("it ignored a channel's credit"))?;
+                let heard = self.channels.hear(slot, message, self.world.plan.is_spread());
+                heard.map_err(|Overdrawn| member.lost("it ignored a channel's credit"))?;
             }
         }
         Ok(())

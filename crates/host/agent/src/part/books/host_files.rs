@@ -24,6 +24,8 @@ struct Seen {
     first: Option<(Option<Look>, u64)>,
     /// It was read, followed or listed.
     is_used: bool,
+    /// Once it has been opened, whether any change since then will show.
+    is_watched: Option<bool>,
     /// No guest had seen it before this.
     since: SystemTime,
 }
@@ -52,8 +54,16 @@ impl HostFiles {
     }
 
     fn entry(&mut self, path: &[u8]) -> &mut Seen {
-        let new = Seen { first: None, is_used: false, since: self.began };
+        let new = Seen { first: None, is_used: false, is_watched: None, since: self.began };
         Arc::make_mut(&mut self.seen).entry(path.to_vec()).or_insert(new)
+    }
+
+    /// Comes before a guest reads the file.
+    pub fn add_opening(&mut self, path: &[u8]) {
+        if self.seen.get(path).is_none_or(|seen| seen.is_watched.is_none()) {
+            let is_watched = self.base.watch(as_path(path)).unwrap_or(false);
+            self.entry(path).is_watched = Some(is_watched);
+        }
     }
 
     pub fn add_use(&mut self, path: &[u8]) {
@@ -77,6 +87,9 @@ impl HostFiles {
     pub fn check_same(&self, present: &BaseView, stand_ins: &StandIns) -> Result<(), String> {
         if !self.seen.is_empty() && !self.base.is_same_tree(present).is_ok_and(|same| same) {
             return Err("a file of /etc has been replaced on its host".to_owned());
+        }
+        if let Some((path, _)) = self.seen.iter().find(|(_, seen)| seen.is_used && seen.is_watched == Some(false)) {
+            return Err(format!("{} was read before a change in it could be noticed", as_path(path).display()));
         }
         let mut replaced = self.stand_ins.keys().chain(stand_ins.keys().filter(|path| self.has_seen(path)));
         let other = replaced.find(|path| self.stand_ins.get(*path) != stand_ins.get(*path));

@@ -126,6 +126,15 @@ impl Books {
         self.stops.ask(&mut self.barrier, When::AT_ONCE, reason, waiter);
     }
 
+    /// Answers a waiter once the other parts have checked their members' files, since what it is told may rest on those.
+    pub fn ask_after_check(&mut self, waiter: Waiter) {
+        if self.world.plan.is_spread() {
+            self.ask(StopReason::CheckFiles, Some(Waiter::Checker(Box::new(waiter))));
+        } else {
+            self.ask(StopReason::Tick, Some(waiter));
+        }
+    }
+
     /// Part 0 keeps a stop booked for the next thing on the schedule. It books it while time stands still, so it is exact.
     pub fn ask_next_tick(&mut self) {
         let tick_ns = self.world.next_tick_ns().min(self.recorder.next_tick_ns(self.now_ns()));

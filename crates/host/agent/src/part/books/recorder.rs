@@ -218,6 +218,10 @@ impl Recorder {
                 let how = format!("at {} in {}, {why}", seconds(member.activity.now_ns), member.record.name);
                 return Err(self.differ(how, Some(member.record.index)));
             }
+            FromGuest::BaseOpened { path } if self.has_room_for(absolute(path)) => {
+                self.files.add_opening(absolute(path));
+                return Ok(());
+            }
             FromGuest::BaseUsed { path } if self.has_room_for(absolute(path)) => {
                 self.files.add_use(absolute(path));
                 return Ok(());

@@ -1,6 +1,5 @@
 //! The stops that this part has asked the whole cluster for, and who waits for each.
 
-use super::channels::Farewell;
 use crate::{
     Answer,
     part::{
@@ -51,12 +50,25 @@ impl Ticks {
 
 pub enum Waiter {
     Caller(Responder<Answer>),
-    Forker { lease_ms: u64, answer: Responder<Answer> },
+    Forker {
+        lease_ms: u64,
+        answer: Responder<Answer>,
+    },
     Opener(OpenRequest),
     Extractor(ExtractRequest),
-    Leaver { channel: u64, farewell: Farewell },
-    Releaser { lease: u64, answer: Option<Responder<Answer>> },
-    Guest { slot: usize, id: u64 },
+    /// It waits on for the next stop, which shows that every part found its files whole at this one.
+    Checker(Box<Waiter>),
+    Leaver {
+        channel: u64,
+    },
+    Releaser {
+        lease: u64,
+        answer: Option<Responder<Answer>>,
+    },
+    Guest {
+        slot: usize,
+        id: u64,
+    },
 }
 
 impl Stops {

@@ -45,6 +45,7 @@ pub fn next_message<'a>(outbox: &mut &'a [u8], turn_ns: &RangeInclusive<u64>) ->
     | FromGuest::MissingFile { at_ns, .. }
     | FromGuest::Notice { at_ns, .. }
     | FromGuest::Fault { at_ns, .. }
+    | FromGuest::FaultBegun { at_ns }
     | FromGuest::Exited { at_ns, .. }
     | FromGuest::Assertions { at_ns, .. }
     | FromGuest::AsserterEnded { at_ns, .. }

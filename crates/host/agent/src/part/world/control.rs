@@ -50,6 +50,8 @@ pub enum StopReason {
     Leave {
         channel: u64,
     },
+    /// Each part fails here if its members may have missed a file. No part reaches a later stop before all have passed this one.
+    CheckFiles,
 }
 
 impl StopReason {
@@ -166,6 +168,7 @@ impl Control {
             | StopReason::Killed { .. }
             | StopReason::Failed(_)
             | StopReason::StopFollowing
+            | StopReason::CheckFiles
             | StopReason::CutOff(..) => {}
             StopReason::Visit { channel } => {
                 if self.runs_only_for_visitors() {

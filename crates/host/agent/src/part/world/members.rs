@@ -1,6 +1,9 @@
 //! This part's members: their power, and what waits for them.
 
-use super::{Ending, MAX_EVENTS, StopReason, World, assertions::AssertionLines, signals::Signals, verdict::Failure};
+use super::{
+    Ending, MAX_EVENTS, StopReason, World, assertions::AssertionLines, missed::UnfinishedFaults, signals::Signals,
+    verdict::Failure,
+};
 use crate::guest::Trouble;
 use crate::{
     MemberState,
@@ -37,6 +40,7 @@ pub struct Member {
     pub inbox: Inbox,
     pub activity: Activity,
     pub signals: Signals,
+    pub unfinished_faults: UnfinishedFaults,
     pub(super) assertion_lines: AssertionLines,
 }
 
@@ -53,6 +57,7 @@ impl Member {
             inbox: Inbox::default(),
             activity: Activity::default(),
             signals: Signals::default(),
+            unfinished_faults: UnfinishedFaults::default(),
             assertion_lines: AssertionLines::default(),
         }
     }
@@ -242,6 +247,7 @@ impl World {
             cpu: self.plan.cpus[usize::from(index)],
             cpus: spec.cpus,
             host_base: spec.image.is_none(),
+            may_be_kept: self.plan.episode.fork_at_ns.is_some(),
             memory_bytes: spec.memory_bytes,
             disk_bytes: spec.disk_bytes,
             branch: self.branch.clone().unwrap_or_default(),

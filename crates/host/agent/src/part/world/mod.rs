@@ -12,6 +12,7 @@ mod history;
 mod lineage;
 mod lines;
 mod members;
+mod missed;
 mod plan;
 mod sequel;
 mod signals;

@@ -290,8 +290,7 @@ impl World {
             claim([0, u64::MAX], ending.clone());
         }
         let unchecked = self.members.iter().filter_map(Member::first_unchecked).map(|flaw| (Cause::Unchecked, flaw));
-        let missed =
-            self.members.iter().filter_map(|member| Some((Cause::MissedFault, member.signals.missed.clone()?)));
+        let missed = self.members.iter().filter_map(Member::first_missed_fault).map(|miss| (Cause::MissedFault, miss));
         for (cause, (at_ns, why)) in unchecked.chain(missed) {
             claim([at_ns, u64::MAX], Ending::new(cause, why, None));
         }

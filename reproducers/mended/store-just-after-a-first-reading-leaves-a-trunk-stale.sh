@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: A kept trunk misses a store through a mapping to one of the host's own files, if that is the last store and comes between a guest's reading and the agent's first look at the file.
 # Expects: a kept trunk "is never stale". Another cluster opens a huge file, which keeps the agent's reader of host files busy.
 # A trunk reads a mapped file meanwhile, and the writer stores to it before the fork. The next run must see that store.
 # CONTROL=1 leaves the huge file out. It mounts in a namespace of its own.
@@ -14,8 +13,8 @@ for _ in $(seq 300); do [ -e farm/env ] && . farm/env && "$LOCKSTEP_BIN" hosts 2
 printf '[[member]]\nname = "m"\ncommand = ["sh", "-c", "head -c1 /usr/src/huge; sleep 1d"]\n' > busy.toml
 cat > e.toml <<'END'
 warp = "off"
-fork_at = "4s"
-member = [{ name = "m", verdict = true, command = ["sh", "-c", "read word < /usr/src/file; echo $word; sleep 4"] }]
+fork_at = "2s"
+member = [{ name = "m", verdict = true, command = ["sh", "-c", "read word < /usr/src/file; echo $word; sleep 2"] }]
 branch = [{ name = "b" }]
 END
 "$LOCKSTEP_BIN" start busy.toml --until 1s > /dev/null || exit 2
@@ -26,7 +25,7 @@ file = open("/usr/src/file", "r+b"); pages = mmap.mmap(file.fileno(), 0); pages[
 run = subprocess.Popen([sys.argv[1], "run", "e.toml", "--out", "first"])
 while run.poll() is None and not any("one" in said("logs", json.loads(it)["id"]) for it in said("status", "--json").splitlines()):
     time.sleep(0.05)
-time.sleep(0.5)
+time.sleep(0.2)
 pages[:3] = b"two"
 sys.exit(run.wait())
 END

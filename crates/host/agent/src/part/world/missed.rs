@@ -1,0 +1,35 @@
+//! Faults that a member was given, or asked for, and that came to nothing.
+
+use super::Member;
+use lockstep_episode::units::format_duration;
+
+/// The lines of `/run/lockstep/fault` that a member has begun and not ended.
+#[derive(Clone, Default)]
+pub struct UnfinishedFaults {
+    count: u64,
+    /// There has been one ever since.
+    since_ns: u64,
+}
+
+impl UnfinishedFaults {
+    pub fn add(&mut self, at_ns: u64) {
+        if self.count == 0 {
+            self.since_ns = at_ns;
+        }
+        self.count += 1;
+    }
+
+    pub fn remove(&mut self) {
+        self.count = self.count.saturating_sub(1);
+    }
+}
+
+impl Member {
+    /// When it first missed a fault that a pass needs, and how.
+    pub(super) fn first_missed_fault(&self) -> Option<(u64, String)> {
+        let UnfinishedFaults { count, since_ns } = self.unfinished_faults;
+        let (name, at) = (&self.record.name, format_duration(since_ns));
+        let why = || format!("a fault that {name} began to write at {at} did not happen, since its line never ended");
+        (count > 0).then(|| (since_ns, why())).into_iter().chain(self.signals.missed.clone()).min()
+    }
+}
