@@ -35,7 +35,7 @@ mod sweeper;
 mod tests;
 mod uploads;
 
-pub use batches::{Batches, Searches, Verdicts};
+pub use batches::{Batches, Searches, Verdicts, batch_folder, verdict_folders};
 pub use clusters::{Inspector, Steering, unknown_cluster};
 pub use hosts::{Hosts, Link};
 pub use mark::expect_mount;

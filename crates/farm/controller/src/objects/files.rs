@@ -250,6 +250,10 @@ impl Objects {
         Ok(names.partition(|name| !name.starts_with(SPARE)))
     }
 
+    pub(crate) async fn has_batch(&self, batch: &str) -> Result<bool> {
+        Ok(!self.list(&folder_of(batch)).await?.is_empty())
+    }
+
     /// The batches' folders whose objects are all from between two dates.
     pub(crate) async fn batches_from(&self, dates_s: &Range<u64>) -> Result<Vec<String>> {
         Ok(self.names_from(BATCHES, dates_s).await?.collect())

@@ -36,7 +36,7 @@ use damage::is_refusal;
 use draft::Draft;
 use folder::{Expected, Folder};
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
-use lockstep_api::{ByteStream, Error, ErrorKind, Result};
+use lockstep_api::{ByteStream, ClusterId, Error, ErrorKind, Result};
 use object_store::{
     GetResult, GetResultPayload, ObjectMeta, ObjectStore, ObjectStoreExt, buffered::BufWriter, local::LocalFileSystem,
     path::Path,
@@ -68,6 +68,8 @@ pub struct Objects {
     /// Objects that were lately found damaged, and when.
     damaged: Arc<Mutex<HashMap<Path, (Error, Instant)>>>,
     checked_files: Arc<Mutex<HashMap<String, files::Check>>>,
+    /// The terms whose endings the store names, for callers' clusters.
+    named_endings: Arc<Mutex<HashMap<ClusterId, u64>>>,
     /// What tells this farm's logs from others of the same name.
     owner: String,
     written: Arc<Notify>,
@@ -104,9 +106,9 @@ impl Objects {
     }
 
     fn new(store: impl ObjectStore, folder: Option<Folder>) -> Self {
-        let (damaged, checked_files, owner, written, writes, stopping) = Default::default();
+        let (damaged, checked_files, named_endings, owner, written, writes, stopping) = Default::default();
         let (store, folder) = (Arc::new(store), folder.map(Arc::new));
-        Self { store, folder, damaged, checked_files, owner, written, writes, stopping }
+        Self { store, folder, damaged, checked_files, named_endings, owner, written, writes, stopping }
     }
 
     pub(crate) fn set_token(&mut self, token: &str) {

@@ -13,7 +13,7 @@ use lockstep_api::{
 use object_store::{ObjectMeta, path::Path};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{
-    collections::{BTreeMap, HashSet},
+    collections::{BTreeMap, HashMap, HashSet},
     ops::Range,
 };
 
@@ -170,9 +170,25 @@ impl Objects {
         stream::iter(clusters).map(look).buffered(CLUSTERS_AT_ONCE).try_filter_map(future::ok).try_collect().await
     }
 
+    /// Takes all the endings that a store names, in place of any others.
+    pub(crate) fn name_endings(&self, terms: HashMap<ClusterId, u64>) {
+        *self.named_endings.lock() = terms;
+    }
+
+    pub(crate) fn name_ending(&self, cluster: ClusterId, term: u64) {
+        self.named_endings.lock().insert(cluster, term);
+    }
+
+    pub(crate) fn forget_ending(&self, cluster: ClusterId) {
+        self.named_endings.lock().remove(&cluster);
+    }
+
     /// A leader ends a cluster only if no earlier one's ending was committed, so the latest is the one that counts.
+    /// But a leader on an older copy of the store may have added one, so none counts after one that the store names.
     async fn latest<T: DeserializeOwned>(&self, cluster: ClusterId, objects: &[ObjectMeta], kind: &str) -> Result<T> {
-        match (numbered(objects, kind).pop_last(), numbered(objects, STATUS).pop_last()) {
+        let named = self.named_endings.lock().get(&cluster).copied().unwrap_or(u64::MAX);
+        let last = |kind| numbered(objects, kind).into_iter().rfind(|(term, _)| *term <= named);
+        match (last(kind), last(STATUS)) {
             (Some((_, path)), _) => self.read_json(path).await,
             (None, Some((term, _))) => Err(missing(&sealed(cluster, kind, term))),
             (None, None) => Err(unknown_cluster(cluster)),

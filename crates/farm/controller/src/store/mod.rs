@@ -24,6 +24,7 @@ const FOLDERS: &[&str] = &[
     "cluster/",
     "discarded/",
     "ended/",
+    "ending/",
     "fork/",
     "host/",
     "kept/",
@@ -37,6 +38,8 @@ const FOLDERS: &[&str] = &[
     #[cfg(test)]
     "k/",
 ];
+/// It is only ever deleted.
+const ASKED: &str = "discarded/asked";
 const PAGE_KEYS: usize = 2000;
 /// etcd limits an answer only by keys, and says nothing until it has all of it. So pages begin short, and grow to this size.
 const PAGE_BYTES: usize = 2 << 20;
@@ -82,9 +85,18 @@ impl Write {
         KEYS.contains(&key.as_str()) || FOLDERS.iter().any(|folder| key.starts_with(folder))
     }
 
+    /// Changes nothing, but makes work of a caller's removal, whose other writes are just those of retention.
+    pub fn asked_for() -> Self {
+        Self::Delete(ASKED.to_owned())
+    }
+
     /// Whether it makes or changes a batch or a cluster. The rest is housekeeping, which can be done again.
     pub fn is_work(&self) -> bool {
-        matches!(self, Self::Put(key, _) if key.starts_with("batch/") || key.starts_with("cluster/"))
+        match self {
+            Self::Put(key, _) => key.starts_with("batch/") || key.starts_with("cluster/"),
+            Self::Delete(key) => key == ASKED,
+            Self::DeleteRange(_) => false,
+        }
     }
 
     /// Whether it stores anything but what an idle leader does.

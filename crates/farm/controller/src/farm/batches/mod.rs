@@ -13,6 +13,7 @@ mod verdicts;
 pub use queue::{Open, Queue};
 pub use searches::Searches;
 pub use trunk::{Activity, Recording, Replica};
+pub use verdicts::folders as verdict_folders;
 pub use verdicts::{Verdicts, by_chunk};
 
 use super::{Farm, Leader, orders::Subject, sweeper::uploads_of};
@@ -93,6 +94,10 @@ pub struct Batch {
     progress: watch::Sender<()>,
     /// The writes to its folder that are under way.
     pub storing: TaskTracker,
+}
+
+pub fn batch_folder(id: &str, submitted_at_ns: u64) -> String {
+    format!("{id}-{submitted_at_ns}")
 }
 
 fn key(id: &str) -> String {
@@ -206,7 +211,7 @@ impl Batch {
 
     /// Its place in the object store. A later batch may have the same id.
     pub fn folder(&self, id: &str) -> String {
-        format!("{id}-{}", self.record.submitted_at_ns)
+        batch_folder(id, self.record.submitted_at_ns)
     }
 
     fn save(&mut self, id: &str) -> Write {

@@ -4,7 +4,11 @@
 //! its placement, and then its verdict, its `ended/` key or its `discarded/` key. So whatever a leader leaves undone,
 //! the next one finds.
 
-use super::{owners::owner_key, stored::ended_key, unknown_cluster};
+use super::{
+    owners::owner_key,
+    stored::{ended_key, ending_key},
+    unknown_cluster,
+};
 use crate::{
     farm::{Batch, Farm, Leader, deleted::Folder},
     store::Write,
@@ -43,7 +47,9 @@ impl Leader {
         // An earlier leader or this one may have begun to store its ending, which can land after the deletion.
         let in_doubt = farm.clusters.get(&id).filter(|it| it.inherited || it.closing && !it.storing.is_empty());
         writes.extend(in_doubt.and_then(|it| it.batch()).map(|batch| Write::put(void_key(batch, id), &())));
-        writes.extend(farm.ended.remove(&id).map(|_| Write::Delete(ended_key(id))));
+        if farm.ended.remove(&id).is_some() {
+            writes.extend([ended_key(id), ending_key(id)].map(Write::Delete));
+        }
         writes.extend(farm.release_uploads(id));
         writes.extend(farm.leases.remove(&id).map(|_| Write::Delete(owner_key(id))));
         self.retire(farm, id, writes);
@@ -109,6 +115,7 @@ impl Leader {
         let mut farm = self.farm();
         for id in discarded.into_keys() {
             farm.discarded.remove(&id);
+            self.objects().forget_ending(id);
             farm.deleted.note([Folder::Results(id)]);
             self.journal.write([Write::Delete(key(id))]);
         }

@@ -1,6 +1,9 @@
 //! How a cluster ends: with a verdict, or with its episode back in the queue.
 
-use super::{Cluster, Loss, Origin, Reached, Standing, stored::ended_key};
+use super::{
+    Cluster, Loss, Origin, Reached, Standing,
+    stored::{ended_key, ending_key},
+};
 use crate::{
     farm::{Batches, Farm, Leader},
     objects::Ending,
@@ -179,7 +182,8 @@ impl Leader {
                 let ended_at_s = crate::farm::date().as_secs();
                 farm.ended.insert(id, ended_at_s);
                 let writes = [Some(Write::put(ended_key(id), &ended_at_s)), farm.keep_uploads(id), farm.save_owner(id)];
-                let writes = writes.into_iter().flatten().collect();
+                let writes = writes.into_iter().flatten().chain([Write::put(ending_key(id), &ending.term)]).collect();
+                self.objects().name_ending(id, ending.term);
                 self.retire(farm, id, writes);
             }
         }

@@ -6,6 +6,7 @@ use crate::farm::{
     orders::Subject,
     placing::{Demand, Kind},
 };
+use crate::store::Write;
 use futures_util::future::join_all;
 use itertools::Itertools;
 use lockstep_api::{
@@ -237,7 +238,7 @@ impl<'a> Steering<'a> {
             let parts = farm.clusters.get(&id).into_iter().flat_map(|cluster| &cluster.parts);
             let links = parts.filter_map(|part| farm.link(&part.host).ok());
             let removals = links.map(|link| link.call(id, Request::Remove)).collect();
-            self.leader.discard(farm, id, Vec::new());
+            self.leader.discard(farm, id, vec![Write::asked_for()]);
             removals
         };
         // A host that does not answer is told when it is next heard from.

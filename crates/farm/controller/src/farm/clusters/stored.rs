@@ -19,6 +19,8 @@ use std::{
 
 const FOLDER: &str = "cluster/";
 const ENDED_FOLDER: &str = "ended/";
+/// The term of each such cluster's ending. Earlier versions stored none.
+const ENDING_FOLDER: &str = "ending/";
 
 fn key(id: ClusterId) -> String {
     format!("{FOLDER}{id}")
@@ -26,6 +28,10 @@ fn key(id: ClusterId) -> String {
 
 pub fn ended_key(id: ClusterId) -> String {
     format!("{ENDED_FOLDER}{id}")
+}
+
+pub fn ending_key(id: ClusterId) -> String {
+    format!("{ENDING_FOLDER}{id}")
 }
 
 #[derive(Serialize, Deserialize)]
@@ -95,6 +101,8 @@ impl Leader {
         for (id, ended_at_s) in self.store().all(ENDED_FOLDER).await? {
             farm.ended.insert(id.parse()?, ended_at_s);
         }
+        let endings = self.store().all(ENDING_FOLDER).await?.into_iter().map(|(id, term)| Ok((id.parse()?, term)));
+        self.objects().name_endings(endings.collect::<Result<_>>()?);
         self.load_owners(farm).await?;
         let mut episodes: HashMap<String, Arc<Episode>> = HashMap::new();
         for (id, record) in self.store().all::<ClusterRecord>(FOLDER).await? {

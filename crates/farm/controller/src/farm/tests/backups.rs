@@ -190,3 +190,54 @@ async fn a_copy_of_the_store_from_within_a_fork_keeps_its_copies_only_if_one_has
         assert_eq!(stores.term(usize::MAX, kept).await.unwrap(), [has_ended; 2]);
     }
 }
+
+#[tokio::test]
+async fn an_ending_that_an_earlier_backup_added_does_not_replace_a_confirmed_one() {
+    let stores = Stores::new();
+    let id = stores.lead(async |leader| add_callers(leader).await).await;
+    let earlier = stores.backup().await;
+    stores.lead(async |leader| end(leader, id).await).await;
+    let later = stores.backup().await;
+    let outcomes = async |leader: &Arc<Leader>| {
+        let (status, record) = (leader.objects().status(id).await.unwrap(), leader.objects().record(id).await.unwrap());
+        [status.report.unwrap().outcome, record.outcome.unwrap()]
+    };
+
+    let (results, away) = (stores.path(&format!("v1/results/{id}")), stores.path("away"));
+    fs::rename(&results, &away).unwrap();
+    stores.restore(&earlier).await;
+    let give_up = async |leader: &Arc<Leader>| {
+        lose(leader, id);
+        until(leader, |farm| farm.clusters.is_empty()).await;
+        outcomes(leader).await
+    };
+    assert_eq!(stores.lead(give_up).await, [Outcome::ClusterFailed; 2]);
+
+    for file in away.read_dir().unwrap().map(Result::unwrap) {
+        fs::rename(file.path(), results.join(file.file_name())).unwrap();
+    }
+    stores.restore(&later).await;
+    assert_eq!(stores.lead(outcomes).await, [Outcome::Fail; 2]);
+    let remove = async |leader: &Arc<Leader>| {
+        Steering::of(leader).remove(id).await.unwrap();
+        until(leader, |farm| farm.discarded.is_empty()).await;
+        assert_eq!(leader.store().all::<u64>("ending/").await, Ok(Vec::new()));
+    };
+    stores.lead(remove).await;
+}
+
+#[tokio::test]
+async fn a_callers_removal_is_work_that_no_late_log_may_undo_and_the_farms_own_is_not() {
+    for is_asked in [false, true] {
+        let stores = Stores::new();
+        let id = stores.lead(async |leader| add_callers(leader).await).await;
+        stores.lead(async |leader| end(leader, id).await).await;
+        let (journal, mut take) = term::Journal::draft(ErrorKind::StoreFull.because("it only takes notes"));
+        let leader = Leader::load(stores.controller.clone(), journal).await.unwrap();
+        match is_asked {
+            true => Steering::of(&leader).remove(id).await.unwrap(),
+            false => leader.discard(&mut leader.farm(), id, Vec::new()),
+        }
+        assert_eq!(take().iter().flatten().any(Write::is_work), is_asked);
+    }
+}

@@ -8,8 +8,8 @@ use crate::{
     objects::Beginning,
     store::{Logged, MARK, Moment, Write},
 };
-use lockstep_api::{ErrorKind, Result};
-use serde::Deserialize;
+use lockstep_api::{ClusterId, ErrorKind, Result};
+use serde::{Deserialize, de::IgnoredAny};
 use std::{cmp::Ordering, collections::BTreeSet};
 
 /// What logs need of a store's mark.
@@ -51,6 +51,53 @@ fn order(mark: &Mark, left_at: Option<Moment>, first: Beginning) -> Option<Order
     }
 }
 
+/// Whether a batch of the log has left none of the objects that it stored. One that had stored none shows nothing.
+async fn was_deleted(id: &str, record: &str, logged: &Store, objects: &Objects) -> Result<bool> {
+    #[derive(Deserialize)]
+    struct Batch {
+        submitted_at_ns: u64,
+        snapshot: Option<String>,
+        #[serde(default)]
+        removed: bool,
+    }
+    #[derive(Deserialize)]
+    struct Verdict {
+        cluster: ClusterId,
+    }
+    let Ok(batch) = serde_json::from_str::<Batch>(record) else { return Ok(false) };
+    let [verdicts, chunks] = farm::verdict_folders(id);
+    let (verdicts, chunks) = (logged.all::<Verdict>(&verdicts).await?, logged.all::<IgnoredAny>(&chunks).await?);
+    if batch.removed || verdicts.is_empty() && chunks.is_empty() && batch.snapshot.is_none() {
+        return Ok(batch.removed);
+    }
+    if let Some((_, last)) = verdicts.last()
+        && objects.ending(last.cluster).await?.is_some()
+    {
+        return Ok(false);
+    }
+    Ok(!objects.has_batch(&farm::batch_folder(id, batch.submitted_at_ns)).await?)
+}
+
+/// Whether the objects show that each batch and ended cluster that only the log has was deleted. Order alone does not,
+/// since a history that was given up for a backup has the same marks and terms as the one that went on.
+async fn lacks_only_deleted(stored: &BTreeSet<(String, String)>, logged: &Store, objects: &Objects) -> Result<bool> {
+    let known = names(stored);
+    for (key, value) in work(logged).await?.iter().filter(|(key, _)| !known.contains(key)) {
+        let is_left = match key.split_once('/') {
+            Some(("batch", id)) => !was_deleted(id, value, logged, objects).await?,
+            Some(("ended", id)) => match id.parse() {
+                Ok(id) => objects.ending(id).await?.is_some(),
+                Err(_) => false,
+            },
+            _ => false,
+        };
+        if is_left {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
 /// The entry that the store counts as having: none if it is to catch up, or one past a log that has nothing to give.
 pub async fn place(store: &Store, mark: &Mark, left_at: Option<Moment>, objects: &Objects) -> Result<u64> {
     let log = objects.log(store.name(), mark.farm);
@@ -71,14 +118,16 @@ pub async fn place(store: &Store, mark: &Mark, left_at: Option<Moment>, objects:
     if first_work == Some(digest(&stored)?) {
         return Ok(0);
     }
-    let logged = work(&caught_up(store, &log, &listing, &Logged::default()).await?).await?;
+    let copy = caught_up(store, &log, &listing, &Logged::default()).await?;
+    let logged = work(&copy).await?;
     // What a store lacks that is surely no older than the log was deleted on purpose, or given up with the upgrade.
     // The earlier release may have gone on from an older backup, and so have higher terms without being later.
     let is_later = first.is_some_and(|first| mark.count > first.mark_count);
     let is_later_backup = is_backup && order.is_some_and(Ordering::is_gt);
     // A backup with the log's first mark has nothing to lose if the log knows of all its work.
     let is_known = if is_backup { names(&stored).is_subset(&names(&logged)) } else { stored.is_subset(&logged) };
-    if first_work == Some(digest(&logged)?) && (is_later || is_later_backup || logged.is_subset(&stored)) {
+    let goes_on = first_work == Some(digest(&logged)?) && (is_later || is_later_backup || logged.is_subset(&stored));
+    if goes_on && (!is_backup || lacks_only_deleted(&stored, &copy, objects).await?) {
         Ok(past_gap(listing.last()))
     } else if stored == logged || (!is_later && is_known) {
         Ok(0)

@@ -170,3 +170,22 @@ async fn a_backup_from_before_an_upgrades_first_claim_catches_up() {
         assert_eq!(stores.all_values().await.unwrap(), ["before", "new"][..=takes_work.into()]);
     }
 }
+
+#[tokio::test]
+async fn a_later_backup_replaces_a_log_only_if_what_it_lacks_was_deleted() {
+    for (has_stored, is_deleted) in [(true, true), (true, false), (false, true)] {
+        let stores = Stores::new();
+        let (mut upgraded, later) =
+            (stores.before_upgrade((7, 8), &[]).await, stores.before_upgrade((7, 9), &["2"]).await);
+        upgraded.1.push(Write::put("batch/kept".to_owned(), &serde_json::json!({"submitted_at_ns": 1})));
+        upgraded.1.extend(has_stored.then(|| Write::put("chunk/kept/0".to_owned(), &"digest")));
+        if !is_deleted {
+            let folder = stores.folder.path().join("v1/batches/kept-1");
+            std::fs::create_dir_all(&folder).and_then(|()| std::fs::write(folder.join("digest"), "")).unwrap();
+        }
+        match stores.upgrade_and_restore([&upgraded, &later], false).await {
+            Ok(clusters) => assert!(has_stored && is_deleted && clusters == 2),
+            Err(error) => assert!(!(has_stored && is_deleted) && error.message.contains("Two histories"), "{error}"),
+        }
+    }
+}

@@ -1,0 +1,10 @@
+# An earlier backup turned a pass into `cluster-failed`
+
+- **Found by:** The tester of operations, a model.
+- **How it showed:** A caller's cluster was paused in Monday's backup, and had passed in Tuesday's. After Monday's was restored, and then Tuesday's, it read as failed for good.
+- **Cause:** Monday's leader stored a failed ending under a higher term, and the highest counted.
+- **Fix:** The key `ending/ID` names the term of a caller's cluster's ending, and no later one is read.
+- **Test:** `an_ending_that_an_earlier_backup_added_does_not_replace_a_confirmed_one`.
+- **Cost:** One more key for each such cluster. An earlier build ignores it, and leaves it behind if it removes the cluster.
+- **Limit:** A cluster that ended under an earlier build has no such key, and still goes by the highest term.
+- **Rejected:** Putting the term in `ended/ID`, a bare number that earlier builds of this format read. Deleting the endings of a history that is given up, which misses the embedded store and a log that is deleted by hand.
