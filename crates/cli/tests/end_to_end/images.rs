@@ -344,6 +344,26 @@ fn nor_does_a_member_of_another_host() {
 }
 
 #[test]
+fn nor_does_a_hold_end_well_that_the_cluster_ran_for() {
+    let nodes = crate::support::nodes::Nodes::new(1);
+    let _running = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 1), nodes.agent("b", 1));
+    nodes.write("given/kept", "");
+    let members = member("other", &["sleep", "1d"]) + &member("server", &["sleep", "1d"]);
+    let id = nodes.start(&format!("warp = 'off'\nspread = 2\n{members}files = {{ '/given' = 'given' }}"));
+    let call = |method, path: &str, body| nodes.call(method, &format!("/v1/clusters/{id}{path}"), &body);
+    call("POST", "/pause", json!({}));
+    for (meanwhile, ends_well) in [("true", true), ("find a b -path '*/trees/*/kept' -print -delete | grep .", false)] {
+        let hold = format!(
+            "/v1/clusters/{id}/holds/{}",
+            call("POST", "/holds", json!({ "lease_ms": 600_000, "run": true }))["id"]
+        );
+        nodes.shell(meanwhile);
+        let reply = nodes.ask(0, "DELETE", &hold).unwrap();
+        assert_eq!(reply.contains("clock_ns"), ends_well, "{reply}");
+    }
+}
+
+#[test]
 fn one_that_only_runs_fails_too() {
     let farm = farm_with_old_files();
     let id = farm.start(&format!("warp = 'off'\n{}", FINDS_OLD.replace("200", "9999")), &["--until", "1ms"]);

@@ -251,8 +251,10 @@ impl Callers {
         match ended {
             Ok(Lease { is_fork_stop: true, .. }) => books.ask(StopReason::EndForkStop { id: lease }, None),
             Ok(_) if self.visitors.contains(&lease) => {
-                let channel = as_channel(lease);
-                return books.ask(StopReason::Leave { channel }, Some(Waiter::Releaser { lease, answer }));
+                // Each part checks its files as it pauses, and the caller must not hear before the last has.
+                let (channel, waiter) = (as_channel(lease), Waiter::Releaser { lease, answer });
+                let waiter = if books.world.plan.is_spread() { Waiter::Checker(Box::new(waiter)) } else { waiter };
+                return books.ask(StopReason::Leave { channel }, Some(waiter));
             }
             _ => {}
         }
