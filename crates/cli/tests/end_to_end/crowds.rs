@@ -35,6 +35,30 @@ checks! {
 }
 
 checks! {
+    "programs/rivals.c", "computing = 'free'",
+    niceness_counts_beside_a_light_group
+    nappers_take_turns_beside_a_light_group
+    a_waiting_thread_joins_a_slower_group
+}
+
+/// The same, on a member with two CPUs.
+macro_rules! checks_on_two_cpus {
+    ($($name:ident)*) => {$(
+        #[test]
+        fn $name() {
+            let episode = format!("seed = 1\ncomputing = 'free'\n{}cpus = 2\n", program_episode("1h", &[stringify!($name)]));
+            Scratch::new().compile("programs/rivals.c", &[]).run(&episode, &[]).exits(0);
+        }
+    )*};
+}
+
+checks_on_two_cpus! {
+    niceness_counts_beside_a_crowded_cpu
+    weights_count_beside_a_group_on_another_cpu
+    drawn_crowds_get_their_shares
+}
+
+checks! {
     "programs/bystanders.c", "",
     pipe_readers
     epoll_waiters

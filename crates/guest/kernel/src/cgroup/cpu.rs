@@ -54,17 +54,33 @@ impl Standing {
     }
 
     /// That of the child in which a path ends, or with an empty one, that of its own threads.
-    fn had_ns(&self, path: &[&Cgroup]) -> u64 {
+    fn side<'a>(&'a self, path: &[&'a Cgroup]) -> &'a Cell<u64> {
         let had_ns =
             path.last().map_or(&self.renewed().of_threads_ns, |child| &child.cpu.standing.renewed().of_group_ns);
         had_ns.update(|ns| ns.max(self.floor_ns.get()));
-        had_ns.get()
+        had_ns
+    }
+
+    fn had_ns(&self, path: &[&Cgroup]) -> u64 {
+        self.side(path).get()
+    }
+
+    /// The sides that want only other CPUs had no part in the choice, so they keep their leads over the floor.
+    fn raise_floor(&self, to_ns: u64, rivals: &[(usize, Path)], elsewhere: &[Path]) {
+        let mut carried: SmallVec<[_; 8]> = elsewhere.iter().map(|path| self.side(path)).collect();
+        carried.sort_unstable_by_key(|side| side.as_ptr());
+        carried.dedup_by_key(|side| side.as_ptr());
+        carried.retain(|side| !rivals.iter().any(|(_, path)| core::ptr::eq(self.side(path), *side)));
+        let rise_ns = to_ns - self.floor_ns.replace(to_ns);
+        carried.iter().for_each(|side| side.update(|ns| ns + rise_ns));
     }
 }
 
 #[derive(Default)]
 pub struct Share {
     standing: Standing,
+    /// Of the threads that compete in it.
+    pub floors: sched::Floors,
     settings: Cell<Settings>,
     counts: Cell<Counts>,
     /// Of the quota. A thread runs on to the end of its slice, and the excess is owed to the next period.
@@ -134,6 +150,18 @@ pub fn note_idle() {
     IDLE_SPELLS.update(|count| count + 1);
 }
 
+#[inline]
+pub fn idle_spells() -> u64 {
+    IDLE_SPELLS.get()
+}
+
+/// The group in which a thread competes with other threads, unless that is the root.
+pub fn weighed_group(task: &Task) -> Option<Rc<Cgroup>> {
+    core::iter::successors(task.cgroup.borrow().clone(), |group| group.parent.clone())
+        .find(|group| group.controllers().contains(Controllers::CPU))
+        .filter(|group| !group.is_root())
+}
+
 fn group_of(task: &Task) -> Rc<Cgroup> {
     task.cgroup.borrow().clone().unwrap_or_else(super::root)
 }
@@ -147,29 +175,39 @@ fn weighed_ancestry(group: &Cgroup) -> impl Iterator<Item = &Cgroup> {
 type Path<'a> = SmallVec<[&'a Cgroup; 6]>;
 
 /// Of some threads and their places in a queue, the place of the one to run next. From the root down, the choice falls on whichever has had least:
-/// one of a group's children, or its own threads. Of equals, it is the one that has waited longest.
-pub fn most_deserving<'a>(threads: impl Iterator<Item = (usize, &'a Rc<Task>)>) -> Option<usize> {
-    choose(threads, false)
+/// one of a group's children, or its own threads. Of equals, it is the first in the queue. The threads `elsewhere` want only other CPUs.
+pub fn most_deserving<'a>(
+    threads: impl Iterator<Item = (usize, &'a Rc<Task>)>,
+    elsewhere: &[Rc<Task>],
+) -> Option<usize> {
+    choose(threads, elsewhere, false)
 }
 
 /// A thread goes before these, whatever it has had. The floors rise all the same: a group that was asleep would otherwise
 /// seem to be owed all the time that such threads have had.
-pub fn note_preferred<'a>(task: &'a Rc<Task>, waiting: impl Iterator<Item = &'a Rc<Task>>) {
-    choose(core::iter::once(task).chain(waiting).enumerate(), true);
+pub fn note_preferred<'a>(task: &'a Rc<Task>, waiting: impl Iterator<Item = &'a Rc<Task>>, elsewhere: &[Rc<Task>]) {
+    choose(core::iter::once(task).chain(waiting).enumerate(), elsewhere, true);
 }
 
 /// Raises the floor of each group on the way down to the thread that is chosen.
-fn choose<'a>(threads: impl Iterator<Item = (usize, &'a Rc<Task>)>, prefers_first: bool) -> Option<usize> {
+fn choose<'a>(
+    threads: impl Iterator<Item = (usize, &'a Rc<Task>)>,
+    elsewhere: &[Rc<Task>],
+    prefers_first: bool,
+) -> Option<usize> {
     let groups: SmallVec<[_; 8]> = threads.map(|(at, task)| (at, group_of(task))).collect();
     let mut rivals: SmallVec<[(usize, Path); 8]> =
         groups.iter().map(|(at, group)| (*at, weighed_ancestry(group).collect())).collect();
+    let groups_elsewhere: Vec<_> = elsewhere.iter().map(|task| group_of(task)).collect();
+    let mut elsewhere: Vec<Path> = groups_elsewhere.iter().map(|group| weighed_ancestry(group).collect()).collect();
     loop {
         let level = rivals.iter_mut().filter_map(|(_, path)| path.pop()).last()?;
+        elsewhere.retain_mut(|path| path.pop().is_some_and(|group| core::ptr::eq(group, level)));
         let standing = &level.cpu.standing;
         let sides = rivals.iter().map(|(at, path)| (standing.had_ns(path), *at, path.last().copied()));
         let least = sides.clone().min_by_key(|it| it.0)?;
         let (_, at, child) = if prefers_first { sides.clone().next()? } else { least };
-        standing.floor_ns.set(least.0);
+        standing.raise_floor(least.0, &rivals, &elsewhere);
         standing.threads.set(rivals.iter().filter(|(_, path)| path.is_empty()).count() as u64);
         let Some(child) = child else { return Some(at) };
         rivals.retain(|(_, path)| path.last().is_some_and(|other| core::ptr::eq(*other, child)));
@@ -194,6 +232,11 @@ impl Cgroup {
     /// The CPUs that its threads may have.
     pub fn effective_cpus(&self) -> CpuSet {
         self.cpuset.cpus.get().within(self.parent.as_ref().map_or_else(sched::all_cpus, |it| it.effective_cpus()))
+    }
+
+    pub fn set_cpus(&self, cpus: CpuSet) {
+        self.cpuset.cpus.set(cpus);
+        sched::note_new_rivals();
     }
 
     pub fn cpu_counts(&self) -> Counts {

@@ -190,6 +190,7 @@ impl Cgroup {
             return Err(Errno::EBUSY);
         }
         self.delegated.set(new);
+        sched::note_new_rivals();
         children.values().for_each(|child| child.forget_settings(taken));
         Ok(())
     }

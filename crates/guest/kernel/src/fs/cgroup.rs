@@ -136,7 +136,7 @@ static CONTROLS: &[Control] = &[
         Ok(())
     }),
     Control::new("cpuset.cpus", CPUSET, |group| line(group.cpuset.cpus.get()))
-        .set_by(|group, text| CpuSet::parse(text, all_cpus(), Errno::ERANGE).map(|set| group.cpuset.cpus.set(set))),
+        .set_by(|group, text| CpuSet::parse(text, all_cpus(), Errno::ERANGE).map(|set| group.set_cpus(set))),
     Control::new("cpuset.cpus.effective", CPUSET, |group| line(group.effective_cpus())).also_in_root(),
     Control::new("cpuset.mems", CPUSET, |group| line(group.cpuset.nodes.get())).set_by(|group, text| {
         CpuSet::parse(text, CpuSet::first(1), Errno::EINVAL).map(|set| group.cpuset.nodes.set(set))

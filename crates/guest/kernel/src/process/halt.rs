@@ -34,7 +34,10 @@ impl Thread {
             self.task.set_interrupted(true);
         }
         let is_held = must_halt && !self.is_leaving_call() || group.is_throttled();
-        self.task.cgroup.replace(Some(group).filter(|group| !group.is_root()));
+        let group = Some(group).filter(|group| !group.is_root());
+        if self.task.cgroup.replace(group.clone()).as_ref().map(Rc::as_ptr) != group.as_ref().map(Rc::as_ptr) {
+            crate::sched::note_new_rivals();
+        }
         self.task.set_held(is_held && !self.is_ending());
     }
 

@@ -134,6 +134,7 @@ pub fn cpu_of(task: &Task) -> u32 {
 
 /// Moves a thread whose affinity has changed.
 pub fn leave_forbidden_cpu(task: &Task) {
+    queue::note_new_rivals();
     stop_runner_by(clock::now());
     let is_astray = |slice: &&mut Slice| core::ptr::eq(&*slice.task, task) && !task.allowed_cpus().has(slice.cpu);
     CPUS.slices.borrow_mut().iter_mut().filter(is_astray).for_each(|slice| cut_short(slice, clock::now()));
@@ -219,7 +220,7 @@ pub(super) fn enqueue_woken(task: Rc<Task>, is_new: bool) {
     let (mut queue, mut slices, now_ns) = (CPUS.queue.borrow_mut(), CPUS.slices.borrow_mut(), clock::now());
     let free = (free_cpus(&slices) & task.allowed_cpus()).len() as usize;
     if is_new {
-        queue.place_new(&task.claim);
+        queue::place_new(&task);
     }
     let Some(waker) = &*CPUS.current.borrow() else {
         if CPUS.blames_timer.take() {
@@ -258,7 +259,7 @@ pub(super) fn enqueue_woken(task: Rc<Task>, is_new: bool) {
 /// Ends the running thread's slice, and lets the others go first.
 pub(super) fn make_way() {
     if let Some(slice) = CPUS.slices.borrow_mut().iter_mut().find(|slice| is_current(&slice.task)) {
-        CPUS.queue.borrow().put_behind(&slice.task.claim);
+        CPUS.queue.borrow().put_behind(&slice.task);
         cut_short(slice, clock::now());
     }
 }
@@ -290,7 +291,7 @@ fn end_slices_if(is_chosen: impl Fn(&Slice) -> bool) -> bool {
             task.state.set(State::Runnable);
             CPUS.queue.borrow_mut().push(task);
         } else {
-            CPUS.queue.borrow_mut().note_left(&task.claim, was_last);
+            CPUS.queue.borrow().note_left(&task, was_last);
         }
     }
     note_next_end();
@@ -337,7 +338,7 @@ pub fn demand() -> Demand {
 fn fill_cpus() {
     let (mut queue, mut slices, now_ns) = (CPUS.queue.borrow_mut(), CPUS.slices.borrow_mut(), clock::now());
     while let free @ CpuSet(1..) = free_cpus(&slices)
-        && let Some(task) = queue.pop(free)
+        && let Some(task) = queue.pop(free, slices.iter().map(|slice| &slice.task))
     {
         if task.is_held() {
             task.state.set(State::Held);
@@ -484,10 +485,10 @@ pub fn run_services() {
 /// Lets tasks that have been killed unwind. They run none of their program, so that takes no time.
 pub fn run_killed() {
     end_slices();
-    let next_thread = || CPUS.queue.borrow_mut().pop(all_cpus());
+    let next_thread = || CPUS.queue.borrow_mut().pop(all_cpus(), core::iter::empty());
     core::iter::from_fn(|| next_service().or_else(next_thread)).for_each(|task| {
         // One that has yet to finish must not keep the others from it.
-        CPUS.queue.borrow().put_behind(&task.claim);
+        CPUS.queue.borrow().put_behind(&task);
         run_timelessly(task);
     });
 }

@@ -33,6 +33,10 @@ impl CpuSet {
         (0..64 - self.0.leading_zeros()).filter(move |cpu| self.has(*cpu))
     }
 
+    pub fn without(self, other: Self) -> Self {
+        Self(self.0 & !other.0)
+    }
+
     /// Those that are also in `bound`, or all of that if there are none.
     pub fn within(self, bound: Self) -> Self {
         if (self & bound).is_empty() { bound } else { self & bound }
