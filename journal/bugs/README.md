@@ -4,6 +4,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 
 | bug | what went wrong | state |
 |---|---|---|
+| [abandoned-backup-replaces-the-upgraded-log](abandoned-backup-replaces-the-upgraded-log.md) | A backup of a history that was given up replaced an upgrade's log | mended |
 | [abandoned-order-undoes-a-later-one](abandoned-order-undoes-a-later-one.md) | An order whose caller had gone could undo a later one | mended |
 | [abort-under-a-dead-leader-counts-as-flaky](abort-under-a-dead-leader-counts-as-flaky.md) | An attempt that a dead leader had aborted made its episode flaky | mended |
 | [adjacent-mappings-crash-guest-kernel](adjacent-mappings-crash-guest-kernel.md) | Two adjacent mappings of one file panicked the guest kernel | mended |
@@ -96,6 +97,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [drain-is-forgotten-after-retention](drain-is-forgotten-after-retention.md) | A drain was forgotten once its host had been off for `--retention` | mended |
 | [drained-host-fails-episodes-that-need-two](drained-host-fails-episodes-that-need-two.md) | Draining one of two hosts failed an episode that needs both | mended |
 | [drained-host-keeps-taking-queued-branches](drained-host-keeps-taking-queued-branches.md) | A drained host kept taking a sweep's queued branches | mended |
+| [earlier-backup-turns-a-pass-into-cluster-failed](earlier-backup-turns-a-pass-into-cluster-failed.md) | An earlier backup turned a pass into `cluster-failed` | mended |
 | [edge-triggered-epoll-misses-repeats](edge-triggered-epoll-misses-repeats.md) | Edge-triggered epoll missed Linux's repeats of `EPOLLOUT` | mended |
 | [editing-one-result-spoils-the-others](editing-one-result-spoils-the-others.md) | An edit of one folder's upload spoiled all others (narrowed) | open |
 | [emptied-etcd-forgets-a-farm-with-another-under-its-prefix](emptied-etcd-forgets-a-farm-with-another-under-its-prefix.md) | An emptied etcd forgot a farm if another's prefix was under its own | mended |
@@ -113,7 +115,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [exec-in-a-cleaned-cluster-passes](exec-in-a-cleaned-cluster-passes.md) | A cluster whose files a cleaner took goes on answering | mended |
 | [exec-in-a-trunk-changes-its-branches](exec-in-a-trunk-changes-its-branches.md) | `exec` in a batch's trunk changed its branches' verdicts | mended |
 | [exec-panics-when-controller-restarts-during-input](exec-panics-when-controller-restarts-during-input.md) | `exec` panicked if its controller died during its input | mended |
-| [exec-passes-on-a-cleaned-member-of-another-host](exec-passes-on-a-cleaned-member-of-another-host.md) | `exec` passes on the answer of a cleaned member of another host | open |
+| [exec-passes-on-a-cleaned-member-of-another-host](exec-passes-on-a-cleaned-member-of-another-host.md) | `exec` passed on the answer of a cleaned member of another host | mended |
 | [exec-refused-with-503-has-run](exec-refused-with-503-has-run.md) | An `exec` that was answered with 503 had run | mended |
 | [explain-ranks-a-sleeper-first](explain-ranks-a-sleeper-first.md) | `explain` ranked a sleeping member above the one that cost most | mended |
 | [failed-catch-up-empties-etcd](failed-catch-up-empties-etcd.md) | A catch-up from a damaged log emptied etcd | mended |
@@ -127,6 +129,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [farms-that-share-objects-delete-each-others-results](farms-that-share-objects-delete-each-others-results.md) | Two farms on one object store deleted each other's results | mended |
 | [fault-line-cut-after-a-value-is-another-fault](fault-line-cut-after-a-value-is-another-fault.md) | A fault line that stdio cuts after a value is obeyed as another fault (open) | open |
 | [fault-line-cut-by-stdio-is-refused](fault-line-cut-by-stdio-is-refused.md) | A fault line that stdio cut in two was refused | mended |
+| [fault-line-that-never-ends-lets-the-episode-pass](fault-line-that-never-ends-lets-the-episode-pass.md) | A fault line that never ended let the episode pass | mended |
 | [fault-lines-from-go-are-not-joined](fault-lines-from-go-are-not-joined.md) | Fault lines that Go's `bufio` cut were not joined | mended |
 | [fault-refuses-a-process-name-with-a-space](fault-refuses-a-process-name-with-a-space.md) | `fault` refused a process whose name has a space | mended |
 | [file-calls-read-too-long](file-calls-read-too-long.md) | File calls read longer than on ext4 (open) | open |
@@ -147,6 +150,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [fork-ignores-the-agents-own-memory](fork-ignores-the-agents-own-memory.md) | A fork's estimate left out the agent's own memory | mended |
 | [fork-refused-after-child-was-reaped](fork-refused-after-child-was-reaped.md) | Near the process limit, `EAGAIN` depended on the host | mended |
 | [forked-workers-stall-a-member-in-real-time](forked-workers-stall-a-member-in-real-time.md) | A member with forked workers nearly hung in real time | mended |
+| [forward-block-ends-well-on-a-cleaned-member](forward-block-ends-well-on-a-cleaned-member.md) | A `forward` block ended well on a cleaned member | mended |
 | [forward-block-leaves-the-cluster-running](forward-block-leaves-the-cluster-running.md) | A Python `forward` block left its cluster running for seconds | mended |
 | [forward-dies-with-many-connections](forward-dies-with-many-connections.md) | `forward` died at about 270 connections | mended |
 | [forward-drops-input-after-servers-half-close](forward-drops-input-after-servers-half-close.md) | `forward` dropped a client's bytes after the server's half-close | mended |
@@ -304,6 +308,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [patched-calls-fail-a-self-check](patched-calls-fail-a-self-check.md) | A program that checked its own code saw patched calls (narrowed) | open |
 | [paused-host-hangs-exec-logs-and-forward](paused-host-hangs-exec-logs-and-forward.md) | A paused host hung `exec`, `logs` and `forward` | mended |
 | [paused-leader-and-stalled-s3-lose-every-cluster](paused-leader-and-stalled-s3-lose-every-cluster.md) | A paused leader and a stalled S3 together lost every cluster | mended |
+| [paused-replay-hides-a-late-difference](paused-replay-hides-a-late-difference.md) | A paused replay hides a late difference | open |
 | [paused-trunks-fill-the-host](paused-trunks-fill-the-host.md) | More trunks booted while branches waited, until the host had no memory | mended |
 | [pieces-overflow-the-hosts-mappings](pieces-overflow-the-hosts-mappings.md) | The pieces of mapped files overflowed the host's mappings | mended |
 | [pipe-packet-mode-loses-bytes](pipe-packet-mode-loses-bytes.md) | A pipe in packet mode lost bytes | mended |
@@ -355,6 +360,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [record-is-refused-as-its-cluster-ends](record-is-refused-as-its-cluster-ends.md) | `GET /record` was refused as its cluster ended | mended |
 | [refused-upgrade-locks-out-both-versions](refused-upgrade-locks-out-both-versions.md) | A refused upgrade locked out both versions | mended |
 | [removal-is-refused-on-a-full-etcd-after-an-upgrade](removal-is-refused-on-a-full-etcd-after-an-upgrade.md) | A removal was refused on a full etcd after an upgrade | mended |
+| [removal-while-the-log-is-away-is-undone](removal-while-the-log-is-away-is-undone.md) | A removal while the log was away was undone | mended |
 | [removals-side-by-side-fail-on-a-full-etcd](removals-side-by-side-fail-on-a-full-etcd.md) | Removals side by side failed on a full etcd | mended |
 | [removed-address-still-sends](removed-address-still-sends.md) | A member went on sending from an address that it had deleted | mended |
 | [removed-cluster-comes-back-from-a-backup-before-an-upgrade](removed-cluster-comes-back-from-a-backup-before-an-upgrade.md) | A removed cluster came back from a backup before an upgrade | mended |
@@ -408,6 +414,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [search-passes-unchecked-history](search-passes-unchecked-history.md) | A search counted unchecked branches as passed | mended |
 | [second-agent-of-one-name-takes-over-at-restart](second-agent-of-one-name-takes-over-at-restart.md) | A second agent of one name took over at a change of leader | mended |
 | [second-collect-destroys-only-good-copy](second-collect-destroys-only-good-copy.md) | A second `collect` destroyed the only good copy | mended |
+| [second-collect-of-a-search-counts-no-lost-members](second-collect-of-a-search-counts-no-lost-members.md) | A second `collect` of a search counted no lost members | mended |
 | [second-crash-gives-no-notice](second-crash-gives-no-notice.md) | A second `crash` did nothing, and did not say so | mended |
 | [second-restore-reuses-the-gap-and-drops-a-batch](second-restore-reuses-the-gap-and-drops-a-batch.md) | A second restore of one backup reused the first one's numbers | mended |
 | [second-upgrade-drops-verdicts-of-a-running-batch](second-upgrade-drops-verdicts-of-a-running-batch.md) | A second upgrade dropped the verdicts of a running batch | mended |
@@ -467,7 +474,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [stopped-splice-keeps-its-pipe](stopped-splice-keeps-its-pipe.md) | A stopped `splice` kept its pipe from everyone | mended |
 | [stopped-thread-stays-in-its-call](stopped-thread-stays-in-its-call.md) | A stopped thread stayed inside its call | mended |
 | [stopped-worker-swallows-connection](stopped-worker-swallows-connection.md) | A stopped worker took the only `EPOLLEXCLUSIVE` wake-up | mended |
-| [store-just-after-a-first-reading-leaves-a-trunk-stale](store-just-after-a-first-reading-leaves-a-trunk-stale.md) | A store just after a guest's first reading leaves a kept trunk stale | open |
+| [store-just-after-a-first-reading-leaves-a-trunk-stale](store-just-after-a-first-reading-leaves-a-trunk-stale.md) | A store just after a guest's first reading left a kept trunk stale | mended |
 | [stray-snapshot-stops-every-controller](stray-snapshot-stops-every-controller.md) | A stray file in the log kept every controller from leading | mended |
 | [stuck-part-stalls-the-rota](stuck-part-stalls-the-rota.md) | One stuck part could stall every part that waited for a turn | mended |
 | [sync-file-range-keeps-stores-past-the-end](sync-file-range-keeps-stores-past-the-end.md) | Stores past a file's end outlasted `sync_file_range` | mended |
