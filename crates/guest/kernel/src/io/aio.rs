@@ -1,6 +1,10 @@
 //! Linux's asynchronous I/O. A request is carried out as it is submitted, as Linux does for any but direct I/O.
 
-use super::{eventfd::EventFd, read_write};
+use super::{
+    aio_ring::{Completion, Ring},
+    eventfd::EventFd,
+    read_write,
+};
 use crate::{
     file::{File, OpenFile, Stat, anonymous_stat, position},
     machine,
@@ -10,7 +14,7 @@ use crate::{
     signal, syscall,
     time::{Timespec, deadline_after},
 };
-use linux_raw_sys::general::{__NR_fdatasync, __NR_fsync, O_RDONLY, PROT_READ, S_IFMT, S_IFREG};
+use linux_raw_sys::general::{__NR_fdatasync, __NR_fsync, O_RDWR, PROT_READ, PROT_WRITE, S_IFMT, S_IFREG};
 
 pub const CALLS: &[Call] = calls![
     __NR_io_setup => setup,
@@ -50,20 +54,13 @@ struct Request {
     eventfd: i32,
 }
 
-/// Linux's `io_event`.
-#[derive(IntoBytes, Immutable)]
-#[repr(C)]
-struct Completion {
-    data: u64,
-    request: usize,
-    results: [i64; 2],
-}
-
-/// It is named by the address of a page that maps it, and lasts as long as that page. Linux keeps a ring of
-/// completions there. This page holds zeros, which tells libraries that look at it to ask the kernel.
+/// It is named by the address at which its ring is mapped, and lasts as long as that mapping.
 struct Context {
-    capacity: usize,
-    completions: RefCell<VecDeque<Completion>>,
+    ring: Ring,
+    /// A child of `fork` has no context.
+    owner: Weak<AddressSpace>,
+    /// How many requests are being carried out. Each has a claim to a slot.
+    under_way: Cell<u32>,
     changed: WaitQueue,
     is_destroyed: Cell<bool>,
 }
@@ -78,13 +75,28 @@ impl File for Context {
     }
 
     fn backing(&self, _: bool) -> Result<(Backing, bool)> {
-        Ok((Backing::Zero, false))
+        Ok((Backing::Zero, true))
     }
 }
 
+/// The context whose ring the running thread has mapped at `id`, if this offset of it is still in its place.
+fn mapped_at(id: usize, offset: usize) -> Option<Rc<Context>> {
+    let address = id.checked_add(offset)?;
+    let region = AddressSpace::current().region_at(address)?;
+    region.file.filter(|_| region.offset as usize + (address - region.start) == offset)?.downcast()
+}
+
 fn find(id: usize) -> Result<Rc<Context>> {
-    let page = AddressSpace::current().region_at(id).filter(|region| region.start == id);
-    page.and_then(|page| page.file?.downcast()).ok_or(Errno::EINVAL)
+    let is_own = |context: &Rc<Context>| context.owner.ptr_eq(&Rc::downgrade(&AddressSpace::current()));
+    mapped_at(id, 0).filter(is_own).ok_or(Errno::EINVAL)
+}
+
+/// Another thread may unmap the ring while this one waits, and map something else there.
+fn locator(context: &Rc<Context>, id: usize) -> impl Fn(usize) -> Result<Addr> {
+    move |offset| match mapped_at(id, offset) {
+        Some(mapped) if Rc::ptr_eq(&mapped, context) => Ok(Addr::new(id + offset)),
+        _ => Err(Errno::EINVAL),
+    }
 }
 
 fn setup(_: &Thread, events: u32, id: Ptr<usize>) -> Result<()> {
@@ -94,52 +106,54 @@ fn setup(_: &Thread, events: u32, id: Ptr<usize>) -> Result<()> {
         ..=MAX_EVENTS => {}
         _ => return Err(Errno::EAGAIN),
     }
-    // Linux rounds up as generously, and programs count on it.
-    let (capacity, (completions, changed, is_destroyed)) = ((2 * events as usize).max(127), Default::default());
-    let context = OpenFile::new(Rc::new(Context { capacity, completions, changed, is_destroyed }), O_RDONLY);
-    let page = Mapping::anonymous(Placement::Near(0), PAGE, PROT_READ).of_file(&context, 0, false)?;
-    id.write(&AddressSpace::current().map(page)?)
+    let (space, (under_way, changed, is_destroyed)) = (AddressSpace::current(), Default::default());
+    let (ring, owner) = (Ring::with_room_for(events), Rc::downgrade(&space));
+    let context = Rc::new(Context { ring, owner, under_way, changed, is_destroyed });
+    let mapping = Mapping::anonymous(Placement::Near(0), context.ring.bytes(), PROT_READ | PROT_WRITE);
+    let start = space.map(mapping.of_file(&OpenFile::new(context.clone(), O_RDWR), 0, true)?)?;
+    let published = context.ring.write_header(Addr::new(start)).and_then(|()| id.write(&start));
+    published.or_else(|error| space.unmap(start..start + context.ring.bytes()).and(Err(error)))
 }
 
 fn destroy(_: &Thread, id: usize) -> Result<()> {
     let context = find(id)?;
     context.is_destroyed.set(true);
     context.changed.notify(Events::IN);
-    AddressSpace::current().unmap(id..id + PAGE)
+    AddressSpace::current().unmap(id..id + context.ring.bytes())
 }
 
 fn submit(thread: &Thread, id: usize, count: isize, list: Ptr<Ptr<Request>>) -> Result {
     let (count, context) = (usize::try_from(count).or(Err(Errno::EINVAL))?, find(id)?);
     for index in 0..count {
-        if let Err(error) = list.at(index).read().and_then(|request| complete(thread, &context, request)) {
+        if let Err(error) = list.at(index).read().and_then(|request| complete(thread, &context, id, request)) {
             return if index == 0 { Err(error) } else { Ok(index) };
         }
     }
     Ok(count)
 }
 
-fn complete(thread: &Thread, context: &Context, at: Ptr<Request>) -> Result<()> {
-    let request = at.read()?;
+fn complete(thread: &Thread, context: &Rc<Context>, id: usize, at: Ptr<Request>) -> Result<()> {
+    let (request, locate) = (at.read()?, locator(context, id));
     if request.reserved != 0 || isize::try_from(request.len).is_err() {
         return Err(Errno::EINVAL);
     }
-    if context.completions.borrow().len() >= context.capacity {
+    if context.ring.room(&locate)? <= context.under_way.get() {
         return Err(Errno::EAGAIN);
     }
     let counter = match request.flags & SIGNALS_EVENTFD {
         0 => None,
         _ => Some(thread.files().get(request.eventfd)?.downcast::<EventFd>().ok_or(Errno::EINVAL)?),
     };
-    let result = match perform(thread, &request)? {
+    context.under_way.update(|count| count + 1);
+    let outcome = perform(thread, &request);
+    context.under_way.update(|count| count - 1);
+    let result = match outcome? {
         Ok(len) => len as i64,
         Err(Errno::ERESTARTSYS) => -i64::from(Errno::EINTR.0),
         Err(error) => -i64::from(error.0),
     };
-    context.completions.borrow_mut().push_back(Completion {
-        data: request.data,
-        request: at.address,
-        results: [result, 0],
-    });
+    // The request has had its effect, so it counts even if the program has put the ring out of reach.
+    let _ = context.ring.push(&locate, &Completion { data: request.data, request: at.address, results: [result, 0] });
     context.changed.notify(Events::IN);
     counter.inspect(|counter| counter.signal());
     Ok(())
@@ -184,23 +198,19 @@ fn take_events(
     if !(0..=most).contains(&least) {
         return Err(Errno::EINVAL);
     }
-    let waited = context.changed.retry(
-        Events::IN,
-        if timeout_ns == 0 { 0 } else { deadline_after(timeout_ns) },
-        || match context.completions.borrow().len() < least as usize {
-            _ if context.is_destroyed.get() => Err(Errno::EINVAL),
-            true => Err(Errno::EAGAIN),
-            false => Ok(()),
-        },
-    );
-    let mut completions = context.completions.borrow_mut();
-    match (waited, completions.len().min(most as usize)) {
-        (Err(Errno::EINVAL), _) => Err(Errno::EINVAL),
+    let (locate, mut count) = (locator(&context, id), 0);
+    let waited =
+        context.changed.retry(Events::IN, if timeout_ns == 0 { 0 } else { deadline_after(timeout_ns) }, || {
+            if context.is_destroyed.get() {
+                return Err(Errno::EINVAL);
+            }
+            count += context.ring.take(&locate, to.at(count), most as usize - count)?;
+            if count < least as usize { Err(Errno::EAGAIN) } else { Ok(()) }
+        });
+    match (waited, count) {
+        (Ok(()) | Err(Errno::EAGAIN), _) | (_, 1..) => Ok(count),
         (Err(Errno::ERESTARTSYS), 0) => Err(Errno::EINTR),
-        (_, count) => {
-            to.write_slice(&completions.make_contiguous()[..count])?;
-            Ok(completions.drain(..count).len())
-        }
+        (Err(error), 0) => Err(error),
     }
 }
 

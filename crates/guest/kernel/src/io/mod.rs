@@ -1,6 +1,7 @@
 //! Calls on any descriptor, and the files that belong to no disk or network.
 
 mod aio;
+mod aio_ring;
 mod descriptors;
 mod epoll;
 mod eventfd;
