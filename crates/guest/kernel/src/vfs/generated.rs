@@ -24,6 +24,14 @@ pub trait Generator: core::any::Any {
     fn owner(&self, _name: &[u8]) -> (u32, u32) {
         (0, 0)
     }
+    /// The folder's own count of links. One means unknown.
+    fn links(&self) -> u32 {
+        1
+    }
+    /// The folder's own size.
+    fn size(&self) -> u64 {
+        PAGE as u64
+    }
     /// Whether Linux might have a name that [`make`](Self::make) refused. Processes and the like come and go there too.
     fn lacks(&self, name: &[u8]) -> bool {
         number_in::<u32>(name).is_none() && !self.names().iter().any(|listed| **listed == *name)

@@ -207,6 +207,11 @@ impl Generator for Subject {
 }
 
 impl Generator for Threads {
+    /// Programs count their threads by it.
+    fn links(&self) -> u32 {
+        2 + self.0.thread.upgrade().map_or(0, |any| any.process.threads.borrow().len().max(1)) as u32
+    }
+
     fn names(&self) -> Vec<Name> {
         self.0
             .thread
@@ -233,6 +238,11 @@ impl Generator for Threads {
 }
 
 impl Generator for Descriptors {
+    /// Programs count their descriptors by that of `fd`.
+    fn size(&self) -> u64 {
+        self.0.files().filter(|_| !self.1).map_or(0, |files| files.numbers().len() as u64)
+    }
+
     fn names(&self) -> Vec<Name> {
         self.0.files().iter().flat_map(|files| files.numbers()).map(name_of).collect()
     }

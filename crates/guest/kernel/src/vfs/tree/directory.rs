@@ -71,7 +71,15 @@ impl Directory {
 
     /// Its name, its `.`, and each subfolder's `..`. One that would have to be listed first has one, which means unknown.
     pub(super) fn links(&self) -> u32 {
-        if let Source::Memory = self.source { 2 + self.subfolders.get() } else { 1 }
+        match &self.source {
+            Source::Memory => 2 + self.subfolders.get(),
+            Source::Layer(_) => 1,
+            Source::Generated(generator) => generator.links(),
+        }
+    }
+
+    pub(super) fn size(&self) -> u64 {
+        self.generator().map_or(PAGE as u64, Generator::size)
     }
 
     fn count(&self, inode: &Inode, change: i32) {

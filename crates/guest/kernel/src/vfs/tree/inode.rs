@@ -154,7 +154,9 @@ impl Inode {
         let stat =
             Stat { device, inode, mode, links, uid, gid, accessed_ns, modified_ns, changed_ns, ..Stat::default() };
         Ok(match &self.body {
-            Body::Directory(directory) => Stat { size: PAGE as u64, links: links.min(1) * directory.links(), ..stat },
+            Body::Directory(directory) => {
+                Stat { size: directory.size(), links: links.min(1) * directory.links(), ..stat }
+            }
             Body::Regular(file) => Stat { size: file.size(), blocks: file.occupied_bytes() / 512, ..stat },
             Body::Symlink(target) => Stat { size: target.len() as u64, ..stat },
             &Body::Device(special) => Stat { special, ..stat },
