@@ -13,6 +13,7 @@ static void *wait_for_a_byte(void *pipe) { return (void *)OK(read(*(int *)pipe, 
 static void the_task_folder_has_a_link_for_each_thread(void) {
     int ends[2], folder = OK(open("/proc/self/task", O_RDONLY));
     EQ(status("/proc/self/task/").st_nlink, 3);
+    CHECK(status("/proc/1/task").st_nlink >= 3);
     pthread_t thread;
     OK(pipe(ends));
     EQ(pthread_create(&thread, NULL, wait_for_a_byte, ends), 0);
@@ -30,6 +31,7 @@ static void the_size_of_the_fd_folder_counts_descriptors(void) {
     OK(dup(1));
     EQ(status("/proc/self/fd").st_size, before ? before + 1 : 0);
     EQ(status("/proc/self/fdinfo").st_size, 0);
+    EQ(status("/proc/self/fd").st_nlink, 2);
 }
 
 int main(void) {

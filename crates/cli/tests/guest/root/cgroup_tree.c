@@ -13,6 +13,8 @@ static void folders_and_delegation(void) {
     EQ(volume.f_type, CGROUP2_SUPER_MAGIC);
     FAILS(access("memory.max", F_OK), ENOENT);
     OK(mkdir("a", 0755)), OK(mkdir("a/b", 0755));
+    struct stat status;
+    CHECK(!stat("a", &status) && status.st_nlink == 3 && !stat("a/b", &status) && status.st_nlink == 2);
     FAILS(mkdir("a", 0755), EEXIST), FAILS(mkdir("a/x\ny", 0755), EINVAL);
     FAILS(rmdir("a"), EBUSY), FAILS(open("a/new", O_CREAT | O_WRONLY, 0600), EACCES), FAILS(unlink("a/cpu.max"), EPERM);
     READS("a/cgroup.controllers", "cpuset cpu memory pids\n");

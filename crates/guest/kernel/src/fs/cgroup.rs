@@ -181,6 +181,10 @@ static CONTROLS: &[Control] = &[
 ];
 
 impl Generator for Folder {
+    fn links(&self) -> u32 {
+        2 + self.0.child_names().len() as u32
+    }
+
     fn names(&self) -> Vec<Name> {
         let files = CONTROLS.iter().filter(|control| control.is_in(&self.0)).map(|control| name_of(control.name));
         files.chain(self.0.child_names()).collect()

@@ -189,6 +189,16 @@ pub enum Node {
 pub struct Table(pub &'static [(&'static str, Node)]);
 
 impl Generator for Table {
+    /// The kind of a [`Node::Entry`] is unknown until it is made.
+    fn links(&self) -> u32 {
+        let count = |is_kind: fn(&Node) -> bool| self.0.iter().filter(|(_, node)| is_kind(node)).count() as u32;
+        if count(|node| matches!(node, Node::Entry(_))) > 0 {
+            1
+        } else {
+            2 + count(|node| matches!(node, Node::Folder(_)))
+        }
+    }
+
     fn names(&self) -> Vec<Name> {
         self.0.iter().map(|(name, _)| name.as_bytes().into()).collect()
     }

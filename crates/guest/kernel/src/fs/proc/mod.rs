@@ -238,6 +238,10 @@ impl Generator for Threads {
 }
 
 impl Generator for Descriptors {
+    fn links(&self) -> u32 {
+        2
+    }
+
     /// Programs count their descriptors by that of `fd`.
     fn size(&self) -> u64 {
         self.0.files().filter(|_| !self.1).map_or(0, |files| files.numbers().len() as u64)
