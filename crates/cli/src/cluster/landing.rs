@@ -79,5 +79,5 @@ pub fn announce(printer: Printer, path: &Path) -> Result<()> {
     if is_same_file(path, io::stdout().as_fd()) {
         return Ok(());
     }
-    printer.value(&serde_json::json!({ "path": path }), || path.display())
+    printer.value(&serde_json::json!({ "path": path.to_string_lossy() }), || path.display())
 }

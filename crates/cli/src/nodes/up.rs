@@ -69,7 +69,7 @@ impl Up {
             let (_agents, mut tasks) = starting.serve(listener, config, &client).await?;
             write_secret(&env, &variables).map_err(Failure::writing(&env))?;
             printer.value(
-                &serde_json::json!({ "server": url, "token": token, "hosts": self.hosts, "env": env }),
+                &serde_json::json!({ "server": url, "token": token, "hosts": self.hosts, "env": env.to_string_lossy() }),
                 || {
                     let env = shell_word(&Path::new(".").join(&env).to_string_lossy());
                     format!(
