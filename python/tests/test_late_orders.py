@@ -122,3 +122,49 @@ def test_a_pause_comes_after_a_renewers_request_to_run_that_is_on_its_way(
         paused.set()
         assert landed.wait(60)
         assert cluster.status().state == "paused"
+
+
+def test_an_order_that_was_often_overtaken_names_its_leader_until_pings_prove_stale(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    http, moments = cluster._connection._http, []
+    send = http.send
+
+    def stale(request: httpx.Request, *, stream: bool = False, **_: object) -> httpx.Response:
+        if request.url.path.endswith("/ping"):
+            return httpx.Response(200, headers={"Lockstep-Moment": "1.2"})
+        if request.url.path.endswith("/pause"):
+            moments.append(request.headers.get("Lockstep-Moment"))
+        return send(request, stream=stream)
+
+    monkeypatch.setattr(http, "send", stale)
+    assert cluster.pause().state == "paused"
+    assert moments == ["1.2"] * 3 + [f"1.{2**64 - 1}"] * 3 + [None]
+
+
+def test_a_pause_that_stops_an_advance_short_lasts_in_a_block(cluster: Cluster) -> None:
+    with ThreadPoolExecutor() as pool, cluster.hold():
+        cluster.pause()
+        advance = pool.submit(cluster.advance, 600)
+        while cluster.status().state == "paused":
+            assert not advance.done()
+        paused = cluster.pause()
+        pytest.raises(LockstepError, advance.result)
+        assert cluster.status() == paused
+
+
+def test_a_hold_is_renewed_after_a_proxys_error(cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
+    http, renewals = cluster._connection._http, threading.Semaphore(0)
+    send = http.send
+
+    def fail(request: httpx.Request, *, stream: bool = False, **_: object) -> httpx.Response:
+        if request.method != "PUT" or b"false" not in request.content:
+            return send(request, stream=stream)
+        renewals.release()
+        return httpx.Response(502, text="Bad Gateway")
+
+    monkeypatch.setattr(http, "send", fail)
+    monkeypatch.setattr("lockstep.cluster._lease", lambda run=False: {"lease_ms": 20_000, "run": run})
+    monkeypatch.setattr("lockstep.cluster.HOLD_LEASE_S", 0.1)
+    with cluster.hold():
+        assert all(renewals.acquire(timeout=10) for _ in range(2))

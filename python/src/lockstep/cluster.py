@@ -128,6 +128,8 @@ class Cluster:
         with self._no_new_advance:
             for owed in self._holds().values():
                 owed.clear()
+            for overruled in self._advances:
+                overruled.set()
         return Status.model_validate(self._call("POST", "/pause"))
 
     def resume(self) -> Status:
@@ -164,11 +166,12 @@ class Cluster:
         """Surrounds what ends in a pause. Inside a hold the cluster then runs on, as its clients need it to.
 
         A call that was cut short may still be on its way to the pause, so the hold's renewals look for that.
+        After any other, a ``pause`` that came meanwhile from another thread lasts.
         """
-        has_paused, advance = False, object()
+        has_paused, overruled = False, threading.Event()
         try:
             with self._no_new_advance:
-                self._advances.add(advance)
+                self._advances.add(overruled)
             yield
             has_paused = True
         except (LogTimeout, LockstepError) as error:
@@ -176,24 +179,28 @@ class Cluster:
             has_paused = isinstance(error, LogTimeout) or error.kind in ("bad_input", "not_found", "conflict")
             raise
         finally:
-            self._advances.discard(advance)
-            for hold, owed in self._holds().items():
-                owed.set()
+            with self._no_new_advance:
+                self._advances.discard(overruled)
+                holds = self._holds()
+                if not (has_paused and overruled.is_set()):
+                    for owed in holds.values():
+                        owed.set()
+            for hold, owed in holds.items():
                 # A hold that was lost, or a verdict, is raised at the end of its block.
                 with contextlib.suppress(LockstepError):
-                    if self._run_for(hold) and has_paused:
-                        owed.clear()
+                    self._run_for(hold, if_owed=owed, settles=has_paused)
 
     def _holds(self) -> dict[str, threading.Event]:
         return {hold: owed for hold, owed in self._connection.holds.copy().items() if hold.startswith(f"{self._path}/")}
 
-    def _run_for(self, hold: str, if_owed: threading.Event | None = None) -> bool:
+    def _run_for(self, hold: str, if_owed: threading.Event | None = None, *, settles: bool = True) -> None:
         """Lets a paused cluster run for a hold. An advance that is under way does so later, once it has its time."""
         with self._no_new_advance:
             if self._advances or (if_owed and not if_owed.is_set()):
-                return False
+                return
             self._connection.call("PUT", hold, _lease(run=True))
-            return True
+            if if_owed and settles:
+                if_owed.clear()
 
     def _resume(self, until_ns: int | None) -> Status:
         return Status.model_validate(self._call("POST", "/resume", {"until_ns": until_ns}))
@@ -278,12 +285,12 @@ class Cluster:
         """
         return self._logs(member, nanoseconds(since))
 
-    def _logs(self, member: str | None, since_ns: int, whole: bool = False) -> Iterator[LogLine]:
+    def _logs(self, member: str | None, since_ns: int, **rules: bool) -> Iterator[LogLine]:
         only = {} if member is None else {"member": member}
         given: collections.Counter[str] = collections.Counter()
         # The loss of a host breaks the stream, and what is left must then come from the store.
         for is_last_try in (False, True):
-            lines = self._connection.lines(f"{self._path}/logs", since_ns=since_ns, whole=whole, **only)
+            lines = self._connection.lines(f"{self._path}/logs", since_ns=since_ns, **rules, **only)
             read: collections.Counter[str] = collections.Counter()
             try:
                 for line in map(LogLine.model_validate_json, lines):
@@ -334,9 +341,10 @@ class Cluster:
                 (line for line in self._logs(member, unread_ns, whole=True) if line.at_ns >= since_ns)
             ]
             if status.report or status.clock_ns >= deadline_ns:
-                sources.append(self._logs(member, since_ns))
+                sources.append(self._logs(member, since_ns, by_write=True))
             had_exited, exited = exited, {name for name, it in status.members.items() if it.exit_code is not None}
-            sources += [self._logs(name, since_ns) for name in sorted(exited - had_exited) if member in (None, name)]
+            ended = [name for name in sorted(exited - had_exited) if member in (None, name)]
+            sources += [self._logs(name, since_ns, by_write=True) for name in ended]
             for line in itertools.chain(*sources):
                 if re.search(pattern, line.text):
                     return line
@@ -376,12 +384,12 @@ class Cluster:
             while not done.wait(HOLD_LEASE_S / 4):
                 try:
                     self._connection.call("PUT", path, _lease())
-                    is_paused = owed.is_set() and self._status().state == "paused"
-                    # A `pause()` may have come meanwhile.
-                    if is_paused and self._run_for(path, if_owed=owed):
-                        owed.clear()
+                    if owed.is_set() and self._status().state == "paused":
+                        # A `pause()` may have come meanwhile.
+                        self._run_for(path, if_owed=owed)
                 except LockstepError as error:
-                    if error.kind != "unavailable":
+                    # Any other, such as a proxy's 502, says nothing of the hold.
+                    if error.kind in ("conflict", "not_found"):
                         return
 
         def release() -> None:
@@ -424,11 +432,12 @@ class Cluster:
 
     def cp(self, member: str, path: str, to: str | os.PathLike[str]) -> None:
         """Copies a member's file or folder to this machine. The cluster does not run, and stays replayable."""
-        self._connection.run("cp", "--json", "--", f"{self.id}:{member}:{path}", os.fspath(to))
+        self._connection.download(os.fspath(to), lambda to: ["cp", "--json", "--", f"{self.id}:{member}:{path}", to])
 
     def core(self, member: str, pid: int, path: str | os.PathLike[str]) -> None:
         """Saves a process as a core file, which gdb opens. A member's own command is process 2."""
-        self._connection.run("core", "--json", f"--out={os.fspath(path)}", "--", self.id, member, str(pid))
+        process = [self.id, member, str(pid)]
+        self._connection.download(os.fspath(path), lambda to: ["core", "--json", f"--out={to}", "--", *process])
 
     def exec(
         self, member: str, command: Sequence[str], *, input: str = "", check: bool = True

@@ -3,13 +3,15 @@
 import contextlib
 import json
 import os
+import re
 import secrets
 import shutil
 import socket
 import ssl
 import subprocess
+import sys
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import IO, Any
 
 import httpx
@@ -23,8 +25,11 @@ OWNER_LEASE_S = 30.0
 # The farm refuses an order that has this header from a ping, if its cluster has had another since.
 MOMENT = "Lockstep-Moment"
 ORDERS = ("/pause", "/resume", "/faults")
-# One that is overtaken this often races with other callers, and then takes whatever turn it gets.
+# One that is overtaken this often races with other callers, and then takes whatever turn its leader gives it.
+# After as many refusals again its pings must be stale, as from a cache, and it names no moment.
 MOST_OVERTAKINGS = 3
+# As many as Linux follows.
+MOST_LINKS = 40
 # Only probes tell a reply that takes long from a connection whose end was lost on the way.
 KEEP_ALIVE = [
     (socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1),
@@ -48,6 +53,19 @@ def _failure(errors: bytes, code: int) -> LockstepError:
     with contextlib.suppress(ValueError):
         said = json.loads(message.rpartition("\n")[2])
     return LockstepError(said["error"], said.get("kind") or ("bad_input" if code == 2 else "internal"))
+
+
+def _own_descriptor(path: str) -> int | None:
+    """The descriptor of this process that a name such as ``/dev/stdout`` leads to."""
+    own = os.path.realpath("/proc/self")
+    for _ in range(MOST_LINKS):
+        if not os.path.islink(path):
+            break
+        folder = os.path.realpath(os.path.dirname(path))
+        if re.fullmatch(rf"{own}(/task/\d+)?/fd", folder):
+            return int(os.path.basename(path))
+        path = os.path.join(folder, os.readlink(path))
+    return None
 
 
 def _relay(errors: IO[bytes]) -> None:
@@ -105,8 +123,11 @@ class Connection:
         self._closed = threading.Event()
         self.holds: dict[str, threading.Event] = {}
         """The holds whose blocks are open, on any cluster, by path. An event says that a pause is to be undone."""
-        self.advances: dict[str, tuple[threading.Lock, set[object]]] = {}
-        """By cluster, the calls that are on their way to a pause. None begins while the lock is held."""
+        self.advances: dict[str, tuple[threading.Lock, set[threading.Event]]] = {}
+        """By cluster, the calls that are on their way to a pause. None begins while the lock is held.
+
+        An event says that ``pause`` was called meanwhile.
+        """
         self.watches: tuple[Watch, ...] = ()
         self._renewer: threading.Thread | None = None
 
@@ -140,17 +161,32 @@ class Connection:
             raise _failure(done.stderr, done.returncode)
         return done.stdout
 
+    def download(self, to: str, args: Callable[[str], list[str]]) -> None:
+        """Runs a command that writes to the name in its ``args``, which may lead to a descriptor of this process."""
+        descriptor = _own_descriptor(to)
+        if descriptor is None or os.path.isdir(to):
+            self.run(*args(to if descriptor is None else os.path.realpath(to)))
+            return
+        for stream in (sys.stdout, sys.stderr):
+            with contextlib.suppress(AttributeError, ValueError, OSError):
+                stream.flush()
+        command = [program(), *args("/dev/stdout")]
+        done = subprocess.run(command, env=self.env, input=b"", stdout=descriptor, stderr=subprocess.PIPE)
+        if done.returncode or b'"error":' in done.stderr:
+            raise _failure(done.stderr, done.returncode)
+
     def call(self, method: str, path: str, body: object = None) -> Any:
         runs_for_hold = isinstance(body, dict) and body.get("run")
-        for _ in range(MOST_OVERTAKINGS if runs_for_hold or (method == "POST" and path.endswith(ORDERS)) else 0):
+        is_order = runs_for_hold or (method == "POST" and path.endswith(ORDERS))
+        for refusals in range(2 * MOST_OVERTAKINGS if is_order else 0):
             try:
-                return self._ask(method, path, json=body, headers=self._moment())[1]
+                return self._ask(method, path, json=body, headers=self._moment(refusals >= MOST_OVERTAKINGS))[1]
             except LockstepError as error:
                 if error.kind != "overtaken":
                     raise
         return self._ask(method, path, json=body)[1]
 
-    def _moment(self) -> dict[str, str]:
+    def _moment(self, term_alone: bool) -> dict[str, str]:
         """What keeps an order from undoing a later one, however late it arrives. An earlier version has none."""
         try:
             headers = self._ask("GET", "ping")[0]
@@ -158,7 +194,8 @@ class Connection:
             if error.kind != "not_found":
                 raise
             return {}
-        return {MOMENT: headers[MOMENT]} if MOMENT in headers else {}
+        term, _, orders = headers.get(MOMENT, "").partition(".")
+        return {MOMENT: f"{term}.{2**64 - 1 if term_alone else orders}"} if term else {}
 
     def _ask(self, method: str, path: str, **options: Any) -> tuple[httpx.Headers, Any]:
         with self._send(method, path, **options) as (headers, chunks):

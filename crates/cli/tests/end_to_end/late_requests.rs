@@ -165,3 +165,56 @@ fn a_first_try_that_outlasts_its_leader_is_refused_and_no_try_is_stored() {
     let answers = ["7.2", "7.1", "8.0", "7.3", "9.0"].map(|nth| drain(nth, &moment()));
     assert_eq!(answers, ["200", "409", "409", "200", "200"]);
 }
+
+#[test]
+fn a_later_leader_knows_which_tries_without_a_moment_were_overtaken() {
+    let nodes = Nodes::new(1);
+    let (mut controller, _agent) = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 1));
+    let drain = |nth: &str| {
+        let head = format!("Authorization: Bearer {TOKEN}\r\nLockstep-Try: {nth}");
+        let body = "Content-Type: application/json\r\nContent-Length: 14\r\n\r\n{\"drain\":true}";
+        status_of(&nodes, &format!("PUT /v1/hosts/a/drain HTTP/1.0\r\n{head}\r\n{body}"))
+    };
+    assert_eq!(["7.1", "7.2", "8.1"].map(drain), ["200"; 3]);
+    for _ in 0..2 {
+        kill(&mut controller);
+        controller = nodes.controller(0, &["--data", "data"]);
+        assert_eq!(["7.0", "7.1", "8.0", "7.3", "9.0"].map(drain), ["409", "409", "409", "200", "200"]);
+    }
+}
+
+#[test]
+fn an_order_that_was_often_overtaken_still_names_its_leader() {
+    let nodes = Nodes::new(1);
+    let (mut controller, _agent) = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 1));
+    let proxy = Proxy::new(&nodes);
+    let mut drain = spawn(nodes.command(&["drain", "a", "--server", &proxy.url]));
+    let answers = [0, 1, 2, 3, 4].map(|nth| {
+        let (request, mut caller) = proxy.next();
+        if nth == 3 {
+            kill(&mut controller);
+            controller = nodes.controller(0, &["--data", "data"]);
+        }
+        nodes.lockstep(&["drain", "a", "--undo"]).ok();
+        let answer = deliver(&nodes.controller_address(0), &request).unwrap();
+        caller.write_all(answer.as_bytes()).unwrap();
+        answer.split(' ').nth(1).unwrap().to_owned()
+    });
+    assert_eq!(answers, ["412", "412", "412", "412", "200"]);
+    assert!(drain.0.wait().unwrap().success());
+}
+
+#[test]
+fn a_hold_outlasts_a_proxys_error() {
+    let nodes = Nodes::new(1);
+    let (_controller, _agent) = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 1));
+    let (id, proxy) = (nodes.start(&napper("slow", 999.0, 0)), Proxy::new(&nodes));
+    let mut hold = spawn(nodes.command(&["hold", "--server", &proxy.url, &id, "sleep", "60"]));
+    let (take, mut caller) = proxy.next();
+    caller.write_all(deliver(&nodes.controller_address(0), &take).unwrap().as_bytes()).unwrap();
+    proxy.next().1.write_all(b"HTTP/1.1 502 Bad Gateway\r\nconnection: close\r\n\r\n").unwrap();
+    let (renewal, mut caller) = proxy.next();
+    nodes.lockstep(&["rm", &id]).ok();
+    let _ = caller.write_all(deliver(&nodes.controller_address(0), &renewal).unwrap().as_bytes());
+    assert!(!hold.0.wait().unwrap().success());
+}

@@ -35,6 +35,9 @@ pub struct LogQuery {
     /// Leaves out a last line that has no newline yet. One that a kill ends comes at the kill, with the time of its last write.
     #[serde(default)]
     pub whole: bool,
+    /// Holds `since_ns` against a line's last write. One with no newline is stamped later if the other stream went on.
+    #[serde(default)]
+    pub by_write: bool,
 }
 
 impl LogLine {
@@ -57,7 +60,8 @@ impl LogQuery {
     }
 
     pub fn open(&self, folder: &Path, members: &[String]) -> io::Result<Vec<Lines<BufReader<File>>>> {
-        members.iter().map(|member| Ok(Lines::open(folder, member)?.since(self.since_ns).whole(self.whole))).collect()
+        let choose = |lines: Lines<_>| lines.since(self.since_ns).by_write(self.by_write).whole(self.whole);
+        members.iter().map(|member| Lines::open(folder, member).map(choose)).collect()
     }
 
     /// The same, from the readers that [`Self::open`] gave.

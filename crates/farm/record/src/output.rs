@@ -95,6 +95,7 @@ pub struct Lines<R> {
     /// When the member's programs were killed, if that was the last entry.
     killed_ns: Option<u64>,
     since_ns: u64,
+    is_by_write: bool,
     is_whole: bool,
 }
 
@@ -112,7 +113,7 @@ impl<R: BufRead> Lines<R> {
             return Err(io::Error::new(ErrorKind::InvalidData, "the output index has an unknown format or version"));
         }
         let chunk = Chunk { at_ns: 0, stream: Stream::Stdout, len: 0 };
-        let (entry, unfinished, written_ns, killed_ns, since_ns, is_whole) = Default::default();
+        let (entry, unfinished, written_ns, killed_ns, since_ns, is_by_write, is_whole) = Default::default();
         Ok(Self {
             index,
             streams: [stdout, stderr],
@@ -122,14 +123,20 @@ impl<R: BufRead> Lines<R> {
             written_ns,
             killed_ns,
             since_ns,
+            is_by_write,
             is_whole,
         })
     }
 
-    /// Leaves out the lines that were last written to before this time. One with no newline may be stamped later than
-    /// that, since it comes after what the other stream wrote meanwhile.
+    /// Leaves out the lines that are stamped before this time.
     pub fn since(self, since_ns: u64) -> Self {
         Self { since_ns, ..self }
+    }
+
+    /// If so, [`Self::since`] goes by a line's last write. One with no newline may be stamped later than that, since it
+    /// comes after what the other stream wrote meanwhile.
+    pub fn by_write(self, is_by_write: bool) -> Self {
+        Self { is_by_write, ..self }
     }
 
     /// If so, a last line that has no newline is left out. One that a kill ends counts as new at the kill, and has the stamp
@@ -176,7 +183,8 @@ impl<R: BufRead> Lines<R> {
         let written_ns = self.written_ns[stream as usize];
         let (new_ns, at_ns) = match self.killed_ns {
             Some(killed_ns) if self.is_whole => (killed_ns, written_ns),
-            _ => (written_ns, self.chunk.at_ns),
+            _ if self.is_by_write => (written_ns, self.chunk.at_ns),
+            _ => (self.chunk.at_ns, self.chunk.at_ns),
         };
         (new_ns >= self.since_ns).then_some(Line { at_ns, stream, text })
     }
@@ -248,7 +256,7 @@ mod tests {
     #[test]
     fn text_with_no_newline_is_not_taken_for_later_output() {
         let said = |writes: &[_], since_ns| -> Vec<_> {
-            let lines = lines(writes).since(since_ns).map(Result::unwrap);
+            let lines = lines(writes).since(since_ns).by_write(true).map(Result::unwrap);
             lines.map(|line| format!("{}:{}", line.at_ns, line.text.escape_ascii())).collect()
         };
         let killed = [(1, Stdout, "ready"), (5, Stdout, ""), (6, Stdout, "again\n")];
@@ -256,6 +264,16 @@ mod tests {
         let overtaken = [(1, Stdout, "ready"), (6, Stderr, "late\n")];
         assert_eq!(said(&overtaken, 0), ["6:late", "6:ready"]);
         assert_eq!([said(&killed, 5), said(&overtaken, 5)], [["6:again"], ["6:late"]]);
+    }
+
+    #[test]
+    fn a_time_splits_lines_by_their_stamps() {
+        let writes =
+            [(1, Stdout, "ready"), (4, Stderr, "late\n"), (5, Stdout, ""), (6, Stderr, "a"), (8, Stdout, "b\n")];
+        for since_ns in 0..10 {
+            let later = lines(&writes).map(Result::unwrap).filter(|line| line.at_ns >= since_ns);
+            assert!(lines(&writes).since(since_ns).map(Result::unwrap).eq(later), "{since_ns}");
+        }
     }
 
     #[test]

@@ -67,7 +67,8 @@ const ANSWER_PATIENCE: Duration = Duration::from_secs(20);
 /// and for one that does, and may be reading a slow store.
 const SLOW_ANSWER_PATIENCE: Duration = Duration::from_secs(600);
 const KEEP_ALIVE_GAP: Duration = Duration::from_secs(2);
-/// An order that is overtaken this often races with other callers, and then takes whatever turn it gets.
+/// An order that is overtaken this often races with other callers, and then takes whatever turn its leader gives it.
+/// After as many refusals again its pings must be stale, as from a cache, and it names no moment.
 const MOST_OVERTAKINGS: usize = 3;
 const RETRY_GAP: Duration = Duration::from_millis(200);
 
@@ -199,8 +200,12 @@ impl Client {
 
     /// The same, for an order that must not undo a later one, however late it arrives.
     async fn order(&self, request: impl Fn() -> RequestBuilder) -> Result<Response> {
-        for _ in 0..MOST_OVERTAKINGS {
+        for refusals in 0..2 * MOST_OVERTAKINGS {
             let Some(moment) = self.moment().await? else { break };
+            let moment = match moment.split_once('.') {
+                Some((term, _)) if refusals >= MOST_OVERTAKINGS => format!("{term}.{}", u64::MAX),
+                _ => moment,
+            };
             match self.send(|| request().header(MOMENT_HEADER, &moment)).await {
                 Err(error) if error.kind == ErrorKind::Overtaken => {}
                 answer => return answer,
@@ -210,12 +215,12 @@ impl Client {
     }
 
     /// A farm of an earlier version has none.
-    async fn moment(&self) -> Result<Option<HeaderValue>> {
+    async fn moment(&self) -> Result<Option<String>> {
         let answer = match self.send(|| self.request(Method::GET, &["ping"])).await {
             Err(error) if error.kind == ErrorKind::NotFound => return Ok(None),
             answer => answer?,
         };
-        let moment = answer.headers().get(MOMENT_HEADER).cloned();
+        let moment = answer.headers().get(MOMENT_HEADER).and_then(|it| it.to_str().ok()).map(str::to_owned);
         // Only then is its connection used again.
         answer.bytes().await?;
         Ok(moment)

@@ -133,12 +133,16 @@ impl Client {
     /// Renews a hold for as long as it is awaited, and returns only to say that the hold was lost.
     pub async fn keep_hold(&self, id: ClusterId, hold: u64, lease_ms: u32) -> Error {
         let lease = Duration::from_millis(lease_ms.into());
-        let mut renewed = Instant::now();
+        let (mut renewed, mut gap) = (Instant::now(), lease / 4);
         loop {
-            tokio::time::sleep(lease / 4).await;
+            tokio::time::sleep(gap).await;
             let asked = Instant::now();
             match tokio::time::timeout_at((renewed + lease).into(), self.renew(id, hold, lease_ms)).await {
-                Ok(Ok(_)) => renewed = asked,
+                Ok(Ok(_)) => (renewed, gap) = (asked, lease / 4),
+                // Such as a proxy's 502, which says nothing of the hold.
+                Ok(Err(error)) if error.kind == ErrorKind::Internal && renewed.elapsed() + RETRY_GAP < lease => {
+                    gap = RETRY_GAP;
+                }
                 Ok(Err(error)) => return error,
                 Err(_) => return ErrorKind::Conflict.because("the hold was lost: it could not be renewed in time"),
             }

@@ -156,6 +156,7 @@ impl Leader {
         leader.load_discarded(&mut farm).await?;
         leader.load_uploads(&mut farm).await?;
         leader.load_clusters(&mut farm).await?;
+        leader.load_tries().await?;
         *leader.farm() = farm;
         Ok(leader)
     }

@@ -3,12 +3,19 @@
 //! A `pause` that a stalled controller or a proxy passes on after its caller has given up would undo that caller's next
 //! `resume`. So a request may name a [`Moment`] from before it was sent, and counts only if its subject has had no order
 //! since. A caller that is still there asks again. It may also number its tries, of which a leader obeys only the latest.
+//! No other leader takes a moment, so only the tries of orders that name none are stored.
 
 use super::Leader;
+use crate::{objects::check_version, store::Write};
 use lockstep_api::{ClusterId, ErrorKind, Result};
+use serde::{Deserialize, Serialize};
 use std::collections::{HashMap, VecDeque};
 
 const MOST_KEPT: usize = 16_384;
+const KEY: &str = "tries";
+const VERSION: u32 = 1;
+/// They are one value, which is written whole for each.
+const MOST_STORED: usize = 1024;
 
 tokio::task_local! {
     /// Of the request that this task serves.
@@ -22,7 +29,7 @@ pub struct Sent {
     pub after: Option<Moment>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Try {
     pub id: u64,
     pub nth: u32,
@@ -44,6 +51,12 @@ pub(super) enum Subject {
     Host(String),
 }
 
+#[derive(Serialize, Deserialize)]
+struct Stored {
+    version: u32,
+    tries: VecDeque<Try>,
+}
+
 #[derive(Default)]
 pub(super) struct Orders {
     count: u64,
@@ -53,6 +66,8 @@ pub(super) struct Orders {
     forgotten: u64,
     /// The highest try of each request that was lately sent again, the latest last.
     retried: VecDeque<Try>,
+    /// The same, of the orders that named no moment.
+    stored: VecDeque<Try>,
 }
 
 impl Orders {
@@ -68,6 +83,15 @@ impl Orders {
         }
         self.retried.drain(..self.retried.len().saturating_sub(MOST_KEPT));
         Ok(())
+    }
+
+    /// What later leaders must know of an order that has been admitted.
+    fn save(&mut self, sent: Sent) -> Option<Write> {
+        let new = sent.as_try.filter(|new| new.nth > 0 && sent.after.is_none() && !self.stored.contains(new))?;
+        self.stored.retain(|known| known.id != new.id);
+        self.stored.push_back(new);
+        self.stored.drain(..self.stored.len().saturating_sub(MOST_STORED));
+        Some(Write::put(KEY.to_owned(), &Stored { version: VERSION, tries: self.stored.clone() }))
     }
 
     fn take(&mut self, subject: Subject, term: u64, after: Option<Moment>) -> Result<()> {
@@ -86,6 +110,14 @@ impl Orders {
 }
 
 impl Leader {
+    pub(super) async fn load_tries(&self) -> Result<()> {
+        if let Some(Stored { version, tries }) = self.store().get(KEY).await? {
+            check_version("the store's list of tries", version, VERSION)?;
+            *self.orders.lock() = Orders { retried: tries.clone(), stored: tries, ..Orders::default() };
+        }
+        Ok(())
+    }
+
     fn nonce(&self) -> u64 {
         self.journal.head().map_or(0, |head| head.nonce)
     }
@@ -106,6 +138,12 @@ impl Leader {
         let (sent, mut orders) = (SENT.try_get().unwrap_or_default(), self.orders.lock());
         orders.admit(sent)?;
         orders.take(subject, self.nonce(), sent.after)?;
+        // It lands before the change and the reply. A store that is full takes only what a removal needs.
+        if self.journal.check_writable().is_ok()
+            && let Some(write) = orders.save(sent)
+        {
+            self.journal.write([write]);
+        }
         Ok(change())
     }
 }
@@ -125,5 +163,18 @@ mod tests {
         assert_eq!(orders.last.len(), 1);
         assert!(orders.take(host(0), 7, after(0)).is_err());
         orders.take(host(0), 7, after(orders.count)).unwrap();
+    }
+
+    #[test]
+    fn only_the_latest_repeats_that_name_no_moment_are_stored() {
+        let sent = |id, nth| Sent { as_try: Some(Try { id, nth }), after: None };
+        let stored = (0..MOST_STORED as u64).map(|id| Try { id, nth: 1 }).collect();
+        let mut orders = Orders { stored, ..Orders::default() };
+        let with_moment = Sent { after: Some(Moment { term: 7, orders: 0 }), ..sent(5000, 1) };
+        assert!([with_moment, sent(5000, 0), sent(1, 1)].into_iter().all(|it| orders.save(it).is_none()));
+        orders.save(sent(0, 2)).unwrap();
+        let Some(Write::Put(_, value)) = orders.save(sent(5000, 1)) else { panic!("nothing is stored") };
+        let ids = serde_json::from_str::<Stored>(&value).unwrap().tries.into_iter().map(|it| it.id);
+        assert!(ids.eq((2..MOST_STORED as u64).chain([0, 5000])));
     }
 }

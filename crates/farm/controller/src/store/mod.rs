@@ -17,7 +17,7 @@ use tokio::sync::watch;
 /// The key that says which farm a store is.
 pub(crate) const MARK: &str = "mark";
 /// These and the head are all that a farm has ever stored. Other keys under its prefix, as of a farm whose prefix is longer, are left alone.
-const KEYS: [&str; 3] = ["alone", MARK, "swept"];
+const KEYS: [&str; 4] = ["alone", MARK, "swept", "tries"];
 const FOLDERS: &[&str] = &[
     "batch/",
     "chunk/",
