@@ -7,3 +7,4 @@
 - **Test:** `images::nor_does_a_member_of_another_host`.
 - **Cost:** Two more stops, and a check on each host. With both agents on one busy machine, the median of 80 `exec`s of `true` was 23.2 ms before (a release build) and 23.3 ms after (a debug build), which is within the noise. Not measured between machines.
 - **What remains:** If the episode ends between a command's exit and those stops, the code is given with only its own part's check. The episode's report has the others'. Output and forwarded bytes do not wait.
+- **On the old code:** The new test fails at its own assertion on a build of a6def2a0.

@@ -7,3 +7,4 @@
 - **Test:** `images::nor_does_a_hold_end_well_that_the_cluster_ran_for`.
 - **Cost:** That stop. Not measured.
 - **What remains:** A release that does not pause the cluster checks nothing, on one host or several.
+- **On the old code:** The new test fails at its own assertion on a build of a6def2a0.

@@ -6,3 +6,4 @@
 - **Fix:** It is then taken from the folder's record, as `explain` takes it.
 - **Test:** `search::a_finding_that_is_saved_already_still_counts_its_lost_members`, which takes a member out of a saved record.
 - **Cost:** One more reading of `record.json`.
+- **On the old code:** The new test fails at its own assertion on a build of a6def2a0.

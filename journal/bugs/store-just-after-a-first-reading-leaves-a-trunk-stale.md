@@ -10,3 +10,4 @@
 - **What remains:** A call that both opens and reads, as `execve` does, is heard of only at the end of that turn, which comes with the call's own end. Linux would refuse to run a file that is mapped for writing.
   Where only digests show a change, one that is undone before the next look never shows.
 - **Rejected:** `syncfs` before each boot waits for all other programs' writes, and does nothing on `tmpfs`. Distrusting the first trunk that reads a recent file costs a boot after each edit. The kernel cannot end a turn in mid-call.
+- **Not tried:** Neither of the two remaining gaps has been shown or ruled out on the real system.
