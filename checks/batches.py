@@ -146,8 +146,10 @@ class Submission:
                 self.follow(math.inf, 0.4 if self.every == 1 else 3)
             else:
                 self.follow(cancel_after, 0.02)
+                told = time.time()
                 reply = persist(lambda: self.client.call("POST", f"{self.path}/cancel"), refusals=False)
                 self.entry["calm"] = calm
+                self.entry["stopping_dates"] = told, time.time()
                 self.entry["stopping"] = reply["running"]
                 self.entry["cancelled_at"] = len(self.entry["readings"])
                 self.entry["states"].append("told to cancel")

@@ -9,6 +9,7 @@ from guest_rules import DRIFT_NS, Trace
 from history import Call, Cluster, Json
 
 STATUS_OPS = {"status", "pause", "resume", "born"}
+ENDS = {"ended", "failed"}
 
 
 def replies(cluster: Cluster, *ops: str) -> Iterator[tuple[Call, Json]]:
@@ -43,10 +44,13 @@ def status_rises(cluster: Cluster) -> Iterator[str]:
 
 
 def end_is_final(cluster: Cluster) -> Iterator[str]:
-    for (_, earlier), (_, later) in pairwise(replies(cluster, *STATUS_OPS)):
-        before, after = ((s["state"], (s.get("report") or {}).get("outcome")) for s in (earlier, later))
-        if before[0] in ("ended", "failed") and before != after:
-            yield f"it was {before}, and then {after}"
+    """Only a call that began before any had been told of the end may find the cluster alive."""
+    seen = [(call, (s["state"], (s.get("report") or {}).get("outcome"))) for call, s in replies(cluster, *STATUS_OPS)]
+    if ends := [(call["ended_ns"], state) for call, state in seen if state[0] in ENDS]:
+        told_ns, end = min(ends, key=lambda it: it[0])
+        for call, state in seen:
+            if state != end and (state[0] in ENDS or call["began_ns"] >= told_ns):
+                yield f"it was {end}, and then {state}"
 
 
 def offsets_agree(cluster: Cluster) -> Iterator[str]:

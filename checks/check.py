@@ -61,7 +61,6 @@ BATCH_RULES = [
     run_rules.planned_faults_happen,
     run_rules.faults_are_felt,
     run_rules.no_attempt_fails_by_itself,
-    run_rules.runs_are_replayable,
 ]
 SEARCH_RULES = [
     run_rules.search_finds_the_bug,
@@ -105,6 +104,7 @@ class Checker:
         self.references: dict[str, str] = {}
         self.free_runs: dict[tuple[str, int], tuple[str, str]] = {}
         self.resources: list[Resources] = []
+        self.faults: list[history.Fault] = []
 
     def judge(self, entry: Entry) -> list[Violation]:
         known = len(self.violations)
@@ -138,6 +138,7 @@ class Checker:
         elif entry["kind"] == "reference":
             self.references |= entry["outcomes"]
         else:
+            self.faults.append(entry)
             self.seen[f"faults: {entry['action']} {entry['node'].rstrip('0123456789')}"] += 1
         return self.violations[known:]
 
@@ -214,6 +215,7 @@ class Checker:
         self.seen["batches told to cancel"] += batch["cancelled_at"] is not None
         for rule in BATCH_RULES:
             self._apply(rule, batch["id"], batch)
+        self._apply(run_rules.runs_are_replayable, batch["id"], batch, self.faults)
         trunks: defaultdict[tuple[int, int, int], set[str]] = defaultdict(set)
         verdicts = run_rules.last_verdicts(batch)
         runs = [(verdict["report"]["name"], verdict["report"]["seed"]) for verdict in verdicts]

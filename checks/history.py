@@ -93,6 +93,8 @@ class Batch(TypedDict):
     """It was cancelled while the farm had no faults."""
     stopping: NotRequired[int]
     """How many episodes were still running, by the reply to its cancellation. That does not wait for a slow host."""
+    stopping_dates: NotRequired[tuple[float, float]]
+    """From just before it was told to cancel until the reply to that."""
     collected: NotRequired[list[Json]]
     """The reports that one `lockstep collect` printed, if one waited for it."""
     stuck: str | None

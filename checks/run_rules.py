@@ -1,11 +1,12 @@
 """Rules about what a run amounts to: that its faults happened, that it repeats, and what a search finds."""
 
+import math
 from collections import Counter
 from collections.abc import Iterator
 from itertools import pairwise
 
 from episodes import BUG
-from history import Batch, Json, Replay, Retry, Search
+from history import Batch, Fault, Json, Replay, Retry, Search
 
 END_NS = 10_000_000
 """The end of an episode takes effect at most this much later."""
@@ -16,6 +17,8 @@ SURE_TO_FIND = 100
 CANCELLED = "its batch was cancelled"
 LOST_WHILE_STOPPING = "it was lost while it was being stopped"
 FORCED = "it was stopped by force, since a host or a guest's kernel did not answer"
+FORCE_SECONDS = 10
+"""A cluster that takes longer to stop is stopped by force."""
 UNJUDGED = ["incomplete", "lost", "cut_off"]
 REPLAYED = ["outcome", "reason", "culprit", "exit_codes", "cluster_seconds", "seed", "date", "faults", "digest"]
 
@@ -88,7 +91,19 @@ def free_runs_agree(batch: Batch, first_runs: dict[tuple[str, int], tuple[str, s
                 yield f"{report['name']} in {verdict['cluster']} on {report['hosts']} gave {run}, and before {first}"
 
 
-def runs_are_replayable(batch: Batch) -> Iterator[str]:
+def could_not_stop(batch: Batch, report: Json, faults: list[Fault]) -> bool:
+    """One of its hosts was held up for long, at some time between the order to cancel and the use of force."""
+    told, answered = batch.get("stopping_dates", (math.inf, 0))
+    return any(
+        fault["node"] in report["hosts"].values()
+        and fault["action"] in ("pause", "freeze", "cut")
+        and fault["seconds"] >= FORCE_SECONDS
+        and told - fault["seconds"] < fault["date"] < answered + FORCE_SECONDS
+        for fault in faults
+    )
+
+
+def runs_are_replayable(batch: Batch, faults: list[Fault]) -> Iterator[str]:
     """No caller enters them, and they generate no code. That leaves the host's CPU as a reason."""
     for verdict in last_verdicts(batch):
         report = verdict["report"]
@@ -96,8 +111,11 @@ def runs_are_replayable(batch: Batch) -> Iterator[str]:
             # Its recording went with its host, and its report must say just that.
             if report["not_replayable"] != LOST_WHILE_STOPPING:
                 yield f"{report['name']} was lost, and says of its replay: {report['not_replayable']}"
-        elif was_cancelled(batch, verdict) and not batch.get("calm", False) and report["not_replayable"] == FORCED:
-            # A fault kept one of its hosts from stopping.
+        elif (
+            report["not_replayable"] == FORCED
+            and was_cancelled(batch, verdict)
+            and could_not_stop(batch, report, faults)
+        ):
             continue
         elif batch["expected"].get(report["name"]) and "cpuid" not in (report["not_replayable"] or "cpuid"):
             yield f"{report['name']} cannot be replayed: {report['not_replayable']}"

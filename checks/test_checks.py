@@ -12,7 +12,7 @@ import pytest
 from caller_rules import held_spells
 from check import Checker
 from guest_rules import Trace, acknowledgements
-from history import Batch, Cluster, EditedRun, Entry, Evidence, Json, Replay, Resources, Results, Retry, Search
+from history import Batch, Cluster, EditedRun, Entry, Evidence, Fault, Json, Replay, Resources, Results, Retry, Search
 from run_rules import CANCELLED, FORCED
 
 SHORT = ["--agents=3", "--batches=1", "--sessions=1", "--seconds=12", "--gap=0.5", "--long-share=0", "--bulk=0"]
@@ -371,15 +371,47 @@ def lost_run_that_claims_a_replay(record: Record) -> None:
     record.cancelled_batch()["readings"][-1][-1]["report"]["not_replayable"] = None
 
 
-def force_on_a_calm_farm(record: Record) -> None:
+def excused_force(record: Record) -> Fault:
+    """A cancelled episode is stopped by force while one of its hosts is frozen."""
     crash_behind_a_cancellation(record)
-    record.cancelled_batch()["calm"] = True
-    record.cancelled_batch()["readings"][-1][-1]["report"].update(reason=CANCELLED, not_replayable=FORCED)
+    batch = record.cancelled_batch()
+    report = batch["readings"][-1][-1]["report"]
+    report.update(reason=CANCELLED, not_replayable=FORCED)
+    host, date = next(iter(report["hosts"].values())), batch["stopping_dates"][0] - 1
+    record.entries.insert(0, fault := Fault(kind="fault", node=host, action="freeze", date=date, seconds=15))
+    assert "runs_are_replayable" not in record.broken_rules()
+    return fault
+
+
+def force_after_a_short_fault(record: Record) -> None:
+    excused_force(record)["seconds"] = 2
+
+
+def force_after_a_fault_that_was_over(record: Record) -> None:
+    excused_force(record)["date"] -= 15
+
+
+def force_after_a_fault_of_another_node(record: Record) -> None:
+    excused_force(record)["node"] = "etcd0"
 
 
 def force_without_a_cancellation(record: Record) -> None:
-    record.batch()["calm"] = False
+    excused_force(record)
     record.report("calm")["not_replayable"] = FORCED
+
+
+def life_after_the_end(record: Record) -> None:
+    record.failed_status()
+    calls = record.call("hold")[0]["calls"]
+    calls.append(copy.deepcopy(calls[-2]))
+    calls[-1]["began_ns"] = calls[-1]["ended_ns"] = calls[-2]["ended_ns"] + 1
+
+
+def two_ends_at_once(record: Record) -> None:
+    record.failed_status()
+    calls = record.call("hold")[0]["calls"]
+    calls.append(copy.deepcopy(calls[-1]))
+    calls[-1]["reply"]["report"] = {"outcome": "pass"}
 
 
 def session_that_replays_otherwise(record: Record) -> None:
@@ -538,6 +570,8 @@ PLANTS = [
     (failed_cluster_with_an_old_clock, "status_rises"),
     (failed_cluster_with_fewer_warps, "status_rises"),
     (failed_cluster_with_an_old_offset, "status_rises"),
+    (life_after_the_end, "end_is_final"),
+    (two_ends_at_once, "end_is_final"),
     (changed_output, "verdicts_stay"),
     (cancelled_batch_that_runs_again, "batch_end_is_final"),
     (verdict_after_cancelling, "batch_end_is_final"),
@@ -565,7 +599,9 @@ PLANTS = [
     (replay_that_is_refused, "replays_are_exact"),
     (excuse_for_not_replaying, "runs_are_replayable"),
     (lost_run_that_claims_a_replay, "runs_are_replayable"),
-    (force_on_a_calm_farm, "runs_are_replayable"),
+    (force_after_a_short_fault, "runs_are_replayable"),
+    (force_after_a_fault_that_was_over, "runs_are_replayable"),
+    (force_after_a_fault_of_another_node, "runs_are_replayable"),
     (force_without_a_cancellation, "runs_are_replayable"),
     (session_that_replays_otherwise, "sessions_replay"),
     (exec_that_is_not_owned_up_to, "entering_is_reported"),

@@ -26,4 +26,5 @@ only from the missing digest. The controller now says "it was lost while it was 
 `lost_run_that_claims_a_replay` plants the case.
 
 **The same rule was wrong once more.** In a soak of a6def2a0, a batch was cancelled while one host of a cluster was frozen for 14.9 s. As the manual says, the cluster was stopped by force after 10 s, and its report said that it cannot be replayed.
-The rule now allows exactly that reason, for a cancelled episode in a round with faults. Two planted cases show that it still objects on a calm farm, and without a cancellation.
+Our first replacement allowed that reason for any cancelled episode in a round with faults. A model that did not write it found that too loose, since a premature force would pass.
+As it proposed, the rule now wants a pause, freeze or cut of 10 s or more, of one of that cluster's hosts, around the cancellation. Four planted cases show that it objects otherwise.

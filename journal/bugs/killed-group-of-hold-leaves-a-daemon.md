@@ -12,3 +12,4 @@
 - **Wrong guess:** That a process outside the group would have to pass on the terminal and job control by hand. It only has to leave after it has started its child.
 - **Argued, and not built:** A PID namespace would change the ids and the user that the command sees. A control group needs rights that most users lack. If the keeper itself left the group,
   it could not tell a command that Ctrl-C ended from one that ended by itself.
+- **Checked by a model that did not write it:** The changed test is as strict, and wider. That model also found [a hang that the fix had brought](stopped-and-continued-hold-never-ends.md).

@@ -65,7 +65,8 @@ async fn start_again(is_guard: bool) -> Result<Exit> {
     if is_guard {
         setsid().map_err(io::Error::from)?;
     }
-    let status = child.end().await?;
+    // A signal that suspends the group may catch the guard as it leaves, and the one that continues the group then misses it.
+    let status = child.end(!is_guard).await?;
     std::mem::forget(dismissal);
     if !status.signaled() {
         std::mem::forget(orphans);
@@ -95,7 +96,7 @@ pub async fn keep(words: &[OsString]) -> Result<Option<Exit>> {
     let child = Child::spawn(Command::new(program).args(&words[1..]).env_remove(STARTER).env_remove(GUARDED));
     let (mut child, killer) = (child.map_err(Failure::bad_path(program))?, KillDescendants);
     let ended = async {
-        let status = child.end().await;
+        let status = child.end(false).await;
         // It may have died of a signal to the whole group, which this process then has too.
         tokio::time::sleep(ONE_TURN).await;
         status
@@ -127,12 +128,14 @@ impl Child {
     }
 
     /// Meanwhile it reaps the other children, since to `kill -0` a zombie is alive.
-    async fn end(&mut self) -> io::Result<WaitStatus> {
+    async fn end(&mut self, keeps_it_running: bool) -> io::Result<WaitStatus> {
         loop {
             let _ = tokio::time::timeout(LOOK_GAP, self.ends.recv()).await;
-            while let Some((pid, status)) = wait(WaitOptions::NOHANG)? {
-                if pid == self.pid {
+            while let Some((pid, status)) = wait(WaitOptions::NOHANG | WaitOptions::UNTRACED)? {
+                if pid == self.pid && !status.stopped() {
                     return Ok(status);
+                } else if pid == self.pid && keeps_it_running {
+                    kill_process(pid, Signal::CONT)?;
                 }
             }
         }

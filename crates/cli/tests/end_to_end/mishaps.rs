@@ -64,6 +64,15 @@ fn a_signal_that_ends_a_hold_and_its_command_together_leaves_no_child() {
 }
 
 #[test]
+fn a_hold_ends_though_its_guard_was_suspended_outside_its_group() {
+    let farm = Farm::up(1);
+    let id = farm.start(&member("m", &["sleep", "9999"]), &["--until", "1s"]);
+    let script = "kill -STOP $(cut -d ' ' -f 4 /proc/$PPID/stat); exit 7";
+    let mut hold = Running(farm.other_command(BINARY, &["hold", &id, "--", "sh", "-c", script]).spawn().unwrap());
+    assert_eq!(eventually("it ends", || hold.0.try_wait().unwrap()).code(), Some(7));
+}
+
+#[test]
 fn a_hold_can_be_started_through_the_dynamic_loader() {
     let farm = Farm::up(1);
     let id = farm.start(&member("m", &["sleep", "9999"]), &["--until", "1s"]);
