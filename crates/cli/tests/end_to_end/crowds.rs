@@ -39,6 +39,8 @@ checks! {
     niceness_counts_beside_a_light_group
     nappers_take_turns_beside_a_light_group
     a_waiting_thread_joins_a_slower_group
+    a_group_made_heavier_owes_little
+    a_thread_made_less_nice_owes_little
 }
 
 /// The same, on a member with two CPUs.

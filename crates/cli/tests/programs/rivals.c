@@ -2,6 +2,7 @@
 #include "../guest/check.h"
 #include <sched.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 
 enum { GROUPS = 4, MOST_WORKERS = 24 };
@@ -108,6 +109,22 @@ static void a_waiting_thread_joins_a_slower_group(void) {
     expect_shares(400);
 }
 
+// Returns once a worker has had another slice, and its rivals have the CPU again.
+static void await_slice(struct worker *it) {
+    for (long long had_ns = it->had_ns; it->had_ns < had_ns + MS / 2;) sleep_ms(1);
+    sleep_ms(5), it->longest_wait_ns = 0;
+}
+
+static void a_group_made_heavier_owes_little(void) {
+    weigh(0, 1), weigh(1, 1000), add(0, 0, 0, 0), add(1, 0, 0, 0);
+    await_slice(workers), weigh(0, 1000), expect_shares(100);
+}
+
+static void a_thread_made_less_nice_owes_little(void) {
+    add(0, 19, 0, 0), add(0, 0, 0, 0), add(0, 0, 0, 0), await_slice(workers);
+    OK(setpriority(PRIO_PROCESS, workers->pid, workers->nice = 0)), expect_shares(100);
+}
+
 static void niceness_counts_beside_a_crowded_cpu(void) {
     for (int at = 0; at < 20; at++) add(0, 0, 0, 0);
     add(0, 0, 1, 0), add(0, 5, 1, 0), sleep_ms(100), expect_shares(300);
@@ -121,7 +138,6 @@ static void weights_count_beside_a_group_on_another_cpu(void) {
 // Each group keeps to one CPU, so that the shares are plain.
 static void drawn_crowds_get_their_shares(int crowds) {
     for (srand(1); crowds--;) {
-        sleep_ms(1); // An idle spell ends the last crowd's debts.
         for (int group = 0; group < GROUPS; group++) {
             weigh(group, (int[]){5, 30, 100, 500}[rand() % 4]);
             for (int cpu = rand() % 2, left = 1 + rand() % 3; left--;) {
@@ -139,6 +155,8 @@ int main(int argument_count, char **arguments) {
     OFFER(niceness_counts_beside_a_light_group);
     OFFER(nappers_take_turns_beside_a_light_group);
     OFFER(a_waiting_thread_joins_a_slower_group);
+    OFFER(a_group_made_heavier_owes_little);
+    OFFER(a_thread_made_less_nice_owes_little);
     OFFER(niceness_counts_beside_a_crowded_cpu);
     OFFER(weights_count_beside_a_group_on_another_cpu);
     OFFER(drawn_crowds_get_their_shares, argument_count > 2 ? atoi(arguments[2]) : 4);

@@ -246,6 +246,12 @@ impl Cgroup {
 
     pub fn set_cpu_settings(self: &Rc<Self>, new: Settings) {
         let old = self.cpu.settings.replace(new);
+        // One slice at a low weight is a lead that would take very long to work off at a high one.
+        if let Some(parent) = self.parent.as_ref().filter(|_| new.weight > old.weight) {
+            let level = parent.cpu.standing.renewed();
+            let most_ns = level.floor_ns.get() + sched::MOST_LAG_NS * DEFAULT_WEIGHT / new.weight;
+            level.side(&[self]).update(|had_ns| had_ns.min(most_ns));
+        }
         if (old.quota_ns, old.period_ns) != (new.quota_ns, new.period_ns) {
             self.cpu.spent_ns.set(0);
             self.cpu.period_end_ns.set(clock::now());

@@ -39,7 +39,7 @@ pub use exposure::note_futex_wait;
 pub use floors::Floors;
 pub use lockstep_device::NEVER;
 pub use measured::{add_to_follow, follow_loosely, measure_afresh, measured, sighted, take_measurements};
-pub use queue::note_new_rivals;
+pub use queue::{MOST_LAG_NS, note_new_rivals};
 pub use task::{TIMER_SLACK_NS, Task, TaskKind, Woken, block, block_uninterruptibly, spawn};
 pub use task::{pay_charge, preempt_point, spend, yield_now};
 pub use timer::Timer;

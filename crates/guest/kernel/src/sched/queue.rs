@@ -6,11 +6,12 @@ use crate::{cgroup, prelude::*};
 
 const USUAL_WEIGHT: u64 = 1024;
 /// Taking turns puts no thread further behind another than this, in its own CPU time.
-const MOST_LAG_NS: u64 = 2 * LONGEST_SLICE_NS;
+pub const MOST_LAG_NS: u64 = 2 * LONGEST_SLICE_NS;
 
 static HAS_NEW_RIVALS: Global<Cell<bool>> = Global::new(Cell::new(false));
 
-/// Call it when any thread's CPUs, or the group in which it competes, have changed. One that waits may be far from its new floor.
+/// Call it when any thread's CPUs, or the group in which it competes, have changed, or its weight has risen.
+/// One that waits may now be too far from its floor.
 pub fn note_new_rivals() {
     HAS_NEW_RIVALS.set(true);
 }
@@ -37,8 +38,10 @@ impl Claim {
     /// As on Linux, each step of niceness is worth a factor of 1.25.
     pub(super) fn set_nice(&self, nice: i32) {
         let (up, down) = if nice < 0 { (5_u128, 4_u128) } else { (4, 5) };
-        self.weight
-            .set((u128::from(USUAL_WEIGHT) * up.pow(nice.unsigned_abs()) / down.pow(nice.unsigned_abs())) as u64);
+        let weight = (u128::from(USUAL_WEIGHT) * up.pow(nice.unsigned_abs()) / down.pow(nice.unsigned_abs())) as u64;
+        if weight > self.weight.replace(weight) {
+            note_new_rivals();
+        }
     }
 
     pub(super) fn is_nicer_than(&self, other: &Self) -> bool {
