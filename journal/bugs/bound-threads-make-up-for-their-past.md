@@ -6,3 +6,7 @@ When four more free ones come, all should have 29%. The bound ones have 42% and 
 **Cause.** Free threads go by the highest floor among their CPUs. So they get nothing of CPU 0 until its threads have drawn level. They still share CPU 1 fairly, and none starves.
 
 **Not tried.** Moving the floors together, with all of a CPU's threads, whether they wait, run or sleep.
+
+**Measured.** The script's bound thread has 50%, and has 28% on a6def2a0.
+
+**Considered.** Lifting a CPU's floor to the free threads that wait for it. Those may gain much faster for good, which would level the bound ones and hide their niceness again.

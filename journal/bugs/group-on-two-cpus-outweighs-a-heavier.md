@@ -6,3 +6,5 @@ One of weight 300 on the second should have at least 75% of it. It has under hal
 **Cause.** A group has one standing for all CPUs. Each choice for the CPU that it has to itself ends its lead.
 
 **Not tried.** A standing for each CPU, as on Linux, which needs a balancer for threads that are not bound. Keeping the whole lead would starve its second thread.
+
+**Measured.** In the script, the heavier group has 53%, both now and on a6def2a0.
