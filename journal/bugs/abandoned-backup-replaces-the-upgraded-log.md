@@ -6,4 +6,5 @@
 - **Fix:** Such a backup replaces the log only if each batch and ended cluster that it lacks has no objects left. Otherwise there are two histories.
 - **Test:** `a_later_backup_replaces_a_log_only_if_what_it_lacks_was_deleted`.
 - **Cost:** A person must choose if the batch had stored nothing yet, or if a backup has put its objects back.
-- **Limit:** With its `v1/mark` put back too, the backup is just what an undone upgrade leaves, and the farm goes on from it as the side that has changed.
+- **With its `v1/mark`:** The backup then looks like an undone upgrade, and at first still won. But the manual undoes one by deleting `log/`, so the same rule now holds there. The test is `a_backup_with_its_own_mark_replaces_a_log_only_if_what_it_lacks_was_deleted`. An undone upgrade that left its log can need a person.
+- **Limit:** Batches are compared by name, so one of the same name in both histories is not noticed.

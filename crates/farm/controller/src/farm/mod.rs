@@ -82,6 +82,8 @@ struct Farm {
     deleted: deleted::Deleted,
     /// Clusters that an earlier leader placed, and that nothing wants.
     orphans: Vec<ClusterId>,
+    /// Those of each stranded batch. They run no more, but may have left verdicts among its objects.
+    unsettled: HashMap<String, Vec<(ClusterId, clusters::ClusterRecord)>>,
     demands: placing::Demands,
     warmth: placing::Warmth,
 }

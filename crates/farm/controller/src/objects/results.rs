@@ -186,13 +186,39 @@ impl Objects {
     /// A leader ends a cluster only if no earlier one's ending was committed, so the latest is the one that counts.
     /// But a leader on an older copy of the store may have added one, so none counts after one that the store names.
     async fn latest<T: DeserializeOwned>(&self, cluster: ClusterId, objects: &[ObjectMeta], kind: &str) -> Result<T> {
-        let named = self.named_endings.lock().get(&cluster).copied().unwrap_or(u64::MAX);
+        let named = self.named_endings.lock().get(&cluster).copied();
+        let named = match named {
+            Some(term) => term,
+            None => self.hidden_ending(objects).await?.unwrap_or(u64::MAX),
+        };
         let last = |kind| numbered(objects, kind).into_iter().rfind(|(term, _)| *term <= named);
         match (last(kind), last(STATUS)) {
             (Some((_, path)), _) => self.read_json(path).await,
             (None, Some((term, _))) => Err(missing(&sealed(cluster, kind, term))),
             (None, None) => Err(unknown_cluster(cluster)),
         }
+    }
+
+    /// The term of a caller's cluster's verdict, if only failures follow it that got no further. A leader that had seen
+    /// it would have adopted it. This stands in for the name that earlier releases did not store.
+    async fn hidden_ending(&self, objects: &[ObjectMeta]) -> Result<Option<u64>> {
+        let (statuses, records) = (numbered(objects, STATUS), numbered(objects, RECORD));
+        if statuses.len() < 2 {
+            return Ok(None);
+        }
+        let mut reached_ns = 0;
+        for (term, path) in statuses.into_iter().rev() {
+            let status: Cluster = match self.read_json(path).await {
+                Err(error) if error.kind == ErrorKind::Damaged => break,
+                status => status?,
+            };
+            if status.state != ClusterState::Failed || status.batch.is_some() {
+                let stands = status.batch.is_none() && status.clock_ns >= reached_ns && records.contains_key(&term);
+                return Ok(stands.then_some(term));
+            }
+            reached_ns = reached_ns.max(status.clock_ns);
+        }
+        Ok(None)
     }
 
     async fn read_json<T: DeserializeOwned>(&self, path: Path) -> Result<T> {

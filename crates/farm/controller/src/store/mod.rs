@@ -85,12 +85,12 @@ impl Write {
         KEYS.contains(&key.as_str()) || FOLDERS.iter().any(|folder| key.starts_with(folder))
     }
 
-    /// Changes nothing, but makes work of a caller's removal, whose other writes are just those of retention.
+    /// Changes nothing, but makes work of a caller's removal or drain, whose other writes look like housekeeping.
     pub fn asked_for() -> Self {
         Self::Delete(ASKED.to_owned())
     }
 
-    /// Whether it makes or changes a batch or a cluster. The rest is housekeeping, which can be done again.
+    /// Whether it makes or changes a batch or a cluster, or was asked for. The rest is housekeeping, which can be done again.
     pub fn is_work(&self) -> bool {
         match self {
             Self::Put(key, _) => key.starts_with("batch/") || key.starts_with("cluster/"),

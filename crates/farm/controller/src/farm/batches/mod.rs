@@ -336,11 +336,13 @@ impl<'a> Batches<'a> {
         batch.damage.take().map_or(Ok(()), Err)?;
         // Objects come back in any order.
         batch.lacks = self.leader.objects().missing_file(batch.uploads.iter().flatten().cloned().collect()).await?;
+        let endings = self.leader.unsettled_endings(id).await?;
         let mut farm = self.leader.farm();
         let is_same = |old: &&mut Batch| old.is_stranded() && old.folder(id) == batch.folder(id);
         if let Some(old) = farm.batches.get_mut(id).filter(is_same) {
             tracing::info!(batch = id, "a batch goes on, since its objects are back");
             *old = batch;
+            self.leader.settle(&mut farm, id, &endings);
             self.leader.replan.notify_one();
             self.leader.packing.notify_one();
         }
@@ -502,6 +504,7 @@ impl<'a> Batches<'a> {
 
     /// Its clusters go first, so that the store never holds a cluster of a batch that has ended.
     fn end(self, farm: &mut Farm, id: &str, state: BatchState) {
+        self.leader.settle(farm, id, &Default::default());
         farm.clusters_of(id).into_iter().for_each(|cluster| self.leader.discard(farm, cluster, Vec::new()));
         let Some(batch) = farm.batches.get_mut(id).filter(|batch| batch.record.ended_at_s.is_none()) else { return };
         (batch.queue, batch.record.state, batch.record.ended_at_s) = (None, state, Some(super::date().as_secs()));

@@ -97,14 +97,14 @@ impl Leader {
 
     async fn delete_discarded(self: &Arc<Self>) -> Result<()> {
         let orphans = self.farm().orphans.clone();
-        for id in orphans {
+        for &id in &orphans {
             match self.objects().ending(id).await? {
                 // A later copy of the store may have confirmed it.
                 Some(_) => self.retire(&mut self.farm(), id, Vec::new()),
                 None => self.discard(&mut self.farm(), id, Vec::new()),
             }
         }
-        self.farm().orphans.clear();
+        self.farm().orphans.drain(..orphans.len());
         let discarded = self.farm().discarded.clone();
         self.journal.durable().await?;
         for storing in discarded.values() {

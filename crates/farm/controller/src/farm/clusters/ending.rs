@@ -61,13 +61,17 @@ impl Leader {
     /// A cluster that its hosts no longer have may have ended under an earlier leader, which stopped before it kept the
     /// verdict. Or it did keep it, and this is an older copy of the store. Either way that ending stands.
     async fn adopt_ending(self: Arc<Self>, id: ClusterId, gone: CancellationToken) {
-        let Some(ending) = until_stored(id, &gone, || self.objects().ending(id)).await else { return };
-        // One that the cluster has outlived was never committed.
         let reached_ns = self.farm().clusters.get(&id).map_or(0, |cluster| cluster.reached.clock_ns);
-        match ending.filter(|ending| ending.record.clock_ns >= reached_ns) {
-            Some(ending) => self.keep_ending(id, &ending),
+        let Some(ending) = until_stored(id, &gone, || self.standing_ending(id, reached_ns)).await else { return };
+        match ending {
+            Some(ending) => self.keep_ending(&mut self.farm(), id, &ending),
             None => self.end(&mut self.farm(), id),
         }
+    }
+
+    /// An ending that the cluster has outlived was never committed.
+    pub(super) async fn standing_ending(&self, id: ClusterId, reached_ns: u64) -> Result<Option<Ending>> {
+        Ok(self.objects().ending(id).await?.filter(|ending| ending.record.clock_ns >= reached_ns))
     }
 
     fn end(self: &Arc<Self>, farm: &mut Farm, id: ClusterId) {
@@ -167,13 +171,12 @@ impl Leader {
             if status.batch.is_none() {
                 self.outdate_copies().await;
             }
-            self.keep_ending(id, &Ending { term, record });
+            self.keep_ending(&mut self.farm(), id, &Ending { term, record });
         }
         Ok(())
     }
 
-    fn keep_ending(self: &Arc<Self>, id: ClusterId, ending: &Ending) {
-        let farm = &mut *self.farm();
+    pub(super) fn keep_ending(self: &Arc<Self>, farm: &mut Farm, id: ClusterId, ending: &Ending) {
         match farm.clusters.get(&id).map(|cluster| cluster.origin.clone()) {
             None => return,
             Some(_) if farm.clusters[&id].is_wanted => self.retire(farm, id, Vec::new()),

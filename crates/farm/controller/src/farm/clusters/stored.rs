@@ -2,7 +2,8 @@
 
 use super::{Cluster, Origin, Reached, Standing};
 use crate::{
-    farm::{Farm, Leader, Searches, placing::Kind},
+    farm::{Batch, Farm, Leader, Searches, placing::Kind},
+    objects::Ending,
     store::Write,
 };
 use futures_util::FutureExt;
@@ -78,12 +79,16 @@ impl Cluster {
 impl Farm {
     /// Counts a cluster that an earlier leader placed.
     fn inherit(&mut self, id: ClusterId, episode: Arc<Episode>, record: ClusterRecord) {
-        let ClusterRecord { origin, hosts, source, reached, owner, horizon_ns, .. } = record;
         // The last leader may have stopped between fencing a host and ending its clusters. Such a host's lease runs
         // out again, or it comes back and says what it holds.
-        for host in &hosts {
+        for host in &record.hosts {
             self.hosts.entry(host.clone()).and_modify(|host| host.record.lost_at_s = None);
         }
+        self.insert_stored(id, episode, record);
+    }
+
+    fn insert_stored(&mut self, id: ClusterId, episode: Arc<Episode>, record: ClusterRecord) {
+        let ClusterRecord { origin, hosts, source, reached, owner, horizon_ns, .. } = record;
         let (kind, recorded) = (Kind::of(&episode), Some(std::future::ready(Ok(())).boxed().shared()));
         let cluster = Cluster::new(origin, episode, kind, hosts, kind.first_guess);
         let cluster = Cluster { is_copy: source.is_some(), horizon_ns, ..cluster };
@@ -121,13 +126,49 @@ impl Leader {
                         Some(episode) => farm.inherit(id, episode, record),
                         None => {
                             self.journal.write(Vec::from_iter(Searches::adopt(farm, batch, id)));
-                            farm.orphans.push(id);
+                            match farm.batches.get(batch).is_some_and(Batch::is_stranded) {
+                                true => farm.unsettled.entry(batch.clone()).or_default().push((id, record)),
+                                false => farm.orphans.push(id),
+                            }
                         }
                     }
                 }
             }
         }
         self.abandon_unconfirmed_forks(farm).await
+    }
+
+    /// The endings that a stranded batch's clusters have left.
+    pub(in crate::farm) async fn unsettled_endings(&self, batch: &str) -> Result<HashMap<ClusterId, Ending>> {
+        let reading = |(id, record): &(ClusterId, ClusterRecord)| (*id, record.reached.clock_ns);
+        let readings: Vec<_> = self.farm().unsettled.get(batch).into_iter().flatten().map(reading).collect();
+        let mut endings = HashMap::new();
+        for (id, reached_ns) in readings {
+            endings.extend(self.standing_ending(id, reached_ns).await?.map(|ending| (id, ending)));
+        }
+        Ok(endings)
+    }
+
+    /// Keeps these endings for a batch that is stranded no longer, and gives up the rest of its clusters.
+    pub(in crate::farm) fn settle(
+        self: &Arc<Self>,
+        farm: &mut Farm,
+        batch: &str,
+        endings: &HashMap<ClusterId, Ending>,
+    ) {
+        let Some(unsettled) = farm.unsettled.remove(batch) else { return };
+        for (id, record) in unsettled {
+            if let Origin::Batch { slot, .. } = record.origin
+                && endings.contains_key(&id)
+                && let Some(episode) = farm.queue_mut(batch).and_then(|it| it.inherit(slot, id, record.horizon_ns))
+            {
+                farm.insert_stored(id, episode, record);
+            } else {
+                farm.orphans.push(id);
+            }
+        }
+        endings.iter().for_each(|(id, ending)| self.keep_ending(farm, *id, ending));
+        self.discarding.notify_one();
     }
 
     /// Takes in the stranded clusters whose episodes are back in the object store.

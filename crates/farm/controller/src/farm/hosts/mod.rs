@@ -401,7 +401,7 @@ impl<'a> Hosts<'a> {
         self.leader.obey(Subject::Host(name.to_owned()), || {
             if let Some(host) = self.leader.farm().hosts.get_mut(name) {
                 host.record.draining = drain;
-                self.leader.journal.write(host.save());
+                self.leader.journal.write([host.save(), [Write::asked_for()]].concat());
             }
         })?;
         self.leader.replan.notify_one();

@@ -241,3 +241,80 @@ async fn a_callers_removal_is_work_that_no_late_log_may_undo_and_the_farms_own_i
         assert_eq!(take().iter().flatten().any(Write::is_work), is_asked);
     }
 }
+
+#[tokio::test]
+async fn a_failure_does_not_hide_an_ending_that_an_earlier_release_did_not_name() {
+    for (is_outlived, outcome) in [(false, Outcome::Fail), (true, Outcome::ClusterFailed)] {
+        let stores = Stores::new();
+        let id = stores.lead(async |leader| add_callers(leader).await).await;
+        let earlier = stores.backup().await;
+        stores.lead(async |leader| end(leader, id).await).await;
+        let mut later = stores.backup().await;
+        later.retain(|put| !matches!(put, Write::Put(key, _) if key.starts_with("ending/")));
+
+        let (results, away) = (stores.path(&format!("v1/results/{id}")), stores.path("away"));
+        fs::rename(&results, &away).unwrap();
+        stores.restore(&earlier).await;
+        let give_up = async |leader: &Arc<Leader>| {
+            leader.farm().clusters.get_mut(&id).unwrap().reached.clock_ns = is_outlived.into();
+            lose(leader, id);
+            until(leader, |farm| farm.clusters.is_empty()).await;
+        };
+        stores.lead(give_up).await;
+        for file in away.read_dir().unwrap().map(Result::unwrap) {
+            fs::rename(file.path(), results.join(file.file_name())).unwrap();
+        }
+        stores.restore(&later).await;
+        let outcomes = async |leader: &Arc<Leader>| {
+            let (status, record) = tokio::try_join!(leader.objects().status(id), leader.objects().record(id)).unwrap();
+            [status.report.unwrap().outcome, record.outcome.unwrap()]
+        };
+        assert_eq!(stores.lead(outcomes).await, [outcome; 2]);
+    }
+}
+
+#[tokio::test]
+async fn a_drain_is_work_that_no_late_log_may_undo() {
+    let stores = Stores::new();
+    let (journal, mut take) = term::Journal::draft(ErrorKind::StoreFull.because("it only takes notes"));
+    let leader = Leader::load(stores.controller.clone(), journal).await.unwrap();
+    let _agent = crate::farm::hosts::fake::FakeAgent::join(&leader, HOST);
+    assert!(!take().iter().flatten().any(Write::is_work));
+    for drain in [true, false] {
+        crate::farm::Hosts::of(&leader).drain(HOST, drain).unwrap();
+        assert!(take().iter().flatten().any(Write::is_work));
+    }
+}
+
+#[tokio::test]
+async fn a_copy_of_the_store_keeps_later_verdicts_though_the_objects_come_late() {
+    for (has_ended, is_cancelled) in itertools::iproduct!([true, false], [false, true]) {
+        let stores = Stores::new();
+        let id = stores.lead(add_trunk).await;
+        let backup = stores.backup().await;
+        let finish = async |leader: &Arc<Leader>| {
+            delete_strays(leader).await;
+            if has_ended {
+                end(leader, id).await;
+            }
+            clusters_of_verdicts(leader).await
+        };
+        let confirmed = stores.lead(finish).await;
+        assert_eq!(confirmed.contains(&id), has_ended);
+        stores.restore(&backup).await;
+        fs::rename(stores.path("v1"), stores.path("away")).unwrap();
+        let mount = async |leader: &Arc<Leader>| {
+            assert!(leader.farm().batches[BATCH].is_stranded());
+            fs::rename(stores.path("away"), stores.path("v1")).unwrap();
+            if is_cancelled {
+                Batches::of(leader).cancel(BATCH).await.unwrap();
+            }
+            Batches::of(leader).revive_all().await;
+            until(leader, |farm| farm.orphans.is_empty() && farm.discarded.is_empty()).await;
+            assert!(leader.store().all::<serde::de::IgnoredAny>("cluster/").await.unwrap().is_empty());
+            clusters_of_verdicts(leader).await
+        };
+        assert_eq!(stores.lead(mount).await, if is_cancelled { Vec::new() } else { confirmed });
+        assert_eq!(stores.results().contains(&id), has_ended);
+    }
+}

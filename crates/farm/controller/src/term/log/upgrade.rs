@@ -120,14 +120,14 @@ pub async fn place(store: &Store, mark: &Mark, left_at: Option<Moment>, objects:
     }
     let copy = caught_up(store, &log, &listing, &Logged::default()).await?;
     let logged = work(&copy).await?;
-    // What a store lacks that is surely no older than the log was deleted on purpose, or given up with the upgrade.
+    // What a store lacks that is surely no older than the log may have been deleted on purpose.
     // The earlier release may have gone on from an older backup, and so have higher terms without being later.
     let is_later = first.is_some_and(|first| mark.count > first.mark_count);
     let is_later_backup = is_backup && order.is_some_and(Ordering::is_gt);
     // A backup with the log's first mark has nothing to lose if the log knows of all its work.
     let is_known = if is_backup { names(&stored).is_subset(&names(&logged)) } else { stored.is_subset(&logged) };
     let goes_on = first_work == Some(digest(&logged)?) && (is_later || is_later_backup || logged.is_subset(&stored));
-    if goes_on && (!is_backup || lacks_only_deleted(&stored, &copy, objects).await?) {
+    if goes_on && lacks_only_deleted(&stored, &copy, objects).await? {
         Ok(past_gap(listing.last()))
     } else if stored == logged || (!is_later && is_known) {
         Ok(0)

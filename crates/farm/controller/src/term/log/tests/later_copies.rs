@@ -189,3 +189,24 @@ async fn a_later_backup_replaces_a_log_only_if_what_it_lacks_was_deleted() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_backup_with_its_own_mark_replaces_a_log_only_if_what_it_lacks_was_deleted() {
+    for is_deleted in [false, true] {
+        let stores = Stores::new();
+        let mut upgraded = stores.before_upgrade((7, 8), &[]).await;
+        upgraded.1.push(Write::put("batch/kept".to_owned(), &serde_json::json!({"submitted_at_ns": 1})));
+        upgraded.1.push(Write::put("chunk/kept/0".to_owned(), &"digest"));
+        if !is_deleted {
+            let folder = stores.folder.path().join("v1/batches/kept-1");
+            std::fs::create_dir_all(&folder).and_then(|()| std::fs::write(folder.join("digest"), "")).unwrap();
+        }
+        stores.restore(&upgraded).await;
+        stores.all_values().await.unwrap();
+        stores.restore_earlier_release("since", 4, 0).await;
+        match stores.all_values().await {
+            Ok(values) => assert!(is_deleted && values == ["since"], "{values:?}"),
+            Err(error) => assert!(!is_deleted && error.message.contains("Two histories"), "{error}"),
+        }
+    }
+}
