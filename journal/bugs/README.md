@@ -14,6 +14,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [agent-ignores-its-memory-limit](agent-ignores-its-memory-limit.md) | An agent did not see its own control group's limit | mended |
 | [agent-keeps-freed-memory](agent-keeps-freed-memory.md) | Idle agents kept 75 to 110 MiB that they had freed | mended |
 | [agent-upgraded-first-stays-down](agent-upgraded-first-stays-down.md) | An agent that was upgraded before its controller stayed down | mended |
+| [aio-ring-never-shows-a-completion](aio-ring-never-shows-a-completion.md) | The ring of an AIO context never showed a completion | mended |
 | [altered-upload-is-never-replaced](altered-upload-is-never-replaced.md) | An altered upload was never replaced by a good one | mended |
 | [api-ignores-unknown-query-and-body](api-ignores-unknown-query-and-body.md) | The API ignored queries and bodies where it took none | mended |
 | [arranged-hosts-retry-the-same-cut-pair](arranged-hosts-retry-the-same-cut-pair.md) | An episode that only one host could lead retried the same cut pair for ever | mended |
@@ -24,6 +25,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [batch-that-cannot-fit-starves-the-rest](batch-that-cannot-fit-starves-the-rest.md) | A batch that did not fit beside a paused cluster stopped all later ones | mended |
 | [batch-with-a-later-date-discards-the-log](batch-with-a-later-date-discards-the-log.md) | One stored date that was ahead made a restore discard the log | mended |
 | [bind-mounted-file-loses-its-data](bind-mounted-file-loses-its-data.md) | A bind-mounted file lost its data when its source was replaced | mended |
+| [block-undoes-a-pause-that-cut-an-advance](block-undoes-a-pause-that-cut-an-advance.md) | A Python block undid a `pause()` that cut an `advance` short | mended |
 | [bound-threads-make-up-for-their-past](bound-threads-make-up-for-their-past.md) | Threads that are bound to a CPU make up for their past | open |
 | [branch-forgets-its-lost-attempts](branch-forgets-its-lost-attempts.md) | A cancelled branch's report forgot its lost attempts | mended |
 | [branch-toml-runs-another-command](branch-toml-runs-another-command.md) | `branch.toml` ran another command than its branch | mended |
@@ -46,6 +48,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [cgroup-misses-private-file-pages](cgroup-misses-private-file-pages.md) | A control group missed the private pages of files | mended |
 | [changes-of-leader-spend-the-reserve-of-inodes](changes-of-leader-spend-the-reserve-of-inodes.md) | Changes of leader spend the log's reserve on a disk with no free inodes (open) | open |
 | [check-fails-correct-register-while-threads-run](check-fails-correct-register-while-threads-run.md) | `History.check()` failed a right history while threads still ran | mended |
+| [checker-orders-overlapping-calls](checker-orders-overlapping-calls.md) | The record's checker ordered overlapping calls by their start | mended |
 | [clashing-claims-leave-a-hole-in-the-log](clashing-claims-leave-a-hole-in-the-log.md) | A claim that S3 kept answering with 409 could leave a hole in the log | mended |
 | [cleaned-agent-cache-changes-verdicts](cleaned-agent-cache-changes-verdicts.md) | A cleaner of caches changes verdicts | mended |
 | [cleaned-shelf-gives-member-missing-files](cleaned-shelf-gives-member-missing-files.md) | A partly cleaned shelf gave a member missing files | mended |
@@ -60,7 +63,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [collect-drops-the-warp-logs-of-an-old-batch](collect-drops-the-warp-logs-of-an-old-batch.md) | `collect` dropped the warp logs of a batch that 82a61bc had run | mended |
 | [collect-exits-0-with-lost-upload](collect-exits-0-with-lost-upload.md) | `collect` exited with 0 though an upload was lost | mended |
 | [collect-merges-episodes-of-one-name](collect-merges-episodes-of-one-name.md) | Two episodes of one name shared a folder | mended |
-| [commands-outlast-their-terminal](commands-outlast-their-terminal.md) | SIGHUP left a hold's command running, and `run or head` its batch | mended |
+| [commands-outlast-their-terminal](commands-outlast-their-terminal.md) | SIGHUP left a hold's command running, and `run | head` its batch | mended |
 | [compare-of-own-code-sees-a-breakpoint](compare-of-own-code-sees-a-breakpoint.md) | A compare of a program's own code saw a breakpoint | mended |
 | [connection-stalls-when-address-moves-to-its-client](connection-stalls-when-address-moves-to-its-client.md) | A connection stalled when its address moved to or from its client | mended |
 | [conntrack-accepts-segments-outside-the-window](conntrack-accepts-segments-outside-the-window.md) | Conntrack accepted segments outside the window | mended |
@@ -74,6 +77,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [cork-stalls-a-writer-with-a-small-buffer](cork-stalls-a-writer-with-a-small-buffer.md) | A corked writer with a small buffer stalls each time that it fills | mended |
 | [corked-tail-waits-for-the-window-probe](corked-tail-waits-for-the-window-probe.md) | A corked tail waits for the window probe | mended |
 | [correct-history-with-timeouts-is-undecided](correct-history-with-timeouts-is-undecided.md) | A right history with time-outs was `incomplete` | mended |
+| [cp-and-core-panic-on-a-name-that-is-not-utf-8](cp-and-core-panic-on-a-name-that-is-not-utf-8.md) | `cp` and `core` panicked on a name that is not UTF-8 | mended |
 | [cp-loses-times-and-modes](cp-loses-times-and-modes.md) | `cp` kept neither times nor all modes | mended |
 | [cp-of-run-folder-destroys-cluster](cp-of-run-folder-destroys-cluster.md) | `cp` of `/run` panicked the guest's kernel | mended |
 | [cp-replaces-a-pipe-or-device](cp-replaces-a-pipe-or-device.md) | `cp` replaced a pipe, a device or a link with a plain file | mended |
@@ -96,6 +100,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [doctor-fails-without-tmpdir](doctor-fails-without-tmpdir.md) | `doctor` gave no finding if `TMPDIR` was missing | mended |
 | [doctor-hangs-with-few-open-files](doctor-hangs-with-few-open-files.md) | `doctor` was silent for four minutes with 256 open files | mended |
 | [drain-is-forgotten-after-retention](drain-is-forgotten-after-retention.md) | A drain was forgotten once its host had been off for `--retention` | mended |
+| [drain-while-the-log-is-away-is-undone](drain-while-the-log-is-away-is-undone.md) | A drain while the log was away was undone | mended |
 | [drained-host-fails-episodes-that-need-two](drained-host-fails-episodes-that-need-two.md) | Draining one of two hosts failed an episode that needs both | mended |
 | [drained-host-keeps-taking-queued-branches](drained-host-keeps-taking-queued-branches.md) | A drained host kept taking a sweep's queued branches | mended |
 | [earlier-backup-turns-a-pass-into-cluster-failed](earlier-backup-turns-a-pass-into-cluster-failed.md) | An earlier backup turned a pass into `cluster-failed` | mended |
@@ -112,6 +117,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [equal-writes-wait-for-delayed-acks](equal-writes-wait-for-delayed-acks.md) | Equal writes waited for delayed acknowledgements | mended |
 | [etcd-does-not-take-a-member-back](etcd-does-not-take-a-member-back.md) | The fault check fails by chance, since its own backup breaks etcd | mended |
 | [etcd-member-on-old-disk-loses-batch](etcd-member-on-old-disk-loses-batch.md) | One etcd member on an old disk made the farm forget a confirmed batch | mended |
+| [exec-at-an-episodes-end-passes-on-a-cleaned-member](exec-at-an-episodes-end-passes-on-a-cleaned-member.md) | `exec` at an episode's end passes on a cleaned member | open |
 | [exec-hangs-when-until-pauses-its-cluster](exec-hangs-when-until-pauses-its-cluster.md) | A command stands still once `--until` pauses its cluster, and the manual said otherwise | manual corrected |
 | [exec-in-a-cleaned-cluster-passes](exec-in-a-cleaned-cluster-passes.md) | A cluster whose files a cleaner took goes on answering | mended |
 | [exec-in-a-trunk-changes-its-branches](exec-in-a-trunk-changes-its-branches.md) | `exec` in a batch's trunk changed its branches' verdicts | mended |
@@ -179,7 +185,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [grown-shared-memory-has-no-end](grown-shared-memory-has-no-end.md) | Anonymous shared memory grew with its mapping | mended |
 | [guest-output-breaks-junit](guest-output-breaks-junit.md) | A guest's U+FFFF made the JUnit file invalid | mended |
 | [hang-up-gives-a-blocked-reader-eof](hang-up-gives-a-blocked-reader-eof.md) | A terminal's hang-up gave a blocked reader the end of its file | mended |
-| [hang-up-saves-only-the-first-running-episode](hang-up-saves-only-the-first-running-episode.md) | A hang-up, or Ctrl-C on `run or tee`, saved only the first running episode | mended |
+| [hang-up-saves-only-the-first-running-episode](hang-up-saves-only-the-first-running-episode.md) | A hang-up, or Ctrl-C on `run | tee`, saved only the first running episode | mended |
 | [hard-links-in-the-base-come-apart](hard-links-in-the-base-come-apart.md) | Hard links in images and `files` came apart | mended |
 | [heavy-loss-is-kinder-than-on-linux](heavy-loss-is-kinder-than-on-linux.md) | TCP under heavy loss on a short path was kinder than Linux's | mended |
 | [history-with-large-integers-passes](history-with-large-integers-passes.md) | A stale read passed if its values were over 64 bits | mended |
@@ -187,6 +193,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [hold-hangs-with-sigchld-blocked](hold-hangs-with-sigchld-blocked.md) | `hold` never ended if its parent had blocked `SIGCHLD` | mended |
 | [hold-kills-what-its-command-did-not-start](hold-kills-what-its-command-did-not-start.md) | `hold` killed what its command had not started | mended |
 | [hold-never-reaps-its-commands-daemons](hold-never-reaps-its-commands-daemons.md) | `hold` never reaped its command's daemons | mended |
+| [hold-of-a-running-cluster-ends-well-on-a-cleaned-member](hold-of-a-running-cluster-ends-well-on-a-cleaned-member.md) | A hold of a running cluster ends well on a cleaned member | open |
 | [hold-replies-give-stale-clock](hold-replies-give-stale-clock.md) | A spread cluster's hold replies were seconds behind its clock | mended |
 | [host-load-flips-verdict](host-load-flips-verdict.md) | The host's load can flip a verdict (narrowed) | open |
 | [host-with-a-stranded-cluster-looks-empty](host-with-a-stranded-cluster-looks-empty.md) | `hosts` left out a cluster whose episode could not be read | mended |
@@ -241,7 +248,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [late-segment-corrupts-stream-after-4-gib](late-segment-corrupts-stream-after-4-gib.md) | After 4 GiB, a late TCP segment was read as new data | mended |
 | [late-start-leaves-an-unclaimed-cluster](late-start-leaves-an-unclaimed-cluster.md) | A `start` or `fork` that comes after its caller has gone leaves a cluster (open) | open |
 | [late-try-outlasts-a-change-of-leader](late-try-outlasts-a-change-of-leader.md) | A first try that outlasted a change of leader was obeyed | mended |
-| [late-try-without-a-moment-outlasts-its-leader](late-try-without-a-moment-outlasts-its-leader.md) | A late try that names no moment is obeyed by the next leader (open) | open |
+| [late-try-without-a-moment-outlasts-its-leader](late-try-without-a-moment-outlasts-its-leader.md) | A late try that named no moment was obeyed by the next leader | mended |
 | [late-write-outlives-its-deleted-batch](late-write-outlives-its-deleted-batch.md) | A late write outlived its deleted batch | mended |
 | [late-writes-stay-for-ever](late-writes-stay-for-ever.md) | Writes that landed after their batch was deleted stayed for ever | mended |
 | [later-backup-is-replaced-by-an-earlier-ones-log](later-backup-is-replaced-by-an-earlier-ones-log.md) | A later backup of etcd was replaced by an earlier one's log | mended |
@@ -256,6 +263,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [logs-are-refused-as-a-host-is-lost](logs-are-refused-as-a-host-is-lost.md) | Logs, warps and output were refused as a host was lost | mended |
 | [logs-of-a-lost-cluster-look-whole](logs-of-a-lost-cluster-look-whole.md) | The logs of a cluster that lost a host looked whole | mended |
 | [logs-of-large-ended-cluster-never-come](logs-of-large-ended-cluster-never-come.md) | The logs of a large ended cluster never came from a slow store | mended |
+| [logs-since-drops-a-line-that-until-drops-too](logs-since-drops-a-line-that-until-drops-too.md) | A line was in neither `logs --since T` nor `logs --until T` | mended |
 | [logs-until-hides-a-host-that-is-lost-meanwhile](logs-until-hides-a-host-that-is-lost-meanwhile.md) | `logs --until` hid a host that was lost as it began | mended |
 | [lone-controller-cut-off-loses-every-cluster](lone-controller-cut-off-loses-every-cluster.md) | A lone controller that was cut off for 10 s lost every caller's cluster | narrowed |
 | [lone-controller-of-one-host-cut-off-loses-started-clusters](lone-controller-of-one-host-cut-off-loses-started-clusters.md) | A lone controller that is cut off from its only host loses started clusters (open) | open |
@@ -328,6 +336,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [profile-puts-all-time-on-clock-readings](profile-puts-all-time-on-clock-readings.md) | A profile puts all of a loop's time on its clock readings | open |
 | [protected-results-are-half-deleted](protected-results-are-half-deleted.md) | Results that could not be replaced were half deleted | mended |
 | [proxy-time-out-on-the-lifeline-kills-a-living-exec](proxy-time-out-on-the-lifeline-kills-a-living-exec.md) | A proxy's time-out on the lifeline killed a living `exec` | mended |
+| [proxys-error-ends-a-holds-renewals](proxys-error-ends-a-holds-renewals.md) | One error from a proxy ended a hold's renewals | mended |
 | [psutil-raises-in-a-member](psutil-raises-in-a-member.md) | Some of psutil's functions raised in a member | mended |
 | [pytest-excuses-an-assertion-after-an-earlier-failure](pytest-excuses-an-assertion-after-an-earlier-failure.md) | A copy's report excused a later assertion, after any earlier failure | mended |
 | [pytest-is-silent-about-an-incomplete-fork](pytest-is-silent-about-an-incomplete-fork.md) | pytest was silent about a fork that ended as `incomplete` | mended |
@@ -341,6 +350,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [python-block-beside-exec-lets-the-cluster-run-free](python-block-beside-exec-lets-the-cluster-run-free.md) | A Python block beside an `exec` left a paused cluster running free | mended |
 | [python-block-stands-still-after-a-cut-advance](python-block-stands-still-after-a-cut-advance.md) | A Python block stood still after an `advance` that a restart cut | mended |
 | [python-cluster-ended-cannot-be-unpickled](python-cluster-ended-cannot-be-unpickled.md) | `ClusterEnded` could not be unpickled | mended |
+| [python-cp-to-stdout-drops-the-file](python-cp-to-stdout-drops-the-file.md) | Python's `cp` to `/dev/stdout` dropped the file | mended |
 | [python-error-kind-is-unavailable-for-refusals](python-error-kind-is-unavailable-for-refusals.md) | Python called some refusals `unavailable` | mended |
 | [python-forward-block-stops-running](python-forward-block-stops-running.md) | A Python `forward` block stopped running after a wait in it | mended |
 | [python-forward-calls-a-wrong-member-unavailable](python-forward-calls-a-wrong-member-unavailable.md) | Python's `forward` called a wrong member `unavailable` | mended |
@@ -355,6 +365,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [python-verdict-in-a-block-has-no-report](python-verdict-in-a-block-has-no-report.md) | A verdict in a Python block came with no report | mended |
 | [python-wait-hangs-beside-exec](python-wait-hangs-beside-exec.md) | Python's `wait` hung beside an `exec` | mended |
 | [raised-map-count-is-not-honoured](raised-map-count-is-not-honoured.md) | A raised `vm.max_map_count` was taken and not honoured | mended |
+| [raised-weight-keeps-its-old-debt](raised-weight-keeps-its-old-debt.md) | A group or thread whose weight was raised kept the debt from its old weight | mended |
 | [rdrand-spoils-replay-silently](rdrand-spoils-replay-silently.md) | `rdrand` spoiled a replay, and the report did not say so (narrowed) | open |
 | [read-only-agent-disk-fails-the-queue](read-only-agent-disk-fails-the-queue.md) | A read-only disk on an agent failed the queue in seconds | mended |
 | [read-only-memory-is-not-counted](read-only-memory-is-not-counted.md) | Memory that was made read-only was not counted | mended |
@@ -385,6 +396,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [restart-after-the-verdict-runs-it-again](restart-after-the-verdict-runs-it-again.md) | A `restart` just after the last exit ran the verdict member again | mended |
 | [restart-of-only-fit-host-fails-the-queue](restart-of-only-fit-host-fails-the-queue.md) | A restart of the only host with a program failed hundreds of episodes | mended |
 | [restore-is-refused-after-a-start-on-empty-stores](restore-is-refused-after-a-start-on-empty-stores.md) | A restore was refused if a controller had run on the empty stores first | mended |
+| [restore-with-a-late-mount-runs-episodes-again](restore-with-a-late-mount-runs-episodes-again.md) | A restore with a late mount ran episodes again that had verdicts | mended |
 | [restored-mark-hides-an-old-store](restored-mark-hides-an-old-store.md) | Copying a backup over the objects hid that the store was old | mended |
 | [results-hold-edited-image](results-hold-edited-image.md) | An image that was edited in mid-run was saved as edited | mended |
 | [results-on-a-mount-are-silently-lost](results-on-a-mount-are-silently-lost.md) | `results` under a mount were left out with no notice | mended |
@@ -466,6 +478,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [spread-episode-retries-the-same-cut-pair-for-ever](spread-episode-retries-the-same-cut-pair-for-ever.md) | A spread episode was tried on the same two hosts for ever | mended |
 | [spread-pauses-pass-a-millisecond](spread-pauses-pass-a-millisecond.md) | Spread clusters on crowded cores pause for over 1 ms at p99 | open |
 | [stack-outgrows-the-address-limit](stack-outgrows-the-address-limit.md) | The first stack's growth ignored other mappings under `RLIMIT_AS` | mended |
+| [stack-that-was-only-read-is-taken-back](stack-that-was-only-read-is-taken-back.md) | Stack that a program has only read is taken back under `RLIMIT_AS` | open |
 | [stale-copy-under-a-late-mount-takes-results](stale-copy-under-a-late-mount-takes-results.md) | An old copy of the objects under a late mount took results | mended |
 | [stalled-leader-hangs-exec-and-keeps-its-hold](stalled-leader-hangs-exec-and-keeps-its-hold.md) | A stalled leader kept the hold of an `exec` | mended |
 | [stalled-readers-get-a-tcp-sender-killed-for-memory](stalled-readers-get-a-tcp-sender-killed-for-memory.md) | Stalled readers got a TCP sender killed for memory | mended |
@@ -476,6 +489,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [status-polls-spend-the-reserve-of-a-full-object-disk](status-polls-spend-the-reserve-of-a-full-object-disk.md) | `status` calls used up the reserve of a full object disk | mended |
 | [statuses-starve-spread-cluster](statuses-starve-spread-cluster.md) | Eight callers who polled a spread cluster's status stopped it | mended |
 | [stepping-slows-every-warp](stepping-slows-every-warp.md) | Each `resume --until` left a stop on the schedule | mended |
+| [stopped-and-continued-hold-never-ends](stopped-and-continued-hold-never-ends.md) | A `hold` that was stopped and continued as it began never ended | mended |
 | [stopped-splice-keeps-its-pipe](stopped-splice-keeps-its-pipe.md) | A stopped `splice` kept its pipe from everyone | mended |
 | [stopped-thread-stays-in-its-call](stopped-thread-stays-in-its-call.md) | A stopped thread stayed inside its call | mended |
 | [stopped-worker-swallows-connection](stopped-worker-swallows-connection.md) | A stopped worker took the only `EPOLLEXCLUSIVE` wake-up | mended |
@@ -486,6 +500,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [syncfs-confirms-lost-data](syncfs-confirms-lost-data.md) | `syncfs` confirmed data whose write-back had failed | mended |
 | [table-name-takes-in-another-member](table-name-takes-in-another-member.md) | The table `db` took in a separate member `db3` | mended |
 | [taken-over-guest-changes-its-forks](taken-over-guest-changes-its-forks.md) | A guest that took over its kernel could change its forks | mended |
+| [task-folders-link-count-crashes-chromium](task-folders-link-count-crashes-chromium.md) | The link count of `/proc/PID/task` did not count threads | mended |
 | [tcp-differs-after-shutdown](tcp-differs-after-shutdown.md) | TCP differed from Linux after `shutdown` | mended |
 | [temporary-farm-waits-for-a-lent-file](temporary-farm-waits-for-a-lent-file.md) | A temporary farm waited for ever for a file that it had only been lent | mended |
 | [terminal-deadlocks-on-small-input](terminal-deadlocks-on-small-input.md) | A terminal deadlocked at 4 KiB of input | mended |
