@@ -4,5 +4,5 @@
 - **How it showed:** `end_is_final` said that a cluster was `failed` and then `paused`.
 - **Cause:** Two callers asked at once, while a host started again. The one that began 8 ms later had its answer, `paused`, after 0.1 s. The other waited 1.4 s, and heard of the loss. The rule took them in the order of their starts.
 - **Fix:** A call may find the cluster alive only if it began before any caller had been told of the end, and all ends must agree. For calls that do not overlap, that is the old rule.
-- **Test:** The planted cases `life_after_the_end` and `two_ends_at_once`. The rule had none. The soak's own record no longer breaks it.
+- **Test:** The planted cases `life_after_the_end` and `two_ends_at_once`. The rule had none. The soak's own record was lost before the new rule could be run on it.
 - **Cost:** None.
