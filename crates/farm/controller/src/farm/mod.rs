@@ -18,12 +18,10 @@
 //! | telling whose the objects are | [`mark`] |
 //! | noticing that the leader is cut off | [`solitude`] |
 //! | deleting what is old | [`Sweeper`] |
-//! | deleting what is stored late | [`deleted`] |
 //! | a cluster's life from launch to verdict, which all of those share | [`Leader`] itself, in [`clusters`] |
 
 mod batches;
 mod clusters;
-mod deleted;
 mod hosts;
 mod mark;
 mod orders;
@@ -79,7 +77,6 @@ struct Farm {
     leases: HashMap<ClusterId, clusters::Lease>,
     /// Clusters whose results are still to be deleted, with the writes that must end first.
     discarded: HashMap<ClusterId, TaskTracker>,
-    deleted: deleted::Deleted,
     /// Clusters that an earlier leader placed, and that nothing wants.
     orphans: Vec<ClusterId>,
     /// Those of each stranded batch. They run no more, but may have left verdicts among its objects.
@@ -154,7 +151,7 @@ impl Leader {
         });
         expect_mount(leader.store(), leader.objects()).await?;
         let (hosts, batches) = (Hosts::of(&leader).load().await?, Batches::of(&leader).load().await?);
-        let mut farm = Farm { hosts, batches, deleted: leader.load_deleted().await?, ..Farm::default() };
+        let mut farm = Farm { hosts, batches, ..Farm::default() };
         leader.load_discarded(&mut farm).await?;
         leader.load_uploads(&mut farm).await?;
         leader.load_clusters(&mut farm).await?;
@@ -178,7 +175,6 @@ impl Leader {
             never = sweeper.keep_sweeping() => never,
             never = sweeper.keep_deleting_strays() => never,
             never = self.keep_deleting_discarded() => never,
-            never = self.keep_deleting_again() => never,
             never = self.store().keep_compacting() => never,
             () = self.deposed.cancelled() => return Err(ErrorKind::Internal.because("a task has panicked")),
         };

@@ -4,12 +4,11 @@ use super::{
     Batches, Farm, Leader, Searches, Verdicts,
     batches::{Batch, Queue, by_chunk},
     clusters::Origin,
-    deleted::Folder,
     hosts,
 };
 use crate::store::Write;
 use futures_util::future::try_join_all;
-use lockstep_api::{ClusterId, ErrorKind, Result, Submission};
+use lockstep_api::{ErrorKind, Result, Submission};
 use lockstep_episode::{Episode, Source};
 use std::{collections::HashSet, convert::Infallible, ops::Range, sync::Arc, time::Duration};
 
@@ -122,7 +121,7 @@ impl<'a> Sweeper<'a> {
 
     /// A commit shows that this still leads, so that nothing that it has read so far is a later leader's.
     async fn prove_lead(&self) -> Result<()> {
-        self.leader.journal.write(self.leader.farm().deleted.save());
+        self.leader.journal.write([Write::put("swept".to_owned(), &ago(Duration::ZERO))]);
         self.leader.journal.durable().await
     }
 
@@ -215,26 +214,19 @@ impl<'a> Sweeper<'a> {
                 Err(error) if error.kind == ErrorKind::Damaged => continue,
                 verdicts => verdicts?,
             };
-            self.delete_results(verdicts.into_iter().map(|verdict| verdict.cluster).collect()).await?;
+            // A later leader may have given the name to a new batch.
+            self.prove_lead().await?;
+            leader.objects().delete_results(verdicts.into_iter().map(|verdict| verdict.cluster).collect()).await?;
         }
         let runs = Searches::of(leader).kept_runs(id).await?;
         if !runs.is_empty() {
-            self.delete_results(runs).await?;
+            self.prove_lead().await?;
+            leader.objects().delete_results(runs).await?;
         }
         leader.objects().delete_batch(&folder).await?;
         let mut farm = leader.farm();
         farm.batches.remove(id);
-        farm.deleted.note([Folder::Batch(folder)]);
-        leader.journal.write(farm.deleted.save());
         leader.journal.write(Batch::erase(id));
-        Ok(())
-    }
-
-    async fn delete_results(&self, clusters: Vec<ClusterId>) -> Result<()> {
-        // A later leader may have given their batch's name to a new one.
-        self.prove_lead().await?;
-        self.leader.objects().delete_results(clusters.clone()).await?;
-        self.leader.farm().deleted.note(clusters.into_iter().map(Folder::Results));
         Ok(())
     }
 }

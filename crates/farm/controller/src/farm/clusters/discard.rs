@@ -10,7 +10,7 @@ use super::{
     unknown_cluster,
 };
 use crate::{
-    farm::{Batch, Farm, Leader, deleted::Folder},
+    farm::{Batch, Farm, Leader},
     store::Write,
 };
 use lockstep_api::{ClusterId, ErrorKind, Result};
@@ -116,7 +116,6 @@ impl Leader {
         for id in discarded.into_keys() {
             farm.discarded.remove(&id);
             self.objects().forget_ending(id);
-            farm.deleted.note([Folder::Results(id)]);
             self.journal.write([Write::Delete(key(id))]);
         }
         Ok(())

@@ -72,47 +72,27 @@ async fn a_lost_attempt_does_not_come_back_with_the_ending_that_an_earlier_leade
     stores.term(usize::MAX, delete).await.unwrap();
 }
 
-/// As if the longest gap had passed this many times.
-async fn delete_again(leader: &Leader, times: u32) {
-    for nth in 1..=times {
-        leader.delete_again(tokio::time::Instant::now() + Duration::from_secs(300) * nth).await.unwrap();
-    }
-    leader.journal.durable().await.unwrap();
-}
-
-#[tokio::test]
-async fn what_lands_after_its_deletion_is_deleted_again_by_any_leader_and_nothing_else_is() {
+#[tokio::test(start_paused = true)]
+async fn results_that_are_put_back_after_their_deletion_stay_for_a_store_that_names_them() {
     let stores = Stores::new();
     let work = async |leader: &Arc<Leader>| {
         let of_batch = add_trunk(leader).await;
         end(leader, of_batch).await;
-        let folder = stores.path(&format!("v1/batches/{}", leader.farm().batches[BATCH].folder(BATCH)));
-        let removed = add_callers(leader).await;
-        let mut late = Results::of(&stores, of_batch);
-        late.0.extend(Results::of(&stores, removed).0.into_iter().chain([(folder.join("chunk"), Vec::new())]));
-        Sweeper::of(leader).delete_batch(BATCH).await.unwrap();
-        Steering::of(leader).remove(removed).await.unwrap();
+        let of_caller = add_callers(leader).await;
+        end(leader, of_caller).await;
+        let (backup, results) = (stores.backup().await, [of_batch, of_caller].map(|id| Results::of(&stores, id)));
+        Steering::of(leader).remove(of_caller).await.unwrap();
         until(leader, |farm| farm.discarded.is_empty()).await;
-
-        let live = add_trunk(leader).await;
-        end(leader, live).await;
-        Verdicts::of(leader).pack(BATCH).await.unwrap();
-        late.land();
-        delete_again(leader, 1).await;
-        assert_eq!((stores.results(), folder.exists()), ([live].into(), false));
-        (late, live, folder)
+        Sweeper::of(leader).delete_batch(BATCH).await.unwrap();
+        leader.journal.durable().await.unwrap();
+        assert_eq!(stores.results(), [].into());
+        (backup, results, [of_batch, of_caller])
     };
-    let (late, live, folder) = stores.lead(work).await;
-    late.land();
-    let go_on = async |leader: &Arc<Leader>| {
-        delete_again(leader, 4).await;
-        assert_eq!((stores.results(), folder.exists()), ([live].into(), false));
-        assert_eq!(clusters_of_verdicts(leader).await, [live; 3]);
-        assert_eq!(leader.store().get("swept").await, Ok(Some(serde_json::json!({"deleted": []}))));
-    };
-    stores.lead(go_on).await;
-
-    // As an earlier release leaves it.
-    stores.restore(&[stores.backup().await, vec![Write::put("swept".to_owned(), &7)]].concat()).await;
-    stores.lead(async |leader| delete_again(leader, 1).await).await;
+    let (backup, results, ids) = stores.lead(work).await;
+    results.iter().for_each(Results::land);
+    let run = async |leader: &Arc<Leader>| tokio::time::timeout(Duration::from_secs(600), leader.run()).await;
+    stores.lead(run).await.unwrap_err();
+    assert_eq!(stores.results(), ids.into());
+    stores.restore(&backup).await;
+    assert_eq!(stores.lead(clusters_of_verdicts).await, [ids[0]; 3]);
 }
