@@ -51,6 +51,13 @@ assert not finished";
 }
 
 #[test]
+fn a_replay_sees_the_stack_no_deeper_than_its_run_did() {
+    let scratch = Scratch::new();
+    scratch.compile("programs/deep_stack.c", &["-pthread"]);
+    check_is_preempted_and_replays(&scratch, &program_episode("1m", &[]));
+}
+
+#[test]
 fn java_in_generated_code() {
     let scratch = Scratch::new();
     scratch.shell(&format!("javac -d app {:?}", repository("crates/cli/tests/programs/racing/Race.java")));

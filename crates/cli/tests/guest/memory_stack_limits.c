@@ -76,6 +76,21 @@ static void so_does_what_holds_only_zeroes(void) {
     CHECK(!overflows(3 * MIB) && overflows(5 * MIB));
 }
 
+static __attribute__((noinline)) void probe_stack(void) {
+    volatile char *room = __builtin_frame_address(0);
+    for (long at = 0; at <= 3 * MIB; at += 4096) (void)room[-at];
+}
+
+static void and_what_was_only_read(void) {
+    long before = mapped_bytes();
+    probe_stack();
+    EQ(wait_status(CHILD(limit(RLIMIT_STACK, MIB), descend(2 * MIB))), 0);
+    limit(RLIMIT_AS, before + 32 * MIB);
+    CHECK(!can_map(30 * MIB) && mapped_bytes() > before + 2 * MIB);
+    while (mmap(NULL, MIB / 2, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) != MAP_FAILED) {}
+    CHECK(!overflows(2 * MIB) && overflows(4 * MIB));
+}
+
 static void the_size_that_is_shown_has_the_used_stack(void) {
     descend(4 * MIB);
     limit(RLIMIT_AS, mapped_bytes() + 2 * MIB);
@@ -141,6 +156,7 @@ int main(void) {
     RUN_APART(a_lowered_limit_stops_the_stack_until_it_is_raised);
     RUN_APART(what_was_used_outlasts_a_lower_limit);
     RUN_APART(so_does_what_holds_only_zeroes);
+    RUN_APART(and_what_was_only_read);
     RUN_APART(the_size_that_is_shown_has_the_used_stack);
     RUN_APART(a_borrower_of_the_stack_lowers_only_its_own_limit);
     RUN_APART(or_raises_it);

@@ -72,7 +72,7 @@ fn new_era() -> u64 {
     ERAS.replace(ERAS.get() + 1)
 }
 
-fn common(one: &Range<usize>, other: &Range<usize>) -> Range<usize> {
+pub(super) fn common(one: &Range<usize>, other: &Range<usize>) -> Range<usize> {
     one.start.max(other.start)..one.end.min(other.end)
 }
 
@@ -238,7 +238,7 @@ impl AddressSpace {
     }
 
     /// Whether a private page in view is more than the page of zeroes that a read gives.
-    pub(super) fn was_written(&self, page: usize, state: State) -> Result<bool> {
+    fn was_written(&self, page: usize, state: State) -> Result<bool> {
         let is_named = self.census.private.borrow().contains_key(&page);
         // Patched code has no name either, but it is not the page of zeroes.
         Ok(state != State::Common || is_named || Addr::new(page).read_vec(PAGE)?.iter().any(|byte| *byte != 0))

@@ -6,6 +6,7 @@ use super::{AddressSpace, Region, STACK_TOP, census, limits::end_of_gap, page_ce
 use crate::{prelude::*, sched};
 use core::ops::Range;
 use lockstep_platform::pages::{self, State};
+use rangemap::RangeSet;
 
 const LEAST_BYTES: u64 = 256 << 10;
 const MOST_BYTES: u64 = 1000 << 20;
@@ -103,19 +104,29 @@ impl AddressSpace {
         self.within(range).into_iter().filter(|part| part.wishes.is_first_stack)
     }
 
-    /// Learns how deep it has been. Pages that were only read do not count, since the kernel's own loads differ in a replay.
+    /// Learns how deep it has been. As on Linux, a load counts as a store does.
     pub fn measure_stack(&self) {
         let unused = self.unused_stack.borrow().clone();
         let deepest = || {
-            let mut present = Vec::new();
+            let mut first = None;
             for part in census::parts_to_list(unused.clone()).unwrap_or_default() {
-                pages::list(part, |run, state| present.extend((state != State::Absent).then_some((run, state))));
+                pages::list(part, |run, state| first = first.or((state != State::Absent).then_some(run.start)));
             }
-            let mut pages =
-                present.into_iter().flat_map(|(run, state)| run.step_by(PAGE).map(move |page| (page, state)));
-            pages.find(|&(page, state)| self.was_written(page, state) == Ok(true)).map_or(unused.end, |(page, _)| page)
+            first.unwrap_or(unused.end)
         };
         self.unused_stack.borrow_mut().end = sched::off_the_clock(|| self.visit(deepest));
+    }
+
+    /// Reads whole pages in view, of which the program may not have touched all. The stack seems no deeper for that.
+    pub(super) fn read_unnoticed(&self, run: &Range<usize>) -> Result<Vec<u8>> {
+        let (mut bytes, mut untouched) = (vec![0; run.len()], RangeSet::new());
+        for part in self.stack_in(&census::common(run, &self.unused_stack.borrow())) {
+            pages::list(part.start..part.end, |run, state| untouched.extend((state == State::Absent).then_some(run)));
+        }
+        for part in untouched.gaps(run) {
+            Addr::new(part.start).read_slice(&mut bytes[part.start - run.start..part.end - run.start])?;
+        }
+        Ok(bytes)
     }
 
     /// How much of it is mapped, and was unused when last measured.

@@ -53,10 +53,10 @@ struct Undo {
 }
 
 impl Undo {
-    fn keep(mut self, runs: &[Range<usize>]) -> Option<Self> {
+    fn keep(mut self, space: &AddressSpace, runs: &[Range<usize>]) -> Option<Self> {
         let new: Vec<_> = runs.iter().flat_map(|run| self.copied.gaps(run)).collect();
         self.room_bytes = self.room_bytes.checked_sub(new.iter().map(Range::len).sum())?;
-        let copy = |run: &Range<usize>| Some((run.start, Addr::new(run.start).read_vec(run.len()).ok()?));
+        let copy = |run: &Range<usize>| Some((run.start, space.read_unnoticed(run).ok()?));
         self.copies.extend(new.iter().filter_map(copy));
         self.copied.extend(new);
         Some(self)
@@ -292,9 +292,9 @@ impl AddressSpace {
         let Some(undo) = self.writes.undo.take().filter(|_| goes_back) else { return false };
         for (address, bytes) in undo.copies.into_iter().rev() {
             // A store to any other page would make it the program's own.
-            for (page, old) in (address..).step_by(PAGE).map(Addr::new).zip(bytes.chunks(PAGE)) {
-                if page.read_vec(PAGE).as_deref() != Ok(old) {
-                    page.write_slice(old).expect("it was writable");
+            for (page, old) in (address..).step_by(PAGE).zip(bytes.chunks(PAGE)) {
+                if self.read_unnoticed(&(page..page + PAGE)).as_deref() != Ok(old) {
+                    Addr::new(page).write_slice(old).expect("it was writable");
                 }
             }
         }
@@ -312,7 +312,7 @@ impl AddressSpace {
         let range = if self.is_crowded() { &(0..usize::MAX) } else { range };
         let runs = self.guards_in(range);
         self.writes.guarded.borrow_mut().remove(range.clone());
-        self.writes.undo.replace(self.writes.undo.take().and_then(|undo| undo.keep(&runs)));
+        self.writes.undo.replace(self.writes.undo.take().and_then(|undo| undo.keep(self, &runs)));
         // A shared mapping of a file opens its pages by its own rules, at the next fault.
         for part in runs.iter().flat_map(|run| self.within(run)).filter(|part| !part.is_shared_file()) {
             self.protect_on_host(&(part.start..part.end), part.protection);
