@@ -147,3 +147,18 @@ fn a_batch_is_as_large_as_its_pieces_together() {
         assert_eq!(sizes.iter().sum::<usize>(), len + 52 * len.div_ceil(SEGMENT));
     }
 }
+
+/// Linux 6.1 takes 380 ms.
+#[test]
+fn a_small_send_buffer_still_takes_a_whole_batch() {
+    let (mut pair, [client, server]) = roomy(Algorithm::Cubic);
+    pair.set(CLIENT, client, |options| (options.send_buffer_bytes, options.fixes_send_buffer) = (8192, true));
+    let (began_ns, mut unsent, mut unread) = (pair.now_ns, 1 << 20, 1 << 20);
+    while unread > 0 {
+        unsent -= pair.stacks[CLIENT].send(client, pair.now_ns, &vec![0; unsent.min(1 << 16)], false).unwrap_or(0);
+        assert!(pair.stacks[CLIENT].summary(client).send_queue <= 8192 + (2 << 16));
+        pair.run_for(MS);
+        unread -= pair.read(SERVER, server, usize::MAX).map_or(0, |data| data.len());
+    }
+    assert!(pair.now_ns - began_ns < 500 * MS, "{}", pair.now_ns - began_ns);
+}

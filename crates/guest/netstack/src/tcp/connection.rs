@@ -242,12 +242,14 @@ impl Connection {
         }
     }
 
-    /// Like Linux, it passes the buffer's size and the mark for unsent data to fill a segment.
+    /// Like Linux, it passes the buffer's size and the mark for unsent data to fill a batch.
     pub(super) fn free_bytes(&self, options: &Options) -> usize {
         let (limit, unsent) = (options.unsent_low_water_bytes, self.unsent_bytes());
         let below_mark = if limit == 0 { usize::MAX } else { limit.saturating_sub(unsent) };
         let room = options.send_buffer_bytes.saturating_sub(self.outgoing.len()).min(below_mark);
-        ((unsent + room).next_multiple_of(self.full_bytes()) - unsent).min(self.pool_room())
+        let (full_bytes, most_bytes) = (self.full_bytes(), MAX_BATCH_BYTES.min(self.send.largest_window as usize / 2));
+        let batch_bytes = (most_bytes / full_bytes).max(1) * full_bytes;
+        ((unsent + room).next_multiple_of(batch_bytes) - unsent).min(self.pool_room())
     }
 
     /// A writer that finds no room waits for its own data to be acknowledged, so no cork may hold that.
