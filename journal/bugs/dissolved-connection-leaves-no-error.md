@@ -7,4 +7,4 @@
 - **Fix:** The socket keeps the error until it is reported, or it connects or listens again. As on Linux, it gives up a port that the program did not name, and so does a listener that is shut down
   and a `connect` that reports a failure. A wait only asks for the outcome.
 - **Test:** `a_dissolved_connection_is_reported_once` and the two after it in `net_tcp.c`. **Cost:** none known.
-- **Left:** A reader that was waiting gets `ECONNRESET`, and on Linux 7.3 `EPIPE`.
+- **Later:** [A waiting reader](dissolved-connection-gives-a-waiter-its-error.md) got the wrong error, and [a port was given up too late](port-bound-after-a-refusal-is-lost.md).

@@ -103,6 +103,37 @@ static void and_ends_a_wait_to_connect(void) {
     close(first), close(client), close(listener);
 }
 
+// Even if the socket has another connection by the time that the reader wakes.
+static void and_a_wait_to_read(void) {
+    int listener = listening(SOCK_STREAM, address_of(loopback, 0));
+    for (int way = 0; way < 4; way++) {
+        int client = connected(SOCK_STREAM, name_of(listener)), server = OK(accept(listener, NULL, NULL));
+        int flags = (int[]){0, MSG_WAITALL, MSG_WAITALL | MSG_PEEK, 0}[way];
+        pid_t child = CHILD(alarm(60); FAILS(recv(client, buffer, 2, flags), EPIPE));
+        await_sleep(child), dissolve(client);
+        if (way == 3) OK(connect_to(client, name_of(listener)));
+        EQ(wait_status(child), 0);
+        EQ(option(client, SOL_SOCKET, SO_ERROR), way == 3 ? 0 : ECONNRESET);
+        close(client), close(server);
+    }
+    close(listener);
+}
+
+static void a_port_that_is_bound_after_a_refusal_stays(void) {
+    int closed = bound(SOCK_STREAM, address_of(loopback, 0));
+    for (int was_bound = 0; was_bound < 2; was_bound++) {
+        int fd = OK(socket(name_of(closed).any.sa_family, SOCK_STREAM | SOCK_NONBLOCK, 0));
+        if (was_bound) OK(bind_to(fd, address_of(loopback, 0)));
+        FAILS(connect_to(fd, name_of(closed)), EINPROGRESS);
+        await(fd, POLLERR);
+        OK(bind_to(fd, address_of(loopback, 0)));
+        FAILS(connect_to(fd, name_of(closed)), ECONNREFUSED);
+        FAILS(bind_to(fd, address_of(loopback, 0)), EINVAL);
+        close(fd);
+    }
+    close(closed);
+}
+
 static void a_closed_port_refuses(void) {
     Address closed = name_of(bound(SOCK_STREAM, address_of(loopback, 0)));
     int fd = OK(socket(closed.any.sa_family, SOCK_STREAM, 0));
@@ -324,6 +355,8 @@ int main(void) {
         RUN(a_dissolved_connection_is_reported_once);
         RUN(and_frees_a_port_that_was_not_named);
         RUN(and_ends_a_wait_to_connect);
+        RUN(and_a_wait_to_read);
+        RUN(a_port_that_is_bound_after_a_refusal_stays);
         RUN(a_closed_port_refuses);
         RUN(a_non_blocking_connect);
         RUN(half_close);

@@ -225,7 +225,7 @@ impl Stack {
 
     /// Dissolves the socket's tie to its peer, as connecting to `AF_UNSPEC` does.
     pub fn disconnect(&mut self, id: SocketId, now_ns: u64) {
-        let was_fresh = matches!(self.sockets[id].role, Role::Fresh);
+        let was_listening = matches!(self.sockets[id].role, Role::Listener(_));
         match &mut self.sockets[id].role {
             Role::Datagrams(mailbox) => mailbox.peer = None,
             Role::Connection(_) => self.forget_connection(id, now_ns),
@@ -235,9 +235,10 @@ impl Stack {
         socket.local.set_ip(socket.bound_ip);
         socket.shut_early = Default::default();
         // A port that the program did not name is given up, though a TCP socket still shows it.
+        // A connection gave up its own as it ended.
         match socket.protocol {
             _ if socket.claim == Claim::None || socket.chose_port => {}
-            Protocol::Tcp if !was_fresh => self.release_port(id),
+            Protocol::Tcp if was_listening => self.release_port(id),
             Protocol::Udp => {
                 self.release_port(id);
                 self.sockets[id].local.set_port(0);

@@ -106,6 +106,11 @@ pub trait SocketFamily: Any {
         self.connect(address)
     }
 
+    /// How often a program has dissolved a connection of this socket.
+    fn dissolutions(&self) -> u64 {
+        0
+    }
+
     /// Reads the error queue.
     fn receive_error(&self, _data: &mut Writer) -> Result<Incoming> {
         Err(Errno::EAGAIN)
@@ -190,6 +195,13 @@ impl SocketFile {
         self.common.queue.retry(interest, deadline_ns, attempt).map_err(|error| unless_timed(error, deadline_ns))
     }
 
+    /// Waits for data of a stream. As on Linux, a connection that is dissolved meanwhile keeps its error for the next call.
+    fn await_stream<T>(&self, deadline_ns: u64, mut attempt: impl FnMut() -> Result<T>) -> Result<T> {
+        let before = self.family.dissolutions();
+        let attempt = || if self.family.dissolutions() == before { attempt() } else { Err(Errno::EPIPE) };
+        self.retry(Events::IN, deadline_ns, attempt)
+    }
+
     /// Waits for a connection or a datagram, which wakes only one of those that do.
     fn take_next<T>(&self, deadline_ns: u64, attempt: impl FnMut() -> Result<T>) -> Result<T> {
         let taken = self.common.queue.retry_in_turn(sched::Turn::Oldest, Events::IN, deadline_ns, attempt);
@@ -201,9 +213,12 @@ impl SocketFile {
     }
 
     fn connect_by(&self, deadline_ns: u64, address: &[u8]) -> Result<()> {
-        let mut unfinished = None;
-        let step =
-            |has_begun| if has_begun { self.family.finish_connect(address) } else { self.family.connect(address) };
+        let (mut unfinished, dissolutions) = (None, self.family.dissolutions());
+        let step = |has_begun| match has_begun {
+            false => self.family.connect(address),
+            true if self.family.dissolutions() != dissolutions => Err(Errno::EPIPE),
+            true => self.family.finish_connect(address),
+        };
         let mut attempt = || match step(unfinished.is_some()) {
             Err(error @ (Errno::EINPROGRESS | Errno::EALREADY)) => {
                 unfinished.get_or_insert(error);
@@ -292,11 +307,11 @@ impl SocketFile {
             }
             least = 0;
         }
-        let mut message = self.retry(Events::IN, deadline_ns, || self.family.receive(flags, data))?;
+        let mut message = self.await_stream(deadline_ns, || self.family.receive(flags, data))?;
         // More may be wanted than the buffers hold, so it is taken as it comes.
         while !peeks && (1..least).contains(&message.len) && message.control.rights.is_empty() {
             // An error or the end of the stream is left for the next call.
-            let more = self.retry(Events::IN, deadline_ns, || match self.family.queued() {
+            let more = self.await_stream(deadline_ns, || match self.family.queued() {
                 (0, _) if self.family.poll().intersects(Events::ERR | Events::RDHUP) => Err(Errno::EPIPE),
                 _ if !self.family.continues(&message) => Err(Errno::EPIPE),
                 _ => self.family.receive(flags, data),
@@ -318,7 +333,7 @@ impl SocketFile {
         if self.family.is_listening() {
             return Ok(());
         }
-        self.retry(Events::IN, deadline_ns, check)
+        self.await_stream(deadline_ns, check)
             .or_else(|error| if self.family.queued().0 > 0 { Ok(()) } else { Err(error) })
     }
 

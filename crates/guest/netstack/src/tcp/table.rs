@@ -84,7 +84,8 @@ impl Stack {
         now_ns: u64,
         step: impl FnOnce(&mut Connection, &mut Context) -> T,
     ) -> T {
-        let Socket { options, role: Role::Connection(connection), claim, .. } = &mut self.sockets[id] else {
+        let Socket { options, role: Role::Connection(connection), claim, chose_port, .. } = &mut self.sockets[id]
+        else {
             unreachable!("socket {id} is not a connection")
         };
         let (old_state, lapses_ns) = (connection.state, connection.timer.lapses_ns);
@@ -123,15 +124,16 @@ impl Stack {
         if closed && old_state != State::Closed {
             self.tcp.connections.remove(&key(connection.local, connection.remote));
         }
-        let (orphan, shared, ended_handshake) =
-            (connection.orphan, *claim == Claim::Shared, !connection.in_handshake());
+        // A port that is bound after the end is no longer the connection's.
+        let frees_port = *claim == Claim::Shared || (old_state != State::Closed && !*chose_port);
+        let (orphan, ended_handshake) = (connection.orphan, !connection.in_handshake());
         let parent = connection.parent.take_if(|_| ended_handshake);
         if let Some(parent) = parent {
             self.end_handshake(parent, id, !closed);
         }
         if closed && (orphan || parent.is_some()) {
             self.remove(id);
-        } else if closed && shared {
+        } else if closed && frees_port {
             self.release_port(id);
         }
         result

@@ -32,6 +32,7 @@ struct Inet {
     network: Rc<Network>,
     id: SocketId,
     unsent: Cell<Option<datagram::Unsent>>,
+    dissolutions: Cell<u64>,
 }
 
 pub fn open(mut kind: Kind) -> Result<Rc<SocketFile>> {
@@ -73,7 +74,8 @@ fn may_ping([first, last]: [u32; 2]) -> bool {
 impl Inet {
     fn adopt(common: Rc<Common>, network: Rc<Network>, id: SocketId) -> Rc<SocketFile> {
         network.set_holder(id, Some((common.queue.clone(), common.inode)));
-        SocketFile::new(common.clone(), Rc::new(Self { common, network, id, unsent: Cell::new(None) }))
+        let (unsent, dissolutions) = Default::default();
+        SocketFile::new(common.clone(), Rc::new(Self { common, network, id, unsent, dissolutions }))
     }
 
     fn stack(&self) -> core::cell::RefMut<'_, Stack> {
@@ -187,6 +189,7 @@ impl SocketFamily for Inet {
 
     fn connect(&self, address: &[u8]) -> Result<()> {
         if address::domain_of(address)? == AF_UNSPEC {
+            self.dissolutions.update(|count| count + 1);
             self.network.with(|stack| stack.disconnect(self.id, clock::now()));
             return Ok(());
         }
@@ -197,6 +200,10 @@ impl SocketFamily for Inet {
     fn finish_connect(&self, address: &[u8]) -> Result<()> {
         let to = self.decode_destination(address)?;
         self.act(|stack, id, now_ns| stack.finish_connect(id, now_ns, to))
+    }
+
+    fn dissolutions(&self) -> u64 {
+        self.dissolutions.get()
     }
 
     fn local_address(&self) -> Address {
