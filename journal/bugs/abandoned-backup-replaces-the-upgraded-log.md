@@ -7,4 +7,4 @@
 - **Test:** `a_later_backup_replaces_a_log_only_if_what_it_lacks_was_deleted`.
 - **Cost:** A person must choose if the batch had stored nothing yet, or if a backup has put its objects back.
 - **With its `v1/mark`:** The backup then looks like an undone upgrade, and at first still won. But the manual undoes one by deleting `log/`, so the same rule now holds there. The test is `a_backup_with_its_own_mark_replaces_a_log_only_if_what_it_lacks_was_deleted`. An undone upgrade that left its log can need a person.
-- **Limit:** Batches are compared by name, so one of the same name in both histories is not noticed.
+- **Since then:** Batches were compared only by name, [which is mended](abandoned-backup-replaces-a-batch-of-the-same-name.md).

@@ -16,4 +16,4 @@ A backup that is earlier, or whose order is unknown, catches up unseen. A store 
 
 **Limits.** A later backup is still replaced by an earlier one's log if both have one mark and an earlier build began that log, or if it was taken between an upgrade's skip and its first claim.
 With its `v1/mark` put back too, an earlier backup still looks like a store that the earlier release has gone on from, since that may have lower terms as well.
-That last case is open, in `reproducers/open/removed-cluster-comes-back-with-its-backups-mark.sh`. The cluster comes back whole, since the backup has its results. Letting the lower term lose would drop what the earlier release took on an older backup.
+That last case is [now two histories](removed-cluster-comes-back-with-its-backups-mark.md).

@@ -6,7 +6,7 @@
 use super::Leader;
 use crate::{
     Objects, Store,
-    objects::{OldCopy, check_version},
+    objects::{Outdated, check_version},
     store::{MARK, Write},
     term::FORMAT,
 };
@@ -35,9 +35,6 @@ struct Mark {
     /// A folder with a lower count is an old copy. The last raise may never have reached the farm's own, as on a full disk.
     #[serde(default)]
     least_count: u64,
-    /// The date at which a folder was first found on its present mount.
-    #[serde(default)]
-    arrived_at_ms: Option<u64>,
     /// The store's. An earlier release drops it, and so shows that it has been used since.
     format: Option<u32>,
     /// By the store that its leader was on. An empty etcd takes over the log that it finds, perhaps by mistake.
@@ -52,10 +49,11 @@ impl Mark {
 
     fn expect_folder(&self, objects: &Objects) {
         let Self { farm, least_count, .. } = *self;
-        let is_outdated =
-            move |bytes: &[u8]| Self::read(bytes).is_some_and(|it| it.farm == farm && it.count < least_count);
-        let old = OldCopy { is_outdated: Arc::new(is_outdated), left_by_ms: self.arrived_at_ms.unwrap_or(0) };
-        objects.expect_origin(&self.origins, old);
+        let outdated = move |bytes: &[u8]| {
+            let found = Self::read(bytes).filter(|it| it.farm == farm && it.count < least_count)?;
+            Some(Outdated { has_had_last_mark: found.format.is_some() })
+        };
+        objects.expect_origin(&self.origins, Arc::new(outdated));
     }
 }
 
@@ -103,7 +101,6 @@ impl Leader {
             sure_since_s,
             origins: BTreeMap::new(),
             least_count: 0,
-            arrived_at_ms: None,
             format: None,
             retentions: BTreeMap::new(),
         };
@@ -137,7 +134,6 @@ impl Leader {
             has_moved =
                 origin.as_ref().is_some_and(|(folder, now)| mark.origins.get(folder).is_some_and(|it| it != now));
             mark.least_count = mark.least_count.max(count);
-            mark.arrived_at_ms = mark.arrived_at_ms.filter(|_| !has_moved).or(Some(super::date().as_millis() as u64));
             mark.format = Some(FORMAT);
             mark.origins.extend(origin);
             let life = self.controller.config.retention;

@@ -9,7 +9,6 @@ use lockstep_api::{ErrorKind, Result};
 use parking_lot::Mutex;
 use std::{
     fs, io,
-    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -28,16 +27,13 @@ const SPARES: &str = "log/reserve/spares";
 /// About as many claims as the pieces have blocks for.
 const MOST_SPARES: u64 = 256;
 
-type IsOutdated = Arc<dyn Fn(&[u8]) -> bool + Send + Sync>;
-
-/// What gives away a folder that the farm has left behind.
-#[derive(Clone)]
-pub struct OldCopy {
-    /// Whether a mark is one that the farm's own folder has long replaced.
-    pub is_outdated: IsOutdated,
-    /// The date by which the farm was on its present mount.
-    pub left_by_ms: u64,
+/// A mark that the farm's own folder has long replaced.
+pub struct Outdated {
+    /// Whether its leader kept a last mark beside it, which earlier releases did not.
+    pub has_had_last_mark: bool,
 }
+
+pub type ReadMark = Arc<dyn Fn(&[u8]) -> Option<Outdated> + Send + Sync>;
 
 /// What shows that a folder with no mark is the farm's.
 #[derive(Clone, Default)]
@@ -47,7 +43,7 @@ pub enum Expected {
     Anything,
     /// It has some objects, and is at the origin that it had when it was last marked, if that is known.
     /// Elsewhere, a mark will not do either if it is outdated.
-    Objects(Option<String>, OldCopy),
+    Objects(Option<String>, ReadMark),
     /// Nothing does.
     Mark,
 }
@@ -101,13 +97,14 @@ impl Folder {
         let (expected, mark) = (self.expected.lock().clone(), self.path.join(MARK));
         let exists = async |path: &Path| tokio::fs::try_exists(path).await.unwrap_or(true);
         let is_at = |then: String| self.origin().is_none_or(|now| now == then);
-        if let Expected::Objects(Some(origin), old) = &expected
-            && let Some(remedy) = self.remedy_if_old(old).await
+        if let Expected::Objects(Some(origin), read) = &expected
+            && self.may_be_old_copy(read).await
             && !is_at(origin.clone())
         {
             return Err(ErrorKind::Unavailable.because(format!(
-                "the objects' folder {} is not mounted, and holds an old copy of them. To go on from that copy, {remedy}",
-                self.path.display()
+                "the objects' folder {} is not mounted, and holds an old copy of them. To go on from that copy, or from a backup, empty the file {}",
+                self.path.display(),
+                mark.display()
             )));
         }
         let is_own = match expected {
@@ -126,30 +123,14 @@ impl Folder {
         )))
     }
 
-    /// If this looks like an old copy, what would make it pass for a restored backup, whose mark is outdated too.
-    async fn remedy_if_old(&self, old: &OldCopy) -> Option<String> {
-        let mark = self.path.join(MARK);
-        tokio::fs::read(&mark).await.ok().filter(|found| (old.is_outdated)(found))?;
-        let mut last_marks = Vec::new();
-        for path in [LAST_MARK, FORMER_LAST_MARK].map(|name| self.path.join(name)) {
-            match tokio::fs::read(&path).await {
-                Ok(found) if (old.is_outdated)(&found) => last_marks.push(path.display().to_string()),
-                Ok(_) => return None,
-                Err(_) => {}
-            }
-        }
-        let touch = format!("touch {}", mark.display());
-        if !last_marks.is_empty() {
-            return Some(format!("delete {}, and {touch}", last_marks.join(" and ")));
-        }
-        // An earlier release left no last mark. But a restore makes or moves files, and no tool keeps their time of change.
-        for path in [&self.path, &mark] {
-            let found = tokio::fs::metadata(path).await.ok()?;
-            if u64::try_from(found.ctime() * 1000 + found.ctime_nsec() / 1_000_000).ok()? >= old.left_by_ms {
-                return None;
-            }
-        }
-        Some(touch)
+    /// A restored backup's mark is outdated too, but it has no last mark. Nor has a folder that an earlier release left,
+    /// and only dates could tell that from its backup, so there a person must.
+    async fn may_be_old_copy(&self, read: &ReadMark) -> bool {
+        let outdated = async |name| tokio::fs::read(self.path.join(name)).await.map(|found| read(&found));
+        let Ok(Some(mark)) = outdated(MARK).await else { return false };
+        let last_marks = [outdated(LAST_MARK).await, outdated(FORMER_LAST_MARK).await];
+        let last_marks = Vec::from_iter(last_marks.into_iter().flatten());
+        last_marks.iter().all(Option::is_some) && !(last_marks.is_empty() && mark.has_had_last_mark)
     }
 
     /// Once the farm has stored anything, no write makes the folder or its `v1/`, which are what show that it is there.

@@ -26,7 +26,7 @@ mod results;
 mod s3;
 mod seal;
 
-pub(crate) use folder::OldCopy;
+pub(crate) use folder::Outdated;
 pub(crate) use label::Beginning;
 pub(crate) use log::{Changes, Lineage, Listing, LogObjects};
 pub(crate) use results::{Ending, Output};
@@ -34,7 +34,7 @@ pub(crate) use results::{Ending, Output};
 use bytes::Bytes;
 use damage::is_refusal;
 use draft::Draft;
-use folder::{Expected, Folder};
+use folder::{Expected, Folder, ReadMark};
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use lockstep_api::{ByteStream, ClusterId, Error, ErrorKind, Result};
 use object_store::{
@@ -68,7 +68,7 @@ pub struct Objects {
     /// Objects that were lately found damaged, and when.
     damaged: Arc<Mutex<HashMap<Path, (Error, Instant)>>>,
     checked_files: Arc<Mutex<HashMap<String, files::Check>>>,
-    /// The terms whose endings the store names, for callers' clusters.
+    /// The terms whose endings the store names, for callers' clusters, and for those of batches that have several.
     named_endings: Arc<Mutex<HashMap<ClusterId, u64>>>,
     /// What tells this farm's logs from others of the same name.
     owner: String,
@@ -122,9 +122,9 @@ impl Objects {
     }
 
     /// Takes what [`Self::origin`] has given before, to this controller and to others.
-    pub(crate) fn expect_origin(&self, origins: &BTreeMap<String, String>, old: OldCopy) {
+    pub(crate) fn expect_origin(&self, origins: &BTreeMap<String, String>, read: ReadMark) {
         let Some(folder) = &self.folder else { return };
-        folder.expect(Expected::Objects(origins.get(&folder.path.display().to_string()).cloned(), old));
+        folder.expect(Expected::Objects(origins.get(&folder.path.display().to_string()).cloned(), read));
     }
 
     /// Takes a folder that has no mark for one that is not mounted, wherever it is.

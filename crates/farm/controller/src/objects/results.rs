@@ -42,6 +42,9 @@ pub struct Belonging {
     pub batch: Option<String>,
     /// Which batch of that name. Earlier versions did not store it.
     pub batch_stamp: Option<u64>,
+    /// Several leaders have stored an ending, and none is named yet.
+    #[serde(skip)]
+    pub is_ambiguous: bool,
 }
 
 #[derive(Serialize)]
@@ -154,7 +157,9 @@ impl Objects {
     }
 
     pub(crate) async fn belonging(&self, cluster: ClusterId) -> Result<Belonging> {
-        self.latest(cluster, &self.list(&folder_of(cluster)).await?, STATUS).await
+        let objects = self.list(&folder_of(cluster)).await?;
+        let is_ambiguous = numbered(&objects, STATUS).len() > 1 && !self.named_endings.lock().contains_key(&cluster);
+        Ok(Belonging { is_ambiguous, ..self.latest(cluster, &objects, STATUS).await? })
     }
 
     pub(crate) async fn record(&self, cluster: ClusterId) -> Result<Record> {

@@ -6,7 +6,7 @@ mod search;
 pub use fixed::Fixed;
 pub use search::{Rank, rank_of, status_in};
 
-use lockstep_api::{ClusterId, Record, Result, SearchStatus, Submission, link::Keeping};
+use lockstep_api::{BatchState, ClusterId, Record, Result, SearchStatus, Submission, link::Keeping};
 use lockstep_episode::{Episode, PrefixKey};
 use lockstep_search::{Ancestor, Running, Search};
 use search::Searching;
@@ -86,6 +86,8 @@ pub struct Snapshot {
     pub rank: Rank,
     pub json: Vec<u8>,
     pub status: SearchStatus,
+    /// How its batch ends, if this is the last.
+    pub end: Option<BatchState>,
     /// The runs that it has let go of since the last. They are needed until this one is durable.
     pub released: Vec<ClusterId>,
 }
@@ -169,7 +171,8 @@ pub trait Source: Send {
         None
     }
 
-    fn snapshot(&mut self, _is_last: bool) -> Result<Option<Snapshot>> {
+    /// The last is told how its batch ends, as far as the store knows.
+    fn snapshot(&mut self, _end: Option<BatchState>) -> Result<Option<Snapshot>> {
         Ok(None)
     }
 

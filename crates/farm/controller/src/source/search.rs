@@ -1,7 +1,9 @@
 //! A search, which chooses its next jobs by how its last ones ended.
 
 use super::{Job, Keep, Saved, Slot, Snapshot, Source};
-use lockstep_api::{ClusterId, ErrorKind, Record, Result, RetrySettings, SearchSettings, SearchStatus, link::Keeping};
+use lockstep_api::{
+    BatchState, ClusterId, ErrorKind, Goal, Record, Result, RetrySettings, SearchSettings, SearchStatus, link::Keeping,
+};
 use lockstep_episode::{Episode, derive_seed};
 use lockstep_search::{Running, Search};
 use serde::{Deserialize, Serialize, de::IgnoredAny};
@@ -23,6 +25,8 @@ struct Stored<S> {
     elapsed: Duration,
     #[serde(default)]
     has_ended: bool,
+    /// Earlier versions did not say.
+    was_cancelled: Option<bool>,
     /// Earlier versions left it out of the last.
     search: Option<S>,
 }
@@ -57,6 +61,9 @@ pub struct Searching {
     search: Search,
     /// How it ended, if a later copy of the store saw it to its end.
     ended: Option<SearchStatus>,
+    was_cancelled: bool,
+    /// For how long it is to look.
+    time: Duration,
     /// The time that it had under earlier leaders. That in which nobody led does not count.
     earlier: Duration,
     since: Instant,
@@ -77,11 +84,26 @@ impl Searching {
         if let Some(retry) = &retry {
             search = search.retrying(first, last, retry);
         }
-        Self { generation: 0, search, ended: None, earlier: Duration::ZERO, since: Instant::now() }
+        let time = Duration::from_nanos(settings.for_ns);
+        Self {
+            generation: 0,
+            search,
+            ended: None,
+            was_cancelled: false,
+            time,
+            earlier: Duration::ZERO,
+            since: Instant::now(),
+        }
     }
 
     fn elapsed(&self) -> Duration {
         self.earlier + self.since.elapsed()
+    }
+
+    /// Whether a status that it ended with shows that it had more to look for, and time to do so.
+    fn stopped_short(&self, status: &SearchStatus) -> bool {
+        let wants_more = status.goal == Goal::All || status.goal == Goal::First && status.findings.is_empty();
+        wants_more && status.seconds < self.time.as_secs_f64()
     }
 
     fn found(&self) -> SearchStatus {
@@ -161,25 +183,29 @@ impl Source for Searching {
         Some(self.found())
     }
 
-    fn snapshot(&mut self, is_last: bool) -> Result<Option<Snapshot>> {
+    fn snapshot(&mut self, end: Option<BatchState>) -> Result<Option<Snapshot>> {
+        self.was_cancelled |= end == Some(BatchState::Cancelled);
+        let end = end.map(|state| if self.was_cancelled { BatchState::Cancelled } else { state });
         let released = self.search.take_released();
         let stored = Stored {
             version: SNAPSHOT_VERSION,
             status: self.found(),
             generation: self.generation,
             elapsed: self.elapsed(),
-            has_ended: is_last || self.ended.is_some(),
+            has_ended: end.is_some() || self.ended.is_some(),
+            was_cancelled: Some(self.was_cancelled),
             search: Some(&self.search),
         };
         let rank = (stored.generation, stored.elapsed);
-        Ok(Some(Snapshot { json: serde_json::to_vec(&stored)?, rank, status: stored.status, released }))
+        Ok(Some(Snapshot { json: serde_json::to_vec(&stored)?, rank, status: stored.status, end, released }))
     }
 
     fn restore(&mut self, saved: Saved) -> Result<Vec<ClusterId>> {
         let Some(snapshot) = saved.snapshot else { return Ok(Vec::new()) };
-        let Stored { status, generation, elapsed, has_ended, search, .. } = read(&snapshot)?;
+        let Stored { status, generation, elapsed, has_ended, was_cancelled, search, .. } = read(&snapshot)?;
         (self.generation, self.earlier) = (generation + 1, elapsed);
         self.ended = (has_ended || search.is_none()).then_some(status);
+        self.was_cancelled = was_cancelled.unwrap_or(self.ended.as_ref().is_some_and(|it| self.stopped_short(it)));
         if let Some(search) = search {
             self.search = search;
             self.search.restart();

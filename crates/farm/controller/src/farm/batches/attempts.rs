@@ -142,8 +142,11 @@ impl Batches<'_> {
         let Some(open) = batch.queue.as_ref().and_then(|queue| queue.open(slot)) else { return heard };
         let is_trunk = open.is_trunk(slot);
         let mut heirs = if is_trunk { unreached(open, cluster, record) } else { vec![slot] };
-        // One copy of the output so far is enough.
-        heirs.truncate(if batch.record.state == BatchState::Cancelled { 1 } else { usize::MAX });
+        // One copy of the output so far is enough. If this store does not know of the cancel, it runs the rest.
+        let is_cancelled = batch.record.state == BatchState::Cancelled
+            || record.outcome == Some(Outcome::Incomplete)
+                && record.reason.as_ref().is_some_and(|reason| reason.starts_with(CANCELLED));
+        heirs.truncate(if is_cancelled { 1 } else { usize::MAX });
         let (episode, replicas) = (open.job.episode.clone(), open.replicas.clone());
         for slot in heirs {
             let Some(queue) = &mut batch.queue else { break };

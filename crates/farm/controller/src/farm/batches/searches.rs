@@ -68,6 +68,13 @@ fn digest_of(recording: &OnceCell<Source>) -> Option<&String> {
     if let Source::Stored(digest) = recording.get()? { Some(digest) } else { None }
 }
 
+impl Batch {
+    /// A cancel overrides how its search would end.
+    fn end_state(&self, otherwise: BatchState) -> BatchState {
+        if self.record.state == BatchState::Cancelled { BatchState::Cancelled } else { otherwise }
+    }
+}
+
 impl Farm {
     /// Whether a search must wait for a branch or a trunk that runs, or for results that are on their way. It hears of a pass at
     /// once, and of a failure once it is stored. If it ended in between, a slow store would leave it with only the passes.
@@ -209,17 +216,18 @@ impl<'a> Searches<'a> {
 
     /// Stores a snapshot, deletes what only earlier ones needed, and ends a search that is over.
     pub(in crate::farm) async fn save(self, id: &str) -> Result<()> {
-        let (folder, json, rank, status, is_last, has_new_runs, _storing) = {
+        let (folder, json, rank, status, end, has_new_runs, _storing) = {
             let farm = &mut *self.leader.farm();
             farm.watch(id);
             let awaits_runs = farm.awaits_runs(id);
             let Some(batch) = farm.batches.get_mut(id) else { return Ok(()) };
             let (folder, is_last) = (batch.folder(id), batch.running_queue().is_none() && !awaits_runs);
-            let snapshot = batch.queue.as_mut().map(|queue| queue.source.snapshot(is_last)).transpose()?;
-            let Some(Snapshot { json, rank, status, released }) = snapshot.flatten() else { return Ok(()) };
+            let end = is_last.then(|| batch.end_state(BatchState::Finished));
+            let snapshot = batch.queue.as_mut().map(|queue| queue.source.snapshot(end)).transpose()?;
+            let Some(Snapshot { json, rank, status, end, released }) = snapshot.flatten() else { return Ok(()) };
             batch.stored.released.extend(released);
             let has_new_runs = !status.runs().eq(batch.stored.status.iter().flat_map(SearchStatus::runs));
-            (folder, json, rank, status, is_last, has_new_runs, batch.storing.token())
+            (folder, json, rank, status, end, has_new_runs, batch.storing.token())
         };
         // Nothing would ever delete the folder of a batch that the store does not get to know of.
         self.leader.journal.durable().await?;
@@ -227,7 +235,7 @@ impl<'a> Searches<'a> {
         if has_new_runs {
             self.leader.outdate_copies().await;
         }
-        let (earlier, uploads) = self.commit(&mut self.leader.farm(), id, (digest, rank, status), is_last);
+        let (earlier, uploads) = self.commit(&mut self.leader.farm(), id, (digest, rank, status), end);
         self.leader.journal.durable().await?;
         if let Some(earlier) = earlier {
             self.leader.objects().delete_in_batch(&folder, &earlier).await?;
@@ -257,29 +265,25 @@ impl<'a> Searches<'a> {
         farm: &mut Farm,
         id: &str,
         (digest, rank, status): (String, Rank, SearchStatus),
-        is_last: bool,
+        end: Option<BatchState>,
     ) -> (Option<String>, Vec<String>) {
         let Some(batch) = farm.batches.get_mut(id).filter(|batch| batch.queue.is_some()) else {
             return Default::default();
         };
         (batch.record.snapshot, batch.record.snapshot_rank) = (Some(digest.clone()), rank);
-        let (stored, is_cancelled) = (&mut batch.stored, batch.record.state == BatchState::Cancelled);
+        let (end, stored) = (end.map(|state| batch.end_state(state)), &mut batch.stored);
         let mut released = std::mem::take(&mut stored.released);
         let mut unused: Vec<_> = released.iter().filter_map(|run| stored.recordings.remove(run)).collect();
-        if is_last {
+        if end.is_some() {
             released.extend(stored.runs.difference(&status.runs().collect()));
             unused.extend(stored.recordings.drain().map(|(_, recording)| recording));
         }
         released.retain(|run| stored.runs.remove(run));
         stored.status = Some(status);
         let earlier = stored.snapshot.replace(digest);
-        match is_last {
-            true => Batches::of(self.leader).end(
-                farm,
-                id,
-                if is_cancelled { BatchState::Cancelled } else { BatchState::Finished },
-            ),
-            false => self.leader.journal.write([batch.save(id)]),
+        match end {
+            Some(state) => Batches::of(self.leader).end(farm, id, state),
+            None => self.leader.journal.write([batch.save(id)]),
         }
         released.into_iter().for_each(|run| self.leader.discard(farm, run, vec![Write::Delete(kept_key(id, run))]));
         (earlier, unused.iter().filter_map(|recording| digest_of(recording).cloned()).collect())

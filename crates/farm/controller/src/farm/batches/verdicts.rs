@@ -194,6 +194,21 @@ impl<'a> Verdicts<'a> {
         Ok(verdicts.into_iter().skip((seqs.start % CHUNK_VERDICTS) as usize).take(count).collect())
     }
 
+    /// The term of the ending that a cluster's verdict points to, if it has one. It may read every chunk.
+    pub(in crate::farm) async fn term_of(self, id: &str, cluster: ClusterId) -> Result<Option<u64>> {
+        let kept = self.leader.farm().batch(id)?.kept();
+        for seqs in by_chunk(0..kept) {
+            let records = match self.records(id, seqs).await {
+                Err(error) if error.kind == ErrorKind::Damaged => continue,
+                records => records?,
+            };
+            if let Some(record) = records.iter().find(|record| record.cluster == cluster) {
+                return Ok(Some(record.term));
+            }
+        }
+        Ok(None)
+    }
+
     /// The verdicts from a number on, which must not have been packed.
     pub(super) async fn loose_from(self, id: &str, from: u64) -> Result<Vec<VerdictRecord>> {
         let read = |seqs| self.leader.store().values(verdict_keys(id, &seqs));

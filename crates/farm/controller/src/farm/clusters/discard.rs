@@ -10,7 +10,7 @@ use super::{
     unknown_cluster,
 };
 use crate::{
-    farm::{Batch, Farm, Leader},
+    farm::{Batch, Farm, Leader, Verdicts},
     store::Write,
 };
 use lockstep_api::{ClusterId, ErrorKind, Result};
@@ -57,8 +57,8 @@ impl Leader {
     }
 
     /// A cluster is gone as soon as it or its batch is removed. The store decides that, since deleting the results
-    /// takes a while, and a dead leader's write may bring some back.
-    pub async fn check_not_removed(&self, id: ClusterId) -> Result<()> {
+    /// takes a while, and a dead leader's write may bring some back. It also decides which of its endings is read from now on.
+    pub async fn check_not_removed(self: &Arc<Self>, id: ClusterId) -> Result<()> {
         {
             let farm = self.farm();
             if farm.discarded.contains_key(&id) {
@@ -77,10 +77,16 @@ impl Leader {
         let is_its = |batch: &Batch| {
             !batch.record.removed && its.batch_stamp.is_none_or(|stamp| stamp == batch.record.submitted_at_ns)
         };
-        match its.batch.as_ref().filter(|batch| self.farm().batches.get(*batch).is_some_and(is_its)) {
-            Some(batch) if self.store().get::<()>(&void_key(batch, id)).await?.is_none() => Ok(()),
-            _ => Err(unknown_cluster(id)),
+        let batch = match its.batch.as_ref().filter(|batch| self.farm().batches.get(*batch).is_some_and(is_its)) {
+            Some(batch) if self.store().get::<()>(&void_key(batch, id)).await?.is_none() => batch,
+            _ => return Err(unknown_cluster(id)),
+        };
+        if its.is_ambiguous
+            && let Some(term) = Verdicts::of(self).term_of(batch, id).await?
+        {
+            self.objects().name_ending(id, term);
         }
+        Ok(())
     }
 
     pub(in crate::farm) async fn keep_deleting_discarded(self: &Arc<Self>) -> Infallible {

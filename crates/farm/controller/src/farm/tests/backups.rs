@@ -4,6 +4,7 @@ use super::{
     storage::{SEARCH, delete_strays},
     *,
 };
+use lockstep_api::{BatchState, Cause};
 use lockstep_episode::{Action, Fault};
 use std::{fs, path::PathBuf};
 
@@ -316,5 +317,112 @@ async fn a_copy_of_the_store_keeps_later_verdicts_though_the_objects_come_late()
         };
         assert_eq!(stores.lead(mount).await, if is_cancelled { Vec::new() } else { confirmed });
         assert_eq!(stores.results().contains(&id), has_ended);
+    }
+}
+
+/// Cancels the batch, and has its only cluster end as its host would then report.
+async fn cancel_running(leader: &Arc<Leader>, id: ClusterId) {
+    leader.farm().clusters.get_mut(&id).unwrap().parts[0].standing = Standing::Held(PartState::Running);
+    let stop = async {
+        let mut record = Record::default();
+        record.end(Cause::Cancelled, leader.farm().clusters[&id].cut_off.clone().unwrap());
+        leader.part_changed(&mut leader.farm(), HOST, id, PartState::Ended(Box::new(record)));
+        until(leader, |farm| farm.clusters.is_empty()).await;
+    };
+    tokio::join!(biased; Batches::of(leader).cancel(BATCH), stop).0.unwrap();
+}
+
+#[tokio::test]
+async fn an_ending_that_an_earlier_backup_added_does_not_replace_that_of_a_verdict() {
+    for is_packed in [false, true] {
+        let stores = Stores::new();
+        let id = stores.lead(add_trunk).await;
+        let earlier = stores.backup().await;
+        let finish = async |leader: &Arc<Leader>| {
+            end(leader, id).await;
+            if is_packed {
+                Verdicts::of(leader).pack(BATCH).await.and(leader.journal.durable().await).unwrap();
+            }
+        };
+        stores.lead(finish).await;
+        let later = stores.backup().await;
+        let outcomes = async |leader: &Arc<Leader>| {
+            leader.check_not_removed(id).await.unwrap();
+            let (status, record) = tokio::try_join!(leader.objects().status(id), leader.objects().record(id)).unwrap();
+            [status.report.unwrap().outcome, record.outcome.unwrap()]
+        };
+
+        let (results, away) = (stores.path(&format!("v1/results/{id}")), stores.path("away"));
+        fs::rename(&results, &away).unwrap();
+        stores.restore(&earlier).await;
+        stores.lead(async |leader| cancel_running(leader, id).await).await;
+        let mistaken = stores.backup().await;
+        for file in away.read_dir().unwrap().map(Result::unwrap) {
+            fs::rename(file.path(), results.join(file.file_name())).unwrap();
+        }
+        for (backup, outcome) in [(later, Outcome::Fail), (mistaken, Outcome::Incomplete)] {
+            stores.restore(&backup).await;
+            assert_eq!(stores.lead(outcomes).await, [outcome; 2]);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_copy_of_the_store_from_before_a_cancel_runs_the_branches_that_got_no_verdict() {
+    let stores = Stores::new();
+    let id = stores.lead(add_trunk).await;
+    let backup = stores.backup().await;
+    let cancel = async |leader: &Arc<Leader>| {
+        cancel_running(leader, id).await;
+        Verdicts::of(leader).read(BATCH, 0).await.unwrap()
+    };
+    let confirmed = stores.lead(cancel).await;
+    assert_eq!(confirmed.len(), 1);
+    stores.restore(&backup).await;
+    let go_on = async |leader: &Arc<Leader>| {
+        lose(leader, id);
+        until(leader, |farm| farm.clusters.is_empty()).await;
+    };
+    stores.lead(go_on).await;
+    let check = async |leader: &Arc<Leader>| {
+        let batch = Batches::of(leader).describe(BATCH).unwrap();
+        assert_eq!((batch.state, batch.incomplete, batch.queued), (BatchState::Running, 1, 2));
+        assert_eq!(Verdicts::of(leader).read(BATCH, 0).await.unwrap(), confirmed);
+    };
+    stores.lead(check).await;
+}
+
+#[tokio::test]
+async fn a_search_that_a_later_copy_of_the_store_saw_to_its_end_ends_as_it_did_there() {
+    for (is_cancelled, is_earlier_release) in itertools::iproduct!([true, false], [false, true]) {
+        let stores = Stores::new();
+        let judge = lockstep_episode::Member { verdict: true, ..lockstep_episode::Member::new("judge", ["true"]) };
+        let episode = Episode::new("e", vec![lockstep_episode::Member::new("m", ["true"]), judge]);
+        let search = SearchSettings { goal: Goal::All, for_ns: if is_cancelled { u64::MAX / 4 } else { 1 } };
+        let submission = serde_json::json!({"episodes": [episode], "repeat": 1, "search": search});
+        let submission = serde_json::from_value(submission).unwrap();
+        stores.lead(async |leader| Batches::of(leader).submit(BATCH, submission).await.unwrap()).await;
+        let backup = stores.backup().await;
+        let save = async |leader: &Arc<Leader>| {
+            Searches::of(leader).save(BATCH).await.unwrap();
+            Batches::of(leader).describe(BATCH).unwrap().state
+        };
+        let cancel =
+            async |leader: &Arc<Leader>| tokio::join!(biased; Batches::of(leader).cancel(BATCH), save(leader)).1;
+        let state = if is_cancelled { stores.lead(cancel).await } else { stores.lead(save).await };
+        assert_eq!(state, if is_cancelled { BatchState::Cancelled } else { BatchState::Finished });
+        if is_earlier_release {
+            let (snapshots, spares) = stores.snapshots();
+            let last: serde_json::Value = serde_json::from_slice(&fs::read(&snapshots[0]).unwrap()).unwrap();
+            let last =
+                serde_json::json!({"version": 1, "status": last["status"], "elapsed": last["elapsed"]}).to_string();
+            snapshots.iter().chain(&spares).for_each(|path| fs::remove_file(path).unwrap());
+            fs::write(snapshots[0].with_file_name(blake3::hash(last.as_bytes()).to_string()), last).unwrap();
+        }
+        // The second goes on from what the first has stored.
+        for _ in 0..2 {
+            stores.restore(&backup).await;
+            assert_eq!(stores.lead(save).await, state);
+        }
     }
 }

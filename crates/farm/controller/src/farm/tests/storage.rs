@@ -351,34 +351,35 @@ async fn a_folder_on_another_mount_is_the_farms_unless_it_is_an_old_copy() {
         fs::rename(stores.path("marks/last"), stores.path(last_mark)).unwrap();
         let old = read_marks(last_mark);
         stores.move_folder().await;
-        // Its last mark gives it away, however lately it was made.
-        stores.edit_mark(|mark| mark["arrived_at_ms"] = 1.into()).await;
         let refusal = stores.store_something().await.unwrap_err().message;
-        assert!(refusal.contains("holds an old copy") && refusal.contains(last_mark), "{refusal}");
+        assert!(refusal.contains("holds an old copy") && refusal.ends_with("v1/mark"), "{refusal}");
         assert_eq!(read_marks(last_mark), old);
-        fs::remove_file(stores.path(last_mark)).unwrap();
+        fs::write(stores.path("v1/mark"), "").unwrap();
         stores.store_something().await.unwrap();
     }
 }
 
 #[tokio::test]
-async fn a_folder_with_no_last_mark_is_an_old_copy_unless_it_was_put_there_after_the_farm_left() {
-    let stores = Stores::new();
-    stores.store_something().await.unwrap();
-    let old = fs::read(stores.path("v1/mark")).unwrap();
-    stores.move_folder().await;
-    stores.store_something().await.unwrap();
-    fs::write(stores.path("v1/mark"), &old).unwrap();
-    fs::remove_dir_all(stores.path("marks")).unwrap();
-    stores.move_folder().await;
-
-    // No file's time of change can be set, so the farm's move is.
-    let move_by = async |ms: i64| {
-        stores.edit_mark(|mark| mark["arrived_at_ms"] = (mark["arrived_at_ms"].as_i64().unwrap() + ms).into()).await;
-    };
-    move_by(3_600_000).await;
-    assert!(stores.store_something().await.unwrap_err().message.contains("holds an old copy"));
-    assert_eq!(fs::read(stores.path("v1/mark")).unwrap(), old);
-    move_by(-7_200_000).await;
-    stores.store_something().await.unwrap();
+async fn a_folder_with_no_last_mark_is_a_restored_backup_unless_an_earlier_release_may_have_left_it() {
+    for (is_earlier_release, arrived_at_ms) in itertools::iproduct!([false, true], [1, u64::MAX]) {
+        let stores = Stores::new();
+        stores.store_something().await.unwrap();
+        let mut old: serde_json::Value = serde_json::from_slice(&fs::read(stores.path("v1/mark")).unwrap()).unwrap();
+        if is_earlier_release {
+            old = serde_json::json!({"version": 1, "farm": old["farm"], "sweeps": old["sweeps"], "sure_since_s": 0});
+        }
+        stores.move_folder().await;
+        stores.store_something().await.unwrap();
+        fs::write(stores.path("v1/mark"), old.to_string()).unwrap();
+        fs::remove_dir_all(stores.path("marks")).unwrap();
+        stores.move_folder().await;
+        // An earlier build went by this date, which may be wrong either way.
+        stores.edit_mark(|mark| mark["arrived_at_ms"] = arrived_at_ms.into()).await;
+        if is_earlier_release {
+            assert!(stores.store_something().await.unwrap_err().message.contains("holds an old copy"));
+            assert_eq!(fs::read_to_string(stores.path("v1/mark")).unwrap(), old.to_string());
+            fs::write(stores.path("v1/mark"), "").unwrap();
+        }
+        stores.store_something().await.unwrap();
+    }
 }

@@ -10,7 +10,10 @@ use crate::{
 };
 use lockstep_api::{ClusterId, ErrorKind, Result};
 use serde::{Deserialize, de::IgnoredAny};
-use std::{cmp::Ordering, collections::BTreeSet};
+use std::{
+    cmp::Ordering,
+    collections::{BTreeMap, BTreeSet},
+};
 
 /// What logs need of a store's mark.
 #[derive(Deserialize)]
@@ -22,18 +25,60 @@ pub struct Mark {
     format: Option<u32>,
 }
 
+/// What tells a batch's record from that of another with its name, and from its own earlier ones.
+#[derive(Deserialize)]
+struct Batch {
+    submitted_at_ns: u64,
+    snapshot: Option<String>,
+    ended_at_s: Option<u64>,
+    #[serde(default)]
+    removed: bool,
+}
+
+impl Batch {
+    fn read(record: &str) -> Option<Self> {
+        serde_json::from_str(record).ok()
+    }
+}
+
 /// All keys and values but those that an idle leader changes.
-async fn work(store: &Store) -> Result<BTreeSet<(String, String)>> {
+type Work = BTreeSet<(String, String)>;
+
+async fn work(store: &Store) -> Result<Work> {
     let record = |put| if let Write::Put(key, value) = put { Some((key, value)) } else { None };
     Ok(store.contents().await?.into_iter().filter(Write::holds_work).filter_map(record).collect())
 }
 
-/// The batches, and the clusters that have ended.
-fn names(work: &BTreeSet<(String, String)>) -> BTreeSet<&String> {
-    work.iter().map(|(key, _)| key).filter(|key| key.starts_with("batch/") || key.starts_with("ended/")).collect()
+/// A name may have been given to another batch since, or in another history.
+fn identity((key, value): &(String, String)) -> (&String, Option<u64>) {
+    (key, key.starts_with("batch/").then(|| Batch::read(value)).flatten().map(|batch| batch.submitted_at_ns))
 }
 
-fn digest(work: &BTreeSet<(String, String)>) -> Result<[u8; 32]> {
+/// The batches, and the clusters that have ended.
+fn identities(work: &Work) -> BTreeSet<(&String, Option<u64>)> {
+    work.iter().filter(|(key, _)| key.starts_with("batch/") || key.starts_with("ended/")).map(identity).collect()
+}
+
+/// Whether a batch that both have is no further on in the first, and has no other verdicts there.
+fn shared_batches_go_on(from: &Work, to: &Work) -> bool {
+    let values = BTreeMap::from_iter(to.iter().map(|(key, value)| (key, value)));
+    let goes_on = |(key, record): &(String, String)| {
+        let id = key.strip_prefix("batch/")?;
+        let (earlier, later) = (Batch::read(record)?, Batch::read(values.get(key)?)?);
+        let keeps = |folder: String| {
+            let mut own = from.range((folder.clone(), String::new())..).take_while(|(key, _)| key.starts_with(&folder));
+            own.all(|(key, value)| values.get(key).is_none_or(|other| *other == value))
+        };
+        (earlier.submitted_at_ns == later.submitted_at_ns).then(|| {
+            earlier.ended_at_s.is_none_or(|date_s| later.ended_at_s == Some(date_s))
+                && earlier.removed <= later.removed
+                && farm::verdict_folders(id).into_iter().all(keeps)
+        })
+    };
+    from.iter().filter_map(goes_on).all(|goes_on| goes_on)
+}
+
+fn digest(work: &Work) -> Result<[u8; 32]> {
     Ok(blake3::hash(&serde_json::to_vec(work)?).into())
 }
 
@@ -54,17 +99,10 @@ fn order(mark: &Mark, left_at: Option<Moment>, first: Beginning) -> Option<Order
 /// Whether a batch of the log has left none of the objects that it stored. One that had stored none shows nothing.
 async fn was_deleted(id: &str, record: &str, logged: &Store, objects: &Objects) -> Result<bool> {
     #[derive(Deserialize)]
-    struct Batch {
-        submitted_at_ns: u64,
-        snapshot: Option<String>,
-        #[serde(default)]
-        removed: bool,
-    }
-    #[derive(Deserialize)]
     struct Verdict {
         cluster: ClusterId,
     }
-    let Ok(batch) = serde_json::from_str::<Batch>(record) else { return Ok(false) };
+    let Some(batch) = Batch::read(record) else { return Ok(false) };
     let [verdicts, chunks] = farm::verdict_folders(id);
     let (verdicts, chunks) = (logged.all::<Verdict>(&verdicts).await?, logged.all::<IgnoredAny>(&chunks).await?);
     if batch.removed || verdicts.is_empty() && chunks.is_empty() && batch.snapshot.is_none() {
@@ -80,9 +118,9 @@ async fn was_deleted(id: &str, record: &str, logged: &Store, objects: &Objects) 
 
 /// Whether the objects show that each batch and ended cluster that only the log has was deleted. Order alone does not,
 /// since a history that was given up for a backup has the same marks and terms as the one that went on.
-async fn lacks_only_deleted(stored: &BTreeSet<(String, String)>, logged: &Store, objects: &Objects) -> Result<bool> {
-    let known = names(stored);
-    for (key, value) in work(logged).await?.iter().filter(|(key, _)| !known.contains(key)) {
+async fn lacks_only_deleted(stored: &Work, logged: &Store, objects: &Objects) -> Result<bool> {
+    let known = identities(stored);
+    for (key, value) in work(logged).await?.iter().filter(|put| !known.contains(&identity(put))) {
         let is_left = match key.split_once('/') {
             Some(("batch", id)) => !was_deleted(id, value, logged, objects).await?,
             Some(("ended", id)) => match id.parse() {
@@ -125,9 +163,13 @@ pub async fn place(store: &Store, mark: &Mark, left_at: Option<Moment>, objects:
     let is_later = first.is_some_and(|first| mark.count > first.mark_count);
     let is_later_backup = is_backup && order.is_some_and(Ordering::is_gt);
     // A backup with the log's first mark has nothing to lose if the log knows of all its work.
-    let is_known = if is_backup { names(&stored).is_subset(&names(&logged)) } else { stored.is_subset(&logged) };
-    let goes_on = first_work == Some(digest(&logged)?) && (is_later || is_later_backup || logged.is_subset(&stored));
-    if goes_on && lacks_only_deleted(&stored, &copy, objects).await? {
+    let is_known =
+        if is_backup { identities(&stored).is_subset(&identities(&logged)) } else { stored.is_subset(&logged) };
+    // One with an earlier commit may be a backup, whose further work was removed before the upgrade.
+    let has_added = logged.is_subset(&stored)
+        && left_at.zip(first.and_then(|it| it.left_at)).is_some_and(|(it, first)| it >= first);
+    let goes_on = first_work == Some(digest(&logged)?) && (is_later || is_later_backup || has_added);
+    if goes_on && shared_batches_go_on(&logged, &stored) && lacks_only_deleted(&stored, &copy, objects).await? {
         Ok(past_gap(listing.last()))
     } else if stored == logged || (!is_later && is_known) {
         Ok(0)

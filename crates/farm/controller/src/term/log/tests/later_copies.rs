@@ -210,3 +210,68 @@ async fn a_backup_with_its_own_mark_replaces_a_log_only_if_what_it_lacks_was_del
         }
     }
 }
+
+#[tokio::test]
+async fn a_later_backup_replaces_a_log_only_if_it_has_gone_on_with_the_same_batches() {
+    use serde_json::json;
+    let batch = |record: serde_json::Value, chunk: &str| {
+        [Write::put("batch/nightly".to_owned(), &record), Write::put("chunk/nightly/0".to_owned(), &chunk)]
+    };
+    let (running, ended) = (json!({"submitted_at_ns": 1}), json!({"submitted_at_ns": 1, "ended_at_s": 5}));
+    let (removed, namesake) =
+        (json!({"submitted_at_ns": 1, "ended_at_s": 5, "removed": true}), json!({"submitted_at_ns": 2}));
+    for (logged, stored, chunk, is_deleted, goes_on) in [
+        (&running, &ended, "one", false, true),
+        (&ended, &removed, "one", false, true),
+        (&ended, &namesake, "other", true, true),
+        (&ended, &namesake, "other", false, false),
+        (&ended, &ended, "other", false, false),
+        (&ended, &running, "one", false, false),
+        (&removed, &ended, "one", false, false),
+    ] {
+        let stores = Stores::new();
+        let (mut upgraded, mut later) =
+            (stores.before_upgrade((7, 8), &[]).await, stores.before_upgrade((7, 9), &["2"]).await);
+        upgraded.1.extend(batch(logged.clone(), "one"));
+        later.1.extend(batch(stored.clone(), chunk));
+        if !is_deleted {
+            let folder = stores.folder.path().join("v1/batches/nightly-1");
+            std::fs::create_dir_all(&folder).and_then(|()| std::fs::write(folder.join("one"), "")).unwrap();
+        }
+        match stores.upgrade_and_restore([&upgraded, &later], false).await {
+            Ok(clusters) => assert!(goes_on && clusters == 2, "{logged} {stored} {chunk}"),
+            Err(error) => assert!(!goes_on && error.message.contains("Two histories"), "{logged} {stored}: {error}"),
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_later_backups_batch_is_not_given_up_for_another_of_its_name() {
+    let stores = Stores::new();
+    let (mut upgraded, mut later) =
+        (stores.before_upgrade((7, 8), &[]).await, stores.before_upgrade((7, 9), &[]).await);
+    for (backup, stamp) in [(&mut upgraded, 1), (&mut later, 2)] {
+        backup.1.push(Write::put("batch/nightly".to_owned(), &serde_json::json!({"submitted_at_ns": stamp})));
+    }
+    let error = stores.upgrade_and_restore([&upgraded, &later], true).await.unwrap_err();
+    assert!(error.message.contains("Two histories"), "{error}");
+}
+
+#[tokio::test]
+async fn a_store_with_its_own_mark_and_more_work_replaces_a_log_only_if_it_is_no_earlier_backup() {
+    for (left_at, is_earlier) in [((7, 8), true), ((6, 500), true), ((8, 1), false)] {
+        let stores = Stores::new();
+        let (store, last) = (stores.before_upgrade(left_at, &["2"]).await, stores.before_upgrade((7, 9), &[]).await);
+        stores.restore(&last).await;
+        stores.all_values().await.unwrap();
+        stores.restore_earlier_release("before", 3, 0).await;
+        stores.restore(&store).await;
+        // Asking again changes nothing.
+        for _ in 0..2 {
+            match stores.all_values().await {
+                Ok(_) => assert!(!is_earlier && stores.store.get::<u64>("ended/2").await == Ok(Some(0))),
+                Err(error) => assert!(is_earlier && error.message.contains("Two histories"), "{error}"),
+            }
+        }
+    }
+}
