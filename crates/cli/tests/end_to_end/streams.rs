@@ -318,3 +318,67 @@ fn a_forwarder_takes_all_the_descriptors_that_it_may_and_outlives_their_end() {
     clients.clear();
     eventually("it serves again", || greeted().ok());
 }
+
+#[test]
+fn a_command_is_told_how_much_input_waits() {
+    let farm = Farm::up(1);
+    let id = farm.start(&member("m", &["sleep", "1d"]), &["--until", "1s"]);
+    let script = "import fcntl, select, termios\nselect.select([0], [], [])\n\
+                  print(*(fcntl.ioctl(fd, termios.FIONREAD, bytes(4))[0] for fd in (0, 1)))";
+    farm.shell("echo hello > input");
+    let mut exec = farm.command(&["exec", &id, "m", "--", "python3", "-c", script]);
+    exec.stdin(File::open(farm.path("input")).unwrap());
+    assert_eq!(begun(exec).1, "6 0");
+}
+
+#[test]
+fn small_writes_of_a_commands_processes_stay_whole() {
+    let farm = Farm::up(1);
+    let id = farm.start(&member("m", &["sleep", "1d"]), &["--until", "1s"]);
+    let write = "import os, sys\nfor _ in range(3000): os.write(1, sys.argv[1].encode() * 2999 + b'\\n')";
+    let script = "for letter in a b c d; do python3 -c \"$0\" $letter & done; wait";
+    let output = farm.lockstep(&["exec", &id, "m", "--", "sh", "-c", script, write]).ok();
+    let is_whole = |line: &&str| line.len() == 2999 && line.bytes().all(|byte| byte == line.as_bytes()[0]);
+    assert_eq!(output.lines().filter(is_whole).count(), 12_000);
+}
+
+#[test]
+fn output_that_outlasts_a_command_is_passed_on_but_a_daemon_is_not_waited_for() {
+    let farm = Farm::up(1);
+    let id = farm.start(&member("m", &["sleep", "1d"]), &["--until", "1s"]);
+    let exec = |script: &str| farm.lockstep(&["exec", &id, "m", "--", "bash", "-c", script]);
+    assert_eq!(exec("exec > >(sort); echo b; echo a; exit 7").exits(7).stdout, "a\nb\n");
+    assert_eq!(exec("exec 2> >(sort >&2); echo b >&2; exit 7").exits(7).stderr, "b\n");
+    exec("sleep 1d & echo $! > /daemon; exit 7").exits(7);
+    exec("kill $(cat /daemon)").ok();
+    exec("while echo tick; do sleep 0.1; done & exit 7").exits(7);
+    exec("yes & exit 7").exits(7);
+}
+
+#[test]
+fn nor_is_it_lost_to_a_slow_caller() {
+    let farm = Farm::up(1);
+    let id = farm.start(&member("m", &["sleep", "1d"]), &["--until", "1s"]);
+    // It fills all that lies between it and the caller, however much that is.
+    let script = "import os, select, time\nprint(flush=True)\n\
+                  while select.select([], [1], [], 1)[1]: os.write(1, bytes(4096))\n\
+                  if os.fork(): os._exit(0)\n\
+                  if not os.fork(): os.close(1); os.close(2); time.sleep(5); open('/late', 'w'); os._exit(0)\n\
+                  os.write(1, b'x' * 500_000)";
+    let (mut slow, _) = begun(farm.command(&["exec", &id, "m", "--", "python3", "-c", script]));
+    farm.lockstep(&["exec", &id, "m", "--", "sh", "-c", "until [ -e /late ]; do sleep 0.1; done"]).ok();
+    let output = io::read_to_string(slow.0.stdout.as_mut().unwrap()).unwrap();
+    assert_eq!(output.trim_start_matches('\0').len(), 500_000);
+    assert_eq!(exit_code(&mut slow), Some(0));
+}
+
+#[test]
+fn a_forwarded_connection_finds_a_server_on_any_of_the_members_addresses() {
+    let farm = Farm::up(1);
+    for (address, family) in [("fd00::1", "AF_INET6"), ("127.0.0.2", "AF_INET")] {
+        let rebind = format!("s.close(); s = socket.create_server(('{address}', 80), family=socket.{family})");
+        let id = farm.start(&server(&rebind, "c.sendall(b'hello'); c.close()"), &["--until", "30s"]);
+        let (_forward, local) = begun(farm.command(&["forward", &id, "m:80"]));
+        assert_eq!(io::read_to_string(TcpStream::connect(local).unwrap()).unwrap(), "hello");
+    }
+}

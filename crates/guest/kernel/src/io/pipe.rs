@@ -378,12 +378,13 @@ impl File for End {
     }
 
     fn ioctl(&self, _: &OpenFile, request: u32, argument: Addr) -> Result {
-        if request == FIONREAD {
-            argument.cast().write(&(self.pipe.len() as u32)).map(|()| 0)
-        } else {
-            Err(Errno::ENOTTY)
-        }
+        ioctl(self.pipe.len(), request, argument)
     }
+}
+
+/// Answers for a pipe that holds this much, or for what looks like one.
+pub fn ioctl(unread_bytes: usize, request: u32, argument: Addr) -> Result {
+    if request == FIONREAD { argument.cast().write(&(unread_bytes as u32)).map(|()| 0) } else { Err(Errno::ENOTTY) }
 }
 
 /// The pipe that a file is an end of.

@@ -3,17 +3,24 @@
 use super::{outbox, power};
 use crate::{
     file::{File, OpenFile, Stat, new_inode_number, no_offset},
+    io::pipe,
     net,
     prelude::*,
     process::{self, Launch},
     sched::{self, Events, Task, TaskKind, WaitQueue},
+    time::deadline_after,
     vfs::{self, tree::Body},
 };
-use linux_raw_sys::general::{O_RDONLY, O_WRONLY, S_IFIFO};
+use linux_raw_sys::general::{O_RDONLY, O_WRONLY, PIPE_BUF, S_IFIFO};
 use lockstep_device::{
     Channel as Target, FromGuest, Stream,
     layout::{CHANNEL_WINDOW_BYTES, MAX_CHUNK_BYTES, MAX_RESULT_PATH_BYTES},
 };
+
+/// How long a command's children may go on writing after it has exited. One that is a daemon may never close its output.
+const LINGER_NS: u64 = 2_000_000_000;
+/// That time begins anew if the caller has kept them waiting, until they have written more than a few pipes could hold.
+const LINGER_BYTES: u64 = 4 << 20;
 
 static CHANNELS: Global<RefCell<BTreeMap<u64, Rc<Channel>>>> = Global::new(RefCell::new(BTreeMap::new()));
 
@@ -23,6 +30,11 @@ struct Channel {
     input: RefCell<VecDeque<u8>>,
     input_ended: Cell<bool>,
     credit: Cell<usize>,
+    sent_bytes: Cell<u64>,
+    /// A write has left it with no room.
+    was_full: Cell<bool>,
+    /// How many ends of its output are open.
+    writers: Cell<usize>,
     closed: Cell<bool>,
     changes: WaitQueue,
     /// What to stop if the caller goes away.
@@ -88,7 +100,31 @@ impl Channel {
         }
     }
 
+    /// A child such as `tee` may still be passing on what the command wrote.
+    fn finish_after_output(self: Rc<Self>, code: i32) {
+        if self.writers.get() == 0 || self.closed.get() {
+            return self.finish(Ok(code));
+        }
+        self.clone().spawn(move || {
+            let most_bytes = self.sent_bytes.get() + LINGER_BYTES;
+            let is_over = || if self.writers.get() == 0 { Ok(()) } else { Err(Errno::EAGAIN) };
+            loop {
+                self.was_full.set(!self.has_room());
+                let is_late = self.changes.retry(Events::HUP, deadline_after(LINGER_NS), is_over) == Err(Errno::EAGAIN);
+                if !is_late || !self.was_full.get() || self.sent_bytes.get() > most_bytes {
+                    break self.finish(Ok(code));
+                }
+            }
+        });
+    }
+
+    /// As in a pipe, a small write is never cut.
+    fn has_room(&self) -> bool {
+        self.credit.get() >= PIPE_BUF as usize
+    }
+
     fn end(self: &Rc<Self>, stream: Option<Stream>) -> Rc<OpenFile> {
+        self.writers.update(|count| count + usize::from(stream.is_some()));
         let end = End { channel: self.clone(), stream, inode: new_inode_number() };
         OpenFile::new(Rc::new(end), if stream.is_some() { O_WRONLY } else { O_RDONLY })
     }
@@ -97,7 +133,7 @@ impl Channel {
         let (stdin, stdout, stderr) =
             (Some(self.end(None)), self.end(Some(Stream::Stdout)), self.end(Some(Stream::Stderr)));
         let channel = self.clone();
-        let on_exit = Box::new(move |code| channel.finish(Ok(code)));
+        let on_exit = Box::new(move |code| channel.finish_after_output(code));
         self.session.set(Some(process::launch(Launch { command, stdin, stdout, stderr, on_exit, prelude: || {} })));
     }
 
@@ -188,6 +224,14 @@ struct End {
     inode: u64,
 }
 
+impl Drop for End {
+    fn drop(&mut self) {
+        if self.stream.is_some() && self.channel.writers.replace(self.channel.writers.get() - 1) == 1 {
+            self.channel.changes.notify(Events::HUP);
+        }
+    }
+}
+
 impl File for End {
     fn read(&self, open: &OpenFile, offset: Option<u64>, to: &mut Writer) -> Result {
         no_offset(offset)?;
@@ -214,9 +258,11 @@ impl File for End {
                 if channel.closed.get() {
                     return Err(Errno::EPIPE);
                 }
-                let room = Some(channel.credit.get()).filter(|&credit| credit > 0).ok_or(Errno::EAGAIN)?;
+                let room = channel.has_room().then(|| channel.credit.get()).ok_or(Errno::EAGAIN)?;
                 let bytes = from.read_vec(room.min(MAX_CHUNK_BYTES))?;
                 channel.credit.set(room - bytes.len());
+                channel.sent_bytes.update(|sent| sent + bytes.len() as u64);
+                channel.was_full.update(|was_full| was_full || !channel.has_room());
                 outbox::send(&FromGuest::ChannelOutput { channel: channel.id, stream, bytes: &bytes });
             }
             Ok(wanted)
@@ -232,7 +278,7 @@ impl File for End {
                 when(!channel.input.borrow().is_empty(), Events::IN)
                     | when(channel.input_ended.get() || channel.closed.get(), Events::HUP)
             }
-            Some(_) => when(channel.credit.get() > 0, Events::OUT) | when(channel.closed.get(), Events::ERR),
+            Some(_) => when(channel.has_room(), Events::OUT) | when(channel.closed.get(), Events::ERR),
         }
     }
 
@@ -246,5 +292,9 @@ impl File for End {
 
     fn name(&self) -> Vec<u8> {
         format!("pipe:[{}]", self.inode).into_bytes()
+    }
+
+    fn ioctl(&self, _: &OpenFile, request: u32, argument: Addr) -> Result {
+        pipe::ioctl(if self.stream.is_none() { self.channel.input.borrow().len() } else { 0 }, request, argument)
     }
 }

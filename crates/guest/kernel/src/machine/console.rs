@@ -3,6 +3,7 @@
 use super::outbox;
 use crate::{
     file::{File, OpenFile, Stat, new_inode_number, no_offset},
+    io::pipe,
     prelude::*,
     sched::{self, Events, WaitQueue, clock},
 };
@@ -79,5 +80,9 @@ impl File for Console {
 
     fn name(&self) -> Vec<u8> {
         format!("pipe:[{}]", self.inode).into_bytes()
+    }
+
+    fn ioctl(&self, _: &OpenFile, request: u32, argument: Addr) -> Result {
+        pipe::ioctl(0, request, argument)
     }
 }
