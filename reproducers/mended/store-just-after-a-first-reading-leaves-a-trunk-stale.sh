@@ -13,8 +13,8 @@ for _ in $(seq 300); do [ -e farm/env ] && . farm/env && "$LOCKSTEP_BIN" hosts 2
 printf '[[member]]\nname = "m"\ncommand = ["sh", "-c", "head -c1 /usr/src/huge; sleep 1d"]\n' > busy.toml
 cat > e.toml <<'END'
 warp = "off"
-fork_at = "2s"
-member = [{ name = "m", verdict = true, command = ["sh", "-c", "read word < /usr/src/file; echo $word; sleep 2"] }]
+fork_at = "4s"
+member = [{ name = "m", verdict = true, command = ["sh", "-c", "read word < /usr/src/file; echo $word; sleep 4"] }]
 branch = [{ name = "b" }]
 END
 "$LOCKSTEP_BIN" start busy.toml --until 1s > /dev/null || exit 2
@@ -25,7 +25,7 @@ file = open("/usr/src/file", "r+b"); pages = mmap.mmap(file.fileno(), 0); pages[
 run = subprocess.Popen([sys.argv[1], "run", "e.toml", "--out", "first"])
 while run.poll() is None and not any("one" in said("logs", json.loads(it)["id"]) for it in said("status", "--json").splitlines()):
     time.sleep(0.05)
-time.sleep(0.2)
+time.sleep(0.5)
 pages[:3] = b"two"
 sys.exit(run.wait())
 END

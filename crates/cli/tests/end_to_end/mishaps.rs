@@ -218,9 +218,11 @@ os.wait()"#;
     let members = verdict_member("m", &["python3", "-c", driver]) + &member("s", &["sleep", "99"]);
     let scratch = Scratch::new();
     scratch.run(&format!("guest_faults = true\n{members}"), &[]).exits(1);
-    assert!(scratch.report("episode")["reason"].to_string().contains("its line never ended"));
-    let faults = scratch.report("episode")["faults"].clone();
-    let faults = Vec::from_iter(faults.as_array().unwrap().iter().map(|fault| fault.to_string()));
+    let report = scratch.report("episode");
+    assert_eq!(report["outcome"], "incomplete", "{report}");
+    assert_eq!(report["exit_codes"]["m"], 0, "{report}");
+    assert!(report["reason"].to_string().contains("its line never ended"));
+    let faults = Vec::from_iter(report["faults"].as_array().unwrap().iter().map(|fault| fault.to_string()));
     assert_eq!(faults.len(), 4, "{faults:?}");
     for (fault, wanted) in faults.iter().zip(["port = 1", "port = 2379", "port = 3", "heal"]) {
         assert!(fault.contains(wanted), "{faults:?}");
