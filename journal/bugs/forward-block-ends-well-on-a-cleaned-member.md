@@ -6,5 +6,5 @@
 - **Fix:** In a spread cluster it waits for one more stop, as [an exit code](exec-passes-on-a-cleaned-member-of-another-host.md) does.
 - **Test:** `images::nor_does_a_hold_end_well_that_the_cluster_ran_for`.
 - **Cost:** That stop. Not measured.
-- **What remains:** A release that does not pause the cluster checks nothing, on one host or several.
+- **What remained:** A release that did not pause the cluster [checked nothing](hold-of-a-running-cluster-ends-well-on-a-cleaned-member.md). That fix replaced this one.
 - **On the old code:** The new test fails at its own assertion on a build of a6def2a0.

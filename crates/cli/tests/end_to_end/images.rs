@@ -364,6 +364,44 @@ fn nor_does_a_hold_end_well_that_the_cluster_ran_for() {
 }
 
 #[test]
+fn nor_does_a_hold_of_a_running_cluster() {
+    let scratch = Scratch::new();
+    scratch.write("given/old/kept", "");
+    let farm = Farm::up_in(scratch, 2);
+    let members = member("client", &["sleep", "1d"]) + &member("server", &["sleep", "1d"]);
+    let clean = "find . -path '*/trees/*/given/old/kept' -print -delete | grep -q .";
+    for spread in [1, 2, 1, 2] {
+        let id =
+            farm.start(&format!("warp = 'off'\nspread = {spread}\n{members}files = {{ '/given' = 'given' }}"), &[]);
+        farm.lockstep(&["hold", &id, "--", "true"]).exits(0);
+        farm.lockstep(&["hold", &id, "--", "sh", "-c", clean]).exits(3);
+        farm.lockstep(&["wait", &id]).exits(3);
+    }
+}
+
+#[test]
+fn nor_does_a_command_that_ends_its_episode() {
+    let scratch = Scratch::new();
+    scratch.write("given/old/kept", "");
+    let farm = Farm::up_in(scratch, 2);
+    let members = verdict_member("client", &["sh", "-c", "mkfifo /tmp/done; read line < /tmp/done; exit 0"])
+        + &member("server", &["sleep", "1d"]);
+    let episode = format!("spread = 2\ncomputing = 'free'\n{members}files = {{ '/given' = 'given' }}");
+    for is_cleaned in [false, true].repeat(5) {
+        let id = farm.start(&episode, &["--until", "1s"]);
+        if is_cleaned {
+            clean(&farm, "*/trees/*/given/old");
+        }
+        let code = if is_cleaned { 3 } else { 0 };
+        let exec = farm.lockstep(&["exec", &id, "client", "--", "sh", "-c", "exec 3> /tmp/done"]);
+        assert_eq!(exec.code == Some(0), !is_cleaned, "{}", exec.stderr);
+        // Now and then the cluster has paused again just short of its end.
+        farm.lockstep(&["resume", &id]);
+        farm.lockstep(&["wait", &id]).exits(code);
+    }
+}
+
+#[test]
 fn one_that_only_runs_fails_too() {
     let farm = farm_with_old_files();
     let id = farm.start(&format!("warp = 'off'\n{}", FINDS_OLD.replace("200", "9999")), &["--until", "1ms"]);

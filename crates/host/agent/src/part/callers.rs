@@ -35,6 +35,10 @@ pub struct Callers {
     early: Vec<(u64, Responder<Answer>)>,
     /// Those that wait to be told the cluster's reading, with their holds. A part that is bound by its vote may be far behind.
     unread: Vec<(u64, AtReading, Responder<Answer>)>,
+    /// Those that have ended a hold, and wait for a check of the members' files to begin.
+    unchecked: Vec<Release>,
+    /// Those that share the check that is under way. There is one at a time, so a crowd of them stalls nothing.
+    in_check: Vec<Release>,
     last_id: u64,
     /// The status at the cluster's pause, for as long as it runs for nothing but visitors.
     at_pause: Option<PartStatus>,
@@ -52,6 +56,18 @@ struct Lease {
     /// It keeps the cluster still for a fork. Otherwise it is a hold.
     is_fork_stop: bool,
     expiry_real_ns: u64,
+}
+
+/// The end of a hold. What its caller saw may rest on any member's files, so it holds on until those are found whole.
+pub struct Release {
+    clock_ns: u64,
+    answer: Responder<Answer>,
+}
+
+impl Release {
+    pub fn confirm(self) {
+        let _ = self.answer.send(Ok(Answer::At { clock_ns: self.clock_ns }));
+    }
 }
 
 enum Entering {
@@ -78,7 +94,8 @@ fn crowded<T>() -> Result<T, Error> {
 
 impl Callers {
     pub fn want_hold(&self) -> bool {
-        !(self.entering.is_empty() && self.visitors.is_empty() && self.leases.values().all(|lease| lease.is_fork_stop))
+        !(self.entering.is_empty() && self.visitors.is_empty() && self.unchecked.is_empty() && self.in_check.is_empty())
+            || self.leases.values().any(|lease| !lease.is_fork_stop)
     }
 
     pub fn expiry_real_ns(&self) -> u64 {
@@ -106,8 +123,21 @@ impl Callers {
     }
 
     /// The cluster has heard of this hold's end, and is paused again if it ran for nothing else.
-    pub fn has_left(&mut self, lease: u64) {
+    pub fn has_left(&mut self, lease: u64, clock_ns: u64, answer: Option<Responder<Answer>>) {
         self.visitors.remove(&lease);
+        self.unchecked.extend(answer.map(|answer| Release { clock_ns, answer }));
+    }
+
+    /// Every part has found its files whole.
+    pub fn end_check(&mut self, books: &mut Books) -> Flow {
+        books.log.flush()?;
+        self.in_check.drain(..).for_each(Release::confirm);
+        Ok(())
+    }
+
+    /// Those that still wait as the part ends.
+    pub fn take_releases(&mut self) -> Vec<Release> {
+        self.in_check.drain(..).chain(self.unchecked.drain(..)).collect()
     }
 
     /// Call it at the end of each stop. A pause or a resume at that stop makes any pause a new one.
@@ -251,12 +281,11 @@ impl Callers {
         match ended {
             Ok(Lease { is_fork_stop: true, .. }) => books.ask(StopReason::EndForkStop { id: lease }, None),
             Ok(_) if self.visitors.contains(&lease) => {
-                // Each part checks its files as it pauses, and the caller must not hear before the last has.
                 let (channel, waiter) = (as_channel(lease), Waiter::Releaser { lease, answer });
-                let waiter = if books.world.plan.is_spread() { Waiter::Checker(Box::new(waiter)) } else { waiter };
                 return books.ask(StopReason::Leave { channel }, Some(waiter));
             }
-            _ => {}
+            Ok(_) => return self.has_left(lease, books.now_ns(), answer),
+            Err(_) => {}
         }
         if let Some(answer) = answer {
             let _ = answer.send(ended.map(|_| Answer::At { clock_ns: books.now_ns() }));
@@ -338,6 +367,16 @@ impl Callers {
                 books.ask_after_check(Waiter::Leaver { channel });
             } else {
                 books.ask(StopReason::Leave { channel }, Some(Waiter::Leaver { channel }));
+            }
+            return Ok(true);
+        }
+        if self.in_check.is_empty() && !self.unchecked.is_empty() {
+            self.in_check = mem::take(&mut self.unchecked);
+            if books.world.plan.is_spread() {
+                books.ask_after_check(Waiter::Releases);
+            } else {
+                turns.check_files()?;
+                self.end_check(books)?;
             }
             return Ok(true);
         }

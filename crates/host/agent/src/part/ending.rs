@@ -2,6 +2,8 @@
 
 use super::{
     Books, Flow, PartRunner, Peering, Turns,
+    books::Farewell,
+    callers::Release,
     handle::{ChannelAct, PartEndpoint, Request},
     world::Ending,
 };
@@ -14,7 +16,7 @@ const MAX_SILENT_TURNS: u32 = 1000;
 
 impl PartRunner {
     pub(super) fn end(mut self, mut ending: Ending, endpoint: &PartEndpoint) {
-        let Self { books, turns, peering, upkeep, .. } = &mut self;
+        let Self { books, turns, peering, upkeep, callers, .. } = &mut self;
         endpoint.mailbox.deadline.meet();
         let _ = turns.seating.urgency.relax();
         if ending.outcome != Outcome::ClusterFailed {
@@ -47,21 +49,20 @@ impl PartRunner {
         record.culprit = ending.culprit.map(|index| books.world.plan.names[usize::from(index)].clone());
         (record.outcome, record.cause, record.reason) = (Some(ending.outcome), ending.cause, ending.reason);
 
-        if ending.outcome != Outcome::ClusterFailed {
-            books.channels.say_all_farewells();
-        }
-        let peering = Some(self.into_peering()).filter(|_| ending.outcome != Outcome::ClusterFailed);
+        let (farewells, releases) = (books.channels.take_farewells(), callers.take_releases());
+        let parting = Some((self.into_peering(), farewells, releases));
+        let parting = parting.filter(|_| ending.outcome != Outcome::ClusterFailed);
         endpoint.mailbox.gauges.memory_bytes.store(0, Ordering::Relaxed);
         endpoint.state.send_replace(State::Ended(record));
-        peering.into_iter().for_each(Peering::close);
-        while !endpoint.mailbox.removed.load(Ordering::Relaxed) {
-            for request in endpoint.requests.try_iter() {
-                if let Request::Command(Command::Record, answer) = request
-                    && let State::Ended(record) = &*endpoint.state.borrow()
-                {
-                    let _ = answer.send(Ok(Answer::Record(record.clone())));
-                }
+        if let Some((peering, farewells, releases)) = parting {
+            // What these callers are to hear may rest on other parts' files, and a goodbye shows that those were whole.
+            let has_callers = !(farewells.is_empty() && releases.is_empty());
+            if peering.close(|| answer_unless_removed(endpoint) && has_callers) {
+                farewells.into_iter().for_each(Farewell::say);
+                releases.into_iter().for_each(Release::confirm);
             }
+        }
+        while answer_unless_removed(endpoint) {
             endpoint.mailbox.sleep([], None);
         }
     }
@@ -70,6 +71,18 @@ impl PartRunner {
     fn into_peering(self) -> Peering {
         self.peering
     }
+}
+
+/// Deals with the requests that an ended part has got, and returns whether it is still wanted.
+fn answer_unless_removed(endpoint: &PartEndpoint) -> bool {
+    for request in endpoint.requests.try_iter() {
+        if let Request::Command(Command::Record, answer) = request
+            && let State::Ended(record) = &*endpoint.state.borrow()
+        {
+            let _ = answer.send(Ok(Answer::Record(record.clone())));
+        }
+    }
+    !endpoint.mailbox.removed.load(Ordering::Relaxed)
 }
 
 /// A failure can come between a warp and its logging, and the log is whole only with it.

@@ -80,8 +80,8 @@ impl Peering {
         Ok(())
     }
 
-    /// Says goodbye. Dropping it without one is what tells peers of a failure.
-    pub fn close(self) {
-        self.peers.close();
+    /// Says goodbye, and returns whether all peers did. Dropping it without one is what tells peers of a failure.
+    pub fn close(self, is_awaited: impl FnMut() -> bool) -> bool {
+        self.peers.close(is_awaited)
     }
 }

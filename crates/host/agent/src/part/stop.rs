@@ -94,10 +94,8 @@ impl Stop<'_> {
             Waiter::Extractor(request) => extracts::serve(self.books, self.turns, request)?,
             Waiter::Checker(waiter) => self.books.ask(StopReason::Tick, Some(*waiter)),
             Waiter::Leaver { channel } => self.books.channels.say_farewell(channel),
-            Waiter::Releaser { lease, answer } => {
-                self.callers.has_left(lease);
-                answer.map_or(Ok(()), |answer| self.answer(Waiter::Caller(answer), clock_ns))?;
-            }
+            Waiter::Releaser { lease, answer } => self.callers.has_left(lease, clock_ns, answer),
+            Waiter::Releases => self.callers.end_check(self.books)?,
             Waiter::Guest { slot, id } => {
                 self.books.world.members[slot].inbox.push(clock_ns, &ToGuest::FaultAnswered { id, accepted: true });
             }

@@ -21,6 +21,8 @@ use std::{
 const MAX_BACKLOG_BYTES: usize = 1 << 30;
 /// How long [`Peers::close`] waits for peers to take the last messages.
 const LINGER: Duration = Duration::from_secs(30);
+/// How often it asks whether to wait longer.
+const ASKING_GAP: Duration = Duration::from_millis(100);
 
 /// The stream to a host has failed, and so has the cluster.
 #[derive(Debug, thiserror::Error)]
@@ -44,9 +46,10 @@ struct Link {
     host: String,
     /// From here to there.
     route: Route,
-    /// None until the peer has dialled, and after it has said goodbye.
+    /// None until the peer has dialled.
     stream: Option<Stream>,
     greeted: bool,
+    /// The peer has said goodbye. The stream stays open, since it waits to hear whether this part ends well too.
     departed: bool,
     output: Vec<u8>,
     /// With an injected delay: when each frame at the end of `output` may go, and its length.
@@ -61,7 +64,7 @@ impl Link {
 
     /// Takes the peer's stream if it has just come, and returns whether it has.
     fn claim(&mut self, network: &Network) -> bool {
-        if self.stream.is_some() || self.departed {
+        if self.stream.is_some() {
             return false;
         }
         self.stream = network.claim(&self.route.reversed());
@@ -87,7 +90,7 @@ impl Link {
     }
 
     fn read(&mut self, network: &Network, mut deliver: impl FnMut(usize, Message)) -> io::Result<()> {
-        let Some(stream) = &mut self.stream else { return Ok(()) };
+        let (Some(stream), false) = (&mut self.stream, self.departed) else { return Ok(()) };
         let filled = stream.fill();
         while let Some(frame) = stream.next_frame(if self.greeted { MAX_FRAME_BYTES } else { MAX_GREETING_BYTES })? {
             match frame {
@@ -97,7 +100,7 @@ impl Link {
                 }
                 Frame::Message(message) if self.greeted => deliver(self.route.to.part.into(), message),
                 Frame::Goodbye if self.greeted => {
-                    self.depart();
+                    self.departed = true;
                     return Ok(());
                 }
                 _ => return Err(frame::invalid("a frame out of turn")),
@@ -106,10 +109,9 @@ impl Link {
         filled
     }
 
-    fn depart(&mut self) {
-        (self.stream, self.departed, self.held_bytes) = (None, true, 0);
-        self.output.clear();
-        self.held.clear();
+    /// The stream, for as long as there is something to wait for on it.
+    fn awaited(&self) -> Option<&Stream> {
+        self.stream.as_ref().filter(|stream| !self.departed || stream.is_blocked())
     }
 }
 
@@ -190,19 +192,19 @@ impl Peers {
         });
         for link in &mut self.links {
             let readable =
-                if link.stream.is_some() { stirred.next() == Some(true) } else { rang && link.claim(network) };
+                if link.awaited().is_some() { stirred.next() == Some(true) } else { rang && link.claim(network) };
             if readable {
                 link.read(network, &mut deliver).map_err(|cause| link.lost(cause))?;
             }
         }
-        self.bell.take_if(|_| self.links.iter().all(|link| link.stream.is_some() || link.departed));
+        self.bell.take_if(|_| self.links.iter().all(|link| link.stream.is_some()));
         Ok(())
     }
 
     /// When one of these is ready, call `receive` and `flush`.
     pub fn poll_fds(&self) -> impl Iterator<Item = PollFd<'_>> {
         let bell = self.bell.iter().map(|bell| bell.poll_fd());
-        bell.chain(self.links.iter().filter_map(|link| Some(link.stream.as_ref()?.poll_fd())))
+        bell.chain(self.links.iter().filter_map(|link| Some(link.awaited()?.poll_fd())))
     }
 
     /// With an injected delay, the time after which `flush` has more to send.
@@ -211,28 +213,32 @@ impl Peers {
         Some(due.saturating_duration_since(Instant::now()))
     }
 
-    /// Ends the streams after an agreed stop, so that peers get every message and see no fault.
+    /// Ends the streams after an agreed stop, so that peers get every message and see no fault. Returns whether every
+    /// peer said goodbye too, which one that has failed never does.
     ///
-    /// It blocks until each peer has read that far. Closing sooner could reset a stream with data still unsent. It waits
-    /// for peers that have yet to dial too, since a fork's copy can end before any has been heard from.
-    pub fn close(mut self) {
-        let Some(network) = self.network.take() else { return };
-        self.links.retain(|link| !link.departed);
+    /// It blocks until then, and past [`LINGER`] only while `is_awaited`. Closing sooner could reset a stream with data still
+    /// unsent. It waits for peers that have yet to dial too, since a fork's copy can end before any has been heard from.
+    pub fn close(mut self, mut is_awaited: impl FnMut() -> bool) -> bool {
+        let Some(network) = self.network.take() else { return true };
         for link in &mut self.links {
             link.held.clear();
             link.held_bytes = 0;
             frame::encode(&Frame::Goodbye, &mut link.output);
         }
-        let give_up = Instant::now() + LINGER;
+        let (give_up, mut is_whole) = (Instant::now() + LINGER, true);
         loop {
+            let is_last_look = !is_awaited() && Instant::now() >= give_up;
             self.bell.iter().for_each(|bell| _ = bell.silence());
             self.links.retain_mut(|link| {
                 link.claim(&network);
-                link.flush().and_then(|()| link.read(&network, |_, _| ())).is_ok() && !link.departed
+                let is_up = link.read(&network, |_, _| ()).and_then(|()| link.flush()).is_ok();
+                is_whole &= is_up || link.departed;
+                is_up && (!link.departed || link.awaited().is_some())
             });
-            let left = give_up.checked_duration_since(Instant::now()).and_then(|left| Timespec::try_from(left).ok());
-            let Some(left) = left.filter(|_| !self.links.is_empty()) else { return };
-            let _ = poll(&mut self.poll_fds().collect::<Vec<_>>(), Some(&left));
+            if is_last_look || self.links.is_empty() {
+                return is_whole && self.links.iter().all(|link| link.departed);
+            }
+            let _ = poll(&mut self.poll_fds().collect::<Vec<_>>(), Timespec::try_from(ASKING_GAP).ok().as_ref());
         }
     }
 }

@@ -76,6 +76,10 @@ impl Stream {
         })
     }
 
+    pub fn is_blocked(&self) -> bool {
+        self.blocked
+    }
+
     pub fn poll_fd(&self) -> PollFd<'_> {
         PollFd::new(&self.socket, if self.blocked { PollFlags::IN | PollFlags::OUT } else { PollFlags::IN })
     }

@@ -62,9 +62,28 @@ fn a_part_that_ends_before_it_has_heard_from_a_peer_still_tells_it() {
     let ([mut listener, mut dialler], message) = (pair(settings(), settings()), messages().swap_remove(0));
     listener.send(1, &message);
     thread::scope(|scope| {
-        scope.spawn(|| listener.close());
+        scope.spawn(|| listener.close(|| false));
         assert!(receive(&mut dialler, 1).unwrap() == [message]);
+        assert!(dialler.close(|| true));
     });
+}
+
+#[test]
+fn a_part_learns_whether_a_peer_that_had_heard_its_goodbye_ended_well() {
+    for (always_tls, ends_well) in [(false, true), (false, false), (true, true), (true, false)] {
+        let settings = Settings { always_tls, ..settings() };
+        let [mut listener, mut dialler] = pair(settings.clone(), settings);
+        dialler.send(0, &messages()[0]);
+        thread::scope(|scope| {
+            let closing = scope.spawn(|| dialler.close(|| true));
+            receive(&mut listener, 1).unwrap();
+            while listener.poll_fds().next().is_some() {
+                receive(&mut listener, 0).unwrap();
+            }
+            assert_eq!(ends_well.then_some(listener).is_some_and(|listener| listener.close(|| true)), ends_well);
+            assert_eq!(closing.join().unwrap(), ends_well);
+        });
+    }
 }
 
 #[test]
@@ -80,7 +99,7 @@ fn messages_cross_in_order_and_a_close_loses_none() {
                     let first = if part == 0 { receive(&mut peers, messages.len()).unwrap() } else { messages.clone() };
                     first.iter().for_each(|message| peers.send(1 - part, message));
                     assert!(part == 0 || receive(&mut peers, messages.len()).unwrap() == *messages);
-                    peers.close();
+                    assert!(peers.close(|| true));
                 });
             }
         });

@@ -27,10 +27,10 @@ pub struct Channels {
 }
 
 /// How a channel ended. If this is dropped, its caller hears only that the cluster has.
-struct Farewell(Channel, Result<i32, String>);
+pub struct Farewell(Channel, Result<i32, String>);
 
 impl Farewell {
-    fn say(self) {
+    pub fn say(self) {
         self.0.close(self.1);
     }
 }
@@ -140,7 +140,7 @@ impl Channels {
         self.farewells.remove(&id).into_iter().for_each(Farewell::say);
     }
 
-    pub fn say_all_farewells(&mut self) {
-        std::mem::take(&mut self.farewells).into_values().for_each(Farewell::say);
+    pub fn take_farewells(&mut self) -> Vec<Farewell> {
+        std::mem::take(&mut self.farewells).into_values().collect()
     }
 }

@@ -8,7 +8,7 @@ mod recorder;
 mod report;
 mod stops;
 
-pub use channels::Channels;
+pub use channels::{Channels, Farewell};
 pub use output::{MemberOutput, Output};
 pub use recorder::Recorder;
 pub use report::Report;

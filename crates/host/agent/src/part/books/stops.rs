@@ -65,6 +65,8 @@ pub enum Waiter {
         lease: u64,
         answer: Option<Responder<Answer>>,
     },
+    /// The ends of holds that share a check.
+    Releases,
     Guest {
         slot: usize,
         id: u64,
