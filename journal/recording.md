@@ -1,6 +1,6 @@
 # What a recording holds
 
-**Partly replaced:** counter sites, and starting a run again for one, gave way to [places](places.md). Trying a replay
+**Partly replaced:** counter sites, and starting a run again for one, gave way to [places](places.md). Each entry of a trail now has [a notch](bugs/paused-replay-hides-a-late-difference.md). Trying a replay
 with other files, and naming them if it differed, gave way to [stand-ins](stand-ins.md).
 
 A sweep found NATS losing acknowledged messages, but its `branch.toml` failed only 17 times in 60. The time model made a run a function of

@@ -1,9 +1,14 @@
-# A paused replay hides a late difference
+# A paused replay hid a late difference
 
-- **Found by:** A model, by reading. Another showed it. It is open.
-- **How it shows:** A member prints 3,000 lines and then a word, which the replay prints otherwise. `replay --until` a later time exits with 0. The replay fails only if it is resumed, and never after an `exec`.
-- **Cause:** A recording has at most 1,024 checkpoints of each member's running digest. It holds nothing to compare with between two of them.
-- **Script:** `reproducers/open/paused-replay-hides-a-late-difference.sh`.
-- **Considered, and not tried:** A mark and a time for each packet and write would make recordings, and each fork's copy of them, grow without bound.
-  A copy could run on to each member's next checkpoint. For a quiet member that is the run's end, and a difference there may have come after the pause, where a user has put the pause for that very reason.
-- **Drafted, and never built or tested:** Checkpoints at the 256 longest silences of each member would make a pause in one exact. For any other pause, the command and the status would give the time up to which it was checked.
+- **Found by:** A model, by reading. Another showed it.
+- **How it showed:** A member printed 3,000 lines and then a word, which the replay printed otherwise. `replay --until` a later time exited with 0. The replay failed only if it was resumed, and never after an `exec`.
+- **Cause:** A recording had at most 1,024 checkpoints of each member's running digest. It held nothing to compare with between two of them.
+- **Fix:** Each write and packet leaves a *notch*: the time since the last, and 24 bits of the running digest. A replay is compared at each, and at a stop it knows whether the next is overdue.
+  A fork's copies share the notches in chunks. The recording's format is now 3. No other build could replay this one's recordings anyway, nor this one theirs.
+- **Tests:** `replay_pauses`, whose first test fails at its own assertion on the code before, and `trail::tests::a_pause_hides_no_change`.
+  Replays of the examples etcd, leases, NATS, Sentinel and ZooKeeper were each paused 800 times at random in their first 30 s, on one host and on several, and none was said to differ.
+- **Cost:** About 6 bytes for each write and packet, in the agent's memory and in each branch's recording. That of the etcd example grew from 1.3 MB to 2.8 MB, and that of leases from 55 KB to 69 KB. The time was not measured.
+- **What remains:** A member's notches end at 32 MiB, which is about six million. After that only the checkpoints go on, and a replay that is paused there says up to which time it was checked.
+  A change in the very last entry before a pause is missed once in 16 million times.
+- **Rejected:** Counting notches against a recording's 256 MiB would have barred long runs that replay today. A copy could run on to each member's next checkpoint, but for a quiet member that is the run's end,
+  and a difference there may have come after the pause. A draft kept checkpoints at each member's 256 longest silences, which leaves a pause amid steady output unchecked.

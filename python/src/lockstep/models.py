@@ -107,6 +107,7 @@ class Status(BaseModel, frozen=True):
     limit_ns: int
     warps: int
     members: dict[str, MemberStatus]
+    checked_only_to_ns: int | None = None
     source: str | None = None
     batch: str | None = None
     report: Report | None = None

@@ -8,7 +8,7 @@ mod family;
 mod forward;
 mod hold;
 mod landing;
-mod show;
+pub mod show;
 
 use crate::{
     connection::Connection,

@@ -7,13 +7,20 @@ use crate::{
 use futures_util::TryStreamExt;
 use itertools::Itertools;
 use lockstep_api::{Client, Cluster, ClusterId, pipe::write_json_line, word};
+use lockstep_episode::units;
 use std::io::{self, BufWriter, Write};
 
 /// Such as `paused at 1m00s`, or `fail at 3.00s: driver exited with 1`.
 pub fn headline(cluster: &Cluster) -> String {
     let reason = cluster.report.as_ref().and_then(|report| report.reason.as_deref());
     let reason = reason.map(|reason| format!(": {}", harmless(reason))).unwrap_or_default();
-    format!("{} at {}{reason}", outcome_or_state(cluster), nanoseconds(cluster.clock_ns))
+    let unchecked = unchecked(cluster).map(|words| format!(" ({words})")).unwrap_or_default();
+    format!("{} at {}{reason}{unchecked}", outcome_or_state(cluster), nanoseconds(cluster.clock_ns))
+}
+
+/// Says so if a paused replay may have left its run unnoticed.
+pub fn unchecked(cluster: &Cluster) -> Option<String> {
+    Some(format!("checked against its run only up to {}", units::format_duration(cluster.checked_only_to_ns?)))
 }
 
 fn outcome_or_state(cluster: &Cluster) -> String {

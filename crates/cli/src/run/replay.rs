@@ -10,7 +10,7 @@ use super::{
 };
 use crate::{
     cluster::Ownership,
-    cluster::check_reached,
+    cluster::{check_reached, show},
     connection::Connection,
     exit::{Exit, Failure, Result},
     interrupt::Interrupt,
@@ -118,6 +118,9 @@ impl Replay {
             .start(&StartRequest { episode, until_ns: Some(until_ns), owner: self.ownership.owner.clone() })
             .await?;
         printer.value(&cluster, || cluster.id)?;
+        if let Some(words) = show::unchecked(&cluster) {
+            eprintln!("note: the replay is {words}. A later difference would show only if it went on");
+        }
         check_reached(&cluster, Some(until_ns)).map(|()| Exit::PASSED)
     }
 }

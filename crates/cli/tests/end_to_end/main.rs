@@ -62,6 +62,7 @@ mod power_loss;
 mod preemption;
 mod programs;
 mod replay;
+mod replay_pauses;
 mod reports;
 mod result_folders;
 mod result_moves;

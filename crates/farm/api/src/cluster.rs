@@ -57,6 +57,10 @@ pub struct Cluster {
     pub clock_ns: u64,
     pub limit_ns: u64,
     pub warps: u64,
+    /// Set for a paused replay, except in a list, if a member has printed and sent too much for all of it to be compared at once.
+    /// A difference after this time would show only if the replay went on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub checked_only_to_ns: Option<u64>,
     pub members: BTreeMap<String, MemberStatus>,
     /// The cluster that it was forked from.
     pub source: Option<ClusterId>,

@@ -313,6 +313,7 @@ pub struct PartStatus {
     pub offset_ns: u64,
     /// Only this part's.
     pub members: Vec<PartMember>,
+    pub checked_only_to_ns: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

@@ -19,6 +19,7 @@ mod cause;
 mod histogram;
 pub mod history;
 mod last_words;
+mod notches;
 pub mod output;
 pub mod pending;
 mod record;

@@ -12,7 +12,7 @@ use std::{fs, io, path::Path};
 pub const FOLDER: &str = "recording";
 /// The episode as it ran, in the same folder.
 pub const EPISODE_FILE: &str = "episode.json";
-const FORMAT: &str = "lockstep-recording-2";
+const FORMAT: &str = "lockstep-recording-3";
 
 /// One part's share of a recording.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

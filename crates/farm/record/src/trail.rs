@@ -1,9 +1,10 @@
 //! A running digest of what one member printed and sent, and the check of a replay against it.
 
+use crate::notches::Notches;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// With this many, every other checkpoint is dropped, so a trail's size is bounded however long the run is.
+/// With this many, every other checkpoint is dropped, so they take little room however long the run is.
 const MAX_CHECKPOINTS: usize = 1024;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -11,7 +12,8 @@ pub struct Trail {
     count: u64,
     last_ns: u64,
     digest: u64,
-    /// A checkpoint follows each `1 << stride_log` entries.
+    notches: Notches,
+    /// A checkpoint follows each `1 << stride_log` entries. They go on past the last notch.
     stride_log: u8,
     checkpoints: Vec<Checkpoint>,
 }
@@ -35,6 +37,7 @@ impl Trail {
         let head = [self.digest, at_ns, kind.into()].map(u64::to_le_bytes);
         self.digest = xxh3_64_with_seed(head.as_flattened(), xxh3_64_with_seed(bytes, 0));
         (self.count, self.last_ns) = (self.count + 1, at_ns);
+        self.notches.add(at_ns, self.digest);
         if self.count.trailing_zeros() >= self.stride_log.into() {
             self.checkpoints.push(self.checkpoint());
             if self.checkpoints.len() == MAX_CHECKPOINTS {
@@ -48,6 +51,10 @@ impl Trail {
         format!("{:016x}", self.digest)
     }
 
+    pub fn held_bytes(&self) -> usize {
+        self.notches.held_bytes()
+    }
+
     fn checkpoint(&self) -> Checkpoint {
         Checkpoint { at_ns: self.last_ns, digest: self.digest as u32 }
     }
@@ -57,14 +64,29 @@ impl Trail {
         count.checked_shr(self.stride_log.into()).unwrap_or(0) as usize
     }
 
+    /// The time of the last of the first `count` entries that a replay has been compared at.
+    fn matched_ns(&self, count: u64) -> u64 {
+        let checkpoint = self.checkpoints_within(count).checked_sub(1).and_then(|last| self.checkpoints.get(last));
+        let last_notch_ns = if count >= self.notches.count { self.notches.last_ns } else { 0 };
+        checkpoint.map_or(0, |matched| matched.at_ns).max(last_notch_ns)
+    }
+
     /// A difference that is seen at `at_ns`, when the first `count` entries had shown none.
     fn difference(&self, count: u64, at_ns: u64) -> Difference {
-        let matched = self.checkpoints_within(count).checked_sub(1).and_then(|last| self.checkpoints.get(last));
-        Difference { from_ns: matched.map_or(0, |matched| matched.at_ns.min(at_ns)), to_ns: at_ns }
+        Difference { from_ns: self.matched_ns(count).min(at_ns), to_ns: at_ns }
     }
 
     /// Checks a replay against this recorded trail, just after each entry that the replay adds.
     pub fn check_latest(&self, replay: &Self) -> Result<(), Difference> {
+        if replay.notches.count == replay.count
+            && let Some((recorded, own)) =
+                self.notches.at(replay.notches.last).zip(replay.notches.at(replay.notches.last))
+            && recorded != own
+        {
+            let before_ns = replay.last_ns.wrapping_sub(own.step_ns.cast_unsigned());
+            let to_ns = replay.last_ns.min(before_ns.wrapping_add_signed(recorded.step_ns));
+            return Err(Difference { from_ns: before_ns.min(to_ns), to_ns });
+        }
         let (before, within) = (replay.count - 1, self.checkpoints_within(replay.count));
         let recorded =
             self.checkpoints.get(within.wrapping_sub(1)).filter(|_| within > self.checkpoints_within(before));
@@ -81,9 +103,18 @@ impl Trail {
 
     /// Checks that a replay has left out nothing that was recorded before `now_ns`.
     pub fn check_none_missing(&self, replay: &Self, now_ns: u64) -> Result<(), Difference> {
+        if let Some(next) = self.notches.at(replay.notches.next()) {
+            let to_ns = replay.last_ns.wrapping_add_signed(next.step_ns);
+            return if to_ns < now_ns { Err(Difference { from_ns: replay.last_ns.min(to_ns), to_ns }) } else { Ok(()) };
+        }
         let next = self.checkpoints.get(self.checkpoints_within(replay.count));
         let due_ns = next.map_or(self.last_ns, |next| next.at_ns);
         if replay.count < self.count && due_ns < now_ns { Err(self.difference(replay.count, due_ns)) } else { Ok(()) }
+    }
+
+    /// For a replay that has passed both checks and is past the last notch: the time up to which it is known to be the same.
+    pub fn checked_only_to_ns(&self, replay: &Self) -> Option<u64> {
+        (self.notches.count..self.count).contains(&replay.count).then(|| self.matched_ns(replay.count))
     }
 }
 
@@ -92,23 +123,67 @@ mod tests {
     use super::*;
 
     fn replay(recorded: &Trail, entries: impl Iterator<Item = (u64, u8)>) -> Result<(), Difference> {
-        let mut trail = Trail::default();
+        paused(recorded, Trail::default(), entries, u64::MAX).map(drop)
+    }
+
+    fn paused(
+        recorded: &Trail,
+        mut trail: Trail,
+        entries: impl Iterator<Item = (u64, u8)>,
+        now_ns: u64,
+    ) -> Result<Trail, Difference> {
         for (at_ns, byte) in entries {
             trail.add(at_ns, 0, &[byte]);
             recorded.check_latest(&trail)?;
         }
-        recorded.check_none_missing(&trail, u64::MAX)
+        recorded.check_none_missing(&trail, now_ns).map(|()| trail)
+    }
+
+    #[test]
+    fn past_the_last_notch_checkpoints_go_on_and_a_pause_knows_how_far_it_was_checked() {
+        let (mut recorded, entries) = (Trail::default(), |range: std::ops::Range<u64>| range.map(|nth| (nth << 40, 0)));
+        entries(0..4_000_000).for_each(|(at_ns, byte)| recorded.add(at_ns, 0, &[byte]));
+        let notched = recorded.notches.count;
+        assert!(notched < 3_900_000 && recorded.held_bytes() < 33 << 20);
+        let go_on =
+            |trail: &Trail, to: u64| paused(&recorded, trail.clone(), entries(trail.count..to), to << 40).unwrap();
+        let trail = go_on(&Trail::default(), notched - 1);
+        assert_eq!(recorded.checked_only_to_ns(&trail), None);
+        let trail = go_on(&trail, notched + 1);
+        assert_eq!(recorded.checked_only_to_ns(&trail), Some((notched - 1) << 40));
+        let changed = entries(trail.count..3_900_000).map(|(at_ns, _)| (at_ns, 1));
+        assert!(paused(&recorded, trail.clone(), changed, 0).is_err());
+        assert!(recorded.check_none_missing(&trail, 3_900_000 << 40).is_err());
+        assert_eq!(recorded.checked_only_to_ns(&go_on(&trail, 4_000_000)), None);
     }
 
     proptest::proptest! {
         #![proptest_config(proptest::test_runner::Config::with_cases(64))]
 
         #[test]
-        fn any_change_is_found_near_where_it_is(count in 1..6000_u64, place: proptest::sample::Index) {
+        fn a_pause_hides_no_change(gaps_ns in proptest::collection::vec(1..1_u64 << 30, 2..8000), place: proptest::sample::Index) {
+            let times = gaps_ns.iter().scan(0, |at_ns, gap_ns| Some(*at_ns + gap_ns).inspect(|next_ns| *at_ns = *next_ns));
+            let (entries, mut recorded) = (Vec::from_iter(times.map(|at_ns| (at_ns, 0))), Trail::default());
+            entries.iter().for_each(|(at_ns, byte)| recorded.add(*at_ns, 0, &[*byte]));
+            let (before, &[(at_ns, _), ..]) = entries.split_at(place.index(entries.len())) else { unreachable!() };
+            let head = paused(&recorded, Trail::default(), before.iter().copied(), at_ns).unwrap();
+            let go_on = |last: &[_]| paused(&recorded, head.clone(), last.iter().copied(), at_ns + 1);
+            assert_eq!(recorded.checked_only_to_ns(&go_on(&[(at_ns, 0)]).unwrap()), None);
+            for instead in [&[(at_ns, 1)][..], &[]] {
+                assert_eq!(go_on(instead), Err(Difference { from_ns: head.last_ns, to_ns: at_ns }));
+            }
+            assert!(go_on(&[(at_ns - 1, 0)]).is_err() && go_on(&[(at_ns, 0); 2]).is_err());
+        }
+
+        #[test]
+        fn any_change_is_found_near_where_it_is(count in 1..6000_u64, place: proptest::sample::Index, has_notches: bool) {
             let entries = || (0..count).map(|nth| (nth * 10, nth as u8));
             let mut recorded = Trail::default();
             entries().for_each(|(at_ns, byte)| recorded.add(at_ns, 0, &[byte]));
             assert!(recorded.checkpoints.len() < MAX_CHECKPOINTS);
+            if !has_notches {
+                recorded.notches = Notches::default();
+            }
             assert_eq!(replay(&recorded, entries()), Ok(()));
             assert!(replay(&recorded, entries().chain([(count * 10, 0)])).is_err());
 

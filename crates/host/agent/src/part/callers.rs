@@ -416,5 +416,6 @@ fn status(books: &Books) -> PartStatus {
         warps: position.seq,
         offset_ns: position.offset_ns,
         members: members.collect(),
+        checked_only_to_ns: books.recorder.checked_only_to_ns(),
     }
 }

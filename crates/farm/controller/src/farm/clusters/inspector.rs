@@ -27,7 +27,8 @@ impl Cluster {
         let members: Vec<_> = parts.iter().flat_map(|part| part.members.iter().copied()).collect();
         let PartStatus { paused, clock_ns, warps, .. } = parts[0];
         let state = if paused { ClusterState::Paused } else { ClusterState::Running };
-        api::Cluster { state, clock_ns, warps, ..self.describe(id, &members) }
+        let checked_only_to_ns = parts.iter().filter_map(|part| part.checked_only_to_ns).min().filter(|_| paused);
+        api::Cluster { state, clock_ns, warps, checked_only_to_ns, ..self.describe(id, &members) }
     }
 
     /// Its status, with what is known of its members just now.
@@ -58,6 +59,7 @@ impl Cluster {
             clock_ns,
             limit_ns,
             warps,
+            checked_only_to_ns: None,
             members: members.collect(),
             source,
             batch,
@@ -260,6 +262,7 @@ fn unreadable(id: ClusterId) -> api::Cluster {
         clock_ns,
         limit_ns,
         warps,
+        checked_only_to_ns: None,
         members,
         source,
         batch,

@@ -169,7 +169,9 @@ impl<'a> Steering<'a> {
         self.leader.spawn(async move {
             let state = if request.paused { ClusterState::Paused } else { ClusterState::Running };
             let made = leader.copy(source, &copies, !request.paused).await.and_then(|statuses| {
-                let status = api::Cluster { state, ..leader.farm().cluster(source)?.describe_at(source, &statuses) };
+                let status = leader.farm().cluster(source)?.describe_at(source, &statuses);
+                // A replay's copy is a new run.
+                let status = api::Cluster { state, checked_only_to_ns: None, ..status };
                 Ok(copies.iter().map(|id| api::Cluster { id: *id, source: Some(source), ..status.clone() }).collect())
             });
             if made.is_ok() && !answer.is_closed() {

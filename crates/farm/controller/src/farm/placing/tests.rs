@@ -88,7 +88,14 @@ async fn reports(leader: &Arc<Leader>) -> Vec<Report> {
 }
 
 fn status(clock_ns: u64) -> Answer {
-    Answer::Status(PartStatus { paused: true, clock_ns, warps: 0, offset_ns: 0, members: Vec::new() })
+    Answer::Status(PartStatus {
+        paused: true,
+        clock_ns,
+        warps: 0,
+        offset_ns: 0,
+        members: Vec::new(),
+        checked_only_to_ns: None,
+    })
 }
 
 async fn start(leader: &Arc<Leader>, agent: &mut FakeAgent, clock_ns: u64) -> ClusterId {

@@ -86,9 +86,10 @@ impl Recorder {
     pub fn held_bytes(&self) -> usize {
         let followed = |replay: &Arc<Replay>| {
             let members = (0..replay.recording.member_count() as u16).map(|index| replay.recording.member(index));
-            share_of(replay, members.map(|member| member.measured.len()).sum())
+            share_of(replay, members.map(|member| member.measured.len() + member.trail.held_bytes()).sum())
         };
         self.kept_bytes()
+            + self.members.iter().map(|own| own.trail.held_bytes()).sum::<usize>()
             + share_of(&self.submitted, self.submitted_bytes)
             + self.following.as_ref().map_or(0, followed)
     }
@@ -139,6 +140,12 @@ impl Recorder {
 
     pub fn is_following(&self) -> bool {
         self.following.is_some()
+    }
+
+    /// Set if a replay may have left its run after this time, and not have been found out yet.
+    pub fn checked_only_to_ns(&self) -> Option<u64> {
+        let recording = &self.following.as_ref()?.recording;
+        self.members.iter().filter_map(|own| recording.member(own.index).trail.checked_only_to_ns(&own.trail)).min()
     }
 
     /// Why a replay would not even be tried.
