@@ -54,7 +54,9 @@ assert not finished";
 fn a_replay_sees_the_stack_no_deeper_than_its_run_did() {
     let scratch = Scratch::new();
     scratch.compile("programs/deep_stack.c", &["-pthread"]);
-    check_is_preempted_and_replays(&scratch, &program_episode("1m", &[]));
+    for way in [&[][..], &["reading its code"]] {
+        check_is_preempted_and_replays(&scratch, &program_episode("1m", way));
+    }
 }
 
 #[test]

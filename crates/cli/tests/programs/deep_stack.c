@@ -1,29 +1,34 @@
-// Goes ever deeper into its first stack, in bursts that are preempted, and prints the size that it is shown after each.
+// Goes ever deeper into its first stack, in bursts that are preempted, while another thread prints the size that it is shown.
+// With an argument it reads its own code too, so that a replay runs too far and has to go back.
 #include <pthread.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <unistd.h>
 
-static volatile int ticks;
+extern const volatile unsigned char __executable_start[], etext[];
+static volatile unsigned long sum;
+static volatile int looks;
 
-static void *tick(void *unused) {
-    while (!usleep(2000)) ticks++;
+static void *look(void *unused) {
+    for (long pages; !usleep(700); looks++) {
+        FILE *sizes = fopen("/proc/self/statm", "r");
+        if (!sizes || fscanf(sizes, "%ld", &pages) != 1 || fclose(sizes)) exit(1);
+        printf("%ld\n", pages);
+    }
     return NULL;
 }
 
-static void __attribute__((noinline)) work_at(long depth) {
-    volatile unsigned long room[depth / sizeof(long)];
-    room[0] = 0;
-    for (int end = ticks + 3; ticks < end;) room[0] = room[0] * 31 + 1;
+static int __attribute__((noinline)) descend(int frames, int reads_code) {
+    volatile char room[20000];
+    room[0] = 1;
+    for (int round = 0; round < 50; round++)
+        for (const volatile unsigned char *at = __executable_start; at < etext; at++) sum = sum * 31 + (reads_code ? *at : 1);
+    return frames ? descend(frames - 1, reads_code) + room[0] : 0;
 }
 
-int main(void) {
+int main(int count, char **words) {
     pthread_t thread;
-    pthread_create(&thread, NULL, tick, NULL);
-    for (long depth = 200000; depth < 2000000; depth += 200000) {
-        long pages;
-        work_at(depth);
-        FILE *sizes = fopen("/proc/self/statm", "r");
-        if (!sizes || fscanf(sizes, "%ld", &pages) != 1 || fclose(sizes)) return 1;
-        printf("%ld\n", pages);
-    }
+    pthread_create(&thread, NULL, look, NULL);
+    descend(200, count > 1);
+    return looks < 3;
 }

@@ -104,17 +104,23 @@ impl AddressSpace {
         self.within(range).into_iter().filter(|part| part.wishes.is_first_stack)
     }
 
-    /// Learns how deep it has been. As on Linux, a load counts as a store does.
+    /// Learns how deep it has been.
     pub fn measure_stack(&self) {
-        let unused = self.unused_stack.borrow().clone();
-        let deepest = || {
-            let mut first = None;
-            for part in census::parts_to_list(unused.clone()).unwrap_or_default() {
-                pages::list(part, |run, state| first = first.or((state != State::Absent).then_some(run.start)));
-            }
-            first.unwrap_or(unused.end)
-        };
-        self.unused_stack.borrow_mut().end = sched::off_the_clock(|| self.visit(deepest));
+        self.unused_stack.borrow_mut().end = sched::off_the_clock(|| self.visit(|| self.untouched_stack().end));
+    }
+
+    /// What lies below the deepest page of the stack in view that has been touched. As on Linux, a load counts as a store does.
+    pub(super) fn untouched_stack(&self) -> Range<usize> {
+        let (unused, mut deepest) = (self.unused_stack.borrow().clone(), None);
+        for part in census::parts_to_list(unused.clone()).unwrap_or_default() {
+            pages::list(part, |run, state| deepest = deepest.or((state != State::Absent).then_some(run.start)));
+        }
+        unused.start..deepest.unwrap_or(unused.end)
+    }
+
+    /// Makes such a range untouched again.
+    pub(super) fn forget_stack(&self, range: &Range<usize>) {
+        self.stack_in(range).for_each(|part| self.discard(&part).expect("it is mapped"));
     }
 
     /// Reads whole pages in view, of which the program may not have touched all. The stack seems no deeper for that.

@@ -50,6 +50,7 @@ struct Undo {
     copied: RangeSet<usize>,
     /// How much more may be kept.
     room_bytes: usize,
+    untouched_stack: Range<usize>,
 }
 
 impl Undo {
@@ -284,7 +285,8 @@ impl AddressSpace {
         self.guard();
         let is_too_long = |it: &Region| it.is_writable() && it.bytes() > LONGEST_REGION_BYTES;
         let sees_all = self.has_room_for_guards() && !self.regions.borrow().iter().any(is_too_long);
-        self.writes.undo.replace(sees_all.then(|| Undo { room_bytes: most_bytes, ..Undo::default() }));
+        let undo = || Undo { room_bytes: most_bytes, untouched_stack: self.untouched_stack(), ..Undo::default() };
+        self.writes.undo.replace(sees_all.then(undo));
     }
 
     /// Ends what [`begin_undo`](Self::begin_undo) began, if anything, and says whether it went back. No mapping may have changed since.
@@ -298,6 +300,7 @@ impl AddressSpace {
                 }
             }
         }
+        self.forget_stack(&undo.untouched_stack);
         true
     }
 
