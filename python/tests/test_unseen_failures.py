@@ -94,6 +94,30 @@ def test_unchecked(cluster): cluster.wait_for_log("next", step=10)
 @pytest.mark.episode("judged.toml", vars={"act": "true"})
 def test_timeout(cluster): cluster.wait_for_log("next", within=100, step=100)
 """
+UNENDED = """
+import pytest
+
+def writing(file, act):
+    return pytest.mark.episode(file, vars={"act": act.replace("HALF", "head -c40 /line")})
+
+@writing("free.toml", "HALF > /run/lockstep/assertions")
+def test_unended_by_a_dead_writer(cluster): cluster.advance(2.5)
+
+@writing("free.toml", "(HALF; sleep 1h) | cat > /run/lockstep/assertions")
+def test_unended_by_a_stalled_writer(cluster): cluster.advance(10)
+
+@writing("judged.toml", "HALF > /run/lockstep/assertions")
+def test_unended_before_the_limit(cluster): cluster.wait_for_log("next", within=100, step=100)
+
+@writing("free.toml", "(HALF; sleep 1h) | cat > /run/lockstep/assertions")
+def test_still_being_written(cluster): cluster.advance(2.5)
+
+@writing("free.toml", "HALF > /run/lockstep/assertions")
+def test_report(cluster): assert cluster.wait().outcome != "pass"
+
+@writing("free.toml", "(printf %4096s heal=true; sleep 1h) | dd bs=4096 iflag=fullblock of=/run/lockstep/fault")
+def test_fault(cluster): cluster.advance(10)
+"""
 LOSSES = """
 import itertools, os, time, pytest
 from lockstep import ClusterEnded, Farm, LockstepError
@@ -150,6 +174,16 @@ def test_a_broken_assertion_fails_a_test_and_a_crash_warns_unless_it_read_a_repo
     result.assert_outcomes(failed=8, errors=2, passed=12, warnings=2)
     result.stdout.fnmatch_lines(["the cluster broke 'one leader'*", "*m exited with 7", *["FAILED *test_unseen*"] * 7])
     result.stdout.fnmatch_lines(["the cluster could not be checked: *history*", "*at the limit*", "FAILED *unchecked*"])
+
+
+def test_a_check_that_never_ended_fails_a_test_and_a_fault_warns(pytester: pytest.Pytester) -> None:
+    episode = "guest_faults = true\ncomputing = 'free'" + EPISODE
+    pytester.makefile(".toml", free=episode, judged=episode + "verdict = true")
+    pytester.makepyfile(UNENDED)
+    result = pytester.runpytest_subprocess()
+    result.assert_outcomes(failed=3, passed=3, warnings=1)
+    unchecked = ["the cluster could not be checked: an assertion of m *never ended*"] * 3
+    result.stdout.fnmatch_lines([*unchecked, "*a fault that m began to write*", *["FAILED *test_unended*"] * 3])
 
 
 def test_a_fork_that_is_lost_fails_its_own_test_and_no_later_one(

@@ -15,11 +15,13 @@ class Findings:
 
     def __init__(self, record: dict[str, Any]) -> None:
         self.broken = _broken(map(Assertion.model_validate, record["assertions"]))
-        self.reason: str | None = (record.get("first_failure") or (0, record["reason"]))[1]
+        # What came after the verdict does not count against a pass.
+        unchecked = None if record["outcome"] == "pass" else record.get("first_unchecked")
+        first = unchecked or record.get("first_failure") or record.get("first_missed_fault")
+        self.reason: str | None = first[1] if first else record["reason"]
         """Why it has not passed, or will not."""
-        self.is_unknown = bool(
-            record["outcome"] == "cluster-failed" or record.get("cause") == "unchecked" or record.get("forced")
-        )
+        is_lost = record["outcome"] == "cluster-failed" or record.get("forced")
+        self.is_unknown = bool(unchecked or is_lost or record.get("cause") == "unchecked")
         """It may have broken more than is known."""
 
 

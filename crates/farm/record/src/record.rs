@@ -98,6 +98,12 @@ pub struct Record {
     /// Until it ends, the cluster time and the reason of its first failure. With no verdict member it runs on after one.
     #[serde(default)]
     pub first_failure: Option<(u64, String)>,
+    /// The same of the first fault that came to nothing, which would keep it from passing.
+    #[serde(default)]
+    pub first_missed_fault: Option<(u64, String)>,
+    /// When a member first gave up an assertion or a history that could not be checked, and why. Its outcome may not show that.
+    #[serde(default)]
+    pub first_unchecked: Option<(u64, String)>,
     pub timeline: Timeline,
     /// Why it cannot be replayed, if it cannot.
     #[serde(default)]
@@ -313,6 +319,8 @@ impl Record {
         (self.seed, self.epoch_ns) = (self.seed.or(other.seed), self.epoch_ns.max(other.epoch_ns));
         self.differed |= other.differed;
         self.first_failure = self.first_failure.into_iter().chain(other.first_failure).min();
+        self.first_missed_fault = self.first_missed_fault.into_iter().chain(other.first_missed_fault).min();
+        self.first_unchecked = self.first_unchecked.into_iter().chain(other.first_unchecked).min();
         self.forced |= other.forced;
         self.not_replayable = self.not_replayable.into_iter().chain(other.not_replayable).min();
         self.clock_ns = self.clock_ns.max(other.clock_ns);

@@ -19,6 +19,8 @@ impl PartRunner {
         let Self { books, turns, peering, upkeep, callers, .. } = &mut self;
         endpoint.mailbox.deadline.meet();
         let _ = turns.seating.urgency.relax();
+        // A line that only the end cuts short is no fault of its writer.
+        let first_unchecked = books.world.first_unchecked(books.now_ns());
         if ending.outcome != Outcome::ClusterFailed {
             // Peers need the stop that ended the cluster. One that has gone since cannot change the verdict.
             let _ = peering.send(&mut books.barrier);
@@ -45,6 +47,7 @@ impl PartRunner {
         {
             ending = error.into();
         }
+        record.first_unchecked = first_unchecked;
         record.pending = pending.filter(|_| ending.outcome != Outcome::ClusterFailed);
         record.culprit = ending.culprit.map(|index| books.world.plan.names[usize::from(index)].clone());
         (record.outcome, record.cause, record.reason) = (Some(ending.outcome), ending.cause, ending.reason);

@@ -198,6 +198,15 @@ impl World {
         self.findings.own_failure.as_ref().map(|failure| (failure.at_ns, failure.reason.clone()))
     }
 
+    /// A line that is still being written does not count.
+    pub fn first_unchecked(&self, now_ns: u64) -> Option<(u64, String)> {
+        self.members.iter().filter_map(Member::first_unchecked).min().filter(|(at_ns, _)| *at_ns <= now_ns)
+    }
+
+    pub fn first_missed_fault(&self) -> Option<(u64, String)> {
+        self.members.iter().filter_map(Member::first_missed_fault).min()
+    }
+
     fn fate(&self, member: u16) -> &Fate {
         &self.findings.fates[usize::from(member)]
     }
