@@ -163,7 +163,7 @@ pub enum Request {
         copies: Vec<(ClusterId, Option<Branch>)>,
         lease_ms: u64,
     },
-    /// Hands in the output that an ended part has withheld.
+    /// Hands in the output that an ended part has withheld, or that the object store has lost.
     HandIn,
     /// Like [`ToAgent::Remove`], and answers once the guests are gone.
     Remove,

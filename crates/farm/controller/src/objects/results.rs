@@ -90,6 +90,15 @@ impl Objects {
         Ok(Output { archives, lost })
     }
 
+    /// The parts that have handed in their output, unless that cannot be read.
+    pub(crate) async fn parts_with_output(&self, cluster: ClusterId) -> Result<Option<HashSet<u64>>> {
+        self.check_mounted().await?;
+        match self.list(&folder_of(cluster)).await {
+            Err(error) if error.kind == ErrorKind::Damaged => Ok(None),
+            objects => Ok(Some(numbered(&objects?, Upload::Output.as_str()).into_keys().collect())),
+        }
+    }
+
     /// The longest warp log that a part handed in. After a failure, a part that had nothing to do may lack the last warps.
     pub(crate) async fn warps(&self, cluster: ClusterId) -> Result<Option<ByteStream>> {
         let mut objects = self.list(&folder_of(cluster)).await?;

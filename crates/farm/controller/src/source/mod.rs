@@ -4,7 +4,7 @@ mod fixed;
 mod search;
 
 pub use fixed::Fixed;
-pub use search::{Rank, rank_of, status_in};
+pub use search::{Descent, Rank, status_in};
 
 use lockstep_api::{BatchState, ClusterId, Record, Result, SearchStatus, Submission, link::Keeping};
 use lockstep_episode::{Episode, PrefixKey};
@@ -84,6 +84,7 @@ pub struct Saved {
 /// A source's whole state.
 pub struct Snapshot {
     pub rank: Rank,
+    pub line: u64,
     pub json: Vec<u8>,
     pub status: SearchStatus,
     /// How its batch ends, if this is the last.

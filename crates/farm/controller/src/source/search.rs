@@ -22,6 +22,10 @@ struct Stored<S> {
     status: SearchStatus,
     #[serde(default)]
     generation: u64,
+    #[serde(default)]
+    line: u64,
+    #[serde(default)]
+    past: Vec<(u64, Duration)>,
     elapsed: Duration,
     #[serde(default)]
     has_ended: bool,
@@ -52,12 +56,32 @@ pub fn status_in(snapshot: &RawValue) -> Result<SearchStatus> {
 /// Orders a search's snapshots: by how many leaders have gone on from one, and then by its own time.
 pub type Rank = (u64, Duration);
 
-pub fn rank_of(snapshot: &RawValue) -> Result<Rank> {
-    read::<IgnoredAny>(snapshot).map(|stored| (stored.generation, stored.elapsed))
+/// Which snapshots one has grown from. Its rank does not say, since a leader on an older copy of the store begins another line.
+pub struct Descent {
+    pub rank: Rank,
+    /// Drawn by the leader that stored it. Earlier versions' is 0.
+    pub line: u64,
+    /// The earlier lines, each with the time at which a later leader went on from it.
+    past: Vec<(u64, Duration)>,
+}
+
+impl Descent {
+    pub fn of(snapshot: &RawValue) -> Result<Self> {
+        let Stored { generation, elapsed, line, past, .. } = read::<IgnoredAny>(snapshot)?;
+        Ok(Self { rank: (generation, elapsed), line, past })
+    }
+
+    /// Whether it has all that the snapshot of this line and rank had.
+    pub fn includes(&self, line: u64, rank: Rank) -> bool {
+        let own = (self.line, self.rank.1);
+        self.rank >= rank && self.past.iter().chain([&own]).any(|it| it.0 == line && it.1 >= rank.1)
+    }
 }
 
 pub struct Searching {
     generation: u64,
+    line: u64,
+    past: Vec<(u64, Duration)>,
     search: Search,
     /// How it ended, if a later copy of the store saw it to its end.
     ended: Option<SearchStatus>,
@@ -87,6 +111,8 @@ impl Searching {
         let time = Duration::from_nanos(settings.for_ns);
         Self {
             generation: 0,
+            line: rand::random(),
+            past: Vec::new(),
             search,
             ended: None,
             was_cancelled: false,
@@ -191,19 +217,29 @@ impl Source for Searching {
             version: SNAPSHOT_VERSION,
             status: self.found(),
             generation: self.generation,
+            line: self.line,
+            past: self.past.clone(),
             elapsed: self.elapsed(),
             has_ended: end.is_some() || self.ended.is_some(),
             was_cancelled: Some(self.was_cancelled),
             search: Some(&self.search),
         };
         let rank = (stored.generation, stored.elapsed);
-        Ok(Some(Snapshot { json: serde_json::to_vec(&stored)?, rank, status: stored.status, end, released }))
+        Ok(Some(Snapshot {
+            json: serde_json::to_vec(&stored)?,
+            rank,
+            line: self.line,
+            status: stored.status,
+            end,
+            released,
+        }))
     }
 
     fn restore(&mut self, saved: Saved) -> Result<Vec<ClusterId>> {
         let Some(snapshot) = saved.snapshot else { return Ok(Vec::new()) };
-        let Stored { status, generation, elapsed, has_ended, was_cancelled, search, .. } = read(&snapshot)?;
+        let Stored { status, generation, line, past, elapsed, has_ended, was_cancelled, search, .. } = read(&snapshot)?;
         (self.generation, self.earlier) = (generation + 1, elapsed);
+        self.past = past.into_iter().chain([(line, elapsed)]).collect();
         self.ended = (has_ended || search.is_none()).then_some(status);
         self.was_cancelled = was_cancelled.unwrap_or(self.ended.as_ref().is_some_and(|it| self.stopped_short(it)));
         if let Some(search) = search {

@@ -5,7 +5,7 @@ use crate::{Part, State};
 use futures_util::{FutureExt, TryFutureExt, future::BoxFuture};
 use lockstep_api::{
     ClusterId, ErrorKind, Result,
-    link::{Answer, Request, Upload},
+    link::{Answer, Request},
 };
 use std::sync::Arc;
 
@@ -24,9 +24,7 @@ impl Node {
                 async move { node.fork(id, lease, copies, lease_ms).await.map(done) }.boxed()
             }
             Request::Open { stream, target } => async move { node.open(id, stream, target).await.map(done) }.boxed(),
-            Request::HandIn => {
-                async move { node.hand_in(id, node.part(id)?.1.part, Upload::Output).await.map(done) }.boxed()
-            }
+            Request::HandIn => async move { node.hand_in_on_request(id).await.map(done) }.boxed(),
             Request::Settle => async move { settle(&node.part(id)?.0).await.map(done) }.boxed(),
             Request::Command(command) => async move { Ok(node.part(id)?.0.command(command).await?) }.boxed(),
         }

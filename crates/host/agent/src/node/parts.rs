@@ -353,6 +353,15 @@ impl Node {
         self.state.lock().report(id, PartState::Ended(record));
     }
 
+    pub(super) async fn hand_in_on_request(&self, id: ClusterId) -> Result<()> {
+        let (_, lineage) = self.part(id)?;
+        // The controller goes by the output, so that comes last.
+        if lineage.keeping == Keeping::OutputAndWarps && lineage.part == 0 {
+            self.hand_in(id, lineage.part, Upload::Warps).await?;
+        }
+        self.hand_in(id, lineage.part, Upload::Output).await
+    }
+
     pub(super) fn abort(&self, id: ClusterId) {
         let mut state = self.state.lock();
         match state.parts.get(&id).and_then(|held| held.part.clone()) {

@@ -19,7 +19,7 @@ pub use verdicts::{Verdicts, by_chunk};
 use super::{Farm, Leader, orders::Subject, sweeper::uploads_of};
 use crate::{
     Objects,
-    source::{self, Rank, Saved},
+    source::{self, Descent, Rank, Saved},
     store::Write,
 };
 use base64::{Engine, prelude::BASE64_STANDARD};
@@ -69,6 +69,8 @@ pub struct BatchRecord {
     snapshot: Option<String>,
     #[serde(default)]
     snapshot_rank: Rank,
+    #[serde(default)]
+    snapshot_line: u64,
     /// How many verdicts are in chunks.
     #[serde(default)]
     packed: u64,
@@ -127,13 +129,14 @@ impl BatchRecord {
         self.namesake_bits.as_ref().and_then(read).map_or_else(|| self.namesakes.clone(), Vec::from_iter)
     }
 
-    /// A search's, with its digest. An earlier one cannot stand in for the one that this names, whose findings callers have seen.
+    /// A search's, with its digest. Only one that has grown from it can stand in for the one that this names, whose findings callers have seen.
     async fn latest_snapshot(&self, folder: &str, objects: &Objects) -> Result<Option<(String, Box<RawValue>)>> {
         let named = self.snapshot.as_ref();
-        let (mut latest, mut least, mut damage) = (None, self.snapshot_rank, None);
+        let (mut latest, mut highest, mut damage) = (None, None, None);
+        let mut base = named.map(|_| (self.snapshot_line, self.snapshot_rank));
         let (mut names, spares) = objects.snapshots(folder).await?;
         names.retain(|name| Some(name) != named);
-        names.extend(named.cloned());
+        names.splice(..0, named.cloned());
         let first_spare = names.len();
         for (nth, name) in names.into_iter().chain(spares).enumerate() {
             // A spare may be from much later in a copy than the results are.
@@ -147,9 +150,13 @@ impl BatchRecord {
                 }
                 snapshot => snapshot?,
             };
-            let rank = source::rank_of(&snapshot)?;
-            if rank >= least {
-                (latest, least) = (Some((digest, snapshot)), rank);
+            let descent = Descent::of(&snapshot)?;
+            // Earlier releases stored no rank.
+            if Some(&name) == named {
+                base = Some((descent.line, descent.rank));
+            }
+            if base.is_none_or(|(line, rank)| descent.includes(line, rank)) && Some(descent.rank) > highest {
+                (latest, highest) = (Some((digest, snapshot)), Some(descent.rank));
             }
         }
         damage.filter(|_| latest.is_none()).map_or(Ok(latest), Err)
@@ -402,6 +409,7 @@ impl<'a> Batches<'a> {
             progress: None,
             snapshot: None,
             snapshot_rank: Rank::default(),
+            snapshot_line: 0,
             packed: 0,
             ended_at_s: None,
             removed: false,

@@ -216,7 +216,7 @@ impl<'a> Searches<'a> {
 
     /// Stores a snapshot, deletes what only earlier ones needed, and ends a search that is over.
     pub(in crate::farm) async fn save(self, id: &str) -> Result<()> {
-        let (folder, json, rank, status, end, has_new_runs, _storing) = {
+        let (folder, json, place, status, end, has_new_runs, _storing) = {
             let farm = &mut *self.leader.farm();
             farm.watch(id);
             let awaits_runs = farm.awaits_runs(id);
@@ -224,10 +224,10 @@ impl<'a> Searches<'a> {
             let (folder, is_last) = (batch.folder(id), batch.running_queue().is_none() && !awaits_runs);
             let end = is_last.then(|| batch.end_state(BatchState::Finished));
             let snapshot = batch.queue.as_mut().map(|queue| queue.source.snapshot(end)).transpose()?;
-            let Some(Snapshot { json, rank, status, end, released }) = snapshot.flatten() else { return Ok(()) };
+            let Some(Snapshot { json, rank, line, status, end, released }) = snapshot.flatten() else { return Ok(()) };
             batch.stored.released.extend(released);
             let has_new_runs = !status.runs().eq(batch.stored.status.iter().flat_map(SearchStatus::runs));
-            (folder, json, rank, status, end, has_new_runs, batch.storing.token())
+            (folder, json, (line, rank), status, end, has_new_runs, batch.storing.token())
         };
         // Nothing would ever delete the folder of a batch that the store does not get to know of.
         self.leader.journal.durable().await?;
@@ -235,7 +235,7 @@ impl<'a> Searches<'a> {
         if has_new_runs {
             self.leader.outdate_copies().await;
         }
-        let (earlier, uploads) = self.commit(&mut self.leader.farm(), id, (digest, rank, status), end);
+        let (earlier, uploads) = self.commit(&mut self.leader.farm(), id, (digest, place, status), end);
         self.leader.journal.durable().await?;
         if let Some(earlier) = earlier {
             self.leader.objects().delete_in_batch(&folder, &earlier).await?;
@@ -264,13 +264,14 @@ impl<'a> Searches<'a> {
         self,
         farm: &mut Farm,
         id: &str,
-        (digest, rank, status): (String, Rank, SearchStatus),
+        (digest, place, status): (String, (u64, Rank), SearchStatus),
         end: Option<BatchState>,
     ) -> (Option<String>, Vec<String>) {
         let Some(batch) = farm.batches.get_mut(id).filter(|batch| batch.queue.is_some()) else {
             return Default::default();
         };
-        (batch.record.snapshot, batch.record.snapshot_rank) = (Some(digest.clone()), rank);
+        batch.record.snapshot = Some(digest.clone());
+        (batch.record.snapshot_line, batch.record.snapshot_rank) = place;
         let (end, stored) = (end.map(|state| batch.end_state(state)), &mut batch.stored);
         let mut released = std::mem::take(&mut stored.released);
         let mut unused: Vec<_> = released.iter().filter_map(|run| stored.recordings.remove(run)).collect();

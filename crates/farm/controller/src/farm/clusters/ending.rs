@@ -1,7 +1,7 @@
 //! How a cluster ends: with a verdict, or with its episode back in the queue.
 
 use super::{
-    Cluster, Loss, Origin, Reached, Standing,
+    Cluster, Loss, Origin, Part, Reached, Standing,
     stored::{ended_key, ending_key},
 };
 use crate::{
@@ -11,7 +11,7 @@ use crate::{
 };
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use lockstep_api::{
-    self as api, ByteStream, ClusterId, ClusterState, ErrorKind, MemberState, Outcome, Record, Report, Result,
+    self as api, ByteStream, Cause, ClusterId, ClusterState, ErrorKind, MemberState, Outcome, Record, Report, Result,
     link::{Command, PartMember, PartState, Request, ToAgent, Upload},
 };
 use std::{sync::Arc, time::Duration};
@@ -52,10 +52,49 @@ impl Leader {
             return;
         }
         cluster.closing = true;
-        if cluster.inherited && cluster.loss.is_some() {
-            return self.spawn(self.clone().adopt_ending(id, cluster.gone.clone()));
+        match cluster.inherited {
+            true => self.spawn(self.clone().end_inherited(id, cluster.gone.clone())),
+            false => self.end(farm, id),
         }
-        self.end(farm, id);
+    }
+
+    /// Its parts may have handed in their output to objects that a backup has replaced since, so they do that again.
+    async fn end_inherited(self: Arc<Self>, id: ClusterId, gone: CancellationToken) {
+        let Some(stored) = until_stored(id, &gone, || self.objects().parts_with_output(id)).await else { return };
+        let lacks = |(nth, part): (usize, &Part)| {
+            let is_lacking = stored.as_ref().is_some_and(|stored| !stored.contains(&(nth as u64)));
+            (is_lacking && part.standing != Standing::Lost).then(|| (nth, part.host.clone()))
+        };
+        let parts = |cluster: &Cluster| Vec::from_iter(cluster.parts.iter().enumerate().filter_map(lacks));
+        let (lacking, mut lost) = (self.farm().clusters.get(&id).map(parts).unwrap_or_default(), None);
+        for (part, host) in lacking {
+            let Some(done) = gone.run_until_cancelled(self.ask_for_output(id, part, &host)).await else { return };
+            let why = |error| format!("its output is not in the object store, and host {host} cannot give it: {error}");
+            lost = lost.or(done.err().map(why));
+        }
+        {
+            let farm = &mut *self.farm();
+            let Some(cluster) = farm.clusters.get_mut(&id) else { return };
+            // A caller's cluster cannot run again, so it keeps its verdict.
+            if cluster.loss.is_none() && cluster.batch().is_some() && !records(cluster).any(is_failed) {
+                cluster.loss = lost.map(|why| Loss::new(Cause::Outage, why));
+            }
+            if cluster.loss.is_none() {
+                return self.end(farm, id);
+            }
+        }
+        self.adopt_ending(id, gone).await;
+    }
+
+    async fn ask_for_output(&self, id: ClusterId, part: usize, host: &str) -> Result<()> {
+        let may_answer = || self.farm().hosts.get(host).is_some_and(|host| host.record.lost_at_s.is_none());
+        loop {
+            match self.call(id, part, Request::HandIn).await {
+                Err(error) if error.kind == ErrorKind::Unavailable && may_answer() => {}
+                done => return done.map(drop),
+            }
+            tokio::time::sleep(STORE_RETRY_GAP).await;
+        }
     }
 
     /// A cluster that its hosts no longer have may have ended under an earlier leader, which stopped before it kept the
@@ -133,7 +172,9 @@ impl Leader {
             cluster
                 .parts
                 .get(usize::from(part))
-                .filter(|part| !part.is_over() || cluster.is_wanted)
+                .filter(|part| {
+                    !part.is_over() || cluster.is_wanted || cluster.inherited && part.standing != Standing::Lost
+                })
                 .ok_or_else(is_over)?;
             cluster.is_handing_in |= matches!(kind, Upload::Output);
             let (objects, gone) = (self.objects().clone(), cluster.gone.clone());

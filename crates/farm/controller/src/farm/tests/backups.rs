@@ -426,3 +426,64 @@ async fn a_search_that_a_later_copy_of_the_store_saw_to_its_end_ends_as_it_did_t
         }
     }
 }
+
+#[tokio::test]
+async fn what_an_earlier_backup_stored_of_a_search_does_not_replace_a_later_ones_findings() {
+    for (has_snapshots, terms) in itertools::iproduct!([true, false], [1, 3]) {
+        let stores = Stores::new();
+        let (earlier, found) = stores.search_and_find(false).await;
+        let later = stores.backup().await;
+        let (snapshots, spares) = stores.snapshots();
+        let has_finding = |path: &PathBuf| fs::read_to_string(path).unwrap().contains(&found.to_string());
+        let take = |path: PathBuf| (fs::read(&path).unwrap(), fs::remove_file(&path).map(|()| path).unwrap());
+        let away = Vec::from_iter(snapshots.into_iter().chain(spares).filter(has_finding).map(take));
+        stores.restore(&earlier).await;
+        for _ in 0..terms {
+            stores.lead(async |leader| Searches::of(leader).save(BATCH).await.unwrap()).await;
+        }
+        stores.restore(&later).await;
+        assert_eq!(stores.lead(findings).await, None);
+        for (bytes, path) in away.iter().filter(|(_, path)| has_snapshots || path.extension().is_some()) {
+            fs::write(path, bytes).unwrap();
+        }
+        assert_eq!(stores.lead(findings).await, Some(vec![found]));
+    }
+}
+
+#[tokio::test]
+async fn output_that_a_backup_lacks_is_handed_in_again_or_its_episode_runs_again() {
+    use crate::farm::hosts::fake::FakeAgent;
+    use lockstep_api::link::{Answer, Request};
+    for (is_callers, is_on_host) in itertools::iproduct!([false, true], [true, false]) {
+        let stores = Stores::new();
+        let add =
+            async |leader: &Arc<Leader>| if is_callers { add_callers(leader).await } else { add_trunk(leader).await };
+        let id = stores.lead(add).await;
+        fs::remove_dir_all(stores.path(&format!("v1/results/{id}"))).unwrap();
+        let hear = async |leader: &Arc<Leader>| {
+            let ended = PartState::Ended(Box::new(Record { outcome: Some(Outcome::Fail), ..Record::default() }));
+            let mut agent = FakeAgent::join_as(leader, FakeAgent::describe(HOST), vec![(id, ended)]).unwrap();
+            let serve = async {
+                let call = agent.next_call().await;
+                assert!(matches!(call.request, Request::HandIn));
+                let answer = match is_on_host {
+                    true => leader.hand_in(id, 0, Upload::Output, stream::iter([Ok("again".into())]).boxed()).await,
+                    false => Err(ErrorKind::Conflict.because("it is gone")),
+                };
+                agent.answer(&call, answer.map(|()| Answer::Done));
+                std::future::pending().await
+            };
+            tokio::select! { () = serve => {}, () = until(leader, |farm| farm.clusters.is_empty()) => {} }
+            if is_on_host {
+                assert_eq!(leader.objects().lacking_results(vec![id]).await, Ok(Vec::new()));
+            }
+            if is_callers {
+                assert_eq!(leader.objects().record(id).await.unwrap().outcome, Some(Outcome::Fail));
+            } else {
+                let batch = Batches::of(leader).describe(BATCH).unwrap();
+                assert_eq!((batch.failed, batch.queued), if is_on_host { (3, 0) } else { (0, 3) });
+            }
+        };
+        stores.lead(hear).await;
+    }
+}
