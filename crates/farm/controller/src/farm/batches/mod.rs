@@ -500,8 +500,9 @@ impl<'a> Batches<'a> {
             for cluster in farm.clusters_of(id) {
                 if !farm.has_output_to_give(cluster) {
                     self.leader.discard(farm, cluster, Vec::new());
-                } else if farm.clusters[&cluster].cut_off.is_none() {
-                    farm.cut_off(cluster, CANCELLED);
+                } else if let Some(own) = farm.clusters.get_mut(&cluster).filter(|own| own.cut_off.is_none()) {
+                    own.cut_off = Some(CANCELLED.to_owned());
+                    self.leader.ask_to_end_once_durable(farm, cluster);
                 }
             }
             if farm.clusters_of(id).is_empty() {

@@ -205,6 +205,10 @@ impl Leader {
             self.discard(&mut self.farm(), id, Vec::new());
             return Ok(());
         }
+        // A later leader would adopt it, though it might not know of the cancel.
+        if record.cause == Some(Cause::Cancelled) {
+            self.journal.durable().await?;
+        }
         let stamp =
             status.batch.as_ref().and_then(|batch| Some(self.farm().batches.get(batch)?.record.submitted_at_ns));
         if until_stored(id, &gone, || self.objects().put_ending(&status, stamp, &record, term)).await.is_some() {
@@ -233,6 +237,18 @@ impl Leader {
         }
         self.controller.metrics.count(&ending.record);
     }
+
+    /// No later leader can undo a cut-off, so the cancel that led to it must be durable first.
+    pub(in crate::farm) fn ask_to_end_once_durable(self: &Arc<Self>, farm: &Farm, id: ClusterId) {
+        if farm.clusters.get(&id).is_some_and(|cluster| cluster.cut_off.is_some()) {
+            let (leader, durable) = (self.clone(), self.journal.durable());
+            self.spawn(async move {
+                if durable.await.is_ok() {
+                    leader.farm().ask_to_end(id);
+                }
+            });
+        }
+    }
 }
 
 /// Keeps trying the object store, for as long as a cluster is in the farm.
@@ -257,7 +273,7 @@ impl Farm {
     }
 
     /// This is done again with each report of a part's state, since the cluster may not have started, or a link be lost.
-    pub(super) fn ask_to_end(&self, id: ClusterId) {
+    fn ask_to_end(&self, id: ClusterId) {
         let Some(cluster) = self.clusters.get(&id).filter(|cluster| !cluster.is_preparing()) else { return };
         if let Some(reason) = cluster.cut_off.clone().filter(|_| cluster.parts[0].has_guests())
             && let Ok(link) = self.link(&cluster.parts[0].host)

@@ -235,16 +235,28 @@ impl<'a> Steering<'a> {
         if let Some(batch) = batch {
             return Err(of_a_batch(id, &batch));
         }
-        let removals: Vec<_> = {
+        let parts = {
             let farm = &mut *self.leader.farm();
-            let parts = farm.clusters.get(&id).into_iter().flat_map(|cluster| &cluster.parts);
-            let links = parts.filter_map(|part| farm.link(&part.host).ok());
-            let removals = links.map(|link| link.call(id, Request::Remove)).collect();
+            // Its hosts are asked below, and not merely told, so that the reply can wait for its guests to go.
+            let parts = farm.clusters.get_mut(&id).map(|cluster| std::mem::take(&mut cluster.parts));
             self.leader.discard(farm, id, vec![Write::asked_for()]);
-            removals
+            parts.unwrap_or_default()
         };
+        if parts.is_empty() {
+            return Ok(());
+        }
+        let (leader, durable, (done, removed)) =
+            (self.leader.clone(), self.leader.journal.durable(), tokio::sync::oneshot::channel());
+        self.leader.spawn(async move {
+            // If the removal is not committed, the cluster goes on.
+            if durable.await.is_ok() {
+                let call = |part: &super::Part| Some(leader.farm().link(&part.host).ok()?.call(id, Request::Remove));
+                futures_util::future::join_all(Vec::from_iter(parts.iter().filter_map(call))).await;
+                let _ = done.send(());
+            }
+        });
         // A host that does not answer is told when it is next heard from.
-        let _ = tokio::time::timeout(REMOVAL_PATIENCE, futures_util::future::join_all(removals)).await;
+        let _ = tokio::time::timeout(REMOVAL_PATIENCE, removed).await;
         Ok(())
     }
 

@@ -277,7 +277,7 @@ impl Leader {
             part.standing = Standing::Held(state);
             farm.clusters.entry(id).and_modify(|cluster| cluster.inherited &= !cluster.is_alive());
             self.replan.notify_one();
-            farm.ask_to_end(id);
+            self.ask_to_end_once_durable(farm, id);
             self.review(farm, id);
         }
     }

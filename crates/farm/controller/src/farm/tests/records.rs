@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::farm::{Hosts, hosts::fake::FakeAgent};
+use futures_util::FutureExt;
 use lockstep_episode::Member;
 use serde_json::{Value, json};
 
@@ -61,4 +62,31 @@ async fn a_host_that_is_long_gone_is_forgotten_unless_it_was_drained() {
         Vec::from_iter(leader.farm().hosts.keys().cloned())
     };
     assert_eq!(stores.lead(work).await, ["drained"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_host_hears_of_a_cancel_or_a_removal_that_is_not_committed() {
+    use lockstep_api::link::{Command, Request};
+    for is_callers in [false, true] {
+        let stores = Stores::new();
+        let add =
+            async |leader: &Arc<Leader>| if is_callers { add_callers(leader).await } else { add_trunk(leader).await };
+        let id = stores.lead(add).await;
+        let stop = async |leader: &Arc<Leader>| {
+            let parts = vec![(id, PartState::Running)];
+            let mut agent = FakeAgent::join_as(leader, FakeAgent::describe(HOST), parts).unwrap();
+            let _ = match is_callers {
+                true => Steering::of(leader).remove(id).now_or_never(),
+                false => Batches::of(leader).cancel(BATCH).now_or_never().map(|it| it.map(drop)),
+            };
+            agent.report(id, PartState::Paused);
+            tokio::time::timeout(Duration::from_secs(60), agent.next_call()).await.map(|call| call.request)
+        };
+        stores.stalled_term(async |leader| assert!(stop(leader).await.is_err())).await;
+        let request = stores.lead(stop).await.unwrap();
+        assert!(matches!(
+            (is_callers, request),
+            (true, Request::Remove) | (false, Request::Command(Command::CutOff { .. }))
+        ));
+    }
 }
