@@ -28,3 +28,4 @@ only from the missing digest. The controller now says "it was lost while it was 
 **The same rule was wrong once more.** In a soak of a6def2a0, a batch was cancelled while one host of a cluster was frozen for 14.9 s. As the manual says, the cluster was stopped by force after 10 s, and its report said that it cannot be replayed.
 Our first replacement allowed that reason for any cancelled episode in a round with faults. A model that did not write it found that too loose, since a premature force would pass.
 As it proposed, the rule now wants a pause, freeze or cut of 10 s or more, of one of that cluster's hosts, around the cancellation. Four planted cases show that it objects otherwise.
+A second model found it stricter than the one before. It still excuses a long fault that overlaps the stop only briefly.

@@ -153,7 +153,7 @@ def test_a_block_runs_on_after_an_advance_that_was_cut_short(cluster: Cluster, m
     resume, until_ns = cluster._resume, cluster.status().clock_ns + 2 * 10**9
     with ThreadPoolExecutor() as pool, cluster.hold():
 
-        def cut_short(_: int) -> None:
+        def cut_short(*_: object) -> None:
             cluster.pause()
             paused_ns = cluster.status().clock_ns
             pool.submit(resume, max(until_ns, paused_ns + 10**9))

@@ -2,11 +2,13 @@
 
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
+from pathlib import Path
 
 import httpx
 import pytest
 
-from lockstep import Cluster, LockstepError
+from lockstep import Cluster, Farm, LockstepError
 
 pytestmark = pytest.mark.episode("counter.toml")
 
@@ -75,12 +77,12 @@ def test_an_advance_that_another_order_stops_short_raises(cluster: Cluster) -> N
 def test_a_pause_in_a_block_lasts_after_an_error(cluster: Cluster, monkeypatch: pytest.MonkeyPatch, kind: str) -> None:
     call, renewals = cluster._connection.call, threading.Semaphore(0)
 
-    def count(method: str, path: str, body: object = None) -> object:
+    def count(method: str, path: str, body: object = None, unless: threading.Event | None = None) -> object:
         if path.endswith("/resume"):
             raise LockstepError("it failed", kind)
         if method == "PUT":
             renewals.release()
-        return call(method, path, body)
+        return call(method, path, body, unless)
 
     monkeypatch.setattr(cluster._connection, "call", count)
     monkeypatch.setattr("lockstep.cluster._lease", lambda run=False: {"lease_ms": 20_000, "run": run})
@@ -168,3 +170,49 @@ def test_a_hold_is_renewed_after_a_proxys_error(cluster: Cluster, monkeypatch: p
     monkeypatch.setattr("lockstep.cluster.HOLD_LEASE_S", 0.1)
     with cluster.hold():
         assert all(renewals.acquire(timeout=10) for _ in range(2))
+
+
+@pytest.mark.parametrize("begins_a_block", [False, True])
+@pytest.mark.parametrize("after", ["/logs", "/ping"])
+def test_a_pause_between_the_steps_of_a_wait_for_a_line_lasts(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch, after: str, begins_a_block: bool
+) -> None:
+    http, waits, goes_on = cluster._connection._http, threading.Event(), threading.Event()
+    send = http.send
+
+    def delay(request: httpx.Request, *, stream: bool = False, **_: object) -> httpx.Response:
+        response = send(request, stream=stream)
+        if request.url.path.endswith(after) and not waits.is_set():
+            waits.set()
+            assert goes_on.wait(60)
+        return response
+
+    monkeypatch.setattr(http, "send", delay)
+    with ThreadPoolExecutor() as pool:
+        line = pool.submit(cluster.wait_for_log, "never printed", within=3)
+        assert waits.wait(60)
+        paused = cluster.pause()
+        with cluster.hold() if begins_a_block else nullcontext():
+            goes_on.set()
+            pytest.raises(LockstepError, line.result).match("another thread paused")
+            status = cluster.status()
+            assert status.state == "running" if begins_a_block else status == paused
+
+
+def test_a_wait_outlasts_a_proxys_time_outs(
+    lockstep_farm: Farm, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    episode = tmp_path / "episode.toml"
+    episode.write_text("member = [{ name = 'm', verdict = true, command = ['sleep', '5'] }]")
+    http, errors = lockstep_farm._connection._http, [504, 502, 503] * 2
+    send = http.send
+
+    def fail(request: httpx.Request, *, stream: bool = False, **_: object) -> httpx.Response:
+        if request.url.path.endswith("/wait") and errors:
+            return httpx.Response(errors.pop(), text="Sorry")
+        return send(request, stream=stream)
+
+    monkeypatch.setattr(http, "send", fail)
+    with lockstep_farm.start(episode) as cluster:
+        assert cluster.wait().outcome == "pass"
+    assert not errors

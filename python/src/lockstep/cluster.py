@@ -8,6 +8,7 @@ import os
 import re
 import subprocess
 import threading
+import time
 import urllib.parse
 from collections.abc import Iterator, Sequence
 from typing import Any, NamedTuple, Self
@@ -19,6 +20,7 @@ from .watch import Findings
 
 # A test process that dies stops warps for at most this long.
 HOLD_LEASE_S = 20
+RETRY_GAP_S = 0.2
 
 
 def nanoseconds(seconds: float) -> int:
@@ -47,7 +49,6 @@ class Cluster:
         self._connection = connection
         self._path = f"clusters/{urllib.parse.quote(id, safe='')}"
         self._since_ns = since_ns
-        self._no_new_advance, self._advances = connection.advances.setdefault(id, (threading.Lock(), set()))
 
     def __repr__(self) -> str:
         return f"Cluster({self.id})"
@@ -58,9 +59,9 @@ class Cluster:
     def __exit__(self, *_: object) -> None:
         self.remove()
 
-    def _call(self, method: str, path: str = "", body: object = None) -> Any:
+    def _call(self, method: str, path: str = "", body: object = None, unless: threading.Event | None = None) -> Any:
         with self._unless_ended():
-            return self._connection.call(method, self._path + path, body)
+            return self._connection.call(method, self._path + path, body, unless)
 
     @contextlib.contextmanager
     def _unless_ended(self) -> Iterator[None]:
@@ -125,10 +126,10 @@ class Cluster:
 
     def pause(self) -> Status:
         # This pause is meant to last, so it waits for a request to run that is on its way.
-        with self._no_new_advance:
+        with self._advances() as advances:
             for owed in self._holds().values():
                 owed.clear()
-            for overruled in self._advances:
+            for overruled in advances:
                 overruled.set()
         return Status.model_validate(self._call("POST", "/pause"))
 
@@ -138,16 +139,16 @@ class Cluster:
 
     def advance(self, seconds: float) -> Status:
         """Runs for this much cluster time, and pauses."""
-        with self._pausing():
-            return self._run_to(self._status().clock_ns + nanoseconds(seconds))
+        with self._pausing() as overruled:
+            return self._run_to(self._status().clock_ns + nanoseconds(seconds), overruled)
 
     def advance_to(self, time: float) -> Status:
         """Runs to this cluster time, and pauses."""
-        with self._pausing():
-            return self._run_to(nanoseconds(time))
+        with self._pausing() as overruled:
+            return self._run_to(nanoseconds(time), overruled)
 
-    def _run_to(self, until_ns: int) -> Status:
-        status = self._still_going(self._resume(until_ns))
+    def _run_to(self, until_ns: int, overruled: threading.Event) -> Status:
+        status = self._still_going(self._resume(until_ns, overruled))
         if status.clock_ns < until_ns:
             at, asked = status.clock_ns / 1e9, until_ns / 1e9
             raise LockstepError(f"another order paused the cluster at {at} s, on its way to {asked} s", "conflict")
@@ -159,28 +160,36 @@ class Cluster:
         status = self._status()
         if status.batch is None and status.state in ("running", "paused"):
             self._or_verdict("resume", {"until_ns": None})
-        return self._tell(Report.model_validate(self._call("GET", "/wait")["report"]))
+        while True:
+            try:
+                return self._tell(Report.model_validate(self._call("GET", "/wait")["report"]))
+            except LockstepError as error:
+                if error.kind != "unavailable":
+                    raise
+            # A long wait can outlast a proxy's patience, so it gives up only if the farm is away.
+            time.sleep(RETRY_GAP_S)
+            self._status()
 
     @contextlib.contextmanager
-    def _pausing(self) -> Iterator[None]:
+    def _pausing(self) -> Iterator[threading.Event]:
         """Surrounds what ends in a pause. Inside a hold the cluster then runs on, as its clients need it to.
 
         A call that was cut short may still be on its way to the pause, so the hold's renewals look for that.
-        After any other, a ``pause`` that came meanwhile from another thread lasts.
+        After any other, a ``pause`` that came meanwhile from another thread lasts. The event tells of one.
         """
         has_paused, overruled = False, threading.Event()
         try:
-            with self._no_new_advance:
-                self._advances.add(overruled)
-            yield
+            with self._advances() as advances:
+                advances.add(overruled)
+            yield overruled
             has_paused = True
         except (LogTimeout, LockstepError) as error:
             # Nothing more comes of a request that was refused.
             has_paused = isinstance(error, LogTimeout) or error.kind in ("bad_input", "not_found", "conflict")
             raise
         finally:
-            with self._no_new_advance:
-                self._advances.discard(overruled)
+            with self._advances() as advances:
+                advances.discard(overruled)
                 holds = self._holds()
                 if not (has_paused and overruled.is_set()):
                     for owed in holds.values():
@@ -190,20 +199,27 @@ class Cluster:
                 with contextlib.suppress(LockstepError):
                     self._run_for(hold, if_owed=owed, settles=has_paused)
 
+    @contextlib.contextmanager
+    def _advances(self) -> Iterator[set[threading.Event]]:
+        """Those that are under way. None begins or ends during the block."""
+        lock, advances = self._connection.advances.setdefault(self.id, (threading.Lock(), set()))
+        with lock:
+            yield advances
+
     def _holds(self) -> dict[str, threading.Event]:
         return {hold: owed for hold, owed in self._connection.holds.copy().items() if hold.startswith(f"{self._path}/")}
 
-    def _run_for(self, hold: str, if_owed: threading.Event | None = None, *, settles: bool = True) -> None:
+    def _run_for(self, hold: str, if_owed: threading.Event, *, settles: bool = True) -> None:
         """Lets a paused cluster run for a hold. An advance that is under way does so later, once it has its time."""
-        with self._no_new_advance:
-            if self._advances or (if_owed and not if_owed.is_set()):
+        with self._advances() as advances:
+            if advances or not if_owed.is_set():
                 return
             self._connection.call("PUT", hold, _lease(run=True))
-            if if_owed and settles:
+            if settles:
                 if_owed.clear()
 
-    def _resume(self, until_ns: int | None) -> Status:
-        return Status.model_validate(self._call("POST", "/resume", {"until_ns": until_ns}))
+    def _resume(self, until_ns: int | None, unless: threading.Event | None = None) -> Status:
+        return Status.model_validate(self._call("POST", "/resume", {"until_ns": until_ns}, unless))
 
     # Faults. Each returns once it is in force, with the cluster time of that.
 
@@ -324,12 +340,18 @@ class Cluster:
         Lines from before this object's fork or last fault do not count, unless ``since`` says otherwise.
         One that has no newline counts only once its member has exited or been killed, or the time is up.
         """
-        with self._pausing():
+        with self._pausing() as overruled:
             since_ns = self._since_ns if since is None else nanoseconds(since)
-            return self._advance_to_line(pattern, member, since_ns, within, step)
+            return self._advance_to_line(pattern, member, since_ns, within, step, overruled)
 
     def _advance_to_line(
-        self, pattern: str | re.Pattern[str], member: str | None, since_ns: int, within: float, step: float
+        self,
+        pattern: str | re.Pattern[str],
+        member: str | None,
+        since_ns: int,
+        within: float,
+        step: float,
+        overruled: threading.Event,
     ) -> LogLine:
         status, unread_ns = self._status(), since_ns
         deadline_ns = status.clock_ns + nanoseconds(within)
@@ -354,11 +376,11 @@ class Cluster:
                 )
             unread_ns = max(unread_ns, status.clock_ns)
             until_ns = min(deadline_ns, status.clock_ns + max(1, nanoseconds(step)))
-            status = self._or_verdict("resume", {"until_ns": until_ns})
+            status = self._or_verdict("resume", {"until_ns": until_ns}, overruled)
 
-    def _or_verdict(self, command: str, body: object = None) -> Status:
+    def _or_verdict(self, command: str, body: object = None, unless: threading.Event | None = None) -> Status:
         try:
-            return Status.model_validate(self._connection.call("POST", f"{self._path}/{command}", body))
+            return Status.model_validate(self._connection.call("POST", f"{self._path}/{command}", body, unless))
         except LockstepError as error:
             if error.kind == "conflict" and (status := self._status()).report:
                 return status
@@ -399,11 +421,12 @@ class Cluster:
             self._connection.call("DELETE", path)
 
         threading.Thread(target=renew, name="lockstep hold", daemon=True).start()
+        owed.set()
         self._connection.holds[path] = owed
         try:
             # Only now, so that another thread's `advance` cannot end in a pause that nobody undoes.
             with self._unless_ended():
-                self._run_for(path)
+                self._run_for(path, if_owed=owed)
             yield hold
         except BaseException as error:
             try:

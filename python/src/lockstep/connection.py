@@ -11,12 +11,13 @@ import ssl
 import subprocess
 import sys
 import threading
+import weakref
 from collections.abc import Callable, Iterator
 from typing import IO, Any
 
 import httpx
 
-from .controllers import EXTENSIONS, Controllers
+from .controllers import EXTENSIONS, OUT_OF_REACH, Controllers
 from .errors import LockstepError
 from .watch import Watch
 
@@ -103,32 +104,38 @@ def background(command: list[str], env: dict[str, str] | None = None, *, relay_e
 class Connection:
     def __init__(self, server: str, token: str) -> None:
         self.env = os.environ | {"LOCKSTEP_SERVER": server, "LOCKSTEP_TOKEN": token}
-        servers = [url.strip().rstrip("/") for url in server.split(",")]
-        trust = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        self._servers = servers = [url.strip().rstrip("/") for url in server.split(",")]
+        self._trust = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         plain = [url for url in map(httpx.URL, servers) if url.scheme != "https"]
         for url in plain:
             if url.host not in ("localhost", "127.0.0.1", "::1"):
                 raise LockstepError(f"{url} is not on this machine, so it needs https://", "bad_input")
         if len(plain) < len(servers):
-            trust.load_verify_locations(cadata=self.run("controller", "--print-ca").decode())
-        # Replies to `resume` and `wait` take as long as the cluster does.
-        timeout = httpx.Timeout(None, connect=5)
-        headers = {"Authorization": f"Bearer {token}"}
-        # No renewal may wait for a connection, however many threads wait for their clusters.
-        limits = httpx.Limits(max_connections=None, max_keepalive_connections=20)
-        transport = httpx.HTTPTransport(verify=trust, limits=limits, socket_options=KEEP_ALIVE, trust_env=False)
-        self._http = httpx.Client(headers=headers, timeout=timeout, transport=transport, trust_env=False)
-        self._controllers = Controllers(self._http, servers)
+            self._trust.load_verify_locations(cadata=self.run("controller", "--print-ca").decode())
         self._owner = secrets.token_hex(16)
-        self._closed = threading.Event()
+        self.watches: tuple[Watch, ...] = ()
         self.holds: dict[str, threading.Event] = {}
         """The holds whose blocks are open, on any cluster, by path. An event says that a pause is to be undone."""
+        self._open()
+        _OPEN.add(self)
+
+    def _open(self) -> None:
+        """Makes all that belongs to one process: sockets, locks and threads."""
+        # Replies to `resume` and `wait` take as long as the cluster does.
+        timeout = httpx.Timeout(None, connect=5)
+        headers = {"Authorization": f"Bearer {self.env['LOCKSTEP_TOKEN']}"}
+        # No renewal may wait for a connection, however many threads wait for their clusters.
+        limits = httpx.Limits(max_connections=None, max_keepalive_connections=20)
+        transport = httpx.HTTPTransport(verify=self._trust, limits=limits, socket_options=KEEP_ALIVE, trust_env=False)
+        self._http = httpx.Client(headers=headers, timeout=timeout, transport=transport, trust_env=False)
+        self._controllers = Controllers(self._http, self._servers)
+        self._closed = threading.Event()
+        self.holds = {path: threading.Event() for path in self.holds}
         self.advances: dict[str, tuple[threading.Lock, set[threading.Event]]] = {}
         """By cluster, the calls that are on their way to a pause. None begins while the lock is held.
 
         An event says that ``pause`` was called meanwhile.
         """
-        self.watches: tuple[Watch, ...] = ()
         self._renewer: threading.Thread | None = None
 
     def owner(self) -> dict[str, object]:
@@ -146,6 +153,7 @@ class Connection:
                 self._http.put(url, timeout=gap, extensions=EXTENSIONS)
 
     def close(self) -> None:
+        _OPEN.discard(self)
         self._closed.set()
         if self._renewer:
             self._renewer.join()
@@ -175,16 +183,24 @@ class Connection:
         if done.returncode or b'"error":' in done.stderr:
             raise _failure(done.stderr, done.returncode)
 
-    def call(self, method: str, path: str, body: object = None) -> Any:
+    def call(self, method: str, path: str, body: object = None, unless: threading.Event | None = None) -> Any:
+        """An order is given up, as a ``conflict``, once ``unless`` is set. Set it before the order that overrules."""
+
+        def ask(moment: dict[str, str]) -> Any:
+            # An order that is given after this look comes after the moment too.
+            if unless and unless.is_set():
+                raise LockstepError("another thread paused the cluster on its way to a later time", "conflict")
+            return self._ask(method, path, json=body, headers=moment)[1]
+
         runs_for_hold = isinstance(body, dict) and body.get("run")
         is_order = runs_for_hold or (method == "POST" and path.endswith(ORDERS))
         for refusals in range(2 * MOST_OVERTAKINGS if is_order else 0):
             try:
-                return self._ask(method, path, json=body, headers=self._moment(refusals >= MOST_OVERTAKINGS))[1]
+                return ask(self._moment(refusals >= MOST_OVERTAKINGS))
             except LockstepError as error:
                 if error.kind != "overtaken":
                     raise
-        return self._ask(method, path, json=body)[1]
+        return ask({})
 
     def _moment(self, term_alone: bool) -> dict[str, str]:
         """What keeps an order from undoing a later one, however late it arrives. An earlier version has none."""
@@ -239,7 +255,7 @@ class Connection:
         for _ in range(max(1, len(self._controllers.urls) - 1)):
             with contextlib.suppress(*harmless):
                 server, response = send()
-                if method != "GET" or response.status_code != httpx.codes.SERVICE_UNAVAILABLE:
+                if method != "GET" or response.status_code not in OUT_OF_REACH:
                     return server, response
                 response.close()
             self._controllers.doubt()
@@ -251,4 +267,15 @@ def _refusal(response: httpx.Response) -> LockstepError:
         body = json.loads(response.read())
         return LockstepError(body["message"], body["kind"])
     except (ValueError, KeyError):
-        return LockstepError(f"the server answered {response.status_code}: {response.text}", "internal")
+        kind = "unavailable" if response.status_code in OUT_OF_REACH else "internal"
+        return LockstepError(f"the server answered {response.status_code}: {response.text}", kind)
+
+
+def _reopen_in_child() -> None:
+    """Processes that shared a socket would read each other's replies."""
+    for connection in _OPEN:
+        connection._open()
+
+
+_OPEN = weakref.WeakSet[Connection]()
+os.register_at_fork(after_in_child=_reopen_in_child)

@@ -22,6 +22,8 @@ CHOICE_GAP_S = 0.1
 # A controller that keeps a request waiting is asked this often whether it is alive, and must say so in time.
 WATCH_GAP_S = 1.0
 STALL_S = 3.0
+# A controller or a proxy could not get an answer, which says nothing of the request.
+OUT_OF_REACH = (httpx.codes.BAD_GATEWAY, httpx.codes.SERVICE_UNAVAILABLE, httpx.codes.GATEWAY_TIMEOUT)
 
 
 def _begin(work: Callable[[], T]) -> Future[T]:
@@ -72,7 +74,7 @@ class Controllers:
             with contextlib.suppress(httpx.HTTPError):
                 while (left_s := deadline - time.monotonic()) > 0:
                     answer = self._http.get(f"{url}/{path}", timeout=left_s, extensions=EXTENSIONS)
-                    if answer.status_code != httpx.codes.SERVICE_UNAVAILABLE:
+                    if answer.status_code not in OUT_OF_REACH:
                         return url
                     time.sleep(CHOICE_GAP_S)
             return None

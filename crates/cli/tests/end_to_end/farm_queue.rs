@@ -143,7 +143,8 @@ fn a_slow_download_is_whole_though_its_cluster_ends_meanwhile() {
     );
     let id = nodes.lockstep(&["start", "large.toml", "--until", "1m"]).ok();
     let mut download = TcpStream::connect(nodes.controller_address(0)).unwrap();
-    write!(download, "GET /v1/clusters/{id}/output HTTP/1.0\r\nAuthorization: Bearer {TOKEN}\r\n\r\n").unwrap();
+    let head = format!("Connection: close\r\nAuthorization: Bearer {TOKEN}");
+    write!(download, "GET /v1/clusters/{id}/output HTTP/1.1\r\n{head}\r\n\r\n").unwrap();
     let mut bytes = vec![0; 100];
     download.read_exact(&mut bytes).unwrap();
 

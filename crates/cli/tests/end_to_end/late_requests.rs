@@ -19,12 +19,16 @@ struct Proxy {
 
 impl Proxy {
     fn new(nodes: &Nodes) -> Self {
+        Self::keeping(nodes, |request| !request.starts_with("GET"))
+    }
+
+    fn keeping(nodes: &Nodes, is_kept: fn(&str) -> bool) -> Self {
         let (listener, (keep, kept)) = (TcpListener::bind((nodes.address, 0)).unwrap(), mpsc::channel());
         let (url, controller) = (format!("http://{}", listener.local_addr().unwrap()), nodes.controller_address(0));
         std::thread::spawn(move || {
             for mut caller in listener.incoming().map_while(Result::ok) {
                 let Some(request) = read_request(&caller) else { continue };
-                if !request.starts_with("GET") {
+                if is_kept(&request) {
                     keep.send((request, caller)).unwrap();
                 } else if let Ok(answer) = deliver(&controller, &request) {
                     let _ = caller.write_all(answer.as_bytes());
@@ -179,7 +183,10 @@ fn a_later_leader_knows_which_tries_without_a_moment_were_overtaken() {
     for _ in 0..2 {
         kill(&mut controller);
         controller = nodes.controller(0, &["--data", "data"]);
-        assert_eq!(["7.0", "7.1", "8.0", "7.3", "9.0"].map(drain), ["409", "409", "409", "200", "200"]);
+        nodes.lockstep(&["drain", "a", "--undo"]).ok();
+        assert_eq!(["7.0", "7.1", "8.0"].map(drain), ["409"; 3]);
+        nodes.await_host("a", "state", "up");
+        assert_eq!(["7.3", "9.0"].map(drain), ["200"; 2]);
     }
 }
 
@@ -217,4 +224,31 @@ fn a_hold_outlasts_a_proxys_error() {
     nodes.lockstep(&["rm", &id]).ok();
     let _ = caller.write_all(deliver(&nodes.controller_address(0), &renewal).unwrap().as_bytes());
     assert!(!hold.0.wait().unwrap().success());
+}
+
+#[test]
+fn a_wait_outlasts_a_proxys_time_outs() {
+    let nodes = Nodes::new(1);
+    let (_controller, _agent) = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 1));
+    let (id, proxy) = (nodes.start(&napper("slow", 1.0, 0)), Proxy::keeping(&nodes, |it| it.contains("/wait ")));
+    let mut wait = spawn(nodes.command(&["wait", &id, "--server", &proxy.url]));
+    for status in [504, 502, 503] {
+        write!(proxy.next().1, "HTTP/1.1 {status} Sorry\r\nconnection: close\r\n\r\n").unwrap();
+    }
+    let (request, mut caller) = proxy.next();
+    caller.write_all(deliver(&nodes.controller_address(0), &request).unwrap().as_bytes()).unwrap();
+    assert!(wait.0.wait().unwrap().success());
+}
+
+#[test]
+fn a_proxy_that_could_not_see_a_streams_cut_gets_none() {
+    let nodes = Nodes::new(1);
+    let (_controller, _agent) = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 1));
+    let id = nodes.start(&napper("slow", 999.0, 0));
+    let ask = |(path, version)| {
+        let head = format!("Authorization: Bearer {TOKEN}\r\nConnection: close");
+        status_of(&nodes, &format!("GET /v1/clusters/{id}{path} HTTP/{version}\r\n{head}\r\n\r\n"))
+    };
+    let asked = [("/logs", "1.0"), ("/output", "1.0"), ("/logs", "1.1"), ("", "1.0")];
+    assert_eq!(asked.map(ask), ["400", "400", "200", "200"]);
 }

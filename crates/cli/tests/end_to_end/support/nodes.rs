@@ -4,7 +4,7 @@ use super::{BINARY, Running, Scratch, eventually};
 use serde_json::Value;
 use std::{
     collections::BTreeSet,
-    io::{Read, Write},
+    io::{BufRead, Read, Write},
     net::{Ipv4Addr, TcpStream},
     process::{Command, Stdio},
     time::Duration,
@@ -87,10 +87,11 @@ impl Nodes {
     pub fn ask(&self, controller: usize, method: &str, path: &str) -> Option<String> {
         http(
             &self.controller_address(controller),
-            &format!("{method} {path} HTTP/1.0\r\nAuthorization: Bearer {TOKEN}\r\n\r\n"),
+            &format!("{method} {path} HTTP/1.1\r\nConnection: close\r\nAuthorization: Bearer {TOKEN}\r\n\r\n"),
             // A controller that leaves a request unanswered must not get a second try.
             None,
         )
+        .map(without_chunks)
     }
 
     /// The first controller's answer to a request with a body, which may be an error.
@@ -228,6 +229,21 @@ pub fn spawn(mut command: Command) -> Running {
 pub fn kill(process: &mut Running) {
     process.0.kill().unwrap();
     process.0.wait().unwrap();
+}
+
+fn without_chunks(answer: String) -> String {
+    let parts = answer.split_once("\r\n\r\n").filter(|(head, _)| head.contains("transfer-encoding: chunked"));
+    let Some((head, body)) = parts else { return answer };
+    let (mut whole, mut rest) = (format!("{head}\r\n\r\n").into_bytes(), body.as_bytes());
+    while let Some(Ok(size)) = rest
+        .by_ref()
+        .lines()
+        .find_map(|line| Some(line.ok()?).filter(|it| !it.is_empty()))
+        .map(|line| u64::from_str_radix(&line, 16))
+    {
+        rest.by_ref().take(size).read_to_end(&mut whole).unwrap();
+    }
+    String::from_utf8(whole).unwrap()
 }
 
 fn http(address: &str, request: &str, patience: Option<Duration>) -> Option<String> {

@@ -21,7 +21,7 @@ use futures_util::{
 };
 use parking_lot::Mutex;
 use reqwest::{
-    Method, RequestBuilder, Response, Url,
+    Method, RequestBuilder, Response, StatusCode, Url,
     header::{self, HeaderName, HeaderValue},
 };
 use serde::{Serialize, de::DeserializeOwned};
@@ -177,7 +177,7 @@ impl Client {
             let error = match self.unless_stalled(failures, request().send()).await? {
                 Ok(response) => {
                     // A controller that is cut off from the leader or the store is no use while it stays so.
-                    if response.status() == reqwest::StatusCode::SERVICE_UNAVAILABLE {
+                    if is_out_of_reach(response.status()) {
                         self.fail_over_from(failures);
                     }
                     return self.check(response).await;
@@ -238,7 +238,8 @@ impl Client {
         }
         let body = response.bytes().await?;
         Err(serde_json::from_slice(&body).unwrap_or_else(|_| {
-            ErrorKind::Internal.because(format!("the server answered {status}: {}", String::from_utf8_lossy(&body)))
+            let kind = if is_out_of_reach(status) { ErrorKind::Unavailable } else { ErrorKind::Internal };
+            kind.because(format!("the server answered {status}: {}", String::from_utf8_lossy(&body)))
         }))
     }
 
@@ -390,6 +391,11 @@ impl Client {
 fn numbered(request: impl Fn() -> RequestBuilder) -> impl Fn() -> RequestBuilder {
     let (id, tries) = (rand::random::<u64>(), AtomicU32::new(0));
     move || request().header(TRY_HEADER, format!("{id}.{}", tries.fetch_add(1, Ordering::Relaxed)))
+}
+
+/// A controller or a proxy could not get an answer, which says nothing of the request.
+fn is_out_of_reach(status: StatusCode) -> bool {
+    matches!(status, StatusCode::BAD_GATEWAY | StatusCode::SERVICE_UNAVAILABLE | StatusCode::GATEWAY_TIMEOUT)
 }
 
 fn parse_server(text: &str) -> Result<Url> {

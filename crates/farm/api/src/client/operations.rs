@@ -139,7 +139,7 @@ impl Client {
             let asked = Instant::now();
             match tokio::time::timeout_at((renewed + lease).into(), self.renew(id, hold, lease_ms)).await {
                 Ok(Ok(_)) => (renewed, gap) = (asked, lease / 4),
-                // Such as a proxy's 502, which says nothing of the hold.
+                // Such as a proxy's 500, which says nothing of the hold.
                 Ok(Err(error)) if error.kind == ErrorKind::Internal && renewed.elapsed() + RETRY_GAP < lease => {
                     gap = RETRY_GAP;
                 }

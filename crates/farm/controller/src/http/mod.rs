@@ -23,7 +23,7 @@ use axum::{
     Extension, Json, Router,
     body::{Body, HttpBody},
     extract::{ConnectInfo, DefaultBodyLimit, Request, State},
-    http::{Method, StatusCode, header},
+    http::{Method, StatusCode, Version, header},
     middleware::{self, Next},
     response::{IntoResponse, Response},
     routing::get,
@@ -124,6 +124,7 @@ pub async fn serve(listener: TcpListener, controller: Arc<Controller>) -> Result
         .route("/healthz", get(async || "ok\n"))
         .route("/readyz", get(ready).with_state(controller.clone()))
         .route("/openapi.json", get(async || ([(header::CONTENT_TYPE, "application/json")], openapi())))
+        .layer(middleware::from_fn(refuse_unmarked_end))
         .layer(middleware::map_response(explain_rejection))
         .layer(middleware::map_response(write_before_failing))
         .layer(DefaultBodyLimit::max(MAX_JSON_BYTES))
@@ -206,6 +207,19 @@ async fn explain_rejection(response: Response) -> Response {
     let text = axum::body::to_bytes(response.into_body(), 1 << 16).await.unwrap_or_default();
     let text = String::from_utf8_lossy(&text);
     Failure(kind.because(if text.is_empty() { "the API has no such path" } else { &text })).into_response()
+}
+
+/// HTTP/1.0 has no chunks, so a stream that was cut would end as a whole one does.
+async fn refuse_unmarked_end(request: Request, next: Next) -> Reply<Response> {
+    let lacks_chunks = request.version() < Version::HTTP_11 && request.method() == Method::GET;
+    let response = next.run(request).await;
+    let has_length =
+        response.body().size_hint().exact().is_some() || response.headers().contains_key(header::CONTENT_LENGTH);
+    if lacks_chunks && !has_length {
+        let why = "this is a stream, and HTTP/1.0 cannot show that one was cut; in nginx, set `proxy_http_version 1.1`";
+        Err(ErrorKind::BadInput.because(why))?;
+    }
+    Ok(response)
 }
 
 /// The server drops what it has buffered when a body fails, so the failure waits behind that.
