@@ -112,7 +112,7 @@ impl Collection<'_> {
     /// also ends a `tee`, and either may show before its signal does.
     async fn collect(&self, tally: &mut Tally<'_>, stop: &Notify) -> Result<()> {
         let progress = Progress::follow(self.client, &self.batch);
-        let verdicts = self.client.verdicts(&self.batch.id, 0, self.follow);
+        let verdicts = self.client.verdicts(&self.batch.id, self.follow);
         let saver = Saver::new(self.client, self.destination, self.batch.keep_warps);
         let mut saved = pin!(verdicts.map(|verdict| self.save(verdict, &saver)).buffer_unordered(DOWNLOADS_AT_ONCE));
         let mut printed = Ok(());

@@ -30,8 +30,8 @@ impl Proxy {
                 let Some(request) = read_request(&caller) else { continue };
                 if is_kept(&request) {
                     keep.send((request, caller)).unwrap();
-                } else if let Ok(answer) = deliver(&controller, &request) {
-                    let _ = caller.write_all(answer.as_bytes());
+                } else if let Ok(mut farm) = TcpStream::connect(&controller) {
+                    let _ = farm.write_all(request.as_bytes()).and_then(|()| std::io::copy(&mut farm, &mut caller));
                 }
             }
         });
@@ -251,4 +251,28 @@ fn a_proxy_that_could_not_see_a_streams_cut_gets_none() {
     };
     let asked = [("/logs", "1.0"), ("/output", "1.0"), ("/logs", "1.1"), ("", "1.0")];
     assert_eq!(asked.map(ask), ["400", "400", "200", "200"]);
+}
+
+#[test]
+fn a_reader_misses_no_verdict_that_a_restore_has_numbered_anew() {
+    let nodes = Nodes::new(1);
+    let (_controller, _agent) = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 1));
+    for (name, code) in [("bad", 1), ("one", 0), ("two", 0)] {
+        nodes.write(&format!("{name}.toml"), napper(name, 0.0, code));
+    }
+    nodes.lockstep(&["run", "bad.toml", "one.toml", "two.toml", "--batch", "b", "--out", "first"]).exits(1);
+    let verdicts = nodes.get(0, "/v1/batches/b/verdicts").unwrap();
+    let line = |name| verdicts.lines().find(|line| line.contains(&format!("\"name\":\"{name}\""))).unwrap();
+    let (before, after) = (line("one"), ["bad", "two", "one"].map(|name| format!("{}\n", line(name))));
+    let Proxy { url, kept } = Proxy::keeping(&nodes, |request| request.contains("/verdicts?"));
+    let cut = format!("HTTP/1.1 200 OK\r\ncontent-length: 9999999\r\n\r\n{before}\n");
+    std::thread::spawn(move || {
+        kept.recv().unwrap().1.write_all(cut.as_bytes()).unwrap();
+        for (request, mut caller) in kept {
+            let from: usize = request.split_once("from=").unwrap().1[..1].parse().unwrap();
+            let _ = write!(caller, "HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n{}", after[from..].concat());
+        }
+    });
+    let printed = nodes.lockstep(&["collect", "b", "--server", &url]).exits(1).stdout;
+    assert!(printed.contains("2 passed, 1 failed"), "{printed}");
 }

@@ -93,7 +93,7 @@ impl Findings<'_> {
 
     /// A search has no verdicts, so their stream only tells when it ends.
     async fn wait(&self, printer: Printer) -> Result<()> {
-        let mut verdicts = self.client.verdicts(self.id, 0, self.follow);
+        let mut verdicts = self.client.verdicts(self.id, self.follow);
         tokio::select! {
             ended = verdicts.try_next() => Ok(ended.map(drop)?),
             Err(failure) = progress::show(self.client, self.id, printer) => Err(failure),
