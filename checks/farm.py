@@ -15,6 +15,8 @@ import time
 from pathlib import Path
 
 REJOIN_SECONDS = 60
+# A command waits 60 s for its farm, and a new etcd and an election need some of those.
+NO_MAJORITY_SECONDS = 30
 JOINS = "--initial-cluster-state=existing"
 SUBNET = "192.0.2"
 HOST_FOLDER = Path("/usr/src")
@@ -186,15 +188,16 @@ class Farm:
             health = ["etcdctl", f"--endpoints=http://{node.address}:2379", "endpoint", "health"]
             return not subprocess.run(health, capture_output=True, check=False).returncode
 
-        deadline = time.monotonic() + REJOIN_SECONDS
+        began = time.monotonic()
         for is_done in is_added, is_healthy:
             while not is_done():
                 if any(other.process.poll() is not None for other in self.etcds if other is not node):
                     return False
-                if time.monotonic() > deadline:
-                    if self.etcd_commits():
-                        raise TimeoutError(f"etcd has its majority, and does not take {node.name} back")
+                waited = time.monotonic() - began
+                if waited > NO_MAJORITY_SECONDS and not self.etcd_commits():
                     return False
+                if waited > REJOIN_SECONDS:
+                    raise TimeoutError(f"etcd has its majority, and does not take {node.name} back")
                 time.sleep(0.5)
         return True
 

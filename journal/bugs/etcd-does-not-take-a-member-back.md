@@ -18,3 +18,8 @@ But any 60 s without the member counted as a lost majority, so a replacement tha
 That branch was not met in a run of the check; its probe was tried on an etcd with and without a majority.
 
 **Checked by a model that did not write the change:** that last step, 08d12fc8, only makes the check stricter. No limit, load or seed differs from 5742118.
+
+**That branch was then met, and could not pass.** In the sixth round of a soak of f5121df6, a member on an old disk left etcd with no majority. The check started it anew after 66 s.
+A `replay` gave up after its own 60 s, with exit 3 and the name of its batch, which the farm had kept and finished. The checker called that a broken replay, and the batch a leak.
+No answer was wrong, but the manual had not given that limit, and now does. The check now starts etcd anew if it commits nothing after 30 s. One that has its majority still gets 60 s, and then fails the check.
+Considered: a longer patience in the commands, which would only move the limit, and keep scripts waiting for a farm that has gone.
