@@ -25,6 +25,19 @@ The host's CPU time for all four was 64, 73 and 77 s, against 87, 124 and 81.
 
 The host's CPU time was 77, 65 and 82 s, against 85, 113 and 115. That rise was not traced.
 
+**At f5121df,** by the same method. All passed.
+
+| example | 82a61bc | f5121df | ratio of the medians | ratio in each round |
+|---|---|---|---|---|
+| `etcd/etcd.toml` | 13.9, 13.7, 16.2 | 17.9, 16.5, 17.1 | 1.23 | 1.29, 1.21, 1.06 |
+| `sentinel/sentinel.toml` | 2.6, 2.6, 2.6 | 3.2, 3.0, 3.5 | 1.25 | 1.25, 1.12, 1.35 |
+| `kubernetes/eviction.toml` | 10.1, 8.7, 12.4 | 12.2, 10.2, 13.2 | 1.21 | 1.21, 1.17, 1.06 |
+| `kubernetes/helm.toml` | 36.3, 34.8, 45.9 | 44.6, 40.2, 50.1 | 1.23 | 1.23, 1.15, 1.09 |
+
+The machine's CPU time, by `/proc/stat`, was 76, 68 and 82 s, against 108, 81 and 107. A round for warming up came first, and is not counted: 13.3, 2.4, 7.6 and 33.8 s, against 15.0, 3.4, 9.7 and 39.3.
+`jobs.py` ran between the rounds, so they were nine minutes apart. The machine drifted: 82a61bc's third run of the last two examples was slower than f5121df's median. So these runs do not show
+whether the cost has grown since 48514ef.
+
 **What it does not show.** The span includes a7cb0ad, which had made etcd and Sentinel faster, so the fixes alone cost more than this. The kernel's profile was not
 remade, and functions that changed are built without it. No figure is split by fix.
 

@@ -65,6 +65,24 @@ address was dropped on paper: all of a Go or Python program's readings come from
 In the two misses the job itself is charged, but the write after it adds 80 to 120 µs on Linux and little here. We think that a core which has really slept is the colder one,
 but did not measure that. Single pairs beside the hog reached 1.39.
 
+**At f5121df, on a quiet machine.** `jobs.py` ran whole three times on a 32-vCPU EPYC VM that ran nothing else, and so did `jobs.py --hog --longest 0.1`. These are the ranges of the runs' medians.
+
+| job | C | Go | Java | Python |
+|---|---|---|---|---|
+| recurring, 100 and 300 µs | 1.00 to 1.01 | 1.00 to 1.01 | 1.00 | **0.55 to 0.79** |
+| recurring, 1 and 3 ms | 1.00 | 1.01 to 1.02 | 0.99 to 1.01 | 0.84 to 1.03 |
+| 10 ms to 1 s | 1.00 to 1.01 | 0.99 to 1.01 | 1.00 to 1.01 | 0.94 to 1.04 |
+| 10 s, one pair a run | 1.01 | 0.99 | 1.00 to 1.01 | 0.97 to 1.03 |
+| lone and ending in a write, 100 µs | 0.87 to 0.88 | 0.80 to 0.82 | **0.57 to 0.62** | **0.50 to 0.53** |
+| the same, 1 ms | 0.97 to 0.99 | 0.95 to 0.97 | 0.91 to 0.94 | **0.63 to 0.78** |
+| with `--hog`, recurring, 1 to 100 ms | 1.11 to 1.16 | 0.99 to 1.14 | 1.10 to 1.18 | 0.99 to 1.16 |
+| with `--hog`, recurring, 100 and 300 µs | 1.00 to 1.08 | 1.00 to 1.11 | 0.99 to 1.17 | **0.59 to 0.90** |
+| with `--hog`, lone, 100 µs | 0.86 to 0.89 | 0.81 to 0.83 | **0.59 to 0.68** | **0.60 to 0.73** |
+| the same, 1 ms | 0.96 to 0.97 | 0.95 to 0.98 | 1.02 to 1.10 | **0.59 to 0.84** |
+
+Nothing read over a quarter long. The bold ones read over a quarter short in some runs or all, which is [an open bug](bugs/short-job-after-a-sleep-reads-short.md). Python's recurring jobs had not shown it under load,
+but 82a61bc has it too on a quiet machine. Python's lengths are rough: the job of 10 s took from 5.7 to 11.3 s on Linux.
+
 ## Cost
 
 With TCP's segments and exact preemption, and before any speed work, the CPU time against 596ea74 was 1.12 for etcd, 1.09 to 1.13 for Sentinel and 0.98 to 1.10 for eviction.
