@@ -17,6 +17,7 @@ import pytest
 import redis
 
 from lockstep import Cluster, ClusterEnded, Farm, LockstepError, LogTimeout
+from lockstep.connection import background
 
 boots: list[Cluster] = []
 
@@ -230,6 +231,14 @@ def test_the_token_never_goes_to_another_machine_in_the_clear() -> None:
         Farm("https://127.0.0.1:1,http://farm.invalid:1", "x" * 32)
 
 
+def test_any_loopback_address_needs_no_tls(tmp_path: Path) -> None:
+    up = ["lockstep", "up", "--json", "--supervised", "--listen", "127.0.0.2:0", "--data", str(tmp_path)]
+    with background(up) as ready, Farm(ready["server"], ready["token"]) as farm:
+        assert farm.server.startswith("http://127.0.0.2:") and len(farm.hosts()) == 1
+    with pytest.raises(LockstepError, match="needs https"):
+        Farm("http://127.0.0.1.invalid:1", "x" * 32)
+
+
 def test_any_number_of_open_replies_leaves_a_connection_for_the_next_request(
     lockstep_farm: Farm, tmp_path: Path
 ) -> None:
@@ -406,6 +415,53 @@ def test_a_temporary_farm_ends_with_a_killed_test_process(tmp_path: Path) -> Non
         with open(os.pidfd_open(int(test.stdout.readline()))) as agent:
             test.kill()
             assert select.select([agent], [], [], 60)[0]
+
+
+def test_a_forked_process_that_is_left_behind_keeps_no_temporary_farm_alive(tmp_path: Path) -> None:
+    script = """if True:
+        import lockstep, os
+        with lockstep.Farm.local() as farm:
+            if os.fork() == 0:
+                print(farm.hosts()[0].pid, flush=True)
+            os.read(0, 1)
+            os._exit(0)
+    """
+    env, pipe = os.environ | {"TMPDIR": str(tmp_path)}, subprocess.PIPE
+    with subprocess.Popen([sys.executable, "-c", script], env=env, stdin=pipe, stdout=pipe) as test:
+        assert test.stdout
+        with open(os.pidfd_open(int(test.stdout.readline()))) as agent:
+            test.kill()
+            assert select.select([agent], [], [], 60)[0]
+
+
+def test_a_farm_and_a_block_outlast_a_ctrl_c_that_is_caught(tmp_path: Path) -> None:
+    (tmp_path / "one.toml").write_text("[[member]]\nname = 'a'\ncommand = ['redis-server', '--protected-mode', 'no']")
+    script = """if True:
+        import lockstep, os, pathlib, redis, signal
+        signal.signal(signal.SIGINT, lambda *_: None)
+        with lockstep.Farm.local() as farm, farm.start("one.toml", until=5).forward("a", 6379) as address:
+            children = pathlib.Path(f"/proc/self/task/{os.getpid()}/children").read_text().split()
+            assert [os.getpgid(int(child)) == os.getpgrp() for child in children] == [False, False]
+            os.killpg(0, signal.SIGINT)
+            assert redis.Redis(*address).ping() and farm.clusters()
+    """
+    subprocess.run([sys.executable, "-c", script], cwd=tmp_path, start_new_session=True, check=True, timeout=240)
+
+
+def test_a_blocks_port_closes_with_a_killed_test_process(lockstep_farm: Farm, cluster: Cluster) -> None:
+    script = """if True:
+        import lockstep, os, pathlib, sys
+        with lockstep.Farm(*sys.argv[1:3]).cluster(sys.argv[3]).forward("redis", 6379):
+            print(pathlib.Path(f"/proc/self/task/{os.getpid()}/children").read_text(), flush=True)
+            input()
+    """
+    command = [sys.executable, "-c", script, lockstep_farm.server, lockstep_farm.token, cluster.id]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as test:
+        assert test.stdout
+        with open(os.pidfd_open(int(test.stdout.readline()))) as forward:
+            test.kill()
+            assert select.select([forward], [], [], 60)[0]
+    assert not cluster.status().report
 
 
 def test_a_failed_test_shows_the_clusters_last_lines(pytester: pytest.Pytester) -> None:

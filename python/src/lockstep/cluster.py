@@ -448,7 +448,8 @@ class Cluster:
     def forward(self, member: str, port: int) -> Iterator[Address]:
         """A local address that leads to a member's TCP port, under a hold for the length of the block."""
         with self._hold() as hold:
-            command = [program(), "forward", "--json", f"--hold={hold}", "--", self.id, f"{member}:{port}"]
+            flags = ["--json", "--supervised", f"--hold={hold}"]
+            command = [program(), "forward", *flags, "--", self.id, f"{member}:{port}"]
             with background(command, self._connection.env, relay_errors=True) as ready:
                 host, local_port = ready["address"].rsplit(":", 1)
                 yield Address(host, int(local_port))

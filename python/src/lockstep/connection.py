@@ -1,6 +1,7 @@
 """The two ways to the farm: its HTTP API, and the ``lockstep`` program for files and byte streams."""
 
 import contextlib
+import ipaddress
 import json
 import os
 import re
@@ -75,19 +76,41 @@ def _relay(errors: IO[bytes]) -> None:
             os.write(2, line)
 
 
+_lifelines: weakref.WeakSet[IO[bytes]] = weakref.WeakSet()
+
+
+def _drop_lifelines() -> None:
+    """A forked process that is left behind must not keep its parent's commands alive."""
+    for lifeline in _lifelines:
+        lifeline.close()
+
+
+os.register_at_fork(after_in_child=_drop_lifelines)
+
+
+def _is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
+
+
 @contextlib.contextmanager
 def background(command: list[str], env: dict[str, str] | None = None, *, relay_errors: bool = False) -> Iterator[Any]:
     """Runs a command that serves, and gives the JSON line with which it says that it is ready.
 
+    It must end when its input closes, as that does with this process.
     With ``relay_errors``, its own error is raised if it never is. It must then have no children, and say little first.
     """
-    errors = subprocess.PIPE if relay_errors else None
+    pipe, errors = subprocess.PIPE, subprocess.PIPE if relay_errors else None
     with (
-        subprocess.Popen(command, env=env, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=errors) as process,
+        # A terminal signals this process's whole group, and this process may well go on after a Ctrl-C.
+        subprocess.Popen(command, env=env, stdin=pipe, stdout=pipe, stderr=errors, start_new_session=True) as process,
         contextlib.ExitStack() as relays,
     ):
+        assert process.stdin and process.stdout
         try:
-            assert process.stdout
+            _lifelines.add(process.stdin)
             if not (line := process.stdout.readline()):
                 if process.stderr:
                     raise _failure(process.stderr.read(), process.wait())
@@ -99,6 +122,9 @@ def background(command: list[str], env: dict[str, str] | None = None, *, relay_e
             yield json.loads(line)
         finally:
             process.terminate()
+            process.stdin.close()
+            # After a Ctrl-C `Popen` would not wait, and the farm's folder is about to be removed.
+            process.wait()
 
 
 class Connection:
@@ -108,7 +134,7 @@ class Connection:
         self._trust = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         plain = [url for url in map(httpx.URL, servers) if url.scheme != "https"]
         for url in plain:
-            if url.host not in ("localhost", "127.0.0.1", "::1"):
+            if not _is_loopback(url.host):
                 raise LockstepError(f"{url} is not on this machine, so it needs https://", "bad_input")
         if len(plain) < len(servers):
             self._trust.load_verify_locations(cadata=self.run("controller", "--print-ca").decode())

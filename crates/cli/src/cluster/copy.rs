@@ -6,6 +6,7 @@ use crate::{
     exit::{Failure, Result},
     interrupt::Interrupt,
     print::Printer,
+    run::rename_if_free,
 };
 use futures_util::{TryFutureExt, stream};
 use lockstep_api::{ByteStream, ClusterId, upload};
@@ -81,7 +82,11 @@ impl Copy {
             }
             _ => return Err(Failure::bad_path(&to)("only a file can be copied to a link, a pipe or a device")),
         };
-        fs::rename(top.path(), place).map_err(Failure::bad_path(&target))?;
+        if !kind.is_dir() {
+            fs::rename(top.path(), place).map_err(Failure::bad_path(&target))?;
+        } else if !rename_if_free(&top.path(), &place).map_err(Failure::bad_path(&target))? {
+            return Err(Failure::bad_path(&target)("it exists, and a folder replaces nothing"));
+        }
         landing::announce(printer, &target)
     }
 }

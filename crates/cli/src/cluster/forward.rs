@@ -33,6 +33,9 @@ pub struct Forward {
     /// A paused cluster runs until this hold of the Python client ends
     #[arg(long, hide = true)]
     hold: Option<u64>,
+    /// End when standard input, a pipe from the parent, closes
+    #[arg(long, hide = true)]
+    supervised: bool,
 }
 
 fn parse_port(text: &str) -> Result<(String, u16), &'static str> {
@@ -41,8 +44,16 @@ fn parse_port(text: &str) -> Result<(String, u16), &'static str> {
 }
 
 impl Forward {
-    /// Serves until it is interrupted, or the cluster ends.
     pub async fn run(self, printer: Printer) -> Result<()> {
+        let is_supervised = self.supervised;
+        tokio::select! {
+            served = self.listen(printer) => served,
+            closed = crate::nodes::parent_gone(), if is_supervised => Ok(closed?),
+        }
+    }
+
+    /// Serves until it is interrupted, or the cluster ends.
+    async fn listen(self, printer: Printer) -> Result<()> {
         let (client, id, (member, port)) = (self.target.client()?, self.target.id, self.to);
         let members = client.status(id).await?.members;
         if !members.contains_key(&member) {

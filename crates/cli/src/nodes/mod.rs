@@ -84,6 +84,6 @@ fn machine_name() -> String {
 }
 
 /// Returns when standard input, a pipe from the parent, closes.
-async fn parent_gone() -> std::io::Result<()> {
+pub async fn parent_gone() -> std::io::Result<()> {
     Receiver::from_owned_fd(rustix::io::fcntl_dupfd_cloexec(std::io::stdin(), 0)?)?.read(&mut [0]).await.map(drop)
 }

@@ -174,7 +174,7 @@ fn may_change<'a>(target: &Path, paths: impl Iterator<Item = &'a PathBuf>) -> bo
 }
 
 /// A plain rename would replace a folder that another command has just emptied.
-fn rename_if_free(from: &Path, to: &Path) -> io::Result<bool> {
+pub fn rename_if_free(from: &Path, to: &Path) -> io::Result<bool> {
     let renamed = match renameat_with(CWD, from, CWD, to, RenameFlags::NOREPLACE) {
         // The file system lacks the flag.
         Err(Errno::INVAL) if is_there(to)? => Err(Errno::EXIST),

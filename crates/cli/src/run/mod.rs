@@ -18,6 +18,7 @@ mod search;
 mod summary;
 mod uploads;
 
+pub use draft::rename_if_free;
 pub use folder::ResultFolder;
 pub use junit::write_error as write_junit_error;
 pub use plan::Overrides;

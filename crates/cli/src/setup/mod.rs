@@ -10,7 +10,7 @@ use crate::{
 };
 use clap::CommandFactory;
 use itertools::Itertools;
-use lockstep_episode::{Episode, Programs};
+use lockstep_episode::{Episode, Programs, Source};
 use serde_json::json;
 use std::{
     fs::{self, File},
@@ -58,8 +58,16 @@ impl Command {
             Self::Init { file } => init(&file, printer)?,
             Self::Check { files, remote, overrides } => {
                 for file in files {
-                    let episode =
+                    let mut episode =
                         overrides.load(&file, if remote { Programs::OnTheFarm } else { Programs::OnThisMachine })?;
+                    for source in episode.sources_mut().filter(|_| printer.json) {
+                        // With its bytes replaced it would name another file.
+                        if let Source::Local(path) = source
+                            && path.to_str().is_none()
+                        {
+                            return Err(Failure::bad_path(path)("JSON cannot hold a name that is not UTF-8"));
+                        }
+                    }
                     printer.value(&episode, || describe(&episode))?;
                 }
             }

@@ -1,6 +1,7 @@
 //! Bad input ends a command with exit code 2 before anything starts.
 
 use crate::support::Scratch;
+use std::{ffi::OsStr, os::unix::ffi::OsStrExt};
 
 const GOOD: &str = "[[member]]\nname = 'a'\ncommand = ['true']\nverdict = true\n";
 
@@ -56,4 +57,16 @@ fn each_refusal_names_its_cause() {
 fn with_json_an_error_is_json() {
     let refused = Scratch::new().lockstep(&["run", "absent.toml", "--json"]).exits(2);
     assert_eq!(serde_json::from_str::<serde_json::Value>(&refused.stderr).unwrap()["code"], 2);
+}
+
+#[test]
+fn an_episode_whose_path_has_no_json_is_refused_by_name() {
+    let scratch = Scratch::new();
+    scratch.write("good.toml", format!("{GOOD}files = {{ '/f' = 'f' }}")).write("f", "");
+    scratch.shell(r"odd=$(printf 'odd\377'); mkdir $odd; mv good.toml f $odd");
+    let check = |flags: &[&str]| scratch.command(flags).arg(OsStr::from_bytes(b"odd\xff/good.toml")).output().unwrap();
+    assert!(check(&["check"]).status.success());
+    let refused = check(&["check", "--json"]);
+    assert_eq!((refused.status.code(), refused.stdout.len()), (Some(2), 0));
+    assert!(String::from_utf8_lossy(&refused.stderr).contains("odd\u{fffd}/f: JSON cannot"));
 }

@@ -17,6 +17,9 @@ fn a_folder_comes_out_whole_and_the_run_goes_on_as_recorded() {
     farm.shell("cd copy; sha256sum < link | cmp - sum; test -d empty -a -L link; test $(stat -c %a c:d) = 750");
     farm.lockstep(&["cp", &format!("{id}:m:/data/empty"), "shut"]).ok();
     assert_eq!(farm.shell("stat -c %a shut").trim(), "750");
+    farm.shell("mkdir -m 700 data");
+    assert!(farm.lockstep(&["cp", &format!("{id}:m:/data"), "."]).exits(2).stderr.contains("./data: it exists"));
+    farm.shell("test $(stat -c %a data) = 700; rmdir data");
     assert_eq!(farm.lockstep(&["cp", &format!("{id}:m:/data/c:d"), "."]).ok(), "./c:d");
     assert_eq!(farm.shell("cat c:d").trim(), "a b");
     for (path, why) in [("/none", "no such file"), ("/proc/meminfo", "makes it up"), ("data", "absolute path")] {

@@ -212,6 +212,29 @@ fn an_order_that_was_often_overtaken_still_names_its_leader() {
 }
 
 #[test]
+fn a_try_that_named_no_moment_stays_overtaken_though_pings_are_fresh_again() {
+    let nodes = Nodes::new(1);
+    let (mut controller, _agent) = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 1));
+    let proxy = Proxy::new(&nodes);
+    let mut drain = spawn(nodes.command(&["drain", "a", "--server", &proxy.url]));
+    let refusal = json!({ "kind": "overtaken", "message": "its ping was stale" });
+    let late = loop {
+        let (request, mut caller) = proxy.next();
+        if !request.contains("lockstep-moment") {
+            break request;
+        }
+        write!(caller, "HTTP/1.1 412 Precondition Failed\r\nconnection: close\r\n\r\n{refusal}").unwrap();
+    };
+    let (request, mut caller) = proxy.next();
+    caller.write_all(deliver(&nodes.controller_address(0), &request).unwrap().as_bytes()).unwrap();
+    assert!(drain.0.wait().unwrap().success());
+    nodes.lockstep(&["drain", "a", "--undo"]).ok();
+    kill(&mut controller);
+    let _controller = nodes.controller(0, &["--data", "data"]);
+    assert_eq!(status_of(&nodes, &late), "409");
+}
+
+#[test]
 fn a_hold_outlasts_a_proxys_error() {
     let nodes = Nodes::new(1);
     let (_controller, _agent) = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 1));

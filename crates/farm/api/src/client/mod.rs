@@ -200,7 +200,12 @@ impl Client {
 
     /// The same, for an order that must not undo a later one, however late it arrives.
     async fn order(&self, request: impl Fn() -> RequestBuilder) -> Result<Response> {
-        for refusals in 0..2 * MOST_OVERTAKINGS {
+        self.order_again(request, &AtomicBool::new(false)).await
+    }
+
+    /// Once a try has named no moment, no later one does. Only those are stored, and a new leader must know that it was overtaken.
+    async fn order_again(&self, request: impl Fn() -> RequestBuilder, named_none: &AtomicBool) -> Result<Response> {
+        for refusals in (0..2 * MOST_OVERTAKINGS).take_while(|_| !named_none.load(Ordering::Relaxed)) {
             let Some(moment) = self.moment().await? else { break };
             let moment = match moment.split_once('.') {
                 Some((term, _)) if refusals >= MOST_OVERTAKINGS => format!("{term}.{}", u64::MAX),
@@ -211,6 +216,7 @@ impl Client {
                 answer => return answer,
             }
         }
+        named_none.store(true, Ordering::Relaxed);
         self.send(request).await
     }
 
@@ -269,8 +275,8 @@ impl Client {
 
     /// The same, for an order.
     async fn insist<T: DeserializeOwned>(&self, request: impl Fn() -> RequestBuilder) -> Result<T> {
-        let request = numbered(request);
-        self.ask_by(|| self.order(&request)).await
+        let (request, named_none) = (numbered(request), AtomicBool::new(false));
+        self.ask_by(|| self.order_again(&request, &named_none)).await
     }
 
     async fn ask_by<T: DeserializeOwned, F: Future<Output = Result<Response>>>(

@@ -17,7 +17,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use std::{
     collections::HashMap,
     path::Path,
-    sync::Arc,
+    sync::{Arc, atomic::AtomicBool},
     time::{Duration, Instant},
 };
 
@@ -32,7 +32,8 @@ impl Client {
     /// id is not run again. The batch is durable when this returns.
     pub async fn submit(&self, id: &str, submission: &Submission) -> Result<Batch> {
         let request = numbered(|| self.request(Method::PUT, &["batches", id]).json(submission));
-        self.patiently(|| async { json(self.order(&request).await?).await }).await
+        let named_none = AtomicBool::new(false);
+        self.patiently(|| async { json(self.order_again(&request, &named_none).await?).await }).await
     }
 
     pub async fn batches(&self) -> Result<Vec<Batch>> {
