@@ -48,6 +48,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [cgroup-misses-pages-copied-after-fork](cgroup-misses-pages-copied-after-fork.md) | A control group missed pages that were copied after a fork | mended |
 | [cgroup-misses-private-file-pages](cgroup-misses-private-file-pages.md) | A control group missed the private pages of files | mended |
 | [changes-of-leader-spend-the-reserve-of-inodes](changes-of-leader-spend-the-reserve-of-inodes.md) | Changes of leader spend the log's reserve on a disk with no free inodes (open) | open |
+| [check-blames-the-service-for-a-name-that-is-not-utf-8](check-blames-the-service-for-a-name-that-is-not-utf-8.md) | `check --json` blamed the service for a name that is not UTF-8 | mended |
 | [check-fails-correct-register-while-threads-run](check-fails-correct-register-while-threads-run.md) | `History.check()` failed a right history while threads still ran | mended |
 | [checker-orders-overlapping-calls](checker-orders-overlapping-calls.md) | The record's checker ordered overlapping calls by their start | mended |
 | [clashing-claims-leave-a-hole-in-the-log](clashing-claims-leave-a-hole-in-the-log.md) | A claim that S3 kept answering with 409 could leave a hole in the log | mended |
@@ -82,6 +83,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [cp-loses-times-and-modes](cp-loses-times-and-modes.md) | `cp` kept neither times nor all modes | mended |
 | [cp-of-run-folder-destroys-cluster](cp-of-run-folder-destroys-cluster.md) | `cp` of `/run` panicked the guest's kernel | mended |
 | [cp-replaces-a-pipe-or-device](cp-replaces-a-pipe-or-device.md) | `cp` replaced a pipe, a device or a link with a plain file | mended |
+| [cp-replaces-an-empty-folder](cp-replaces-an-empty-folder.md) | `cp` replaced an empty folder | mended |
 | [cp-to-a-descriptor-replaces-its-file](cp-to-a-descriptor-replaces-its-file.md) | `cp` to `/dev/fd/3` replaced the file behind it | mended |
 | [cp-to-a-descriptor-that-it-was-not-given](cp-to-a-descriptor-that-it-was-not-given.md) | `cp` mistook descriptors that it had not been given | mended |
 | [cp-to-stdout-replaces-the-redirected-file](cp-to-stdout-replaces-the-redirected-file.md) | `cp` to `/dev/stdout` replaced the file that the output went to | mended |
@@ -89,6 +91,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [cpu-timer-signals-the-sleeping-thread](cpu-timer-signals-the-sleeping-thread.md) | A CPU timer's signal went to a sleeping thread | mended |
 | [crash-in-a-fork-and-a-late-mount-stop-the-controller](crash-in-a-fork-and-a-late-mount-stop-the-controller.md) | A crash in a fork, and then a late mount, stop the controller | mended |
 | [crash-in-recovery-is-excused-by-the-signal](crash-in-recovery-is-excused-by-the-signal.md) | A second server's own death was excused by the first one's signal | mended |
+| [ctrl-c-ends-pythons-local-farm](ctrl-c-ends-pythons-local-farm.md) | Ctrl-C ended the farm of `Farm.local()` while Python went on | mended |
 | [ctrl-c-of-hold-leaves-its-commands-children](ctrl-c-of-hold-leaves-its-commands-children.md) | Ctrl-C or Ctrl-\ of `hold` left its command's children running | mended |
 | [cut-at-the-end-hangs-episode-for-ever](cut-at-the-end-hangs-episode-for-ever.md) | A cut between agents as an episode ended hung it for ever | mended |
 | [cut-download-looks-whole-behind-nginx](cut-download-looks-whole-behind-nginx.md) | A cut download looked whole behind nginx | mended |
@@ -258,6 +261,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [late-start-leaves-an-unclaimed-cluster](late-start-leaves-an-unclaimed-cluster.md) | A `start` or `fork` that comes after its caller has gone leaves a cluster (open) | open |
 | [late-try-outlasts-a-change-of-leader](late-try-outlasts-a-change-of-leader.md) | A first try that outlasted a change of leader was obeyed | mended |
 | [late-try-without-a-moment-outlasts-its-leader](late-try-without-a-moment-outlasts-its-leader.md) | A late try that named no moment was obeyed by the next leader | mended |
+| [late-try-without-a-moment-outlasts-one-that-had-one](late-try-without-a-moment-outlasts-one-that-had-one.md) | A late try with no moment was obeyed by the next leader, if a later try had one | mended |
 | [late-write-outlives-its-deleted-batch](late-write-outlives-its-deleted-batch.md) | A late write outlives its deleted batch | open |
 | [late-writes-stay-for-ever](late-writes-stay-for-ever.md) | Writes that landed after their batch was deleted stayed for ever | mended |
 | [later-backup-is-replaced-by-an-earlier-ones-log](later-backup-is-replaced-by-an-earlier-ones-log.md) | A later backup of etcd was replaced by an earlier one's log | mended |
@@ -371,6 +375,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [python-hundred-waits-lose-every-cluster](python-hundred-waits-lose-every-cluster.md) | A hundred waiting Python threads lost every cluster | mended |
 | [python-overlapping-blocks-stop-each-other](python-overlapping-blocks-stop-each-other.md) | The end of one Python block paused the cluster under another | mended |
 | [python-pause-in-a-block-is-undone-after-an-error](python-pause-in-a-block-is-undone-after-an-error.md) | A `pause()` in a Python block was undone after an earlier error | mended |
+| [python-refuses-other-loopback-addresses](python-refuses-other-loopback-addresses.md) | Python refused other loopback addresses | mended |
 | [python-renewer-sends-again-and-undoes-a-pause](python-renewer-sends-again-and-undoes-a-pause.md) | Python's renewer sends an overtaken request again, and undoes a pause | mended |
 | [python-request-that-was-given-up-lands-later](python-request-that-was-given-up-lands-later.md) | A request that the Python client had given up landed later | mended |
 | [python-sends-its-token-in-the-clear](python-sends-its-token-in-the-clear.md) | Python took a remote `http` URL beside an `https` one | mended |
@@ -466,6 +471,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [shelf-misses-a-later-mapping-on-tmpfs](shelf-misses-a-later-mapping-on-tmpfs.md) | The shelf missed a later mapping of a file on `tmpfs` | mended |
 | [shelf-misses-stores-through-a-mapping](shelf-misses-stores-through-a-mapping.md) | The shelf gave an old copy of a file that was changed through a mapping | mended |
 | [shelf-shared-with-the-last-release-fails-its-runs](shelf-shared-with-the-last-release-fails-its-runs.md) | A shelf that is shared with the last release fails that release's runs | mended |
+| [short-job-after-a-sleep-reads-short](short-job-after-a-sleep-reads-short.md) | A short job after a sleep reads short (open) | open |
 | [short-race-never-shows](short-race-never-shows.md) | A short race never showed (narrowed) | open |
 | [short-task-beats-its-time-out](short-task-beats-its-time-out.md) | A task of a few milliseconds can beat a shorter time-out (narrowed) | open |
 | [shortage-on-second-host-uses-up-attempts](shortage-on-second-host-uses-up-attempts.md) | A full disk on a spread cluster's second host was blamed on the episode | mended |
