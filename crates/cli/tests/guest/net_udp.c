@@ -105,6 +105,23 @@ static void a_group_can_be_joined_for_one_sender(void) {
     OK(setsockopt(hearer, SOL_IP, IP_DROP_SOURCE_MEMBERSHIP, &wanted, sizeof wanted));
 }
 
+static void peers_with_one_port_are_spread_over_sockets_that_share_theirs(void) {
+    int sharers[4], port = 0, holder = bound(SOCK_DGRAM, address_of("127.0.0.1", 0));
+    for (int nth = 0; nth < 4; nth++) {
+        int fd = OK(socket(AF_INET, SOCK_DGRAM, 0));
+        OK(set_option(fd, SOL_SOCKET, SO_REUSEPORT, 1)), OK(bind_to(fd, address_of("127.0.0.1", port)));
+        port = port_of(fd), sharers[nth] = fd;
+    }
+    for (int peer = 2; peer < 120; peer++) {
+        sprintf(buffer, "127.0.77.%d", peer);
+        int sender = bound(SOCK_DGRAM, address_of(buffer, port_of(holder)));
+        OK(connect_to(sender, name_of(sharers[0])));
+        WRITES(sender, "x"), close(sender);
+    }
+    for (int nth = 0; nth < 4; nth++) await(sharers[nth], POLLIN), close(sharers[nth]);
+    close(holder);
+}
+
 int main(void) {
     for (int v6 = 0; v6 < 2; v6++) {
         loopback = v6 ? "::1" : "127.0.0.1";
@@ -114,6 +131,7 @@ int main(void) {
         RUN(several_at_once);
     }
     RUN(control_messages);
+    RUN(peers_with_one_port_are_spread_over_sockets_that_share_theirs);
     RUN(after_a_shutdown_only_a_read_that_would_block_gives_zero);
     RUN(a_group_can_be_joined_for_one_sender);
 }

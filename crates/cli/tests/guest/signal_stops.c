@@ -6,6 +6,7 @@
 #include <sys/epoll.h>
 #include <sys/prctl.h>
 #include <sys/ptrace.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 
@@ -139,6 +140,23 @@ static void a_tracer_interrupts_the_call_too(void) {
     CHECK(!wait_status(tracer) && !wait_status(child));
 }
 
+static void a_fatal_signal_leaves_only_the_death_to_report(void) {
+    OK(setrlimit(RLIMIT_CORE, &(struct rlimit){0, 0}));
+    for (int round = 0; round < 20; round++) {
+        int way = round % 4, status;
+        pid_t child = CHILD(if (way == 2) OK(ptrace(PTRACE_TRACEME)); for (;;) pause());
+        await_sleep(child);
+        if (way == 3) OK(kill(child, SIGQUIT));
+        OK(kill(child, SIGSTOP));
+        if (way != 3) OK(waitid(P_PID, child, &(siginfo_t){}, WSTOPPED | WNOWAIT));
+        if (way == 1) OK(kill(child, SIGCONT));
+        if (way != 3) OK(kill(child, SIGKILL));
+        EQ(waitpid(child, &status, WUNTRACED | WCONTINUED), child);
+        CHECK(WIFSIGNALED(status));
+        EQ(WTERMSIG(status), way == 3 ? SIGQUIT : SIGKILL);
+    }
+}
+
 int main(void) {
     alarm(100);
     RUN(a_splice_leaves_its_bytes_to_other_readers_in_order);
@@ -150,4 +168,5 @@ int main(void) {
     RUN(a_signal_from_the_stop_ends_the_call);
     RUN(a_time_out_that_cannot_be_updated_is_not_restarted);
     RUN(a_tracer_interrupts_the_call_too);
+    RUN(a_fatal_signal_leaves_only_the_death_to_report);
 }

@@ -98,10 +98,15 @@ impl Stack {
         from: SocketAddr,
         to: IpAddr,
     ) -> Option<SocketId> {
+        let ip = match from.ip() {
+            IpAddr::V4(ip) => ip.to_bits().into(),
+            IpAddr::V6(ip) => ip.to_bits(),
+        };
+        let draw = |seed: u64| fastrand::Rng::with_seed(seed).u64(..);
+        let sender = draw(draw(draw((ip >> 64) as u64) ^ ip as u64) ^ u64::from(from.port()));
         candidates.filter(|&id| self.sockets[id].covers(to)).max_by_key(|&id| {
             let socket = &self.sockets[id];
-            let lot = fastrand::Rng::with_seed((id as u64) << 16 | u64::from(from.port())).u64(..);
-            let rank = if socket.options.reuse_port { lot } else { socket.nth_claim };
+            let rank = if socket.options.reuse_port { draw(sender ^ draw(id as u64)) } else { socket.nth_claim };
             (socket.peer().is_some(), socket.specificity(), rank)
         })
     }

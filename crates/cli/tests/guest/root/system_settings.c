@@ -2,6 +2,7 @@
 #include "cgroups.h"
 #include <linux/nsfs.h>
 #include <mqueue.h>
+#include <sched.h>
 #include <sys/inotify.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
@@ -202,6 +203,20 @@ static void numbers_have_a_sign_and_a_base(void) {
     FAILS(put("vm/swappiness", "+5"), EINVAL);
 }
 
+static void only_its_owner_binds_a_thread_to_cpus(void) {
+    cpu_set_t cpus;
+    CHECK(!sched_getaffinity(0, sizeof cpus, &cpus) && !setuid(1000));
+    FAILS(sched_setaffinity(getppid(), sizeof cpus, &cpus), EPERM);
+    OK(sched_setaffinity(0, sizeof cpus, &cpus));
+}
+
+static void every_terminal_that_is_made_can_be_opened(void) {
+    int master;
+    OK(setrlimit(RLIMIT_NOFILE, &(struct rlimit){4096, 4096}));
+    for (int count = 0; count < 2100; count++) master = OK(open("/dev/ptmx", O_RDWR | O_NOCTTY));
+    OK(unlockpt(master)), OK(open(ptsname(master), O_RDWR | O_NOCTTY));
+}
+
 int main(void) {
     OK(chdir("/proc/sys"));
     RUN_APART(one_allocation_may_not_exceed_the_machine);
@@ -215,5 +230,7 @@ int main(void) {
     RUN(runtimes_find_what_they_look_for);
     RUN_APART(namespaces_lead_to_their_owner_and_parent);
     RUN_APART(locking_everything_brings_pages_in);
+    RUN_APART(only_its_owner_binds_a_thread_to_cpus);
+    RUN_APART(every_terminal_that_is_made_can_be_opened);
     RUN(numbers_have_a_sign_and_a_base);
 }

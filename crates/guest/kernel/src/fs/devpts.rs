@@ -17,7 +17,7 @@ pub static DEVPTS: FileSystem =
     FileSystem { name: "devpts", magic: DEVPTS_SUPER_MAGIC, storage: Storage::Generated, mount };
 
 /// Linux's default `kernel.pty.max`.
-const MAX_TERMINALS: u32 = 4096;
+pub(super) const MAX_TERMINALS: u32 = 4096;
 
 #[derive(Clone, Copy, Default)]
 struct Choices {

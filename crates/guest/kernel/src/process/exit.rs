@@ -27,10 +27,11 @@ fn exit_group(thread: &Thread, code: u32) -> Result<()> {
     Ok(())
 }
 
-/// Makes every thread unwind. The first status given is the one that counts.
+/// Makes every thread unwind. The first status given is the one that counts, and no earlier stop is reported.
 pub fn kill(process: &Process, status: Status) {
     if process.is_alive() {
         process.state.set(State::Dying(status));
+        process.unreported.set(None);
         process.threads.borrow().iter().for_each(|thread| thread.condemn());
     }
 }

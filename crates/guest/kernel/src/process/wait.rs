@@ -94,7 +94,9 @@ fn take_change(parent: &Process, whom: Whom, options: u32) -> Result<Change> {
     };
     let mut awaits_tracee = false;
     for thread in parent.tracees.borrow().iter().filter(|thread| is_named(thread.tid(), &thread.process)) {
-        if let Some(signal) = thread.tracing.take_report(options & WNOWAIT != 0) {
+        if !thread.is_ending()
+            && let Some(signal) = thread.tracing.take_report(options & WNOWAIT != 0)
+        {
             return Ok(Change::new(parent, thread.tid(), &thread.process, Status::Stopped(signal)));
         }
         awaits_tracee |= thread.tracing.is_stopped() && thread.is_leaving_call();

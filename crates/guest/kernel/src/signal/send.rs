@@ -41,7 +41,7 @@ pub fn send(process: &Process, thread: Option<&Thread>, info: Info) -> Result<()
             process::kill_by(process, Status::Killed(signal), &info);
             return Ok(());
         }
-        Effect::Stop if !is_held() => {
+        Effect::Stop if !is_held() && !is_about_to_crash(process) => {
             stop(process, signal);
             return Ok(());
         }
@@ -61,6 +61,13 @@ pub fn send(process: &Process, thread: Option<&Thread>, info: Info) -> Result<()
     signalfd::ARRIVALS.notify(Events::IN);
     thread.map_or_else(|| retarget(process), review);
     Ok(())
+}
+
+/// Whether a thread has yet to take a signal that will kill it. A stop must not overtake that.
+fn is_about_to_crash(process: &Process) -> bool {
+    let open_to = |it: &Thread| (it.signals.pending() | process.signals.pending()) & !it.signals.blocked();
+    let due = process.survey_threads(|all| all.iter().fold(SignalSet::EMPTY, |set, it| set | open_to(it)));
+    (1..SIGRTMIN).any(|signal| (due & SignalSet::CRASHES).has(signal) && process.signals.effect(signal) == Effect::Kill)
 }
 
 /// A stopped one keeps them until it is continued.

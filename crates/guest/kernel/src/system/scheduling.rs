@@ -94,6 +94,7 @@ fn getcpu(thread: &Thread, cpu: Ptr<u32>, node: Ptr<u32>) -> Result<()> {
 fn sched_setaffinity(thread: &Thread, tid: i32, len: u32, from: Addr) -> Result<()> {
     let (target, mut bytes) = (thread.or_other(tid)?, [0; size_of::<u64>()]);
     from.read_slice(&mut bytes[..size_of::<u64>().min(len as usize)])?;
+    thread.credentials().require_control_of(&target.credentials(), CAP_SYS_NICE)?;
     let wanted = CpuSet(u64::from_le_bytes(bytes));
     if (wanted & target.process.cgroup().effective_cpus()).is_empty() {
         return Err(Errno::EINVAL);

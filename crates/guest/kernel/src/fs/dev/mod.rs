@@ -29,7 +29,7 @@ const KMSG: u64 = device(1, 11);
 const TTY: u64 = device(5, 0);
 pub(super) const PTMX: u64 = device(5, 2);
 pub(super) const FIRST_TERMINAL: u64 = device(136, 0);
-const LAST_TERMINAL: u64 = device(143, 255);
+const LAST_TERMINAL: u64 = FIRST_TERMINAL + devpts::MAX_TERMINALS as u64 - 1;
 
 /// `/proc/devices`: the major numbers above, with Linux's names for them.
 pub(super) const DRIVERS: &str =
