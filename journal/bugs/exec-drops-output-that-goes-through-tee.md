@@ -7,4 +7,5 @@
   Those begin anew if the caller has kept a writer waiting, until 4 MiB have passed since the exit.
 - **Test:** `output_that_outlasts_a_command_is_passed_on_but_a_daemon_is_not_waited_for` and the next in `streams.rs`.
 - **Cost:** A command that leaves a child with its output takes 2 s longer, and its cluster runs meanwhile. What a child writes after that is still refused, as the manual now says.
+- **Regressions:** A tester, which was a model, found three in the wait: [a lost code](exec-loses-its-exit-code-while-it-waits-for-children.md), [a hang](exec-hangs-on-a-member-frozen-after-its-exit.md) and [a killed daemon](exec-kills-the-daemon-of-a-command-that-has-exited.md).
 - **Considered:** Real pipes, which the kernel would empty. They would lose the order between the two streams.

@@ -382,3 +382,40 @@ fn a_forwarded_connection_finds_a_server_on_any_of_the_members_addresses() {
         assert_eq!(io::read_to_string(TcpStream::connect(local).unwrap()).unwrap(), "hello");
     }
 }
+
+#[test]
+fn but_not_on_one_that_has_moved_to_another_member() {
+    let farm = Farm::up(1);
+    let serve = "import socket\ns = socket.create_server(('10.0.0.200', 80))\nwhile True: s.accept()[0].close()";
+    let take = "ip addr add 10.0.0.200/16 dev eth0; python3 -c \"$0\"";
+    let first = format!("{take} & sleep 10; ip addr del 10.0.0.200/16 dev eth0; wait");
+    let episode =
+        member("a", &["sh", "-c", &first, serve]) + &member("b", &["sh", "-c", &format!("sleep 11; {take}"), serve]);
+    let id = farm.start(&episode, &["--until", "30s"]);
+    for (target, outcome) in [("a:80", Err(ErrorKind::ConnectionReset)), ("b:80", Ok(String::new()))] {
+        let (_forward, local) = begun(farm.command(&["forward", &id, target]));
+        assert_eq!(TcpStream::connect(local).and_then(io::read_to_string).map_err(|error| error.kind()), outcome);
+    }
+}
+
+#[test]
+fn a_command_that_has_exited_keeps_its_code_and_its_daemon() {
+    let farm = Farm::up(2);
+    let watcher = verdict_member("m", &["sh", "-c", "until [ -e /go ]; do sleep 0.1; done"]);
+    let episode = format!("guest_faults = true\n{watcher}{}", member("other", &["sleep", "1d"]));
+    let script = |then: &str| format!("(while [ -e /proc/$$ ]; do sleep 0.01; done; {then}; sleep 1d) & exit 7");
+    for then in
+        ["touch /go", "echo 'kill = \"m\"' > /run/lockstep/fault", "echo 'freeze = \"m\"' > /run/lockstep/fault"]
+    {
+        for spread in [1, 2] {
+            let id = farm.start(&format!("spread = {spread}\n{episode}"), &["--until", "1s"]);
+            farm.lockstep(&["exec", &id, "m", "--", "sh", "-c", &script(then)]).exits(7);
+        }
+    }
+    let id = farm.start(&episode, &["--until", "1s"]);
+    let (mut caller, _) = begun(farm.command(&["exec", &id, "m", "--", "sh", "-c", &script("echo")]));
+    caller.signal(Signal::KILL);
+    exit_code(&mut caller);
+    await_pause(&farm, &id);
+    farm.lockstep(&["exec", &id, "m", "--", "sh", "-c", "sleep 0.5; pgrep -f 'sleep 1[d]'"]).ok();
+}

@@ -225,6 +225,11 @@ pub enum FromGuest<'a> {
         channel: u64,
         bytes: u32,
     },
+    /// A caller's command has exited, and its children still hold its output. However the channel ends, this is its result.
+    Lingering {
+        channel: u64,
+        code: i32,
+    },
     /// A channel's last message: a command's exit code, zero otherwise, or why it failed.
     Closed {
         channel: u64,

@@ -21,6 +21,8 @@ pub(crate) struct Channel {
     /// Input that the guest has not yet given credit for, and output that the caller has not yet taken.
     pub input_bytes: u32,
     pub output_bytes: u32,
+    /// That of a command whose children it still waits for.
+    pub exit_code: Option<i32>,
     has_output_ended: bool,
     files: u32,
 }
@@ -34,8 +36,16 @@ impl Channel {
         let input_room = Arc::new(Semaphore::new(CHANNEL_WINDOW_BYTES as usize));
         let line = Line { id, mailbox: mailbox.clone() };
         let input = ChannelInput { line: line.clone(), room: input_room.clone() };
-        let channel =
-            Self { slot, events, input_room, input_bytes: 0, output_bytes: 0, has_output_ended: false, files: 0 };
+        let channel = Self {
+            slot,
+            events,
+            input_room,
+            input_bytes: 0,
+            output_bytes: 0,
+            exit_code: None,
+            has_output_ended: false,
+            files: 0,
+        };
         (channel, input, ChannelOutput { line, events: received })
     }
 

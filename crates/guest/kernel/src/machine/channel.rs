@@ -35,6 +35,8 @@ struct Channel {
     was_full: Cell<bool>,
     /// How many ends of its output are open.
     writers: Cell<usize>,
+    /// That of a command whose children it still waits for.
+    exit_code: Cell<Option<i32>>,
     closed: Cell<bool>,
     changes: WaitQueue,
     /// What to stop if the caller goes away.
@@ -86,6 +88,12 @@ pub(super) fn runs_session(leader: u32) -> bool {
     CHANNELS.borrow().values().any(|channel| channel.session.get() == Some(leader))
 }
 
+/// The children of commands that have exited would not finish until a thaw.
+pub(super) fn freeze() {
+    let channels: Vec<_> = CHANNELS.borrow().values().cloned().collect();
+    channels.iter().for_each(|channel| channel.exit_code.get().into_iter().for_each(|code| channel.finish(Ok(code))));
+}
+
 pub(super) fn power_off() {
     CHANNELS.take().values().for_each(|channel| channel.finish(Err("the member lost power")));
 }
@@ -93,6 +101,7 @@ pub(super) fn power_off() {
 impl Channel {
     fn finish(&self, result: core::result::Result<i32, &str>) {
         if !self.closed.replace(true) {
+            let result = self.exit_code.get().map_or(result, Ok);
             outbox::send(&FromGuest::Closed { channel: self.id, result });
             CHANNELS.borrow_mut().remove(&self.id);
             self.tasks.take().iter().for_each(|task| task.set_interrupted(true));
@@ -105,6 +114,9 @@ impl Channel {
         if self.writers.get() == 0 || self.closed.get() {
             return self.finish(Ok(code));
         }
+        self.session.set(None);
+        self.exit_code.set(Some(code));
+        outbox::send(&FromGuest::Lingering { channel: self.id, code });
         self.clone().spawn(move || {
             let most_bytes = self.sent_bytes.get() + LINGER_BYTES;
             let is_over = || if self.writers.get() == 0 { Ok(()) } else { Err(Errno::EAGAIN) };

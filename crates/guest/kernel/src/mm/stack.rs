@@ -14,7 +14,7 @@ const MOST_BYTES: u64 = 1000 << 20;
 const FIRST_BYTES: usize = 128 << 10;
 
 /// A process's limits on its stack and on all its addresses. `u64::MAX` is none.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub struct StackLimits {
     pub stack_bytes: u64,
     pub address_bytes: u64,
@@ -57,6 +57,10 @@ impl AddressSpace {
         let start = self.unused_stack.borrow().start;
         self.unused_stack.replace(start..(page_floor(pointer) - FIRST_BYTES).max(start));
         self.fit_stack();
+    }
+
+    pub fn stack_limits(&self) -> StackLimits {
+        self.stack_limits.get()
     }
 
     pub fn limit_stack(&self, limits: StackLimits) {

@@ -19,10 +19,9 @@ pub use network::{Network, flush, power_off, quiet_acks, receive, reseed};
 pub use proc_files::PROC_FILES;
 pub use unix::Names as UnixNames;
 
-use crate::{file::OpenFile, ns, prelude::*, process, sched::clock};
+use crate::{file::OpenFile, ns, prelude::*, process};
 use core::net::SocketAddr;
 use linux_raw_sys::{general::O_RDWR, net};
-use lockstep_netstack::{State, Summary};
 use lockstep_routing::cluster::member_v4;
 use socket::{Kind, SocketFile};
 
@@ -47,9 +46,8 @@ pub fn connect_local(port: u16) -> Result<Rc<OpenFile>> {
         .or_else(|_: Errno| connect((core::net::Ipv4Addr::LOCALHOST, port).into()))
         .or_else(|_| connect((core::net::Ipv6Addr::LOCALHOST, port).into()))
         .or_else(|error| {
-            let is_there = |it: &Summary| it.state == State::Listen && it.local.port() == port;
-            let listener = ns::current().net.network.with(|stack| stack.summaries(clock::now()).find(is_there));
-            connect(listener.filter(|it| !it.local.ip().is_unspecified()).ok_or(error)?.local)
+            let listener = ns::current().net.network.stack.borrow().own_listener(port);
+            connect(listener.ok_or(error)?)
         })
 }
 

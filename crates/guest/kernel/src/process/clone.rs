@@ -123,7 +123,9 @@ fn start(thread: &Thread, request: Request) -> Result<u32> {
             sched::block_uninterruptibly(NEVER);
         }
         // The child's limits no longer count for it.
-        thread.process.resize_stack();
+        if !thread.is_ending() && thread.process.has_others_stack_limits() {
+            thread.process.resize_stack();
+        }
     }
     Ok(tid)
 }

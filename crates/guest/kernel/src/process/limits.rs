@@ -50,6 +50,12 @@ impl Process {
         StackLimits { stack_bytes: self.limit(RLIMIT_STACK).soft, address_bytes: self.limit(RLIMIT_AS).soft }
     }
 
+    /// Whether its stack follows the limits of another process that shares it.
+    pub(super) fn has_others_stack_limits(&self) -> bool {
+        self.space().is_some_and(|space| space.stack_limits() != self.stack_limits())
+    }
+
+    /// This looks at every process.
     pub(super) fn resize_stack(&self) {
         let Some(space) = self.space() else { return };
         // After a `vfork` it is its parent's stack too.

@@ -42,6 +42,12 @@ impl Stack {
         Ok(())
     }
 
+    /// The address of a listener on this port that is bound to one which the namespace has now.
+    pub fn own_listener(&self, port: u16) -> Option<SocketAddr> {
+        let on_port = self.tcp.listeners.range((port, 0)..=(port, SocketId::MAX));
+        on_port.map(|&(_, id)| self.sockets[id].local).find(|local| self.link.own().owns(local.ip()))
+    }
+
     pub fn accept(&mut self, id: SocketId) -> Result<SocketId, Error> {
         self.listener(id)?.accepted.pop_front().ok_or(Error::WouldBlock)
     }

@@ -101,6 +101,7 @@ impl Channels {
         let (FromGuest::ChannelOutput { channel: id, .. }
         | FromGuest::ChannelFile { channel: id, .. }
         | FromGuest::Credit { channel: id, .. }
+        | FromGuest::Lingering { channel: id, .. }
         | FromGuest::Closed { channel: id, .. }) = message
         else {
             return Ok(());
@@ -110,6 +111,7 @@ impl Channels {
             FromGuest::ChannelOutput { stream, bytes, .. } => channel.output(stream_of(stream), bytes)?,
             FromGuest::ChannelFile { path, .. } => channel.file(path),
             FromGuest::Credit { bytes, .. } => channel.credit(bytes)?,
+            FromGuest::Lingering { code, .. } => channel.exit_code = Some(code),
             FromGuest::Closed { result, .. } => {
                 self.close(id, result.map_err(str::to_owned), is_spread && self.is_command(id))
             }
@@ -118,9 +120,12 @@ impl Channels {
         Ok(())
     }
 
-    pub fn close_those_of(&mut self, slot: usize, why: &str) {
-        let ids: Vec<_> = self.open.iter().filter(|(_, channel)| channel.slot == slot).map(|(id, _)| *id).collect();
-        ids.into_iter().for_each(|id| self.close(id, Err(why.to_owned()), false));
+    /// A command that has exited keeps its code.
+    pub fn close_those_of(&mut self, slot: usize, why: &str, is_spread: bool) {
+        let own = self.open.iter().filter(|(_, channel)| channel.slot == slot);
+        for (id, code) in own.map(|(id, channel)| (*id, channel.exit_code)).collect::<Vec<_>>() {
+            self.close(id, code.ok_or_else(|| why.to_owned()), is_spread && code.is_some());
+        }
     }
 
     /// A visitor's caller hears last, so that it finds the cluster paused again. So does one whose result needs a check.

@@ -124,7 +124,7 @@ impl Turns {
 
     /// Lets the kernel of a member that the world has switched off see to that, and hears its last output.
     pub fn await_power_off(&mut self, books: &mut Books, slot: usize) -> Flow {
-        books.channels.close_those_of(slot, "the member was powered off");
+        books.channels.close_those_of(slot, "the member was powered off", books.world.plan.is_spread());
         self.still_turn(books, slot)
     }
 
