@@ -5,7 +5,7 @@ Found by a tester of the guest kernel, a model. Groups of weights 100 and 1000 h
 **Cause.** A choice for CPU 0 raised the parent's floor to the third group's standing, and both others were lifted to it.
 
 **Fix.** A group whose runnable threads want only other CPUs has no part in a choice, and keeps its lead over the floor as that rises. They now have 9% and 91%.
-[A group that is bound to several CPUs](group-on-two-cpus-outweighs-a-heavier.md) is still misjudged.
+[A group that is bound to several CPUs](group-on-two-cpus-outweighs-a-heavier.md) was still misjudged, and this rule [starved its sibling](group-on-two-cpus-starves-its-sibling.md). It has been replaced.
 
 **Tests.** `crowds::weights_count_beside_a_group_on_another_cpu` and `drawn_crowds_get_their_shares` failed before.
 

@@ -1,10 +1,10 @@
-# A group that has a CPU to itself gets too much of another
+# A group that had a CPU to itself got too much of another
 
-Open. Found by a model, in checking [the fix for groups on other CPUs](group-on-another-cpu-cancels-weights.md). A group of weight 100 has a thread bound to each of two CPUs.
-One of weight 300 on the second should have at least 75% of it. It has under half, and had 56% before that fix. No reference was run on Linux.
+Found by a model, in checking [the fix for groups on other CPUs](group-on-another-cpu-cancels-weights.md). A group of weight 100 has a thread bound to each of two CPUs.
+One of weight 300 on the second should have at least 75% of it, and had 53%. No reference was run on Linux.
 
-**Cause.** A group has one standing for all CPUs. Each choice for the CPU that it has to itself ends its lead.
+**Cause.** A group had one standing for all CPUs. Each choice for the CPU that it had to itself ended its lead.
 
-**Not tried.** A standing for each CPU, as on Linux, which needs a balancer for threads that are not bound. Keeping the whole lead would starve its second thread.
+**Fix.** In [the new choice](group-on-two-cpus-starves-its-sibling.md) it has a standing for each affinity, and divides its weight among them. The heavier group has 85%.
 
-**Measured.** In the script, the heavier group has 53%, both now and on a6def2a0.
+**Test.** `crowds::a_group_on_two_cpus_divides_its_weight` failed before.

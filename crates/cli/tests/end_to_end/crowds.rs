@@ -43,18 +43,38 @@ checks! {
     a_thread_made_less_nice_owes_little
 }
 
-/// The same, on a member with two CPUs.
-macro_rules! checks_on_two_cpus {
-    ($($name:ident)*) => {$(
+/// The same, on a member with so many CPUs.
+macro_rules! checks_on_cpus {
+    ($program:literal, $cpus:literal, $($name:ident)*) => {$(
         #[test]
         fn $name() {
-            let episode = format!("seed = 1\ncomputing = 'free'\n{}cpus = 2\n", program_episode("1h", &[stringify!($name)]));
-            Scratch::new().compile("programs/rivals.c", &[]).run(&episode, &[]).exits(0);
+            let member = program_episode("1h", &[stringify!($name)]);
+            let episode = format!("seed = 1\ncomputing = 'free'\n{member}cpus = {}\n", $cpus);
+            Scratch::new().compile($program, &[]).run(&episode, &[]).exits(0);
         }
     )*};
 }
 
-checks_on_two_cpus! {
+checks_on_cpus! {
+    "programs/nested_crowds.c", 2,
+    a_group_on_two_cpus_leaves_its_sibling_a_share
+    a_group_on_two_cpus_divides_its_weight
+    niceness_counts_beside_a_group
+    bound_threads_do_not_make_up_for_their_past
+    a_napper_leaves_its_neighbour_a_share
+    the_deepest_group_has_its_share
+    drawn_bound_crowds
+}
+
+checks_on_cpus! {
+    "programs/nested_crowds.c", 3,
+    a_heavy_group_keeps_its_cpus
+    drawn_free_crowds
+    drawn_mixed_crowds
+}
+
+checks_on_cpus! {
+    "programs/rivals.c", 2,
     niceness_counts_beside_a_crowded_cpu
     weights_count_beside_a_group_on_another_cpu
     drawn_crowds_get_their_shares
@@ -69,4 +89,6 @@ checks! {
     signals
     names
     regions_under_a_limit
+    nappers_in_a_group
+    threads_that_set_their_affinity
 }

@@ -2,6 +2,7 @@
 // A busy host only adds to a time, so the quickest of many rounds counts.
 #include "../guest/check.h"
 #include <netinet/in.h>
+#include <sched.h>
 #include <sys/epoll.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
@@ -100,6 +101,43 @@ static void regions_under_a_limit(void) {
     compare(map_and_unmap, add_two_regions, 5000);
 }
 
+static pthread_barrier_t start;
+static void *repeat_job(void *_) { pthread_barrier_wait(&start); TIMES(10) job(); return _; }
+
+// For 2,000 threads to do the job ten times each.
+static long long crowd_ns(void (*each)(void)) {
+    static pthread_t threads[2000];
+    long long least_ns = 1000 * SECOND;
+    job = each, pthread_barrier_init(&start, 0, 2001);
+    TIMES(3) {
+        TIMES(2000) EQ(pthread_create(threads + round, 0, repeat_job, 0), 0);
+        long long began_ns = now_ns(CLOCK_MONOTONIC);
+        pthread_barrier_wait(&start);
+        TIMES(2000) EQ(pthread_join(threads[round], 0), 0);
+        long long took_ns = now_ns(CLOCK_MONOTONIC) - began_ns;
+        if (took_ns < least_ns) least_ns = took_ns;
+    }
+    return fprintf(stderr, "%lld ms\n", least_ns / MS), least_ns;
+}
+
+static void put(const char *path, const char *text) { OK(write(OK(open(path, O_WRONLY)), text, strlen(text))); }
+static void nap(void) { sleep_ms(10); }
+
+static void nappers_in_a_group(void) {
+    long long in_root_ns = crowd_ns(nap);
+    OK(mkdir("/sys/fs/cgroup/pod", 0755));
+    put("/sys/fs/cgroup/cgroup.subtree_control", "+cpu"), put("/sys/fs/cgroup/pod/cgroup.procs", "0");
+    CHECK(crowd_ns(nap) < 4 * in_root_ns);
+}
+
+static void read_affinity(void) { OK(sched_getaffinity(0, sizeof(cpu_set_t), &(cpu_set_t){0})), sched_yield(); }
+static void set_affinity(void) { OK(sched_setaffinity(0, sizeof(long), (cpu_set_t *)&(long){1})), sched_yield(); }
+
+static void threads_that_set_their_affinity(void) {
+    long long reading_ns = crowd_ns(read_affinity);
+    CHECK(crowd_ns(set_affinity) < 4 * reading_ns);
+}
+
 int main(int count, char **arguments) {
     OK(pipe(requests)), OK(pipe(answers));
 #define OFFER(check) if (!strcmp(arguments[1], #check)) return check(), 0
@@ -110,5 +148,7 @@ int main(int count, char **arguments) {
     OFFER(signals);
     OFFER(names);
     OFFER(regions_under_a_limit);
+    OFFER(nappers_in_a_group);
+    OFFER(threads_that_set_their_affinity);
     return 2;
 }

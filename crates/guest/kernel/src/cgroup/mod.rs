@@ -190,8 +190,8 @@ impl Cgroup {
             return Err(Errno::EBUSY);
         }
         self.delegated.set(new);
-        sched::note_new_rivals();
         children.values().for_each(|child| child.forget_settings(taken));
+        sched::review_all_claims();
         Ok(())
     }
 

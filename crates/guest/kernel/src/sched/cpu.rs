@@ -8,7 +8,8 @@ use super::{
     account::{self, Account},
     burst, charge, clock,
     dice::{self, Draw},
-    queue::{self, Queue},
+    queue::Queue,
+    shares,
     task::{State, TIMER_SLACK_NS, Waker},
     timer,
 };
@@ -132,9 +133,26 @@ pub fn cpu_of(task: &Task) -> u32 {
     held.or_else(|| task.allowed_cpus().iter().next()).unwrap_or(0)
 }
 
+/// Call it when a thread's CPUs or its group have changed, or its weight has risen. One that is not queued will see that when it is.
+pub fn review_claim(task: &Task) {
+    if task.kind == TaskKind::Thread && task.state.get() == State::Runnable {
+        CPUS.queue.borrow_mut().review(task);
+    }
+}
+
+/// The same for all threads.
+pub fn review_all_claims() {
+    let mut misplaced = Vec::new();
+    CPUS.queue.borrow().all(|task| {
+        misplaced.extend((!shares::is_in_place(task)).then(|| task.clone()));
+        true
+    });
+    charge::off_the_clock_if_many(misplaced.len(), || misplaced.iter().for_each(|task| review_claim(task)));
+}
+
 /// Moves a thread whose affinity has changed.
 pub fn leave_forbidden_cpu(task: &Task) {
-    queue::note_new_rivals();
+    review_claim(task);
     stop_runner_by(clock::now());
     let is_astray = |slice: &&mut Slice| core::ptr::eq(&*slice.task, task) && !task.allowed_cpus().has(slice.cpu);
     CPUS.slices.borrow_mut().iter_mut().filter(is_astray).for_each(|slice| cut_short(slice, clock::now()));
@@ -182,11 +200,9 @@ pub(super) fn note_ticked() {
 #[inline]
 pub(super) fn add_cpu_time(task: &Task, ran_ns: u64) {
     task.cpu_ns.update(|total| total.wrapping_add(ran_ns));
-    task.claim.note_ran(ran_ns);
     CPUS.cpu_ns.update(|total| total + ran_ns);
     if cgroup::is_divided() {
-        let is_contested = !CPUS.queue.borrow().is_empty();
-        cgroup::cpu::charge(task, ran_ns, is_contested);
+        cgroup::cpu::charge(task, ran_ns);
     }
 }
 
@@ -219,23 +235,25 @@ pub(super) fn enqueue_woken(task: Rc<Task>, is_new: bool) {
     }
     let (mut queue, mut slices, now_ns) = (CPUS.queue.borrow_mut(), CPUS.slices.borrow_mut(), clock::now());
     let free = (free_cpus(&slices) & task.allowed_cpus()).len() as usize;
-    if is_new {
-        queue::place_new(&task);
+    if CPUS.current.borrow().is_none() && free == 0 {
+        slices.iter().for_each(|slice| slice.task.claim.settle());
     }
+    shares::join(&task, is_new);
     let Some(waker) = &*CPUS.current.borrow() else {
         if CPUS.blames_timer.take() {
             task.account.borrow().wakeups.update(|count| count + 1);
         }
         task.woken_by.set(Some(if timer::is_firing() { Waker::Timer } else { Waker::Message }));
-        let mut holders = slices.iter().filter(|slice| task.allowed_cpus().has(slice.cpu));
-        if queue.urgent_count() >= free
-            && (queue.would_wrong_any(&task) || free == 0 && holders.all(|it| queue::is_far_ahead(&task, &it.task)))
-        {
-            return queue.push(task);
-        }
-        queue.push_urgent(task);
-        if queue.urgent_count() > free {
-            slices.iter_mut().for_each(|slice| cut_short(slice, slice.began_ns + SHORT_SLICE_NS));
+        let cpus = task.claim.fair_cpus();
+        let free_for_it = (free_cpus(&slices) & cpus).len() as usize;
+        let mut holders = slices.iter().filter(|slice| cpus.has(slice.cpu));
+        if free_for_it == 0 && holders.all(|slice| task.claim.is_far_ahead(&slice.task.claim, slice.cpu)) {
+            shares::push(task);
+        } else {
+            queue.push_urgent(task, cpus);
+            if queue.urgent_count() > free_for_it {
+                slices.iter_mut().for_each(|slice| cut_short(slice, slice.began_ns + SHORT_SLICE_NS));
+            }
         }
         return if free > 0 {
             stop_runner_by(now_ns)
@@ -253,13 +271,13 @@ pub(super) fn enqueue_woken(task: Rc<Task>, is_new: bool) {
         cut_short(slice, now_ns);
         return queue.push_favoured(task);
     }
-    queue.push(task);
+    shares::push(task);
 }
 
 /// Ends the running thread's slice, and lets the others go first.
 pub(super) fn make_way() {
     if let Some(slice) = CPUS.slices.borrow_mut().iter_mut().find(|slice| is_current(&slice.task)) {
-        CPUS.queue.borrow().put_behind(&slice.task);
+        slice.task.claim.put_behind();
         cut_short(slice, clock::now());
     }
 }
@@ -279,23 +297,33 @@ fn end_slices_if(is_chosen: impl Fn(&Slice) -> bool) -> bool {
         slices.iter().position(&is_chosen).map(|at| (slices.remove(at), slices.is_empty()))
     };
     let mut has_ended = false;
-    while let Some((Slice { task, began_ns, .. }, was_last)) = take_next() {
+    while let Some((Slice { task, cpu, began_ns, .. }, was_last)) = take_next() {
         has_ended = true;
         if was_last {
             CPUS.busy_ns.update(|total| total + clock::now() - CPUS.busy_since_ns.get());
         }
+        task.claim.end_slice();
         add_cpu_time(&task, clock::now() - began_ns);
         CPUS.held_ns.update(|total| total + clock::now() - began_ns);
         task.slice_ended_ns.set(clock::now());
         if task.state.get() == State::Running {
-            task.state.set(State::Runnable);
-            CPUS.queue.borrow_mut().push(task);
+            requeue(task);
         } else {
-            CPUS.queue.borrow().note_left(&task, was_last);
+            task.claim.leave(cpu);
+            if was_last && CPUS.queue.borrow().is_empty() {
+                shares::note_idle();
+            }
         }
     }
     note_next_end();
     has_ended
+}
+
+#[inline]
+fn requeue(task: Rc<Task>) {
+    task.state.set(State::Runnable);
+    shares::join(&task, false);
+    shares::push(task);
 }
 
 pub fn end_slices() {
@@ -338,10 +366,11 @@ pub fn demand() -> Demand {
 fn fill_cpus() {
     let (mut queue, mut slices, now_ns) = (CPUS.queue.borrow_mut(), CPUS.slices.borrow_mut(), clock::now());
     while let free @ CpuSet(1..) = free_cpus(&slices)
-        && let Some(task) = queue.pop(free, slices.iter().map(|slice| &slice.task))
+        && let Some((task, choice)) = queue.pop(free, slices.iter().map(|slice| &slice.task))
     {
         if task.is_held() {
             task.state.set(State::Held);
+            task.claim.withdraw();
             continue;
         }
         if slices.is_empty() {
@@ -352,9 +381,9 @@ fn fill_cpus() {
         let is_wanted = queue.urgent_count() >= free.len() as usize;
         let slice_ns =
             if is_wanted { SHORT_SLICE_NS } else { SLICE_NS + dice::below(Draw::Slice, LONGEST_SLICE_NS - SLICE_NS) };
-        let choice = free & task.allowed_cpus();
         let nth = if choice.0.is_power_of_two() { 0 } else { dice::below(Draw::Cpu, choice.len().into()) };
         let cpu = choice.iter().nth(nth as usize).expect("the thread fits");
+        task.claim.begin_slice();
         slices.push(Slice { task, cpu, began_ns: now_ns, end_ns: now_ns + slice_ns });
     }
 }
@@ -380,11 +409,17 @@ fn pick_runner() -> Demand {
 /// Call it after [`Demand::Pay`].
 pub fn paid_by_ns(limit_ns: u64) -> Option<(u64, u64)> {
     let (slices, queue, now_ns) = (CPUS.slices.borrow(), CPUS.queue.borrow(), clock::now());
-    let mut tasks = slices.iter().map(|slice| &slice.task).chain(queue.iter()).filter(|task| !task.is_held());
-    let (least_ns, most_ns, sum_ns) = tasks.try_fold((NEVER, 0, 0), |(least_ns, most_ns, sum_ns), task| {
-        let owed_ns = task.owed_ns();
-        (now_ns + owed_ns >= limit_ns).then(|| (owed_ns.min(least_ns), owed_ns.max(most_ns), sum_ns + owed_ns))
-    })?;
+    let (mut least_ns, mut most_ns, mut sum_ns) = (NEVER, 0, 0);
+    let mut owes_enough = |task: &Rc<Task>| {
+        task.is_held() || {
+            let owed_ns = task.owed_ns();
+            (least_ns, most_ns, sum_ns) = (owed_ns.min(least_ns), owed_ns.max(most_ns), sum_ns + owed_ns);
+            now_ns + owed_ns >= limit_ns
+        }
+    };
+    if !slices.iter().all(|slice| owes_enough(&slice.task)) || !queue.all(owes_enough) {
+        return None;
+    }
     Some((now_ns.saturating_add(least_ns), now_ns + most_ns.max(sum_ns / u64::from(all_cpus().len()))))
 }
 
@@ -461,12 +496,18 @@ fn run_timelessly(task: Rc<Task>) {
     task.state.set(State::Running);
     resume(&task);
     note_next_end();
-    if task.state.get() == State::Running {
-        task.state.set(State::Runnable);
-        match task.kind {
-            TaskKind::Service => CPUS.services.borrow_mut().push_back(task),
-            TaskKind::Thread => CPUS.queue.borrow_mut().push(task),
+    match (task.kind, task.state.get()) {
+        (TaskKind::Service, State::Running) => {
+            task.state.set(State::Runnable);
+            CPUS.services.borrow_mut().push_back(task);
         }
+        (TaskKind::Service, _) => {}
+        (TaskKind::Thread, State::Running) => {
+            // One that has yet to finish must not keep the others from it.
+            task.claim.charge(LONGEST_SLICE_NS);
+            requeue(task);
+        }
+        (TaskKind::Thread, _) => task.claim.withdraw(),
     }
 }
 
@@ -485,10 +526,6 @@ pub fn run_services() {
 /// Lets tasks that have been killed unwind. They run none of their program, so that takes no time.
 pub fn run_killed() {
     end_slices();
-    let next_thread = || CPUS.queue.borrow_mut().pop(all_cpus(), core::iter::empty());
-    core::iter::from_fn(|| next_service().or_else(next_thread)).for_each(|task| {
-        // One that has yet to finish must not keep the others from it.
-        CPUS.queue.borrow().put_behind(&task);
-        run_timelessly(task);
-    });
+    let next_thread = || CPUS.queue.borrow_mut().pop(all_cpus(), core::iter::empty()).map(|(task, _)| task);
+    core::iter::from_fn(|| next_service().or_else(next_thread)).for_each(run_timelessly);
 }

@@ -33,6 +33,10 @@ impl CpuSet {
         (0..64 - self.0.leading_zeros()).filter(move |cpu| self.has(*cpu))
     }
 
+    pub fn meets(self, other: Self) -> bool {
+        self.0 & other.0 != 0
+    }
+
     pub fn without(self, other: Self) -> Self {
         Self(self.0 & !other.0)
     }

@@ -1,6 +1,6 @@
 //! Green threads, and the ways in which one gives up the CPU.
 
-use super::{CpuSet, Timer, account, account::Account, charge, charge::Tab, clock, cpu, queue::Claim, surcharge};
+use super::{CpuSet, Timer, account, account::Account, charge, charge::Tab, clock, cpu, shares::Claim, surcharge};
 use crate::{cgroup::Cgroup, mm::AddressSpace, prelude::*};
 use core::any::Any;
 use lockstep_platform::fiber::{self, Fiber};
@@ -97,13 +97,16 @@ pub fn spawn(kind: TaskKind, body: impl FnOnce() + 'static) -> Rc<Task> {
             tab: RefCell::new(None),
             set_aside_ns: Cell::new(0),
             woken_by: Cell::new(None),
-            claim: cpu::try_current().map_or_else(Claim::default, |it| it.claim.for_child(cpu::present_slice_ns(&it))),
+            claim: cpu::try_current().map_or_else(Claim::default, |it| it.claim.for_child()),
             cpu_ns: Cell::new(0),
             slice_ended_ns: Cell::new(0),
             cost_ns: Cell::new(0),
             charge_ns: Cell::new(0),
             habits: Default::default(),
-            cgroup: RefCell::default(),
+            cgroup: cpu::try_current()
+                .filter(|_| kind == TaskKind::Thread)
+                .map(|it| it.cgroup.clone())
+                .unwrap_or_default(),
             affinity: Cell::new(cpu::try_current().map_or(CpuSet(u64::MAX), |parent| parent.affinity.get())),
             timer_slack_ns: Cell::new(cpu::try_current().map_or(TIMER_SLACK_NS, |parent| parent.timer_slack_ns.get())),
         }
@@ -179,7 +182,9 @@ impl Task {
 
     /// Weighs its share of a CPU that others want too.
     pub fn set_nice(&self, nice: i32) {
-        self.claim.set_nice(nice);
+        if self.claim.set_nice(nice) {
+            cpu::review_claim(self);
+        }
     }
 
     /// The memory that the task sees.
