@@ -2,9 +2,27 @@
 
 Open. Its script is in `reproducers/open`.
 
-- **Found by:** A tester of the core, which was a model, partly with stress-ng.
-- **Mended:** `sched_setaffinity` of another user's thread now gives `EPERM`. Terminals from `/dev/pts/2048` up were handed out, but their device numbers were past those that could be opened.
-  Both have tests in `system_settings.c`, and no known cost.
-- **Left, with no attempt:** `recvmmsg` drops an error that follows its first message, which Linux keeps for the next call. `__WNOTHREAD` is ignored. `SIGXCPU` does not raise the soft `RLIMIT_CPU`.
-  `capget` of process 1 gives `ESRCH`. `madvise` takes unknown advice for no pages.
-- **Seen once, and not in the script:** `nanosleep` of zero takes 1 µs and not the timer slack, and `/proc/PID/stat` leaves a first thread that has exited out of its count.
+- **Found by:** A tester of the core, partly with stress-ng, and a tester of recent fixes. Both were models, and each saw its differences once.
+
+## Mended
+
+Each test also passes on Linux. None of the fixes has a known cost.
+
+| how it showed | cause and fix | test |
+|---|---|---|
+| `sched_setaffinity` of another user's thread succeeded. | It lacked the check of the other scheduling calls. | `system_settings.c` |
+| Terminals from `/dev/pts/2048` up were handed out, but gave `ENXIO`. | Their device numbers were past those that could be opened. | `system_settings.c` |
+| `capget` of process 1 gave `ESRCH`. | That process is the kernel, which has no thread. It now has root's sets. | `system_rare_calls.c` |
+| `madvise` took unknown advice for no pages, and gave `ENOMEM` for unmapped ones. | Advice was only looked at for each mapping. It is now checked first. | `system_rare_calls.c` |
+| `SIGXCPU` did not raise the soft `RLIMIT_CPU`. | Only the timer knew the second of the next signal. The limit now follows it. | `system_rare_calls.c` |
+| `io_submit` did not zero `aio_key`. | It never wrote to the request. So one in read-only memory now gives `EFAULT`, as on Linux. | `io_async.c` |
+| A first thread that had exited was left out of `stat`, `status`, and the links and names of `/proc/PID/task`. | They showed the list of living threads. They now add that one. | `proc_folder_counts.c` |
+
+## Left, with no attempt
+
+- `recvmmsg` drops an error that follows its first message, which Linux keeps for the next call. Each family of sockets would need a way to put an error back.
+  Looking before each message is not enough, since the error can come during the wait.
+- `__WNOTHREAD` is ignored. A child knows the thread that made it, but a tracer is a whole process, and so is the parent of an adopted child.
+  A filter by maker alone would give `ECHILD` to some waits that now work.
+- `nanosleep` of zero takes 1 µs, and not the 50 µs of timer slack. Spin loops depend on it.
+- Once the first thread has exited, `/proc/PID/fd` shows another thread's descriptors, where Linux shows none. `cwd`, `root` and `mounts` do the same, by design.

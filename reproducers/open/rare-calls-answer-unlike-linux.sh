@@ -1,5 +1,5 @@
 #!/bin/bash
-# Known issue: `recvmmsg` drops an error that follows its first message, `__WNOTHREAD` is ignored, `SIGXCPU` does not raise the soft limit, `capget` finds no process 1, and `madvise` takes unknown advice for no pages.
+# Known issue: `recvmmsg` drops an error that follows its first message, `__WNOTHREAD` is ignored, a sleep of zero skips the timer slack, and `/proc/PID/fd` is not empty once the first thread has exited.
 # CONTROL=1 runs the program on this machine instead.
 LOCKSTEP_BIN=$(realpath "$(command -v "${LOCKSTEP_BIN:-lockstep}")") || exit 2
 unset LOCKSTEP_SERVER; work=$(mktemp -d); cd "$work" || exit 2; trap 'cd /; rm -rf "$work"' EXIT
@@ -9,17 +9,20 @@ cat > a.c <<'END'
 #include <errno.h>
 #include <netinet/in.h>
 #include <pthread.h>
-#include <signal.h>
 #include <stdio.h>
-#include <sys/mman.h>
-#include <sys/resource.h>
-#include <sys/syscall.h>
+#include <stdlib.h>
 #include <sys/wait.h>
+#include <time.h>
 #include <unistd.h>
-static volatile int is_past;
-static void note(int signal) { is_past = 1; }
 static void say(const char *what, int is_right) { printf("%s: %s\n", is_right ? "RIGHT" : "WRONG", what); }
 static void *wait_for_own(void *unused) { say("__WNOTHREAD", waitpid(-1, NULL, __WNOTHREAD) < 0 && errno == ECHILD); return NULL; }
+static void *outlive(void *first) {
+    pthread_join((pthread_t)first, NULL);
+    int tries = 200;
+    while (!access("/proc/self/fd/1", F_OK) && --tries) usleep(10000);
+    say("/proc/PID/fd", tries);
+    exit(0);
+}
 int main(void) {
     int listener = socket(AF_INET, SOCK_STREAM, 0), client = socket(AF_INET, SOCK_STREAM, 0);
     struct sockaddr_in address = {AF_INET, 0, {htonl(INADDR_LOOPBACK)}};
@@ -37,13 +40,15 @@ int main(void) {
 
     pthread_t thread;
     pthread_create(&thread, NULL, wait_for_own, NULL), pthread_join(thread, NULL);
-    say("capget", !syscall(SYS_capget, (int[]){0x20080522, 1}, (int[6]){}));
-    say("madvise", madvise(NULL, 0, 12345) < 0);
 
-    struct rlimit limit = {1, 100};
-    signal(SIGXCPU, note), setrlimit(RLIMIT_CPU, &limit);
-    while (!is_past) {}
-    say("SIGXCPU", !getrlimit(RLIMIT_CPU, &limit) && limit.rlim_cur > 1);
+    struct timespec from, to;
+    clock_gettime(CLOCK_MONOTONIC, &from);
+    for (int count = 0; count < 1000; count++) nanosleep(&(struct timespec){}, NULL);
+    clock_gettime(CLOCK_MONOTONIC, &to);
+    say("nanosleep", (to.tv_sec - from.tv_sec) * 1e9 + to.tv_nsec - from.tv_nsec > 20e6);
+
+    pthread_create(&thread, NULL, outlive, (void *)pthread_self());
+    pthread_exit(NULL);
 }
 END
 gcc -O1 -w -pthread a.c -o a || exit 2

@@ -19,7 +19,9 @@ static void requests_complete_and_count_in_an_eventfd(void) {
     for (int index = 0; index < 3; index++) {
         struct iocb *step = &steps[index];
         step->aio_fildes = file, step->aio_data = index, step->aio_flags = IOCB_FLAG_RESFD, step->aio_resfd = counter;
+        step->aio_key = 7;
         EQ(syscall(SYS_io_submit, context, 1, &step), 1);
+        EQ(step->aio_key, 0);
         eventfd_t count;
         OK(eventfd_read(counter, &count));
         EQ(syscall(SYS_io_getevents, context, 1, 1, &done, NULL), 1);

@@ -14,6 +14,7 @@ use crate::{
     signal, syscall,
     time::{Timespec, deadline_after},
 };
+use core::mem::offset_of;
 use linux_raw_sys::general::{__NR_fdatasync, __NR_fsync, O_RDWR, PROT_READ, PROT_WRITE, S_IFMT, S_IFREG};
 
 pub const CALLS: &[Call] = calls![
@@ -145,7 +146,7 @@ fn complete(thread: &Thread, context: &Rc<Context>, id: usize, at: Ptr<Request>)
         _ => Some(thread.files().get(request.eventfd)?.downcast::<EventFd>().ok_or(Errno::EINVAL)?),
     };
     context.under_way.update(|count| count + 1);
-    let outcome = perform(thread, &request);
+    let outcome = perform(thread, &request, at);
     context.under_way.update(|count| count - 1);
     let result = match outcome? {
         Ok(len) => len as i64,
@@ -160,9 +161,10 @@ fn complete(thread: &Thread, context: &Rc<Context>, id: usize, at: Ptr<Request>)
 }
 
 /// The outer error refuses the request, and the inner one is its result.
-fn perform(thread: &Thread, request: &Request) -> Result<Result> {
+fn perform(thread: &Thread, request: &Request, at: Ptr<Request>) -> Result<Result> {
     let &Request { operation, buffer, len, .. } = request;
     let (open, _) = read_write::with_flags(thread, request.fd, -1, request.call_flags)?;
+    Ptr::<u32>::new(at.address + offset_of!(Request, key)).write(&0)?;
     let is_regular = open.file.stat()?.mode & S_IFMT == S_IFREG;
     let offset = is_regular.then(|| position(request.offset)).transpose()?;
     Ok(match operation {

@@ -224,6 +224,9 @@ fn brk(_: &Thread, wanted: usize) -> Result {
 }
 
 fn madvise(_: &Thread, address: usize, len: usize, advice: u32) -> Result<()> {
+    if !matches!(advice, MADV_NORMAL..=MADV_DONTNEED | MADV_FREE..=MADV_DONTNEED_LOCKED) {
+        return Err(machine::unsupported(&format!("madvise {advice}"), Errno::EINVAL));
+    }
     let (space, range) = (AddressSpace::current(), pages(address, len)?);
     // As on Linux, the parts that are mapped take the advice even if others are not.
     for part in space.within(&range) {
@@ -252,8 +255,7 @@ fn madvise(_: &Thread, address: usize, len: usize, advice: u32) -> Result<()> {
             MADV_POPULATE_WRITE if part.is_writable() => locking::populate(&Region { shared: false, ..part.clone() })?,
             MADV_NORMAL | MADV_RANDOM | MADV_SEQUENTIAL | MADV_WILLNEED | MADV_MERGEABLE | MADV_UNMERGEABLE
             | MADV_HUGEPAGE | MADV_NOHUGEPAGE | MADV_DONTDUMP | MADV_DODUMP | MADV_COLD | MADV_PAGEOUT => {}
-            MADV_FREE | MADV_WIPEONFORK | MADV_POPULATE_READ | MADV_POPULATE_WRITE => return Err(Errno::EINVAL),
-            _ => return Err(machine::unsupported(&format!("madvise {advice}"), Errno::EINVAL)),
+            _ => return Err(Errno::EINVAL),
         }
     }
     space.covering(&range).map(drop)

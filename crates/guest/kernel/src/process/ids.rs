@@ -133,7 +133,10 @@ fn capget(thread: &Thread, header: Ptr<u32>, to: Ptr<Halves>) -> Result<()> {
     if tid < 0 {
         return Err(Errno::EINVAL);
     }
-    let credentials = thread.or_other(tid)?.credentials();
+    let credentials = match thread.process.names_kernel(tid as u32) {
+        true => Credentials::root().into(),
+        false => thread.or_other(tid)?.credentials(),
+    };
     let sets = [credentials.effective, credentials.permitted, credentials.inheritable];
     to.write_slice(&[0, 32].map(|shift| sets.map(|set| (set >> shift) as u32))[..halves])
 }

@@ -46,6 +46,11 @@ impl Process {
         self.limits.0[resource as usize].get()
     }
 
+    /// The soft limit of CPU time names the second of the next `SIGXCPU`.
+    pub fn raise_cpu_limit(&self, seconds: u64) {
+        self.limits.0[RLIMIT_CPU as usize].update(|limit| Limit { soft: seconds.min(limit.hard), ..limit });
+    }
+
     pub(super) fn stack_limits(&self) -> StackLimits {
         StackLimits { stack_bytes: self.limit(RLIMIT_STACK).soft, address_bytes: self.limit(RLIMIT_AS).soft }
     }

@@ -177,6 +177,17 @@ impl Process {
         self.numbers.thread()
     }
 
+    /// Its first thread, if that has ended. `/proc` shows it until the process is reaped.
+    pub fn ended_leader(&self) -> Option<Rc<Thread>> {
+        let is_gone = |leader: &Rc<Thread>| !self.threads.borrow().iter().any(|other| Rc::ptr_eq(other, leader));
+        self.leader().filter(|leader| leader.is_ending() && is_gone(leader))
+    }
+
+    /// How many threads `/proc` shows.
+    pub fn shown_threads(&self) -> usize {
+        (self.threads.borrow().len() + usize::from(self.ended_leader().is_some())).max(1)
+    }
+
     pub fn real_uid(&self) -> u32 {
         self.leader().map_or(0, |leader| leader.credentials().uid.real)
     }

@@ -154,6 +154,9 @@ impl SignalTimer {
             return self.expiries.update(|earlier| earlier.saturating_add(expiries));
         }
         self.expiries.set(expiries);
+        if info.signal == SIGXCPU && info.timer().is_none() {
+            process.raise_cpu_limit(self.due_ns.get() / SECOND_NS);
+        }
         if let (Base::Cpu(clock), None) = (&self.base, &thread) {
             process.signals.offer_first_to(user_of(clock, &process), info.signal);
         }

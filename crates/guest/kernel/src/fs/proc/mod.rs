@@ -209,7 +209,7 @@ impl Generator for Subject {
 impl Generator for Threads {
     /// Programs count their threads by it.
     fn links(&self) -> u32 {
-        2 + self.0.thread.upgrade().map_or(0, |any| any.process.threads.borrow().len().max(1)) as u32
+        2 + self.0.thread.upgrade().map_or(0, |any| any.process.shown_threads()) as u32
     }
 
     fn names(&self) -> Vec<Name> {
@@ -217,7 +217,7 @@ impl Generator for Threads {
             .thread
             .upgrade()
             .iter()
-            .flat_map(|any| any.process.threads())
+            .flat_map(|any| any.process.ended_leader().into_iter().chain(any.process.threads()))
             .map(|each| name_of(each.numbers().number_in(&self.0.view.namespace)))
             .collect()
     }

@@ -148,7 +148,7 @@ fn stat(thread: &Thread, view: &View) -> Vec<u8> {
         [thread.tid(), process.parent_pid(), process.group(), process.session()].map(|id| view.namespace.number_of(id));
     let cpu_ns = if view.is_process { process.cpu_ns() } else { thread.cpu_ns() };
     let (ticks, children_ticks) = (cpu_ns / TICK_NS, process.children_cpu_ns() / TICK_NS);
-    let (nice, threads) = (scheduling.nice, process.threads.borrow().len().max(1));
+    let (nice, threads) = (scheduling.nice, process.shown_threads());
     let started = process.started_ns.saturating_sub(clock::boot_ns()) / TICK_NS;
     let stack = process.program().map_or(0, |program| program.stack_pointer);
     let rest = format!(
@@ -194,7 +194,7 @@ fn status(thread: &Thread, view: &View) -> String {
         ("VmLck", kib(process.space().map_or(0, |space| space.locked_bytes()))),
         ("VmRSS", kib(resident)),
         ("VmSwap", kib(0)),
-        ("Threads", process.threads.borrow().len().max(1).to_string()),
+        ("Threads", process.shown_threads().to_string()),
         ("SigPnd", bits(thread.signals.pending().0)),
         ("ShdPnd", bits(process.signals.pending().0)),
         ("SigBlk", bits(thread.signals.blocked().0)),
