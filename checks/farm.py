@@ -16,7 +16,7 @@ from pathlib import Path
 
 REJOIN_SECONDS = 60
 # A command waits 60 s for its farm, and a new etcd and an election need some of those.
-NO_MAJORITY_SECONDS = 30
+NO_MAJORITY_SECONDS = 20
 JOINS = "--initial-cluster-state=existing"
 SUBNET = "192.0.2"
 HOST_FOLDER = Path("/usr/src")
@@ -188,16 +188,16 @@ class Farm:
             health = ["etcdctl", f"--endpoints=http://{node.address}:2379", "endpoint", "health"]
             return not subprocess.run(health, capture_output=True, check=False).returncode
 
-        began = time.monotonic()
+        began = committed = time.monotonic()
         for is_done in is_added, is_healthy:
             while not is_done():
                 if any(other.process.poll() is not None for other in self.etcds if other is not node):
                     return False
-                waited = time.monotonic() - began
-                if waited > NO_MAJORITY_SECONDS and not self.etcd_commits():
+                if self.etcd_commits():
+                    if (committed := time.monotonic()) > began + REJOIN_SECONDS:
+                        raise TimeoutError(f"etcd has its majority, and does not take {node.name} back")
+                elif time.monotonic() > committed + NO_MAJORITY_SECONDS:
                     return False
-                if waited > REJOIN_SECONDS:
-                    raise TimeoutError(f"etcd has its majority, and does not take {node.name} back")
                 time.sleep(0.5)
         return True
 

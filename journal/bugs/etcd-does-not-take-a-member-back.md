@@ -21,5 +21,7 @@ That branch was not met in a run of the check; its probe was tried on an etcd wi
 
 **That branch was then met, and could not pass.** In the sixth round of a soak of f5121df6, a member on an old disk left etcd with no majority. The check started it anew after 66 s.
 A `replay` gave up after its own 60 s, with exit 3 and the name of its batch, which the farm had kept and finished. The checker called that a broken replay, and the batch a leak.
-No answer was wrong, but the manual had not given that limit, and now does. The check now starts etcd anew if it commits nothing after 30 s. One that has its majority still gets 60 s, and then fails the check.
+No answer was wrong, but the manual had not given that limit, and now does. The check now starts etcd anew once it has committed nothing for 20 s. One that has its majority still gets 60 s, and then fails the check.
+A model that did not write this agreed that the old branch was wrong. It found our first form, in which one failed probe after 30 s was enough, a little too loose and a little too slow, and proposed that no probe may have succeeded.
+It also noted that the check no longer reaches outages of 40 to 60 s.
 Considered: a longer patience in the commands, which would only move the limit, and keep scripts waiting for a farm that has gone.

@@ -7,7 +7,7 @@ use crate::{
     print::Printer,
 };
 use lockstep_api::{Client, ClusterId};
-use std::{ffi::OsString, ops::Range};
+use std::{ffi::OsString, ops::Range, time::Duration};
 
 /// A caller that dies stops warps for at most this long.
 const LEASE_MS: u32 = 5000;
@@ -26,8 +26,7 @@ impl Hold {
         if let Some(exit) = family::keep(&self.command).await? {
             return Ok(exit);
         }
-        let work = async { Interrupt::catch()?.or(family::run()).await };
-        let (exit, span_ns) = during(&self.target.client()?, self.target.id, work).await?;
+        let (exit, span_ns) = during(&self.target.client()?, self.target.id, family::run()).await?;
         if printer.json {
             let span = serde_json::json!({ "exit_code": exit.0, "from_ns": span_ns.start, "to_ns": span_ns.end });
             printer.value(&span, String::new)?;
@@ -39,12 +38,22 @@ impl Hold {
 /// Does the work under a hold, and gives the cluster time that the hold covered. Losing the hold drops the work.
 async fn during<T>(client: &Client, id: ClusterId, work: impl Future<Output = Result<T>>) -> Result<(T, Range<u64>)> {
     let hold = client.hold(id, LEASE_MS).await?;
+    let mut interrupt = Interrupt::catch()?;
     let done = tokio::select! {
-        done = work => done,
+        done = interrupt.or(work) => done,
         lost = client.keep_hold(id, hold.id, LEASE_MS) => {
             return Err(Exit::SERVICE.because(format!("{lost}; the command was stopped, since warps may have happened")));
         }
     };
-    let released = client.release(id, hold.id).await.map_err(|lost| Exit::SERVICE.because(lost));
-    Ok((done?, hold.clock_ns..released?.clock_ns))
+    // The answer waits for every host of the cluster.
+    let released =
+        interrupt.or(async { client.release(id, hold.id).await.map_err(|lost| Exit::SERVICE.because(lost)) });
+    match done {
+        Ok(done) => Ok((done, hold.clock_ns..released.await?.clock_ns)),
+        Err(failure) => {
+            // By then the lease has run out.
+            let _ = tokio::time::timeout(Duration::from_millis(LEASE_MS.into()), released).await;
+            Err(failure)
+        }
+    }
 }

@@ -4,6 +4,7 @@ use crate::support::{
     eventually,
     nodes::{Nodes, TOKEN, kill, napper, spawn},
 };
+use rustix::process::Signal;
 use serde_json::json;
 use std::{
     io::{BufRead, BufReader, Read, Write},
@@ -298,4 +299,21 @@ fn a_reader_misses_no_verdict_that_a_restore_has_numbered_anew() {
     });
     let printed = nodes.lockstep(&["collect", "b", "--server", &url]).exits(1).stdout;
     assert!(printed.contains("2 passed, 1 failed"), "{printed}");
+}
+
+#[test]
+fn an_interrupt_ends_a_hold_whose_release_gets_no_answer() {
+    let nodes = Nodes::new(1);
+    let (_controller, _agent) = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 1));
+    let (id, proxy) = (nodes.start(&napper("slow", 999.0, 0)), Proxy::keeping(&nodes, |it| it.starts_with("DELETE")));
+    for is_in_its_command in [false, true] {
+        let script = if is_in_its_command { "touch begun; exec sleep 999" } else { "true" };
+        let mut hold = spawn(nodes.command(&["hold", "--server", &proxy.url, &id, "--", "sh", "-c", script]));
+        if is_in_its_command {
+            eventually("it has begun", || nodes.path("begun").exists().then_some(()));
+        }
+        let _release = (!is_in_its_command).then(|| proxy.next());
+        hold.signal(Signal::TERM);
+        assert_eq!(eventually("it has ended", || hold.0.try_wait().unwrap()).code(), Some(130));
+    }
 }

@@ -35,6 +35,9 @@ struct Mark {
     /// A folder with a lower count is an old copy. The last raise may never have reached the farm's own, as on a full disk.
     #[serde(default)]
     least_count: u64,
+    /// The first count since a folder last came to another mount.
+    #[serde(default)]
+    arrival_count: u64,
     /// The store's. An earlier release drops it, and so shows that it has been used since.
     format: Option<u32>,
     /// By the store that its leader was on. An empty etcd takes over the log that it finds, perhaps by mistake.
@@ -48,10 +51,10 @@ impl Mark {
     }
 
     fn expect_folder(&self, objects: &Objects) {
-        let Self { farm, least_count, .. } = *self;
+        let Self { farm, least_count, arrival_count, .. } = *self;
         let outdated = move |bytes: &[u8]| {
             let found = Self::read(bytes).filter(|it| it.farm == farm && it.count < least_count)?;
-            Some(Outdated { has_had_last_mark: found.format.is_some() })
+            Some(Outdated { is_recent: found.format.is_some() && found.count >= arrival_count })
         };
         objects.expect_origin(&self.origins, Arc::new(outdated));
     }
@@ -101,6 +104,7 @@ impl Leader {
             sure_since_s,
             origins: BTreeMap::new(),
             least_count: 0,
+            arrival_count: 0,
             format: None,
             retentions: BTreeMap::new(),
         };
@@ -134,6 +138,9 @@ impl Leader {
             has_moved =
                 origin.as_ref().is_some_and(|(folder, now)| mark.origins.get(folder).is_some_and(|it| it != now));
             mark.least_count = mark.least_count.max(count);
+            if has_moved {
+                mark.arrival_count = mark.count;
+            }
             mark.format = Some(FORMAT);
             mark.origins.extend(origin);
             let life = self.controller.config.retention;

@@ -29,8 +29,8 @@ const MOST_SPARES: u64 = 256;
 
 /// A mark that the farm's own folder has long replaced.
 pub struct Outdated {
-    /// Whether its leader kept a last mark beside it, which earlier releases did not.
-    pub has_had_last_mark: bool,
+    /// It is from the farm's present mount, and its leader kept a last mark beside it, which earlier releases did not.
+    pub is_recent: bool,
 }
 
 pub type ReadMark = Arc<dyn Fn(&[u8]) -> Option<Outdated> + Send + Sync>;
@@ -124,13 +124,13 @@ impl Folder {
     }
 
     /// A restored backup's mark is outdated too, but it has no last mark. Nor has a folder that an earlier release left,
-    /// and only dates could tell that from its backup, so there a person must.
+    /// or a backup that was restored beneath the mount. Only dates could tell those from a restore, so there a person must.
     async fn may_be_old_copy(&self, read: &ReadMark) -> bool {
         let outdated = async |name| tokio::fs::read(self.path.join(name)).await.map(|found| read(&found));
         let Ok(Some(mark)) = outdated(MARK).await else { return false };
         let last_marks = [outdated(LAST_MARK).await, outdated(FORMER_LAST_MARK).await];
         let last_marks = Vec::from_iter(last_marks.into_iter().flatten());
-        last_marks.iter().all(Option::is_some) && !(last_marks.is_empty() && mark.has_had_last_mark)
+        last_marks.iter().all(Option::is_some) && !(last_marks.is_empty() && mark.is_recent)
     }
 
     /// Once the farm has stored anything, no write makes the folder or its `v1/`, which are what show that it is there.

@@ -360,22 +360,29 @@ async fn a_folder_on_another_mount_is_the_farms_unless_it_is_an_old_copy() {
 }
 
 #[tokio::test]
-async fn a_folder_with_no_last_mark_is_a_restored_backup_unless_an_earlier_release_may_have_left_it() {
-    for (is_earlier_release, arrived_at_ms) in itertools::iproduct!([false, true], [1, u64::MAX]) {
+async fn a_folder_with_no_last_mark_is_a_restored_backup_unless_it_is_of_an_earlier_release_or_mount() {
+    for (is_earlier_release, is_earlier_mount, arrived_at_ms) in
+        itertools::iproduct!([false, true], [false, true], [1, u64::MAX])
+    {
         let stores = Stores::new();
+        stores.store_something().await.unwrap();
+        stores.move_folder().await;
         stores.store_something().await.unwrap();
         let mut old: serde_json::Value = serde_json::from_slice(&fs::read(stores.path("v1/mark")).unwrap()).unwrap();
         if is_earlier_release {
             old = serde_json::json!({"version": 1, "farm": old["farm"], "sweeps": old["sweeps"], "sure_since_s": 0});
         }
-        stores.move_folder().await;
+        if is_earlier_mount {
+            stores.move_folder().await;
+        }
+        stores.store_something().await.unwrap();
         stores.store_something().await.unwrap();
         fs::write(stores.path("v1/mark"), old.to_string()).unwrap();
         fs::remove_dir_all(stores.path("marks")).unwrap();
         stores.move_folder().await;
         // An earlier build went by this date, which may be wrong either way.
         stores.edit_mark(|mark| mark["arrived_at_ms"] = arrived_at_ms.into()).await;
-        if is_earlier_release {
+        if is_earlier_release || is_earlier_mount {
             assert!(stores.store_something().await.unwrap_err().message.contains("holds an old copy"));
             assert_eq!(fs::read_to_string(stores.path("v1/mark")).unwrap(), old.to_string());
             fs::write(stores.path("v1/mark"), "").unwrap();
