@@ -23,6 +23,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [assertions-are-lost-where-run-is-read-only](assertions-are-lost-where-run-is-read-only.md) | Assertions were lost where `/run` was read-only or closed | mended |
 | [backup-during-a-fork-deletes-its-copies-results](backup-during-a-fork-deletes-its-copies-results.md) | A backup from the middle of a fork deletes its copies' results | mended |
 | [backup-from-before-upgrade-discards-the-log](backup-from-before-upgrade-discards-the-log.md) | Restoring a backup from before the upgrade discarded the log | mended |
+| [backup-under-a-late-mount-takes-results](backup-under-a-late-mount-takes-results.md) | A backup beneath a late mount took results | mended |
 | [batch-that-cannot-fit-starves-the-rest](batch-that-cannot-fit-starves-the-rest.md) | A batch that did not fit beside a paused cluster stopped all later ones | mended |
 | [batch-with-a-later-date-discards-the-log](batch-with-a-later-date-discards-the-log.md) | One stored date that was ahead made a restore discard the log | mended |
 | [bind-mounted-file-loses-its-data](bind-mounted-file-loses-its-data.md) | A bind-mounted file lost its data when its source was replaced | mended |
@@ -209,6 +210,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [history-with-large-integers-passes](history-with-large-integers-passes.md) | A stale read passed if its values were over 64 bits | mended |
 | [hold-beside-a-command-stands-still](hold-beside-a-command-stands-still.md) | A hold stood still once another caller's command had ended | mended |
 | [hold-hangs-with-sigchld-blocked](hold-hangs-with-sigchld-blocked.md) | `hold` never ended if its parent had blocked `SIGCHLD` | mended |
+| [hold-ignores-ctrl-c-across-a-cut-link](hold-ignores-ctrl-c-across-a-cut-link.md) | `hold` ignored Ctrl-C across a cut link | mended |
 | [hold-kills-what-its-command-did-not-start](hold-kills-what-its-command-did-not-start.md) | `hold` killed what its command had not started | mended |
 | [hold-never-reaps-its-commands-daemons](hold-never-reaps-its-commands-daemons.md) | `hold` never reaped its command's daemons | mended |
 | [hold-of-a-running-cluster-ends-well-on-a-cleaned-member](hold-of-a-running-cluster-ends-well-on-a-cleaned-member.md) | A hold of a running cluster ended well on a cleaned member | mended |
