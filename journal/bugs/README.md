@@ -130,11 +130,13 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [exec-at-an-episodes-end-passes-on-a-cleaned-member](exec-at-an-episodes-end-passes-on-a-cleaned-member.md) | `exec` at an episode's end passed on a cleaned member | mended |
 | [exec-cuts-a-childs-large-output-for-a-slow-caller](exec-cuts-a-childs-large-output-for-a-slow-caller.md) | `exec` cuts a child's late output with no word | open |
 | [exec-drops-output-that-goes-through-tee](exec-drops-output-that-goes-through-tee.md) | `exec` dropped output that went through `tee` | mended |
+| [exec-hangs-on-a-cluster-paused-after-its-exit](exec-hangs-on-a-cluster-paused-after-its-exit.md) | `exec` waits on a cluster that is paused after its command's exit | open |
 | [exec-hangs-on-a-member-frozen-after-its-exit](exec-hangs-on-a-member-frozen-after-its-exit.md) | `exec` hung on a member that was frozen after the command's exit | mended |
 | [exec-hangs-when-until-pauses-its-cluster](exec-hangs-when-until-pauses-its-cluster.md) | A command stands still once `--until` pauses its cluster, and the manual said otherwise | manual corrected |
 | [exec-in-a-cleaned-cluster-passes](exec-in-a-cleaned-cluster-passes.md) | A cluster whose files a cleaner took goes on answering | mended |
 | [exec-in-a-trunk-changes-its-branches](exec-in-a-trunk-changes-its-branches.md) | `exec` in a batch's trunk changed its branches' verdicts | mended |
 | [exec-kills-the-daemon-of-a-command-that-has-exited](exec-kills-the-daemon-of-a-command-that-has-exited.md) | `exec` killed the daemon of a command that had exited | mended |
+| [exec-loses-its-childrens-output-when-the-members-command-ends](exec-loses-its-childrens-output-when-the-members-command-ends.md) | `exec` lost its children's output when the member's command ended | mended |
 | [exec-loses-its-exit-code-while-it-waits-for-children](exec-loses-its-exit-code-while-it-waits-for-children.md) | `exec` lost its exit code while it waited for children | mended |
 | [exec-panics-when-controller-restarts-during-input](exec-panics-when-controller-restarts-during-input.md) | `exec` panicked if its controller died during its input | mended |
 | [exec-passes-on-a-cleaned-member-of-another-host](exec-passes-on-a-cleaned-member-of-another-host.md) | `exec` passed on the answer of a cleaned member of another host | mended |

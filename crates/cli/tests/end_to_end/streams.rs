@@ -419,3 +419,13 @@ fn a_command_that_has_exited_keeps_its_code_and_its_daemon() {
     await_pause(&farm, &id);
     farm.lockstep(&["exec", &id, "m", "--", "sh", "-c", "sleep 0.5; pgrep -f 'sleep 1[d]'"]).ok();
 }
+
+#[test]
+fn the_end_of_a_members_command_spares_children_that_exec_waits_for() {
+    let farm = Farm::up(1);
+    let server = member("m", &["sh", "-c", "echo $$ > /pid; until [ -e /stop ]; do sleep 0.01; done"]);
+    let id = farm.start(&(server + &member("other", &["sleep", "1d"])), &["--until", "1s"]);
+    let gone = |pid| format!("while [ -e /proc/{pid} ]; do sleep 0.01; done");
+    let script = format!("({}; touch /stop; {}; echo result) &", gone("$$"), gone("$(cat /pid)"));
+    assert_eq!(farm.lockstep(&["exec", &id, "m", "--", "sh", "-c", &script]).ok(), "result");
+}

@@ -39,7 +39,7 @@ struct Channel {
     exit_code: Cell<Option<i32>>,
     closed: Cell<bool>,
     changes: WaitQueue,
-    /// What to stop if the caller goes away.
+    /// Its command's. It is stopped if the caller goes away before that has exited.
     session: Cell<Option<u32>>,
     tasks: RefCell<Vec<Rc<Task>>>,
 }
@@ -78,7 +78,12 @@ pub(super) fn add_credit(id: u64, bytes: u32) {
 /// The caller has gone.
 pub(super) fn close(id: u64) {
     change(id, Events::HUP, |channel| {
-        channel.session.take().into_iter().for_each(process::kill_session);
+        channel
+            .session
+            .take()
+            .filter(|_| channel.exit_code.get().is_none())
+            .into_iter()
+            .for_each(process::kill_session);
         channel.finish(Err("the caller closed it"));
     });
 }
@@ -114,7 +119,6 @@ impl Channel {
         if self.writers.get() == 0 || self.closed.get() {
             return self.finish(Ok(code));
         }
-        self.session.set(None);
         self.exit_code.set(Some(code));
         outbox::send(&FromGuest::Lingering { channel: self.id, code });
         self.clone().spawn(move || {
