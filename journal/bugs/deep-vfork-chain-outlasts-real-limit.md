@@ -5,4 +5,4 @@
 - **Cause:** Since [an earlier fix](unused-stack-counts-against-address-limit.md), each return from `vfork` looked at every process, to find the limits of those that share its stack.
 - **Fix:** It does so only if the stack follows other limits than its own, and not if it is being killed. The run now takes under a second.
 - **Test:** Its script in `reproducers/mended`. **Cost:** none known.
-- **Not looked into:** The forced stop did not cut that time short. A change of either limit still looks at every process.
+- **Left:** The forced stop [did not cut that time short](stuck-guest-at-the-end-outlasts-real-limit.md). A change of either limit still looks at every process.

@@ -6,4 +6,4 @@
 - **Cause:** A wait only repeated its attempt.
 - **Fix:** As on Linux, a socket counts its dissolutions, and a wait to read or to connect ends with `EPIPE` if that count has changed. A blocked writer gets `ECONNRESET` on Linux too.
 - **Test:** `and_a_wait_to_read` in `net_tcp.c`. **Cost:** none known.
-- **Still unlike Linux:** A reader that waits under `SO_RCVLOWAT`, or with both `MSG_PEEK` and `MSG_WAITALL`, has taken nothing yet. So it gets `EPIPE` where Linux gives the bytes that had come.
+- **[Still unlike Linux](rare-calls-answer-unlike-linux.md):** A reader that waits under `SO_RCVLOWAT`, or with both `MSG_PEEK` and `MSG_WAITALL`, has taken nothing yet. So it gets `EPIPE` where Linux gives the bytes that had come.

@@ -5,3 +5,4 @@
 - **Cause:** It tried only three fixed addresses.
 - **Fix:** If those fail, it connects to the address of any socket that listens on the port.
 - **Test:** `a_forwarded_connection_finds_a_server_on_any_of_the_members_addresses` in `streams.rs`. **Cost:** none known.
+- **A lead that was no bug:** That it misses an address from `ip route add local`. Guests refuse that route as unsupported. It does reach any address of a prefix on `lo`.

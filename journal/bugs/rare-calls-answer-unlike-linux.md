@@ -2,7 +2,7 @@
 
 Open. Its script is in `reproducers/open`.
 
-- **Found by:** A tester of the core, partly with stress-ng, and a tester of recent fixes. Both were models, and each saw its differences once.
+- **Found by:** A tester of the core, partly with stress-ng, and a tester of recent fixes. Both were models, and each saw its differences once. The last three below were leads from models that tested or mended their neighbours.
 
 ## Mended
 
@@ -26,3 +26,6 @@ Each test also passes on Linux. None of the fixes has a known cost.
   A filter by maker alone would give `ECHILD` to some waits that now work.
 - `nanosleep` of zero takes 1 µs, and not the 50 µs of timer slack. Spin loops depend on it.
 - Once the first thread has exited, `/proc/PID/fd` shows another thread's descriptors, where Linux shows none. `cwd`, `root` and `mounts` do the same, by design.
+- A tracer that is not the parent, or that traces a thread other than the first, gets `ECHILD` instead of the tracee's death. `wait` takes only stops from tracees, and deaths from children.
+- Terminals from `/dev/pts/256` up have the major numbers from 137 on, where Linux has 136 and a larger minor. A terminal's number is added to a device number whose minor has 8 bits.
+- A reader that waits under `SO_RCVLOWAT` gets `EPIPE` if its connection is [dissolved](dissolved-connection-gives-a-waiter-its-error.md), where Linux gives the bytes that had come. It takes nothing until the mark is reached.
