@@ -99,5 +99,14 @@ results' tar archive would have filled: a process with 256 MB mapped gives a cor
 | `kubernetes/control-planes` | 18 | 0 | 0 | 2 |
 | `profile` | 12 | 0 | 0 | 0 |
 
-That is short of the 100 runs of each that were wanted. The hunts draw faults, and are meant to fail at times. The benchmark keeps no report of a run that replays,
+Another 80 minutes, on f5121df6 with seven workers and a like load, added these.
+
+| example | runs | not replayable | differed | did not pass |
+|---|---|---|---|---|
+| `hunts/statefulset` | 33 | 0 | 0 | 12 |
+| `hunts/kubelet` | 22 | 0 | 0 | 16 |
+| `kubernetes/control-planes` | 12 | 0 | 0 | 0 |
+| `profile` | 9 | 0 | 0 | 0 |
+
+Together that is still short of the 100 runs of each that were wanted. The hunts draw faults, and are meant to fail at times. The benchmark keeps no report of a run that replays,
 so why two of `control-planes` did not pass is not known.

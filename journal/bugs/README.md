@@ -174,6 +174,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [fork-charges-copied-pages](fork-charges-copied-pages.md) | After a fork, the host's page copies were charged | mended |
 | [fork-ignores-the-agents-own-memory](fork-ignores-the-agents-own-memory.md) | A fork's estimate left out the agent's own memory | mended |
 | [fork-refused-after-child-was-reaped](fork-refused-after-child-was-reaped.md) | Near the process limit, `EAGAIN` depended on the host | mended |
+| [forked-child-hangs-as-it-leaves-a-forward-block](forked-child-hangs-as-it-leaves-a-forward-block.md) | A forked child hung as it left a `forward` block | mended |
 | [forked-workers-stall-a-member-in-real-time](forked-workers-stall-a-member-in-real-time.md) | A member with forked workers nearly hung in real time | mended |
 | [forward-block-ends-well-on-a-cleaned-member](forward-block-ends-well-on-a-cleaned-member.md) | A `forward` block ended well on a cleaned member | mended |
 | [forward-block-leaves-the-cluster-running](forward-block-leaves-the-cluster-running.md) | A Python `forward` block left its cluster running for seconds | mended |

@@ -7,4 +7,5 @@
   A forked process closes its copies of those inputs, which kept both alive. A block that a Ctrl-C leaves waits for the command's end, before the farm's folder is removed.
 - **Tests:** `test_a_farm_and_a_block_outlast_a_ctrl_c_that_is_caught`, `test_a_blocks_port_closes_with_a_killed_test_process` and
   `test_a_forked_process_that_is_left_behind_keeps_no_temporary_farm_alive`.
-- **Cost:** Ctrl-Z no longer stops the temporary farm's controller. As on any farm, a suspended caller loses its clusters after 30 s.
+- **Cost:** Ctrl-Z no longer stops the temporary farm's controller. A tester of this fix, a model, showed that a caller that was suspended for 45 s then lost its clusters.
+  So a temporary farm's clusters now have no lease, which they never needed. The test is `test_a_temporary_farms_clusters_need_no_renewals`.

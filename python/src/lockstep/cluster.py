@@ -13,7 +13,7 @@ import urllib.parse
 from collections.abc import Iterator, Sequence
 from typing import Any, NamedTuple, Self
 
-from .connection import Connection, background, program
+from .connection import Connection, background, ending_with, program
 from .errors import ClusterEnded, LockstepError, LogTimeout
 from .models import LogLine, Report, Status, Warp
 from .watch import Findings
@@ -49,15 +49,17 @@ class Cluster:
         self._connection = connection
         self._path = f"clusters/{urllib.parse.quote(id, safe='')}"
         self._since_ns = since_ns
+        self._blocks = contextlib.ExitStack()
 
     def __repr__(self) -> str:
         return f"Cluster({self.id})"
 
     def __enter__(self) -> Self:
+        self._blocks.enter_context(ending_with(self.remove))
         return self
 
     def __exit__(self, *_: object) -> None:
-        self.remove()
+        self._blocks.close()
 
     def _call(self, method: str, path: str = "", body: object = None, unless: threading.Event | None = None) -> Any:
         with self._unless_ended():
@@ -399,7 +401,7 @@ class Cluster:
 
     @contextlib.contextmanager
     def _hold(self) -> Iterator[int]:
-        hold = self._call("POST", "/holds", _lease())["id"]
+        hold, pid = self._call("POST", "/holds", _lease())["id"], os.getpid()
         path, done, owed = f"{self._path}/holds/{hold}", threading.Event(), threading.Event()
 
         def renew() -> None:
@@ -418,7 +420,8 @@ class Cluster:
             """It succeeds only if the hold lasted."""
             del self._connection.holds[path]
             done.set()
-            self._connection.call("DELETE", path)
+            if os.getpid() == pid:
+                self._connection.call("DELETE", path)
 
         threading.Thread(target=renew, name="lockstep hold", daemon=True).start()
         owed.set()

@@ -70,10 +70,22 @@ def _own_descriptor(path: str) -> int | None:
     return None
 
 
-def _relay(errors: IO[bytes]) -> None:
-    for line in errors:
+def _relay(errors: int) -> None:
+    """A file object's lock would stay held in a forked process."""
+    while text := os.read(errors, 4096):
         with contextlib.suppress(OSError):
-            os.write(2, line)
+            os.write(2, text)
+
+
+@contextlib.contextmanager
+def ending_with(clean_up: Callable[[], object]) -> Iterator[None]:
+    """A forked process that leaves its parent's block cleans up nothing."""
+    pid = os.getpid()
+    try:
+        yield
+    finally:
+        if os.getpid() == pid:
+            clean_up()
 
 
 _lifelines: weakref.WeakSet[IO[bytes]] = weakref.WeakSet()
@@ -103,28 +115,30 @@ def background(command: list[str], env: dict[str, str] | None = None, *, relay_e
     With ``relay_errors``, its own error is raised if it never is. It must then have no children, and say little first.
     """
     pipe, errors = subprocess.PIPE, subprocess.PIPE if relay_errors else None
-    with (
-        # A terminal signals this process's whole group, and this process may well go on after a Ctrl-C.
-        subprocess.Popen(command, env=env, stdin=pipe, stdout=pipe, stderr=errors, start_new_session=True) as process,
-        contextlib.ExitStack() as relays,
-    ):
-        assert process.stdin and process.stdout
-        try:
-            _lifelines.add(process.stdin)
-            if not (line := process.stdout.readline()):
-                if process.stderr:
-                    raise _failure(process.stderr.read(), process.wait())
-                raise LockstepError(f"{' '.join(command)} exited with {process.wait()}; see its standard error")
-            if process.stderr:
-                relay = threading.Thread(target=_relay, args=[process.stderr], name="lockstep-errors", daemon=True)
-                relay.start()
-                relays.callback(relay.join)
-            yield json.loads(line)
-        finally:
+    # A terminal signals this process's whole group, and this process may well go on after a Ctrl-C.
+    process = subprocess.Popen(command, env=env, stdin=pipe, stdout=pipe, stderr=errors, start_new_session=True)
+    relays = contextlib.ExitStack()
+
+    def end() -> None:
+        assert process.stdin
+        with process, relays:
             process.terminate()
             process.stdin.close()
             # After a Ctrl-C `Popen` would not wait, and the farm's folder is about to be removed.
             process.wait()
+
+    with ending_with(end):
+        assert process.stdin and process.stdout
+        _lifelines.add(process.stdin)
+        if not (line := process.stdout.readline()):
+            if process.stderr:
+                raise _failure(process.stderr.read(), process.wait())
+            raise LockstepError(f"{' '.join(command)} exited with {process.wait()}; see its standard error")
+        if process.stderr:
+            relay = threading.Thread(target=_relay, args=[process.stderr.fileno()], name="lockstep-errors", daemon=True)
+            relay.start()
+            relays.callback(relay.join)
+        yield json.loads(line)
 
 
 class Connection:
@@ -139,6 +153,8 @@ class Connection:
         if len(plain) < len(servers):
             self._trust.load_verify_locations(cadata=self.run("controller", "--print-ca").decode())
         self._owner = secrets.token_hex(16)
+        self.outlasts_farm = False
+        """The farm ends with this connection, so its clusters need no lease, which a suspension would let run out."""
         self.watches: tuple[Watch, ...] = ()
         self.holds: dict[str, threading.Event] = {}
         """The holds whose blocks are open, on any cluster, by path. An event says that a pause is to be undone."""
@@ -164,8 +180,10 @@ class Connection:
         """
         self._renewer: threading.Thread | None = None
 
-    def owner(self) -> dict[str, object]:
+    def owner(self) -> dict[str, object] | None:
         """What makes a new cluster last only as long as this connection, however the process ends."""
+        if self.outlasts_farm:
+            return None
         if self._renewer is None:
             self._renewer = threading.Thread(target=self._keep_renewing, name="lockstep-owner", daemon=True)
             self._renewer.start()

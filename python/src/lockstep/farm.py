@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Literal, Self
 
 from .cluster import Cluster, nanoseconds
-from .connection import Connection, background, program
+from .connection import Connection, background, ending_with, program
 from .errors import ClusterEnded, LockstepError
 from .models import Host, Retry, Search, Status
 
@@ -28,9 +28,11 @@ class Farm:
     @contextlib.contextmanager
     def local(cls, hosts: int = 1) -> Iterator[Self]:
         """A temporary farm on this machine. It ends with this process, however that ends."""
-        with tempfile.TemporaryDirectory(prefix="lockstep-") as data:
+        data = tempfile.mkdtemp(prefix="lockstep-")
+        with ending_with(lambda: _remove(data)):
             command = [program(), "up", "--json", "--supervised", "--hosts", str(hosts), "--data", data]
             with background(command) as ready, cls(ready["server"], ready["token"]) as farm:
+                farm._connection.outlasts_farm = True
                 yield farm
 
     def __enter__(self) -> Self:
@@ -106,7 +108,8 @@ class Farm:
         self, command: str, path: str | os.PathLike[str], until: float, spread: int | None, keep: bool, *more: str
     ) -> Cluster:
         flags = [*more, f"--until={nanoseconds(until)}ns"] + ([] if spread is None else [f"--spread={spread}"])
-        flags += [] if keep else [f"--owner={json.dumps(self._connection.owner())}"]
+        if not keep and (owner := self._connection.owner()):
+            flags.append(f"--owner={json.dumps(owner)}")
         status = Status.model_validate_json(self._connection.run(command, "--json", *flags, "--", os.fspath(path)))
         cluster = Cluster(self._connection, status.id)
         if status.report:
@@ -123,6 +126,12 @@ class Farm:
 
     def hosts(self) -> list[Host]:
         return [Host.model_validate(host) for host in self._connection.call("GET", "hosts")]
+
+
+def _remove(folder: str) -> None:
+    """Unlike ``shutil.rmtree``, a temporary directory removes read-only folders too."""
+    with tempfile.TemporaryDirectory(dir=os.path.dirname(folder)) as trash, contextlib.suppress(FileNotFoundError):
+        os.rename(folder, os.path.join(trash, "farm"))
 
 
 def _flags(vars: Mapping[str, object] | None, **values: object) -> list[str]:
