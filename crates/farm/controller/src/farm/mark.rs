@@ -35,7 +35,7 @@ struct Mark {
     /// A folder with a lower count is an old copy. The last raise may never have reached the farm's own, as on a full disk.
     #[serde(default)]
     least_count: u64,
-    /// The first count since a folder last came to another mount.
+    /// The first count since a folder last came to another mount, or was restored whole.
     #[serde(default)]
     arrival_count: u64,
     /// The store's. An earlier release drops it, and so shows that it has been used since.
@@ -123,6 +123,8 @@ impl Leader {
         let (mut count, mut unknown_until_s) = weigh(objects.mark().await?);
         let (last_mark, former) = if last.is_none() { objects.last_marks().await? } else { (None, None) };
         let has_former = former.is_some();
+        // A disk that replaces another has the same origin.
+        let is_restored = last.is_none() && last_mark.is_none() && !has_former;
         for (last_count, last_until_s) in [last_mark, former].into_iter().filter(Option::is_some).map(weigh) {
             (count, unknown_until_s) = (count.max(last_count), unknown_until_s.max(last_until_s));
         }
@@ -138,7 +140,7 @@ impl Leader {
             has_moved =
                 origin.as_ref().is_some_and(|(folder, now)| mark.origins.get(folder).is_some_and(|it| it != now));
             mark.least_count = mark.least_count.max(count);
-            if has_moved {
+            if has_moved || is_restored {
                 mark.arrival_count = mark.count;
             }
             mark.format = Some(FORMAT);

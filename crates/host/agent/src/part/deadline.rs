@@ -22,7 +22,8 @@ pub struct Deadline(Mutex<Dues>);
 struct Dues {
     limit: Option<Due>,
     cancel: Option<Due>,
-    is_met: bool,
+    /// No grace begins before this.
+    excused_until_ns: u64,
 }
 
 impl Deadline {
@@ -37,12 +38,20 @@ impl Deadline {
 
     /// The part has its ending, and may take its time over its results.
     pub fn meet(&self) {
-        self.0.lock().is_met = true;
+        self.0.lock().excused_until_ns = u64::MAX;
+    }
+
+    /// After that, each single turn of a guest still has only the grace.
+    pub fn bound<T>(&self, turn: impl FnOnce() -> T) -> T {
+        self.0.lock().excused_until_ns = real_ns();
+        let outcome = turn();
+        self.meet();
+        outcome
     }
 
     pub fn missed(&self) -> Option<Due> {
         let dues = self.0.lock();
         let first = dues.limit.iter().chain(&dues.cancel).min_by_key(|due| due.real_ns)?;
-        (!dues.is_met && real_ns() >= first.real_ns.saturating_add(GRACE_NS)).then(|| first.clone())
+        (real_ns() >= first.real_ns.max(dues.excused_until_ns).saturating_add(GRACE_NS)).then(|| first.clone())
     }
 }

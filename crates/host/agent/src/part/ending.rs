@@ -4,6 +4,7 @@ use super::{
     Books, Flow, PartRunner, Peering, Turns,
     books::Farewell,
     callers::Release,
+    deadline::Deadline,
     handle::{ChannelAct, PartEndpoint, Request},
     world::Ending,
 };
@@ -24,7 +25,7 @@ impl PartRunner {
         if ending.outcome != Outcome::ClusterFailed {
             // Peers need the stop that ended the cluster. One that has gone since cannot change the verdict.
             let _ = peering.send(&mut books.barrier);
-            let finished = wind_down(books, turns).and_then(|()| {
+            let finished = wind_down(books, turns, &endpoint.mailbox.deadline).and_then(|()| {
                 turns.check_files()?;
                 books.recorder.finish(&books.world, &books.output.folder, books.barrier.now_ns(), &ending)
             });
@@ -95,20 +96,20 @@ fn close_log(books: &mut Books) -> std::io::Result<()> {
 }
 
 /// Hears each member's last words, and collects its results.
-fn wind_down(books: &mut Books, turns: &mut Turns) -> Flow {
+fn wind_down(books: &mut Books, turns: &mut Turns, deadline: &Deadline) -> Flow {
     let now_ns = books.barrier.now_ns();
     for slot in 0..books.world.members.len() {
         if !books.world.members[slot].has_booted {
             continue;
         }
         books.world.members[slot].halt(now_ns);
-        turns.await_power_off(books, slot)?;
+        deadline.bound(|| turns.await_power_off(books, slot))?;
         let plan = books.world.plan.clone();
         let spec = &plan.episode.members[usize::from(books.world.members[slot].record.index)];
         let mut results = Results::new(books.output.folder.join("results").join(&spec.name));
         for path in &spec.results {
             books.log.flush()?;
-            if let Err(why) = collect(books, turns, slot, path, &mut results)? {
+            if let Err(why) = collect(books, turns, deadline, slot, path, &mut results)? {
                 books.world.members[slot].add_notice(now_ns, &format!("{path} was not collected in full: {why}"));
             }
         }
@@ -120,6 +121,7 @@ fn wind_down(books: &mut Books, turns: &mut Turns) -> Flow {
 fn collect(
     books: &mut Books,
     turns: &mut Turns,
+    deadline: &Deadline,
     slot: usize,
     path: &str,
     results: &mut Results,
@@ -138,7 +140,7 @@ fn collect(
             Err(_) if silent_turns == MAX_SILENT_TURNS => break Err("its kernel did not answer".to_owned()),
             Err(_) => {
                 silent_turns += 1;
-                turns.still_turn(books, slot)?;
+                deadline.bound(|| turns.still_turn(books, slot))?;
                 continue;
             }
         };

@@ -390,3 +390,17 @@ async fn a_folder_with_no_last_mark_is_a_restored_backup_unless_it_is_of_an_earl
         stores.store_something().await.unwrap();
     }
 }
+
+#[tokio::test]
+async fn a_backup_that_filled_a_new_disk_is_an_old_copy_beneath_it() {
+    let stores = Stores::new();
+    stores.store_something().await.unwrap();
+    let backup = fs::read(stores.path("v1/mark")).unwrap();
+    let restore = || fs::remove_dir_all(stores.path("marks")).and(fs::write(stores.path("v1/mark"), &backup)).unwrap();
+    restore();
+    stores.store_something().await.unwrap();
+    stores.store_something().await.unwrap();
+    restore();
+    stores.move_folder().await;
+    assert!(stores.store_something().await.unwrap_err().message.contains("holds an old copy"));
+}
