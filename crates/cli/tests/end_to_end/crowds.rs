@@ -41,6 +41,7 @@ checks! {
     a_waiting_thread_joins_a_slower_group
     a_group_made_heavier_owes_little
     a_thread_made_less_nice_owes_little
+    a_group_of_tickers_leaves_its_sibling_a_share
 }
 
 /// The same, on a member with so many CPUs.

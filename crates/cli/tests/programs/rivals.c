@@ -1,5 +1,6 @@
 // A thread's share depends only on those with which it competes. usage: rivals NAME [CROWDS]
 #include "../guest/check.h"
+#include <pthread.h>
 #include <sched.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
@@ -125,6 +126,26 @@ static void a_thread_made_less_nice_owes_little(void) {
     OK(setpriority(PRIO_PROCESS, workers->pid, workers->nice = 0)), expect_shares(100);
 }
 
+static void *tick(void *unused) {
+    for (;;) {
+        long long at_ns = (now_ns(CLOCK_MONOTONIC) / (50 * MS) + 1) * 50 * MS;
+        clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &(struct timespec){at_ns / (1000 * MS), at_ns % (1000 * MS)}, 0);
+        for (long long end_ns = now_ns(CLOCK_THREAD_CPUTIME_ID) + 30000; now_ns(CLOCK_THREAD_CPUTIME_ID) < end_ns;) {}
+    }
+    return unused;
+}
+
+// They all wake at one instant, before their group has had anything, and each job fits in a short slice.
+static void a_group_of_tickers_leaves_its_sibling_a_share(void) {
+    weigh(0, 100), weigh(1, 100), put(0, "cgroup.procs", 0);
+    for (int at = 0; at < 1000; at++) EQ(pthread_create(&(pthread_t){0}, 0, tick, 0), 0);
+    add(1, 0, 0, 0), sleep_ms(100);
+    long long before_ns = workers->had_ns, began_ns = now_ns(CLOCK_MONOTONIC);
+    sleep_ms(500);
+    long long percent = 100 * (workers->had_ns - before_ns) / (now_ns(CLOCK_MONOTONIC) - began_ns);
+    if (percent < 45 || percent > 55) FAIL("the busy group had %lld%%", percent);
+}
+
 static void niceness_counts_beside_a_crowded_cpu(void) {
     for (int at = 0; at < 20; at++) add(0, 0, 0, 0);
     add(0, 0, 1, 0), add(0, 5, 1, 0), sleep_ms(100), expect_shares(300);
@@ -157,6 +178,7 @@ int main(int argument_count, char **arguments) {
     OFFER(a_waiting_thread_joins_a_slower_group);
     OFFER(a_group_made_heavier_owes_little);
     OFFER(a_thread_made_less_nice_owes_little);
+    OFFER(a_group_of_tickers_leaves_its_sibling_a_share);
     OFFER(niceness_counts_beside_a_crowded_cpu);
     OFFER(weights_count_beside_a_group_on_another_cpu);
     OFFER(drawn_crowds_get_their_shares, argument_count > 2 ? atoi(arguments[2]) : 4);

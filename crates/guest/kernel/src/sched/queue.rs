@@ -1,13 +1,13 @@
 //! The threads that wait for a CPU. Those that a timer or a packet woke go first, unless they have had far more than their
 //! share. The rest take [their turns](shares).
 
-use super::{CpuSet, Task, shares};
+use super::{CpuSet, Task, clock, cpu::SLICE_NS, shares};
 use crate::prelude::*;
 
 /// A thread must have [joined](shares::join) before it is queued.
 pub(super) struct Queue {
-    /// Each with the CPUs on which it goes first.
-    urgent: VecDeque<(Rc<Task>, CpuSet)>,
+    /// Each with the CPUs on which it goes first, and when it woke.
+    urgent: VecDeque<(Rc<Task>, CpuSet, u64)>,
     /// One whose waker has made way for it.
     favoured: Option<Rc<Task>>,
 }
@@ -26,12 +26,12 @@ impl Queue {
     }
 
     pub(super) fn all(&self, mut holds: impl FnMut(&Rc<Task>) -> bool) -> bool {
-        self.urgent.iter().map(|(task, _)| task).chain(&self.favoured).all(&mut holds) && shares::all_waiting(holds)
+        self.urgent.iter().map(|(task, ..)| task).chain(&self.favoured).all(&mut holds) && shares::all_waiting(holds)
     }
 
     #[inline]
     pub(super) fn push_urgent(&mut self, task: Rc<Task>, cpus: CpuSet) {
-        self.urgent.push_back((task, cpus));
+        self.urgent.push_back((task, cpus, clock::now()));
     }
 
     pub(super) fn can_favour(&self) -> bool {
@@ -48,11 +48,31 @@ impl Queue {
         if let Some(task) = shares::remove(task) {
             shares::join(&task, false);
             shares::push(task);
-        } else if let Some((_, cpus)) = self.urgent.iter_mut().find(|(other, _)| is_it(other)) {
+        } else if let Some((_, cpus, _)) = self.urgent.iter_mut().find(|(other, ..)| is_it(other)) {
             shares::join(task, false);
             *cpus = cpus.within(task.claim.cpus());
         } else if self.favoured.as_ref().is_some_and(is_it) {
             shares::join(task, false);
+        }
+    }
+
+    /// The first that goes first on one of these CPUs. Its group may have used up its share while it waited behind others,
+    /// and a group's debt is bounded. So one that has waited long is judged again, and may have to take its turn.
+    #[inline]
+    fn pop_urgent(&mut self, free: CpuSet) -> Option<(Rc<Task>, CpuSet)> {
+        loop {
+            let is_unwanted = !shares::wanted_cpus().meets(free);
+            let fits = |task: &Task| task.claim.cpus().meets(free);
+            let at = self.urgent.iter().position(|(task, cpus, _)| cpus.meets(free) || is_unwanted && fits(task))?;
+            let (task, cpus, woke_ns) = self.urgent.remove(at)?;
+            let is_stale = crate::cgroup::is_divided() && clock::now() > woke_ns + SLICE_NS;
+            if !is_stale {
+                return Some((task, cpus));
+            }
+            match task.claim.fair_cpus() {
+                cpus if cpus.meets(free) => return Some((task, cpus)),
+                _ => shares::push(task),
+            }
         }
     }
 
@@ -63,10 +83,8 @@ impl Queue {
         free: CpuSet,
         running: impl Iterator<Item = &'a Rc<Task>>,
     ) -> Option<(Rc<Task>, CpuSet)> {
-        let wanted = shares::wanted_cpus() & free;
         let fits = |task: &Task| task.claim.cpus().meets(free);
-        let at = self.urgent.iter().position(|(task, cpus)| cpus.meets(free) || wanted.is_empty() && fits(task));
-        let urgent = at.and_then(|at| self.urgent.remove(at));
+        let urgent = self.pop_urgent(free);
         let preferred = urgent.or_else(|| self.favoured.take_if(|task| fits(task)).map(|task| (task, free)));
         let (task, cpus) = match preferred {
             Some((task, cpus)) => {
@@ -75,7 +93,7 @@ impl Queue {
                 (task, cpus)
             }
             None => {
-                let cpu = wanted.iter().next()?;
+                let cpu = (shares::wanted_cpus() & free).iter().next()?;
                 // A group must not win a CPU for seeming to have had nothing of those that it has.
                 running.filter(|_| crate::cgroup::is_divided()).for_each(|task| task.claim.settle());
                 (shares::pop(cpu, free)?, CpuSet::only(cpu))
