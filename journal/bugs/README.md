@@ -203,6 +203,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [full-temporary-folder-stops-collect](full-temporary-folder-stops-collect.md) | A full temporary folder stopped `collect` | mended |
 | [full-unix-sender-hears-of-its-receiver](full-unix-sender-hears-of-its-receiver.md) | A Unix datagram sender with a full buffer got its receiver's errors | mended |
 | [go-loop-is-never-preempted](go-loop-is-never-preempted.md) | Go could never preempt some loops | mended |
+| [group-of-tickers-takes-its-siblings-share](group-of-tickers-takes-its-siblings-share.md) | A group of many tickers took its sibling's share | mended |
 | [group-on-another-cpu-cancels-weights](group-on-another-cpu-cancels-weights.md) | A group on another CPU cancelled the weights of the rest | mended |
 | [group-on-two-cpus-outweighs-a-heavier](group-on-two-cpus-outweighs-a-heavier.md) | A group that had a CPU to itself got too much of another | mended |
 | [group-on-two-cpus-starves-its-sibling](group-on-two-cpus-starves-its-sibling.md) | A group on two CPUs starved its sibling | mended |
@@ -383,7 +384,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [python-advance-after-the-end-has-no-report](python-advance-after-the-end-has-no-report.md) | Python's `advance` after the verdict had no report | mended |
 | [python-block-beside-exec-lets-the-cluster-run-free](python-block-beside-exec-lets-the-cluster-run-free.md) | A Python block beside an `exec` left a paused cluster running free | mended |
 | [python-block-stands-still-after-a-cut-advance](python-block-stands-still-after-a-cut-advance.md) | A Python block stood still after an `advance` that a restart cut | mended |
-| [python-calls-a-wrong-token-unavailable](python-calls-a-wrong-token-unavailable.md) | Over TLS, Python calls a wrong token `unavailable` | open |
+| [python-calls-a-wrong-token-unavailable](python-calls-a-wrong-token-unavailable.md) | Python called a wrong token `unavailable` | mended |
 | [python-cluster-ended-cannot-be-unpickled](python-cluster-ended-cannot-be-unpickled.md) | `ClusterEnded` could not be unpickled | mended |
 | [python-cp-to-stdout-drops-the-file](python-cp-to-stdout-drops-the-file.md) | Python's `cp` to `/dev/stdout` dropped the file | mended |
 | [python-error-kind-is-unavailable-for-refusals](python-error-kind-is-unavailable-for-refusals.md) | Python called some refusals `unavailable` | mended |

@@ -1,8 +1,8 @@
-# Over TLS, Python calls a wrong token `unavailable`
+# Python called a wrong token `unavailable`
 
-Open. Its script is in `reproducers/open`.
-
-- **Found by:** A tester of the clients, which was a model.
-- **How it shows:** The error says "cannot reach the farm" and "certificate verify failed", with the kind that means "try again". On loopback the kind is `unauthorized`. The commands say that the token is not this farm's.
-- **Cause:** The certificate authority is derived from the token, so the handshake fails before the farm can answer 401. The commands look for that failure, and Python takes it for any other failure to connect.
-- **Attempts:** none.
+- **Found by:** A tester of the clients, which was a model, as a lead. Another model showed it.
+- **How it showed:** Over TLS, a wrong token gave an error of the kind `unavailable` that spoke of a certificate. The commands say that the token is wrong.
+- **Cause:** A farm's certificate comes from its token, so the handshake fails first, and Python took that for any broken connection.
+- **Fix:** A certificate that is refused is `unauthorized`, with the commands' words.
+- **Test:** `test_another_farms_certificate_shows_a_wrong_token`.
+- **Cost:** None.
