@@ -137,6 +137,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [exec-in-a-cleaned-cluster-passes](exec-in-a-cleaned-cluster-passes.md) | A cluster whose files a cleaner took goes on answering | mended |
 | [exec-in-a-trunk-changes-its-branches](exec-in-a-trunk-changes-its-branches.md) | `exec` in a batch's trunk changed its branches' verdicts | mended |
 | [exec-kills-the-daemon-of-a-command-that-has-exited](exec-kills-the-daemon-of-a-command-that-has-exited.md) | `exec` killed the daemon of a command that had exited | mended |
+| [exec-loses-a-setsid-childs-output-when-the-members-command-ends](exec-loses-a-setsid-childs-output-when-the-members-command-ends.md) | `exec` loses the output of a child in another session when the member's command ends | open |
 | [exec-loses-its-childrens-output-when-the-members-command-ends](exec-loses-its-childrens-output-when-the-members-command-ends.md) | `exec` lost its children's output when the member's command ended | mended |
 | [exec-loses-its-exit-code-while-it-waits-for-children](exec-loses-its-exit-code-while-it-waits-for-children.md) | `exec` lost its exit code while it waited for children | mended |
 | [exec-panics-when-controller-restarts-during-input](exec-panics-when-controller-restarts-during-input.md) | `exec` panicked if its controller died during its input | mended |
@@ -308,6 +309,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [many-senders-slow-a-unix-datagram-socket](many-senders-slow-a-unix-datagram-socket.md) | Many senders slowed each read of a Unix datagram socket | mended |
 | [many-small-files-run-out-of-memory](many-small-files-run-out-of-memory.md) | Many small files gave a false kill for memory | mended |
 | [mapped-store-keeps-old-mtime](mapped-store-keeps-old-mtime.md) | A mapped store changed a file and not its times | mended |
+| [memory-budget-passes-as-peak-reads-zero](memory-budget-passes-as-peak-reads-zero.md) | A memory budget passes, since a child's peak reads zero | open |
 | [memory-caps-spread-a-small-cluster](memory-caps-spread-a-small-cluster.md) | Memory caps alone spread a small cluster | mended |
 | [mended-link-spoils-replay](mended-link-spoils-replay.md) | A link that was faulted, mended and faulted again spoiled replays | mended |
 | [missing-upload-at-takeover-fails-batch](missing-upload-at-takeover-fails-batch.md) | One upload that was restored late failed every episode of its batch | mended |

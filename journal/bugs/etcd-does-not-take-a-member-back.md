@@ -25,3 +25,6 @@ No answer was wrong, but the manual had not given that limit, and now does. The 
 A model that did not write this agreed that the old branch was wrong. It found our first form, in which one failed probe after 30 s was enough, a little too loose and a little too slow, and proposed that no probe may have succeeded.
 It also noted that the check no longer reaches outages of 40 to 60 s.
 Considered: a longer patience in the commands, which would only move the limit, and keep scripts waiting for a farm that has gone.
+
+That soak's twelve rounds broke no other rule, but for a controller's threads after two of them: 145 and 211, against 60. They were within bounds after the three rounds between.
+We presume that the leftover batch kept the check from choosing a quiet moment, and did not trace it. Four rounds on 2d2badda broke no rule.
