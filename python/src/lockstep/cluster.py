@@ -13,7 +13,7 @@ import urllib.parse
 from collections.abc import Iterator, Sequence
 from typing import Any, NamedTuple, Self
 
-from .connection import Connection, background, ending_with, program
+from .connection import Connection, background, program
 from .errors import ClusterEnded, LockstepError, LogTimeout
 from .models import LogLine, Report, Status, Warp
 from .watch import Findings
@@ -49,17 +49,18 @@ class Cluster:
         self._connection = connection
         self._path = f"clusters/{urllib.parse.quote(id, safe='')}"
         self._since_ns = since_ns
-        self._blocks = contextlib.ExitStack()
+        self._block_pid: int | None = None
 
     def __repr__(self) -> str:
         return f"Cluster({self.id})"
 
     def __enter__(self) -> Self:
-        self._blocks.enter_context(ending_with(self.remove))
+        self._block_pid = os.getpid()
         return self
 
     def __exit__(self, *_: object) -> None:
-        self._blocks.close()
+        if self._block_pid in (None, os.getpid()):
+            self.remove()
 
     def _call(self, method: str, path: str = "", body: object = None, unless: threading.Event | None = None) -> Any:
         with self._unless_ended():

@@ -286,7 +286,7 @@ class Connection:
                 yield response.headers, watched
         except httpx.HTTPError as error:
             if "CERTIFICATE_VERIFY_FAILED" in str(error):
-                raise LockstepError("the token is not this farm's: its certificate differs", "unauthorized") from error
+                raise LockstepError(f"the token is not this farm's: {error}", "unauthorized") from error
             raise LockstepError(f"cannot reach the farm: {error}") from error
 
     def _reach(self, method: str, path: str, options: dict[str, Any]) -> tuple[str, httpx.Response]:

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import shutil
 import tempfile
 from collections.abc import Iterator, Mapping
 from pathlib import Path
@@ -129,7 +130,8 @@ class Farm:
 
 
 def _remove(folder: str) -> None:
-    """Unlike ``shutil.rmtree``, a temporary directory removes read-only folders too."""
+    """A temporary directory removes read-only folders too, but it needs room."""
+    shutil.rmtree(folder, ignore_errors=True)
     with tempfile.TemporaryDirectory(dir=os.path.dirname(folder)) as trash, contextlib.suppress(FileNotFoundError):
         os.rename(folder, os.path.join(trash, "farm"))
 
