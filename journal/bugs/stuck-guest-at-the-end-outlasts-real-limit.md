@@ -5,4 +5,4 @@
 - **Cause:** `PartRunner::end` first marks the deadline as met, so that large results may take their time. It then gives each guest a turn to power off, and nothing bounds that turn. A cancel has the same deadline.
 - **Fix:** After the ending, each single turn of a guest has the same 10 s, from its own start or from the limit, whichever is later. Large results take many turns, so they may still take their time.
 - **Test:** `overdue::a_cancel_ends_a_cluster_whose_sleeping_guest_cannot_power_off`.
-- **Cost:** An episode whose host stalls for 10 s in such a turn, past its `real_limit`, is now `incomplete`, as it is after a stall a moment earlier.
+- **Cost:** An episode whose host stalls or whose guest takes over 10 s in such a turn, past its `real_limit`, is now `incomplete`, as it is after a stall a moment earlier.
