@@ -1,7 +1,7 @@
 //! Work that is far shorter than a host's tick takes time, and is charged to whoever did it.
 
 use crate::support::{
-    Scratch,
+    Scratch, TWO_HOSTS,
     members::{judge, member},
     programs::program_episode,
 };
@@ -20,6 +20,8 @@ macro_rules! checks {
 checks! {
     recurring_jobs
     jobs_among_many_readings
+    every_rare_job
+    sleeps_of_no_time
     a_lone_job_before_a_write
     cpu_time_of_a_server_that_mostly_waits
     cpu_time_of_two_that_take_turns
@@ -29,6 +31,20 @@ checks! {
     failed_calls
     a_slow_leak
     many_threads
+}
+
+#[test]
+fn every_rare_job_takes_time_on_several_cpus_and_in_a_replay() {
+    let scratch = Scratch::new();
+    let episode = program_episode("1h", &["every_rare_job_of_two_threads"]) + "cpus = 2";
+    scratch.compile("programs/short_work.c", &[]).run(&episode, &[]).exits(0);
+    scratch.check_replay("episode", &[]);
+}
+
+#[test]
+fn every_job_of_a_busy_member_takes_time_on_several_hosts() {
+    let episode = program_episode("1h", &["every_job_in_pieces_after_long_work"]) + &judge(1);
+    Scratch::new().compile("programs/short_work.c", &[]).run(&episode, TWO_HOSTS).exits(0);
 }
 
 #[test]

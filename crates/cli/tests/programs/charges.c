@@ -39,7 +39,7 @@ static void timer_interrupts(clockid_t clock) {
     OK(sigaction(SIGALRM, &(struct sigaction){.sa_sigaction = note_time, .sa_flags = SA_SIGINFO}, 0));
     OK(timer_create(clock, 0, &timer));
     sleep_ms(200);
-    // Work that the sleep has paid for becomes CPU time at the next sample, which a write is sure to have.
+    // Work that the sleep has paid for becomes CPU time at the next step.
     OK(write(1, "", 0));
     long long due_ns = now_ns(clock) + 30 * MS;
     OK(timer_settime(timer, TIMER_ABSTIME, &(struct itimerspec){timespec_of(PERIOD_NS), timespec_of(due_ns)}, 0));

@@ -34,6 +34,45 @@ static void jobs_among_many_readings(void) {
     NEAR(MEDIAN(201, TIMES(100) (compute_us(1), NOW), compute_us(150)), 150000);
 }
 
+// Every one of them counts, whatever came before it.
+#define NONE_IS_SHORT(before, job_us, expected_us, ...) TIMES(12) { \
+    before; long long began_ = NOW; compute_us(job_us); __VA_ARGS__; long long took_ = NOW - began_; \
+    if (took_ < (expected_us) * 1000LL - (job_us) * 750) FAIL("%d us after %s read %lld ns", job_us, #before, took_); }
+
+static void *rare_jobs(void *unused) {
+    NONE_IS_SHORT(TIMES(300) (usleep(100), NOW, NOW), 1400, 1400);
+    NONE_IS_SHORT(TIMES(300) (usleep(100), NOW, NOW), 300, 300);
+    NONE_IS_SHORT(TIMES(20000) NOW, 300, 300);
+    NONE_IS_SHORT(TIMES(20000) getppid(), 300, 300);
+    NONE_IS_SHORT(TIMES(20000) NOW, 400, 400, TIMES(5) getppid());
+    NONE_IS_SHORT(TIMES(300) usleep(100), 1000, 3000, sleep_ms(2));
+    return unused;
+}
+
+static void every_rare_job(void) { rare_jobs(0); }
+
+static void every_rare_job_of_two_threads(void) {
+    pthread_t other;
+    EQ(pthread_create(&other, 0, rare_jobs, 0), 0);
+    rare_jobs(0);
+    EQ(pthread_join(other, 0), 0);
+}
+
+static void every_job_in_pieces_after_long_work(void) {
+    NONE_IS_SHORT(compute_us(5000 + 300 * round), 300, 300);
+    TIMES(12) {
+        long long began_ns = NOW;
+        TIMES(40) compute_us(10), NOW;
+        CHECK(NOW - began_ns > 100000);
+    }
+}
+
+static void sleeps_of_no_time(void) {
+    struct timespec at;
+    NEAR(MEDIAN(9, , usleep(0)), 50000);
+    NEAR(MEDIAN(9, clock_gettime(CLOCK_MONOTONIC, &at), clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &at, 0)), 50000);
+}
+
 static void a_lone_job_before_a_write(void) {
     int sink = OK(open("/dev/null", O_WRONLY));
     NEAR(MEDIAN(9, TIMES(1000) sleep_ms(1), compute_us(500), OK(write(sink, "", 1))), MS / 2);
@@ -118,6 +157,10 @@ int main(int count, char **arguments) {
 #define OFFER(check) if (!strcmp(arguments[1], #check)) return check(), 0
     OFFER(recurring_jobs);
     OFFER(jobs_among_many_readings);
+    OFFER(every_rare_job);
+    OFFER(every_rare_job_of_two_threads);
+    OFFER(every_job_in_pieces_after_long_work);
+    OFFER(sleeps_of_no_time);
     OFFER(a_lone_job_before_a_write);
     OFFER(cpu_time_of_a_server_that_mostly_waits);
     OFFER(cpu_time_of_two_that_take_turns);

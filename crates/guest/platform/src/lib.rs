@@ -18,6 +18,7 @@ pub mod base;
 pub mod copied_pages;
 mod copy;
 mod cpu;
+pub mod deadline;
 pub mod fiber;
 mod global;
 #[cfg(feature = "runtime")]

@@ -176,6 +176,12 @@ pub fn lap_began_ns() -> u64 {
     LAP_BEGAN_NS.get()
 }
 
+/// The soonest time of the host at which [`take_used_ns`] could give this much after a lap.
+#[inline]
+pub(crate) fn host_ns_at(used_ns: u64) -> u64 {
+    (LAP_BEGAN_NS.get() + used_ns).saturating_sub(USED_NS.get())
+}
+
 /// What the laps since the last call have used.
 #[inline]
 pub fn take_used_ns() -> u64 {

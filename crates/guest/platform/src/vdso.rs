@@ -5,7 +5,11 @@
 //!
 //! It has one load segment, since glibc ignores a vDSO with two, and symbol versions, since Go crashes without them.
 
-use crate::{Global, timer};
+use crate::{
+    Global,
+    deadline::{DEADLINE, Deadline},
+    timer,
+};
 use core::{arch::global_asm, cell::Cell, mem::offset_of};
 use linux_raw_sys::general::{
     __NR_clock_getres, __NR_clock_gettime, __NR_getcpu, __NR_gettimeofday, __NR_time, CLOCK_BOOTTIME,
@@ -29,7 +33,7 @@ pub struct Clock {
     pub now_ns: Cell<u64>,
     /// A reading that would reach this time traps, as [`Trap::Reading`](crate::Trap::Reading).
     pub attention_ns: Cell<u64>,
-    /// Each reading takes one. With none left it traps, as it does after a host tick.
+    /// Each reading takes one. With none left it traps, as it does after a host tick, and past the [deadline](crate::deadline).
     pub steps_left: Cell<u64>,
     /// What a reading costs.
     pub reading_ns: Cell<u64>,
@@ -108,13 +112,16 @@ lockstep_vdso:
     # Pays for a reading, and leaves in rax cluster time plus the offset that rdx points at.
     .balign 64
 .Lread:
-    mov r8, [rdx]
+    mov r8, [rdx]; mov r9, rdi; mov r10, rsi
     mov rax, [rip + {clock} + {now}]; add rax, [rip + {clock} + {reading}]
     cmp rax, [rip + {clock} + {attention}]; jae 2f
     cmp qword ptr [rip + {clock} + {steps}], 0; je 2f
     cmp byte ptr [rip + {ticked}], 0; jne 2f
+    cmp qword ptr [rip + {deadline} + {host}], -1; jne .Lcheck
+.Lpay:
     dec qword ptr [rip + {clock} + {steps}]; mov [rip + {clock} + {now}], rax
     jmp lockstep_vdso_paid
+.Ltrap:
 2:  xor eax, eax; lea rcx, [rip + lockstep_vdso_paid]; jmp {entry}
     again .Lread
     .globl lockstep_vdso_paid
@@ -122,6 +129,15 @@ lockstep_vdso:
 lockstep_vdso_paid:
     add rax, r8; xor ecx, ecx; xor r11d, r11d
     ret
+    # As `deadline::is_met`.
+.Lcheck:
+    mov edi, {host_clock}; lea rsi, [rip + {deadline} + {timespec}]; mov eax, {clock_gettime}; syscall
+    imul rax, [rsi], 1000000000; add rax, [rsi + 8]
+    mov rdi, r9; mov rsi, r10
+    cmp rax, [rip + {deadline} + {host}]; jae .Ltrap
+    mov [rip + {deadline} + {met}], rax
+    mov rax, [rip + {clock} + {now}]; add rax, [rip + {clock} + {reading}]
+    jmp .Lpay
     # Splits rax into seconds in rdx and nanoseconds in rax.
     .macro split
     mov rcx, rax; shr rax, 9; movabs rdx, 0x44b82fa09b5a53; mul rdx; shr rdx, 11
@@ -186,6 +202,11 @@ lockstep_vsyscalls:
     "#,
     entry = sym crate::cpu::direct_entry,
     clock = sym CLOCK,
+    deadline = sym DEADLINE,
+    host = const offset_of!(Deadline, host_ns),
+    met = const offset_of!(Deadline, met_host_ns),
+    timespec = const offset_of!(Deadline, timespec),
+    host_clock = const CLOCK_MONOTONIC,
     ticked = sym timer::TICKED,
     now = const offset_of!(Clock, now_ns),
     attention = const offset_of!(Clock, attention_ns),

@@ -109,6 +109,7 @@ pub fn run(thread: &Thread, sift: impl Fn(Trap) -> Option<Trap>) -> End {
         }
     };
     let program = Program { thread, run: &without_free_steps(&run_on) };
+    charge::begin_burst();
     if measured::is_leg_next() {
         return follow(program);
     }
@@ -294,8 +295,11 @@ impl Recording<'_> {
         charge_ns
     }
 
-    fn take_stride_ns(&mut self) -> u64 {
-        let charge_ns = strides::take_charge_ns();
+    fn take_progress_ns(&mut self) -> u64 {
+        if charge::is_free() {
+            return self.take_charge_ns();
+        }
+        let charge_ns = if strides::are_wanted() { strides::take_charge_ns() } else { charge::take_progress_ns() };
         self.leg.charged_ns += charge_ns;
         charge_ns
     }
@@ -323,7 +327,7 @@ impl Recording<'_> {
     fn run_until_wanted(&mut self) -> Result<(), Trap> {
         let (thread, mut longest_ns) = (self.program.thread, LONGEST_LEG.0);
         loop {
-            let charge_ns = if strides::are_wanted() { self.take_stride_ns() } else { self.take_charge_ns() };
+            let charge_ns = self.take_progress_ns();
             measured::write(Entry::Progress(charge_ns));
             progress(thread, charge_ns);
             if UNSETTLED.borrow().is_none() || thread.task.is_interrupted() {

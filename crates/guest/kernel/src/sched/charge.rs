@@ -2,34 +2,38 @@
 //!
 //! The host's CPU time that is not yet on the clock is debt, and belongs to the process that used it. Once there is enough,
 //! its running thread must pay before it goes on. Idle time pays what is left over, which still counts as CPU time.
+//!
+//! No step passes with that much unpaid: each is checked against the [`deadline`] by which it could be.
 
 use super::{
     Task, clock, cpu,
     measured::{self, Entry},
-    receiving,
-    sampling::{self, Sampler, Step},
-    spare,
+    receiving, spare,
     task::Waker,
 };
 use crate::{prelude::*, process};
 use alloc::collections::BTreeSet;
-use lockstep_platform::{copied_pages::take_copying_ns, meter, timer, turn::cluster_page};
+use linux_raw_sys::general::{__NR_clock_gettime, __NR_gettimeofday, __NR_time};
+use lockstep_platform::{copied_pages::take_copying_ns, deadline, meter, timer, turn::cluster_page};
 
 const DUE_DEBT_NS: u64 = 50_000;
+/// A debt just short of that may grow by this much before the next sample, or every step would have one.
+const LEAST_CREDIT_NS: u64 = 4_000;
+/// Steps that meet the deadline have a sample after this many.
+const MOST_FREE_STEPS: u64 = 512;
+/// Checking the deadline is left off the clock, but one part in so many of a lap always counts. So no error in its cost can
+/// hide work, and a loop that only reads the clock takes no more than so many times real time.
+const LAP_PER_SURE_WORK: u64 = 4;
 /// Work that idle time has paid for is logged, and becomes CPU time, once there is this much.
 const DUE_OFF_CLOCK_NS: u64 = 500_000;
-/// Up to this much of the work before the first step after a timer goes on waking up, with caches that other members have emptied.
+/// Up to this much of the work before the first reading after a timer goes on waking up, with caches that other members have emptied.
 const WAKING_NS: u64 = 100_000;
 /// What a sample adds to the lap that it ends.
 const SAMPLE_NS: u64 = 250;
 /// Counting a lap's page copies takes a host call, so a shorter one leaves its own to the next.
 const COPYING_LAP_NS: u64 = 40_000;
-/// On several hosts, charges end near multiples of this, so that busy members meet in one window and run side by side.
+/// On several hosts, the charges within a long burst end at multiples of this, so that busy members meet in one window and run side by side.
 const GRID_NS: u64 = 2_000_000;
-/// They still end this far apart, or programs would read the same time and seed their generators alike.
-const GRID_SPREAD_NS: u64 = 100_000;
-/// There, a member that stays busy may owe this share of its busy spell, up to the grid's size.
-const SPELLS_PER_DEBT: u64 = 8;
 /// A walk through no more things than this takes about as long as leaving it off the clock would.
 const MOST_CHARGED_ITEMS: usize = 200;
 /// With free computing, a thread that never waits pays up to this many times the fixed costs, or a loop that is
@@ -39,8 +43,7 @@ const MOST_HASTE: u32 = 64;
 /// What the threads of one address space owe. Passing the CPU among them then needs no reading of the host's clock.
 #[derive(Default)]
 pub(super) struct Tab {
-    /// Below zero by what was paid in advance.
-    debt_ns: Cell<i64>,
+    debt_ns: Cell<u64>,
     /// What idle time has paid, and no thread's CPU time has yet.
     off_clock_ns: Cell<u64>,
     /// The member's idle time when one of them last ran.
@@ -48,18 +51,17 @@ pub(super) struct Tab {
     /// Which that was, and until when it ran.
     last: RefCell<Weak<Task>>,
     ran_until_ns: Cell<u64>,
-    sampler: Sampler,
 }
 
 impl Tab {
     #[inline]
     fn owed_ns(&self) -> u64 {
-        self.debt_ns.get().max(0).cast_unsigned()
+        self.debt_ns.get()
     }
 
     #[inline]
     fn add_debt(&self, more_ns: u64) {
-        self.debt_ns.update(|debt_ns| debt_ns.saturating_add_unsigned(more_ns));
+        self.debt_ns.update(|debt_ns| debt_ns.saturating_add(more_ns));
     }
 
     /// Takes up to this much of the debt off the clock, and returns how much that was.
@@ -81,7 +83,7 @@ impl Tab {
 
     #[inline]
     fn note_paid(&self, paid_ns: u64) {
-        self.debt_ns.update(|debt_ns| debt_ns.saturating_sub_unsigned(paid_ns));
+        self.debt_ns.update(|debt_ns| debt_ns.saturating_sub(paid_ns));
     }
 }
 
@@ -103,10 +105,11 @@ struct Books {
     /// Since the last booking: the fixed costs paid, and what Linux would have spent beyond what is measured.
     fixed_ns: Cell<u64>,
     surcharge_ns: Cell<u64>,
-    /// All the member's idle time, how far into it debts have been paid, and when it last ended.
+    /// The step of the last booking.
+    booked_step: Cell<u64>,
+    /// All the member's idle time, and how far into it debts have been paid.
     idle_ns: Cell<u64>,
     idle_spent_ns: Cell<u64>,
-    busy_since_ns: Cell<u64>,
     /// The first step after a timer or a signal.
     timer_step: Cell<u64>,
 }
@@ -121,9 +124,9 @@ static BOOKS: Global<Books> = Global::new(Books {
     counted_ns: Cell::new(None),
     fixed_ns: Cell::new(0),
     surcharge_ns: Cell::new(0),
+    booked_step: Cell::new(0),
     idle_ns: Cell::new(0),
     idle_spent_ns: Cell::new(0),
-    busy_since_ns: Cell::new(0),
     timer_step: Cell::new(0),
 });
 
@@ -136,6 +139,7 @@ pub fn start_charging(is_free: bool, is_spread: bool) {
     BOOKS.is_free.set(is_free);
     BOOKS.on_grid.set(is_spread);
     BOOKS.tab.take();
+    deadline::time_check();
     set_haste(1);
 }
 
@@ -213,9 +217,7 @@ pub(super) fn note_idle(idle_ns: u64) {
         set_haste(1);
     }
     book_laps();
-    sampling::note_idle();
     BOOKS.idle_ns.update(|total| total + idle_ns);
-    BOOKS.busy_since_ns.set(clock::now());
 }
 
 /// A task's code is about to go on, in its own host process. Moving there has ended a lap.
@@ -234,11 +236,10 @@ pub(super) fn note_resumed(task: &Rc<Task>) {
     }
     let is_other = !core::ptr::eq(tab.last.borrow().as_ptr(), Rc::as_ptr(task));
     let last = is_other.then(|| tab.last.replace(Rc::downgrade(task)));
-    if let Some(waker) = waker {
-        match last.and_then(|last| last.upgrade()).filter(|last| last.wants_cpu()) {
-            Some(last) => set_aside(tab, &last),
-            None => tab.sampler.note_woken(waker),
-        }
+    if waker.is_some()
+        && let Some(last) = last.and_then(|last| last.upgrade()).filter(|last| last.wants_cpu())
+    {
+        set_aside(tab, &last);
     }
     let idle_ns = BOOKS.idle_ns.get();
     // No two processes are paid for by the same idle time.
@@ -251,8 +252,8 @@ pub(super) fn note_resumed(task: &Rc<Task>) {
         // On Linux that work would have been done before the sleep, and could not make its end late.
         tab.excuse(clock::now() - tab.ran_until_ns.get());
         // Only a sample at the first step can leave waking up out.
-        if tab.owed_ns() >= DUE_DEBT_NS || is_cold || meter::is_cold() {
-            sampling::sample_next_step();
+        if is_cold || meter::is_cold() {
+            sample_next_step();
         }
         note_timer_met();
     }
@@ -261,7 +262,7 @@ pub(super) fn note_resumed(task: &Rc<Task>) {
 
 /// Leaves a tab's debt with a thread that has lost the CPU in the middle of its work.
 fn set_aside(tab: &Tab, task: &Task) {
-    if sampling::has_steps_since_lap() {
+    if measured::step() > BOOKS.booked_step.get() + 1 {
         meter::lap();
     }
     book_laps();
@@ -280,9 +281,6 @@ fn open(tab: &Rc<Tab>) {
         // Ending a process or a program is work too, and whatever comes next waits for it.
         tab.add_debt(ended.owed_ns());
         tab.idle_seen_ns.update(|seen_ns| seen_ns.max(ended.idle_seen_ns.get()));
-    }
-    if is_measuring() {
-        tab.sampler.note_opened();
     }
 }
 
@@ -335,18 +333,17 @@ fn book() -> (u64, u64) {
     cpu::add_to_account(used_ns);
     count_fixed_costs();
     let copying_ns = if used_ns >= COPYING_LAP_NS { take_copying_ns().min(used_ns) } else { 0 };
-    let work_ns = (used_ns - copying_ns + BOOKS.surcharge_ns.take()).saturating_sub(SAMPLE_NS);
+    let (lap_ns, checks) = (used_ns - copying_ns, measured::step() - BOOKS.booked_step.replace(measured::step()));
+    let checking_ns = (checks * deadline::check_ns()).min(lap_ns - lap_ns / LAP_PER_SURE_WORK);
+    let work_ns = (lap_ns - checking_ns + BOOKS.surcharge_ns.take()).saturating_sub(SAMPLE_NS);
     let owed_ns = throttled(work_ns).saturating_sub(BOOKS.fixed_ns.take());
     if BOOKS.is_own_work.get() {
         return (used_ns, 0);
     }
     let owed_ns = receiving::bounded(owed_ns);
-    with_tab(|tab| {
-        tab.sampler.note_lap(work_ns, is_measuring());
-        if is_measuring() {
-            tab.add_debt(owed_ns);
-        }
-    });
+    if is_measuring() {
+        with_tab(|tab| tab.add_debt(owed_ns));
+    }
     (used_ns, owed_ns)
 }
 
@@ -366,13 +363,18 @@ fn sample_lap() -> (u64, u64) {
     let lap = book();
     if timer::take_tick() {
         cpu::note_ticked();
+        deadline::time_check();
         // The burst that it met may owe a charge at its end.
-        sampling::sample_next_step();
+        sample_next_step();
         // The agent has its say every few milliseconds.
         cluster_page().window.close();
         clock::set_limit(clock::limit_ns().min(clock::now()));
     }
     lap
+}
+
+fn sample_next_step() {
+    measured::set_steps(measured::step(), 0);
 }
 
 /// The running thread's debt, as of the last sample.
@@ -385,25 +387,45 @@ pub(super) fn take_debt_ns() -> u64 {
     take_ns(debt_ns())
 }
 
-pub(super) fn take_ns(debt_ns: u64) -> u64 {
-    let end_ns = (clock::now() + debt_ns + GRID_NS / 2) / GRID_NS * GRID_NS + debt_ns % GRID_SPREAD_NS;
+/// As [`take_debt_ns`], in a burst that goes on, and whose end pays any rest.
+pub(super) fn take_progress_ns() -> u64 {
+    let (debt_ns, now_ns) = (debt_ns(), clock::now());
     let on_grid = BOOKS.on_grid.get() && debt_ns >= GRID_NS;
-    let charge_ns = if on_grid { end_ns - clock::now() } else { debt_ns };
+    take_ns(if on_grid { (now_ns + debt_ns) / GRID_NS * GRID_NS - now_ns } else { debt_ns })
+}
+
+pub(super) fn take_ns(charge_ns: u64) -> u64 {
     with_tab(|tab| tab.note_paid(charge_ns));
     charge_ns
+}
+
+/// Sets the deadline for the steps of the program that is about to run.
+#[inline]
+pub(super) fn begin_burst() {
+    let credit_ns = |tab: &Tab| match DUE_DEBT_NS.saturating_sub(tab.owed_ns()) {
+        left_ns if left_ns == 0 || tab.off_clock_ns.get() >= DUE_OFF_CLOCK_NS => 0,
+        left_ns => unthrottled(left_ns.max(LEAST_CREDIT_NS)).saturating_sub(BOOKS.surcharge_ns.get()),
+    };
+    deadline::set(is_measuring().then(|| with_tab(credit_ns)));
 }
 
 /// Takes the step that ends a burst, and returns what its thread must pay first. `call` is the number of the one that it makes.
 #[inline]
 pub(super) fn end_burst(task: &Task, call: Option<u64>) -> u64 {
-    let step = if is_measuring() { Step::of(call) } else { Step::Other };
-    if !timer::has_ticked() && sampling::try_pass(step) { 0 } else { end_burst_with_thought(task, step) }
+    if !timer::has_ticked() && deadline::is_met() && measured::try_step() {
+        0
+    } else {
+        end_burst_with_sample(task, call)
+    }
 }
 
 #[inline(never)]
-fn end_burst_with_thought(task: &Task, step: Step) -> u64 {
-    let (_, lap_ns) = sample_lap();
-    if step != Step::Effect && measured::step() == BOOKS.timer_step.get() {
+fn end_burst_with_sample(task: &Task, call: Option<u64>) -> u64 {
+    let earlier_ns = throttled(deadline::met_in_lap_ns());
+    let burst_ns = sample_lap().1.saturating_sub(earlier_ns);
+    let is_reading =
+        call.is_none_or(|call| [__NR_clock_gettime, __NR_gettimeofday, __NR_time].contains(&(call as u32)));
+    if is_reading && measured::step() == BOOKS.timer_step.get() {
         with_tab(|tab| tab.excuse(WAKING_NS));
     }
     let off_clock_ns = measured::decide(Entry::OffClock, || {
@@ -413,22 +435,19 @@ fn end_burst_with_thought(task: &Task, step: Step) -> u64 {
     if off_clock_ns > 0 {
         cpu::add_cpu_time(task, off_clock_ns);
     }
-    let charge_ns = measured::decide(Entry::Charge, || take_ns(due_ns(lap_ns, step)));
-    let free_steps = with_tab(|tab| tab.sampler.steps_to_leave(is_measuring()));
-    sampling::take_step(free_steps);
+    let charge_ns = measured::decide(Entry::Charge, || take_ns(due_ns(burst_ns)));
+    measured::set_steps(measured::step() + 1, MOST_FREE_STEPS);
     charge_ns
 }
 
-/// What to charge after a lap that has added this much to the debt.
-fn due_ns(lap_ns: u64, step: Step) -> u64 {
-    let debt_ns = with_tab(Tab::owed_ns);
-    let may_wait = BOOKS.on_grid.get() && step != Step::Effect && !with_tab(|tab| tab.sampler.has_met_long_burst());
-    let spell_ns = if may_wait { clock::now() - BOOKS.busy_since_ns.get() } else { 0 };
-    if debt_ns < (spell_ns / SPELLS_PER_DEBT).clamp(DUE_DEBT_NS, GRID_NS) {
-        return 0;
+/// What to charge after a burst that has added this much to the debt.
+fn due_ns(burst_ns: u64) -> u64 {
+    match debt_ns() {
+        ..DUE_DEBT_NS => 0,
+        // An older remainder would make one job read too long.
+        debt_ns if burst_ns >= DUE_DEBT_NS && debt_ns < burst_ns + DUE_DEBT_NS => burst_ns.min(debt_ns),
+        debt_ns => debt_ns,
     }
-    // An older remainder would make one job read too long.
-    if lap_ns >= DUE_DEBT_NS && debt_ns < lap_ns + DUE_DEBT_NS { lap_ns.min(debt_ns) } else { debt_ns }
 }
 
 /// Pays a charge so that the trap need not be made again, which could cost a throttled member a new one every time.

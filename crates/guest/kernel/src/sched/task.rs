@@ -31,9 +31,8 @@ pub(super) enum State {
 }
 
 /// What has woken a thread, if that was no other thread.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Waker {
-    #[default]
     Timer,
     Message,
 }
@@ -155,6 +154,10 @@ impl Task {
         self.state.get() == State::Blocked
     }
 
+    fn slack_ns(&self) -> u64 {
+        self.timer_slack_ns.get().min(TIMER_SLACK_NS)
+    }
+
     pub(super) fn wants_cpu(&self) -> bool {
         matches!(self.state.get(), State::Runnable | State::Running | State::Held)
     }
@@ -265,13 +268,27 @@ pub fn block_uninterruptibly(deadline_ns: u64) -> Woken {
 fn sleep(task: &Task, deadline_ns: u64) -> Woken {
     if deadline_ns > clock::now() {
         let is_short = deadline_ns - clock::now() < SHORT_WAIT_NS;
-        task.timeout.set(deadline_ns + if is_short { task.timer_slack_ns.get().min(TIMER_SLACK_NS) } else { 0 });
-        task.state.set(State::Blocked);
-        surcharge::add(surcharge::SWITCH_NS);
-        fiber::suspend();
-        task.timeout.cancel();
+        suspend_until(task, deadline_ns + if is_short { task.slack_ns() } else { 0 });
     }
     if deadline_ns <= clock::now() { Woken::TimedOut } else { Woken::Notified }
+}
+
+#[inline]
+fn suspend_until(task: &Task, wake_ns: u64) {
+    task.timeout.set(wake_ns);
+    task.state.set(State::Blocked);
+    surcharge::add(surcharge::SWITCH_NS);
+    fiber::suspend();
+    task.timeout.cancel();
+}
+
+/// Sleeps for what is left of the timer slack after a deadline that has come, as Linux does. With none left, it yields.
+pub fn sleep_out_slack(deadline_ns: u64) {
+    let task = cpu::current();
+    match deadline_ns + task.slack_ns() {
+        wake_ns if wake_ns > clock::now() && !task.is_interrupted() => suspend_until(&task, wake_ns),
+        _ => yield_now(),
+    }
 }
 
 /// Goes to the back of the run queue.

@@ -22,8 +22,7 @@ pub fn deadline_after(duration_ns: u64) -> u64 {
 /// Gives the time that was left, if a signal came first.
 fn sleep_until(thread: &Thread, deadline: Deadline) -> Option<u64> {
     if deadline.ns() <= clock::now() {
-        // Programs sleep for no time in order to let another thread run.
-        sched::yield_now();
+        sched::sleep_out_slack(deadline.ns());
         return None;
     }
     loop {

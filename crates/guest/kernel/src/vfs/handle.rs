@@ -60,10 +60,6 @@ pub fn note_modified(path: &Path) {
     inotify::event(&path.dentry, IN_MODIFY);
 }
 
-pub fn only_reads_generated(open: &OpenFile) -> bool {
-    !open.is_writable() && open.downcast::<Handle>().is_some_and(|handle| handle.path.inode().is_generated())
-}
-
 impl Handle {
     pub fn new(path: Path) -> Rc<Self> {
         path.dentry.count_open(1);

@@ -33,7 +33,6 @@ pub use calls::contents::{admit_stores, punch_mapped, sync_mapped};
 pub use capabilities::FileCapabilities;
 pub use context::Context;
 pub use dentry::Dentry;
-pub use handle::only_reads_generated;
 pub use leases::{BREAK_SECONDS as LEASE_BREAK_SECONDS, lease_command};
 pub use locks::{lock_command, table as lock_table};
 pub use mount::{Flags, Mount, MountNamespace, Options, Propagation};
