@@ -109,6 +109,8 @@ their day, and [the performance page](../docs/performance.md) has the current on
 
 - [Reading episode files](episode-files.md)
 - [The Python client](python-client.md)
+- [Real pipes for `exec`, and output that outlasts its command](exec-pipes.md)
+- [Connections that are kept alive](idle-connections.md)
 - [Commands on very large episodes](large-outputs.md)
 
 ## Checks and old figures

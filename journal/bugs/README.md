@@ -129,21 +129,21 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [etcd-does-not-take-a-member-back](etcd-does-not-take-a-member-back.md) | The fault check fails by chance, since its own backup breaks etcd | mended |
 | [etcd-member-on-old-disk-loses-batch](etcd-member-on-old-disk-loses-batch.md) | One etcd member on an old disk made the farm forget a confirmed batch | mended |
 | [exec-at-an-episodes-end-passes-on-a-cleaned-member](exec-at-an-episodes-end-passes-on-a-cleaned-member.md) | `exec` at an episode's end passed on a cleaned member | mended |
-| [exec-cuts-a-childs-large-output-for-a-slow-caller](exec-cuts-a-childs-large-output-for-a-slow-caller.md) | `exec` cuts a child's late output with no word | open |
+| [exec-cuts-a-childs-large-output-for-a-slow-caller](exec-cuts-a-childs-large-output-for-a-slow-caller.md) | `exec` cut a child's late output with no word | mended |
 | [exec-drops-output-that-goes-through-tee](exec-drops-output-that-goes-through-tee.md) | `exec` dropped output that went through `tee` | mended |
-| [exec-hangs-on-a-cluster-paused-after-its-exit](exec-hangs-on-a-cluster-paused-after-its-exit.md) | `exec` waits on a cluster that is paused after its command's exit | open |
+| [exec-hangs-on-a-cluster-paused-after-its-exit](exec-hangs-on-a-cluster-paused-after-its-exit.md) | `exec` waited on a cluster that was paused after its command's exit | mended |
 | [exec-hangs-on-a-member-frozen-after-its-exit](exec-hangs-on-a-member-frozen-after-its-exit.md) | `exec` hung on a member that was frozen after the command's exit | mended |
 | [exec-hangs-when-until-pauses-its-cluster](exec-hangs-when-until-pauses-its-cluster.md) | A command stands still once `--until` pauses its cluster, and the manual said otherwise | manual corrected |
 | [exec-in-a-cleaned-cluster-passes](exec-in-a-cleaned-cluster-passes.md) | A cluster whose files a cleaner took goes on answering | mended |
 | [exec-in-a-trunk-changes-its-branches](exec-in-a-trunk-changes-its-branches.md) | `exec` in a batch's trunk changed its branches' verdicts | mended |
 | [exec-kills-the-daemon-of-a-command-that-has-exited](exec-kills-the-daemon-of-a-command-that-has-exited.md) | `exec` killed the daemon of a command that had exited | mended |
-| [exec-loses-a-setsid-childs-output-when-the-members-command-ends](exec-loses-a-setsid-childs-output-when-the-members-command-ends.md) | `exec` loses the output of a child in another session when the member's command ends | open |
+| [exec-loses-a-setsid-childs-output-when-the-members-command-ends](exec-loses-a-setsid-childs-output-when-the-members-command-ends.md) | `exec` lost the output of a child in another session when the member's command ended | mended |
 | [exec-loses-its-childrens-output-when-the-members-command-ends](exec-loses-its-childrens-output-when-the-members-command-ends.md) | `exec` lost its children's output when the member's command ended | mended |
 | [exec-loses-its-exit-code-while-it-waits-for-children](exec-loses-its-exit-code-while-it-waits-for-children.md) | `exec` lost its exit code while it waited for children | mended |
 | [exec-panics-when-controller-restarts-during-input](exec-panics-when-controller-restarts-during-input.md) | `exec` panicked if its controller died during its input | mended |
 | [exec-passes-on-a-cleaned-member-of-another-host](exec-passes-on-a-cleaned-member-of-another-host.md) | `exec` passed on the answer of a cleaned member of another host | mended |
 | [exec-refused-with-503-has-run](exec-refused-with-503-has-run.md) | An `exec` that was answered with 503 had run | mended |
-| [exec-streams-refuse-some-pipe-calls](exec-streams-refuse-some-pipe-calls.md) | The streams of `exec` refuse some calls that pipes take | open |
+| [exec-streams-refuse-some-pipe-calls](exec-streams-refuse-some-pipe-calls.md) | The streams of `exec` refused some calls that pipes take | mended |
 | [exec-tears-small-writes](exec-tears-small-writes.md) | `exec` tore writes of less than `PIPE_BUF` | mended |
 | [explain-ranks-a-sleeper-first](explain-ranks-a-sleeper-first.md) | `explain` ranked a sleeping member above the one that cost most | mended |
 | [failed-catch-up-empties-etcd](failed-catch-up-empties-etcd.md) | A catch-up from a damaged log emptied etcd | mended |
@@ -243,6 +243,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [jobs-limit-is-passed](jobs-limit-is-passed.md) | Searches and sweeps ran more clusters than `--jobs` | mended |
 | [json-flag-gives-text-for-bad-arguments](json-flag-gives-text-for-bad-arguments.md) | With `--json`, a bad argument's error was plain text | mended |
 | [junit-is-stale-or-missing](junit-is-stale-or-missing.md) | A failed command left an earlier green JUnit file, or none | mended |
+| [kept-alive-client-hangs-after-resume-until](kept-alive-client-hangs-after-resume-until.md) | A kept-alive client slowed `resume --until`, and then hung | mended |
 | [kept-trunk-bars-replay-after-edit](kept-trunk-bars-replay-after-edit.md) | An edit while a trunk was kept barred the next run's replay | mended |
 | [kept-trunk-flattens-file-times](kept-trunk-flattens-file-times.md) | On a kept trunk, a late member's new files all had one time | mended |
 | [kept-trunk-has-an-old-date](kept-trunk-has-an-old-date.md) | A kept trunk's old date made a new certificate not yet valid | mended |

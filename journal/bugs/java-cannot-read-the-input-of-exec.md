@@ -5,4 +5,4 @@
 - **Cause:** A channel's ends pass for pipes, but refused `FIONREAD`. The JVM then tries `lseek`. A member's own output refused it too.
 - **Fix:** All answer it as a pipe does.
 - **Test:** `a_command_is_told_how_much_input_waits` in `streams.rs`. **Cost:** none known.
-- **[Still unlike Linux](exec-streams-refuse-some-pipe-calls.md):** They refuse `F_GETPIPE_SZ` and `F_SETPIPE_SZ`, and `splice` unless its other side is a real pipe.
+- **Later:** [Other calls were refused too](exec-streams-refuse-some-pipe-calls.md), until the streams became real pipes.

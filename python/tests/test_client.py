@@ -73,6 +73,28 @@ def test_a_connection_still_works_after_a_wait_in_its_block(cluster: Cluster) ->
     assert cluster.status().state == "paused"
 
 
+def test_an_advance_warps_past_a_connection_that_is_kept_alive(lockstep_farm: Farm, tmp_path: Path) -> None:
+    episode = tmp_path / "episode.toml"
+    episode.write_text("limit = '1d'\nmember = [{ name = 'm', command = ['redis-server', '--protected-mode', 'no'] }]")
+    with (
+        lockstep_farm.start(episode, until=5) as cluster,
+        cluster.forward("m", 6379) as address,
+        redis.Redis(*address) as client,
+    ):
+        connection, warps = client.client_id(), cluster.status().warps
+        with cluster.hold():
+            assert cluster.advance(1.5).warps == warps
+        assert client.set("brief", "x", ex=10)
+        assert cluster.advance(20).warps > warps
+        assert (client.get("brief"), client.client_id()) == (None, connection)
+
+
+def test_a_command_whose_output_is_cut_warns(cluster: Cluster) -> None:
+    with pytest.warns(RuntimeWarning, match="output is cut off"):
+        done = cluster.exec("redis", ["sh", "-c", "echo started; sleep 1d &"])
+    assert (done.returncode, done.stdout, done.stderr) == (0, "started\n", "")
+
+
 def test_a_wait_beside_a_command_runs_to_the_verdict(lockstep_farm: Farm, tmp_path: Path) -> None:
     episode = tmp_path / "episode.toml"
     episode.write_text("member = [{ name = 'm', verdict = true, command = ['sleep', '600'] }]")

@@ -10,6 +10,7 @@ import subprocess
 import threading
 import time
 import urllib.parse
+import warnings
 from collections.abc import Iterator, Sequence
 from typing import Any, NamedTuple, Self
 
@@ -401,8 +402,8 @@ class Cluster:
             yield
 
     @contextlib.contextmanager
-    def _hold(self) -> Iterator[int]:
-        hold, pid = self._call("POST", "/holds", _lease())["id"], os.getpid()
+    def _hold(self, *, yields: bool = False) -> Iterator[int]:
+        hold, pid = self._call("POST", "/holds", _lease() | {"yields": yields})["id"], os.getpid()
         path, done, owed = f"{self._path}/holds/{hold}", threading.Event(), threading.Event()
 
         def renew() -> None:
@@ -450,8 +451,11 @@ class Cluster:
 
     @contextlib.contextmanager
     def forward(self, member: str, port: int) -> Iterator[Address]:
-        """A local address that leads to a member's TCP port, under a hold for the length of the block."""
-        with self._hold() as hold:
+        """A local address that leads to a member's TCP port. The cluster runs on the stock clock for the block.
+
+        An ``advance`` or a ``wait_for_log`` in it warps while no connection is in use.
+        """
+        with self._hold(yields=True) as hold:
             flags = ["--json", "--supervised", f"--hold={hold}"]
             command = [program(), "forward", *flags, "--", self.id, f"{member}:{port}"]
             with background(command, self._connection.env, relay_errors=True) as ready:
@@ -470,10 +474,15 @@ class Cluster:
     def exec(
         self, member: str, command: Sequence[str], *, input: str = "", check: bool = True
     ) -> subprocess.CompletedProcess[str]:
-        """Runs a command in a member, under a hold. With ``check``, an exit code other than 0 raises."""
+        """Runs a command in a member, under a hold. With ``check``, an exit code other than 0 raises.
+
+        It warns if it gave up on children that still held the command's output.
+        """
         with self._unless_ended():
             output = self._connection.run("exec", "--json", self.id, member, "--", *command, input=input.encode())
         ran = json.loads(output)
+        if ran["cut"]:
+            warnings.warn(ran["cut"], RuntimeWarning, stacklevel=2)
         done = subprocess.CompletedProcess[str](list(command), ran["exit_code"], ran["stdout"], ran["stderr"])
         if check and done.returncode:
             error = subprocess.CalledProcessError(done.returncode, done.args, done.stdout, done.stderr)

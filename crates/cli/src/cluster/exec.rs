@@ -9,7 +9,7 @@ use crate::{
 use futures_util::{SinkExt, StreamExt, TryStreamExt};
 use lockstep_api::{
     ErrorKind,
-    socket::{Frame, FrameSink, FrameStream},
+    socket::{Frame, FrameSink, FrameStream, cut_notice},
 };
 use tokio::io::{self, AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio_util::io::ReaderStream;
@@ -34,23 +34,34 @@ impl Exec {
     async fn run_command(&self, printer: Printer) -> Result<Exit> {
         let channel = self.target.client()?.exec(self.target.id, &self.member, &self.command).await?;
         if !printer.json {
-            return relay(channel, io::stdin(), io::stdout(), io::stderr()).await;
+            let Ending { exit, cut } = relay(channel, io::stdin(), io::stdout(), io::stderr()).await?;
+            if let Some(notice) = cut {
+                write_now(&mut io::stderr(), (notice + "\n").as_bytes()).await?;
+            }
+            return Ok(exit);
         }
         let (mut stdout, mut stderr) = (Vec::new(), Vec::new());
-        let exit = relay(channel, io::stdin(), &mut stdout, &mut stderr).await?;
+        let Ending { exit, cut } = relay(channel, io::stdin(), &mut stdout, &mut stderr).await?;
         let [stdout, stderr] = [&stdout, &stderr].map(|bytes| String::from_utf8_lossy(bytes));
-        printer.value(&serde_json::json!({ "exit_code": exit.0, "stdout": stdout, "stderr": stderr }), String::new)?;
+        let ran = serde_json::json!({ "exit_code": exit.0, "stdout": stdout, "stderr": stderr, "cut": cut });
+        printer.value(&ran, String::new)?;
         Ok(exit)
     }
 }
 
-/// Copies both ways until the channel closes, and gives its exit code.
+pub struct Ending {
+    exit: Exit,
+    /// Says why, if a command's output had not ended.
+    cut: Option<String>,
+}
+
+/// Copies both ways until the channel closes.
 pub async fn relay(
     (mut sink, mut frames): (FrameSink, FrameStream),
     input: impl AsyncRead + Unpin,
     mut output: impl AsyncWrite + Unpin,
     mut errors: impl AsyncWrite + Unpin,
-) -> Result<Exit> {
+) -> Result<Ending> {
     let send = async {
         let mut input = ReaderStream::with_capacity(input, 32 << 10);
         while let Some(bytes) = input.next().await.transpose()? {
@@ -63,14 +74,16 @@ pub async fn relay(
         std::future::pending().await
     };
     let receive = async {
+        let mut cut = None;
         while let Some(frame) = frames.try_next().await? {
             match frame {
                 Frame::Output(bytes) => write_now(&mut output, &bytes).await?,
                 Frame::Errors(bytes) => write_now(&mut errors, &bytes).await?,
                 Frame::OutputEnd => output.shutdown().await?,
-                Frame::Exit(code) => return Ok(Exit(code as u8)),
+                Frame::Cut(why) => cut = Some(cut_notice(&why)),
+                Frame::Exit(code) => return Ok(Ending { exit: Exit(code as u8), cut }),
                 Frame::Failed(error) => return Err(error.into()),
-                Frame::Input(_) | Frame::InputEnd => {}
+                Frame::Input(_) | Frame::InputEnd | Frame::Exited(_) => {}
             }
         }
         Err(ErrorKind::Unavailable.because("the connection to the farm was cut").into())
@@ -101,6 +114,6 @@ mod tests {
         });
         let frames = stream::once(async { failure.await.map(|()| Frame::Exit(7)).map_err(|_| unreachable!()) });
         let exit = relay((Box::pin(sink), Box::pin(frames)), io::repeat(0), io::sink(), io::sink()).await;
-        assert_eq!(exit.unwrap(), Exit(7));
+        assert_eq!(exit.unwrap().exit, Exit(7));
     }
 }

@@ -24,7 +24,7 @@ const PROBE_GAP: Duration = Duration::from_secs(2);
 pub struct Forward {
     #[command(flatten)]
     target: Target,
-    /// Such as etcd0:2379. No warp happens while a connection is open
+    /// Such as etcd0:2379. No warp happens while a connection is in use
     #[arg(value_name = "MEMBER:PORT", value_parser = parse_port, help_heading = None)]
     to: (String, u16),
     /// The local address. On loopback it serves only your own programs; on any other, whoever can reach it

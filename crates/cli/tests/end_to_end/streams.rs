@@ -16,23 +16,23 @@ use std::{
 };
 
 /// Starts a command, and gives the first line that it prints. It reads no further.
-fn begun(mut command: Command) -> (Running, String) {
+pub fn begun(mut command: Command) -> (Running, String) {
     let mut running = Running(command.stdout(Stdio::piped()).spawn().unwrap());
     let mut line = String::new();
     BufReader::with_capacity(1, running.0.stdout.as_mut().unwrap()).read_line(&mut line).unwrap();
     (running, line.trim().to_owned())
 }
 
-fn exit_code(command: &mut Running) -> Option<i32> {
+pub fn exit_code(command: &mut Running) -> Option<i32> {
     eventually("the command ends", || command.0.try_wait().unwrap()).code()
 }
 
-fn await_pause(farm: &Scratch, id: &str) {
+pub fn await_pause(farm: &Scratch, id: &str) {
     eventually("it is paused again", || (farm.status(id)["state"] == "paused").then_some(()));
 }
 
 /// A member that does this with each connection `c` to its port 80.
-fn server(first: &str, each: &str) -> String {
+pub fn server(first: &str, each: &str) -> String {
     let head = "import socket, struct, time\ns = socket.create_server(('', 80))";
     let script = format!("{head}\n{first}\nwhile True:\n    c = s.accept()[0]\n    {}", each.replace('\n', "\n    "));
     member("m", &["python3", "-u", "-c", &script])

@@ -175,6 +175,9 @@ pub struct HoldRequest {
     /// A cluster that is paused now runs until the hold ends, as it would for a command in a member.
     #[serde(default)]
     pub run: bool,
+    /// Taken with this, it does not hold while the cluster is on its way to an `until_ns`, as an idle connection does not.
+    #[serde(default)]
+    pub yields: bool,
 }
 
 /// While it lasts, no warp happens.

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{net::SocketAddr, time::Duration};
 
 /// Agents and controllers must agree on this. It is part of the link's URL.
-pub const VERSION: u32 = 7;
+pub const VERSION: u32 = 8;
 /// A record or a call that is larger than this is a parcel.
 pub const MAX_INLINE_BYTES: usize = 256 << 10;
 /// An agent reports its load at least this often, and the controller answers each report.
@@ -187,7 +187,8 @@ pub enum Command {
     /// Answers [`Answer::At`] once every part has stopped for the fault, so that no guest runs without it.
     Fault(Vec<Action>),
     /// Answers [`Answer::Lease`] once no warp can begin. None does until the lease is released or runs out.
-    Hold { lease_ms: u64 },
+    /// One that `yields` does not hold while the cluster is on its way to a time that a caller has set.
+    Hold { lease_ms: u64, yields: bool },
     /// Answers [`Answer::Lease`] once every part stands still at one reading, for [`Request::Fork`].
     /// When the lease is released or runs out, the cluster goes on if it was running.
     ForkStop { lease_ms: u64 },

@@ -38,6 +38,10 @@ pub enum Frame {
     Failed(Error),
     /// 6: no more will come from a port, which may still take input. Only a caller that asks for it gets it.
     OutputEnd,
+    /// 7: a command has exited with this code in JSON, and its output may go on. Only a caller that asks for it gets it.
+    Exited(i32),
+    /// 8: that output is cut off, for this reason in UTF-8. It is for the same callers.
+    Cut(String),
 }
 
 impl Frame {
@@ -51,6 +55,8 @@ impl Frame {
             Self::Exit(code) => tagged(4, code.to_string().as_bytes()),
             Self::Failed(error) => tagged(5, &serde_json::to_vec(error).expect("an error is plain data")),
             Self::OutputEnd => tagged(6, &[]),
+            Self::Exited(code) => tagged(7, code.to_string().as_bytes()),
+            Self::Cut(why) => tagged(8, why.as_bytes()),
         }
     }
 
@@ -63,13 +69,20 @@ impl Frame {
             Some(4) => Self::Exit(serde_json::from_slice(&message[1..])?),
             Some(5) => Self::Failed(serde_json::from_slice(&message[1..])?),
             Some(6) => Self::OutputEnd,
-            _ => return Err(ErrorKind::BadInput.because("a message must start with a byte from 0 to 6")),
+            Some(7) => Self::Exited(serde_json::from_slice(&message[1..])?),
+            Some(8) => Self::Cut(String::from_utf8_lossy(&message[1..]).into_owned()),
+            _ => return Err(ErrorKind::BadInput.because("a message must start with a byte from 0 to 8")),
         })
     }
 
     pub fn is_last(&self) -> bool {
         matches!(self, Self::Exit(_) | Self::Failed(_))
     }
+}
+
+/// Tells a person of a [`Frame::Cut`].
+pub fn cut_notice(why: &str) -> String {
+    format!("lockstep: the command has exited, and any more of its output is cut off: {why}")
 }
 
 /// Speaks [`Frame`]s on a socket. A stream that ends with no `Exit` or `Failed` was cut off.

@@ -225,10 +225,14 @@ pub enum FromGuest<'a> {
         channel: u64,
         bytes: u32,
     },
-    /// A caller's command has exited, and its children still hold its output. However the channel ends, this is its result.
-    Lingering {
+    /// A caller's command has exited. Its output goes on, with a second window of credit, until nothing holds it.
+    CommandExited {
         channel: u64,
         code: i32,
+    },
+    /// A connection is between requests, until its next input or output.
+    Idle {
+        channel: u64,
     },
     /// A channel's last message: a command's exit code, zero otherwise, or why it failed.
     Closed {

@@ -6,7 +6,10 @@ use crate::{
 };
 use lockstep_device::layout::{CHANNEL_WINDOW_BYTES, MAX_CHUNK_BYTES};
 use lockstep_record::output::Stream;
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
 use tokio::sync::{Semaphore, mpsc};
 
 /// Naming a file takes no credit, so names have a bound of their own.
@@ -21,10 +24,22 @@ pub(crate) struct Channel {
     /// Input that the guest has not yet given credit for, and output that the caller has not yet taken.
     pub input_bytes: u32,
     pub output_bytes: u32,
-    /// That of a command whose children it still waits for.
+    was_backed_up: Arc<AtomicBool>,
+    /// That of a command which has exited. It stands, however the channel ends.
     pub exit_code: Option<i32>,
+    pub has_input_ended: bool,
     has_output_ended: bool,
     files: u32,
+    activity: Activity,
+}
+
+/// Only a connection is ever idle.
+enum Activity {
+    InUse,
+    /// The cluster may be warping.
+    Idle,
+    /// It is in use again. Its caller hears these once it holds the cluster, and the warps so far are logged.
+    Waking(Vec<ChannelEvent>),
 }
 
 /// The guest went past its credit, or gave more than it could have.
@@ -36,24 +51,29 @@ impl Channel {
         let input_room = Arc::new(Semaphore::new(CHANNEL_WINDOW_BYTES as usize));
         let line = Line { id, mailbox: mailbox.clone() };
         let input = ChannelInput { line: line.clone(), room: input_room.clone() };
+        let was_backed_up = Arc::<AtomicBool>::default();
         let channel = Self {
             slot,
             events,
             input_room,
             input_bytes: 0,
             output_bytes: 0,
+            was_backed_up: was_backed_up.clone(),
             exit_code: None,
+            has_input_ended: false,
             has_output_ended: false,
             files: 0,
+            activity: Activity::InUse,
         };
-        (channel, input, ChannelOutput { line, events: received })
+        (channel, input, ChannelOutput { line, events: received, was_backed_up })
     }
 
     pub fn output(&mut self, stream: Stream, bytes: &[u8]) -> Result<(), Overdrawn> {
         self.output_bytes += bytes.len() as u32;
-        if self.output_bytes > CHANNEL_WINDOW_BYTES {
+        if self.output_bytes > CHANNEL_WINDOW_BYTES * (1 + u32::from(self.exit_code.is_some())) {
             return Err(Overdrawn);
         }
+        self.was_backed_up.fetch_or(self.output_bytes >= CHANNEL_WINDOW_BYTES, Relaxed);
         if !bytes.is_empty() || !std::mem::replace(&mut self.has_output_ended, true) {
             self.tell(ChannelEvent::Output { stream, bytes: bytes.to_vec() });
         }
@@ -75,13 +95,62 @@ impl Channel {
         }
     }
 
-    pub fn close(&self, result: Result<i32, String>) {
+    pub fn exit(&mut self, code: i32) {
+        if self.exit_code.replace(code).is_none() {
+            self.tell(ChannelEvent::Exited(code));
+        }
+    }
+
+    pub fn close(&mut self, result: Result<i32, String>) {
+        let result = result.or_else(|why| {
+            let Some(code) = self.exit_code else { return Err(why) };
+            self.tell(ChannelEvent::Cut(why));
+            Ok(code)
+        });
         self.tell(ChannelEvent::Closed(result));
+        self.finish_waking();
+    }
+
+    /// The guest has found it idle, but may have had yet to get some input.
+    pub fn note_idle(&mut self) {
+        if self.is_in_use() && self.input_bytes == 0 && !self.has_input_ended {
+            self.activity = Activity::Idle;
+        }
+    }
+
+    pub fn is_in_use(&self) -> bool {
+        matches!(self.activity, Activity::InUse)
+    }
+
+    pub fn is_idle(&self) -> bool {
+        matches!(self.activity, Activity::Idle)
+    }
+
+    pub fn is_waking(&self) -> bool {
+        matches!(self.activity, Activity::Waking(_))
+    }
+
+    pub fn wake(&mut self) {
+        if self.is_idle() {
+            self.activity = Activity::Waking(Vec::new());
+        }
+    }
+
+    pub fn finish_waking(&mut self) {
+        if let Activity::Waking(events) = &mut self.activity {
+            let events = std::mem::take(events);
+            self.activity = Activity::InUse;
+            events.into_iter().for_each(|event| self.tell(event));
+        }
     }
 
     /// A caller that is gone has already asked to close the channel.
-    fn tell(&self, event: ChannelEvent) {
-        let _ = self.events.send(event);
+    fn tell(&mut self, event: ChannelEvent) {
+        self.wake();
+        match &mut self.activity {
+            Activity::Waking(events) => events.push(event),
+            _ => drop(self.events.send(event)),
+        }
     }
 }
 
@@ -131,6 +200,7 @@ impl Drop for ChannelInput {
 pub struct ChannelOutput {
     line: Line,
     pub(crate) events: mpsc::UnboundedReceiver<ChannelEvent>,
+    was_backed_up: Arc<AtomicBool>,
 }
 
 impl ChannelOutput {
@@ -142,10 +212,20 @@ impl ChannelOutput {
         }
         event
     }
+
+    /// Whether a whole window of output has waited for the caller since this was last asked.
+    pub fn take_backed_up(&self) -> bool {
+        self.was_backed_up.swap(false, Relaxed)
+    }
+
+    /// Ends the channel. What the guest has sent so far is still received.
+    pub fn close(&self, why: String) {
+        self.line.post(ChannelAct::Close(why));
+    }
 }
 
 impl Drop for ChannelOutput {
     fn drop(&mut self) {
-        self.line.post(ChannelAct::Close);
+        self.close("its caller closed it".to_owned());
     }
 }

@@ -43,6 +43,10 @@ pub enum ChannelEvent {
     Output { stream: Stream, bytes: Vec<u8> },
     /// When reading files, the output that follows belongs to this one.
     File { path: Vec<u8> },
+    /// A command has exited. Its children may still write.
+    Exited(i32),
+    /// Its output was still open, and is cut off for this reason. The next event is the last.
+    Cut(String),
     /// The last event: a command's exit code, zero for other channels, or why it failed.
     Closed(Result<i32, String>),
 }

@@ -116,13 +116,13 @@ impl Client {
 
     /// Returns once no warp can begin.
     pub async fn hold(&self, id: ClusterId, lease_ms: u32) -> Result<Hold> {
-        self.post(&["clusters", &id.to_string(), "holds"], &HoldRequest { lease_ms, run: false }).await
+        self.post(&["clusters", &id.to_string(), "holds"], &HoldRequest { lease_ms, run: false, yields: false }).await
     }
 
     /// Starts a hold's lease again. It fails with [`ErrorKind::Conflict`] if the hold was lost.
     pub async fn renew(&self, id: ClusterId, hold: u64, lease_ms: u32) -> Result<Reading> {
         let path = ["clusters", &id.to_string(), "holds", &hold.to_string()];
-        self.ask(|| self.request(Method::PUT, &path).json(&HoldRequest { lease_ms, run: false })).await
+        self.ask(|| self.request(Method::PUT, &path).json(&HoldRequest { lease_ms, run: false, yields: false })).await
     }
 
     /// Ends a hold. Success shows that it lasted until the reading given.
@@ -152,7 +152,7 @@ impl Client {
 
     /// Runs a command in a member, under a hold. Dropping both halves kills it.
     pub async fn exec(&self, id: ClusterId, member: &str, command: &[String]) -> Result<(FrameSink, FrameStream)> {
-        let query: Vec<_> = command.iter().map(|word| ("arg", word.as_str())).collect();
+        let query: Vec<_> = command.iter().map(|word| ("arg", word.as_str())).chain([("exit_first", "true")]).collect();
         let path = ["clusters", &id.to_string(), "members", member, "exec"];
         let url_bytes = self.request(Method::GET, &path).query(&query).build()?.url().as_str().len();
         if url_bytes > MAX_URL_BYTES {

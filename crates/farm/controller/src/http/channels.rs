@@ -20,7 +20,7 @@ use bytes::Bytes;
 use futures_util::{SinkExt, StreamExt, stream};
 use lockstep_api::{
     link::Target,
-    socket::{Frame, with_beats},
+    socket::{Frame, cut_notice, with_beats},
 };
 use serde::Deserialize;
 use std::{
@@ -55,6 +55,9 @@ struct Command {
     /// The program and its arguments.
     #[param(min_items = 1)]
     arg: Vec<String>,
+    /// Tell of the exit as it happens, and of a cut of the output, in messages of their own. Otherwise a cut is told on standard error.
+    #[serde(default)]
+    exit_first: bool,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -80,9 +83,9 @@ async fn exec_command(
     upgrade: WebSocketUpgrade,
 ) -> Reply<Response> {
     Steering::of(&leader).check_enterable(id)?;
-    let agent =
-        open_in_member(&leader, id, &path.member, |member| Target::Exec { member, command: command.arg }).await?;
-    Ok(lean(upgrade).on_upgrade(move |caller| splice(caller, peer, agent, None)))
+    let Command { arg: command, exit_first } = command;
+    let agent = open_in_member(&leader, id, &path.member, |member| Target::Exec { member, command }).await?;
+    Ok(lean(upgrade).on_upgrade(move |caller| splice(caller, peer, agent, Kind::Command { exit_first })))
 }
 
 /// Connect to a member's TCP port, under a hold
@@ -102,21 +105,42 @@ async fn connect_to_port(
     }
     let target = |member| Target::Port { member, port: path.port, in_hold: query.hold.is_some() };
     let agent = open_in_member(&leader, id, &path.member, target).await?;
-    Ok(lean(upgrade).on_upgrade(move |caller| splice(caller, peer, agent, Some(query))))
+    Ok(lean(upgrade).on_upgrade(move |caller| splice(caller, peer, agent, Kind::Port { half_close: query.half_close })))
+}
+
+/// What a socket leads to, and which messages its caller has asked for.
+#[derive(Clone, Copy)]
+enum Kind {
+    Command { exit_first: bool },
+    Port { half_close: bool },
+}
+
+impl Kind {
+    fn for_caller(self, frame: Frame) -> Option<Frame> {
+        match (self, frame) {
+            (Self::Port { half_close: false }, Frame::OutputEnd) => Some(Frame::Exit(0)),
+            (Self::Command { exit_first: false }, Frame::Exited(_)) => None,
+            (Self::Command { exit_first: false }, Frame::Cut(why)) => {
+                Some(Frame::Errors((cut_notice(&why) + "\n").into()))
+            }
+            (_, frame) => Some(frame),
+        }
+    }
 }
 
 /// Joins a caller's WebSocket to a member's, until the caller has gone.
-async fn splice(caller: WebSocket, peer: Caller, agent: WebSocket, port: Option<PortQuery>) {
+async fn splice(caller: WebSocket, peer: Caller, agent: WebSocket, kind: Kind) {
     let ((mut to_caller, mut from_caller), (mut to_agent, from_agent)) = (caller.split(), agent.split());
-    let (is_backed_up, half_close) = (AtomicBool::new(false), port.as_ref().is_some_and(|port| port.half_close));
+    let is_backed_up = AtomicBool::new(false);
     // The agent starts a command only now, so a request that was refused has run nothing.
     let _ = to_agent.send(Message::Ping(Bytes::new())).await;
     let output = async {
-        let frames = stream::unfold(Some(from_agent), async |from_agent| {
+        let frames = stream::unfold(Some(from_agent), move |from_agent| async move {
             let mut from_agent = from_agent?;
-            let frame = match next_frame(&mut from_agent).await {
-                Ok(Frame::OutputEnd) if !half_close => Frame::Exit(0),
-                frame => frame.unwrap_or_else(Frame::Failed),
+            let frame = loop {
+                if let Some(frame) = kind.for_caller(next_frame(&mut from_agent).await.unwrap_or_else(Frame::Failed)) {
+                    break frame;
+                }
             };
             let rest = (!frame.is_last()).then_some(from_agent);
             Some((frame, rest))
@@ -139,7 +163,9 @@ async fn splice(caller: WebSocket, peer: Caller, agent: WebSocket, port: Option<
             let message = match messages.next().await {
                 Some(Some(Ok(message @ Message::Binary(_)))) => message,
                 // A connection that is closed in order ends, and one whose caller is cut off is reset.
-                Some(Some(Ok(Message::Close(_)))) if port.is_some() => Message::Binary(Frame::InputEnd.encode()),
+                Some(Some(Ok(Message::Close(_)))) if matches!(kind, Kind::Port { .. }) => {
+                    Message::Binary(Frame::InputEnd.encode())
+                }
                 Some(None | Some(Ok(_))) => Message::Ping(Bytes::new()),
                 None | Some(Some(Err(_))) => return,
             };

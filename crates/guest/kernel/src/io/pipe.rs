@@ -39,6 +39,8 @@ pub struct Pipe {
     writers: Side,
     inode: u64,
     queue: WaitQueue,
+    /// A write with no reader fails with no `SIGPIPE`.
+    never_signals: Cell<bool>,
 }
 
 /// Those who wait for a splice to let go of any pipe, which is rare.
@@ -82,9 +84,9 @@ impl Side {
 
 impl Default for Pipe {
     fn default() -> Self {
-        let (bytes, pages, buffered, user, readers, writers, queue) = Default::default();
+        let (bytes, pages, buffered, user, readers, writers, queue, never_signals) = Default::default();
         let (capacity, inode) = (Cell::new(DEFAULT_CAPACITY), new_inode_number());
-        Self { bytes, pages, buffered, capacity, user, readers, writers, inode, queue }
+        Self { bytes, pages, buffered, capacity, user, readers, writers, inode, queue, never_signals }
     }
 }
 
@@ -167,7 +169,9 @@ impl Pipe {
     fn await_pages(&self, least: usize, deadline_ns: u64) -> Result {
         self.retry(&self.writers, Events::OUT, deadline_ns, || match self.free_pages() {
             _ if self.readers.open.get() == 0 => {
-                signal::raise(SIGPIPE);
+                if !self.never_signals.get() {
+                    signal::raise(SIGPIPE);
+                }
                 Err(Errno::EPIPE)
             }
             free if free < least => Err(Errno::EAGAIN),
@@ -427,6 +431,10 @@ impl Fifo {
 pub fn pair(flags: u32) -> [Rc<OpenFile>; 2] {
     let pipe = Rc::default();
     [O_RDONLY, O_WRONLY].map(|access| OpenFile::new(Rc::new(End::new(&pipe, access)), access | flags))
+}
+
+pub fn never_signal(end: &OpenFile) {
+    of(end).inspect(|pipe| pipe.never_signals.set(true));
 }
 
 fn create_plain(thread: &Thread, to: Ptr<[i32; 2]>) -> Result<()> {

@@ -27,7 +27,7 @@ pub(super) fn start() {
                 by_fault: signal_faults::explain(code),
             });
             // A caller's commands are not its children.
-            let leftovers = process::all().into_iter().filter(|process| !channel::runs_session(process.session()));
+            let leftovers = process::all().into_iter().filter(|process| !channel::is_callers(process));
             leftovers.for_each(|process| process::kill(&process, Status::Killed(SIGKILL)));
         }
     });
@@ -60,6 +60,7 @@ pub(super) fn end_skew() {
 /// for the disk goes only when that wait ends.
 pub(super) fn crash(relaunch: bool) {
     let (run, dying) = (next_run(), process::all());
+    channel::crash();
     process::kill_all();
     if relaunch {
         sched::spawn(TaskKind::Service, move || {

@@ -186,9 +186,6 @@ fn obey(message: ToGuest) {
             power::halt();
         }
         ToGuest::Freeze(is_frozen) => {
-            if is_frozen {
-                channel::freeze();
-            }
             sched::end_slices();
             super::signal_faults::count_time();
             INBOX.is_frozen.set(is_frozen);

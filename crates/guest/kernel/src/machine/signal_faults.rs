@@ -68,7 +68,7 @@ pub(super) fn send(name: &str, signal: u32) {
     for process in &targets {
         let is_same = |hit: &mut Hit| hit.process.as_ptr() == Rc::as_ptr(process) && hit.signal == signal;
         let earlier: Vec<_> = HITS.borrow_mut().extract_if(.., is_same).collect();
-        if !channel::runs_session(process.session()) {
+        if !channel::is_callers(process) {
             HITS.borrow_mut().push(Hit { process: Rc::downgrade(process), signal, left_ns: SHUTDOWN_NS });
         }
         // Only a real-time signal can be refused.

@@ -197,6 +197,11 @@ impl Network {
         held[id] = holder;
     }
 
+    /// Whether a program waits to read the socket.
+    pub fn has_reader(&self, id: SocketId) -> bool {
+        self.held.borrow().get(id).and_then(Option::as_ref).is_some_and(|(queue, _)| queue.is_watched_for(Events::IN))
+    }
+
     /// Zero if no program holds the socket.
     pub fn inode_of(&self, id: SocketId) -> u64 {
         self.held.borrow().get(id).and_then(Option::as_ref).map_or(0, |&(_, inode)| inode)

@@ -38,7 +38,8 @@ pub fn launch(launch: Launch) -> u32 {
     let Launch { command, stdin, stdout, stderr, on_exit, prelude } = launch;
     let namespaces = ns::initial();
     let pid = namespaces.pid.new_pid().expect("the kernel is the first process here, and never ends");
-    let process = Rc::new(Process { on_exit: RefCell::new(Some(on_exit)), ..Process::new(pid.clone()) });
+    let process =
+        Rc::new(Process { on_exit: RefCell::new(Some(on_exit)), launch: pid.id(), ..Process::new(pid.clone()) });
     cgroup::root().admit(&process);
     let inheritance = Inheritance {
         context: UserContext::new(0, 0),

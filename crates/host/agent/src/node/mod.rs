@@ -8,6 +8,7 @@ mod cache;
 mod calls;
 mod data;
 mod isolation;
+mod linger;
 mod link;
 mod load;
 mod parcels;

@@ -1,6 +1,6 @@
 //! Streams for outside callers: commands, ports, logs, the warp log and a part's files.
 
-use super::Node;
+use super::{Node, linger::Lingering};
 use crate::{
     ChannelEvent, ChannelInput, ChannelOutput, ChannelTarget, Command, Error, Extract, Part, State, WARPS_FOLDER,
     warp_log,
@@ -40,13 +40,15 @@ impl Node {
         let (input, frames) = match target {
             Target::Exec { member, command } if is_running(&part, member).await => {
                 awaits_caller = true;
-                deferred(async move { part.open(member, ChannelTarget::Exec { command }).await })
+                deferred(part.clone(), async move { part.open(member, ChannelTarget::Exec { command }).await })
             }
             // This is likely to be refused, which the caller is to hear as the answer to its request.
-            Target::Exec { member, command } => channel(part.open(member, ChannelTarget::Exec { command }).await?),
+            Target::Exec { member, command } => {
+                channel(&part, part.open(member, ChannelTarget::Exec { command }).await?)
+            }
             Target::Port { member, port, in_hold } => {
                 let to = ChannelTarget::Connect { port };
-                channel(if in_hold { part.open_in_hold(member, to).await } else { part.open(member, to).await }?)
+                channel(&part, if in_hold { part.open_in_hold(member, to).await } else { part.open(member, to).await }?)
             }
             files => {
                 let kept = self.keep_files(id)?;
@@ -133,30 +135,35 @@ async fn is_running(part: &Part, member: u16) -> bool {
 type Opening = oneshot::Receiver<ChannelInput>;
 type Ends = (Option<Opening>, BoxStream<'static, Frame>);
 
-fn channel((input, output): (ChannelInput, ChannelOutput)) -> Ends {
-    deferred(std::future::ready(Ok((input, output))))
+fn channel(part: &Part, ends: (ChannelInput, ChannelOutput)) -> Ends {
+    deferred(part.clone(), std::future::ready(Ok(ends)))
 }
 
 /// A channel that is opened when its first frame is asked for.
-fn deferred(open: impl Future<Output = Result<(ChannelInput, ChannelOutput), Error>> + Send + 'static) -> Ends {
+fn deferred(
+    part: Part,
+    open: impl Future<Output = Result<(ChannelInput, ChannelOutput), Error>> + Send + 'static,
+) -> Ends {
     let (opened, opening) = oneshot::channel();
-    let frames = open.map(|ends| match ends {
+    let frames = open.map(move |ends| match ends {
         Ok((input, output)) => {
             let _ = opened.send(input);
-            frames_of(output)
+            frames_of(Lingering::new(part, output))
         }
         Err(error) => stream::iter([Frame::Failed(error.into())]).boxed(),
     });
     (Some(opening), frames.flatten_stream().boxed())
 }
 
-fn frames_of(output: ChannelOutput) -> BoxStream<'static, Frame> {
+fn frames_of(output: Lingering) -> BoxStream<'static, Frame> {
     let frames = stream::unfold(Some(output), async |output| {
         let mut output = output?;
         Some(match output.recv().await {
             ChannelEvent::Output { bytes, .. } if bytes.is_empty() => (Frame::OutputEnd, Some(output)),
             ChannelEvent::Output { stream: Stream::Stdout, bytes } => (Frame::Output(bytes.into()), Some(output)),
             ChannelEvent::Output { stream: Stream::Stderr, bytes } => (Frame::Errors(bytes.into()), Some(output)),
+            ChannelEvent::Exited(code) => (Frame::Exited(code), Some(output)),
+            ChannelEvent::Cut(why) => (Frame::Cut(why), Some(output)),
             ChannelEvent::Closed(Ok(code)) => (Frame::Exit(code), None),
             ChannelEvent::Closed(Err(why)) => (Frame::Failed(ErrorKind::Conflict.because(why)), None),
             ChannelEvent::File { .. } => (Frame::Failed(ErrorKind::Internal.because("the guest sent a file")), None),

@@ -3,7 +3,7 @@
 use super::{
     Books, Flow, Turns,
     books::Waiter,
-    handle::{ForkRequest, OpenRequest, PartEndpoint, Request, Responder},
+    handle::{ChannelAct, ForkRequest, OpenRequest, PartEndpoint, Request, Responder},
     real_ns,
     world::{StopReason, World},
 };
@@ -50,11 +50,15 @@ enum AtReading {
     Begins,
     GoesOn,
     Ends,
+    /// There is none.
+    IsTold,
 }
 
 struct Lease {
     /// It keeps the cluster still for a fork. Otherwise it is a hold.
     is_fork_stop: bool,
+    /// It lets a cluster warp that a caller has sent on to some time.
+    yields: bool,
     expiry_real_ns: u64,
 }
 
@@ -71,7 +75,7 @@ impl Release {
 }
 
 enum Entering {
-    Hold { lease_ms: u64, answer: Responder<Answer> },
+    Hold { lease_ms: u64, yields: bool, answer: Responder<Answer> },
     Channel { slot: usize, to: ChannelTarget, visits: bool, answer: Responder<(ChannelInput, ChannelOutput)> },
 }
 
@@ -93,9 +97,11 @@ fn crowded<T>() -> Result<T, Error> {
 }
 
 impl Callers {
-    pub fn want_hold(&self) -> bool {
-        !(self.entering.is_empty() && self.visitors.is_empty() && self.unchecked.is_empty() && self.in_check.is_empty())
-            || self.leases.values().any(|lease| !lease.is_fork_stop)
+    pub fn want_hold(&self, world: &World) -> bool {
+        let holds = |lease: &Lease| !(lease.is_fork_stop || (lease.yields && world.control.until_ns().is_some()));
+        !(self.entering.is_empty() && self.unchecked.is_empty() && self.in_check.is_empty())
+            || self.visitors.iter().any(|visitor| !self.leases.contains_key(visitor))
+            || self.leases.values().any(holds)
     }
 
     pub fn expiry_real_ns(&self) -> u64 {
@@ -105,15 +111,15 @@ impl Callers {
     pub fn lease_fork_stop(&mut self, lease: u64, lease_ms: u64, clock_ns: u64, answer: Responder<Answer>) {
         let heard = answer.send(Ok(Answer::Lease { lease, clock_ns })).is_ok();
         let expiry_real_ns = if heard { expiry_after(lease_ms) } else { 0 };
-        self.leases.insert(lease, Lease { is_fork_stop: true, expiry_real_ns });
+        self.leases.insert(lease, Lease { is_fork_stop: true, yields: false, expiry_real_ns });
     }
 
-    fn begin_hold(&mut self, books: &mut Books, lease_ms: u64, answer: Responder<Answer>) {
+    fn begin_hold(&mut self, books: &mut Books, lease_ms: u64, yields: bool, answer: Responder<Answer>) {
         self.last_id += 1;
         if !books.world.control.paused && books.world.control.runs_only_for_visitors() {
             self.visit(books, self.last_id, None);
         }
-        self.leases.insert(self.last_id, Lease { is_fork_stop: false, expiry_real_ns: expiry_after(lease_ms) });
+        self.leases.insert(self.last_id, Lease { is_fork_stop: false, yields, expiry_real_ns: expiry_after(lease_ms) });
         self.unread.push((self.last_id, AtReading::Begins, answer));
     }
 
@@ -165,6 +171,7 @@ impl Callers {
                     self.release(books, lease, Some(answer));
                     continue;
                 }
+                AtReading::IsTold => Ok(Answer::At { clock_ns }),
                 _ if self.is_hold(lease) => Ok(Answer::Lease { lease, clock_ns }),
                 _ => Err(Error::LeaseLost),
             };
@@ -196,7 +203,16 @@ impl Callers {
                 // Part 0 may have told this caller of a resume or a restart that this part has yet to hear of.
                 Request::Open(open) => books.ask(StopReason::Tick, Some(Waiter::Opener(open))),
                 Request::Extract(request) => books.ask_after_check(Waiter::Extractor(request)),
-                Request::Channel { channel, act } => books.channels.act(&mut books.world, channel, act),
+                Request::Channel { channel, act } => {
+                    if matches!(act, ChannelAct::Input(_) | ChannelAct::InputEnd)
+                        && books.channels.is_visiting_connection(channel)
+                        && books.world.control.needs_visit(books.world.plan.part, channel)
+                    {
+                        visit_for(books, channel);
+                    }
+                    books.channels.act(&mut books.world, channel, act);
+                }
+                Request::Reading(answer) => self.unread.push((0, AtReading::IsTold, answer)),
             }
         }
         Ok(any)
@@ -225,8 +241,8 @@ impl Callers {
                 Err(error) => Err(error),
             },
             Command::Hold { .. } if self.is_crowded(books) => crowded(),
-            Command::Hold { lease_ms } => {
-                self.entering.push(Entering::Hold { lease_ms, answer });
+            Command::Hold { lease_ms, yields } => {
+                self.entering.push(Entering::Hold { lease_ms, yields, answer });
                 return Ok(());
             }
             Command::Renew { lease, lease_ms } => match self.renew(lease, lease_ms) {
@@ -345,18 +361,18 @@ impl Callers {
 
     /// Serves callers whose wait is over, and returns whether there were any.
     pub fn serve_waiting(&mut self, books: &mut Books, turns: &mut Turns) -> Flow<bool> {
-        let enter = !self.entering.is_empty() && books.barrier.hold_granted();
+        let enter = (!self.entering.is_empty() || books.channels.is_any_waking()) && books.barrier.hold_granted();
         if enter {
             // No warp comes while they are in, so all that they can learn depends only on these.
             books.log.flush()?;
+            books.channels.finish_waking();
             for entering in mem::take(&mut self.entering) {
                 match entering {
-                    Entering::Hold { lease_ms, answer } => self.begin_hold(books, lease_ms, answer),
+                    Entering::Hold { lease_ms, yields, answer } => self.begin_hold(books, lease_ms, yields, answer),
                     Entering::Channel { slot, to, visits, answer } => {
-                        let (channel, ends) = books.channels.open(&mut books.world, slot, to);
-                        if visits && books.world.plan.steered && books.world.control.runs_only_for_visitors() {
-                            books.channels.visitors.insert(channel);
-                            books.ask(StopReason::Visit { channel }, None);
+                        let (channel, ends) = books.channels.open(&mut books.world, slot, to, visits);
+                        if visits && books.world.control.runs_only_for_visitors() {
+                            visit_for(books, channel);
                         }
                         let _ = answer.send(Ok(ends));
                     }
@@ -396,6 +412,14 @@ impl Callers {
     pub fn next_fork(&mut self, world: &World) -> Option<ForkRequest> {
         let ready = |fork: &ForkRequest| fork.lease <= world.control.last_fork_stop() || fork.answer.is_closed();
         self.forks.iter().position(ready).map(|position| self.forks.remove(position))
+    }
+}
+
+/// Asks a paused cluster to run until this channel ends.
+fn visit_for(books: &mut Books, channel: u64) {
+    if books.world.plan.steered {
+        books.channels.visitors.insert(channel);
+        books.ask(StopReason::Visit { channel }, None);
     }
 }
 

@@ -127,11 +127,12 @@ fn collect(
     results: &mut Results,
 ) -> Flow<Result<(), String>> {
     let (id, (_input, mut output)) =
-        books.channels.open(&mut books.world, slot, ChannelTarget::ReadFiles { path: path.to_owned() });
+        books.channels.open(&mut books.world, slot, ChannelTarget::ReadFiles { path: path.to_owned() }, false);
     let mut silent_turns = 0;
     let result = loop {
         let stored = match output.events.try_recv() {
             Ok(ChannelEvent::Closed(result)) => break result.map(drop),
+            Ok(ChannelEvent::Exited(_) | ChannelEvent::Cut(_)) => break Err("its kernel answered amiss".to_owned()),
             Ok(ChannelEvent::File { path }) => results.begin(&path),
             Ok(ChannelEvent::Output { bytes, .. }) => {
                 books.channels.act(&mut books.world, id, ChannelAct::Taken(bytes.len() as u32));
@@ -150,7 +151,7 @@ fn collect(
             stored => stored?,
         }
     };
-    books.channels.act(&mut books.world, id, ChannelAct::Close);
+    books.channels.act(&mut books.world, id, ChannelAct::Close(String::new()));
     results.end(result.is_ok())?;
     Ok(result)
 }

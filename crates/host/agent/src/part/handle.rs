@@ -103,6 +103,7 @@ pub(crate) enum Request {
     Open(OpenRequest),
     Extract(ExtractRequest),
     Channel { channel: u64, act: ChannelAct },
+    Reading(Responder<Answer>),
 }
 
 pub(crate) enum ChannelAct {
@@ -110,7 +111,8 @@ pub(crate) enum ChannelAct {
     InputEnd,
     /// The caller has taken this many bytes of output.
     Taken(u32),
-    Close,
+    /// Ends the channel for this reason.
+    Close(String),
 }
 
 pub enum Extract {
@@ -231,6 +233,11 @@ impl Part {
             self.owner.0.deadline.cancel(reason);
         }
         self.ask(|answer| Request::Command(command, answer)).await
+    }
+
+    /// Answers [`Answer::At`] with the cluster's present reading, which a part's own status may be far behind.
+    pub async fn reading(&self) -> Result<Answer, Error> {
+        self.ask(Request::Reading).await
     }
 
     /// Stops a part that should have ended long since, and says why it should.

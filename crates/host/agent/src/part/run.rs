@@ -31,7 +31,7 @@ impl PartRunner {
         let real_ns = real_ns();
         self.turns.page.window.note_flight(self.books.world.flight_until_ns());
         let awaits_reading = self.callers.tell_reading(&mut self.books);
-        let mut local = self.books.local(self.callers.want_hold());
+        let mut local = self.books.local(self.callers.want_hold(&self.books.world));
         local.has_input |= awaits_reading;
         self.books.barrier.step(real_ns, local);
         self.books.crash_point("decide");

@@ -93,7 +93,10 @@ impl Stop<'_> {
             Waiter::Opener(open) => self.callers.knock(self.books, open),
             Waiter::Extractor(request) => extracts::serve(self.books, self.turns, request)?,
             Waiter::Checker(waiter) => self.books.ask(StopReason::Tick, Some(*waiter)),
-            Waiter::Leaver { channel } => self.books.channels.say_farewell(channel),
+            Waiter::Leaver { channel } => {
+                self.books.log.flush()?;
+                self.books.channels.say_farewell(channel);
+            }
             Waiter::Releaser { lease, answer } => self.callers.has_left(lease, clock_ns, answer),
             Waiter::Releases => self.callers.end_check(self.books)?,
             Waiter::Guest { slot, id } => {

@@ -290,7 +290,9 @@ impl<'a> Steering<'a> {
         let lease_ms = checked_lease(request.lease_ms)?;
         self.inspector().live(id).await?;
         self.inspector().await_start(id).await?;
-        let Answer::Lease { lease, clock_ns } = self.leader.call(id, 0, Command::Hold { lease_ms }).await? else {
+        let Answer::Lease { lease, clock_ns } =
+            self.leader.call(id, 0, Command::Hold { lease_ms, yields: request.yields }).await?
+        else {
             return Err(unexpected());
         };
         if request.run {

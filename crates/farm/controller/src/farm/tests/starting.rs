@@ -18,7 +18,7 @@ async fn an_order_waits_until_its_clusters_host_has_it() {
                     "pause" => steering.pause(id).await.map(drop),
                     "resume" => steering.resume(id, None).await.map(drop),
                     "fault" => steering.fault(id, "kill = 'm'").await.map(drop),
-                    _ => steering.hold(id, HoldRequest { lease_ms: 1000, run: false }).await.map(drop),
+                    _ => steering.hold(id, HoldRequest { lease_ms: 1000, run: false, yields: false }).await.map(drop),
                 }
             };
             let serve = async {

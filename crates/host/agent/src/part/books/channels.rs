@@ -17,6 +17,8 @@ pub struct Channels {
     open: BTreeMap<u64, Channel>,
     /// Those of the open ones that run a command.
     commands: BTreeSet<u64>,
+    /// Those that are connections, and for which a paused cluster runs.
+    connections: BTreeSet<u64>,
     /// The channels that a paused cluster was asked to run for. Each holds until the cluster has heard of its end.
     pub visitors: BTreeSet<u64>,
     /// Those that have ended and have yet to tell the cluster, and whether other parts must check their files for each.
@@ -30,7 +32,7 @@ pub struct Channels {
 pub struct Farewell(Channel, Result<i32, String>);
 
 impl Farewell {
-    pub fn say(self) {
+    pub fn say(mut self) {
         self.0.close(self.1);
     }
 }
@@ -38,8 +40,8 @@ impl Farewell {
 impl Channels {
     pub fn new(mailbox: &Arc<Mailbox>) -> Self {
         let mailbox = mailbox.clone();
-        let (open, commands, visitors, leavers, farewells) = Default::default();
-        Self { mailbox, open, commands, visitors, leavers, farewells, last_id: 0 }
+        let (open, commands, connections, visitors, leavers, farewells) = Default::default();
+        Self { mailbox, open, commands, connections, visitors, leavers, farewells, last_id: 0 }
     }
 
     /// Callers stay with a fork's source, so to the copy they have hung up.
@@ -58,11 +60,31 @@ impl Channels {
         self.commands.contains(&id)
     }
 
-    pub fn want_hold(&self) -> bool {
-        !(self.open.is_empty() && self.visitors.is_empty() && self.farewells.is_empty())
+    pub fn is_visiting_connection(&self, id: u64) -> bool {
+        self.connections.contains(&id)
     }
 
-    pub fn open(&mut self, world: &mut World, slot: usize, to: ChannelTarget) -> (u64, (ChannelInput, ChannelOutput)) {
+    /// An idle connection does not hold back a cluster that a caller has sent on to some time.
+    pub fn want_hold(&self, world: &World) -> bool {
+        let holds = |channel: &Channel| !channel.is_idle() || world.control.until_ns().is_none();
+        !self.farewells.is_empty() || self.open.values().any(holds)
+    }
+
+    pub fn is_any_waking(&self) -> bool {
+        self.open.values().any(Channel::is_waking)
+    }
+
+    pub fn finish_waking(&mut self) {
+        self.open.values_mut().for_each(Channel::finish_waking);
+    }
+
+    pub fn open(
+        &mut self,
+        world: &mut World,
+        slot: usize,
+        to: ChannelTarget,
+        visits: bool,
+    ) -> (u64, (ChannelInput, ChannelOutput)) {
         self.last_id += 1;
         let id = self.last_id;
         let (channel, input, output) = Channel::new(id, slot, &self.mailbox);
@@ -70,6 +92,8 @@ impl Channels {
         if let ChannelTarget::Exec { .. } = to {
             world.members[slot].is_crashed = false;
             self.commands.insert(id);
+        } else if visits {
+            self.connections.insert(id);
         }
         world.members[slot].inbox.push_outside(&ToGuest::Open { channel: id, to });
         (id, (input, output))
@@ -77,19 +101,24 @@ impl Channels {
 
     pub fn act(&mut self, world: &mut World, id: u64, act: ChannelAct) {
         let Some(channel) = self.open.get_mut(&id) else { return };
-        let inbox = &mut world.members[channel.slot].inbox;
+        let (is_spread, inbox) = (world.plan.is_spread(), &mut world.members[channel.slot].inbox);
         let message = match &act {
             ChannelAct::Input(bytes) => {
+                channel.wake();
                 channel.input_bytes += bytes.len() as u32;
                 ToGuest::Input { channel: id, bytes }
             }
-            ChannelAct::InputEnd => ToGuest::InputEnd { channel: id },
+            ChannelAct::InputEnd => {
+                channel.wake();
+                channel.has_input_ended = true;
+                ToGuest::InputEnd { channel: id }
+            }
             &ChannelAct::Taken(bytes) => {
                 channel.output_bytes -= bytes;
                 ToGuest::Credit { channel: id, bytes }
             }
-            ChannelAct::Close => {
-                self.close(id, Err("its caller closed it".to_owned()), false);
+            ChannelAct::Close(why) => {
+                self.close(id, Err(why.clone()), is_spread);
                 ToGuest::Close { channel: id }
             }
         };
@@ -101,7 +130,8 @@ impl Channels {
         let (FromGuest::ChannelOutput { channel: id, .. }
         | FromGuest::ChannelFile { channel: id, .. }
         | FromGuest::Credit { channel: id, .. }
-        | FromGuest::Lingering { channel: id, .. }
+        | FromGuest::CommandExited { channel: id, .. }
+        | FromGuest::Idle { channel: id }
         | FromGuest::Closed { channel: id, .. }) = message
         else {
             return Ok(());
@@ -111,28 +141,29 @@ impl Channels {
             FromGuest::ChannelOutput { stream, bytes, .. } => channel.output(stream_of(stream), bytes)?,
             FromGuest::ChannelFile { path, .. } => channel.file(path),
             FromGuest::Credit { bytes, .. } => channel.credit(bytes)?,
-            FromGuest::Lingering { code, .. } => channel.exit_code = Some(code),
-            FromGuest::Closed { result, .. } => {
-                self.close(id, result.map_err(str::to_owned), is_spread && self.is_command(id))
-            }
+            FromGuest::CommandExited { code, .. } if self.commands.contains(&id) => channel.exit(code),
+            FromGuest::Idle { .. } if !self.commands.contains(&id) => channel.note_idle(),
+            FromGuest::Closed { result, .. } => self.close(id, result.map_err(str::to_owned), is_spread),
             _ => {}
         }
         Ok(())
     }
 
-    /// A command that has exited keeps its code.
     pub fn close_those_of(&mut self, slot: usize, why: &str, is_spread: bool) {
         let own = self.open.iter().filter(|(_, channel)| channel.slot == slot);
-        for (id, code) in own.map(|(id, channel)| (*id, channel.exit_code)).collect::<Vec<_>>() {
-            self.close(id, code.ok_or_else(|| why.to_owned()), is_spread && code.is_some());
+        for id in own.map(|(id, _)| *id).collect::<Vec<_>>() {
+            self.close(id, Err(why.to_owned()), is_spread);
         }
     }
 
-    /// A visitor's caller hears last, so that it finds the cluster paused again. So does one whose result needs a check.
-    fn close(&mut self, id: u64, result: Result<i32, String>, needs_check: bool) {
-        self.commands.remove(&id);
+    /// A visitor's caller hears last, so that it finds the cluster paused again. So does one whose exit code needs
+    /// a check, or that may have let the cluster warp.
+    fn close(&mut self, id: u64, result: Result<i32, String>, is_spread: bool) {
+        let is_command = self.commands.remove(&id);
+        self.connections.remove(&id);
         let Some(farewell) = self.open.remove(&id).map(|channel| Farewell(channel, result)) else { return };
-        if needs_check || self.visitors.contains(&id) {
+        let needs_check = is_spread && is_command && (farewell.1.is_ok() || farewell.0.exit_code.is_some());
+        if needs_check || self.visitors.contains(&id) || !farewell.0.is_in_use() {
             self.leavers.push((id, needs_check));
             self.farewells.insert(id, farewell);
         } else {

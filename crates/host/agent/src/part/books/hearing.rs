@@ -35,7 +35,7 @@ impl Books {
         let mut check_files = Some(check_files);
         while !outbox.is_empty() {
             let message = validate::next_message(&mut outbox, &span_ns);
-            if let Some(FromGuest::Lingering { channel, .. } | FromGuest::Closed { channel, .. }) = message
+            if let Some(FromGuest::CommandExited { channel, .. } | FromGuest::Closed { channel, .. }) = message
                 && let Some(check_files) = check_files.take_if(|_| self.channels.is_command(channel))
             {
                 check_files()?;
@@ -139,7 +139,8 @@ impl Books {
             FromGuest::ChannelOutput { .. }
             | FromGuest::ChannelFile { .. }
             | FromGuest::Credit { .. }
-            | FromGuest::Lingering { .. }
+            | FromGuest::CommandExited { .. }
+            | FromGuest::Idle { .. }
             | FromGuest::Closed { .. } => {
                 let heard = self.channels.hear(slot, message, self.world.plan.is_spread());
                 heard.map_err(|Overdrawn| member.lost("it ignored a channel's credit"))?;

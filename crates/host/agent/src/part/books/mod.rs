@@ -89,7 +89,7 @@ impl Books {
         let mut local = Local {
             flight_until_ns: self.world.flight_until_ns(),
             due_ns: self.world.own_deadline_ns(),
-            held: held || self.channels.want_hold(),
+            held: held || self.channels.want_hold(&self.world),
             log_full: !self.log.has_room(),
             paused: self.world.control.paused || self.world.control.is_stopped_for_fork(),
             ..Local::default()

@@ -79,6 +79,8 @@ pub struct Asked {
 pub struct Control {
     pub paused: bool,
     until_ns: Option<u64>,
+    /// A caller's `pause` has stopped it, and it has not run since.
+    is_paused_by_order: bool,
     /// The parts' channels for which alone the cluster runs. A pause or a resume overrules them,
     /// and the pause at the end of a resume is exact, whatever has opened on the way.
     visitors: BTreeSet<(u16, u64)>,
@@ -94,6 +96,7 @@ impl Control {
         Self {
             paused: false,
             until_ns,
+            is_paused_by_order: false,
             visitors: BTreeSet::new(),
             fork_stops: BTreeSet::new(),
             last_fork_stop: FORK_STOPS_FROM,
@@ -109,7 +112,7 @@ impl Control {
     }
 
     /// Where it will pause.
-    pub(super) fn until_ns(&self) -> Option<u64> {
+    pub fn until_ns(&self) -> Option<u64> {
         self.until_ns
     }
 
@@ -125,6 +128,11 @@ impl Control {
     /// Whether a new channel must ask for a [`StopReason::Visit`] to be sure of being served.
     pub fn runs_only_for_visitors(&self) -> bool {
         self.paused || !self.visitors.is_empty()
+    }
+
+    /// Whether new input on an open connection must ask for one too. That does not undo a caller's `pause`.
+    pub fn needs_visit(&self, part: u16, channel: u64) -> bool {
+        self.runs_only_for_visitors() && !self.is_paused_by_order && !self.visitors.contains(&(part, channel))
     }
 
     pub fn is_stopped_for_fork(&self) -> bool {
@@ -160,6 +168,7 @@ impl Control {
         })?;
         if matches!(asked.reason, StopReason::Pause | StopReason::Resume { .. }) {
             self.visitors.clear();
+            self.is_paused_by_order = asked.reason == StopReason::Pause;
         }
         match asked.reason {
             StopReason::Tick
@@ -173,7 +182,7 @@ impl Control {
             StopReason::Visit { channel } => {
                 if self.runs_only_for_visitors() {
                     self.visitors.insert((asked.part, channel));
-                    self.paused = false;
+                    (self.paused, self.is_paused_by_order) = (false, false);
                 }
             }
             StopReason::Leave { channel } => {
