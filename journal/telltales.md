@@ -25,8 +25,8 @@ A wrong mark changes a program's results, which is far worse than a replay that 
 `lsl`s, all of which we take to be its tables. So only functions that `.eh_frame` or a symbol names are searched, and one counts only if it decodes to its very end, with every
 jump landing on an instruction. On this machine's `/usr`, that left 20 files, none of them libcrypto or Node, and for libc, libm and libgcc it gave `objdump`'s counts.
 
-Libraries that are certified for FIPS hash their own code in memory, and they have `rdrand`. They all ask `cpuid` first, so a file with AES instructions keeps
-its `rdrand`. We had no such library to try.
+Libraries that are certified for FIPS hash their own code in memory, and they have `rdrand`. They all ask `cpuid` first, so a file with AES instructions kept
+its `rdrand`. That spared too much, and [a wire](bugs/rdrand-beside-aes-spoils-replay-silently.md) replaced it.
 
 ## What it costs
 

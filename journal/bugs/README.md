@@ -62,7 +62,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [closed-raw-socket-crashes-kernel](closed-raw-socket-crashes-kernel.md) | A raw socket that was bound and closed panicked the guest kernel | mended |
 | [closed-terminal-kills-leaders-children](closed-terminal-kills-leaders-children.md) | Closing a terminal killed a living leader's children | mended |
 | [closing-connections-stalls-a-cluster-with-many-folders](closing-connections-stalls-a-cluster-with-many-folders.md) | Closing forwarded connections stalls a cluster with many folders | mended |
-| [code-that-reads-itself-spoils-replay](code-that-reads-itself-spoils-replay.md) | Code that read itself saw a replay's patch (narrowed) | open |
+| [code-that-reads-itself-spoils-replay](code-that-reads-itself-spoils-replay.md) | Code that read itself saw a replay's patch | mended |
 | [collect-drops-kept-warp-logs](collect-drops-kept-warp-logs.md) | `collect` dropped warp logs that were asked for | mended |
 | [collect-drops-the-warp-logs-of-an-old-batch](collect-drops-the-warp-logs-of-an-old-batch.md) | `collect` dropped the warp logs of a batch that 82a61bc had run | mended |
 | [collect-exits-0-with-lost-upload](collect-exits-0-with-lost-upload.md) | `collect` exited with 0 though an upload was lost | mended |
@@ -408,6 +408,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [raised-map-count-is-not-honoured](raised-map-count-is-not-honoured.md) | A raised `vm.max_map_count` was taken and not honoured | mended |
 | [raised-weight-keeps-its-old-debt](raised-weight-keeps-its-old-debt.md) | A group or thread whose weight was raised kept the debt from its old weight | mended |
 | [rare-calls-answer-unlike-linux](rare-calls-answer-unlike-linux.md) | Some rare calls answer as Linux would not | open |
+| [rdrand-beside-aes-spoils-replay-silently](rdrand-beside-aes-spoils-replay-silently.md) | `rdrand` in a file with AES instructions spoiled a replay, and the report did not say so | mended |
 | [rdrand-spoils-replay-silently](rdrand-spoils-replay-silently.md) | `rdrand` spoiled a replay, and the report did not say so (narrowed) | open |
 | [read-only-agent-disk-fails-the-queue](read-only-agent-disk-fails-the-queue.md) | A read-only disk on an agent failed the queue in seconds | mended |
 | [read-only-memory-is-not-counted](read-only-memory-is-not-counted.md) | Memory that was made read-only was not counted | mended |

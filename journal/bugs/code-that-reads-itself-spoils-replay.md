@@ -1,4 +1,4 @@
-# Code that read itself saw a replay's patch (narrowed)
+# Code that read itself saw a replay's patch
 
 - **Found by:** The tester of the known bugs, which was a model.
 - **How it showed:** A program that took a checksum of its own text was called replayable, and its replay differed.
@@ -18,3 +18,13 @@
   In the first two the miss is always a difference, since only a visit whose memory agrees is taken. In the last there is at least [a notice](replay-on-another-cpu-guesses-its-place.md).
 - **Only argued:** Execute-only pages need protection keys, which this host lacks. Single steps take 10 µs each, so a leg of 4 ms would take minutes. Barring runs that are seen to read their code's
   mapping would also bar the JVM and OpenSSL, which keep constants there. A debug register would do, but guests' sandbox has no way to set one.
+
+## A second look
+
+- **What it found:** All three limits of the undoing (32 MiB, 10,000 mappings, a mapping of over 64 GiB) had one cause. The patch was tried, or went on, when there was no way back, though the shadow needs none.
+- **Fix:** A patch is tried only while it can be undone. With no way back from the start, the shadow comes first. When the copies pass 256 MiB, the try goes back at its next tick, while it still can,
+  and the shadow takes over. Pages of zeroes are not copied, so sparse stores take no memory.
+- **Test:** `telltales::so_does_one_whose_stores_could_not_be_undone`, whose three programs each differ in 4f9a60a0's replay. The third reproducer passed too, and is gone.
+- **Cost:** A run pays nothing. A replay may hold 256 MiB of copies, and one tick's more. Programs with such mappings, as under AddressSanitizer, now replay their preemptions in the shadow,
+  at a fault for each return from another page. That was not measured.
+- **Left:** A store that rewrites its own instruction, and replays on CPUs with other vector registers, as above.

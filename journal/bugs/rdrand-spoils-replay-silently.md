@@ -15,3 +15,18 @@
   Trapping every store to code would catch rewritten pages, but at two faults for each inline cache that a JIT fills, and it would still miss a second way into an open page.
   Following a page from each run of bytes that has changed would start in the offsets of the calls that a JVM patches, one in 65,000 of which read as `rdrand`.
 - **Left:** Code that is written or first entered in a page that is open, but for that one case. Its replay differs, and says so, as soon as the number is printed, sent or in memory at a place.
+
+## A second look
+
+- **What it found:** The searches all began at an entry, and so could not see code that was added to an open page. But the code is nearly always still there when its mapping or its process ends,
+  and the end of a run ends every process. So all bytes of each open page are now searched then, and as it closes. That replaced the second search from a stale entry.
+- **Telling code from operands with no entry:** The page is decoded from its start, since decoding falls into step within a few instructions, and the instruction must lead on to a jump, a call or a return.
+  The code caches of two JVMs that had compiled 60 files (4,234 pages) and of Node (72) had no such bytes at all. We then gave each of their 3,307 near backward calls the offset that reads as `rdrand`:
+  one was taken for it. About one such call in 65,000 has that offset, so about one JVM in 100,000 would lose its replay that way. Bytes in tables were too rare to count.
+- **Cost:** 2.5 ms for a JVM's 2,037 pages, once, off the cluster's clock. Pages of stubs are left out, so a process with no generated code pays nothing.
+- **Test:** `telltales::so_does_one_that_adds_code_to_a_page_which_has_run_often`, for an exit, `munmap`, `mprotect`, `exec` and the run's end. The third reproducer passed too. It now erases its code again, and stays open.
+- **Why the rest cannot be mended:** No setting of x86 that a process can reach makes `rdrand` trap, so only knowing each instruction before it runs would do. That takes two things.
+  Each store to a page that has run must trap, also through another mapping, another process or `write`. And a page that holds the bytes must never run freely, since a table cannot be told from code that has not run yet.
+  The first costs two faults for each inline cache that a JIT fills, and a thousandfold for a trampoline on the stack. The second leaves single steps, or a translated copy with a fault at each return into it.
+  Both together are a binary translator for all code, which is no longer an unmodified program on the host's CPU. Debug registers would do, but there are four, and they need `ptrace` or `perf_event_open`.
+  The replay itself still says that it differs.

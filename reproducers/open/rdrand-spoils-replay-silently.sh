@@ -1,7 +1,7 @@
 #!/bin/bash
-# Known issue: `rdrand` or its like spoils a replay, and the report does not say so, if it is generated in a page that has run often, or beside code that has run since the last call.
-# Expects: a run replays exactly, or its report says why not (B10). A program generates code, runs it between 1,100 calls, and replaces it with
-# code that takes a number from `rdrand` without asking `cpuid`. Any of these would do: the replay is exact, the
+# Known issue: `rdrand` or its like spoils a replay, and the report does not say so, if it is in code that no search can find: a function with neither unwinding table nor symbol, or generated code that is overwritten again between two searches.
+# Expects: a run replays exactly, or its report says why not (B10). A program generates code, runs it between 1,100 calls, replaces it with
+# code that takes a number from `rdrand` without asking `cpuid`, and erases that. Any of these would do: the replay is exact, the
 # report says that it cannot be replayed, or the program gets SIGILL as on a CPU without that instruction.
 # CONTROL=1 takes the number from getrandom.
 # Exits 1 if the fault shows, 0 if not, and 2 if the harness failed.
@@ -31,6 +31,7 @@ int main(void) {
     *(volatile char *)generated = 0xc3; for (int nth = 0; nth < 1100; nth++) generated(), getppid();
     memcpy(generated, code, 5);
     if (atoi(getenv("CONTROL"))) getrandom(&seed, 8, 0); else seed = generated();
+    memset(generated, 0xc3, 5);
     printf("%llx\n", seed);
 }
 END

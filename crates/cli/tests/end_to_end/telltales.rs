@@ -40,6 +40,16 @@ fn a_run_that_uses_any_other_says_that_it_cannot_be_replayed() {
 }
 
 #[test]
+fn so_does_one_that_also_has_aes_instructions() {
+    for flags in [["-DPADDING=\"1\"", "-lm"].as_slice(), &["-DPADDING=\"1\"", "-static", "-lm"]] {
+        let scratch = compiled(flags);
+        scratch.run(&program_episode("1m", &["lsl"]), &[]).ok();
+        let reason = scratch.report("episode")["not_replayable"].to_string();
+        assert!(reason.contains("lsl"), "{flags:?}: {reason}");
+    }
+}
+
+#[test]
 fn so_does_one_that_generates_a_telltale() {
     let scratch = Scratch::new();
     scratch.compile("programs/own_code.c", &["-pthread"]);
@@ -70,11 +80,46 @@ fn so_does_one_that_rewrites_code_which_has_just_run() {
 }
 
 #[test]
+fn so_does_one_that_adds_code_to_a_page_which_has_run_often() {
+    let scratch = Scratch::new();
+    scratch.compile("programs/own_code.c", &["-pthread"]);
+    for name in ["none"].into_iter().chain(is_x86_feature_detected!("rdrand").then_some("rdrand")) {
+        for end in ["exit", "munmap", "mprotect", "exec", "never"] {
+            let finished = scratch.run(&program_episode("1s", &["busy", end, name]), &[]);
+            finished.exits((end == "never").into());
+            let reason = scratch.report("episode")["not_replayable"].take();
+            assert_eq!(
+                reason.as_str().map(|it| it.contains(name)),
+                (name != "none").then_some(true),
+                "{end}: {reason}"
+            );
+        }
+    }
+}
+
+#[test]
+fn code_for_cryptography_reads_as_it_was_built() {
+    let scratch = compiled(&["-DPADDING=\"100000\"", "-lm"]);
+    scratch.run(&program_episode("1m", &["check"]), &[]).ok();
+    scratch.check_replay("episode", &[]);
+}
+
+#[test]
 fn a_loop_that_reads_its_own_code_replays() {
     let scratch = Scratch::new();
     scratch.compile("programs/own_code.c", &["-pthread"]);
     for way in [&[][..], &["pointers"], &["compare", "1"], &["compare", "2"]] {
         scratch.run(&program_episode("1m", way), &[]).ok();
+        scratch.check_replay("episode", &[]);
+    }
+}
+
+#[test]
+fn so_does_one_whose_stores_could_not_be_undone() {
+    let scratch = Scratch::new();
+    scratch.compile("programs/own_code.c", &["-pthread"]);
+    for way in ["far", "long", "many"] {
+        scratch.run(&program_episode("1m", &["scatter", way]), &[]).ok();
         scratch.check_replay("episode", &[]);
     }
 }

@@ -26,6 +26,19 @@ static void take_checksums(void) {
     printf("%lx\n", sum);
 }
 
+// The same, where a replay could not undo its stores: they are too many, or among too many mappings or in too long a one.
+static void scatter_checksums(const char *way) {
+    long bytes = !strcmp(way, "far") ? 512 << 20 : !strcmp(way, "long") ? 65L << 30 : 1 << 20, mask = bytes > 1 << 30 ? 0xfffff : bytes - 1;
+    volatile char *heap = mmap(NULL, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+    for (int nth = 0; !strcmp(way, "many") && nth < 11000; nth++) mmap(NULL, 4096, nth % 2, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    unsigned long sum = 0;
+    pthread_t thread;
+    pthread_create(&thread, NULL, tick, NULL);
+    while (ticks < 4)
+        for (long at = 0; at < etext - __executable_start; at++) heap[at << 17 & mask] = sum = sum * 31 + __executable_start[at];
+    printf("%lx\n", sum);
+}
+
 static unsigned long (*volatile step)(unsigned long, unsigned char) = mix;
 __asm__(".pushsection .text; rotate: rol $7, %rax; ret; .popsection");
 extern void rotate(void);
@@ -123,9 +136,23 @@ static void generate(const char *way, const char *name) {
     }
 }
 
+// Runs a page's first function until the page stays open, then a second that it adds, and ends in one of several ways.
+static void add_to_busy_page(const char *end, const char *name) {
+    char *page = mmap(NULL, 4096, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    strcpy(page, "\xb8\x0f\xc7\xf0\x01\xc3");
+    for (int round = 0; round < 1100; round++) ((void (*)(void))page)(), getppid();
+    ((void (*)(void))strcpy(page + 65, strcmp(name, "none") ? "\x48\x0f\xc7\xf0\xc3" : "\xc3"))();
+    if (!strcmp(end, "munmap")) munmap(page, 4096);
+    if (!strcmp(end, "mprotect")) mprotect(page, 4096, PROT_NONE);
+    if (!strcmp(end, "exec")) execl("/bin/true", "true", NULL);
+    if (!strcmp(end, "never")) puts("ran"), fflush(stdout), pause();
+}
+
 int main(int count, char **arguments) {
     if (count == 1) take_checksums();
     else if (!strcmp(arguments[1], "pointers")) take_checksums_through_pointers();
+    else if (!strcmp(arguments[1], "scatter")) scatter_checksums(arguments[2]);
+    else if (!strcmp(arguments[1], "busy")) add_to_busy_page(arguments[2], arguments[3]);
     else if (!strcmp(arguments[1], "compare")) return compare(*arguments[2] == '1');
     else if (!strcmp(arguments[1], "generated")) take_checksums_of_generated(arguments[2]);
     else if (!strcmp(arguments[1], "across")) take_checksums_across_pages(!strcmp(arguments[2], "within"));

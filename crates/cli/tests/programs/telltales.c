@@ -44,6 +44,19 @@ static void __attribute__((noinline)) save_without_room(void *to) {
     __asm__ volatile("fnstenv (%0)" : : "r"(to) : "memory");
 }
 
+#ifdef PADDING
+// As in a library for cryptography, which may hash its own bytes. Nothing runs the padding.
+__attribute__((used)) static void encrypt(void) { __asm__ volatile("aesenc %xmm1, %xmm0"); }
+__asm__(".text; padded: .fill " PADDING ", 1, 0x90; .type draw, @function; draw: lsl %eax, %eax; ret; .size draw, . - draw");
+extern const volatile unsigned char padded[], draw[];
+
+static int reads_as_built(void) {
+    const volatile unsigned char *at = padded;
+    while (*at == 0x90) at++;
+    return at == draw && *at == 0x0f;
+}
+#endif
+
 int main(int count, char **arguments) {
     uint64_t value = 0;
     if (!strcmp(arguments[1], "x87")) {
@@ -66,6 +79,10 @@ int main(int count, char **arguments) {
         __asm__ volatile("rdseed %0" : "=r"(value));
     } else if (!strcmp(arguments[1], "rdpid")) {
         __asm__ volatile("rdpid %0" : "=r"(value));
+#ifdef PADDING
+    } else if (!strcmp(arguments[1], "check")) {
+        return !reads_as_built();
+#endif
     } else if (!strcmp(arguments[1], "lsl")) {
         __asm__ volatile("lsl %k1, %k0" : "+r"(value) : "r"(0x7b));
     }

@@ -14,6 +14,8 @@ pub const MOST: usize = 1024;
 
 /// Its offset in the file, and how many bytes from there on are reached in no other way than through it.
 pub type Telltale = (u64, u8);
+/// In place of that count, which only a patch needs: the file may refuse to run unless this one reads as it was built.
+pub const MAY_BE_CHECKED: u8 = 0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -57,28 +59,25 @@ pub fn find(read: impl Fn(u64, usize) -> Option<Vec<u8>>) -> Vec<Telltale> {
             }
         }
     }
-    // Code for cryptography asks `cpuid`, and may refuse to run unless its own bytes are as they were built.
-    let kept = found.into_iter().filter(|(kind, _)| !has_aes || *kind == Kind::SavesX87);
-    kept.map(|(_, telltale)| telltale).take(MOST).collect()
+    // Certified code for cryptography hashes its own bytes.
+    let room = |kind, room| if has_aes && kind != Kind::SavesX87 { MAY_BE_CHECKED } else { room };
+    found.into_iter().map(|(kind, (offset, bytes))| (offset, room(kind, bytes))).take(MOST).collect()
 }
 
 /// One that a thread can reach from the instruction at `entry`, by direct jumps and calls within `code`.
 ///
 /// A table may follow a call that never returns. So past a call, only those count whose bytes seldom come by chance.
-/// So it is from the start, unless the entry `is_sure` to be an instruction.
-pub fn find_from(code: &[u8], entry: usize, is_sure: bool) -> Option<Kind> {
+pub fn find_from(code: &[u8], entry: usize) -> Option<Kind> {
     use Opcode::*;
     suspects(code, false).first()?;
-    let (mut is_seen, mut ways) = (alloc::vec![false; code.len()], [Vec::new(), Vec::new()]);
-    ways[usize::from(!is_sure)].push(entry);
+    let (mut is_seen, mut ways) = (alloc::vec![false; code.len()], [alloc::vec![entry], Vec::new()]);
     while let Some((at, is_past_call)) = ways[0].pop().zip(Some(false)).or_else(|| ways[1].pop().zip(Some(true))) {
         if is_seen.get_mut(at).is_none_or(|seen| core::mem::replace(seen, true)) || code[at..].starts_with(&[0, 0]) {
             continue;
         }
         let Ok(instruction) = InstDecoder::default().decode_slice(&code[at..]) else { continue };
         let (opcode, next) = (instruction.opcode(), at + length(&instruction));
-        if let Some(kind) = kind_of(&instruction).filter(|_| !is_past_call || !matches!(opcode, FNSTENV | FNSAVE | LSL))
-        {
+        if let Some(kind) = kind_of(&instruction).filter(|_| !is_past_call || is_rare_by_chance(opcode)) {
             return Some(kind);
         }
         let distance = (opcode.is_jcc() || matches!(opcode, JMP | CALL)).then(|| distance_of(&instruction)).flatten();
@@ -88,6 +87,28 @@ pub fn find_from(code: &[u8], entry: usize, is_sure: bool) -> Option<Kind> {
         }
     }
     None
+}
+
+/// One whose bytes seldom come by chance, in code whose entries are not known.
+///
+/// Decoding that starts at a wrong byte falls into step within a few instructions, so it passes over operands. And what
+/// follows one that was meant to run leads to a jump, a call or a return, which a table's bytes seldom do.
+pub fn find_anywhere(code: &[u8]) -> Option<Kind> {
+    let decoded = |at: usize| InstDecoder::default().decode_slice(&code[at..]).ok();
+    let is_rare = |at: &usize| decoded(*at).is_some_and(|it| kind_of(&it).is_some() && is_rare_by_chance(it.opcode()));
+    let last = suspects(code, false).into_iter().rfind(is_rare)?;
+    // Zeroes fill the gaps between functions, and an odd number of them would swallow the next byte.
+    let past = |at: usize| at + decoded(at).filter(|_| code[at] != 0).map_or(1, |it| length(&it));
+    let leads_on = |at: &usize| {
+        let mut run = instructions(&code[*at..]).take_while(|(offset, _)| code[at + offset] != 0);
+        run.any(|(_, it)| it.opcode().is_jcc() || matches!(it.opcode(), Opcode::JMP | Opcode::CALL | Opcode::RETURN))
+    };
+    let starts = core::iter::successors(Some(0), |&at| Some(past(at)).filter(|next| *next <= last));
+    kind_of(&decoded(starts.filter(is_rare).find(leads_on)?)?)
+}
+
+fn is_rare_by_chance(opcode: Opcode) -> bool {
+    !matches!(opcode, Opcode::FNSTENV | Opcode::FNSAVE | Opcode::LSL)
 }
 
 /// How far a jump or a call goes, if it says.
@@ -193,17 +214,29 @@ mod tests {
 
     #[test]
     fn generated_code_is_followed_only_where_it_can_go() {
-        let found = |parts: &[&[u8]]| find_from(&parts.concat(), 0, true);
+        let found = |parts: &[&[u8]]| find_from(&parts.concat(), 0);
         let (rdrand, call_rax) = (&[0x0f, 0xc7, 0xf0], &[0xff, 0xd0]);
         // je over a ret
         assert_eq!(found(&[&[0x74, 1, 0xc3], &FNSTENV]), Some(Kind::SavesX87));
         assert_eq!(found(&[call_rax, rdrand]), Some(Kind::ReadsHost("rdrand")));
-        assert_eq!([&FNSTENV[..], rdrand].map(|code| find_from(code, 0, false).is_some()), [false, true]);
         // A table after a return or a call, and the operand of `mov eax`.
         assert_eq!(
             [found(&[&[0xc3], rdrand]), found(&[call_rax, &FNSTENV]), found(&[&[0xb8], rdrand, &[0]])],
             [None; 3]
         );
+    }
+
+    #[test]
+    fn code_with_no_known_entry_is_told_from_operands_and_tables() {
+        let found = |parts: &[&[u8]]| find_anywhere(&parts.concat()).is_some();
+        let (rdrand, ret) = (&[0x48, 0x0f, 0xc7, 0xf0], &[0xc3]);
+        for gap in [&[][..], &[0], &[0; 2], &[0; 15], &[0xcc; 7]] {
+            assert!(found(&[ret, gap, rdrand, ret]), "{gap:?}");
+        }
+        // The offset of a call, a table that ends in zeroes, and two bytes that any table has.
+        assert!(!found(&[&[0xe8], &rdrand[1..], &[0xff], ret]));
+        assert!(!found(&[ret, rdrand, &[0; 8], ret]));
+        assert!(!found(&[ret, &FNSTENV, ret]));
     }
 
     proptest! {

@@ -2,8 +2,9 @@
 //!
 //! Code and tables lie side by side there, and only a running thread shows which is which. So each page starts *closed*, with no
 //! right to run on the host. A fault opens it, and the code is followed from where the thread came in. The first pages to
-//! be opened close again at the next call, since they may gain code or be entered elsewhere. They are then followed once more, in case
-//! they were rewritten while open. Nothing is changed, so no program can tell.
+//! be opened close again at the next call, since they may gain code or be entered elsewhere. Since the same can happen
+//! to a page that is open, all its bytes are searched as it closes, and when its mapping or its process ends.
+//! Nothing is changed, so no program can tell.
 
 use super::{AddressSpace, Backing, Region, census, patch, space::in_view};
 use crate::{machine, place::code_at, prelude::*};
@@ -27,8 +28,8 @@ static MAY_CLOSE: Global<Cell<bool>> = Global::new(Cell::new(false));
 #[derive(Clone, Default)]
 pub(super) struct Generated {
     closed: RefCell<RangeSet<usize>>,
-    /// The pages that are to close again, and the instruction that opened each.
-    opened: RefCell<Vec<(usize, usize)>>,
+    /// The pages that are to close again.
+    opened: RefCell<Vec<usize>>,
     closings: Cell<u32>,
     /// The pages that have ever been opened.
     entered: RefCell<RangeSet<usize>>,
@@ -134,27 +135,56 @@ impl AddressSpace {
         self.unfold(&range);
         let opened = if generated.closed.borrow().len() > MOST_RUNS { region.clone() } else { region.clipped(&range) };
         generated.note_open(&(opened.start..opened.end));
-        generated.reopenings.update(|count| count.saturating_add(generated.entered.borrow().contains(&page).into()));
-        generated.entered.borrow_mut().insert(range.clone());
         self.protect_anew(&opened);
-        if patch::is_in_stub(self, page) || generated.has_told.get() {
+        if patch::is_in_stub(self, page) {
+            return;
+        }
+        generated.reopenings.update(|count| count.saturating_add(generated.entered.borrow().contains(&page).into()));
+        generated.entered.borrow_mut().insert(range);
+        if generated.has_told.get() {
             return;
         }
         if generated.closings.get() < MOST_CLOSINGS {
             generated.closings.update(|count| count + 1);
-            generated.opened.borrow_mut().push((page, rip));
+            generated.opened.borrow_mut().push(page);
             MAY_CLOSE.set(true);
         }
-        self.search_code(page, rip, true);
-    }
-
-    /// Bars the replay if a thread can come to a telltale in a page from `rip`, which `is_sure` if a thread stands there.
-    fn search_code(&self, page: usize, rip: usize, is_sure: bool) {
         // The first instruction may begin in the page before, and the last may end in the next.
         let start = page.min(rip.max(page - PAGE));
         let Ok(mut code) = Addr::new(start).read_vec(page + PAGE - start) else { return };
         code.extend(code_at(page + PAGE));
-        let Some(kind) = telltale::find_from(&code, rip.wrapping_sub(start), is_sure) else { return };
+        telltale::find_from(&code, rip.wrapping_sub(start)).into_iter().for_each(|kind| self.bar_replay(kind));
+    }
+
+    /// Searches all bytes of the open pages in a range. Call it before they close or go.
+    #[inline]
+    pub fn search_open_code(&self, range: &Range<usize>) {
+        if self.generated.entered.borrow().overlaps(range) && !self.generated.has_told.get() {
+            let found = crate::sched::off_the_clock(|| self.visit(|| self.telltale_in_open_code(range)));
+            found.into_iter().for_each(|kind| self.bar_replay(kind));
+        }
+    }
+
+    /// The same before a change of protection, unless the range is to stay open through such changes.
+    pub(super) fn search_code_that_will_close(&self, range: &Range<usize>) {
+        if self.generated.may_close(range) {
+            self.search_open_code(range);
+        }
+    }
+
+    #[cold]
+    fn telltale_in_open_code(&self, range: &Range<usize>) -> Option<Kind> {
+        let mut open = Vec::new();
+        for run in self.generated.entered.borrow().overlapping(range) {
+            open.extend(self.generated.closed.borrow().gaps(&census::common(run, range)));
+        }
+        let parts = open.iter().flat_map(|run| self.within(run));
+        parts.filter(Region::is_generated_code).flat_map(|part| part.backed().step_by(PAGE)).find_map(|page| {
+            telltale::find_anywhere(&[Addr::new(page).read_vec(PAGE).ok()?, code_at(page + PAGE)].concat())
+        })
+    }
+
+    fn bar_replay(&self, kind: Kind) {
         let name = String::from_utf8_lossy(&crate::process::current().name()).into_owned();
         self.generated.has_told.set(true);
         machine::not_replayable(&match kind {
@@ -177,10 +207,8 @@ fn close_again() {
     MAY_CLOSE.set(false);
     let Some(space) = in_view() else { return };
     crate::sched::off_the_clock(|| {
-        for (page, rip) in space.generated.opened.take() {
-            if !space.generated.has_told.get() && space.region_at(page).is_some_and(|it| it.is_generated_code()) {
-                space.search_code(page, rip, false);
-            }
+        for page in space.generated.opened.take() {
+            space.search_open_code(&(page..page + PAGE));
             space.within(&(page..page + PAGE)).iter().for_each(|part| space.close_code(part));
         }
     });

@@ -172,9 +172,11 @@ impl AddressSpace {
         self.stub_rooms.take();
         self.unused_stack.take();
         self.openings.set(0);
-        self.generated.start_afresh();
         self.locks_new_mappings.set(None);
-        self.unmap(LOWEST_ADDRESS..GUEST_END).map(|()| self.folds.set(None))
+        self.unmap(LOWEST_ADDRESS..GUEST_END)?;
+        self.generated.start_afresh();
+        self.folds.set(None);
+        Ok(())
     }
 
     fn register(
@@ -357,6 +359,7 @@ impl AddressSpace {
             Region { start, end, protection, shared, may_write, backing, offset, file, borrows: false, wishes };
         let region = with_protection(region, protection);
         self.check_room(&region)?;
+        self.search_open_code(&(start..end));
         self.forget_pages(&(start..end));
         self.install(region)?;
         Ok(start)
@@ -421,6 +424,7 @@ impl AddressSpace {
     pub fn unmap(&self, range: Range<usize>) -> Result<()> {
         if !range.is_empty() {
             self.check_cut(range.start, |region| region.start < range.start && range.end < region.end)?;
+            self.search_open_code(&range);
             self.make_room_on_host();
             self.unguard(&range);
             map::unmap(range.start, range.len()).map_err(|_| Errno::EINVAL)?;
@@ -464,6 +468,7 @@ impl AddressSpace {
         }
         self.unguard(&range);
         self.withdraw_patches_in(&range);
+        self.search_code_that_will_close(&range);
         let mut next = range.start;
         for part in self.within(&range) {
             if part.start != next {

@@ -2,9 +2,9 @@
 //!
 //! Each is *marked* as its file is mapped: its opcode becomes one that is invalid. When a thread first comes to a mark,
 //! an instruction that saves the x87 state moves to a stub, which then clears the addresses in what was saved. Any
-//! other is put back, and the run cannot be replayed.
+//! other is put back, and the run cannot be replayed. A mark in code that may check its own bytes lies behind a [wire](super::wires).
 
-use super::{AddressSpace, Backing, Extent, Region, page_floor, patch};
+use super::{AddressSpace, Backing, Extent, Region, page_floor, patch, space::in_view};
 use crate::{
     machine,
     place::{JUMP_BYTES, Site, code_at, decode},
@@ -59,16 +59,21 @@ pub(super) fn present_marked(extent: &Extent, region: &Region, present: impl Fn(
         return present(region.protection);
     }
     present(region.protection | PROT_READ | PROT_WRITE)?;
-    for address in own.map(|(offset, _)| region.address_of(*offset)) {
+    let space = in_view().expect("it is being mapped");
+    for (address, room) in own.map(|(offset, room)| (region.address_of(*offset), *room)) {
         // It is read from the file, since a page that is read and then written takes two faults.
         let code = extent.read_exactly(region.offset_of(address), 4).unwrap_or_default();
         let Some((at, opcode)) = opcode_of(&code).filter(|(at, _)| address + at < region.end) else { continue };
-        if let Some((_, mark)) = MARKS.iter().find(|it| it.0 == opcode) {
+        if let Some((_, mark)) = MARKS.iter().find(|it| it.0 == opcode)
+            && (room != telltale::MAY_BE_CHECKED || space.hide_mark(region, address + at, *mark, opcode))
+        {
             Addr::new(address + at).write(mark)?;
         }
     }
     let end = extent.mappable_bytes().min(region.offsets().end);
-    Ok(map::protect(region.start, (end - region.offset) as usize, region.protection)?)
+    map::protect(region.start, (end - region.offset) as usize, region.protection)?;
+    space.lay_wires_again(&(region.start..region.end));
+    Ok(())
 }
 
 /// The first byte that is no prefix, with its offset.

@@ -1,8 +1,8 @@
-//! Takes patched calls back from a program that reads its own code.
+//! Takes patched calls and marks back from a program that reads its own code.
 //!
 //! No host can let a page run and refuse to have it read. But a checksum also reads pages that do not run. So the nearest such
 //! page below each patch is a *wire*, with no access on the host. If it turns out to run, the wire moves down. If it is read,
-//! all that mapping's patches go for good. So do those of a small mapping that has no page left for a wire.
+//! that mapping's patches above it go for good. So do all those of a small mapping that has no page left for a wire.
 //!
 //! A fault at a wire ends a burst, and the kernel's own loads leave wires as they are. So a replay has the same ones.
 
@@ -59,6 +59,18 @@ impl AddressSpace {
 
     pub(super) fn note_patch(&self, address: usize, new: &[u8], old: &[u8]) {
         self.wires.borrow_mut().patches.insert(address, [new.to_vec(), old.to_vec()]);
+    }
+
+    /// Notes a mark that a reader must not see, and says whether it may be made. Until its page has run, that is its own wire.
+    /// No certified library is small, and a small mapping may have no page for a wire, so its marks stay.
+    pub(super) fn hide_mark(&self, region: &Region, address: usize, mark: u8, opcode: u8) -> bool {
+        let (wires, page) = (&mut *self.wires.borrow_mut(), page_floor(address));
+        let is_allowed = !wires.barred.contains(&page);
+        if is_allowed && region.bytes() > LONGEST_SMALL_BYTES {
+            wires.patches.insert(address, [vec![mark], vec![opcode]]);
+            wires.pages.extend(Some(page).filter(|page| !wires.running.contains(page)));
+        }
+        is_allowed
     }
 
     pub(super) fn had_patch_at(&self, address: usize) -> bool {
@@ -130,7 +142,7 @@ pub fn pass_wire(fault: &Fault) -> bool {
     let (space, page) = (AddressSpace::current(), page_floor(fault.address as usize));
     match space.region_at(page).filter(|_| fault.trap_number == AT_WIRE && space.is_wire(page)) {
         Some(region) if fault.error_code & super::fault::IS_FETCH != 0 => _ = space.lay_wire(&region, page),
-        Some(region) => space.withdraw_patches(&region),
+        Some(region) => space.withdraw_patches(&region.clipped(&(page..region.end))),
         None => {}
     }
     fault.trap_number == AT_WIRE

@@ -36,31 +36,31 @@ const MOST_COPIES: usize = 24;
 const MOST_FORKED_RUNS: usize = 1000;
 /// Guards cut a shorter mapping into too few pieces to matter.
 const SHORTEST_PREPARED_BYTES: usize = 1 << 20;
+const ZEROES: [u8; PAGE] = [0; PAGE];
 
 /// A page's address, and its words before a store.
 pub type PageCopy = (usize, Vec<u32>);
-/// The same for the bytes of several pages.
-type RunCopy = (usize, Vec<u8>);
 
 /// What it takes to undo stores.
 #[derive(Clone, Default)]
 struct Undo {
-    /// Each run as it was when it first lost its guard.
-    copies: Vec<RunCopy>,
+    /// Each page as it was when it first lost its guard, unless it held only zeroes.
+    copies: BTreeMap<usize, Vec<u8>>,
     copied: RangeSet<usize>,
-    /// How much more may be kept.
-    room_bytes: usize,
+    copied_bytes: usize,
     untouched_stack: Range<usize>,
 }
 
 impl Undo {
-    fn keep(mut self, space: &AddressSpace, runs: &[Range<usize>]) -> Option<Self> {
+    fn keep(mut self, space: &AddressSpace, runs: &[Range<usize>]) -> Self {
         let new: Vec<_> = runs.iter().flat_map(|run| self.copied.gaps(run)).collect();
-        self.room_bytes = self.room_bytes.checked_sub(new.iter().map(Range::len).sum())?;
-        let copy = |run: &Range<usize>| Some((run.start, space.read_unnoticed(run).ok()?));
-        self.copies.extend(new.iter().filter_map(copy));
-        self.copied.extend(new);
-        Some(self)
+        for page in new.into_iter().flat_map(|run| run.step_by(PAGE)) {
+            let Ok(bytes) = space.read_unnoticed(&(page..page + PAGE)) else { continue };
+            self.copied.insert(page..page + PAGE);
+            self.copied_bytes += PAGE;
+            self.copies.extend((bytes != ZEROES).then_some((page, bytes)));
+        }
+        self
     }
 }
 
@@ -279,25 +279,29 @@ impl AddressSpace {
         (work(), self.writes.copies.take().unwrap_or_default())
     }
 
-    /// Guards all, and keeps what it takes to come back to the memory as it is now, unless that grows past `most_bytes`.
-    /// There is no way back if some stores would meet no guard.
-    pub fn begin_undo(&self, most_bytes: usize) {
+    /// Guards all, and keeps what it takes to come back to the memory as it is now. Says whether it can, which it cannot
+    /// if some stores would meet no guard.
+    pub fn begin_undo(&self) -> bool {
         self.guard();
         let is_too_long = |it: &Region| it.is_writable() && it.bytes() > LONGEST_REGION_BYTES;
         let sees_all = self.has_room_for_guards() && !self.regions.borrow().iter().any(is_too_long);
-        let undo = || Undo { room_bytes: most_bytes, untouched_stack: self.untouched_stack(), ..Undo::default() };
-        self.writes.undo.replace(sees_all.then(undo));
+        self.writes.undo.replace(sees_all.then(|| Undo { untouched_stack: self.untouched_stack(), ..Undo::default() }));
+        sees_all
+    }
+
+    /// How much it has had to look at since.
+    pub fn undo_bytes(&self) -> usize {
+        self.writes.undo.borrow().as_ref().map_or(0, |undo| undo.copied_bytes)
     }
 
     /// Ends what [`begin_undo`](Self::begin_undo) began, if anything, and says whether it went back. No mapping may have changed since.
     pub fn end_undo(&self, goes_back: bool) -> bool {
         let Some(undo) = self.writes.undo.take().filter(|_| goes_back) else { return false };
-        for (address, bytes) in undo.copies.into_iter().rev() {
+        for page in undo.copied.iter().flat_map(|run| run.clone().step_by(PAGE)) {
+            let old = undo.copies.get(&page).map_or(&ZEROES[..], Vec::as_slice);
             // A store to any other page would make it the program's own.
-            for (page, old) in (address..).step_by(PAGE).zip(bytes.chunks(PAGE)) {
-                if self.read_unnoticed(&(page..page + PAGE)).as_deref() != Ok(old) {
-                    Addr::new(page).write_slice(old).expect("it was writable");
-                }
+            if self.read_unnoticed(&(page..page + PAGE)).as_deref() != Ok(old) {
+                Addr::new(page).write_slice(old).expect("it was writable");
             }
         }
         self.forget_stack(&undo.untouched_stack);
@@ -315,7 +319,7 @@ impl AddressSpace {
         let range = if self.is_crowded() { &(0..usize::MAX) } else { range };
         let runs = self.guards_in(range);
         self.writes.guarded.borrow_mut().remove(range.clone());
-        self.writes.undo.replace(self.writes.undo.take().and_then(|undo| undo.keep(self, &runs)));
+        self.writes.undo.replace(self.writes.undo.take().map(|undo| undo.keep(self, &runs)));
         // A shared mapping of a file opens its pages by its own rules, at the next fault.
         for part in runs.iter().flat_map(|run| self.within(run)).filter(|part| !part.is_shared_file()) {
             self.protect_on_host(&(part.start..part.end), part.protection);

@@ -13,10 +13,10 @@ use lockstep_platform::{Fault, Trap, UserContext, timer::USUAL_TICK_NS};
 
 /// More than a stack can grow by in a burst.
 const STACK_GROWTH_BYTES: usize = 1 << 30;
-/// A burst that writes more than this gets only one try.
-const MOST_UNDONE_BYTES: usize = 32 << 20;
+/// A try with a patch keeps copies of what it writes, so it is given up past this much.
+const MOST_UNDONE_BYTES: usize = 256 << 20;
 
-/// The pages in which a patch has failed, so that a [`Shadow`] comes first.
+/// The pages in which a patch has failed, so that only a [`Shadow`] is tried.
 static READ_PAGES: Global<RefCell<BTreeSet<usize>>> = Global::new(RefCell::new(BTreeSet::new()));
 static HAS_TAKEN_NEAREST: Global<Cell<bool>> = Global::new(Cell::new(false));
 
@@ -48,29 +48,29 @@ pub fn seek(
     let page = page_floor(place.site.address);
     space.unguard(&(page..page + PAGE));
     let goal = Goal { program, place, space: &space, protection: region.protection };
-    let by = |has_shadow| {
-        space.sparing(&(page..page + PAGE), || match has_shadow {
-            true => goal.seek_in_shadow(page..page + PAGE, goes_on.clone()),
-            false => goal.seek_at(&place.site, None, patience_ns, goes_on.clone()),
-        })
+    let own_page = page..page + PAGE;
+    let by_shadow = || space.sparing(&own_page, || goal.seek_in_shadow(own_page.clone(), goes_on.clone()));
+    let by_patch = |may_go_on: &dyn Fn() -> bool| {
+        let mut goes_on = goes_on.clone();
+        space.sparing(&own_page, || goal.seek_at(&place.site, None, patience_ns, |it| may_go_on() && goes_on(it)))
     };
+    // A patch is quicker, but the burst may read it and go another way. So it is tried only while there is a way back.
     let is_at_site = if patience_ns.is_some() {
-        by(false)?
+        by_patch(&|| true)?
+    } else if READ_PAGES.borrow().contains(&page) || !space.begin_undo() {
+        by_shadow()?
     } else {
-        // The burst may read the patch, and then it goes another way.
-        let (start, was_read) = (program.thread.context.borrow_mut().duplicate(), READ_PAGES.borrow().contains(&page));
-        space.begin_undo(MOST_UNDONE_BYTES);
+        let start = program.thread.context.borrow_mut().duplicate();
         // What is kept of the site's page must be from before its patch.
         space.watch(&space.writable_views(page));
         space.watch(&[]);
-        let found = by(was_read);
-        if space.end_undo(!matches!(found, Ok(true))) {
+        let has_room = || space.undo_bytes() <= MOST_UNDONE_BYTES;
+        let has_missed = !matches!(by_patch(&has_room), Ok(true));
+        READ_PAGES.borrow_mut().extend((has_missed && has_room()).then_some(page));
+        if space.end_undo(has_missed) {
             *program.thread.context.borrow_mut() = start;
-            READ_PAGES.borrow_mut().insert(page);
-            by(!was_read)?
-        } else {
-            found?
         }
+        !has_missed || by_shadow()?
     };
     let is_there = is_at_site && program.step_and_stand(place.onward.steps)?;
     if is_there {
@@ -100,7 +100,9 @@ struct Goal<'a> {
 impl Goal<'_> {
     fn seek_in_shadow(self, pages: Range<usize>, mut goes_on: impl FnMut(Passed) -> bool) -> Result<bool, Trap> {
         let Self { place, space, .. } = self;
-        let Some((shadow, code)) = Shadow::new(space, place.site.address, pages) else { return Ok(false) };
+        let Some((shadow, code)) = Shadow::new(space, place.site.address, pages) else {
+            return self.seek_at(&place.site, None, None, goes_on);
+        };
         let found = space.lend(&shadow.room, || {
             Addr::new(shadow.room.start).write_slice(&code).expect("it is mapped");
             space.set_shadowed(&shadow.pages, true);
@@ -237,7 +239,7 @@ impl Search<'_> {
                         if patience_ns.is_some() && differences < least {
                             let context = program.thread.context.borrow_mut().duplicate();
                             *nearest = Some(Visit { context, differences, digest, left_ns: patience_ns });
-                            space.begin_undo(usize::MAX);
+                            space.begin_undo();
                         } else if let Some(rival) =
                             nearest.as_mut().filter(|it| differences == least && it.digest != digest)
                         {

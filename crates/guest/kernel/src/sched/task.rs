@@ -197,6 +197,9 @@ impl Task {
 
     /// Moves the task to another address space, at once if it is the one running.
     pub fn set_space(self: &Rc<Self>, space: Option<Rc<AddressSpace>>) {
+        if let Some(left_by_all) = self.space.borrow().as_ref().filter(|old| Rc::strong_count(old) == 1) {
+            left_by_all.search_open_code(&(0..usize::MAX));
+        }
         let is_in = |task: &Rc<Self>, space| task.space().is_some_and(|its| Rc::ptr_eq(&its, space));
         let tab = space.as_ref().map(|space| {
             let sibling = cpu::try_current().filter(|maker| is_in(maker, space));
