@@ -29,6 +29,15 @@ def member(name: str, command: list[str], files: dict[str, str] | None = None, *
     return "[[member]]\n" + "".join(f"{key} = {json.dumps(value)}\n" for key, value in keys.items())
 
 
+def episode_text(episode: dict[str, Any]) -> str:
+    def toml(value: object) -> str:
+        if isinstance(value, dict):
+            return "{" + ", ".join(f"{json.dumps(key)} = {toml(inner)}" for key, inner in value.items()) + "}"
+        return "[" + ", ".join(map(toml, value)) + "]" if isinstance(value, list) else json.dumps(value)
+
+    return "".join(f"{key} = {toml(value)}\n" for key, value in episode.items())
+
+
 def use_one_core() -> int:
     """Confines this process, and all that it starts, to the core that it returns."""
     core = max(os.sched_getaffinity(0))

@@ -16,13 +16,7 @@ import tomllib
 from pathlib import Path
 from typing import Any
 
-from harness import flags
-
-
-def toml(value: object) -> str:
-    if isinstance(value, dict):
-        return "{" + ", ".join(f"{json.dumps(key)} = {toml(inner)}" for key, inner in value.items()) + "}"
-    return "[" + ", ".join(map(toml, value)) + "]" if isinstance(value, list) else json.dumps(value)
+from harness import episode_text, flags
 
 
 def write_copy(episode: dict[str, Any], home: Path, folder: Path, number: int) -> Path:
@@ -35,7 +29,7 @@ def write_copy(episode: dict[str, Any], home: Path, folder: Path, number: int) -
         if member.get("start") == episode["fork_at"]:
             member["files"]["/own.txt"] = str(own)
     path = folder / f"copy{number}.toml"
-    path.write_text("".join(f"{key} = {toml(value)}\n" for key, value in episode.items()))
+    path.write_text(episode_text(episode))
     return path
 
 

@@ -1,0 +1,173 @@
+#!/usr/bin/env python3
+"""Makes a suite of kubeadm episodes from a seed, runs it from cold as one command, and prints the figures as JSON.
+
+Each has 8 members and lasts nine minutes, in one of four shapes, with its own driver's settings and fault times.
+A sixth have no `fork_at`, and the others fork at one of two times for their shape. A tenth are meant to fail.
+Other flags go to `lockstep run`. The exit code is 1 unless every verdict is right.
+"""
+
+import json
+import os
+import random
+import shutil
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from harness import GUESTS, REPOSITORY, episode_text, flags
+
+SECONDS = 540
+KINDS = ("eviction", "rollout", "volumes", "writes", "jobs", "scaling")
+# How a driver ends if all is as it should be, but its settings ask for something else.
+INTENDED_FAILURE = "driver exited with 7"
+
+Table = dict[str, Any]
+
+
+@dataclass(frozen=True)
+class Shape:
+    controls: int
+    workers: int
+    proxy_mode: str
+    fork_times: tuple[int, int]
+    weight: int
+
+    def machines(self) -> list[Table]:
+        node = {"command": ["/cluster/node.sh"], "files": {"/cluster": "cluster"}}
+        control = {"count": self.controls, "cpus": 2, "memory": "4GiB", "env": {"PROXY_MODE": self.proxy_mode}}
+        machines = [{"name": "control", **node, **control}, {"name": "node", **node, "count": self.workers}]
+        if self.controls + self.workers < 7:
+            machines.append({"name": "balancer", **node, "command": ["/cluster/balancer.sh"]})
+        return machines
+
+    def names(self) -> list[str]:
+        tables = [*self.machines(), {"name": "driver"}]
+        return [it["name"] + str(nth) for it in tables for nth in (range(it["count"]) if "count" in it else [""])]
+
+
+SHAPES = (
+    Shape(1, 6, "iptables", (60, 75), 33),
+    Shape(1, 5, "nftables", (60, 90), 33),
+    Shape(3, 3, "iptables", (120, 135), 15),
+    Shape(3, 3, "nftables", (120, 150), 15),
+)
+
+
+def faults(kind: str, victim: str, shape: Shape, dice: random.Random) -> list[Table]:
+    """A kind's fault, and its undoing if it has one."""
+    power_loss = [{"kill": victim}, {"restart": victim}]
+    cut: list[Table] = [{"partition": [[victim], [name for name in shape.names() if name != victim]]}, {"heal": True}]
+    signal = {"member": victim, "process": dice.choice(["kubelet", "containerd"]), "signal": "KILL"}
+    choices: dict[str, list[list[Table]]] = {
+        "eviction": [power_loss],
+        "rollout": [cut],
+        "volumes": [power_loss],
+        "writes": [power_loss, cut] if shape.controls > 1 else [power_loss],
+        "jobs": [[{"signal": signal}]],
+        "scaling": [[{"freeze": victim}, {"thaw": victim}]],
+    }
+    return dice.choice(choices[kind])
+
+
+def episode(name: str, shape: Shape, kind: str, forks: bool, fails: bool, dice: random.Random) -> Table:
+    start = dice.choice(shape.fork_times) if forks else 0
+    fault_at = max(shape.fork_times) + dice.randrange(40, 100)
+    undo_at = fault_at + dice.randrange(90, 130)
+    victim, bystander = (f"node{nth}" for nth in dice.sample(range(shape.workers), 2))
+    victim = f"control{dice.randrange(shape.controls)}" if kind == "writes" else victim
+    count = dice.randrange(3, 8)
+    settings = {"kind": kind, "name": f"app{dice.randrange(10**6)}", "count": count, "wanted": count + fails}
+    settings |= {"victim": victim, "bystander": bystander}
+    settings |= {"fault": fault_at - start, "undo": undo_at - start, "end": SECONDS - start}
+    driver = {
+        "name": "driver",
+        "start": f"{start}s",
+        "command": [
+            "/cluster/drive.sh",
+            "python3",
+            "/app/driver.py",
+            *(f"{key}={value}" for key, value in settings.items()),
+        ],
+        "files": {"/cluster": "cluster", "/app": "app"},
+        "verdict": True,
+    }
+    timed = [
+        {"at": f"{at}s", **it} for at, it in zip((fault_at, undo_at), faults(kind, victim, shape, dice), strict=False)
+    ]
+    table = {"name": name, "limit": "15m", "member": [*shape.machines(), driver]}
+    return table | (
+        {"fork_at": f"{start}s", "branch": [{"name": "only", "fault": timed}]} if forks else {"fault": timed}
+    )
+
+
+def write_suite(folder: Path, files: int, seed: int) -> dict[str, bool]:
+    """Gives each episode's name, and whether it is meant to fail."""
+    dice = random.Random(seed)
+    shutil.copytree(REPOSITORY / "examples/kubernetes/cluster", folder / "cluster")
+    shutil.copytree(GUESTS / "suite", folder / "app")
+    # Each share is dealt out exactly, so that suites of one size cost about the same.
+    pack = [shape for shape in SHAPES for _ in range(shape.weight)]
+    shapes = [pack[nth * len(pack) // files] for nth in range(files)]
+    unforked = set(range(dice.randrange(6), files, 6))
+    failing = set(dice.sample(range(files), files // 10))
+    kinds = [kind for _ in range(0, files, len(KINDS)) for kind in dice.sample(KINDS, len(KINDS))]
+    meant_to_fail = {}
+    for number, nth in enumerate(dice.sample(range(files), files)):
+        name = f"e{number:03}-{kinds[nth]}"
+        table = episode(name, shapes[nth], kinds[nth], nth not in unforked, nth in failing, dice)
+        (folder / f"{name}.toml").write_text(episode_text(table))
+        meant_to_fail[name] = nth in failing
+    return meant_to_fail
+
+
+def main() -> int:
+    parser = flags(__doc__)
+    parser.add_argument("--files", type=int, default=96)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--keep", type=Path, help="a new folder for the files and the results of those that fail")
+    parser.add_argument("--write-only", action="store_true", help="with --keep: run nothing")
+    options, run_flags = parser.parse_known_args()
+    with tempfile.TemporaryDirectory() as scratch:
+        folder = options.keep or Path(scratch, "suite")
+        meant_to_fail = write_suite(folder, options.files, options.seed)
+        if options.write_only:
+            return 0
+        command = [
+            options.lockstep,
+            "run",
+            *(f"{name}.toml" for name in meant_to_fail),
+            "--json",
+            "--brief",
+            *run_flags,
+        ]
+        env = os.environ | {"XDG_CACHE_HOME": f"{scratch}/cache"}
+        began = time.monotonic()
+        printed = subprocess.run(command, cwd=folder, env=env, stdout=subprocess.PIPE, check=False).stdout
+        seconds = time.monotonic() - began
+    reports = {report["name"].partition(".")[0]: report for report in map(json.loads, printed.splitlines())}
+    wrong = {}
+    for name, fails in meant_to_fail.items():
+        report = reports.get(name, {"outcome": "none", "reason": "no verdict"})
+        if not (report["reason"] == INTENDED_FAILURE if fails else report["outcome"] == "pass"):
+            wrong[name] = f"{report['outcome']}: {report['reason']}"
+    own_seconds = [report["wall_seconds"] for report in reports.values()] or [0]
+    right = len(meant_to_fail) - len(wrong)
+    figures = {
+        "wrong": wrong,
+        "right": right,
+        "lost_attempts": sum(report["attempts"] - 1 for report in reports.values()),
+        "own_seconds": {"sum": round(sum(own_seconds)), "median": round(statistics.median(own_seconds), 1)},
+        "seconds": round(seconds, 1),
+        "episodes_an_hour": round(right * 3600 / seconds),
+    }
+    print(json.dumps(figures))
+    return int(bool(wrong))
+
+
+if __name__ == "__main__":
+    sys.exit(main())
