@@ -11,8 +11,10 @@ from pathlib import Path
 import pytest
 
 HERE = Path(__file__).parent
+JOURNAL = HERE.parent / "journal"
 LIMIT_SECONDS = 420
 BUG_SHOWS = 1
+LUCK = "Needs luck"
 GUEST = """
 limit = "1m"
 
@@ -28,10 +30,19 @@ def scripts(folder: str) -> list[Path]:
     return sorted([*HERE.glob(f"{folder}/*.sh"), *HERE.glob(f"{folder}/*.py")])
 
 
+class BugShows(Exception):
+    pass
+
+
+def remark(script: Path, heading: str) -> str | None:
+    line = re.search(rf"^# {heading}: (.+)$", script.read_text(), re.MULTILINE)
+    return line[1] if line else None
+
+
 def known_issue(script: Path) -> str:
-    line = re.search(r"^# Known issue: (.+)$", script.read_text(), re.MULTILINE)
+    line = remark(script, "Known issue")
     assert line, f"{script.name} does not say what is wrong"
-    return line[1]
+    return line
 
 
 def reproduce(script: Path, folder: Path) -> None:
@@ -54,15 +65,18 @@ def reproduce(script: Path, folder: Path) -> None:
     finally:
         with suppress(ProcessLookupError):
             os.killpg(child.pid, signal.SIGKILL)
-    outcome = "the bug shows" if code == BUG_SHOWS else "it could not run"
-    assert code == 0, f"{outcome}:\n{log.read_text(errors='replace')[-4000:]}"
+    said = log.read_text(errors="replace")[-4000:]
+    if code == BUG_SHOWS:
+        raise BugShows(said)
+    assert code == 0, f"it could not run:\n{said}"
 
 
-# Not strict: some of these bugs show only in most runs, or only on some CPUs.
-@pytest.mark.parametrize(
-    "script",
-    [pytest.param(it, id=it.stem, marks=pytest.mark.xfail(reason=known_issue(it))) for it in scripts("open")],
-)
+def expected_to_fail(script: Path) -> pytest.MarkDecorator:
+    """A script that could not run is a failure. So is one that passes, unless it says why it may."""
+    return pytest.mark.xfail(reason=known_issue(script), raises=BugShows, strict=not remark(script, LUCK))
+
+
+@pytest.mark.parametrize("script", [pytest.param(it, id=it.stem, marks=expected_to_fail(it)) for it in scripts("open")])
 def test_open(script: Path, tmp_path: Path) -> None:
     reproduce(script, tmp_path)
 
@@ -76,3 +90,14 @@ def test_the_readme_lists_exactly_the_open_bugs() -> None:
     readme = (HERE.parent / "README.md").read_text()
     listed = re.findall(r"^- (.+) \(\[test\]\(reproducers/open/(.+)\)\)$", readme, re.MULTILINE)
     assert sorted(listed) == sorted((known_issue(it), it.name) for it in scripts("open"))
+
+
+def test_the_journal_indexes_each_of_its_files_once() -> None:
+    for folder in (JOURNAL, JOURNAL / "bugs"):
+        listed = re.findall(r"^[-|] \[.+?\]\(([^/)]+)\)", (folder / "README.md").read_text(), re.MULTILINE)
+        assert sorted(listed) == sorted(it.name for it in folder.glob("*.md") if it.name != "README.md")
+
+
+def test_the_journal_calls_exactly_the_open_bugs_open() -> None:
+    listed = re.findall(r"^\| \[(.+?)\].*\| open \|$", (JOURNAL / "bugs/README.md").read_text(), re.MULTILINE)
+    assert sorted(listed) == [it.stem for it in scripts("open")]

@@ -180,7 +180,7 @@ def scaling(it: Settings) -> int:
     sleep_until(it.end - 60)
     pods = await_pods(it, it.count)
     sleep_until(it.end)
-    pages = [kubectl("exec", pod["metadata"]["name"], "--", "wget", "-T5", "-qO-", it.name) for pod in pods]
+    pages = [kubectl("exec", pod["metadata"]["name"], "--", "wget", "-qO-", it.name) for pod in pods]
     return pages.count("open\n")
 
 
