@@ -4,6 +4,7 @@ use super::{outbox, power};
 use crate::{
     prelude::*,
     sched::{self, NEVER, Task, clock},
+    vfs::tree::end_flushes_by,
 };
 use lockstep_device::FromGuest;
 
@@ -18,6 +19,8 @@ const BYTES_PER_NS: u64 = 4;
 
 struct Waiter {
     task: Rc<Task>,
+    /// When the disk is done, or [`NEVER`] if it waits for the agent.
+    until_ns: u64,
     answer: Option<bool>,
 }
 
@@ -43,7 +46,7 @@ static REQUESTS: Global<Requests> = Global::new(Requests {
     flushes: Cell::new(0),
 });
 
-/// Gives the disk a flush, and says when it ends. Flushes end in the order asked for, even if the disk has become faster since.
+/// Gives the disk a flush, and says when it ends. Flushes end in the order asked for.
 pub fn start_flush(bytes: u64) -> u64 {
     REQUESTS.flushes.update(|count| count + 1);
     let end_ns = REQUESTS.flushed_ns.get().max(move_bytes(bytes) + REQUESTS.flush_ns.get().max(LEAST_FLUSH_NS));
@@ -80,9 +83,17 @@ pub fn await_disk(end_ns: u64) -> Result<()> {
     wait(end_ns, drop).map(drop)
 }
 
-/// It outlasts a power-off.
+/// It outlasts a power-off. A flush in flight ends no later than one that began now.
 pub(super) fn set_flush_ns(flush_ns: u64) {
     REQUESTS.flush_ns.set(flush_ns);
+    let end_ns = REQUESTS.moved_ns.get().max(clock::now()) + flush_ns.max(LEAST_FLUSH_NS);
+    REQUESTS.flushed_ns.update(|flushed_ns| flushed_ns.min(end_ns));
+    REQUESTS.slow_until_ns.update(|until_ns| until_ns.min(end_ns));
+    end_flushes_by(end_ns);
+    for waiter in REQUESTS.waiting.borrow_mut().values_mut().filter(|it| (end_ns + 1..NEVER).contains(&it.until_ns)) {
+        waiter.until_ns = end_ns;
+        waiter.task.wake();
+    }
 }
 
 /// How many flushes there have been, and whether a slow one is in flight.
@@ -115,13 +126,14 @@ pub(super) fn request_fault(line: &str) -> Result<()> {
     if wait(NEVER, ask)? { Ok(()) } else { Err(Errno::EINVAL) }
 }
 
-fn wait(until_ns: u64, ask: impl FnOnce(u64)) -> Result<bool> {
+fn wait(mut until_ns: u64, ask: impl FnOnce(u64)) -> Result<bool> {
     let id = REQUESTS.last_id.replace(REQUESTS.last_id.get() + 1);
-    REQUESTS.waiting.borrow_mut().insert(id, Waiter { task: sched::current(), answer: None });
+    REQUESTS.waiting.borrow_mut().insert(id, Waiter { task: sched::current(), until_ns, answer: None });
     ask(id);
     loop {
         sched::block_uninterruptibly(until_ns);
-        let answer = REQUESTS.waiting.borrow().get(&id).ok_or(Errno::EIO)?.answer;
+        let answer;
+        (answer, until_ns) = REQUESTS.waiting.borrow().get(&id).map(|it| (it.answer, it.until_ns)).ok_or(Errno::EIO)?;
         if let Some(answer) = answer.or((clock::now() >= until_ns).then_some(true)) {
             REQUESTS.waiting.borrow_mut().remove(&id);
             return Ok(answer);

@@ -70,6 +70,14 @@ impl Flush {
     }
 }
 
+/// The disk has become faster.
+pub fn end_flushes_by(latest_ns: u64) {
+    for (end_ns, _) in IN_FLIGHT.borrow_mut().iter_mut().filter(|(end_ns, _)| *end_ns > latest_ns) {
+        *end_ns = latest_ns;
+        expect_work_at(latest_ns);
+    }
+}
+
 pub(super) fn due_ns() -> Option<u64> {
     IN_FLIGHT.borrow().front().map(|&(end_ns, _)| end_ns)
 }

@@ -22,6 +22,7 @@ mod unflushed;
 use super::Volume;
 pub use directory::{Directory, Listed, hash_name};
 pub use errors::Errors;
+pub use flushes::end_flushes_by;
 pub use hard_links::add_hard_link;
 pub use held::Held;
 pub use inode::{Attributes, Body, Inode, Name, now_ns};
