@@ -1,11 +1,13 @@
-# A fault line that stdio cuts after a value is obeyed as another fault (open)
+# A fault line that stdio cuts after a value was obeyed as another fault
 
 - **Found by:** A lead from a tester or a fixer, which was a model. Another model showed it.
 - **How it shows:** With glibc's buffer ending inside `port = 2379`, port 23 is cut off. The rest is refused, so `fclose` fails. A cut before `, one_way = true` or `, lose_unsynced = true` would drop those.
 - **Cause:** The piece is a valid fault with no newline, and such a write is promised to be in force when it returns.
-- **Narrowed:** The last line of a write that is a multiple of 1,024 bytes [waits](last-fault-of-a-long-write-is-dropped-silently.md) for the rest. That covers the usual buffers of glibc and Go.
-- **Left:** Not every library cuts at such a size, and holding back every long write's last line would break that promise. The rest is still refused, with an error and a notice.
-  It takes a buffer's worth of faults with no flush. The drivers' library writes each line whole.
-- **Script:** `reproducers/open/fault-line-cut-after-a-value-is-another-fault.sh`. It now sets a buffer of 4,000 bytes.
-
-**Checked by a model that did not write the change:** the script is as strict as its forerunner, since only the buffer's size differs. The forerunner passes at a6def2a0, and `mishaps.rs` holds its cut at 4,096 bytes.
+- **Guesses that failed:** Waiting if the line [stopped where no fault can](fault-line-cut-by-stdio-is-refused.md), and then also if the write
+  [was a multiple of 1,024 bytes](last-fault-of-a-long-write-is-dropped-silently.md). A buffer of 4,000 bytes beat both, since a cut line and a whole one with no newline are the same bytes.
+- **Fix:** The promise changed, and the guessing is deleted. A line acts at its newline, or when the last descriptor of its file is closed, by `dup2` too, which is how a shell ends `printf … > file`.
+  An earlier close must not count: a shell closes a copy after each `printf … >&3`. For the same reason the line belongs to the open file, and no longer to a process.
+  A line that an exit leaves, or that is refused at a `dup2`, which can give no error, is a missed fault.
+- **Test:** `faults_in_force::a_line_acts_only_once_it_has_ended_or_its_file_is_closed`. Two tests' drivers wrote no newline, and now do. In
+  `no_fault_at_the_end_of_a_long_write_is_lost_or_taken_for_another`, the line that ends in a comma is now closed, and the notice of a wait is gone with the guess.
+- **Cost:** A driver that writes no newline and keeps the file open gets no fault, and no pass. If a writer is killed in mid-line and its shell then closes the file, what there is of the line is asked for.

@@ -37,7 +37,9 @@ def fault(**keys: object) -> None:
     line = _toml_pairs(keys)
     say(line)
     try:
-        (_FOLDER / "fault").write_text(line + "\n", encoding="utf-8")
+        # A buffer would send a refused line again as it is closed.
+        with open(_FOLDER / "fault", "wb", buffering=0) as file:
+            file.write(f"{line}\n".encode())
     except OSError as error:
         raise ValueError(f"the fault `{line}` was refused; a notice in the report says why") from error
 

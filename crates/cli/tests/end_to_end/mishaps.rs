@@ -204,7 +204,7 @@ file = begin(cut + b'23', 4096)
 os.close(begin(cut + b'1', 1024))
 other = threading.Thread(target=os.write, args=(file, b'79\n'))
 other.start(); other.join()
-begin(cut + b'3,', 1500)
+os.close(begin(cut + b'3,', 1500))
 for wrong in b'kill = "s', b'heal = true\nkill s', b'partition = [["m"], ["s"]':
     try:
         os.close(begin(wrong, 1500))
@@ -228,7 +228,6 @@ os.wait()"#;
         assert!(fault.contains(wanted), "{faults:?}");
     }
     let notices = &scratch.record("episode").members[0].notices;
-    for wanted in ["waited for the rest", "refused: partition = [[\"m\"], [\"s\"]], port = 44"] {
-        assert!(notices.iter().any(|notice| notice.text.contains(wanted)), "{notices:?}");
-    }
+    let wanted = "refused: partition = [[\"m\"], [\"s\"]], port = 44";
+    assert!(notices.iter().any(|notice| notice.text.contains(wanted)), "{notices:?}");
 }

@@ -9,7 +9,7 @@ fn python(code: &str) -> String {
         "python3 <<'END'
 import ctypes, mmap, os, time
 libc = ctypes.CDLL(None)
-fault = lambda line: os.write(os.open('/run/lockstep/fault', os.O_WRONLY), line.encode())
+fault = lambda line: os.write(os.open('/run/lockstep/fault', os.O_WRONLY), line.encode() + b'\\n')
 disk = lambda keys='': fault('disk = {{ member = \"m\"%s }}' % (keys and ', ' + keys))
 {code}
 END"

@@ -69,8 +69,8 @@ pub trait File: Any {
         Err(Errno::EINVAL)
     }
 
-    /// Gives the result of a `close` call, and may wait. It does not hear of descriptors that go in other ways.
-    fn close(&self) -> Result<()> {
+    /// A program has closed its last descriptor, and may be told the result. It may wait. An exit or an `execve` does not call it.
+    fn close(&self, _is_told: bool) -> Result<()> {
         Ok(())
     }
 

@@ -153,7 +153,7 @@ impl Generator for Files {
                 let lines = Rc::new(machine::FaultLines::default());
                 let closing = lines.clone();
                 let file = empty.streamed_to(move |from| may_ask_for_faults().and_then(|()| lines.write(from)));
-                Some(file.closed_by(move || closing.close()).entry())
+                Some(file.closed_by(move |is_told| closing.close(is_told)).entry())
             }
             b"lockstep_guest.py" => Some(text(|| Ok(DRIVER_LIBRARY.into()))),
             _ => None,

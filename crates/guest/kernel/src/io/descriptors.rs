@@ -20,9 +20,18 @@ const CLOSE_RANGE_CLOEXEC: u32 = 4;
 const STATUS_FLAGS: u32 = O_APPEND | O_NONBLOCK | O_DIRECT | O_NOATIME | FASYNC;
 
 fn close(thread: &Thread, fd: i32) -> Result<()> {
+    close_one(thread, fd, true)
+}
+
+fn close_one(thread: &Thread, fd: i32, is_told: bool) -> Result<()> {
     let open = thread.files().descriptor(fd)?.open;
     thread.files().close(fd)?;
-    open.file.close()
+    let_go(open, is_told)
+}
+
+/// Closes a file that has lost a descriptor, if that was its last.
+fn let_go(open: Rc<OpenFile>, is_told: bool) -> Result<()> {
+    if Rc::strong_count(&open) == 1 { open.file.close(is_told) } else { Ok(()) }
 }
 
 fn close_range(thread: &Thread, first: u32, last: u32, flags: u32) -> Result<()> {
@@ -34,7 +43,11 @@ fn close_range(thread: &Thread, first: u32, last: u32, flags: u32) -> Result<()>
     }
     let files = thread.files();
     for fd in files.numbers().into_iter().filter(|fd| (first..=last).contains(&fd.unsigned_abs())) {
-        let _ = if flags & CLOSE_RANGE_CLOEXEC != 0 { files.set_close_on_exec(fd, true) } else { files.close(fd) };
+        let _ = if flags & CLOSE_RANGE_CLOEXEC != 0 {
+            files.set_close_on_exec(fd, true)
+        } else {
+            close_one(thread, fd, false)
+        };
     }
     Ok(())
 }
@@ -53,7 +66,10 @@ fn dup3(thread: &Thread, old: i32, new: i32, flags: u32) -> Result<i32> {
         return Err(Errno::EINVAL);
     }
     let files = thread.files();
-    files.install_at(new, files.descriptor(old)?.open, flags != 0)
+    let replaced = files.descriptor(new);
+    files.install_at(new, files.descriptor(old)?.open, flags != 0)?;
+    let _ = replaced.and_then(|replaced| let_go(replaced.open, false));
+    Ok(new)
 }
 
 /// Replaces the flags in `mask`.

@@ -47,13 +47,15 @@ pub trait Generator: core::any::Any {
 }
 
 type Open = Box<dyn Fn() -> Result<Rc<dyn File>>>;
+/// It hears whether the program is told its result.
+type Close = Box<dyn Fn(bool) -> Result<()>>;
 type Accept = Box<dyn Fn(&mut Reader) -> Result>;
 
 /// A file whose contents are made when it is read. Its state is whatever its closures hold.
 pub struct Text {
     make: Box<dyn Fn() -> Result<Vec<u8>>>,
     accept: Option<Accept>,
-    pub(super) close: Option<Box<dyn Fn() -> Result<()>>>,
+    pub(super) close: Option<Close>,
     pub(super) changes: Option<Rc<Changes>>,
     pub is_terminal: bool,
     pub(super) open: Option<Open>,
@@ -113,7 +115,7 @@ impl Text {
         Self { accept: Some(Box::new(accept)), ..self }
     }
 
-    pub fn closed_by(self, close: impl Fn() -> Result<()> + 'static) -> Self {
+    pub fn closed_by(self, close: impl Fn(bool) -> Result<()> + 'static) -> Self {
         Self { close: Some(Box::new(close)), ..self }
     }
 

@@ -207,9 +207,9 @@ impl File for Handle {
         }
     }
 
-    fn close(&self) -> Result<()> {
+    fn close(&self, is_told: bool) -> Result<()> {
         match &self.inode().body {
-            Body::Text(Text { close: Some(close), .. }) => close(),
+            Body::Text(Text { close: Some(close), .. }) => close(is_told),
             _ => Ok(()),
         }
     }
