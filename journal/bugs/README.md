@@ -124,6 +124,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [end-of-a-pipe-waits-for-a-nicer-reader](end-of-a-pipe-waits-for-a-nicer-reader.md) | A pipe's end waited for a nicer reader | mended |
 | [ended-charge-passes-as-busy](ended-charge-passes-as-busy.md) | Idle time after a fault passed as busy, with no warp on record | mended |
 | [ended-cluster-loses-its-files-before-retention](ended-cluster-loses-its-files-before-retention.md) | An ended cluster's uploads were deleted before its results | mended |
+| [ended-disk-stall-goes-on-in-real-time](ended-disk-stall-goes-on-in-real-time.md) | A flush went on after its slow disk was well again | mended |
 | [episode-that-needs-two-hosts-waits-for-an-empty-one](episode-that-needs-two-hosts-waits-for-an-empty-one.md) | An episode that needs two hosts waited for an empty one | mended |
 | [equal-writes-wait-for-delayed-acks](equal-writes-wait-for-delayed-acks.md) | Equal writes waited for delayed acknowledgements | mended |
 | [etcd-does-not-take-a-member-back](etcd-does-not-take-a-member-back.md) | The fault check fails by chance, since its own backup breaks etcd | mended |
@@ -155,7 +156,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [false-assertion-is-dropped-and-episode-passes](false-assertion-is-dropped-and-episode-passes.md) | A false assertion passed if its line was long, split or indented | mended |
 | [farms-on-two-etcds-that-share-objects-become-one](farms-on-two-etcds-that-share-objects-become-one.md) | A new farm on an empty etcd took over another farm, and deleted its results | mended |
 | [farms-that-share-objects-delete-each-others-results](farms-that-share-objects-delete-each-others-results.md) | Two farms on one object store deleted each other's results | mended |
-| [fault-line-cut-after-a-value-is-another-fault](fault-line-cut-after-a-value-is-another-fault.md) | A fault line that stdio cuts after a value is obeyed as another fault (open) | open |
+| [fault-line-cut-after-a-value-is-another-fault](fault-line-cut-after-a-value-is-another-fault.md) | A fault line that stdio cuts after a value was obeyed as another fault | mended |
 | [fault-line-cut-by-stdio-is-refused](fault-line-cut-by-stdio-is-refused.md) | A fault line that stdio cut in two was refused | mended |
 | [fault-line-that-never-ends-lets-the-episode-pass](fault-line-that-never-ends-lets-the-episode-pass.md) | A fault line that never ended let the episode pass | mended |
 | [fault-lines-from-go-are-not-joined](fault-lines-from-go-are-not-joined.md) | Fault lines that Go's `bufio` cut were not joined | mended |
@@ -214,6 +215,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [hang-up-saves-only-the-first-running-episode](hang-up-saves-only-the-first-running-episode.md) | A hang-up, or Ctrl-C on `run | tee`, saved only the first running episode | mended |
 | [hard-links-in-the-base-come-apart](hard-links-in-the-base-come-apart.md) | Hard links in images and `files` came apart | mended |
 | [heavy-loss-is-kinder-than-on-linux](heavy-loss-is-kinder-than-on-linux.md) | TCP under heavy loss on a short path was kinder than Linux's | mended |
+| [help-for-common-slips-misleads](help-for-common-slips-misleads.md) | The help for slips in an episode file named Rust types, or pointed the wrong way | mended |
 | [history-with-large-integers-passes](history-with-large-integers-passes.md) | A stale read passed if its values were over 64 bits | mended |
 | [hold-beside-a-command-stands-still](hold-beside-a-command-stands-still.md) | A hold stood still once another caller's command had ended | mended |
 | [hold-hangs-with-sigchld-blocked](hold-hangs-with-sigchld-blocked.md) | `hold` never ended if its parent had blocked `SIGCHLD` | mended |
@@ -418,6 +420,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [reconnect-from-fixed-port-refused](reconnect-from-fixed-port-refused.md) | A client with a fixed port could not connect again for 60 s | mended |
 | [record-is-refused-as-its-cluster-ends](record-is-refused-as-its-cluster-ends.md) | `GET /record` was refused as its cluster ended | mended |
 | [refused-cancel-still-takes-its-episodes](refused-cancel-still-takes-its-episodes.md) | A refused cancel still took its episodes | mended |
+| [refused-fault-is-asked-for-twice](refused-fault-is-asked-for-twice.md) | The drivers' library asked twice for a fault that was refused | mended |
 | [refused-upgrade-locks-out-both-versions](refused-upgrade-locks-out-both-versions.md) | A refused upgrade locked out both versions | mended |
 | [removal-is-refused-on-a-full-etcd-after-an-upgrade](removal-is-refused-on-a-full-etcd-after-an-upgrade.md) | A removal was refused on a full etcd after an upgrade | mended |
 | [removal-while-the-log-is-away-is-undone](removal-while-the-log-is-away-is-undone.md) | A removal while the log was away was undone | mended |
@@ -485,6 +488,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [second-collect-destroys-only-good-copy](second-collect-destroys-only-good-copy.md) | A second `collect` destroyed the only good copy | mended |
 | [second-collect-of-a-search-counts-no-lost-members](second-collect-of-a-search-counts-no-lost-members.md) | A second `collect` of a search counted no lost members | mended |
 | [second-crash-gives-no-notice](second-crash-gives-no-notice.md) | A second `crash` did nothing, and did not say so | mended |
+| [second-partition-ends-the-first-silently](second-partition-ends-the-first-silently.md) | A second partition ended the first with no word | mended |
 | [second-restore-reuses-the-gap-and-drops-a-batch](second-restore-reuses-the-gap-and-drops-a-batch.md) | A second restore of one backup reused the first one's numbers | mended |
 | [second-upgrade-drops-verdicts-of-a-running-batch](second-upgrade-drops-verdicts-of-a-running-batch.md) | A second upgrade dropped the verdicts of a running batch | mended |
 | [second-upgrade-restores-a-stale-log](second-upgrade-restores-a-stale-log.md) | A second upgrade restored the first one's log | mended |
@@ -551,6 +555,8 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [stray-snapshot-stops-every-controller](stray-snapshot-stops-every-controller.md) | A stray file in the log kept every controller from leading | mended |
 | [stuck-guest-at-the-end-outlasts-real-limit](stuck-guest-at-the-end-outlasts-real-limit.md) | A guest that is stuck as it powers off held the run past `real_limit` | mended |
 | [stuck-part-stalls-the-rota](stuck-part-stalls-the-rota.md) | One stuck part could stall every part that waited for a turn | mended |
+| [sweep-passes-though-no-fault-acted](sweep-passes-though-no-fault-acted.md) | A sweep passed though none of its faults had acted | mended |
+| [sweep-undoing-erases-standing-latency](sweep-undoing-erases-standing-latency.md) | Undoing a drawn fault erased the file's own latency, disk, throttle or partition | mended |
 | [sync-file-range-keeps-stores-past-the-end](sync-file-range-keeps-stores-past-the-end.md) | Stores past a file's end outlasted `sync_file_range` | mended |
 | [syncfs-confirms-lost-data](syncfs-confirms-lost-data.md) | `syncfs` confirmed data whose write-back had failed | mended |
 | [table-name-takes-in-another-member](table-name-takes-in-another-member.md) | The table `db` took in a separate member `db3` | mended |

@@ -80,6 +80,7 @@ class Report(BaseModel, frozen=True):
     missing_files: dict[str, list[MissingFile]] = {}
     notices: list[Notice]
     faults: list[Fault] = []
+    drawn_faults: dict[str, bool] = {}
     assertions: list[Assertion] = []
     seed: int | None = None
     date: str | None = None
@@ -223,5 +224,6 @@ class Search(BaseModel, frozen=True):
     no_verdict: list[NoVerdict]
     muted: dict[str, int]
     coverage: Coverage
+    drawn_faults: dict[str, bool] = {}
     never_reached: list[str]
     never_true: list[str]

@@ -32,6 +32,10 @@ pub fn to_line(arguments: &[String]) -> String {
     /// No argument of a program can hold this.
     const STAND_IN: &str = "\0";
     let typed = arguments.join(" ");
+    let layered = Regex::new(r"^(.*?),?\s+((?:add|remove)\s*=\s*true)\s*$").expect("it is valid");
+    if let Some((_, [fault, key])) = layered.captures(&typed).map(|found| found.extract()) {
+        return format!("{}, {key}", words_to_line(fault).trim_end_matches([',', ' ']));
+    }
     let Some((place, name)) = process_name(arguments, &typed) else { return words_to_line(&typed) };
     let line = words_to_line(&format!("{} {STAND_IN} {}", &typed[..place.start], &typed[place.end..]));
     line.replace(&Value::from(STAND_IN).to_string(), &name)
@@ -141,6 +145,8 @@ mod tests {
             ("link a b loss=0.5", "link = { from = 'a', to = 'b', loss = 0.5 }"),
             ("link a b 1s", "link = { from = 'a', to = 'b', latency = '1s' }"),
             ("disk c flush=1s", "disk = { member = 'c', flush = '1s' }"),
+            ("disk c flush=1s add=true", "disk = { member = 'c', flush = '1s' }, add = true"),
+            ("partition = [['a'], ['b']], remove = true", "partition = [['a'], ['b']], remove = true"),
             ("crash a", "crash = 'a'"),
             ("kill a lose_unsynced=false", "kill = 'a', lose_unsynced = false"),
             ("partition a b,c one_way", "partition = [['a'], ['b', 'c']], one_way = true"),

@@ -122,6 +122,7 @@ impl Collection<'_> {
                 if let Some((slot, finished)) = finished {
                     tally.cases.add(&finished);
                     tally.heard.insert(slot);
+                    tally.summary.add_drawn(slot.0, &finished.report);
                     added = tally.summary.add(&finished);
                 }
                 added.and(damage.map_or(Ok(()), |why| tally.summary.add_damaged(&why)))

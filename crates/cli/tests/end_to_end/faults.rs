@@ -211,7 +211,7 @@ def ask(line):
         return False
 time.sleep(10.02 - time.monotonic())
 before = time.time_ns()
-print('asked', int(ask(b'kill = \"nobody\"')), int(ask(b'kill = \"a\"\\n')), before, time.time_ns())
+print('asked', int(ask(b'kill = \"nobody\"\\n')), int(ask(b'kill = \"a\"\\n')), before, time.time_ns())
 time.sleep(5)";
     let members = talkers(&[("a", &[])]) + &member("driver", &["python3", "-c", ask]) + "verdict = true\n";
     on_one_host_and_on(2, &format!("guest_faults = true\n{members}"), |run| {
@@ -268,7 +268,11 @@ fn a_verdict_member_can_ask_for_its_own_relaunch() {
 fn a_partition_can_be_one_way_or_have_a_bridge() {
     let episode = talkers(&[("a", &["b", "c"]), ("b", &["a", "c"]), ("c", &["a", "b"])])
         + &judge(30)
-        + &faults(&[(10, "partition = [['a'], ['c']]\none_way = true"), (20, "partition = [['a', 'b'], ['b', 'c']]")]);
+        + &faults(&[
+            (10, "partition = [['a'], ['c']]\none_way = true"),
+            (20, "heal = true"),
+            (20, "partition = [['a', 'b'], ['b', 'c']]"),
+        ]);
     on_one_host_and_on(3, &episode, |run| {
         assert_lost(fates(run, "a", "c", 10..30));
         assert_delay(fates(run, "c", "a", 10..20), 0);

@@ -32,6 +32,7 @@ mod farm_storage;
 mod farm_trunks;
 mod farm_waiting;
 mod faults;
+mod faults_in_force;
 mod follow;
 mod fork;
 mod generated_folders;

@@ -80,6 +80,9 @@ pub struct Report {
     /// Each fault that happened, in order.
     #[serde(default)]
     pub faults: Vec<AppliedFault>,
+    /// Of a sweep's branch. If one of these acted in none of its branches, the sweep is no pass.
+    #[serde(default, skip_serializing_if = "DrawnFaults::is_empty")]
+    pub drawn_faults: DrawnFaults,
     /// Each assertion that a member declared or reached.
     #[serde(default)]
     pub assertions: Vec<Assertion>,
@@ -91,6 +94,30 @@ pub struct AppliedFault {
     /// As an episode file spells it, such as `kill = "etcd0"`.
     pub action: String,
     pub source: Option<FaultSource>,
+}
+
+/// For each kind of fault that was drawn, such as `kill` or `signal kubelet`, whether any found something to act on.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DrawnFaults(pub BTreeMap<String, bool>);
+
+impl DrawnFaults {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn note(&mut self, kind: String, has_acted: bool) {
+        *self.0.entry(kind).or_default() |= has_acted;
+    }
+
+    /// Why they make for no pass, if they do.
+    pub fn flaw(&self) -> Option<String> {
+        let idle =
+            Vec::from_iter(self.0.iter().filter(|(_, has_acted)| !**has_acted).map(|(kind, _)| format!("`{kind}`")));
+        (!idle.is_empty()).then(|| {
+            let help = "check the sweep's `processes`, `members` and `gap`, or run more branches";
+            format!("no drawn {} acted in any branch, so that was not tested; {help}", idle.join(" or "))
+        })
+    }
 }
 
 /// The real time that warps took, in microseconds.
@@ -171,6 +198,7 @@ impl Report {
                 .or_else(|| digest.is_none().then(|| "it has no verdict".to_owned())),
             digest,
             differed: record.differed,
+            drawn_faults: DrawnFaults::default(),
             assertions: record.assertions.clone(),
             faults: record
                 .events

@@ -74,6 +74,7 @@ pub struct SearchStatus {
     /// How many branches each pattern of `mute` matched.
     pub muted: BTreeMap<String, u64>,
     pub coverage: Coverage,
+    pub drawn_faults: crate::DrawnFaults,
     /// Set for a retry, whose findings are the failures of the second episode.
     pub retry: Option<Retried>,
     /// The messages of assertions that no branch reached.

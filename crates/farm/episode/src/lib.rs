@@ -17,7 +17,7 @@ pub mod units;
 mod upgrade;
 mod validate;
 
-pub use fault::{Action, Fault};
+pub use fault::{Action, Clock, Condition, Disk, Fault, InForce, Link, Partition, Signalling, Throttle};
 pub use file::{FaultError, FileError, Programs, json_schema, load, load_with, parse};
 pub use model::{
     Branch, Computing, DEFAULT_PATH, Episode, FORMAT_VERSION, Follow, ForkPoint, GuestFile, Member, Source, Warp,

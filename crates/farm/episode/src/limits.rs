@@ -24,8 +24,6 @@ pub const MAX_COMMAND_BYTES: usize = 256 << 10;
 pub const MAX_DURATION_NS: u64 = 3650 * 86_400 * 1_000_000_000;
 /// The latest `date`, the start of 2200, so that a guest's date fits in 63 bits.
 pub const MAX_DATE_NS: u64 = 7_258_118_400 * 1_000_000_000;
-/// The most that a `throttle` slows a CPU.
-pub const MAX_THROTTLE: f64 = 1000.0;
 /// The most `cpus`.
 pub const MAX_CPUS: u16 = 64;
 /// The least `memory`.

@@ -1,6 +1,6 @@
 //! Drawing faults by a sweep's rules, for its own branches and for a search.
 
-use crate::{Action, Episode, Fault, Invalid, Signal, limits, units};
+use crate::{Action, Episode, Fault, InForce, Invalid, Signal, Signalling, fault, limits, units};
 use oorandom::Rand64;
 use regex::{Regex, RegexBuilder};
 use serde::{Deserialize, Serialize};
@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 const MILLISECOND_NS: u64 = 1_000_000;
 const SECOND_NS: u64 = 1000 * MILLISECOND_NS;
 const MAX_FAULTS_PER_BRANCH: u16 = 100;
-const SIGNALS: [Signal; 3] = [Signal::KILL, Signal::TERM, Signal::STOP];
+/// How often a fault is drawn anew, if it would disturb one of the episode's own.
+const MAX_DRAWS: usize = 1000;
 const MAX_MUTES: usize = 100;
 const MAX_PATTERN_BYTES: usize = 1 << 20;
 const DEFAULT_GAP_NS: [u64; 2] = [0, 10 * SECOND_NS];
@@ -96,37 +97,47 @@ pub struct Span {
     pub end: Option<Fault>,
 }
 
+/// What a kind of fault draws from.
+pub(crate) struct Draw<'a> {
+    pub kind: SweepAction,
+    /// The member that it is to hit.
+    pub member: u16,
+    pub sweep: &'a Sweep,
+    pub random: &'a mut Rand64,
+}
+
+impl Draw<'_> {
+    pub fn others(&self) -> Vec<u16> {
+        self.sweep.members.iter().copied().filter(|other| *other != self.member).collect()
+    }
+
+    pub fn below(&mut self, count: usize) -> usize {
+        below(self.random, count)
+    }
+
+    pub fn one_of<'a, T>(&mut self, items: &'a [T]) -> &'a T {
+        &items[self.below(items.len())]
+    }
+
+    pub fn percent(&mut self, least: u64, most: u64) -> f64 {
+        self.random.rand_range(least..most + 1) as f64 / 100.0
+    }
+
+    pub fn delay_ns(&mut self) -> u64 {
+        time_within(self.random, [0, self.sweep.delay_ns])
+    }
+}
+
 impl SweepAction {
     /// The kind that draws such an action, and the members that it hits. An undoing has none.
     pub fn of(action: &Action, latency_ns: u64) -> Option<(Self, Vec<u16>)> {
-        let kind = match *action {
-            Action::Partition { ref sides, one_way, port } => {
-                let is_bridge = |member: &u16| sides.len() > 1 && sides.iter().all(|side| side.contains(member));
-                let mut cut_off = sides.iter().min_by_key(|side| side.len())?.clone();
-                let has_bridge = cut_off.extract_if(.., |member| is_bridge(member)).count() > 0;
-                let both_ways = if has_bridge { Self::Bridge } else { Self::Partition };
-                let whole = if one_way { Self::OneWay } else { both_ways };
-                return Some((port.map_or(whole, |_| Self::Port), cut_off));
-            }
-            Action::Kill { .. } => Self::Kill,
-            Action::Restart { .. } => Self::Restart,
-            Action::Crash { .. } => Self::Crash,
-            Action::Relaunch { .. } => Self::Relaunch,
-            Action::Freeze { .. } => Self::Freeze,
-            Action::Clock { .. } => Self::Clock,
-            Action::Signal { signal, .. } if signal != Signal::CONT => Self::Signal,
-            _ if action.undoing(latency_ns).is_none() => return None,
-            Action::Link { jitter_ns: 1.., .. } => Self::Jitter,
-            Action::Link { duplicate, .. } if duplicate > 0.0 => Self::Duplicate,
-            Action::Link { bits_per_second: Some(_), .. } => Self::Bandwidth,
-            Action::Link { .. } => Self::Link,
-            Action::Disk { full: true, .. } => Self::Full,
-            Action::Disk { fail, .. } if fail > 0.0 => Self::Fail,
-            Action::Disk { .. } => Self::Disk,
-            Action::Throttle { .. } => Self::Throttle,
-            _ => return None,
+        let kind = action.drawn_as()?;
+        let is_sound = action.condition().is_some() && action.undoing(latency_ns).is_none();
+        let hit = match action.plain() {
+            Action::Partition(partition) => partition.cut_off(),
+            _ => action.members().into_iter().take(1).collect(),
         };
-        Some((kind, action.members().into_iter().take(1).collect()))
+        (!is_sound).then_some((kind, hit))
     }
 
     fn members_needed(self) -> usize {
@@ -148,6 +159,23 @@ impl Span {
     /// When it is undone, or when it happens if nothing undoes it.
     pub fn end_ns(&self) -> u64 {
         self.end.as_ref().unwrap_or(&self.start).at_ns
+    }
+
+    /// Whether it and the episode's own faults leave each other as they are.
+    pub fn spares(&self, episode: &Episode) -> bool {
+        let Fault { at_ns, action, .. } = &self.start;
+        if matches!(action, Action::Add(_)) {
+            return true;
+        }
+        let mut in_force = InForce::default();
+        for own in episode.faults.iter().take_while(|own| own.at_ns <= self.end_ns()) {
+            if own.at_ns >= *at_ns && own.action.clashes_with(action) {
+                return false;
+            } else if own.action.target() == action.target() {
+                in_force.apply(&own.action, ());
+            }
+        }
+        !in_force.beside(action).any(|own| own.clashes_with(action))
     }
 
     /// The faults of spans that are in the order of their starts, in time order.
@@ -233,7 +261,8 @@ impl Sweep {
             return refuse("ports", "a port cannot be 0", "draw `partition` to cut every port");
         }
         for process in &self.processes {
-            let action = Action::Signal { member: self.members[0], process: process.clone(), signal: Signal::KILL };
+            let action =
+                Action::Signal(Signalling { member: self.members[0], process: process.clone(), signal: Signal::KILL });
             action.validate(episode.members.len()).or_else(|why| refuse("processes", &why.message, &why.help))?;
         }
         if self.mute.len() > MAX_MUTES || self.mute.iter().any(String::is_empty) {
@@ -259,18 +288,17 @@ impl Sweep {
         Ok(())
     }
 
-    /// Draws a fault to follow `earlier`, or to come after `from_ns`. `latency_ns` is the episode's.
-    pub fn draw(&self, random: &mut Rand64, earlier: &[Span], from_ns: u64, latency_ns: u64) -> Span {
-        let member = self.members[below(random, self.members.len())];
-        let action = self.action(random, member, latency_ns);
-        let at_ns = self.room_from_ns(earlier, &action).max(from_ns) + time_within(random, self.gap_ns());
-        let end = action.undoing(latency_ns).map(|action| Fault {
-            at_ns: at_ns + time_within(random, self.lasting_ns),
-            action,
-            optional: true,
-            by_caller: false,
-        });
-        Span { start: Fault::drawn(at_ns, action), end }
+    /// Draws a fault to follow `earlier`, or to come after `from_ns`, unless the episode's own leave no room for one.
+    pub fn draw(&self, random: &mut Rand64, earlier: &[Span], from_ns: u64, episode: &Episode) -> Option<Span> {
+        let draw = || {
+            let member = self.members[below(random, self.members.len())];
+            let action = self.action(random, member, episode);
+            let at_ns = self.room_from_ns(earlier, &action).max(from_ns) + time_within(random, self.gap_ns());
+            let undoing =
+                |action| Fault { optional: true, ..Fault::new(at_ns + time_within(random, self.lasting_ns), action) };
+            Span { end: action.undoing(episode.latency_ns).map(undoing), start: Fault::drawn(at_ns, action) }
+        };
+        std::iter::repeat_with(draw).take(MAX_DRAWS).find(|span| span.spares(episode))
     }
 
     /// From when an action can follow `earlier`, with no more than `overlap` in force and none of them replaced.
@@ -286,56 +314,35 @@ impl Sweep {
     }
 
     /// Draws an action that hits this member, which must be one of `members`.
-    pub fn action(&self, random: &mut Rand64, member: u16, latency_ns: u64) -> Action {
-        let (lose_unsynced, delay_ns) = (self.lose_unsynced, [0, self.delay_ns]);
-        let mut rest: Vec<_> = self.members.iter().copied().filter(|other| *other != member).collect();
-        let disk = |flush_ns, full, fail| Action::Disk { member, flush_ns, full, fail };
-        match self.actions[below(random, self.actions.len())] {
-            SweepAction::Kill => Action::Kill { member, lose_unsynced },
-            SweepAction::Restart => Action::Restart { member, lose_unsynced },
-            SweepAction::Crash => Action::Crash { member },
-            SweepAction::Relaunch => Action::Relaunch { member },
-            SweepAction::Freeze => Action::Freeze { member },
-            SweepAction::Partition => {
-                Action::Partition { sides: split(random, member, rest), one_way: false, port: None }
-            }
-            SweepAction::OneWay => {
-                let mut sides = split(random, member, rest);
-                sides.rotate_left(below(random, 2));
-                Action::Partition { sides, one_way: true, port: None }
-            }
-            SweepAction::Bridge => {
-                let bridge = rest.remove(below(random, rest.len()));
-                let mut sides = split(random, member, rest);
-                sides.iter_mut().for_each(|side| side.push(bridge));
-                Action::Partition { sides, one_way: false, port: None }
-            }
-            kind @ (SweepAction::Link | SweepAction::Jitter | SweepAction::Duplicate | SweepAction::Bandwidth) => {
-                let to = rest[below(random, rest.len())];
-                let (mut latency_ns, mut loss, mut jitter_ns) = (latency_ns, 0.0, 0);
-                let (mut duplicate, mut bits_per_second) = (0.0, None);
-                match kind {
-                    SweepAction::Jitter => jitter_ns = time_within(random, delay_ns),
-                    SweepAction::Duplicate => duplicate = percent(random, 1, 100),
-                    SweepAction::Bandwidth => bits_per_second = Some(16_000 << below(random, 10)),
-                    _ => (latency_ns, loss) = (latency_ns + time_within(random, delay_ns), percent(random, 0, 50)),
-                }
-                Action::Link { from: member, to, latency_ns, loss, jitter_ns, duplicate, bits_per_second }
-            }
-            SweepAction::Port => {
-                let port = Some(self.ports[below(random, self.ports.len())]);
-                Action::Partition { sides: split(random, member, rest), one_way: false, port }
-            }
-            SweepAction::Signal => {
-                let process = self.processes[below(random, self.processes.len())].clone();
-                Action::Signal { member, process, signal: SIGNALS[below(random, SIGNALS.len())] }
-            }
-            SweepAction::Disk => disk(time_within(random, delay_ns), false, 0.0),
-            SweepAction::Full => disk(0, true, 0.0),
-            SweepAction::Fail => disk(0, false, percent(random, 1, 100)),
-            SweepAction::Clock => Action::Clock { member, ahead_ns: time_within(random, self.lasting_ns) },
-            SweepAction::Throttle => Action::Throttle { member, by: f64::from(2 << below(random, 6)) },
+    ///
+    /// If the file or a guest may set the same thing, it is added to that, so that its undoing leaves what it found.
+    pub fn action(&self, random: &mut Rand64, member: u16, episode: &Episode) -> Action {
+        use SweepAction::*;
+        let kind = self.actions[below(random, self.actions.len())];
+        let draw = Draw { kind, member, sweep: self, random };
+        let mut action = match kind {
+            Kill | Restart | Crash | Relaunch | Freeze => fault::outage::draw(draw),
+            Partition | OneWay | Bridge | Port => fault::partition::draw(draw),
+            Link | Jitter | Duplicate | Bandwidth => fault::link::draw(draw),
+            Disk | Full | Fail => fault::disk::draw(draw),
+            Clock => fault::clock::draw(draw),
+            Throttle => fault::throttle::draw(draw),
+            Signal => fault::signalling::draw(draw),
+        };
+        // Shrinking may turn a fault on another member, so any fault of the kind counts.
+        let is_shared = episode.guest_faults || episode.faults.iter().any(|own| own.action.is_like(&action));
+        match (action.condition().filter(|_| is_shared), &mut action) {
+            (Some(condition), _) => return Action::Add(condition),
+            (None, Action::Link(link)) => link.latency_ns += episode.latency_ns,
+            _ => {}
         }
+        action
+    }
+
+    /// Whether the action is of one of its `actions`, and for one of its `processes` if it is a signal.
+    pub fn could_draw(&self, action: &Action, latency_ns: u64) -> bool {
+        SweepAction::of(action, latency_ns).is_some_and(|(kind, _)| self.actions.contains(&kind))
+            && !matches!(action, Action::Signal(signalling) if !self.processes.contains(&signalling.process))
     }
 }
 
@@ -348,22 +355,8 @@ pub fn mutes(pattern: &str, message: &str) -> bool {
     message.contains(pattern) || compile(pattern).is_ok_and(|pattern| pattern.is_match(message))
 }
 
-/// Two sides. The first has `member`, and at most half of all.
-fn split(random: &mut Rand64, member: u16, mut rest: Vec<u16>) -> Vec<Vec<u16>> {
-    let mut side = vec![member];
-    for _ in 0..below(random, rest.len().div_ceil(2)) {
-        side.push(rest.remove(below(random, rest.len())));
-    }
-    side.sort_unstable();
-    vec![side, rest]
-}
-
 fn below(random: &mut Rand64, count: usize) -> usize {
     random.rand_range(0..count as u64) as usize
-}
-
-fn percent(random: &mut Rand64, least: u64, most: u64) -> f64 {
-    random.rand_range(least..most + 1) as f64 / 100.0
 }
 
 /// Steps are whole milliseconds where the range allows, so that a branch reads well when it is written out.

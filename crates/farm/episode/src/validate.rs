@@ -1,6 +1,6 @@
 //! The rules that every resolved episode keeps, whether it came from a file or over the API.
 
-use crate::{Action, Episode, FORMAT_VERSION, Fault, Member, Warp, limits::*, units};
+use crate::{Episode, FORMAT_VERSION, Fault, Member, Warp, limits::*, units};
 use std::collections::HashSet;
 
 /// A broken rule.
@@ -26,6 +26,7 @@ macro_rules! require {
         }
     };
 }
+pub(crate) use require;
 
 impl Episode {
     /// Checks every rule and limit, as is done once for what is submitted.
@@ -249,83 +250,7 @@ impl Member {
     }
 }
 
-impl Action {
-    /// Checks the action for a cluster of this many members.
-    pub fn validate(&self, members: usize) -> Result<(), Invalid> {
-        match *self {
-            Self::Partition { ref sides, port, .. } => {
-                require!(port != Some(0), "port", "`port` cannot be 0", "leave it out to cut every port");
-                check_sides(sides)?;
-            }
-            Self::Link { from, to, latency_ns, loss, jitter_ns, duplicate, bits_per_second } => {
-                require!(from != to, "link", "a link joins a member to itself", "name two members in `from` and `to`");
-                require!(bits_per_second != Some(0), "link", "`bandwidth` is zero", "use loss = 1 to cut the link");
-                require!(
-                    bits_per_second <= Some(MAX_CAP_BYTES),
-                    "link",
-                    "`bandwidth` is too high",
-                    "use up to 1000Gbit/s"
-                );
-                check_share("link", "loss", loss)?;
-                check_share("link", "duplicate", duplicate)?;
-                check_duration("link", latency_ns.max(jitter_ns))?;
-            }
-            Self::Disk { flush_ns, fail, .. } => {
-                check_share("disk", "fail", fail)?;
-                check_duration("disk", flush_ns)?;
-            }
-            Self::Clock { ahead_ns, .. } => check_duration("clock", ahead_ns)?,
-            Self::Signal { ref process, .. } => require!(
-                (1..=255).contains(&process.len()) && !process.contains(char::is_control) && !process.starts_with('/'),
-                "signal",
-                "{process:?} is not the name of a process",
-                "give the name of its program's file, such as \"kubelet\", with no folder"
-            ),
-            Self::Throttle { by, .. } => require!(
-                (1.0..=MAX_THROTTLE).contains(&by),
-                "throttle",
-                "`by` cannot be {by}",
-                "use 1 to {MAX_THROTTLE}: 10 is ten times slower, and 1 is the usual speed"
-            ),
-            _ => {}
-        }
-        for index in self.members() {
-            require!(
-                usize::from(index) < members,
-                "fault",
-                "there is no member {index}",
-                "use an index below {members}"
-            );
-        }
-        Ok(())
-    }
-}
-
-fn check_sides(sides: &[Vec<u16>]) -> Result<(), Invalid> {
-    require!(
-        (2..=MAX_MEMBERS).contains(&sides.len()) && sides.iter().all(|side| !side.is_empty()),
-        "partition",
-        "a partition needs from 2 to {MAX_MEMBERS} sides, none of them empty",
-        "write partition = [[\"a\", \"b\"], [\"c\"]]; members on no side reach all"
-    );
-    let sets: Vec<HashSet<u16>> = sides.iter().map(|side| side.iter().copied().collect()).collect();
-    require!(
-        sides.iter().zip(&sets).all(|(side, set)| side.len() == set.len()),
-        "partition",
-        "a member is listed twice on one side",
-        "list it once; a table's name stands for all its members"
-    );
-    let everyone: HashSet<u16> = sides.concat().into_iter().collect();
-    require!(
-        !sets.contains(&everyone),
-        "partition",
-        "one side holds every member of the others, so the partition cuts nothing",
-        "members that share a side reach each other"
-    );
-    Ok(())
-}
-
-fn check_share(key: &'static str, name: &str, share: f64) -> Result<(), Invalid> {
+pub(crate) fn check_share(key: &'static str, name: &str, share: f64) -> Result<(), Invalid> {
     require!((0.0..=1.0).contains(&share), key, "`{name}` cannot be {share}", "use 0 to 1: 0.05 is 5%");
     Ok(())
 }
@@ -359,7 +284,7 @@ fn check_name(name: &str, most_bytes: usize) -> Result<(), Invalid> {
     Ok(())
 }
 
-fn check_duration(key: &'static str, ns: u64) -> Result<(), Invalid> {
+pub(crate) fn check_duration(key: &'static str, ns: u64) -> Result<(), Invalid> {
     require!(ns <= MAX_DURATION_NS, key, "`{key}` is too long", "the longest duration is 3650d");
     Ok(())
 }

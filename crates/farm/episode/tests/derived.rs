@@ -1,7 +1,8 @@
 //! Whatever is accepted is still accepted, and means the same, once Lockstep has spelled it out.
 
 use lockstep_episode::{
-    Action, Branch, Episode, Fault, GuestFile, Member, Programs, Signal, Source, Warp, folder_name, limits, load,
+    Action, Branch, Clock, Condition, Disk, Episode, Fault, GuestFile, Link, Member, Partition, Programs, Signal,
+    Signalling, Source, Throttle, Warp, folder_name, limits, load,
 };
 use proptest::{
     collection::{btree_map, vec},
@@ -24,30 +25,33 @@ fn read_back(episode: &Episode, folder: &Path) -> Episode {
 fn action() -> impl Strategy<Value = Action> {
     let (member, ns, share) = (|| 0..3u16, || 0..LIMIT_NS, || 0.0..=1.0);
     let link = (ns(), share(), ns(), share(), option::of(1..=limits::MAX_CAP_BYTES));
+    let throttle = || (member(), 1.0..=1000.0).prop_map(|(member, by)| Condition::Throttle(Throttle { member, by }));
     prop_oneof![
+        throttle().prop_map(Action::Add),
+        throttle().prop_map(Action::Remove),
         (member(), any::<Option<bool>>()).prop_map(|(member, lose_unsynced)| Action::Kill { member, lose_unsynced }),
         (member(), any::<Option<bool>>()).prop_map(|(member, lose_unsynced)| Action::Restart { member, lose_unsynced }),
-        (any::<bool>(), option::of(1..=u16::MAX)).prop_map(|(one_way, port)| Action::Partition {
+        (any::<bool>(), option::of(1..=u16::MAX)).prop_map(|(one_way, port)| Action::Partition(Partition {
             sides: vec![vec![2, 0], vec![1, 0]],
             one_way,
             port
-        }),
+        })),
         link.prop_map(|(latency_ns, loss, jitter_ns, duplicate, bits_per_second)| {
-            Action::Link { from: 1, to: 0, latency_ns, loss, jitter_ns, duplicate, bits_per_second }
+            Action::Link(Link { from: 1, to: 0, latency_ns, loss, jitter_ns, duplicate, bits_per_second })
         }),
-        (member(), ns(), any::<bool>(), share()).prop_map(|(member, flush_ns, full, fail)| Action::Disk {
+        (member(), ns(), any::<bool>(), share()).prop_map(|(member, flush_ns, full, fail)| Action::Disk(Disk {
             member,
             flush_ns,
             full,
             fail
-        }),
-        (member(), ns()).prop_map(|(member, ahead_ns)| Action::Clock { member, ahead_ns }),
-        (member(), 1.0..=1000.0).prop_map(|(member, by)| Action::Throttle { member, by }),
-        (member(), "[a{}\"']{1,4}").prop_map(|(member, process)| Action::Signal {
+        })),
+        (member(), ns()).prop_map(|(member, ahead_ns)| Action::Clock(Clock { member, ahead_ns })),
+        (member(), 1.0..=1000.0).prop_map(|(member, by)| Action::Throttle(Throttle { member, by })),
+        (member(), "[a{}\"']{1,4}").prop_map(|(member, process)| Action::Signal(Signalling {
             member,
             process,
             signal: Signal::STOP
-        }),
+        })),
     ]
 }
 

@@ -1,6 +1,6 @@
 //! Episode files that must be read, and ones that must be refused with a line and a fix.
 
-use lockstep_episode::{Action, Episode, FileError, Member, Programs, Source, load, load_with, parse};
+use lockstep_episode::{Action, Disk, Episode, FileError, Member, Partition, Programs, Source, load, load_with, parse};
 use std::{fs, path::Path};
 
 const SECOND: u64 = 1_000_000_000;
@@ -45,7 +45,7 @@ fn a_tables_name_stands_for_its_members_in_a_partition() {
     let episode = read(&format!("{MEMBERS}{rest}")).unwrap();
     assert_eq!(
         episode.faults[0].action,
-        Action::Partition { sides: vec![vec![0, 1, 2], vec![3]], one_way: false, port: None }
+        Action::Partition(Partition { sides: vec![vec![0, 1, 2], vec![3]], one_way: false, port: None })
     );
 }
 
@@ -107,6 +107,28 @@ fn mistakes_are_refused_with_their_line_and_a_fix() {
         ("[[sweep]]\ncount = 2\nactions = ['signal']", 7, "nothing to draw from", "`processes`"),
         ("[[sweep]]\nactions = ['kill']\nports = [80]", 7, "not used", "add \"port\""),
         ("[[sweep]]\ncount = 2\nprocesses = ['/bin/db']", 7, "not the name of a process", "no folder"),
+        ("[[fault]]\nlink = { from = 'db0', to = 'db1', loss = '5%' }", 6, "5%", "0.05 is 5%"),
+        ("[[fault]]\nlink = { from = 'db0', to = 'db1', loss = 0,05 }", 6, "", "0.05"),
+        ("[[fault]]\nlink = { from = 'db0', to = 'db1', latency = 8ms }", 6, "", "latency = \"80ms\""),
+        ("[[fault]]\npartition = [\n'db0', 'db1']", 7, "expected a list", "[[\"a\", \"b\"], [\"c\"]]"),
+        ("[fault]\nat = '1s'\n[fault]", 7, "list of tables", "[[fault]]"),
+        ("[[fault]]\nkill = 'db0'\nkill = 'db1'", 7, "twice", "[[fault]]"),
+        ("[[fault]]\nkill: 'db0'", 6, "`=`", "KEY = VALUE"),
+        ("[[fault]]\nkill = “db0”", 6, "", "straight quotes"),
+        ("[[fault]]\ndisk = 'db0'", 6, "", "{ member = "),
+        ("cpus = 0.5", 5, "0.5", "1 to 64"),
+        ("env = { at = 1 }", 5, "integer", "{ NAME = "),
+        ("working_dir = \"\\data\"", 5, "backslash", "single quotes"),
+        ("[[sweep]]\nseed = -1", 6, "-1", "whole number"),
+        ("[[fault]]\nat = '1s'\nkill = 'db0'\nadd = true", 8, "takes no `add`", "`link`"),
+        ("[[fault]]\nat = '1s'\nfreeze = 'db0'\n[[fault]]\nat = '1s'\nthaw = 'db'", 5, "never be in force", "order"),
+        (
+            "[[fault]]\nat = '1s'\ndisk = { member = 'db', full = true }\n[[fault]]\nat = '1s'\ndisk = { member = 'db', fail = 1 }",
+            5,
+            "never be in force",
+            "as one",
+        ),
+        ("[[fault]]\nat = '0s'\nkill = 'db'\n[[sweep]]\nactions = ['kill']", 8, "own faults", "other `members`"),
         ("[[sweep]]\ncount = 20000", 6, "too many", "at most 10000"),
         ("[[sweep]]\ncount = 2\nactions = ['kil']", 7, "unknown value", "did you mean `kill`?"),
     ];
@@ -152,7 +174,7 @@ fn one_line_faults_are_checked_like_a_files() {
     );
     assert_eq!(
         read("disk = { member = 'a', flush = '1s' }"),
-        Ok(vec![Action::Disk { member: 0, flush_ns: SECOND, full: false, fail: 0.0 }])
+        Ok(vec![Action::Disk(Disk { member: 0, flush_ns: SECOND, full: false, fail: 0.0 })])
     );
     assert_eq!(read("kil = 'a'").unwrap_err(), "unknown key `kil`; did you mean `kill`?");
     for bad in ["", "kill = 'c'", "kill = 'a', at = '1s'", "kill = 'a'}, {", "freeze = 'a', lose_unsynced = true"] {
@@ -170,7 +192,7 @@ fn a_one_line_fault_takes_a_tables_members_and_no_others() {
     for episode in [episode, stored, read(&alone.to_toml()).unwrap()] {
         let sides = vec![vec![1, 2], vec![3, 0]];
         let action = episode.parse_fault("partition = [['db'], ['db2', 'client']]");
-        assert_eq!(action, Ok(vec![Action::Partition { sides, one_way: false, port: None }]));
+        assert_eq!(action, Ok(vec![Action::Partition(Partition { sides, one_way: false, port: None })]));
         assert!(episode.parse_fault("kill = 'web'").is_err());
     }
 }

@@ -1,6 +1,8 @@
 //! Seeded property tests of units, sweeps and writing episodes back.
 
-use lockstep_episode::{Action, Branch, Episode, Fault, Programs, Signal, limits, parse, units};
+use lockstep_episode::{
+    Action, Branch, Episode, Fault, InForce, Partition, Programs, Signal, Signalling, limits, parse, units,
+};
 use proptest::{prelude::*, test_runner::RngSeed};
 use std::path::Path;
 
@@ -20,8 +22,12 @@ fn sweep(members: u16, count: u16, seed: u32) -> Episode {
 }
 
 fn overlapping(members: u16, overlap: u16, seed: u32) -> Episode {
+    overlapping_after(members, overlap, seed, "")
+}
+
+fn overlapping_after(members: u16, overlap: u16, seed: u32, faults: &str) -> Episode {
     read(&format!(
-        "fork_at = '1m'\n[[member]]\nname = 'db'\ncount = {members}\ncommand = ['db']\n\
+        "fork_at = '1m'\n[[member]]\nname = 'db'\ncount = {members}\ncommand = ['db']\n{faults}\
          [[sweep]]\ncount = 3\nseed = {seed}\nfaults = 9\noverlap = {overlap}\ntrunks = 2\ngap = ['0s', '1s']\n\
          actions = ['kill', 'restart', 'crash', 'relaunch', 'freeze', 'partition', 'one_way', 'bridge', 'link', \
          'jitter', 'duplicate', 'bandwidth', 'disk', 'full', 'fail', 'clock', 'throttle', 'signal', 'port']\n\
@@ -34,7 +40,7 @@ fn overlapping(members: u16, overlap: u16, seed: u32) -> Episode {
 fn most_in_force(branch: &Branch) -> usize {
     let (mut in_force, mut most) = (Vec::<&Action>::new(), 0);
     for Fault { action, optional, .. } in &branch.faults {
-        if *optional && !matches!(action, Action::Signal { signal, .. } if *signal != Signal::CONT) {
+        if *optional && !matches!(action, Action::Signal(Signalling { signal, .. }) if *signal != Signal::CONT) {
             in_force.remove(in_force.iter().position(|earlier| action.undoes(earlier, 0)).unwrap());
         } else {
             assert!(!in_force.iter().any(|earlier| earlier.clashes_with(action)), "{branch:?}");
@@ -103,6 +109,29 @@ proptest! {
     }
 
     #[test]
+    fn drawn_faults_leave_the_files_own_in_force(seed: u32) {
+        let own = [
+            "link = { from = 'db', to = 'db', latency = '40ms' }", "disk = { member = 'db', flush = '3ms' }",
+            "throttle = { member = 'db', by = 3 }", "partition = [['db0'], ['db1']]", "freeze = 'db0'", "kill = 'db1'",
+            "signal = { member = 'db2', process = 'db', signal = 'STOP' }",
+        ];
+        let own = own.map(|fault| format!("[[fault]]\nat = '0s'\n{fault}\n")).concat();
+        let episode = overlapping_after(5, 3, seed, &own);
+        for branch in &episode.branches {
+            let alone = read(&episode.only_branch(branch).to_toml()).unwrap();
+            prop_assert_eq!(&alone, &episode.only_branch(branch));
+            let mut in_force = InForce::default();
+            for fault in &alone.faults {
+                let ended = in_force.apply(&fault.action, fault.at_ns);
+                prop_assert!(ended.iter().all(|(_, since_ns)| *since_ns > 0), "{fault:?} ended {ended:?}");
+            }
+            for own in &episode.faults {
+                prop_assert_eq!(&in_force.total(&own.action, 0), &own.action);
+            }
+        }
+    }
+
+    #[test]
     fn a_larger_sweep_starts_with_the_smaller(members in 2..9u16, seed: u32) {
         prop_assert_eq!(&sweep(members, 3, seed).branches[..], &sweep(members, 6, seed).branches[..3]);
     }
@@ -112,7 +141,7 @@ proptest! {
         let episode = sweep(members, 4, seed);
         for fault in episode.branches.iter().flat_map(|branch| &branch.faults) {
             prop_assert!(fault.action.validate(members.into()).is_ok());
-            if let Action::Partition { sides, .. } = &fault.action {
+            if let Action::Partition(Partition { sides, .. }) = &fault.action {
                 prop_assert!(sides[0].len() <= sides[1].len());
                 prop_assert_eq!(sides.concat().len(), usize::from(members));
             }

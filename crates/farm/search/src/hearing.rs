@@ -103,6 +103,8 @@ impl Search {
     /// Says whether any of its drawn faults acted.
     fn count_branch(&mut self, run: &Run, record: &Record) -> bool {
         let met_fault = run.faults_that_acted(&self.base, record).next().is_some();
+        let happened = run.plan.spans[..run.faults_that_happened()].iter().map(|span| &span.start);
+        crate::drawn::note(&mut self.status.drawn_faults, happened, &self.base, record);
         self.status.branches += 1;
         self.status.branches_without_faults += u64::from(!met_fault);
         for assertion in &record.assertions {

@@ -3,6 +3,7 @@
 //! A [`Search`] does no I/O and reads no clock. Its driver asks it for a [`Job`] whenever there is room, and tells it
 //! how each run ended. Its whole state is bounded and can be stored, so a search outlives its driver.
 
+mod drawn;
 mod explore;
 mod failure;
 mod hearing;
@@ -15,6 +16,7 @@ mod shrink;
 mod tally;
 mod watch;
 
+pub use drawn::drawn_faults;
 pub use run::{Ancestor, Job};
 pub use watch::Running;
 

@@ -1,7 +1,7 @@
 //! Runs: what a search asks for, and what it remembers of each.
 
 use lockstep_api::{ClusterId, FailureKind, Finding, NoVerdictKind};
-use lockstep_episode::{Episode, Fault, ForkPoint, Span};
+use lockstep_episode::{Action, Episode, Fault, ForkPoint, Span};
 use lockstep_record::{Cause, EventKind, Notice, Outcome, Record, signs::Sign};
 use serde::{Deserialize, Serialize};
 
@@ -135,10 +135,15 @@ impl Run {
 }
 
 /// Joins each fault with its undoing, unless another has replaced it by then.
-fn pair(faults: &[Fault], latency_ns: u64) -> Vec<Span> {
+pub fn pair(faults: &[Fault], latency_ns: u64) -> Vec<Span> {
     let mut spans = Vec::<Span>::new();
     for fault in faults {
-        let last = spans.iter_mut().rfind(|span| span.start.action.clashes_with(&fault.action));
+        let last = spans.iter_mut().rfind(|Span { start, end }| match (&start.action, &fault.action) {
+            (Action::Add(_), _) | (_, Action::Remove(_)) => {
+                end.is_none() && fault.action.undoes(&start.action, latency_ns)
+            }
+            _ => start.action.clashes_with(&fault.action),
+        });
         match last.filter(|span| span.end.is_none() && fault.action.undoes(&span.start.action, latency_ns)) {
             Some(span) => span.end = Some(fault.clone()),
             None => spans.push(Span { start: fault.clone(), end: None }),

@@ -39,7 +39,7 @@ pub fn conclude(status: &SearchStatus, state: BatchState) -> Result<Exit> {
             Err(Exit::FAILED.because("every branch ended before its first fault, or its faults did nothing; lower `fork_at` or the sweep's `gap`, \
                  or check its `processes`"))
         }
-        _ => Ok(Exit::PASSED),
+        _ => status.drawn_faults.flaw().map_or(Ok(Exit::PASSED), |flaw| Err(Exit::FAILED.because(harmless(&flaw)))),
     }
 }
 

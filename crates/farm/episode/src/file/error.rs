@@ -1,7 +1,7 @@
 //! What is wrong with a file, where, and the likely fix.
 
 use super::values::At;
-use crate::{Invalid, suggest};
+use crate::Invalid;
 use std::{
     fmt,
     ops::Range,
@@ -96,58 +96,3 @@ fn table_at<'a, 'text>(parent: &'a DeTable<'text>, span: &Range<usize>) -> Optio
         _ => None,
     })
 }
-
-impl From<toml::de::Error> for Problem {
-    fn from(error: toml::de::Error) -> Self {
-        let (message, help) = advise(error.message().trim_end());
-        Self::new(error.span(), message, help)
-    }
-}
-
-/// Turns the words of serde and the TOML parser into a problem and a fix.
-fn advise(message: &str) -> (String, String) {
-    let mut quoted = message.split('`').skip(1).step_by(2);
-    let word = quoted.next().unwrap_or_default();
-    if message.starts_with("unknown field") {
-        let known_elsewhere = suggest::nearest(word, quoted.clone()).is_none() && TOP_LEVEL_KEYS.contains(&word);
-        let help = match known_elsewhere {
-            true => format!("move `{word}` to the top of the file, above the first [[table]]"),
-            false => suggest::choose_from(word, quoted),
-        };
-        (format!("unknown key `{word}`"), help)
-    } else if message.starts_with("unknown variant") {
-        (format!("unknown value `{word}`"), suggest::choose_from(word, quoted))
-    } else if message.starts_with("missing field") {
-        (format!("`{word}` is missing"), format!("add `{word} = ...` to this table"))
-    } else if message.starts_with("invalid type: map, expected a sequence") {
-        ("expected a list of tables".into(), "use double brackets, as in [[member]]".into())
-    } else if message.starts_with("invalid type: string") && message.ends_with("expected a sequence") {
-        (
-            "expected a list, not a string".into(),
-            "write each item in brackets, as in [\"sh\", \"-c\", \"a | b\"]".into(),
-        )
-    } else if let Some((found, wanted)) = message.split_once(", expected ").filter(|_| message.starts_with("invalid "))
-    {
-        (found.to_owned(), format!("write {}", wanted.replace("u16", "a number up to 65535")))
-    } else if let Some((problem, help)) = message.rsplit_once("; ") {
-        (problem.to_owned(), help.to_owned())
-    } else {
-        (message.to_owned(), "text and durations go in straight quotes; pasted text may hide no-break spaces".into())
-    }
-}
-
-/// Keys that end up inside the last table when they are added at the end of a file.
-const TOP_LEVEL_KEYS: [&str; 12] = [
-    "limit",
-    "real_limit",
-    "seed",
-    "date",
-    "computing",
-    "warp",
-    "slack",
-    "latency",
-    "spread",
-    "guest_faults",
-    "pcap",
-    "fork_at",
-];

@@ -2,10 +2,14 @@
 
 use super::{
     error::{Locate, Problem},
-    syntax::{FaultTable, LinkTable, SignalTable},
-    values::{At, Duration},
+    syntax::FaultTable,
+    values::At,
 };
-use crate::{Action, Episode, Fault, Invalid, Member, suggest};
+use crate::{
+    Action, Episode, Fault, InForce, Invalid, Member,
+    fault::{outage, partition},
+    suggest,
+};
 use serde::Deserialize;
 
 const ACTIONS: &str =
@@ -21,7 +25,8 @@ pub struct FaultError(String);
 pub fn parse_fault(line: &str, members: &[Member]) -> Result<Vec<Action>, FaultError> {
     let read = || {
         let text = format!("{{{}}}", line.trim());
-        let table = At::<FaultTable>::deserialize(toml::de::ValueDeserializer::parse(&text)?)?;
+        let table = toml::de::ValueDeserializer::parse(&text).and_then(At::<FaultTable>::deserialize);
+        let table = table.map_err(|error| super::advice::explain(&error, &text))?;
         if table.at.is_some() || table.optional {
             return Err(Problem::new(None, "this fault happens at once", "remove `at` and `optional`"));
         }
@@ -44,20 +49,31 @@ impl Names {
     }
 
     /// Resolves a list of faults, none of which may come before `from_ns`, and puts it in time order.
-    pub fn faults(&self, episode: &Episode, tables: &[At<FaultTable>], from_ns: u64) -> Result<Vec<Fault>, Problem> {
+    pub fn faults(
+        &self,
+        episode: &Episode,
+        tables: &[At<FaultTable>],
+        from_ns: u64,
+        is_typed: bool,
+    ) -> Result<Vec<Fault>, Problem> {
         let mut faults = Vec::new();
-        for table in tables {
+        for (nth, table) in tables.iter().enumerate() {
             let untimed = || Invalid::new("at", "the fault has no time", "add a cluster time such as at = \"60s\"");
             let at_ns = table.at.ok_or_else(untimed).within(table)?.0;
             for action in self.actions(table)? {
                 episode.check_fault_count(faults.len() + 1).within(table)?;
                 let fault = Fault { optional: table.optional, ..Fault::new(at_ns, action) };
                 episode.check_fault(&fault, from_ns).within(table)?;
-                faults.push(fault);
+                faults.push((fault, nth));
             }
         }
-        faults.sort_by_key(|fault| fault.at_ns);
-        Ok(faults)
+        faults.sort_by_key(|(fault, _)| fault.at_ns);
+        if is_typed && let Some(nth) = first_void(&faults, episode.latency_ns) {
+            let message = "this fault would never be in force, since a later one at the same time ends it";
+            let help = "write both as one fault, give the later one `add = true`, or change their order or times";
+            return Err(Invalid::new("fault", message, help)).within(&tables[nth]);
+        }
+        Ok(faults.into_iter().map(|(fault, _)| fault).collect())
     }
 
     /// A table's one action, for each member that it names.
@@ -74,62 +90,31 @@ impl Names {
                 "use it with `partition`".into(),
             );
         }
-        let written = [
-            table.kill.as_ref().map(|name| self.each(name, |member| Action::Kill { member, lose_unsynced })),
-            table.restart.as_ref().map(|name| self.each(name, |member| Action::Restart { member, lose_unsynced })),
-            table.crash.as_ref().map(|name| self.each(name, |member| Action::Crash { member })),
-            table.relaunch.as_ref().map(|name| self.each(name, |member| Action::Relaunch { member })),
-            table.freeze.as_ref().map(|name| self.each(name, |member| Action::Freeze { member })),
-            table.thaw.as_ref().map(|name| self.each(name, |member| Action::Thaw { member })),
-            table.partition.as_ref().map(|sides| {
-                let sides = sides.iter().map(|side| self.many(side)).collect::<Result<_, _>>()?;
-                Ok(vec![Action::Partition { sides, one_way, port }])
-            }),
-            (table.heal == Some(true)).then(|| Ok(vec![Action::Heal])),
-            table.link.as_ref().map(|link| self.links(link)),
-            table.disk.as_ref().map(|disk| {
-                let (flush_ns, full, fail) = (or_zero(disk.flush), disk.full, disk.fail);
-                self.each(&disk.member, |member| Action::Disk { member, flush_ns, full, fail })
-            }),
-            (table.clock.as_ref())
-                .map(|clock| self.each(&clock.member, |member| Action::Clock { member, ahead_ns: clock.ahead.0 })),
-            (table.throttle.as_ref())
-                .map(|throttle| self.each(&throttle.member, |member| Action::Throttle { member, by: throttle.by })),
-            table.signal.as_ref().map(|table| self.signals(table)),
+        let tables = [
+            table.link.as_ref().map(|it| it.read(self)),
+            table.disk.as_ref().map(|it| it.read(self)),
+            table.clock.as_ref().map(|it| it.read(self)),
+            table.throttle.as_ref().map(|it| it.read(self)),
+            table.signal.as_ref().map(|it| it.read(self)),
         ];
-        match <[Vec<Action>; 1]>::try_from(written.into_iter().flatten().collect::<Result<Vec<_>, _>>()?) {
+        let written = outage::read(table, self).into_iter().chain(partition::read(table, self)).chain(tables);
+        match <[Vec<Action>; 1]>::try_from(written.flatten().collect::<Result<Vec<_>, _>>()?) {
             Ok([actions]) => {
                 actions.iter().try_for_each(|action| action.validate(self.members.len())).within(table)?;
-                Ok(actions)
+                actions
+                    .into_iter()
+                    .map(|action| added_or_removed(action, table))
+                    .collect::<Result<_, _>>()
+                    .within(table)
             }
             Err(none) if none.is_empty() => refuse("heal", "the fault has no action", format!("add one of {ACTIONS}")),
             Err(_) => refuse("fault", "the fault has several actions", "give each action a fault of its own".into()),
         }
     }
 
-    fn each(&self, name: &At<String>, action: impl Fn(u16) -> Action) -> Result<Vec<Action>, Problem> {
+    /// An action for each member that a name stands for.
+    pub fn each(&self, name: &At<String>, action: impl Fn(u16) -> Action) -> Result<Vec<Action>, Problem> {
         Ok(self.many(std::slice::from_ref(name))?.into_iter().map(action).collect())
-    }
-
-    fn signals(&self, SignalTable { member, process, signal }: &SignalTable) -> Result<Vec<Action>, Problem> {
-        let unknown = |why| Problem::new(Some(signal.span()), why, "use a name such as KILL, TERM, HUP, STOP or CONT");
-        let signal = signal.parse().map_err(unknown)?;
-        self.each(member, |member| Action::Signal { member, process: process.clone(), signal })
-    }
-
-    fn links(&self, link: &LinkTable) -> Result<Vec<Action>, Problem> {
-        let (latency_ns, jitter_ns) = (or_zero(link.latency), or_zero(link.jitter));
-        let (loss, duplicate, bits_per_second) = (link.loss, link.duplicate, link.bandwidth.map(|rate| rate.0));
-        let mut links = Vec::new();
-        for from in self.many(std::slice::from_ref(&link.from))? {
-            let one = |to| Action::Link { from, to, latency_ns, loss, jitter_ns, duplicate, bits_per_second };
-            links.extend(self.each(&link.to, one)?);
-        }
-        // A lone link from a member to itself is a mistake, and stays to be refused.
-        if links.len() > 1 {
-            links.retain(|link| !matches!(link, Action::Link { from, to, .. } if from == to));
-        }
-        Ok(links)
     }
 
     fn one(&self, name: &At<String>) -> Result<u16, Problem> {
@@ -154,6 +139,30 @@ impl Names {
     }
 }
 
-fn or_zero(duration: Option<Duration>) -> u64 {
-    duration.map_or(0, |duration| duration.0)
+fn added_or_removed(action: Action, table: &FaultTable) -> Result<Action, Invalid> {
+    let key = if table.add { "add" } else { "remove" };
+    match (table.add, table.remove, action.condition()) {
+        (false, false, _) => Ok(action),
+        (true, false, Some(condition)) => Ok(Action::Add(condition)),
+        (false, true, Some(condition)) => Ok(Action::Remove(condition)),
+        (true, true, _) => Err(Invalid::new(key, "the fault has both `add` and `remove`", "keep one of them")),
+        _ => {
+            let message = format!("`{}` takes no `{key}`", action.name());
+            Err(Invalid::new(key, message, "use it with `partition`, `link`, `disk` or `throttle`"))
+        }
+    }
+}
+
+/// The first table whose faults must happen, and are all ended as they begin. Each fault comes with its table's place.
+fn first_void(faults: &[(Fault, usize)], latency_ns: u64) -> Option<usize> {
+    let (mut in_force, mut is_void) = (InForce::default(), vec![false; faults.len()]);
+    for (nth, (fault, _)) in faults.iter().enumerate() {
+        for (action, ended) in in_force.apply(&fault.action, nth) {
+            let (earlier, _) = &faults[ended];
+            is_void[ended] = earlier.at_ns == fault.at_ns && earlier.is_awaited() && action.needs_time(latency_ns);
+        }
+    }
+    let judged = Vec::from_iter(faults.iter().map(|(_, table)| *table).zip(is_void));
+    let mut tables = judged.chunk_by(|(one, _), (next, _)| one == next);
+    tables.find(|table| table.iter().all(|(_, is_void)| *is_void)).map(|table| table[0].0)
 }

@@ -1,5 +1,6 @@
 //! Episode files: reading them, saying what is wrong with them, and writing them.
 
+mod advice;
 mod error;
 mod faults;
 mod members;
@@ -12,10 +13,16 @@ mod write;
 pub use error::FileError;
 pub use faults::{FaultError, parse_fault};
 pub use members::Programs;
+pub(crate) use {
+    error::Problem,
+    faults::Names,
+    syntax::FaultTable,
+    values::{At, Duration, Rate, Word},
+    write::Keys,
+};
 
 use crate::{Branch, Episode, ForkPoint, Warp, limits, units, upgrade, validate};
-use error::{Locate, Problem};
-use faults::Names;
+use error::Locate;
 use std::{
     collections::HashSet,
     fs::File,
@@ -68,9 +75,10 @@ pub fn parse(text: &str, path: &Path, programs: Programs) -> Result<Episode, Fil
 fn parse_with(text: &str, path: &Path, programs: Programs, set: &[(String, String)]) -> Result<Episode, FileError> {
     // A script in a multi-line string must not get a carriage return because of the editor that saved it.
     let text = text.trim_start_matches('\u{feff}').replace("\r\n", "\n").replace('\r', "\n");
+    let is_typed = !text.starts_with(write::HEADING);
     toml::from_str(&text)
-        .map_err(Problem::from)
-        .and_then(|file| resolve(&file, &Vars::of(&file, set, &text)?, path, programs))
+        .map_err(|error| advice::explain(&error, &text))
+        .and_then(|file| resolve(&file, &Vars::of(&file, set, &text)?, path, programs, is_typed))
         .map_err(|problem| problem.in_file(path, &text))
 }
 
@@ -79,7 +87,13 @@ pub fn json_schema() -> schemars::Schema {
     schemars::generate::SchemaSettings::draft07().into_generator().into_root_schema_for::<EpisodeFile>()
 }
 
-fn resolve(file: &EpisodeFile, vars: &Vars, path: &Path, programs: Programs) -> Result<Episode, Problem> {
+fn resolve(
+    file: &EpisodeFile,
+    vars: &Vars,
+    path: &Path,
+    programs: Programs,
+    is_typed: bool,
+) -> Result<Episode, Problem> {
     let path = std::path::absolute(path).map_err(|error| Problem::new(None, error.to_string(), "check the path"))?;
     let folder = path.parent().unwrap_or(&path);
     let stem = path.file_stem().unwrap_or_default().to_string_lossy();
@@ -119,9 +133,9 @@ fn resolve(file: &EpisodeFile, vars: &Vars, path: &Path, programs: Programs) -> 
         }
     }
     let names = Names::of(&episode.members);
-    episode.faults = names.faults(&episode, &file.fault, 0)?;
+    episode.faults = names.faults(&episode, &file.fault, 0, is_typed)?;
     episode.sweeps = file.sweep.iter().map(|table| sweep::rules(table, &episode, &names)).collect::<Result<_, _>>()?;
-    episode.branches = branches(file, &episode, &names)?;
+    episode.branches = branches(file, &episode, &names, is_typed)?;
     episode.validate().map_err(Problem::at_top)?;
     Ok(episode)
 }
@@ -141,17 +155,18 @@ fn warp(file: &EpisodeFile) -> Result<Warp, Problem> {
     }
 }
 
-fn branches(file: &EpisodeFile, episode: &Episode, names: &Names) -> Result<Vec<Branch>, Problem> {
+fn branches(file: &EpisodeFile, episode: &Episode, names: &Names, is_typed: bool) -> Result<Vec<Branch>, Problem> {
     let mut branches = Vec::new();
     let mut taken = HashSet::new();
     for written in &file.branch {
         validate::check_branch_name(&written.name, &mut taken).within(written)?;
-        let faults = names.faults(episode, &written.fault, episode.fork_at_ns.unwrap_or(0))?;
+        let faults = names.faults(episode, &written.fault, episode.fork_at_ns.unwrap_or(0), is_typed)?;
         branches.push(Branch { name: written.name.clone(), faults, trunk: written.trunk });
     }
     for (written, rules) in file.sweep.iter().zip(&episode.sweeps) {
         validate::check_branch_count(branches.len() + usize::from(written.count)).within(written)?;
-        for branch in (0..written.count).map(|number| sweep::branch(written, rules, episode, number)) {
+        for number in 0..written.count {
+            let branch = sweep::branch(written, rules, episode, number).within(written)?;
             validate::check_branch_name(&branch.name, &mut taken).within(written)?;
             branches.push(branch);
         }

@@ -1,7 +1,10 @@
 //! An episode file as written. The comments here are the descriptions in its JSON Schema.
 
-use super::values::{At, Date, Duration, Rate, Size, Word};
-use crate::{Computing, SweepAction};
+use super::values::{At, Date, Duration, Size, Word};
+use crate::{
+    Computing, SweepAction,
+    fault::{clock::ClockTable, disk::DiskTable, link::LinkTable, signalling::SignalTable, throttle::ThrottleTable},
+};
 use schemars::JsonSchema;
 use serde::Deserialize;
 use std::{collections::BTreeMap, path::PathBuf};
@@ -162,14 +165,14 @@ pub struct FaultTable {
     pub freeze: Option<At<String>>,
     /// Let a frozen member go on.
     pub thaw: Option<At<String>>,
-    /// Drop packets between these sides. Members on no side reach all, and one on two sides is a bridge.
+    /// Drop packets between these sides, beside any earlier partitions. Members on no side reach all, and one on two sides is a bridge.
     pub partition: Option<Vec<Vec<At<String>>>>,
     /// With `partition`, lose only what a side sends to the sides after it.
     #[serde(default)]
     pub one_way: bool,
     /// With `partition`, lose only TCP and UDP packets from or to this port.
     pub port: Option<u16>,
-    /// End the partition. Link settings stay.
+    /// End every partition. Link settings stay.
     pub heal: Option<bool>,
     /// Replace one direction's conditions.
     pub link: Option<LinkTable>,
@@ -183,72 +186,15 @@ pub struct FaultTable {
     pub signal: Option<SignalTable>,
     /// With `kill` or `restart`: drop all writes that are not yet written back, or keep all. Default: the seed chooses.
     pub lose_unsynced: Option<bool>,
+    /// Lay this `partition`, `link`, `disk` or `throttle` over whatever else is in force, and replace nothing.
+    #[serde(default)]
+    pub add: bool,
+    /// Take away this very fault, which was added, and leave the others.
+    #[serde(default)]
+    pub remove: bool,
     /// The episode can pass though it ended before this fault.
     #[serde(default)]
     pub optional: bool,
-}
-
-#[derive(Deserialize, JsonSchema)]
-#[serde(deny_unknown_fields)]
-pub struct LinkTable {
-    pub from: At<String>,
-    pub to: At<String>,
-    /// The one-way delay. Default: none.
-    pub latency: Option<Duration>,
-    /// The share of packets that are dropped, from 0 to 1.
-    #[serde(default)]
-    #[schemars(range(min = 0, max = 1))]
-    pub loss: f64,
-    /// Each packet takes up to this much longer, so packets may pass each other. Default: none.
-    pub jitter: Option<Duration>,
-    /// The share of packets that arrive twice, from 0 to 1.
-    #[serde(default)]
-    #[schemars(range(min = 0, max = 1))]
-    pub duplicate: f64,
-    /// Default: no limit.
-    pub bandwidth: Option<Rate>,
-}
-
-#[derive(Deserialize, JsonSchema)]
-#[serde(deny_unknown_fields)]
-pub struct DiskTable {
-    pub member: At<String>,
-    /// How long each flush takes. Default: no time.
-    pub flush: Option<Duration>,
-    /// Whatever needs more room gets ENOSPC.
-    #[serde(default)]
-    pub full: bool,
-    /// The share of writes and flushes that get EIO, from 0 to 1.
-    #[serde(default)]
-    #[schemars(range(min = 0, max = 1))]
-    pub fail: f64,
-}
-
-#[derive(Deserialize, JsonSchema)]
-#[serde(deny_unknown_fields)]
-pub struct ClockTable {
-    pub member: At<String>,
-    /// How far its date steps. Steps add up.
-    pub ahead: Duration,
-}
-
-#[derive(Deserialize, JsonSchema)]
-#[serde(deny_unknown_fields)]
-pub struct ThrottleTable {
-    pub member: At<String>,
-    /// Its CPU is this many times slower than usual. 1 ends that.
-    #[schemars(range(min = 1, max = 1000))]
-    pub by: f64,
-}
-
-#[derive(Deserialize, JsonSchema)]
-#[serde(deny_unknown_fields)]
-pub struct SignalTable {
-    pub member: At<String>,
-    /// The name of a program's file, or the one that `ps` shows. It is looked for in all the member's namespaces.
-    pub process: String,
-    /// Such as "KILL", "TERM", "STOP" or "CONT".
-    pub signal: At<String>,
 }
 
 /// One continuation of the cluster after `fork_at`.

@@ -8,18 +8,20 @@ use std::{borrow::Cow, ops::Range};
 /// A value with its place in the file.
 #[derive(Deserialize)]
 #[serde(transparent)]
-pub struct At<T>(toml::Spanned<T>);
+pub struct At<T> {
+    value: toml::Spanned<T>,
+}
 
 impl<T> At<T> {
     pub fn span(&self) -> Range<usize> {
-        self.0.span()
+        self.value.span()
     }
 }
 
 impl<T> std::ops::Deref for At<T> {
     type Target = T;
     fn deref(&self) -> &T {
-        self.0.get_ref()
+        self.value.get_ref()
     }
 }
 
@@ -97,7 +99,7 @@ impl At<Word> {
     /// What was typed in this file, without its quotes. The number 1.10 would print as 1.1.
     pub fn as_typed<'a>(&'a self, file: &'a str) -> &'a str {
         let typed = &file[self.span()];
-        if typed.starts_with(['"', '\'']) { &self.0.get_ref().0 } else { typed }
+        if typed.starts_with(['"', '\'']) { &self.value.get_ref().0 } else { typed }
     }
 }
 

@@ -3,7 +3,7 @@
 use super::vars::{BRACE, escape};
 use crate::{
     Action, Computing, Episode, Fault, Member, Source, Warp,
-    units::{format_date, format_duration, format_rate, format_size},
+    units::{format_date, format_duration, format_size},
 };
 use std::collections::BTreeMap;
 use toml::Value;
@@ -13,27 +13,31 @@ pub const HEADING: &str = "# Spelled out by Lockstep.";
 
 /// The keys of a table that differ from their defaults, in the order in which people write them.
 #[derive(Default)]
-struct Keys(Vec<String>);
+pub struct Keys(Vec<String>);
 
 impl Keys {
-    fn set(&mut self, key: &str, value: impl Into<Value>) {
+    pub fn set(&mut self, key: &str, value: impl Into<Value>) {
         self.0.push(format!("{key} = {}", value.into()));
     }
 
-    fn set_if(&mut self, wanted: bool, key: &str, value: impl Into<Value>) {
+    pub fn set_if(&mut self, wanted: bool, key: &str, value: impl Into<Value>) {
         if wanted {
             self.set(key, value);
         }
     }
 
-    fn set_some(&mut self, key: &str, value: Option<impl Into<Value>>) {
+    pub fn set_some(&mut self, key: &str, value: Option<impl Into<Value>>) {
         value.into_iter().for_each(|value| self.set(key, value));
     }
 
-    fn set_table(&mut self, key: &str, fill: impl FnOnce(&mut Self)) {
+    pub fn set_table(&mut self, key: &str, fill: impl FnOnce(&mut Self)) {
         let mut inner = Self::default();
         fill(&mut inner);
         self.0.push(format!("{key} = {{ {} }}", inner.0.join(", ")));
+    }
+
+    pub fn set_member(&mut self, key: &str, member: u16, members: &[String]) {
+        self.set(key, members[usize::from(member)].as_str());
     }
 
     fn begin(&mut self, table: &str) {
@@ -79,58 +83,8 @@ impl Keys {
         for fault in faults {
             self.begin(table);
             self.set("at", format_duration(fault.at_ns));
-            self.action(&fault.action, members);
+            fault.action.write(self, members);
             self.set_if(!fault.is_awaited(), "optional", true);
-        }
-    }
-
-    fn action(&mut self, action: &Action, members: &[String]) {
-        let name = |index: &u16| members[usize::from(*index)].as_str();
-        match action {
-            Action::Kill { member, lose_unsynced } | Action::Restart { member, lose_unsynced } => {
-                self.set(if matches!(action, Action::Kill { .. }) { "kill" } else { "restart" }, name(member));
-                self.set_some("lose_unsynced", *lose_unsynced);
-            }
-            Action::Freeze { member } => self.set("freeze", name(member)),
-            Action::Thaw { member } => self.set("thaw", name(member)),
-            Action::Partition { sides, one_way, port } => {
-                self.set("partition", Vec::from_iter(sides.iter().map(|side| Vec::from_iter(side.iter().map(name)))));
-                self.set_if(*one_way, "one_way", true);
-                self.set_some("port", port.map(i64::from));
-            }
-            Action::Heal => self.set("heal", true),
-            Action::Link { from, to, latency_ns, loss, jitter_ns, duplicate, bits_per_second } => {
-                self.set_table("link", |link| {
-                    link.set("from", name(from));
-                    link.set("to", name(to));
-                    link.set("latency", format_duration(*latency_ns));
-                    link.set("loss", *loss);
-                    link.set_if(*jitter_ns > 0, "jitter", format_duration(*jitter_ns));
-                    link.set_if(*duplicate > 0.0, "duplicate", *duplicate);
-                    link.set_some("bandwidth", bits_per_second.map(format_rate));
-                })
-            }
-            Action::Disk { member, flush_ns, full, fail } => self.set_table("disk", |disk| {
-                disk.set("member", name(member));
-                disk.set_if(*flush_ns > 0 || (!full && *fail == 0.0), "flush", format_duration(*flush_ns));
-                disk.set_if(*full, "full", true);
-                disk.set_if(*fail > 0.0, "fail", *fail);
-            }),
-            Action::Crash { member } => self.set("crash", name(member)),
-            Action::Relaunch { member } => self.set("relaunch", name(member)),
-            Action::Clock { member, ahead_ns } => self.set_table("clock", |clock| {
-                clock.set("member", name(member));
-                clock.set("ahead", format_duration(*ahead_ns));
-            }),
-            Action::Throttle { member, by } => self.set_table("throttle", |throttle| {
-                throttle.set("member", name(member));
-                throttle.set("by", *by);
-            }),
-            Action::Signal { member, process, signal } => self.set_table("signal", |table| {
-                table.set("member", name(member));
-                table.set("process", process.as_str());
-                table.set("signal", signal.to_string());
-            }),
         }
     }
 }
@@ -146,7 +100,7 @@ impl Action {
     /// The action as [`Episode::parse_fault`] reads it. It must be valid for these members.
     pub fn to_line(&self, members: &[String]) -> String {
         let mut keys = Keys::default();
-        keys.action(self, members);
+        self.write(&mut keys, members);
         keys.0.join(", ")
     }
 }

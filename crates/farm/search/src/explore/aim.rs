@@ -86,7 +86,7 @@ impl Rules {
     /// Adds up to this many faults, as far as there is room.
     fn add_blindly(&self, spans: &mut Vec<Span>, count: usize, base: &Episode, random: &mut Rand64) {
         for _ in 0..count {
-            let span = self.sweep.draw(random, spans, self.start_ns(), base.latency_ns);
+            let Some(span) = self.sweep.draw(random, spans, self.start_ns(), base) else { return };
             if !self.has_room(spans.len(), span.start.at_ns) || span.end_ns() > self.until_ns {
                 return;
             }
@@ -169,7 +169,7 @@ impl Aim<'_> {
         let (rules, sweep) = (self.rules, &self.rules.sweep);
         let anyone = sweep.members[random.rand_range(0..sweep.members.len() as u64) as usize];
         let printer = target.member.filter(|member| sweep.members.contains(member) && random.rand_float() < 0.6);
-        let action = sweep.action(random, printer.unwrap_or(anyone), base.latency_ns);
+        let action = sweep.action(random, printer.unwrap_or(anyone), base);
         let delay_ns = match random.rand_float() {
             ..0.6 if target.quiet_ns > 0 => skewed(random, [0, target.quiet_ns]),
             _ => of_any_size(random, DELAY_NS),
@@ -195,7 +195,7 @@ impl Aim<'_> {
                 ..Fault::new(at_ns + skewed(random, [least_ns, most_ns.min(left_ns)]), action)
             }),
         };
-        spans.push(Span { start: Fault::drawn(at_ns, action), end });
+        spans.push(Some(Span { start: Fault::drawn(at_ns, action), end }).filter(|span| span.spares(base))?);
         // A step may show nothing until the one after it has been taken too.
         let more = std::iter::repeat_with(|| random.rand_float()).take_while(|chance| *chance < 0.3).count();
         rules.add_blindly(&mut spans, more, base, random);

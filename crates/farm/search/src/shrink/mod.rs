@@ -283,10 +283,11 @@ impl Shrinker {
 /// One `heal` or `restart` may also end an earlier fault that has no undoing of its own. It becomes that, since a fault
 /// that is left for good gives a timeout whatever the bug is. The dropped faults came just before the one at `first`.
 fn keep_undoings(base: &Episode, spans: &mut [Span], first: usize, dropped: &[Span]) {
-    let lasts = |action: &Action| action.undoing(base.latency_ns).is_some() || matches!(action, Action::Signal { .. });
+    let lasts = |action: &Action| action.undoing(base.latency_ns).is_some() || matches!(action, Action::Signal(_));
     for nth in (0..first).rev() {
         let Span { start, end } = &spans[nth];
-        let clashes = |fault: &Fault| start.action.clashes_with(&fault.action);
+        let is_layer = |fault: &Fault| matches!(fault.action, Action::Add(_) | Action::Remove(_));
+        let clashes = |fault: &Fault| start.action.clashes_with(&fault.action) && !is_layer(fault);
         if end.is_none() && lasts(&start.action) && !spans[nth + 1..].iter().any(|later| clashes(&later.start)) {
             let mut ends = dropped.iter().map(|span| span.end.as_ref().unwrap_or(&span.start));
             spans[nth].end = ends.find(|fault| clashes(fault) && !lasts(&fault.action)).cloned();

@@ -220,3 +220,21 @@ fn a_branch_is_muted_only_if_all_that_broke_in_it_is() {
     assert_eq!([broke("new", "known"), broke("known", "new")], [["new"]; 2]);
     assert!(broke("known one", "known other").is_empty());
 }
+
+#[test]
+fn a_process_that_never_gets_a_signal_is_no_pass() {
+    let sweep = "actions = ['signal', 'freeze']\nprocesses = ['node', 'nod']";
+    let status = Farm::new(episode(sweep), Goal::All, 100, 1).finish(|episode| {
+        let mut record = SOUND.run(episode);
+        for Fault { at_ns, action, .. } in &episode.faults {
+            if let lockstep_episode::Action::Signal(to) = action
+                && (to.process == "nod" || to.member > 0)
+            {
+                let idle = IdleFault { at_ns: *at_ns, action: action.name().to_owned() };
+                record.members[usize::from(to.member)].idle_faults.push(idle);
+            }
+        }
+        record
+    });
+    assert!(status.drawn_faults.flaw().is_some_and(|flaw| flaw.starts_with("no drawn `signal nod` acted")));
+}

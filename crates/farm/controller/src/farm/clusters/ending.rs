@@ -134,14 +134,20 @@ impl Leader {
             record.idle_ns = record.idle_ns.max(offset_ns);
         }
         let mut status = final_status(cluster, id, &record);
+        let mut drawn_faults = api::DrawnFaults::default();
         let (mut retries, bad_input) = (Vec::new(), loss.as_ref().is_some_and(|loss| loss.bad_input));
         if let Origin::Batch { batch, slot } = cluster.origin.clone() {
             let loss = loss.map(|loss| Loss { hosts: cluster.hosts(), wall: cluster.placed.elapsed(), ..loss });
             let Some(lost) = Batches::of(self).judge(farm, &batch, slot, id, loss, &mut record) else { return };
             retries = lost;
+            let episode = farm.queue_mut(&batch).and_then(|queue| queue.open(slot)).map(|open| &open.job.episode);
+            if let Some((episode, branch)) = episode.zip(slot.branch) {
+                drawn_faults = lockstep_search::drawn_faults(episode, &episode.branches[branch as usize], &record);
+            }
         }
         let hosts = status.members.iter().map(|(name, member)| (name.clone(), member.host.clone())).collect();
-        let mut report = Report { bad_input, ..Report::new(status.name.clone(), &record, hosts, Vec::new()) };
+        let mut report =
+            Report { bad_input, drawn_faults, ..Report::new(status.name.clone(), &record, hosts, Vec::new()) };
         Loss::add_to(&mut report, retries);
         status.report = Some(report);
         if let Origin::Batch { batch, slot } = farm.clusters[&id].origin.clone()

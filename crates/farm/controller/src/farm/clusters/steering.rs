@@ -278,7 +278,7 @@ impl<'a> Steering<'a> {
         let parts = self.leader.farm().cluster(id)?.parts.len();
         // Only a member's own part can say whether a signal found a process.
         let by_part = actions.into_iter().into_group_map_by(|action| match *action {
-            Action::Signal { member, .. } => part_of(member.into(), parts),
+            Action::Signal(ref signalling) => part_of(signalling.member.into(), parts),
             _ => 0,
         });
         let calls = by_part.into_iter().map(|(part, actions)| self.leader.call(id, part, Command::Fault(actions)));

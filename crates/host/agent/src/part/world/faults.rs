@@ -3,7 +3,7 @@
 use super::{Member, Power, World, switch::Conditions};
 use crate::Error;
 use lockstep_device::ToGuest;
-use lockstep_episode::{Action, Computing, Fault};
+use lockstep_episode::{Action, Clock, Computing, Disk, Fault, Link, Signalling, Throttle, units::format_duration};
 use lockstep_record::{Event, EventKind, FaultSource, KILLED_CODE};
 
 /// Linux's clocks end in 2262. Steps stop 30 years short of that, as they do there.
@@ -14,6 +14,9 @@ pub struct PowerLoss {
     pub slot: usize,
     pub reboots: bool,
 }
+
+/// When a fault came, and who asked for it.
+pub(super) type Origin = (u64, FaultSource);
 
 impl World {
     pub fn check_fault(&self, action: &Action) -> Result<(), Error> {
@@ -37,26 +40,48 @@ impl World {
             let text = action.to_line(&self.plan.names);
             self.record(Event { at_ns, kind: EventKind::Fault, member, text, source: Some(source) });
         }
-        match *action {
-            Action::Partition { ref sides, one_way, port } => {
-                self.is_partitioned = true;
-                self.switch.partition(sides, one_way, port);
+        let ended = self.in_force.apply(action, (at_ns, source));
+        self.tell_of_ended(action, (at_ns, source), &ended);
+        match self.in_force.total(action, self.plan.episode.latency_ns) {
+            Action::Partition(_) | Action::Heal if matches!(action, Action::Heal | Action::Remove(_)) => {
+                self.switch.heal();
+                self.in_force.partitions().for_each(|partition| self.switch.partition(&partition));
             }
-            Action::Heal if std::mem::take(&mut self.is_partitioned) => self.switch.partition(&[], false, None),
-            Action::Heal => {
-                let slot = self.slot_of(0)?;
-                self.members[slot].note_idle_fault(at_ns, action, &self.plan.names, "there was no partition");
-            }
-            Action::Link { from, to, latency_ns, loss, jitter_ns, duplicate, bits_per_second } => {
+            Action::Partition(partition) => self.switch.partition(&partition),
+            Action::Link(Link { from, to, latency_ns, loss, jitter_ns, duplicate, bits_per_second }) => {
                 self.switch.set_link(from, to, Conditions { latency_ns, loss, jitter_ns, duplicate, bits_per_second });
             }
-            _ => return self.apply_to_member(self.slot_of(member?)?, action, at_ns),
+            total => return self.apply_to_member(self.slot_of(member?)?, &total, at_ns),
         }
         None
     }
 
+    /// No fault ends without a word, unless whoever asked for it has ended it in the usual way.
+    fn tell_of_ended(&mut self, action: &Action, (at_ns, source): Origin, ended: &[(Action, Origin)]) {
+        let Some(slot) = self.slot_of(action.member().unwrap_or(0)) else { return };
+        let (member, names, latency_ns) = (&mut self.members[slot], &self.plan.names, self.plan.episode.latency_ns);
+        match action {
+            Action::Heal if ended.is_empty() => member.note_idle_fault(at_ns, action, names, "there was no partition"),
+            Action::Remove(_) if ended.is_empty() => {
+                member.note_idle_fault(at_ns, action, names, "no such fault was added")
+            }
+            _ => {}
+        }
+        for (earlier, (since_ns, asker)) in ended {
+            let is_anothers = *asker != source && earlier.undoing(latency_ns).is_some();
+            if *since_ns == at_ns && earlier.needs_time(latency_ns) {
+                member.note_idle_fault(at_ns, earlier, names, &format!("`{}` ended it at once", action.to_line(names)));
+            } else if is_anothers || action.overrides(earlier, latency_ns) {
+                let (later, earlier, since) =
+                    (action.to_line(names), earlier.to_line(names), format_duration(*since_ns));
+                member
+                    .add_notice(at_ns, &format!("`{later}` ended `{earlier}`, which had been in force since {since}"));
+            }
+        }
+    }
+
     fn apply_to_member(&mut self, slot: usize, action: &Action, at_ns: u64) -> Option<PowerLoss> {
-        if matches!(action, Action::Crash { .. } | Action::Relaunch { .. } | Action::Signal { .. }) {
+        if matches!(action, Action::Crash { .. } | Action::Relaunch { .. } | Action::Signal(_)) {
             self.boot_if_due(slot, at_ns);
         }
         let member = &mut self.members[slot];
@@ -77,7 +102,7 @@ impl World {
             Action::Freeze { .. } if member.power == Power::Off => did_nothing(member, "the member was off"),
             Action::Freeze { .. } if member.frozen => did_nothing(member, "the member was frozen"),
             Action::Thaw { .. } if !member.frozen => did_nothing(member, "the member was not frozen"),
-            Action::Throttle { by, .. } if by > 1.0 && self.plan.episode.computing == Computing::Free => {
+            Action::Throttle(Throttle { by, .. }) if by > 1.0 && self.plan.episode.computing == Computing::Free => {
                 did_nothing(member, "computing is free");
             }
             Action::Crash { .. } => {
@@ -91,7 +116,7 @@ impl World {
                 (member.record.exit_code, member.is_crashed) = (None, false);
                 member.inbox.push(at_ns, &ToGuest::Crash { relaunch: true });
             }
-            Action::Signal { ref process, signal, .. } => {
+            Action::Signal(Signalling { ref process, signal, .. }) => {
                 member.signals.found_process = false;
                 if member.power == Power::On {
                     member.inbox.push(at_ns, &ToGuest::Signal { process, signal: signal.number() });
@@ -99,21 +124,23 @@ impl World {
             }
             Action::Freeze { .. } => member.set_frozen(true, at_ns),
             Action::Thaw { .. } => member.set_frozen(false, at_ns),
-            Action::Disk { flush_ns, full, fail, .. } => {
+            Action::Disk(Disk { flush_ns, full, fail, .. }) => {
                 member.inbox.push(at_ns, &ToGuest::SlowDisk { flush_ns });
                 member.inbox.push(at_ns, &ToGuest::DiskFault { full, fail_ppm: (fail * 1e6).ceil() as u32 });
             }
-            Action::Clock { ahead_ns, .. } => {
+            Action::Clock(Clock { ahead_ns, .. }) => {
                 let ahead_ns = ahead_ns.min(LAST_DATE_NS.saturating_sub(self.plan.epoch_ns + member.date_ahead_ns));
                 member.date_ahead_ns += ahead_ns;
                 if member.power == Power::On {
                     member.inbox.push(at_ns, &ToGuest::StepDate { ahead_ns });
                 }
             }
-            Action::Throttle { by, .. } => {
+            Action::Throttle(Throttle { by, .. }) => {
                 member.inbox.push(at_ns, &ToGuest::Throttle { percent: (by * 100.0) as u64 })
             }
-            Action::Partition { .. } | Action::Heal | Action::Link { .. } => unreachable!("it names no member"),
+            Action::Partition(_) | Action::Heal | Action::Link(_) | Action::Add(_) | Action::Remove(_) => {
+                unreachable!("it is no plain fault of a member")
+            }
         }
         None
     }

@@ -49,6 +49,7 @@ impl World {
             + self.events.iter().map(|event| size_of_val(event) + block(&event.text)).sum::<usize>()
             + self.members.iter().map(member).sum::<usize>()
             + self.plan.episode.faults.len() * (size_of::<Fault>() + ALLOCATION_BYTES)
+            + self.in_force.heap_bytes()
             + self.switch.heap_bytes()
     }
 

@@ -31,7 +31,7 @@ pub use verdict::Ending;
 use control::Control;
 use lineage::Lineage;
 use lockstep_device::ToGuest;
-use lockstep_episode::{Branch, Fault};
+use lockstep_episode::{Branch, Fault, InForce};
 use lockstep_record::{Assertion, Event, EventKind, FaultSource};
 use std::{collections::VecDeque, sync::Arc};
 use switch::Switch;
@@ -55,7 +55,7 @@ pub struct World {
     pub assertions: Vec<Assertion>,
     /// Those still to come, in order.
     faults: VecDeque<Fault>,
-    is_partitioned: bool,
+    in_force: InForce<faults::Origin>,
     findings: Findings,
     lineage: Lineage,
 }
@@ -75,7 +75,7 @@ impl World {
             events: Vec::new(),
             assertions: Vec::new(),
             faults: episode.faults.iter().cloned().collect(),
-            is_partitioned: false,
+            in_force: InForce::default(),
             findings: Findings::new(episode.members.len()),
             lineage,
             plan: Arc::new(plan),

@@ -1,7 +1,7 @@
 //! Whether a `signal` fault found a process.
 
 use super::World;
-use lockstep_episode::{Action, Fault, Signal, units::format_duration};
+use lockstep_episode::{Action, Fault, Signal, Signalling, units::format_duration};
 
 /// A member's share of that.
 #[derive(Clone, Default)]
@@ -15,12 +15,14 @@ pub struct Signals {
 impl World {
     /// The slot of the member that an action signals, if that is on this part.
     pub fn signalled_slot(&self, action: &Action) -> Option<usize> {
-        self.slot_of(action.member().filter(|_| matches!(action, Action::Signal { .. }))?)
+        self.slot_of(action.member().filter(|_| matches!(action, Action::Signal(_)))?)
     }
 
     /// Comes once the member's kernel, if it is on, has obeyed. Says what is wrong if the fault found no process.
     pub fn judge_signal(&mut self, slot: usize, Fault { at_ns, action, optional, .. }: &Fault) -> Option<String> {
-        let (member, Action::Signal { signal, .. }) = (&mut self.members[slot], action) else { return None };
+        let (member, Action::Signal(Signalling { signal, .. })) = (&mut self.members[slot], action) else {
+            return None;
+        };
         if std::mem::take(&mut member.signals.found_process) {
             return None;
         }

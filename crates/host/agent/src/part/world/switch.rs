@@ -1,6 +1,7 @@
 //! The conditions between members, and the packets that their delays hold. It does no I/O and reads no clock.
 
 use lockstep_device::{BASE_LATENCY_NS, NEVER};
+use lockstep_episode::Partition;
 use lockstep_netstack::Frames;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::{
@@ -133,17 +134,32 @@ impl Backlog {
     }
 }
 
+/// A partition, in the form that is quick to ask.
+#[derive(Clone, PartialEq)]
+struct Cut {
+    /// Each member's sides, in order.
+    sides: Vec<Vec<usize>>,
+    one_way: bool,
+    /// It cuts only what comes from or goes to this port.
+    port: Option<u16>,
+}
+
+impl Cut {
+    fn parts(&self, from: u16, to: u16) -> bool {
+        let (from, to) = (&self.sides[usize::from(from)], &self.sides[usize::from(to)]);
+        from.first().zip(to.last()).is_some_and(|(first, last)| !self.one_way || first < last)
+            && !from.iter().any(|side| to.contains(side))
+    }
+}
+
 /// One host's view of the network. The sender's host decides each packet's fate, and the receiver's keeps it until its time.
 #[derive(Clone)]
 pub struct Switch {
     /// Of the links that no fault has changed.
     latency_ns: u64,
     links: BTreeMap<(u16, u16), Link>,
-    /// Each member's sides of the partition, in order.
-    sides: Vec<Vec<usize>>,
-    one_way: bool,
-    /// The partition cuts only what comes from or goes to this port.
-    port: Option<u16>,
+    members: usize,
+    partitions: Vec<Cut>,
     /// By arrival, then by the order sent.
     delayed: BTreeMap<(u64, u64), Delayed>,
     delayed_count: u64,
@@ -157,16 +173,17 @@ pub struct Switch {
 impl Switch {
     pub fn heap_bytes(&self) -> usize {
         let delayed = self.delayed.values().map(|packet| 2 * size_of_val(packet) + packet.bytes.len());
-        delayed.sum::<usize>() + self.links.len() * size_of::<Link>()
+        delayed.sum::<usize>()
+            + self.links.len() * size_of::<Link>()
+            + self.partitions.len() * self.members * 2 * size_of::<Vec<usize>>()
     }
 
     pub fn new(members: usize, latency_ns: u64, seed: [u8; 32]) -> Self {
         Self {
             latency_ns: latency_ns.max(BASE_LATENCY_NS),
             links: BTreeMap::new(),
-            sides: vec![Vec::new(); members],
-            one_way: false,
-            port: None,
+            members,
+            partitions: Vec::new(),
             delayed: BTreeMap::new(),
             delayed_count: 0,
             backlogs: BTreeMap::new(),
@@ -190,14 +207,21 @@ impl Switch {
         self.changes += 1;
     }
 
-    /// No sides heal the network.
-    pub fn partition(&mut self, sides: &[Vec<u16>], one_way: bool, port: Option<u16>) {
-        (self.one_way, self.port) = (one_way, port);
-        self.changes += 1;
-        self.sides.iter_mut().for_each(Vec::clear);
-        for (side, members) in sides.iter().enumerate() {
-            members.iter().for_each(|member| self.sides[usize::from(*member)].push(side));
+    /// It holds beside the others.
+    pub fn partition(&mut self, partition: &Partition) {
+        let mut cut = Cut { sides: vec![Vec::new(); self.members], one_way: partition.one_way, port: partition.port };
+        for (side, members) in partition.sides.iter().enumerate() {
+            members.iter().for_each(|member| cut.sides[usize::from(*member)].push(side));
         }
+        if !self.partitions.contains(&cut) {
+            self.partitions.push(cut);
+        }
+        self.changes += 1;
+    }
+
+    pub fn heal(&mut self) {
+        self.partitions.clear();
+        self.changes += 1;
     }
 
     /// How long after a guest asks for a fault, or ends the episode, that takes effect.
@@ -219,22 +243,20 @@ impl Switch {
     pub fn is_plain(&self, from: u16, to: u16) -> bool {
         let link = self.links.get(&(from, to));
         link.map_or(self.latency_ns == BASE_LATENCY_NS, |link| link.conditions.are_plain())
-            && !self.are_parted(from, to)
+            && self.cuts(from, to).next().is_none()
     }
 
     pub fn cuts_all(&self, from: u16, to: u16) -> bool {
-        self.are_parted(from, to) && self.port.is_none()
+        self.cuts(from, to).any(|cut| cut.port.is_none())
     }
 
-    fn are_parted(&self, from: u16, to: u16) -> bool {
-        let (from, to) = (&self.sides[usize::from(from)], &self.sides[usize::from(to)]);
-        from.first().zip(to.last()).is_some_and(|(first, last)| !self.one_way || first < last)
-            && !from.iter().any(|side| to.contains(side))
+    fn cuts(&self, from: u16, to: u16) -> impl Iterator<Item = &Cut> {
+        self.partitions.iter().filter(move |cut| cut.parts(from, to))
     }
 
     pub fn cut(&self, from: u16, to: u16, packet: &[u8]) -> bool {
-        self.are_parted(from, to)
-            && self.port.is_none_or(|port| lockstep_netstack::ports(packet).is_some_and(|ports| ports.contains(&port)))
+        let has_port = |port| lockstep_netstack::ports(packet).is_some_and(|ports| ports.contains(&port));
+        self.cuts(from, to).any(|cut| cut.port.is_none_or(has_port))
     }
 
     /// What arrives of a packet, and when: as a rule all of it, once.
@@ -269,7 +291,7 @@ impl Switch {
 
     fn delayed_bytes_per_link(&self) -> usize {
         let [least, most] = DELAYED_BYTES_PER_LINK;
-        (DELAYED_BYTES_PER_MEMBER / self.sides.len().saturating_sub(1).max(1)).clamp(least, most)
+        (DELAYED_BYTES_PER_MEMBER / self.members.saturating_sub(1).max(1)).clamp(least, most)
     }
 
     /// How much a link holds, if the latest packet was the first that it had no room for.
@@ -330,7 +352,7 @@ mod tests {
 
     fn cuts(sides: &[Vec<u16>], one_way: bool) -> Vec<(u16, u16)> {
         let mut switch = switch();
-        switch.partition(sides, one_way, None);
+        switch.partition(&Partition { sides: sides.to_vec(), one_way, port: None });
         let pairs = (0..4).flat_map(|from| (0..4).map(move |to| (from, to)));
         pairs.filter(|(from, to)| delay_ns(&mut switch, *from, *to).is_none()).collect()
     }
@@ -339,10 +361,10 @@ mod tests {
     fn a_partition_spares_members_on_no_side_and_healing_keeps_links() {
         let mut switch = switch();
         switch.set_link(0, 2, Conditions { latency_ns: BASE + 80, ..Conditions::default() });
-        switch.partition(&[vec![0, 1], vec![2]], false, None);
+        switch.partition(&Partition { sides: vec![vec![0, 1], vec![2]], one_way: false, port: None });
         let delays = [(0, 1), (0, 2), (2, 1), (3, 2), (0, 3)].map(|(from, to)| delay_ns(&mut switch, from, to));
         assert_eq!(delays, [Some(BASE + 5), None, None, Some(BASE + 5), Some(BASE + 5)]);
-        switch.partition(&[], false, None);
+        switch.heal();
         assert_eq!([delay_ns(&mut switch, 0, 2), delay_ns(&mut switch, 2, 0)], [Some(BASE + 80), Some(BASE + 5)]);
     }
 

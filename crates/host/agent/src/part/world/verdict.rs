@@ -162,7 +162,7 @@ impl World {
             Action::Restart { .. } => (true, true),
             Action::Crash { .. } if is_powered => (true, false),
             Action::Relaunch { .. } if is_powered => (true, true),
-            Action::Signal { .. } => return self.findings.fates[usize::from(member)].killed_on_request |= requested,
+            Action::Signal(_) => return self.findings.fates[usize::from(member)].killed_on_request |= requested,
             _ => return,
         };
         let fate = &mut self.findings.fates[usize::from(member)];

@@ -1,0 +1,138 @@
+//! A fault that the report lists was really in force, and was the one that was asked for.
+
+use crate::support::{Scratch, members::*};
+
+/// Prints the milliseconds that it takes to be refused by `server` on each port, or else 0, at each of these seconds.
+fn prober(ports: &str, seconds: &str) -> String {
+    let probe = format!(
+        "import socket, time
+def probe(port):
+    began = time.time()
+    try: socket.create_connection(('server', port), 0.9)
+    except ConnectionRefusedError: return 1 + int((time.time() - began) * 1000)
+    except TimeoutError: return 0
+for at in [{seconds}]:
+    time.sleep(max(0, at - time.monotonic()))
+    print('probed', *map(probe, [{ports}]))"
+    );
+    member("server", &["sleep", "1d"]) + &verdict_member("client", &["python3", "-c", &probe])
+}
+
+fn listed(scratch: &Scratch, list: &str, key: &str) -> Vec<String> {
+    let report = scratch.report("episode");
+    report[list].as_array().unwrap().iter().map(|item| item[key].as_str().unwrap().to_owned()).collect()
+}
+
+#[test]
+fn partitions_add_up_until_they_are_healed() {
+    let cut = |port: u16, more: &str| format!("partition = [['server'], ['client']]\nport = {port}\n{more}");
+    let (one, two, add, remove) = (cut(1, ""), cut(2, ""), cut(3, "add = true"), cut(3, "remove = true"));
+    let planned = faults(&[(5, &one), (5, &two), (5, &add), (15, &remove), (25, "heal = true")]);
+    on_one_host_and_on(2, &(prober("1, 2, 3", "10, 20, 30") + &planned), |run| {
+        let open = run.rows("episode", "client", "probed").concat().into_iter().map(|took| took.min(1));
+        assert_eq!(Vec::from_iter(open), [0, 0, 0, 0, 0, 1, 1, 1, 1]);
+        assert_eq!(listed(run, "notices", "text"), [""; 0]);
+    });
+}
+
+#[test]
+fn a_drawn_fault_adds_to_what_the_file_or_a_guest_has_set_and_leaves_that() {
+    let slow = "link = { from = 'server', to = 'client', latency = '200ms' }";
+    let by_guest = format!(
+        "guest_faults = true\n{}",
+        member("asker", &["sh", "-c", &format!("echo \"{slow}\" > /run/lockstep/fault")])
+    );
+    let sweep = "[[sweep]]\ncount = 6\nmembers = ['server', 'client']\nactions = ['jitter', 'duplicate']\n\
+                 delay = '10ms'\ngap = ['1s', '2s']\nlasting = ['20s', '21s']\n";
+    for standing in [faults(&[(0, slow)]), by_guest] {
+        let scratch = Scratch::new();
+        scratch.run(&format!("fork_at = '5s'\n{standing}{}{sweep}", prober("1", "15, 40")), &[]).ok();
+        for nth in 0..6 {
+            let took_ms = scratch.rows(&format!("episode.sweep-{nth}"), "client", "probed").concat();
+            assert!(took_ms.len() == 2 && took_ms.iter().all(|took| *took > 200), "{took_ms:?}");
+        }
+    }
+}
+
+#[test]
+fn a_fault_that_another_ends_by_the_way_gets_a_notice() {
+    let planned = faults(&[
+        (1, "link = { from = 'a', to = 'judge', latency = '5ms' }"),
+        (2, "link = { from = 'a', to = 'judge', latency = '9ms' }"),
+        (3, "link = { from = 'a', to = 'judge', loss = 0.5 }"),
+        (4, "link = { from = 'a', to = 'judge' }"),
+        (5, "freeze = 'a'"),
+        (6, "restart = 'a'"),
+        (7, "disk = { member = 'a', full = true }\noptional = true"),
+        (7, "disk = { member = 'a' }"),
+        (10, "heal = true"),
+    ]);
+    let ask = "sleep 8; echo 'partition = [[\"a\"], [\"judge\"]]' > /run/lockstep/fault; sleep 5";
+    let members = member("a", &["sleep", "1d"]) + &verdict_member("judge", &["sh", "-c", ask]);
+    let scratch = Scratch::new();
+    scratch.run(&format!("guest_faults = true\n{members}{planned}"), &[]).ok();
+    let notices = listed(&scratch, "notices", "text");
+    let wanted = ["latency = \"9ms\"", "ended `freeze", "ended it at once", "ended `partition"];
+    assert!(notices.len() == 4 && notices.iter().zip(wanted).all(|(text, part)| text.contains(part)), "{notices:?}");
+}
+
+fn signal_sweep(settings: &str, sweep: &str) -> String {
+    let members = member("server", &["sh", "-c", "while :; do sleep 1000; done"])
+        + &member("other", &["tail", "-f", "/dev/null"]);
+    format!("fork_at = '1s'\n{settings}\n{members}{}[[sweep]]\ncount = 16\n{sweep}\n", judge(60))
+}
+
+#[test]
+fn a_sweep_is_no_pass_if_a_kind_or_a_process_never_acted() {
+    for (settings, sweep, idle) in [
+        ("", "actions = ['signal']\nprocesses = ['sleep']", None),
+        ("", "actions = ['signal', 'freeze']\nprocesses = ['sleep', 'slep']", Some("`signal slep` acted")),
+        ("computing = 'free'", "actions = ['throttle', 'kill']", Some("`throttle` acted")),
+        ("", "actions = ['signal']\nprocesses = ['sleep']\ngap = ['70s', '80s']", Some("`signal sleep` acted")),
+    ] {
+        let ran = Scratch::new().run(&signal_sweep(settings, sweep), &[]).exits(idle.is_some().into());
+        assert!(idle.is_none_or(|idle| ran.stderr.contains(idle)), "{}", ran.stderr);
+    }
+}
+
+#[test]
+fn a_flush_ends_with_its_stall_and_is_durable() {
+    let flush =
+        "[ -e table ] && exec cat table; sleep 2; echo row > table; sync table .; cut -d. -f1 /proc/uptime; sleep 1h";
+    let planned = faults(&[
+        (1, "disk = { member = 'db', flush = '1h' }"),
+        (3, "disk = { member = 'db' }"),
+        (4, "restart = 'db'\nlose_unsynced = true"),
+    ]);
+    let episode = verdict_member("db", &["sh", "-c", flush]) + &member("other", &["sleep", "1d"]) + &planned;
+    on_one_host_and_on(2, &episode, |run| assert_eq!(run.stdout("episode", "db"), "3\nrow\n"));
+}
+
+#[test]
+fn a_line_acts_only_once_it_has_ended_or_its_file_is_closed() {
+    let (cut, whole) = ("'partition = [[\"m\"], [\"s\"]], port = 23'", "partition = [[\"m\"], [\"s\"]], port = 2379");
+    for (script, acted) in [
+        (format!("exec 3> $F; printf {cut} >&3; printf '79\\n' >&3"), Some(whole)),
+        (format!("{{ env printf {cut}; env printf 79; }} > $F"), Some(whole)),
+        (format!("printf {cut}79 > $F"), Some(whole)),
+        (format!("exec 3> $F; printf {cut} >&3"), None),
+        ("printf 'kill = \"nobody\"' > $F".to_owned(), None),
+    ] {
+        let driver = verdict_member("m", &["sh", "-c", &format!("F=/run/lockstep/fault; {script}; sleep 1")]);
+        let scratch = Scratch::new();
+        scratch
+            .run(&format!("guest_faults = true\n{driver}{}", member("s", &["sleep", "99"])), &[])
+            .exits(acted.is_none().into());
+        assert_eq!(listed(&scratch, "faults", "action"), Vec::from_iter(acted), "{script}");
+        assert_eq!(scratch.report("episode")["outcome"], if acted.is_some() { "pass" } else { "incomplete" });
+    }
+}
+
+#[test]
+fn the_drivers_library_asks_once_for_a_fault_that_is_refused() {
+    let ask = "import lockstep_guest\ntry: lockstep_guest.fault(kill='nobody')\nexcept ValueError: pass";
+    let driver = verdict_member("m", &["python3", "-c", ask]) + "env = { PYTHONPATH = '/run/lockstep' }\n";
+    let scratch = Scratch::new();
+    scratch.run(&format!("guest_faults = true\n{driver}"), &[]).ok();
+    assert_eq!(listed(&scratch, "notices", "text").len(), 1);
+}

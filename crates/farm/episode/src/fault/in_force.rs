@@ -1,0 +1,75 @@
+//! Which faults are in force, after those that have happened.
+
+use super::{Action, Partition, Target, outage};
+use std::collections::BTreeMap;
+
+/// Each fault has a note of the caller's, such as when it began.
+#[derive(Clone)]
+pub struct InForce<Note>(BTreeMap<Target, Vec<(Action, Note)>>);
+
+impl<Note> Default for InForce<Note> {
+    fn default() -> Self {
+        Self(BTreeMap::new())
+    }
+}
+
+impl<Note> InForce<Note> {
+    /// Takes in the next fault, and gives those that it ends.
+    pub fn apply(&mut self, action: &Action, note: Note) -> Vec<(Action, Note)> {
+        let Some(target) = action.target() else { return Vec::new() };
+        let held = self.0.entry(target).or_default();
+        let is_off = held.iter().any(|(earlier, _)| matches!(earlier, Action::Kill { .. }));
+        if is_off && !matches!(action, Action::Restart { .. }) {
+            return Vec::new();
+        }
+        if !matches!(action, Action::Add(_)) && held.iter().any(|(earlier, _)| earlier == action) {
+            return Vec::new();
+        }
+        let ends = |(earlier, _): &mut (Action, Note)| match action {
+            Action::Add(_) | Action::Partition(_) => false,
+            Action::Remove(removed) => matches!(earlier, Action::Add(added) if added == removed),
+            Action::Heal => true,
+            _ if action.condition().is_some() => !matches!(earlier, Action::Add(_)),
+            _ => outage::ends(action, earlier),
+        };
+        let most = if matches!(action, Action::Remove(_)) { 1 } else { usize::MAX };
+        let ended = held.extract_if(.., ends).take(most).collect();
+        if action.condition().is_some() || action.undoing(0).is_some() {
+            held.push((action.clone(), note));
+        }
+        ended
+    }
+
+    /// Those that have the action's target.
+    pub fn beside(&self, action: &Action) -> impl Iterator<Item = &Action> + use<'_, Note> {
+        action.target().and_then(|target| self.0.get(&target)).into_iter().flatten().map(|(held, _)| held)
+    }
+
+    pub fn partitions(&self) -> impl Iterator<Item = Partition> {
+        self.beside(&Action::Heal).filter_map(|held| match held.plain() {
+            Action::Partition(partition) => Some(partition),
+            _ => None,
+        })
+    }
+
+    /// The one plain action that gives a link, a disk or a CPU all that is in force there. Any other stands for itself.
+    pub fn total(&self, action: &Action, latency_ns: u64) -> Action {
+        let plain = action.plain();
+        if !matches!(plain, Action::Link(_) | Action::Disk(_) | Action::Throttle(_)) {
+            return plain;
+        }
+        let (added, set): (Vec<_>, Vec<_>) = self.beside(action).partition(|held| matches!(held, Action::Add(_)));
+        let base = set.into_iter().next().cloned().or_else(|| plain.undoing(latency_ns)).unwrap_or(plain);
+        added.into_iter().fold(base, |total, added| match (total, added.plain()) {
+            (Action::Link(total), Action::Link(added)) => Action::Link(total.plus(&added)),
+            (Action::Disk(total), Action::Disk(added)) => Action::Disk(total.plus(&added)),
+            (Action::Throttle(total), Action::Throttle(added)) => Action::Throttle(total.plus(&added)),
+            _ => unreachable!("a target has one kind of condition"),
+        })
+    }
+
+    /// About how much memory it takes.
+    pub fn heap_bytes(&self) -> usize {
+        self.0.values().map(|held| held.capacity() * size_of::<(Action, Note)>()).sum()
+    }
+}

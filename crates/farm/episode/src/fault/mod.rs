@@ -1,0 +1,329 @@
+//! Resolved faults. Each kind has a module here, with its syntax, its checks, and how it is drawn and undone.
+
+pub(crate) mod clock;
+pub(crate) mod disk;
+mod in_force;
+pub(crate) mod link;
+pub(crate) mod outage;
+pub(crate) mod partition;
+pub(crate) mod signalling;
+pub(crate) mod throttle;
+
+pub use clock::Clock;
+pub use disk::Disk;
+pub use in_force::InForce;
+pub use link::Link;
+pub use partition::Partition;
+pub use signalling::Signalling;
+pub use throttle::Throttle;
+
+use crate::{Invalid, SweepAction, file::Keys, validate::require};
+use serde::{Deserialize, Serialize};
+
+/// An action at a cluster time.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(deny_unknown_fields)]
+pub struct Fault {
+    pub at_ns: u64,
+    pub action: Action,
+    /// The episode can pass though it ended before this fault. The undoing of a drawn fault is optional.
+    #[serde(default)]
+    pub optional: bool,
+    /// A caller asked for it in the run that this replays, so the verdict did not wait for it.
+    #[serde(default)]
+    pub by_caller: bool,
+}
+
+/// What a fault does. Members are given by index.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum Action {
+    /// A power loss.
+    Kill {
+        member: u16,
+        /// Drop all writes that Linux has not yet written back, or keep them all. Without it, the seed chooses.
+        lose_unsynced: Option<bool>,
+    },
+    /// A power loss if the member is on, then a boot on the same disk.
+    Restart {
+        member: u16,
+        lose_unsynced: Option<bool>,
+    },
+    Freeze {
+        member: u16,
+    },
+    Thaw {
+        member: u16,
+    },
+    /// Holds beside any earlier partitions.
+    Partition(Partition),
+    /// Ends every partition. Link settings stay.
+    Heal,
+    /// Replaces one direction's conditions.
+    Link(Link),
+    /// Replaces the conditions of the member's disk.
+    Disk(Disk),
+    /// Kills the member's processes. Its kernel stays up, so peers get resets and no write is lost.
+    Crash {
+        member: u16,
+    },
+    /// Kills the member's processes if it has any, and starts its command again.
+    Relaunch {
+        member: u16,
+    },
+    Clock(Clock),
+    Throttle(Throttle),
+    Signal(Signalling),
+    /// Lays a condition over whatever else is in force, and replaces nothing.
+    Add(Condition),
+    /// Takes away a condition that was added, and leaves the others.
+    Remove(Condition),
+}
+
+/// A fault of which several can be in force in one place.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum Condition {
+    Partition(Partition),
+    Link(Link),
+    Disk(Disk),
+    Throttle(Throttle),
+}
+
+/// What a kind of fault says of itself.
+pub(crate) trait Kind {
+    /// Its key in an episode file.
+    fn name(&self) -> &'static str;
+
+    /// Writes the keys that read back to it.
+    fn write(&self, keys: &mut Keys, members: &[String]);
+
+    fn check(&self) -> Result<(), Invalid> {
+        Ok(())
+    }
+
+    /// What it sets, unless it leaves nothing that another fault could change.
+    fn target(&self) -> Option<Target>;
+
+    /// The action that ends it, if it lasts. `latency_ns` is the episode's.
+    fn undoing(&self, latency_ns: u64) -> Option<Action>;
+
+    /// Which of a sweep's actions draws such a fault.
+    fn drawn_as(&self) -> Option<SweepAction>;
+}
+
+/// Faults can end each other only if they have the same one.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Target {
+    Network,
+    Link(u16, u16),
+    Disk(u16),
+    Cpu(u16),
+    /// Whether a member and its processes run.
+    Running(u16),
+}
+
+impl Fault {
+    /// A fault that must happen for the episode to pass.
+    pub fn new(at_ns: u64, action: Action) -> Self {
+        Self { at_ns, action, optional: false, by_caller: false }
+    }
+
+    /// One that a sweep or a search drew. Neither can know whether a process of some name runs on a member by then.
+    pub fn drawn(at_ns: u64, action: Action) -> Self {
+        Self { optional: matches!(action, Action::Signal(_)), ..Self::new(at_ns, action) }
+    }
+
+    /// Whether a verdict that comes before it is no pass.
+    pub fn is_awaited(&self) -> bool {
+        !self.optional && !self.by_caller
+    }
+}
+
+impl From<Condition> for Action {
+    fn from(condition: Condition) -> Self {
+        match condition {
+            Condition::Partition(it) => Self::Partition(it),
+            Condition::Link(it) => Self::Link(it),
+            Condition::Disk(it) => Self::Disk(it),
+            Condition::Throttle(it) => Self::Throttle(it),
+        }
+    }
+}
+
+impl Action {
+    fn ask<T>(&self, question: impl FnOnce(&dyn Kind) -> T) -> T {
+        match self {
+            Self::Kill { member, .. }
+            | Self::Restart { member, .. }
+            | Self::Freeze { member }
+            | Self::Thaw { member }
+            | Self::Crash { member }
+            | Self::Relaunch { member } => question(&outage::Outage { member: *member, action: self }),
+            Self::Partition(it) => question(it),
+            Self::Heal => question(&partition::Heal),
+            Self::Link(it) => question(it),
+            Self::Disk(it) => question(it),
+            Self::Clock(it) => question(it),
+            Self::Throttle(it) => question(it),
+            Self::Signal(it) => question(it),
+            Self::Add(_) | Self::Remove(_) => self.plain().ask(question),
+        }
+    }
+
+    fn members_mut(&mut self) -> Vec<&mut u16> {
+        match self {
+            Self::Kill { member, .. }
+            | Self::Restart { member, .. }
+            | Self::Freeze { member }
+            | Self::Thaw { member }
+            | Self::Crash { member }
+            | Self::Relaunch { member }
+            | Self::Disk(Disk { member, .. })
+            | Self::Clock(Clock { member, .. })
+            | Self::Throttle(Throttle { member, .. })
+            | Self::Signal(Signalling { member, .. }) => vec![member],
+            Self::Partition(it) => it.sides.iter_mut().flatten().collect(),
+            Self::Link(it) => vec![&mut it.from, &mut it.to],
+            Self::Heal => Vec::new(),
+            Self::Add(condition) | Self::Remove(condition) => match condition {
+                Condition::Partition(it) => it.sides.iter_mut().flatten().collect(),
+                Condition::Link(it) => vec![&mut it.from, &mut it.to],
+                Condition::Disk(Disk { member, .. }) | Condition::Throttle(Throttle { member, .. }) => vec![member],
+            },
+        }
+    }
+
+    /// The same as a condition that could be added, if it is one.
+    pub(crate) fn condition(&self) -> Option<Condition> {
+        match self.clone() {
+            Self::Partition(it) => Some(Condition::Partition(it)),
+            Self::Link(it) => Some(Condition::Link(it)),
+            Self::Disk(it) => Some(Condition::Disk(it)),
+            Self::Throttle(it) => Some(Condition::Throttle(it)),
+            _ => None,
+        }
+    }
+
+    /// What it adds or removes, or else itself.
+    pub fn plain(&self) -> Self {
+        match self.clone() {
+            Self::Add(condition) | Self::Remove(condition) => condition.into(),
+            plain => plain,
+        }
+    }
+
+    /// Its key in an episode file.
+    pub fn name(&self) -> &'static str {
+        self.ask(|kind| kind.name())
+    }
+
+    pub(crate) fn target(&self) -> Option<Target> {
+        self.ask(|kind| kind.target())
+    }
+
+    pub(crate) fn drawn_as(&self) -> Option<SweepAction> {
+        self.ask(|kind| kind.drawn_as()).filter(|_| !matches!(self, Self::Remove(_)))
+    }
+
+    pub(crate) fn write(&self, keys: &mut Keys, members: &[String]) {
+        self.ask(|kind| kind.write(keys, members));
+        keys.set_if(matches!(self, Self::Add(_)), "add", true);
+        keys.set_if(matches!(self, Self::Remove(_)), "remove", true);
+    }
+
+    /// Checks the action for a cluster of this many members.
+    pub fn validate(&self, members: usize) -> Result<(), Invalid> {
+        self.ask(|kind| kind.check())?;
+        for index in self.members() {
+            require!(
+                usize::from(index) < members,
+                "fault",
+                "there is no member {index}",
+                "use an index below {members}"
+            );
+        }
+        Ok(())
+    }
+
+    /// The member that it acts on, unless it acts on the network.
+    pub fn member(&self) -> Option<u16> {
+        match self.target() {
+            Some(Target::Network | Target::Link(..)) => None,
+            Some(Target::Disk(member) | Target::Cpu(member) | Target::Running(member)) => Some(member),
+            None => self.members().pop(),
+        }
+    }
+
+    /// Every member that it names.
+    pub fn members(&self) -> Vec<u16> {
+        self.clone().members_mut().into_iter().map(|member| *member).collect()
+    }
+
+    /// Makes two members change places.
+    pub fn swap(&mut self, one: u16, other: u16) {
+        for member in self.members_mut().into_iter().filter(|member| [one, other].contains(member)) {
+            *member = if *member == one { other } else { one };
+        }
+    }
+
+    /// The action that ends this one, if it lasts. `latency_ns` is the episode's.
+    pub fn undoing(&self, latency_ns: u64) -> Option<Self> {
+        match self {
+            Self::Add(condition) => Some(Self::Remove(condition.clone())),
+            Self::Remove(_) => None,
+            _ => self.ask(|kind| kind.undoing(latency_ns)).filter(|undoing| undoing != self),
+        }
+    }
+
+    /// Whether both set the same kind of thing, for whichever members.
+    pub(crate) fn is_like(&self, other: &Self) -> bool {
+        let [one, other] = [self, other].map(|action| action.target().as_ref().map(std::mem::discriminant));
+        one == other
+    }
+
+    /// Whether both set the same thing.
+    pub fn clashes_with(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Signal(one), Self::Signal(other)) if one.process != other.process => false,
+            _ => self.target().is_some_and(|target| other.target() == Some(target)),
+        }
+    }
+
+    /// Whether this action is the undoing of an earlier one. `latency_ns` is the episode's.
+    pub fn undoes(&self, earlier: &Self, latency_ns: u64) -> bool {
+        match (self, earlier) {
+            (Self::Restart { member, .. }, Self::Kill { member: other, .. } | Self::Crash { member: other }) => {
+                member == other
+            }
+            _ => earlier.undoing(latency_ns).as_ref() == Some(self),
+        }
+    }
+
+    /// Whether it would have done nothing at all, if it were ended at once.
+    pub fn needs_time(&self, latency_ns: u64) -> bool {
+        let is_state = matches!(self, Self::Freeze { .. }) || self.plain().condition().is_some();
+        is_state && self.undoing(latency_ns).is_some()
+    }
+
+    /// Whether it ends some of an earlier fault as a side effect, which whoever wrote it may not expect.
+    pub fn overrides(&self, earlier: &Self, latency_ns: u64) -> bool {
+        let drops = |earlier: &[bool], later: &[bool]| {
+            later.contains(&true) && earlier.iter().zip(later).any(|(had, has)| *had && !has)
+        };
+        match (earlier, self) {
+            (Self::Link(earlier), Self::Link(later)) => drops(&earlier.flaws(latency_ns), &later.flaws(latency_ns)),
+            (Self::Disk(earlier), Self::Disk(later)) => drops(&earlier.flaws(), &later.flaws()),
+            (Self::Add(_) | Self::Freeze { .. }, _) => !self.undoes(earlier, latency_ns),
+            _ => false,
+        }
+    }
+}
+
+/// The share of events that at least one of two faults hits.
+fn either_share(one: f64, other: f64) -> f64 {
+    (one + other - one * other).min(1.0)
+}
