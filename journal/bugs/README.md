@@ -116,7 +116,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [earlier-backup-turns-a-pass-into-cluster-failed](earlier-backup-turns-a-pass-into-cluster-failed.md) | An earlier backup turned a pass into `cluster-failed` | mended |
 | [earlier-restore-takes-a-later-backups-search-findings](earlier-restore-takes-a-later-backups-search-findings.md) | Restoring an earlier backup first took a later one's findings | mended |
 | [edge-triggered-epoll-misses-repeats](edge-triggered-epoll-misses-repeats.md) | Edge-triggered epoll missed Linux's repeats of `EPOLLOUT` | mended |
-| [editing-one-result-spoils-the-others](editing-one-result-spoils-the-others.md) | An edit of one folder's upload spoiled all others (narrowed) | open |
+| [editing-one-result-spoils-the-others](editing-one-result-spoils-the-others.md) | An edit of one folder's upload spoiled all others | mended |
 | [emptied-etcd-forgets-a-farm-with-another-under-its-prefix](emptied-etcd-forgets-a-farm-with-another-under-its-prefix.md) | An emptied etcd forgot a farm if another's prefix was under its own | mended |
 | [empty-etcd-before-late-mount-forgets-the-farm](empty-etcd-before-late-mount-forgets-the-farm.md) | An empty etcd and a late mount together forgot the farm | mended |
 | [empty-etcd-joins-the-leftover-log-of-an-empty-start](empty-etcd-joins-the-leftover-log-of-an-empty-start.md) | An empty etcd joined the leftover log of a start on empty stores | mended |
@@ -563,6 +563,8 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [taken-over-guest-changes-its-forks](taken-over-guest-changes-its-forks.md) | A guest that took over its kernel could change its forks | mended |
 | [task-folders-link-count-crashes-chromium](task-folders-link-count-crashes-chromium.md) | The link count of `/proc/PID/task` did not count threads | mended |
 | [tcp-differs-after-shutdown](tcp-differs-after-shutdown.md) | TCP differed from Linux after `shutdown` | mended |
+| [temporary-farm-fills-its-disk-with-collected-results](temporary-farm-fills-its-disk-with-collected-results.md) | A temporary farm kept what its caller had, and then waited for disk | mended |
+| [temporary-farm-hangs-on-output-that-fills-its-disk](temporary-farm-hangs-on-output-that-fills-its-disk.md) | Output waited for the room that it took itself | mended |
 | [temporary-farm-waits-for-a-lent-file](temporary-farm-waits-for-a-lent-file.md) | A temporary farm waited for ever for a file that it had only been lent | mended |
 | [terminal-deadlocks-on-small-input](terminal-deadlocks-on-small-input.md) | A terminal deadlocked at 4 KiB of input | mended |
 | [thawed-member-stalls-for-seconds](thawed-member-stalls-for-seconds.md) | A thawed member stalled for seconds | mended |
@@ -583,6 +585,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [unmounted-reader-on-old-etcd-denies-batches](unmounted-reader-on-old-etcd-denies-batches.md) | A controller with an old etcd and no mount denied confirmed batches | mended |
 | [unmounted-reader-on-pre-upgrade-etcd-denies-batches](unmounted-reader-on-pre-upgrade-etcd-denies-batches.md) | With no mount, an etcd from before the upgrade was shown as the farm | mended |
 | [unread-empty-packet-resets-the-peer](unread-empty-packet-resets-the-peer.md) | One unread empty packet made a close reset its peer | mended |
+| [unreadable-clusters-hold-up-every-verdict-of-their-host](unreadable-clusters-hold-up-every-verdict-of-their-host.md) | Sixteen outputs that could not be stored held up all others | mended |
 | [unreadable-false-assertion-passes](unreadable-false-assertion-passes.md) | An unreadable assertion passed if its keys came in another order | mended |
 | [unrelated-install-spoils-replay](unrelated-install-spoils-replay.md) | Installing an unused library, user or module lost a replay | mended |
 | [unused-cache-fills-a-small-disk-for-good](unused-cache-fills-a-small-disk-for-good.md) | An agent's cache never gave way to a full disk | mended |
@@ -608,6 +611,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [waiting-unix-writer-gets-sigpipe](waiting-unix-writer-gets-sigpipe.md) | A writer that waited on a Unix stream got SIGPIPE | mended |
 | [warp-passes-flush-after-freeze](warp-passes-flush-after-freeze.md) | After a freeze, warps passed a flush that was in flight | mended |
 | [watcher-never-hears-of-unmount](watcher-never-hears-of-unmount.md) | inotify said nothing at an unmount | mended |
+| [what-fits-no-disk-takes-minutes-to-fail](what-fits-no-disk-takes-minutes-to-fail.md) | An upload or output that fits no disk took four minutes to fail | mended |
 | [whole-false-assertion-is-held-past-the-verdict](whole-false-assertion-is-held-past-the-verdict.md) | A whole false assertion was held past the verdict | mended |
 | [wild-stack-index-does-not-crash](wild-stack-index-does-not-crash.md) | A bad index into the stack landed in the guest kernel's heap | mended |
 | [wild-write-fails-the-cluster](wild-write-fails-the-cluster.md) | A bad index into the stack failed the cluster | mended |

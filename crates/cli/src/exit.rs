@@ -100,6 +100,7 @@ impl From<lockstep_api::Error> for Failure {
             | ErrorKind::Unavailable
             | ErrorKind::Overtaken
             | ErrorKind::StoreFull
+            | ErrorKind::DiskFull
             | ErrorKind::Damaged
             | ErrorKind::Internal => Exit::SERVICE,
         };

@@ -2,8 +2,12 @@
 
 use crate::exit::{Exit, Result};
 use futures_util::{FutureExt, future::select_all};
+use lockstep_api::Error;
 use std::time::{Duration, Instant};
-use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::{
+    signal::unix::{Signal, SignalKind, signal},
+    sync::broadcast,
+};
 
 /// Signals this close together are one interrupt: `timeout` signals its child, and then its whole process group.
 const ECHO: Duration = Duration::from_millis(500);
@@ -12,6 +16,7 @@ const ECHO: Duration = Duration::from_millis(500);
 pub struct Interrupt {
     signals: Vec<Signal>,
     last: Option<Instant>,
+    alarm: broadcast::Sender<Error>,
 }
 
 /// That is how `nohup` asks a command, and all that it starts, to outlast its terminal.
@@ -29,7 +34,12 @@ impl Interrupt {
     pub fn catch_with(others: &[SignalKind]) -> std::io::Result<Self> {
         let others = others.iter().copied().chain([SignalKind::hangup()]).filter(|kind| !is_ignored(*kind));
         let kinds = [SignalKind::interrupt(), SignalKind::terminate()].into_iter().chain(others);
-        Ok(Self { signals: kinds.map(signal).collect::<Result<_, _>>()?, last: None })
+        Ok(Self { signals: kinds.map(signal).collect::<Result<_, _>>()?, last: None, alarm: broadcast::Sender::new(1) })
+    }
+
+    /// An error that is sent here interrupts the work that is under way, as a signal would.
+    pub fn alarm(&self) -> broadcast::Sender<Error> {
+        self.alarm.clone()
     }
 
     pub async fn arrived(&mut self) {
@@ -44,10 +54,12 @@ impl Interrupt {
 
     /// Does the work, unless an interrupt drops it first.
     pub async fn or<T>(&mut self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        let mut alarms = self.alarm.subscribe();
         tokio::select! {
             // A terminal interrupts a local farm too, and the errors that follow are not the news.
             biased;
             () = self.arrived() => Err(Exit::INTERRUPTED.because("interrupted")),
+            Ok(error) = alarms.recv() => Err(error.into()),
             result = work => result,
         }
     }

@@ -63,6 +63,7 @@ impl Agent {
             cache_bytes: self.cache,
             trunk_bytes: self.trunk_memory,
             shelf: self.temporary.as_ref().map(|_| crate::connection::shelf()).unwrap_or_default(),
+            shares_disk: self.supervised,
             flush_before_resume: self.flush_before_resume,
         })?;
         let mut runtime = tokio::runtime::Builder::new_current_thread();

@@ -2,25 +2,20 @@
 
 use futures_util::future::select_all;
 use lockstep_api::{Client, ErrorKind, Result};
-use lockstep_controller::{Config, Objects, Store};
+use lockstep_controller::Config;
 use lockstep_sandbox::{LEAST_OPEN_FILES, MemoryFile};
 use parking_lot::Mutex;
 use rustix::process::{self, Pid, PidfdFlags, Resource, Signal, WaitOptions};
 use std::{
     ffi::OsString,
-    fs::Permissions,
     io,
-    net::{Ipv4Addr, TcpListener},
-    os::{
-        fd::OwnedFd,
-        unix::{fs::PermissionsExt, process::CommandExt},
-    },
+    net::TcpListener,
+    os::{fd::OwnedFd, unix::process::CommandExt},
     path::{Path, PathBuf},
     process::{ChildStdin, Command, Stdio},
     sync::Arc,
     time::Duration,
 };
-use tempfile::TempDir;
 use tokio::{io::unix::AsyncFd, task::JoinSet};
 
 /// An agent that dies is started again after this long.
@@ -156,39 +151,5 @@ impl Drop for Agents {
         drop(self.0.processes.lock().take());
         // A sandbox's init is reaped only after all of its guests, so then nothing at all is left.
         reap(WaitOptions::empty());
-    }
-}
-
-/// A farm for the length of one command. It reads the caller's shelf and root folders in place.
-///
-/// Dropping it blocks until none of its processes or files is left.
-pub struct LocalFarm {
-    client: Client,
-    _tasks: JoinSet<Result<()>>,
-    // Declared before the folder, so that nothing writes in it while it is removed.
-    _agents: Agents,
-    _folder: TempDir,
-}
-
-impl LocalFarm {
-    pub async fn start(hosts: usize) -> Result<Self> {
-        let folder = tempfile::Builder::new().prefix("lockstep-").permissions(Permissions::from_mode(0o700)).tempdir();
-        let help = "set TMPDIR to a folder that you can write to";
-        let folder = folder.map_err(|error| {
-            ErrorKind::Internal.because(format!("cannot start a temporary farm: {error}\n help: {help}"))
-        })?;
-        let token = lockstep_api::random_name();
-        let (listener, url) = super::controller::listen((Ipv4Addr::LOCALHOST, 0).into())?;
-        let starting =
-            Starting::agents(hosts, &url, &token, folder.path(), vec!["--temporary".into(), folder.path().into()])?;
-        let client = Client::new(&url, &token)?.with_shelf(crate::connection::shelf()).sharing_files();
-        let (store, objects) = (Store::in_memory(), Objects::in_folder(&folder.path().join("objects"), false)?);
-        let config = Config { store, objects, token, url, retention: Duration::MAX, shares_files: true };
-        let (agents, tasks) = starting.serve(listener, config, &client).await?;
-        Ok(Self { client, _tasks: tasks, _agents: agents, _folder: folder })
-    }
-
-    pub fn client(&self) -> &Client {
-        &self.client
     }
 }

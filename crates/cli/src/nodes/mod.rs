@@ -3,9 +3,10 @@
 mod agent;
 mod controller;
 mod local;
+mod temporary;
 mod up;
 
-pub use local::LocalFarm;
+pub use temporary::LocalFarm;
 
 use crate::{
     exit::{Exit, Result},

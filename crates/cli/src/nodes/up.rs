@@ -9,7 +9,7 @@ use crate::{
     print::{Printer, shell_word},
 };
 use lockstep_api::Client;
-use lockstep_controller::{Config, Objects};
+use lockstep_controller::{Config, DiskSharing, Objects};
 use std::{
     fs,
     io::{self, Write},
@@ -52,7 +52,8 @@ impl Up {
         }
         let token = fs::read_to_string(&token_file).map_err(Failure::bad_path(&token_file))?.trim().to_owned();
         controller::check_token(&token, self.listen)?;
-        let objects = Objects::in_folder(&self.data.join("objects"), true)?;
+        let sharing = if self.supervised { DiskSharing::Temporary } else { DiskSharing::Lasting };
+        let objects = Objects::beside_agents(&self.data.join("objects"), sharing)?;
         let (listener, url) = controller::listen(self.listen)?;
         let variables = format!("{ENV_START}{url}\nexport LOCKSTEP_TOKEN={}\n", shell_word(&token));
         let ended = super::serve(controller::threads(), async {

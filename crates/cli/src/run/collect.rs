@@ -10,6 +10,7 @@ use super::{
 use crate::{
     exit::{Exit, Failure, Result},
     interrupt::Interrupt,
+    nodes::LocalFarm,
     print::Printer,
 };
 use futures_util::{FutureExt, StreamExt, TryStreamExt, future::maybe_done};
@@ -24,6 +25,8 @@ const DOWNLOADS_AT_ONCE: usize = 32;
 
 pub struct Collection<'a> {
     pub client: &'a Client,
+    /// The client's farm, if that is this command's own.
+    pub temporary: Option<&'a LocalFarm>,
     pub batch: Batch,
     pub destination: &'a Destination,
     /// The batch's episodes with their local paths. Empty if another command submitted it.
@@ -113,8 +116,8 @@ impl Collection<'_> {
     async fn collect(&self, tally: &mut Tally<'_>, stop: &Notify) -> Result<()> {
         let progress = Progress::follow(self.client, &self.batch);
         let verdicts = self.client.verdicts(&self.batch.id, self.follow);
-        let saver = Saver::new(self.client, self.destination, self.batch.keep_warps);
-        let mut saved = pin!(verdicts.map(|verdict| self.save(verdict, &saver)).buffer_unordered(DOWNLOADS_AT_ONCE));
+        let saver = Saver::new(self.client, self.destination, self.batch.episodes, self.batch.keep_warps);
+        let mut saved = pin!(verdicts.map(|verdict| self.take(verdict, &saver)).buffer_unordered(DOWNLOADS_AT_ONCE));
         let mut printed = Ok(());
         while let Some(Saved { finished, damage }) = saved.try_next().await? {
             printed = printed.and(progress.count(|| {
@@ -142,6 +145,13 @@ impl Collection<'_> {
         let named = titles.filter(|(slot, _)| !heard.contains(slot)).map(|(_, title)| title);
         let counted = (1..).map(|nth| format!("{}: missing episode {nth}", self.batch.id));
         named.chain(counted).take((self.batch.episodes as usize).saturating_sub(heard.len()))
+    }
+
+    async fn take(&self, verdict: lockstep_api::Result<Verdict>, saver: &Saver<'_>) -> Result<Saved> {
+        match (self.temporary, &verdict) {
+            (Some(farm), Ok(own)) => farm.hand_over(own.cluster, own.branch.is_some(), self.save(verdict, saver)).await,
+            _ => self.save(verdict, saver).await,
+        }
     }
 
     async fn save(&self, verdict: lockstep_api::Result<Verdict>, saver: &Saver<'_>) -> Result<Saved> {

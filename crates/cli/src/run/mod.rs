@@ -154,9 +154,19 @@ impl Results {
                 .await;
         }
         let (numbered, brief) = (batch.repeat > 1, self.brief);
-        Collection { client, batch, destination, episodes: &[], numbered, follow, brief, cancels: false }
-            .run(printer, cases, interrupt)
-            .await
+        Collection {
+            client,
+            temporary: None,
+            batch,
+            destination,
+            episodes: &[],
+            numbered,
+            follow,
+            brief,
+            cancels: false,
+        }
+        .run(printer, cases, interrupt)
+        .await
     }
 }
 
@@ -186,7 +196,9 @@ impl Run {
             return printer.value(&batch, || &batch.id).map(|()| Exit::PASSED);
         }
         let (id, brief, cancels) = (batch.id.clone(), self.results.brief, self.place.batch.is_none());
-        let collection = Collection { client, batch, destination, episodes, numbered, follow: true, brief, cancels };
+        let temporary = temporary.as_ref();
+        let collection =
+            Collection { client, temporary, batch, destination, episodes, numbered, follow: true, brief, cancels };
         let collected = collection.run(printer, cases, interrupt).await;
         if temporary.is_none() { collected.map_err(|failure| with_help(failure, &id)) } else { collected }
     }

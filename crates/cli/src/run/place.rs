@@ -62,7 +62,8 @@ pub async fn temporary_farm(hosts: Option<u16>, episodes: &[Episode], interrupt:
         let message = format!("a spread of {spread} needs more hosts than {hosts}; add --hosts {spread}");
         return Err(Exit::BAD_INPUT.because(message));
     }
-    interrupt.or(LocalFarm::start(hosts.into()).err_into()).await
+    let start = LocalFarm::start(hosts.into(), interrupt.alarm());
+    interrupt.or(start.err_into()).await
 }
 
 /// Submits a batch, under a random name unless it is given one.

@@ -14,12 +14,13 @@ use crate::{
     connection::Connection,
     exit::{Exit, Failure, Result},
     interrupt::Interrupt,
+    nodes::LocalFarm,
     print::Printer,
 };
 use clap::value_parser;
 use futures_util::TryFutureExt;
 use futures_util::{StreamExt, TryStreamExt, future::OptionFuture, stream};
-use lockstep_api::{Client, StartRequest, Submission};
+use lockstep_api::{StartRequest, Submission};
 use lockstep_episode::{Episode, units};
 use std::{collections::HashSet, path::PathBuf};
 
@@ -61,10 +62,10 @@ impl Replay {
             return interrupt.or(self.start(&folders, episodes, until_ns, printer)).await;
         }
         if self.farm.is_given() {
-            return self.replay(&self.farm.client()?, &folders, episodes, destination, printer, &mut interrupt).await;
+            return self.replay(None, &folders, episodes, destination, printer, &mut interrupt).await;
         }
         let farm = temporary_farm(self.hosts.or(self.spread), &episodes, &mut interrupt).await?;
-        self.replay(farm.client(), &folders, episodes, destination, printer, &mut interrupt).await
+        self.replay(Some(&farm), &folders, episodes, destination, printer, &mut interrupt).await
     }
 
     fn load(&self, folder: &ResultFolder, destination: &Destination, taken: &mut HashSet<String>) -> Result<Episode> {
@@ -80,13 +81,14 @@ impl Replay {
 
     async fn replay(
         &self,
-        client: &Client,
+        temporary: Option<&LocalFarm>,
         folders: &[ResultFolder],
         mut episodes: Vec<Episode>,
         destination: &Destination,
         printer: Printer,
         interrupt: &mut Interrupt,
     ) -> Result<Exit> {
+        let client = &temporary.map_or_else(|| self.farm.client(), |farm| Ok(farm.client().clone()))?;
         destination.prepare()?;
         let mut uploads =
             folders.iter().zip(&mut episodes).map(|(folder, episode)| client.upload_replay(folder.path(), episode));
@@ -99,9 +101,19 @@ impl Replay {
         let submission =
             Submission { episodes, repeat: 1, jobs: None, fresh: false, keep_warps: false, search: None, retry: None };
         let (batch, episodes) = (submit(client, None, &submission, interrupt).await?, &submission.episodes);
-        Collection { client, batch, destination, episodes, numbered: false, follow: true, brief: false, cancels: true }
-            .run(printer, &mut Cases::default(), interrupt)
-            .await
+        Collection {
+            client,
+            temporary,
+            batch,
+            destination,
+            episodes,
+            numbered: false,
+            follow: true,
+            brief: false,
+            cancels: true,
+        }
+        .run(printer, &mut Cases::default(), interrupt)
+        .await
     }
 
     async fn start(

@@ -39,8 +39,8 @@ pub fn is_loss(error: &lockstep_api::Error) -> bool {
 }
 
 impl<'a> Saver<'a> {
-    pub fn new(client: &'a Client, destination: &'a Destination, warps: bool) -> Self {
-        Self { client, destination, uploads: Uploads::new(client, &destination.out), warps }
+    pub fn new(client: &'a Client, destination: &'a Destination, folders: u64, warps: bool) -> Self {
+        Self { client, destination, uploads: Uploads::new(client, &destination.out, folders == 1), warps }
     }
 
     /// The inner error says that the farm has lost the output. The report learns of a loss that bars a replay.

@@ -1,15 +1,15 @@
-//! Gives each folder of results its own copy of the files and images that its episode names.
+//! Gives each folder of results the files and images that its episode names. Folders share a copy only beside a [spare](spares).
 
 use super::draft::Draft;
 use crate::exit::{Failure, Result};
-use lockstep_api::{Client, ErrorKind, results, upload::Archive};
+use lockstep_api::{Client, ErrorKind, Space, results, spares, upload::Archive};
 use lockstep_episode::Source;
 use lockstep_record::recording::EPISODE_FILE;
 use std::{
     cell::{Cell, RefCell},
     collections::HashMap,
     fs::{self, File},
-    io,
+    io::{self, Write},
     path::{Path, PathBuf},
     rc::Rc,
 };
@@ -18,6 +18,7 @@ use tokio::{sync::OnceCell, task::spawn_blocking};
 /// Once a command has copied this much, its further folders share a copy. The room on the disk is no measure of what it may take,
 /// since nobody knows how much of that the farm and the results to come will need.
 const COPIED_BYTES: u64 = 256 << 20;
+const SHARED: &str = "shared.tar";
 
 struct Upload {
     /// This command's own copy, to which folders may have hard links.
@@ -38,13 +39,15 @@ pub enum Lack {
 pub struct Uploads<'a> {
     client: &'a Client,
     out: &'a Path,
+    /// There is only one folder to come.
+    is_alone: bool,
     fetched: RefCell<HashMap<String, Rc<OnceCell<Fetched>>>>,
     copied_bytes: Cell<u64>,
 }
 
 impl<'a> Uploads<'a> {
-    pub fn new(client: &'a Client, out: &'a Path) -> Self {
-        Self { client, out, fetched: RefCell::default(), copied_bytes: Cell::new(0) }
+    pub fn new(client: &'a Client, out: &'a Path, is_alone: bool) -> Self {
+        Self { client, out, is_alone, fetched: RefCell::default(), copied_bytes: Cell::new(0) }
     }
 
     /// Says why a replay would lack one, if it could not copy all.
@@ -88,34 +91,70 @@ impl<'a> Uploads<'a> {
         }
     }
 
-    /// Whether copies of this size in all are few, and at most half of what the disk has free. One that gives no figures has room.
-    fn may_copy(&self, bytes: u64) -> bool {
-        let disk = rustix::fs::statvfs(self.out).ok().filter(|disk| disk.f_blocks > 0);
-        bytes <= disk.map_or(u64::MAX, |disk| disk.f_bavail.saturating_mul(disk.f_frsize) / 2).min(COPIED_BYTES)
+    /// A disk that gives no figures has room.
+    fn free_bytes(&self) -> u64 {
+        Space::of(self.out).map_or(u64::MAX, |space| space.free_bytes)
     }
 
     async fn give(&self, Upload { shared, archive }: &Upload, to: &Path) -> Result<()> {
         if clone(&archive.path, to).is_ok() {
             return Ok(());
         }
-        let copied_bytes = self.copied_bytes.get().saturating_add(archive.path.metadata()?.len());
-        if self.may_copy(copied_bytes) {
+        let bytes = archive.path.metadata()?.len();
+        let copied_bytes = self.copied_bytes.get().saturating_add(bytes);
+        // The bound leaves room for the spare that a later folder may need.
+        if self.is_alone || copied_bytes.saturating_add(bytes) <= COPIED_BYTES.min(self.free_bytes() / 2) {
             self.copied_bytes.set(copied_bytes);
             return copy(&archive.path, to).await;
         }
-        let path_in = |draft: &Draft| draft.path().join("shared.tar");
-        let share = async || -> Result<Draft> {
-            let draft = Draft::new(self.out)?;
-            copy(&archive.path, &path_in(&draft)).await?;
-            let mut permissions = path_in(&draft).metadata()?.permissions();
-            permissions.set_readonly(true);
-            fs::set_permissions(path_in(&draft), permissions)?;
-            Ok(draft)
-        };
-        match fs::hard_link(path_in(shared.get_or_try_init(share).await?), to) {
+        let shared = shared.get_or_try_init(|| self.share(archive, bytes)).await?.path().join(SHARED);
+        if !shared.exists() {
+            let note = format!(
+                "The disk had room for only one copy: {}\n",
+                spares::path(Path::new("../.."), &archive.digest).display()
+            );
+            return fs::write(to, note).map_err(Failure::writing(to));
+        }
+        match fs::hard_link(shared, to) {
             Ok(()) => Ok(()),
             Err(_) => copy(&archive.path, to).await,
         }
+    }
+
+    /// Makes the spare, and then the copy to link to, if that leaves the results to come some room.
+    async fn share(&self, archive: &Archive, bytes: u64) -> Result<Draft> {
+        let draft = Draft::new(self.out)?;
+        // Other commands then leave the spare alone.
+        let claim = results::upload_path(draft.path(), &archive.digest);
+        fs::create_dir(draft.path().join(results::UPLOADS_FOLDER))
+            .and_then(|()| File::create(&claim))
+            .map_err(Failure::writing(self.out))?;
+        let ([out, from, drafts], digest) =
+            ([self.out, &archive.path, draft.path()].map(PathBuf::from), archive.digest.clone());
+        let spare = spares::path(self.out, &digest);
+        let kept = spawn_blocking(move || spares::keep(&out, &digest, &from, &drafts)).await;
+        kept.map_err(Failure::writing(&spare))?.map_err(Failure::writing(&spare))?;
+        if bytes > self.free_bytes() / 4 * 3 {
+            let _ = writeln!(
+                io::stderr(),
+                "note: the disk is nearly full, so these results replay only beside {}",
+                spare.display()
+            );
+            return Ok(draft);
+        }
+        let shared = draft.path().join(SHARED);
+        copy(&archive.path, &shared).await?;
+        let mut permissions = shared.metadata()?.permissions();
+        permissions.set_readonly(true);
+        fs::set_permissions(shared, permissions)?;
+        Ok(draft)
+    }
+}
+
+impl Drop for Uploads<'_> {
+    /// This command's results may have replaced the last that needed a spare.
+    fn drop(&mut self) {
+        let _ = spares::sweep(self.out);
     }
 }
 

@@ -73,6 +73,7 @@ mod run;
 mod search;
 mod short_work;
 mod signal_faults;
+mod small_disks;
 mod socket_memory;
 mod stored;
 mod streams;

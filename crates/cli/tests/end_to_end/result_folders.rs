@@ -171,13 +171,16 @@ fn folders_share_no_upload_until_the_copies_would_be_large() {
     uploads.sort_by_key(names);
     // Reflinks take no room, so there every folder has one.
     let has_reflinks = scratch.other_command("cp", &["--reflink", "data", "clone"]).output().unwrap().status.success();
-    assert_eq!(uploads.each_ref().map(names), if has_reflinks { [1; 5] } else { [1, 1, 3, 3, 3] });
+    assert_eq!(uploads.each_ref().map(names), if has_reflinks { [1; 5] } else { [1, 4, 4, 4, 4] });
     assert!(has_reflinks || uploads[4].metadata().unwrap().permissions().readonly());
     fs::write(&uploads[0], "edited").unwrap();
-    fs::remove_dir_all(scratch.path(".cache")).unwrap();
-    for upload in &uploads[1..3] {
+    let replay = |upload: &std::path::PathBuf| {
+        fs::remove_dir_all(scratch.path(".cache")).unwrap();
         scratch.lockstep(&["replay", upload.ancestors().nth(2).unwrap().to_str().unwrap()]).ok();
-    }
+    };
+    uploads[1..3].iter().for_each(replay);
+    scratch.shell(&format!("chmod u+w {0}; echo edited > {0}", uploads[4].display()));
+    replay(&uploads[1]);
 }
 
 #[test]

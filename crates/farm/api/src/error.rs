@@ -34,6 +34,8 @@ pub enum ErrorKind {
     Internal,
     /// Another order or another leader came after the moment that the request names. It did nothing.
     Overtaken,
+    /// It does not fit on a host's disk, or on that of the objects.
+    DiskFull,
 }
 
 impl ErrorKind {
@@ -51,8 +53,14 @@ impl ErrorKind {
             Self::Overtaken => 412,
             Self::Internal => 500,
             Self::Unavailable => 503,
-            Self::StoreFull => 507,
+            Self::StoreFull | Self::DiskFull => 507,
         }
+    }
+}
+
+impl From<&std::io::Error> for ErrorKind {
+    fn from(error: &std::io::Error) -> Self {
+        if error.kind() == std::io::ErrorKind::StorageFull { Self::DiskFull } else { Self::Internal }
     }
 }
 
@@ -67,7 +75,7 @@ impl Error {
 
 impl From<std::io::Error> for Error {
     fn from(error: std::io::Error) -> Self {
-        error.downcast().unwrap_or_else(|error| ErrorKind::Internal.because(error))
+        error.downcast().unwrap_or_else(|error| ErrorKind::from(&error).because(error))
     }
 }
 

@@ -12,6 +12,8 @@ mod report;
 pub mod results;
 mod search;
 pub mod socket;
+mod space;
+pub mod spares;
 pub mod swarm;
 pub mod tls;
 pub mod upload;
@@ -34,6 +36,7 @@ pub use search::{
     Conclusion, CoreSeconds, Coverage, FailureKind, Finding, Goal, NoVerdict, NoVerdictKind, Outcomes, Rate, Retried,
     RetrySettings, SearchSettings, SearchStatus, SignCount,
 };
+pub use space::Space;
 
 /// What [`is_name`] allows, in words.
 pub const NAME_RULE: &str = "1 to 100 letters, digits, dots, dashes and underscores, starting with a letter or digit";

@@ -16,6 +16,8 @@ use std::{net::SocketAddr, time::Duration};
 pub const VERSION: u32 = 8;
 /// A record or a call that is larger than this is a parcel.
 pub const MAX_INLINE_BYTES: usize = 256 << 10;
+/// A host with less free disk would only fail what it was given.
+pub const LEAST_DISK_BYTES: u64 = 32 << 20;
 /// An agent reports its load at least this often, and the controller answers each report.
 pub const HEARTBEAT: Duration = Duration::from_secs(1);
 /// After this much silence an agent tries another controller, and a controller gives the agent no more work.

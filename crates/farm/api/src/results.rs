@@ -17,6 +17,11 @@ pub fn upload_path(folder: &Path, digest: &str) -> PathBuf {
     folder.join(Source::packed_path(digest))
 }
 
+/// The folder of folders of results that has this [`upload_path`].
+pub fn out_of(path: &Path) -> Option<PathBuf> {
+    Some(std::path::absolute(path).ok()?.ancestors().nth(2)?.canonicalize().ok()?.parent()?.to_owned())
+}
+
 /// The upload at this [`upload_path`], or if that is missing or altered, an intact copy in a folder of results beside its own.
 pub fn intact_upload(path: &Path, digest: &str) -> Result<PathBuf> {
     let mut seen = HashSet::new();
@@ -28,8 +33,7 @@ pub fn intact_upload(path: &Path, digest: &str) -> Result<PathBuf> {
         is_intact.then(|| path.to_owned()).ok_or_else(|| io::Error::other("it has changed since the run"))
     };
     check(path).or_else(|error| {
-        let folder = std::path::absolute(path).ok().and_then(|path| path.ancestors().nth(2)?.canonicalize().ok());
-        let beside = folder.and_then(|folder| folder.parent()?.read_dir().ok()).into_iter().flatten().flatten();
+        let beside = out_of(path).and_then(|out| out.read_dir().ok()).into_iter().flatten().flatten();
         let mut copies = beside.map(|other| upload_path(&other.path(), digest)).filter(|copy| copy.is_file());
         let intact = copies.find_map(|copy| check(&copy).ok());
         intact.ok_or_else(|| ErrorKind::BadInput.because(format!("{}: {error}", path.display())))

@@ -16,7 +16,7 @@ mod store;
 mod term;
 
 pub use http::openapi;
-pub use objects::Objects;
+pub use objects::{DiskSharing, Objects};
 pub use store::{Compaction, EtcdTls, Store};
 
 use farm::Leader;

@@ -46,6 +46,8 @@ pub enum Cause {
     HostFault,
     /// A host ran out of disk, processes or descriptors.
     Shortage,
+    /// It filled a disk, of which other programs had taken little.
+    DiskFull,
     /// A host had too little memory free to fork it.
     NoRoom,
     /// A host ran out of memory.
@@ -67,7 +69,7 @@ impl Cause {
             Early | MissedFault | Unchecked | RealLimit | Cancelled => Outcome::Incomplete,
             Limit => Outcome::Timeout,
             Killed | Exited | Assertion => Outcome::Fail,
-            Aborted | LostPeer | Uncommitted | Outage | Unfit | Broken | HostFault | Shortage | NoRoom
+            Aborted | LostPeer | Uncommitted | Outage | Unfit | Broken | HostFault | Shortage | DiskFull | NoRoom
             | OutOfMemory | CrowdedOut | Outgrown | LostHost | Differed => Outcome::ClusterFailed,
         }
     }

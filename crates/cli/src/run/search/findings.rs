@@ -17,7 +17,7 @@ use crate::{
 };
 use futures_util::TryStreamExt;
 use itertools::Itertools;
-use lockstep_api::{Client, ClusterId, Goal, Report, SearchStatus, results};
+use lockstep_api::{Client, ClusterId, ErrorKind, Goal, Report, SearchStatus, results};
 use lockstep_episode::folder_name;
 use serde_json::{Value, json};
 use std::fs;
@@ -71,7 +71,9 @@ pub struct Findings<'a> {
 impl Findings<'_> {
     pub async fn run(self, printer: Printer, cases: &mut Cases, interrupt: &mut Interrupt) -> Result<Exit> {
         let waited = interrupt.or(self.wait(printer)).await;
-        let interrupted = waited.as_ref().is_err_and(|failure| failure.exit == Exit::INTERRUPTED);
+        let interrupted = waited
+            .as_ref()
+            .is_err_and(|failure| failure.exit == Exit::INTERRUPTED || failure.kind == Some(ErrorKind::DiskFull));
         if interrupted {
             printer.waiting("saving what has been found so far; interrupt again to leave at once");
         }
@@ -118,7 +120,7 @@ impl Findings<'_> {
         let others = earlier::set_aside(out, &files, is_anothers, |_, _| false)?;
         let moved = earlier::set_aside(out, if is_search { &files } else { &[] }, false, is_earlier)?;
 
-        let saver = Saver::new(self.client, self.destination, false);
+        let saver = Saver::new(self.client, self.destination, runs.len() as u64, false);
         let (mut drawn, mut folders, mut losses) = (Vec::new(), Vec::new(), Vec::new());
         for run in runs {
             let (finished, lack) = match self.save_one(&run, &saver).await? {

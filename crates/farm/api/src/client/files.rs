@@ -2,7 +2,7 @@
 
 use super::{ByteStream, Client, json};
 use crate::{
-    ErrorKind, Result, results,
+    ErrorKind, Result, results, spares,
     swarm::{Progress, Transfer},
     upload::{self, Archive, Piece},
 };
@@ -167,10 +167,30 @@ impl Client {
         if self.has_file(digest).await? {
             return Ok(());
         }
-        let (path, wanted) = (path.to_owned(), digest.to_owned());
-        let intact = spawn_blocking(move || results::intact_upload(&path, &wanted)).await?;
-        let intact = intact.or_else(|error| shelved.as_ref().map(|archive| archive.path.clone()).ok_or(error))?;
-        self.put_file(&intact, digest).await
+        let (own, wanted) = (path.to_owned(), digest.to_owned());
+        let error = match spawn_blocking(move || results::intact_upload(&own, &wanted)).await? {
+            Ok(intact) => return self.put_file(&intact, digest).await,
+            Err(error) => error,
+        };
+        let archive = match shelved {
+            Some(archive) => archive,
+            None => self.unpack_spare(path, digest).await?.ok_or(error)?,
+        };
+        self.put_file(&archive.path, digest).await
+    }
+
+    async fn unpack_spare(&self, path: &Path, digest: &str) -> Result<Option<Archive>> {
+        // The folder may be a link to another disk, or be reached through a link.
+        let mut outs = path.ancestors().nth(3).map(Path::to_owned).into_iter().chain(results::out_of(path));
+        let Some(out) = outs.find(|out| spares::path(out, digest).exists()) else { return Ok(None) };
+        let (shelf, digest) = (self.shelf.clone(), digest.to_owned());
+        let unpack = move || {
+            let draft = shelf.draft()?;
+            let unreadable = |error| format!("cannot unpack {}: {error}", spares::path(&out, &digest).display());
+            spares::unpack(&out, &digest, draft.as_file()).map_err(|it| ErrorKind::BadInput.because(unreadable(it)))?;
+            Ok(Some(shelf.keep(draft, digest)))
+        };
+        spawn_blocking(unpack).await?
     }
 
     /// The archive of an upload. It comes from the farm only if this machine lacks it.

@@ -62,7 +62,11 @@ fn pack_into(source: &Path, keep: impl Fn(&Path) -> bool, file: &File) -> io::Re
 }
 
 fn cannot_pack(source: &Path) -> impl Fn(io::Error) -> crate::Error {
-    move |error| ErrorKind::BadInput.because(format!("cannot read {}: {error}", source.display()))
+    move |error| match error.kind() {
+        io::ErrorKind::StorageFull => ErrorKind::DiskFull
+            .because(format!("cannot pack {} in XDG_CACHE_HOME or TMPDIR: {error}", source.display())),
+        _ => ErrorKind::BadInput.because(format!("cannot read {}: {error}", source.display())),
+    }
 }
 
 /// It leaves the file at its start.
@@ -168,7 +172,7 @@ pub async fn unpack_output(archives: ByteStream, folder: PathBuf) -> Result<()> 
 pub fn unpack_error(error: &io::Error) -> crate::Error {
     let mut causes = std::iter::successors(Some(error as &dyn std::error::Error), |error| error.source());
     let download = causes.find_map(|cause| cause.downcast_ref::<io::Error>()?.get_ref()?.downcast_ref().cloned());
-    download.unwrap_or_else(|| crate::Error::with_causes(ErrorKind::Internal, error))
+    download.unwrap_or_else(|| crate::Error::with_causes(error.into(), error))
 }
 
 #[cfg(test)]

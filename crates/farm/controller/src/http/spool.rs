@@ -103,7 +103,7 @@ pub async fn unpacked(archives: ByteStream) -> Result<TempDir> {
         upload::unpack_output(archives, folder.path().to_owned()).await.map(|()| folder)
     };
     unpack.await.map_err(|error| match error.kind {
-        ErrorKind::Internal => {
+        ErrorKind::Internal | ErrorKind::DiskFull => {
             let folder = tempfile::env::temp_dir();
             error
                 .kind

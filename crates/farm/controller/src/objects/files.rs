@@ -163,7 +163,7 @@ impl Objects {
     }
 
     pub(crate) async fn put_file(&self, digest: &str, body: ByteStream) -> Result<()> {
-        self.write(file(digest), upload::checked(digest, body)).await?;
+        self.write(file(digest), upload::checked(digest, body), true).await?;
         // S3 dates objects to the second.
         self.checked_files.lock().remove(digest);
         Ok(())

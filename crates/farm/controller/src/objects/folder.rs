@@ -3,6 +3,7 @@
 use super::{
     FORMER_LAST_MARK, LAST_MARK, MARK,
     draft::{Draft, make_folders},
+    room::Room,
 };
 use bytes::Bytes;
 use lockstep_api::{ErrorKind, Result};
@@ -52,6 +53,7 @@ pub struct Folder {
     /// With no links in it.
     pub path: PathBuf,
     pub flush: bool,
+    pub room: Room,
     expected: Mutex<Expected>,
     lacks_reserve: AtomicBool,
     reserve_pieces: AtomicUsize,
@@ -65,6 +67,7 @@ impl Folder {
         Ok(Self {
             path: path.canonicalize()?,
             flush,
+            room: Room::of(path.canonicalize()?),
             expected: Mutex::default(),
             lacks_reserve: AtomicBool::new(false),
             reserve_pieces: AtomicUsize::new(LEAST_PIECES),

@@ -23,6 +23,7 @@ mod folder;
 mod label;
 mod log;
 mod results;
+mod room;
 mod s3;
 mod seal;
 
@@ -30,10 +31,10 @@ pub(crate) use folder::Outdated;
 pub(crate) use label::Beginning;
 pub(crate) use log::{Changes, Lineage, Listing, LogObjects};
 pub(crate) use results::{Ending, Output};
+pub use room::Sharing as DiskSharing;
 
 use bytes::Bytes;
 use damage::is_refusal;
-use draft::Draft;
 use folder::{Expected, Folder, ReadMark};
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use lockstep_api::{ByteStream, ClusterId, Error, ErrorKind, Result};
@@ -83,7 +84,7 @@ fn failed(error: object_store::Error) -> Error {
     kind.because(format!("the object store failed: {error}"))
 }
 
-/// No failure of a write is final. Even "not found" only means that S3 has forgotten an unfinished upload.
+/// Only [`room`] makes a failure of a write final. Even "not found" only means that S3 has forgotten an unfinished upload.
 fn not_stored(error: impl std::fmt::Display) -> Error {
     ErrorKind::Unavailable.because(format!("the object store failed: {error}"))
 }
@@ -98,6 +99,13 @@ impl Objects {
         let folder = Folder::make(folder, flush)?;
         let store = LocalFileSystem::new_with_prefix(&folder.path).map_err(failed)?;
         Ok(Self::new(store, Some(folder)))
+    }
+
+    /// The same, for a farm whose agents are on that folder's disk.
+    pub fn beside_agents(folder: &std::path::Path, sharing: DiskSharing) -> Result<Self> {
+        let objects = Self::in_folder(folder, sharing == DiskSharing::Lasting)?;
+        objects.folder.iter().for_each(|folder| folder.room.share(sharing));
+        Ok(objects)
     }
 
     /// `bucket` or `bucket/prefix`, with the endpoint and credentials from the usual `AWS_*` variables.
@@ -208,12 +216,12 @@ impl Objects {
     }
 
     /// The object appears only if the whole body arrives. It cleans up after itself even if its caller has gone.
-    async fn write(&self, path: Path, body: ByteStream) -> Result<()> {
+    async fn write(&self, path: Path, body: ByteStream, can_be_remade: bool) -> Result<()> {
         self.check_writable().await?;
         let objects = self.clone();
         let write = async move {
             match &objects.folder {
-                Some(folder) => objects.write_draft(folder.draft(path.as_ref()), body).await?,
+                Some(folder) => objects.write_draft(folder, &path, body, can_be_remade).await?,
                 None => objects.write_parts(path, body).await?,
             }
             objects.written.notify_one();
@@ -227,11 +235,24 @@ impl Objects {
         Ok(self.stopping.run_until_cancelled(body.try_next()).await.ok_or_else(stopped)??)
     }
 
-    async fn write_draft(&self, mut draft: Draft, mut body: ByteStream) -> Result<()> {
+    /// On a full disk it reads the body to its end, to learn whether it could ever fit.
+    async fn write_draft(&self, folder: &Folder, path: &Path, mut body: ByteStream, can_be_remade: bool) -> Result<()> {
+        let is_full = |error: &io::Error| error.kind() == io::ErrorKind::StorageFull;
+        let (mut draft, mut bytes) = (Ok(folder.draft(path.as_ref())), 0);
         while let Some(chunk) = self.next_chunk(&mut body).await? {
-            draft = draft.append(chunk).await.map_err(not_stored)?;
+            bytes += chunk.len() as u64;
+            draft = match draft {
+                Ok(draft) => draft.append(chunk).await,
+                Err(error) if is_full(&error) => Err(error),
+                Err(error) => return Err(not_stored(error)),
+            };
         }
-        self.settle(draft.finish(true).await).await.map(drop)
+        let written = async { draft?.finish(true).await }.await;
+        if written.as_ref().is_err_and(is_full) {
+            self.check_mounted().await?;
+            folder.room.check_worth_waiting(path.as_ref(), bytes, can_be_remade)?;
+        }
+        self.settle(written).await.map(drop)
     }
 
     async fn write_parts(&self, path: Path, mut body: ByteStream) -> Result<()> {

@@ -69,8 +69,15 @@ fn numbered(objects: &[ObjectMeta], kind: &str) -> BTreeMap<u64, Path> {
 }
 
 impl Objects {
-    pub(crate) async fn put_upload(&self, cluster: ClusterId, kind: Upload, part: u16, body: ByteStream) -> Result<()> {
-        self.write_sealed(sealed(cluster, kind.as_str(), part.into()), body).await
+    pub(crate) async fn put_upload(
+        &self,
+        cluster: ClusterId,
+        kind: Upload,
+        part: u16,
+        body: ByteStream,
+        can_be_remade: bool,
+    ) -> Result<()> {
+        self.write_sealed(sealed(cluster, kind.as_str(), part.into()), body, can_be_remade).await
     }
 
     pub(crate) async fn output(&self, cluster: ClusterId) -> Result<Output> {
@@ -256,6 +263,15 @@ impl Objects {
     /// The clusters whose results are all from between two dates.
     pub(crate) async fn results_from(&self, dates_s: &Range<u64>) -> Result<HashSet<ClusterId>> {
         Ok(self.names_from(RESULTS, dates_s).await?.filter_map(|id| id.parse().ok()).collect())
+    }
+
+    /// For a temporary farm, whose only caller has all that it wants of a verdict. A trunk's results stay, since
+    /// they stand for each branch that it never reached.
+    pub async fn forget_verdict(&self, cluster: ClusterId, is_of_branch: bool) -> Result<()> {
+        if is_of_branch && self.status(cluster).await?.source.is_none() {
+            return Ok(());
+        }
+        self.delete_results(vec![cluster]).await
     }
 
     pub(crate) async fn delete_results(&self, clusters: Vec<ClusterId>) -> Result<()> {

@@ -99,7 +99,7 @@ mod tests {
             async |part: axum::body::Body| (StatusCode::NOT_FOUND, part.into_data_stream().count().await.to_string());
         let server = axum::Router::new().route("/b/large", post("<R><UploadId>1</UploadId></R>").put(forgets));
         let body = stream::repeat(bytes::Bytes::from(vec![0; 1 << 20])).take(100).map(Ok).boxed();
-        let error = serve(server).await.write("large".into(), body).await.unwrap_err();
+        let error = serve(server).await.write("large".into(), body, true).await.unwrap_err();
         assert_eq!((error.kind, error.message.contains("404")), (ErrorKind::Unavailable, true), "{error}");
     }
 

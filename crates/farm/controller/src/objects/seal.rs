@@ -26,14 +26,14 @@ pub fn sealed(path: &Path, mut bytes: Vec<u8>) -> Vec<u8> {
 }
 
 impl Objects {
-    pub(super) async fn write_sealed(&self, path: Path, body: ByteStream) -> Result<()> {
+    pub(super) async fn write_sealed(&self, path: Path, body: ByteStream, can_be_remade: bool) -> Result<()> {
         let sealed = stream::try_unfold(Some((body, hasher(&path))), async |open| {
             let Some((mut body, mut hasher)) = open else { return Ok(None) };
             let Some(chunk) = body.try_next().await? else { return Ok(Some((seal_of(&hasher), None))) };
             hasher.update(&chunk);
             Ok(Some((chunk, Some((body, hasher)))))
         });
-        self.write(path, sealed.boxed()).await
+        self.write(path, sealed.boxed(), can_be_remade).await
     }
 
     pub(super) async fn write_sealed_bytes(&self, path: &Path, bytes: Vec<u8>) -> Result<()> {
@@ -87,7 +87,7 @@ mod tests {
             let objects = Objects::in_folder(folder.path(), false).unwrap();
             let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
             let body = stream::iter(chunks.clone()).map(|chunk| Ok(chunk.into())).boxed();
-            runtime.block_on(objects.write_sealed("a.sealed".into(), body)).unwrap();
+            runtime.block_on(objects.write_sealed("a.sealed".into(), body, true)).unwrap();
             let whole = std::fs::read(folder.path().join("a.sealed")).unwrap();
             let read = |name: &str, bytes: &[u8]| {
                 std::fs::write(folder.path().join(name), bytes).unwrap();

@@ -78,7 +78,8 @@ impl Entry {
         });
         let (seal, bytes) = unpacked.await?.map_err(|error| {
             let error = upload::unpack_error(&error);
-            let kind = if error.kind == ErrorKind::Unavailable { error.kind } else { ErrorKind::Internal };
+            let is_telling = matches!(error.kind, ErrorKind::Unavailable | ErrorKind::DiskFull);
+            let kind = if is_telling { error.kind } else { ErrorKind::Internal };
             kind.because(format!("cannot unpack the file {digest}: {error}"))
         })?;
         self.bytes.store(bytes, Relaxed);
@@ -147,7 +148,9 @@ impl Cache {
             self.evict(self.capacity_bytes).await;
             match self.fetch(client, digest, &entry).await {
                 // Its size is not known beforehand.
-                Err(error) if error.kind == ErrorKind::Internal && self.evict(0).await => {
+                Err(error)
+                    if matches!(error.kind, ErrorKind::Internal | ErrorKind::DiskFull) && self.evict(0).await =>
+                {
                     self.fetch(client, digest, &entry).await
                 }
                 fetched => fetched,
@@ -192,6 +195,11 @@ impl Cache {
         Ok((None, seal.share()))
     }
 
+    /// What its entries take of its disk.
+    pub fn bytes(&self) -> u64 {
+        self.entries.lock().values().map(|(entry, _)| entry.bytes.load(Relaxed)).sum()
+    }
+
     /// The bytes that are free on its disk, and whether that is short.
     fn room(&self) -> (u64, bool) {
         let disk = self.folder.parent().and_then(|work| rustix::fs::statvfs(work).ok());
@@ -214,8 +222,7 @@ impl Cache {
     }
 
     fn take_unused(&self, capacity_bytes: u64) -> Option<Arc<Entry>> {
-        let ((free_bytes, is_short), mut entries) = (self.room(), self.entries.lock());
-        let total_bytes: u64 = entries.values().map(|(entry, _)| entry.bytes.load(Relaxed)).sum();
+        let ((free_bytes, is_short), total_bytes, mut entries) = (self.room(), self.bytes(), self.entries.lock());
         let unused =
             entries.iter().filter(|(_, (entry, _))| Arc::strong_count(entry) == 1 && entry.shelved().is_none());
         let unused_bytes: u64 = unused.clone().map(|(_, (entry, _))| entry.bytes.load(Relaxed)).sum();
@@ -239,7 +246,7 @@ impl Node {
     }
 }
 
-fn tree_bytes(folder: &Path) -> u64 {
+pub fn tree_bytes(folder: &Path) -> u64 {
     let entries = walkdir::WalkDir::new(folder).into_iter().flatten();
     entries.filter_map(|entry| entry.metadata().ok()).map(|metadata| metadata.blocks() * 512).sum()
 }

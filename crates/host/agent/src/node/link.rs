@@ -7,7 +7,7 @@ use futures_util::{
     stream::{self, PollNext},
 };
 use lockstep_api::{
-    ClusterId, ErrorKind, Result,
+    ClusterId, Error, ErrorKind, Result,
     link::{self, Answer, HEARTBEAT, PartState, SILENCE, ToAgent, ToController},
     socket::{Message, broken},
 };
@@ -174,8 +174,11 @@ impl Node {
     ) {
         let (outbox, node) = (line.outbox.clone(), self.clone());
         tokio::spawn(async move {
-            let answer = answer.await;
-            if answer.as_ref().is_err_and(|error| error.kind == ErrorKind::Internal) {
+            let mut answer = answer.await;
+            if let Err(error @ Error { kind: ErrorKind::Internal | ErrorKind::DiskFull, .. }) = &mut answer {
+                if error.kind == ErrorKind::DiskFull && !node.has_had_whole_disk(cluster).await {
+                    error.kind = ErrorKind::Internal;
+                }
                 node.report_trouble();
             }
             let _ = outbox.send(ToController::Answer { call, cluster, answer });

@@ -6,10 +6,7 @@ use lockstep_api::{
     ClusterId,
     link::{Agent, Load, PartLoad, PartState, ToController},
 };
-use rustix::{
-    fs::{StatVfsMountFlags, statvfs},
-    process::{Resource, getrlimit},
-};
+use rustix::process::{Resource, getrlimit};
 use std::{
     fs,
     io::{self, Write},
@@ -111,7 +108,7 @@ fn takes_writes(folder: &Path) -> bool {
 }
 
 impl Node {
-    /// A disk that cannot be measured, takes no writes or has no inode left counts as full, which keeps new work away.
+    /// A disk that takes no writes counts as full, which keeps new work away.
     pub(super) fn measure(&self, state: &mut State) -> Load {
         let read = |(id, held): (&ClusterId, &mut Held)| {
             let is_held_back =
@@ -121,12 +118,10 @@ impl Node {
         let parts: Vec<_> = state.parts.iter_mut().filter_map(read).collect();
         let own_processes = parts.iter().map(|(_, load)| load.processes).sum();
         state.doubts_disk = state.doubts_disk && !takes_writes(&self.data.work);
-        let disk = statvfs(&self.data.work).ok().filter(|disk| disk.f_files == 0 || disk.f_favail > 0);
-        let disk = disk.filter(|disk| !state.doubts_disk && !disk.f_flag.contains(StatVfsMountFlags::RDONLY));
         let (trunks, idle_trunk_bytes) = state.describe_trunks();
         Load {
             available_memory_bytes: crate::memory::measure().free_bytes + idle_trunk_bytes,
-            available_disk_bytes: disk.map_or(0, |disk| disk.f_bavail.saturating_mul(disk.f_frsize)),
+            available_disk_bytes: if state.doubts_disk { 0 } else { self.disk.free_bytes() },
             available_processes: available_processes(own_processes),
             group_processes: lockstep_sandbox::MAX_GROUP_PROCESSES,
             parts,

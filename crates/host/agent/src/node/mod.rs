@@ -7,6 +7,7 @@ mod address;
 mod cache;
 mod calls;
 mod data;
+mod disk;
 mod isolation;
 mod linger;
 mod link;
@@ -28,6 +29,7 @@ use crate::{
 use address::own_address;
 use cache::Cache;
 use data::DataFolder;
+use disk::Disk;
 use lockstep_api::{
     Client, ClusterId, Error, ErrorKind, Result,
     link::{Agent, ToController},
@@ -65,6 +67,8 @@ pub struct Config {
     pub trunk_bytes: Option<u64>,
     /// For a temporary farm, where its caller leaves large uploads.
     pub shelf: Shelf,
+    /// The farm's objects are on its disk.
+    pub shares_disk: bool,
     pub flush_before_resume: bool,
 }
 
@@ -73,6 +77,7 @@ pub struct Node {
     host: Host,
     agent: Agent,
     data: DataFolder,
+    disk: Disk,
     cache: Cache,
     trunk_bytes: u64,
     state: Mutex<State>,
@@ -104,8 +109,19 @@ struct State {
 impl Node {
     /// Sets up the sandbox and the folder. It is cheapest before the process has threads or a large heap.
     pub fn new(config: Config) -> Result<Arc<Self>> {
-        let Config { servers, token, name, data, listen, cores, cache_bytes, trunk_bytes, shelf, flush_before_resume } =
-            config;
+        let Config {
+            servers,
+            token,
+            name,
+            data,
+            listen,
+            cores,
+            cache_bytes,
+            trunk_bytes,
+            shelf,
+            shares_disk,
+            flush_before_resume,
+        } = config;
         if !lockstep_api::is_name(&name) {
             return Err(ErrorKind::BadInput.because(format!("a host's name must be {}", lockstep_api::NAME_RULE)));
         }
@@ -141,6 +157,7 @@ impl Node {
             host,
             trunk_bytes: trunk_bytes.unwrap_or(agent.memory_bytes / 2),
             agent,
+            disk: Disk::new(data.work.clone(), shares_disk),
             data,
             cache,
             state: Mutex::default(),

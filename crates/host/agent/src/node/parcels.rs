@@ -62,7 +62,7 @@ impl Node {
             stream::iter(Vec::from_iter(chunks)).boxed()
         };
         let link = line.number().await;
-        self.upload(&["link", "parcels", &link, &id.to_string(), kind, &parcel.len().to_string()], body).await
+        self.upload(&["link", "parcels", &link, &id.to_string(), kind, &parcel.len().to_string()], None, body).await
     }
 
     pub(super) async fn fetch_parcel(&self, line: &Line, call: u64) -> Result<Request> {

@@ -4,7 +4,7 @@ use super::{Node, State, cache::Entry, load::Meter, rota::Turn, shedding};
 use crate::{CopySpec, Part, PartSpec, PeerHost, Replay, files, replay::Unfit};
 use lockstep_api::{
     Cause, ClusterId, Error, ErrorKind, Outcome, Record, Result,
-    link::{Agent, Keeping, LaunchSpec, PartState, Prefix, ToController, Upload, part_of},
+    link::{Agent, Keeping, LEAST_DISK_BYTES, LaunchSpec, PartState, Prefix, ToController, Upload, part_of},
 };
 use lockstep_episode::{Branch, Episode, Programs, Source, Warp};
 use std::{
@@ -180,7 +180,7 @@ impl Node {
             });
             *member = unpacked.await?.map_err(|error| match error.kind() {
                 io::ErrorKind::InvalidData => ErrorKind::BadInput.because(error),
-                _ => ErrorKind::Internal.because(error),
+                _ => ErrorKind::from(&error).because(error),
             })?;
         }
         Ok(fetched.into_values().collect())
@@ -324,6 +324,9 @@ impl Node {
         if let Some((cause, reason)) = overdue.filter(|_| has_failed) {
             record.force(cause, reason);
         }
+        if record.cause == Some(Cause::Shortage) && self.disk.free_bytes() < LEAST_DISK_BYTES {
+            record.cause = Some(self.blame_full_disk(id).await);
+        }
         let shed = self.state.lock().parts.get(&id).and_then(|held| held.shed);
         match (shed, lineage.prefix) {
             (Some(cause), _) if has_failed => {
@@ -344,13 +347,22 @@ impl Node {
             tracing::warn!(cluster = %id, "{lost}");
             match &mut record.reason {
                 Some(reason) if has_failed => *reason += &format!("; {lost}"),
+                _ if error.kind == ErrorKind::DiskFull => record.end(self.blame_full_disk(id).await, lost),
                 _ => record.end(Cause::HostFault, lost),
             }
+        }
+        // The next attempt need not wait for this one's removal.
+        if record.cause == Some(Cause::DiskFull) {
+            remove_folder(self.folder(id)).await;
         }
         if record.outcome == Some(Outcome::ClusterFailed) {
             self.report_trouble();
         }
         self.state.lock().report(id, PartState::Ended(record));
+    }
+
+    async fn blame_full_disk(&self, id: ClusterId) -> Cause {
+        if self.has_had_whole_disk(id).await { Cause::DiskFull } else { Cause::HostFault }
     }
 
     pub(super) async fn hand_in_on_request(&self, id: ClusterId) -> Result<()> {

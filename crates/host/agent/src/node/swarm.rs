@@ -3,7 +3,7 @@
 use crate::peer::Network;
 use futures_util::{TryStreamExt, future::try_join_all};
 use lockstep_api::{
-    Client, Result,
+    Client, Result, Space,
     link::Agent,
     swarm::{self, OFFER_LIFE, Progress, Spool, Transfer},
     upload,
@@ -62,6 +62,10 @@ impl Swarm {
             return Ok(None);
         }
         let Some(bytes) = self.client.shared_size(digest).await? else { return Ok(None) };
+        // The spool is a second copy.
+        if Space::of(folder).is_some_and(|space| space.free_bytes / 2 < bytes) {
+            return Ok(None);
+        }
         let file = Arc::new(tempfile::tempfile_in(folder)?);
         let spool = Spool { id: self.network.offer(&file), ..self.own };
         let arriving = Arriving { digest, file, spool, bytes, chunks: swarm::chunks(bytes), has: Mutex::default() };

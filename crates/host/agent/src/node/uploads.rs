@@ -1,11 +1,11 @@
 //! Sending a controller what is too large for the link. A slow store may take any time over it.
 
 use super::{Node, streams};
-use futures_util::StreamExt;
+use futures_util::{StreamExt, future::OptionFuture};
 use lockstep_api::{ByteStream, ClusterId, ErrorKind, Result, link::Upload};
 use std::{sync::Arc, time::Duration};
 use tokio::{
-    sync::Notify,
+    sync::{Notify, Semaphore},
     time::{sleep, timeout},
 };
 
@@ -16,18 +16,25 @@ const LONGEST_RETRY_GAP: Duration = Duration::from_secs(2);
 
 impl Node {
     pub(super) async fn hand_in(&self, id: ClusterId, part: u16, kind: Upload) -> Result<()> {
-        let _turn = self.uploads.acquire().await;
         let body = || match kind {
             Upload::Output => streams::output(self.folder(id)),
             Upload::Warps => streams::warps(&self.folder(id)),
         };
-        self.upload(&["link", "results", &id.to_string(), &part.to_string(), kind.as_str()], body).await
+        self.upload(&["link", "results", &id.to_string(), &part.to_string(), kind.as_str()], Some(&self.uploads), body)
+            .await
     }
 
     /// Keeps trying while the farm or its store is out of reach, since nothing else has a copy, and logs each new reason.
-    pub(super) async fn upload(&self, path: &[&str], body: impl Fn() -> ByteStream) -> Result<()> {
+    /// Each try takes one of these turns, so that what cannot be stored holds up nothing else.
+    pub(super) async fn upload(
+        &self,
+        path: &[&str],
+        turns: Option<&Semaphore>,
+        body: impl Fn() -> ByteStream,
+    ) -> Result<()> {
         let (mut patience, mut gap, mut last_reason) = (FIRST_PATIENCE, FIRST_RETRY_GAP, String::new());
         loop {
+            let turn = OptionFuture::from(turns.map(Semaphore::acquire)).await;
             let (takeover, moved) = (self.takeover(), Arc::new(Notify::new()));
             let (mover, stall) = (moved.clone(), async { while timeout(patience, moved.notified()).await.is_ok() {} });
             let reason = tokio::select! {
@@ -41,6 +48,7 @@ impl Node {
                     format!("it has not moved for {:?}", patience / 2)
                 }
             };
+            drop(turn);
             if reason != last_reason {
                 tracing::warn!(upload = path.join("/"), reason, "an upload starts again");
             }

@@ -16,7 +16,7 @@ use crate::{
     store::Write,
 };
 use lockstep_api::{BatchState, Cause, ClusterId, Outcome, Record};
-use std::time::Instant;
+use std::{collections::HashSet, time::Instant};
 
 #[derive(Default)]
 struct Heard {
@@ -34,10 +34,11 @@ impl Batches<'_> {
         id: &str,
         slot: Slot,
         cluster: ClusterId,
-        loss: Option<Loss>,
+        mut loss: Option<Loss>,
         record: &mut Record,
     ) -> Option<Vec<Loss>> {
         let (source, cut_off) = farm.clusters.get(&cluster).map(|own| (own.source, own.cut_off.clone()))?;
+        let fits_nowhere = loss.as_mut().is_some_and(|loss| farm.fits_nowhere(id, slot, loss));
         let batch = farm.batches.get(id)?;
         let (is_cancelled, is_search) = (batch.record.state == BatchState::Cancelled, batch.record.search.is_some());
         let cut_off = cut_off.or_else(|| (is_cancelled && !is_search).then(|| CANCELLED.to_owned()));
@@ -68,6 +69,9 @@ impl Batches<'_> {
         // A second try at a replay could hide the difference.
         let Some(loss) = loss.filter(|_| !record.differed) else { return Some(retries) };
         let (may_be_sick, outgrew) = (!loss.of_host || loss.is_shortage(), loss.outgrew);
+        if fits_nowhere {
+            queue.give_up(slot);
+        }
         let starved = loss.starved_bytes > 0;
         let Some(write) = queue.requeue(id, slot, loss) else { return Some(retries) };
         tracing::warn!(%cluster, batch = id, reason = record.reason, "attempt lost");
@@ -86,7 +90,7 @@ impl Batches<'_> {
 
     /// Has a batch wait after a loss that may well come again at once. A verdict shows that the trouble is over.
     fn back_off(self, queue: &mut Queue, slot: Slot, loss: Option<&Loss>) {
-        let Some(loss) = loss else { return queue.backoff = None };
+        let Some(loss) = loss.filter(|loss| !loss.is_too_large()) else { return queue.backoff = None };
         // A host that is lost gets no more work, unless it keeps coming back and there is no other.
         let may_recur = loss.cause != Cause::LostHost
             || queue.suspects(slot).iter().any(|host| loss.hosts.iter().any(|own| own == host));
@@ -177,6 +181,25 @@ impl Batches<'_> {
             }
         }
         heard
+    }
+}
+
+impl Farm {
+    /// Whether a slot has now been too large for a disk at least twice, and for that of every host that could run it.
+    /// While the only others are away, it waits as for any trouble of the farm's.
+    fn fits_nowhere(&self, id: &str, slot: Slot, loss: &mut Loss) -> bool {
+        let queue = self.batches.get(id).and_then(|batch| batch.queue.as_ref()).filter(|_| loss.is_too_large());
+        let Some((queue, open)) = queue.and_then(|queue| Some((queue, queue.open(slot)?))) else { return false };
+        let earlier = Vec::from_iter(queue.losses.get(&slot).into_iter().flatten().filter(|it| it.is_too_large()));
+        if earlier.is_empty() {
+            return false;
+        }
+        let tried: HashSet<_> = earlier.into_iter().chain([&*loss]).flat_map(|loss| &loss.hosts).collect();
+        let may_serve = self.hosts.iter().filter(|(_, host)| host.is_expected() && !host.record.draining);
+        let untried = may_serve.filter(|(name, _)| !tried.contains(name) && queue.is_fit(&open.job, name));
+        let any_open = untried.map(|(_, host)| host.is_open()).max();
+        loss.of_host = any_open == Some(false);
+        any_open.is_none()
     }
 }
 

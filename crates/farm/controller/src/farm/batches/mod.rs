@@ -257,7 +257,9 @@ impl Batch {
             search: self.record.search,
             keep_warps: self.record.keep_warps,
             namesakes: self.record.namesakes(),
-            waiting_for: damage.or_else(|| self.running_queue()?.waiting_for.clone()),
+            waiting_for: damage
+                .or_else(|| self.queue.as_ref()?.unstored.clone())
+                .or_else(|| self.running_queue()?.waiting_for.clone()),
         }
     }
 }

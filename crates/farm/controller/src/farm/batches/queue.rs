@@ -124,6 +124,8 @@ pub struct Queue {
     /// From a loss that was the farm's doing until the next verdict.
     pub backoff: Option<Backoff>,
     pub waiting_for: Option<String>,
+    /// Why the object store last refused results, until it next takes any.
+    pub unstored: Option<String>,
     /// The cluster time at which its last episode ended.
     pub last_end_ns: Option<u64>,
 }
@@ -170,6 +172,7 @@ impl Queue {
             fitness,
             backoff,
             waiting_for,
+            unstored: None,
             last_end_ns,
         }
     }
@@ -328,7 +331,8 @@ impl Queue {
         if losses.len() - counted > MAX_UNCOUNTED {
             losses.iter().position(|loss| !loss.counts()).map(|oldest| losses.remove(oldest));
         }
-        if counted >= MAX_ATTEMPTS || own_failures(losses) >= MAX_OWN_FAILURES || self.hopeless.remove(&slot) {
+        let failures = own_failures(losses) - losses.iter().filter(|loss| loss.is_too_large()).count();
+        if counted >= MAX_ATTEMPTS || failures >= MAX_OWN_FAILURES || self.hopeless.remove(&slot) {
             return None;
         }
         let write = Write::put(loss_key(id, slot), &(slot, &losses));

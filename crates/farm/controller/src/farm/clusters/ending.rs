@@ -183,14 +183,29 @@ impl Leader {
                 })
                 .ok_or_else(is_over)?;
             cluster.is_handing_in |= matches!(kind, Upload::Output);
-            let (objects, gone) = (self.objects().clone(), cluster.gone.clone());
+            let (objects, gone, is_batchs) = (self.objects().clone(), cluster.gone.clone(), cluster.batch().is_some());
             let body = stream::try_unfold((body, gone), move |(mut body, gone)| async move {
                 let chunk = gone.run_until_cancelled(body.try_next()).await.ok_or_else(is_over)??;
                 Ok(chunk.map(|chunk| (chunk, (body, gone))))
             });
-            self.store_results(id, cluster, async move { objects.put_upload(id, kind, part, body.boxed()).await })
+            self.store_results(
+                id,
+                cluster,
+                async move { objects.put_upload(id, kind, part, body.boxed(), is_batchs).await },
+            )
         };
-        tokio::spawn(storing).await.map_err(|error| ErrorKind::Internal.because(error))?
+        self.note_storing(id, tokio::spawn(storing).await?)
+    }
+
+    /// Has a cluster's batch say why its results wait, if they do.
+    fn note_storing(&self, id: ClusterId, stored: Result<()>) -> Result<()> {
+        let farm = &mut *self.farm();
+        let batch = farm.clusters.get(&id).and_then(Cluster::batch).map(str::to_owned);
+        if let Some(queue) = batch.and_then(|batch| farm.queue_mut(&batch)) {
+            let refusal = stored.as_ref().err().filter(|error| error.kind == ErrorKind::Unavailable);
+            queue.unstored = refusal.map(|error| format!("its results are not yet stored, since {error}"));
+        }
+        stored
     }
 
     /// Stores how a cluster ended, and only then the verdict that points to it.
@@ -217,7 +232,8 @@ impl Leader {
         }
         let stamp =
             status.batch.as_ref().and_then(|batch| Some(self.farm().batches.get(batch)?.record.submitted_at_ns));
-        if until_stored(id, &gone, || self.objects().put_ending(&status, stamp, &record, term)).await.is_some() {
+        let put = || self.objects().put_ending(&status, stamp, &record, term).map(|put| self.note_storing(id, put));
+        if until_stored(id, &gone, put).await.is_some() {
             tracing::debug!(cluster = %id, name = status.name, outcome = ?record.outcome, "cluster ended");
             if status.batch.is_none() {
                 self.outdate_copies().await;

@@ -62,8 +62,9 @@ impl Loss {
     pub fn add_to(report: &mut Report, losses: Vec<Self>) {
         for loss in losses {
             report.attempts += 1;
-            // A fork that fits later was refused for what others held, or had yet to give back.
-            report.flaky |= !loss.of_host && loss.cause != Cause::NoRoom && report.outcome != Outcome::ClusterFailed;
+            // What fits later has found a larger host, or room that others have given back.
+            let lacked_room = matches!(loss.cause, Cause::NoRoom | Cause::DiskFull);
+            report.flaky |= !loss.of_host && !lacked_room && report.outcome != Outcome::ClusterFailed;
             report.wall_seconds += loss.wall.as_secs_f64();
             report.retries.push(loss.reason);
         }
@@ -81,7 +82,12 @@ impl Loss {
 
     /// Whether its hosts may do better with less work.
     pub fn is_shortage(&self) -> bool {
-        self.is_of_memory() || matches!(self.cause, Cause::Shortage | Cause::HostFault)
+        self.is_of_memory() || matches!(self.cause, Cause::Shortage | Cause::DiskFull | Cause::HostFault)
+    }
+
+    /// Whether it filled a disk that it had to itself. Only a larger one would help.
+    pub fn is_too_large(&self) -> bool {
+        self.cause == Cause::DiskFull && !self.of_host
     }
 
     pub fn is_of_memory(&self) -> bool {
@@ -96,6 +102,7 @@ impl From<Error> for Loss {
             ErrorKind::BadInput => Cause::Unfit,
             ErrorKind::Unavailable | ErrorKind::StoreFull => Cause::Outage,
             ErrorKind::NoRoom => Cause::NoRoom,
+            ErrorKind::DiskFull => Cause::DiskFull,
             ErrorKind::Internal | ErrorKind::Unauthorized => Cause::HostFault,
             // Its source or one of its parts has ended, and that says why.
             ErrorKind::Conflict | ErrorKind::Overtaken => Cause::Aborted,

@@ -58,7 +58,7 @@ impl Farm {
     /// Takes in that a cluster has failed. Whatever went wrong on a host whose disk is failing is the host's doing.
     pub(in crate::farm) fn note_loss(&mut self, id: ClusterId, loss: &mut Loss) {
         let mut hosts = self.clusters[&id].parts.iter().filter_map(|part| self.hosts.get(&part.host));
-        loss.of_host |= hosts.any(|host| host.is_heard() && !host.has_disk());
+        loss.of_host |= loss.cause != Cause::DiskFull && hosts.any(|host| host.is_heard() && !host.has_disk());
         if loss.is_shortage() {
             self.note_shortage(id, loss);
         }
@@ -73,7 +73,9 @@ impl Farm {
             let (paused, working): (Vec<_>, Vec<_>) =
                 here.partition(|cluster| cluster.is_paused() || is_weighed && cluster.batch().is_none());
             is_alone &= working.len() <= 1;
-            if let Some(host) = self.hosts.get_mut(&name) {
+            // A disk that one cluster filled alone is free again, so its host needs no rest.
+            let is_over = loss.cause == Cause::DiskFull && working.len() <= 1;
+            if let Some(host) = self.hosts.get_mut(&name).filter(|host| !is_over || host.crowding.is_resting()) {
                 loss.of_host |= host.crowding.cut(paused.len(), working.len()) || host.load.available_processes == 0;
             }
         }

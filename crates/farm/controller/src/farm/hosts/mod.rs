@@ -18,7 +18,7 @@ use crowding::Crowding;
 use link::out_of_reach;
 use lockstep_api::{
     self as api, Cause, ClusterId, ErrorKind, HostState, Result,
-    link::{Agent, HEARTBEAT, Load, PartState, SILENCE, ToAgent, ToController},
+    link::{Agent, HEARTBEAT, LEAST_DISK_BYTES, Load, PartState, SILENCE, ToAgent, ToController},
 };
 use serde::{Deserialize, Serialize};
 use std::{
@@ -35,8 +35,6 @@ pub(super) const LEASE: Duration = Duration::from_secs(10);
 /// A living agent whose link has closed is back in well under this.
 const REDIAL_GRACE: Duration = Duration::from_secs(3);
 const LEASE_TICK: Duration = Duration::from_millis(250);
-/// A host with less free disk would only fail what it was given.
-const LEAST_DISK_BYTES: u64 = 32 << 20;
 /// A host that was lost is waited for this long, by an episode that no other can run.
 const AWAITED: Duration = Duration::from_secs(600);
 const FOLDER: &str = "host/";

@@ -285,7 +285,8 @@ async fn a_write_that_is_under_way_makes_no_stand_in_for_a_folder_that_is_moved(
             let (from, to) = (folder.clone(), away.clone());
             let moving = stream::once(async { fs::rename(from, to).map(|()| vec![2].into()) });
             let body = stream::iter([Ok(vec![1; bytes].into())]).chain(moving).boxed();
-            let error = leader.objects().put_upload(ClusterId::random(), Upload::Output, 0, body).await.unwrap_err();
+            let error =
+                leader.objects().put_upload(ClusterId::random(), Upload::Output, 0, body, true).await.unwrap_err();
             assert!(error.message.contains("has been moved") && !folder.exists(), "{error}");
             fs::rename(&away, &folder).unwrap();
             leader.objects().put_value(&"new").await.unwrap();

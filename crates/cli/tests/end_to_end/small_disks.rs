@@ -1,0 +1,144 @@
+//! Nothing waits for room that only its own end would give back, and what can never fit fails and says why.
+
+use crate::support::{
+    BINARY, Finished, Scratch, eventually,
+    members::verdict_member,
+    nodes::{Nodes, spawn},
+};
+use serde_json::Value;
+use std::fs;
+
+/// Runs shell commands in which `small` is a disk of this size. A `lockstep` that hangs there is ended.
+fn on_a_disk(scratch: &Scratch, size: &str, commands: &str) -> Finished {
+    let lockstep = "lockstep() { timeout -s KILL 100 unshare --map-user=1000 --map-group=1000 \"$0\" \"$@\"; }";
+    let commands = format!("{lockstep}; mkdir -p small; mount -t tmpfs -o size={size} none small; {commands}");
+    Finished::of(scratch.other_command("unshare", &["-rm", "sh", "-ec", &commands, BINARY]))
+}
+
+fn shell(commands: &str) -> String {
+    verdict_member("m", &["sh", "-c", commands])
+}
+
+fn printer(bytes: &str) -> String {
+    verdict_member("m", &["head", "-c", bytes, "/dev/zero"])
+}
+
+#[track_caller]
+fn assert_too_large(report: &Value) {
+    assert!(report["outcome"] == "cluster-failed" && report["reason"].to_string().contains("space"), "{report}");
+}
+
+#[test]
+fn an_edit_of_one_result_spoils_no_other_however_little_room_there_is() {
+    // Only zeroes leave room for a copy beside the spare.
+    for source in ["/dev/zero", "/dev/urandom"] {
+        let scratch = Scratch::new();
+        scratch.write("e.toml", shell("cksum /data") + "files = { '/data' = 'data' }");
+        scratch.shell(&format!("head -c 4000000 {source} > data"));
+        let commands = "lockstep run e.toml --repeat 4 -o small
+                        for file in small/e-0/uploads/*; do chmod u+w $file; echo edited > $file; done
+                        rm -r data small/e-0 .cache; lockstep replay small
+                        echo other > data; lockstep run e.toml --repeat 4 -o small; ls -A small > left";
+        on_a_disk(&scratch, "7M", commands).exits(0);
+        assert_eq!(scratch.read("left"), "e-0\ne-1\ne-2\ne-3\n");
+    }
+}
+
+#[test]
+fn a_temporary_farm_keeps_nothing_that_its_caller_has() {
+    let scratch = Scratch::new();
+    let branches: String = (0..30).map(|index| format!("[[branch]]\nname = 'b{index}'\n")).collect();
+    scratch.write("e.toml", printer("1M"));
+    scratch.write("b.toml", format!("fork_at = '1s'\n{}{branches}", shell("sleep 2; head -c 1M /dev/zero")));
+    let commands = "export TMPDIR=$PWD/small; lockstep run e.toml --repeat 30 -j 2 --brief; lockstep run b.toml -j 2";
+    on_a_disk(&scratch, "50M", commands).exits(0);
+}
+
+#[test]
+fn a_temporary_farm_gives_up_output_that_it_cannot_store() {
+    let scratch = Scratch::new();
+    on_a_disk(scratch.write("e.toml", printer("30M")), "50M", "TMPDIR=$PWD/small lockstep run e.toml").exits(3);
+    assert_too_large(&scratch.report("e"));
+}
+
+#[test]
+fn a_temporary_farm_with_no_room_names_its_folder() {
+    let scratch = Scratch::new();
+    let run = on_a_disk(scratch.write("e.toml", shell("true")), "20M", "TMPDIR=$PWD/small lockstep run e.toml");
+    assert!(run.exits(3).stderr.contains("set TMPDIR"));
+}
+
+#[test]
+fn a_local_farm_ends_a_callers_cluster_whose_output_it_cannot_store() {
+    let scratch = Scratch::new();
+    let commands = "mkfifo parent; lockstep up --supervised --data small < parent & exec 3> parent
+                    until [ -e small/env ]; do kill -0 $!; sleep 0.1; done; . small/env
+                    lockstep wait --json $(lockstep start e.toml) > waited || true";
+    on_a_disk(scratch.write("e.toml", printer("30M")), "50M", commands).exits(0);
+    assert!(scratch.read("waited").contains("has no space for 31 MiB twice"), "{}", scratch.read("waited"));
+}
+
+#[test]
+fn what_fits_on_no_hosts_disk_gets_two_attempts() {
+    let nodes = Nodes::new(1);
+    let _running = (nodes.controller(0, &["--data", "data"]), nodes.agent_on_a_small_disk());
+    nodes.shell("truncate -s 60M large");
+    let branches = "[[branch]]\nname = 'a'\n[[branch]]\nname = 'b'\n";
+    for (batch, episode) in [
+        ("upload", shell("true") + "files = { '/large' = 'large' }"),
+        ("output", printer("60M")),
+        ("sweep", format!("fork_at = '1s'\n{}{branches}", shell("sleep 2; head -c 60M /dev/zero"))),
+    ] {
+        nodes.submit(batch, &episode, &["--jobs", "1"]);
+        eventually("it has ended", || (nodes.batch(batch)["state"] == "finished").then_some(()));
+        for report in nodes.collect(batch, 3) {
+            assert_too_large(&report);
+            assert_eq!(report["attempts"], 2, "{report}");
+        }
+    }
+}
+
+#[test]
+fn what_is_too_large_for_one_disk_waits_for_a_host_that_has_a_larger_one() {
+    let nodes = Nodes::new(1);
+    let _running = (nodes.controller(0, &["--data", "data"]), nodes.agent_on_a_small_disk());
+    drop(nodes.agent("large", 1));
+    nodes.submit("batch", &printer("60M"), &[]);
+    eventually("it has lost three attempts", || (nodes.metric(0, "lockstep_retries_total") >= 3.0).then_some(()));
+    let _large = nodes.agent("large", 1);
+    assert_eq!(nodes.collect("batch", 0)[0]["flaky"], false);
+}
+
+#[test]
+fn room_that_another_program_holds_for_a_while_costs_no_episode() {
+    let nodes = Nodes::new(1);
+    let (_controller, agent) = (nodes.controller(0, &["--data", "data"]), nodes.agent_on_a_small_disk());
+    let filler = format!("/proc/{}/cwd/small/filler", agent.0.id());
+    fs::write(&filler, vec![0; 12 << 20]).unwrap();
+    nodes.submit("batch", &printer("40M"), &[]);
+    eventually("it has lost three attempts", || (nodes.metric(0, "lockstep_retries_total") >= 3.0).then_some(()));
+    fs::remove_file(filler).unwrap();
+    nodes.collect("batch", 0);
+}
+
+#[test]
+fn output_waits_for_the_objects_disk_unless_it_is_larger_and_holds_up_no_other() {
+    let nodes = Nodes::new(1);
+    let serve = "mkdir small && mount -t tmpfs -o size=8M none small && head -c 6M /dev/zero > small/filler && \
+                 exec \"$0\" controller --listen $1 --data data --objects small/objects";
+    let address = nodes.controller_address(0);
+    let controller = spawn(nodes.other_command("unshare", &["-rm", "sh", "-c", serve, BINARY, &address]));
+    nodes.leader(&[0]);
+    let _agent = nodes.agent("a", 64);
+    nodes.submit("waits", &printer("3M"), &["--repeat", "20"]);
+    eventually("all have ended", || {
+        let batch = nodes.batch("waits");
+        (batch["running"] == 20 && batch["waiting_for"].to_string().contains("No space left")).then_some(())
+    });
+    nodes.submit("small", &shell("true"), &[]);
+    eventually("it has passed", || (nodes.batch("small")["passed"] == 1).then_some(()));
+    nodes.lockstep(&["cancel", "waits", "--delete"]).ok();
+    fs::remove_file(format!("/proc/{}/cwd/small/filler", controller.0.id())).unwrap();
+    nodes.submit("large", &printer("9M"), &[]);
+    assert_too_large(&nodes.collect("large", 3)[0]);
+}
