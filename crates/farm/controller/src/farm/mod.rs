@@ -83,6 +83,8 @@ struct Farm {
     unsettled: HashMap<String, Vec<(ClusterId, clusters::ClusterRecord)>>,
     demands: placing::Demands,
     warmth: placing::Warmth,
+    /// When any batch last got a place.
+    served: placing::Served,
 }
 
 pub struct Leader {

@@ -4,7 +4,7 @@ use super::trunk::{Recording, Replica};
 use crate::{
     farm::{
         clusters::Loss,
-        placing::{Backoff, Fitness, Kind},
+        placing::{Backoff, Fitness, Kind, Served},
     },
     source::{Job, Slot, Source},
     store::Write,
@@ -111,6 +111,7 @@ pub struct Queue {
     /// The most clusters at once.
     pub jobs: usize,
     pub since: Instant,
+    pub served: Served,
     /// By root.
     open: BTreeMap<Slot, Open>,
     /// The roots that have something pending.
@@ -164,6 +165,7 @@ impl Queue {
             source,
             jobs,
             since,
+            served: Served::default(),
             open,
             waiting,
             losses,

@@ -3,6 +3,7 @@
 mod backoff;
 mod boot;
 mod demands;
+mod fairness;
 mod fitness;
 mod last_wave;
 mod plan;
@@ -16,6 +17,7 @@ mod warmth;
 
 pub use backoff::Backoff;
 pub use demands::{Demands, Kind};
+pub use fairness::Served;
 pub use fitness::Fitness;
 pub use replicas::take_recording;
 pub use room::{Demand, Offer};

@@ -4,6 +4,7 @@ use super::{
     Backoff, Demand, Fitness,
     boot::{Boot, Past},
     demands::Size,
+    fairness::{Claim, Turns},
     plan::Plan,
     refusal::Refusal,
     replicas,
@@ -21,8 +22,7 @@ use crate::{
 use lockstep_api::{ClusterId, link::Prefix};
 use lockstep_episode::{Follow, PrefixKey};
 use std::{
-    cmp::Reverse,
-    collections::{BinaryHeap, HashMap, HashSet},
+    collections::{HashMap, HashSet},
     sync::Arc,
     time::Instant,
 };
@@ -52,7 +52,7 @@ enum Share {
     Scout(Replica, u64),
 }
 
-/// Each free place goes to the batch with the fewest clusters, so a small batch starts as soon as any cluster ends.
+/// Gives out the free places, to batches in [`Turns`].
 pub fn hold(leader: &Arc<Leader>, farm: &mut Farm) {
     let live: Vec<_> =
         farm.batches.iter().filter(|(_, batch)| batch.queue.is_some()).map(|(id, _)| id.clone()).collect();
@@ -75,21 +75,26 @@ pub fn hold(leader: &Arc<Leader>, farm: &mut Farm) {
     }
     let mut plan = farm.plan();
     plan.overbook(farm.last_wave(&waiting));
-    let turn = |id: String| {
-        Reverse((plan.running.get(&id).copied().unwrap_or(0), farm.batches[&id].record.submitted_at_ns, id))
-    };
-    let mut turns: BinaryHeap<_> = waiting.into_iter().map(turn).collect();
+    let mut turns = Turns::among(waiting.into_iter().map(|id| Claim {
+        held: plan.running.get(&id).copied().unwrap_or(0),
+        served: queue_of(farm, &id).served,
+        since_ns: farm.batches[&id].record.submitted_at_ns,
+        claimant: id,
+    }));
     let (forks, awaiting, blocked, spare) = Default::default();
     let mut round = Round { leader, farm, plan, forks, awaiting, blocked, spare };
-    while let Some(Reverse((running, age, id))) = turns.pop() {
-        if running >= round.queue(&id).jobs {
+    while let Some(claim) = turns.take() {
+        let (running, id) = (claim.held, &claim.claimant);
+        if running >= round.queue(id).jobs {
             continue;
         }
         let urgency = if running == 0 { Urgency::Always } else { Urgency::IfStuck };
-        if round.use_replica(&id, urgency) || !round.plan.is_all_kept() && round.boot_next(&id) {
-            turns.push(Reverse((running + 1, age, id)));
+        if round.use_replica(id, urgency) || !round.plan.is_all_kept() && round.boot_next(id) {
+            let served = round.farm.served.advance();
+            round.queue(id).served = served;
+            turns.grant(claim, served);
         } else if running == 0 {
-            round.note_held_replica(&id);
+            round.note_held_replica(id);
         }
     }
     for (source, copies) in round.forks {

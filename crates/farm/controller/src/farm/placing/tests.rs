@@ -495,3 +495,24 @@ async fn a_list_has_a_cluster_whose_results_are_lost() {
     };
     placing(&Stores::new(), work).await;
 }
+
+#[tokio::test]
+async fn a_small_batch_gets_its_turn_among_more_batches_than_places() {
+    let work = async |leader: &Arc<Leader>| {
+        const LARGE: usize = 8;
+        for nth in 0..LARGE {
+            submit(leader, &format!("large{nth}"), &[PLAIN; 20], None).await;
+        }
+        submit(leader, "small", &[PLAIN], None).await;
+        let mut agent = FakeAgent::join(leader, "a");
+        for _ in 0..=LARGE {
+            let id = agent.launch().await;
+            if leader.farm().clusters[&id].batch().is_some_and(|batch| batch == "small") {
+                return;
+            }
+            agent.end(id, passed(0));
+        }
+        panic!("a batch has had two turns before the small one has had any");
+    };
+    placing(&Stores::new(), work).await;
+}
