@@ -11,7 +11,7 @@ mod upgrade;
 
 pub use preview::{Preview, preview};
 
-use super::{Change, Journal, LEASE, deposed};
+use super::{Change, Journal, LEASE, Renewal, deposed};
 use crate::{
     Objects, Store,
     objects::{Changes, Lineage, Listing, LogObjects},
@@ -251,13 +251,13 @@ impl<'a> Log<'a> {
     /// After a lapse, a commit does not prove the lead: the store may have forgotten a whole term that came between.
     async fn keep_renewing(
         &self,
-        committed: Option<watch::Receiver<Option<Instant>>>,
-        renewed: watch::Sender<Option<Instant>>,
+        committed: Option<watch::Receiver<Option<Renewal>>>,
+        renewed: watch::Sender<Option<Renewal>>,
     ) -> Result<Infallible> {
         let Some(mut committed) = committed else { return future::pending().await };
         loop {
             let began = *committed.borrow_and_update();
-            let has_lapsed = renewed.borrow().is_none_or(|before| before.elapsed() >= LEASE);
+            let has_lapsed = renewed.borrow().is_none_or(Renewal::has_lapsed);
             if has_lapsed && self.objects.list().await?.has_claim_after(self.claim) {
                 return Err(superseded());
             }

@@ -5,11 +5,13 @@
 //! of what the leader decided. Clocks decide when a takeover is tried, and for how long a leader may answer from its memory,
 //! but never whether a write is safe. A shared store may itself forget commits, which the [`Log`] makes up for.
 
+mod lease;
 mod log;
 
 pub use log::{Log, Preview, preview};
 
 use crate::store::{Head, Logged, Store, Write};
+use lease::Renewal;
 use lockstep_api::{Error, ErrorKind, Result};
 use std::{convert::Infallible, time::Duration};
 use tokio::{
@@ -149,7 +151,7 @@ pub async fn stand(
             let Head { term, logged, .. } = old.unwrap_or_default();
             let (term, leader, nonce) = (term + 1, url.to_owned(), rand::random());
             let head = Head { format: FORMAT, leader, term, process, nonce, commits: 0, logged, upgraded_at };
-            let (renewed, last_renewal) = watch::channel(Some(Instant::now()));
+            let (renewed, last_renewal) = watch::channel(Some(Renewal::now()));
             let swapped = swap(store, seen.as_deref(), &head, &[]).await;
             if cuts_short {
                 // Even a swap that failed may have landed.
@@ -219,7 +221,7 @@ pub struct Journal {
     /// As of the last commit that landed.
     head: Option<watch::Receiver<Head>>,
     /// When the last commit that landed was begun. Without a shared store there is no rival, and no need of it.
-    last_renewal: Option<watch::Receiver<Option<Instant>>>,
+    last_renewal: Option<watch::Receiver<Option<Renewal>>>,
     /// Why it takes no changes.
     refusal: Option<Error>,
 }
@@ -263,7 +265,7 @@ impl Journal {
     /// Returns once no rival can have taken over yet. A leader that was paused must not answer before that.
     pub async fn still_leads(&self) -> Result<()> {
         if let Some(mut last_renewal) = self.last_renewal.clone() {
-            let renewed = last_renewal.wait_for(|began| began.is_some_and(|it| it.elapsed() < LEASE - RENEWAL)).await;
+            let renewed = last_renewal.wait_for(|began| began.is_some_and(Renewal::is_fresh)).await;
             renewed.map_err(|_| ErrorKind::Unavailable.because("the controller no longer leads"))?;
         }
         Ok(())
@@ -297,7 +299,7 @@ pub struct Writer {
     /// For the next commit's head.
     logged: Option<Logged>,
     changes: mpsc::UnboundedReceiver<Change>,
-    renewed: watch::Sender<Option<Instant>>,
+    renewed: watch::Sender<Option<Renewal>>,
 }
 
 impl Writer {
@@ -343,7 +345,7 @@ impl Writer {
     }
 
     async fn commit(&mut self, store: &Store, writes: &[Write]) -> Result<()> {
-        let (old, began) = (self.committed.borrow().clone(), Instant::now());
+        let (old, began) = (self.committed.borrow().clone(), Renewal::now());
         let logged = self.logged.take().or(old.logged.clone());
         let upgraded_at = old.upgraded_at.filter(|_| writes.is_empty());
         let new = Head { commits: old.commits + 1, logged, upgraded_at, ..old.clone() };

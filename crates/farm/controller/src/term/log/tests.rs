@@ -506,7 +506,7 @@ async fn a_leader_whose_lease_has_lapsed_cannot_answer_though_it_has_nothing_to_
     let journal = Journal { last_renewal: Some(last_renewal), ..Journal::read_only(deposed()) };
     journal.durable().await.unwrap();
     tokio::time::timeout(LEASE, journal.can_answer()).await.unwrap_err();
-    renewed.send_replace(Some(Instant::now()));
+    renewed.send_replace(Some(Renewal::now()));
     journal.can_answer().await.unwrap();
 }
 
