@@ -64,7 +64,19 @@ impl From<&std::io::Error> for ErrorKind {
     }
 }
 
+const FROM_PROXY: &str = "a proxy answered";
+
 impl Error {
+    /// What something in front of a controller says when it gets no answer from that.
+    pub fn from_proxy(answer: impl std::fmt::Display) -> Self {
+        ErrorKind::Unavailable.because(format!("{FROM_PROXY} {answer}"))
+    }
+
+    /// Whether it began as one of those. While the controller is known to work, that is no outage, and may never pass.
+    pub fn is_from_proxy(&self) -> bool {
+        self.kind == ErrorKind::Unavailable && self.message.contains(FROM_PROXY)
+    }
+
     /// Describes an error and all its causes, since libraries often keep the useful part in the last one.
     pub fn with_causes(kind: ErrorKind, error: &(dyn std::error::Error + 'static)) -> Self {
         let causes: Vec<_> =

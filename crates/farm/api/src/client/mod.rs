@@ -244,8 +244,11 @@ impl Client {
         }
         let body = response.bytes().await?;
         Err(serde_json::from_slice(&body).unwrap_or_else(|_| {
-            let kind = if is_out_of_reach(status) { ErrorKind::Unavailable } else { ErrorKind::Internal };
-            kind.because(format!("the server answered {status}: {}", String::from_utf8_lossy(&body)))
+            let answer = format!("{status}: {}", String::from_utf8_lossy(&body));
+            match is_out_of_reach(status) {
+                true => Error::from_proxy(answer),
+                false => ErrorKind::Internal.because(format!("the server answered {answer}")),
+            }
         }))
     }
 

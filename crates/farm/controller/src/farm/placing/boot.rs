@@ -5,6 +5,7 @@ use crate::{
     farm::{
         Batches, Leader, Searches,
         clusters::{Cluster, Loss, Sharing},
+        sweeper::uploads_of,
     },
     source::Slot,
 };
@@ -60,10 +61,18 @@ impl Boot {
                 if may_lack && Batches::of(&leader).wait_if_lacking(&self.batch, &self.episode).await {
                     // That is no fault of the episode's.
                     error.kind = ErrorKind::Unavailable;
+                } else if error.is_from_proxy() && self.files_can_be_read(&leader).await {
+                    // Its link works and so does the store, so this is no outage.
+                    error.kind = ErrorKind::Internal;
                 }
                 self.fail(&leader, host, error);
             }
         }
+    }
+
+    async fn files_can_be_read(&self, leader: &Leader) -> bool {
+        let uploads = Vec::from_iter(uploads_of(&mut [Episode::clone(&self.episode)]));
+        leader.objects().missing_file(uploads).await == Ok(None)
     }
 
     async fn launch(&self, leader: &Arc<Leader>) -> Result<(), (String, Error)> {

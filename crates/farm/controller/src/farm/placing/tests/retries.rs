@@ -238,3 +238,20 @@ async fn the_wait_for_a_lost_host_goes_by_time_that_has_passed_and_not_by_dates(
         placing(&stores, async |leader: &Arc<Leader>| assert!(!leader.farm().hosts["new"].is_expected())).await;
     }
 }
+
+#[tokio::test]
+async fn a_proxys_error_counts_as_an_attempt_while_the_controller_and_its_store_work() {
+    let work = async |leader: &Arc<Leader>| {
+        let mut agent = FakeAgent::join(leader, "a");
+        submit(leader, BATCH, &[PLAIN], None).await;
+        agent.refuse(ErrorKind::Unavailable.because("the store is down")).await;
+        agent.refuse(lockstep_api::Error::from_proxy("502 Bad Gateway")).await;
+        agent.launch().await;
+        let losses = leader.farm().queue_mut(BATCH).unwrap().retries(ROOT);
+        assert!(
+            matches!(&losses[..], [loss] if loss.counts() && loss.of_host && loss.reason.contains("502")),
+            "{losses:?}"
+        );
+    };
+    placing(&Stores::new(), work).await;
+}
