@@ -14,7 +14,7 @@ An owner that has missed its usual time to renew counts as one of the two, which
 
 **Cost.** If all hosts die at once and nobody asks anything, their clusters fail up to ten minutes later.
 
-**Still open.** With one host and no owner, or a link that closes before the owner is overdue, the controller sees just what a lost host would show it, and that must be fenced. So it is while a caller on the controller's side keeps asking.
-`reproducers/open/lone-controller-of-one-host-cut-off-loses-started-clusters.sh` shows the first. Waiting whenever nobody asks was rejected: a caller that already waits would hear of a dead host ten minutes late.
+**Left, and [mended later](lone-controller-of-one-host-cut-off-loses-started-clusters.md).** With one host and no owner, or a link that closes before the owner is overdue, the controller sees just what a lost host would show it, and that must be fenced. So it is while a caller on the controller's side keeps asking.
+Waiting whenever nobody asks was rejected: a caller that already waits would hear of a dead host ten minutes late.
 So, on a second look, was waiting while no request is even open. With one host, a cut at the controller and a cut at the host are the same event, and the manual promises that a host is fenced after 10 s of that.
 Any fix must give up that promise for farms of one host.

@@ -295,7 +295,8 @@ class Connection:
         def send() -> tuple[str, httpx.Response]:
             server = self._controllers.choose()
             request = self._http.build_request(method, f"{server}/v1/{path}", extensions=EXTENSIONS, **options)
-            return server, self._controllers.unless_stalled(server, lambda: self._http.send(request, stream=True))
+            with self._controllers.waiting(server):
+                return server, self._controllers.unless_stalled(server, lambda: self._http.send(request, stream=True))
 
         harmless = (httpx.TransportError,) if method == "GET" else (httpx.ConnectError, httpx.ConnectTimeout)
         for _ in range(max(1, len(self._controllers.urls) - 1)):

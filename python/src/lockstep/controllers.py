@@ -3,7 +3,7 @@
 import contextlib
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import Future, as_completed, wait
 from functools import partial
 from typing import TypeVar
@@ -65,6 +65,22 @@ class Controllers:
                 self.doubt()
                 raise httpx.ReadTimeout(f"{url} has stalled")
         return answer.result()
+
+    @contextlib.contextmanager
+    def waiting(self, url: str) -> Iterator[None]:
+        """Lets a lone controller hear this caller meanwhile. While it hears nobody, it reports no host as lost."""
+        done = threading.Event()
+
+        def keep_asking() -> None:
+            while not done.wait(WATCH_GAP_S):
+                self._first([url], "healthz", STALL_S)
+
+        if len(self.urls) == 1:
+            _begin(keep_asking)
+        try:
+            yield
+        finally:
+            done.set()
 
     def _first(self, urls: list[str], path: str, patience_s: float = CHOICE_PATIENCE_S) -> str | None:
         """The first of these to give any answer but "unavailable"."""

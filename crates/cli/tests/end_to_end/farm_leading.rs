@@ -1,6 +1,7 @@
 //! A leader that is cut off costs no cluster.
 
-use crate::support::nodes::Nodes;
+use crate::support::eventually;
+use crate::support::nodes::{Nodes, kill, napper, spawn};
 use std::{
     io,
     net::{Shutdown, TcpListener, TcpStream},
@@ -58,9 +59,32 @@ fn a_leader_that_reaches_only_the_store_is_replaced_before_it_fences_a_host() {
 
 #[test]
 fn a_lone_controller_that_hears_nobody_fences_nobody() {
+    outlast_a_cut(&["a", "b"]);
+}
+
+#[test]
+fn nor_does_it_fence_its_only_host() {
+    outlast_a_cut(&["a"]);
+}
+
+#[test]
+fn a_caller_that_already_waits_hears_that_the_only_host_has_died() {
+    let nodes = Nodes::new(1);
+    let (_controller, mut agent) = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 2));
+    let id = nodes.start(&napper("e", 9999.0, 0));
+    let mut waiting = spawn(nodes.command(&["wait", &id]));
+    // Its request must come before the silence does.
+    thread::sleep(std::time::Duration::from_secs(1));
+    kill(&mut agent);
+    assert_eq!(eventually("it is told", || waiting.0.try_wait().unwrap()).code(), Some(3));
+    assert_eq!(nodes.status(&id)["state"], "failed");
+}
+
+fn outlast_a_cut(hosts: &[&str]) {
     let nodes = Nodes::new(1);
     let relay = Relay::new(&nodes.controller_address(0), nodes.controller_address(1));
-    let _running = [nodes.controller(1, &["--data", "data"]), nodes.agent("a", 2), nodes.agent("b", 2)];
+    let _controller = nodes.controller(1, &["--data", "data"]);
+    let _agents = Vec::from_iter(hosts.iter().map(|host| nodes.agent(host, 2)));
     nodes.write("e.toml", "[[member]]\nname = 'm'\ncommand = ['sleep', '1d']");
     let id = nodes.lockstep(&["start", "e.toml", "--until", "10s"]).ok();
 
@@ -68,6 +92,6 @@ fn a_lone_controller_that_hears_nobody_fences_nobody() {
     // A host that has hung up has 3 s.
     thread::sleep(std::time::Duration::from_secs(5));
     relay.mend();
-    ["a", "b"].iter().for_each(|host| nodes.await_host(host, "state", "up"));
+    hosts.iter().for_each(|host| nodes.await_host(host, "state", "up"));
     assert_eq!(nodes.status(&id)["state"], "paused");
 }

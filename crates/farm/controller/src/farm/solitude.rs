@@ -8,7 +8,7 @@ use crate::{
     Store,
     store::{Head, Write},
 };
-use lockstep_api::{HostState, Result};
+use lockstep_api::Result;
 use std::{convert::Infallible, pin::pin, time::Duration};
 use tokio::time::Instant;
 
@@ -17,7 +17,7 @@ const KEY: &str = "alone";
 const LOOK_GAP: Duration = Duration::from_millis(200);
 /// For agents to find a leader. It is half of their lease.
 const FINDING_TIME: Duration = Duration::from_secs(5);
-/// A caller that is waiting already sends nothing, and must hear in the end that all hosts are dead.
+/// A caller that is waiting already may send nothing, and must hear in the end that all hosts are dead.
 const LONGEST_CUT: Duration = Duration::from_secs(600);
 
 pub async fn hears_no_host(store: &Store, leader: &Head) -> bool {
@@ -27,26 +27,20 @@ pub async fn hears_no_host(store: &Store, leader: &Head) -> bool {
 /// Whether the leader seems to be cut off. It does no I/O.
 #[derive(Default)]
 struct Cut {
-    /// Since when none of several hosts, or neither a host nor an owner, has been heard.
+    /// Since when no host has been heard.
     since: Option<Instant>,
     /// When those that it has not heard will have had their time to come back.
     over_at: Option<Instant>,
 }
 
 impl Cut {
-    fn is_on(&mut self, now: Instant, are_all_silent: bool, last_request: Option<Instant>) -> bool {
-        self.since = are_all_silent.then(|| self.since.unwrap_or(now));
-        if let Some(since) = self.since.filter(|since| now - *since < LONGEST_CUT && last_request < Some(*since)) {
+    fn is_on(&mut self, now: Instant, hears_no_host: bool, last_request: Option<Instant>) -> bool {
+        self.since = hears_no_host.then(|| self.since.unwrap_or(now));
+        if let Some(since) = self.since.filter(|since| now - *since < LONGEST_CUT && last_request <= Some(*since)) {
             self.over_at = Some(now + (now - since).min(FINDING_TIME));
         }
         self.over_at >= Some(now)
     }
-}
-
-/// A cut silences hosts and owners at once. One that fell silent while another was still heard has trouble of its own.
-fn fell_silent_together(mut silences: Vec<Duration>) -> bool {
-    silences.sort();
-    matches!(silences[..], [last, before, ..] if before - last <= FINDING_TIME)
 }
 
 impl Leader {
@@ -61,16 +55,8 @@ impl Leader {
         let (mut joined, mut has_told, mut cut) = (pin!(self.joined.notified()), false, Cut::default());
         loop {
             tokio::time::sleep(LOOK_GAP).await;
-            let states: Vec<_> = self.farm().hosts.values().map(|host| (host.state(), host.silence)).collect();
-            let hears = states.iter().any(|(state, _)| matches!(state, HostState::Up | HostState::Draining));
-            let silences = states.iter().filter(|(state, _)| *state == HostState::Silent).map(|(_, silence)| *silence);
-            let are_all_silent =
-                !hears && fell_silent_together(silences.chain(self.farm().silence_of_owners()).collect());
-            self.is_cut_off.send_replace(cut.is_on(
-                Instant::now(),
-                are_all_silent,
-                *self.controller.last_request.lock(),
-            ));
+            let hears = self.farm().hosts.values().any(|host| host.is_heard());
+            self.is_cut_off.send_replace(cut.is_on(Instant::now(), !hears, *self.controller.last_request.lock()));
 
             let is_alone = !hears && (joined.as_mut().enable() || self.since.elapsed() > FINDING_TIME);
             if let Some(nonce) = nonce.filter(|_| std::mem::replace(&mut has_told, is_alone) != is_alone) {
@@ -92,13 +78,6 @@ mod tests {
         (0..1000)
             .filter(|now_s| cut.is_on(at(*now_s), *now_s >= 10, (*now_s >= request_s).then(|| at(request_s))))
             .collect()
-    }
-
-    #[test]
-    fn hosts_that_fall_silent_one_by_one_are_no_sign_of_a_cut() {
-        let are_together =
-            |seconds: &[u64]| fell_silent_together(seconds.iter().copied().map(Duration::from_secs).collect());
-        assert_eq!([&[3][..], &[9, 2], &[3, 2], &[9, 2, 3]].map(are_together), [false, false, true, true]);
     }
 
     #[test]

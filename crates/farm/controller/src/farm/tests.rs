@@ -598,3 +598,27 @@ async fn the_only_host_is_not_fenced_if_an_owner_has_fallen_silent_with_it() {
         assert_eq!(Stores::new().lead(work).await, owner_is_cut_off);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_only_host_is_fenced_only_once_somebody_else_is_heard_or_ten_minutes_have_passed() {
+    for (request_s, lost_s) in [(None, 600..620), (Some(100), 100..115), (Some(4), 10..14)] {
+        let work = async |leader: &Arc<Leader>| {
+            let (_agent, began) = (super::hosts::fake::FakeAgent::join(leader, HOST), tokio::time::Instant::now());
+            let watch = async {
+                while leader.farm().hosts[HOST].record.lost_at_s.is_none() {
+                    tokio::time::sleep(Duration::from_secs(1)).await;
+                    if request_s == Some(began.elapsed().as_secs()) {
+                        leader.controller.note_request();
+                    }
+                }
+            };
+            tokio::select! {
+                never = super::Hosts::of(leader).keep_watching_leases() => match never {},
+                never = leader.keep_listening() => match never {},
+                () = watch => began.elapsed().as_secs(),
+            }
+        };
+        let after_s = Stores::new().lead(work).await;
+        assert!(lost_s.contains(&after_s), "{request_s:?}: {after_s}");
+    }
+}

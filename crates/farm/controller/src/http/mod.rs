@@ -23,7 +23,7 @@ use axum::{
     Extension, Json, Router,
     body::{Body, HttpBody},
     extract::{ConnectInfo, DefaultBodyLimit, Request, State},
-    http::{Method, StatusCode, Version, header},
+    http::{HeaderMap, Method, StatusCode, Version, header},
     middleware::{self, Next},
     response::{IntoResponse, Response},
     routing::get,
@@ -120,8 +120,8 @@ pub async fn serve(listener: TcpListener, controller: Arc<Controller>) -> Result
         .route_layer(middleware::from_fn_with_state(controller.clone(), lead_or_follow))
         .route("/v1/lifelines/{id}", get(callers::keep_lifeline))
         .route("/metrics", get(metrics).with_state(controller.clone()))
-        .route_layer(middleware::from_fn_with_state(blake3::hash(controller.config.token.as_bytes()), authorize))
-        .route("/healthz", get(async || "ok\n"))
+        .route_layer(middleware::from_fn_with_state(controller.clone(), authorize))
+        .route("/healthz", get(alive).with_state(controller.clone()))
         .route("/readyz", get(ready).with_state(controller.clone()))
         .route("/openapi.json", get(async || ([(header::CONTENT_TYPE, "application/json")], openapi())))
         .layer(middleware::from_fn(refuse_unmarked_end))
@@ -138,15 +138,19 @@ pub async fn serve(listener: TcpListener, controller: Arc<Controller>) -> Result
     }
 }
 
-async fn authorize(State(token): State<blake3::Hash>, request: Request, next: Next) -> Reply<Response> {
-    let shown =
-        request.headers().get(header::AUTHORIZATION).and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
+fn authenticate(controller: &Controller, headers: &HeaderMap) -> Result<()> {
+    let shown = headers.get(header::AUTHORIZATION).and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
     // Hashes are compared in constant time.
     match shown.map(blake3::hash) {
-        Some(shown) if shown == token => Ok(next.run(request).await),
-        Some(_) => Err(ErrorKind::Unauthorized.because("the token is not this farm's; check LOCKSTEP_TOKEN"))?,
-        None => Err(ErrorKind::Unauthorized.because("the request needs the header `Authorization: Bearer <token>`"))?,
+        Some(shown) if shown == blake3::hash(controller.config.token.as_bytes()) => Ok(()),
+        Some(_) => Err(ErrorKind::Unauthorized.because("the token is not this farm's; check LOCKSTEP_TOKEN")),
+        None => Err(ErrorKind::Unauthorized.because("the request needs the header `Authorization: Bearer <token>`")),
     }
+}
+
+async fn authorize(State(controller): State<Arc<Controller>>, request: Request, next: Next) -> Reply<Response> {
+    authenticate(&controller, request.headers())?;
+    Ok(next.run(request).await)
 }
 
 fn leader_changed() -> Error {
@@ -235,6 +239,14 @@ async fn write_before_failing(ConnectInfo(peer): ConnectInfo<listener::Peer>, re
         }
     };
     response.map(|body| Body::from_stream(body.into_data_stream().or_else(fail)))
+}
+
+/// Callers that wait for an answer ask this with the token, and so are heard. A monitor on the controller's side is not.
+async fn alive(State(controller): State<Arc<Controller>>, headers: HeaderMap) -> &'static str {
+    if authenticate(&controller, &headers).is_ok() {
+        controller.note_request();
+    }
+    "ok\n"
 }
 
 async fn ready(State(controller): State<Arc<Controller>>) -> (StatusCode, String) {

@@ -15,8 +15,6 @@ pub struct Lease {
     pub owner: Owner,
     /// The time since its owner was heard from.
     unrenewed: Duration,
-    /// The longest that it has left between two renewals.
-    gap: Option<Duration>,
 }
 
 pub fn owner_key(id: ClusterId) -> String {
@@ -25,13 +23,7 @@ pub fn owner_key(id: ClusterId) -> String {
 
 impl Farm {
     pub(super) fn lease(&mut self, id: ClusterId, owner: Option<Owner>) {
-        self.leases.extend(owner.map(|owner| (id, Lease { owner, unrenewed: Duration::ZERO, gap: None })));
-    }
-
-    /// The shortest silence of an owner that would have been heard by now, going by its habit.
-    pub(in crate::farm) fn silence_of_owners(&self) -> Option<Duration> {
-        let is_overdue = |lease: &&Lease| lease.gap.is_some_and(|gap| lease.unrenewed > gap + TICK);
-        self.leases.values().filter(is_overdue).map(|lease| lease.unrenewed).min()
+        self.leases.extend(owner.map(|owner| (id, Lease { owner, unrenewed: Duration::ZERO })));
     }
 
     /// Gives the write that keeps a cluster's owner once it has ended.
@@ -53,7 +45,7 @@ impl Leader {
         farm.leases
             .values_mut()
             .filter(|lease| lease.owner.name == name)
-            .for_each(|own| own.gap = own.gap.max(Some(std::mem::take(&mut own.unrenewed))));
+            .for_each(|own| own.unrenewed = Duration::ZERO);
     }
 
     /// Time is counted in ticks, so that a controller that was stalled, or has just taken over, blames nobody.
@@ -61,7 +53,7 @@ impl Leader {
         loop {
             let ((), Ok(())) = tokio::join!(tokio::time::sleep(TICK), self.may_blame()) else { continue };
             let (farm, mut expired) = (&mut *self.farm(), Vec::new());
-            for (id, Lease { owner, unrenewed, .. }) in &mut farm.leases {
+            for (id, Lease { owner, unrenewed }) in &mut farm.leases {
                 if unrenewed.as_millis() >= owner.lease_ms.into() {
                     tracing::info!(cluster = %id, owner = owner.name, "removed, since its owner's lease ran out");
                     expired.push(*id);
