@@ -95,7 +95,7 @@ class Scratch:
     def farm(self, hosts: int = 1) -> Iterator[tuple["Scratch", int]]:
         """Starts a farm in `farm/`. Gives this folder with its commands pointed at the farm, and its process id."""
         command = [self.binary, "up", "--json", "--hosts", str(hosts), "--data", str(self.folder / "farm")]
-        with subprocess.Popen(command, stdout=subprocess.PIPE) as up:
+        with subprocess.Popen(command, env=self.env, stdout=subprocess.PIPE) as up:
             try:
                 ready = json.loads(next(iter(up.stdout or [])))
                 farm = {"LOCKSTEP_SERVER": ready["server"], "LOCKSTEP_TOKEN": ready["token"]}
@@ -107,4 +107,5 @@ class Scratch:
 @contextmanager
 def scratch_for(binary: str) -> Iterator[Scratch]:
     with tempfile.TemporaryDirectory() as folder:
-        yield Scratch(binary, Path(folder))
+        scratch = Scratch(binary, Path(folder))
+        yield replace(scratch, env=scratch.env | {"XDG_STATE_HOME": folder})

@@ -83,8 +83,9 @@ class Node:
     def start(self) -> None:
         with self.log.open("ab") as log:
             # In the recorder's session, a paused node would get SIGHUP when the shell that started the recorder ends.
+            env = os.environ | {"XDG_STATE_HOME": str(self.log.with_suffix(".state").resolve())}
             self.process = subprocess.Popen(
-                [*self.inside, *self.command], stdout=log, stderr=log, start_new_session=True
+                [*self.inside, *self.command], env=env, stdout=log, stderr=log, start_new_session=True
             )
 
     def kill(self) -> None:

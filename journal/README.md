@@ -103,6 +103,7 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [Moving a gigabyte once](uploads.md)
 - [What only 60 machines showed](sixty-machines.md)
 - [When etcd forgets](forgetful-etcd.md)
+- [Telling a new farm from a missing store](farm-identity.md)
 - [A farm of small hosts](small-hosts.md)
 - [Where fifty kubeadm files spend their time](last-wave.md)
 

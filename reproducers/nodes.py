@@ -48,7 +48,7 @@ class Farm:
             if not name.startswith(("LOCKSTEP_", "AWS_", "ETCD")) and not name.lower().endswith("_proxy")
         }
         self.env |= {"LOCKSTEP_TOKEN": os.urandom(16).hex(), "LOCKSTEP_SERVER": f"http://{self.address}"}
-        self.env |= {"XDG_CACHE_HOME": f"{self.folder}/cache", "TMPDIR": self.folder}
+        self.env |= {"XDG_CACHE_HOME": f"{self.folder}/cache", "XDG_STATE_HOME": self.folder, "TMPDIR": self.folder}
 
     def spawn(self, *words: str) -> subprocess.Popen[bytes]:
         """Only what it prints on standard error is kept."""

@@ -55,6 +55,7 @@ def reproduce(script: Path, folder: Path) -> None:
         command = [lockstep, "run", "episode.toml"]
     env = {name: value for name, value in os.environ.items() if not name.startswith("LOCKSTEP_")}
     env |= {"LOCKSTEP_BIN": lockstep, "LOCKSTEP_TREE": str(HERE.parent), "XDG_CACHE_HOME": str(folder / "cache")}
+    env["XDG_STATE_HOME"] = str(folder / "state")
     log = folder / "log"
     with log.open("w") as out:
         child = subprocess.Popen(

@@ -25,6 +25,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [backup-from-before-upgrade-discards-the-log](backup-from-before-upgrade-discards-the-log.md) | Restoring a backup from before the upgrade discarded the log | mended |
 | [backup-under-a-late-mount-takes-results](backup-under-a-late-mount-takes-results.md) | A backup beneath a late mount took results | mended |
 | [backup-under-a-replaced-whole-disk-takes-results](backup-under-a-replaced-whole-disk-takes-results.md) | A backup beneath a replaced whole disk took results | mended |
+| [batch-on-a-bare-mount-point-is-lost](batch-on-a-bare-mount-point-is-lost.md) | A batch that was accepted on a bare mount point was lost | mended |
 | [batch-that-cannot-fit-starves-the-rest](batch-that-cannot-fit-starves-the-rest.md) | A batch that did not fit beside a paused cluster stopped all later ones | mended |
 | [batch-with-a-later-date-discards-the-log](batch-with-a-later-date-discards-the-log.md) | One stored date that was ahead made a restore discard the log | mended |
 | [bind-mounted-file-loses-its-data](bind-mounted-file-loses-its-data.md) | A bind-mounted file lost its data when its source was replaced | mended |
@@ -270,6 +271,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [large-sweep-exhausts-the-controller](large-sweep-exhausts-the-controller.md) | A large sweep exhausted the controller's memory | mended |
 | [last-fault-of-a-long-write-is-dropped-silently](last-fault-of-a-long-write-is-dropped-silently.md) | The last fault of a long write was dropped silently | mended |
 | [last-mark-lies-outside-every-folder](last-mark-lies-outside-every-folder.md) | `last-mark` lay outside every folder | mended |
+| [lasting-500-counts-as-lost-data](lasting-500-counts-as-lost-data.md) | A lasting 500 counted as lost data | mended |
 | [late-ending-brings-a-cluster-back](late-ending-brings-a-cluster-back.md) | An ending that the object store took in late brought a deleted cluster back | mended |
 | [late-hold-undoes-a-pause](late-hold-undoes-a-pause.md) | A hold with `run` that came late ran a cluster that had been paused since | mended |
 | [late-log-after-pre-upgrade-backup-drops-a-batch](late-log-after-pre-upgrade-backup-drops-a-batch.md) | A late log replaced what a backup from before the upgrade had accepted | mended |
@@ -288,6 +290,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [leader-change-gives-branches-their-trunks-verdict](leader-change-gives-branches-their-trunks-verdict.md) | A change of leader gave branches their trunk's verdict | mended |
 | [leader-cut-off-from-s3-keeps-the-lead](leader-cut-off-from-s3-keeps-the-lead.md) | A leader that had lost the object store kept the lead | mended |
 | [leader-on-the-old-etcd-answers-from-the-past](leader-on-the-old-etcd-answers-from-the-past.md) | While controllers moved to a new etcd, the leader on the old one answered from the past | mended |
+| [lease-stops-in-a-suspend](lease-stops-in-a-suspend.md) | The leader's lease stood still in a suspend | mended |
 | [light-group-is-starved-for-its-past](light-group-is-starved-for-its-past.md) | A control group that only ticked was starved for its past | mended |
 | [light-group-lets-nappers-stall-their-own](light-group-lets-nappers-stall-their-own.md) | A light group let nappers stall the threads of their own group | mended |
 | [light-group-takes-a-heavy-groups-cpus](light-group-takes-a-heavy-groups-cpus.md) | With several CPUs, a light group took a heavy group's | mended |
@@ -300,7 +303,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [logs-since-drops-a-line-that-until-drops-too](logs-since-drops-a-line-that-until-drops-too.md) | A line was in neither `logs --since T` nor `logs --until T` | mended |
 | [logs-until-hides-a-host-that-is-lost-meanwhile](logs-until-hides-a-host-that-is-lost-meanwhile.md) | `logs --until` hid a host that was lost as it began | mended |
 | [lone-controller-cut-off-loses-every-cluster](lone-controller-cut-off-loses-every-cluster.md) | A lone controller that was cut off for 10 s lost every caller's cluster | narrowed |
-| [lone-controller-of-one-host-cut-off-loses-started-clusters](lone-controller-of-one-host-cut-off-loses-started-clusters.md) | A lone controller that is cut off from its only host loses started clusters (open) | open |
+| [lone-controller-of-one-host-cut-off-loses-started-clusters](lone-controller-of-one-host-cut-off-loses-started-clusters.md) | A lone controller that was cut off from its only host lost started clusters | mended |
 | [long-branch-name-cannot-be-replayed](long-branch-name-cannot-be-replayed.md) | A branch with a long name could not be replayed, shrunk or run alone | mended |
 | [long-exec-says-the-farm-is-away](long-exec-says-the-farm-is-away.md) | A long `exec` said that the farm could not be reached | mended |
 | [long-guest-fault-is-refused](long-guest-fault-is-refused.md) | A guest's valid fault of over 4,096 bytes was refused | mended |
@@ -371,10 +374,12 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [private-copy-is-overwritten-by-write](private-copy-is-overwritten-by-write.md) | A private page that was stored to was overwritten by a later `write` | mended |
 | [private-mapping-keeps-truncated-bytes](private-mapping-keeps-truncated-bytes.md) | A private mapping kept truncated bytes for good | mended |
 | [private-mapping-misses-shared-stores](private-mapping-misses-shared-stores.md) | A private mapping missed stores through a shared one | mended |
+| [probe-passes-s3-that-lets-racing-writers-win](probe-passes-s3-that-lets-racing-writers-win.md) | The probe passed S3 servers that let racing writers both win | mended |
 | [profile-puts-all-time-on-clock-readings](profile-puts-all-time-on-clock-readings.md) | A profile puts all of a loop's time on its clock readings | open |
 | [protected-results-are-half-deleted](protected-results-are-half-deleted.md) | Results that could not be replaced were half deleted | mended |
 | [proxy-time-out-on-the-lifeline-kills-a-living-exec](proxy-time-out-on-the-lifeline-kills-a-living-exec.md) | A proxy's time-out on the lifeline killed a living `exec` | mended |
 | [proxys-error-ends-a-holds-renewals](proxys-error-ends-a-holds-renewals.md) | One error from a proxy ended a hold's renewals | mended |
+| [proxys-lasting-502-has-no-bound-on-attempts](proxys-lasting-502-has-no-bound-on-attempts.md) | A proxy's lasting 502 had no bound on attempts | mended |
 | [proxys-time-out-ends-forward](proxys-time-out-ends-forward.md) | A proxy's time-out ended `forward` | mended |
 | [psutil-raises-in-a-member](psutil-raises-in-a-member.md) | Some of psutil's functions raised in a member | mended |
 | [pytest-excuses-an-assertion-after-an-earlier-failure](pytest-excuses-an-assertion-after-an-earlier-failure.md) | A copy's report excused a later assertion, after any earlier failure | mended |
@@ -525,6 +530,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [slow-object-store-large-output-never-ends](slow-object-store-large-output-never-ends.md) | With a slow object store, a large output was sent again for ever | mended |
 | [slow-reader-cuts-exec-and-logs](slow-reader-cuts-exec-and-logs.md) | A reader that paused for 8 s was cut off | mended |
 | [slow-reader-loses-survivors-last-lines](slow-reader-loses-survivors-last-lines.md) | A slow reader of a lost cluster's logs missed the survivors' last lines | mended |
+| [small-batch-starves-behind-more-batches-than-places](small-batch-starves-behind-more-batches-than-places.md) | A small batch starved behind more batches than places | mended |
 | [small-send-buffer-slows-a-writer](small-send-buffer-slows-a-writer.md) | A writer with a small `SO_SNDBUF` was up to 20 times slower than on Linux | mended |
 | [sockets-and-devices-are-dropped-silently](sockets-and-devices-are-dropped-silently.md) | A folder's sockets and devices were left out with no word | mended |
 | [sockets-differ-in-small-ways](sockets-differ-in-small-ways.md) | Sockets differed from Linux in five small ways | mended |

@@ -13,4 +13,4 @@ While there is none the store is unavailable, and no new one is made.
 
 **Cost.** Four calls of `stat` for each read and commit. Not measured.
 
-**Limits.** What is accepted before the mount stays in the hidden file, since nothing tells that start from a first one. The manual says so.
+**Limits.** What is accepted before the mount stays in the hidden file, since nothing tells that start from a first one. That was [mended later](batch-on-a-bare-mount-point-is-lost.md).

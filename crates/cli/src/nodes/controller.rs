@@ -1,11 +1,12 @@
 //! `lockstep controller`.
 
+use super::identity::{Forget, notes_of_bucket, notes_of_folder};
 use crate::{
     exit::{Exit, Failure, Result},
     print::Printer,
 };
 use lockstep_api::tls::{self, MIN_TOKEN_BYTES};
-use lockstep_controller::{Compaction, Config, EtcdTls, Objects, Store};
+use lockstep_controller::{Compaction, Config, EtcdTls, Identity, Objects, Store};
 use lockstep_episode::units::parse_duration;
 use rustix::net::{self, AddressFamily, SocketFlags, SocketType};
 use std::{
@@ -17,6 +18,8 @@ use std::{
 
 /// Room for every agent of a large farm to dial a new leader at once.
 const BACKLOG: i32 = 4096;
+pub const STORE_FILE: &str = "store.redb";
+const MOUNT_LOOK_GAP: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
 pub struct Controller {
@@ -53,6 +56,8 @@ pub struct Controller {
     objects: Option<String>,
     #[command(flatten)]
     retention: Retention,
+    #[command(flatten)]
+    forget: Forget,
     /// Print the certificate authority that the token stands for, for clients such as curl, and exit
     #[arg(long)]
     print_ca: bool,
@@ -91,8 +96,19 @@ impl Controller {
         let data = self.data.unwrap_or_default();
         let read =
             |path: Option<PathBuf>| path.map(|path| fs::read(&path).map_err(Failure::bad_path(&path))).transpose();
+        let place = self.objects.as_deref().map(|place| (place, place.strip_prefix("s3://")));
+        // etcd may be replaced, so such a farm is where its log is.
+        let notes = match place.filter(|_| !self.etcd.is_empty()) {
+            Some((_, Some(bucket))) => notes_of_bucket(bucket),
+            Some((folder, None)) => notes_of_folder(Path::new(folder))?,
+            None => notes_of_folder(&data)?,
+        };
+        let identity = Identity::new(notes, self.forget.farm);
         let store = match self.etcd.is_empty() {
-            true => embedded_store(&data)?,
+            true => {
+                await_mount(&data, &identity)?;
+                embedded_store(&data)?
+            }
             false => {
                 let tls = EtcdTls { authority: read(self.etcd_ca)?, identity: read(self.etcd_identity)? };
                 let compaction = match self.etcd_compaction {
@@ -103,7 +119,7 @@ impl Controller {
                 Store::in_etcd(&self.etcd, &self.etcd_prefix, tls, compaction)?
             }
         };
-        let objects = match self.objects.as_deref().map(|place| (place, place.strip_prefix("s3://"))) {
+        let objects = match place {
             Some((_, Some(bucket))) => Objects::in_s3(bucket)?,
             Some((folder, None)) => Objects::in_folder(Path::new(folder), true)?,
             None => Objects::in_folder(&data.join("objects"), true)?,
@@ -111,8 +127,8 @@ impl Controller {
         let (listener, url) = listen(self.listen)?;
         let url = self.advertise.unwrap_or(url);
         tracing::info!(url, "listening");
-        let config =
-            Config { store, objects: objects.clone(), token, url, retention: self.retention.time, shares_files: false };
+        let (retention, identity) = (self.retention.time, Some(identity));
+        let config = Config { store, objects: objects.clone(), token, url, retention, shares_files: false, identity };
         let node = async { Ok(lockstep_controller::serve(listener, config).await?) };
         super::serve_and_tidy(threads(), node, objects.abort_writes())
     }
@@ -134,9 +150,21 @@ pub fn threads() -> tokio::runtime::Builder {
     builder
 }
 
+/// Makes nothing in a folder whose store is missing.
+fn await_mount(data: &Path, identity: &Identity) -> Result<()> {
+    let is_missing = || !data.join(STORE_FILE).exists();
+    if let Some(error) = identity.why_not_new()?.filter(|_| is_missing()) {
+        tracing::error!(%error, "waiting for the store");
+        while is_missing() {
+            std::thread::sleep(MOUNT_LOOK_GAP);
+        }
+    }
+    Ok(())
+}
+
 pub fn embedded_store(data: &Path) -> Result<Store> {
     fs::create_dir_all(data).map_err(Failure::bad_path(data))?;
-    Ok(Store::in_file(&data.join("store.redb"))?)
+    Ok(Store::in_file(&data.join(STORE_FILE))?)
 }
 
 /// A controller's listener, and its URL.

@@ -2,6 +2,7 @@
 
 mod agent;
 mod controller;
+mod identity;
 mod local;
 mod temporary;
 mod up;

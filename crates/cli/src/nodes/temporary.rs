@@ -41,8 +41,15 @@ impl LocalFarm {
         let client = Client::new(&url, &token)?.with_shelf(crate::connection::shelf()).sharing_files();
         let (store, objects) =
             (Store::in_memory(), Objects::beside_agents(&folder.path().join("objects"), DiskSharing::Temporary)?);
-        let config =
-            Config { store, objects: objects.clone(), token, url, retention: Duration::MAX, shares_files: true };
+        let config = Config {
+            store,
+            objects: objects.clone(),
+            token,
+            url,
+            retention: Duration::MAX,
+            shares_files: true,
+            identity: None,
+        };
         let (agents, mut tasks) = starting.serve(listener, config, &client).await?;
         let saving = TaskTracker::new();
         tasks.spawn(watch_disk(client.clone(), folder.path().to_owned(), saving.clone(), alarm));

@@ -1,7 +1,8 @@
 //! `lockstep up`.
 
 use super::{
-    controller::{self, Retention},
+    controller::{self, Retention, STORE_FILE},
+    identity::{Forget, notes_of_folder},
     local::Starting,
 };
 use crate::{
@@ -9,7 +10,7 @@ use crate::{
     print::{Printer, shell_word},
 };
 use lockstep_api::Client;
-use lockstep_controller::{Config, DiskSharing, Objects};
+use lockstep_controller::{Config, DiskSharing, Identity, Objects};
 use std::{
     fs,
     io::{self, Write},
@@ -32,14 +33,28 @@ pub struct Up {
     listen: SocketAddr,
     #[command(flatten)]
     retention: Retention,
-    /// End when standard input, a pipe from the parent, closes
+    #[command(flatten)]
+    forget: Forget,
+    /// Be a temporary farm, which is not noted, and ends when standard input, a pipe from the parent, closes
     #[arg(long, hide = true)]
     supervised: bool,
 }
 
 impl Up {
+    /// The folder is the whole farm, token and all, so to delete it is to give that up.
+    fn identity(&self) -> Result<Identity> {
+        let notes = notes_of_folder(&self.data)?;
+        let forgotten = notes.deleted_farm()?.or(self.forget.farm);
+        let identity = Identity::new(notes, forgotten);
+        match identity.why_not_new()?.filter(|_| !self.data.join(STORE_FILE).exists()) {
+            Some(refusal) => Err(refusal.into()),
+            None => Ok(identity),
+        }
+    }
+
     pub fn run(self, printer: Printer) -> Result<Exit> {
         super::start_logging(printer, "warn")?;
+        let identity = (!self.supervised).then(|| self.identity()).transpose()?;
         // The store comes first: its lock keeps a second farm out of the folder.
         let store = controller::embedded_store(&self.data)?;
         let (env, token_file) = (self.data.join("env"), self.data.join("token"));
@@ -57,6 +72,9 @@ impl Up {
         let (listener, url) = controller::listen(self.listen)?;
         let variables = format!("{ENV_START}{url}\nexport LOCKSTEP_TOKEN={}\n", shell_word(&token));
         let ended = super::serve(controller::threads(), async {
+            if let Some(identity) = &identity {
+                identity.check(&store, &objects).await?;
+            }
             let starting = Starting::agents(self.hosts.into(), &url, &token, &self.data, Vec::new())?;
             let client = Client::new(&url, &token)?;
             let config = Config {
@@ -66,6 +84,7 @@ impl Up {
                 url: url.clone(),
                 retention: self.retention.time,
                 shares_files: false,
+                identity,
             };
             let (_agents, mut tasks) = starting.serve(listener, config, &client).await?;
             write_secret(&env, &variables).map_err(Failure::writing(&env))?;

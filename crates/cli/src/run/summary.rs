@@ -268,9 +268,9 @@ impl Summary {
         }
         if self.damaged > 0 {
             let (damaged, all) = (self.damaged, self.expected);
-            return Err(
-                Exit::SERVICE.because(format!("{damaged} of {all} results are lost or altered in the object store"))
-            );
+            return Err(Exit::SERVICE.because(format!(
+                "{damaged} of {all} results are lost or altered in the object store, or unreadable for now"
+            )));
         }
         if done < self.expected {
             let (left, all) = (self.expected - done, self.expected);

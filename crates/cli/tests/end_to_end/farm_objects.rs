@@ -50,7 +50,7 @@ fn undo_upgrade(nodes: &Nodes) {
     nodes.shell(&format!(
         "edit() {{ {etcdctl} get --print-value-only /lockstep/$1 | jq -cj \"$2\" | {etcdctl} put /lockstep/$1; }}; \
          edit head '{{format: 3, leader, term: 9, process: 1, commits}}' && \
-         edit mark '{{version, farm: 5, sweeps, sure_since_s}}' && rm -r share/log share/marks && \
+         edit mark '{{version, farm: 5, sweeps, sure_since_s}}' && rm -r share/log share/marks .state && \
          {etcdctl} get --print-value-only /lockstep/mark > share/v1/mark"
     ));
 }

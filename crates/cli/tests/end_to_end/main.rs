@@ -19,6 +19,7 @@ mod exec_output;
 mod farm_failures;
 mod farm_forgetting;
 mod farm_hosts;
+mod farm_identity;
 mod farm_leading;
 mod farm_memory;
 mod farm_objects;

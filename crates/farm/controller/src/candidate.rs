@@ -39,9 +39,20 @@ impl Controller {
     }
 
     async fn load_unled(self: &Arc<Self>, why: &Error, journal: Journal) -> Result<Unled> {
-        let crate::Config { store, objects, .. } = &self.config;
+        let crate::Config { store, objects, identity, .. } = &self.config;
+        if !store.is_shared() {
+            // It has no log, and leads whenever it may serve the store at all.
+            return Err(why.clone());
+        }
         let head = store.head().await?;
-        let preview = term::preview(store, head.as_deref().map(serde_json::from_slice).transpose()?, objects);
+        let preview = async {
+            let stored = head.as_deref().map(serde_json::from_slice).transpose()?;
+            let (copy, preview) = term::preview(store, stored, objects).await?;
+            if let Some(identity) = identity {
+                identity.check(&copy, objects).await?;
+            }
+            Ok((copy, preview))
+        };
         let (copy, preview) = Self::look_at_log(why, preview).await?;
         Ok(Unled { head, preview, farm: Leader::load_from(self.clone(), copy, journal).await? })
     }
@@ -116,7 +127,10 @@ impl Candidate for Controller {
 
     /// The log is among the objects, so with a shared store nothing can be committed without them.
     async fn check_fit(&self) -> Result<()> {
-        let crate::Config { store, objects, .. } = &self.config;
+        let crate::Config { store, objects, identity, .. } = &self.config;
+        if let Some(identity) = identity {
+            identity.check_before_log(store, objects).await?;
+        }
         if !store.is_shared() {
             return Ok(());
         }

@@ -1,12 +1,14 @@
 //! The controller: the queue, placement, verdicts and the HTTP API.
 //!
-//! A controller keeps nothing of its own. Of those that share a store, one leads for a term: it loads the farm's state,
+//! A controller keeps nothing of its own but a note of which farm it serves.
+//! Of those that share a store, one leads for a term: it loads the farm's state,
 //! holds the agents' links and writes every change back. The others pass requests on to it, and take over if it stops.
 
 mod budget;
 mod candidate;
 mod farm;
 mod http;
+mod identity;
 #[cfg(test)]
 mod idle;
 mod metrics;
@@ -16,6 +18,7 @@ mod store;
 mod term;
 
 pub use http::openapi;
+pub use identity::{FarmId, Identity, Notes};
 pub use objects::{DiskSharing, Objects};
 pub use store::{Compaction, EtcdTls, Store};
 
@@ -39,6 +42,8 @@ pub struct Config {
     pub retention: Duration,
     /// Episodes may name files that were not uploaded. It suits only a farm that is all on its one caller's machine.
     pub shares_files: bool,
+    /// A farm that ends with its process needs none.
+    pub identity: Option<Identity>,
 }
 
 #[derive(Clone)]
@@ -85,7 +90,21 @@ pub async fn serve(listener: TcpListener, config: Config) -> Result<()> {
     tokio::select! {
         result = http::serve(listener, controller.clone()) => result,
         result = take_terms(&controller) => result,
+        never = note_once_following(&controller) => match never {},
     }
+}
+
+/// A controller that has only followed may be the first to start after an outage.
+async fn note_once_following(controller: &Controller) -> Infallible {
+    let Config { store, objects, identity, .. } = &controller.config;
+    while let Some(identity) = identity {
+        let _ = controller.role.subscribe().wait_for(|role| matches!(role, Role::Following { .. })).await;
+        if identity.check(store, objects).await.is_ok() && identity.note(store, async { Ok(()) }).await.is_ok() {
+            break;
+        }
+        tokio::time::sleep(term::RENEWAL).await;
+    }
+    std::future::pending().await
 }
 
 /// Leads whenever nobody else does. It returns only if this build cannot use the stores at all.
@@ -124,8 +143,15 @@ async fn take_terms(controller: &Arc<Controller>) -> Result<()> {
 
 async fn lead(controller: &Arc<Controller>, journal: Journal) -> Result<Infallible> {
     tracing::info!(term = journal.term(), "leading");
+    let Config { store, objects, identity, .. } = &controller.config;
+    if let Some(identity) = identity {
+        identity.check(&journal.view(store), objects).await?;
+    }
     let leader = Leader::load(controller.clone(), journal).await?;
     let _deposed = leader.deposed.clone().drop_guard();
+    if let Some(identity) = identity {
+        identity.note(leader.store(), async { leader.raise_mark().await.map(drop) }).await?;
+    }
     controller.role.send_replace(Role::Leading(leader.clone()));
     leader.run().await
 }

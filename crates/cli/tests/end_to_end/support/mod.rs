@@ -91,7 +91,7 @@ impl Scratch {
     pub fn command(&self, args: &[&str]) -> Command {
         let mut command = Command::new(BINARY);
         command.args(args).current_dir(self.folder.path()).stdin(Stdio::null());
-        command.env("XDG_CACHE_HOME", self.path(".cache"));
+        command.env("XDG_CACHE_HOME", self.path(".cache")).env("XDG_STATE_HOME", self.path(".state"));
         command.env_remove("LOCKSTEP_SERVER").env_remove("LOCKSTEP_TOKEN").envs(self.env.iter().cloned());
         command
     }

@@ -84,7 +84,7 @@ pub async fn expect_mount(store: &Store, objects: &Objects) -> Result<()> {
 
 impl Leader {
     /// Raises the mark past all that is stored so far, and gives the date from which on this store has known of every object.
-    pub(super) async fn raise_mark(&self) -> Result<u64> {
+    pub(crate) async fn raise_mark(&self) -> Result<u64> {
         self.raise_mark_after(Instant::now()).await
     }
 
@@ -108,6 +108,7 @@ impl Leader {
             format: None,
             retentions: BTreeMap::new(),
         };
+        let found = objects.mark().await?;
         let mut mark = match self.store().get(MARK).await? {
             Some(mark) => mark,
             None => objects.begin().await.map(|()| new())?,
@@ -120,7 +121,7 @@ impl Leader {
             }
             Some(_) => (mark.count, Some(now_s + STRANGERS_TIME_S)),
         };
-        let (mut count, mut unknown_until_s) = weigh(objects.mark().await?);
+        let (mut count, mut unknown_until_s) = weigh(found);
         let (last_mark, former) = if last.is_none() { objects.last_marks().await? } else { (None, None) };
         let has_former = former.is_some();
         // A disk that replaces another has the same origin.

@@ -196,7 +196,7 @@ impl Leader {
         self.farm.lock()
     }
 
-    fn store(&self) -> &Store {
+    pub(crate) fn store(&self) -> &Store {
         &self.store
     }
 

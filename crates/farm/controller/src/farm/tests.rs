@@ -49,7 +49,7 @@ impl Stores {
         let folder = tempfile::tempdir().unwrap();
         let (store, objects) = (Store::in_memory(), Objects::in_folder(folder.path(), false).unwrap());
         let (token, url, retention) = ("token".to_owned(), "http://127.0.0.1:1".to_owned(), Duration::MAX);
-        let config = Config { store, objects, token, url, retention, shares_files: false };
+        let config = Config { store, objects, token, url, retention, shares_files: false, identity: None };
         Self { controller: Controller::new(config).unwrap(), folder }
     }
 

@@ -2,13 +2,16 @@
 //!
 //! The first is [`ErrorKind::Damaged`], and holds up only what needs that object. The second is
 //! [`ErrorKind::Unavailable`], and is waited out.
+//!
+//! A lasting 500 may be either. It is reported like the first, so that the rest can go on, but nothing is given up for it:
+//! whoever would do without the object reads through [`Objects::patient`].
 
 use super::{MARK, Objects, failed};
 use hyper::StatusCode;
 use lockstep_api::{Error, ErrorKind, Result};
 use object_store::{ObjectStoreExt, RetryError, path::Path};
 use rustix::io::Errno;
-use std::{error::Error as Cause, io, time::Duration};
+use std::{error::Error as Cause, io, sync::Arc, time::Duration};
 use tokio::time::Instant;
 
 /// A stream that has begun can only be cut off. For this long, a reader that tries again is told why at once.
@@ -32,10 +35,15 @@ pub fn status(error: &object_store::Error) -> Option<StatusCode> {
     causes(error).find_map(|cause| cause.downcast_ref::<RetryError>()?.status())
 }
 
-/// S3 says 500 of an object whose pieces it has lost. When it is only busy, it says 503 or 429.
+/// S3 says 500 in passing trouble, and some servers also of an object whose pieces they have lost.
+fn may_pass(error: &object_store::Error) -> bool {
+    status(error) == Some(StatusCode::INTERNAL_SERVER_ERROR)
+}
+
+/// When S3 is only busy, it says 503 or 429.
 pub fn is_refusal(error: &object_store::Error) -> bool {
     matches!(error, object_store::Error::PermissionDenied { .. })
-        || status(error) == Some(StatusCode::INTERNAL_SERVER_ERROR)
+        || may_pass(error)
         || errno(error).is_some_and(|it| REFUSALS.contains(&it))
 }
 
@@ -48,6 +56,11 @@ fn cannot_read(path: &Path, error: impl std::fmt::Display) -> Error {
 }
 
 impl Objects {
+    /// The same objects, for which a 500 is an outage however long it lasts.
+    pub(super) fn patient(&self) -> Self {
+        Self { is_patient: true, damaged: Arc::default(), ..self.clone() }
+    }
+
     /// Whether another object can be read.
     async fn works(&self) -> bool {
         let read = async { self.store.get(&MARK.into()).await?.bytes().await };
@@ -64,10 +77,12 @@ impl Objects {
     where
         F: Future<Output = object_store::Result<T>>,
     {
+        let may_be_own = |error: &object_store::Error| may_be_own(error) && !(self.is_patient && may_pass(error));
         match read().await {
             Err(error) if may_be_own(&error) && self.works().await => match read().await {
                 Err(error) if may_be_own(&error) && self.works().await => {
-                    Err(self.note_damage(path, cannot_read(path, error)))
+                    let hope = if may_pass(&error) { "it may come back, so try again later: " } else { "" };
+                    Err(self.note_damage(path, cannot_read(path, format!("{hope}{error}"))))
                 }
                 again => again.map_err(failed),
             },

@@ -75,16 +75,6 @@ impl Folder {
         })
     }
 
-    /// Its path from the root of the file system that it is in. That tells a mount from the folder beneath it, even through
-    /// a bind mount, and stays the same when a device is renumbered or replaced.
-    pub fn origin(&self) -> Option<String> {
-        let mounts = procfs::process::Process::myself().ok()?.mountinfo().ok()?;
-        let places = mounts.into_iter().map(|mount| (unescape(&mount.mount_point.to_string_lossy()), mount.root));
-        let above = places.filter_map(|(point, root)| Some((self.path.strip_prefix(&point).ok()?, point.len(), root)));
-        let (rest, _, root) = above.max_by_key(|(_, length, _)| *length)?;
-        Some(Path::new(&unescape(&root)).join(rest).components().collect::<PathBuf>().display().to_string())
-    }
-
     pub fn expect(&self, expected: Expected) {
         *self.expected.lock() = expected;
     }
@@ -99,10 +89,10 @@ impl Folder {
     pub async fn check_mounted(&self) -> Result<()> {
         let (expected, mark) = (self.expected.lock().clone(), self.path.join(MARK));
         let exists = async |path: &Path| tokio::fs::try_exists(path).await.unwrap_or(true);
-        let is_at = |then: String| self.origin().is_none_or(|now| now == then);
-        if let Expected::Objects(Some(origin), read) = &expected
+        let is_at = |then: String| origin(&self.path).is_none_or(|now| now == then);
+        if let Expected::Objects(Some(then), read) = &expected
             && self.may_be_old_copy(read).await
-            && !is_at(origin.clone())
+            && !is_at(then.clone())
         {
             return Err(ErrorKind::Unavailable.because(format!(
                 "the objects' folder {} is not mounted, and holds an old copy of them. To go on from that copy, or from a backup, empty the file {}",
@@ -213,6 +203,16 @@ impl Folder {
         }
         false
     }
+}
+
+/// A path with no links in it, from the root of the file system that it is in. That tells a mount from the folder
+/// beneath it, even through a bind mount, and stays the same when a device is renumbered or replaced.
+pub fn origin(path: &Path) -> Option<String> {
+    let mounts = procfs::process::Process::myself().ok()?.mountinfo().ok()?;
+    let places = mounts.into_iter().map(|mount| (unescape(&mount.mount_point.to_string_lossy()), mount.root));
+    let above = places.filter_map(|(point, root)| Some((path.strip_prefix(&point).ok()?, point.len(), root)));
+    let (rest, _, root) = above.max_by_key(|(_, length, _)| *length)?;
+    Some(Path::new(&unescape(&root)).join(rest).components().collect::<PathBuf>().display().to_string())
 }
 
 /// They take at most a quarter of the free inodes, so that they never fill a disk themselves.

@@ -32,7 +32,7 @@ pub struct Beginning {
 
 impl LogObjects<'_> {
     async fn label(&self) -> Result<Option<Label>> {
-        let label: Option<Label> = self.objects.read_if_whole(self.folder.clone().join(LABEL)).await?;
+        let label: Option<Label> = self.objects.patient().read_if_whole(self.folder.clone().join(LABEL)).await?;
         label.map(|label| check_version("the log's label", label.version, VERSION).map(|()| label)).transpose()
     }
 

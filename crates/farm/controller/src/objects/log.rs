@@ -6,10 +6,10 @@ use crate::{
     store::{Gap, Write},
 };
 use bytes::Bytes;
-use futures_util::TryStreamExt;
+use futures_util::{StreamExt, TryStreamExt, future, stream};
 use hyper::StatusCode;
 use itertools::Itertools;
-use lockstep_api::{ErrorKind, Result};
+use lockstep_api::{Error, ErrorKind, Result};
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, path::Path};
 use serde::{Deserialize, Serialize};
 use std::{
@@ -21,6 +21,9 @@ use std::{
 const VERSION: u32 = 1;
 const ENTRY: &str = "entry";
 const PROBE: &str = "log/probe";
+/// The first race opens the connections, so that the later ones are close.
+const RACES: usize = 4;
+const RACERS: usize = 8;
 const SNAPSHOT: &str = "snapshot";
 /// A listing tells a claim by its size, which is neither that of another entry nor of one that a disk has emptied.
 const CLAIM: &[u8] = b"claim";
@@ -61,6 +64,10 @@ pub struct LogObjects<'a> {
     pub(super) folder: Path,
 }
 
+fn unfit(flaw: &str) -> Error {
+    ErrorKind::BadInput.because(format!("the object store {flaw}, so controllers cannot share it"))
+}
+
 impl Objects {
     pub(crate) fn log(&self, farm: &str, log: u64) -> LogObjects<'_> {
         self.folder.iter().for_each(|folder| folder.want_reserve());
@@ -93,10 +100,25 @@ impl Objects {
         let path = PROBE.into();
         let create = || self.create(&path, CLAIM.to_vec());
         if create().await? && create().await? {
-            let why = "the object store ignores `If-None-Match`, without which controllers cannot share it";
-            return Err(ErrorKind::BadInput.because(why));
+            return Err(unfit("ignores `If-None-Match`"));
+        }
+        // A folder's entries are made by one system call.
+        if self.folder.is_none() {
+            self.has_raced.get_or_try_init(|| stream::iter(0..RACES).map(Ok).try_for_each(|_| self.race())).await?;
         }
         Ok(())
+    }
+
+    /// Some servers look for the name and then write it, and so refuse only a writer that comes after another has ended.
+    async fn race(&self) -> Result<()> {
+        let path = Path::from(format!("{PROBE}-{}", lockstep_api::random_name()));
+        let results = future::join_all((0..RACERS).map(|_| self.create(&path, CLAIM.to_vec()))).await;
+        let deleted = self.delete(&path).await;
+        if results.iter().filter(|result| **result == Ok(true)).count() > 1 {
+            return Err(unfit("lets several writers win one `If-None-Match`"));
+        }
+        // A loser may be told only that it clashed.
+        if results.contains(&Ok(true)) { deleted } else { results.into_iter().try_for_each(|result| result.map(drop)) }
     }
 
     /// Fails if a folder has no room to begin a log of this store. An earlier release can still use it then.
@@ -205,7 +227,8 @@ impl LogObjects<'_> {
     }
 
     async fn read(&self, path: Path) -> Result<Stored<Changes>> {
-        let bytes: Vec<u8> = self.objects.read_checked(path.clone()).await?.map_ok(Vec::from).try_concat().await?;
+        let bytes: Vec<u8> =
+            self.objects.patient().read_checked(path.clone()).await?.map_ok(Vec::from).try_concat().await?;
         let stored: Stored<&serde_json::value::RawValue> =
             serde_json::from_slice(&bytes).map_err(|error| unreadable(&path, error))?;
         check_version(path.as_ref(), stored.version, VERSION)?;

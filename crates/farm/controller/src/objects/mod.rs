@@ -27,7 +27,7 @@ mod room;
 mod s3;
 mod seal;
 
-pub(crate) use folder::Outdated;
+pub(crate) use folder::{Outdated, origin};
 pub(crate) use label::Beginning;
 pub(crate) use log::{Changes, Lineage, Listing, LogObjects};
 pub(crate) use results::{Ending, Output};
@@ -50,7 +50,10 @@ use std::{
     sync::Arc,
     time::Duration,
 };
-use tokio::{sync::Notify, time::Instant};
+use tokio::{
+    sync::{Notify, OnceCell},
+    time::Instant,
+};
 use tokio_util::{io::ReaderStream, sync::CancellationToken, task::TaskTracker};
 
 const MARK: &str = "v1/mark";
@@ -73,6 +76,10 @@ pub struct Objects {
     named_endings: Arc<Mutex<HashMap<ClusterId, u64>>>,
     /// What tells this farm's logs from others of the same name.
     owner: String,
+    /// Set once racing writers have been seen to have one winner.
+    has_raced: Arc<OnceCell<()>>,
+    /// Whether an object that keeps giving 500 is waited for.
+    is_patient: bool,
     written: Arc<Notify>,
     writes: TaskTracker,
     stopping: CancellationToken,
@@ -114,9 +121,21 @@ impl Objects {
     }
 
     fn new(store: impl ObjectStore, folder: Option<Folder>) -> Self {
-        let (damaged, checked_files, named_endings, owner, written, writes, stopping) = Default::default();
+        let (damaged, checked_files, named_endings, owner, has_raced, written, writes, stopping) = Default::default();
         let (store, folder) = (Arc::new(store), folder.map(Arc::new));
-        Self { store, folder, damaged, checked_files, named_endings, owner, written, writes, stopping }
+        Self {
+            store,
+            folder,
+            damaged,
+            checked_files,
+            named_endings,
+            owner,
+            has_raced,
+            is_patient: false,
+            written,
+            writes,
+            stopping,
+        }
     }
 
     pub(crate) fn set_token(&mut self, token: &str) {
@@ -126,7 +145,11 @@ impl Objects {
     /// Its folder, if it is one, and where that is in its file system.
     pub(crate) fn origin(&self) -> Option<(String, String)> {
         let folder = self.folder.as_ref()?;
-        Some((folder.path.display().to_string(), folder.origin()?))
+        Some((folder.path.display().to_string(), origin(&folder.path)?))
+    }
+
+    pub(crate) fn is_folder(&self) -> bool {
+        self.folder.is_some()
     }
 
     /// Takes what [`Self::origin`] has given before, to this controller and to others.
@@ -145,10 +168,13 @@ impl Objects {
         self.folder.iter().for_each(|folder| folder.expect(Expected::Anything));
     }
 
-    /// Comes before a store's first mark, after which an empty folder is not the farm's.
+    /// Comes before a store's first mark, after which an empty folder or bucket is not the farm's.
     pub(crate) async fn begin(&self) -> Result<()> {
-        let Some(folder) = &self.folder else { return Ok(()) };
-        folder.begin().await.map_err(not_stored)
+        match &self.folder {
+            Some(folder) => folder.begin().await.map_err(not_stored),
+            None if self.mark().await?.is_none() => self.put(&MARK.into(), Bytes::new()).await,
+            None => Ok(()),
+        }
     }
 
     /// Nothing is written or deleted while this fails.
@@ -272,7 +298,7 @@ impl Objects {
     }
 
     async fn list(&self, folder: &Path) -> Result<Vec<ObjectMeta>> {
-        self.reading(folder, is_refusal, || self.store.list(Some(folder)).try_collect()).await
+        self.patient().reading(folder, is_refusal, || self.store.list(Some(folder)).try_collect()).await
     }
 
     /// The names in a folder under `v1/` whose objects are all from between two dates.

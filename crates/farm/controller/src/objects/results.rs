@@ -147,7 +147,7 @@ impl Objects {
         };
         let Some((term, _)) = numbered(&objects, STATUS).pop_last() else { return Ok(None) };
         let Some(path) = numbered(&objects, RECORD).remove(&term) else { return Ok(None) };
-        match self.read_json(path).await {
+        match self.patient().read_json(path).await {
             Err(error) if error.kind == ErrorKind::Damaged => Ok(None),
             record => Ok(Some(Ending { term, record: record? })),
         }
@@ -184,9 +184,15 @@ impl Objects {
 
     /// Those of these clusters whose report, record or output is missing or damaged.
     pub(crate) async fn lacking_results(&self, clusters: Vec<ClusterId>) -> Result<Vec<ClusterId>> {
-        let look = async |cluster| match tokio::try_join!(self.record(cluster), self.output(cluster)) {
-            Err(error) if matches!(error.kind, ErrorKind::NotFound | ErrorKind::Damaged) => Ok(Some(cluster)),
-            results => results.map(|_| None),
+        let lacks =
+            async |objects: &Self, cluster| match tokio::try_join!(objects.record(cluster), objects.output(cluster)) {
+                Err(error) if matches!(error.kind, ErrorKind::NotFound | ErrorKind::Damaged) => Ok(true),
+                results => results.map(|_| false),
+            };
+        // What may come back is not lost, and is not waited for either.
+        let look = async |cluster| {
+            let is_lost = lacks(self, cluster).await? && lacks(&self.patient(), cluster).await == Ok(true);
+            Ok(is_lost.then_some(cluster))
         };
         stream::iter(clusters).map(look).buffered(CLUSTERS_AT_ONCE).try_filter_map(future::ok).try_collect().await
     }
@@ -229,7 +235,7 @@ impl Objects {
         }
         let mut reached_ns = 0;
         for (term, path) in statuses.into_iter().rev() {
-            let status: Cluster = match self.read_json(path).await {
+            let status: Cluster = match self.patient().read_json(path).await {
                 Err(error) if error.kind == ErrorKind::Damaged => break,
                 status => status?,
             };

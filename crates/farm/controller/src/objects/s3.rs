@@ -67,8 +67,14 @@ impl HttpService for Clients {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use axum::{http::StatusCode, routing::post};
+    use axum::{
+        http::{StatusCode, Uri},
+        routing::post,
+    };
     use futures_util::{StreamExt, stream};
+    use parking_lot::Mutex;
+    use std::{collections::HashSet, sync::Arc};
+    use tokio::sync::watch;
 
     async fn serve(server: axum::Router) -> crate::Objects {
         let _ = lockstep_api::tls::provider().install_default();
@@ -149,6 +155,62 @@ mod tests {
     async fn a_server_that_cannot_hold_a_log_is_found_out() {
         let objects = serve(axum::Router::new().fallback(async || [("etag", "1")])).await;
         assert_eq!(objects.probe_log().await.unwrap_err().kind, ErrorKind::BadInput);
+    }
+
+    /// One that is not atomic looks for the name, and writes it once a second writer has looked too.
+    async fn conditional_server(is_atomic: bool) -> (crate::Objects, Arc<Mutex<HashSet<Uri>>>) {
+        let (names, lookers) = (Arc::new(Mutex::new(HashSet::new())), Arc::new(watch::Sender::new(0)));
+        let (stored, deleting) = (names.clone(), names.clone());
+        let put = move |name: Uri| async move {
+            if !is_atomic && name.path().contains("probe-") && !stored.lock().contains(&name) {
+                lookers.send_modify(|count| *count += 1);
+                lookers.subscribe().wait_for(|count| *count > 1).await.unwrap();
+                stored.lock().insert(name);
+            } else if !stored.lock().insert(name) {
+                return (StatusCode::PRECONDITION_FAILED, [("etag", "1")]);
+            }
+            (StatusCode::OK, [("etag", "1")])
+        };
+        let delete = move |keys: String| async move {
+            deleting.lock().retain(|name| !keys.contains(&format!(">{}<", &name.path()["/b/".len()..])));
+            "<DeleteResult><Deleted><Key>k</Key></Deleted></DeleteResult>"
+        };
+        (serve(axum::Router::new().fallback(axum::routing::put(put).post(delete))).await, names)
+    }
+
+    #[tokio::test]
+    async fn a_server_that_lets_racing_writers_both_win_is_found_out() {
+        let error = conditional_server(false).await.0.probe_log().await.unwrap_err();
+        assert_eq!((error.kind, error.message.contains("several writers")), (ErrorKind::BadInput, true), "{error}");
+        let (sound, names) = conditional_server(true).await;
+        assert_eq!(sound.probe_log().await, Ok(()));
+        assert_eq!(Vec::from_iter(names.lock().iter().map(Uri::path)), ["/b/log/probe"]);
+    }
+
+    #[tokio::test]
+    async fn nothing_is_given_up_for_an_object_that_keeps_giving_500() {
+        let cluster = lockstep_api::ClusterId(1);
+        let entry = move |kind| {
+            let rest = "<Size>99</Size><LastModified>2026-01-01T00:00:00Z</LastModified>";
+            format!("<Contents><Key>v1/results/{cluster}/{kind}-1.sealed</Key>{rest}</Contents>")
+        };
+        let listing = format!("<ListBucketResult>{}{}</ListBucketResult>", entry("status"), entry("record"));
+        for lists in [true, false] {
+            let (listing, broken) = (listing.clone(), StatusCode::INTERNAL_SERVER_ERROR);
+            let list = axum::routing::get(async move || (if lists { StatusCode::OK } else { broken }, listing));
+            let mark = axum::routing::get(async || StatusCode::NOT_FOUND);
+            let server = axum::Router::new().route("/b", list).route("/b/v1/mark", mark);
+            let objects = serve(server.fallback(async move || broken)).await;
+            let log = objects.log("farm", 1);
+            let reads = [
+                objects.ending(cluster).await.map(drop),
+                log.is_foreign().await.map(drop),
+                log.entry(1).await.map(drop),
+            ];
+            assert_eq!(reads.map(|read| read.map_err(|error| error.kind)), [Err(ErrorKind::Unavailable); 3]);
+            assert_eq!(objects.lacking_results(vec![cluster]).await.ok(), lists.then(Vec::new));
+            assert_eq!(objects.parts_with_output(cluster).await.is_ok(), lists);
+        }
     }
 
     #[tokio::test(start_paused = true)]

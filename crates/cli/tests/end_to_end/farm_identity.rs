@@ -1,0 +1,178 @@
+//! A missing or foreign store is never taken for the farm, nor for a new one.
+
+use crate::support::nodes::{Nodes, kill, napper, spawn};
+use crate::support::{BINARY, Running, Scratch, eventually, files_in};
+use std::{fs, process::Command};
+
+const DATA: &[&str] = &["--data", "data"];
+
+fn launch(nodes: &Nodes, mut command: Command) -> Running {
+    command.stderr(fs::File::create(nodes.path("log")).unwrap());
+    spawn(command)
+}
+
+/// A controller that must not come to lead, and why it says that it does not.
+fn refused(nodes: &Nodes, flags: &[&str]) -> (Running, String) {
+    let listen = nodes.controller_address(0);
+    let controller = launch(nodes, nodes.command(&[&["controller", "--listen", &listen], flags].concat()));
+    (controller, refusal(nodes))
+}
+
+fn refusal(nodes: &Nodes) -> String {
+    let why = eventually("it says why it does not lead", || {
+        assert!(nodes.get(0, "/readyz").is_none_or(|answer| !answer.contains("200 OK")), "it leads");
+        nodes.read("log").split_inclusive('\n').find(|it| it.contains("ERROR") && it.ends_with('\n')).map(str::to_owned)
+    });
+    // It does not deny what it has confirmed.
+    assert!(nodes.get(0, "/v1/batches/before").is_none_or(|answer| answer.contains("503 Service Unavailable")));
+    why
+}
+
+fn to_forget(refusal: &str) -> &str {
+    &refusal.split_once("--forget-farm ").expect(refusal).1[..16]
+}
+
+fn submit_and_stop(nodes: &Nodes, flags: &[&str], batch: &str) {
+    let _controller = nodes.controller(0, flags);
+    nodes.submit(batch, &napper("e", 0.0, 0), &[]);
+}
+
+fn batches(nodes: &Nodes) -> Vec<String> {
+    nodes.leader(&[0]);
+    nodes.lockstep(&["batches", "--json"]).json_lines().iter().map(|it| it["id"].as_str().unwrap().into()).collect()
+}
+
+#[test]
+fn a_controller_makes_nothing_on_a_bare_mount_point_and_goes_on_once_the_store_is_there() {
+    let nodes = Nodes::new(1);
+    submit_and_stop(&nodes, DATA, "before");
+    nodes.shell("mv data disk; mkdir data");
+    let (_controller, why) = refused(&nodes, &["--data", "./data/"]);
+    assert!(why.contains("is missing or empty"), "{why}");
+    // This fails unless the folder is still empty.
+    nodes.shell("mv -T disk data");
+    assert_eq!(batches(&nodes), ["before"]);
+}
+
+#[test]
+fn a_farm_is_given_up_only_by_name_and_its_successor_is_guarded_in_turn() {
+    let nodes = Nodes::new(1);
+    submit_and_stop(&nodes, DATA, "before");
+    nodes.shell("mv data old");
+    let why = refused(&nodes, DATA).1;
+    let forget = [DATA, &["--forget-farm", to_forget(&why)]].concat();
+    submit_and_stop(&nodes, &forget, "anew");
+
+    // The flag that was left in place gives up no other farm, and is refused where its own is back.
+    nodes.shell("mv data new");
+    assert_ne!(to_forget(&refused(&nodes, &forget).1), to_forget(&why));
+    nodes.shell("mv old data");
+    let listen = nodes.controller_address(0);
+    let back = nodes.lockstep(&[&["controller", "--listen", &listen], &forget[..]].concat()).exits(2);
+    assert!(back.stderr.contains("whose store is there"), "{}", back.stderr);
+
+    // Such as one that an earlier release has left beneath the mount.
+    let (_controller, why) = refused(&nodes, DATA);
+    assert!(why.contains("is that of farm"), "{why}");
+    nodes.shell("mv data old; mv new data");
+    assert_eq!(batches(&nodes), ["anew"]);
+}
+
+#[test]
+fn the_objects_tell_whose_they_are_though_nothing_was_noted() {
+    let nodes = Nodes::new(1);
+    submit_and_stop(&nodes, &["--data", "data", "--objects", "ours"], "before");
+    submit_and_stop(&nodes, &["--data", "other", "--objects", "theirs"], "theirs");
+    for (data, objects) in [("misspelt", "ours"), ("data", "theirs")] {
+        let why = refused(&nodes, &["--data", data, "--objects", objects]).1;
+        assert!(why.contains("the objects are those of farm"), "{why}");
+    }
+}
+
+#[test]
+fn a_farm_that_was_never_noted_is_guarded_from_its_next_start_and_replaces_one_begun_by_mistake() {
+    let nodes = Nodes::new(1);
+    submit_and_stop(&nodes, DATA, "before");
+    nodes.shell("rm -r .state; mv data disk");
+    let controller = nodes.controller(0, DATA);
+    nodes.shell("mv data hidden; mv disk data");
+    eventually("it serves the farm", || nodes.get(0, "/v1/batches/before").filter(|it| it.contains("200 OK")));
+    drop(controller);
+    nodes.shell("mv data disk; mv hidden data");
+    assert!(refused(&nodes, DATA).1.contains("is that of farm"));
+}
+
+#[test]
+fn a_controller_that_only_followed_begins_no_farm_on_an_empty_etcd_and_a_bare_folder() {
+    let nodes = Nodes::new(2);
+    let (mut etcd, url) = (nodes.lone_etcd(), nodes.etcd_url(0));
+    let flags = ["--etcd", &url, "--objects", "objects"];
+    let leader = nodes.controller(0, &flags);
+    nodes.submit("before", &napper("e", 0.0, 0), &[]);
+    nodes.shell("rm -r .state");
+    let follower = nodes.controller(1, &flags);
+    eventually("it has noted", || files_in(nodes.path(".state")).pop().filter(|it| it.extension().is_some()));
+    drop((follower, leader));
+
+    let why = refused(&nodes, &[&flags[..], &["--etcd-prefix", "/misspelt"]].concat()).1;
+    assert!(why.contains("is missing or empty"), "{why}");
+    kill(&mut etcd);
+    nodes.shell("rm -r default.etcd; mv objects disk");
+    let _etcd = nodes.lone_etcd();
+    let (_controller, why) = refused(&nodes, &flags);
+    assert!(why.contains("is missing or empty"), "{why}");
+    nodes.shell("mv -T disk objects");
+    assert_eq!(batches(&nodes), ["before"]);
+}
+
+#[test]
+fn an_empty_bucket_is_not_taken_for_the_farms() {
+    let mut nodes = Nodes::new(1);
+    let _s3 = nodes.s3();
+    submit_and_stop(&nodes, &["--data", "data", "--objects", "s3://farm/right"], "before");
+    let why = refused(&nodes, &["--data", "data", "--objects", "s3://farm/wrong"]).1;
+    assert!(why.contains("the bucket has no `v1/mark`"), "{why}");
+    let _controller = nodes.controller(0, &["--data", "data", "--objects", "s3://farm/right"]);
+    assert_eq!(batches(&nodes), ["before"]);
+}
+
+#[test]
+fn a_controller_with_no_home_keeps_its_note_elsewhere_or_begins_no_farm() {
+    let nodes = Nodes::new(1);
+    nodes.write(".state", "No folder can be made here.");
+    let start = |options: &str| {
+        let listen = nodes.controller_address(0);
+        let script = format!(
+            "mkdir -p var && mount --bind -o {options} var /var/tmp && exec \"$0\" controller --listen {listen} --data data"
+        );
+        launch(&nodes, nodes.other_command("unshare", &["--map-root-user", "--mount", "sh", "-c", &script, BINARY]))
+    };
+    assert_eq!(start("ro").0.wait().unwrap().code(), Some(2));
+    assert!(nodes.read("log").contains("Set XDG_STATE_HOME"));
+    let controller = start("rw");
+    nodes.leader(&[0]);
+    drop(controller);
+    nodes.shell("mv data disk");
+    let _controller = start("rw");
+    assert!(refusal(&nodes).contains("is missing or empty"));
+}
+
+#[test]
+fn up_refuses_a_bare_folder_but_starts_anew_where_its_whole_folder_was_deleted() {
+    let scratch = Scratch::new();
+    let is_served = |before: &str| {
+        let script = format!("{before} && exec \"$0\" up --hosts 0 --data mnt/farm > said 2> log");
+        scratch.write("said", "");
+        let mut up =
+            spawn(scratch.other_command("unshare", &["--map-root-user", "--mount", "sh", "-c", &script, BINARY]));
+        eventually("it serves or ends", || match up.0.try_wait().unwrap() {
+            Some(_) => Some(false).inspect(|_| assert!(scratch.read("log").contains("--forget-farm"))),
+            None => scratch.read("said").contains("is up").then_some(true),
+        })
+    };
+    let mount = "mkdir -p disk mnt && mount --bind disk mnt";
+    assert!(is_served(mount));
+    assert!(!is_served("true"));
+    assert!(!is_served(&format!("{mount} && rm -r mnt/farm/*")));
+    assert!(is_served(&format!("{mount} && rmdir mnt/farm")));
+}

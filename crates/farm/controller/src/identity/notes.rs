@@ -1,0 +1,113 @@
+//! What a controller remembers of its farm, away from the disks that the farm is on.
+
+use super::FarmId;
+use crate::objects::{check_version, origin};
+use lockstep_api::{ErrorKind, Result};
+use serde::{Deserialize, Serialize};
+use std::{
+    fs::{self, DirBuilder, File},
+    io::{self, Write},
+    os::unix::fs::{DirBuilderExt, MetadataExt},
+    path::{Path, PathBuf},
+};
+
+const VERSION: u32 = 1;
+
+#[derive(Serialize, Deserialize, PartialEq)]
+struct Note {
+    version: u32,
+    place: String,
+    farm: FarmId,
+    /// Where a folder was in its file system.
+    origin: Option<String>,
+}
+
+/// The note of which farm is in one place.
+pub struct Notes {
+    /// A folder's absolute path, or a bucket's URL.
+    pub(super) place: String,
+    /// All are read, and the first that can be is written.
+    folders: Vec<PathBuf>,
+}
+
+/// Another user may have made one that is in a shared folder.
+fn is_own(folder: &Path) -> bool {
+    fs::metadata(folder).is_ok_and(|found| found.uid() == rustix::process::geteuid().as_raw())
+}
+
+fn make(folder: &Path) -> io::Result<tempfile::NamedTempFile> {
+    DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+    if is_own(folder) { tempfile::NamedTempFile::new_in(folder) } else { Err(io::ErrorKind::PermissionDenied.into()) }
+}
+
+impl Notes {
+    pub fn new(place: String, folders: Vec<PathBuf>) -> Self {
+        Self { place, folders }
+    }
+
+    fn file(&self, folder: &Path) -> PathBuf {
+        folder.join(format!("{}.json", &blake3::hash(self.place.as_bytes()).to_hex()[..32]))
+    }
+
+    fn read(&self) -> Result<Option<Note>> {
+        for file in self.folders.iter().filter(|folder| is_own(folder)).map(|folder| self.file(folder)) {
+            let refuse = |why: String| ErrorKind::BadInput.because(format!("cannot read {}: {why}", file.display()));
+            let note: Note = match fs::read(&file) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+                Err(error) => return Err(refuse(error.to_string())),
+                Ok(bytes) => serde_json::from_slice(&bytes).map_err(|error| refuse(error.to_string()))?,
+            };
+            check_version("it", note.version, VERSION).map_err(|error| refuse(error.message))?;
+            return Ok(Some(note));
+        }
+        Ok(None)
+    }
+
+    /// The farm that was last served from the place.
+    pub fn farm(&self) -> Result<Option<FarmId>> {
+        Ok(self.read()?.map(|note| note.farm))
+    }
+
+    fn origin(&self) -> Option<String> {
+        let place = Some(Path::new(&self.place)).filter(|place| place.is_absolute())?;
+        let nearest = place.ancestors().find(|folder| folder.symlink_metadata().is_ok())?;
+        origin(&nearest.canonicalize().ok()?.join(place.strip_prefix(nearest).ok()?))
+    }
+
+    /// That farm, if its whole folder has gone from a file system that is still there. No mount will bring it back.
+    pub fn deleted_farm(&self) -> Result<Option<FarmId>> {
+        let is_gone = fs::symlink_metadata(&self.place).is_err_and(|error| error.kind() == io::ErrorKind::NotFound);
+        let note = self.read()?.filter(|note| is_gone && note.origin.is_some() && note.origin == self.origin());
+        Ok(note.map(|note| note.farm))
+    }
+
+    pub(super) fn can_be_written(&self) -> bool {
+        self.folders.iter().any(|folder| make(folder).is_ok())
+    }
+
+    pub(super) fn write(&self, farm: FarmId) -> Result<()> {
+        let note = Note { version: VERSION, place: self.place.clone(), farm, origin: self.origin() };
+        if self.read()?.as_ref() == Some(&note) {
+            return Ok(());
+        }
+        let write = |folder: &PathBuf| -> io::Result<()> {
+            let mut draft = make(folder)?;
+            draft.write_all(&serde_json::to_vec(&note)?)?;
+            draft.as_file().sync_all()?;
+            draft.persist(self.file(folder))?;
+            // Any of them may be new.
+            folder.ancestors().filter_map(|folder| File::open(folder).ok()).for_each(|folder| drop(folder.sync_all()));
+            Ok(())
+        };
+        let is_written = self.folders.iter().any(|folder| write(folder).is_ok());
+        is_written.then_some(()).ok_or_else(|| self.unwritable())
+    }
+
+    pub(super) fn unwritable(&self) -> lockstep_api::Error {
+        ErrorKind::BadInput.because(format!(
+            "cannot note which farm is in {}, and so cannot tell a new farm from a disk that is not mounted. Set \
+             XDG_STATE_HOME to a lasting folder elsewhere, which this user can write to",
+            self.place
+        ))
+    }
+}
