@@ -168,13 +168,15 @@ impl<'a> Searches<'a> {
     pub(in crate::farm) async fn recording(self, id: &str, run: ClusterId) -> Result<Option<Source>> {
         let cell = |batch: &mut Batch| batch.stored.recordings.entry(run).or_default().clone();
         let cell = self.leader.farm().batches.get_mut(id).map(cell).ok_or_else(|| super::unknown(id))?;
-        let upload = async || {
-            // Its output may still be on its way from its host.
-            Inspector::of(self.leader).wait(run).await?;
-            self.leader.upload_recording(run).await
+        let upload = async {
+            // Its output may still be on its way from its host. A sweep that waited for that would hold up every submission.
+            if !cell.initialized() {
+                Inspector::of(self.leader).wait(run).await?;
+            }
+            let _accepting = self.leader.accepting.read().await;
+            cell.get_or_try_init(|| self.leader.upload_recording(run)).await
         };
-        let _accepting = self.leader.accepting.read().await;
-        match cell.get_or_try_init(upload).await {
+        match upload.await {
             Err(error) if matches!(error.kind, ErrorKind::NotFound | ErrorKind::Damaged) => Ok(None),
             recording => recording.cloned().map(Some),
         }
@@ -296,6 +298,7 @@ mod tests {
     use super::*;
     use crate::farm::tests::{BATCH, Stores, add_trunk};
     use crate::source;
+    use futures_util::FutureExt;
     use lockstep_api::{Cause, Record};
     use lockstep_episode::{Episode, Follow, Member};
 
@@ -323,6 +326,17 @@ mod tests {
         let work = async |leader: &Arc<Leader>| {
             add_trunk(leader).await;
             assert_eq!(Searches::of(leader).recording(BATCH, ClusterId(1)).await.unwrap(), None);
+        };
+        Stores::new().term(usize::MAX, work).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn waiting_for_a_runs_output_holds_up_no_sweep_or_submission() {
+        let work = async |leader: &Arc<Leader>| {
+            let run = add_trunk(leader).await;
+            let mut waiting = std::pin::pin!(Searches::of(leader).recording(BATCH, run));
+            assert!(waiting.as_mut().now_or_never().is_none());
+            assert!(leader.accepting.try_write().is_ok());
         };
         Stores::new().term(usize::MAX, work).await.unwrap();
     }
