@@ -69,6 +69,15 @@ def test_crash(cluster): cluster.advance(10)
 @pytest.mark.episode("free.toml", vars={"act": "exit 8"})
 def test_crash_in_a_report(cluster): cluster.wait()
 
+@pytest.mark.episode("free.toml", vars={"act": "exit 7"})
+def test_crash_in_a_teardown(settled): pass
+
+@pytest.mark.episode("lenient.toml", vars={"act": "exit 7"})
+def test_crash_that_may_be(cluster): cluster.advance(10)
+
+@pytest.mark.episode("missing.toml", vars={"act": "true"})
+def test_missed_fault(cluster): cluster.advance(10)
+
 @pytest.mark.episode("two.toml")
 def test_unseen_after_a_copy_saw_an_earlier_crash(cluster):
     cluster.advance(1)
@@ -157,7 +166,7 @@ def test_removed_by_others(cluster, lockstep_farm):
         for each in other.clusters():
             other.cluster(each.id).remove()
 
-def test_its_source_boots_again(cluster): assert cluster.now == 1
+def test_its_source_boots_again(cluster): assert (cluster.now, cluster.wait().reason) == (1, 'n exited with 1')
 """
 
 
@@ -166,22 +175,29 @@ def episodes(pytester: pytest.Pytester) -> None:
     pytester.makefile(".json", line=json.dumps({"antithesis_assert": BROKEN}))
     crashing = "[[member]]\nname = 'n'\ncommand = ['false']"
     pytester.makefile(".toml", free=EPISODE, judged=EPISODE + "verdict = true", two=EPISODE + crashing)
+    missing = "[[fault]]\nat = '1s'\nsignal = { member = 'm', process = 'misspelt', signal = 'KILL' }"
+    pytester.makefile(".toml", lenient=EPISODE + "may_crash = true", missing=EPISODE + missing)
 
 
-def test_a_broken_assertion_fails_a_test_and_a_crash_warns_unless_it_read_a_report(pytester: pytest.Pytester) -> None:
+def test_what_would_fail_a_run_fails_a_test_unless_it_read_a_report(pytester: pytest.Pytester) -> None:
     pytester.makepyfile(TESTS)
     result = pytester.runpytest_subprocess()
-    result.assert_outcomes(failed=8, errors=2, passed=12, warnings=2)
-    result.stdout.fnmatch_lines(["the cluster broke 'one leader'*", "*m exited with 7", *["FAILED *test_unseen*"] * 7])
+    result.assert_outcomes(failed=11, errors=3, passed=12, warnings=0)
+    result.stdout.fnmatch_lines(
+        ["the cluster broke 'one leader'*", "*did not pass: m exited with 7*", *["FAILED *test_unseen*"] * 7]
+    )
     result.stdout.fnmatch_lines(["the cluster could not be checked: *history*", "*at the limit*", "FAILED *unchecked*"])
+    result.stdout.fnmatch_lines(
+        ["FAILED *::test_crash*", "FAILED *test_missed_fault*", "ERROR *test_crash_in_a_teardown*"]
+    )
 
 
-def test_a_check_that_never_ended_fails_a_test_and_a_fault_warns(pytester: pytest.Pytester) -> None:
+def test_a_check_or_a_fault_that_never_ended_fails_a_test(pytester: pytest.Pytester) -> None:
     episode = "guest_faults = true\ncomputing = 'free'" + EPISODE
     pytester.makefile(".toml", free=episode, judged=episode + "verdict = true")
     pytester.makepyfile(UNENDED)
     result = pytester.runpytest_subprocess()
-    result.assert_outcomes(failed=3, passed=3, warnings=1)
+    result.assert_outcomes(failed=4, passed=2, warnings=0)
     unchecked = ["the cluster could not be checked: an assertion of m *never ended*"] * 3
     result.stdout.fnmatch_lines([*unchecked, "*a fault that m began to write*", *["FAILED *test_unended*"] * 3])
 

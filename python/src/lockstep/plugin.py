@@ -4,7 +4,6 @@ import collections
 import contextlib
 import dataclasses
 import os
-import warnings
 from collections.abc import Callable, Generator, Iterator, Mapping
 from pathlib import Path
 
@@ -108,13 +107,10 @@ def cluster(request: pytest.FixtureRequest, _lockstep_fork: Callable[[_Prefix], 
             _judge(fork, watch)
 
 
-def _judge(fork: Cluster, watch: Watch) -> str | None:
-    """Fails the test unless the fork is known to have broken nothing that the test was not told of.
-
-    It gives the reason of any other trouble of which the test has not been told.
-    """
+def _judge(fork: Cluster, watch: Watch) -> None:
+    """Fails the test unless the fork is known to have done nothing wrong that the test was not told of."""
     if watch.is_over:
-        return None
+        return
     try:
         untold = watch.untold(fork._record())
     except LockstepError as error:
@@ -124,8 +120,9 @@ def _judge(fork: Cluster, watch: Watch) -> str | None:
         names = ", ".join(f"{each.message!r}{f' at {each.location}' if each.location else ''}" for each in broken)
         pytest.fail(f"the cluster broke {names}; {advice}", pytrace=False)
     if untold.is_unknown:
-        pytest.fail(f"the cluster could not be checked: {untold.reason}; {advice}", pytrace=False)
-    return untold.reason
+        pytest.fail(f"the cluster could not be checked: {untold.reasons[0]}; {advice}", pytrace=False)
+    if untold.reasons:
+        pytest.fail(f"the cluster did not pass: {untold.reasons[0]}; {advice}", pytrace=False)
 
 
 @pytest.hookimpl(wrapper=True)
@@ -138,11 +135,8 @@ def pytest_runtest_call(item: pytest.Item) -> Generator[None, None, None]:
         item.stash[_IN_BODY] = False
     if _CLUSTER not in item.stash:
         return
-    reason = _judge(item.stash[_CLUSTER], item.stash[_WATCH])
+    _judge(item.stash[_CLUSTER], item.stash[_WATCH])
     item.stash[_IS_CLEAN] = True
-    # A test may well have ended a command by `exec`, or have read of its end in the log.
-    if reason:
-        warnings.warn(f"the cluster did not pass, and the test read no report of that: {reason}", stacklevel=1)
 
 
 @pytest.hookimpl(wrapper=True)

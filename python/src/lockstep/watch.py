@@ -17,8 +17,9 @@ class Findings:
         self.broken = _broken(map(Assertion.model_validate, record["assertions"]))
         # What came after the verdict does not count against a pass.
         unchecked = None if record["outcome"] == "pass" else record.get("first_unchecked")
-        first = unchecked or record.get("first_failure") or record.get("first_missed_fault")
-        self.reason: str | None = first[1] if first else record["reason"]
+        firsts = (unchecked, record.get("first_failure"), record.get("first_missed_fault"))
+        reasons = [*(first[1] for first in firsts if first), record["reason"]]
+        self.reasons: list[str] = [reason for reason in reasons if reason is not None]
         """Why it has not passed, or will not."""
         is_lost = record["outcome"] == "cluster-failed" or record.get("forced")
         self.is_unknown = bool(unchecked or is_lost or record.get("cause") == "unchecked")
@@ -35,7 +36,7 @@ class Watch:
         self.copies: dict[str, Findings] = {}
         """For each copy, or copy of a copy: what had gone wrong in the cluster when their pasts parted."""
         self._told_broken: set[tuple[str, str]] = set()
-        self._told_reasons: set[str | None] = set()
+        self._told_reasons: set[str] = set()
 
     def tell(self, id: str, report: Report) -> None:
         """The caller has got this report. A copy's speaks only of the past that they share."""
@@ -44,11 +45,11 @@ class Watch:
         self.is_over |= id == self.id
         if shared := self.copies.get(id):
             self._told_broken |= shared.broken.keys() & _broken(report.assertions).keys()
-            self._told_reasons |= {shared.reason} & {report.reason}
+            self._told_reasons |= {reason for reason in shared.reasons if reason == report.reason}
 
     def untold(self, record: dict[str, Any]) -> Findings:
         found = Findings(record)
         found.broken = {key: each for key, each in found.broken.items() if key not in self._told_broken}
-        if found.reason in self._told_reasons and not found.is_unknown:
-            found.reason = None
+        if not found.is_unknown:
+            found.reasons = [reason for reason in found.reasons if reason not in self._told_reasons]
         return found
