@@ -13,6 +13,7 @@ mod exports {
     use core::{arch::asm, mem::MaybeUninit};
 
     const TUXCALL: u64 = 184;
+    const EXIT_GROUP: u64 = 231;
     const GETRANDOM: u64 = 318;
 
     /// # Safety
@@ -42,6 +43,23 @@ mod exports {
         }
     }
 
+    #[unsafe(no_mangle)]
+    extern "C" fn fuzz_getchar() -> i32 {
+        (fuzz_get_random() as u8).into()
+    }
+
+    #[unsafe(no_mangle)]
+    extern "C" fn fuzz_coin_flip() -> bool {
+        fuzz_get_random() & 1 == 1
+    }
+
+    /// Ends the process, with no clean-up.
+    #[unsafe(no_mangle)]
+    extern "C" fn fuzz_exit(code: i32) {
+        // SAFETY: the call writes nothing.
+        unsafe { call(EXIT_GROUP, [code as u64, 0, 0]) }
+    }
+
     /// The SDKs insist on these. Nothing is buffered, and zero asks instrumented code to report no more coverage.
     macro_rules! give_zero {
         ($($name:ident)*) => {$(
@@ -53,9 +71,14 @@ mod exports {
     }
 
     give_zero!(fuzz_flush init_coverage_module notify_coverage);
-    // Programs that are linked against a placeholder of the library call these.
-    give_zero!(__sanitizer_cov_trace_pc_guard_init __sanitizer_cov_trace_pc_guard);
-    give_zero!(fuzz_set_source_name fuzz_info_message fuzz_error_message);
+    // The C++ header looks this one up, and complains without it.
+    give_zero!(__sanitizer_cov_trace_pc_guard_internal);
+    // The rest of what the published placeholder has, since programs are linked against that. The SDKs ask for the functions of
+    // later versions of the interface only if they are there.
+    give_zero!(__sanitizer_cov_trace_pc_guard_init __sanitizer_cov_trace_pc_guard __sanitizer_cov_pcs_init fuzz_getblob);
+    give_zero!(fuzz_set_source_name fuzz_set_source_container fuzz_set_source_extra_data fuzz_set_source_pid);
+    give_zero!(fuzz_info_message fuzz_info_data fuzz_error_message fuzz_error_data);
+    give_zero!(fuzz_bytes fuzz_png fuzz_kv32_pairs fuzz_putchar);
 }
 
 #[cfg(shared)]
