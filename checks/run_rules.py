@@ -192,7 +192,8 @@ def clean_search_is_checked(search: Search) -> Iterator[str]:
     if (status := search["collected"]) is None:
         return
     outcomes = status["outcomes"]
-    codes = {3} if outcomes["running"] or any(outcomes[kind] for kind in UNJUDGED) else {0}
+    ended_early = outcomes["muted"] > status.get("muted_passes", 0)
+    codes = {3} if ended_early or outcomes["running"] or any(outcomes[kind] for kind in UNJUDGED) else {0}
     if status["findings"]:
         codes = {1}
     elif status["branches"] == status["branches_without_faults"]:

@@ -94,6 +94,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [cpu-timer-signals-the-sleeping-thread](cpu-timer-signals-the-sleeping-thread.md) | A CPU timer's signal went to a sleeping thread | mended |
 | [crash-in-a-fork-and-a-late-mount-stop-the-controller](crash-in-a-fork-and-a-late-mount-stop-the-controller.md) | A crash in a fork, and then a late mount, stop the controller | mended |
 | [crash-in-recovery-is-excused-by-the-signal](crash-in-recovery-is-excused-by-the-signal.md) | A second server's own death was excused by the first one's signal | mended |
+| [crash-under-pytest-only-warns](crash-under-pytest-only-warns.md) | A crash or a missed fault under pytest was only a warning | mended |
 | [ctrl-c-ends-pythons-local-farm](ctrl-c-ends-pythons-local-farm.md) | Ctrl-C ended the farm of `Farm.local()` while Python went on | mended |
 | [ctrl-c-of-hold-leaves-its-commands-children](ctrl-c-of-hold-leaves-its-commands-children.md) | Ctrl-C or Ctrl-\ of `hold` left its command's children running | mended |
 | [cut-at-the-end-hangs-episode-for-ever](cut-at-the-end-hangs-episode-for-ever.md) | A cut between agents as an episode ended hung it for ever | mended |
@@ -154,6 +155,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [failed-fork-keeps-some-copies](failed-fork-keeps-some-copies.md) | A fork that failed in a stall of etcd kept some live copies | mended |
 | [failed-label-loses-the-logs-beginning](failed-label-loses-the-logs-beginning.md) | A log whose label could not be written never noted its beginning | mended |
 | [failed-print-before-a-signal-loses-results](failed-print-before-a-signal-loses-results.md) | A verdict that could not be printed ended the saving of results | mended |
+| [fallback-sdk-assertion-passes](fallback-sdk-assertion-passes.md) | A false assertion in the fallback SDK's file passed | mended |
 | [false-assertion-is-dropped-and-episode-passes](false-assertion-is-dropped-and-episode-passes.md) | A false assertion passed if its line was long, split or indented | mended |
 | [farms-on-two-etcds-that-share-objects-become-one](farms-on-two-etcds-that-share-objects-become-one.md) | A new farm on an empty etcd took over another farm, and deleted its results | mended |
 | [farms-that-share-objects-delete-each-others-results](farms-that-share-objects-delete-each-others-results.md) | Two farms on one object store deleted each other's results | mended |
@@ -206,6 +208,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [full-temporary-folder-stops-collect](full-temporary-folder-stops-collect.md) | A full temporary folder stopped `collect` | mended |
 | [full-unix-sender-hears-of-its-receiver](full-unix-sender-hears-of-its-receiver.md) | A Unix datagram sender with a full buffer got its receiver's errors | mended |
 | [go-loop-is-never-preempted](go-loop-is-never-preempted.md) | Go could never preempt some loops | mended |
+| [go-sdk-without-cgo-fails-at-boot](go-sdk-without-cgo-fails-at-boot.md) | The Go SDK without cgo failed every episode at its boot | mended |
 | [group-of-tickers-takes-its-siblings-share](group-of-tickers-takes-its-siblings-share.md) | A group of many tickers took its sibling's share | mended |
 | [group-on-another-cpu-cancels-weights](group-on-another-cpu-cancels-weights.md) | A group on another CPU cancelled the weights of the rest | mended |
 | [group-on-two-cpus-outweighs-a-heavier](group-on-two-cpus-outweighs-a-heavier.md) | A group that had a CPU to itself got too much of another | mended |
@@ -321,6 +324,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [missing-upload-at-takeover-fails-batch](missing-upload-at-takeover-fails-batch.md) | One upload that was restored late failed every episode of its batch | mended |
 | [mount-on-the-assertions-path-fails](mount-on-the-assertions-path-fails.md) | A mount on `/run/lockstep/assertions` failed | mended |
 | [muted-assertion-hides-another](muted-assertion-hides-another.md) | A muted assertion hid one that was not muted | mended |
+| [muted-assertion-hides-later-failure](muted-assertion-hides-later-failure.md) | A muted assertion hid every later failure of its branch | mended |
 | [nappers-in-a-control-group-take-seconds](nappers-in-a-control-group-take-seconds.md) | In a control group, many nappers took seconds | mended |
 | [napping-threads-ignore-niceness](napping-threads-ignore-niceness.md) | Threads that napped took the CPU whatever their niceness or weight | mended |
 | [new-leader-forgets-the-only-fit-host](new-leader-forgets-the-only-fit-host.md) | A new leader forgot the only host that could run an episode | mended |
@@ -438,6 +442,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [repeated-deletion-takes-a-later-copys-results](repeated-deletion-takes-a-later-copys-results.md) | A repeated deletion took a later copy's results | mended |
 | [replaced-etc-file-stays-old](replaced-etc-file-stays-old.md) | Guests kept an old `/etc/passwd` and `ld.so.cache` until the agent restarted | mended |
 | [replaced-late-member-takes-a-turn](replaced-late-member-takes-a-turn.md) | A kept trunk's dropped guest took its replacement's turn | mended |
+| [replaced-placeholder-lacks-functions](replaced-placeholder-lacks-functions.md) | Lockstep's library lacked functions of the placeholder that it replaced | mended |
 | [replay-differs-on-lsl](replay-differs-on-lsl.md) | `lsl` spoiled a replay | mended |
 | [replay-goes-back-without-its-memory](replay-goes-back-without-its-memory.md) | Past 10,000 mappings, a replay went back to a visit without its memory | mended |
 | [replay-misses-files-looked-for](replay-misses-files-looked-for.md) | Paths that were only looked for were not recorded | mended |
@@ -481,6 +486,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [saving-a-scattered-private-mapping-kills-forked-workers](saving-a-scattered-private-mapping-kills-forked-workers.md) | Saving a scattered private mapping gets forked workers killed for memory (narrowed) | open |
 | [scattered-stores-slow-every-fork](scattered-stores-slow-every-fork.md) | Scattered stores to a mapped file slowed every `fork` | mended |
 | [seal-breaks-by-itself-on-an-overlay](seal-breaks-by-itself-on-an-overlay.md) | A seal breaks by itself on an overlay | mended |
+| [search-awaiting-output-blocks-submissions](search-awaiting-output-blocks-submissions.md) | A search that waited for a run's output could block every submission | mended |
 | [search-drops-branches-with-leader](search-drops-branches-with-leader.md) | A search dropped its running branches with the leader | narrowed |
 | [search-fails-killed-verdict-member](search-fails-killed-verdict-member.md) | A search failed a right program as "killed and not restarted" | mended |
 | [search-forgets-branches-of-lost-host](search-forgets-branches-of-lost-host.md) | A search forgot the branches of a lost host | mended |

@@ -47,6 +47,7 @@ class Assertion(BaseModel, frozen=True):
     first_reached_ns: int | None = None
     first_true_ns: int | None = None
     broken: bool
+    muted_by: str | None = None
 
 
 class Report(BaseModel, frozen=True):
@@ -223,6 +224,7 @@ class Search(BaseModel, frozen=True):
     folders: list[Path]
     no_verdict: list[NoVerdict]
     muted: dict[str, int]
+    muted_passes: int = 0
     coverage: Coverage
     drawn_faults: dict[str, bool] = {}
     never_reached: list[str]

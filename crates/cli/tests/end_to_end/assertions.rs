@@ -393,3 +393,49 @@ fn an_assertion_that_only_the_verdict_cuts_short_spoils_no_pass() {
         assert_eq!(scratch.report("episode")["outcome"], outcome);
     }
 }
+
+/// Runs a script in which `$LINE` is a false `always`.
+fn with_false_always(scratch: &Scratch, message: &str, script: &str, env: &str, code: i32) {
+    let fields = serde_json::json!({ "assert_type": "always", "message": message, "hit": true, "must_hit": true, "condition": false });
+    let line = serde_json::json!({ "antithesis_assert": fields });
+    let member = member("m", &["sh", "-ec", script]);
+    scratch.run(&format!("{member}verdict = true\nenv = {{ LINE = '{line}'{env} }}\n"), &[]).exits(code);
+}
+
+#[test]
+fn the_fallback_sdks_files_take_assertions() {
+    let scratch = Scratch::new();
+    for (script, env) in [
+        ("mkdir -p $ANTITHESIS_OUTPUT_DIR; echo $LINE >> $ANTITHESIS_OUTPUT_DIR/sdk.jsonl", ""),
+        ("cd $ANTITHESIS_OUTPUT_DIR; setpriv --reuid 1000 sh -ec 'echo 1 > own.log; echo $LINE > sdk.json'", ""),
+        ("mount -t tmpfs none /run; echo $LINE | tee -a $ANTITHESIS_OUTPUT_DIR/sdk.jsonl", ""),
+        ("rm $ANTITHESIS_OUTPUT_DIR/sdk.jsonl; echo $LINE >> $ANTITHESIS_OUTPUT_DIR/sdk.jsonl", ""),
+        ("mkdir /own; echo $LINE >> $ANTITHESIS_OUTPUT_DIR/sdk.jsonl", ", ANTITHESIS_OUTPUT_DIR = '/own/'"),
+    ] {
+        with_false_always(&scratch, "no fork", script, env, 1);
+        assert_eq!(scratch.report("episode")["reason"], "m broke the assertion \"no fork\"", "{script}");
+    }
+    with_false_always(&scratch, "m", "echo $LINE > /tmp/sdk.jsonl; test -s /tmp/sdk.jsonl", "", 0);
+    with_false_always(&scratch, "m", "test -z $ANTITHESIS_OUTPUT_DIR", ", ANTITHESIS_SDK_LOCAL_OUTPUT = '/tmp/x'", 0);
+}
+
+#[test]
+fn the_go_sdks_advice_to_use_cgo_fails_nothing() {
+    let advice = "Go application under test compiled with CGO enabled";
+    with_false_always(&Scratch::new(), advice, "echo $LINE >> $ANTITHESIS_SDK_LOCAL_OUTPUT", "", 0);
+}
+
+#[test]
+fn the_library_has_all_that_the_published_placeholder_has() {
+    let driver = r#"import ctypes; library = ctypes.CDLL("/usr/lib/libvoidstar.so")
+names = "bytes error_data error_message flush getblob info_data info_message kv32_pairs png putchar set_source_container"
+for name in (names + " set_source_extra_data set_source_name set_source_pid").split(): library["fuzz_" + name](0, 0)
+for name in ["", "_init", "_internal"]: library["__sanitizer_cov_trace_pc_guard" + name](0, 0)
+library.fuzz_coin_flip.restype = ctypes.c_bool
+assert len({library.fuzz_coin_flip() for _ in range(100)}) == 2
+assert {library.fuzz_getchar() for _ in range(10000)} == set(range(256))
+library.fuzz_exit(7)"#;
+    let scratch = Scratch::new();
+    scratch.run(&python_driver(driver), &[]).exits(1);
+    assert_eq!(scratch.report("episode")["reason"], "m exited with 7");
+}

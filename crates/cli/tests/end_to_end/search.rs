@@ -187,15 +187,46 @@ fn a_boot_that_hangs_as_the_time_runs_out_is_no_pass() {
 }
 
 #[test]
-fn a_muted_failure_is_counted_and_passes() {
+fn a_muted_failure_that_ends_its_branch_is_counted_and_is_no_pass() {
     let scratch = Scratch::new();
     scratch.write("e.toml", after_a_restart("echo lost block $$; exit 1", r"mute = ['lost block \d+']"));
-    let search = scratch.lockstep(&["search", "e.toml", "--for", "5s", "--jobs", "2", "--json"]).exits(0);
+    let search = scratch.lockstep(&["search", "e.toml", "--for", "5s", "--jobs", "2", "--json"]).exits(3);
+    assert!(search.stderr.contains("ended with a muted failure"), "{}", search.stderr);
     let status = search.stdout.parse::<Value>().unwrap();
     assert!(status["outcomes"]["muted"].as_u64() > Some(0) && status["shrink_runs"] == 0, "{status}");
     assert!(status["coverage"]["faults"]["restart"]["server"].as_u64() > Some(0), "{status}");
     scratch.write("e.toml", after_a_restart("true", "mute = ['*lost*']"));
     assert!(scratch.lockstep(&["search", "e.toml"]).exits(2).stderr.contains("no regular expression"));
+}
+
+#[test]
+fn a_run_goes_on_past_a_muted_assertion_and_so_does_all_that_is_made_of_it() {
+    let scratch = Scratch::new();
+    let report = r#"printf '{"antithesis_assert":{"assert_type":"always","message":"%s","hit":true,"must_hit":true,"condition":%s}}' "$@""#;
+    scratch.write("always.sh", format!("{report} > /run/lockstep/assertions"));
+    let restarted = "sh /always.sh clean false; sleep 2; sh /always.sh intact {intact}";
+    let episode = after_a_restart(restarted, "faults = 1, mute = ['cl.an']")
+        .replace("name = 'server'", "name = 'server'\nfiles = { '/always.sh' = 'always.sh' }");
+    scratch.write("e.toml", format!("computing = 'free'\nvars = {{ intact = 'false' }}\n{episode}"));
+    scratch.lockstep(&["search", "e.toml", "--first", "--for", "1m", "--jobs", "2"]).exits(1);
+    scratch.lockstep(&["replay", "out/e.failure-1"]).exits(1);
+    scratch.lockstep(&["shrink", "out/e.failure-1", "--out", "out/shrunk"]).exits(0);
+    scratch.lockstep(&["run", "out/e.failure-1/branch.toml", "--out", "out/alone"]).exits(1);
+    for folder in ["e.failure-1", "shrunk/e.failure-1", "alone/e.failure-1"] {
+        let report = scratch.report(folder);
+        assert_eq!(report["reason"], "server broke the assertion \"intact\"");
+        assert_eq!(report["assertions"][0]["muted_by"], "cl.an");
+    }
+    for (setting, code) in [("intact=false", 1), ("intact=true", 0)] {
+        scratch.lockstep(&["retry", "out/e.failure-1", "e.toml", "--runs", "4", "--set", setting]).exits(code);
+    }
+    let search =
+        scratch.lockstep(&["search", "e.toml", "--for", "3s", "--jobs", "2", "--set", "intact=true", "--json"]);
+    let status = search.exits(0).stdout.parse::<Value>().unwrap();
+    assert!(
+        status["muted_passes"].as_u64() > Some(0) && status["muted"]["cl.an"] == status["muted_passes"],
+        "{status}"
+    );
 }
 
 #[test]

@@ -73,6 +73,9 @@ pub struct SearchStatus {
     pub no_verdict: Vec<NoVerdict>,
     /// How many branches each pattern of `mute` matched.
     pub muted: BTreeMap<String, u64>,
+    /// Those of the muted branches that went on past an assertion, and passed. The others ended with what was muted.
+    #[serde(default)]
+    pub muted_passes: u64,
     pub coverage: Coverage,
     pub drawn_faults: crate::DrawnFaults,
     /// Set for a retry, whose findings are the failures of the second episode.
@@ -84,6 +87,11 @@ pub struct SearchStatus {
 }
 
 impl SearchStatus {
+    /// The branches that a muted failure ended. Each could hide another.
+    pub fn ended_by_muted(&self) -> u64 {
+        self.outcomes.muted.saturating_sub(self.muted_passes)
+    }
+
     /// The runs that it points to, whose results outlast the search.
     pub fn runs(&self) -> impl Iterator<Item = ClusterId> {
         self.findings.iter().map(|finding| finding.cluster).chain(self.no_verdict.iter().map(|kind| kind.cluster))
@@ -99,7 +107,7 @@ pub struct Outcomes {
     #[serde(default)]
     pub untried: u64,
     pub failed: u64,
-    /// It failed or got no verdict, in a way that `mute` names.
+    /// It broke an assertion, failed or got no verdict, in a way that `mute` names.
     pub muted: u64,
     /// It ended with a check that could not be made, or before one of the episode's own faults.
     pub incomplete: u64,
@@ -114,7 +122,7 @@ pub struct Outcomes {
 }
 
 impl Outcomes {
-    /// The branches that could hide a failure.
+    /// Each of these could hide a failure.
     pub fn without_verdict(&self) -> u64 {
         self.incomplete + self.lost + self.cut_off + self.running
     }

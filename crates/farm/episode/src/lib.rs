@@ -7,6 +7,7 @@ mod fault;
 mod file;
 pub mod limits;
 mod model;
+mod mute;
 mod outline;
 mod prefix;
 mod seed;
@@ -23,9 +24,10 @@ pub use model::{
     Branch, Computing, DEFAULT_PATH, Episode, FORMAT_VERSION, Follow, ForkPoint, GuestFile, Member, Source, Warp,
     folder_name, member_address,
 };
+pub use mute::{MAX_MUTES, mutes};
 pub use prefix::PrefixKey;
 pub use seed::{branch_seed, derive_seed, repeat_seed, trunk_seed};
 pub use signal::Signal;
-pub use sweep::{Span, Sweep, SweepAction, mutes, time_within};
+pub use sweep::{Span, Sweep, SweepAction, time_within};
 pub use upgrade::guess_tables;
 pub use validate::Invalid;

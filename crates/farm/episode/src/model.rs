@@ -47,6 +47,9 @@ pub struct Episode {
     // of a failure, which it does not change: journal/recording.md.
     /// Capture every packet between members.
     pub pcap: bool,
+    /// Patterns of assertions that fail nothing, so that the run goes on past them.
+    #[serde(default)]
+    pub mute: Vec<String>,
     /// In address order.
     pub members: Vec<Member>,
     /// In time order; equal times keep the file's order. Those after the fork happen in every branch.
@@ -292,6 +295,7 @@ impl Episode {
             latency_ns: 0,
             spread: None,
             guest_faults: false,
+            mute: Vec::new(),
             pcap: false,
             members,
             faults: Vec::new(),
@@ -367,6 +371,7 @@ impl Episode {
         Self {
             name: self.branch_name(branch),
             seed: self.seed.map(|seed| trunk_seed(seed, branch.trunk)),
+            mute: self.mute.clone(),
             members: self.members.clone(),
             faults,
             fork_at_ns: None,

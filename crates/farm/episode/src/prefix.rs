@@ -41,8 +41,9 @@ impl Episode {
         // It names what is left out, so a new setting is in the key until someone knows better.
         let (name, members, branches, sweeps) =
             (String::new(), self.members.iter().map(member).collect(), Vec::new(), Vec::new());
-        let (limit_ns, signs, as_branch, follow) = (0, false, Vec::new(), None);
-        let prefix = Self { name, limit_ns, members, faults, branches, sweeps, signs, as_branch, follow, ..*self };
+        let (limit_ns, signs, as_branch, follow, mute) = (0, false, Vec::new(), None, self.mute.clone());
+        let prefix =
+            Self { name, limit_ns, members, faults, branches, sweeps, signs, as_branch, follow, mute, ..*self };
         self.key_of(&(prefix, trunk))
     }
 

@@ -2,7 +2,6 @@
 
 use crate::{Action, Episode, Fault, InForce, Invalid, Signal, Signalling, fault, limits, units};
 use oorandom::Rand64;
-use regex::{Regex, RegexBuilder};
 use serde::{Deserialize, Serialize};
 
 const MILLISECOND_NS: u64 = 1_000_000;
@@ -10,8 +9,6 @@ const SECOND_NS: u64 = 1000 * MILLISECOND_NS;
 const MAX_FAULTS_PER_BRANCH: u16 = 100;
 /// How often a fault is drawn anew, if it would disturb one of the episode's own.
 const MAX_DRAWS: usize = 1000;
-const MAX_MUTES: usize = 100;
-const MAX_PATTERN_BYTES: usize = 1 << 20;
 const DEFAULT_GAP_NS: [u64; 2] = [0, 10 * SECOND_NS];
 
 /// Which faults may be drawn, and when.
@@ -265,15 +262,7 @@ impl Sweep {
                 Action::Signal(Signalling { member: self.members[0], process: process.clone(), signal: Signal::KILL });
             action.validate(episode.members.len()).or_else(|why| refuse("processes", &why.message, &why.help))?;
         }
-        if self.mute.len() > MAX_MUTES || self.mute.iter().any(String::is_empty) {
-            return refuse("mute", "`mute` has an empty pattern, or too many", &format!("list at most {MAX_MUTES}"));
-        }
-        if let Some((pattern, error)) = self.mute.iter().find_map(|pattern| Some((pattern, compile(pattern).err()?))) {
-            let error = error.to_string();
-            let message =
-                format!("`{pattern}` is no regular expression: {}", error.rsplit("error: ").next().unwrap_or(""));
-            return refuse("mute", &message, r"write `.*` for any text, and put `\` before each of ( ) [ ] * + ?");
-        }
+        crate::mute::check(&self.mute, crate::mute::MAX_OF_SWEEP)?;
         let ranges = [("gap", self.gap_ns()), ("lasting", self.lasting_ns), ("delay", [0, self.delay_ns])];
         for (key, [least, most]) in ranges {
             if least > most || most > limits::MAX_DURATION_NS {
@@ -344,15 +333,6 @@ impl Sweep {
         SweepAction::of(action, latency_ns).is_some_and(|(kind, _)| self.actions.contains(&kind))
             && !matches!(action, Action::Signal(signalling) if !self.processes.contains(&signalling.process))
     }
-}
-
-fn compile(pattern: &str) -> Result<Regex, regex::Error> {
-    RegexBuilder::new(pattern).size_limit(MAX_PATTERN_BYTES).build()
-}
-
-/// Whether a pattern of `mute` is found in a message. People paste messages, so it also counts as plain text.
-pub fn mutes(pattern: &str, message: &str) -> bool {
-    message.contains(pattern) || compile(pattern).is_ok_and(|pattern| pattern.is_match(message))
 }
 
 fn below(random: &mut Rand64, count: usize) -> usize {

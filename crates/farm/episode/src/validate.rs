@@ -94,6 +94,7 @@ impl Episode {
             self.check_within_limit("as_branch", fork.at_ns)?;
         }
         check_duration("latency", self.latency_ns)?;
+        crate::mute::check(&self.mute, crate::MAX_MUTES)?;
         if let Warp::Slack { slack_ns } = self.warp {
             check_duration("slack", slack_ns)?;
         }

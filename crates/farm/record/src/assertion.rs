@@ -26,6 +26,9 @@ pub struct Assertion {
     pub first_true_ns: Option<u64>,
     /// It fails the episode: an `always` was false, or an `unreachable` was reached.
     pub broken: bool,
+    /// The pattern of the episode's `mute` that kept it from doing so.
+    #[serde(default)]
+    pub muted_by: Option<String>,
 }
 
 impl Assertion {
@@ -45,6 +48,7 @@ impl Assertion {
                 known.location = least(known.location.take(), self.location);
                 known.first_reached_ns = least(known.first_reached_ns, self.first_reached_ns);
                 known.first_true_ns = least(known.first_true_ns, self.first_true_ns);
+                known.muted_by = least(known.muted_by.take(), self.muted_by);
                 known.broken |= self.broken;
             }
         }

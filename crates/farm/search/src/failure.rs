@@ -3,6 +3,7 @@
 use lockstep_api::FailureKind;
 use lockstep_episode::Episode;
 use lockstep_record::{Cause, Outcome, Record, signs::shape};
+use std::collections::BTreeSet;
 
 /// The ways in which a run failed: the one that ended it, and then any other assertion that broke before it had stopped.
 pub fn all(record: &Record) -> Vec<FailureKind> {
@@ -58,4 +59,10 @@ pub fn same(episode: &Episode, one: &FailureKind, other: &FailureKind) -> bool {
 /// What a pattern of `mute` is matched against.
 pub fn messages(failure: &FailureKind) -> [&str; 3] {
     [&failure.reason, &failure.message, failure.assertion.as_deref().unwrap_or_default()]
+}
+
+/// The patterns of an episode's `mute` and of its sweeps'.
+pub fn patterns(episode: &Episode) -> Vec<String> {
+    let of_sweeps = episode.sweeps.iter().flat_map(|sweep| &sweep.mute);
+    BTreeSet::from_iter(episode.mute.iter().chain(of_sweeps)).into_iter().cloned().collect()
 }

@@ -124,7 +124,7 @@ impl Search {
             let failed = Failed::new(run.with_faults_of(&self.base), failure, record);
             return self.add_failure(failed, self.explorer.bounds(sweep), elapsed);
         }
-        *if is_tried { &mut self.tally.outcomes.passed } else { &mut self.tally.outcomes.untried } += 1;
+        self.tally.add_pass(record, is_tried);
         let is_state = self.explorer.hear(&self.base, sweep, run, record);
         if is_state {
             let (seconds, branches, signs) = (elapsed.as_secs_f64(), self.status.branches, self.explorer.signs());

@@ -23,7 +23,7 @@ pub use watch::Running;
 use explore::Explorer;
 use ledger::{Ledger, Orphan};
 use lockstep_api::{ClusterId, FailureKind, Finding, Goal, Outcomes, RetrySettings, SearchSettings, SearchStatus};
-use lockstep_episode::Episode;
+use lockstep_episode::{Episode, MAX_MUTES};
 use lockstep_record::{Assertion, AssertionKind};
 use lost::Lost;
 use oorandom::Rand64;
@@ -120,6 +120,10 @@ impl Search {
     /// The episode must be valid, and have its seed and date. `seed` is for the search's own choices.
     pub fn new(mut episode: Episode, settings: SearchSettings, seed: u64) -> Self {
         let (explorer, tally) = (Explorer::new(&episode), Tally::new(&episode, &explore::sweeps(&episode)));
+        // A shrink must do what its recording did.
+        if settings.goal != Goal::Shrink {
+            episode.mute = failure::patterns(&episode);
+        }
         (episode.branches, episode.sweeps, episode.fork_at_ns, episode.signs) = (Vec::new(), Vec::new(), None, true);
         Self {
             status: SearchStatus { name: episode.name.clone(), goal: settings.goal, ..SearchStatus::default() },
@@ -156,6 +160,9 @@ impl Search {
 
     /// Why a submission's episodes cannot be searched, if they cannot.
     pub fn refusal(episodes: &[Episode], settings: SearchSettings, retry: Option<&RetrySettings>) -> Option<String> {
+        if episodes.iter().any(|episode| failure::patterns(episode).len() > MAX_MUTES) {
+            return Some(format!("the episode and its sweeps mute too many patterns; list at most {MAX_MUTES}"));
+        }
         let why = match (settings.goal, episodes, retry) {
             (Goal::Retry, [old, new], Some(retry)) => return Retry::refusal(old, new, retry),
             (Goal::Shrink, [_], Some(RetrySettings { record, .. })) if !failure::all(record).is_empty() => return None,
@@ -293,6 +300,7 @@ impl Search {
             outcomes: Outcomes { running: self.unheard(elapsed), ..self.tally.outcomes },
             no_verdict: self.tally.kinds().cloned().collect(),
             muted: self.tally.muted.clone(),
+            muted_passes: self.tally.muted_passes,
             coverage: self.tally.coverage.clone(),
             retry: self.retry.as_ref().map(Retry::status),
             ..self.status.clone()

@@ -15,6 +15,8 @@ pub struct Tally {
     pub outcomes: Outcomes,
     pub coverage: Coverage,
     pub muted: BTreeMap<String, u64>,
+    #[serde(default)]
+    pub muted_passes: u64,
     /// A kind whose branches all got a verdict later keeps its place, with a count of 0.
     kinds: Vec<NoVerdict>,
 }
@@ -22,8 +24,8 @@ pub struct Tally {
 impl Tally {
     pub fn new(episode: &Episode, sweeps: &[Sweep]) -> Self {
         let mut new = Self::default();
+        new.muted.extend(failure::patterns(episode).into_iter().map(|pattern| (pattern, 0)));
         for sweep in sweeps {
-            new.muted.extend(sweep.mute.iter().map(|pattern| (pattern.clone(), 0)));
             for action in &sweep.actions {
                 let members = sweep.members.iter().map(|member| (name(episode, *member).to_owned(), 0));
                 new.coverage.faults.entry(word(action)).or_default().extend(members);
@@ -43,6 +45,16 @@ impl Tally {
         *self.muted.entry(pattern).or_default() += 1;
         self.outcomes.muted += 1;
         true
+    }
+
+    /// Counts a branch whose checks passed.
+    pub fn add_pass(&mut self, record: &Record, is_tried: bool) {
+        let Some(pattern) = record.assertions.iter().find_map(|assertion| assertion.muted_by.clone()) else {
+            return *if is_tried { &mut self.outcomes.passed } else { &mut self.outcomes.untried } += 1;
+        };
+        *self.muted.entry(pattern).or_default() += 1;
+        self.outcomes.muted += 1;
+        self.muted_passes += 1;
     }
 
     pub fn first_unmuted(&self, record: &Record) -> Option<FailureKind> {

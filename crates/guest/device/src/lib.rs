@@ -31,3 +31,6 @@ pub use turn::{BASE_LATENCY_NS, NEVER, QuietAcks, TurnKind, Yield};
 pub use warp_page::{WarpPage, WarpRecord};
 pub use window::{Hearing, MAX_LANES, MAX_SLOTS, Passage, Rest, Starts, Tally, Terms, Window, reach_without_warp};
 pub use word::Bell;
+
+/// A member's `ANTITHESIS_OUTPUT_DIR`, unless it names its own.
+pub const SDK_FOLDER: &str = "/run/antithesis";

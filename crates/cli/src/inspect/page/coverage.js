@@ -53,7 +53,7 @@ function drawShares(table, rows) {
 if (search) {
   const { outcomes, coverage } = search, time = coverage.core_seconds;
   const [branches, cores] = document.querySelectorAll("#shares table");
-  const isBad = (outcome) => !["passed", "untried", "muted", "dropped"].includes(outcome);
+  const isBad = (outcome) => (outcome === "muted" ? search.outcomes.muted > search.muted_passes : !["passed", "untried", "dropped"].includes(outcome));
   document.querySelector(".coverage").hidden = false;
   drawSigns(document.querySelector("#signs svg"), search);
   drawHits(document.querySelector("#hits table"), coverage.faults);

@@ -15,7 +15,7 @@ const STILL_RISING: f64 = 0.5;
 /// With fewer branches than this, the signs say nothing yet.
 const FEW_BRANCHES: u64 = 100;
 
-/// A search passes only if it really looked, and every branch that began got a verdict.
+/// A search passes only if it really looked, and every branch that began was checked to its end.
 pub fn conclude(status: &SearchStatus, state: BatchState) -> Result<Exit> {
     let (found, is_search) = (!status.findings.is_empty(), matches!(status.goal, Goal::All | Goal::First));
     let (hidden, judged) =
@@ -34,6 +34,10 @@ pub fn conclude(status: &SearchStatus, state: BatchState) -> Result<Exit> {
         _ if hidden > 0 => {
             unsure(&format_args!("{} got no verdict, which could hide a failure", counted(hidden, "branch")))
         }
+        _ if status.ended_by_muted() > 0 => unsure(&format_args!(
+            "{} ended with a muted failure, which could hide another; a run goes on only past an assertion",
+            counted(status.ended_by_muted(), "branch")
+        )),
         _ if status.branches == 0 => Err(Exit::FAILED.because("no branch ended in time; give it longer with --for")),
         _ if status.branches == status.branches_without_faults => {
             Err(Exit::FAILED.because("every branch ended before its first fault, or its faults did nothing; lower `fork_at` or the sweep's `gap`, \
@@ -77,7 +81,8 @@ pub fn outcomes(status: &SearchStatus) -> Option<String> {
         (of.passed, "passed"),
         (of.untried, "met no fault"),
         (of.failed, "failed"),
-        (of.muted, "muted"),
+        (status.muted_passes, "passed but for a muted assertion"),
+        (status.ended_by_muted(), "muted"),
         (of.incomplete, "incomplete"),
         (of.lost, "lost"),
         (of.cut_off, "cut off"),

@@ -121,6 +121,7 @@ fn resolve(
     episode.latency_ns = file.latency.map_or(0, |latency| latency.0);
     episode.spread = file.spread;
     episode.guest_faults = file.guest_faults;
+    episode.mute.clone_from(&file.mute);
     episode.pcap = file.pcap;
     episode.fork_at_ns = file.fork_at.map(|at| at.0);
     episode.check_name().and_then(|()| episode.check_settings()).map_err(Problem::at_top)?;

@@ -128,6 +128,7 @@ impl Episode {
         keys.set_some("spread", self.spread.map(i64::from));
         keys.set_if(self.guest_faults, "guest_faults", true);
         keys.set_if(self.pcap, "pcap", true);
+        keys.set_if(!self.mute.is_empty(), "mute", self.mute.clone());
         keys.set_some("fork_at", self.fork_at_ns.map(format_duration));
         let mut members = Keys::default();
         self.members.iter().for_each(|member| members.member(member));

@@ -10,7 +10,7 @@ use crate::{
     run::{Ancestor, Job, Plan, Run, could_not_follow, lack_of_verdict},
 };
 use lockstep_api::{ClusterId, Conclusion, FailureKind, Finding, Rate, Retried, RetrySettings};
-use lockstep_episode::{Computing, Episode, derive_seed, units::format_duration};
+use lockstep_episode::{Computing, Episode, derive_seed, mutes, units::format_duration};
 use lockstep_record::{Cause, Record};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
@@ -81,17 +81,31 @@ impl Retry {
 
     /// [`Retry::refusal`] must have nothing against them.
     pub fn new(old: &Episode, new: &Episode, settings: &RetrySettings, failure: FailureKind) -> Self {
-        let side = |episode: &Episode| {
+        // The old programs must get as far as they did then. Neither side goes past the failure itself.
+        let is_other = |pattern: &String| !failure::messages(&failure).iter().any(|message| mutes(pattern, message));
+        let side = |episode: &Episode, mut mute: Vec<String>| {
+            mute.retain(is_other);
             let (faults, branches, sweeps) = Default::default();
             let (name, date_ns, follow, fork_at_ns) = (new.name.clone(), old.date_ns, None, None);
-            let episode =
-                Episode { name, date_ns, faults, branches, sweeps, follow, fork_at_ns, signs: true, ..episode.clone() };
+            let episode = Episode {
+                name,
+                date_ns,
+                faults,
+                branches,
+                sweeps,
+                follow,
+                fork_at_ns,
+                mute,
+                signs: true,
+                ..episode.clone()
+            };
             Side { episode, rate: Rate::default(), failures: Vec::new(), plans: BTreeMap::new(), aims: BTreeMap::new() }
         };
+        let sides = [side(old, old.mute.clone()), side(new, failure::patterns(new))];
         Self {
             target: Target::new(old, new, &settings.record),
             failure,
-            sides: [old, new].map(side),
+            sides,
             runs: settings.runs.map_or(DEFAULT_RUNS, |runs| [runs; 2]),
             trials_begun: 0,
             trials: BTreeMap::new(),

@@ -210,8 +210,15 @@ fn a_branch_is_muted_only_if_all_that_broke_in_it_is() {
         let mut record = Record::failed(Cause::Assertion, format_args!("driver broke the assertion {first:?}"));
         for message in [first, second].map(str::to_owned) {
             let (kind, first_reached_ns) = (AssertionKind::Always, Some(0));
-            let assertion =
-                Assertion { kind, message, location: None, first_reached_ns, first_true_ns: None, broken: true };
+            let assertion = Assertion {
+                kind,
+                message,
+                location: None,
+                first_reached_ns,
+                first_true_ns: None,
+                broken: true,
+                muted_by: None,
+            };
             assertion.add_to(&mut record.assertions);
         }
         let status = Farm::new(episode("mute = ['known']"), Goal::All, 20, 1).finish(|_| record.clone());

@@ -67,6 +67,7 @@ pub fn power_on() {
     make_folders(b"run/lock", 0o1777);
     let files = Body::Directory(Directory::generated(lockstep::Files));
     place(&make_folders(b"run", 0o755), b"lockstep", S_IFDIR | 0o755, files);
+    lockstep::make_output_folder(&boot);
     if is_first {
         disk::format(&boot);
         graft(&root(), &Lower::root(Layer::Files));

@@ -18,7 +18,7 @@ use crate::{
 };
 use core::cell::LazyCell;
 use linux_raw_sys::auxvec::AT_BASE;
-use lockstep_device::Boot;
+use lockstep_device::{Boot, SDK_FOLDER};
 
 const DRIVER_LIBRARY: &str = include_str!("../../../../../python/src/lockstep_guest.py");
 
@@ -50,6 +50,34 @@ pub fn install_voidstar(boot: &Boot) {
     }
 }
 
+/// The files in `ANTITHESIS_OUTPUT_DIR` that take the lines of programs with no SDK. The second is the older name.
+const FALLBACK_FILES: [&[u8]; 2] = [b"sdk.jsonl", b"sdk.json"];
+
+/// Makes the folder that `ANTITHESIS_OUTPUT_DIR` names by default. Anyone may keep other files there too.
+pub fn make_output_folder(boot: &Boot) {
+    if wants_voidstar(boot) {
+        let folder = make_folders(SDK_FOLDER.as_bytes(), 0o1777);
+        for name in FALLBACK_FILES {
+            let (mode, body) = link("../lockstep/assertions");
+            place(&folder, name, mode, body);
+        }
+    }
+}
+
+/// Whether it is one of those files, in the default folder or in the member's own.
+fn is_fallback_file(path: &[u8]) -> bool {
+    let Some(folder) = FALLBACK_FILES.iter().find_map(|name| path.strip_suffix(*name)?.strip_suffix(b"/")) else {
+        return false;
+    };
+    fn names(path: &[u8]) -> impl Iterator<Item = &[u8]> {
+        path.split(|byte| *byte == b'/').filter(|name| !name.is_empty())
+    }
+    let boot = machine::boot();
+    let own = boot.env.iter().filter_map(|variable| variable.strip_prefix("ANTITHESIS_OUTPUT_DIR="));
+    let is_it = |known: &str| known.as_bytes().first() == path.first() && names(known.as_bytes()).eq(names(folder));
+    own.chain([SDK_FOLDER]).any(is_it)
+}
+
 /// A dynamic linker that is run by itself can too.
 pub fn can_load_libraries() -> bool {
     let program = process::try_current().and_then(|thread| thread.process.program());
@@ -79,7 +107,9 @@ impl SdkPath {
     pub fn of(path: &[u8]) -> Option<Self> {
         let found = match path {
             b"/usr/lib/libvoidstar.so" if can_load_libraries() => Self::Library,
-            ASSERTIONS_PATH if process::try_current().is_some() => Self::Assertions,
+            _ if (path == ASSERTIONS_PATH || is_fallback_file(path)) && process::try_current().is_some() => {
+                Self::Assertions
+            }
             _ => return None,
         };
         wants_voidstar(&machine::boot()).then_some(found)

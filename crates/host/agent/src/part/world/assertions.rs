@@ -6,15 +6,22 @@ use super::{
     lines::{self, Lines, MAX_UNFINISHED_BYTES, Writer, with_nulls},
     verdict::Failure,
 };
+use lockstep_episode::mutes;
 use lockstep_record::{Assertion, AssertionKind, Cause};
 use serde::{Deserialize, de::IgnoredAny};
 use serde_json::{json, value::RawValue};
-use std::mem;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+};
 
 const MAX_ASSERTIONS: usize = 10_000;
 const MAX_TEXT_BYTES: usize = 1000;
 /// The keys of the lines that can fail an episode, and what each line is.
 const CHECKS: [(&str, &str); 2] = [("lockstep_history", "a history"), ("antithesis_assert", "an assertion")];
+
+/// What the SDKs assert of how a program was built for Antithesis's own platform. That is advice, and no check of the program.
+const ADVICE: [&str; 1] = ["Go application under test compiled with CGO enabled"];
 
 /// Fields that only those lines have.
 const FIELDS: [&str; 4] = ["assert_type", "must_hit", "call_ns", "return_ns"];
@@ -25,6 +32,8 @@ pub struct AssertionLines {
     lines: Lines,
     /// One notice is enough.
     has_complained: bool,
+    /// The patterns of `mute` that have had their notice.
+    muted: BTreeSet<String>,
     /// When the first check could not be made, and why.
     unchecked: Option<(u64, String)>,
     /// When a check was first left half written, by a process that has gone since, and what it was.
@@ -99,6 +108,14 @@ pub(super) fn is_check(line: &[u8]) -> bool {
     parse(line).is_ok_and(|line| line.antithesis_assert.is_some() || line.lockstep_history.is_some())
 }
 
+/// Sets the variables by which programs find the file of assertions, unless the member sends their lines elsewhere.
+pub(super) fn point_sdks_here(env: &mut BTreeMap<String, String>) {
+    const FILE: &str = "/run/lockstep/assertions";
+    if env.entry("ANTITHESIS_SDK_LOCAL_OUTPUT".to_owned()).or_insert_with(|| FILE.to_owned()) == FILE {
+        env.entry("ANTITHESIS_OUTPUT_DIR".to_owned()).or_insert_with(|| lockstep_device::SDK_FOLDER.to_owned());
+    }
+}
+
 fn clipped(text: &str) -> &str {
     &text[..text.floor_char_boundary(MAX_TEXT_BYTES)]
 }
@@ -121,6 +138,7 @@ impl Report {
             first_reached_ns: self.hit.then_some(at_ns),
             first_true_ns: (self.hit && self.condition).then_some(at_ns),
             broken: self.hit && is_wrong,
+            muted_by: None,
         }
     }
 }
@@ -172,6 +190,7 @@ impl World {
                     heard.events.extend(antithesis_sdk.or(antithesis_guidance).is_none().then(flat));
                 }
                 Ok(Line { antithesis_assert: report, lockstep_history: history, .. }) => {
+                    let report = report.filter(|report| !ADVICE.contains(&&*report.message));
                     heard.news.extend(report.and_then(|report| self.note(slot, at_ns, &report)));
                     heard.histories.extend(history.is_some().then(flat));
                     heard.news.extend(history.and_then(|history| self.check(slot, at_ns, &history)));
@@ -209,12 +228,12 @@ impl World {
     /// A history counts as an `always`.
     fn check(&mut self, slot: usize, at_ns: u64, history: &History) -> Option<StopReason> {
         let (name, key) = (clipped(&history.name), clipped(&history.key));
-        let details = match history.check() {
-            Finding::Linearizable => None,
+        let (details, excerpt) = match history.check() {
+            Finding::Linearizable => (None, None),
             Finding::NotLinearizable(misfit) => {
-                self.members[slot].record.broken_history.get_or_insert_with(|| history.excerpt(misfit));
-                let misfit = serde_json::to_string(misfit).expect("it is plain data");
-                RawValue::from_string(format!(r#"{{"impossible":{misfit},"key":{}}}"#, json!(key))).ok()
+                let text = serde_json::to_string(misfit).expect("it is plain data");
+                let details = RawValue::from_string(format!(r#"{{"impossible":{text},"key":{}}}"#, json!(key)));
+                (details.ok(), Some(history.excerpt(misfit)))
             }
             Finding::Unchecked(why) => {
                 return self.leave_unchecked(slot, at_ns, format!("{name} cannot be checked: on {key:?}, {why}"));
@@ -229,34 +248,43 @@ impl World {
             location: None,
             details,
         };
+        if excerpt.is_some() && self.judge(slot, at_ns, &report).1.is_some() {
+            let first = &mut self.members[slot].record.broken_history;
+            *first = first.take().or(excerpt);
+        }
         self.note(slot, at_ns, &report)
     }
 
+    /// The assertion, and how it fails the episode, if it does.
+    fn judge(&self, slot: usize, at_ns: u64, report: &Report) -> (Assertion, Option<Failure>) {
+        let (assertion, member) = (report.assertion(at_ns), &self.members[slot].record);
+        if !assertion.broken {
+            return (assertion, None);
+        }
+        let is_unreachable = assertion.kind == AssertionKind::Unreachable;
+        let verb = if is_unreachable { "reached the unreachable" } else { "broke the assertion" };
+        let reason = format!("{} {verb} {:?}", member.name, assertion.message);
+        let matches = |pattern: &&String| mutes(pattern, &assertion.message) || mutes(pattern, &reason);
+        match self.plan.episode.mute.iter().find(matches) {
+            Some(pattern) => (Assertion { broken: false, muted_by: Some(pattern.clone()), ..assertion }, None),
+            None => (assertion, Some(Failure { at_ns, member: member.index, reason, cause: Cause::Assertion })),
+        }
+    }
+
     fn note(&mut self, slot: usize, at_ns: u64, report: &Report) -> Option<StopReason> {
-        let assertion = report.assertion(at_ns);
+        let (assertion, failure) = self.judge(slot, at_ns, report);
         let is_known = self.assertions.binary_search_by_key(&assertion.key(), Assertion::key).is_ok();
-        let member = &mut self.members[slot];
-        let failure = assertion.broken.then(|| {
-            let verb = if assertion.kind == AssertionKind::Unreachable {
-                "reached the unreachable"
-            } else {
-                "broke the assertion"
-            };
-            Failure {
-                at_ns,
-                member: member.record.index,
-                reason: format!("{} {verb} {:?}", member.record.name, assertion.message),
-                cause: Cause::Assertion,
-            }
-        });
         let news = failure.and_then(|failure| self.fail(failure));
-        if news.is_some() {
+        let muted = &mut self.members[slot].assertion_lines.muted;
+        let is_newly_muted = assertion.muted_by.as_ref().is_some_and(|pattern| muted.insert(pattern.clone()));
+        if news.is_some() || is_newly_muted {
+            let how = if is_newly_muted { "was muted" } else { "failed" };
             let place = assertion.location.as_ref().map_or(String::new(), |location| format!(" at {location}"));
             let details =
                 report.details.as_ref().map_or(String::new(), |details| format!(": {}", clipped(details.get())));
-            self.members[slot].add_notice(at_ns, &format!("{:?} failed{place}{details}", assertion.message));
+            self.members[slot].add_notice(at_ns, &format!("{:?} {how}{place}{details}", assertion.message));
         }
-        if is_known || news.is_some() || self.assertions.len() < MAX_ASSERTIONS {
+        if is_known || news.is_some() || is_newly_muted || self.assertions.len() < MAX_ASSERTIONS {
             assertion.add_to(&mut self.assertions);
         } else {
             self.complain(slot, at_ns, "the list of assertions is full; later ones still count, but are left out");

@@ -107,6 +107,7 @@ impl World {
         let branch = submitted.branches.iter().find(|branch| Some(&branch.name) == self.branch.as_ref());
         Episode {
             name: branch.map_or_else(|| submitted.name.clone(), |branch| submitted.branch_name(branch)),
+            mute: submitted.mute.clone(),
             members: members.to_vec(),
             faults: faults.iter().chain(&self.faults).cloned().collect(),
             fork_at_ns: None,

@@ -228,7 +228,7 @@ impl World {
         let spec = &episode.members[usize::from(index)];
         let mut env = spec.env.clone();
         env.entry("PATH".to_owned()).or_insert_with(|| DEFAULT_PATH.to_owned());
-        env.entry("ANTITHESIS_SDK_LOCAL_OUTPUT".to_owned()).or_insert_with(|| "/run/lockstep/assertions".to_owned());
+        super::assertions::point_sdks_here(&mut env);
         // A member with a later `start` is meant to come later.
         let later_ns = episode.members.iter().map(|other| other.start_ns).filter(|start_ns| *start_ns > at_ns);
         let skew_ns = later_ns.map(|start_ns| (start_ns - at_ns) / 2).fold(MOST_SKEW_NS, u64::min);

@@ -1,0 +1,30 @@
+//! Patterns of known failures.
+
+use crate::Invalid;
+use regex::{Regex, RegexBuilder};
+
+/// The most that a sweep may list. An episode may list those of ten.
+pub(crate) const MAX_OF_SWEEP: usize = 100;
+pub const MAX_MUTES: usize = 10 * MAX_OF_SWEEP;
+const MAX_PATTERN_BYTES: usize = 1 << 20;
+
+fn compile(pattern: &str) -> Result<Regex, regex::Error> {
+    RegexBuilder::new(pattern).size_limit(MAX_PATTERN_BYTES).build()
+}
+
+/// Whether a pattern of `mute` is found in a message. People paste messages, so it also counts as plain text.
+pub fn mutes(pattern: &str, message: &str) -> bool {
+    message.contains(pattern) || compile(pattern).is_ok_and(|pattern| pattern.is_match(message))
+}
+
+pub(crate) fn check(patterns: &[String], most: usize) -> Result<(), Invalid> {
+    if patterns.len() > most || patterns.iter().any(String::is_empty) {
+        return Err(Invalid::new("mute", "`mute` has an empty pattern, or too many", format!("list at most {most}")));
+    }
+    let Some((pattern, error)) = patterns.iter().find_map(|pattern| Some((pattern, compile(pattern).err()?))) else {
+        return Ok(());
+    };
+    let error = error.to_string();
+    let message = format!("`{pattern}` is no regular expression: {}", error.rsplit("error: ").next().unwrap_or(""));
+    Err(Invalid::new("mute", message, r"write `.*` for any text, and put `\` before each of ( ) [ ] * + ?"))
+}
