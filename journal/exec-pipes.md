@@ -35,6 +35,18 @@ A cut could have given exit code 3. But most cuts are of a daemon with nothing t
 - An [earlier note](bugs/exec-drops-output-that-goes-through-tee.md) feared that pipes would lose the order between the two outputs. The kernel's tasks run before the writer's next call, so the order holds while the caller keeps up. A test shows it.
 - A plain pipe would kill, with `SIGPIPE`, a daemon that logs after `exec` has returned. The imitation gave only `EPIPE`, and programs rely on that, so these pipes do not signal.
 
+## The cost
+
+Three runs each, of an optimized debug build of this design and the release build of 4f9a60a0, on shared cores. So only large differences would show.
+
+| | before | after |
+|---|---|---|
+| 500 MB of output | 15.0 to 17.2 s | 11.8 to 13.0 s |
+| 200 MB of input | 0.48 to 0.53 s | 0.54 to 0.56 s |
+| `yes &`, with a caller that keeps up (one run) | 2.1 s | 2.3 s |
+
+Why output is ten times slower than input, in both, was not looked into.
+
 ## Credit both ways was not built
 
 Credit from the caller would keep the controller's socket from filling, so that pings could replace the lifelines and the reading of `/proc/net/tcp`. Neither could be deleted, though:

@@ -32,5 +32,7 @@ Python's `forward` block has a hold of its own, which keeps the cluster running.
 ## What is left
 
 - A server that uses epoll always waits to read. If it stalls for a second halfway through a reply, or with a second request under way, the stall is warped over. The client then gets the rest sooner, and nothing of its own times out. But a heartbeat that it would have sent meanwhile is missing.
-- A client that speaks last, as HTTP/2 may with an acknowledgement, goes on holding. Its next request does not hang.
+- A client that speaks last goes on holding, though its next request does not hang. HTTP/2 does so when it acknowledges settings or widens its window, and under TLS that looks like a request with no answer yet.
+  With Go's default client and server, four steps of 15 s took 1.0 s each over HTTP/1.1. Over HTTP/2 they took 15 s after the first request, 15 s after a reply of 3 MB, and then 1.0 s twice.
+  Telling an acknowledgement by its size was rejected: a compressed request is as small.
 - Input does not undo a `pause`, as it does the end of an `--until`. A pause could otherwise never stop a client that makes load.
