@@ -199,11 +199,14 @@ impl Switch {
         self.links.iter_mut().for_each(|(ends, link)| link.dice = dice(&seed, *ends));
     }
 
-    /// Packets that are on their way keep their times.
+    /// Packets that are on their way keep their times, and later ones wait behind them unless the bandwidth changes.
     pub fn set_link(&mut self, from: u16, to: u16, conditions: Conditions) {
         let conditions = Conditions { latency_ns: conditions.latency_ns.max(BASE_LATENCY_NS), ..conditions };
-        let dice = self.links.remove(&(from, to)).map_or_else(|| dice(&self.seed, (from, to)), |link| link.dice);
-        self.links.insert((from, to), Link { conditions, dice, free_ns: 0 });
+        let old = self.links.remove(&(from, to));
+        let as_fast = old.as_ref().filter(|old| old.conditions.bits_per_second == conditions.bits_per_second);
+        let free_ns = as_fast.map_or(0, |old| old.free_ns);
+        let dice = old.map_or_else(|| dice(&self.seed, (from, to)), |link| link.dice);
+        self.links.insert((from, to), Link { conditions, dice, free_ns });
         self.changes += 1;
     }
 
@@ -399,6 +402,15 @@ mod tests {
         let arrivals = burst(&mut switch, 2000, 1500);
         assert!(arrivals.into_iter().eq((1..=1001).map(|nth| nth * 1_000_000 + BASE + 7)));
         assert_eq!(arrivals_ns(&mut switch, (0, 1), 5_000_000_000, 1500), [5_001_000_007 + BASE]);
+    }
+
+    #[test]
+    fn a_change_of_other_conditions_leaves_what_waits_for_a_bandwidth() {
+        let slow = Conditions { bits_per_second: Some(12_000_000), ..Conditions::default() };
+        let mut switch = link(slow);
+        burst(&mut switch, 9, 1500);
+        switch.set_link(0, 1, Conditions { latency_ns: BASE + 7, ..slow });
+        assert_eq!(burst(&mut switch, 1, 1500), [10_000_007 + BASE]);
     }
 
     #[test]
