@@ -96,6 +96,7 @@ pub fn note_end(process: &Process, status: Status, fatal: Option<Sender>) {
     let left_ns = HITS.borrow().iter().find(is_its_hit).map(|hit| hit.left_ns);
     let is_newer = ENDS.borrow().iter().any(|end| end.code == code && process.loaded_ns() >= end.at_ns);
     let is_by_fault = match (status, fatal) {
+        (Status::Exited(_), _) | (_, Some(Sender::Itself)) if left_ns > Some(0) => true,
         (_, Some(Sender::Outside)) if left_ns.is_some() => true,
         // A wrapper passes the code on, or raises the signal again. But a program that began since has died by itself.
         (Status::Exited(_), _) => return,
