@@ -10,3 +10,30 @@ them apart.
 
 **Not taken.** Failing both, or calling both `incomplete`, would do that to every JVM and script that shuts down on a signal, which the manual excuses.
 A shorter time, or one for `TERM` and `INT` alone, only moves the line: a JVM also shuts down on `HUP`.
+
+## A second look, by another model
+
+**The one rule that cannot have the bug** excuses only what the kernel itself did: a death by the fault's own signal. systemd judges a service's exit code much like that, which is why
+Java's units list `SuccessExitStatus=143`. It was built (a9728e0c), tried once on each of these, and reverted.
+
+| the command, and the fault's signal | today | strict |
+|---|---|---|
+| the bug's case: handles `HUP`, and exits with 129 by itself 40 s later | pass, wrongly | fail |
+| `sleep`, `TERM` | pass | pass |
+| a JVM that sleeps, `TERM` and `HUP` | pass | fail |
+| Node.js with no handler of its own, `TERM` | pass | fail |
+| Python with no handler of its own, `INT` | pass | fail |
+| bash with a `trap` on `EXIT`, `TERM` | pass | fail |
+| `trap 'exit 143' TERM` in a shell | pass | fail |
+
+We had guessed that only JVMs and scripts would be hit. But Node.js and Python also handle the signal and then raise it again, so the rule failed all six healthy
+handlers, and two of the project's tests. Their way out would be `may_crash`, which excuses every crash, and so hides more than this bug does.
+
+**Why no other rule can do it.** A rule sees one run, and the two programs above make the same run, so it must judge them alike. The rest were not built:
+
+| idea | why it fails |
+|---|---|
+| Watch whether the program reads what its handler wrote | The bug's own program does: Python reads the flag, and prints `reloaded`. |
+| End the excuse when the process goes back to waiting | A shutdown waits too, for its children or its connections. |
+| Run again without the signal, and excuse only an exit that is then gone | A reload that breaks the server, which later exits with 129, is gone too, and stays excused. With measured computing a race may be gone by chance. |
+| Let the fault say whether it should end its process | A sweep's `TERM` is meant to, and the bug stays for it. For others it is an option and no fix. |
