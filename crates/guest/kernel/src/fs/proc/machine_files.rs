@@ -88,3 +88,16 @@ fn file_systems() -> String {
         |kind: &&FileSystem| format!("{}\t{}\n", if kind.storage == Storage::Disk { "" } else { "nodev" }, kind.name);
     FILE_SYSTEMS.iter().map(line).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn the_configuration_has_what_any_kubeadm_requires() {
+        let required = "NAMESPACES NET_NS PID_NS IPC_NS UTS_NS CGROUPS CGROUP_BPF CGROUP_CPUACCT CGROUP_DEVICE \
+                        CGROUP_FREEZER CGROUP_PIDS CGROUP_SCHED CPUSETS MEMCG INET EXT4_FS PROC_FS FAIR_GROUP_SCHED \
+                        NETFILTER_XT_TARGET_REDIRECT NETFILTER_XT_MATCH_COMMENT";
+        for name in required.split(' ') {
+            assert!(include_str!("../../../config").contains(&alloc::format!("\nCONFIG_{name}=y\n")), "{name}");
+        }
+    }
+}
