@@ -214,7 +214,10 @@ static void every_terminal_that_is_made_can_be_opened(void) {
     int master;
     OK(setrlimit(RLIMIT_NOFILE, &(struct rlimit){4096, 4096}));
     for (int count = 0; count < 2100; count++) master = OK(open("/dev/ptmx", O_RDWR | O_NOCTTY));
-    OK(unlockpt(master)), OK(open(ptsname(master), O_RDWR | O_NOCTTY));
+    struct statx terminal;
+    OK(unlockpt(master));
+    OK(statx(OK(open(ptsname(master), O_RDWR | O_NOCTTY)), "", AT_EMPTY_PATH, STATX_BASIC_STATS, &terminal));
+    CHECK(terminal.stx_rdev_major == 136 && terminal.stx_rdev_minor == 2099);
 }
 
 int main(void) {

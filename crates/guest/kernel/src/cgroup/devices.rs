@@ -105,8 +105,8 @@ pub fn require_device(mode: u32, device: u64, access: DeviceAccess) -> Result<()
         S_IFCHR if device != 0 => 2,
         _ => return Ok(()),
     };
-    let (major, minor) = (device >> 8 & 0xfff, device & 0xff | device >> 12 & 0xfff00);
-    let context: Context = [access.bits() << 16 | kind, major as u32, minor as u32];
+    let [major, minor] = crate::fs::dev::major_and_minor(device);
+    let context: Context = [access.bits() << 16 | kind, major, minor];
     let filters = process::try_current().map(|thread| thread.process.cgroup().effective_filters()).unwrap_or_default();
     if filters.iter().all(|filter| filter.program.run(context.as_bytes())) { Ok(()) } else { Err(Errno::EPERM) }
 }

@@ -1,6 +1,6 @@
 //! devpts: each mount is a set of pseudo-terminals, with its own numbers.
 
-use super::dev::{FIRST_TERMINAL, PTMX};
+use super::dev::{PTMX, TERMINALS_MAJOR, device};
 use crate::{
     file::File,
     io::pty,
@@ -17,7 +17,7 @@ pub static DEVPTS: FileSystem =
     FileSystem { name: "devpts", magic: DEVPTS_SUPER_MAGIC, storage: Storage::Generated, mount };
 
 /// Linux's default `kernel.pty.max`.
-pub(super) const MAX_TERMINALS: u32 = 4096;
+const MAX_TERMINALS: u32 = 4096;
 
 #[derive(Clone, Copy, Default)]
 struct Choices {
@@ -97,7 +97,7 @@ pub fn open_master(node: &Path) -> Result<Rc<dyn File>> {
         numbers.find(|number| matches!(folder.inode().find(&name_of(number)), Ok(None))).ok_or(Errno::ENOSPC)?;
     let (uid, gid) = (choices.uid.unwrap_or(who.uid), choices.gid.unwrap_or(who.gid));
     let attributes = Attributes { uid, gid, ..Attributes::new(S_IFCHR | choices.mode, now_ns()) };
-    instance.add_node(number, attributes, FIRST_TERMINAL + u64::from(number));
+    instance.add_node(number, attributes, device(TERMINALS_MAJOR.into(), number.into()));
     let path = folder.child(&name_of(number))?.ok_or(Errno::ENOENT)?;
     Ok(pty::open_master(TerminalName { number, path }))
 }

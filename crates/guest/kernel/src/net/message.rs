@@ -160,9 +160,18 @@ fn recvmmsg(
 ) -> Result {
     let (open, socket) = find(thread, fd)?;
     let deadline_ns = timeout.read_optional()?.map(Timespec::to_ns).transpose()?.map(deadline_after);
-    each_message(messages, count, |header, index| {
+    if flags & MSG_ERRQUEUE == 0 {
+        socket.take_error().map_or(Ok(()), Err)?;
+    }
+    let received = each_message(messages, count, |header, index| {
         let flags = if index > 0 && flags & MSG_WAITFORONE != 0 { flags | MSG_DONTWAIT } else { flags };
-        let len = receive_message(thread, &open, &socket, header, flags)?;
+        let len = receive_message(thread, &open, &socket, header, flags).inspect_err(|&error| {
+            if index > 0 && !matches!(error, Errno::EAGAIN | Errno::EINTR | Errno::ERESTARTSYS) {
+                socket.keep_error(error);
+            }
+        })?;
         Ok((len, deadline_ns.is_none_or(|deadline_ns| clock::now() < deadline_ns)))
-    })
+    })?;
+    let left = deadline_ns.map(|deadline_ns| Timespec::from_ns(deadline_ns.saturating_sub(clock::now())));
+    left.map_or(Ok(()), |left| timeout.write(&left)).and(Ok(received))
 }

@@ -182,7 +182,7 @@ fn get(socket: &SocketFile, name: Name) -> Result<Vec<u8>> {
         (SOL_SOCKET, SO_SNDBUF | SO_RCVBUF) => settings.get(name).cast_unsigned(),
         (SOL_SOCKET, SO_TIMESTAMP_OLD | SO_TIMESTAMPNS_OLD) => (settings.stamp == Some(name.1)).into(),
         (SOL_SOCKET, SO_ACCEPTCONN) => socket.family.is_listening().into(),
-        (SOL_SOCKET, SO_ERROR) => socket.family.take_error().map_or(0, |error| error.0),
+        (SOL_SOCKET, SO_ERROR) => socket.take_error().map_or(0, |error| error.0),
         _ => plain(name).map(|_| settings.get(name).cast_unsigned()).ok_or_else(|| unknown(name))?,
     };
     Ok(value.as_bytes().to_vec())

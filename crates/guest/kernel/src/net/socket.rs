@@ -170,6 +170,8 @@ pub struct SocketFile {
     pub family: Rc<dyn SocketFamily>,
     /// When the last datagram that was read had arrived.
     last_arrival_ns: Cell<Option<u64>>,
+    /// An error that a call has met and left for the next, since it had something else to report.
+    kept_error: Cell<Option<Errno>>,
 }
 
 /// A call with a time-out is never restarted after a signal or a stop.
@@ -179,7 +181,15 @@ fn unless_timed(error: Errno, deadline_ns: u64) -> Errno {
 
 impl SocketFile {
     pub fn new(common: Rc<Common>, family: Rc<dyn SocketFamily>) -> Rc<Self> {
-        Rc::new(Self { common, family, last_arrival_ns: Cell::new(None) })
+        Rc::new(Self { common, family, last_arrival_ns: Cell::new(None), kept_error: Cell::new(None) })
+    }
+
+    pub fn keep_error(&self, error: Errno) {
+        self.kept_error.set(Some(error));
+    }
+
+    pub fn take_error(&self) -> Option<Errno> {
+        self.kept_error.take().or_else(|| self.family.take_error())
     }
 
     fn deadline_ns(&self, open: &OpenFile, flags: u32, interest: Events) -> u64 {
@@ -248,6 +258,7 @@ impl SocketFile {
         if message.flags & MSG_OOB != 0 {
             return Err(if kind == SOCK_STREAM { urgent_data() } else { Errno::EOPNOTSUPP });
         }
+        self.kept_error.take().map_or(Ok(()), Err)?;
         let (deadline_ns, before) = (self.deadline_ns(open, message.flags, Events::OUT), data.done());
         if message.flags & MSG_FASTOPEN != 0 && self.is_tcp() {
             self.connect_by(deadline_ns, &message.to)?;
@@ -290,6 +301,7 @@ impl SocketFile {
         if flags & MSG_OOB != 0 && (stream || self.common.kind.domain == AF_UNIX) {
             return Err(if stream { Errno::EINVAL } else { Errno::EOPNOTSUPP });
         }
+        self.kept_error.take().map_or(Ok(()), Err)?;
         let (deadline_ns, before) = (self.deadline_ns(open, flags, Events::IN), data.done());
         let flags = if deadline_ns == 0 { flags | MSG_DONTWAIT } else { flags };
         if !stream {
@@ -300,10 +312,18 @@ impl SocketFile {
         let (waits_for_all, peeks) = (flags & MSG_WAITALL != 0, flags & MSG_PEEK != 0);
         let mut least = if waits_for_all { data.remaining() } else { low_water.min(data.remaining()) };
         if self.is_tcp() && (peeks || !waits_for_all) {
-            // TCP wakes a reader only at the mark, which it keeps within its buffer. So nothing is taken before that.
+            // TCP wakes a reader only at the mark, which it keeps within its buffer. It takes what is there before it waits.
             let is_at_mark = || !waits_for_all && self.family.poll().contains(Events::IN);
             if deadline_ns != 0 && least > 1 {
-                self.await_bytes(deadline_ns, || self.family.queued().0 >= least || is_at_mark())?;
+                let is_enough = || self.family.queued().0 >= least || is_at_mark();
+                if !peeks && !is_enough() && self.family.queued().0 > 0 {
+                    let first = self.family.receive(flags, data)?;
+                    if self.await_bytes(deadline_ns, is_enough).is_ok() && self.family.queued().0 > 0 {
+                        let _ = self.family.receive(flags, data);
+                    }
+                    return Ok(self.stamped(Incoming { len: data.done() - before, ..first }));
+                }
+                self.await_bytes(deadline_ns, is_enough)?;
             }
             least = 0;
         }
@@ -372,7 +392,7 @@ impl File for SocketFile {
     }
 
     fn poll(&self) -> Events {
-        self.family.poll()
+        self.family.poll() | if self.kept_error.get().is_some() { Events::ERR } else { Events::empty() }
     }
 
     fn heeds_nonblocking_splice(&self) -> bool {

@@ -18,6 +18,7 @@ fn exit(thread: &Thread, code: u32) -> Result<()> {
     if thread.is_last() {
         return exit_group(thread, code);
     }
+    thread.tracing.exit_code.set(code as u8);
     thread.condemn();
     Ok(())
 }
@@ -77,6 +78,10 @@ pub(super) fn end_thread(thread: &Thread) {
     process.threads.borrow_mut().retain(|other| !core::ptr::eq(&**other, thread));
     if thread.tid() != process.pid {
         thread.numbers().set_thread(None);
+        thread.report_death(match process.state() {
+            State::Dying(status) => status,
+            _ => Status::Exited(thread.tracing.exit_code.get()),
+        });
     }
     if !process.signals.pending().is_empty() {
         signal::retarget(process);
@@ -159,7 +164,9 @@ fn become_zombie(process: &Process, status: Status) {
     process.state.set(State::Zombie);
     crate::machine::end_assertions(process.pid);
     crate::machine::note_end(process, status, process.killer.get());
-    notify_parent(process, status);
+    process.leader().inspect(|leader| leader.report_death(status));
+    process.unannounced_end.set(Some(status));
+    process.announce_end();
     process.endings.notify(Events::IN);
     if let Some(on_exit) = process.on_exit.take() {
         on_exit(status.shell_code());
@@ -187,6 +194,15 @@ pub fn notify_parent(process: &Process, status: Status) {
 }
 
 impl Process {
+    /// Tells its parent that it has ended, if it has and no tracer has yet to hear of that.
+    pub(super) fn announce_end(&self) {
+        if self.unreaped_tracees.get() == 0
+            && let Some(status) = self.unannounced_end.take()
+        {
+            notify_parent(self, status);
+        }
+    }
+
     /// Waits until its last thread has ended.
     pub fn wait_for_end(&self) {
         let has_ended = || self.threads.borrow().is_empty().then_some(()).ok_or(Errno::EAGAIN);

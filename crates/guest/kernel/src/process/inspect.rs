@@ -1,5 +1,5 @@
 //! Looking into other threads: enough of `ptrace` for leak checkers and stack samplers, which hold a thread, use its
-//! registers and memory, and let it go, and for a parent that watches its child's signals. No call can be traced.
+//! registers and memory, and let it go, and for a tracer that watches signals. No call can be traced.
 
 use super::{Process, Status, kill};
 use crate::{
@@ -25,6 +25,12 @@ const EXTENDED_REGISTERS: usize = 0x202;
 #[derive(Default)]
 pub(super) struct Tracing {
     tracer: RefCell<Weak<Process>>,
+    /// The thread of the tracer's that attached.
+    attacher: RefCell<Weak<Thread>>,
+    /// What it gave to `exit`.
+    pub exit_code: Cell<u8>,
+    /// How it ended. Its process's parent hears of no end until the tracer has waited for this.
+    death: Cell<Option<Status>>,
     /// The signal at which it is held.
     stop: Cell<Option<Info>>,
     /// The thread has not halted yet.
@@ -37,6 +43,14 @@ pub(super) struct Tracing {
 impl Tracing {
     pub fn is_stopped(&self) -> bool {
         self.stop.get().is_some()
+    }
+
+    pub fn is_attached_by(&self, thread: &Thread) -> bool {
+        core::ptr::eq(self.attacher.borrow().as_ptr(), thread)
+    }
+
+    pub fn death(&self) -> Option<Status> {
+        self.death.get()
     }
 
     /// The signal of a stop that the tracer has yet to wait for.
@@ -62,14 +76,40 @@ impl Thread {
         self.tracing.tracer.borrow().strong_count() > 0
     }
 
-    fn attach_to(&self, tracer: &Rc<Process>) -> Result<()> {
+    fn attach_to(&self, attacher: &Thread) -> Result<()> {
+        let tracer = &attacher.process;
         if self.is_traced() || self.process.pid == tracer.pid {
             return Err(Errno::EPERM);
         }
         self.tracing.tracer.replace(Rc::downgrade(tracer));
-        tracer.tracees.borrow_mut().retain(|other| !other.is_ending());
+        self.tracing.attacher.replace(Rc::downgrade(&attacher.to_rc()));
         tracer.tracees.borrow_mut().push(self.to_rc());
         Ok(())
+    }
+
+    /// Tells its tracer, if it has one, that it has ended. A parent hears of its child's first thread in the usual way.
+    pub(super) fn report_death(&self, status: Status) {
+        let Some(tracer) = self.tracing.tracer.borrow().upgrade() else { return };
+        if self.tid() == self.process.pid && self.process.parent_pid() == tracer.pid {
+            return self.leave_tracer();
+        }
+        self.tracing.death.set(Some(status));
+        self.process.unreaped_tracees.update(|count| count + 1);
+        let _ = signal::send(&tracer, None, self.notice_of(status, &tracer));
+        tracer.child_changes.notify(Events::IN);
+    }
+
+    /// What a parent or a tracer is told of a change.
+    pub(super) fn notice_of(&self, status: Status, reader: &Process) -> Info {
+        let mut notice = Info::of_child(SIGCHLD, &self.process, status, reader);
+        notice.origin[0] = reader.number_of(self.tid());
+        notice
+    }
+
+    pub(super) fn leave_tracer(&self) {
+        let Some(tracer) = self.tracing.tracer.borrow().upgrade() else { return };
+        tracer.detach(|tracee| core::ptr::eq(tracee, self), 0);
+        tracer.child_changes.notify(Events::IN);
     }
 
     fn stop_for_tracer(&self, info: Info) {
@@ -88,7 +128,7 @@ impl Thread {
             && let Some(tracer) = self.tracing.tracer.borrow().upgrade()
         {
             self.tracing.is_unreported.set(true);
-            let mut notice = Info::of_child(SIGCHLD, &self.process, Status::Stopped(info.signal), &tracer);
+            let mut notice = self.notice_of(Status::Stopped(info.signal), &tracer);
             notice.code = CLD_TRAPPED as i32;
             let _ = tracer.signals.hears_of_child(SIGCHLD, false).then(|| signal::send(&tracer, None, notice));
             tracer.child_changes.notify(Events::IN);
@@ -127,7 +167,12 @@ impl Process {
         let released: Vec<_> = self.tracees.borrow_mut().extract_if(.., |thread| chosen(thread)).collect();
         for thread in released {
             thread.tracing.tracer.take();
-            thread.resume(signal);
+            if thread.tracing.death.take().is_some() {
+                thread.process.unreaped_tracees.update(|count| count - 1);
+                thread.process.announce_end();
+            } else if !thread.is_ending() {
+                thread.resume(signal);
+            }
         }
     }
 }
@@ -152,16 +197,13 @@ fn ptrace(caller: &Thread, request: u32, tid: u32, address: usize, data: Addr) -
     let attached = || traced().and_then(|thread| thread.tracing.stop.get().and(Some(thread)).ok_or(Errno::ESRCH));
     let signal = || u32::try_from(data.address).ok().filter(|&signal| signal <= LAST_SIGNAL).ok_or(Errno::EIO);
     match request {
-        PTRACE_TRACEME => caller.attach_to(&caller.process.parent().ok_or(Errno::EPERM)?),
+        PTRACE_TRACEME => caller.attach_to(&*caller.process.parent_thread().ok_or(Errno::EPERM)?),
         PTRACE_ATTACH => {
             let thread = find_target(caller, tid)?;
-            thread.attach_to(&caller.process).map(|()| thread.stop_for_tracer(Info::of_kernel(SIGSTOP)))
+            thread.attach_to(caller).map(|()| thread.stop_for_tracer(Info::of_kernel(SIGSTOP)))
         }
         PTRACE_DETACH => attached().and(signal()).map(|signal| caller.process.detach(|it| it.tid() == id, signal)),
-        // Only a parent would hear of the thread's end.
-        PTRACE_CONT if attached()?.process.parent_pid() == caller.process.pid => {
-            attached().map(|it| signal().map(|signal| it.resume(signal)))?
-        }
+        PTRACE_CONT => attached().map(|it| signal().map(|signal| it.resume(signal)))?,
         PTRACE_KILL => traced().map(|thread| kill(&thread.process, Status::Killed(SIGKILL))),
         PTRACE_GETSIGINFO => data.cast().write(&attached()?.tracing.stop.get().ok_or(Errno::ESRCH)?),
         PTRACE_PEEKTEXT | PTRACE_PEEKDATA => {

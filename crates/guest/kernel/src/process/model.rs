@@ -107,6 +107,9 @@ pub struct Process {
     pub(super) limits: Limits,
     pub(super) halting: super::halt::Halting,
     pub(super) tracees: RefCell<Vec<Rc<Thread>>>,
+    /// How many of its threads have ended and wait for their tracers, and its own end for as long as that holds it back.
+    pub(super) unreaped_tracees: Cell<usize>,
+    pub(super) unannounced_end: Cell<Option<Status>>,
     pub(super) ended_threads_cpu_ns: Cell<u64>,
     pub(super) children_cpu_ns: Cell<u64>,
     pub(super) peak_bytes: Cell<usize>,
@@ -144,6 +147,13 @@ impl Process {
 
     pub fn parent(&self) -> Option<Rc<Process>> {
         self.parent.borrow().upgrade()
+    }
+
+    /// The thread of its parent's whose child it is. An adopted child is the oldest one's.
+    pub(super) fn parent_thread(&self) -> Option<Rc<Thread>> {
+        let parent = self.parent()?;
+        let maker = self.maker.borrow().upgrade().filter(|maker| maker.process.pid == parent.pid);
+        maker.or_else(|| parent.threads.borrow().first().cloned())
     }
 
     pub fn parent_pid(&self) -> u32 {
@@ -378,6 +388,7 @@ impl Thread {
     /// Takes the leader's place, as a thread that execs does.
     pub(super) fn become_leader(&self) {
         let this = self.to_rc();
+        self.process.ended_leader().inspect(|old| old.leave_tracer());
         self.numbers.replace(self.process.numbers.clone()).set_thread(None);
         self.process.numbers.set_thread(Some(this));
     }

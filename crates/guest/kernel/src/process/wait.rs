@@ -47,7 +47,7 @@ fn wait4(thread: &Thread, pid: i32, status: Ptr<u32>, options: u32, usage: Ptr<U
         ..0 => Whom::Group(thread.process.resolve(pid.unsigned_abs()).id()),
         _ => Whom::Process(thread.process.resolve(pid as u32).id()),
     };
-    let Some(change) = wait(&thread.process, whom, options | WEXITED)? else { return Ok(0) };
+    let Some(change) = wait(thread, whom, options | WEXITED)? else { return Ok(0) };
     status.write_optional(&change.status.word())?;
     usage.write_optional(&Usage::new(change.cpu_ns))?;
     Ok(change.pid)
@@ -71,38 +71,44 @@ fn waitid(thread: &Thread, kind: u32, id: i32, info: Ptr<Info>, options: u32, us
         }
         _ => return Err(Errno::EINVAL),
     };
-    match wait(&thread.process, whom, options | no_hang)? {
+    match wait(thread, whom, options | no_hang)? {
         Some(change) => usage.write_optional(&Usage::new(change.cpu_ns)).and(info.write_optional(&change.info)),
         None if options & WNOHANG == 0 => Err(Errno::EAGAIN),
         None => info.write_optional(&Info::new_zeroed()),
     }
 }
 
-fn wait(parent: &Process, whom: Whom, options: u32) -> Result<Option<Change>> {
+fn wait(caller: &Thread, whom: Whom, options: u32) -> Result<Option<Change>> {
     let deadline_ns = if options & WNOHANG != 0 { 0 } else { NEVER };
-    match parent.child_changes.retry(Events::IN, deadline_ns, || take_change(parent, whom, options)) {
+    match caller.process.child_changes.retry(Events::IN, deadline_ns, || take_change(caller, whom, options)) {
         Err(Errno::EAGAIN) => Ok(None),
         outcome => outcome.map(Some),
     }
 }
 
-fn take_change(parent: &Process, whom: Whom, options: u32) -> Result<Change> {
+fn take_change(caller: &Thread, whom: Whom, options: u32) -> Result<Change> {
+    let (parent, keeps, is_for_all_threads) = (&caller.process, options & WNOWAIT != 0, options & __WNOTHREAD == 0);
     let is_named = |id: u32, process: &Process| match whom {
         Whom::Any => true,
         Whom::Process(pid) => id == pid,
         Whom::Group(group) => process.group() == group,
     };
-    let mut awaits_tracee = false;
-    for thread in parent.tracees.borrow().iter().filter(|thread| is_named(thread.tid(), &thread.process)) {
-        if !thread.is_ending()
-            && let Some(signal) = thread.tracing.take_report(options & WNOWAIT != 0)
-        {
-            return Ok(Change::new(parent, thread.tid(), &thread.process, Status::Stopped(signal)));
+    let mut tracees = parent.tracees.borrow().clone();
+    tracees.retain(|it| is_named(it.tid(), &it.process) && (is_for_all_threads || it.tracing.is_attached_by(caller)));
+    tracees.retain(|it| options & WEXITED != 0 || it.tracing.death().is_none());
+    for thread in &tracees {
+        let stop = || (!thread.is_ending()).then(|| thread.tracing.take_report(keeps))?.map(Status::Stopped);
+        let Some(status) = thread.tracing.death().or_else(stop) else { continue };
+        let change = Change::new(parent, thread.tid(), &thread.process, status);
+        let info = thread.notice_of(status, parent);
+        if thread.tracing.death().is_some() && !keeps {
+            thread.leave_tracer();
         }
-        awaits_tracee |= thread.tracing.is_stopped() && thread.is_leaving_call();
+        return Ok(Change { info, ..change });
     }
     let mut children = parent.children();
     children.retain(|child| is_named(child.pid, child));
+    children.retain(|child| is_for_all_threads || child.parent_thread().is_some_and(|it| it.tid() == caller.tid()));
     children.retain(|child| options & __WALL != 0 || (child.exit_signal.get() != SIGCHLD) == (options & __WCLONE != 0));
     children.retain(|child| options & WEXITED != 0 || child.state() != State::Zombie);
     let wanted = |status: &Status| match status {
@@ -112,9 +118,9 @@ fn take_change(parent: &Process, whom: Whom, options: u32) -> Result<Change> {
     };
     let changed = children.iter().find_map(|child| Some((child, child.unreported.get().filter(wanted)?)));
     let (child, status) =
-        changed.ok_or(if children.is_empty() && !awaits_tracee { Errno::ECHILD } else { Errno::EAGAIN })?;
+        changed.ok_or(if children.is_empty() && tracees.is_empty() { Errno::ECHILD } else { Errno::EAGAIN })?;
     let change = Change::new(parent, child.pid, child, status);
-    if options & WNOWAIT == 0 {
+    if !keeps {
         child.unreported.set(None);
         if child.state() == State::Zombie {
             parent.children_cpu_ns.update(|total| total + change.cpu_ns);

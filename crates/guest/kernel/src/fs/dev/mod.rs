@@ -16,8 +16,13 @@ use crate::{
 use core::cell::LazyCell;
 use linux_raw_sys::general::S_IFCHR;
 
-const fn device(major: u64, minor: u64) -> u64 {
-    (major << 8) + minor
+/// Linux puts the major number between the minor's low byte and the rest of it.
+pub(super) const fn device(major: u64, minor: u64) -> u64 {
+    (minor >> 8) << 20 | major << 8 | minor & 0xff
+}
+
+pub fn major_and_minor(device: u64) -> [u32; 2] {
+    [(device >> 8) as u32 & 0xfff, (device & 0xff | (device >> 20) << 8) as u32]
 }
 
 pub const NULL: u64 = device(1, 3);
@@ -28,8 +33,7 @@ const URANDOM: u64 = device(1, 9);
 const KMSG: u64 = device(1, 11);
 const TTY: u64 = device(5, 0);
 pub(super) const PTMX: u64 = device(5, 2);
-pub(super) const FIRST_TERMINAL: u64 = device(136, 0);
-const LAST_TERMINAL: u64 = FIRST_TERMINAL + devpts::MAX_TERMINALS as u64 - 1;
+pub(super) const TERMINALS_MAJOR: u32 = 136;
 
 /// `/proc/devices`: the major numbers above, with Linux's names for them.
 pub(super) const DRIVERS: &str =
@@ -95,7 +99,7 @@ pub fn open(device: u64, node: &Path, flags: u32) -> Result<Rc<dyn File>> {
         KMSG => Ok(kmsg::open()),
         TTY => pty::open_controlling(),
         PTMX => devpts::open_master(node),
-        FIRST_TERMINAL..=LAST_TERMINAL => pty::open_slave(node.inode().number, flags),
+        _ if major_and_minor(device)[0] == TERMINALS_MAJOR => pty::open_slave(node.inode().number, flags),
         _ => Err(Errno::ENXIO),
     }
 }

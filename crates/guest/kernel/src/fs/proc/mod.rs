@@ -146,7 +146,7 @@ fn portal(target: Path) -> (u32, Body) {
 }
 
 impl Subject {
-    /// A thread that still has its files and folders. A process's first thread may end before the others.
+    /// A thread that still has its folders and namespaces. A process's first thread may end before the others.
     fn living(&self) -> Option<Rc<Thread>> {
         let thread = self.thread.upgrade()?;
         if self.view.is_process && thread.is_ending() {
@@ -157,7 +157,7 @@ impl Subject {
     }
 
     fn files(&self) -> Option<Rc<FdTable>> {
-        self.living().map(|thread| thread.files())
+        self.thread.upgrade().map(|thread| thread.files())
     }
 }
 

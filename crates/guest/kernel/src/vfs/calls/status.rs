@@ -3,6 +3,7 @@
 use crate::{
     file::Stat,
     fs::FILE_SYSTEMS,
+    fs::dev::major_and_minor,
     prelude::*,
     vfs::{
         Flags, Path, Volume,
@@ -112,8 +113,6 @@ fn statx(_: &Thread, fd: i32, path: Addr, flags: u32, mask: u32, to: Ptr<Wide>) 
     }
     let found = subject(fd, path, flags)?;
     let stat = found.stat()?;
-    let major_minor =
-        |device: u64| [device >> 8 & 0xfff, device & 0xff | device >> 12 & 0xfff00].map(|part| part as u32);
     to.write(&Wide {
         mask: STATX_BASIC_STATS | STATX_MNT_ID,
         attributes: if found.is_mount_root() { STATX_ATTR_MOUNT_ROOT.into() } else { 0 },
@@ -125,8 +124,8 @@ fn statx(_: &Thread, fd: i32, path: Addr, flags: u32, mask: u32, to: Ptr<Wide>) 
         size: stat.size,
         blocks: stat.blocks,
         times: [stat.accessed_ns, 0, stat.changed_ns, stat.modified_ns].map(timespec),
-        special: major_minor(stat.special),
-        device: major_minor(stat.device),
+        special: major_and_minor(stat.special),
+        device: major_and_minor(stat.device),
         ..Wide::new_zeroed()
     })
 }
