@@ -123,15 +123,15 @@ fn an_unsupported_call_is_counted_by_name() {
 #[test]
 fn a_failed_runs_summary_says_who_asked_for_what_guests_lack() {
     let script = "cat /proc/999/stat /proc/self/fd/9 /sys/fs/cgroup/a.slice /sys/fs/cgroup/cpu.max /proc/self/sched /sys/module/x/y
-        ls /sys/fs/cgroup/io.max; echo 1 > /proc/sys/vm/drop_caches; busybox echo 2 > /proc/sys/vm/overcommit_memory";
+        ls /sys/fs/cgroup/io.max; echo 1 > /proc/sys/vm/laptop_mode; busybox echo 2 > /proc/sys/vm/panic_on_oom";
     let run = Scratch::new().run(&episode(&["sh", "-c", script], ""), &[]).exits(1);
-    assert!(run.stdout.contains("sysctl overcommit_memory = 2 (by busybox)"), "{run:?}");
+    assert!(run.stdout.contains("sysctl panic_on_oom = 2 (by busybox)"), "{run:?}");
     let looks = run.stdout.lines().filter_map(|line| {
         let (process, rest) = line.trim().split_once(" on app at ")?;
         Some((process, rest.split_once(": ")?.1))
     });
     let expected = [
-        ("sh", "/proc/sys/vm/drop_caches"),
+        ("sh", "/proc/sys/vm/laptop_mode"),
         ("ls", "/sys/fs/cgroup/GROUP/io.max"),
         ("cat", "/sys/module/x/y, /proc/PID/sched"),
     ];

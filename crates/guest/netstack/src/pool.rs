@@ -9,7 +9,8 @@ pub const LEAST_BYTES: usize = 4096;
 #[derive(Clone)]
 pub struct Pool {
     held_bytes: Rc<Cell<usize>>,
-    limit_bytes: usize,
+    /// Linux's three marks. It saves memory from the first two on, and only the last is a limit.
+    pub marks_bytes: Rc<Cell<[usize; 3]>>,
 }
 
 impl Default for Pool {
@@ -20,7 +21,14 @@ impl Default for Pool {
 
 impl Pool {
     pub fn new(limit_bytes: usize) -> Self {
-        Self { held_bytes: Rc::default(), limit_bytes }
+        Self {
+            held_bytes: Rc::default(),
+            marks_bytes: Rc::new([limit_bytes / 2, limit_bytes / 3 * 2, limit_bytes].into()),
+        }
+    }
+
+    fn limit_bytes(&self) -> usize {
+        self.marks_bytes.get()[2]
     }
 
     pub fn share(&self) -> Share {
@@ -28,12 +36,12 @@ impl Pool {
     }
 
     pub fn free_bytes(&self) -> usize {
-        self.limit_bytes.saturating_sub(self.held_bytes.get())
+        self.limit_bytes().saturating_sub(self.held_bytes.get())
     }
 
     /// Whether it holds twice its limit, which windows that were offered earlier can lead to.
     pub fn overflows(&self) -> bool {
-        self.held_bytes.get() / 2 > self.limit_bytes
+        self.held_bytes.get() / 2 > self.limit_bytes()
     }
 }
 

@@ -16,7 +16,7 @@ use alloc::{
     vec::Vec,
 };
 use core::{
-    cell::RefCell,
+    cell::{Cell, RefCell},
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
 };
 use lockstep_routing::{Destination, Fate, INITIAL, NamespaceId, Packet, Reach, Refusal, Topology};
@@ -97,6 +97,11 @@ impl Stack {
     /// That of the link that leads to an address.
     pub fn mtu_to(&self, to: IpAddr) -> usize {
         self.link.mtu_to(to.to_canonical())
+    }
+
+    /// `tcp_mem` or `udp_mem`, in bytes.
+    pub fn memory_marks(&self, protocol: Protocol) -> &Cell<[usize; 3]> {
+        &if protocol == Protocol::Tcp { &self.tcp_pool } else { &self.udp_pool }.marks_bytes
     }
 
     /// What all the sockets' buffers hold.

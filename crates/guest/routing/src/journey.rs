@@ -193,13 +193,13 @@ impl Journey<'_, '_> {
             self.hook(at, Hook::Prerouting, link, 0)?;
         }
         let (own, from, to) = (&self.topology[at], self.packet.from(), self.packet.to());
-        if self.is_martian(id) || from.is_ipv4() && own.has_address(from) {
+        if self.is_martian(id) || from.is_ipv4() && own.has_address(from) || !own.expects(link, from) {
             return Err(Fate::Lost);
         }
         if self.topology.reach(at, to) != Reach::Remote {
             return self.hook(at, Hook::Input, link, 0).and(Ok(None));
         }
-        if !(if to.is_ipv4() { own.forwards_v4 } else { own.forwards_v6 }) {
+        if !own.forwards(link, to) {
             return Err(Fate::Lost);
         }
         let way = self.way(at, Reach::Remote)?;
@@ -209,14 +209,10 @@ impl Journey<'_, '_> {
         self.hook(at, Hook::Forward, link, way.link).and(Ok(Some(way)))
     }
 
-    /// The link that answers for a neighbour's address: for IPv4 any of its namespace, but for IPv6 only its own.
+    /// The link that answers for a neighbour's address.
     fn find(&self, sender: LinkId, came_by: Option<LinkId>, neighbour: IpAddr) -> Option<Hearer> {
-        let answers = |&Hearer { link: (namespace, index), .. }: &Hearer| match neighbour {
-            IpAddr::V4(_) => self.topology[namespace].owns(neighbour),
-            IpAddr::V6(_) => {
-                self.topology[namespace].addresses().iter().any(|it| (it.link, it.net.addr()) == (index, neighbour))
-            }
-        };
+        let answers =
+            |&Hearer { link: (namespace, index), .. }: &Hearer| self.topology[namespace].answers_for(index, neighbour);
         self.topology.hearers(sender, came_by).into_iter().find(answers)
     }
 

@@ -15,6 +15,7 @@ mod namespace;
 mod neighbours;
 pub mod netlink;
 mod path;
+pub mod settings;
 
 pub use ipnet::IpNet;
 pub use journey::{Audience, Fate};
@@ -80,7 +81,7 @@ impl Topology {
     pub fn add_namespace(&mut self) -> Result<NamespaceId> {
         require(self.namespaces.len() < MAX_ENTRIES, ENOSPC)?;
         let mut namespace = Namespace::new();
-        namespace.forwards_v4 = self[INITIAL].forwards_v4;
+        namespace.inherit_settings(&self[INITIAL]);
         Ok(self.namespaces.insert(namespace))
     }
 

@@ -36,8 +36,6 @@ pub struct Link {
     pub master: Option<u32>,
     /// Its bridge may send a packet back out of it.
     pub is_hairpin: bool,
-    /// It may carry packets from and to 127.0.0.0/8.
-    pub routes_loopback: bool,
 }
 
 /// What is to differ about a link.
@@ -72,7 +70,6 @@ impl Link {
             kept_flags,
             master,
             is_hairpin,
-            routes_loopback: false,
         }
     }
 

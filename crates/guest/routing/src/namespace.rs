@@ -1,7 +1,9 @@
 //! One namespace's tables, and Linux's rules for changing its addresses and routes.
 
-use crate::{IpNet, Kind, LOOPBACK, Link, MAX_ENTRIES, Refusal, Result, error_limit::ErrorLimit, require};
-use alloc::{vec, vec::Vec};
+use crate::{
+    IpNet, Kind, LOOPBACK, Link, MAX_ENTRIES, Refusal, Result, error_limit::ErrorLimit, require, settings::Scope,
+};
+use alloc::{collections::BTreeMap, vec, vec::Vec};
 use core::{
     cmp::Reverse,
     net::{IpAddr, Ipv4Addr, Ipv6Addr},
@@ -65,10 +67,8 @@ pub struct Namespace {
     pub(crate) addresses: Vec<Address>,
     /// The longest prefix first, and then the lowest metric.
     routes: Vec<Route>,
-    pub forwards_v4: bool,
     pub forwards_v6: bool,
-    /// Any link may carry packets from and to 127.0.0.0/8.
-    pub routes_loopback: bool,
+    pub(crate) settings: BTreeMap<(Scope, &'static str), u32>,
     /// For IPv4 and for IPv6, whether what a bridge passes on meets the rules.
     pub filters_bridges: [bool; 2],
     pub error_limit: ErrorLimit,
@@ -125,19 +125,9 @@ impl Route {
 impl Namespace {
     pub(crate) fn new() -> Self {
         let links = vec![Link { mtu: 65_536, ..Link::new(LOOPBACK, b"lo", Kind::Loopback, [0; 6]) }];
-        let (addresses, routes, forwards_v4, forwards_v6, routes_loopback, error_limit) = Default::default();
+        let (addresses, routes, forwards_v6, settings, error_limit) = Default::default();
         let (last_index, filters_bridges) = (LOOPBACK, [true; 2]);
-        Self {
-            links,
-            last_index,
-            addresses,
-            routes,
-            forwards_v4,
-            forwards_v6,
-            routes_loopback,
-            filters_bridges,
-            error_limit,
-        }
+        Self { links, last_index, addresses, routes, forwards_v6, settings, filters_bridges, error_limit }
     }
 
     pub fn links(&self) -> &[Link] {
@@ -165,15 +155,6 @@ impl Namespace {
 
     pub fn link(&self, index: u32) -> Result<&Link> {
         self.position(index).map(|at| &self.links[at]).or(Err(Refusal::Errno(ENODEV)))
-    }
-
-    /// Changes whether one link may carry packets from and to 127.0.0.0/8.
-    pub fn set_routes_loopback(&mut self, index: u32, routes: bool) -> Result {
-        self.link(index).map(drop).map(|()| self.link_mut(index).routes_loopback = routes)
-    }
-
-    pub(crate) fn routes_loopback(&self, index: u32) -> bool {
-        self.routes_loopback || self.link(index).is_ok_and(|link| link.routes_loopback)
     }
 
     pub(crate) fn link_mut(&mut self, index: u32) -> &mut Link {
@@ -212,6 +193,7 @@ impl Namespace {
         }
         self.links.iter_mut().filter(|port| port.master == Some(index)).for_each(|port| port.set_master(None));
         self.link_mut(index).set_master(None);
+        self.settings.retain(|&(scope, _), _| scope != Scope::Link(index));
         self.links.remove(self.position(index).expect("it was just there"))
     }
 
@@ -226,11 +208,23 @@ impl Namespace {
             return;
         }
         if index == LOOPBACK {
-            let own = [IpNet::new_assert(Ipv4Addr::LOCALHOST.into(), 8), IpAddr::from(Ipv6Addr::LOCALHOST).into()];
-            self.addresses.retain(|address| address.link != LOOPBACK || !own.contains(&address.net));
-            self.addresses.splice(..0, own.map(|net| Address::new(LOOPBACK, net)));
+            self.address_loopback();
         }
         (0..self.addresses.len()).for_each(|at| self.route_address(at, index));
+    }
+
+    pub(crate) fn address_loopback(&mut self) {
+        let own = [IpNet::new_assert(Ipv4Addr::LOCALHOST.into(), 8), IpAddr::from(Ipv6Addr::LOCALHOST).into()];
+        let count = if self.has_v6(LOOPBACK) { 2 } else { 1 };
+        self.addresses.retain(|address| address.link != LOOPBACK || !own.contains(&address.net));
+        self.addresses.splice(..0, own.into_iter().take(count).map(|net| Address::new(LOOPBACK, net)));
+    }
+
+    pub(crate) fn forget_v6(&mut self, link: u32) {
+        while let Some(at) = self.addresses.iter().position(|it| it.link == link && it.net.addr().is_ipv6()) {
+            self.remove_address(at);
+        }
+        self.routes.retain(|route| route.link != link || route.net.addr().is_ipv4());
     }
 
     /// Adds the route that comes with an address, if that is of this link and the first of its network.
@@ -247,6 +241,7 @@ impl Namespace {
         let (link, ip) = (new.link, new.net.addr());
         let is_same = |old: &Address| old.link == link && (old.net == new.net || ip.is_ipv6() && old.net.addr() == ip);
         let old = self.addresses.iter().position(is_same);
+        require(ip.is_ipv4() || self.has_v6(link), EACCES)?;
         require(old.is_none() || may_replace, EEXIST)?;
         require(
             ip.is_ipv4() || !(ip.is_unspecified() || ip.is_multicast() || ip.is_loopback() && link != LOOPBACK),

@@ -182,7 +182,7 @@ impl Topology {
         let address =
             <[u8; 4]>::try_from(octets).map(IpAddr::from).or(<[u8; 16]>::try_from(octets).map(IpAddr::from)).ok()?;
         match kind {
-            QUESTION if self[INITIAL].owns(address) => self.tell(sender, ANSWER, address),
+            QUESTION if self[INITIAL].answers_for(ETHERNET, address) => self.tell(sender, ANSWER, address),
             ANSWER
                 if let Some(neighbour) = self.neighbours.known.get_mut(&address)
                     && neighbour.holder.is_some_and(|(holder, _)| holder != sender) =>

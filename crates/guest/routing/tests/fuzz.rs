@@ -5,6 +5,7 @@ use linux_raw_sys::netlink::{rtattr_type_t::*, *};
 use lockstep_routing::{
     Audience, Destination, Fate, INITIAL, Kind, NamespaceId, Packet, RouteKind, Topology,
     netlink::{Reference, Request, Snapshot, serve},
+    settings::{FORWARDING, Scope},
 };
 use proptest::{collection::vec, option, prelude::*, sample::select, test_runner::RngSeed};
 use std::{cell::Cell, net::IpAddr};
@@ -119,7 +120,7 @@ fn no_message_breaks_the_tables() {
     let config = ProptestConfig { rng_seed: RngSeed::Fixed(1), cases: 200, ..ProptestConfig::default() };
     proptest!(config, |(messages in vec((0..NAMESPACES, message()), 150))| {
         let mut topology = Topology::new(0, 2, 1);
-        topology[INITIAL].forwards_v4 = true;
+        topology[INITIAL].set_setting(Scope::All, FORWARDING, 1);
         (1..NAMESPACES).for_each(|id| assert_eq!(topology.add_namespace(), Ok(id)));
         let resolve = &|named| if let Reference::Descriptor(fd) = named { Ok(fd as usize % NAMESPACES) } else { Err(3) };
         for (namespace, (kind, flags, body)) in messages {

@@ -124,8 +124,22 @@ pub struct OpenFile {
     pub notifier: OnceCell<Rc<crate::io::Notifier>>,
 }
 
+static OPEN_COUNT: Global<Cell<u64>> = Global::new(Cell::new(0));
+
+/// How many descriptions there are.
+pub fn open_count() -> u64 {
+    OPEN_COUNT.get()
+}
+
+impl Drop for OpenFile {
+    fn drop(&mut self) {
+        OPEN_COUNT.update(|count| count - 1);
+    }
+}
+
 impl OpenFile {
     pub fn new(file: Rc<dyn File>, flags: u32) -> Rc<Self> {
+        OPEN_COUNT.update(|count| count + 1);
         Rc::new(Self { file, flags: Cell::new(flags), anchor: OnceCell::new(), notifier: OnceCell::new() })
     }
 

@@ -1,8 +1,11 @@
 //! A process's descriptors.
 
 use super::OpenFile;
-use crate::{prelude::*, vfs};
-use linux_raw_sys::general::O_PATH;
+use crate::{machine, prelude::*, process, system::tuned, vfs};
+use linux_raw_sys::general::{CAP_SYS_ADMIN, O_PATH};
+
+/// A table has a slot for each lower number, and a longer one might not fit the kernel's heap.
+const MOST_SLOTS: usize = 1 << 22;
 
 #[derive(Clone)]
 pub struct Descriptor {
@@ -25,6 +28,11 @@ fn new_id() -> u64 {
     static LAST: Global<Cell<u64>> = Global::new(Cell::new(0));
     LAST.update(|last| last + 1);
     LAST.get()
+}
+
+fn require_within_file_max(count: u64) -> Result<()> {
+    let is_bound = || process::try_current().is_some_and(|thread| !thread.credentials().can(CAP_SYS_ADMIN));
+    if count > tuned(|it| &it.file_max) && is_bound() { Err(Errno::ENFILE) } else { Ok(()) }
 }
 
 impl FdTable {
@@ -54,7 +62,7 @@ impl FdTable {
 
     /// Fails if no number is free. A call asks first if it would otherwise do something that cannot be undone.
     pub fn require_room(&self) -> Result<()> {
-        self.first_free(0).map(drop)
+        self.first_free(0).and(require_within_file_max(super::open_count() + 1))
     }
 
     fn first_free(&self, least: usize) -> Result {
@@ -64,6 +72,9 @@ impl FdTable {
 
     /// Gives a file the lowest free number.
     pub fn install(&self, open: Rc<OpenFile>, close_on_exec: bool) -> Result<i32> {
+        if Rc::strong_count(&open) == 1 {
+            require_within_file_max(super::open_count())?;
+        }
         self.install_from(0, open, close_on_exec)
     }
 
@@ -79,6 +90,9 @@ impl FdTable {
     /// Gives a file this number, closing whatever had it.
     pub fn install_at(&self, fd: i32, open: Rc<OpenFile>, close_on_exec: bool) -> Result<i32> {
         let index = usize::try_from(fd).ok().filter(|&index| index < self.limit.get()).ok_or(Errno::EBADF)?;
+        if index >= MOST_SLOTS {
+            return Err(machine::unsupported("a descriptor above four million", Errno::ENOMEM));
+        }
         let mut slots = self.slots.borrow_mut();
         if slots.len() <= index {
             slots.resize(index + 1, None);

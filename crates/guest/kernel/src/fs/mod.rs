@@ -7,6 +7,7 @@ mod cpus;
 pub mod dev;
 mod devpts;
 mod disk;
+mod link_settings;
 pub mod lockstep;
 mod mqueue;
 mod netfilter;
@@ -20,7 +21,7 @@ pub use boot::{initial_namespace, power_off, power_on, working_folder};
 pub use cgroup::cgroup_of;
 pub use devpts::TerminalName;
 pub use proc::machine_files::free_memory_bytes;
-pub use proc::{place_of_namespace, process_of_folder};
+pub use proc::{has_core_pattern, place_of_namespace, process_of_folder};
 pub use tmp::open_memory_file;
 
 use crate::vfs::FileSystem;

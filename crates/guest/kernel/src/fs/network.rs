@@ -1,5 +1,6 @@
 //! A network namespace's files: `/proc/PID/net`, `/proc/sys/net` and `/sys/class/net`.
 
+use super::link_settings::{Scopes, V4, V6};
 use crate::{
     machine, net,
     ns::{self, NetNamespace},
@@ -17,8 +18,11 @@ use crate::{
 };
 use core::ops::RangeInclusive;
 use linux_raw_sys::general::CAP_NET_ADMIN;
-use lockstep_netstack::{Algorithm, Sysctls};
-use lockstep_routing::{Kind, LinkId, Namespace, Topology};
+use lockstep_netstack::{Algorithm, Protocol, Sysctls};
+use lockstep_routing::{
+    Kind, LinkId, Namespace, Topology,
+    settings::{FORWARDING, Scope},
+};
 
 /// `/proc/PID/net`.
 pub struct Tables(pub Rc<NetNamespace>);
@@ -36,6 +40,31 @@ macro_rules! number {
     };
 }
 
+/// One that governs nothing here, which is among the behaviours that Linux allows under any value.
+macro_rules! hint {
+    ($name:literal, $first:expr) => {
+        ($name, Entry(|| hint($name, $first)))
+    };
+}
+
+/// One that guests have only at these values.
+macro_rules! within {
+    ($name:literal, $first:expr, $range:expr) => {
+        ($name, Entry(|| kept(Scope::All, $name, $first, $range)))
+    };
+}
+
+/// The table of neighbours has no limit, and forgets none.
+const NEIGHBOURS: Node = Folder(&[(
+    "default",
+    Folder(&[
+        hint!("gc_stale_time", 60),
+        hint!("gc_thresh1", 128),
+        hint!("gc_thresh2", 512),
+        hint!("gc_thresh3", 1024),
+    ]),
+)]);
+
 const INT_MAX: u32 = i32::MAX as u32;
 
 /// `/proc/sys/net`, of the opener's namespace.
@@ -43,6 +72,14 @@ pub const SETTINGS: &[(&str, Node)] = &[
     (
         "core",
         Folder(&[
+            // There are no device queues, and no filter is compiled.
+            hint!("bpf_jit_enable", 1),
+            hint!("busy_poll", 0),
+            hint!("busy_read", 0),
+            ("default_qdisc", Entry(|| super::proc::hint("default_qdisc", "pfifo_fast", |name| Some(name.into())))),
+            hint!("netdev_budget", 300),
+            hint!("netdev_max_backlog", 1000),
+            within!("optmem_max", 20_480, 20_480..=INT_MAX),
             ("rmem_default", number!(rmem_default, 2304..=INT_MAX)),
             ("rmem_max", number!(rmem_max, 2304..=INT_MAX)),
             ("somaxconn", number!(somaxconn, 0..=INT_MAX)),
@@ -53,42 +90,57 @@ pub const SETTINGS: &[(&str, Node)] = &[
     (
         "ipv4",
         Folder(&[
-            ("conf", super::netfilter::LINK_SETTINGS),
+            ("conf", Entry(|| folder(Scopes(V4)))),
+            within!("icmp_echo_ignore_all", 0, 0..=0),
+            within!("icmp_echo_ignore_broadcasts", 1, 1..=1),
+            hint!("icmp_ignore_bogus_error_responses", 1),
             ("icmp_ratelimit", Entry(error_interval)),
-            ("ip_forward", FORWARDS_V4),
+            ("ip_forward", Entry(|| kept(Scope::All, FORWARDING, 0, 0..=u32::MAX))),
             ("ip_local_port_range", Entry(local_ports)),
             ("ip_local_reserved_ports", Entry(reserved_ports)),
             ("ip_nonlocal_bind", number!(ip_nonlocal_bind, 0..=1)),
             ("ip_unprivileged_port_start", Entry(first_free_port)),
+            ("neigh", NEIGHBOURS),
             ("ping_group_range", Entry(ping_groups)),
+            within!("tcp_abort_on_overflow", 0, 0..=0),
             ("tcp_available_congestion_control", Fixed("reno cubic\n")),
             ("tcp_congestion_control", Entry(congestion_control)),
+            // No server gives out cookies.
+            hint!("tcp_fastopen", 1),
             ("tcp_fin_timeout", number!(tcp_fin_timeout, 0..=INT_MAX)),
             ("tcp_keepalive_intvl", number!(tcp_keepalive_intvl, 0..=INT_MAX)),
             ("tcp_keepalive_probes", number!(tcp_keepalive_probes, 0..=255)),
             ("tcp_keepalive_time", number!(tcp_keepalive_time, 0..=INT_MAX)),
+            // Only memory limits these two.
+            within!("tcp_max_orphans", 4096, 4096..=INT_MAX),
             ("tcp_max_syn_backlog", number!(tcp_max_syn_backlog, 0..=INT_MAX)),
+            within!("tcp_max_tw_buckets", 4096, 4096..=INT_MAX),
+            ("tcp_mem", Entry(|| memory_marks(Protocol::Tcp))),
             ("tcp_moderate_rcvbuf", number!(tcp_moderate_rcvbuf, 0..=255)),
+            // No link loses a packet for its size, and no connection learns from an earlier one.
+            within!("tcp_mtu_probing", 0, 0..=1),
+            hint!("tcp_no_metrics_save", 0),
             ("tcp_notsent_lowat", number!(tcp_notsent_lowat, 0..=u32::MAX)),
             ("tcp_orphan_retries", number!(tcp_orphan_retries, 0..=255)),
             ("tcp_retries2", number!(tcp_retries2, 0..=255)),
             ("tcp_rmem", Entry(|| numbers(|sysctls| &mut sysctls.tcp_rmem, 1..=INT_MAX))),
+            within!("tcp_sack", 1, 1..=1),
             ("tcp_slow_start_after_idle", number!(tcp_slow_start_after_idle, 0..=255)),
             ("tcp_syn_retries", number!(tcp_syn_retries, 1..=127)),
             ("tcp_synack_retries", number!(tcp_synack_retries, 0..=255)),
             ("tcp_syncookies", number!(tcp_syncookies, 0..=255)),
+            within!("tcp_timestamps", 1, 1..=1),
             ("tcp_tw_reuse", number!(tcp_tw_reuse, 0..=2)),
+            within!("tcp_window_scaling", 1, 1..=1),
             ("tcp_wmem", Entry(|| numbers(|sysctls| &mut sysctls.tcp_wmem, 1..=INT_MAX))),
+            ("udp_mem", Entry(|| memory_marks(Protocol::Udp))),
         ]),
     ),
-    ("ipv6", Folder(&[("conf", Folder(&[("all", Folder(&[("forwarding", FORWARDS_V6)]))]))])),
+    ("ipv6", Folder(&[("conf", Entry(|| folder(Scopes(V6)))), ("neigh", NEIGHBOURS)])),
     ("bridge", super::netfilter::BRIDGE_SETTINGS),
     ("netfilter", super::netfilter::SETTINGS),
     ("nf_conntrack_max", super::netfilter::MAX_CONNECTIONS),
 ];
-
-const FORWARDS_V4: Node = Entry(|| switch(|tables| &mut tables.forwards_v4));
-const FORWARDS_V6: Node = Entry(|| switch(|tables| &mut tables.forwards_v6));
 
 type Describe = fn(&Topology, LinkId) -> String;
 
@@ -129,6 +181,36 @@ pub(super) fn setting<const LEN: usize>(
                 *number = parse_integer(word).ok_or(Errno::EINVAL)?;
             }
             set(namespace, numbers).ok_or(Errno::EINVAL)
+        },
+    )
+}
+
+/// A number that the routing tables keep. Values outside `range` are unsupported.
+pub(super) fn kept(scope: Scope, name: &'static str, first: u32, range: RangeInclusive<u32>) -> (u32, Body) {
+    setting(
+        move |namespace| [namespace.network.tables().setting(scope, name).unwrap_or(first)],
+        move |NetNamespace { network, .. }, [value]| {
+            if !range.contains(&value) {
+                machine::unsupported(&format!("sysctl {name} = {value}"), Errno::EINVAL);
+                return None;
+            }
+            network.topology.borrow_mut()[network.id].set_setting(scope, name, value);
+            Some(())
+        },
+    )
+}
+
+pub(super) fn hint(name: &'static str, first: u32) -> (u32, Body) {
+    kept(Scope::All, name, first, 0..=INT_MAX)
+}
+
+/// In pages, for the whole member.
+fn memory_marks(protocol: Protocol) -> (u32, Body) {
+    setting(
+        move |it| it.network.stack.borrow().memory_marks(protocol).get().map(|bytes| (bytes / PAGE) as u32),
+        move |it, pages| {
+            it.network.stack.borrow().memory_marks(protocol).set(pages.map(|pages| pages as usize * PAGE));
+            Some(())
         },
     )
 }

@@ -3,7 +3,7 @@
 use crate::vfs::{
     FileSystem, Storage, Volume,
     generated::{
-        Node::{self, Entry, Fixed, Folder},
+        Node::{Entry, Folder},
         Table, folder,
     },
 };
@@ -21,9 +21,6 @@ const ROOT: Table = Table(&[
     ("class", Folder(&[("net", Entry(|| folder(super::network::Links))), ("power_supply", Folder(&[]))])),
     ("devices", Folder(&[("system", Folder(&[("cpu", Entry(|| folder(super::cpus::Cpus)))]))])),
     ("fs", Folder(&[("cgroup", Folder(&[]))])),
-    ("kernel", Folder(&[("mm", Folder(&[("transparent_hugepage", Folder(HUGE_PAGES))]))])),
+    ("kernel", Folder(&[("mm", Folder(&[("transparent_hugepage", Folder(super::proc::HUGE_PAGES))]))])),
     ("module", super::netfilter::MODULES),
 ]);
-
-const HUGE_PAGES: &[(&str, Node)] =
-    &[("enabled", Fixed("always madvise [never]\n")), ("hpage_pmd_size", Fixed("2097152\n"))];

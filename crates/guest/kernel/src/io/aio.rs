@@ -26,8 +26,9 @@ pub const CALLS: &[Call] = calls![
     __NR_io_pgetevents => take_events_masked,
 ];
 
-/// Linux's `aio-max-nr`.
-pub const MAX_EVENTS: usize = 65_536;
+/// What all contexts have asked for, which `aio-max-nr` limits.
+static RESERVED_EVENTS: Global<Cell<u64>> = Global::new(Cell::new(0));
+
 const READ: u16 = 0;
 const WRITE: u16 = 1;
 const SYNC: u16 = 2;
@@ -64,6 +65,17 @@ struct Context {
     under_way: Cell<u32>,
     changed: WaitQueue,
     is_destroyed: Cell<bool>,
+    reserved_events: u64,
+}
+
+impl Drop for Context {
+    fn drop(&mut self) {
+        RESERVED_EVENTS.update(|all| all - self.reserved_events);
+    }
+}
+
+pub fn reserved_events() -> u64 {
+    RESERVED_EVENTS.get()
 }
 
 impl File for Context {
@@ -104,12 +116,14 @@ fn setup(_: &Thread, events: u32, id: Ptr<usize>) -> Result<()> {
     match events as usize {
         _ if id.read()? != 0 => return Err(Errno::EINVAL),
         0 | 0x40_0001.. => return Err(Errno::EINVAL),
-        ..=MAX_EVENTS => {}
-        _ => return Err(Errno::EAGAIN),
+        _ if reserved_events() + u64::from(events) > crate::system::tuned(|it| &it.aio_max_nr) => {
+            return Err(Errno::EAGAIN);
+        }
+        _ => RESERVED_EVENTS.update(|all| all + u64::from(events)),
     }
     let (space, (under_way, changed, is_destroyed)) = (AddressSpace::current(), Default::default());
     let (ring, owner) = (Ring::with_room_for(events), Rc::downgrade(&space));
-    let context = Rc::new(Context { ring, owner, under_way, changed, is_destroyed });
+    let context = Rc::new(Context { ring, owner, under_way, changed, is_destroyed, reserved_events: events.into() });
     let mapping = Mapping::anonymous(Placement::Near(0), context.ring.bytes(), PROT_READ | PROT_WRITE);
     let start = space.map(mapping.of_file(&OpenFile::new(context.clone(), O_RDWR), 0, true)?)?;
     let published = context.ring.write_header(Addr::new(start)).and_then(|()| id.write(&start));

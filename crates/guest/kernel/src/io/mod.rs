@@ -12,7 +12,7 @@ mod read_write;
 mod sigio;
 mod splice;
 
-pub use aio::MAX_EVENTS as MAX_AIO_EVENTS;
+pub use aio::reserved_events as reserved_aio_events;
 pub use sigio::Notifier;
 
 use crate::prelude::*;

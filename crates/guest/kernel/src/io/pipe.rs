@@ -18,8 +18,6 @@ use linux_raw_sys::{
 pub const CALLS: &[Call] = calls![__NR_pipe => create_plain, __NR_pipe2 => create];
 
 const DEFAULT_CAPACITY: usize = 64 << 10;
-/// Linux's default `pipe-max-size`.
-const MAX_CAPACITY: usize = 1 << 20;
 /// Linux's default `pipe-user-pages-soft`, and the size of an ordinary user's new pipes past it.
 pub const SOFT_LIMIT_PAGES: usize = 16_384;
 const SHRUNK_CAPACITY: usize = 2 * PAGE;
@@ -127,7 +125,12 @@ impl Pipe {
     pub(super) fn resize(&self, thread: &Thread, bytes: usize) -> Result {
         match bytes.max(PAGE).next_power_of_two() {
             _ if bytes > 1 << 31 => Err(Errno::EINVAL),
-            capacity if capacity > MAX_CAPACITY && !thread.credentials().can(CAP_SYS_RESOURCE) => Err(Errno::EPERM),
+            capacity
+                if capacity as u64 > crate::system::tuned(|it| &it.pipe_max_bytes)
+                    && !thread.credentials().can(CAP_SYS_RESOURCE) =>
+            {
+                Err(Errno::EPERM)
+            }
             capacity if capacity > self.capacity() && !self.may_grow_to(capacity) => Err(Errno::EPERM),
             capacity if capacity < self.pages.borrow().len() * PAGE => Err(Errno::EBUSY),
             capacity => {

@@ -1,10 +1,15 @@
 //! Holding an address space to its process's limits as it grows.
 
-use super::{AddressSpace, Backing, Mapping, Placement, Region, space::MAPPINGS_TOP};
+use super::{
+    AddressSpace, Backing, Mapping, Placement, Region,
+    space::{MAPPINGS_TOP, spaces},
+};
 use crate::{
     machine,
     prelude::*,
+    sched,
     system::{DEFAULT_MAX_MAP_COUNT, tuned},
+    vfs::tree::Quota,
 };
 use core::ops::Range;
 use linux_raw_sys::general::{PROT_NONE, RLIMIT_AS, RLIMIT_DATA, RLIMIT_STACK};
@@ -14,15 +19,46 @@ const STACK_GAP_BYTES: usize = 1 << 20;
 /// A little under the host's default limit, which also counts the kernel's own mappings. Only folding gets past it.
 const MAX_HOST_REGIONS: u64 = 65_000;
 
-/// Whether Linux would refuse to promise this much at once.
+/// Whether Linux would refuse to promise this much more at once.
 pub fn is_past_all_memory(bytes: usize) -> bool {
-    bytes as u64 > machine::boot().memory_bytes && tuned(|it| &it.overcommit_memory) == 0
+    match tuned(|it| &it.overcommit_memory) {
+        0 => bytes as u64 > machine::boot().memory_bytes,
+        1 => false,
+        _ => committed_bytes().saturating_add(bytes as u64) > commit_limit_bytes(),
+    }
+}
+
+fn never_overcommits() -> bool {
+    tuned(|it| &it.overcommit_memory) == 2
+}
+
+pub fn commit_limit_bytes() -> u64 {
+    match tuned(|it| &it.overcommit_kbytes) {
+        0 => (machine::boot().memory_bytes / 100).saturating_mul(tuned(|it| &it.overcommit_ratio)),
+        kib => kib.saturating_mul(1024),
+    }
+}
+
+/// All that has been promised to mappings, and what files in memory hold.
+pub fn committed_bytes() -> u64 {
+    let (mut bytes, mut shared) = (Quota::memory().used_bytes.get(), BTreeMap::new());
+    sched::off_the_clock(|| {
+        for space in spaces() {
+            for region in space.regions.borrow().iter().filter(|region| is_promised(region)) {
+                match &region.backing {
+                    Backing::Shared(memory) => _ = shared.insert(Rc::as_ptr(memory), memory.size),
+                    _ => bytes += region.bytes() as u64,
+                }
+            }
+        }
+    });
+    bytes + shared.values().sum::<u64>()
 }
 
 /// Whether the machine's memory must back a region. The first stack is mapped whole, where on Linux it would grow.
 fn is_promised(region: &Region) -> bool {
     let is_memory = if region.shared { matches!(region.backing, Backing::Shared(_)) } else { region.is_writable() };
-    is_memory && !region.wishes.unreserved && region.end <= MAPPINGS_TOP
+    is_memory && (!region.wishes.unreserved || never_overcommits()) && region.end <= MAPPINGS_TOP
 }
 
 /// How far a stack above this region may grow.
@@ -44,8 +80,9 @@ impl AddressSpace {
     /// A child process needs the same promises again.
     pub fn check_copy(&self) -> Result<()> {
         let is_copied = |region: &&Region| is_promised(region) && !region.shared && !region.wishes.omit_on_fork;
-        let largest = self.regions.borrow().iter().filter(is_copied).map(Region::bytes).max();
-        if largest.is_some_and(is_past_all_memory) { Err(Errno::ENOMEM) } else { Ok(()) }
+        let join = if never_overcommits() { usize::saturating_add } else { usize::max };
+        let wanted = self.regions.borrow().iter().filter(is_copied).map(Region::bytes).reduce(join);
+        if wanted.is_some_and(is_past_all_memory) { Err(Errno::ENOMEM) } else { Ok(()) }
     }
 
     /// Holds a region to the machine's size and the limits on data and on locked memory, in place of whatever is where it goes.
@@ -62,8 +99,10 @@ impl AddressSpace {
         let is_data = |region: &Region| {
             region.is_writable() && !region.shared && !region.wishes.grows_down && region.end <= MAPPINGS_TOP
         };
+        let freed = || self.within(replaced).iter().filter(|it| is_promised(it)).map(Region::bytes).sum();
+        let added = || if never_overcommits() { len.saturating_sub(freed()) } else { len };
         if is_data(region) && self.exceeds(RLIMIT_DATA, is_data, replaced, len)
-            || is_promised(region) && is_past_all_memory(len)
+            || is_promised(region) && is_past_all_memory(added())
         {
             return Err(Errno::ENOMEM);
         }

@@ -28,7 +28,7 @@ pub use fault::{
     IS_FETCH, admit_stores, admitting_loads, is_first_store, note_missing_page, serve_fault, serve_fault_late,
 };
 pub use generated::close_opened_code;
-pub use limits::is_past_all_memory;
+pub use limits::{commit_limit_bytes, committed_bytes, is_past_all_memory};
 pub use region::{Backing, Region};
 pub use space::{AddressSpace, Mapping, Placement, STACK_TOP};
 pub use stack::StackLimits;

@@ -9,7 +9,10 @@ use crate::{ns::NetNamespace, prelude::*, sched::clock};
 use alloc::collections::BTreeSet;
 use core::net::{IpAddr, SocketAddr};
 use lockstep_netstack::{IpFamily, Protocol, State, Summary};
-use lockstep_routing::{Address, LOOPBACK, Link, Route, RouteKind};
+use lockstep_routing::{
+    Address, LOOPBACK, Link, Route, RouteKind,
+    settings::{FORWARDING, Scope},
+};
 
 /// A file's name, and what makes its text.
 type ProcFile = (&'static str, fn(&Rc<NetNamespace>) -> String);
@@ -157,7 +160,8 @@ fn socket_counts(network: &Network) -> String {
 fn protocol_counts(network: &Network) -> String {
     let is_open =
         |it: &Summary| it.protocol == Protocol::Tcp && matches!(it.state, State::Established | State::CloseWait);
-    let (open, forwarding) = (count(network, is_open), if network.tables().forwards_v4 { 1 } else { 2 });
+    let forwards = network.tables().setting(Scope::All, FORWARDING).is_some_and(|value| value != 0);
+    let (open, forwarding) = (count(network, is_open), if forwards { 1 } else { 2 });
     format!(
         "Ip: Forwarding DefaultTTL\nIp: {forwarding} 64\n\
          Tcp: RtoAlgorithm RtoMin RtoMax MaxConn CurrEstab\nTcp: 1 200 120000 -1 {open}\n"

@@ -9,7 +9,6 @@ use smallvec::SmallVec;
 
 /// The first process of a namespace. In the initial one, it is the kernel.
 pub const INIT_PID: u32 = 1;
-const PID_LIMIT: u32 = 1 << 22;
 const MAX_LEVEL: usize = 32;
 
 #[derive(Default)]
@@ -81,19 +80,19 @@ impl PidNamespace {
         if self.is_closed.get() {
             return Err(Errno::ENOMEM);
         }
+        let limit = crate::system::tuned(|it| &it.pid_max) as u32;
+        let free = |it: &Self| next_id(it.last_number.get(), limit, |number| it.taken.borrow().contains_key(&number));
+        let mut by_level: SmallVec<_> = self.ancestry().map(free).collect::<Option<_>>().ok_or(Errno::EAGAIN)?;
         Ok(Pid(Some(Rc::new_cyclic(|this| {
-            let mut by_level: SmallVec<_> = self.ancestry().map(|namespace| namespace.take_number(this)).collect();
+            self.ancestry().zip(&by_level).for_each(|(namespace, &number)| namespace.take_number(number, this));
             by_level.reverse();
             Numbers { namespace: self.clone(), by_level, thread: RefCell::default() }
         }))))
     }
 
-    fn take_number(&self, holder: &Weak<Numbers>) -> u32 {
-        let mut taken = self.taken.borrow_mut();
-        let number = next_id(self.last_number.get(), |number| taken.contains_key(&number));
+    fn take_number(&self, number: u32, holder: &Weak<Numbers>) {
         self.last_number.set(number.max(self.resume_after.take()));
-        taken.insert(number, holder.clone());
-        number
+        self.taken.borrow_mut().insert(number, holder.clone());
     }
 
     /// Whoever has this number here. It may be a group's or a session's, whose leader has gone.
@@ -179,8 +178,8 @@ impl Drop for Numbers {
 }
 
 /// Ids go round, so that one is used again as late as possible.
-fn next_id(last: u32, is_taken: impl Fn(u32) -> bool) -> u32 {
-    (last + 1..PID_LIMIT).chain(INIT_PID + 1..).find(|&id| !is_taken(id)).expect("there are fewer threads than ids")
+fn next_id(last: u32, limit: u32, is_taken: impl Fn(u32) -> bool) -> Option<u32> {
+    (last + 1..limit).chain(INIT_PID + 1..limit).find(|&id| !is_taken(id))
 }
 
 #[cfg(test)]
@@ -189,14 +188,15 @@ mod tests {
 
     #[test]
     fn ids_rise_past_those_that_are_free_or_taken() {
-        assert_eq!(next_id(7, |_| false), 8);
-        assert_eq!(next_id(7, |id| id < 10), 10);
+        assert_eq!(next_id(7, 500, |_| false), Some(8));
+        assert_eq!(next_id(7, 500, |id| id < 10), Some(10));
     }
 
     #[test]
     fn ids_go_round_but_never_to_that_of_init() {
-        assert_eq!(next_id(PID_LIMIT - 1, |_| false), 2);
-        assert_eq!(next_id(PID_LIMIT - 2, |id| id != 5), 5);
+        assert_eq!(next_id(499, 500, |_| false), Some(2));
+        assert_eq!(next_id(498, 500, |id| id != 5), Some(5));
+        assert_eq!(next_id(498, 500, |_| true), None);
     }
 
     #[test]

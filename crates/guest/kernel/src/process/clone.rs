@@ -93,8 +93,11 @@ fn clone3(thread: &Thread, from: Addr, len: usize) -> Result<u32> {
 
 fn start(thread: &Thread, request: Request) -> Result<u32> {
     request.check(thread)?;
-    if model::thread_count() >= MAX_THREADS || user_is_at_limit(thread) {
+    if model::thread_count() as u64 >= crate::system::tuned(|it| &it.threads_max) || user_is_at_limit(thread) {
         return Err(Errno::EAGAIN);
+    }
+    if model::thread_count() >= MAX_THREADS {
+        return Err(machine::unsupported(&format!("more than {MAX_THREADS} threads"), Errno::EAGAIN));
     }
     let group = destination(thread, &request)?;
     group.require_room()?;

@@ -1,7 +1,7 @@
 //! Resource limits.
 
 use super::{Process, all, model::MAX_THREADS};
-use crate::{mm::StackLimits, prelude::*, signal};
+use crate::{mm::StackLimits, prelude::*, signal, system::tuned};
 use linux_raw_sys::general::*;
 
 pub const CALLS: &[Call] = calls![
@@ -9,8 +9,6 @@ pub const CALLS: &[Call] = calls![
     __NR_setrlimit => |thread: &Thread, resource, new| prlimit(thread, 0, resource, new, Ptr::NULL),
     __NR_prlimit64 => prlimit,
 ];
-
-const MAX_DESCRIPTORS: u64 = 1 << 20;
 
 /// Linux's `rlimit`. `u64::MAX` is no limit.
 #[derive(Clone, Copy, Debug, FromBytes, IntoBytes, Immutable)]
@@ -29,7 +27,7 @@ impl Default for Limits {
             let (soft, hard) = match resource as u32 {
                 RLIMIT_STACK => (8 << 20, u64::MAX),
                 RLIMIT_CORE => (0, u64::MAX),
-                RLIMIT_NOFILE => (1024, MAX_DESCRIPTORS),
+                RLIMIT_NOFILE => (1024, 1 << 20),
                 RLIMIT_NPROC | RLIMIT_SIGPENDING => (MAX_THREADS as u64, MAX_THREADS as u64),
                 RLIMIT_MEMLOCK => (8 << 20, 8 << 20),
                 RLIMIT_MSGQUEUE => (819_200, 819_200),
@@ -86,7 +84,7 @@ fn prlimit(thread: &Thread, pid: i32, resource: u32, new: Ptr<Limit>, old: Ptr<L
         if new.soft > new.hard {
             return Err(Errno::EINVAL);
         }
-        if (resource == RLIMIT_NOFILE && new.hard > MAX_DESCRIPTORS)
+        if (resource == RLIMIT_NOFILE && new.hard > tuned(|it| &it.nr_open))
             || (new.hard > before.hard && !caller.can(CAP_SYS_RESOURCE))
         {
             return Err(Errno::EPERM);

@@ -45,6 +45,15 @@ impl Process {
         self.oom_adjustment.set(Adjustment { value, floor: if is_privileged { value } else { floor } });
         Ok(())
     }
+
+    /// Through `oom_adj`, any lowering takes privilege, and the floor stays.
+    pub fn adjust_oom_score_in_old_way(&self, caller: &Thread, value: i64) -> Result<()> {
+        if value < self.oom_adjustment.get().value {
+            caller.credentials().require(CAP_SYS_RESOURCE).or(Err(Errno::EACCES))?;
+        }
+        self.oom_adjustment.update(|old| Adjustment { value, ..old });
+        Ok(())
+    }
 }
 
 /// The one that Linux would kill when these have run out of this much memory, and what it uses.

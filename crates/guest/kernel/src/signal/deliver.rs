@@ -33,6 +33,9 @@ pub fn deliver(thread: &Thread, mut unfinished: Option<Errno>) -> Option<Errno> 
                     process::report_crash(thread, &info);
                 }
                 let dumps = is_crash && process.limit(RLIMIT_CORE).soft > 0 && !process.options.is_undumpable.get();
+                if dumps && crate::fs::has_core_pattern() {
+                    crate::machine::unsupported("a core file in the member", Errno::ENOSYS);
+                }
                 process::kill_by(process, if dumps { Status::Dumped } else { Status::Killed }(info.signal), &info);
             }
             Effect::Handle => {

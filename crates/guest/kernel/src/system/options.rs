@@ -40,6 +40,11 @@ pub struct Options {
     pub is_undumpable: Cell<bool>,
     /// The session whose controlling terminal it has given up, or zero.
     pub session_without_terminal: Cell<u32>,
+    /// Who logged in, and the number of that session.
+    pub login: Cell<Option<[u32; 2]>>,
+    /// These two are only read back, since no core file is written in the member and sessions are not scheduled as groups.
+    pub core_filter: Cell<Option<u32>>,
+    pub group_nice: Cell<i32>,
     /// The commands of `membarrier` that it has registered for.
     pub(super) barriers: Cell<u32>,
     /// It is only read back, since a guest has no huge pages to avoid.

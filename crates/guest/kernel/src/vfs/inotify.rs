@@ -11,6 +11,7 @@ use crate::{
     file::{File, OpenFile, Stat, anonymous_stat, install_anonymous, new_inode_number, no_offset},
     prelude::*,
     sched::{Events, WaitQueue},
+    system::tuned,
 };
 use linux_raw_sys::{general::*, ioctl::FIONREAD};
 
@@ -26,6 +27,8 @@ const HEADER_BYTES: usize = size_of::<inotify_event>();
 /// The watched folders among those that are made anew at each lookup, by number.
 static GENERATED_FOLDERS: Global<RefCell<BTreeMap<u64, Weak<Inode>>>> = Global::new(RefCell::new(BTreeMap::new()));
 
+static QUEUES: Global<RefCell<Vec<Weak<Queue>>>> = Global::new(RefCell::new(Vec::new()));
+
 #[derive(PartialEq)]
 struct Event {
     watch: i32,
@@ -34,8 +37,9 @@ struct Event {
     name: Option<Name>,
 }
 
-#[derive(Default)]
 struct Queue {
+    /// Whose limits it counts against.
+    uid: u32,
     events: RefCell<VecDeque<Event>>,
     watched: RefCell<BTreeMap<i32, Rc<Inode>>>,
     last_watch: Cell<i32>,
@@ -74,8 +78,7 @@ impl Queue {
     fn push(&self, event: Event) {
         let mut events = self.events.borrow_mut();
         let overflow = Event { watch: -1, mask: IN_Q_OVERFLOW, cookie: 0, name: None };
-        let event =
-            if events.len() < crate::system::tuned(|it| &it.max_inotify_events) as usize { event } else { overflow };
+        let event = if events.len() < tuned(|it| &it.max_inotify_events) as usize { event } else { overflow };
         if events.back() != Some(&event) {
             events.push_back(event);
             drop(events);
@@ -153,7 +156,19 @@ impl File for Queue {
 }
 
 fn create(thread: &Thread, flags: u32) -> Result<i32> {
-    install_anonymous(thread, Rc::new(Queue::default()), flags)
+    let (uid, (events, watched, last_watch, readers)) = (thread.credentials().uid.effective, Default::default());
+    if sum_for_user(uid, |_| 1) >= tuned(|it| &it.max_inotify_instances) {
+        return Err(Errno::EMFILE);
+    }
+    let queue = Rc::new(Queue { uid, events, watched, last_watch, readers });
+    QUEUES.borrow_mut().push(Rc::downgrade(&queue));
+    install_anonymous(thread, queue, flags)
+}
+
+fn sum_for_user(uid: u32, count: fn(&Queue) -> usize) -> u64 {
+    let mut queues = QUEUES.borrow_mut();
+    queues.retain(|queue| queue.strong_count() > 0);
+    queues.iter().filter_map(Weak::upgrade).filter(|queue| queue.uid == uid).map(|queue| count(&queue) as u64).sum()
 }
 
 fn queue_of(thread: &Thread, fd: i32) -> Result<Rc<Queue>> {
@@ -178,7 +193,7 @@ fn add_watch(thread: &Thread, fd: i32, path: Addr, mask: u32) -> Result<i32> {
             watch.mask = if has(IN_MASK_ADD) { watch.mask | mask } else { mask };
             Ok(watch.id)
         }
-        None if queue.watched.borrow().len() as u64 >= crate::system::tuned(|it| &it.max_inotify_watches) => {
+        None if sum_for_user(queue.uid, |it| it.watched.borrow().len()) >= tuned(|it| &it.max_inotify_watches) => {
             Err(Errno::ENOSPC)
         }
         None => {

@@ -10,9 +10,6 @@ use crate::{
 };
 use linux_raw_sys::general::*;
 
-/// Linux's `lease-break-time`.
-pub const BREAK_SECONDS: u64 = 45;
-
 struct Lease {
     /// It lives as long as the description that holds the lease.
     holder: Weak<Notifier>,
@@ -76,7 +73,8 @@ pub(super) fn break_leases(inode: &Inode, writes: bool, may_wait: bool) -> Resul
         let (mut told, mut last_ns) = (Vec::new(), None);
         for lease in leases.current().iter_mut().filter(|lease| writes || lease.kind == F_WRLCK) {
             if lease.ending.is_none_or(|(allowed, _)| allowed == F_RDLCK && writes) {
-                lease.ending = Some((kept, clock::now() + BREAK_SECONDS * SECOND_NS));
+                lease.ending =
+                    Some((kept, clock::now() + crate::system::tuned(|it| &it.lease_break_seconds) * SECOND_NS));
                 told.extend(lease.holder.upgrade());
             }
             last_ns = last_ns.max(lease.ending.map(|(_, at_ns)| at_ns));

@@ -93,6 +93,7 @@ pub fn link(walk: &Walk, source: &Path, last: &Last) -> Result<()> {
     if !Rc::ptr_eq(&source.mount, &last.folder.mount) {
         return Err(Errno::EXDEV);
     }
+    walk.who.require_may_link(inode)?;
     walk.who.require_writable(&last.folder)?;
     if inode.is_directory() {
         return Err(Errno::EPERM);

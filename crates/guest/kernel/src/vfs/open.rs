@@ -98,6 +98,7 @@ fn find_or_create(walk: &mut Walk, start: &Path, path: &[u8], flags: u32, mode: 
     };
     match &found.inode().body {
         _ if flags & O_EXCL != 0 => Err(Errno::EEXIST),
+        Body::Regular(_) | Body::Fifo(_) => walk.who.require_may_reuse(&found).map(|()| (found.clone(), false)),
         _ if flags & O_NOFOLLOW != 0 => Ok((found, false)),
         Body::Symlink(target) => {
             walk.count_link(&found)?;

@@ -159,6 +159,7 @@ impl Walk {
     }
 
     pub fn count_link(&mut self, link: &Path) -> Result<()> {
+        self.who.require_may_follow(link)?;
         self.links += 1;
         link.note_accessed();
         let is_forbidden = self.limits & RESOLVE_NO_SYMLINKS != 0 || link.mount.has(Flags::NO_SYMLINKS);

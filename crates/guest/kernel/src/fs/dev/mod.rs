@@ -11,10 +11,11 @@ use crate::{
     io::pty,
     prelude::*,
     sched::WaitQueue,
+    system::tuned,
     vfs::{Path, generated::link, tree::Body},
 };
 use core::cell::LazyCell;
-use linux_raw_sys::general::S_IFCHR;
+use linux_raw_sys::general::{CAP_SYSLOG, O_ACCMODE, O_WRONLY, S_IFCHR};
 
 /// Linux puts the major number between the minor's low byte and the rest of it.
 pub(super) const fn device(major: u64, minor: u64) -> u64 {
@@ -96,6 +97,9 @@ pub fn wait_queue(device: u64) -> Option<&'static WaitQueue> {
 /// Opens a device that is not simple, through this node.
 pub fn open(device: u64, node: &Path, flags: u32) -> Result<Rc<dyn File>> {
     match device {
+        KMSG if flags & O_ACCMODE != O_WRONLY && tuned(|it| &it.dmesg_restrict) == 1 => {
+            crate::process::current().credentials().require(CAP_SYSLOG).map(|()| kmsg::open())
+        }
         KMSG => Ok(kmsg::open()),
         TTY => pty::open_controlling(),
         PTMX => devpts::open_master(node),

@@ -2,7 +2,7 @@
 
 use crate::{
     fs::FILE_SYSTEMS,
-    ipc,
+    ipc, mm,
     prelude::*,
     process::{self, TICK_NS},
     sched::clock,
@@ -52,7 +52,8 @@ fn memory_info() -> String {
     let known = [("MemTotal", total), ("MemFree", free), ("MemAvailable", free), ("Cached", shared), ("Shmem", shared)];
     let none =
         ["Buffers", "SwapCached", "Active", "Inactive", "SwapTotal", "SwapFree", "Dirty", "Slab", "SReclaimable"];
-    let lines = known.into_iter().chain(none.map(|name| (name, 0)));
+    let promises = [("CommitLimit", mm::commit_limit_bytes()), ("Committed_AS", mm::committed_bytes())];
+    let lines = known.into_iter().chain(none.map(|name| (name, 0))).chain(promises);
     lines.map(|(name, bytes)| format!("{:<16}{:>8} kB\n", format!("{name}:"), bytes >> 10)).collect()
 }
 

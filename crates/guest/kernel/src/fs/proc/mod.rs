@@ -4,10 +4,12 @@ pub mod machine_files;
 mod memory_files;
 mod namespaces;
 mod process_files;
+mod process_settings;
 mod settings;
 
 pub use namespaces::place_of_namespace;
-pub(super) use settings::BOOT_ID;
+pub use settings::has_core_pattern;
+pub(super) use settings::{BOOT_ID, HUGE_PAGES, hint};
 
 use crate::{
     file::{FdTable, OpenFile},
@@ -163,14 +165,28 @@ impl Subject {
 
 impl Generator for Subject {
     fn names(&self) -> Vec<Name> {
-        let others =
-            ["cwd", "exe", "fd", "fdinfo", "mem", "mountinfo", "mounts", "net", "ns", "pagemap", "root", "task"];
+        let others = [
+            "attr",
+            "cwd",
+            "exe",
+            "fd",
+            "fdinfo",
+            "mem",
+            "mountinfo",
+            "mounts",
+            "net",
+            "ns",
+            "pagemap",
+            "root",
+            "task",
+        ];
         process_files::FILES.iter().map(|(name, _)| *name).chain(others).map(name_of).collect()
     }
 
     fn make(&self, name: &[u8]) -> Option<(u32, Body)> {
         let thread = self.thread.upgrade()?;
         Some(match name {
+            b"attr" => folder(process_settings::LABELS),
             b"cwd" => portal(self.living()?.fs().working()),
             b"root" => portal(self.living()?.fs().root()),
             b"exe" => portal(location_of(&thread.process.program()?.file)),
@@ -192,7 +208,7 @@ impl Generator for Subject {
                 let (_, make) = process_files::FILES.iter().find(|(other, _)| other.as_bytes() == name)?;
                 let (Self { thread: weak, view }, present) = (self.clone(), self.thread.clone());
                 let file = Text::new(move || Ok(make(&*weak.upgrade().ok_or(Errno::ESRCH)?, &view)));
-                match process_files::writer(name, &thread) {
+                match process_settings::writer(name) {
                     Some(write) => file.writable(move |text| write(&*present.upgrade().ok_or(Errno::ESRCH)?, text)),
                     None => file,
                 }

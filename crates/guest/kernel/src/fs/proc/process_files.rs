@@ -1,12 +1,12 @@
 //! The files that describe one process or thread.
 
-use super::memory_files;
+use super::{memory_files, process_settings::old_oom_adjustment};
 use crate::{
     fs::cgroup,
     machine,
     ns::PidNamespace,
     prelude::*,
-    process::{self, Ids, Program, State, TICK_NS},
+    process::{Ids, Program, State, TICK_NS},
     sched::clock,
     vfs::generated::{
         Node::{Fixed, Made},
@@ -26,12 +26,15 @@ pub struct View {
 }
 
 type Describe = fn(&Thread, &View) -> Vec<u8>;
-type Write = fn(&Thread, &str) -> Result<()>;
 
 /// In the initial user namespace, every id is itself.
 const IDENTITY_MAP: &str = "         0          0 4294967295\n";
+const FIRST_CORE_FILTER: u32 = 0x33;
 
 pub const FILES: &[(&str, Describe)] = &[
+    ("autogroup", |Thread { process, .. }, _| {
+        format!("/autogroup-{} nice {}\n", process.session(), process.options.group_nice.get()).into()
+    }),
     ("auxv", |thread, _| thread.process.program().map(|program| program.auxv.as_bytes().into()).unwrap_or_default()),
     ("cgroup", |thread, _| cgroup::membership(&thread.process.cgroup())),
     ("children", |thread, view| {
@@ -43,14 +46,22 @@ pub const FILES: &[(&str, Describe)] = &[
             .collect::<String>()
             .into()
     }),
+    ("clear_refs", |_, _| Vec::new()),
     ("cmdline", |thread, _| memory_of(thread, |program| &program.args)),
     ("comm", |thread, _| [&thread.name()[..], b"\n"].concat()),
+    ("coredump_filter", |thread, _| {
+        format!("{:08x}\n", thread.process.options.core_filter.get().unwrap_or(FIRST_CORE_FILTER)).into()
+    }),
+    ("cpuset", |thread, _| cgroup::membership(&thread.process.cgroup()).split_off("0::".len())),
     ("environ", |thread, _| memory_of(thread, |program| &program.env)),
     ("gid_map", |_, _| IDENTITY_MAP.into()),
     ("limits", |thread, _| limits(thread).into()),
+    ("loginuid", |thread, _| login(thread)[0].to_string().into()),
     ("maps", |thread, _| memory_files::maps(thread)),
+    ("oom_adj", |thread, _| format!("{}\n", old_oom_adjustment(thread)).into()),
     ("oom_score", |thread, _| format!("{}\n", thread.process.oom_score()).into()),
     ("oom_score_adj", |thread, _| format!("{}\n", thread.process.oom_adjustment.get().value).into()),
+    ("sessionid", |thread, _| login(thread)[1].to_string().into()),
     ("setgroups", |_, _| b"allow\n".into()),
     ("smaps", |thread, _| memory_files::detailed_maps(thread)),
     ("smaps_rollup", |thread, _| memory_files::summed_maps(thread)),
@@ -63,24 +74,6 @@ pub const FILES: &[(&str, Describe)] = &[
     ("timerslack_ns", |thread, _| format!("{}\n", thread.task.timer_slack_ns.get()).into()),
     ("uid_map", |_, _| IDENTITY_MAP.into()),
 ];
-
-/// What a write to one of a thread's [`FILES`] does, if the running thread may make one.
-pub fn writer(name: &[u8], thread: &Thread) -> Option<Write> {
-    match name {
-        b"comm" if process::try_current()?.process.pid == thread.process.pid => Some(|thread, name| {
-            thread.set_name(name.as_bytes());
-            Ok(())
-        }),
-        b"timerslack_ns" if process::try_current()?.tid() == thread.tid() => Some(|thread, text| {
-            text.trim().parse().map(|ns| crate::system::set_timer_slack(thread, ns)).or(Err(Errno::EINVAL))
-        }),
-        b"oom_score_adj" => Some(|thread, text| {
-            let value = text.trim_end_matches('\0').trim().parse().or(Err(Errno::EINVAL))?;
-            thread.process.adjust_oom_score(&process::current(), value)
-        }),
-        _ => None,
-    }
-}
 
 /// Process 1 is the kernel itself. Images expect it to have the command's environment and output.
 pub const INIT: Table = Table(&[
@@ -126,6 +119,10 @@ const LIMITS: [(&str, &str); RLIM_NLIMITS as usize] = [
 fn memory_of(thread: &Thread, part: fn(&Program) -> &Range<usize>) -> Vec<u8> {
     let (Some(program), Some(space)) = (thread.process.program(), thread.process.space()) else { return Vec::new() };
     space.visit(|| Addr::new(part(&program).start).read_vec(part(&program).len())).unwrap_or_default()
+}
+
+fn login(thread: &Thread) -> [u32; 2] {
+    thread.process.options.login.get().unwrap_or([u32::MAX; 2])
 }
 
 fn state(thread: &Thread) -> &'static str {

@@ -14,8 +14,15 @@ pub struct Quota {
     pub bytes: usize,
 }
 
-pub const USER_QUOTA: Quota = Quota { keys: 200, bytes: 20_000 };
-pub const ROOT_QUOTA: Quota = Quota { keys: 1_000_000, bytes: 25_000_000 };
+impl Quota {
+    fn of(uid: u32) -> Self {
+        let [keys, bytes] = match uid {
+            0 => [super::tuned(|it| &it.root_max_keys), super::tuned(|it| &it.root_max_key_bytes)],
+            _ => [super::tuned(|it| &it.user_max_keys), super::tuned(|it| &it.user_max_key_bytes)],
+        };
+        Self { keys: keys as usize, bytes: bytes as usize }
+    }
+}
 
 /// The rights. A key's permissions have a byte of them each for its possessor, its user, its group and others.
 const VIEW: u32 = 1;
@@ -93,7 +100,7 @@ impl Keys {
     }
 
     fn require_room(&self, uid: u32, more: Quota) -> Result<()> {
-        let (mut own, most) = (self.all(), if uid == 0 { ROOT_QUOTA } else { USER_QUOTA });
+        let (mut own, most) = (self.all(), Quota::of(uid));
         own.retain(|key| key.uid == uid);
         let bytes: usize = own.iter().map(|key| key.bytes()).sum();
         if own.len() + more.keys > most.keys || bytes + more.bytes > most.bytes { Err(Errno::EDQUOT) } else { Ok(()) }

@@ -11,11 +11,29 @@ use rangemap::RangeSet;
 /// Linux's default `read_ahead_kb`.
 const READ_AHEAD_BYTES: u64 = 128 << 10;
 
+/// How often programs have had all clean pages dropped.
+static DROPS: Global<Cell<u32>> = Global::new(Cell::new(0));
+
+fn emptyings() -> u32 {
+    durability::losses() + DROPS.get()
+}
+
+/// Drops every clean page. A file that is all clean finds that out when it is next used.
+pub fn drop_caches() -> Result<()> {
+    durability::catch_up();
+    let inodes = durability::listed_files();
+    let files = || inodes.iter().filter_map(|inode| Some((inode, inode.regular()?)));
+    files().try_for_each(|(inode, file)| file.evict(inode, &durability::WHOLE_FILE))?;
+    DROPS.update(|count| count + 1);
+    files().for_each(|(_, file)| file.cache.emptyings.set(emptyings()));
+    Ok(())
+}
+
 #[derive(Default)]
 pub(super) struct Cache {
     uncached: RefCell<RangeSet<u64>>,
-    /// How many power losses it has heard of.
-    losses: Cell<u32>,
+    /// How many power losses and drops of the whole cache it has heard of.
+    emptyings: Cell<u32>,
 }
 
 impl Cache {
@@ -23,7 +41,7 @@ impl Cache {
     /// What comes from the base counts as cached, or every start of a program would wait.
     fn uncached(&self, extent: &Extent) -> RefMut<'_, RangeSet<u64>> {
         let mut uncached = self.uncached.borrow_mut();
-        if self.losses.replace(durability::losses()) != durability::losses() && !extent.is_from_base() {
+        if self.emptyings.replace(emptyings()) != emptyings() && !extent.is_from_base() {
             *uncached = extent.data_in(&durability::WHOLE_FILE).into_iter().collect();
         }
         uncached

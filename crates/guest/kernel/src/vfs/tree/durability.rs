@@ -1,6 +1,6 @@
 //! When changes reach the disk, how the disk fails, and what a power loss takes.
 //!
-//! The model is ext4 with its defaults, under Linux's default write-back. No timer is armed, since it would cost
+//! The model is ext4 with its defaults, under Linux's write-back. No timer is armed, since it would cost
 //! warps: what has fallen due is done before anything else changes.
 
 use super::{
@@ -16,17 +16,15 @@ use crate::{
     mm::{Extent, pages_around},
     prelude::*,
     sched::{NEVER, clock},
+    system::tuned,
     time::SECOND_NS,
 };
 use core::ops::Range;
 
-/// A file is durable this long after it became dirty: 30 s of `vm.dirty_expire_centisecs`, then 5 s until the flusher
-/// next looks, and 5 s until the journal commits. A power loss may find it written sooner.
-const EXPIRE_NS: u64 = 40 * SECOND_NS;
-/// In the last part of that time, its write-back may have begun.
+/// In the last part of [`expire_ns`], a file's write-back may have begun.
 const WRITING_NS: u64 = 10 * SECOND_NS;
-/// `vm.dirty_ratio`: at most this share of the memory is dirty.
-const DIRTY_SHARE: u64 = 5;
+/// At most this share of the memory is held for a power loss.
+const HELD_SHARE: u64 = 5;
 /// What chance draws from for each file.
 const FATES: [Fate; 7] =
     [Fate::Dropped, Fate::Kept, Fate::Zeroed, Fate::Zeroed, Fate::Torn, Fate::Torn, Fate::Scattered];
@@ -108,7 +106,7 @@ impl Regular {
                 return outcome;
             }
             (_, 0) => pending.reschedule(inode, NEVER),
-            (0, _) => pending.reschedule(inode, disk_clock::now_ns() + EXPIRE_NS),
+            (0, _) => pending.reschedule(inode, disk_clock::now_ns() + expire_ns()),
             _ => {}
         }
         self.pending.set(Some(pending));
@@ -267,16 +265,31 @@ fn write_first(write: impl Fn(&Regular, &Rc<Inode>) -> bool) {
     }
 }
 
-/// The most that is dirty, and the most memory that is held for a power loss.
+/// A file is durable this long after it became dirty: it expires, the flusher next looks, and 5 s later the journal commits.
+/// A power loss may find it written sooner.
+fn expire_ns() -> u64 {
+    // With no interval the flusher never looks.
+    let interval = Some(tuned(|it| &it.dirty_writeback_centisecs)).filter(|it| *it > 0).unwrap_or(u32::MAX.into());
+    (tuned(|it| &it.dirty_expire_centisecs) + interval) * (SECOND_NS / 100) + 5 * SECOND_NS
+}
+
+fn most_dirty_bytes() -> u64 {
+    match tuned(|it| &it.dirty_bytes) {
+        0 => Quota::memory().cap_bytes.get().saturating_mul(tuned(|it| &it.dirty_ratio)) / 100,
+        bytes => bytes,
+    }
+}
+
+/// The most memory that is held for a power loss.
 pub(super) fn budget_bytes() -> u64 {
-    Quota::memory().cap_bytes.get() / DIRTY_SHARE
+    Quota::memory().cap_bytes.get() / HELD_SHARE
 }
 
 /// Makes the oldest changes durable until the rest are within the budget.
 pub(super) fn make_room() {
     let holds_too_much = || old_pages::bytes_in_use() + DISK.removed_bytes.get() > budget_bytes();
     while holds_too_much() && journal::commit_oldest() {}
-    while (DISK.dirty_bytes.get() > budget_bytes() || holds_too_much()) && first_due_ns() != NEVER {
+    while (DISK.dirty_bytes.get() > most_dirty_bytes() || holds_too_much()) && first_due_ns() != NEVER {
         // Closing them would have a program that stores all over a large file fault at nearly every store.
         write_first(Regular::write_through);
     }
@@ -346,7 +359,7 @@ pub fn save_at_once(inode: &Rc<Inode>) -> Result<()> {
     file.errors.report(&heard)
 }
 
-fn listed_files() -> Vec<Rc<Inode>> {
+pub(super) fn listed_files() -> Vec<Rc<Inode>> {
     DISK.files.borrow().values().filter_map(Weak::upgrade).collect()
 }
 

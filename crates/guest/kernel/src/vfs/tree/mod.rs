@@ -20,6 +20,7 @@ mod regular;
 mod unflushed;
 
 use super::Volume;
+pub use cache::drop_caches;
 pub use directory::{Directory, Listed, hash_name};
 pub use errors::Errors;
 pub use flushes::end_flushes_by;

@@ -29,7 +29,7 @@ pub struct Regular {
     /// Set while the disk has something else.
     pub(super) pending: Cell<Option<Box<Pending>>>,
     pub errors: Errors,
-    cache: Cache,
+    pub(super) cache: Cache,
     /// The whole pages that count against the cap. Those that were only reserved take no memory.
     allocated: RefCell<RangeSet<u64>>,
     quota: Rc<Quota>,

@@ -1,0 +1,162 @@
+// What the set-up scripts of nodes and databases write, and what that does.
+#include "netlink.h"
+#include <linux/keyctl.h>
+#include <sys/inotify.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
+
+#define RW (PROT_READ | PROT_WRITE)
+#define AS_USER(uid, ...) EQ(wait_status(CHILD(OK(setuid(uid)); __VA_ARGS__)), 0)
+
+static void usual_settings_are_taken_and_read_back(void) {
+    static const char *const usual[][2] = {
+        {"fs/aio-max-nr", "1048576"}, {"fs/file-max", "2097152"}, {"fs/nr_open", "2097152"}, {"fs/suid_dumpable", "0"},
+        {"fs/inotify/max_user_instances", "8192"}, {"fs/pipe-max-size", "3000000"}, {"fs/lease-break-time", "10"},
+        {"kernel/core_pattern", "/var/core.%p"}, {"kernel/core_uses_pid", "1"}, {"kernel/dmesg_restrict", "1"},
+        {"kernel/kptr_restrict", "2"}, {"kernel/numa_balancing", "0"}, {"kernel/panic", "10"}, {"kernel/panic_on_oops", "1"},
+        {"kernel/pid_max", "4194303"}, {"kernel/printk", "3 4 1 7"}, {"kernel/sched_autogroup_enabled", "0"},
+        {"kernel/sysrq", "0x01b6"}, {"kernel/threads-max", "100000"}, {"kernel/keys/root_maxkeys", "2000000"},
+        {"kernel/keys/maxbytes", "2000000"}, {"kernel/hung_task_timeout_secs", "0"}, {"vm/dirty_ratio", "80"},
+        {"vm/dirty_background_ratio", "5"}, {"vm/dirty_expire_centisecs", "12000"}, {"vm/dirty_bytes", "50000000"},
+        {"vm/dirty_writeback_centisecs", "100"}, {"vm/min_free_kbytes", "8192"}, {"vm/nr_hugepages", "0"},
+        {"vm/overcommit_ratio", "80"}, {"vm/panic_on_oom", "0"}, {"vm/swappiness", "1"}, {"vm/vfs_cache_pressure", "50"},
+        {"vm/zone_reclaim_mode", "0"}, {"net/core/netdev_max_backlog", "16384"}, {"net/core/optmem_max", "40960"},
+        {"net/ipv4/tcp_max_tw_buckets", "1440000"}, {"net/ipv4/tcp_mem", "94500 915000 927000"}, {"net/ipv4/tcp_sack", "1"},
+        {"net/ipv4/tcp_window_scaling", "1"}, {"net/ipv4/tcp_fastopen", "3"}, {"net/ipv4/tcp_mtu_probing", "1"},
+        {"net/ipv4/neigh/default/gc_thresh3", "8192"}, {"net/ipv4/conf/all/rp_filter", "2"},
+        {"net/ipv4/conf/default/accept_source_route", "0"}, {"net/ipv4/conf/all/send_redirects", "0"},
+        {"net/ipv4/conf/default/forwarding", "1"}, {"net/ipv6/conf/default/accept_ra", "2"}, {"net/ipv6/conf/lo/forwarding", "1"},
+        {"/sys/kernel/mm/transparent_hugepage/enabled", "madvise"}, {"/sys/kernel/mm/transparent_hugepage/enabled", "never"},
+        {"/sys/kernel/mm/transparent_hugepage/defrag", "defer+madvise"}, {"/sys/kernel/mm/transparent_hugepage/khugepaged/defrag", "0"},
+        {"/proc/self/coredump_filter", "0x37"}, {"/proc/self/oom_adj", "-17"}, {"/proc/self/oom_adj", "15"},
+    };
+    for (size_t at = 0; at < sizeof usual / sizeof *usual; at++) {
+        if (put(usual[at][0], "%s\n", usual[at][1]) == -1) FAIL("%s is refused", usual[at][0]);
+        printf("%s: %s", usual[at][0], get(usual[at][0]));
+    }
+    READS("vm/dirty_ratio", "0\n"), READS("/proc/self/oom_score_adj", "1000\n");
+    PUT("vm/drop_caches", "3\n"), PUT("vm/compact_memory", "1\n");
+    FAILS(put("vm/drop_caches", "5"), EINVAL);
+    FAILS(put("/sys/kernel/mm/transparent_hugepage/enabled", "often"), EINVAL);
+    AS_USER(1000, FAILS(open("/dev/kmsg", O_RDONLY), EPERM));
+}
+
+static void limits_on_files_act(void) {
+    PUT("fs/inotify/max_user_instances", "2"), PUT("fs/inotify/max_user_watches", "1");
+    int first = OK(inotify_init()), second = OK(inotify_init()), ends[2];
+    FAILS(inotify_init(), EMFILE);
+    OK(inotify_add_watch(first, "/", IN_CREATE));
+    FAILS(inotify_add_watch(second, "/tmp", IN_CREATE), ENOSPC);
+    AS_USER(1000, OK(inotify_init()));
+
+    PUT("fs/aio-max-nr", "100");
+    OK(syscall(SYS_io_setup, 60, &(long){0}));
+    READS("fs/aio-nr", "60\n");
+    FAILS(syscall(SYS_io_setup, 60, &(long){0}), EAGAIN);
+
+    OK(setrlimit(RLIMIT_NOFILE, &(struct rlimit){2097152, 2097152}));
+    FAILS(setrlimit(RLIMIT_NOFILE, &(struct rlimit){2097153, 2097153}), EPERM);
+    OK(pipe(ends));
+    AS_USER(1000, OK(fcntl(ends[0], F_SETPIPE_SZ, 4 << 20)); FAILS(fcntl(ends[0], F_SETPIPE_SZ, 8 << 20), EPERM));
+
+    // Linux adds to its count in batches.
+    for (int count = 0; count < 100; count++) OK(open("/dev/null", O_RDONLY));
+    PUT("fs/file-max", "1");
+    AS_USER(1000, FAILS(open("/dev/null", O_RDONLY), ENFILE); FAILS(inotify_init(), ENFILE); OK(dup(0)));
+    PUT("fs/file-max", "2097152");
+}
+
+static void limits_on_threads_and_keys_act(void) {
+    PUT("kernel/keys/maxkeys", "1");
+    AS_USER(1000, OK(syscall(SYS_keyctl, KEYCTL_JOIN_SESSION_KEYRING, NULL));
+            FAILS(syscall(SYS_add_key, "user", "name", "x", 1, KEY_SPEC_SESSION_KEYRING), EDQUOT));
+    PUT("kernel/pid_max", "400");
+    for (int count = 0; count < 450; count++) EQ(wait_status(CHILD(CHECK(getpid() < 400))), 0);
+    PUT("kernel/threads-max", "1");
+    FAILS(fork(), EAGAIN);
+    PUT("kernel/threads-max", "10000");
+}
+
+static void strict_overcommit_limits_the_sum(void) {
+    PUT("vm/overcommit_kbytes", "%lld", field("/proc/meminfo", "Committed_AS:") + 150 * 1024);
+    PUT("vm/overcommit_memory", "2");
+    void *first = OK(mmap(NULL, 100 << 20, RW, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+    FAILS(mmap(NULL, 100 << 20, RW, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0), ENOMEM);
+    FAILS(fork(), ENOMEM);
+    OK(munmap(first, 100 << 20));
+    OK(mmap(NULL, 100 << 20, RW, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
+    EQ(wait_status(CHILD()), 0);
+    PUT("vm/overcommit_memory", "0");
+}
+
+static void protect(const char *level) {
+    for (const char **kind = (const char *[]){"fifos", "hardlinks", "regular", "symlinks", NULL}; *kind; kind++)
+        PUT(format("fs/protected_%s", *kind), level);
+}
+
+static void what_another_user_has_planted_is_protected(void) {
+    OK(mkdir("/sticky", 0)), OK(chmod("/sticky", 01777)), umask(0), protect("0");
+    AS_USER(1000, OK(symlink("/dev/null", "/sticky/link")); OK(creat("/sticky/file", 0644)); OK(mkfifo("/sticky/fifo", 0666)));
+    OK(open("/sticky/link", O_RDONLY)), OK(open("/sticky/file", O_CREAT | O_RDWR, 0));
+    protect("1");
+    FAILS(open("/sticky/link", O_RDONLY), EACCES);
+    FAILS(open("/sticky/file", O_CREAT | O_RDWR, 0), EACCES);
+    FAILS(open("/sticky/fifo", O_CREAT | O_RDWR, 0), EACCES);
+    OK(open("/sticky/file", O_RDWR));
+    AS_USER(1001, FAILS(link("/sticky/file", "/sticky/other"), EPERM));
+    AS_USER(1000, OK(link("/sticky/file", "/sticky/other")); OK(open("/sticky/link", O_RDONLY)));
+}
+
+static int bind_v6_loopback(void) {
+    struct sockaddr_in6 own = {AF_INET6, .sin6_addr = IN6ADDR_LOOPBACK_INIT};
+    return bind(OK(socket(AF_INET6, SOCK_STREAM, 0)), (void *)&own, sizeof own);
+}
+
+static void the_settings_of_links_act(void) {
+    OK(setns(new_namespace(), 0)), OK(set_up("lo", 1));
+    PUT("/proc/sys/net/ipv6/conf/all/disable_ipv6", "1");
+    READS("/proc/sys/net/ipv6/conf/lo/disable_ipv6", "1\n");
+    FAILS(bind_v6_loopback(), EADDRNOTAVAIL);
+    PUT("/proc/sys/net/ipv6/conf/lo/disable_ipv6", "0"), sleep_ms(10);
+    OK(bind_v6_loopback());
+
+    int pod = add_pod("pod", "10.9.0.2", 24), receiver = OK(socket(AF_INET, SOCK_DGRAM, 0)), sender;
+    struct sockaddr_in to = {AF_INET, htons(80), {inet_addr("10.9.0.1")}}, from = {AF_INET, 0, {inet_addr("10.7.0.1")}};
+    OK(address(RTM_NEWADDR, "pod", "10.9.0.1", 24)), OK(bind(receiver, (void *)&to, sizeof to));
+    IN(pod, OK(address(RTM_NEWADDR, "eth0", "10.7.0.1", 32)); sender = OK(socket(AF_INET, SOCK_DGRAM, 0)));
+    OK(bind(sender, (void *)&from, sizeof from));
+    for (int filters = 0; filters < 2; filters++) {
+        PUT("/proc/sys/net/ipv4/conf/all/rp_filter", "0"), PUT("/proc/sys/net/ipv4/conf/pod/rp_filter", "%d", filters);
+        OK(sendto(sender, "x", 1, 0, (void *)&to, sizeof to)), sleep_ms(100);
+        EQ(recv(receiver, &(char){0}, 1, MSG_DONTWAIT), filters ? -1 : 1);
+    }
+}
+
+static void a_processs_files_can_be_written(void) {
+    READS("/proc/self/loginuid", "4294967295"), READS("/proc/self/sessionid", "4294967295");
+    PUT("/proc/self/loginuid", "1000"), PUT("/proc/self/coredump_filter", "0x3f"), PUT("/proc/self/clear_refs", "1");
+    PUT("/proc/self/setgroups", "allow");
+    FAILS(put("/proc/self/setgroups", "deny"), EPERM);
+    FAILS(put("/proc/self/uid_map", "0 0 1"), EPERM);
+    FAILS(put("/proc/self/clear_refs", "6"), EINVAL);
+    FAILS(put("/proc/self/attr/exec", "nonsense"), EINVAL);
+    OK(setsid()), PUT("/proc/self/autogroup", "5");
+    CHECK(strstr(get("/proc/self/autogroup"), " nice 5\n"));
+    pid_t child = CHILD(pause());
+    READS(format("/proc/%d/loginuid", child), "1000"), READS(format("/proc/%d/coredump_filter", child), "0000003f\n");
+    FAILS(put(format("/proc/%d/loginuid", child), "0"), EPERM);
+    FAILS(put(format("/proc/%d/comm", child), "other"), EINVAL);
+    PUT(format("/proc/%d/timerslack_ns", child), "7"), READS(format("/proc/%d/timerslack_ns", child), "7\n");
+    end(child);
+}
+
+int main(void) {
+    OK(chdir("/proc/sys"));
+    RUN_APART(usual_settings_are_taken_and_read_back);
+    RUN_APART(limits_on_files_act);
+    RUN_APART(limits_on_threads_and_keys_act);
+    RUN_APART(strict_overcommit_limits_the_sum);
+    RUN_APART(what_another_user_has_planted_is_protected);
+    RUN_APART(the_settings_of_links_act);
+    RUN_APART(a_processs_files_can_be_written);
+}

@@ -1,0 +1,87 @@
+//! The `conf` folders of `/proc/sys/net`, with the settings of each link of the opener's namespace.
+
+use super::network::{kept, switch};
+use crate::{
+    ns,
+    prelude::*,
+    vfs::{
+        generated::{Generator, folder, name_of},
+        tree::{Body, Name},
+    },
+};
+use lockstep_routing::settings::{ARP_IGNORE, DISABLE_IPV6, FORWARDING, ROUTE_LOCALNET, RP_FILTER, Scope};
+
+/// Its key, which is its name after any `/`, its first value, and the least and the greatest that it can have here.
+type Setting = (&'static str, u32, [u32; 2]);
+
+const ANY: [u32; 2] = [0, u32::MAX];
+
+/// No packet is a redirect or has a source route, nothing is logged, and no neighbour learns from another's question.
+pub const V4: &[Setting] = &[
+    ("accept_redirects", 1, ANY),
+    ("accept_source_route", 0, ANY),
+    ("arp_announce", 0, ANY),
+    (ARP_IGNORE, 0, [0, 1]),
+    ("arp_notify", 0, ANY),
+    (FORWARDING, 0, ANY),
+    ("log_martians", 0, ANY),
+    ("promote_secondaries", 1, [1, 1]),
+    ("proxy_arp", 0, [0, 0]),
+    (ROUTE_LOCALNET, 0, ANY),
+    (RP_FILTER, 0, ANY),
+    ("secure_redirects", 1, ANY),
+    ("send_redirects", 1, ANY),
+    // There are no routing rules for a mark to choose among.
+    ("src_valid_mark", 0, ANY),
+];
+
+/// No router advertises itself, and no address is found to be a duplicate. Only the `forwarding` of all links forwards.
+pub const V6: &[Setting] = &[
+    ("accept_dad", 1, ANY),
+    ("accept_ra", 1, ANY),
+    ("v6/accept_redirects", 1, ANY),
+    ("v6/accept_source_route", 0, ANY),
+    ("autoconf", 1, ANY),
+    (DISABLE_IPV6, 0, ANY),
+    (FORWARDING_V6, 0, ANY),
+    ("use_tempaddr", 0, ANY),
+];
+
+const FORWARDING_V6: &str = "v6/forwarding";
+const SHARED_SCOPES: [(&str, Scope); 2] = [("all", Scope::All), ("default", Scope::Default)];
+
+/// A version's `conf`.
+pub struct Scopes(pub &'static [Setting]);
+
+/// A folder there.
+struct Settings(&'static [Setting], Scope);
+
+fn name_in(key: &str) -> &str {
+    key.split_once('/').map_or(key, |(_, name)| name)
+}
+
+impl Generator for Scopes {
+    fn names(&self) -> Vec<Name> {
+        let links = Vec::from_iter(ns::current().net.network.tables().links().iter().map(|it| it.name[..].into()));
+        SHARED_SCOPES.iter().map(|(name, _)| name_of(name)).chain(links).collect()
+    }
+
+    fn make(&self, name: &[u8]) -> Option<(u32, Body)> {
+        let link = || Some(Scope::Link(ns::current().net.network.tables().link_named(name).ok()?.index));
+        let scope = SHARED_SCOPES.iter().find(|it| it.0.as_bytes() == name).map(|it| it.1).or_else(link)?;
+        Some(folder(Settings(self.0, scope)))
+    }
+}
+
+impl Generator for Settings {
+    fn names(&self) -> Vec<Name> {
+        self.0.iter().map(|(key, ..)| name_of(name_in(key))).collect()
+    }
+
+    fn make(&self, name: &[u8]) -> Option<(u32, Body)> {
+        Some(match (self.1, *self.0.iter().find(|(key, ..)| name_in(key).as_bytes() == name)?) {
+            (Scope::All, (FORWARDING_V6, ..)) => switch(|tables| &mut tables.forwards_v6),
+            (scope, (key, first, [least, greatest])) => kept(scope, key, first, least..=greatest),
+        })
+    }
+}
