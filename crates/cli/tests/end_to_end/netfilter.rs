@@ -46,7 +46,7 @@ fn a_member_cuts_itself_off_with_its_own_rules() {
 
 #[test]
 fn what_is_not_built_is_refused_and_counted() {
-    let script = "! iptables -A INPUT -m owner --uid-owner 1 && ! nft 'add table t; add chain t c; add rule t c log'
+    let script = "! iptables -A INPUT -m ttl --ttl-eq 1 && ! nft 'add table t; add chain t c; add rule t c log'
         ! nft add table bridge t && ! ip address add 10.0.0.2/16 dev eth0 && ! ip address del 10.0.0.1/16 dev eth0
         nft list ruleset";
     let scratch = Scratch::new();
@@ -54,8 +54,7 @@ fn what_is_not_built_is_refused_and_counted() {
     scratch.run(&members.concat(), &[]).exits(0);
     assert_eq!(scratch.stdout("episode", "first"), "");
     let counted = scratch.report("episode")["unsupported_calls"].to_string();
-    for what in
-        ["iptables match owner", "nftables expression log", "netfilter family", "another member's", "taking away"]
+    for what in ["iptables match ttl", "nftables expression log", "netfilter family", "another member's", "taking away"]
     {
         assert!(counted.contains(what), "{what} is not in {counted}");
     }

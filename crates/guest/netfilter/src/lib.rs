@@ -20,8 +20,8 @@ use alloc::{
     rc::{Rc, Weak},
     vec::Vec,
 };
-use conntrack::{Connections, Side};
-use core::net::IpAddr;
+use conntrack::{Connections, Side, Tuple};
+use core::net::{IpAddr, SocketAddr};
 use rules::{Counter, Name, RecentList, Ruleset, Run, Set, Stage};
 
 /// The index of every namespace's `lo`.
@@ -180,6 +180,14 @@ impl Netfilter {
 
     pub fn connection_count(&mut self, now_ns: u64) -> usize {
         self.connections.all(now_ns).count()
+    }
+
+    /// Where the first packet of a TCP connection was going before NAT, given the two ends of one of its sockets.
+    pub fn original_destination(&mut self, now_ns: u64, [own, peer]: [SocketAddr; 2]) -> Option<SocketAddr> {
+        let tuple = Tuple { ports: [own.port(), peer.port()], addresses: [own.ip(), peer.ip()], protocol: packet::TCP };
+        let Tuple { ports: [_, port], addresses: [_, ip], .. } =
+            self.connections.find(now_ns, &tuple)?.borrow().tuples[0];
+        Some((ip, port).into())
     }
 
     /// Judges a packet at a hook, and may change it.

@@ -17,13 +17,15 @@ const ICMP_HEADER_BYTES: usize = 8;
 #[derive(Clone, Default)]
 pub struct Context {
     pub mark: u32,
+    /// The user and the group of the socket that sent it.
+    pub owner: Option<[u32; 2]>,
     pub(crate) tracking: Tracking,
 }
 
 impl Context {
     /// That of an error which answers this packet. NAT gives it the addresses that the sender knows.
     pub fn of_answer(&self) -> Self {
-        Self { mark: 0, tracking: self.tracking.of_answer() }
+        Self { tracking: self.tracking.of_answer(), ..Self::default() }
     }
 }
 

@@ -137,7 +137,8 @@ impl Stack {
         let (source, to) = self.address_datagram(id, now_ns, to)?;
         let reach = self.link.route(to.ip())?;
         let source = envelope.source.filter(|ip| ip.is_ipv4() == to.is_ipv4()).unwrap_or(source);
-        if envelope.source == Some(source) && self.link.reach(source) != Reach::Local {
+        let is_foreign = envelope.source == Some(source) && self.link.reach(source) != Reach::Local;
+        if is_foreign && !self.sockets[id].options.transparent {
             return Err(if source.is_ipv4() { Error::NetworkUnreachable } else { Error::Invalid });
         }
         if source.is_loopback() && reach == Reach::Remote {
@@ -166,8 +167,8 @@ impl Stack {
             others: !(source.is_loopback() || marks.hop_limit == 0),
         };
         let outcome = match reach {
-            Reach::Everyone => self.link.send_to_everyone(now_ns, audience, socket.options.mark, packet),
-            _ => self.link.send_now(now_ns, reach, socket.options.mark, packet),
+            Reach::Everyone => self.link.send_to_everyone(now_ns, audience, socket.options.sender, packet),
+            _ => self.link.send_now(now_ns, reach, socket.options.sender, packet),
         };
         self.loop_back(now_ns);
         outcome

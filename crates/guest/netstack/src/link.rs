@@ -1,8 +1,9 @@
 //! A stack's place in its member's topology, and packets on their way out.
 
 use crate::{
-    Error, MTU,
+    Error, MTU, Options,
     icmp::{self, Cause},
+    socket::Sender,
     tcp,
     wire::IpPacket,
 };
@@ -19,7 +20,7 @@ pub struct Link {
     pub topology: Rc<RefCell<Topology>>,
     pub namespace: NamespaceId,
     /// What has yet to set out.
-    sent: VecDeque<(Reach, u32, Vec<u8>)>,
+    sent: VecDeque<(Reach, Sender, Vec<u8>)>,
     pub outgoing: VecDeque<(Destination, Vec<u8>)>,
     looped: VecDeque<Vec<u8>>,
 }
@@ -71,32 +72,32 @@ impl Link {
     }
 
     /// An address that the namespace lacks is no source, though a socket is bound to it. Linux checks that only for IPv4.
-    pub fn may_send_from(&self, source: IpAddr) -> bool {
-        source.is_ipv6() || self.own().owns(source)
+    pub fn may_send_from(&self, source: IpAddr, options: &Options) -> bool {
+        source.is_ipv6() || options.transparent || self.own().owns(source)
     }
 
     /// Queues a packet to one address. It sets out before the call that sent it returns.
     pub fn send(&mut self, reach: Reach, packet: Vec<u8>) {
-        self.send_marked(reach, 0, packet);
+        self.send_from(reach, Sender::default(), packet);
     }
 
-    pub fn send_marked(&mut self, reach: Reach, mark: u32, packet: Vec<u8>) {
-        self.sent.push_back((reach, mark, packet));
+    pub fn send_from(&mut self, reach: Reach, sender: Sender, packet: Vec<u8>) {
+        self.sent.push_back((reach, sender, packet));
     }
 
     /// The next packet that has come to this stack from itself, once all that was sent has set out.
     #[inline]
     pub fn next_looped(&mut self, now_ns: u64) -> Option<Vec<u8>> {
-        while let Some((reach, mark, packet)) = self.sent.pop_front() {
+        while let Some((reach, sender, packet)) = self.sent.pop_front() {
             // As on Linux, only a datagram's sender hears that its own rules have dropped it.
-            let _ = self.send_now(now_ns, reach, mark, packet);
+            let _ = self.send_now(now_ns, reach, sender, packet);
         }
         self.looped.pop_front()
     }
 
-    pub fn send_now(&mut self, now_ns: u64, reach: Reach, mark: u32, bytes: Vec<u8>) -> Result<(), Error> {
+    pub fn send_now(&mut self, now_ns: u64, reach: Reach, sender: Sender, bytes: Vec<u8>) -> Result<(), Error> {
         let mut packet = Packet::new(bytes).ok_or(Error::Invalid)?;
-        packet.context.mark = mark;
+        (packet.context.mark, packet.context.owner) = (sender.mark, sender.owner);
         let fate = self.topology.borrow_mut().send(now_ns, self.namespace, reach, &mut packet);
         self.meet(now_ns, fate, packet)
     }
@@ -105,11 +106,11 @@ impl Link {
         &mut self,
         now_ns: u64,
         audience: Audience,
-        mark: u32,
+        sender: Sender,
         bytes: Vec<u8>,
     ) -> Result<(), Error> {
         let mut packet = Packet::new(bytes).ok_or(Error::Invalid)?;
-        packet.context.mark = mark;
+        (packet.context.mark, packet.context.owner) = (sender.mark, sender.owner);
         let copies = self.topology.borrow_mut().send_to_everyone(now_ns, self.namespace, audience, &mut packet);
         copies.or(Err(Error::NotPermitted))?.into_iter().for_each(|(hearer, copy)| self.queue(hearer, copy));
         Ok(())

@@ -17,7 +17,11 @@ impl Stack {
         let ip = address.ip().to_canonical();
         let socket = &mut self.sockets[id];
         let ours = ip.is_unspecified() || self.link.reach(ip) != Reach::Remote;
-        if !ours && !socket.options.free_bind && (self.sysctls.ip_nonlocal_bind == 0 || ip.is_ipv6()) {
+        if !ours
+            && !socket.options.free_bind
+            && !socket.options.transparent
+            && (self.sysctls.ip_nonlocal_bind == 0 || ip.is_ipv6())
+        {
             return Err(Error::AddressNotAvailable);
         }
         if socket.claim != Claim::None || (ip.is_ipv4() && socket.options.v6_only) {

@@ -75,6 +75,14 @@ bitflags::bitflags! {
     }
 }
 
+/// What rules can learn of a packet's socket.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Sender {
+    pub mark: u32,
+    /// Its user and group.
+    pub owner: Option<[u32; 2]>,
+}
+
 /// The socket options that change what the stack does. An accepted socket inherits its listener's.
 ///
 /// Those that [`Sysctls::complete`] fills in follow the namespace while they are zero.
@@ -84,8 +92,9 @@ pub struct Options {
     pub reuse_port: bool,
     pub v6_only: bool,
     pub free_bind: bool,
-    /// What rules see as its packets' mark.
-    pub mark: u32,
+    /// It may bind to an address that is not its namespace's, and send from it.
+    pub transparent: bool,
+    pub sender: Sender,
     /// Binding to port zero leaves the choice of a port until one is needed.
     pub defers_port: bool,
     pub broadcast: bool,
@@ -137,7 +146,8 @@ impl Options {
             reuse_port: false,
             v6_only: false,
             free_bind: false,
-            mark: 0,
+            transparent: false,
+            sender: Sender::default(),
             defers_port: false,
             broadcast: false,
             multicast_loop: true,

@@ -289,7 +289,7 @@ impl Stack {
         let source = if unicast { own } else { self.link.source_for(ip)? };
         if source.is_ipv4() != ip.is_ipv4()
             || (ip.is_ipv4() && socket.options.v6_only)
-            || !self.link.may_send_from(source)
+            || !self.link.may_send_from(source, &socket.options)
         {
             return Err(Error::NetworkUnreachable);
         }
@@ -324,6 +324,11 @@ impl Stack {
 
     pub fn options(&self, id: SocketId) -> &Options {
         &self.sockets[id].options
+    }
+
+    /// Says whose user and group rules are to see behind its packets.
+    pub fn set_owner(&mut self, id: SocketId, owner: Option<[u32; 2]>) {
+        self.sockets[id].options.sender.owner = owner;
     }
 
     pub fn set_options(&mut self, id: SocketId, now_ns: u64, mut options: Options) {

@@ -9,7 +9,11 @@ use super::{
 };
 use crate::{machine, prelude::*, time::Timeval};
 use core::ops::RangeInclusive;
-use linux_raw_sys::{general::CAP_NET_ADMIN, net::*, netlink::*};
+use linux_raw_sys::{
+    general::{CAP_NET_ADMIN, CAP_NET_RAW},
+    net::*,
+    netlink::*,
+};
 use lockstep_netstack::Sysctls;
 
 pub const CALLS: &[Call] = calls![__NR_getsockopt => getsockopt, __NR_setsockopt => setsockopt];
@@ -32,8 +36,8 @@ fn plain(name: Name) -> Option<(i32, Values)> {
     Some(match name {
         (SOL_SOCKET, SO_RCVLOWAT) => (1, Values::Range(0..=i32::MAX)),
         (SOL_SOCKET, SO_REUSEADDR | SO_REUSEPORT | SO_KEEPALIVE | SO_BROADCAST | SO_PASSCRED)
-        | (SOL_IP, IP_PKTINFO | IP_RECVTTL | IP_RECVTOS)
-        | (SOL_IPV6, IPV6_RECVPKTINFO | IPV6_RECVHOPLIMIT | IPV6_RECVTCLASS | IPV6_DONTFRAG)
+        | (SOL_IP, IP_PKTINFO | IP_RECVORIGDSTADDR | IP_RECVTTL | IP_RECVTOS)
+        | (SOL_IPV6, IPV6_RECVPKTINFO | IPV6_RECVORIGDSTADDR | IPV6_RECVHOPLIMIT | IPV6_RECVTCLASS | IPV6_DONTFRAG)
         | (SOL_NETLINK, NETLINK_NO_ENOBUFS)
         | (SOL_UDP, UDP_CORK) => (0, Values::Flag),
         (SOL_IP, IP_MTU_DISCOVER) | (SOL_IPV6, IPV6_MTU_DISCOVER) => (1, Values::Range(0..=5)),
@@ -158,7 +162,7 @@ fn getsockopt(thread: &Thread, fd: i32, level: u32, number: u32, to: Addr, len: 
     let room = usize::try_from(len.read()?).map_err(|_| Errno::EINVAL)?;
     has_level(&socket, level)
         .map_err(|error| if socket.common.kind.domain == AF_INET { Errno::EOPNOTSUPP } else { error })?;
-    let mut value = socket.family.option((level, number)).map_or_else(|| get(&socket, (level, number)), Ok)?;
+    let mut value = socket.family.option((level, number)).unwrap_or_else(|| get(&socket, (level, number)))?;
     value.truncate(room);
     to.write_slice(&value)?;
     len.write(&(value.len() as i32))
@@ -193,8 +197,12 @@ fn setsockopt(thread: &Thread, fd: i32, level: u32, number: u32, from: Addr, len
     let value = from.read_vec(usize::try_from(len).map_err(|_| Errno::EINVAL)?.min(MAX_VALUE_BYTES))?;
     has_level(&socket, level)?;
     let name = (level, number);
-    if matches!(name, (SOL_SOCKET, SO_SNDBUFFORCE | SO_RCVBUFFORCE | SO_MARK)) {
+    if matches!(name, (SOL_SOCKET, SO_SNDBUFFORCE | SO_RCVBUFFORCE)) {
         thread.credentials().require(CAP_NET_ADMIN)?;
+    }
+    let is_transparent = matches!(name, (SOL_IP, IP_TRANSPARENT) | (SOL_IPV6, IPV6_TRANSPARENT));
+    if name == (SOL_SOCKET, SO_MARK) || is_transparent && integer(name, &value)? != 0 {
+        thread.credentials().require(CAP_NET_RAW).or(thread.credentials().require(CAP_NET_ADMIN))?;
     }
     if let Some(result) = socket.family.set_option(name, &value) {
         return result;

@@ -113,7 +113,7 @@ fn list_inet(network: &Network, body: &[u8], is_dump: bool) -> Result<Vec<Body>>
 }
 
 fn describe(query: &InetQuery, socket: &Summary, ends: Ends, inode: u64, file: Option<&Rc<SocketFile>>) -> Body {
-    let option = |name| file.and_then(|file| file.family.option(name));
+    let option = |name| file.and_then(|file| file.family.option(name)?.ok());
     let extension = |kind: u32, name| {
         option(name).filter(|_| socket.protocol == Protocol::Tcp && query.extensions >> (kind - 1) & 1 != 0)
     };

@@ -150,7 +150,7 @@ pub trait SocketFamily: Any {
     }
 
     /// The value of an option that the family keeps itself.
-    fn option(&self, _name: Name) -> Option<Vec<u8>> {
+    fn option(&self, _name: Name) -> Option<Result<Vec<u8>>> {
         None
     }
 

@@ -204,6 +204,8 @@ fn meta(given: &mut Attributes) -> Result<Operation> {
         7 => Source::LinkName(Destination),
         8 => Source::LinkKind(Origin),
         9 => Source::LinkKind(Destination),
+        10 => Source::Owner(false),
+        11 => Source::Owner(true),
         15 => Source::Family,
         16 => Source::Protocol,
         24 => Source::Number { modulus: u32::MAX, offset: 0, last: None },

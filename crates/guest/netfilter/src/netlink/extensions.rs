@@ -42,6 +42,7 @@ const MATCHES: &[Extension] = &[
     ("mark", 1, |rule, info| marked(rule, info, Source::Mark)),
     ("multiport", 1, port_list),
     ("nfacct", 1, account),
+    ("owner", 1, owner),
     ("recent", 1, recent),
     ("statistic", 0, statistic),
     ("tcp", 0, tcp),
@@ -204,6 +205,16 @@ fn address_kinds(rule: &mut Compiler, info: &mut Info) -> Result {
         rule.load(Source::AddressKind { of: SIDES[side], on }).test(wanted, has(flags, side));
     }
     Ok(())
+}
+
+fn owner(rule: &mut Compiler, info: &mut Info) -> Result {
+    let ([users, groups], [flags, inversions]) = (info.take::<[[u32; 2]; 2]>()?, info.take::<[u8; 2]>()?);
+    // The third asks only whether there is a socket.
+    for (bit, ids) in [users, groups, [0, u32::MAX]].into_iter().enumerate().filter(|&(bit, _)| has(flags, bit)) {
+        let range = ids.map(|id| (1 << 32 | u64::from(id)).to_be_bytes().into());
+        rule.load(Source::OrderedOwner(bit == 1)).test([range], has(inversions, bit));
+    }
+    if has(flags, 3) { Err(Refusal::Unsupported("iptables' owner --suppl-groups")) } else { Ok(()) }
 }
 
 fn marked(rule: &mut Compiler, info: &mut Info, mark: Source) -> Result {

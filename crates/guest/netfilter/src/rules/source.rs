@@ -26,6 +26,10 @@ pub enum Source {
     Family,
     Protocol,
     Mark,
+    /// Its socket's user, or with `true` the group. It fails for a packet that has no socket.
+    Owner(bool),
+    /// The same as iptables compares it: whether there is a socket, and then the id with its high byte first.
+    OrderedOwner(bool),
     Link(Side),
     LinkName(Side),
     LinkKind(Side),
@@ -76,6 +80,7 @@ impl Source {
             Self::Bytes { len, .. } => *len,
             Self::LinkName(_) | Self::Route { as_name: true, .. } => LINK_NAME_BYTES,
             Self::Address(_) | Self::Tracked(Tracked::Address(.., Family::V6 | Family::Both)) => 16,
+            Self::OrderedOwner(_) => 8,
             _ => 4,
         }
     }
@@ -114,6 +119,11 @@ impl Run<'_, '_> {
             Source::Family => put(to, &[self.family() as u8]),
             Source::Protocol => put(to, &[packet.protocol()]),
             Source::Mark => put(to, &packet.context.mark.to_ne_bytes()),
+            Source::Owner(is_group) => put(to, &packet.context.owner?[usize::from(is_group)].to_ne_bytes()),
+            Source::OrderedOwner(is_group) => {
+                let ordered = packet.context.owner.map_or(0, |ids| 1 << 32 | u64::from(ids[usize::from(is_group)]));
+                put(to, &ordered.to_be_bytes());
+            }
             Source::Link(side) => put(to, &self.link(side).to_ne_bytes()),
             Source::LinkName(side) => self.put_name(to, self.link(side)),
             Source::LinkKind(side) => {

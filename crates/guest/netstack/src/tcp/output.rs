@@ -191,9 +191,9 @@ impl Connection {
     fn emit(&self, context: &mut Context, segment: &TcpRepr) {
         // Addresses come and go while a connection lasts.
         let (link, from, to) = (&mut *context.link, self.local.ip(), self.remote.ip());
-        if link.may_send_from(from) {
+        if link.may_send_from(from, context.options) {
             let batch = wire::batch(from, to, segment, self.flights.segment_bytes, laps::era(context.now_ns));
-            link.send_marked(link.reach(to), context.options.mark, batch);
+            link.send_from(link.reach(to), context.options.sender, batch);
         }
     }
 }

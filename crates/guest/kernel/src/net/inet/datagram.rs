@@ -4,7 +4,7 @@ use super::Inet;
 use crate::{
     machine,
     net::{
-        address::{as_v6, field, octets},
+        address::{self, as_v6, field, octets},
         control::Control,
         interfaces,
         options::check_plain,
@@ -148,6 +148,7 @@ impl Inet {
                 control.others.push(((level, kind), fields.concat()));
             }
         };
+        let own_end = SocketAddr::new(*to, self.stack().summary(self.id).local.port());
         let tables = self.network.tables();
         let holder = |ip| tables.addresses().iter().find(|address| address.net.addr() == ip).map(|it| it.link);
         // A multicast came by the link that leads back to its sender.
@@ -162,9 +163,11 @@ impl Inet {
             offer(SOL_IP, IP_PKTINFO, IP_PKTINFO, &[index.as_bytes(), &octets(own), &to.octets()]);
             offer(SOL_IP, IP_RECVTTL, IP_TTL, &[hop_limit.as_bytes()]);
             offer(SOL_IP, IP_RECVTOS, IP_TOS, &[&[marks.traffic_class]]);
+            offer(SOL_IP, IP_RECVORIGDSTADDR, IP_ORIGDSTADDR, &[&address::encode(own_end, AF_INET)]);
         } else {
             offer(SOL_IPV6, IPV6_RECVHOPLIMIT, IPV6_HOPLIMIT, &[hop_limit.as_bytes()]);
             offer(SOL_IPV6, IPV6_RECVTCLASS, IPV6_TCLASS, &[u32::from(marks.traffic_class).as_bytes()]);
+            offer(SOL_IPV6, IPV6_RECVORIGDSTADDR, IPV6_ORIGDSTADDR, &[&address::encode(own_end, AF_INET6)]);
         }
         control
     }

@@ -74,6 +74,8 @@ fn may_ping([first, last]: [u32; 2]) -> bool {
 impl Inet {
     fn adopt(common: Rc<Common>, network: Rc<Network>, id: SocketId) -> Rc<SocketFile> {
         network.set_holder(id, Some((common.queue.clone(), common.inode)));
+        let who = crate::process::try_current().map(|thread| thread.credentials());
+        network.stack.borrow_mut().set_owner(id, who.map(|who| [who.uid.fs, who.gid.fs]));
         let (unsent, dissolutions) = Default::default();
         SocketFile::new(common.clone(), Rc::new(Self { common, network, id, unsent, dissolutions }))
     }
@@ -264,8 +266,11 @@ impl SocketFamily for Inet {
         self.is_stream().then(|| self.stack().tcp_info(self.id).unsent_bytes)
     }
 
-    fn option(&self, name: Name) -> Option<Vec<u8>> {
-        self.stack_option(name)
+    fn option(&self, name: Name) -> Option<Result<Vec<u8>>> {
+        match name {
+            (SOL_IP | SOL_IPV6, options::ORIGINAL_DESTINATION) => Some(self.original_destination(name.0)),
+            _ => self.stack_option(name).map(Ok),
+        }
     }
 
     fn set_option(&self, name: Name, value: &[u8]) -> Option<Result<()>> {

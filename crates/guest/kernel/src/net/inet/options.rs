@@ -4,7 +4,7 @@ use super::{Inet, UDP_CORK};
 use crate::{
     machine,
     net::{
-        address::{field, octets},
+        address::{self, field, octets},
         interfaces,
         options::{Name, check_plain, check_size, integer},
     },
@@ -19,6 +19,8 @@ use lockstep_routing::Namespace;
 
 const MILLISECOND_NS: u64 = 1_000_000;
 
+/// `SO_ORIGINAL_DST` and `IP6T_SO_ORIGINAL_DST`.
+pub const ORIGINAL_DESTINATION: u32 = 80;
 const ICMP_FILTER: u32 = 1;
 /// The size of `tcp_info`.
 const INFO_BYTES: usize = 232;
@@ -47,6 +49,7 @@ fn slot(options: &mut Options, name: Name) -> Option<Slot<'_>> {
         (SOL_SOCKET, SO_RCVLOWAT) => Slot::Bytes(&mut options.receive_low_water_bytes),
         (SOL_IPV6, IPV6_V6ONLY) => Slot::Flag(&mut options.v6_only),
         (SOL_IP, IP_FREEBIND) | (SOL_IPV6, IPV6_FREEBIND) => Slot::Flag(&mut options.free_bind),
+        (SOL_IP, IP_TRANSPARENT) | (SOL_IPV6, IPV6_TRANSPARENT) => Slot::Flag(&mut options.transparent),
         (SOL_IP, IP_RECVERR) | (SOL_IPV6, IPV6_RECVERR) => Slot::Flag(&mut options.receive_errors),
         (SOL_IP, IP_MULTICAST_LOOP) | (SOL_IPV6, IPV6_MULTICAST_LOOP) => Slot::Flag(&mut options.multicast_loop),
         (SOL_IP, IP_MULTICAST_ALL) | (SOL_IPV6, IPV6_MULTICAST_ALL) => Slot::Flag(&mut options.multicast_all),
@@ -94,6 +97,19 @@ impl Inet {
         stack.summary(self.id).peer.map_or(MTU, |peer| stack.mtu_to(peer.ip())) as u32
     }
 
+    /// What its peer, or itself, asked for before NAT. Each level of options knows only its own version's connections.
+    pub(super) fn original_destination(&self, level: u32) -> Result<Vec<u8>> {
+        if !self.is_stream() {
+            return Err(Errno::ENOPROTOOPT);
+        }
+        let (summary, is_v4) = (self.stack().summary(self.id), level == SOL_IP);
+        let peer = summary.peer.filter(|peer| peer.is_ipv4() == is_v4).ok_or(Errno::ENOENT)?;
+        let mut topology = self.network.topology.borrow_mut();
+        let filter = topology.is_filtered(self.network.id).then(|| topology.netfilter(self.network.id));
+        let found = filter.and_then(|filter| filter.original_destination(clock::now(), [summary.local, peer]));
+        Ok(address::encode(found.ok_or(Errno::ENOENT)?, if is_v4 { AF_INET } else { AF_INET6 }).to_vec())
+    }
+
     pub(super) fn stack_option(&self, name: Name) -> Option<Vec<u8>> {
         let own = *self.stack().options(self.id);
         let mut options = self.stack().sysctls.complete(&own);
@@ -105,7 +121,7 @@ impl Inet {
             (SOL_TCP, TCP_INFO) => return Some(self.tcp_info()),
             (SOL_TCP, TCP_CONGESTION) => return Some(format!("{:\0<16}", options.algorithm.name()).into()),
             (SOL_TCP, TCP_QUICKACK) => (!self.stack().tcp_info(self.id).is_interactive).into(),
-            (SOL_SOCKET, SO_MARK) => options.mark,
+            (SOL_SOCKET, SO_MARK) => options.sender.mark,
             (SOL_TCP, TCP_DEFER_ACCEPT) => deferred_seconds(options.defer_accept_retries),
             (SOL_TCP, TCP_LINGER2) => options.fin_wait_ns.map_or(u32::MAX, |ns| (ns / SECOND_NS) as u32),
             (SOL_TCP, TCP_MAXSEG) => match (self.stack().tcp_info(self.id).segment_bytes, options.max_segment_bytes) {
@@ -146,7 +162,7 @@ impl Inet {
             (SOL_RAW | SOL_ICMPV6, ICMP_FILTER) => self.stack().set_icmp_filter(self.id, value)?,
             // ICMP always has its checksum.
             (SOL_RAW, IPV6_CHECKSUM) => {}
-            (SOL_SOCKET, SO_MARK) => options.mark = field(value, 0)?,
+            (SOL_SOCKET, SO_MARK) => options.sender.mark = field(value, 0)?,
             (SOL_TCP, TCP_CONGESTION) => options.algorithm = congestion_control(value)?,
             (SOL_TCP, TCP_QUICKACK) => {
                 let is_quick = integer(name, value)? != 0;
