@@ -181,6 +181,24 @@ static void pages_that_are_only_read_cost_nothing(void) {
     EQ(poll(&(struct pollfd){ready[0], POLLIN}, 1, 0), 1);
 }
 
+static void hold_mib(int mib) {
+    volatile char *held = OK(mmap(NULL, mib << 20, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+    for (int at = 0; at < mib << 20; at += 4096) held[at] = 1;
+    EQ(wait_status(CHILD(if (mib > 16) hold_mib(16))), 0);
+    OK(munmap((void *)held, mib << 20));
+}
+
+static long peak_in_16_mib(void) { return (atoll(get("peaks/memory.peak")) + (4 << 20)) >> 24; }
+
+static void a_groups_peak_is_of_what_was_held_together(void) {
+    OK(mkdir("peaks", 0755));
+    for (int round = 0; round < 2; round++) EQ(wait_status(CHILD_IN("peaks", hold_mib(32))), 0);
+    EQ(peak_in_16_mib(), 3);
+    EQ(wait_status(CHILD_IN("peaks", int file = OK(memfd_create("", 0)); OK(fallocate(file, 0, 0, 80 << 20)); close(file); hold_mib(32))), 0);
+    EQ(peak_in_16_mib(), 5);
+    OK(rmdir("peaks"));
+}
+
 int main(void) {
     start_in_root();
     OK(pipe(ready));
@@ -195,4 +213,5 @@ int main(void) {
     RUN_APART(adjustments);
     RUN(growth_past_high_is_slow);
     RUN(pages_that_are_only_read_cost_nothing);
+    RUN(a_groups_peak_is_of_what_was_held_together);
 }

@@ -5,10 +5,10 @@
 //! the limit to have been reached. That saves work, and never changes where a kill falls.
 //! A replay measures nothing: the recording has each kill and each delay.
 
-use super::Cgroup;
+use super::{Cgroup, Controllers};
 use crate::{
     machine,
-    mm::Precision,
+    mm::{Peak, Precision},
     prelude::*,
     process::{self, Process},
     sched::{self, clock},
@@ -24,6 +24,9 @@ const LONGEST_LAP_NS: u64 = 25_000_000;
 /// Linux's delay for each batch of pages that is taken above `memory.high`.
 const BATCH_BYTES: u64 = 64 * PAGE as u64;
 const MAX_DELAY_NS: u128 = 2_000_000_000;
+
+/// The groups whose files have given pages back. That can happen under any borrow, so they are measured after the call.
+static SHRUNK: Global<RefCell<Vec<Weak<Cgroup>>>> = Global::new(RefCell::new(Vec::new()));
 
 type HostTime = LazyCell<u64>;
 
@@ -63,6 +66,9 @@ pub struct Account {
     pub(super) settings: Cell<Settings>,
     /// What its processes, and those below, have put in files that are kept in memory.
     pub file_bytes: Cell<u64>,
+    pub peak: Peak,
+    /// The most that files have held since the peak was measured.
+    most_file_bytes: Cell<u64>,
     /// How often each [`Event`] happened here or below.
     pub events: [Cell<u64>; 5],
     pub changes: Rc<Changes>,
@@ -101,8 +107,13 @@ impl FileCharge {
             return;
         }
         let writers = || process::try_current().map_or_else(super::root, |thread| thread.process.cgroup());
-        for Cgroup { memory, .. } in self.group.get_or_init(writers).ancestry() {
+        let group = self.group.get_or_init(writers);
+        if bytes < before && !group.is_root() && group.memory.peak.note_release(before - bytes) {
+            SHRUNK.borrow_mut().push(Rc::downgrade(group));
+        }
+        for Cgroup { memory, .. } in group.ancestry() {
             memory.file_bytes.update(|total| total - before + bytes);
+            memory.most_file_bytes.update(|most| most.max(memory.file_bytes.get()));
             // `fallocate` takes pages in no time.
             let lost_ns = bytes.saturating_sub(before) / MOST_BYTES_PER_NS;
             memory.safe_until_host_ns.update(|until_ns| until_ns.saturating_sub(lost_ns));
@@ -136,6 +147,14 @@ pub(super) fn enforce(thread: &Thread, occasion: Occasion) {
     }
 }
 
+/// Call it after each system call.
+#[inline]
+pub fn measure_shrunk_groups() {
+    if !SHRUNK.borrow().is_empty() {
+        SHRUNK.take().iter().filter_map(Weak::upgrade).for_each(|group| group.measure_peaks());
+    }
+}
+
 /// Linux's delay for growing by `grown` bytes to be `excess` above `high`.
 fn delay_ns(high: u64, excess: u64, grown: u64) -> u64 {
     let (high, excess) = (u128::from(high.max(1)), u128::from(excess));
@@ -160,6 +179,25 @@ impl Cgroup {
     /// The memory of its processes and of those below, apart from files.
     pub fn anonymous_bytes(self: &Rc<Self>) -> u64 {
         process::shown(|precision| process::total_bytes(&self.all_living(), precision))
+    }
+
+    /// Raises its peak and those above it. Call it before memory leaves it. This leaves no trace.
+    pub fn measure_peaks(self: &Rc<Self>) {
+        let groups = core::iter::successors(Some(self), |group| group.parent.as_ref()).filter(|it| !it.is_root());
+        for group in groups.filter(|group| group.controllers().contains(Controllers::MEMORY)) {
+            let file_bytes = group.memory.most_file_bytes.replace(group.memory.file_bytes.get());
+            group.memory.peak.measure(|precision| {
+                // A program can pass `memory.max` before it is killed, where Linux would have stopped it there.
+                let limit = group.ancestry().filter_map(|above| above.memory.settings().max).min().unwrap_or(u64::MAX);
+                (process::total_bytes(&group.all_living(), precision) + file_bytes).min(limit)
+            });
+        }
+    }
+
+    /// For a program to see.
+    pub fn peak_bytes(self: &Rc<Self>) -> u64 {
+        self.measure_peaks();
+        process::shown(|_| self.memory.peak.bytes())
     }
 
     fn watcher(&self, thread: &Thread, occasion: Occasion) -> u64 {

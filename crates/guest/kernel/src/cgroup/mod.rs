@@ -265,6 +265,7 @@ impl Cgroup {
 
     /// Takes in a process that is new, or has not ended. Its memory comes with it.
     pub fn admit(self: &Rc<Self>, process: &Rc<Process>) {
+        process.cgroup.borrow().clone().inspect(Self::measure_peaks);
         let old = process.cgroup.replace(Some(self.clone()));
         self.count_population(1);
         if let Some(old) = old {

@@ -161,6 +161,7 @@ static CONTROLS: &[Control] = &[
             Ok(())
         },
     ),
+    Control::new("memory.peak", MEMORY, |group| line(group.peak_bytes())),
     Control::new("memory.stat", MEMORY, |group| {
         let (anonymous, files) = (group.anonymous_bytes(), group.memory.file_bytes.get());
         let lists =

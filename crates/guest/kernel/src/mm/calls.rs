@@ -83,6 +83,9 @@ fn mmap(thread: &Thread, address: usize, len: usize, protection: u32, flags: u32
     };
     let (space, mapping) =
         (AddressSpace::current(), Mapping { wishes, ..Mapping::anonymous(placement, len, protection & ACCESS) });
+    if let Placement::Replace(start) = placement {
+        space.before_release(&pages(start, len)?);
+    }
     let start = space.map(match open {
         None => Mapping { shared, ..mapping },
         Some(_) if offset > (i64::MAX as u64).saturating_sub(len as u64) => return Err(Errno::EOVERFLOW),
@@ -101,6 +104,7 @@ fn mmap(thread: &Thread, address: usize, len: usize, protection: u32, flags: u32
 fn munmap(_: &Thread, address: usize, len: usize) -> Result<()> {
     let range = pages(address, len).ok().filter(|range| !range.is_empty()).ok_or(Errno::EINVAL)?;
     let space = AddressSpace::current();
+    space.before_release(&range);
     space.unmap(range).map(|()| space.fit_stack())
 }
 
@@ -138,6 +142,7 @@ fn remap(space: &AddressSpace, mut old: Range<usize>, new_len: usize, flags: u32
         return Err(Errno::EINVAL);
     }
     if new_len <= old.len() {
+        space.before_release(&(address + new_len..old.end));
         space.unmap(address + new_len..old.end)?;
         old.end = address + new_len;
         if !fixed && !keeps_old {
@@ -161,6 +166,7 @@ fn remap(space: &AddressSpace, mut old: Range<usize>, new_len: usize, flags: u32
     }
     let placement = if fixed { Placement::Replace(pages(target, new_len)?.start) } else { Placement::Near(0) };
     let start = space.place_in_exchange(placement, new_len, old.len())?.start;
+    space.before_release(&(start..start + new_len));
     space.withdraw_patches_in(&old);
     space.make_room_on_host();
     space.unfold_views(&old);
@@ -214,6 +220,7 @@ fn brk(_: &Thread, wanted: usize) -> Result {
                 Mapping::anonymous(Placement::Exactly(mapped_end), wanted_end - mapped_end, PROT_READ | PROT_WRITE);
             space.map(growth).map(|_| space.fill_if_locking(&(mapped_end..wanted_end))).is_ok()
         } else {
+            space.before_release(&(wanted_end..mapped_end));
             space.unmap(wanted_end..mapped_end).is_ok()
         };
     if moved {
@@ -228,6 +235,9 @@ fn madvise(_: &Thread, address: usize, len: usize, advice: u32) -> Result<()> {
         return Err(machine::unsupported(&format!("madvise {advice}"), Errno::EINVAL));
     }
     let (space, range) = (AddressSpace::current(), pages(address, len)?);
+    if matches!(advice, MADV_DONTNEED | MADV_DONTNEED_LOCKED | MADV_FREE | MADV_REMOVE) {
+        space.before_release(&range);
+    }
     // As on Linux, the parts that are mapped take the advice even if others are not.
     for part in space.within(&range) {
         let anonymous = matches!(part.backing, Backing::Zero);

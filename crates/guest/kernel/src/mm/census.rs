@@ -41,6 +41,11 @@ pub enum Precision {
 }
 
 impl Precision {
+    /// With free computing, what a program sees must be the same on every host.
+    pub fn of_shown_figures() -> Self {
+        if crate::machine::boot().free_computing { Self::Exact } else { Self::Rough }
+    }
+
     /// A figure that is exact if it is over `limit`.
     pub fn exact_past(limit: u64, measure: impl Fn(Self) -> u64) -> u64 {
         Some(measure(Self::Rough)).filter(|most| *most <= limit).unwrap_or_else(|| measure(Self::Exact))
@@ -122,6 +127,29 @@ impl Census {
 
     pub fn has_opened(&self, range: &Range<usize>) -> bool {
         self.opened.borrow().overlaps(range)
+    }
+
+    pub fn opened_bytes_in(&self, range: &Range<usize>) -> usize {
+        self.opened.borrow().overlapping(range).map(|run| common(run, range).len()).sum()
+    }
+
+    /// What a listing would find in a range of the space in view. A part that cannot be listed counts in full.
+    pub fn private_bytes_in(&self, range: &Range<usize>) -> usize {
+        let (private, mut bytes) = (self.private.borrow(), 0);
+        let count = |run: Range<usize>, state| match state {
+            State::Exclusive | State::Swapped => run.len(),
+            State::Common => private.overlapping(&run).map(|(named, _)| common(named, &run).len()).sum(),
+            State::Absent | State::Backed => 0,
+        };
+        for run in self.opened.borrow().overlapping(range).map(|run| common(run, range)) {
+            match parts_to_list(run.clone()) {
+                Some(parts) => {
+                    parts.into_iter().for_each(|it| pages::list(it, |run, state| bytes += count(run, state)))
+                }
+                None => bytes += run.len(),
+            }
+        }
+        bytes
     }
 
     /// A range has lost its private pages.

@@ -11,6 +11,7 @@ mod layers;
 mod limits;
 mod locking;
 pub mod patch;
+mod peak;
 mod region;
 mod residency;
 mod space;
@@ -29,6 +30,7 @@ pub use fault::{
 };
 pub use generated::close_opened_code;
 pub use limits::{commit_limit_bytes, committed_bytes, is_past_all_memory};
+pub use peak::Peak;
 pub use region::{Backing, Region};
 pub use space::{AddressSpace, Mapping, Placement, STACK_TOP};
 pub use stack::StackLimits;

@@ -100,6 +100,7 @@ pub struct AddressSpace {
     pub(super) stub_rooms: RefCell<Vec<Range<usize>>>,
     pub(super) writes: Writes,
     pub(super) census: Census,
+    pub peak: super::Peak,
     /// Mappings of files that must be presented anew when the space is next entered.
     outdated: RefCell<RangeSet<usize>>,
     /// The flags of the `mlockall` that has asked for new mappings to be locked.
@@ -169,6 +170,7 @@ impl AddressSpace {
 
     /// Empties the running task's space, for an exec that reuses it.
     pub fn clear(&self) -> Result<()> {
+        self.peak.reset();
         self.stub_rooms.take();
         self.unused_stack.take();
         self.openings.set(0);
@@ -196,6 +198,7 @@ impl AddressSpace {
             stub_rooms: RefCell::default(),
             writes,
             census,
+            peak: Default::default(),
             outdated: RefCell::default(),
             locks_new_mappings: Cell::new(None),
             openings: Cell::new(0),

@@ -42,9 +42,7 @@ pub(super) fn kernel_excess_bytes() -> u64 {
 
 /// A figure for a program to see.
 pub fn shown(measure: impl FnOnce(Precision) -> u64) -> u64 {
-    // With free computing it must be the same on every host.
-    let precision = if machine::boot().free_computing { Precision::Exact } else { Precision::Rough };
-    sched::measured(|| sched::off_the_clock(|| measure(precision)))
+    sched::measured(|| sched::off_the_clock(|| measure(Precision::of_shown_figures())))
 }
 
 impl Process {
@@ -69,7 +67,7 @@ impl Process {
     /// Its private memory that is in use, for a program to see.
     fn resident_bytes(&self) -> usize {
         let bytes = shown(|precision| self.space().map_or(0, |space| space.private_bytes(precision) as u64)) as usize;
-        self.peak_bytes.update(|peak| peak.max(bytes));
+        self.space().inspect(|space| space.peak.raise(bytes as u64));
         bytes
     }
 
@@ -78,9 +76,16 @@ impl Process {
         self.space().map_or(0, |space| space.used_bytes())
     }
 
-    /// The most resident bytes that any measurement has found, this one included.
-    pub(super) fn peak_resident_bytes(&self) -> usize {
-        self.recent_memory_bytes();
-        self.peak_bytes.get()
+    /// The most that it has had resident, in this program or an earlier one. This leaves no trace.
+    pub(super) fn peak_bytes(&self) -> u64 {
+        self.earlier_peak_bytes.get().max(self.space().map_or(0, |space| space.peak_bytes()))
+    }
+
+    /// Call it before it gives up its space, at an exec or its end. Nobody is left to ask once the power has failed.
+    pub(super) fn keep_peaks(&self) {
+        if machine::is_on() {
+            self.earlier_peak_bytes.set(self.peak_bytes());
+            self.cgroup().measure_peaks();
+        }
     }
 }

@@ -112,7 +112,9 @@ pub struct Process {
     pub(super) unannounced_end: Cell<Option<Status>>,
     pub(super) ended_threads_cpu_ns: Cell<u64>,
     pub(super) children_cpu_ns: Cell<u64>,
-    pub(super) peak_bytes: Cell<usize>,
+    /// The highest peak of the spaces that it has left, and of the descendants that it has waited for.
+    pub(super) earlier_peak_bytes: Cell<u64>,
+    pub(super) children_peak_bytes: Cell<u64>,
     pub(super) memory_sample: Cell<Option<super::memory::Sample>>,
     /// Announces that one of its threads ended, and `HUP` when it is reaped.
     pub(super) endings: WaitQueue,

@@ -63,6 +63,7 @@ pub(super) fn run(thread: &Thread) {
                     Err(error) => u64::from(error.0).wrapping_neg(),
                 };
                 thread.context.borrow_mut().registers().rax = value;
+                cgroup::memory::measure_shrunk_groups();
             }
             Event::Fault(fault) => signal::raise_fault(thread, fault),
             Event::Interrupted | Event::Reading => {}

@@ -1,6 +1,6 @@
 //! CPU time. It is the cluster time for which a thread ran, and all of it counts as user time.
 
-use super::{Process, current};
+use super::{Process, current, shown};
 use crate::{
     prelude::*,
     time::{Clock, Timeval},
@@ -72,22 +72,24 @@ pub fn cpu_clock_ns(id: i32) -> Result<u64> {
 pub(super) struct Usage {
     user: Timeval,
     system: Timeval,
-    peak_kib: usize,
+    peak_kib: u64,
     counters: [u64; 13],
 }
 
 impl Usage {
-    pub(super) fn new(cpu_ns: u64) -> Self {
-        Self { user: Timeval::from_ns(cpu_ns), ..Self::new_zeroed() }
+    pub(super) fn new(cpu_ns: u64, peak_bytes: u64) -> Self {
+        Self { user: Timeval::from_ns(cpu_ns), peak_kib: shown(|_| peak_bytes >> 10), ..Self::new_zeroed() }
     }
 }
 
 fn getrusage(thread: &Thread, who: i32, to: Ptr<Usage>) -> Result<()> {
-    let own = |cpu_ns| Usage { peak_kib: thread.process.peak_resident_bytes() >> 10, ..Usage::new(cpu_ns) };
+    let own = |cpu_ns| Usage::new(cpu_ns, thread.process.peak_bytes());
     to.write(&match who as u32 {
         RUSAGE_SELF => own(thread.process.cpu_ns()),
         RUSAGE_THREAD => own(thread.cpu_ns()),
-        _ if who == RUSAGE_CHILDREN => Usage::new(thread.process.children_cpu_ns()),
+        _ if who == RUSAGE_CHILDREN => {
+            Usage::new(thread.process.children_cpu_ns(), thread.process.children_peak_bytes.get())
+        }
         _ => return Err(Errno::EINVAL),
     })
 }

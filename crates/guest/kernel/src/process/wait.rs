@@ -23,8 +23,9 @@ struct Change {
     pid: u32,
     status: Status,
     info: Info,
-    /// With that of its own children.
+    /// These are with those of its own children.
     cpu_ns: u64,
+    peak_bytes: u64,
 }
 
 impl Change {
@@ -34,7 +35,12 @@ impl Change {
             status,
             info: Info::of_child(SIGCHLD, child, status, parent),
             cpu_ns: child.cpu_ns() + child.children_cpu_ns(),
+            peak_bytes: child.peak_bytes().max(child.children_peak_bytes.get()),
         }
+    }
+
+    fn write_usage(&self, to: Ptr<Usage>) -> Result<()> {
+        if to.is_null() { Ok(()) } else { to.write(&Usage::new(self.cpu_ns, self.peak_bytes)) }
     }
 }
 
@@ -49,7 +55,7 @@ fn wait4(thread: &Thread, pid: i32, status: Ptr<u32>, options: u32, usage: Ptr<U
     };
     let Some(change) = wait(thread, whom, options | WEXITED)? else { return Ok(0) };
     status.write_optional(&change.status.word())?;
-    usage.write_optional(&Usage::new(change.cpu_ns))?;
+    change.write_usage(usage)?;
     Ok(change.pid)
 }
 
@@ -72,7 +78,7 @@ fn waitid(thread: &Thread, kind: u32, id: i32, info: Ptr<Info>, options: u32, us
         _ => return Err(Errno::EINVAL),
     };
     match wait(thread, whom, options | no_hang)? {
-        Some(change) => usage.write_optional(&Usage::new(change.cpu_ns)).and(info.write_optional(&change.info)),
+        Some(change) => change.write_usage(usage).and(info.write_optional(&change.info)),
         None if options & WNOHANG == 0 => Err(Errno::EAGAIN),
         None => info.write_optional(&Info::new_zeroed()),
     }
@@ -124,6 +130,7 @@ fn take_change(caller: &Thread, whom: Whom, options: u32) -> Result<Change> {
         child.unreported.set(None);
         if child.state() == State::Zombie {
             parent.children_cpu_ns.update(|total| total + change.cpu_ns);
+            parent.children_peak_bytes.update(|peak| peak.max(change.peak_bytes));
             child.reap();
         }
     }

@@ -164,6 +164,7 @@ fn stat(thread: &Thread, view: &View) -> Vec<u8> {
 fn status(thread: &Thread, view: &View) -> String {
     let (process, who) = (&thread.process, thread.credentials());
     let (mapped, resident) = process.recent_memory_bytes();
+    let peak_bytes = process.space().map_or(0, |space| space.peak_bytes()).max(resident as u64);
     let ids = |ids: Ids| format!("{}\t{}\t{}\t{}", ids.real, ids.effective, ids.saved, ids.fs);
     let (kib, bits) = (|bytes: usize| format!("{:>8} kB", bytes >> 10), |bits: u64| format!("{bits:016x}"));
     let number = |id| view.namespace.number_of(id).to_string();
@@ -189,6 +190,7 @@ fn status(thread: &Thread, view: &View) -> String {
         ("NSsid", at_each_level(process.session())),
         ("VmSize", kib(mapped)),
         ("VmLck", kib(process.space().map_or(0, |space| space.locked_bytes()))),
+        ("VmHWM", kib(crate::process::shown(|_| peak_bytes) as usize)),
         ("VmRSS", kib(resident)),
         ("VmSwap", kib(0)),
         ("Threads", process.shown_threads().to_string()),

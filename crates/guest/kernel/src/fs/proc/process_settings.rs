@@ -49,8 +49,15 @@ pub fn writer(name: &[u8]) -> Option<Write> {
             session.for_each(|member| member.options.group_nice.set(nice));
             Ok(())
         },
-        // No page is ever found to be unused.
-        b"clear_refs" => |_, text| if (1..=5).contains(&number::<i32>(text)?) { Ok(()) } else { Err(Errno::EINVAL) },
+        b"clear_refs" => |thread, text| match number(text)? {
+            // No page is ever found to be unused.
+            1..=4 => Ok(()),
+            5 => {
+                thread.process.space().inspect(|space| space.peak.reset());
+                Ok(())
+            }
+            _ => Err(Errno::EINVAL),
+        },
         b"comm" => |thread, name| {
             let is_own = process::current().process.pid == thread.process.pid;
             is_own.then(|| thread.set_name(name.split('\0').next().unwrap_or_default().as_bytes())).ok_or(Errno::EINVAL)

@@ -1,0 +1,82 @@
+// The most that a process has held, however it gave that back.
+#include "check.h"
+#include <sys/mman.h>
+#include <sys/resource.h>
+
+enum { MIB = 1 << 20, HELD = 48 * MIB, SLACK_KIB = 8 << 10 };
+
+#define NEAR(kib, bytes) ({ long kib_ = (kib); if (labs(kib_ - (bytes) / 1024) > SLACK_KIB) FAIL("%s is %ld", #kib, kib_); })
+
+static char *reserve(size_t bytes) { return OK(mmap(NULL, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0)); }
+
+static char *fill(char *start, size_t bytes) {
+    for (size_t at = 0; at < bytes; at += 4096) ((volatile char *)start)[at] = 1;
+    return start;
+}
+
+static char *hold(void) { return fill(reserve(HELD), HELD); }
+
+static long peak_kib(int who) {
+    struct rusage usage;
+    return OK(getrusage(who, &usage)), usage.ru_maxrss;
+}
+
+static long status_kib(const char *name) {
+    char text[8192] = "";
+    OK(read(OK(open("/proc/self/status", O_RDONLY)), text, sizeof text - 1));
+    CHECK(strstr(text, name));
+    return atol(strstr(text, name) + strlen(name));
+}
+
+static long peak_of(pid_t child) {
+    struct rusage usage;
+    int status;
+    EQ(wait4(child, &status, 0, &usage), child);
+    CHECK(status == 0 || status == SIGKILL);
+    return usage.ru_maxrss;
+}
+
+static void release(int way) {
+    char *held = way == 0 ? fill(OK(sbrk(HELD)), HELD) : hold();
+    if (way == 0) OK(sbrk(-HELD));
+    if (way == 1) OK(munmap(held, HELD));
+    if (way == 2) OK(madvise(held, HELD, MADV_DONTNEED));
+    if (way == 3) OK(mremap(held, HELD, 4096, 0));
+    if (way == 4) OK(mmap(held, HELD, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0));
+    if (way == 5) OK(mremap(reserve(HELD), HELD, HELD, MREMAP_MAYMOVE | MREMAP_FIXED, held));
+    for (int at = 0; way == 6 && at < HELD; at += 4096) OK(munmap(held + at, 4096));
+}
+
+static void what_was_given_back_counts_once(void) {
+    for (int way = 0; way <= 6; way++) {
+        EQ(wait_status(CHILD(release(way); release(way); NEAR(status_kib("VmRSS:"), 0);
+                             NEAR(peak_kib(RUSAGE_SELF), HELD); NEAR(status_kib("VmHWM:"), HELD))), 0);
+    }
+}
+
+static void a_parent_learns_the_peak_of_its_largest_descendant(void) {
+    EQ(peak_kib(RUSAGE_CHILDREN), 0);
+    NEAR(peak_of(CHILD(reserve(HELD))), 0);
+    NEAR(peak_of(CHILD(hold())), HELD);
+    NEAR(peak_of(CHILD(hold(); raise(SIGKILL))), HELD);
+    NEAR(peak_of(CHILD(hold(); execlp("true", "true", NULL); _exit(1))), HELD);
+    NEAR(peak_of(CHILD(wait_status(CHILD(hold(), hold())))), 2 * HELD);
+    NEAR(peak_of(CHILD()), 0);
+    NEAR(peak_kib(RUSAGE_CHILDREN), 2 * HELD);
+    NEAR(peak_kib(RUSAGE_SELF), 0);
+}
+
+static void a_peak_can_be_forgotten_and_is_not_inherited(void) {
+    release(1);
+    NEAR(peak_of(CHILD()), 0);
+    EQ(write(OK(open("/proc/self/clear_refs", O_WRONLY)), "5", 1), 1);
+    NEAR(status_kib("VmHWM:"), 0);
+    hold();
+    NEAR(peak_of(CHILD()), HELD);
+}
+
+int main(void) {
+    RUN_APART(what_was_given_back_counts_once);
+    RUN_APART(a_parent_learns_the_peak_of_its_largest_descendant);
+    RUN_APART(a_peak_can_be_forgotten_and_is_not_inherited);
+}
