@@ -260,6 +260,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [killed-child-is-reported-as-stopped](killed-child-is-reported-as-stopped.md) | A child that had just been killed was reported as stopped or continued | mended |
 | [killed-group-of-hold-leaves-a-daemon](killed-group-of-hold-leaves-a-daemon.md) | SIGKILL of `hold`'s whole group left a daemon | mended |
 | [killed-hold-leaves-its-command-running](killed-hold-leaves-its-command-running.md) | SIGKILL or SIGQUIT of `hold` left its command running | mended |
+| [kubeadm-1.33-fails-preflight](kubeadm-1.33-fails-preflight.md) | kubeadm 1.33 refused a guest in its preflight check | mended |
 | [large-blocking-read-hangs](large-blocking-read-hangs.md) | A blocking read that waited for more than the buffers hold hung | mended |
 | [large-cluster-goes-to-hosts-that-are-too-small](large-cluster-goes-to-hosts-that-are-too-small.md) | An episode failed on small hosts while a large one was idle | mended |
 | [large-commits-pass-etcds-limit](large-commits-pass-etcds-limit.md) | A commit of many large values could pass etcd's limit on a request | mended |
@@ -318,7 +319,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [many-senders-slow-a-unix-datagram-socket](many-senders-slow-a-unix-datagram-socket.md) | Many senders slowed each read of a Unix datagram socket | mended |
 | [many-small-files-run-out-of-memory](many-small-files-run-out-of-memory.md) | Many small files gave a false kill for memory | mended |
 | [mapped-store-keeps-old-mtime](mapped-store-keeps-old-mtime.md) | A mapped store changed a file and not its times | mended |
-| [memory-budget-passes-as-peak-reads-zero](memory-budget-passes-as-peak-reads-zero.md) | A memory budget passes, since a child's peak reads zero | open |
+| [memory-budget-passes-as-peak-reads-zero](memory-budget-passes-as-peak-reads-zero.md) | A memory budget passed, since a child's peak read zero | mended |
 | [memory-caps-spread-a-small-cluster](memory-caps-spread-a-small-cluster.md) | Memory caps alone spread a small cluster | mended |
 | [mended-link-spoils-replay](mended-link-spoils-replay.md) | A link that was faulted, mended and faulted again spoiled replays | mended |
 | [missing-upload-at-takeover-fails-batch](missing-upload-at-takeover-fails-batch.md) | One upload that was restored late failed every episode of its batch | mended |
@@ -420,6 +421,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [raised-weight-keeps-its-old-debt](raised-weight-keeps-its-old-debt.md) | A group or thread whose weight was raised kept the debt from its old weight | mended |
 | [rare-calls-answer-unlike-linux](rare-calls-answer-unlike-linux.md) | Some rare calls answer as Linux would not | open |
 | [rdrand-beside-aes-spoils-replay-silently](rdrand-beside-aes-spoils-replay-silently.md) | `rdrand` in a file with AES instructions spoiled a replay, and the report did not say so | mended |
+| [rare-calls-answer-unlike-linux](rare-calls-answer-unlike-linux.md) | Some rare calls answered as Linux would not | mended |
 | [rdrand-spoils-replay-silently](rdrand-spoils-replay-silently.md) | `rdrand` spoiled a replay, and the report did not say so (narrowed) | open |
 | [read-only-agent-disk-fails-the-queue](read-only-agent-disk-fails-the-queue.md) | A read-only disk on an agent failed the queue in seconds | mended |
 | [read-only-memory-is-not-counted](read-only-memory-is-not-counted.md) | Memory that was made read-only was not counted | mended |
@@ -607,6 +609,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [upgrade-takes-its-term-from-the-date](upgrade-takes-its-term-from-the-date.md) | An upgraded store's terms went on from the date alone | mended |
 | [upload-that-s3-cannot-read-counts-as-intact](upload-that-s3-cannot-read-counts-as-intact.md) | An upload that S3 could not read counted as intact | mended |
 | [urgent-pointer-shows-timestamp-bits](urgent-pointer-shows-timestamp-bits.md) | After 71 minutes, TCP's urgent pointer was not zero | mended |
+| [usual-node-settings-are-refused](usual-node-settings-are-refused.md) | The usual set-up script of a node stopped at a setting | mended |
 | [vanished-caller-that-had-stopped-reading-keeps-its-hold](vanished-caller-that-had-stopped-reading-keeps-its-hold.md) | A caller that vanished after it had stopped reading kept its hold for ten minutes | mended |
 | [vanished-exec-caller-holds-cluster-for-minutes](vanished-exec-caller-holds-cluster-for-minutes.md) | A caller that vanished held its cluster for minutes | narrowed |
 | [variable-1-10-becomes-1-1](variable-1-10-becomes-1-1.md) | `version = 1.10` ran version 1.1 | mended |

@@ -1,8 +1,21 @@
-# A memory budget passes, since a child's peak reads zero
+# A memory budget passed, since a child's peak read zero
 
-Open. Its script is in `reproducers/open`.
+- **Found by:** A tester that ran about 95 episodes both here and on Linux, which was a model.
+- **How it showed:** `time -f %M` on a child that holds 200 MB gave 204,000 kB on Linux and 0 in a guest, so a check for under 100 MB passed.
+- **Cause:** The peak was raised only when a process asked for its own.
+- **Fix:** A program takes pages unseen, but gives them back only by a call, an exec or its end. So its size is measured just before those (`mm/peak.rs`). Its control groups are measured then too, and after a file in memory shrinks.
 
-- **Found by:** A tester that ran about 95 episodes both here and on Linux, which was a model. 82a61bc has it too, and `docs/guests.md` states it.
-- **How it shows:** `time -f %M` on a child that holds 200 MB gives 204,000 kB on Linux and 0 in a guest, so a check for under 100 MB passes.
-- **Cause:** The peak is raised only when a process asks for its own. Nothing samples it at an exit or before an unmap.
-- **Attempts:** None. A fix must sample there without making every exit slow, or a replay depend on the host's pages.
+| option | why not |
+|---|---|
+| the host's own `ru_maxrss` | It counts the kernel's pages and the host's read-ahead, starts anew in a fork of the cluster, and carries over when a host process is reused. So the host would show. |
+| list the pages before every release | A program that grows while it frees would pay for its whole size at each `munmap`. |
+| skip by the host's count of faults alone | The kernel's own faults make that bound pass the peak in any steady loop. It is kept, as a short cut that cannot change the result. |
+| **let releases add up to 1/64 of the peak, or 256 KiB, before measuring** | chosen. The others were argued, and not built. |
+
+A long range counts by the pages that it really has, or each thread's stack of 8 MiB would cause a listing.
+
+- **Replay:** Measuring leaves no trace, and goes on in a replay, so a run that stops following has its peaks. Only a figure that a program is shown is logged. With free computing
+  the figures are exact, and when they are taken follows from the program's calls alone.
+- **Tests:** `memory_peaks.c` and `cgroup_memory.c`, which Linux judges.
+- **Cost:** COST
+- **Left:** As `VmRSS` does, a process's peak counts only private pages. Which pages of files and of shared memory a process has mapped in depends on the host.
