@@ -4,6 +4,7 @@
 
 ## Mended
 
+A `nanosleep` of zero also skipped the timer slack, which was mended with the scheduler's work on the clock.
 Each test also passes on Linux. None of the fixes has a known cost.
 
 | how it showed | cause and fix | test |

@@ -7,6 +7,25 @@ fn a_reaped_child_makes_room_for_another() {
     Scratch::new().compile("programs/crowd.c", &[]).run(&program_episode("1h", &[]), &[]).exits(0);
 }
 
+#[test]
+fn peaks_replay_and_are_exact_with_free_computing() {
+    let program = "import mmap, os, resource
+for mib in range(1, 20):
+    if not os.fork(): mmap.mmap(-1, mib << 20, mmap.MAP_PRIVATE).write(b'x' * (mib << 20)); os._exit(0)
+    print(os.wait4(-1, 0)[2].ru_maxrss, resource.getrusage(resource.RUSAGE_SELF).ru_maxrss)";
+    let (scratch, member) = (Scratch::new(), verdict_member("m", &["python3", "-c", program]));
+    scratch.run(&member, &[]).exits(0);
+    scratch.lockstep(&["replay", "out/episode"]).exits(0);
+    let [first, second] = [(); 2].map(|()| {
+        let scratch = Scratch::new();
+        scratch.run(&format!("seed = 1\ncomputing = 'free'\n{member}"), &[]).exits(0);
+        scratch.stdout("episode", "m")
+    });
+    assert_eq!(first, second);
+    let last_kib: u64 = first.split_whitespace().nth_back(1).unwrap().parse().unwrap();
+    assert!((38 << 10..50 << 10).contains(&last_kib), "{first}");
+}
+
 fn holding(way: &str, keys: &str) -> (Scratch, String) {
     let scratch = Scratch::new();
     scratch.compile("programs/holdings.c", &[]);
