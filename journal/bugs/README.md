@@ -474,6 +474,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [retry-judges-runs-with-half-the-faults](retry-judges-runs-with-half-the-faults.md) | `retry` counted the failure of a run that had only the first faults | mended |
 | [retry-moves-a-fault-and-hides-the-failure](retry-moves-a-fault-and-hides-the-failure.md) | `retry` moved a fault to before a failure, and said `fixed` | mended |
 | [reuseport-sends-all-peers-to-one-socket](reuseport-sends-all-peers-to-one-socket.md) | `SO_REUSEPORT` sent all peers with one source port to one socket | mended |
+| [rewriting-a-scattered-private-mapping-kills-forked-workers](rewriting-a-scattered-private-mapping-kills-forked-workers.md) | Rewriting the file under a scattered private mapping gets forked workers killed for memory | open |
 | [root-folder-loses-its-fifos](root-folder-loses-its-fifos.md) | A root folder lost its FIFOs | mended |
 | [rules-differ-on-loopback](rules-differ-on-loopback.md) | Rules differed from Linux on loopback | mended |
 | [run-deletes-folders-that-it-did-not-write](run-deletes-folders-that-it-did-not-write.md) | `run -o .` deleted the user's `uploads` and `results` | mended |
@@ -485,7 +486,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [running-branch-toml-deletes-it](running-branch-toml-deletes-it.md) | Running a `branch.toml` deleted it, and the failure's recording | mended |
 | [s3-500-for-one-object-stops-the-farm](s3-500-for-one-object-stops-the-farm.md) | One object for which S3 always answered 500 looked like an outage | mended |
 | [saving-a-private-mapping-kills-forked-workers](saving-a-private-mapping-kills-forked-workers.md) | Saving a private mapping to its file got forked workers killed for memory | narrowed |
-| [saving-a-scattered-private-mapping-kills-forked-workers](saving-a-scattered-private-mapping-kills-forked-workers.md) | Saving a scattered private mapping gets forked workers killed for memory (narrowed) | open |
+| [saving-a-scattered-private-mapping-kills-forked-workers](saving-a-scattered-private-mapping-kills-forked-workers.md) | Saving a scattered private mapping got forked workers killed for memory | mended |
 | [scattered-stores-slow-every-fork](scattered-stores-slow-every-fork.md) | Scattered stores to a mapped file slowed every `fork` | mended |
 | [seal-breaks-by-itself-on-an-overlay](seal-breaks-by-itself-on-an-overlay.md) | A seal breaks by itself on an overlay | mended |
 | [search-awaiting-output-blocks-submissions](search-awaiting-output-blocks-submissions.md) | A search that waited for a run's output could block every submission | mended |

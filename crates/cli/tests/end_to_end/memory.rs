@@ -110,6 +110,31 @@ assert [os.wait()[1] for _ in range(4)] == [0] * 4";
 }
 
 #[test]
+fn so_does_saving_one_whose_pages_lie_in_more_runs_than_the_host_has_mappings_for() {
+    // With `rewrites` the pages between them change too. Otherwise the file is opened for writing only after the fork.
+    let saver = "import mmap, os, sys, time
+size, rewrites = 96 << 20, sys.argv[1] == 'true'
+table = mmap.mmap(os.open('/table', os.O_RDWR if rewrites else os.O_RDONLY), size, mmap.MAP_PRIVATE)
+for at in range(4096, size, 8192): table[at] = 101
+gaps = bytearray((b's' if rewrites else b'y') * (size // 8192))
+gaps[9000], gaps[11000], gaps[12000] = b'w'[0], b'm'[0], 0
+for _ in range(4):
+    if not os.fork(): time.sleep(50); os._exit(table[::8192] != gaps or set(table[4096::8192]) != {101})
+file = os.open('/table', os.O_RDWR)
+for at in range(0, size, 1 << 20): os.pwrite(file, b's' * (1 << 20) if rewrites else table[at:at + (1 << 20)], at)
+os.pwrite(file, b'w', 9000 * 8192)
+mmap.mmap(file, size)[11000 * 8192] = b'm'[0]
+os.system(f'fallocate --punch-hole --offset {12000 * 8192} --length 4096 /table')
+assert [os.wait()[1] for _ in range(4)] == [0] * 4";
+    let scratch = Scratch::new();
+    scratch.shell("yes | head -c 96M > table");
+    for rewrites in ["false", "true"] {
+        let member = verdict_member("m", &["python3", "-c", saver, rewrites]);
+        scratch.run(&format!("{member}memory = '96MiB'\nfiles = {{ '/table' = 'table' }}\n"), &[]).exits(0);
+    }
+}
+
+#[test]
 fn idle_workers_hide_no_growth_of_their_relatives() {
     let server = "import mmap, os, time
 size = 96 << 20

@@ -289,6 +289,12 @@ impl AddressSpace {
         })
     }
 
+    /// In how many runs its private pages lie in a range.
+    pub(super) fn private_runs_in(&self, range: &Range<usize>) -> usize {
+        self.unlisted_bytes(Precision::Exact);
+        self.census.private.borrow().overlapping(range).count()
+    }
+
     /// Its private pages, whoever has them too.
     pub fn private_bytes(&self, precision: Precision) -> usize {
         self.unlisted_bytes(precision) + self.census.bytes_where(|_| true)

@@ -44,7 +44,9 @@ pub struct Extent {
     pub(super) open: RefCell<RangeSet<u64>>,
     /// A private mapping has been given pages that stay where they are, whatever becomes of their home.
     pub(super) was_borrowed: Cell<bool>,
-    /// Some of those are in the top layer.
+    /// The chunks of which one may still show an earlier home, whose pages are the same but for those that it has stored to.
+    old_views: RefCell<RangeSet<u64>>,
+    /// Some of those pages are in the top layer.
     pub(super) top_is_borrowed: Cell<bool>,
     /// Its holes may have been given pages.
     pub(super) top_was_mapped: Cell<bool>,
@@ -183,14 +185,43 @@ impl Extent {
         let start = self.window()?.locate(offset, (range.end - offset) as usize)?;
         self.clear_tail(offset)?;
         self.telltales.take();
-        self.lift(&range)?;
-        let written = from.drain_with(most, |source, moved| Ok(store::write(start + moved as u64, source)?))?;
+        self.lift_unchanged(&range)?;
+        let write = || from.drain_with(most, |source, moved| Ok(store::write(start + moved as u64, source)?));
+        let written = self.renewing_views(&range, write)?;
         let range = offset..offset + written as u64;
         if written > 0 {
             self.written.borrow_mut().insert(pages_around(&range));
             self.set_size(self.size().max(range.end))?;
         }
         Ok(written)
+    }
+
+    /// Makes a change to a range of the top layer, and renews the old views that it makes wrong.
+    fn renewing_views(self: &Rc<Self>, range: &Range<u64>, change: impl FnOnce() -> Result) -> Result {
+        if !self.old_views.borrow().overlaps(range) {
+            return change();
+        }
+        let (pages, start) = (pages_around(range), self.window()?.start);
+        let contents = || {
+            let mut bytes = vec![0; (pages.end - pages.start) as usize];
+            Layer::top().read(start + pages.start, user::Sink::Kernel(&mut bytes)).map(|_| bytes)
+        };
+        let (before, outcome, after) = (contents()?, change(), contents()?);
+        let pairs = pages.clone().step_by(PAGE).zip(before.chunks(PAGE).zip(after.chunks(PAGE)));
+        let changed = pairs.filter(|(_, (old, new))| old != new).map(|(page, _)| page..page + PAGE as u64).collect();
+        self.renew_views(range, Some(&changed)).and(outcome)
+    }
+
+    fn renew_views(self: &Rc<Self>, range: &Range<u64>, changed: Option<&RangeSet<u64>>) -> Result<()> {
+        let runs = parts(&self.old_views.borrow(), &chunks_around(range));
+        runs.iter().try_for_each(|run| {
+            self.old_views.borrow_mut().remove(run.clone());
+            view::lend_again(self, run, changed)
+        })
+    }
+
+    pub(super) fn note_old_view(&self, range: &Range<u64>) {
+        self.old_views.borrow_mut().insert(chunks_around(range));
     }
 
     pub fn resize(self: &Rc<Self>, size: u64) -> Result<()> {
@@ -250,8 +281,9 @@ impl Extent {
         for run in self.runs_below_top(&range) {
             self.homes.borrow_mut().remove(run.clone());
             view::outdate(self, &run, view::follows)?;
-            view::lend_again(self, &run)?;
+            view::lend_again(self, &run, None)?;
         }
+        self.renew_views(&range, None)?;
         store::discard(start + range.start, range.end - range.start);
         Ok(())
     }
@@ -269,12 +301,22 @@ impl Extent {
         self.homes.borrow().overlapping(range).filter(|run| is_below(run.1)).map(|run| overlap(run.0, range)).collect()
     }
 
-    /// Moves the chunks around a range to the top layer.
+    /// Moves the chunks around a range to the top layer, where any change then shows in every mapping.
     pub(super) fn lift(self: &Rc<Self>, range: &Range<u64>) -> Result<()> {
+        self.lift_unchanged(range).and_then(|()| self.renew_views(range, None))
+    }
+
+    /// The same, but it may leave old views.
+    pub(super) fn lift_unchanged(self: &Rc<Self>, range: &Range<u64>) -> Result<()> {
+        if range.is_empty() {
+            return Ok(());
+        }
         self.window()?;
         let mut elsewhere = self.runs(&chunks_around(range));
         elsewhere.retain(|(_, home)| *home != Some(Home::Store(Layer::top())));
-        elsewhere.iter().try_for_each(|(run, _)| self.move_to_top(run).and_then(|()| view::lend_again(self, run)))
+        elsewhere.iter().try_for_each(|(run, _)| {
+            self.move_to_top(run).and_then(|()| view::lend_again(self, run, Some(&RangeSet::new())))
+        })
     }
 
     /// Lifts the chunk that has an offset, and gives its range.

@@ -162,7 +162,7 @@ impl AddressSpace {
         for part in wholes.flat_map(runs_in) {
             self.note_changes(1);
             let unfolded = match &part.backing {
-                Backing::File(extent) if part.borrows => view::present_around_copies(self, extent, &part),
+                Backing::File(extent) if part.borrows => view::present_around_copies(self, extent, &part, None),
                 _ => self.map_on_host(&part),
             };
             unfolded.expect("what was mapped can be mapped again");

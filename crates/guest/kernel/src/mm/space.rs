@@ -141,8 +141,8 @@ impl AddressSpace {
         regions.unlock_all();
         let census = sched::off_the_clock(|| {
             self.join_pieces();
-            self.census.fork()
-        });
+            view::prepare_views_for_relatives(self).map(|()| self.census.fork())
+        })?;
         let (heap, writes) = (self.heap.borrow().clone(), self.writes.clone());
         let child = Self::register(self.host.fork()?, regions, heap, writes, census, self.generated.clone());
         child.wires.replace(self.wires.borrow().clone());

@@ -6,6 +6,9 @@
 //! A private mapping that has been writable or executable *borrows*: it is given a private view of wherever the file's pages
 //! are, for the host to copy at a store. When they get another home it is given that, and keeps its copies. Every other
 //! mapping *follows* its file.
+//!
+//! Copies that relatives share cannot pass to another view, but only stay where they are, with a host mapping for each gap between
+//! them. So such a borrower keeps its old view for as long as that shows what the file holds in those gaps.
 
 use super::{
     AddressSpace, Backing, Extent, Region, census,
@@ -140,8 +143,9 @@ pub(super) fn refuse_stores(extent: &Rc<Extent>, pages: &Range<u64>) -> Result<(
     })
 }
 
-/// Shows each borrower the new home of a run, but for the pages that it has stored to.
-pub(super) fn lend_again(extent: &Rc<Extent>, run: &Range<u64>) -> Result<()> {
+/// Shows each borrower the new home of a run, but for the pages that it has stored to. If only the `changed` pages differ from
+/// what any of them shows, one may keep its old view.
+pub(super) fn lend_again(extent: &Rc<Extent>, run: &Range<u64>, changed: Option<&RangeSet<u64>>) -> Result<()> {
     if !extent.was_borrowed.get() {
         return Ok(());
     }
@@ -152,22 +156,34 @@ pub(super) fn lend_again(extent: &Rc<Extent>, run: &Range<u64>) -> Result<()> {
             space.make_room_on_host();
             // What is folded is presented when it is next used.
             let unfolded: Vec<_> = space.folded_views.borrow().gaps(&(piece.start..piece.end)).collect();
-            unfolded.iter().try_for_each(|run| present_around_copies(space, extent, &piece.clipped(run)))
+            unfolded.iter().try_for_each(|run| present_around_copies(space, extent, &piece.clipped(run), changed))
         };
         if follows(&region) { Ok(()) } else { space.visit(|| pieces.try_for_each(present)) }
     })
 }
 
-pub(super) fn present_around_copies(space: &AddressSpace, extent: &Rc<Extent>, region: &Region) -> Result<()> {
+pub(super) fn present_around_copies(
+    space: &AddressSpace,
+    extent: &Rc<Extent>,
+    region: &Region,
+    changed: Option<&RangeSet<u64>>,
+) -> Result<()> {
     space.unguard(&(region.start..region.end));
-    space.note_unfolded(&(region.start..region.end));
     let own = space.own_pages(region.start..region.end)?;
     let runs: RangeSet<_> = own.iter().map(|&(page, _)| page..page + PAGE).collect();
     let gaps: Vec<_> = runs.gaps(&(region.start..region.end)).collect();
     // A page that a relative may have too stays where it is, since to write it anew would make it two.
+    let is_shared = own.iter().any(|(_, state)| *state != State::Exclusive);
+    let is_current = |changed: &RangeSet<u64>| !gaps.iter().any(|gap| changed.overlaps(&region.clipped(gap).offsets()));
+    let keeps_view = is_shared && changed.is_some_and(is_current);
+    if !keeps_view {
+        space.note_unfolded(&(region.start..region.end));
+    }
     let room =
         MOST_CUTS.saturating_sub(space.cuts.borrow().len()).min(space.changes_left() + KEPT_AT_ONCE_BYTES / PAGE / 2);
-    if own.iter().any(|(_, state)| *state != State::Exclusive) && gaps.len() <= room {
+    if keeps_view {
+        extent.note_old_view(&region.offsets());
+    } else if is_shared && gaps.len() <= room {
         space.cuts.borrow_mut().extend(gaps.iter().cloned());
         space.note_changes(gaps.len());
         gaps.iter().try_for_each(|gap| present_with(extent, &region.clipped(gap), PROT_READ | PROT_WRITE))?;
@@ -179,6 +195,20 @@ pub(super) fn present_around_copies(space: &AddressSpace, extent: &Rc<Extent>, r
     protect_borrowed(extent, region)?;
     space.lay_wires_again(&(region.start..region.end));
     Ok(())
+}
+
+/// Call it before a process forks. A view of the top layer needs no other when its file changes, and is cheap to give while no
+/// copy is shared. That copies the file's pages, so it is only for scattered copies of a file that was opened for writing.
+pub(super) fn prepare_views_for_relatives(space: &AddressSpace) -> Result<()> {
+    let is_at_stake = |it: &Region| it.borrows && it.file.as_ref().is_some_and(|open| open.is_writable());
+    let regions = space.regions_where(is_at_stake);
+    if regions.iter().map(|it| space.private_runs_in(&(it.start..it.end))).sum::<usize>() < MOST_CUTS / 2 {
+        return Ok(());
+    }
+    regions.iter().try_for_each(|region| match &region.backing {
+        Backing::File(extent) => extent.lift_unchanged(&split_at_end(extent, region).0),
+        _ => Ok(()),
+    })
 }
 
 impl Extent {
