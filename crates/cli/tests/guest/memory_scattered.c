@@ -1,4 +1,4 @@
-// Calls beside mappings that are used in many pieces. Each at its quickest is held against what it usually took before.
+// Calls beside mappings that are used in many pieces. Each is timed at its quickest, against the same call before.
 #include "check.h"
 #include <sys/mman.h>
 
@@ -7,26 +7,16 @@ enum { PAGE = 4096, PAGES = 16384, STORES = 4000, ROUNDS = 30, MOST_TIMES = 10 }
 static int file;
 static char *table;
 
-static int by_length(const void *one, const void *other) {
-    long long difference = *(const long long *)one - *(const long long *)other;
-    return (difference > 0) - (difference < 0);
-}
-
-static long long ranked_ns(void (*work)(void), int rank) {
-    long long took[ROUNDS];
+static long long quickest_ns(void (*work)(void)) {
+    long long least = INT64_MAX;
     for (int round = 0; round < ROUNDS; round++) {
         long long began = now_ns(CLOCK_MONOTONIC);
         work();
-        took[round] = now_ns(CLOCK_MONOTONIC) - began;
+        long long took = now_ns(CLOCK_MONOTONIC) - began;
+        if (took < least) least = took;
     }
-    qsort(took, ROUNDS, sizeof *took, by_length);
-    return took[rank];
+    return least;
 }
-
-static long long quickest_ns(void (*work)(void)) { return ranked_ns(work, 0); }
-
-// A bound never comes from the quickest, since a guest may pay for one round in the next.
-static long long usual_ns(void (*work)(void)) { return ranked_ns(work, ROUNDS * 3 / 4); }
 
 static long offset_of(long nth) { return nth * 7919 % PAGES * PAGE; }
 
@@ -40,7 +30,7 @@ static void store_and_fork(void) {
 }
 
 static void scattered_stores_do_not_slow_a_fork(void) {
-    long long before_ns = usual_ns(store_and_fork);
+    long long before_ns = quickest_ns(store_and_fork);
     add_to_all();
     CHECK(quickest_ns(store_and_fork) < MOST_TIMES * before_ns + MS);
 }
@@ -62,7 +52,7 @@ static void grow_and_shrink(void) {
 }
 
 static void many_mappings_do_not_slow_a_change_of_size(void) {
-    long long before_ns = usual_ns(grow_and_shrink);
+    long long before_ns = quickest_ns(grow_and_shrink);
     for (int count = 0; count < 20000; count++) OK(mmap(NULL, PAGE, PROT_READ, MAP_SHARED, file, 0));
     CHECK(quickest_ns(grow_and_shrink) < MOST_TIMES * before_ns + MS);
 }
@@ -85,8 +75,8 @@ static void rewrite_and_run_code(void) { rewrite_code(), run_code(); }
 
 static void code_is_as_quick_after_a_change_of_protection(void) {
     code = memset(OK(mmap(NULL, CODE_BYTES, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0)), 0xc3, CODE_BYTES);
-    long long apart_ns = usual_ns(rewrite_code);
-    apart_ns += usual_ns(run_code);
+    long long apart_ns = quickest_ns(rewrite_code);
+    apart_ns += quickest_ns(run_code);
     CHECK(quickest_ns(rewrite_and_run_code) < 5 * apart_ns / 2 + MS / 10);
 }
 
