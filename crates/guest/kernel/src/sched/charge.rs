@@ -20,7 +20,7 @@ const DUE_DEBT_NS: u64 = 50_000;
 /// A debt just short of that may grow by this much before the next sample, or every step would have one.
 const LEAST_CREDIT_NS: u64 = 4_000;
 /// Steps that meet the deadline have a sample after this many.
-const MOST_FREE_STEPS: u64 = 0;
+const MOST_FREE_STEPS: u64 = 512;
 /// Checking the deadline is left off the clock, but one part in so many of a lap always counts. So no error in its cost can
 /// hide work, and a loop that only reads the clock takes no more than so many times real time.
 const LAP_PER_SURE_WORK: u64 = 4;
@@ -334,7 +334,7 @@ fn book() -> (u64, u64) {
     count_fixed_costs();
     let copying_ns = if used_ns >= COPYING_LAP_NS { take_copying_ns().min(used_ns) } else { 0 };
     let (lap_ns, checks) = (used_ns - copying_ns, measured::step() - BOOKS.booked_step.replace(measured::step()));
-    let checking_ns = (checks.saturating_sub(1) * deadline::check_ns()).min(lap_ns - lap_ns / LAP_PER_SURE_WORK);
+    let checking_ns = (checks * deadline::check_ns()).min(lap_ns - lap_ns / LAP_PER_SURE_WORK);
     let work_ns = (lap_ns - checking_ns + BOOKS.surcharge_ns.take()).saturating_sub(SAMPLE_NS);
     let owed_ns = throttled(work_ns).saturating_sub(BOOKS.fixed_ns.take());
     if BOOKS.is_own_work.get() {
@@ -406,7 +406,7 @@ pub(super) fn begin_burst() {
         left_ns if left_ns == 0 || tab.off_clock_ns.get() >= DUE_OFF_CLOCK_NS => 0,
         left_ns => unthrottled(left_ns.max(LEAST_CREDIT_NS)).saturating_sub(BOOKS.surcharge_ns.get()),
     };
-    deadline::set((is_measuring() && MOST_FREE_STEPS != 0).then(|| with_tab(credit_ns)));
+    deadline::set(is_measuring().then(|| with_tab(credit_ns)));
 }
 
 /// Takes the step that ends a burst, and returns what its thread must pay first. `call` is the number of the one that it makes.
