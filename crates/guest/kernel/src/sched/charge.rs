@@ -412,7 +412,7 @@ pub(super) fn begin_burst() {
 /// Takes the step that ends a burst, and returns what its thread must pay first. `call` is the number of the one that it makes.
 #[inline]
 pub(super) fn end_burst(task: &Task, call: Option<u64>) -> u64 {
-    if !timer::has_ticked() && (call.is_some() || deadline::is_met()) && measured::try_step() {
+    if !timer::has_ticked() && deadline::is_met() && measured::try_step() {
         0
     } else {
         end_burst_with_sample(task, call)
