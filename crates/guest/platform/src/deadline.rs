@@ -33,7 +33,7 @@ pub fn set(used_ns: Option<u64>) {
 #[inline]
 pub fn is_met() -> bool {
     DEADLINE.host_ns.get() == NONE || {
-        let now_ns = counter_ns().wrapping_add(DEADLINE.timespec.get()[0]);
+        let now_ns = meter::host_now_ns();
         let is_met = now_ns < DEADLINE.host_ns.get();
         if is_met {
             DEADLINE.met_host_ns.set(now_ns);
@@ -57,12 +57,6 @@ pub fn check_ns() -> u64 {
 /// Takes the quickest of a few, since any one may be interrupted.
 #[cold]
 pub fn time_check() {
-    DEADLINE.timespec.set([meter::host_now_ns().wrapping_sub(counter_ns()), 0]);
-    CHECK_NS.set(10);
-}
-
-/// For a counter of 2.596 GHz only.
-fn counter_ns() -> u64 {
-    // SAFETY: it does not trap.
-    (unsafe { core::arch::x86_64::_rdtsc() } * 1578) >> 12
+    let times_ns: [u64; 4] = core::array::from_fn(|_| meter::host_now_ns());
+    CHECK_NS.set(times_ns.array_windows().map(|[before, after]| after - before).fold(u64::MAX, u64::min));
 }

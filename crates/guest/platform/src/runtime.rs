@@ -11,6 +11,7 @@ use linux_raw_sys::general::{
     __NR_arch_prctl, __NR_mmap, __NR_munmap, __NR_prctl, __NR_pwrite64, MAP_ANONYMOUS, MAP_FIXED, MAP_PRIVATE,
     PROT_READ, PROT_WRITE,
 };
+use linux_raw_sys::prctl::{PR_SET_TSC, PR_TSC_SIGSEGV};
 use lockstep_device::layout::{ARCH_SET_CPUID, ARENA_OFFSET, MEMORY_FD};
 
 /// The scheduler's stack is the first part of the heap's mapping.
@@ -67,6 +68,8 @@ extern "C" fn prepare() {
             copy::map_shared_regions()?;
             HEAP.claim(layout::HEAP + MAIN_STACK_BYTES..layout::HEAP + layout::HEAP_BYTES)?;
         }
+        // SAFETY: it touches no memory, and the kernel has no `rdtsc`.
+        unsafe { host::call(__NR_prctl, [PR_SET_TSC as usize, PR_TSC_SIGSEGV as usize]) }?;
         cpu::identify();
         // SAFETY: it touches no memory, and the kernel has no other `cpuid`. Where a host refuses, the agent knows.
         let _ = unsafe { host::call(__NR_arch_prctl, [ARCH_SET_CPUID as usize, 0]) };

@@ -131,9 +131,9 @@ lockstep_vdso_paid:
     ret
     # As `deadline::is_met`.
 .Lcheck:
-    # {host_clock} {timespec}
-    mov r11, rdx; rdtsc; shl rdx, 32; or rax, rdx; imul rax, rax, 1578; shr rax, 12; mov rdx, r11
-    add rax, [rip + {deadline} + {timespec}]
+    mov edi, {host_clock}; lea rsi, [rip + {deadline} + {timespec}]; mov eax, {clock_gettime}; syscall
+    imul rax, [rsi], 1000000000; add rax, [rsi + 8]
+    mov rdi, r9; mov rsi, r10
     cmp rax, [rip + {deadline} + {host}]; jae .Ltrap
     mov [rip + {deadline} + {met}], rax
     mov rax, [rip + {clock} + {now}]; add rax, [rip + {clock} + {reading}]
