@@ -36,6 +36,7 @@ fn main() {
         "../netlink",
         "../netstack",
         "../platform",
+        "../policy",
         "../routing",
         "../voidstar",
         "../../../Cargo.toml",

@@ -24,7 +24,7 @@ pub use operands::Span;
 pub use program::Program;
 pub use seeking::{Passed, seek};
 pub use site::{JUMP_BYTES, Site, code_at, decode};
-pub use spin::{Look, Spin, find_spin};
+pub use spin::{Spin, find_spin};
 
 use crate::prelude::*;
 use core::ops::Range;

@@ -15,6 +15,7 @@ use crate::{
 use alloc::collections::BTreeSet;
 use core::result::Result;
 use lockstep_platform::Trap;
+use lockstep_policy::looking::Look;
 use serde::{Deserialize, Serialize};
 use yaxpeax_x86::long_mode::Opcode;
 
@@ -28,17 +29,6 @@ const MOST_COUNTERS: usize = 3;
 const POLLING_STEPS: usize = 128;
 /// A loop that branches on what it polls may take other paths of this length in two rounds, and still be the same loop.
 const DETOUR_STEPS: usize = 48;
-
-/// How far to follow a thread.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Look {
-    /// Until its whole state repeats.
-    Whole,
-    /// Mostly for two rounds. It finds a loop that counts too, and leaves the thread anywhere in that.
-    Brief,
-    /// The same, if the first round is short.
-    Glance,
-}
 
 /// A loop that has the same addresses in each round.
 #[derive(Clone, Serialize, Deserialize)]

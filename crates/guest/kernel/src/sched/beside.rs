@@ -6,19 +6,22 @@
 use super::{
     burst::{self, End, Leg, Stop},
     charge, cpu,
-    exposure::SHORTEST_TASK_NS,
     lap::{self, Lap},
-    looking, measured, spinning,
-    splitting::{self, Cut, FINEST_NS, Split},
+    measured, spinning, splitting,
 };
 use crate::{
     mm::AddressSpace,
-    place::{self, Look, Program, Spin},
+    place::{self, Program, Spin},
     prelude::*,
 };
 use alloc::collections::BTreeSet;
 use core::result::Result;
 use lockstep_platform::{Trap, timer::USUAL_TICK_NS};
+use lockstep_policy::{
+    exposure::SHORTEST_TASK,
+    looking::Look,
+    splitting::{Cut, FINEST_NS, Split},
+};
 
 /// A lap is this share of the burst so far, which bounds the error in the time of a store or a spin.
 const LAPS_PER_BURST: u64 = 4;
@@ -52,7 +55,7 @@ impl Spins {
     /// It has paid for `spare_ns` of a spin, or less if another's store `has_ended` that.
     pub(super) fn note(&self, spin: &Spin, spare_ns: u64, has_ended: bool) {
         if let Some((look, cost_ns)) = self.unproven.take().filter(|_| !has_ended) {
-            looking::note_vain(look, cost_ns);
+            splitting::note_vain_look(look, cost_ns);
         }
         let mut code = self.code.borrow_mut();
         self.trusted
@@ -125,7 +128,7 @@ impl Laps<'_> {
         let (outcome, thread) = (self.run_laps(), self.program.thread);
         spinning::note_stores(charge::debt_ns().saturating_sub(self.old_debt_ns));
         if let Some(split) = self.split {
-            split.pay(self.own_ns, matches!(outcome, Ok(Outcome::Stopped(_, Some(_)))));
+            splitting::pay(split, self.own_ns, matches!(outcome, Ok(Outcome::Stopped(_, Some(_)))));
         }
         match outcome {
             Ok(Outcome::Stopped(stop, spin)) => self.stop(stop, spin),
@@ -150,8 +153,8 @@ impl Laps<'_> {
             Some(Cut::Steps(count)) if self.own(|| program.step_and_stand(count))? => {
                 return Ok(Outcome::Stopped(Stop::Steps(count), None));
             }
-            Some(Cut::Early(ns)) => self.run_a_lap(ns).map(|()| 0)?,
-            Some(Cut::After(ns)) => charge::unthrottled(ns).max(1),
+            Some(Cut::Early(after)) => self.run_a_lap(after.0).map(|()| 0)?,
+            Some(Cut::After(after)) => charge::unthrottled(after.0).max(1),
             _ if self.is_timed => u64::MAX,
             _ => return program.run_to_tick().map(|()| Outcome::Long),
         };
@@ -172,7 +175,7 @@ impl Laps<'_> {
             return Ok(Outcome::Long);
         }
         // No tick would ever meet a spin that is always split first.
-        let may_spin = spins.has(program.rip()) || (!self.is_timed && self.used_ns >= SHORTEST_TASK_NS);
+        let may_spin = spins.has(program.rip()) || (!self.is_timed && self.used_ns >= SHORTEST_TASK.0);
         if cpu::has_several()
             && may_spin
             && let Some((stop, spin)) = self.look()?
@@ -207,7 +210,9 @@ impl Laps<'_> {
         let (program, spins, own_ns) = (self.program, &self.program.thread.task.habits.spins, self.own_ns);
         let is_known = spins.has(program.rip());
         let (used_ns, is_free) = (self.used_ns, charge::is_free());
-        let Some(look) = (if is_known { Some(Look::Brief) } else { looking::afford(used_ns) }) else { return Ok(None) };
+        let Some(look) = (if is_known { Some(Look::Brief) } else { splitting::afford_look(used_ns) }) else {
+            return Ok(None);
+        };
         let trusted = spins.trusted.borrow_mut().take_if(|spin| !is_free && spin.code.contains(&program.rip()));
         spins.is_on_trust.set(trusted.is_some());
         let named = |spin| Ok(place::name_soon(program, used_ns)?.map(|place| (Stop::Place(place.into()), spin)));
@@ -222,7 +227,7 @@ impl Laps<'_> {
             _ if is_known => {}
             Ok(Some((Stop::Spin, _))) => {}
             Ok(Some(_)) => spins.unproven.set(Some((look, self.own_ns - own_ns))),
-            _ => looking::note_vain(look, self.own_ns - own_ns),
+            _ => splitting::note_vain_look(look, self.own_ns - own_ns),
         }
         found
     }
@@ -235,7 +240,7 @@ impl Laps<'_> {
                 let spare_ns = self.spare_ns.max(FINEST_NS);
                 (debt_ns.saturating_sub(self.spare_ns) + spare_ns, Some((spin, spare_ns)))
             }
-            None => (debt_ns.max(self.split.map_or(0, |split| split.stall_ns)), None),
+            None => (debt_ns.max(self.split.map_or(0, |split| split.stall.0)), None),
         };
         let leg = Leg { used_ns: self.used_ns, charged_ns, stop: Some(stop), wait, ..Leg::default() };
         measured::write_leg(&leg);

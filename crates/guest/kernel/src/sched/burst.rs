@@ -9,18 +9,17 @@ use super::{
     exposure::Exposure,
     lap::Lap,
     measured::{self, Entry},
-    spinning,
-    splitting::{self, FINEST_NS},
-    strides,
+    spinning, splitting, strides,
     task::pay_charge,
 };
 use crate::{
     cgroup, machine,
-    place::{self, FirstStore, Look, Passed, Place, Program, Spin},
+    place::{self, FirstStore, Passed, Place, Program, Spin},
     prelude::*,
 };
 use core::result::Result;
 use lockstep_platform::{Trap, fiber, timer::USUAL_TICK_NS};
+use lockstep_policy::{looking::Look, splitting::FINEST_NS};
 use serde::{Deserialize, Serialize};
 
 /// A burst that a tick meets before this is left alone.
@@ -280,7 +279,7 @@ impl Recording<'_> {
             self.take_charge_ns();
             settled.err()
         });
-        self.leg.percent = charge::percent();
+        self.leg.percent = charge::present_throttle().percent;
         measured::end_leg(&self.leg);
         thread.task.habits.long_bursts.note_leg(self.leg.used_ns);
         if is_out_of_turn {

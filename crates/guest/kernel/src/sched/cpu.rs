@@ -10,7 +10,7 @@ use super::{
     dice::{self, Draw},
     queue::Queue,
     shares,
-    task::{State, TIMER_SLACK_NS, Waker},
+    task::{State, Waker},
     timer,
 };
 use crate::{cgroup, prelude::*};
@@ -19,7 +19,7 @@ use crate::{cgroup, prelude::*};
 pub const SLICE_NS: u64 = 1_000_000;
 pub(super) const LONGEST_SLICE_NS: u64 = 3_000_000;
 /// How long a task may keep a CPU from one that a timer or a packet woke.
-pub(super) const SHORT_SLICE_NS: u64 = TIMER_SLACK_NS;
+const SHORT_SLICE_NS: u64 = lockstep_policy::splitting::SHORT_SLICE.0;
 /// How long the runner may go on while a thread on another CPU is ready to.
 const RUN_ON_NS: u64 = 10_000;
 /// A thread that owes this much is computing. A shorter charge may or may not come through the scheduler, by where a turn

@@ -1,8 +1,9 @@
 //! Running a program for a short while by the host's fine timer, whose own cost stays off the clock.
 
-use super::{charge, cpu, splitting::FINEST_NS};
+use super::{charge, cpu};
 use crate::place::Program;
 use lockstep_platform::{Trap, meter, timer};
+use lockstep_policy::splitting::FINEST_NS;
 
 /// The most that the host takes to report its timer.
 const SLOWEST_RING_NS: u64 = 40_000;

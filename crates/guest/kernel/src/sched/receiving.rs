@@ -1,20 +1,16 @@
-//! What the kernel's work between tasks may cost, which is mostly taking in packets.
-//!
-//! It is charged to the process that ran last, and more packets come while that pays. Unbounded, a flood would make each charge
-//! longer than the one before. Linux gives such work a fair share of a CPU, so here it costs at most half of the time that passes.
+//! Keeps the kernel's work between tasks apart from theirs, since it has [a bound](lockstep_policy::receiving).
 //!
 //! After a slow hand-off it mostly goes on filling the caches again, which says how crowded the host is, and nothing of the guest.
 
 use super::{charge, clock};
 use crate::prelude::*;
 use lockstep_platform::meter;
+use lockstep_policy::{ClusterNs, HostNs, receiving::Receiving};
 
 /// Keeping packets' work apart from a task's takes two readings of the host's clock, so fewer than this are not.
 const MANY_PACKETS: u32 = 16;
 /// The most that fewer cost after a slow hand-off: each of them, and beginning the turn.
-const COLD_PIECE_NS: u64 = 5_000;
-/// How far back unused time can be drawn on.
-const MEMORY_NS: u64 = 2_000_000;
+const COLD_PIECE: HostNs = HostNs(5_000);
 
 struct Share {
     /// No task has run in the present lap.
@@ -23,15 +19,14 @@ struct Share {
     is_cold: Cell<bool>,
     /// Since a task last ran.
     packets: Cell<u32>,
-    /// The share of the time before this has been used.
-    used_until_ns: Cell<u64>,
+    bound: RefCell<Receiving>,
 }
 
 static SHARE: Global<Share> = Global::new(Share {
     is_apart: Cell::new(false),
     is_cold: Cell::new(false),
     packets: Cell::new(0),
-    used_until_ns: Cell::new(0),
+    bound: RefCell::new(Receiving::NEW),
 });
 
 /// A lap has begun with the member's turn.
@@ -70,18 +65,15 @@ fn end_lap() {
 
 /// How much of what a lap has cost is to be paid.
 #[inline]
-pub(super) fn bounded(owed_ns: u64) -> u64 {
+pub(super) fn bounded(owed: ClusterNs) -> ClusterNs {
     if !SHARE.is_apart.get() {
-        return owed_ns;
+        return owed;
     }
-    let owed_ns = match SHARE.packets.get() {
+    let owed = match SHARE.packets.get() {
         packets @ ..MANY_PACKETS if SHARE.is_cold.get() => {
-            owed_ns.min(charge::throttled(COLD_PIECE_NS * u64::from(packets + 1)))
+            owed.min(charge::present_throttle().apply(COLD_PIECE * u64::from(packets + 1)))
         }
-        _ => owed_ns,
+        _ => owed,
     };
-    let from_ns = SHARE.used_until_ns.get().max(clock::now().saturating_sub(MEMORY_NS));
-    let owed_ns = owed_ns.min(clock::now().saturating_sub(from_ns) / 2);
-    SHARE.used_until_ns.set(from_ns + 2 * owed_ns);
-    owed_ns
+    SHARE.bound.borrow_mut().bound(ClusterNs(clock::now()), owed)
 }

@@ -3,7 +3,7 @@
 //! Only one thread's code runs at a time, so the store cannot come while the spinner runs. It is stopped as soon as that is
 //! seen, and what it spun is a *spare* charge. A burst that changes what it polls lets it off the rest, from the time of the store.
 
-use super::{Task, charge, cpu, exposure::Exposure, measured::measured, task::pay_charge};
+use super::{Task, charge, cpu, measured::measured, splitting, task::pay_charge};
 use crate::{
     mm::AddressSpace,
     place::{Program, Span, Spin},
@@ -124,7 +124,7 @@ pub(super) fn wait(program: Program, spin: &Spin, mut spare_ns: u64) -> Result<b
             WAITERS.borrow_mut().retain(|other| !Rc::ptr_eq(other, &waiter));
             // If a signal has come, nothing could let it off after the handler. But rounds that count may have been work.
             if !spin.counts {
-                Exposure::note_vain_spin();
+                splitting::note_vain_spin();
                 task.charge_ns.update(|owed_ns| owed_ns.saturating_sub(spare_ns));
             }
             return Ok(false);

@@ -4,6 +4,7 @@ use super::{CpuSet, Timer, account, account::Account, charge, charge::Tab, clock
 use crate::{cgroup::Cgroup, mm::AddressSpace, prelude::*};
 use core::any::Any;
 use lockstep_platform::fiber::{self, Fiber};
+use lockstep_policy::ClusterNs;
 
 /// How long Linux lets a thread oversleep by default, and on an idle machine it does.
 pub const TIMER_SLACK_NS: u64 = 50_000;
@@ -60,7 +61,9 @@ pub struct Task {
     /// Shared by the tasks of its address space.
     pub(super) tab: RefCell<Option<Rc<Tab>>>,
     /// Its debt, while a thread that had no part in that has taken its CPU.
-    pub(super) set_aside_ns: Cell<u64>,
+    pub(super) set_aside: Cell<ClusterNs>,
+    /// Its first step after a timer or a signal.
+    pub(super) timer_step: Cell<Option<u64>>,
     /// Until its code goes on.
     pub(super) woken_by: Cell<Option<Waker>>,
     pub(super) claim: Claim,
@@ -94,7 +97,8 @@ pub fn spawn(kind: TaskKind, body: impl FnOnce() + 'static) -> Rc<Task> {
             owner: RefCell::new(None),
             account: RefCell::new(account::named("kernel")),
             tab: RefCell::new(None),
-            set_aside_ns: Cell::new(0),
+            set_aside: Cell::default(),
+            timer_step: Cell::new(None),
             woken_by: Cell::new(None),
             claim: cpu::try_current().map_or_else(Claim::default, |it| it.claim.for_child()),
             cpu_ns: Cell::new(0),
