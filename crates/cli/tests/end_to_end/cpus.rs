@@ -80,13 +80,10 @@ fn a_spin_lasts_as_long_as_the_work_that_it_waits_for() {
 #[test]
 fn work_that_a_store_only_steers_is_charged_in_full() {
     let scratch = Scratch::new();
-    scratch.compile("programs/steered_work.c", &[]);
-    // Taken for a spin, it reads about 70% in every run. A busy host can shorten one run's ratio as much.
-    let is_in_full = (0..8).any(|_| {
-        scratch.run(&(program_episode("1m", &[]) + "cpus = 2"), &[]).ok();
-        scratch.stdout("episode", "guest").lines().filter(|percent| percent.parse::<u64>().unwrap() >= 90).count() == 2
-    });
-    assert!(is_in_full, "{}", scratch.stdout("episode", "guest"));
+    scratch.compile("programs/steered_work.c", &[]).run(&(program_episode("1m", &[]) + "cpus = 2"), &[]).ok();
+    // Taken for a spin, it reads about 70%.
+    let percents: Vec<u64> = scratch.stdout("episode", "guest").lines().map(|line| line.parse().unwrap()).collect();
+    assert!(percents.len() == 2 && percents.iter().all(|percent| *percent >= 90), "{percents:?}");
     scratch.check_replay("episode", &[]);
 }
 
@@ -114,12 +111,9 @@ fn go_java_and_python_hand_over_by_spinning() {
     scratch.shell(&format!("cp -r {folder:?} app && mv program app && javac app/Spin.java"));
     for command in [&["/app/program"][..], &["java", "-Xmx128m", "-cp", "/app", "Spin"], &["python3", "/app/spin.py"]] {
         let member = verdict_member("guest", command);
-        // An interpreter's spin is not always recognised within so few turns.
-        let is_quick = (0..8).any(|_| {
-            scratch.run(&format!("limit = '1m'\n{member}cpus = 2\nfiles = {{ '/app' = 'app' }}"), &[]).ok();
-            scratch.stdout("episode", "guest").trim().parse::<u64>().unwrap() < 1_250_000
-        });
-        assert!(is_quick, "{command:?}");
+        scratch.run(&format!("limit = '1m'\n{member}cpus = 2\nfiles = {{ '/app' = 'app' }}"), &[]).ok();
+        let hand_over_ns: u64 = scratch.stdout("episode", "guest").trim().parse().unwrap();
+        assert!(hand_over_ns < 1_250_000, "{command:?}: {hand_over_ns}");
         scratch.check_replay("episode", &[]);
     }
 }

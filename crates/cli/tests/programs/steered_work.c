@@ -2,8 +2,9 @@
 // For each kind it prints how long that takes, as a percentage of the same work beside a word that stands still.
 #include "../guest/check.h"
 
+#define PAIRS 25
 #define STEERED(operand) \
-    for (long round = 0; round < 50000000; round++) { \
+    for (long round = 0; round < 15000000; round++) { \
         if (word & 1) asm volatile("rolq $1, %0; rolq $1, %0; nop" : operand(value)); \
         else asm volatile("nop; rolq $1, %0; rolq $1, %0" : operand(value)); \
     }
@@ -24,11 +25,17 @@ static long long took_ns(void (*work)(long), long by) {
     return now_ns(CLOCK_MONOTONIC) - began_ns;
 }
 
-// The host's speed varies, so the two take turns.
+static int rising(const void *a, const void *b) { return *(const long long *)a - *(const long long *)b; }
+
+// The host's speed varies, so the two take turns, and the median pair counts.
 static void compare(void (*work)(long)) {
-    long long sums_ns[2] = {0};
-    for (int turn = 0; turn < 8; turn++) sums_ns[turn % 2] += took_ns(work, turn % 2);
-    printf("%lld\n", 100 * sums_ns[1] / sums_ns[0]);
+    long long percents[PAIRS];
+    for (int pair = 0; pair < PAIRS; pair++) {
+        long long still_ns = took_ns(work, 0);
+        percents[pair] = 100 * took_ns(work, 1) / still_ns;
+    }
+    qsort(percents, PAIRS, sizeof *percents, rising);
+    printf("%lld\n", percents[PAIRS / 2]);
 }
 
 int main(void) {
