@@ -5,6 +5,7 @@ set -eu
 # shellcheck source=examples/kubernetes/cluster/common.sh
 . /cluster/common.sh
 me=$(hostname)
+address=$(members "$me\$" | cut -d ' ' -f 1)
 controls=$(members control | cut -d ' ' -f 2)
 secrets="--token sample.0123456789abcdef --discovery-token-unsafe-skip-ca-verification"
 
@@ -35,6 +36,22 @@ await_control_plane() {
     until busybox nc "$1" 6443 -e true 2> /dev/null; do sleep 1; done
 }
 
+has_vote() {
+    busybox wget -qO /dev/null 127.0.0.1:2381/health &&
+        busybox wget -qO- 127.0.0.1:2381/metrics | grep -qx 'etcd_server_is_learner 0'
+} 2> /dev/null
+
+# kubeadm 1.34.3 asks whichever etcd connects first whether to promote its own. That is often its own, which refuses while it is
+# a learner: https://github.com/kubernetes/kubeadm/issues/3287
+hide_learner() {
+    set -- OUTPUT --protocol tcp --destination "$address" --dport 2379 --jump REJECT
+    iptables --insert "$@"
+    {
+        until has_vote; do sleep 1; done
+        iptables --delete "$@"
+    } &
+}
+
 make_cluster() {
     sed "s/PROXY_MODE/${PROXY_MODE:-iptables}/" /cluster/kubeadm.yaml > /tmp/kubeadm.yaml
     kubeadm init --config /tmp/kubeadm.yaml --upload-certs
@@ -54,7 +71,7 @@ echo 1 > /proc/sys/net/ipv4/ip_forward
 mkdir -p /etc/cni/net.d /var/lib/cni /etc/kubernetes/manifests /etc/kubernetes/pki
 # containerd does not flush its notes here. If a power loss leaves one empty, it can never stop that pod.
 mount -t tmpfs tmpfs /var/lib/cni
-sed "s/SUBNET/10.244.$(members "$me\$" | awk -F '[. ]' '{ print $4 }').0/" /cluster/pods.conflist > /etc/cni/net.d/pods.conflist
+sed "s/SUBNET/10.244.${address##*.}.0/" /cluster/pods.conflist > /etc/cni/net.d/pods.conflist
 supervise containerd --config /cluster/containerd.toml --log-level warn
 until [ -S /run/containerd/containerd.sock ]; do sleep 0.1; done
 supervise run_kubelet
@@ -72,6 +89,7 @@ if [ ! -e /var/lib/joined ]; then
             make_cluster
         else
             await_control_plane "$previous"
+            hide_learner
             kubeadm join api:6443 $secrets --control-plane --certificate-key "$(printf %064d 1)" --patches /cluster/patches
             # Both name servers began on the first machine. kubeadm's manual has them spread out so.
             kubectl rollout restart --namespace kube-system deployment/coredns
