@@ -37,8 +37,8 @@ FAULTS = [
     "link = {{ from = 'm{}', to = 'judge', latency = '2ms', jitter = '3ms', loss = 0.1, duplicate = 0.1 }}",
     "link = {{ from = 'm{}', to = 'judge', latency = '0s', loss = 0.0 }}",
 ]
-# It has no end of its own.
-NOT_RUN = {"cluster"}
+# `cluster.toml` has no end of its own.
+EXAMPLES = [path for path in sorted(REPOSITORY.glob("examples/*/*.toml")) if path.stem != "cluster"]
 COLUMNS = ["runs", "not replayable", "differed", "did not pass", "seconds"]
 
 
@@ -122,10 +122,14 @@ def reports(scratch: Scratch, *args: object) -> dict[str, Any]:
     return {Path(report["folder"]).name: report for report in map(json.loads, printed.splitlines())}
 
 
+def one_branch(file: Path, nth: int) -> list[str]:
+    """A whole sweep would take up too much of the time at once."""
+    return ["--branch", f"sweep-{nth % 8}"] if "[[sweep]]" in file.read_text() else []
+
+
 def run_and_replay(scratch: Scratch, files: list[Path], args: Namespace) -> Counter[str]:
     began, counts = time.monotonic(), Counter(commands=1)
-    # A whole sweep would take up too much of the time at once.
-    branch = ["--branch", f"sweep-{random.randrange(8)}"] if "[[sweep]]" in files[0].read_text() else []
+    branch = one_branch(files[0], random.randrange(8))
     runs = reports(scratch, "run", *files, "--jobs", 1, *branch, *args.run_with.split())
     if not runs:
         raise SystemExit(f"{files[0]} gave no report")
@@ -188,8 +192,7 @@ def main() -> None:
     parser.add_argument("--save", type=Path, help="where to move the results of the rest, to replay elsewhere")
     args = parser.parse_args()
 
-    examples = [path for path in sorted(REPOSITORY.glob("examples/*/*.toml")) if path.stem not in NOT_RUN]
-    kinds = [Kind(path.stem, [path], args.runs) for path in args.files + (examples if args.examples else [])]
+    kinds = [Kind(path.stem, [path], args.runs) for path in args.files + (EXAMPLES if args.examples else [])]
     with scratch_for(args.lockstep) as scratch:
         kinds += mix(scratch, args.runs, args.small_runs) if args.mix or not kinds else []
         kinds = [kind for kind in kinds if any(part in kind.name for part in args.only)]
@@ -204,4 +207,5 @@ def main() -> None:
     raise SystemExit(rows["all"]["differed"] > 0)
 
 
-main()
+if __name__ == "__main__":
+    main()
