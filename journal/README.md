@@ -12,6 +12,7 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [Who runs next, and for how long](turns.md): *replaced by [time-model.md](time-model.md)*
 - [Cluster time that owes nothing to the host](time-model.md): *partly replaced by [short-work.md](short-work.md)*
 - [Short work takes time, and seeds vary the order](short-work.md)
+- [Endless loops with free computing](free-loops.md)
 - [Preempting at a place named by state](places.md): *partly replaced by [large-programs.md](large-programs.md)*
 - [What a member gets when its core is overloaded](overload.md)
 - [Charging what Linux would have taken](linux-call-costs.md)

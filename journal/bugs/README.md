@@ -192,6 +192,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [forward-resets-a-reply-that-was-whole](forward-resets-a-reply-that-was-whole.md) | `forward` reset a reply that was whole | mended |
 | [forward-turns-reset-into-clean-end](forward-turns-reset-into-clean-end.md) | `forward` turned a reset into a clean end | mended |
 | [forwarded-reply-test-fails-by-chance](forwarded-reply-test-fails-by-chance.md) | The test of a forwarded reply failed once | mended |
+| [free-kubeadm-boots-differ](free-kubeadm-boots-differ.md) | With free computing, one seed gave each kubeadm boot another digest | mended |
 | [freeze-makes-a-signals-death-a-failure](freeze-makes-a-signals-death-a-failure.md) | Other faults used up a wrapper's time to pass a signal's code on | mended |
 | [frozen-member-still-writes-back](frozen-member-still-writes-back.md) | A frozen member's disk still wrote back | mended |
 | [full-conntrack-table-keeps-closed-connections](full-conntrack-table-keeps-closed-connections.md) | A full table of tracked connections kept closed ones | mended |
@@ -261,6 +262,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [killed-group-of-hold-leaves-a-daemon](killed-group-of-hold-leaves-a-daemon.md) | SIGKILL of `hold`'s whole group left a daemon | mended |
 | [killed-hold-leaves-its-command-running](killed-hold-leaves-its-command-running.md) | SIGKILL or SIGQUIT of `hold` left its command running | mended |
 | [kubeadm-1.33-fails-preflight](kubeadm-1.33-fails-preflight.md) | kubeadm 1.33 refused a guest in its preflight check | mended |
+| [kubeadm-cannot-promote-a-learner](kubeadm-cannot-promote-a-learner.md) | A second control plane could not join over a slower network | mended in the example |
 | [large-blocking-read-hangs](large-blocking-read-hangs.md) | A blocking read that waited for more than the buffers hold hung | mended |
 | [large-cluster-goes-to-hosts-that-are-too-small](large-cluster-goes-to-hosts-that-are-too-small.md) | An episode failed on small hosts while a large one was idle | mended |
 | [large-commits-pass-etcds-limit](large-commits-pass-etcds-limit.md) | A commit of many large values could pass etcd's limit on a request | mended |

@@ -130,17 +130,35 @@ fn a_loop_that_nothing_waits_for_is_paused_dumped_and_followed() {
     assert_eq!(farm.replay_through_the_api(copy).json()["digest"], copied["digest"]);
 }
 
-#[test]
-fn with_free_computing_the_seed_names_a_run_that_spins() {
+fn check_seed_names_the_run(source: &str, more: &str) {
     let scratch = Scratch::new();
     let keys = "computing = 'free'\nseed = 1\ndate = '2030-01-01T00:00:00Z'\n";
-    let episode = format!("{keys}{}{}", program_episode("1s", &[]), judge(0));
-    scratch.compile("programs/spin_wait.c", &[]);
+    let episode = format!("{keys}{}{more}\n{}", program_episode("1s", &[]), judge(0));
+    scratch.compile(source, &[]);
     let [first, others @ ..] = [&[][..], &[], TWO_HOSTS].map(|flags| {
         scratch.run(&episode, flags).ok();
         scratch.report("episode")["digest"].clone()
     });
     assert_eq!(others, [first.clone(), first]);
+    scratch.check_replay("episode", &[]);
+}
+
+#[test]
+fn with_free_computing_the_seed_names_a_run_that_spins() {
+    check_seed_names_the_run("programs/spin_wait.c", "");
+}
+
+#[test]
+fn with_free_computing_the_seed_names_a_run_that_spins_around_a_select() {
+    check_seed_names_the_run("programs/busy_select.go", "cpus = 2");
+}
+
+#[test]
+fn with_free_computing_a_loop_that_counts_pays_the_same_on_any_host_and_has_a_notice() {
+    let scratch = Scratch::new();
+    let episode = format!("computing = 'free'\n{}cpus = 2", program_episode("1m", &[]));
+    scratch.compile("programs/counting_wait.c", &[]).run(&episode, &[]).ok();
+    assert!(scratch.report("episode")["notices"].to_string().contains("the seed may not name the run"));
     scratch.check_replay("episode", &[]);
 }
 

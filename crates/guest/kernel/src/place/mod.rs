@@ -9,6 +9,7 @@ mod comparator;
 mod cost;
 mod delay;
 mod first_store;
+mod go_select;
 mod naming;
 mod operands;
 mod program;
@@ -19,6 +20,7 @@ mod spin;
 
 pub use cost::{cost_ns, lie_in_wait};
 pub use first_store::FirstStore;
+pub use go_select::find_select_spin;
 pub use naming::{name, name_soon, watched_ns};
 pub use operands::Span;
 pub use program::Program;

@@ -92,6 +92,11 @@ fn step(program: Program) -> Result<bool, Trap> {
 /// Looks for a loop that only another's store can end, and stops the thread at a state that the seed draws. So where it stops does
 /// not depend on where in the loop it was.
 pub fn find_spin(program: Program, look: Look) -> Result<Option<Spin>, Trap> {
+    follow_loop(program, look != Look::Whole, if look == Look::Glance { GLANCE_STEPS } else { MOST_STEPS })
+}
+
+/// The same, for a round of up to `round_steps`. A look that `is_brief` finds a loop that counts too.
+pub(super) fn follow_loop(program: Program, mut is_brief: bool, round_steps: usize) -> Result<Option<Spin>, Trap> {
     // A repeated instruction or a delay may be half done, and is never so again.
     for _ in 0..MOST_DELAY_STEPS {
         if !step(program)? {
@@ -100,15 +105,13 @@ pub fn find_spin(program: Program, look: Look) -> Result<Option<Spin>, Trap> {
     }
     let state = || (program.rip(), program.snapshot());
     let (start, stack, mut footprint) = (state(), program.registers().rsp, Footprint::default());
-    let (mut visits, mut first_round, mut is_brief) = (BTreeMap::<_, usize>::new(), None, look != Look::Whole);
-    let round_steps = if look == Look::Glance { GLANCE_STEPS } else { MOST_STEPS };
-    let mut steps_left = round_steps;
+    let (mut visits, mut first_round, mut steps_left) = (BTreeMap::<_, usize>::new(), None, round_steps);
     while steps_left > 0 && footprint.step(program)? {
         let now = state();
         steps_left -= 1;
         *visits.entry(now).or_default() += 1;
         let code = || visits.keys().map(|(rip, _)| *rip).collect();
-        if now == start && footprint.is_as_at_first() && visits.values().sum::<usize>() <= MOST_STEPS {
+        if now == start && footprint.is_as_at_first() && visits.values().sum::<usize>() <= round_steps.max(MOST_STEPS) {
             let spin = Spin { code: code(), polled: footprint.spans, counts: false, counters: BTreeSet::new() };
             return Ok(stop_at_any(program, &visits)?.then_some(spin));
         }
@@ -140,7 +143,7 @@ fn stop_at_any(program: Program, visits: &BTreeMap<(usize, Snapshot), usize>) ->
     let mut goals = visits.iter().filter(|((rip, _), count)| **count == 1 && !patch::is_in_stub(&space, *rip));
     let nth = dice::below(Draw::Stand, goals.clone().count() as u64);
     let Some((goal, _)) = goals.nth(nth as usize) else { return Ok(false) };
-    for _ in 0..=MOST_STEPS {
+    for _ in 0..=visits.values().sum() {
         if program.rip() == goal.0 && program.snapshot() == goal.1 {
             return program.step_and_stand(0);
         }

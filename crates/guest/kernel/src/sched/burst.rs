@@ -37,7 +37,7 @@ const WATCHDOG_NS: u64 = 200_000_000;
 const LONGEST_FREE_NS: u64 = 5_000_000_000;
 /// Or unless it only waits. That is looked for after this long, and then ever more seldom.
 const FIRST_SPIN_CHECK_NS: u64 = 32_000_000;
-/// What such a loop pays each time that it is stopped.
+/// What either kind pays each time that it is stopped.
 const SPIN_NS: u64 = 4_000_000;
 /// A replay has missed the end of a leg when it has run for this long, and so many times as long as the leg did.
 const MISSED_AFTER: (u64, u64) = (2_000_000_000, 20);
@@ -210,7 +210,7 @@ pub(super) fn run_long(program: Program) -> End {
         used_ns += lap_ns;
         if charge::is_free() && used_ns >= spin_check_ns {
             spin_check_ns = 4 * used_ns;
-            match place::find_spin(program, Look::Whole) {
+            match find_free_spin(program) {
                 Ok(Some(spin)) => return end_free_spin(program, spin),
                 Ok(None) => {}
                 Err(trap) => return end(thread, trap, false),
@@ -219,10 +219,15 @@ pub(super) fn run_long(program: Program) -> End {
         if let Some(end) = beside::stop_if_spinning(program, lap_ns) {
             return end;
         }
-        habits.is_endless.update(|before| before || used_ns >= LONGEST_FREE_NS);
+        if used_ns >= LONGEST_FREE_NS && !habits.is_endless.replace(true) && charge::is_free() {
+            let name = String::from_utf8_lossy(&thread.name()).into_owned();
+            machine::notice(&format!(
+                "{name} has computed for 5 s with no call, so it is charged from here on, and the seed may not name the run"
+            ));
+        }
         let is_charged = !charge::is_free() || habits.is_endless.get() || IS_HURRIED.get();
         if is_charged && used_ns >= charge::unthrottled(LONG_NS) && !measured::is_following() {
-            return Recording { program, leg: Leg { used_ns, ..Leg::default() }, free_ns: lap_ns }.run();
+            return Recording { program, leg: Leg { used_ns, ..Leg::default() } }.run();
         }
         give_way();
         if let Err(trap) = run_a_tick(program) {
@@ -231,9 +236,13 @@ pub(super) fn run_long(program: Program) -> End {
     }
 }
 
+fn find_free_spin(program: Program) -> Result<Option<Spin>, Trap> {
+    place::find_spin(program, Look::Whole)?.map_or_else(|| place::find_select_spin(program), |spin| Ok(Some(spin)))
+}
+
 /// Settles a burst that has used this much and paid nothing.
 pub(super) fn settle_now(program: Program, used_ns: u64) -> End {
-    let mut recording = Recording { program, leg: Leg { used_ns, ..Leg::default() }, free_ns: 0 };
+    let mut recording = Recording { program, leg: Leg { used_ns, ..Leg::default() } };
     let trap = recording.settle().err();
     spinning::note_stores(recording.take_charge_ns());
     measured::write_leg(&recording.leg);
@@ -243,9 +252,7 @@ pub(super) fn settle_now(program: Program, used_ns: u64) -> End {
 #[cold]
 fn run_in_strides(program: Program) -> End {
     match Lap::run(program, strides::next_ns()) {
-        Lap { ran: Ok(()), used_ns, .. } => {
-            Recording { program, leg: Leg { used_ns, ..Leg::default() }, free_ns: 0 }.run()
-        }
+        Lap { ran: Ok(()), used_ns, .. } => Recording { program, leg: Leg { used_ns, ..Leg::default() } }.run(),
         Lap { ran: Err(trap), .. } => end(program.thread, trap, false),
     }
 }
@@ -261,8 +268,6 @@ fn progress(thread: &Thread, charge_ns: u64) {
 struct Recording<'a> {
     program: Program<'a>,
     leg: Leg,
-    /// With free computing, the CPU time that it has yet to be charged.
-    free_ns: u64,
 }
 
 impl Recording<'_> {
@@ -289,16 +294,18 @@ impl Recording<'_> {
     }
 
     fn take_charge_ns(&mut self) -> u64 {
-        let charge_ns = if charge::is_free() { core::mem::take(&mut self.free_ns) } else { charge::take_debt_ns() };
+        let charge_ns = charge::take_debt_ns();
         self.leg.charged_ns += charge_ns;
         charge_ns
     }
 
     fn take_progress_ns(&mut self) -> u64 {
-        if charge::is_free() {
-            return self.take_charge_ns();
-        }
-        let charge_ns = if strides::are_wanted() { strides::take_charge_ns() } else { charge::take_progress_ns() };
+        let charge_ns = match strides::are_wanted() {
+            // The clock must not show how far the host has come.
+            _ if charge::is_free() => SPIN_NS,
+            true => strides::take_charge_ns(),
+            false => charge::take_progress_ns(),
+        };
         self.leg.charged_ns += charge_ns;
         charge_ns
     }
@@ -310,15 +317,12 @@ impl Recording<'_> {
     fn run_a_lap(&mut self, most_ns: u64) -> Result<(), Trap> {
         let Lap { ran, used_ns, .. } = Lap::run(self.program, most_ns);
         self.leg.used_ns += used_ns;
-        self.free_ns += used_ns;
         ran
     }
 
     fn timed<T>(&mut self, run: impl FnOnce(Program) -> T) -> T {
         let ran = run(self.program);
-        let lap_ns = charge::sample();
-        self.leg.used_ns += lap_ns;
-        self.free_ns += lap_ns;
+        self.leg.used_ns += charge::sample();
         ran
     }
 

@@ -26,6 +26,8 @@ pub enum Draw {
     Stand,
     /// Which of the threads that compute takes a signal.
     Taker,
+    /// The value at which Go's generator is held in a loop that only waits.
+    Generator,
     Jitter {
         from: u16,
     },
@@ -49,6 +51,7 @@ pub fn below(draw: Draw, bound: u64) -> u64 {
         Draw::Split => u64::MAX - 1,
         Draw::Stand => u64::MAX - 2,
         Draw::Taker => u64::MAX - 3,
+        Draw::Generator => u64::MAX - 4,
         Draw::Jitter { from } => 4 + u64::from(from),
     };
     let bits = scramble(scramble(KEY.get().wrapping_add(purpose)) ^ clock::now());
