@@ -87,6 +87,7 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [What a recording holds](recording.md): *partly replaced by [places.md](places.md)*
 - [How a search chooses](search.md): *partly replaced by [search-accounts.md](search-accounts.md)*
 - [When a clean search may pass](search-accounts.md)
+- [Naming a failure by its cause](naming-failures.md)
 - [Shrinking faults that depend on time](shrinking.md)
 - [Checking a fix](retry.md)
 - [Hunting published faults in real systems](real-hunts.md)

@@ -151,6 +151,8 @@ class Failure(BaseModel, frozen=True):
     assertion: str | None
     reason: str
     message: str
+    test: str | None = None
+    place: str | None = None
 
 
 class Finding(BaseModel, frozen=True):

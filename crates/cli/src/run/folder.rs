@@ -54,6 +54,12 @@ impl ResultFolder {
         self.write(FINDING, serde_json::to_string_pretty(&file)? + "\n")
     }
 
+    /// The test whose failure it is a finding of, if any.
+    pub fn failed_test(&self) -> Option<String> {
+        let file: serde_json::Value = serde_json::from_slice(&std::fs::read(self.0.join(FINDING)).ok()?).ok()?;
+        file["finding"]["failure"]["test"].as_str().map(str::to_owned)
+    }
+
     pub fn is_finding(&self) -> bool {
         self.0.join(FINDING).exists()
     }

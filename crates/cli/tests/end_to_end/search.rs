@@ -230,6 +230,25 @@ fn a_run_goes_on_past_a_muted_assertion_and_so_does_all_that_is_made_of_it() {
 }
 
 #[test]
+fn each_test_that_a_runner_names_is_a_failure_of_its_own() {
+    let scratch = Scratch::new();
+    let report = r#"for test in {tests}; do echo "--- FAIL: $test (0.00s)"; done; echo FAIL; exit 1"#;
+    let episode = after_a_restart(report, "faults = 1, mute = ['TestKnown']");
+    scratch.write(
+        "e.toml",
+        format!("computing = 'free'\nvars = {{ tests = 'TestKnown TestStore TestWebhook' }}\n{episode}"),
+    );
+    let search = scratch.lockstep(&["search", "e.toml", "--for", "5s", "--jobs", "2", "--json"]).exits(1);
+    let status = search.stdout.parse::<Value>().unwrap();
+    let tests = Vec::from_iter(status["findings"].as_array().unwrap().iter().map(|it| &it["failure"]["test"]));
+    assert_eq!(tests, ["TestStore", "TestWebhook"]);
+    for (tests, is_still) in [("tests=TestWebhook", true), ("tests=TestStore", false)] {
+        let retry = scratch.lockstep(&["retry", "out/e.failure-2", "e.toml", "--runs", "2", "--set", tests]).exits(1);
+        assert_eq!(retry.stdout.contains("it still fails that way"), is_still, "{}", retry.stdout);
+    }
+}
+
+#[test]
 fn tries_go_on_from_kept_trunks_even_in_the_middle_of_computing_and_replay_from_boot() {
     let scratch = Scratch::new();
     // The server computes when each fault comes, and what it prints shows any charge that goes astray.

@@ -258,6 +258,12 @@ pub struct FailureKind {
     pub assertion: Option<String>,
     /// As in the run's report.
     pub reason: String,
-    /// The member's last words, if its exit is the failure.
+    /// If the member's exit is the failure: its last words, or a test's name and message.
     pub message: String,
+    /// The test that failed, if a test runner named one.
+    #[serde(default)]
+    pub test: Option<String>,
+    /// Where the message was raised, as `FILE:LINE`.
+    #[serde(default)]
+    pub place: Option<String>,
 }

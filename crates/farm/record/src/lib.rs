@@ -31,6 +31,7 @@ mod trail;
 pub use assertion::{Assertion, AssertionKind};
 pub use cause::Cause;
 pub use histogram::Histogram;
+pub use last_words::Complaint;
 pub use record::{
     Declined, Event, EventKind, FaultSource, IdleFault, MemberRecord, MissingFile, Notice, Outcome, RealTime, Record,
     Wakeups,

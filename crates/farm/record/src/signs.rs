@@ -4,7 +4,7 @@
 
 use crate::{
     EventKind, Record,
-    last_words::LastWords,
+    last_words::{Complaint, LastWords},
     output::{Line, Lines},
 };
 use serde::{Deserialize, Serialize};
@@ -23,7 +23,7 @@ pub const FIRST_LINES: u32 = 6;
 pub const MAX_SMALL_NUMBER: u8 = 12;
 const NUMBERS_KEPT: usize = 4;
 const WORDS_KEPT: usize = 24;
-pub(crate) const BYTES_READ: usize = 400;
+const BYTES_READ: usize = 400;
 /// If more lines than this differ only in a few rare words, those words are ids.
 const VARIANTS_OF_A_SHAPE: u32 = 20;
 /// A word is rare if it is in no more distinct lines than this, and a line has no more ids than this.
@@ -35,8 +35,11 @@ const MAX_REMEMBERED: usize = 1 << 16;
 pub struct Signs {
     /// In time order. Of each shape: the first few lines, and after each fault the 1st, 2nd, 4th and so on.
     pub lines: Vec<Sign>,
-    /// The line near its end that best says why it ended.
+    /// The message of the last complaint.
     pub last_words: String,
+    /// Why it ended: the tests that failed, or what it said near its end. Earlier versions stored only `last_words`.
+    #[serde(default)]
+    pub complaints: Vec<Complaint>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -173,9 +176,22 @@ impl Signs {
                     signs.push(Sign { at_ns, quiet_ns: next_ns.saturating_sub(at_ns), shape, numbers });
                 }
             }
-            last_words.add(line);
+            last_words.add(&line);
         }
-        Self { lines: signs, last_words: last_words.text() }
+        let complaints = last_words.complaints();
+        Self {
+            lines: signs,
+            last_words: complaints.last().map(|it| it.message.clone()).unwrap_or_default(),
+            complaints,
+        }
+    }
+
+    /// At least one, though it may say nothing.
+    pub fn complaints(&self) -> Vec<Complaint> {
+        match self.complaints.is_empty() {
+            true => vec![Complaint { message: self.last_words.clone(), ..Complaint::default() }],
+            false => self.complaints.clone(),
+        }
     }
 }
 

@@ -6,7 +6,7 @@ use crate::{
     run::{self, Run},
     shrink::{Bounds, Failed, Shrinker, Ticket},
 };
-use lockstep_api::{ClusterId, Finding, Goal, NoVerdictKind, SignCount};
+use lockstep_api::{ClusterId, FailureKind, Finding, Goal, NoVerdictKind, SignCount};
 use lockstep_episode::Span;
 use lockstep_record::{Outcome, Record};
 use std::time::Duration;
@@ -87,8 +87,7 @@ impl Search {
     /// A try that fails in a new way is a finding of its own, unless it lacks faults that the episode always has.
     fn hear_of_try(&mut self, elapsed: Duration, finding: usize, ticket: Ticket, run: Run, record: &Record) -> bool {
         self.status.shrink_runs += 1;
-        let is_known = |own: &_| self.found.iter().any(|it| failure::alike(&self.base, &it.finding.failure, own));
-        let new = self.tally.first_unmuted(record).filter(|failure| !is_known(failure));
+        let new = self.tally.first_unmuted(record).filter(|failure| !self.knows(failure));
         let (shrinker, faults) = (&mut self.found[finding].shrinker, Span::flatten(&run.plan.spans));
         let (bounds, is_best) = (shrinker.bounds().clone(), shrinker.hear(&self.base, ticket, run.clone(), record));
         let Some(failure) = new else { return is_best };
@@ -120,6 +119,9 @@ impl Search {
         self.tally.cover(&self.base, &run, record);
         if matches!(record.outcome, Some(Outcome::Fail | Outcome::Timeout)) {
             let Some(failure) = self.tally.sift(record) else { return false };
+            // A test that only fails along with another gets a finding too.
+            let is_new_test = |own: &FailureKind| own.test.is_some() && !self.knows(own) && self.has_room();
+            let failure = self.tally.unmuted(record).find(is_new_test).unwrap_or(failure);
             self.tally.outcomes.failed += 1;
             let failed = Failed::new(run.with_faults_of(&self.base), failure, record);
             return self.add_failure(failed, self.explorer.bounds(sweep), elapsed);
@@ -147,6 +149,10 @@ impl Search {
             false => self.status.other_failures += 1,
         }
         has_room
+    }
+
+    fn knows(&self, failure: &FailureKind) -> bool {
+        self.found.iter().any(|found| failure::alike(&self.base, &found.finding.failure, failure))
     }
 
     fn has_room(&self) -> bool {

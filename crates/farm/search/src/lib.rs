@@ -5,7 +5,7 @@
 
 mod drawn;
 mod explore;
-mod failure;
+pub mod failure;
 mod hearing;
 mod ledger;
 mod lost;

@@ -58,7 +58,11 @@ impl Tally {
     }
 
     pub fn first_unmuted(&self, record: &Record) -> Option<FailureKind> {
-        failure::all(record).into_iter().find(|failure| self.pattern(&failure::messages(failure)).is_none())
+        self.unmuted(record).next()
+    }
+
+    pub fn unmuted(&self, record: &Record) -> impl Iterator<Item = FailureKind> {
+        failure::all(record).into_iter().filter(|failure| self.pattern(&failure::messages(failure)).is_none())
     }
 
     /// The same, but a run that failed only in muted ways is counted as muted.

@@ -183,7 +183,7 @@ impl Findings<'_> {
             cluster: finding.cluster,
             finding: json!(finding),
             is_failure: true,
-            notes: [harmless(&finding.failure.message).into_owned(), summary::note(finding, status)],
+            notes: [harmless(&summary::words(&finding.failure)).into_owned(), summary::note(finding, status)],
             report: Err(String::new()),
         });
         let others = (1..).zip(&status.no_verdict).map(|(nth, kind)| Kept {

@@ -109,8 +109,9 @@ impl Shrink {
             let (folder, record) = failed_run(&self.folder)?;
             let mut episode = Episode { spread: None, ..folder.replay()? };
             episode.follow.take_if(|_| record.not_replayable.is_some());
-            // With no recording to hold it to, a run may fail in some other way.
-            let failed = episode.follow.is_none().then(|| with_signs(&folder, record)).transpose()?;
+            // With no recording to hold it to, a run may fail in some other way. And several tests may fail in one.
+            let must_tell = episode.follow.is_none() || folder.failed_test().is_some();
+            let failed = must_tell.then(|| with_signs(&folder, record)).transpose()?;
             let episodes = vec![destination.spare(folder.path(), episode, "shrunk")?];
             let search = SearchSettings { goal: Goal::Shrink, for_ns: self.for_ns };
             Ok(Plan {
@@ -150,9 +151,16 @@ struct Plan {
     retry: Option<RetrySettings>,
 }
 
+/// A plain run has no signs, and an earlier version read them by other rules.
 fn with_signs(folder: &ResultFolder, mut record: Record) -> Result<Record> {
-    if record.members.iter().any(|member| member.signs.is_none()) {
+    let is_current = |signs: &signs::Signs| !signs.complaints.is_empty() || signs.last_words.is_empty();
+    if !record.members.iter().all(|member| member.signs.as_ref().is_some_and(is_current)) {
         signs::read_all(folder.path(), &mut record).map_err(Failure::bad_path(folder.path()))?;
+    }
+    // The first failure is the one to check.
+    let test = folder.failed_test();
+    for signs in record.members.iter_mut().flat_map(|member| &mut member.signs).filter(|_| test.is_some()) {
+        signs.complaints.sort_by_key(|complaint| complaint.test != test);
     }
     Ok(record)
 }

@@ -48,7 +48,12 @@ pub fn conclude(status: &SearchStatus, state: BatchState) -> Result<Exit> {
 }
 
 pub fn headline(failure: &FailureKind) -> String {
-    [&failure.reason, &failure.message].into_iter().filter(|text| !text.is_empty()).join(": ")
+    [&failure.reason, &words(failure)].into_iter().filter(|text| !text.is_empty()).join(": ")
+}
+
+/// What the member said, and where.
+pub fn words(FailureKind { message, place, .. }: &FailureKind) -> String {
+    place.as_ref().map_or_else(|| message.clone(), |place| format!("{message} ({place})"))
 }
 
 pub fn counts(status: &SearchStatus) -> String {

@@ -154,7 +154,7 @@ impl Retry {
         // member ends a run at once if no fault is to start it.
         let step = step.filter(|step| is_judged || step.at_ns <= run.end_ns || record.cause() == Some(Cause::Killed));
         if !all.is_empty() && step.is_none() {
-            let it = all.into_iter().find(|failure| failure::alike(episode, failure, &self.failure));
+            let it = all.into_iter().find(|failure| failure::alike_in_any_build(episode, failure, &self.failure));
             let is_it = it.is_some();
             *if is_it { &mut rate.failed } else { &mut rate.failed_otherwise } += 1;
             let Some(failure) = it.or_else(unmuted) else { return };
@@ -239,7 +239,7 @@ impl Retry {
         let (before, mut after) = (old.rate.clone(), new.rate.clone());
         let chance = chance_of_so_few(&before, &after);
         let is_new = |own: &Finding| {
-            !old.failures.iter().any(|known| failure::alike(&new.episode, &known.failure, &own.failure))
+            !old.failures.iter().any(|known| failure::alike_in_any_build(&new.episode, &known.failure, &own.failure))
         };
         let conclusion = if after.failed > 0 {
             Conclusion::StillFails

@@ -1,0 +1,148 @@
+//! Picks what says most from the end of some output.
+
+use super::{Complaint, LAST_BURST_NS, traces};
+use std::collections::VecDeque;
+
+/// A cause is among this many lines before a farewell, not counting the frames of stack traces.
+const LINES_KEPT: usize = 8;
+const PANICS: [&str; 5] = ["# Problematic frame:", "panic: ", "fatal error: ", "thread '", "Exception in thread "];
+const FAREWELLS: &str = "exit,shutting down,shutdown,shut down,abort,terminat,stopping,stopped,bye,clean,tear";
+const ALARMS: &str = "fatal,panic,critical,error,exception,assert,fail,corrupt";
+/// A line with only these words, and numbers, says that something failed and not what.
+const SUMMARY_WORDS: &str = "fail failed failure failures error errors test tests check checks run ran passed skipped \
+    deselected warning warnings in of out with some the exit exited status code result build done driver";
+/// So do lines that begin so.
+const SUMMARIES: [&str; 5] = ["FAIL\t", "make: ***", "Node.js v", "test result: ", "error: test failed"];
+/// A line with only these, and those of a summary, says that the member is going and not why.
+const FAREWELL_WORDS: &str = "exiting shutting shut shutdown down abort aborted aborting core dumped terminated \
+    terminating stopping stopped bye clean cleaning cleaned cleanup up tearing teardown now complete info";
+
+#[derive(Default)]
+pub struct Ending {
+    /// The last lines that are not frames.
+    said: VecDeque<Said>,
+    /// The first panic of the last burst.
+    panic: Option<Said>,
+    last_thrown: Option<Said>,
+    /// The innermost frame so far of a Python traceback that has yet to name its exception.
+    traceback: Option<String>,
+}
+
+#[derive(Clone)]
+struct Said {
+    at_ns: u64,
+    text: String,
+    /// A stack trace goes with it.
+    is_thrown: bool,
+    place: Option<String>,
+    /// The place is its own.
+    is_placed: bool,
+}
+
+fn has_only(text: &str, lists: &[&str]) -> bool {
+    let is_listed = |word: &str| lists.iter().flat_map(|list| list.split(' ')).any(|it| it.eq_ignore_ascii_case(word));
+    text.split(|letter: char| !letter.is_alphanumeric())
+        .all(|word| word.is_empty() || word.starts_with(char::is_numeric) || is_listed(word))
+}
+
+pub fn is_summary(text: &str) -> bool {
+    SUMMARIES.iter().any(|opening| text.starts_with(opening)) || has_only(text, &[SUMMARY_WORDS])
+}
+
+impl Said {
+    fn new(at_ns: u64, text: String, place: Option<String>) -> Self {
+        Self { at_ns, text, is_thrown: place.is_some(), is_placed: place.is_some(), place }
+    }
+
+    fn mentions(&self, words: &str) -> bool {
+        let text = self.text.to_lowercase();
+        words.split(',').any(|word| text.contains(word))
+    }
+
+    /// Takes in the next line, which may be one of its frames.
+    fn trace(&mut self, place: Option<String>) {
+        // A cause's own frames may all be a library's, or left out. Then the place of what it caused stands.
+        if place.is_some() && !std::mem::replace(&mut self.is_placed, true) {
+            self.place = place;
+        }
+        self.is_thrown = true;
+    }
+}
+
+impl Ending {
+    pub fn add(&mut self, at_ns: u64, text: String) {
+        let is_old = |earlier: &Said| at_ns.saturating_sub(earlier.at_ns) > LAST_BURST_NS;
+        self.panic.take_if(|panic| is_old(panic));
+        self.follow_panic(at_ns, &text);
+        let is_indented = text.starts_with(char::is_whitespace);
+        if let Some(place) = traces::place_of_python_frame(&text) {
+            self.traceback = Some(place);
+        }
+        match self.said.back_mut() {
+            _ if is_indented && self.traceback.is_some() => {}
+            Some(last) if traces::is_frame(&text) || is_indented && last.is_thrown => {
+                last.trace(traces::place_of_frame(&text));
+            }
+            _ => {
+                while self.said.len() > LINES_KEPT || self.said.front().is_some_and(is_old) {
+                    self.said.pop_front();
+                }
+                let mut said = Said::new(at_ns, text, self.traceback.take());
+                if let Some(caused) = self.said.back().filter(|_| said.text.starts_with("Caused by: ")) {
+                    said.place.clone_from(&caused.place);
+                }
+                self.said.push_back(said);
+            }
+        }
+        self.last_thrown = self.said.back().filter(|said| said.is_thrown).cloned().or(self.last_thrown.take());
+    }
+
+    fn follow_panic(&mut self, at_ns: u64, text: &str) {
+        let Some(panic) = &mut self.panic else {
+            let is_panic = PANICS.iter().any(|opening| text.starts_with(opening));
+            let place = || traces::place(text.split_once(" panicked at ")?.1);
+            self.panic = is_panic.then(|| Said::new(at_ns, text.to_owned(), place()));
+            return;
+        };
+        if panic.text.ends_with(':') {
+            // Rust and a JVM that crashes give the message on the next line.
+            text.clone_into(&mut panic.text);
+        } else if text.starts_with("Caused by: ") {
+            // Java gives the first cause last.
+            text.clone_into(&mut panic.text);
+            panic.is_placed = false;
+        } else {
+            let of_go = || traces::place_of_go_frame(&self.said.back()?.text, text);
+            panic.trace(traces::place_of_frame(text).or_else(of_go));
+        }
+    }
+
+    /// For the report of one test, whose exception is followed by details and not by a better cause.
+    pub fn of_test(mut self) -> Option<Complaint> {
+        self.panic = self.panic.or(self.last_thrown.take());
+        self.complaint()
+    }
+
+    pub fn complaint(mut self) -> Option<Complaint> {
+        let last = self.said.back()?.clone();
+        if let Some(Said { text, place, .. }) = self.panic {
+            return Some(Complaint { test: None, message: text.trim().to_owned(), place });
+        }
+        while self.said.len() > 1 && self.said.back().is_some_and(|said| !said.is_thrown && is_summary(&said.text)) {
+            self.said.pop_back();
+        }
+        let said = self.said.pop_back()?;
+        let earlier = || self.said.iter().rev().filter(|_| !said.is_thrown && said.mentions(FAREWELLS));
+        let alarms = || earlier().filter(|said| said.mentions(ALARMS) && !is_summary(&said.text));
+        let says_nothing = |said: &Said| has_only(&said.text, &[SUMMARY_WORDS, FAREWELL_WORDS]);
+        let cause = earlier()
+            .find(|said| said.is_thrown)
+            .or_else(|| alarms().find(|said| !said.mentions(FAREWELLS)))
+            .or_else(|| alarms().next())
+            .or_else(|| earlier().find(|earlier| says_nothing(&said) && !says_nothing(earlier)));
+        // A last line that only looks like a farewell or a summary may be what tells two failures apart.
+        let mut lines = Vec::from_iter(cause.into_iter().chain([&said, &last]).map(|said| said.text.trim()));
+        lines.dedup();
+        Some(Complaint { test: None, message: lines.join(" ... "), place: cause.unwrap_or(&said).place.clone() })
+    }
+}

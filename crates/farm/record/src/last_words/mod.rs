@@ -1,0 +1,71 @@
+//! Reads from a member's output why it ended: the tests that its test runner says have failed, or else its last words.
+//!
+//! The last line seldom says. A panic's message comes before a stack trace, a runner ends with totals, and many servers log
+//! the cause and then a farewell that is the same for every cause.
+
+mod ending;
+mod runners;
+mod traces;
+
+use crate::output::Line;
+use ending::Ending;
+use runners::Runners;
+use serde::{Deserialize, Serialize};
+
+/// A crash's message and its stack trace come within this time.
+const LAST_BURST_NS: u64 = 1_000_000_000;
+const BYTES_KEPT: usize = 1000;
+
+/// One thing that a member says went wrong.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct Complaint {
+    /// The test that failed, as its runner names it.
+    pub test: Option<String>,
+    pub message: String,
+    /// Where it was raised, as `FILE:LINE` with no folder.
+    pub place: Option<String>,
+}
+
+#[derive(Default)]
+pub(crate) struct LastWords {
+    runners: Runners,
+    ending: Ending,
+    /// When a runner last said that something had failed.
+    reported_ns: u64,
+    last_ns: u64,
+}
+
+/// Without the sequences that colour it.
+fn plain(text: &[u8]) -> String {
+    let text = String::from_utf8_lossy(text[..text.len().min(BYTES_KEPT)].trim_ascii_end());
+    let mut pieces = text.split("\x1b[");
+    let first = pieces.next();
+    first.into_iter().chain(pieces.map(|piece| piece.split_once(char::is_alphabetic).map_or("", |it| it.1))).collect()
+}
+
+impl LastWords {
+    pub fn add(&mut self, line: &Line) {
+        let text = plain(&line.text);
+        if text.trim().is_empty() {
+            return;
+        }
+        self.last_ns = line.at_ns;
+        if self.runners.add(&text) || ending::is_summary(&text) {
+            self.reported_ns = line.at_ns;
+        }
+        self.ending.add(line.at_ns, text);
+    }
+
+    /// Each test that failed, in the order of their names. Its last words count too if it went on long after those.
+    pub fn complaints(self) -> Vec<Complaint> {
+        let mut all = self.runners.failures();
+        if all.is_empty() || self.last_ns.saturating_sub(self.reported_ns) > LAST_BURST_NS {
+            all.extend(self.ending.complaint());
+        }
+        all
+    }
+}
+
+#[cfg(test)]
+mod tests;

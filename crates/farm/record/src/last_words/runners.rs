@@ -1,0 +1,244 @@
+//! Reads which tests failed, and why, from what test runners print: `go test`, `cargo test`, pytest, unittest, JUnit by
+//! itself or under Maven or Gradle, and TAP.
+
+use super::{
+    Complaint,
+    ending::{Ending, is_summary},
+    traces::place,
+};
+use std::collections::{BTreeMap, BTreeSet};
+
+const MAX_FAILED: usize = 100;
+const MAX_NOTES: usize = 1000;
+/// What Go's panics outside any test go by.
+const NO_TEST: &str = "";
+
+#[derive(Default)]
+pub struct Runners {
+    failed: BTreeSet<String>,
+    /// What has been said of each test. Some runners say it before they say that it failed.
+    notes: BTreeMap<String, Complaint>,
+    /// The test that the coming lines are about, and how to read them.
+    about: Option<(String, Report)>,
+    /// The list of failures that is being printed.
+    list: Option<List>,
+    previous: String,
+}
+
+enum Report {
+    /// Of `t.Log` and its kin. The last says why.
+    GoLog,
+    /// With an exception or a panic.
+    Trace(Box<Ending>),
+    /// The last exception, whose lines begin with `E`, and the last place.
+    Pytest,
+    /// The first line that begins so, once it is trimmed.
+    LineAfter(&'static str),
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum List {
+    Cargo,
+    Junit,
+    Pytest,
+}
+
+fn first_word(text: &str) -> &str {
+    text.split_whitespace().next().unwrap_or_default()
+}
+
+fn between<'a>(text: &'a str, opening: &str, closing: &str) -> Option<&'a str> {
+    Some(text.strip_prefix(opening)?.split_once(closing)?.0)
+}
+
+/// The words in a rule such as `=== FAILURES ===`.
+fn title(line: &str, rule: char) -> Option<&str> {
+    let title = line.strip_prefix(rule)?.strip_suffix(rule)?.trim_matches(rule).strip_prefix(' ')?.strip_suffix(' ')?;
+    title.contains(char::is_alphanumeric).then_some(title)
+}
+
+impl Runners {
+    /// Says whether the line names a test that failed.
+    pub fn add(&mut self, line: &str) -> bool {
+        let readers = [Self::go, Self::cargo, Self::pytest, Self::unittest, Self::junit, Self::tap];
+        let failed = readers.into_iter().find_map(|read| read(self, line));
+        // A panic's first line is a part of its report.
+        if failed.is_none() || line.starts_with("panic: ") || line.starts_with("fatal error: ") {
+            self.follow(line);
+        }
+        line.clone_into(&mut self.previous);
+        let is_failure = failed.is_some();
+        self.failed.extend(failed.filter(|_| self.failed.len() < MAX_FAILED));
+        is_failure
+    }
+
+    pub fn failures(mut self) -> Vec<Complaint> {
+        self.close();
+        // In Go a test fails with its subtests.
+        let is_parent =
+            |test: &str| self.failed.iter().any(|it| it.strip_prefix(test).is_some_and(|it| it.starts_with('/')));
+        let failure = |test: &String| Complaint {
+            test: (test != NO_TEST).then(|| test.clone()),
+            ..self.notes.remove(test).unwrap_or_default()
+        };
+        self.failed.iter().filter(|test| !is_parent(test)).map(failure).collect()
+    }
+
+    fn open(&mut self, test: &str, report: Report) -> Option<String> {
+        self.close();
+        self.about = Some((test.to_owned(), report));
+        Some(test.to_owned())
+    }
+
+    fn open_trace(&mut self, test: &str) -> Option<String> {
+        self.open(test, Report::Trace(Box::default()))
+    }
+
+    fn close(&mut self) {
+        if let Some((test, Report::Trace(ending))) = self.about.take()
+            && let Some(complaint) = ending.of_test()
+        {
+            self.note(&test, |note| *note = complaint);
+        }
+    }
+
+    fn note(&mut self, test: &str, edit: impl FnOnce(&mut Complaint)) {
+        if self.notes.len() < MAX_NOTES || self.notes.contains_key(test) || self.failed.contains(test) {
+            edit(self.notes.entry(test.to_owned()).or_default());
+        }
+    }
+
+    /// Reads a line as a part of a test's report.
+    fn follow(&mut self, line: &str) {
+        let Some((test, mut report)) = self.about.take() else { return };
+        let rest = line.trim_start();
+        match &mut report {
+            Report::Trace(ending) => ending.add(0, line.to_owned()),
+            Report::GoLog if line.starts_with(' ') => self.note(&test, |note| {
+                if let Some(place) = place(rest).filter(|place| place.contains(".go:")) {
+                    (note.place, note.message) =
+                        (Some(place), rest.split_once(": ").unzip().1.unwrap_or("").to_owned());
+                } else if let Some(error) = rest.strip_prefix("Error:").filter(|_| note.message.is_empty()) {
+                    // Testify leaves the first line empty.
+                    error.trim().clone_into(&mut note.message);
+                }
+            }),
+            Report::GoLog => {}
+            Report::Pytest => {
+                let error = line.strip_prefix("E ").filter(|_| first_word(&self.previous) != "E");
+                self.note(&test, |note| {
+                    error.into_iter().for_each(|error| error.trim().clone_into(&mut note.message));
+                    note.place = place(line).filter(|place| place.contains(".py:")).or(note.place.take());
+                });
+            }
+            Report::LineAfter(opening) => {
+                if let Some(message) = rest.strip_prefix(*opening) {
+                    return self.note(&test, |note| message.clone_into(&mut note.message));
+                }
+            }
+        }
+        self.about = Some((test, report));
+    }
+
+    fn go(&mut self, line: &str) -> Option<String> {
+        if let Some(test) = ["=== RUN ", "=== CONT ", "=== NAME "].iter().find_map(|it| line.strip_prefix(it)) {
+            self.open(test.trim(), Report::GoLog);
+        } else if let Some(test) = between(line.trim_start(), "--- FAIL: ", " (") {
+            return self.open(test, Report::GoLog);
+        } else if let Some(test) =
+            ["--- PASS: ", "--- SKIP: "].iter().find_map(|it| between(line.trim_start(), it, " ("))
+        {
+            self.close();
+            self.notes.retain(|own, _| own != test || self.failed.contains(own));
+        } else if let Some((test, Report::GoLog)) = &self.about
+            && (line.starts_with("panic: ") || line.starts_with("fatal error: "))
+        {
+            let test = if line.contains(" [recovered") { test.clone() } else { NO_TEST.to_owned() };
+            return self.open_trace(&test);
+        }
+        None
+    }
+
+    fn cargo(&mut self, line: &str) -> Option<String> {
+        let is_captured = self.list == Some(List::Cargo);
+        if line == "failures:" {
+            self.close();
+            self.list = Some(List::Cargo);
+        } else if !is_captured {
+            // Without capture, a test's panic comes earlier, from a thread of its name.
+            self.open_trace(between(line, "thread '", "'")?);
+        } else if let Some(test) = between(line, "---- ", " stdout ----") {
+            return self.open_trace(test);
+        } else if self.about.is_none() {
+            let test = line.strip_prefix("    ").map(str::to_owned);
+            self.list = test.as_ref().and(self.list);
+            return test.filter(|test| !test.contains(' '));
+        }
+        None
+    }
+
+    fn pytest(&mut self, line: &str) -> Option<String> {
+        if let Some(part) = title(line, '=') {
+            self.close();
+            self.list = matches!(part, "FAILURES" | "ERRORS").then_some(List::Pytest);
+        } else if self.list == Some(List::Pytest) {
+            if title(line, '-').is_some() {
+                self.close();
+            }
+            let test = title(line, '_')?;
+            let of_fixture = test.strip_prefix("ERROR at ").and_then(|it| it.split_once(" of "));
+            return self.open(of_fixture.map_or(test, |it| it.1), Report::Pytest);
+        } else if let Some(summary) = line.strip_prefix("FAILED ").or(line.strip_prefix("ERROR ")) {
+            // It is cut to the terminal's width, so it serves only where there is no traceback.
+            let rest = summary.split_once(".py::")?.1;
+            let (test, message) = rest.split_once(" - ").unwrap_or((rest, ""));
+            let test = test.replace("::", ".");
+            let is_known = |known: &String| *known == test || test.contains('[') && known.starts_with(&test);
+            if !self.failed.iter().any(is_known) {
+                self.note(&test, |note| message.clone_into(&mut note.message));
+                return Some(test);
+            }
+        }
+        None
+    }
+
+    fn unittest(&mut self, line: &str) -> Option<String> {
+        if line.starts_with("Ran ") && is_summary(line) {
+            self.close();
+        }
+        let test = line.strip_prefix("FAIL: ").or(line.strip_prefix("ERROR: "))?;
+        let (method, path) = test.split_once(" (").filter(|_| self.previous.starts_with("=========="))?;
+        // Before Python 3.11 the path ends with the class.
+        let class = path.split(')').next()?.trim_end_matches(method).trim_end_matches('.');
+        self.open_trace(&format!("{class}.{method}"))
+    }
+
+    fn junit(&mut self, line: &str) -> Option<String> {
+        let is_list = ["There was 1 failure", "There were ", "Failures ("].iter().any(|it| line.starts_with(it));
+        if is_list && line.ends_with(':') {
+            self.list = Some(List::Junit);
+        } else if line.ends_with("<<< FAILURE!") || line.ends_with("<<< ERROR!") {
+            let test = Some(first_word(line.trim_start_matches("[ERROR]"))).filter(|_| !line.contains("Tests run:"));
+            return self.open_trace(test?);
+        } else if let Some(test) = line.strip_suffix(" FAILED").filter(|it| it.contains(" > ") && !it.starts_with('>'))
+        {
+            return self.open(test, Report::LineAfter(""));
+        } else if ["FAILURES!!!", "Test run finished", "[INFO] Results:"].iter().any(|it| line.starts_with(it)) {
+            self.close();
+            self.list = None;
+        } else if self.list == Some(List::Junit) {
+            if let Some(engine_and_test) = line.strip_prefix("  JUnit ") {
+                return self.open(engine_and_test.split_once(':')?.1, Report::LineAfter("=> "));
+            }
+            return self.open_trace(line.split_once(") ").filter(|it| it.0.parse::<u32>().is_ok())?.1);
+        }
+        None
+    }
+
+    fn tap(&mut self, line: &str) -> Option<String> {
+        let test = line.trim_start().strip_prefix("not ok ").filter(|_| !line.contains("# TODO"))?;
+        let test =
+            test.strip_prefix(char::is_numeric)?.trim_start_matches(char::is_numeric).trim_start_matches([' ', '-']);
+        self.open(test, Report::LineAfter("error: "))
+    }
+}

@@ -1,0 +1,176 @@
+use super::*;
+use crate::output::Stream;
+use proptest::{collection::vec, prelude::*, sample::select, test_runner::RngSeed};
+
+/// Each as `TEST | MESSAGE | PLACE`, without what it lacks.
+fn read_timed<'a>(lines: impl IntoIterator<Item = (u64, &'a str)>) -> Vec<String> {
+    let mut last = LastWords::default();
+    lines.into_iter().for_each(|(at_ns, text)| last.add(&Line { at_ns, stream: Stream::Stderr, text: text.into() }));
+    let show = |Complaint { test, message, place }| Vec::from_iter([test, Some(message), place].into_iter().flatten());
+    last.complaints().into_iter().map(|complaint| show(complaint).join(" | ")).collect()
+}
+
+fn read<'a>(lines: impl IntoIterator<Item = &'a str>) -> Vec<String> {
+    read_timed(lines.into_iter().map(|line| (0, line)))
+}
+
+/// What the real program printed, with its folder renamed and JUnit's own frames left out.
+macro_rules! sample {
+    ($name:literal) => {
+        read(include_str!(concat!("samples/", $name, ".txt")).lines())
+    };
+}
+
+#[test]
+fn last_words_name_the_cause() {
+    let cases: [(&[&str], _); 16] = [
+        (&["up", "panic: index 7", "goroutine 1 [running]:", "\tmain.go:9"], "panic: index 7 | main.go:9"),
+        (&["thread 'main' panicked at src/main.rs:2:5:", "no leader", "note: run with"], "no leader | main.rs:2"),
+        (&["Traceback (most recent call last):", "AssertionError: lost 3"], "AssertionError: lost 3"),
+        (&["Exception in thread \"main\" Wrapper", "\tat a", "Caused by: EOF", "\t... 4 more"], "Caused by: EOF"),
+        (&["Wrapper", "\tat a", "Caused by: EOF", "\tat b", "\t... 4 more"], "Caused by: EOF"),
+        (
+            &["Wrapper", "\tat a", "Caused by: EOF", "\t... 4 more", "audit is off", "ERROR Exiting JVM"],
+            "Caused by: EOF ... ERROR Exiting JVM",
+        ),
+        (&["FATAL: bad page", "aborting after failure", "shut down"], "FATAL: bad page ... shut down"),
+        (&["#  SIGSEGV", "# Problematic frame:", "# V  [libjvm.so] f()", "#"], "# V  [libjvm.so] f()"),
+        (&["error: timed out", "lost 3 writes"], "lost 3 writes"),
+        (&["served 5", "lost 3 writes, exiting"], "lost 3 writes, exiting"),
+        (&["error: timed out", "lost 3 writes", "FAILED"], "lost 3 writes ... FAILED"),
+        (&["no leader", "+ exit 1"], "no leader ... + exit 1"),
+        (
+            &["no leader", "make: *** [Makefile:2: check] Error 1"],
+            "no leader ... make: *** [Makefile:2: check] Error 1",
+        ),
+        (&["no leader", "cleaning up"], "no leader ... cleaning up"),
+        (&["\x1b[31mno leader\x1b[0m"], "no leader"),
+        (&["FAIL: lost 3 writes (of 5)", "ERROR my::module - stale read"], "ERROR my::module - stale read"),
+    ];
+    for (lines, words) in cases {
+        assert_eq!(read(lines.iter().copied()), [words]);
+    }
+}
+
+#[test]
+fn an_error_long_before_is_no_cause() {
+    assert_eq!(
+        read_timed([(0, "panic: recovered"), (0, "error: timed out"), (2 * LAST_BURST_NS, "exiting")]),
+        ["exiting"]
+    );
+}
+
+#[test]
+fn a_crash_has_its_message_and_its_place() {
+    assert_eq!(sample!("go-panic"), ["panic: assignment to entry in nil map | main.go:2"]);
+    assert_eq!(sample!("python"), ["AssertionError | driver.py:2"]);
+    assert_eq!(sample!("rust"), ["called `Option::unwrap()` on a `None` value | main.rs:1"]);
+    assert_eq!(
+        sample!("java"),
+        ["Caused by: java.lang.ArrayIndexOutOfBoundsException: Index 1 out of bounds for length 0 | KvTest.java:5"]
+    );
+    assert_eq!(sample!("node"), ["Error: no quorum ... Node.js v20.20.2 | d.js:1"]);
+}
+
+#[test]
+fn go_names_each_test_that_failed() {
+    let webhook = "TestWebhook | admission was refused | two_test.go:3";
+    for found in [sample!("go-test"), sample!("go-test-v")] {
+        assert_eq!(found, ["TestStore/replica_2 | lost 3 writes: | two_test.go:5", webhook]);
+    }
+    let panic = "panic: runtime error: invalid memory address or nil pointer dereference [recovered, repanicked]";
+    assert_eq!(sample!("go-test-panic"), [&format!("TestPanic | {panic} | two_test.go:6"), webhook]);
+    let timed_out = ["--- FAIL: TestA (0.00s)", "    a_test.go:3: lost", "panic: test timed out after 1s", "FAIL"];
+    assert_eq!(read(timed_out), ["panic: test timed out after 1s", "TestA | lost | a_test.go:3"]);
+}
+
+#[test]
+fn pythons_runners_name_each_test_that_failed() {
+    let bare = ["TestLeader.test_read | KeyError: 'leader'", "test_lost[3] | AssertionError: lost 3 writes"];
+    for found in [sample!("pytest"), sample!("pytest-short")] {
+        assert_eq!(found, [format!("{} | test_kv.py:2", bare[0]), format!("{} | test_kv.py:6", bare[1])]);
+    }
+    assert_eq!(sample!("pytest-no-tb"), bare);
+    let lost = "__main__.Kv.test_lost | AssertionError: Lists differ: [1, 2] != [1, 3] | unit.py:3";
+    assert_eq!(sample!("unittest"), [lost, "__main__.Kv.test_read | KeyError: 'leader' | unit.py:4"]);
+}
+
+#[test]
+fn cargo_names_each_test_that_failed() {
+    let lost = "lost | assertion `left == right` failed: lost writes | main.rs:2";
+    for found in [sample!("cargo-test"), sample!("cargo-test-q")] {
+        assert_eq!(found, [lost, "read | Error: \"no leader\""]);
+    }
+    assert_eq!(sample!("cargo-test-nocapture"), [lost, "read | "]);
+}
+
+#[test]
+fn junit_and_tap_name_each_test_that_failed() {
+    let lost = "lost(shop.KvTest) | java.lang.AssertionError: writes expected:<3> but was:<2> | KvTest.java:4";
+    let cause = "Caused by: java.lang.ArrayIndexOutOfBoundsException: Index 1 out of bounds for length 0";
+    assert_eq!(sample!("junit4"), [lost, &format!("read(shop.KvTest) | {cause} | KvTest.java:5")]);
+    assert_eq!(sample!("tap"), ["keeps writes | 'lost 3'"]);
+}
+
+/// These samples are written from the formats, and not taken from runs.
+#[test]
+fn javas_build_tools_name_each_test_that_failed() {
+    let maven = [
+        "[ERROR] Tests run: 2, Failures: 1, Errors: 0, Skipped: 0, Time elapsed: 0.1 s <<< FAILURE! -- in shop.KvTest",
+        "[ERROR] shop.KvTest.lost -- Time elapsed: 0.01 s <<< FAILURE!",
+        "java.lang.AssertionError: lost 3",
+        "\tat shop.KvTest.lost(KvTest.java:4)",
+        "[INFO] Results:",
+        "[ERROR] -> [Help 1]",
+    ];
+    assert_eq!(read(maven), ["shop.KvTest.lost | java.lang.AssertionError: lost 3 | KvTest.java:4"]);
+    let gradle = ["KvTest > lost() FAILED", "    java.lang.AssertionError at KvTest.java:4", "BUILD FAILED in 2s"];
+    assert_eq!(read(gradle), ["KvTest > lost() | java.lang.AssertionError at KvTest.java:4"]);
+    let console = [
+        "Failures (1):",
+        "  JUnit Jupiter:KvTest:lost()",
+        "    MethodSource []",
+        "    => Lost: 3",
+        "[ 1 tests failed ]",
+    ];
+    assert_eq!(read(console), ["KvTest:lost() | Lost: 3"]);
+}
+
+#[test]
+fn what_comes_long_after_a_runners_report_counts_too() {
+    for (at_ns, count) in [(1, 1), (2 * LAST_BURST_NS, 2)] {
+        assert_eq!(read_timed([(0, "--- FAIL: TestA (0.00s)"), (0, "FAIL"), (at_ns, "no leader")]).len(), count);
+    }
+}
+
+const PIECES: [&str; 20] = [
+    "\n",
+    "\n",
+    " ",
+    "é",
+    "=",
+    "_",
+    ":",
+    "1",
+    "--- FAIL: ",
+    " (",
+    "=== RUN ",
+    "panic: ",
+    "failures:",
+    "    ",
+    "thread '",
+    "'",
+    "\tat ",
+    "a.go:",
+    "\x1b[",
+    "not ok ",
+];
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 2000, rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+    #[test]
+    fn any_output_with_a_word_gives_a_complaint(pieces in vec(select(&PIECES), 0..40)) {
+        prop_assert!(!read(pieces.concat().lines().chain(["word"])).is_empty());
+    }
+}

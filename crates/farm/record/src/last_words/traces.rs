@@ -1,0 +1,40 @@
+//! The lines of stack traces, and the places that they name.
+
+/// Packages that raise for their callers' mistakes, as the JVM names them.
+const JAVA_LIBRARIES: [&str; 9] =
+    ["java.", "javax.", "jdk.", "sun.", "junit.", "org.junit.", "org.opentest4j.", "org.hamcrest.", "org.assertj."];
+const GO_LIBRARIES: [&str; 8] =
+    ["runtime.", "runtime/", "internal/", "panic(", "testing.", "log.", "sync.", "go.uber.org/zap"];
+
+/// `FILE:LINE`, if the text is a path, a line's number and perhaps more.
+pub fn place(text: &str) -> Option<String> {
+    let (path, rest) = text.split_once(':')?;
+    let file = path.rsplit('/').next().filter(|file| file.contains('.') && !file.contains(' '))?;
+    let line = rest.split(|letter: char| !letter.is_ascii_digit()).next().filter(|line| !line.is_empty())?;
+    Some(format!("{file}:{line}"))
+}
+
+/// As the JVM, .NET and Node.js print them, with the innermost first.
+pub fn is_frame(line: &str) -> bool {
+    let rest = line.trim_start();
+    rest.len() < line.len() && (rest.starts_with("at ") || rest.starts_with("... "))
+}
+
+/// That of such a frame, unless it is in a library.
+pub fn place_of_frame(line: &str) -> Option<String> {
+    let call = line.trim_start().strip_prefix("at ")?;
+    let is_own = !JAVA_LIBRARIES.iter().any(|library| call.trim_start_matches("app//").starts_with(library));
+    place(call.rsplit('(').next()?).filter(|_| is_own)
+}
+
+/// Python prints the innermost last, and then the exception.
+pub fn place_of_python_frame(line: &str) -> Option<String> {
+    let (path, rest) = line.strip_prefix("  File \"")?.split_once("\", line ")?;
+    place(&format!("{path}:{rest}"))
+}
+
+/// Go prints a call, and its place on the next line.
+pub fn place_of_go_frame(call: &str, line: &str) -> Option<String> {
+    let is_own = !GO_LIBRARIES.iter().any(|library| call.starts_with(library));
+    place(line.strip_prefix('\t')?).filter(|place| is_own && place.contains(".go:"))
+}

@@ -1,0 +1,170 @@
+//! The ways in which a run failed, and when two are the same. Whatever groups failures goes by [`Signature`].
+
+mod wording;
+
+use lockstep_api::FailureKind;
+use lockstep_episode::Episode;
+use lockstep_record::{Cause, Complaint, Outcome, Record};
+use std::collections::BTreeSet;
+use wording::wording;
+
+/// The ways in which a run failed: the one that ended it, or each test that failed in it, and then any other assertion
+/// that broke before it had stopped.
+pub fn all(record: &Record) -> Vec<FailureKind> {
+    let Some(outcome @ (Outcome::Fail | Outcome::Timeout)) = record.outcome else { return Vec::new() };
+    let (reason, is_assertion) = (record.reason.clone().unwrap_or_default(), record.cause() == Some(Cause::Assertion));
+    let broken = record.assertions.iter().filter(|assertion| assertion.broken).map(|assertion| &assertion.message);
+    let (named, others): (Vec<_>, Vec<_>) =
+        broken.partition(|message| is_assertion && reason.ends_with(&format!(" {message:?}")));
+    // What a member printed last says nothing of why it hangs, or of which assertion it broke.
+    let culprit = record.members.iter().find(|member| Some(&member.name) == record.culprit.as_ref());
+    let exited = culprit.filter(|member| outcome == Outcome::Fail && !is_assertion && member.exit_code.is_some());
+    let signs = exited.and_then(|member| member.signs.as_ref());
+    let own = |Complaint { test, message, place }| FailureKind {
+        outcome,
+        member: record.culprit.clone(),
+        status: exited.and_then(|member| member.exit_code),
+        assertion: named.first().copied().cloned(),
+        reason: reason.clone(),
+        message: Vec::from_iter([test.as_deref(), Some(&*message)].into_iter().flatten().filter(|it| !it.is_empty()))
+            .join(": "),
+        test,
+        place,
+    };
+    let other = |message: &String| FailureKind {
+        member: None,
+        status: None,
+        assertion: Some(message.clone()),
+        reason: format!("the assertion {message:?} was broken too"),
+        ..own(Complaint::default())
+    };
+    let complaints = signs.map_or_else(|| vec![Complaint::default()], |signs| signs.complaints());
+    complaints.into_iter().map(own).chain(others.into_iter().map(other)).collect()
+}
+
+/// Failures with equal signatures have one cause, as far as their words show.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Signature {
+    outcome: Outcome,
+    table: Option<String>,
+    status: Option<i32>,
+    assertion: Option<String>,
+    /// Without its subtest or parameters, which count by their words.
+    test: Option<String>,
+    file: Option<String>,
+    line: Option<String>,
+    words: [String; 2],
+}
+
+impl Signature {
+    /// Members of one table count as one.
+    pub fn of(episode: &Episode, failure: &FailureKind) -> Self {
+        let (file, line) = failure.place.as_ref().and_then(|place| place.split_once(':')).unzip();
+        Self {
+            outcome: failure.outcome,
+            table: failure.member.as_deref().map(|member| episode.table_of(member).to_owned()),
+            status: failure.status,
+            assertion: failure.assertion.clone(),
+            test: failure.test.as_ref().and_then(|test| test.split(['/', '[']).next()).map(str::to_owned),
+            file: file.map(str::to_owned),
+            line: line.map(str::to_owned),
+            words: [wording(&failure.reason, false), wording(&failure.message, file.is_some())],
+        }
+    }
+
+    /// To compare failures of different builds, since an edit moves lines.
+    pub fn in_any_build(self) -> Self {
+        Self { line: None, ..self }
+    }
+}
+
+/// The same failure, though perhaps of another member of the same table.
+pub fn alike(episode: &Episode, one: &FailureKind, other: &FailureKind) -> bool {
+    Signature::of(episode, one) == Signature::of(episode, other)
+}
+
+/// The same, if their programs may differ.
+pub fn alike_in_any_build(episode: &Episode, one: &FailureKind, other: &FailureKind) -> bool {
+    Signature::of(episode, one).in_any_build() == Signature::of(episode, other).in_any_build()
+}
+
+pub fn same(episode: &Episode, one: &FailureKind, other: &FailureKind) -> bool {
+    one.member == other.member && alike(episode, one, other)
+}
+
+/// What a pattern of `mute` is matched against.
+pub fn messages(failure: &FailureKind) -> [&str; 3] {
+    [&failure.reason, &failure.message, failure.assertion.as_deref().unwrap_or_default()]
+}
+
+/// The patterns of an episode's `mute` and of its sweeps'.
+pub fn patterns(episode: &Episode) -> Vec<String> {
+    let of_sweeps = episode.sweeps.iter().flat_map(|sweep| &sweep.mute);
+    BTreeSet::from_iter(episode.mute.iter().chain(of_sweeps)).into_iter().cloned().collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lockstep_episode::Member;
+    use lockstep_record::{
+        MemberRecord,
+        output::{Line, Stream},
+        signs::Signs,
+    };
+    use std::collections::HashSet;
+
+    fn signature(output: &str) -> Signature {
+        let lines = || output.lines().map(|text| Line { at_ns: 0, stream: Stream::Stdout, text: text.into() });
+        let signs = Some(Signs::read(lines, &[], 0));
+        let members = vec![MemberRecord { name: "m".into(), exit_code: Some(1), signs, ..MemberRecord::default() }];
+        let record = Record { members, culprit: Some("m".into()), ..Record::failed(Cause::Exited, "m exited with 1") };
+        Signature::of(&Episode::new("e", vec![Member::new("m", ["true"])]), &all(&record)[0])
+    }
+
+    #[test]
+    fn five_causes_in_varied_words_give_five_groups() {
+        let mut random = oorandom::Rand64::new(1);
+        let outputs = (0..3000).map(|nth| {
+            let (id, count) = (random.rand_u64() as u32, random.rand_range(1..500));
+            let word = |letters: &[u8]| {
+                String::from_iter((0..5).map(|at| letters[(id >> (5 * at)) as usize % letters.len()] as char))
+            };
+            let (pod, key) = (word(b"bcdfghjklmnpqrstvwxz2456789"), word(b"abcdefghijklmnopqrstuvwxyz"));
+            match nth % 5 {
+                0 => format!("--- FAIL: TestPods (0.{count}s)\n    a_test.go:9: web-{id:08x}-{pod} is not ready\nFAIL"),
+                1 => format!("Traceback (most recent call last):\n  File \"/a.py\", line 3, in f\nKeyError: '{key}'"),
+                2 => format!("Exception in thread \"t-{count}\" a.Stale: {id:08x}\n\tat a.B.c(B.java:7)"),
+                3 => format!("thread 'main' ({id}) panicked at src/a.rs:2:5:\nterm {count} went back"),
+                _ => format!(
+                    "wrote {key}\nlost {count} write{} of key '{key}'\nFAILED",
+                    if count > 1 { "s" } else { "" }
+                ),
+            }
+        });
+        assert_eq!(HashSet::<_>::from_iter(outputs.map(|output| signature(&output))).len(), 5);
+    }
+
+    #[test]
+    fn failures_that_differ_in_their_test_their_place_or_their_words_stay_apart() {
+        for (output, [one, other]) in [
+            ("--- FAIL: TestCase% (0.00s)\nFAIL", ["1", "2"]),
+            ("--- FAIL: TestA/% (0.00s)\nFAIL", ["put", "get"]),
+            ("--- FAIL: TestA (0.00s)\n    a_test.go:9: %\nFAIL", ["lost", "stale"]),
+            ("panic: nil map\ngoroutine 1 [running]:\nmain.f()\n\t/%.go:9 +0x1", ["wal", "raft"]),
+            ("Traceback (most recent call last):\n  File \"a.py\", line %, in f\nAssertionError", ["3", "4"]),
+            ("Exception in thread \"main\" java.lang.NullPointerException\n\tat a.B.c(B.java:%)", ["3", "4"]),
+            ("thread 'main' panicked at a.rs:%:5:\nassertion `left == right` failed", ["3", "4"]),
+            ("%\nFAILED", ["lost", "stale"]),
+        ] {
+            let [one, other] = [one, other].map(|part| signature(&output.replace('%', part)));
+            assert_ne!(one, other);
+        }
+    }
+
+    #[test]
+    fn an_edit_that_moves_a_line_makes_no_other_failure() {
+        let [old, new] = [3, 4].map(|line| signature(&format!("thread 'main' panicked at a.rs:{line}:5:\nlost")));
+        assert_eq!(old.in_any_build(), new.in_any_build());
+    }
+}

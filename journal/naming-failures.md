@@ -1,0 +1,24 @@
+# Naming a failure by its cause
+
+**The problem.** Failures were grouped by the shape of a member's last line. Output of real programs showed what that merges: every failure under `go test`, pytest,
+unittest, JUnit and `cargo test`; every bare `AssertionError`; every `unwrap()` of a `None`; and every shell driver that ends with `FAILED`. Merging is the worse error,
+as a search deletes all but one run of a group. The same rule has to serve for grouping a night's failures.
+
+**The rule** has two pure halves. `record::last_words` reads output into complaints, each a test, a message and a place. `search::failure::Signature` is what is
+left of one without its values, and can be hashed, so grouping takes one pass.
+
+| option | why not |
+|---|---|
+| Name a run by the set of tests that failed | Two bugs give three groups, and muting one test mutes the other with it. So each test is a failure, as each broken assertion already was. |
+| Only skip closing lines such as `FAIL` | The line before it is whichever test came last. It serves for shell drivers, and stays for them. |
+| Cluster messages by their distance, or learn which words vary | A group would depend on what else had failed, and `retry` has only one failure to go by. |
+| Drop every quoted word | `no 'leader' in time` and `no 'quorum' in time` would be one. A quoted word goes only after a noun such as `key`, or where a file and line tell failures apart. |
+| Leave out the line's number | Two bare assertions in one file would be one. It is left out only between builds. |
+| Take pytest's summary lines | They are cut to the terminal's width, in another word each time. They serve only under `--tb=no`. |
+
+**Checked on** the output of Go, cargo, pytest, unittest, JUnit 4, the JVM and Node.js, which is kept in `last_words/samples`. Maven, Gradle and JUnit 5's console were not
+run, and their samples are written from the formats. 3,000 drawn failures of five causes give five groups.
+
+**Cost and limits.** A random word with no digit, quotes or suffix's form still splits a group. So does one cause that is raised in two places. Go does not tell
+`t.Log` from `t.Error`, so a test's last line is taken. A search that was running at an upgrade, or an old record that is submitted over HTTP, has names of the old rule,
+which new runs may not match. The `retry` command reads the folder's output again.
