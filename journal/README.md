@@ -100,6 +100,7 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [How much work a host is given](admission.md): *partly replaced by [last-wave.md](last-wave.md)*
 - [What clusters share on a host](shortages.md)
 - [Whose fault a full disk is](full-disks.md)
+- [Three leads about small episodes](leads-about-small-episodes.md)
 - [What a leader leaves half done](unfinished-work.md)
 - [Keeping ten million verdicts, and never deleting a confirmed one](verdict-storage.md)
 - [Moving a gigabyte once](uploads.md)

@@ -33,8 +33,13 @@ Each is one run. A branch still has to fill the disk twice and hand that in, sin
 | Count it as one of the episode's four own failures. | Five small hosts could use those up before the one large host was tried. |
 | Have the host refuse the episode, as for a missing program. | One wrong judgement would then be final, and output is known to be too large only after the start. |
 
+## What we got wrong
+
+Two agents of a temporary farm share a disk, and each took the other's output for another program's. Each had one cluster, so halving changed nothing, and the batch's wait restarted both together: two episodes had not ended after 60 s.
+Now the first such host to fail starts nothing for 10 s, and the same two end in 23 s.
+
 ## The cost
 
 - An agent that starts during a shortage takes that room for all there is. Under `lockstep up` so does one whose shortage lasts over 10 s. Both need 32 MiB to be left, or the host just waits.
-- A disk that others have slowly filled for good, or that several agents share, still takes up to 30 attempts.
+- A disk that others have slowly filled for good still takes up to 30 attempts.
 - On a farm of many equal hosts, each such episode tries up to 30 of them, though without waiting.

@@ -57,3 +57,50 @@ fn cancel_and_lose(episode: &str) {
     let output = nodes.get(0, &format!("/v1/clusters/{}/output", report["cluster"].as_str().unwrap())).unwrap();
     assert!(output.ends_with(&"\0".repeat(1024)), "its output is no archive: {output}");
 }
+
+/// Passes all on to a controller but hand-ins, and gives its own URL.
+fn proxy_that_fails_hand_ins(controller: String) -> String {
+    use std::{
+        io::{self, Read, Write},
+        net::{TcpListener, TcpStream},
+        thread,
+    };
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let pass = move |mut near: TcpStream| -> io::Result<u64> {
+        let (mut far, mut bytes) = (TcpStream::connect(&controller)?, vec![0; 1 << 16]);
+        let mut back = (far.try_clone()?, near.try_clone()?);
+        thread::spawn(move || io::copy(&mut back.0, &mut back.1));
+        loop {
+            let count = near.read(&mut bytes)?;
+            if count == 0 || bytes[..count].starts_with(b"PUT /v1/link/results/") {
+                near.write_all(b"HTTP/1.1 502 Bad Gateway\r\nConnection: close\r\nContent-Length: 0\r\n\r\n")?;
+                return io::copy(&mut near, &mut io::sink());
+            }
+            far.write_all(&bytes[..count])?;
+        }
+    };
+    let serve = move |near| {
+        drop(thread::spawn({
+            let pass = pass.clone();
+            move || pass(near)
+        }))
+    };
+    thread::spawn(move || listener.incoming().flatten().for_each(serve));
+    url
+}
+
+#[test]
+fn output_that_a_proxy_never_passes_on_costs_an_attempt() {
+    let nodes = Nodes::new(1);
+    let _controller = nodes.controller(0, &["--data", "data"]);
+    let proxy = proxy_that_fails_hand_ins(nodes.controller_address(0));
+    let agent = nodes.command(&["agent", "--name", "behind", "--data", "behind", "--server", &proxy]);
+    let _behind = spawn(agent);
+    nodes.submit("batch", &napper("e", 0.0, 0), &[]);
+    nodes.await_host("behind", "clusters", 1);
+    nodes.lockstep(&["drain", "behind"]).ok();
+    let _direct = nodes.agent("direct", 1);
+    eventually("it has passed", || (nodes.batch("batch")["passed"] == 1).then_some(()));
+    assert!(nodes.collect("batch", 0)[0]["retries"].to_string().contains("502"));
+}

@@ -142,3 +142,10 @@ fn output_waits_for_the_objects_disk_unless_it_is_larger_and_holds_up_no_other()
     nodes.submit("large", &printer("9M"), &[]);
     assert_too_large(&nodes.collect("large", 3)[0]);
 }
+
+#[test]
+fn agents_that_share_a_disk_take_turns_with_what_fits_only_once() {
+    let scratch = Scratch::new();
+    scratch.write("e.toml", format!("warp = 'off'\n{}", shell("head -c 18M /dev/zero; sleep 1")));
+    on_a_disk(&scratch, "50M", "TMPDIR=$PWD/small lockstep run e.toml --hosts 2 --repeat 2").exits(0);
+}

@@ -68,6 +68,7 @@ impl Farm {
     fn note_shortage(&mut self, id: ClusterId, loss: &mut Loss) {
         // What callers' clusters take of the memory is weighed apart.
         let (is_weighed, mut is_alone) = (loss.is_of_memory() && self.clusters[&id].batch().is_some(), true);
+        let has_neighbours = self.has_neighbours(id);
         for name in self.clusters[&id].hosts() {
             let here = self.clusters.values().filter(|cluster| cluster.part_on(&name).is_some());
             let (paused, working): (Vec<_>, Vec<_>) =
@@ -77,9 +78,13 @@ impl Farm {
             let is_over = loss.cause == Cause::DiskFull && working.len() <= 1;
             if let Some(host) = self.hosts.get_mut(&name).filter(|host| !is_over || host.crowding.is_resting()) {
                 loss.of_host |= host.crowding.cut(paused.len(), working.len()) || host.load.available_processes == 0;
+                // Agents on one machine may share a disk, and half of their work is then less than a part for each.
+                if has_neighbours && working.len() <= 1 && !host.has_disk() {
+                    host.crowding.most_parts = paused.len();
+                }
             }
         }
-        if is_weighed && self.has_neighbours(id) {
+        if is_weighed && has_neighbours {
             loss.of_host = true;
         } else if is_alone && is_weighed {
             self.note_memory_shortage(id, loss);
