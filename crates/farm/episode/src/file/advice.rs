@@ -5,7 +5,7 @@ use crate::suggest;
 use regex::Regex;
 
 /// Keys that end up inside the last table when they are added at the end of a file.
-const TOP_LEVEL_KEYS: [&str; 12] = [
+const TOP_LEVEL_KEYS: [&str; 13] = [
     "limit",
     "real_limit",
     "seed",
@@ -17,6 +17,7 @@ const TOP_LEVEL_KEYS: [&str; 12] = [
     "spread",
     "guest_faults",
     "pcap",
+    "mute",
     "fork_at",
 ];
 

@@ -80,7 +80,7 @@ impl Ending {
         }
         match self.said.back_mut() {
             _ if is_indented && self.traceback.is_some() => {}
-            Some(last) if traces::is_frame(&text) || is_indented && last.is_thrown => {
+            Some(last) if traces::is_frame(&text) || is_indented && last.is_thrown && !is_old(last) => {
                 last.trace(traces::place_of_frame(&text));
             }
             _ => {

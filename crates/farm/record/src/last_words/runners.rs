@@ -220,8 +220,7 @@ impl Runners {
         } else if line.ends_with("<<< FAILURE!") || line.ends_with("<<< ERROR!") {
             let test = Some(first_word(line.trim_start_matches("[ERROR]"))).filter(|_| !line.contains("Tests run:"));
             return self.open_trace(test?);
-        } else if let Some(test) = line.strip_suffix(" FAILED").filter(|it| it.contains(" > ") && !it.starts_with('>'))
-        {
+        } else if let Some(test) = line.strip_suffix(" FAILED").filter(|it| it.split(' ').nth(1) == Some(">")) {
             return self.open(test, Report::LineAfter(""));
         } else if ["FAILURES!!!", "Test run finished", "[INFO] Results:"].iter().any(|it| line.starts_with(it)) {
             self.close();

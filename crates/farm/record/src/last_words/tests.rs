@@ -61,6 +61,12 @@ fn an_error_long_before_is_no_cause() {
 }
 
 #[test]
+fn a_drivers_own_lines_are_not_taken_for_a_trace_or_a_runners() {
+    assert_eq!(read_timed([(0, "Timeout"), (0, "\tat a"), (2 * LAST_BURST_NS, "  lost 3")]), ["lost 3"]);
+    assert_eq!(read(["check lag > 3 FAILED"]), ["check lag > 3 FAILED"]);
+}
+
+#[test]
 fn a_crash_has_its_message_and_its_place() {
     assert_eq!(sample!("go-panic"), ["panic: assignment to entry in nil map | main.go:2"]);
     assert_eq!(sample!("python"), ["AssertionError | driver.py:2"]);

@@ -49,7 +49,7 @@ pub struct Signature {
     table: Option<String>,
     status: Option<i32>,
     assertion: Option<String>,
-    /// Without its subtest or parameters, which count by their words.
+    /// Its first word. A subtest, parameters or the rest of a description count by their wording.
     test: Option<String>,
     file: Option<String>,
     line: Option<String>,
@@ -65,7 +65,7 @@ impl Signature {
             table: failure.member.as_deref().map(|member| episode.table_of(member).to_owned()),
             status: failure.status,
             assertion: failure.assertion.clone(),
-            test: failure.test.as_ref().and_then(|test| test.split(['/', '[']).next()).map(str::to_owned),
+            test: failure.test.as_ref().and_then(|test| test.split(['/', '[', ' ']).next()).map(str::to_owned),
             file: file.map(str::to_owned),
             line: line.map(str::to_owned),
             words: [wording(&failure.reason, false), wording(&failure.message, file.is_some())],
