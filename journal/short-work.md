@@ -37,6 +37,8 @@ Writing off the sibling's debt would have been simpler. It was dropped on paper:
 
 ## Which steps to sample
 
+**Replaced:** [every step is now checked](every-step-is-timed.md).
+
 The trial's rule was that a lap of 80 µs more than its steps explain earns a sample for each 4 µs. It read every job of `jobs.py` well, and **we wrongly took that
 for enough.** A job inside a real server sits among a hundred other steps, so it never stands out, and the server's idle ticks spend what it earns.
 These are the shares of 200 requests whose job read as nothing, and the earned samples of the peer etcd episode, which has about 10 million steps.

@@ -424,6 +424,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [rare-calls-answer-unlike-linux](rare-calls-answer-unlike-linux.md) | Some rare calls answer as Linux would not | open |
 | [rdrand-beside-aes-spoils-replay-silently](rdrand-beside-aes-spoils-replay-silently.md) | `rdrand` in a file with AES instructions spoiled a replay, and the report did not say so | mended |
 | [rare-calls-answer-unlike-linux](rare-calls-answer-unlike-linux.md) | Some rare calls answered as Linux would not | mended |
+| [rare-job-reads-as-no-time](rare-job-reads-as-no-time.md) | A rare job between two readings read as no time | mended |
 | [rdrand-spoils-replay-silently](rdrand-spoils-replay-silently.md) | `rdrand` spoiled a replay, and the report did not say so (narrowed) | open |
 | [read-only-agent-disk-fails-the-queue](read-only-agent-disk-fails-the-queue.md) | A read-only disk on an agent failed the queue in seconds | mended |
 | [read-only-memory-is-not-counted](read-only-memory-is-not-counted.md) | Memory that was made read-only was not counted | mended |

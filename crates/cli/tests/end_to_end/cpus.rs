@@ -81,7 +81,7 @@ fn a_spin_lasts_as_long_as_the_work_that_it_waits_for() {
 fn work_that_a_store_only_steers_is_charged_in_full() {
     let scratch = Scratch::new();
     scratch.compile("programs/steered_work.c", &[]).run(&(program_episode("1m", &[]) + "cpus = 2"), &[]).ok();
-    // Taken for a spin, it reads about 70%.
+    // Taken for a spin, it reads about 80%.
     let percents: Vec<u64> = scratch.stdout("episode", "guest").lines().map(|line| line.parse().unwrap()).collect();
     assert!(percents.len() == 2 && percents.iter().all(|percent| *percent >= 90), "{percents:?}");
     scratch.check_replay("episode", &[]);

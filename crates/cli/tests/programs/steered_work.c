@@ -2,7 +2,7 @@
 // For each kind it prints how long that takes, as a percentage of the same work beside a word that stands still.
 #include "../guest/check.h"
 
-#define PAIRS 25
+#define PAIRS 51
 #define STEERED(operand) \
     for (long round = 0; round < 15000000; round++) { \
         if (word & 1) asm volatile("rolq $1, %0; rolq $1, %0; nop" : operand(value)); \
