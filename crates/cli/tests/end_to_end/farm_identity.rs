@@ -147,8 +147,12 @@ fn a_controller_with_no_home_keeps_its_note_elsewhere_or_begins_no_farm() {
         );
         launch(&nodes, nodes.other_command("unshare", &["--map-root-user", "--mount", "sh", "-c", &script, BINARY]))
     };
-    assert_eq!(start("ro").0.wait().unwrap().code(), Some(2));
-    assert!(nodes.read("log").contains("Set XDG_STATE_HOME"));
+    let mut homeless = start("ro");
+    let ended = eventually("it ends", || {
+        assert!(nodes.get(0, "/readyz").is_none_or(|answer| !answer.contains("200 OK")), "it leads");
+        homeless.0.try_wait().unwrap()
+    });
+    assert_eq!((ended.code(), nodes.read("log").contains("Set XDG_STATE_HOME")), (Some(2), true));
     let controller = start("rw");
     nodes.leader(&[0]);
     drop(controller);

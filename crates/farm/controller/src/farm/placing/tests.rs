@@ -499,9 +499,9 @@ async fn a_list_has_a_cluster_whose_results_are_lost() {
 #[tokio::test]
 async fn a_small_batch_gets_its_turn_among_more_batches_than_places() {
     let work = async |leader: &Arc<Leader>| {
-        const LARGE: usize = 8;
+        const LARGE: usize = 40;
         for nth in 0..LARGE {
-            submit(leader, &format!("large{nth}"), &[PLAIN; 20], None).await;
+            submit(leader, &format!("large{nth}"), &[PLAIN; 5], None).await;
         }
         submit(leader, "small", &[PLAIN], None).await;
         let mut agent = FakeAgent::join(leader, "a");
