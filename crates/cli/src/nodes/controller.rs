@@ -87,7 +87,11 @@ impl Controller {
     pub fn run(self, printer: Printer) -> Result<Exit> {
         let token = self.token.unwrap_or_default();
         if self.print_openapi || self.print_ca {
-            let text = if self.print_ca { tls::authority_pem(&token) } else { lockstep_controller::openapi() };
+            let text = if self.print_ca {
+                tls::authority_pem(&tls::Keys::from_token(&token))
+            } else {
+                lockstep_controller::openapi()
+            };
             return Printer { json: false }.value(&(), || text.trim_end()).map(|()| Exit::PASSED);
         }
         check_token(&token, self.listen)?;

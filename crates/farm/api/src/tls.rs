@@ -1,6 +1,6 @@
-//! A farm's TLS identity, derived from its token.
+//! A farm's TLS identity, derived from its [`Keys`].
 //!
-//! Every holder of the token computes the same certificate authority, so both ends of a connection can prove that
+//! Every holder of those computes the same certificate authority, so both ends of a connection can prove that
 //! they belong to the farm and nobody has to hand out certificates. Certificates are valid at any date, since hosts'
 //! dates may differ.
 
@@ -32,23 +32,35 @@ pub fn provider() -> CryptoProvider {
     rustls::crypto::ring::default_provider()
 }
 
-fn derive_key(purpose: &str, token: &str) -> KeyPair {
-    let seed = blake3::derive_key(purpose, token.as_bytes());
-    let der = PrivatePkcs8KeyDer::from([&ED25519_PKCS8_PREFIX[..], &seed].concat());
+/// Whoever has these can pose as any node. They do not give away the token.
+pub struct Keys {
+    authority: [u8; 32],
+    node: [u8; 32],
+}
+
+impl Keys {
+    pub fn from_token(token: &str) -> Self {
+        let derive = |purpose| blake3::derive_key(purpose, token.as_bytes());
+        Self { authority: derive("lockstep farm authority v1"), node: derive("lockstep farm node v1") }
+    }
+}
+
+fn key_pair(seed: &[u8; 32]) -> KeyPair {
+    let der = PrivatePkcs8KeyDer::from([&ED25519_PKCS8_PREFIX[..], seed].concat());
     KeyPair::from_pkcs8_der_and_sign_algo(&der, &rcgen::PKCS_ED25519).expect(WELL_FORMED)
 }
 
-fn authority(token: &str) -> CertifiedIssuer<'static, KeyPair> {
+fn authority(keys: &Keys) -> CertifiedIssuer<'static, KeyPair> {
     let mut params = CertificateParams::default();
     params.distinguished_name.push(DnType::CommonName, "Lockstep farm");
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-    CertifiedIssuer::self_signed(params, derive_key("lockstep farm authority v1", token)).expect(WELL_FORMED)
+    CertifiedIssuer::self_signed(params, key_pair(&keys.authority)).expect(WELL_FORMED)
 }
 
 /// The authority's certificate, for clients such as `curl` that cannot derive it.
-pub fn authority_pem(token: &str) -> String {
-    authority(token).pem()
+pub fn authority_pem(keys: &Keys) -> String {
+    authority(keys).pem()
 }
 
 struct Identity {
@@ -58,8 +70,8 @@ struct Identity {
     key: PrivateKeyDer<'static>,
 }
 
-fn identity(token: &str) -> Identity {
-    let (authority, key) = (authority(token), derive_key("lockstep farm node v1", token));
+fn identity(keys: &Keys) -> Identity {
+    let (authority, key) = (authority(keys), key_pair(&keys.node));
     let mut params = CertificateParams::new([SERVER_NAME.to_owned()]).expect(WELL_FORMED);
     params.use_authority_key_identifier_extension = true;
     let mut roots = RootCertStore::empty();
@@ -73,17 +85,17 @@ fn identity(token: &str) -> Identity {
 }
 
 /// For streams between agents: the client must show the farm's certificate too.
-pub fn server_config(token: &str) -> Arc<ServerConfig> {
-    server(token, true)
+pub fn server_config(keys: &Keys) -> Arc<ServerConfig> {
+    server(keys, true)
 }
 
 /// For the HTTP API, whose clients show the token itself.
-pub fn api_server_config(token: &str) -> Arc<ServerConfig> {
-    server(token, false)
+pub fn api_server_config(keys: &Keys) -> Arc<ServerConfig> {
+    server(keys, false)
 }
 
-fn server(token: &str, needs_certificate: bool) -> Arc<ServerConfig> {
-    let Identity { provider, roots, chain, key } = identity(token);
+fn server(keys: &Keys, needs_certificate: bool) -> Arc<ServerConfig> {
+    let Identity { provider, roots, chain, key } = identity(keys);
     let verifier = match needs_certificate {
         true => WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build().expect(WELL_FORMED),
         false => WebPkiClientVerifier::no_client_auth(),
@@ -94,8 +106,8 @@ fn server(token: &str, needs_certificate: bool) -> Arc<ServerConfig> {
 }
 
 /// Trusts the farm's nodes, at any address, and nobody else.
-pub fn client_config(token: &str) -> Arc<ClientConfig> {
-    let Identity { provider, roots, chain, key } = identity(token);
+pub fn client_config(keys: &Keys) -> Arc<ClientConfig> {
+    let Identity { provider, roots, chain, key } = identity(keys);
     let verifier = WebPkiServerVerifier::builder_with_provider(roots, provider.clone()).build().expect(WELL_FORMED);
     let builder = ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
     let builder = builder.expect(WELL_FORMED).dangerous().with_custom_certificate_verifier(Arc::new(AnyNode(verifier)));

@@ -6,6 +6,7 @@
 
 mod budget;
 mod candidate;
+mod credentials;
 mod farm;
 mod http;
 mod identity;
@@ -22,6 +23,7 @@ pub use identity::{FarmId, Identity, Notes};
 pub use objects::{DiskSharing, Objects};
 pub use store::{Compaction, EtcdTls, Store};
 
+use credentials::Credentials;
 use farm::Leader;
 use lockstep_api::{Client, Error, ErrorKind, Result};
 use metrics::Metrics;
@@ -63,6 +65,7 @@ enum Role {
 
 struct Controller {
     config: Config,
+    credentials: Credentials,
     role: watch::Sender<Role>,
     metrics: Metrics,
     /// For passing requests on to the leader.
@@ -75,10 +78,11 @@ struct Controller {
 
 impl Controller {
     fn new(mut config: Config) -> Result<Arc<Self>> {
-        config.objects.set_token(&config.token);
+        let credentials = Credentials::from_token(&config.token);
+        config.objects.set_log_owner(&credentials.log_owner);
         let (peers, role) = (Client::new(&config.url, &config.token)?, watch::Sender::new(Role::Waiting));
         let (metrics, last_request, changing_unled) = Default::default();
-        Ok(Arc::new(Self { config, role, metrics, peers, last_request, changing_unled }))
+        Ok(Arc::new(Self { config, credentials, role, metrics, peers, last_request, changing_unled }))
     }
 }
 

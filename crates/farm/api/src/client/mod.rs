@@ -96,7 +96,7 @@ impl Client {
     /// `servers` is one controller's URL, or several with commas between them. Nothing is sent yet.
     pub fn new(servers: &str, token: &str) -> Result<Self> {
         let servers = servers.split(',').map(parse_server).collect::<Result<_>>()?;
-        let tls = tls::client_config(token);
+        let tls = tls::client_config(&tls::Keys::from_token(token));
         let builder = || {
             reqwest::Client::builder()
                 .tls_backend_preconfigured(rustls::ClientConfig::clone(&tls))

@@ -18,7 +18,7 @@ mod strictness;
 
 pub use replay::Keeper;
 
-use crate::{Controller, Role, farm::Leader, metrics::Gauges};
+use crate::{Controller, Role, credentials::Principal, farm::Leader, metrics::Gauges};
 use axum::{
     Extension, Json, Router,
     body::{Body, HttpBody},
@@ -134,22 +134,20 @@ pub async fn serve(listener: TcpListener, controller: Arc<Controller>) -> Result
     // Only a tapped listener tells handlers its peers.
     match is_loopback {
         true => Ok(axum::serve(listener.tap_io(|_| ()), router).await?),
-        false => Ok(axum::serve(listener::Tls::new(listener, &controller.config.token).tap_io(|_| ()), router).await?),
+        false => {
+            Ok(axum::serve(listener::Tls::new(listener, &controller.credentials.tls).tap_io(|_| ()), router).await?)
+        }
     }
 }
 
-fn authenticate(controller: &Controller, headers: &HeaderMap) -> Result<()> {
-    let shown = headers.get(header::AUTHORIZATION).and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
-    // Hashes are compared in constant time.
-    match shown.map(blake3::hash) {
-        Some(shown) if shown == blake3::hash(controller.config.token.as_bytes()) => Ok(()),
-        Some(_) => Err(ErrorKind::Unauthorized.because("the token is not this farm's; check LOCKSTEP_TOKEN")),
-        None => Err(ErrorKind::Unauthorized.because("the request needs the header `Authorization: Bearer <token>`")),
-    }
+fn authenticate(controller: &Controller, headers: &HeaderMap) -> Result<Principal> {
+    controller.credentials.authenticate(headers.get(header::AUTHORIZATION).map(|value| value.as_bytes()))
 }
 
-async fn authorize(State(controller): State<Arc<Controller>>, request: Request, next: Next) -> Reply<Response> {
-    authenticate(&controller, request.headers())?;
+/// Handlers get who has asked as an `Extension<Principal>`.
+async fn authorize(State(controller): State<Arc<Controller>>, mut request: Request, next: Next) -> Reply<Response> {
+    let principal = authenticate(&controller, request.headers())?;
+    request.extensions_mut().insert(principal);
     Ok(next.run(request).await)
 }
 

@@ -138,8 +138,8 @@ impl Objects {
         }
     }
 
-    pub(crate) fn set_token(&mut self, token: &str) {
-        self.owner = blake3::Hash::from(blake3::derive_key("lockstep log owner v1", token.as_bytes())).to_string();
+    pub(crate) fn set_log_owner(&mut self, owner: &str) {
+        self.owner = owner.to_owned();
     }
 
     /// Its folder, if it is one, and where that is in its file system.

@@ -94,7 +94,8 @@ impl Network {
 
     pub(super) fn dial(&self, address: SocketAddr) -> io::Result<Stream> {
         let start_tls = || {
-            let config = self.0.client.get_or_init(|| tls::client_config(&self.0.settings.token));
+            let config =
+                self.0.client.get_or_init(|| tls::client_config(&tls::Keys::from_token(&self.0.settings.token)));
             ClientConnection::new(config.clone(), tls::SERVER_NAME.try_into().expect("it is a valid name"))
         };
         let tls = self.needs_tls(address).then(start_tls).transpose().map_err(io::Error::other)?;
@@ -103,7 +104,8 @@ impl Network {
 
     fn accept(&self, listener: &TcpListener) -> io::Result<Stream> {
         let (socket, _) = listener.accept()?;
-        let config = || self.0.server.get_or_init(|| tls::server_config(&self.0.settings.token)).clone();
+        let config =
+            || self.0.server.get_or_init(|| tls::server_config(&tls::Keys::from_token(&self.0.settings.token))).clone();
         let tls = self.needs_tls(socket.local_addr()?).then(|| ServerConnection::new(config()));
         Stream::new(socket, tls.transpose().map_err(io::Error::other)?.map(Into::into))
     }

@@ -457,12 +457,12 @@ async fn a_backup_from_before_an_upgrade_catches_up() {
 async fn an_empty_store_takes_over_only_the_log_of_its_own_token() {
     let mut stores = Stores::new();
     let [empty, _] = stores.two_commits().await;
-    stores.objects.set_token("changed");
+    stores.objects.set_log_owner("changed");
     stores.all_values().await.unwrap();
     stores.restore(&empty).await;
-    stores.objects.set_token("another farm's");
+    stores.objects.set_log_owner("another farm's");
     assert_eq!(stores.all_values().await.unwrap_err().kind, ErrorKind::BadInput);
-    stores.objects.set_token("changed");
+    stores.objects.set_log_owner("changed");
     assert_eq!(stores.all_values().await.unwrap(), ["a", "b"]);
 }
 
