@@ -8,7 +8,7 @@
 
 **Fix.** Ties go to the batch that was served least recently, and one that never was goes first. The order is now a module of its own, `placing/fairness.rs`, which knows nothing of hosts.
 
-**Test.** `a_small_batch_gets_its_turn_among_more_batches_than_places`, and the module's own.
+**Test.** `a_small_batch_gets_its_turn_among_more_batches_than_places`, and the module's own. With eight batches on four places it passed without the fix too, so it has forty.
 
 **Rejected.** Newest first would let a stream of small batches starve the rest. Drawing lots has no bound.
 

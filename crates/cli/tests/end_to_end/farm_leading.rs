@@ -1,12 +1,14 @@
 //! A leader that is cut off costs no cluster.
 
 use crate::support::eventually;
-use crate::support::nodes::{Nodes, kill, napper, spawn};
+use crate::support::nodes::{Nodes, TOKEN, kill, napper, spawn};
+use rustix::process::Signal;
 use std::{
-    io,
+    io::{self, Read, Write},
     net::{Shutdown, TcpListener, TcpStream},
     sync::{Arc, Mutex},
     thread,
+    time::Duration,
 };
 
 /// Passes connections on until it is cut.
@@ -68,16 +70,35 @@ fn nor_does_it_fence_its_only_host() {
 }
 
 #[test]
-fn a_caller_that_already_waits_hears_that_the_only_host_has_died() {
+fn a_command_that_already_waits_hears_that_the_only_host_has_stalled() {
     let nodes = Nodes::new(1);
     let (_controller, mut agent) = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 2));
     let id = nodes.start(&napper("e", 9999.0, 0));
     let mut waiting = spawn(nodes.command(&["wait", &id]));
-    // Its request must come before the silence does.
-    thread::sleep(std::time::Duration::from_secs(1));
-    kill(&mut agent);
+    agent.signal(Signal::STOP);
     assert_eq!(eventually("it is told", || waiting.0.try_wait().unwrap()).code(), Some(3));
-    assert_eq!(nodes.status(&id)["state"], "failed");
+    kill(&mut agent);
+}
+
+#[test]
+fn a_bare_request_that_already_waits_hears_that_the_only_host_has_died() {
+    let nodes = Nodes::new(1);
+    let (_controller, mut agent) = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 2));
+    let mut waiting = wait_for(&nodes, &nodes.start(&napper("e", 9999.0, 0)));
+    // Its request must come before the silence does.
+    thread::sleep(Duration::from_secs(1));
+    kill(&mut agent);
+    let mut answer = String::new();
+    waiting.set_read_timeout(Some(Duration::from_secs(120))).unwrap();
+    waiting.read_to_string(&mut answer).unwrap();
+    assert!(answer.contains(r#""state":"failed""#), "{answer}");
+}
+
+fn wait_for(nodes: &Nodes, id: &str) -> TcpStream {
+    let mut stream = TcpStream::connect(nodes.controller_address(0)).unwrap();
+    let headers = format!("Connection: close\r\nAuthorization: Bearer {TOKEN}");
+    stream.write_all(format!("GET /v1/clusters/{id}/wait HTTP/1.1\r\n{headers}\r\n\r\n").as_bytes()).unwrap();
+    stream
 }
 
 fn outlast_a_cut(hosts: &[&str]) {
@@ -87,10 +108,13 @@ fn outlast_a_cut(hosts: &[&str]) {
     let _agents = Vec::from_iter(hosts.iter().map(|host| nodes.agent(host, 2)));
     nodes.write("e.toml", "[[member]]\nname = 'm'\ncommand = ['sleep', '1d']");
     let id = nodes.lockstep(&["start", "e.toml", "--until", "10s"]).ok();
+    // A request that the cut ends is no sign of a caller.
+    let _waiting = wait_for(&nodes, &nodes.start(&napper("e", 9999.0, 0)));
+    assert_eq!(nodes.status(&id)["state"], "paused");
 
     relay.cut();
     // A host that has hung up has 3 s.
-    thread::sleep(std::time::Duration::from_secs(5));
+    thread::sleep(Duration::from_secs(5));
     relay.mend();
     hosts.iter().for_each(|host| nodes.await_host(host, "state", "up"));
     assert_eq!(nodes.status(&id)["state"], "paused");

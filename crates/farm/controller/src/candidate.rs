@@ -7,7 +7,10 @@ use crate::{
     term::{self, Candidate, Journal, Outlook, Preview},
 };
 use lockstep_api::{Error, ErrorKind, Result};
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 /// An agent that has no link tries each controller in turn, well within this.
 const DIAL_MEMORY: Duration = Duration::from_secs(5);
@@ -29,6 +32,13 @@ pub struct Unled {
 impl Controller {
     pub(crate) fn note_request(&self) {
         *self.last_request.lock() = Some(tokio::time::Instant::now());
+    }
+
+    /// The request is open until this is dropped.
+    pub(crate) fn open_request(&self) -> impl Drop {
+        self.note_request();
+        self.open_requests.fetch_add(1, Relaxed);
+        scopeguard::guard(&self.open_requests, |open| _ = open.fetch_sub(1, Relaxed))
     }
 
     /// Waits for the log only so long, if the object store is why it cannot lead.

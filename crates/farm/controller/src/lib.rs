@@ -27,7 +27,12 @@ use credentials::Credentials;
 use farm::Leader;
 use lockstep_api::{Client, Error, ErrorKind, Result};
 use metrics::Metrics;
-use std::{convert::Infallible, net::TcpListener, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    net::TcpListener,
+    sync::{Arc, atomic::AtomicUsize},
+    time::Duration,
+};
 use term::{Journal, Log};
 use tokio::{sync::watch, time::Instant};
 
@@ -72,6 +77,8 @@ struct Controller {
     peers: Client,
     /// When an agent or a caller last asked it anything.
     last_request: parking_lot::Mutex<Option<Instant>>,
+    /// How many requests wait for the beginning of their answers.
+    open_requests: AtomicUsize,
     /// Held by the request that is committing to the log alone.
     changing_unled: tokio::sync::Mutex<()>,
 }
@@ -81,8 +88,8 @@ impl Controller {
         let credentials = Credentials::from_token(&config.token);
         config.objects.set_log_owner(&credentials.log_owner);
         let (peers, role) = (Client::new(&config.url, &config.token)?, watch::Sender::new(Role::Waiting));
-        let (metrics, last_request, changing_unled) = Default::default();
-        Ok(Arc::new(Self { config, credentials, role, metrics, peers, last_request, changing_unled }))
+        let (metrics, last_request, open_requests, changing_unled) = Default::default();
+        Ok(Arc::new(Self { config, credentials, role, metrics, peers, last_request, open_requests, changing_unled }))
     }
 }
 

@@ -9,7 +9,7 @@ use crate::{
     store::{Head, Write},
 };
 use lockstep_api::Result;
-use std::{convert::Infallible, pin::pin, time::Duration};
+use std::{convert::Infallible, pin::pin, sync::atomic::Ordering::Relaxed, time::Duration};
 use tokio::time::Instant;
 
 /// It holds the nonce of the term, so that it says nothing of a later one.
@@ -56,7 +56,11 @@ impl Leader {
         loop {
             tokio::time::sleep(LOOK_GAP).await;
             let hears = self.farm().hosts.values().any(|host| host.is_heard());
-            self.is_cut_off.send_replace(cut.is_on(Instant::now(), !hears, *self.controller.last_request.lock()));
+            let (now, last_request) = (Instant::now(), *self.controller.last_request.lock());
+            // A cut that closed a host's link would have closed a waiting caller's connection too.
+            let has_hung_up = || self.farm().hosts.values().any(|it| it.has_hung_up && it.record.lost_at_s.is_none());
+            let is_awaited = !hears && self.controller.open_requests.load(Relaxed) > 0 && has_hung_up();
+            self.is_cut_off.send_replace(cut.is_on(now, !hears, if is_awaited { Some(now) } else { last_request }));
 
             let is_alone = !hears && (joined.as_mut().enable() || self.since.elapsed() > FINDING_TIME);
             if let Some(nonce) = nonce.filter(|_| std::mem::replace(&mut has_told, is_alone) != is_alone) {

@@ -161,7 +161,7 @@ async fn lead_or_follow(
     mut request: Request,
     next: Next,
 ) -> Reply<Response> {
-    controller.note_request();
+    let _open = controller.open_request();
     let mut roles = controller.role.subscribe();
     let _ = tokio::time::timeout(ELECTION_PATIENCE, roles.wait_for(|role| !matches!(role, Role::Waiting))).await;
     let role = roles.borrow_and_update().clone();

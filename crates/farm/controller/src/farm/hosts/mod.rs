@@ -55,6 +55,8 @@ pub struct Host {
     link: Option<Arc<Link>>,
     /// Counted in ticks, so that a controller that was itself stalled does not blame its agents.
     pub(super) silence: Duration,
+    /// It closed its link while it was still heard, as an agent that is killed does.
+    pub(super) has_hung_up: bool,
     /// Its last report, without the parts and the trunks.
     load: Load,
     crowding: Crowding,
@@ -66,7 +68,14 @@ pub fn key(name: &str) -> String {
 
 impl Host {
     fn new(record: HostRecord) -> Self {
-        Self { record, link: None, silence: Duration::ZERO, load: Load::default(), crowding: Crowding::default() }
+        Self {
+            record,
+            link: None,
+            silence: Duration::ZERO,
+            has_hung_up: false,
+            load: Load::default(),
+            crowding: Crowding::default(),
+        }
     }
 
     fn save(&self) -> [Write; 1] {
@@ -260,6 +269,7 @@ impl<'a> Hosts<'a> {
         let mut farm = self.leader.farm();
         let is_current = |host: &&mut Host| host.link.as_ref().is_some_and(|current| Arc::ptr_eq(current, link));
         if let Some(host) = farm.hosts.get_mut(name).filter(is_current) {
+            host.has_hung_up = host.is_heard();
             host.unlink();
             host.silence = host.silence.max(LEASE - REDIAL_GRACE);
         }
