@@ -18,4 +18,6 @@ A long range counts by the pages that it really has, or each thread's stack of 8
   the figures are exact, and when they are taken follows from the program's calls alone.
 - **Tests:** `memory_peaks.c` and `cgroup_memory.c`, which Linux judges, and `memory::peaks_replay_and_are_exact_with_free_computing`.
 - **Cost:** Each process has its pages listed at an exec and at its end, off the clock. A shell that runs `/bin/true` 2,000 times took 2.16 to 2.59 s of real time, against 1.95 to 2.17 s before, in alternating runs of a debug build on a busy host. That is about 0.14 ms for each.
-- **Left:** As `VmRSS` does, a process's peak counts only private pages. Which pages of files and of shared memory a process has mapped in depends on the host.
+- **Shared memory:** The first version left it out, as `VmRSS` does, so Python's `mmap.mmap(-1, size)` still passed any budget. Which of its pages a process has depends on the host's read-ahead within 64 KiB,
+  so whole blocks count, up to what the memory holds.
+- **Left:** Mapped files count only if they are kept in memory and were stored to, where Linux counts the pages that were touched. Those depend on the host's cache.

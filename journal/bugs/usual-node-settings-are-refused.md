@@ -16,7 +16,7 @@
   `tcp_max_tw_buckets`, `tcp_max_orphans` and `optmem_max` can only be raised. They never bound before, so raising them gives what was asked for.
 - **The same kind, elsewhere:** A process's `oom_adj`, `loginuid`, `coredump_filter`, `clear_refs`, `autogroup`, `setgroups` and `attr`. And `SO_ORIGINAL_DST` with its kin,
   which alone would not have served Istio or Linkerd: their rules spare the proxy's own traffic by `-m owner`, so packets now carry their socket's user and group.
-- **Tests:** `system_node_settings.c` and `netfilter_proxies.c`, which Linux judges. `drop_caches`, the dirty settings, `arp_ignore` and `tcp_mem` are only written there, or not at all.
+- **Tests:** `system_node_settings.c` and `netfilter_proxies.c`, which Linux judges. `write_back.rs` and `socket_memory.rs` have those that act on the disk and on buffers.
 - **Wrong guesses, which Linux caught:** `file-max` binds only once a count that moves in batches has noticed. Debian's kernel starts with `protected_symlinks` on, where Linus's has it off.
 - **Cost:** Linux's defaults now bind: 128 inotify instances for a user. Not timed.
 - **Left:** `TPROXY` needs routing rules and more tables, which guests lack.

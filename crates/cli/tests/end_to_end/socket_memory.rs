@@ -41,6 +41,14 @@ fn stalled_readers_make_tcp_senders_wait_and_kill_nobody() {
 }
 
 #[test]
+fn tcp_mem_sets_what_stalled_readers_hold() {
+    let lowered =
+        format!("with open('/proc/sys/net/ipv4/tcp_mem', 'w') as pages: pages.write('256 384 512'){STALLED_READERS}");
+    let held_mebibytes: u32 = in_small_member(&lowered).trim().parse().unwrap();
+    assert!((2..6).contains(&held_mebibytes), "{held_mebibytes}");
+}
+
+#[test]
 fn unread_datagrams_are_dropped_and_kill_nobody() {
     let program = "import socket
 held = [socket.socket(type=socket.SOCK_DGRAM) for _ in range(400)]

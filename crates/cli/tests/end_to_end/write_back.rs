@@ -38,6 +38,33 @@ time.sleep(5)",
 }
 
 #[test]
+fn the_settings_for_dirty_pages_decide_when_data_is_safe() {
+    let safe_bytes = |setting: &str, seconds: u32| {
+        let before = format!("touch file; sync; echo {setting}; head -c 99999 /dev/zero >> file; sleep {seconds}");
+        across_restart(true, &before, "wc -c < file").trim().parse::<u32>().unwrap()
+    };
+    assert_eq!(safe_bytes("100 > /proc/sys/vm/dirty_expire_centisecs", 12), 99_999);
+    assert_eq!(safe_bytes("12000 > /proc/sys/vm/dirty_expire_centisecs", 60), 0);
+    assert!(safe_bytes("8192 > /proc/sys/vm/dirty_bytes", 0) >= 99_999 - 8192);
+}
+
+#[test]
+fn dropping_the_caches_makes_a_read_of_clean_pages_wait_once() {
+    let before = python(
+        "def waits(file):
+    began = time.monotonic(); os.pread(file, 1, 0)
+    return time.monotonic() - began >= 100e-6
+clean, dirty = (os.open(name, os.O_RDWR | os.O_CREAT) for name in ['clean', 'dirty'])
+os.write(clean, b'x' * 8192); os.sync(); os.write(dirty, b'x' * 8192)
+def after_drop(file):
+    with open('/proc/sys/vm/drop_caches', 'w') as caches: caches.write('3')
+    return waits(file), waits(file)
+for file in clean, dirty: print([all(rounds) for rounds in zip(*(after_drop(file) for _ in range(20)))])",
+    );
+    assert_eq!(across_restart(true, &before, "true"), "[True, False]\n[False, False]\n");
+}
+
+#[test]
 fn what_an_exit_closes_ages_from_then() {
     let before = "echo old > file; sync; python3 -c \"
 import os

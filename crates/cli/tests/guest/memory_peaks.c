@@ -75,8 +75,21 @@ static void a_peak_can_be_forgotten_and_is_not_inherited(void) {
     NEAR(peak_of(CHILD()), HELD);
 }
 
+static void shared_memory_counts_for_those_who_use_it(void) {
+    char *shared = OK(mmap(NULL, 2 * HELD, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
+    NEAR(peak_of(CHILD(fill(shared, HELD); OK(munmap(shared, 2 * HELD)))), HELD);
+    NEAR(peak_of(CHILD(fill(shared, HELD / 2); hold())), HELD / 2 + HELD);
+    NEAR(peak_of(CHILD(for (int at = 0; at < HELD; at += 4096) EQ(((volatile char *)shared)[at], 1))), HELD);
+    int file = OK(memfd_create("", 0));
+    OK(ftruncate(file, HELD));
+    shared = OK(mmap(NULL, HELD, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0));
+    NEAR(peak_of(CHILD(fill(shared, HELD); OK(munmap(shared, HELD)))), HELD);
+    NEAR(peak_kib(RUSAGE_SELF), 0);
+}
+
 int main(void) {
     RUN_APART(what_was_given_back_counts_once);
     RUN_APART(a_parent_learns_the_peak_of_its_largest_descendant);
     RUN_APART(a_peak_can_be_forgotten_and_is_not_inherited);
+    RUN_APART(shared_memory_counts_for_those_who_use_it);
 }

@@ -130,6 +130,17 @@ static void the_settings_of_links_act(void) {
         OK(sendto(sender, "x", 1, 0, (void *)&to, sizeof to)), sleep_ms(100);
         EQ(recv(receiver, &(char){0}, 1, MSG_DONTWAIT), filters ? -1 : 1);
     }
+
+    // The pod's link is asked for an address that lies on another.
+    OK(address(RTM_NEWADDR, "lo", "10.9.0.8", 32)), OK(address(RTM_NEWADDR, "lo", "10.9.0.9", 32));
+    IN(pod, sender = OK(socket(AF_INET, SOCK_DGRAM, 0)));
+    for (int ignores = 0; ignores < 2; ignores++) {
+        PUT("/proc/sys/net/ipv4/conf/all/arp_ignore", "%d", ignores);
+        to.sin_addr.s_addr = inet_addr(ignores ? "10.9.0.9" : "10.9.0.8");
+        OK(bind(receiver = OK(socket(AF_INET, SOCK_DGRAM, 0)), (void *)&to, sizeof to));
+        OK(sendto(sender, "x", 1, 0, (void *)&to, sizeof to)), sleep_ms(100);
+        EQ(recv(receiver, &(char){0}, 1, MSG_DONTWAIT), ignores ? -1 : 1);
+    }
 }
 
 static void a_processs_files_can_be_written(void) {

@@ -151,6 +151,7 @@ fn shmdt(thread: &Thread, address: usize) -> Result<()> {
     let object = parts.iter().find_map(|part| objects.iter().find(|object| object.body.backs(part)));
     let segment = &object.ok_or(Errno::EINVAL)?.body;
     for region in parts.into_iter().filter(|region| segment.backs(region)) {
+        space.before_release(&(region.start..region.end));
         space.unmap(region.start..region.end)?;
     }
     space.fit_stack();

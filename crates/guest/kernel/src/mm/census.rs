@@ -31,6 +31,9 @@ const LONGEST_LISTED_BYTES: usize = 128 << 30;
 /// Their pages are on the list as if they lay side by side from here.
 const UNLISTED: usize = GUEST_END;
 
+/// Linux's `fault_around_bytes`.
+const BLOCK_BYTES: usize = 64 << 10;
+
 static ERAS: Global<Cell<u64>> = Global::new(Cell::new(0));
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -163,10 +166,15 @@ impl Census {
         }
     }
 
-    pub fn note_unmapped(&self, range: &Range<usize>) {
+    /// It has lost its shared pages too.
+    pub fn note_discarded(&self, range: &Range<usize>) {
         self.note_emptied(range);
-        self.opened.borrow_mut().remove(range.clone());
         self.used.borrow_mut().remove(range.clone());
+    }
+
+    pub fn note_unmapped(&self, range: &Range<usize>) {
+        self.note_discarded(range);
+        self.opened.borrow_mut().remove(range.clone());
     }
 
     /// The pages of a range are now at `to`, where there was nothing.
@@ -303,11 +311,41 @@ impl AddressSpace {
     /// Those and the shared memory and memory files that it uses, by which Linux chooses whom to kill.
     pub fn used_bytes(&self) -> usize {
         self.survey();
+        let shared_bytes = self.census.used.borrow().iter().map(Range::len).sum::<usize>();
+        self.census.bytes_where(|_| true) + shared_bytes + self.stored_bytes_in(&(0..GUEST_END))
+    }
+
+    /// What it has stored to in a range's mappings of files that are kept in memory.
+    pub(super) fn stored_bytes_in(&self, range: &Range<usize>) -> usize {
         let is_in_memory = |open: &Rc<OpenFile>| vfs::location_of(open).dentry.volume().kind.storage == Storage::Memory;
-        let stored: Vec<_> = self.stored.borrow().iter().flat_map(|run| self.within(run)).collect();
-        let in_files = stored.iter().filter(|part| part.file.as_ref().is_some_and(is_in_memory)).map(Region::bytes);
-        self.census.bytes_where(|_| true)
-            + self.census.used.borrow().iter().map(Range::len).chain(in_files).sum::<usize>()
+        let stored: Vec<_> =
+            self.stored.borrow().overlapping(range).flat_map(|run| self.within(&common(run, range))).collect();
+        stored.iter().filter(|part| part.file.as_ref().is_some_and(is_in_memory)).map(Region::bytes).sum()
+    }
+
+    /// The shared memory that it has used. A read may make the host map the pages around it too, so only the blocks
+    /// in which it has any page count, up to what the memory holds.
+    pub(super) fn used_shared_bytes(&self) -> u64 {
+        let shared = |it: &Region| if let Backing::Shared(memory) = &it.backing { Some(memory.clone()) } else { None };
+        let regions = if self.has_shared_memory() { self.regions_where(|it| shared(it).is_some()) } else { Vec::new() };
+        if !regions.is_empty() {
+            self.visit(|| self.list_shared());
+        }
+        let used_in = |region: &Region| {
+            let (used, range) = (self.census.used.borrow(), region.start..region.end);
+            let block = |run: &Range<usize>| run.start & !(BLOCK_BYTES - 1)..run.end.next_multiple_of(BLOCK_BYTES);
+            let blocks: RangeSet<_> = used.overlapping(&range).map(|run| common(&block(run), &range)).collect();
+            Some(shared(region)?.bytes_in(region.offsets()).min(blocks.iter().map(|run| run.len() as u64).sum()))
+        };
+        regions.iter().filter_map(used_in).sum::<u64>() + self.stored_bytes_in(&(0..GUEST_END)) as u64
+    }
+
+    fn list_shared(&self) {
+        let shared = self.regions_where(|it| matches!(it.backing, Backing::Shared(_)));
+        for part in shared.iter().filter_map(|it| parts_to_list(it.start..it.end)).flatten() {
+            let mut used = self.census.used.borrow_mut();
+            pages::list(part, |run, state| used.extend((state != State::Absent).then_some(run)));
+        }
     }
 
     /// Learns all that the host will not tell after a fork of the member.
@@ -318,11 +356,7 @@ impl AddressSpace {
         }
         self.visit(|| {
             census.refresh(Precision::Exact);
-            let shared = self.regions_where(|it| matches!(it.backing, Backing::Shared(_)));
-            for part in shared.iter().filter_map(|it| parts_to_list(it.start..it.end)).flatten() {
-                let mut used = census.used.borrow_mut();
-                pages::list(part, |run, state| used.extend((state != State::Absent).then_some(run)));
-            }
+            self.list_shared();
         });
         census.is_surveyed.set(!self.is_entered());
     }

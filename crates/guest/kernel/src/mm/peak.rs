@@ -1,11 +1,11 @@
-//! The most private memory that a space has had at once.
+//! The most memory that a space has had at once, apart from files on the disk.
 //!
 //! Programs take pages without the kernel's knowledge, but can give them back only by a call. So the peak is the size
 //! now, or the size before one of those calls. To measure takes time for each page, so small releases are left to add up first.
 //! Which calls are measured follows from what the program did alone, and none of this leaves a trace.
 
 use super::{AddressSpace, Backing, Precision, Region};
-use crate::{cgroup, prelude::*, process, sched};
+use crate::{prelude::*, process, sched};
 use core::ops::Range;
 
 /// A peak is too low by at most one part in this many, or by as much as Linux lets its own count fall behind.
@@ -57,7 +57,8 @@ impl Peak {
 impl AddressSpace {
     /// Up to now.
     pub fn peak_bytes(&self) -> u64 {
-        self.peak.measure(|precision| self.private_bytes(precision) as u64);
+        let shared_bytes = sched::off_the_clock(|| self.used_shared_bytes());
+        self.peak.measure(|precision| self.private_bytes(precision) as u64 + shared_bytes);
         self.peak.bytes()
     }
 
@@ -66,15 +67,14 @@ impl AddressSpace {
         if range.is_empty() {
             return;
         }
-        // Shared memory is in a group's figure alone.
-        let shared = if cgroup::is_divided() && self.has_shared_memory() { self.within(range) } else { Vec::new() };
+        let shared = if self.has_shared_memory() { self.within(range) } else { Vec::new() };
         let shared_bytes =
             shared.iter().filter(|it| matches!(it.backing, Backing::Shared(_))).map(Region::bytes).sum::<usize>();
         let mut bytes = self.census.opened_bytes_in(range) as u64;
         if !self.peak.tolerates(bytes) {
             bytes = sched::off_the_clock(|| self.census.private_bytes_in(range)) as u64;
         }
-        if self.peak.note_release(bytes + shared_bytes as u64) {
+        if self.peak.note_release(bytes + (shared_bytes + self.stored_bytes_in(range)) as u64) {
             self.peak_bytes();
             process::current().process.cgroup().measure_peaks();
         }

@@ -439,7 +439,7 @@ impl AddressSpace {
 
     /// Gives a region's private pages back to the host.
     pub(super) fn discard(&self, region: &Region) -> Result<()> {
-        self.census.note_emptied(&(region.start..region.end));
+        self.census.note_discarded(&(region.start..region.end));
         Ok(map::advise(region.start, region.bytes(), MADV_DONTNEED)?)
     }
 

@@ -51,7 +51,12 @@ impl SharedMemory {
 
     /// What it holds. As on Linux, that includes pages which are no longer mapped.
     pub(super) fn bytes(&self) -> u64 {
-        store::shared_bytes_in(self.window.start, Window::BYTES).expect("a window is in the store")
+        self.bytes_in(0..Window::BYTES)
+    }
+
+    pub(super) fn bytes_in(&self, range: Range<u64>) -> u64 {
+        store::shared_bytes_in(self.window.start + range.start, range.end - range.start)
+            .expect("a window is in the store")
     }
 
     /// Zeroes a range and frees its memory.
