@@ -132,24 +132,33 @@ impl Census {
         self.opened.borrow().overlaps(range)
     }
 
-    pub fn opened_bytes_in(&self, range: &Range<usize>) -> usize {
-        self.opened.borrow().overlapping(range).map(|run| common(run, range).len()).sum()
+    /// Call it before listing only a part. That lets a copy of the process count faults again, from another start.
+    fn forget_count_if_copied(&self) {
+        self.faults.set(pages::faults().and(self.faults.get()));
     }
 
-    /// What a listing would find in a range of the space in view. A part that cannot be listed counts in full.
+    /// The private pages of a range of the space in view. A part that cannot be listed counts in full.
+    /// Those that are new go on the list and explain a fault each, so the bound stays near once they are given back.
     pub fn private_bytes_in(&self, range: &Range<usize>) -> usize {
-        let (private, mut bytes) = (self.private.borrow(), 0);
-        let count = |run: Range<usize>, state| match state {
-            State::Exclusive | State::Swapped => run.len(),
-            State::Common => private.overlapping(&run).map(|(named, _)| common(named, &run).len()).sum(),
-            State::Absent | State::Backed => 0,
-        };
+        let (mut private, mut bytes) = (self.private.borrow_mut(), 0);
+        self.forget_count_if_copied();
         for run in self.opened.borrow().overlapping(range).map(|run| common(run, range)) {
-            match parts_to_list(run.clone()) {
-                Some(parts) => {
-                    parts.into_iter().for_each(|it| pages::list(it, |run, state| bytes += count(run, state)))
-                }
-                None => bytes += run.len(),
+            let parts = parts_to_list(run.clone());
+            bytes += if parts.is_none() { run.len() } else { 0 };
+            for part in parts.into_iter().flatten() {
+                pages::list(part, |run, state| match state {
+                    State::Exclusive | State::Swapped => {
+                        let new: Vec<_> = private.gaps(&run).collect();
+                        let count = new.iter().map(Range::len).sum::<usize>() / PAGE;
+                        self.faults.set(self.faults.get().map(|faults| faults + count));
+                        private.extend(new.into_iter().map(|it| (it, Origin { era: self.era.get(), moved_by: 0 })));
+                        bytes += run.len();
+                    }
+                    State::Common => {
+                        bytes += private.overlapping(&run).map(|it| common(it.0, &run).len()).sum::<usize>()
+                    }
+                    State::Absent | State::Backed => {}
+                });
             }
         }
         bytes
@@ -255,6 +264,7 @@ impl AddressSpace {
     /// The private pages of a range in view. If there are any, the range is left read-only.
     pub(super) fn own_pages(&self, range: Range<usize>) -> Result<Vec<(usize, State)>> {
         let (mut private, mut own) = (Vec::new(), Vec::new());
+        self.census.forget_count_if_copied();
         for part in parts_to_list(range.clone()).unwrap_or_else(|| Vec::from([range.clone()])) {
             pages::list(part, |run, state| {
                 if !matches!(state, State::Absent | State::Backed) {
@@ -341,6 +351,7 @@ impl AddressSpace {
     }
 
     fn list_shared(&self) {
+        self.census.forget_count_if_copied();
         let shared = self.regions_where(|it| matches!(it.backing, Backing::Shared(_)));
         for part in shared.iter().filter_map(|it| parts_to_list(it.start..it.end)).flatten() {
             let mut used = self.census.used.borrow_mut();

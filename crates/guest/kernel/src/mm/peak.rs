@@ -8,8 +8,8 @@ use super::{AddressSpace, Backing, Precision, Region};
 use crate::{prelude::*, process, sched};
 use core::ops::Range;
 
-/// A peak is too low by at most one part in this many, or by as much as Linux lets its own count fall behind.
-const PARTS: u64 = 64;
+/// Releases and growth may each go unmeasured up to one part in this many, or as far as Linux lets its own count fall behind.
+const PARTS: u64 = 128;
 const LEAST_ERROR_BYTES: u64 = 64 * PAGE as u64;
 
 #[derive(Default)]
@@ -28,22 +28,22 @@ impl Peak {
         self.bytes.update(|peak| peak.max(bytes));
     }
 
-    /// Whether this much more may be given back with no measurement.
-    fn tolerates(&self, bytes: u64) -> bool {
-        self.released_bytes.get() + bytes <= LEAST_ERROR_BYTES.max(self.bytes() / PARTS)
+    fn slack_bytes(&self) -> u64 {
+        LEAST_ERROR_BYTES.max(self.bytes() / PARTS)
     }
 
     /// Says whether a measurement is due.
     pub fn note_release(&self, bytes: u64) -> bool {
-        let is_due = !self.tolerates(bytes);
         self.released_bytes.update(|released| released + bytes);
-        is_due
+        self.released_bytes.get() > self.slack_bytes()
     }
 
     pub fn measure(&self, size: impl Fn(Precision) -> u64) {
         self.released_bytes.set(0);
+        // A rough figure depends on the host, so where that must not show it only says whether an exact one is needed.
+        let limit = if self.bytes() == 0 { 0 } else { self.bytes() + self.slack_bytes() };
         self.raise(sched::off_the_clock(|| match Precision::of_shown_figures() {
-            Precision::Exact => Precision::exact_past(self.bytes(), size),
+            Precision::Exact => Some(Precision::exact_past(limit, size)).filter(|bytes| *bytes > limit).unwrap_or(0),
             Precision::Rough => size(Precision::Rough),
         }));
     }
@@ -70,10 +70,8 @@ impl AddressSpace {
         let shared = if self.has_shared_memory() { self.within(range) } else { Vec::new() };
         let shared_bytes =
             shared.iter().filter(|it| matches!(it.backing, Backing::Shared(_))).map(Region::bytes).sum::<usize>();
-        let mut bytes = self.census.opened_bytes_in(range) as u64;
-        if !self.peak.tolerates(bytes) {
-            bytes = sched::off_the_clock(|| self.census.private_bytes_in(range)) as u64;
-        }
+        let list = || sched::off_the_clock(|| self.census.private_bytes_in(range)) as u64;
+        let bytes = if self.census.has_opened(range) { list() } else { 0 };
         if self.peak.note_release(bytes + (shared_bytes + self.stored_bytes_in(range)) as u64) {
             self.peak_bytes();
             process::current().process.cgroup().measure_peaks();
