@@ -20,6 +20,8 @@ impl Stores {
 
     pub(super) async fn restore(&self, backup: &[Write]) {
         let store = &self.controller.config.store;
+        // The last term may have ended with a write on its way. It lands before this or never, as if its process had stopped.
+        term::campaign(store, "leader", rand::random(), |_| {}).await.unwrap();
         let (head, writes) = (store.head().await.unwrap().unwrap(), [&Write::delete_all()[..], backup].concat());
         assert!(store.swap(Some(&head), &head, &writes).await.unwrap());
     }
