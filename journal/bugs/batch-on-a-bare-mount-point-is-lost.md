@@ -8,4 +8,4 @@
 
 **Fix.** [A farm has an identity](../farm-identity.md), which each controller notes elsewhere.
 
-**Test.** `farm_identity.rs`.
+**Test.** `farm_identity.rs`, and `an_empty_bucket_is_taken_only_for_a_new_farms`. That began on SeaweedFS, where it failed without the fix, but is on a mock since that server can take over a minute to start on crowded cores.

@@ -126,17 +126,6 @@ fn a_controller_that_only_followed_begins_no_farm_on_an_empty_etcd_and_a_bare_fo
 }
 
 #[test]
-fn an_empty_bucket_is_not_taken_for_the_farms() {
-    let mut nodes = Nodes::new(1);
-    let _s3 = nodes.s3();
-    submit_and_stop(&nodes, &["--data", "data", "--objects", "s3://farm/right"], "before");
-    let why = refused(&nodes, &["--data", "data", "--objects", "s3://farm/wrong"]).1;
-    assert!(why.contains("the bucket has no `v1/mark`"), "{why}");
-    let _controller = nodes.controller(0, &["--data", "data", "--objects", "s3://farm/right"]);
-    assert_eq!(batches(&nodes), ["before"]);
-}
-
-#[test]
 fn a_controller_with_no_home_keeps_its_note_elsewhere_or_begins_no_farm() {
     let nodes = Nodes::new(1);
     nodes.write(".state", "No folder can be made here.");

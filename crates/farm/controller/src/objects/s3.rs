@@ -213,6 +213,24 @@ mod tests {
         }
     }
 
+    #[tokio::test]
+    async fn an_empty_bucket_is_taken_only_for_a_new_farms() {
+        let mark = Arc::new(Mutex::new(None::<bytes::Bytes>));
+        let (stored, headers) = (mark.clone(), [("etag", "1"), ("last-modified", "Thu, 01 Jan 2026 00:00:00 GMT")]);
+        let get = move || async move { stored.lock().clone().map(|mark| (headers, mark)).ok_or(StatusCode::NOT_FOUND) };
+        let put = move |body| async move { (headers, *mark.lock() = Some(body)) };
+        let objects = serve(axum::Router::new().route("/b/v1/mark", axum::routing::get(get).put(put))).await;
+        let (store, folder) = (crate::Store::in_memory(), tempfile::tempdir().unwrap());
+        let identity = crate::Identity::new(crate::Notes::new("place".to_owned(), vec![folder.path().into()]), None);
+        assert_eq!(identity.check(&store, &objects).await, Ok(()));
+        let named = crate::store::Write::put(crate::store::MARK.to_owned(), &serde_json::json!({ "farm": 5 }));
+        store.swap(None, b"{}", &[named]).await.unwrap();
+        assert!(identity.check(&store, &objects).await.unwrap_err().message.contains("the bucket has no `v1/mark`"));
+        // A new farm may stop after this, and before its first true mark.
+        objects.begin().await.unwrap();
+        assert_eq!(identity.check(&store, &objects).await, Ok(()));
+    }
+
     #[tokio::test(start_paused = true)]
     async fn a_large_body_has_minutes_to_go_out_and_a_small_one_does_not() {
         let _ = lockstep_api::tls::provider().install_default();
