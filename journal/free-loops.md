@@ -36,7 +36,20 @@ It rests on three facts of Go's runtime that have held since 1.18: `r14` is the 
 A wait that counts its rounds shows the count, and no host can know another's. It still runs for 5 s first. Its charges used to be the host's measurements, which put the host on
 the clock even if nobody read the count. Now each stop costs 4 ms, so only a program that looks at the count, or at where it was stopped, can differ. The member gets a notice either way.
 
+A loop in `sh` under `timeout` then had one digest in two runs. Python's `while not event.is_set()` still had two: no look finds its state to repeat. Longer looks were
+not tried on such loops, as they would cost what they do below.
+
+An undone try keeps any page that it touched first. So a resident size could differ by a few pages, if other draws lead a loop to new memory. That has not been seen.
+
 ## Cost
 
-A stop around a `select` takes some 10,000 single steps, for up to 4 ms of cluster time. A goroutine that spins so for ever therefore runs far slower than real time with free computing, where it used to
-run at about real time after its first 5 s. A kubeadm boot saves those 5 s for each start of an API server. Charged computing is not touched.
+Each stop takes thousands of single steps, for at most 4 ms of cluster time. So a goroutine that spins for long is now dear. Charged computing is not touched.
+
+| one second of such a loop, on two CPUs | real time, with a debug kernel on a crowded core |
+|---|---|
+| before, with a release kernel: 5 s, and then charged | 6 s |
+| 4,096 steps before each look, to overwrite what came of earlier draws | 69 s of CPU |
+| short looks first, whose failures do that | 39 s |
+| and no vain looks at known code before those | 24 s |
+
+The last three gave one digest. kube-apiserver's loop lasts a few milliseconds, so a boot saves nearly 5 s for each API server.

@@ -26,8 +26,8 @@ const MOST_DRAWS: u64 = 1 << 32;
 /// A loop only waits if so many draws lead to no other change. It has this many ticks for them.
 const PROVING_DRAWS: u64 = 10_000;
 const PROVING_TICKS: usize = 16;
-/// The most instructions in a round.
-const MOST_STEPS: usize = 4096;
+/// The longest round that each look in turn can find, in instructions.
+const ROUND_STEPS: [usize; 5] = [256, 512, 1024, 4096, 4096];
 
 fn draws(from: u64, to: u64) -> u64 {
     to.wrapping_sub(from).wrapping_mul(INVERSE)
@@ -100,12 +100,7 @@ impl Generator<'_> {
             trap
         };
         let program = Program { run: &run, ..self.program };
-        // What came of earlier draws is overwritten within a round.
-        for _ in 0..MOST_STEPS {
-            if !program.step()? {
-                return Ok(None);
-            }
-        }
-        follow_loop(program, false, MOST_STEPS)
+        // A look that fails still overwrites what came of earlier draws.
+        ROUND_STEPS.into_iter().find_map(|steps| follow_loop(program, false, steps).transpose()).transpose()
     }
 }

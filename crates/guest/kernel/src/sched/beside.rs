@@ -218,6 +218,7 @@ impl Laps<'_> {
         let named = |spin| Ok(place::name_soon(program, used_ns)?.map(|place| (Stop::Place(place.into()), spin)));
         let found = self.own(|| match trusted {
             Some(spin) => named(spin),
+            None if is_free && is_known => Ok(burst::find_free_spin(program)?.map(|spin| (Stop::Spin, spin))),
             None => match place::find_spin(program, if is_free { Look::Whole } else { look })? {
                 Some(spin) if spin.counts => named(spin),
                 spin => Ok(spin.map(|spin| (Stop::Spin, spin))),

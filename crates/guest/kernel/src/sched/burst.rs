@@ -236,7 +236,7 @@ pub(super) fn run_long(program: Program) -> End {
     }
 }
 
-fn find_free_spin(program: Program) -> Result<Option<Spin>, Trap> {
+pub(super) fn find_free_spin(program: Program) -> Result<Option<Spin>, Trap> {
     place::find_spin(program, Look::Whole)?.map_or_else(|| place::find_select_spin(program), |spin| Ok(Some(spin)))
 }
 
