@@ -56,4 +56,5 @@ estimate hide work, and would make a loop that waits on the clock fifteen times 
 - The first reading after a timer still leaves out 100 µs for waking up, which cannot be told from a job. Calls no longer do.
 - Neither [the short job after a sleep](bugs/short-job-after-a-sleep-reads-short.md) nor [the task that beats its time-out](bugs/short-task-beats-its-time-out.md) is mended: the first read 73%, and 13 of 30 tasks
   were early. One is about warm caches, and the other needs a burst to be stopped, where this only measures it afterwards.
-- On several hosts a busy member no longer puts its short charges off, so it may need more windows. That cost was not measured.
+- On several hosts a busy member no longer puts its short charges off, so it may need more windows. Two that compute between calls, on two agents of one machine,
+  took 1.5 and 1.7 s where they had taken 2.0 and 2.2. Over a real network that was not measured.
