@@ -25,6 +25,7 @@ pub struct Metrics {
     pub queue_waits: Durations,
     pub retries: Counter,
     pub hosts_lost: Counter,
+    pub overloaded_seconds: Counter<f64, AtomicU64>,
 }
 
 /// The figures that are read at each scrape.
@@ -68,6 +69,7 @@ impl Metrics {
         all.register("clusters", "Clusters on hosts", gauge(now.clusters as u64));
         all.register("hosts", "Agents by state", hosts);
         all.register("hosts_lost", "Agents whose lease ran out, or that started again", self.hosts_lost.clone());
+        all.register("overloaded_seconds", "Time for which the leader ran late", self.overloaded_seconds.clone());
         all.register("episodes", "Clusters that have ended, by outcome", self.episodes.clone());
         all.register("retries", "Attempts that were lost and queued again", self.retries.clone());
         all.register("queue_wait_seconds", "The time from submission to launch", self.queue_waits.clone());

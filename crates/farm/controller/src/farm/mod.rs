@@ -162,11 +162,19 @@ impl Leader {
         Ok(leader)
     }
 
+    /// Whatever takes the farm's lock has tasks of its own, so the caller's goes on accepting and committing meanwhile.
     pub(crate) async fn run(self: &Arc<Self>) -> Result<Infallible> {
+        let [placer, watcher, keeper] = [(); 3].map(|()| self.clone());
+        self.spawn(async move { match placing::keep_placing(&placer).await {} });
+        self.spawn(async move { match Hosts::of(&watcher).keep_watching_leases().await {} });
+        self.spawn(async move { match keeper.keep_house().await {} });
+        self.deposed.cancelled().await;
+        Err(ErrorKind::Internal.because("a task has panicked"))
+    }
+
+    async fn keep_house(self: &Arc<Self>) -> Infallible {
         let sweeper = Sweeper::of(self);
-        let never = tokio::select! {
-            never = placing::keep_placing(self) => never,
-            never = Hosts::of(self).keep_watching_leases() => never,
+        tokio::select! {
             never = self.keep_watching_owners() => never,
             never = self.keep_reviving() => never,
             never = Verdicts::of(self).keep_packing() => never,
@@ -178,9 +186,7 @@ impl Leader {
             never = sweeper.keep_deleting_strays() => never,
             never = self.keep_deleting_discarded() => never,
             never = self.store().keep_compacting() => never,
-            () = self.deposed.cancelled() => return Err(ErrorKind::Internal.because("a task has panicked")),
-        };
-        Ok(never)
+        }
     }
 
     /// Lets what is stranded go on once its objects are back, as after a late mount.

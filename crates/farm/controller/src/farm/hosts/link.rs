@@ -5,7 +5,13 @@ use lockstep_api::{
     link::{Answer, Request, ToAgent},
 };
 use parking_lot::Mutex;
-use std::{collections::HashMap, sync::Arc};
+use std::{
+    collections::HashMap,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+};
 use tokio::sync::{mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
 
@@ -14,6 +20,8 @@ pub struct Link {
     /// It cannot grow for long: an agent that stops reading loses its lease.
     outbox: mpsc::UnboundedSender<ToAgent>,
     calls: Mutex<HashMap<u64, oneshot::Sender<Result<Answer>>>>,
+    /// How many messages have arrived, and wait for the farm's lock.
+    unheard: AtomicUsize,
     pub closed: CancellationToken,
 }
 
@@ -24,7 +32,18 @@ pub fn out_of_reach(host: &str) -> Error {
 impl Link {
     pub fn new(host: String, closed: CancellationToken) -> (Arc<Self>, mpsc::UnboundedReceiver<ToAgent>) {
         let (outbox, messages) = mpsc::unbounded_channel();
-        (Arc::new(Self { host, outbox, calls: Mutex::default(), closed }), messages)
+        (Arc::new(Self { host, outbox, calls: Mutex::default(), unheard: 0.into(), closed }), messages)
+    }
+
+    /// Notes a message until the guard is dropped.
+    pub(super) fn note_arrival(&self) -> impl Drop {
+        self.unheard.fetch_add(1, Relaxed);
+        scopeguard::guard((), |()| _ = self.unheard.fetch_sub(1, Relaxed))
+    }
+
+    /// Whether the agent has spoken, and it is the leader that has yet to listen.
+    pub(super) fn has_unheard(&self) -> bool {
+        self.unheard.load(Relaxed) > 0
     }
 
     pub fn send(&self, message: ToAgent) {

@@ -3,6 +3,7 @@
 mod crowding;
 #[cfg(test)]
 pub mod fake;
+mod leases;
 mod link;
 
 pub use link::Link;
@@ -15,6 +16,7 @@ use super::{
 };
 use crate::store::Write;
 use crowding::Crowding;
+pub(super) use leases::LEASE;
 use link::out_of_reach;
 use lockstep_api::{
     self as api, Cause, ClusterId, ErrorKind, HostState, Result,
@@ -23,20 +25,14 @@ use lockstep_api::{
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, HashMap},
-    convert::Infallible,
     net::SocketAddr,
     ops::Bound::{Included, Unbounded},
     sync::Arc,
     time::Duration,
 };
 
-/// A host that is silent for this long is lost. It outlasts a stall of a few seconds, which should cost only that.
-pub(super) const LEASE: Duration = Duration::from_secs(10);
 /// A living agent whose link has closed is back in well under this.
 const REDIAL_GRACE: Duration = Duration::from_secs(3);
-const LEASE_TICK: Duration = Duration::from_millis(250);
-/// A host that was lost is waited for this long, by an episode that no other can run.
-const AWAITED: Duration = Duration::from_secs(600);
 const FOLDER: &str = "host/";
 
 #[derive(Serialize, Deserialize)]
@@ -45,7 +41,7 @@ pub struct HostRecord {
     pub draining: bool,
     /// The date at which its lease ran out.
     pub lost_at_s: Option<u64>,
-    /// One leader has seen it lost for all of [`AWAITED`]. Dates are no measure of that, since they may be wrong.
+    /// One leader has seen it lost for as long as any is waited for. Dates are no measure of that, since they may be wrong.
     #[serde(default)]
     pub given_up: bool,
 }
@@ -53,7 +49,7 @@ pub struct HostRecord {
 pub struct Host {
     pub record: HostRecord,
     link: Option<Arc<Link>>,
-    /// Counted in ticks, so that a controller that was itself stalled does not blame its agents.
+    /// For how long the leader could have heard it, and has not.
     pub(super) silence: Duration,
     /// It closed its link while it was still heard, as an agent that is killed does.
     pub(super) has_hung_up: bool,
@@ -144,6 +140,10 @@ impl Host {
 
     fn has_disk(&self) -> bool {
         self.load.available_disk_bytes >= LEAST_DISK_BYTES
+    }
+
+    fn is_on(&self, link: &Arc<Link>) -> bool {
+        self.link.as_ref().is_some_and(|current| Arc::ptr_eq(current, link))
     }
 
     fn unlink(&mut self) {
@@ -247,10 +247,10 @@ impl<'a> Hosts<'a> {
     }
 
     pub fn hear(self, name: &str, link: &Arc<Link>, message: ToController) {
+        let _arrival = link.note_arrival();
         let farm = &mut *self.leader.farm();
-        if !farm.link(name).is_ok_and(|current| Arc::ptr_eq(current, link)) {
-            return;
-        }
+        let Some(host) = farm.hosts.get_mut(name).filter(|host| host.is_on(link)) else { return };
+        host.silence = Duration::ZERO;
         match message {
             ToController::Hello { .. } => link.closed.cancel(),
             ToController::Load(load) => self.take_load(farm, name, load),
@@ -267,8 +267,7 @@ impl<'a> Hosts<'a> {
     pub fn hang_up(self, name: &str, link: &Arc<Link>) {
         link.closed.cancel();
         let mut farm = self.leader.farm();
-        let is_current = |host: &&mut Host| host.link.as_ref().is_some_and(|current| Arc::ptr_eq(current, link));
-        if let Some(host) = farm.hosts.get_mut(name).filter(is_current) {
+        if let Some(host) = farm.hosts.get_mut(name).filter(|host| host.is_on(link)) {
             host.has_hung_up = host.is_heard();
             host.unlink();
             host.silence = host.silence.max(LEASE - REDIAL_GRACE);
@@ -279,7 +278,7 @@ impl<'a> Hosts<'a> {
         let Some(host) = farm.hosts.get_mut(name) else { return };
         let parts = std::mem::take(&mut load.parts);
         farm.warmth.hear(name, std::mem::take(&mut load.trunks));
-        (host.silence, host.load) = (Duration::ZERO, load);
+        host.load = load;
         let draining = farm.hosts[name].record.draining;
         farm.tell(name, ToAgent::Heard { witnesses: farm.witnesses(name), draining });
         for (id, load) in parts {
@@ -295,29 +294,6 @@ impl<'a> Hosts<'a> {
             }
         }
         self.leader.replan.notify_one();
-    }
-
-    pub(super) async fn keep_watching_leases(self) -> Infallible {
-        loop {
-            // While the store keeps the leader from answering, no agent can connect, and so none is to blame.
-            let ((), Ok(())) = tokio::join!(tokio::time::sleep(LEASE_TICK), self.leader.may_blame()) else {
-                continue;
-            };
-            let farm = &mut *self.leader.farm();
-            let mut expired = Vec::new();
-            for (name, host) in farm.hosts.iter_mut().filter(|(_, host)| host.is_expected()) {
-                host.silence += LEASE_TICK;
-                if host.record.lost_at_s.is_none() {
-                    host.crowding.tick(LEASE_TICK);
-                    expired.extend((host.silence >= LEASE).then(|| name.clone()));
-                } else if host.silence >= LEASE + AWAITED {
-                    host.record.given_up = true;
-                    self.leader.journal.write(host.save());
-                    self.leader.replan.notify_one();
-                }
-            }
-            expired.iter().for_each(|name| self.lose_host(farm, name, "its lease ran out"));
-        }
     }
 
     /// Fences a host: nothing that it holds counts from now on, and it is told to remove all that if it comes back.

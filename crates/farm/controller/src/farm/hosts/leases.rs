@@ -1,0 +1,116 @@
+//! Counting hosts' silence, and only that which is theirs.
+//!
+//! It is counted in ticks. A tick counts against a host only if the leader could have heard it: the leader was on time,
+//! its store let it answer, and nothing that the host sent was waiting for it. So an overloaded leader notices a death
+//! late, and never makes one up.
+
+use super::Hosts;
+use crate::farm::Farm;
+use std::{convert::Infallible, time::Duration};
+use tokio::time::{Instant, sleep_until};
+
+/// A host that is silent for this long is lost. It outlasts a stall of a few seconds, which should cost only that.
+pub const LEASE: Duration = Duration::from_secs(10);
+const TICK: Duration = Duration::from_millis(250);
+/// Connecting takes an agent several turns of the leader's tasks, and it gives up after a few seconds.
+const MOST_DELAY: Duration = Duration::from_millis(250);
+/// A host that was lost is waited for this long, by an episode that no other can run.
+const AWAITED: Duration = Duration::from_secs(600);
+/// The log tells of overload once this much delay has added up.
+const NOTABLE_DELAY: Duration = Duration::from_secs(5);
+
+impl Hosts<'_> {
+    pub(in crate::farm) async fn keep_watching_leases(self) -> Infallible {
+        let mut untold = Duration::ZERO;
+        loop {
+            // While the store keeps the leader from answering, no agent can connect, and so none is to blame.
+            let (late, Ok(())) = tokio::join!(oversleep(TICK), self.leader.may_blame()) else { continue };
+            let asked = Instant::now();
+            let farm = &mut *self.leader.farm();
+            let delay = late + asked.elapsed();
+            if delay <= MOST_DELAY {
+                self.tick(farm);
+                continue;
+            }
+            self.leader.controller.metrics.overloaded_seconds.inc_by(delay.as_secs_f64());
+            untold += delay;
+            if untold >= NOTABLE_DELAY {
+                let delay = std::mem::take(&mut untold);
+                tracing::warn!(?delay, "the leader is overloaded, so work starts late and dead hosts are noticed late");
+            }
+        }
+    }
+
+    fn tick(self, farm: &mut Farm) {
+        let mut expired = Vec::new();
+        for (name, host) in farm.hosts.iter_mut().filter(|(_, host)| host.is_expected()) {
+            if !host.link.as_ref().is_some_and(|link| link.has_unheard()) {
+                host.silence += TICK;
+            }
+            if host.record.lost_at_s.is_none() {
+                host.crowding.tick(TICK);
+                expired.extend((host.silence >= LEASE).then(|| name.clone()));
+            } else if host.silence >= LEASE + AWAITED {
+                host.record.given_up = true;
+                self.leader.journal.write(host.save());
+                self.leader.replan.notify_one();
+            }
+        }
+        expired.iter().for_each(|name| self.lose_host(farm, name, "its lease ran out"));
+    }
+}
+
+/// Sleeps, and says how much longer that took than it should have.
+async fn oversleep(gap: Duration) -> Duration {
+    let due = Instant::now() + gap;
+    sleep_until(due).await;
+    due.elapsed()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::farm::{Leader, hosts::fake::FakeAgent, tests::Stores};
+    use lockstep_api::HostState;
+    use std::sync::Arc;
+
+    #[tokio::test]
+    async fn a_host_whose_report_waits_for_the_lock_is_not_silent() {
+        let work = async |leader: &Arc<Leader>| {
+            let [speaking, _quiet] = ["speaking", "quiet"].map(|name| FakeAgent::join(leader, name));
+            std::thread::scope(|threads| {
+                let farm = &mut *leader.farm();
+                threads.spawn(|| speaking.report_disk(1 << 30));
+                while !farm.link("speaking").unwrap().has_unheard() {
+                    std::thread::yield_now();
+                }
+                (0..100).for_each(|_| Hosts::of(leader).tick(farm));
+                assert_eq!(
+                    ["speaking", "quiet"].map(|name| farm.hosts[name].state()),
+                    [HostState::Up, HostState::Lost]
+                );
+            });
+        };
+        Stores::new().term(usize::MAX, work).await.unwrap();
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_leader_that_runs_late_says_so_and_fences_nobody_until_it_has_caught_up() {
+        let work = async |leader: &Arc<Leader>| {
+            FakeAgent::join(leader, "redialling").hang_up();
+            let state = || leader.farm().hosts["redialling"].state();
+            let overload = async {
+                for _ in 0..100 {
+                    leader.journal.durable().await.unwrap();
+                    tokio::time::advance(Duration::from_secs(4)).await;
+                }
+                assert_eq!(state(), HostState::Silent);
+                assert!(leader.controller.metrics.overloaded_seconds.get() > 100.0);
+                tokio::time::sleep(LEASE).await;
+                assert_eq!(state(), HostState::Lost);
+            };
+            tokio::select! { never = Hosts::of(leader).keep_watching_leases() => match never {}, () = overload => {} }
+        };
+        Stores::new().term(usize::MAX, work).await.unwrap();
+    }
+}
