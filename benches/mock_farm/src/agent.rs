@@ -1,0 +1,156 @@
+//! An agent that speaks the link and runs no guests. Each cluster claims a core for a while, and then passes.
+
+use futures_util::{SinkExt, StreamExt, stream};
+use lockstep_api::{
+    Client, ClusterId, ErrorKind, Outcome, Record, Result,
+    link::{self, Agent, Answer, HEARTBEAT, Load, PartLoad, PartState, Request, SILENCE, ToAgent, ToController},
+    socket::Message,
+};
+use std::{
+    collections::HashMap,
+    ops::RangeInclusive,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+use tokio::{
+    sync::Semaphore,
+    task::JoinSet,
+    time::{Instant, interval, sleep, timeout},
+};
+
+const MEMORY_BYTES: u64 = 128 << 30;
+const UPLOADS_AT_ONCE: usize = 16;
+static OUTPUT: [u8; 10_000] = [0; _];
+
+/// What all agents have in common.
+pub struct Fleet {
+    pub client: Client,
+    pub cores: usize,
+    pub episode_seconds: RangeInclusive<f64>,
+    /// How many clusters run just now.
+    pub running: AtomicU64,
+}
+
+pub struct Mock {
+    fleet: Arc<Fleet>,
+    agent: Agent,
+    parts: HashMap<ClusterId, PartState>,
+    /// The next state of each part that is under way.
+    steps: JoinSet<(ClusterId, PartState)>,
+    uploads: Arc<Semaphore>,
+}
+
+impl Mock {
+    pub fn new(fleet: Arc<Fleet>, machine: u64) -> Self {
+        let agent = Agent {
+            name: format!("mock{machine:04}"),
+            incarnation: 1,
+            address: ([127, 0, 0, 1], 1).into(),
+            pid: 1,
+            machine,
+            home: machine,
+            cores: fleet.cores,
+            memory_bytes: MEMORY_BYTES,
+            descriptors: 500_000,
+        };
+        let uploads = Arc::new(Semaphore::new(UPLOADS_AT_ONCE));
+        Self { fleet, agent, parts: HashMap::new(), steps: JoinSet::new(), uploads }
+    }
+
+    pub async fn run(mut self) {
+        sleep(HEARTBEAT.mul_f64(rand::random())).await;
+        loop {
+            self.serve_link().await;
+            sleep(Duration::from_millis(rand::random_range(0..400))).await;
+        }
+    }
+
+    /// Like a real agent, it hangs up on a controller that is silent.
+    async fn serve_link(&mut self) -> Option<()> {
+        let version = link::VERSION.to_string();
+        let mut socket = timeout(SILENCE, self.fleet.client.socket(&["link", &version], &[])).await.ok()?.ok()?;
+        let parts = Vec::from_iter(self.parts.clone());
+        let mut news = vec![ToController::Hello { agent: self.agent.clone(), load: self.load(), parts }];
+        let (mut beats, mut heard) = (interval(HEARTBEAT), Instant::now());
+        loop {
+            for message in news {
+                socket.feed(Message::Binary(link::encode(&message))).await.ok()?;
+            }
+            socket.flush().await.ok()?;
+            news = tokio::select! {
+                biased;
+                message = socket.next() => {
+                    heard = Instant::now();
+                    self.obey(link::decode(&message?.ok()?.into_data()).ok()?)
+                }
+                _ = beats.tick() => (heard.elapsed() < SILENCE).then(|| vec![ToController::Load(self.load())])?,
+                Some(Ok((cluster, state))) = self.steps.join_next() => Vec::from_iter(self.change(cluster, state)),
+            };
+        }
+    }
+
+    fn load(&self) -> Load {
+        let part = PartLoad { busy_cores: Some(1.0), memory_bytes: 16 << 20, processes: 2, ..PartLoad::default() };
+        let running = self.parts.iter().filter(|(_, state)| **state == PartState::Running);
+        Load {
+            available_memory_bytes: MEMORY_BYTES - part.memory_bytes * self.parts.len() as u64,
+            available_disk_bytes: 100 << 30,
+            available_processes: 1 << 20,
+            group_processes: 8192,
+            parts: running.map(|(id, _)| (*id, part)).collect(),
+            trunks: Vec::new(),
+        }
+    }
+
+    fn obey(&mut self, message: ToAgent) -> Vec<ToController> {
+        let mut news = Vec::new();
+        match message {
+            ToAgent::Call { call, cluster, request } => {
+                match request {
+                    Request::Prepare(_) => drop(self.parts.insert(cluster, PartState::Preparing)),
+                    Request::Launch => news.extend(self.change(cluster, PartState::Running)),
+                    _ => {}
+                }
+                news.push(ToController::Answer { call, cluster, answer: Ok(Answer::Done) });
+            }
+            ToAgent::Abort(cluster) => news.extend(self.change(cluster, passed())),
+            ToAgent::Remove(cluster) => drop(self.parts.remove(&cluster)),
+            _ => {}
+        }
+        news
+    }
+
+    fn change(&mut self, cluster: ClusterId, state: PartState) -> Option<ToController> {
+        *self.parts.get_mut(&cluster)? = state.clone();
+        let (fleet, uploads) = (self.fleet.clone(), self.uploads.clone());
+        if state == PartState::Running {
+            self.steps.spawn(async move {
+                fleet.running.fetch_add(1, Relaxed);
+                sleep(Duration::from_secs_f64(rand::random_range(fleet.episode_seconds.clone()))).await;
+                fleet.running.fetch_sub(1, Relaxed);
+                (cluster, PartState::Uploading)
+            });
+        } else if state == PartState::Uploading {
+            self.steps.spawn(async move {
+                let _turn = uploads.acquire().await;
+                while hand_in(&fleet.client, cluster).await.is_err_and(|error| error.kind == ErrorKind::Unavailable) {
+                    sleep(HEARTBEAT).await;
+                }
+                (cluster, passed())
+            });
+        }
+        Some(ToController::Changed { cluster, state })
+    }
+}
+
+fn passed() -> PartState {
+    PartState::Ended(Box::new(Record { outcome: Some(Outcome::Pass), ..Record::default() }))
+}
+
+async fn hand_in(client: &Client, cluster: ClusterId) -> Result<()> {
+    let body = stream::iter([Ok(OUTPUT[..].into())]).boxed();
+    client.put_stream(&["link", "results", &cluster.to_string(), "0", "output"], body).await
+}
