@@ -22,3 +22,17 @@ run, and their samples are written from the formats. 3,000 drawn failures of fiv
 **Cost and limits.** A random word with no digit, quotes or suffix's form still splits a group. So does one cause that is raised in two places. Go does not tell
 `t.Log` from `t.Error`, so a test's last line is taken. A search that was running at an upgrade, or an old record that is submitted over HTTP, has names of the old rule,
 which new runs may not match. The `retry` command reads the folder's output again.
+
+**Tried by another model,** with more real output. These were merged or misnamed, and are now mended, each with a sample:
+
+| output | what it gave | now |
+|---|---|---|
+| `go test -json` | the last event, which is the same for all | the events' text is read |
+| a Go test that logs in `t.Cleanup` | the clean-up's line, for each of the test's failures | the line before it too |
+| Go's time-out | one failure for all tests that hang | the first test that was running |
+| cargo-nextest, and Node's `spec` reporter | only the last test | each test |
+| a pytest test that prints `=== phase 2 ===` or `not ok 1` | the later tests lost their places, and a test was invented | only pytest's own titles end its list |
+| a Python exception of several lines | its last line, with no place | its first too, if they came in one write |
+
+Left as they are: Ginkgo, Jest and GoogleTest, whose real output was not at hand, are named by the lines at their end. A harmless exception of another thread within the last second is taken for the cause.
+A runner's report hides a later cause if that ends in a bare `FAILED`, since a runner's own totals can come late too.

@@ -49,14 +49,23 @@ pub fn is_summary(text: &str) -> bool {
     SUMMARIES.iter().any(|opening| text.starts_with(opening)) || has_only(text, &[SUMMARY_WORDS])
 }
 
+/// Whether it may only tell of a clean-up.
+pub fn is_farewell(text: &str) -> bool {
+    mentions(text, FAREWELLS)
+}
+
+fn mentions(text: &str, words: &str) -> bool {
+    let text = text.to_lowercase();
+    words.split(',').any(|word| text.contains(word))
+}
+
 impl Said {
     fn new(at_ns: u64, text: String, place: Option<String>) -> Self {
         Self { at_ns, text, is_thrown: place.is_some(), is_placed: place.is_some(), place }
     }
 
     fn mentions(&self, words: &str) -> bool {
-        let text = self.text.to_lowercase();
-        words.split(',').any(|word| text.contains(word))
+        mentions(&self.text, words)
     }
 
     /// Takes in the next line, which may be one of its frames.
@@ -107,6 +116,9 @@ impl Ending {
         if panic.text.ends_with(':') {
             // Rust and a JVM that crashes give the message on the next line.
             text.clone_into(&mut panic.text);
+        } else if self.said.back().is_some_and(|said| said.text == "\trunning tests:") {
+            // Go's time-out is the same for every test that hangs.
+            panic.text = format!("{} in {}", panic.text, text.split_whitespace().next().unwrap_or_default());
         } else if text.starts_with("Caused by: ") {
             // Java gives the first cause last.
             text.clone_into(&mut panic.text);
@@ -135,8 +147,11 @@ impl Ending {
         let earlier = || self.said.iter().rev().filter(|_| !said.is_thrown && said.mentions(FAREWELLS));
         let alarms = || earlier().filter(|said| said.mentions(ALARMS) && !is_summary(&said.text));
         let says_nothing = |said: &Said| has_only(&said.text, &[SUMMARY_WORDS, FAREWELL_WORDS]);
+        // An exception's message may have several lines, which come in one write.
+        let begun = self.last_thrown.as_ref().filter(|thrown| !said.is_thrown && thrown.at_ns == said.at_ns);
         let cause = earlier()
             .find(|said| said.is_thrown)
+            .or(begun)
             .or_else(|| alarms().find(|said| !said.mentions(FAREWELLS)))
             .or_else(|| alarms().next())
             .or_else(|| earlier().find(|earlier| says_nothing(&said) && !says_nothing(earlier)));

@@ -10,7 +10,7 @@ mod traces;
 use crate::output::Line;
 use ending::Ending;
 use runners::Runners;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::IgnoredAny};
 
 /// A crash's message and its stack trace come within this time.
 const LAST_BURST_NS: u64 = 1_000_000_000;
@@ -34,6 +34,21 @@ pub(crate) struct LastWords {
     /// When a runner last said that something had failed.
     reported_ns: u64,
     last_ns: u64,
+    /// The test that the last event of `go test -json` was about.
+    test_of_event: Option<String>,
+    /// As cargo-nextest gives the output of its tests.
+    is_indented: bool,
+}
+
+/// A line of `go test -json`.
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct GoEvent {
+    #[serde(rename = "Action")]
+    _action: IgnoredAny,
+    test: Option<String>,
+    #[serde(default)]
+    output: String,
 }
 
 /// Without the sequences that colour it.
@@ -46,15 +61,31 @@ fn plain(text: &[u8]) -> String {
 
 impl LastWords {
     pub fn add(&mut self, line: &Line) {
-        let text = plain(&line.text);
+        let may_be_event = line.text.starts_with(br#"{"Time":"#) || line.text.starts_with(br#"{"Action":"#);
+        let Some(GoEvent { test, output, .. }) =
+            may_be_event.then(|| serde_json::from_slice(&line.text).ok()).flatten()
+        else {
+            return self.add_text(line.at_ns, &line.text);
+        };
+        if let Some(test) = test.filter(|test| !output.is_empty() && Some(test) != self.test_of_event.as_ref()) {
+            self.runners.add(&format!("=== NAME {test}"));
+            self.test_of_event = Some(test);
+        }
+        self.add_text(line.at_ns, output.as_bytes());
+    }
+
+    fn add_text(&mut self, at_ns: u64, text: &[u8]) {
+        let text = plain(text);
         if text.trim().is_empty() {
             return;
         }
-        self.last_ns = line.at_ns;
-        if self.runners.add(&text) || ending::is_summary(&text) {
-            self.reported_ns = line.at_ns;
+        self.last_ns = at_ns;
+        self.is_indented |= text == "    running 1 test";
+        let reported = text.strip_prefix("    ").filter(|_| self.is_indented).unwrap_or(&text);
+        if self.runners.add(reported) || ending::is_summary(&text) {
+            self.reported_ns = at_ns;
         }
-        self.ending.add(line.at_ns, text);
+        self.ending.add(at_ns, text);
     }
 
     /// Each test that failed, in the order of their names. Its last words count too if it went on long after those.

@@ -1,9 +1,9 @@
 //! Reads which tests failed, and why, from what test runners print: `go test`, `cargo test`, pytest, unittest, JUnit by
-//! itself or under Maven or Gradle, and TAP.
+//! itself or under Maven or Gradle, Node.js's own, and TAP.
 
 use super::{
     Complaint,
-    ending::{Ending, is_summary},
+    ending::{Ending, is_farewell, is_summary},
     traces::place,
 };
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,6 +12,9 @@ const MAX_FAILED: usize = 100;
 const MAX_NOTES: usize = 1000;
 /// What Go's panics outside any test go by.
 const NO_TEST: &str = "";
+/// How the parts of pytest's report begin. A test's own output may have other titles of the same form.
+const PYTEST_PARTS: [&str; 7] =
+    ["FAILURES", "ERRORS", "XFAILURES", "PASSES", "warnings summary", "slowest", "short test"];
 
 #[derive(Default)]
 pub struct Runners {
@@ -26,7 +29,7 @@ pub struct Runners {
 }
 
 enum Report {
-    /// Of `t.Log` and its kin. The last says why.
+    /// Of `t.Log` and its kin. The last says why, unless it is of a clean-up.
     GoLog,
     /// With an exception or a panic.
     Trace(Box<Ending>),
@@ -60,8 +63,12 @@ fn title(line: &str, rule: char) -> Option<&str> {
 impl Runners {
     /// Says whether the line names a test that failed.
     pub fn add(&mut self, line: &str) -> bool {
-        let readers = [Self::go, Self::cargo, Self::pytest, Self::unittest, Self::junit, Self::tap];
-        let failed = readers.into_iter().find_map(|read| read(self, line));
+        let readers = [Self::go, Self::cargo, Self::pytest, Self::unittest, Self::junit, Self::tap, Self::node];
+        // That list holds whatever its tests have printed.
+        let failed = match self.list {
+            Some(List::Pytest) => self.pytest(line),
+            _ => readers.into_iter().find_map(|read| read(self, line)),
+        };
         // A panic's first line is a part of its report.
         if failed.is_none() || line.starts_with("panic: ") || line.starts_with("fatal error: ") {
             self.follow(line);
@@ -116,8 +123,11 @@ impl Runners {
             Report::Trace(ending) => ending.add(0, line.to_owned()),
             Report::GoLog if line.starts_with(' ') => self.note(&test, |note| {
                 if let Some(place) = place(rest).filter(|place| place.contains(".go:")) {
-                    (note.place, note.message) =
-                        (Some(place), rest.split_once(": ").unzip().1.unwrap_or("").to_owned());
+                    let message = rest.split_once(": ").unzip().1.unwrap_or("");
+                    match note.message.split(" ... ").next().filter(|it| !it.is_empty() && is_farewell(message)) {
+                        Some(cause) => note.message = format!("{cause} ... {message}"),
+                        None => (note.place, note.message) = (Some(place), message.to_owned()),
+                    }
                 } else if let Some(error) = rest.strip_prefix("Error:").filter(|_| note.message.is_empty()) {
                     // Testify leaves the first line empty.
                     error.trim().clone_into(&mut note.message);
@@ -131,11 +141,12 @@ impl Runners {
                     note.place = place(line).filter(|place| place.contains(".py:")).or(note.place.take());
                 });
             }
-            Report::LineAfter(opening) => {
-                if let Some(message) = rest.strip_prefix(*opening) {
-                    return self.note(&test, |note| message.clone_into(&mut note.message));
-                }
-            }
+            Report::LineAfter(opening) => match rest.strip_prefix(*opening) {
+                // YAML gives a long text on the lines that follow.
+                Some("|-" | "|" | ">-") => *opening = "",
+                Some(message) => return self.note(&test, |note| message.clone_into(&mut note.message)),
+                None => {}
+            },
         }
         self.about = Some((test, report));
     }
@@ -178,7 +189,8 @@ impl Runners {
     }
 
     fn pytest(&mut self, line: &str) -> Option<String> {
-        if let Some(part) = title(line, '=') {
+        let is_part = |part: &&str| PYTEST_PARTS.iter().any(|it| part.starts_with(it)) || is_summary(part);
+        if let Some(part) = title(line, '=').filter(is_part) {
             self.close();
             self.list = matches!(part, "FAILURES" | "ERRORS").then_some(List::Pytest);
         } else if self.list == Some(List::Pytest) {
@@ -239,5 +251,11 @@ impl Runners {
         let test =
             test.strip_prefix(char::is_numeric)?.trim_start_matches(char::is_numeric).trim_start_matches([' ', '-']);
         self.open(test, Report::LineAfter("error: "))
+    }
+
+    /// Its closing list gives each test's place before its name.
+    fn node(&mut self, line: &str) -> Option<String> {
+        let (test, _) = line.strip_prefix("✖ ").filter(|_| self.previous.starts_with("test at "))?.rsplit_once(" (")?;
+        self.open_trace(test)
     }
 }

@@ -91,6 +91,35 @@ fn go_names_each_test_that_failed() {
 }
 
 #[test]
+fn gos_cause_shows_in_events_before_a_clean_up_and_in_a_time_out() {
+    let stale = "TestLost | stale read ... stopping cluster | a_test.go:4";
+    assert_eq!([sample!("go-test-cleanup"), sample!("go-test-json")], [[stale], [stale]]);
+    assert_eq!(sample!("go-test-timeout"), ["panic: test timed out after 1s in TestHang | sleep.go:215"]);
+}
+
+#[test]
+fn what_a_test_printed_is_no_part_of_pytests_report() {
+    let found = ["test_a | AssertionError: lost | test_a.py:3", "test_d | RuntimeError: stale | test_a.py:9"];
+    assert_eq!(sample!("pytest-captured"), found);
+}
+
+#[test]
+fn an_exception_of_several_lines_keeps_its_first() {
+    let lines = ["Traceback (most recent call last):", "  File \"a.py\", line 3, in f", "OSError: lost", "see the log"];
+    assert_eq!(read(lines), ["OSError: lost ... see the log | a.py:3"]);
+    assert_eq!(read_timed((0..).zip(lines)), ["see the log"]);
+}
+
+#[test]
+fn nextest_and_nodes_own_runner_name_each_test_that_failed() {
+    let tests = |found: Vec<String>| Vec::from_iter(found.iter().map(|it| it.split(" | ").next().unwrap().to_owned()));
+    assert_eq!(tests(sample!("nextest")), ["lost", "stale"]);
+    assert_eq!(sample!("nextest")[0], "lost | assertion `left == right` failed: lost writes | lib.rs:1");
+    assert_eq!(tests(sample!("node-test")), ["keeps", "reads"]);
+    assert_eq!(read(["not ok 1 - keeps", "  error: |-", "    lost 3", "  code: 1"]), ["keeps | lost 3"]);
+}
+
+#[test]
 fn pythons_runners_name_each_test_that_failed() {
     let bare = ["TestLeader.test_read | KeyError: 'leader'", "test_lost[3] | AssertionError: lost 3 writes"];
     for found in [sample!("pytest"), sample!("pytest-short")] {
