@@ -10,4 +10,7 @@
   A line that an exit leaves, or that is refused at a `dup2`, which can give no error, is a missed fault.
 - **Test:** `faults_in_force::a_line_acts_only_once_it_has_ended_or_its_file_is_closed`. Two tests' drivers wrote no newline, and now do. In
   `no_fault_at_the_end_of_a_long_write_is_lost_or_taken_for_another`, the line that ends in a comma is now closed, and the notice of a wait is gone with the guess.
-- **Cost:** A driver that writes no newline and keeps the file open gets no fault, and no pass. If a writer is killed in mid-line and its shell then closes the file, what there is of the line is asked for.
+- **Cost:** A driver that writes no newline and keeps the file open gets no fault, and no pass.
+- **Found later, by another model:** A shell opens the file for its command and closes it afterwards, so half of a line was still obeyed if the command was killed. A close now ends a line only if
+  its last writer has not been killed or failed. Asking for the closer to be the writer would have broken `env printf … > file`. The same test has both cases.
+  A writer behind `| cat` cannot be seen, since the line is then `cat`'s.

@@ -411,6 +411,11 @@ fn the_fallback_sdks_files_take_assertions() {
         ("mount -t tmpfs none /run; echo $LINE | tee -a $ANTITHESIS_OUTPUT_DIR/sdk.jsonl", ""),
         ("rm $ANTITHESIS_OUTPUT_DIR/sdk.jsonl; echo $LINE >> $ANTITHESIS_OUTPUT_DIR/sdk.jsonl", ""),
         ("mkdir /own; echo $LINE >> $ANTITHESIS_OUTPUT_DIR/sdk.jsonl", ", ANTITHESIS_OUTPUT_DIR = '/own/'"),
+        ("mkdir /own; cd /own; echo $LINE >> sdk.jsonl", ", ANTITHESIS_OUTPUT_DIR = '/own'"),
+        ("mount -t tmpfs none /run; mkdir $ANTITHESIS_OUTPUT_DIR; cd /run; echo $LINE > antithesis/sdk.jsonl", ""),
+        ("ANTITHESIS_OUTPUT_DIR=/of/pod sh -ec 'echo $LINE >> $ANTITHESIS_OUTPUT_DIR/sdk.jsonl'", ""),
+        ("cd $ANTITHESIS_OUTPUT_DIR; echo $LINE > draft; mv draft sdk.jsonl", ""),
+        ("sync $ANTITHESIS_OUTPUT_DIR/sdk.jsonl; echo $LINE >> $ANTITHESIS_OUTPUT_DIR/sdk.jsonl", ""),
     ] {
         with_false_always(&scratch, "no fork", script, env, 1);
         assert_eq!(scratch.report("episode")["reason"], "m broke the assertion \"no fork\"", "{script}");

@@ -3,6 +3,7 @@
 use super::{
     boot::{make_folders, place},
     disk,
+    proc::memory_of,
     tmp::make_memory_file,
 };
 use crate::{
@@ -11,7 +12,7 @@ use crate::{
     prelude::*,
     process::{self, Process},
     vfs::{
-        Credentials, Path, Volume,
+        Credentials, Last, Path, Volume, Walk,
         generated::{Generator, Text, link, text},
         tree::{Attributes, Body, Inode, Name},
     },
@@ -64,7 +65,7 @@ pub fn make_output_folder(boot: &Boot) {
     }
 }
 
-/// Whether it is one of those files, in the default folder or in the member's own.
+/// Whether it is one of those files, in the default folder, the member's own or the calling program's.
 fn is_fallback_file(path: &[u8]) -> bool {
     let Some(folder) = FALLBACK_FILES.iter().find_map(|name| path.strip_suffix(*name)?.strip_suffix(b"/")) else {
         return false;
@@ -73,9 +74,16 @@ fn is_fallback_file(path: &[u8]) -> bool {
         path.split(|byte| *byte == b'/').filter(|name| !name.is_empty())
     }
     let boot = machine::boot();
-    let own = boot.env.iter().filter_map(|variable| variable.strip_prefix("ANTITHESIS_OUTPUT_DIR="));
-    let is_it = |known: &str| known.as_bytes().first() == path.first() && names(known.as_bytes()).eq(names(folder));
-    own.chain([SDK_FOLDER]).any(is_it)
+    let callers = process::try_current().map(|thread| memory_of(&thread, |program| &program.env)).unwrap_or_default();
+    let variables = boot.env.iter().map(|variable| variable.as_bytes()).chain(callers.split(|byte| *byte == 0));
+    let own = variables.filter_map(|variable| variable.strip_prefix(b"ANTITHESIS_OUTPUT_DIR="));
+    own.chain([SDK_FOLDER.as_bytes()]).any(|known| known.first() == path.first() && names(known).eq(names(folder)))
+}
+
+/// The same, by whatever way its folder was reached.
+pub fn is_fallback_name(walk: &Walk, Last { folder, name, .. }: &Last) -> bool {
+    let path = || [&folder.spell(walk.root()), &b"/"[..], name].concat();
+    FALLBACK_FILES.contains(&&**name) && walk.sdk_path(&path()).is_some()
 }
 
 /// A dynamic linker that is run by itself can too.

@@ -3,17 +3,24 @@
 //! A line acts once it has its newline, or its file is closed. The agent counts one that gets neither as a missed fault.
 
 use super::{notice, outbox, requests::request_fault};
-use crate::{prelude::*, sched::clock};
+use crate::{
+    prelude::*,
+    process::{self, Process, State, Status},
+    sched::clock,
+};
 use lockstep_device::{FromGuest, layout::MAX_FAULT_BYTES};
 
 /// The line so far of one opening of the file. Its pieces may come from any thread or process.
 #[derive(Default)]
-pub struct FaultLines(RefCell<Vec<u8>>);
+pub struct FaultLines {
+    start: RefCell<Vec<u8>>,
+    last_writer: RefCell<Option<Rc<Process>>>,
+}
 
 /// Its writer may have died before it wrote the rest, so what there is must not be obeyed.
 impl Drop for FaultLines {
     fn drop(&mut self) {
-        let start = self.0.take();
+        let start = self.start.take();
         if !start.is_empty() {
             notice(&format!("an unfinished fault was refused: {}", String::from_utf8_lossy(&start)));
         }
@@ -33,27 +40,36 @@ impl FaultLines {
         let ended = bytes.iter().rposition(|byte| *byte == b'\n').map_or(0, |at| at + 1);
         request_faults(&bytes[..ended])?;
         self.hold(bytes[ended..].trim_ascii_start());
+        self.last_writer.replace(process::try_current().map(|thread| thread.process.clone()));
         Ok(len)
     }
 
     /// Asks for the last line as it stands. If that is refused, and its writer is not told, it is missed.
     pub fn close(&self, is_told: bool) -> Result<()> {
+        // A shell closes the file for its command, however that ended.
+        let has_failed = |writer: Rc<Process>| match writer.state() {
+            State::Dying(status) => status != Status::Exited(0),
+            _ => writer.has_failed.get(),
+        };
+        if self.last_writer.take().is_some_and(has_failed) {
+            return Ok(());
+        }
         let start = self.take_start();
         request_faults(&start).inspect_err(|_| self.hold(if is_told { &[] } else { &start }))
     }
 
     fn hold(&self, bytes: &[u8]) {
-        if self.0.borrow().is_empty() && !bytes.is_empty() {
+        if self.start.borrow().is_empty() && !bytes.is_empty() {
             outbox::send(&FromGuest::FaultBegun { at_ns: clock::now() });
         }
-        self.0.borrow_mut().extend(bytes);
+        self.start.borrow_mut().extend(bytes);
     }
 
     fn take_start(&self) -> Vec<u8> {
-        if !self.0.borrow().is_empty() {
+        if !self.start.borrow().is_empty() {
             outbox::send(&FromGuest::FaultResumed);
         }
-        self.0.take()
+        self.start.take()
     }
 }
 

@@ -165,6 +165,7 @@ fn release_init(namespace: &PidNamespace) {
 
 fn become_zombie(process: &Process, status: Status) {
     process.state.set(State::Zombie);
+    process.has_failed.set(status != Status::Exited(0));
     crate::machine::end_assertions(process.pid);
     crate::machine::note_end(process, status, process.killer.get());
     process.leader().inspect(|leader| leader.report_death(status));

@@ -85,6 +85,8 @@ pub struct Process {
     pub cgroup: RefCell<Option<Rc<Cgroup>>>,
     pub oom_adjustment: Cell<Adjustment>,
     pub state: Cell<State>,
+    /// It has ended, and not by an exit with 0.
+    pub has_failed: Cell<bool>,
     /// The latest change, until the parent has waited for it.
     pub unreported: Cell<Option<Status>>,
     /// Those that have not ended, oldest first.

@@ -41,7 +41,7 @@ pub use number::parse_integer;
 pub use open::{open_executable, open_path};
 pub use path::{Path, join};
 pub use volume::{FileSystem, Settings, Storage, Volume};
-pub use walk::Walk;
+pub use walk::{Last, Walk};
 
 use crate::{file::OpenFile, fs, prelude::*};
 use linux_raw_sys::general::{AT_FDCWD, O_RDONLY, O_RDWR, S_IFCHR, S_IFSOCK};

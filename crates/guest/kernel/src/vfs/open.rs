@@ -18,7 +18,7 @@ use crate::{
     file::{File, OpenFile, new_inode_number},
     fs::{
         dev,
-        lockstep::{SdkPath, takes_assertions},
+        lockstep::{SdkPath, is_fallback_name, takes_assertions},
     },
     io::pipe,
     prelude::*,
@@ -90,6 +90,8 @@ fn find_or_create(walk: &mut Walk, start: &Path, path: &[u8], flags: u32, mode: 
     let last = walk.last(start, path)?;
     if last.slash && last.is_plain() {
         return Err(Errno::EISDIR);
+    } else if is_fallback_name(walk, &last) {
+        return Ok((SdkPath::Assertions.stand_in()?, false));
     }
     let Some(found) = walk.step(&last.folder, &last.name)? else {
         // A shell writes to a setting with `O_CREAT`.

@@ -8,6 +8,7 @@ mod process_settings;
 mod settings;
 
 pub use namespaces::place_of_namespace;
+pub use process_files::memory_of;
 pub use settings::has_core_pattern;
 pub(super) use settings::{BOOT_ID, HUGE_PAGES, hint};
 

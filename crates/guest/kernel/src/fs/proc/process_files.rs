@@ -116,7 +116,7 @@ const LIMITS: [(&str, &str); RLIM_NLIMITS as usize] = [
 ];
 
 /// Programs rewrite their arguments to show a title, so these are read from their memory.
-fn memory_of(thread: &Thread, part: fn(&Program) -> &Range<usize>) -> Vec<u8> {
+pub fn memory_of(thread: &Thread, part: fn(&Program) -> &Range<usize>) -> Vec<u8> {
     let (Some(program), Some(space)) = (thread.process.program(), thread.process.space()) else { return Vec::new() };
     space.visit(|| Addr::new(part(&program).start).read_vec(part(&program).len())).unwrap_or_default()
 }

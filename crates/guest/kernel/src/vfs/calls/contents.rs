@@ -95,8 +95,11 @@ fn fallocate(thread: &Thread, fd: i32, mode: u32, offset: i64, len: i64) -> Resu
 
 fn fsync(thread: &Thread, fd: i32, metadata: Metadata) -> Result<()> {
     let open = thread.files().get(fd)?;
-    let handle =
-        open.downcast::<Handle>().filter(|_| matches!(inode_of(&open).body, Body::Regular(_) | Body::Directory(_)));
+    let handle = open.downcast::<Handle>().filter(|_| match &inode_of(&open).body {
+        // To a program, the file of assertions is a log of its own.
+        Body::Text(text) => text.is_terminal,
+        body => matches!(body, Body::Regular(_) | Body::Directory(_)),
+    });
     handle.ok_or(Errno::EINVAL)?.flush(&WHOLE_FILE, metadata)
 }
 

@@ -1,7 +1,7 @@
 //! Making, removing and moving names.
 
 use crate::{
-    fs::lockstep::SdkPath,
+    fs::lockstep::{SdkPath, is_fallback_name},
     machine,
     prelude::*,
     vfs::{
@@ -83,5 +83,9 @@ fn renameat2(_: &Thread, from_fd: i32, from: Addr, to_fd: i32, to: Addr, flags: 
     }
     let (walk, from) = at::last(from_fd, &from.read_path()?)?;
     let (_, to) = at::last(to_fd, &to.read_path()?)?;
+    // The lines of a file that took its place would count for nothing. `mv` copies instead.
+    if is_fallback_name(&walk, &to) {
+        return Err(Errno::EXDEV);
+    }
     names::rename(&walk, &from, &to, flags)
 }
