@@ -131,3 +131,4 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [Which faults are in force](faults-in-force.md)
 - [Every step is checked against the host's clock](every-step-is-timed.md)
 - [The scheduler's policy is a crate with no I/O](policy-crate.md)
+- [A second opinion on the changed tests of faults, assertions and streams](second-opinion-on-faults-and-streams.md)

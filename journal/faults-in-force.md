@@ -23,5 +23,4 @@ Stops have no `add`, since a member is off or on, so a draw that meets one of th
 The variants of `Action` hold those types, which serde writes as it wrote their fields, so stored episodes are unchanged. Elsewhere a kind has an arm in `fault/mod.rs` and in `sweep.rs`,
 its key in `file/`, and its effect in the agent.
 
-**Cost.** Two more keys and two more variants. Stored episodes with two partitions and no `heal` between them now add them up. Inserting a `heal` as they are read would shift
-the counts by which forks are placed among faults, and no recording of theirs can be replayed by this version anyway.
+**Cost.** Three more keys and two more variants. The third key, `replace`, keeps [the meaning of stored episodes](bugs/stored-partitions-add-up-after-an-upgrade.md).

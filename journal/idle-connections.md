@@ -36,3 +36,9 @@ Python's `forward` block has a hold of its own, which keeps the cluster running.
   With Go's default client and server, four steps of 15 s took 1.0 s each over HTTP/1.1. Over HTTP/2 they took 15 s after the first request, 15 s after a reply of 3 MB, and then 1.0 s twice.
   Telling an acknowledgement by its size was rejected: a compressed request is as small.
 - Input does not undo a `pause`, as it does the end of an `--until`. A pause could otherwise never stop a client that makes load.
+
+## A second look
+
+Another model asked whether a warp in a stalled reply breaks the promise that none comes while a message or a hold is in flight. No byte is in flight then, the caller itself has ordered
+the time to pass, and the rest of the reply ends the warp as a packet does. So clocks and verdicts stay right. But the warp does cut across a request, so it is
+[a known issue](bugs/stalled-reply-is-warped-over.md). HTTP/2's last acknowledgement, and a member that is frozen just after a request, only make the cluster decline to warp, which is always correct.

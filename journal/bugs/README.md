@@ -114,6 +114,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [drain-while-the-log-is-away-is-undone](drain-while-the-log-is-away-is-undone.md) | A drain while the log was away was undone | mended |
 | [drained-host-fails-episodes-that-need-two](drained-host-fails-episodes-that-need-two.md) | Draining one of two hosts failed an episode that needs both | mended |
 | [drained-host-keeps-taking-queued-branches](drained-host-keeps-taking-queued-branches.md) | A drained host kept taking a sweep's queued branches | mended |
+| [drawn-undoing-ends-a-guests-stop](drawn-undoing-ends-a-guests-stop.md) | The undoing of a drawn stop ended a guest's own | mended |
 | [earlier-backup-changes-the-status-of-a-batchs-cluster](earlier-backup-changes-the-status-of-a-batchs-cluster.md) | An earlier backup changed the status of a batch's cluster | mended |
 | [earlier-backup-turns-a-pass-into-cluster-failed](earlier-backup-turns-a-pass-into-cluster-failed.md) | An earlier backup turned a pass into `cluster-failed` | mended |
 | [earlier-restore-takes-a-later-backups-search-findings](earlier-restore-takes-a-later-backups-search-findings.md) | Restoring an earlier backup first took a later one's findings | mended |
@@ -558,6 +559,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [stale-copy-under-a-late-mount-takes-results](stale-copy-under-a-late-mount-takes-results.md) | An old copy of the objects under a late mount took results | mended |
 | [stalled-leader-hangs-exec-and-keeps-its-hold](stalled-leader-hangs-exec-and-keeps-its-hold.md) | A stalled leader kept the hold of an `exec` | mended |
 | [stalled-readers-get-a-tcp-sender-killed-for-memory](stalled-readers-get-a-tcp-sender-killed-for-memory.md) | Stalled readers got a TCP sender killed for memory | mended |
+| [stalled-reply-is-warped-over](stalled-reply-is-warped-over.md) | A reply that stalls is warped over on the way to an `--until` | open |
 | [starting-cluster-is-said-to-have-ended](starting-cluster-is-said-to-have-ended.md) | A starting cluster was said to have ended | mended |
 | [static-program-draws-same-numbers-in-branches](static-program-draws-same-numbers-in-branches.md) | A static program's `get_random()` was the same in every branch (narrowed) | open |
 | [status-omits-ended-clusters-on-store-error](status-omits-ended-clusters-on-store-error.md) | `status` left out ended clusters while the object store failed | mended |
@@ -570,6 +572,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [stopped-thread-stays-in-its-call](stopped-thread-stays-in-its-call.md) | A stopped thread stayed inside its call | mended |
 | [stopped-worker-swallows-connection](stopped-worker-swallows-connection.md) | A stopped worker took the only `EPOLLEXCLUSIVE` wake-up | mended |
 | [store-just-after-a-first-reading-leaves-a-trunk-stale](store-just-after-a-first-reading-leaves-a-trunk-stale.md) | A store just after a guest's first reading left a kept trunk stale | mended |
+| [stored-partitions-add-up-after-an-upgrade](stored-partitions-add-up-after-an-upgrade.md) | Stored episodes changed their meaning when partitions began to add up | mended |
 | [stray-snapshot-stops-every-controller](stray-snapshot-stops-every-controller.md) | A stray file in the log kept every controller from leading | mended |
 | [stuck-guest-at-the-end-outlasts-real-limit](stuck-guest-at-the-end-outlasts-real-limit.md) | A guest that is stuck as it powers off held the run past `real_limit` | mended |
 | [stuck-part-stalls-the-rota](stuck-part-stalls-the-rota.md) | One stuck part could stall every part that waited for a turn | mended |

@@ -10,4 +10,4 @@ A file whose fault would be ended as it begins is refused, and any other ending 
 **Tests.** `faults_in_force::partitions_add_up_until_they_are_healed`, `a_fault_that_another_ends_by_the_way_gets_a_notice`, and rows of
 `mistakes_are_refused_with_their_line_and_a_fix`. `a_partition_can_be_one_way_or_have_a_bridge` counted on the replacement, and now heals first. Its checks are unchanged.
 
-**Cost.** A file that counted on the replacement needs a `heal`. A packet that the agent handles is checked against each partition in force.
+**Cost.** A file that counted on the replacement needs `replace = true`. A packet that the agent handles is checked against each partition in force.

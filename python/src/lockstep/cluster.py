@@ -252,9 +252,14 @@ class Cluster:
     def thaw(self, member: str) -> float:
         return self.fault(_keys(thaw=member))
 
-    def partition(self, *sides: list[str], one_way: bool = False, port: int | None = None) -> float:
-        """Loses only what a side sends to the sides after it with ``one_way``, and only that port's with ``port``."""
-        return self.fault(_keys(partition=sides, one_way=one_way, port=port))
+    def partition(
+        self, *sides: list[str], one_way: bool = False, port: int | None = None, replace: bool = False
+    ) -> float:
+        """Loses only what a side sends to the sides after it with ``one_way``, and only that port's with ``port``.
+
+        It holds beside earlier partitions, unless it is to ``replace`` them.
+        """
+        return self.fault(_keys(partition=sides, one_way=one_way, port=port, replace=replace or None))
 
     def heal(self) -> float:
         return self.fault(_keys(heal=True))

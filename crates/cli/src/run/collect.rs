@@ -125,7 +125,7 @@ impl Collection<'_> {
                 if let Some((slot, finished)) = finished {
                     tally.cases.add(&finished);
                     tally.heard.insert(slot);
-                    tally.summary.add_drawn(slot.0, &finished.report);
+                    tally.summary.sweeps.add(slot.0, &finished.report.name, &finished.report.drawn_faults);
                     added = tally.summary.add(&finished);
                 }
                 added.and(damage.map_or(Ok(()), |why| tally.summary.add_damaged(&why)))

@@ -7,7 +7,7 @@ use crate::{
 };
 use indicatif::HumanCount;
 use itertools::Itertools;
-use lockstep_api::{ClusterId, DrawnFaults, Outcome, Report, word};
+use lockstep_api::{ClusterId, Outcome, Report, Sweeps, word};
 use lockstep_episode::Episode;
 use lockstep_record::KILLED_CODE;
 use std::{
@@ -183,8 +183,7 @@ pub struct Summary {
     flaky: u64,
     /// Passes with a notice or a retry.
     remarkable: u64,
-    /// By the place of each episode in the submission, and the name of each of its sweeps.
-    drawn: BTreeMap<(u32, String), DrawnFaults>,
+    pub sweeps: Sweeps,
 }
 
 impl Summary {
@@ -201,7 +200,7 @@ impl Summary {
             retried: 0,
             flaky: 0,
             remarkable: 0,
-            drawn: BTreeMap::new(),
+            sweeps: Sweeps::default(),
         }
     }
 
@@ -229,14 +228,6 @@ impl Summary {
             let details = is_detailed.then(|| finished.details(HAPPENINGS_SHOWN));
             std::iter::once(&*finished.headline()).chain(details.iter().flat_map(|text| text.lines())).join("\n    ")
         })
-    }
-
-    /// Takes in what became of the faults that were drawn for a branch of the episode at this place.
-    pub fn add_drawn(&mut self, episode: u32, report: &Report) {
-        let Some((sweep, _)) = report.name.rsplit_once('-') else { return };
-        for (kind, has_acted) in &report.drawn_faults.0 {
-            self.drawn.entry((episode, sweep.to_owned())).or_default().note(kind.clone(), *has_acted);
-        }
     }
 
     /// Names an episode whose results the farm has lost.
@@ -282,10 +273,8 @@ impl Summary {
             return Err(Exit::BAD_INPUT.because(refusal));
         }
         let exit = self.counts.into_keys().map(Exit::from).max().unwrap_or(Exit::PASSED);
-        match self.drawn.iter().find_map(|((_, sweep), drawn)| Some((sweep, drawn.flaw()?))) {
-            Some((sweep, flaw)) if exit == Exit::PASSED => {
-                Err(Exit::FAILED.because(harmless(&format!("{sweep} is no pass: {flaw}"))))
-            }
+        match self.sweeps.flaws().next() {
+            Some(flaw) if exit == Exit::PASSED => Err(Exit::FAILED.because(harmless(&flaw))),
             _ => Ok(exit),
         }
     }

@@ -1,6 +1,6 @@
 //! A fault that the report lists was really in force, and was the one that was asked for.
 
-use crate::support::{Scratch, members::*};
+use crate::support::{Farm, Scratch, members::*};
 
 /// Prints the milliseconds that it takes to be refused by `server` on each port, or else 0, at each of these seconds.
 fn prober(ports: &str, seconds: &str) -> String {
@@ -33,6 +33,69 @@ fn partitions_add_up_until_they_are_healed() {
         assert_eq!(Vec::from_iter(open), [0, 0, 0, 0, 0, 1, 1, 1, 1]);
         assert_eq!(listed(run, "notices", "text"), [""; 0]);
     });
+}
+
+#[test]
+fn a_partition_replaces_the_others_if_it_says_so_or_an_earlier_version_spelled_it_out() {
+    for (heading, key) in [("", "replace = true"), ("# Spelled out by Lockstep.\n", "")] {
+        let cut = |port: u16| format!("partition = [['server'], ['client']]\nport = {port}\n{key}");
+        let planned = faults(&[(5, &cut(1)), (15, &cut(2)), (25, &cut(1))]);
+        on_one_host_and_on(2, &format!("{heading}{}{planned}", prober("1, 2", "10, 20, 30")), |run| {
+            let open = run.rows("episode", "client", "probed").concat().into_iter().map(|took| took.min(1));
+            assert_eq!(Vec::from_iter(open), [0, 1, 1, 0, 0, 1]);
+        });
+    }
+}
+
+#[test]
+fn the_undoing_of_a_drawn_stop_leaves_a_guests_stop() {
+    let ticks = "while :; do echo at $(date +%s); sleep 1; done";
+    let stops = [("kill", "restart"), ("crash", "relaunch"), ("freeze", "thaw")];
+    // The drawn stop lasts from 5 s to 15 s.
+    for ((stop, start), asked_s) in stops.into_iter().flat_map(|pair| [(pair, 2), (pair, 8)]) {
+        let ask = |key| format!("echo '{key} = \"server\"' > /run/lockstep/fault");
+        let driver = format!("sleep {asked_s}; {}; sleep {}; {}; sleep 5", ask(stop), 30 - asked_s, ask(start));
+        let episode = "guest_faults = true\ndate = '1970-01-01T00:00:00Z'\nfork_at = '1s'\nspread = 2\n".to_owned()
+            + &member("server", &["sh", "-c", ticks])
+            + &verdict_member("driver", &["sh", "-c", &driver])
+            + &format!("[[sweep]]\ncount = 2\nactions = ['{stop}']\ngap = ['4s', '4s']\nlasting = ['10s', '10s']");
+        let scratch = Scratch::new();
+        // A drawn stop that always finds the member stopped has tested nothing.
+        scratch.run(&episode, &["--hosts", "2"]).exits((asked_s < 5).into());
+        let seconds = scratch.rows("episode.sweep-0", "server", "at").concat();
+        assert!(seconds.iter().all(|at| !(6..29).contains(at)) && seconds.last() > Some(&30), "{stop}: {seconds:?}");
+        scratch.lockstep(&["replay", "out/episode.sweep-0"]).ok();
+    }
+}
+
+#[test]
+fn a_sweep_is_no_pass_if_one_of_its_ports_carried_nothing() {
+    for (ports, code) in [("80", 0), ("80, 81", 1)] {
+        let sweep = format!(
+            "[[sweep]]\ncount = 8\nmembers = ['server', 'client']\nactions = ['port']\nports = [{ports}]\n\
+             gap = ['1s', '2s']\nlasting = ['10s', '11s']\n"
+        );
+        let episode = format!("fork_at = '1s'\nspread = 2\n{}{sweep}", prober("80", "5, 20"));
+        let ran = Scratch::new().run(&episode, &["--hosts", "2"]).exits(code);
+        assert_eq!(ran.stderr.contains("no drawn `port 81` acted"), code == 1, "{}", ran.stderr);
+    }
+}
+
+#[test]
+fn a_batch_names_its_sweeps_that_are_no_pass() {
+    let farm = Farm::up(1);
+    for (name, process) in [("right", "sleep"), ("wrong", "slep")] {
+        farm.write(
+            &format!("{name}.toml"),
+            signal_sweep("", &format!("actions = ['signal']\nprocesses = ['{process}']")),
+        );
+    }
+    farm.lockstep(&["run", "right.toml", "wrong.toml", "--batch", "b", "--brief"]).exits(1);
+    let batch = crate::support::eventually("the batch ends", || {
+        farm.lockstep(&["batches", "--json"]).json_lines().into_iter().find(|batch| batch["state"] == "finished")
+    });
+    assert_eq!((&batch["passed"], batch["untested"].as_array().map(Vec::len)), (&32.into(), Some(1)));
+    assert!(farm.lockstep(&["batches"]).ok().contains("wrong.sweep is no pass: no drawn `signal slep`"));
 }
 
 #[test]
@@ -116,6 +179,8 @@ fn a_line_acts_only_once_it_has_ended_or_its_file_is_closed() {
         (format!("{{ env printf {cut}; env printf 79; }} > $F"), Some(whole)),
         (format!("printf {cut}79 > $F"), Some(whole)),
         (format!("exec 3> $F; printf {cut} >&3"), None),
+        (format!("sh -c 'printf \"$0\"; kill -9 $$' {cut} > $F"), None),
+        (format!("exec 3> $F; (printf {cut} >&3; exit 1); exec 3>&-"), None),
         ("printf 'kill = \"nobody\"' > $F".to_owned(), None),
     ] {
         let driver = verdict_member("m", &["sh", "-c", &format!("F=/run/lockstep/fault; {script}; sleep 1")]);

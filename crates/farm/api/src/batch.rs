@@ -66,6 +66,9 @@ pub struct Batch {
     pub timed_out: u64,
     pub incomplete: u64,
     pub cluster_failed: u64,
+    /// Once it has finished: each sweep of its first 1,000 episodes that is no pass, whatever its branches' outcomes, and why.
+    #[serde(default)]
+    pub untested: Vec<String>,
     /// Set for a search, which counts only its queued and running episodes here.
     #[serde(default)]
     pub search: Option<SearchSettings>,

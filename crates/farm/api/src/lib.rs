@@ -31,7 +31,7 @@ pub use error::{Error, ErrorKind, Result};
 pub use host::{DrainRequest, Host, HostState};
 pub use lockstep_record::{Cause, Declined, Outcome, RealTime, Record};
 pub use log::{LogLine, LogQuery};
-pub use report::{AppliedFault, DrawnFaults, Notice, Pauses, Report};
+pub use report::{AppliedFault, DrawnFaults, Notice, Pauses, Report, Sweeps};
 pub use search::{
     Conclusion, CoreSeconds, Coverage, FailureKind, Finding, Goal, NoVerdict, NoVerdictKind, Outcomes, Rate, Retried,
     RetrySettings, SearchSettings, SearchStatus, SignCount,

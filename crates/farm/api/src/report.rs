@@ -96,7 +96,7 @@ pub struct AppliedFault {
     pub source: Option<FaultSource>,
 }
 
-/// For each kind of fault that was drawn, such as `kill` or `signal kubelet`, whether any found something to act on.
+/// For each kind of fault that was drawn, such as `kill`, `signal kubelet` or `port 2379`, whether any found something to act on.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct DrawnFaults(pub BTreeMap<String, bool>);
 
@@ -114,9 +114,28 @@ impl DrawnFaults {
         let idle =
             Vec::from_iter(self.0.iter().filter(|(_, has_acted)| !**has_acted).map(|(kind, _)| format!("`{kind}`")));
         (!idle.is_empty()).then(|| {
-            let help = "check the sweep's `processes`, `members` and `gap`, or run more branches";
+            let help = "check the sweep's `processes`, `ports`, `members` and `gap`, or run more branches";
             format!("no drawn {} acted in any branch, so that was not tested; {help}", idle.join(" or "))
         })
+    }
+}
+
+/// The drawn faults of each sweep, by the place of its episode in a submission and then by its name.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sweeps(BTreeMap<u32, BTreeMap<String, DrawnFaults>>);
+
+impl Sweeps {
+    /// Takes in those of the branch of this name.
+    pub fn add(&mut self, episode: u32, name: &str, drawn: &DrawnFaults) {
+        let Some((sweep, _)) = name.rsplit_once('-') else { return };
+        for (kind, has_acted) in &drawn.0 {
+            self.0.entry(episode).or_default().entry(sweep.to_owned()).or_default().note(kind.clone(), *has_acted);
+        }
+    }
+
+    /// Says of each sweep that is no pass why not.
+    pub fn flaws(&self) -> impl Iterator<Item = String> {
+        self.0.values().flatten().filter_map(|(sweep, drawn)| Some(format!("{sweep} is no pass: {}", drawn.flaw()?)))
     }
 }
 

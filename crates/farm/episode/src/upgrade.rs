@@ -1,6 +1,6 @@
 //! Reading episodes of earlier format versions, wherever they are stored.
 
-use crate::{Episode, FORMAT_VERSION, Member};
+use crate::{Action, Episode, FORMAT_VERSION, Member};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
 impl Serialize for Episode {
@@ -20,6 +20,9 @@ impl<'de> Deserialize<'de> for Episode {
         }
         if episode.version == 1 {
             episode.upgrade_from_version_1();
+        }
+        if episode.version == 2 {
+            episode.upgrade_from_version_2();
         }
         guess_tables(&mut episode.members);
         Ok(episode)
@@ -46,7 +49,7 @@ pub fn guess_tables(members: &mut [Member]) {
 impl Episode {
     /// Version 1 let members crash, ignored faults past the limit, and did not mark the undoings of drawn faults.
     fn upgrade_from_version_1(&mut self) {
-        self.version = FORMAT_VERSION;
+        self.version = 2;
         for member in &mut self.members {
             member.may_crash = !member.verdict;
         }
@@ -55,6 +58,25 @@ impl Episode {
             faults.retain(|fault| fault.at_ns < self.limit_ns);
             for index in 1..faults.len() {
                 faults[index].optional = faults[index].action.undoes(&faults[index - 1].action, self.latency_ns);
+            }
+        }
+    }
+
+    /// In version 2 a partition ended the one before it. Only those that can meet one are changed, so that any other episode
+    /// still equals its file.
+    pub(crate) fn upgrade_from_version_2(&mut self) {
+        self.version = 3;
+        let branches = self.branches.iter_mut().map(|branch| &mut branch.faults[..]);
+        for own in branches.chain([&mut [][..]]) {
+            let mut faults = Vec::from_iter(self.faults.iter_mut().chain(own));
+            faults.sort_by_key(|fault| fault.at_ns);
+            let mut is_cut = false;
+            for fault in faults {
+                match &mut fault.action {
+                    Action::Partition(it) => it.replace |= std::mem::replace(&mut is_cut, true) || self.guest_faults,
+                    Action::Heal => is_cut = false,
+                    _ => {}
+                }
             }
         }
     }

@@ -31,11 +31,9 @@ fn action() -> impl Strategy<Value = Action> {
         throttle().prop_map(Action::Remove),
         (member(), any::<Option<bool>>()).prop_map(|(member, lose_unsynced)| Action::Kill { member, lose_unsynced }),
         (member(), any::<Option<bool>>()).prop_map(|(member, lose_unsynced)| Action::Restart { member, lose_unsynced }),
-        (any::<bool>(), option::of(1..=u16::MAX)).prop_map(|(one_way, port)| Action::Partition(Partition {
-            sides: vec![vec![2, 0], vec![1, 0]],
-            one_way,
-            port
-        })),
+        (any::<[bool; 2]>(), option::of(1..=u16::MAX)).prop_map(|([one_way, replace], port)| Action::Partition(
+            Partition { sides: vec![vec![2, 0], vec![1, 0]], one_way, port, replace }
+        )),
         link.prop_map(|(latency_ns, loss, jitter_ns, duplicate, bits_per_second)| {
             Action::Link(Link { from: 1, to: 0, latency_ns, loss, jitter_ns, duplicate, bits_per_second })
         }),

@@ -45,7 +45,12 @@ fn a_tables_name_stands_for_its_members_in_a_partition() {
     let episode = read(&format!("{MEMBERS}{rest}")).unwrap();
     assert_eq!(
         episode.faults[0].action,
-        Action::Partition(Partition { sides: vec![vec![0, 1, 2], vec![3]], one_way: false, port: None })
+        Action::Partition(Partition {
+            sides: vec![vec![0, 1, 2], vec![3]],
+            one_way: false,
+            port: None,
+            replace: false
+        })
     );
 }
 
@@ -121,6 +126,7 @@ fn mistakes_are_refused_with_their_line_and_a_fix() {
         ("working_dir = \"\\data\"", 5, "backslash", "single quotes"),
         ("[[sweep]]\nseed = -1", 6, "-1", "whole number"),
         ("[[fault]]\nat = '1s'\nkill = 'db0'\nadd = true", 8, "takes no `add`", "`link`"),
+        ("[[fault]]\nat = '1s'\nkill = 'db0'\nreplace = true", 8, "no meaning", "`partition`"),
         ("[[fault]]\nat = '1s'\nfreeze = 'db0'\n[[fault]]\nat = '1s'\nthaw = 'db'", 5, "never be in force", "order"),
         (
             "[[fault]]\nat = '1s'\ndisk = { member = 'db', full = true }\n[[fault]]\nat = '1s'\ndisk = { member = 'db', fail = 1 }",
@@ -192,7 +198,10 @@ fn a_one_line_fault_takes_a_tables_members_and_no_others() {
     for episode in [episode, stored, read(&alone.to_toml()).unwrap()] {
         let sides = vec![vec![1, 2], vec![3, 0]];
         let action = episode.parse_fault("partition = [['db'], ['db2', 'client']]");
-        assert_eq!(action, Ok(vec![Action::Partition(Partition { sides, one_way: false, port: None })]));
+        assert_eq!(
+            action,
+            Ok(vec![Action::Partition(Partition { sides, one_way: false, port: None, replace: false })])
+        );
         assert!(episode.parse_fault("kill = 'web'").is_err());
     }
 }
@@ -274,6 +283,29 @@ fn an_episode_of_version_1_keeps_its_meaning() {
     let today = read(&include_str!("version_1.toml").replace("2h", "2s")).unwrap();
     let drawn = |episode: &Episode| format!("{:?}", episode.branches).replace("Some(false)", "None");
     assert_eq!(drawn(&stored), drawn(&today));
+}
+
+/// `version_2.json` is what `lockstep check --json` of 4f9a60a0 printed for `version_2.toml`.
+#[test]
+fn a_stored_partition_of_version_2_still_ends_the_one_before_it() {
+    let replaces = |episode: &Episode| {
+        let faults = episode.faults.iter().chain(episode.branches.iter().flat_map(|branch| &branch.faults));
+        Vec::from_iter(faults.filter_map(|fault| match &fault.action {
+            Action::Partition(partition) => Some(partition.replace),
+            _ => None,
+        }))
+    };
+    let (json, text) = (include_str!("version_2.json"), include_str!("version_2.toml"));
+    let stored: Episode = serde_json::from_str(json).unwrap();
+    stored.validate().unwrap();
+    let saved_again = serde_json::from_str(&serde_json::to_string(&stored).unwrap()).unwrap();
+    let spelled_out = read(&format!("# Spelled out by Lockstep.\n{text}")).unwrap();
+    for episode in [read(&stored.to_toml()).unwrap(), saved_again, spelled_out, stored] {
+        assert_eq!(replaces(&episode), [false, true, false, true, false]);
+    }
+    let with_guests = json.replace("\"guest_faults\":false", "\"guest_faults\":true");
+    assert_eq!(replaces(&serde_json::from_str(&with_guests).unwrap()), [true; 5]);
+    assert_eq!(replaces(&read(&read(text).unwrap().to_toml()).unwrap()), [false; 5]);
 }
 
 #[test]

@@ -6,7 +6,7 @@ use crate::{
     signs::Signs,
 };
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// How a cluster ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -95,6 +95,9 @@ pub struct Record {
     /// By kind, and then by message.
     #[serde(default)]
     pub assertions: Vec<Assertion>,
+    /// Those for which a partition of one port dropped a packet.
+    #[serde(default)]
+    pub cut_ports: BTreeSet<u16>,
     /// Until it ends, the cluster time and the reason of its first failure. With no verdict member it runs on after one.
     #[serde(default)]
     pub first_failure: Option<(u64, String)>,
@@ -344,6 +347,7 @@ impl Record {
         }
         self.members.extend(other.members);
         self.events.extend(other.events);
+        self.cut_ports.extend(other.cut_ports);
         other.assertions.into_iter().for_each(|assertion| assertion.add_to(&mut self.assertions));
         self.timeline.merge(other.timeline);
         self

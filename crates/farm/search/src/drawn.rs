@@ -1,26 +1,30 @@
-//! Whether drawn faults acted. One may rightly find its target absent, but a kind or a process that never acts was not tested.
+//! Whether drawn faults acted. One may rightly find its target absent, but a kind, process or port that never acts was not tested.
 
 use crate::run::met;
 use lockstep_api::{DrawnFaults, word};
-use lockstep_episode::{Action, Branch, Episode, Fault, SweepAction};
+use lockstep_episode::{Action, Episode, Fault, Partition, SweepAction};
 use lockstep_record::Record;
 
-/// Adds a run's drawn faults, by their kind and their process.
+/// Adds a run's drawn faults, by their kind and their process or port.
 pub fn note<'a>(drawn: &mut DrawnFaults, faults: impl Iterator<Item = &'a Fault>, episode: &Episode, record: &Record) {
     let met = met(episode, record);
     for fault in faults {
         let Some((kind, _)) = SweepAction::of(&fault.action, episode.latency_ns) else { continue };
-        let name = match &fault.action {
-            Action::Signal(signalling) => format!("{} {}", word(kind), signalling.process),
-            _ => word(kind),
+        let (name, is_used) = match fault.action.plain() {
+            Action::Signal(signalling) => (format!("{} {}", word(kind), signalling.process), true),
+            Action::Partition(Partition { port: Some(port), .. }) => {
+                (format!("{} {port}", word(kind)), record.cut_ports.contains(&port))
+            }
+            _ => (word(kind), true),
         };
-        drawn.note(name, met(fault));
+        drawn.note(name, is_used && met(fault));
     }
 }
 
-/// The faults that a sweep drew for a branch.
-pub fn drawn_faults(episode: &Episode, branch: &Branch, record: &Record) -> DrawnFaults {
+/// The faults that a sweep drew for the branch with this index.
+pub fn drawn_faults(episode: &Episode, branch: Option<u32>, record: &Record) -> DrawnFaults {
     let mut drawn = DrawnFaults::default();
+    let Some(branch) = branch.map(|index| &episode.branches[index as usize]) else { return drawn };
     let is_numbered = branch.name.rsplit_once('-').is_some_and(|(_, number)| number.parse::<u16>().is_ok());
     if episode.sweeps.is_empty() || !is_numbered {
         return drawn;

@@ -22,11 +22,13 @@ impl<Note> InForce<Note> {
         if is_off && !matches!(action, Action::Restart { .. }) {
             return Vec::new();
         }
-        if !matches!(action, Action::Add(_)) && held.iter().any(|(earlier, _)| earlier == action) {
+        let may_repeat = matches!(action, Action::Add(_) | Action::Partition(Partition { replace: true, .. }));
+        if !may_repeat && held.iter().any(|(earlier, _)| earlier == action) {
             return Vec::new();
         }
         let ends = |(earlier, _): &mut (Action, Note)| match action {
-            Action::Add(_) | Action::Partition(_) => false,
+            Action::Add(_) => false,
+            Action::Partition(partition) => partition.replace,
             Action::Remove(removed) => matches!(earlier, Action::Add(added) if added == removed),
             Action::Heal => true,
             _ if action.condition().is_some() => !matches!(earlier, Action::Add(_)),
@@ -38,6 +40,16 @@ impl<Note> InForce<Note> {
             held.push((action.clone(), note));
         }
         ended
+    }
+
+    /// Takes out the stops that an action ends, and does not take that in.
+    pub fn end_by(&mut self, action: &Action) {
+        if let Some(held) = action.target().and_then(|target| self.0.get_mut(&target)) {
+            held.retain(|(earlier, _)| {
+                matches!((action, earlier), (Action::Kill { .. }, Action::Kill { .. }))
+                    || !outage::ends(action, earlier)
+            });
+        }
     }
 
     /// Those that have the action's target.

@@ -57,7 +57,7 @@ pub enum Action {
     Thaw {
         member: u16,
     },
-    /// Holds beside any earlier partitions.
+    /// Holds beside any earlier partitions, unless it replaces them.
     Partition(Partition),
     /// Ends every partition. Link settings stay.
     Heal,
@@ -256,6 +256,11 @@ impl Action {
             Some(Target::Disk(member) | Target::Cpu(member) | Target::Running(member)) => Some(member),
             None => self.members().pop(),
         }
+    }
+
+    /// Whether it is about the running of a member or of its processes.
+    pub fn stops_or_starts(&self) -> bool {
+        matches!(self.target(), Some(Target::Running(_)))
     }
 
     /// Every member that it names.

@@ -23,6 +23,9 @@ pub struct Partition {
     /// Lose only TCP and UDP packets from or to this port.
     #[serde(default)]
     pub port: Option<u16>,
+    /// End every other partition.
+    #[serde(default)]
+    pub replace: bool,
 }
 
 pub struct Heal;
@@ -31,7 +34,8 @@ pub struct Heal;
 pub fn read(table: &FaultTable, names: &Names) -> [Option<Result<Vec<Action>, Problem>>; 2] {
     let partition = table.partition.as_ref().map(|sides| {
         let sides = sides.iter().map(|side| names.many(side)).collect::<Result<_, _>>()?;
-        Ok(vec![Action::Partition(Partition { sides, one_way: table.one_way, port: table.port })])
+        let FaultTable { one_way, port, replace, .. } = *table;
+        Ok(vec![Action::Partition(Partition { sides, one_way, port, replace })])
     });
     [partition, (table.heal == Some(true)).then(|| Ok(vec![Action::Heal]))]
 }
@@ -50,7 +54,7 @@ pub fn draw(mut draw: Draw) -> Action {
     if one_way {
         sides.rotate_left(draw.below(2));
     }
-    Action::Partition(Partition { sides, one_way, port })
+    Action::Partition(Partition { sides, one_way, port, replace: false })
 }
 
 impl Partition {
@@ -75,6 +79,7 @@ impl Kind for Partition {
         keys.set("partition", Vec::from_iter(self.sides.iter().map(named)));
         keys.set_if(self.one_way, "one_way", true);
         keys.set_some("port", self.port.map(i64::from));
+        keys.set_if(self.replace, "replace", true);
     }
 
     fn check(&self) -> Result<(), Invalid> {

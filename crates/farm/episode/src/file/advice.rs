@@ -5,7 +5,8 @@ use crate::suggest;
 use regex::Regex;
 
 /// Keys that end up inside the last table when they are added at the end of a file.
-const TOP_LEVEL_KEYS: [&str; 13] = [
+const TOP_LEVEL_KEYS: [&str; 14] = [
+    "mute",
     "limit",
     "real_limit",
     "seed",
@@ -116,9 +117,8 @@ fn form(key: &str) -> Option<String> {
             (r#""a""#, ", with the name of one member or one table")
         }
         "partition" => (r#"[["a", "b"], ["c"]]"#, ", with each side in brackets of its own"),
-        "heal" | "one_way" | "full" | "verdict" | "may_crash" | "optional" | "lose_unsynced" | "guest_faults" => {
-            ("true", ", with no quotes")
-        }
+        "heal" | "one_way" | "replace" | "add" | "remove" | "full" | "verdict" | "may_crash" | "optional"
+        | "lose_unsynced" | "guest_faults" => ("true", ", with no quotes"),
         "link" => (r#"{ from = "a", to = "b", latency = "80ms" }"#, ""),
         "disk" => (r#"{ member = "a", flush = "50ms" }"#, r#" in a fault, and disk = "4GiB" in a member"#),
         "clock" => (r#"{ member = "a", ahead = "30s" }"#, ""),

@@ -90,6 +90,10 @@ impl Names {
                 "use it with `partition`".into(),
             );
         }
+        if table.replace && (table.partition.is_none() || table.add || table.remove) {
+            let help = "use it with `partition`, and without `add` or `remove`";
+            return refuse("replace", "`replace` has no meaning here", help.into());
+        }
         let tables = [
             table.link.as_ref().map(|it| it.read(self)),
             table.disk.as_ref().map(|it| it.read(self)),

@@ -76,10 +76,15 @@ fn parse_with(text: &str, path: &Path, programs: Programs, set: &[(String, Strin
     // A script in a multi-line string must not get a carriage return because of the editor that saved it.
     let text = text.trim_start_matches('\u{feff}').replace("\r\n", "\n").replace('\r', "\n");
     let is_typed = !text.starts_with(write::HEADING);
-    toml::from_str(&text)
+    let mut episode = toml::from_str(&text)
         .map_err(|error| advice::explain(&error, &text))
         .and_then(|file| resolve(&file, &Vars::of(&file, set, &text)?, path, programs, is_typed))
-        .map_err(|problem| problem.in_file(path, &text))
+        .map_err(|problem| problem.in_file(path, &text))?;
+    // Before version 3 the heading named none.
+    if text.strip_prefix(write::HEADING).is_some_and(|rest| rest.starts_with('.')) {
+        episode.upgrade_from_version_2();
+    }
+    Ok(episode)
 }
 
 /// The JSON Schema of episode files, for editors.

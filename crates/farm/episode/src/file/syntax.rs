@@ -175,6 +175,9 @@ pub struct FaultTable {
     pub one_way: bool,
     /// With `partition`, lose only TCP and UDP packets from or to this port.
     pub port: Option<u16>,
+    /// With `partition`, end every other partition.
+    #[serde(default)]
+    pub replace: bool,
     /// End every partition. Link settings stay.
     pub heal: Option<bool>,
     /// Replace one direction's conditions.

@@ -2,14 +2,14 @@
 
 use super::vars::{BRACE, escape};
 use crate::{
-    Action, Computing, Episode, Fault, Member, Source, Warp,
+    Action, Computing, Episode, FORMAT_VERSION, Fault, Member, Source, Warp,
     units::{format_date, format_duration, format_size},
 };
 use std::collections::BTreeMap;
 use toml::Value;
 
-/// The first line of a written file, by which that may be larger than a typed one.
-pub const HEADING: &str = "# Spelled out by Lockstep.";
+/// How a written file begins, by which that may be larger than a typed one.
+pub const HEADING: &str = "# Spelled out by Lockstep";
 
 /// The keys of a table that differ from their defaults, in the order in which people write them.
 #[derive(Default)]
@@ -109,7 +109,7 @@ impl Episode {
     /// A valid episode as a file, with every member and drawn fault spelled out.
     pub fn to_toml(&self) -> String {
         let (mut keys, names) = (Keys::default(), self.member_names());
-        keys.0.push(HEADING.to_owned());
+        keys.0.push(format!("{HEADING}, in format {FORMAT_VERSION}."));
         keys.set("name", self.name.as_str());
         keys.set("limit", format_duration(self.limit_ns));
         keys.set_some("real_limit", self.real_limit_ns.map(format_duration));

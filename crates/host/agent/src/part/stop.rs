@@ -108,6 +108,9 @@ impl Stop<'_> {
 
     /// Says what is wrong if the fault was a signal that found no process on this part.
     fn apply(&mut self, fault @ &Fault { at_ns, ref action, .. }: &Fault, source: FaultSource) -> Flow<Option<String>> {
+        if self.books.world.leaves_stopped(fault, source) {
+            return Ok(None);
+        }
         if let Some(PowerLoss { slot, reboots }) = self.books.world.apply(action, source, at_ns) {
             self.turns.await_power_off(self.books, slot)?;
             if reboots {

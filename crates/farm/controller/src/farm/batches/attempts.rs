@@ -163,7 +163,9 @@ impl Batches<'_> {
                 Keep::Run => heard.kept.extend(batch.stored.keep(id, cluster)),
                 Keep::Verdict => {
                     let (outcome, name) = (record.outcome.unwrap_or(Outcome::ClusterFailed), Some(slot.name(&episode)));
-                    heard.kept.push(batch.append(id, &VerdictRecord { slot, outcome, cluster, term, name, losses }));
+                    let drawn = lockstep_search::drawn_faults(&episode, slot.branch, record);
+                    let verdict = VerdictRecord { slot, outcome, cluster, term, name, losses, drawn };
+                    heard.kept.push(batch.append(id, &verdict));
                 }
             }
         }

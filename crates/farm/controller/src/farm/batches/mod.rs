@@ -62,6 +62,9 @@ pub struct BatchRecord {
     pub state: BatchState,
     /// How many verdicts have each outcome. Until the batch ends, the store has more after those that this counts.
     outcomes: BTreeMap<Outcome, u64>,
+    /// Of the same verdicts.
+    #[serde(default)]
+    sweeps: api::Sweeps,
     pub search: Option<SearchSettings>,
     /// Its source's note of how far it had got by then.
     progress: Option<String>,
@@ -254,6 +257,7 @@ impl Batch {
             timed_out: count(Outcome::Timeout),
             incomplete: count(Outcome::Incomplete),
             cluster_failed: count(Outcome::ClusterFailed),
+            untested: self.record.sweeps.flaws().filter(|_| self.record.state == BatchState::Finished).collect(),
             search: self.record.search,
             keep_warps: self.record.keep_warps,
             namesakes: self.record.namesakes(),
@@ -363,7 +367,7 @@ impl<'a> Batches<'a> {
             return Ok(());
         }
         let later = Verdicts::of(self.leader).loose_from(id, batch.kept()).await?;
-        later.iter().for_each(|verdict| *batch.record.outcomes.entry(verdict.outcome).or_default() += 1);
+        later.iter().for_each(|verdict| batch.count(verdict));
         let (progress, later) = (batch.record.progress.clone(), later.iter().map(|verdict| verdict.slot).collect());
         batch.open(id, self.leader.objects().value(&batch.record.submission).await?);
         Searches::of(self.leader).restore(id, batch, Saved { progress, later, snapshot: None }).await?;
@@ -408,6 +412,7 @@ impl<'a> Batches<'a> {
             submitted_at_ns: super::date().as_nanos() as u64,
             state: BatchState::Running,
             outcomes: BTreeMap::new(),
+            sweeps: api::Sweeps::default(),
             progress: None,
             snapshot: None,
             snapshot_rank: Rank::default(),

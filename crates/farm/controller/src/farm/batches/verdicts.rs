@@ -8,7 +8,8 @@ use crate::farm::clusters::Loss;
 use crate::{farm::Leader, objects::check_version, source::Slot, store::Write};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use lockstep_api::{
-    ClusterId, Error, ErrorKind, LostVerdict, Outcome, Result, Verdict, VerdictLine, link::MAX_INLINE_BYTES, word,
+    ClusterId, DrawnFaults, Error, ErrorKind, LostVerdict, Outcome, Result, Verdict, VerdictLine,
+    link::MAX_INLINE_BYTES, word,
 };
 use serde::{Deserialize, Serialize};
 use std::{
@@ -21,6 +22,8 @@ use std::{
 
 /// Only a batch's last chunk has fewer.
 pub const CHUNK_VERDICTS: u64 = 1000;
+/// A batch's record adds up the sweeps of only so many of its episodes, since it must fit under one key.
+const EPISODES_WITH_SWEEPS: u32 = 1000;
 const CHUNK_VERSION: u32 = 1;
 const REPORTS_AT_ONCE: usize = 32;
 /// One reading ends when it has this much, or has taken this long.
@@ -41,6 +44,8 @@ pub struct VerdictRecord {
     /// The attempts that such a branch had lost itself.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub losses: Vec<Loss>,
+    #[serde(default, skip_serializing_if = "DrawnFaults::is_empty")]
+    pub drawn: DrawnFaults,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -77,10 +82,17 @@ impl Batch {
     /// Gives the write that keeps one more verdict.
     pub(super) fn append(&mut self, id: &str, verdict: &VerdictRecord) -> Write {
         let write = Write::put(verdict_key(id, self.kept()), verdict);
-        *self.record.outcomes.entry(verdict.outcome).or_default() += 1;
+        self.count(verdict);
         self.last_verdict = Some(tokio::time::Instant::now());
         self.progress.send_replace(());
         write
+    }
+
+    pub(super) fn count(&mut self, verdict: &VerdictRecord) {
+        *self.record.outcomes.entry(verdict.outcome).or_default() += 1;
+        if let (episode @ ..EPISODES_WITH_SWEEPS, Some(name)) = (verdict.slot.job % self.record.files, &verdict.name) {
+            self.record.sweeps.add(episode, name, &verdict.drawn);
+        }
     }
 
     /// The verdicts that fill chunks, and once it has ended all that are left.
@@ -140,7 +152,7 @@ impl<'a> Verdicts<'a> {
             records => records?,
         };
         let read = async |record: VerdictRecord, seq: u64, most_bytes| {
-            let VerdictRecord { slot: Slot { job, branch, .. }, outcome, cluster, term, name, losses } = record;
+            let VerdictRecord { slot: Slot { job, branch, .. }, outcome, cluster, term, name, losses, .. } = record;
             let (episode, repeat) = (job % files, job / files);
             let status = match self.leader.objects().status_in_term(cluster, term, most_bytes).await {
                 Err(error) if error.kind == ErrorKind::Damaged => {

@@ -141,8 +141,8 @@ impl Leader {
             let Some(lost) = Batches::of(self).judge(farm, &batch, slot, id, loss, &mut record) else { return };
             retries = lost;
             let episode = farm.queue_mut(&batch).and_then(|queue| queue.open(slot)).map(|open| &open.job.episode);
-            if let Some((episode, branch)) = episode.zip(slot.branch) {
-                drawn_faults = lockstep_search::drawn_faults(episode, &episode.branches[branch as usize], &record);
+            if let Some(episode) = episode {
+                drawn_faults = lockstep_search::drawn_faults(episode, slot.branch, &record);
             }
         }
         let hosts = status.members.iter().map(|(name, member)| (name.clone(), member.host.clone())).collect();

@@ -43,7 +43,9 @@ impl World {
         let ended = self.in_force.apply(action, (at_ns, source));
         self.tell_of_ended(action, (at_ns, source), &ended);
         match self.in_force.total(action, self.plan.episode.latency_ns) {
-            Action::Partition(_) | Action::Heal if matches!(action, Action::Heal | Action::Remove(_)) => {
+            Action::Partition(_) | Action::Heal
+                if !ended.is_empty() || matches!(action, Action::Heal | Action::Remove(_)) =>
+            {
                 self.switch.heal();
                 self.in_force.partitions().for_each(|partition| self.switch.partition(&partition));
             }

@@ -13,6 +13,7 @@ mod lineage;
 mod lines;
 mod members;
 mod missed;
+mod outages;
 mod plan;
 mod sequel;
 mod signals;
@@ -56,6 +57,7 @@ pub struct World {
     /// Those still to come, in order.
     faults: VecDeque<Fault>,
     in_force: InForce<faults::Origin>,
+    outages: outages::Outages,
     findings: Findings,
     lineage: Lineage,
 }
@@ -76,6 +78,7 @@ impl World {
             assertions: Vec::new(),
             faults: episode.faults.iter().cloned().collect(),
             in_force: InForce::default(),
+            outages: Default::default(),
             findings: Findings::new(episode.members.len()),
             lineage,
             plan: Arc::new(plan),

@@ -7,7 +7,7 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::{
     borrow::Cow,
     cmp::Reverse,
-    collections::{BTreeMap, BinaryHeap},
+    collections::{BTreeMap, BTreeSet, BinaryHeap},
 };
 
 /// What one member can have on delayed links is shared out evenly among them, within these bounds for each.
@@ -160,6 +160,8 @@ pub struct Switch {
     links: BTreeMap<(u16, u16), Link>,
     members: usize,
     partitions: Vec<Cut>,
+    /// Those for which a partition of one port has dropped a packet.
+    pub cut_ports: BTreeSet<u16>,
     /// By arrival, then by the order sent.
     delayed: BTreeMap<(u64, u64), Delayed>,
     delayed_count: u64,
@@ -184,6 +186,7 @@ impl Switch {
             links: BTreeMap::new(),
             members,
             partitions: Vec::new(),
+            cut_ports: BTreeSet::new(),
             delayed: BTreeMap::new(),
             delayed_count: 0,
             backlogs: BTreeMap::new(),
@@ -257,9 +260,10 @@ impl Switch {
         self.partitions.iter().filter(move |cut| cut.parts(from, to))
     }
 
-    pub fn cut(&self, from: u16, to: u16, packet: &[u8]) -> bool {
+    pub fn cut(&mut self, from: u16, to: u16, packet: &[u8]) -> bool {
         let has_port = |port| lockstep_netstack::ports(packet).is_some_and(|ports| ports.contains(&port));
-        self.cuts(from, to).any(|cut| cut.port.is_none_or(has_port))
+        let cuts = self.partitions.iter().filter(|cut| cut.parts(from, to) && cut.port.is_none_or(has_port));
+        cuts.inspect(|cut| self.cut_ports.extend(cut.port)).count() > 0
     }
 
     /// What arrives of a packet, and when: as a rule all of it, once.
@@ -355,7 +359,7 @@ mod tests {
 
     fn cuts(sides: &[Vec<u16>], one_way: bool) -> Vec<(u16, u16)> {
         let mut switch = switch();
-        switch.partition(&Partition { sides: sides.to_vec(), one_way, port: None });
+        switch.partition(&Partition { sides: sides.to_vec(), one_way, port: None, replace: false });
         let pairs = (0..4).flat_map(|from| (0..4).map(move |to| (from, to)));
         pairs.filter(|(from, to)| delay_ns(&mut switch, *from, *to).is_none()).collect()
     }
@@ -364,7 +368,7 @@ mod tests {
     fn a_partition_spares_members_on_no_side_and_healing_keeps_links() {
         let mut switch = switch();
         switch.set_link(0, 2, Conditions { latency_ns: BASE + 80, ..Conditions::default() });
-        switch.partition(&Partition { sides: vec![vec![0, 1], vec![2]], one_way: false, port: None });
+        switch.partition(&Partition { sides: vec![vec![0, 1], vec![2]], one_way: false, port: None, replace: false });
         let delays = [(0, 1), (0, 2), (2, 1), (3, 2), (0, 3)].map(|(from, to)| delay_ns(&mut switch, from, to));
         assert_eq!(delays, [Some(BASE + 5), None, None, Some(BASE + 5), Some(BASE + 5)]);
         switch.heal();
