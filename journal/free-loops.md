@@ -31,6 +31,17 @@ runs freely for 10,000 draws, and is stopped again. Its registers and all that i
 
 It rests on three facts of Go's runtime that have held since 1.18: `r14` is the goroutine, `g.m` is at 48, and the increment. If one changes, the loop falls back to the notice.
 
+## Checks
+
+`benches/digests.py`, on three cores of an AMD EPYC, with a debug build. At least one run of each was beside busy loops, but for `profile.toml`.
+
+| episodes | runs of each | with one digest |
+|---|---|---|
+| the boot of `control-planes.toml`, under two seeds | 4 and 2 | both |
+| 21 examples, with one branch of each sweep | 3 | all |
+| `profile.toml` | 2 | yes |
+| 51 C tests and 51 small clusters, before the fixed charge | 4 | all but `process_inspect` |
+
 ## What is left
 
 A wait that counts its rounds shows the count, and no host can know another's. It still runs for 5 s first. Its charges used to be the host's measurements, which put the host on
