@@ -31,6 +31,7 @@ mod swarms;
 mod sweeper;
 #[cfg(test)]
 mod tests;
+mod tracked;
 mod uploads;
 
 pub use batches::{Batches, Searches, Verdicts, batch_folder, verdict_folders};
@@ -43,13 +44,13 @@ pub use solitude::hears_no_host;
 use crate::{Controller, Objects, Store, metrics::Gauges, term::Journal};
 use axum::extract::ws::WebSocket;
 use batches::Batch;
-use clusters::Cluster;
+use clusters::Clusters;
 use futures_util::FutureExt;
 use hosts::Host;
 use lockstep_api::{ClusterId, Error, ErrorKind, Result};
 use parking_lot::{Mutex, MutexGuard};
 use std::{
-    collections::{BTreeMap, HashMap, HashSet},
+    collections::{HashMap, HashSet},
     convert::Infallible,
     panic::AssertUnwindSafe,
     sync::Arc,
@@ -58,14 +59,15 @@ use std::{
 use sweeper::Sweeper;
 use tokio::sync::{Notify, RwLock, oneshot, watch};
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
+use tracked::Tracked;
 
 const REVIVAL_GAP: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 struct Farm {
-    hosts: BTreeMap<String, Host>,
-    batches: BTreeMap<String, Batch>,
-    clusters: HashMap<ClusterId, Cluster>,
+    hosts: Tracked<String, Host>,
+    batches: Tracked<String, Batch>,
+    clusters: Clusters,
     /// Callers' clusters that have ended, with the date, until they are removed.
     ended: HashMap<ClusterId, u64>,
     ended_uploads: HashMap<ClusterId, HashSet<String>>,
@@ -81,10 +83,11 @@ struct Farm {
     orphans: Vec<ClusterId>,
     /// Those of each stranded batch. They run no more, but may have left verdicts among its objects.
     unsettled: HashMap<String, Vec<(ClusterId, clusters::ClusterRecord)>>,
-    demands: placing::Demands,
+    demands: lockstep_placing::Demands,
     warmth: placing::Warmth,
-    /// When any batch last got a place.
-    served: placing::Served,
+    /// These two follow from the hosts, the batches and the clusters, as of the last call of [`Farm::plan`].
+    plan: placing::Plan,
+    agenda: placing::Agenda,
 }
 
 pub struct Leader {
@@ -153,7 +156,7 @@ impl Leader {
         });
         expect_mount(leader.store(), leader.objects()).await?;
         let (hosts, batches) = (Hosts::of(&leader).load().await?, Batches::of(&leader).load().await?);
-        let mut farm = Farm { hosts, batches, ..Farm::default() };
+        let mut farm = Farm { hosts: hosts.into(), batches: batches.into(), ..Farm::default() };
         leader.load_discarded(&mut farm).await?;
         leader.load_uploads(&mut farm).await?;
         leader.load_clusters(&mut farm).await?;

@@ -134,9 +134,9 @@ impl<'a> Sweeper<'a> {
             let farm = &mut *leader.farm();
             let mut in_use: HashSet<_> = farm.clusters.values().flat_map(|cluster| cluster.hosts()).collect();
             in_use.extend(farm.stranded.values().flat_map(|(record, _)| record.hosts.clone()));
-            for (name, _) in farm.hosts.extract_if(.., |name, host| {
-                is_old(host.record.lost_at_s) && !host.record.draining && !in_use.contains(name)
-            }) {
+            let old = farm.hosts.iter().filter(|(_, host)| is_old(host.record.lost_at_s) && !host.record.draining);
+            for name in Vec::from_iter(old.map(|(name, _)| name).filter(|name| !in_use.contains(*name)).cloned()) {
+                farm.hosts.remove(&name);
                 leader.journal.write([Write::Delete(hosts::key(&name))]);
             }
             let batches =

@@ -10,7 +10,6 @@ use super::{
     Batches, Inspector, Leader, Searches, Steering, Sweeper, Verdicts,
     batches::{Recording, Replica},
     clusters::{Cluster, Loss, Origin, Reached, Standing},
-    placing::{Demand, Kind},
 };
 use crate::{Config, Controller, Objects, Store, store::Write, term};
 use futures_util::TryStreamExt;
@@ -20,6 +19,7 @@ use lockstep_api::{
     link::{PartState, Upload},
 };
 use lockstep_episode::{Episode, Programs, Source};
+use lockstep_placing::{Demand, Kind};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 pub const BATCH: &str = "batch";

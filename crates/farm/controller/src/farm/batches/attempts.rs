@@ -50,7 +50,7 @@ impl Batches<'_> {
             return None;
         };
         let retries = queue.retries(slot);
-        self.back_off(queue, slot, loss.as_ref());
+        self.back_off(id, queue, slot, loss.as_ref());
         if queue.open(slot)?.is_trunk(slot) && record.outcome == Some(Outcome::Pass) {
             record.end(Cause::Early, "it ended before its fork");
         }
@@ -89,16 +89,17 @@ impl Batches<'_> {
     }
 
     /// Has a batch wait after a loss that may well come again at once. A verdict shows that the trouble is over.
-    fn back_off(self, queue: &mut Queue, slot: Slot, loss: Option<&Loss>) {
+    fn back_off(self, id: &str, queue: &mut Queue, slot: Slot, loss: Option<&Loss>) {
         let Some(loss) = loss.filter(|loss| !loss.is_too_large()) else { return queue.backoff = None };
         // A host that is lost gets no more work, unless it keeps coming back and there is no other.
         let may_recur = loss.cause != Cause::LostHost
             || queue.suspects(slot).iter().any(|host| loss.hosts.iter().any(|own| own == host));
         if loss.of_host && !loss.bad_input && may_recur {
             let backoff = Backoff::after(queue.backoff.take(), &loss.reason, Instant::now());
-            let (leader, until) = (self.leader.clone(), queue.backoff.insert(backoff).until());
+            let (leader, id, until) = (self.leader.clone(), id.to_owned(), queue.backoff.insert(backoff).until());
             self.leader.spawn(async move {
                 tokio::time::sleep_until(until.into()).await;
+                leader.farm().batches.touch(&id);
                 leader.replan.notify_one();
             });
         }

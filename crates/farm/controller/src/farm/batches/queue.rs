@@ -4,13 +4,14 @@ use super::trunk::{Recording, Replica};
 use crate::{
     farm::{
         clusters::Loss,
-        placing::{Backoff, Fitness, Kind, Served},
+        placing::{Backoff, Fitness},
     },
     source::{Job, Slot, Source},
     store::Write,
 };
 use lockstep_api::{BatchState, Cause, ClusterId, link::Prefix};
 use lockstep_episode::Episode;
+use lockstep_placing::{Kind, Served};
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap, HashSet},
     ops::Bound::{Excluded, Unbounded},
@@ -203,6 +204,10 @@ impl Queue {
         self.waiting_after(None)
     }
 
+    pub fn waiting_job(&self, root: Slot) -> Option<&Open> {
+        self.open.get(&root).filter(|open| open.is_wanted_by(&*self.source))
+    }
+
     pub fn waiting_after(&self, root: Option<Slot>) -> impl Iterator<Item = &Open> {
         let waiting = self.waiting.range((root.map_or(Unbounded, Excluded), Unbounded)).map(|root| &self.open[root]);
         waiting.filter(|open| open.is_wanted_by(&*self.source))
@@ -221,10 +226,6 @@ impl Queue {
         let has_failed = self.losses.range(root.with_siblings()).any(|(_, losses)| own_failures(losses) > 0);
         let key = open.job.prefix.filter(|_| !has_failed && self.suspects(root).is_empty())?;
         Some(Prefix { key, branches: open.pending.len().max(1) as u32, stops_ns: open.job.stops_ns })
-    }
-
-    pub fn all_open(&mut self) -> impl Iterator<Item = &mut Open> {
-        self.open.values_mut()
     }
 
     /// The digests of its trunks' recordings.

@@ -88,11 +88,9 @@ impl Farm {
 
     /// A batch's clusters, each with its slot and whether it is a trunk.
     fn runs_of(&self, id: &str) -> impl Iterator<Item = (ClusterId, &Cluster, Slot, bool)> {
-        self.clusters.iter().filter_map(move |(cluster, run)| match &run.origin {
-            Origin::Batch { batch, slot } if batch == id => {
-                Some((*cluster, run, *slot, self.replica(*cluster).is_some()))
-            }
-            _ => None,
+        self.clusters.of(id).filter_map(|(cluster, run)| match run.origin {
+            Origin::Batch { slot, .. } => Some((cluster, run, slot, self.replica(cluster).is_some())),
+            Origin::Caller { .. } => None,
         })
     }
 

@@ -99,6 +99,7 @@ impl Farm {
     }
 
     pub(in crate::farm) fn job_of(&mut self, id: ClusterId) -> Option<&mut Open> {
+        self.clusters.touch(id);
         let Origin::Batch { batch, slot } = &self.clusters.get(&id)?.origin else { return None };
         self.batches.get_mut(batch)?.queue.as_mut()?.open_mut(*slot)
     }

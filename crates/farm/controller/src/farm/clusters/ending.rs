@@ -160,7 +160,7 @@ impl Leader {
                 self.controller.metrics.count(&record);
                 return self.discard(farm, id, Vec::new());
             }
-            farm.clusters.entry(id).and_modify(|cluster| cluster.is_wanted = true);
+            farm.clusters.modify(id, |cluster| cluster.is_wanted = true);
         }
         let Some(cluster) = farm.clusters.get_mut(&id) else { return };
         let close = self.clone().close(status, record, cluster.is_wanted, cluster.gone.clone());
@@ -290,7 +290,7 @@ where
 impl Farm {
     /// Has a cluster end as incomplete, and hand in its output so far.
     pub(in crate::farm) fn cut_off(&mut self, id: ClusterId, reason: &str) {
-        self.clusters.entry(id).and_modify(|cluster| cluster.cut_off = Some(reason.to_owned()));
+        self.clusters.modify(id, |cluster| cluster.cut_off = Some(reason.to_owned()));
         self.ask_to_end(id);
     }
 

@@ -126,7 +126,7 @@ impl Leader {
     fn note_start(&self, copies: &[ClusterId], reading: Reached) {
         let mut farm = self.farm();
         for id in copies {
-            farm.clusters.entry(*id).and_modify(|copy| self.note_reading(*id, copy, reading));
+            farm.clusters.modify(*id, |copy| self.note_reading(*id, copy, reading));
         }
     }
 }

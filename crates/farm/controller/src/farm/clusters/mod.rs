@@ -11,6 +11,7 @@ mod reached;
 mod shared_read;
 mod steering;
 mod stored;
+mod table;
 
 pub use inspector::Inspector;
 pub use launch::Sharing;
@@ -19,11 +20,9 @@ pub use owners::Lease;
 pub use reached::Reached;
 pub use steering::Steering;
 pub use stored::ClusterRecord;
+pub use table::{Clusters, Groups, Removed};
 
-use super::{
-    Farm,
-    placing::{Demand, Kind},
-};
+use super::Farm;
 use crate::source::Slot;
 use futures_util::future::{BoxFuture, Shared};
 use lockstep_api::{
@@ -31,6 +30,7 @@ use lockstep_api::{
     link::{PartLoad, PartState},
 };
 use lockstep_episode::Episode;
+use lockstep_placing::{Demand, Kind};
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Instant};
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
@@ -180,6 +180,14 @@ impl Cluster {
         self.parts.iter_mut().find(|part| part.host == host && part.standing != Standing::Lost)
     }
 
+    /// Takes in a host's report of its part, and says whether that part still counts.
+    pub fn note_load(&mut self, host: &str, load: PartLoad) -> bool {
+        let Some(part) = self.part_on_mut(host) else { return false };
+        part.load = load;
+        self.reached.raise(Reached { clock_ns: load.clock_ns, warps: load.warps, offset_ns: load.skipped_ns });
+        true
+    }
+
     pub fn is_paused(&self) -> bool {
         self.loss.is_none() && self.parts.iter().all(|part| part.standing == Standing::Held(PartState::Paused))
     }
@@ -209,6 +217,6 @@ impl Farm {
     }
 
     pub(super) fn clusters_of(&self, batch: &str) -> Vec<ClusterId> {
-        self.clusters.iter().filter(|(_, cluster)| cluster.batch() == Some(batch)).map(|(id, _)| *id).collect()
+        self.clusters.of(batch).map(|(id, _)| id).collect()
     }
 }

@@ -1,11 +1,7 @@
 //! What callers do to clusters.
 
 use super::{Cluster, Inspector, Origin, inspector::STATUS_RETRY_GAP, launch::unexpected};
-use crate::farm::{
-    Hosts, Leader,
-    orders::Subject,
-    placing::{Demand, Kind},
-};
+use crate::farm::{Hosts, Leader, orders::Subject};
 use crate::store::Write;
 use futures_util::future::join_all;
 use itertools::Itertools;
@@ -14,6 +10,7 @@ use lockstep_api::{
     link::{Answer, Command, Keeping, Request, part_of},
 };
 use lockstep_episode::{Action, Episode, derive_seed};
+use lockstep_placing::{Demand, Kind};
 use std::{sync::Arc, time::Duration};
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
@@ -111,7 +108,7 @@ impl<'a> Steering<'a> {
             let kind = Kind::of(&episode);
             let (expected, size) =
                 (Demand { branch_bytes: 0, ..farm.demands.seen(kind) }, farm.demands.size(kind, true));
-            let hosts = farm.plan().place(&episode, Demand { cores: 0.0, ..expected }, size, |_| true);
+            let hosts = farm.plan().place(&episode, Demand { cores: 0.0, ..expected }, size);
             let hosts = hosts.map_err(|refusal| ErrorKind::NoRoom.because(refusal.describe(&episode.name)))?;
             let cluster = Cluster::new(origin, Arc::new(episode.clone()), kind, hosts, expected);
             self.leader.add_cluster(farm, id, Cluster { owner, ..cluster });
@@ -238,9 +235,9 @@ impl<'a> Steering<'a> {
         let parts = {
             let farm = &mut *self.leader.farm();
             // Its hosts are asked below, and not merely told, so that the reply can wait for its guests to go.
-            let parts = farm.clusters.get_mut(&id).map(|cluster| std::mem::take(&mut cluster.parts));
+            let parts = farm.clusters.take_parts(id);
             self.leader.discard(farm, id, vec![Write::asked_for()]);
-            parts.unwrap_or_default()
+            parts
         };
         if parts.is_empty() {
             return Ok(());

@@ -2,7 +2,7 @@
 
 use super::{Cluster, Origin, Reached, Standing};
 use crate::{
-    farm::{Batch, Farm, Leader, Searches, placing::Kind},
+    farm::{Batch, Farm, Leader, Searches},
     objects::Ending,
     store::Write,
 };
@@ -12,6 +12,7 @@ use lockstep_api::{
     link::{PartState, ToAgent},
 };
 use lockstep_episode::Episode;
+use lockstep_placing::Kind;
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{HashMap, HashSet},
@@ -275,7 +276,7 @@ impl Leader {
         };
         if !part.is_over() {
             part.standing = Standing::Held(state);
-            farm.clusters.entry(id).and_modify(|cluster| cluster.inherited &= !cluster.is_alive());
+            farm.clusters.modify(id, |cluster| cluster.inherited &= !cluster.is_alive());
             self.replan.notify_one();
             self.ask_to_end_once_durable(farm, id);
             self.review(farm, id);

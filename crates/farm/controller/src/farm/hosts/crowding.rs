@@ -70,7 +70,7 @@ impl Farm {
         let (is_weighed, mut is_alone) = (loss.is_of_memory() && self.clusters[&id].batch().is_some(), true);
         let has_neighbours = self.has_neighbours(id);
         for name in self.clusters[&id].hosts() {
-            let here = self.clusters.values().filter(|cluster| cluster.part_on(&name).is_some());
+            let here = self.clusters.on(&name).map(|(_, cluster)| cluster);
             let (paused, working): (Vec<_>, Vec<_>) =
                 here.partition(|cluster| cluster.is_paused() || is_weighed && cluster.batch().is_none());
             is_alone &= working.len() <= 1;
@@ -103,7 +103,8 @@ impl Farm {
 
     /// A cluster that was alone is too large only if it could have most of its hosts' memory, and callers' clusters held little.
     fn note_memory_shortage(&mut self, id: ClusterId, loss: &mut Loss) {
-        let (cluster, plan) = (&self.clusters[&id], self.plan());
+        self.plan();
+        let (cluster, plan) = (&self.clusters[&id], &self.plan);
         let seen_bytes = self.demands.seen(cluster.kind).at_least(cluster.size()).memory_bytes;
         let part_bytes = seen_bytes / cluster.parts.len() as u64;
         let memory_of =

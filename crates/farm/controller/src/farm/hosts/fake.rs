@@ -49,7 +49,7 @@ impl FakeAgent {
     }
 
     pub fn rest_all(leader: &Leader) {
-        leader.farm().hosts.values_mut().for_each(|host| host.crowding.tick(super::LEASE));
+        leader.farm().hosts.iter_mut().for_each(|(_, host)| host.crowding.tick(super::LEASE));
         leader.replan.notify_one();
     }
 

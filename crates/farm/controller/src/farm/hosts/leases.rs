@@ -4,7 +4,7 @@
 //! its store let it answer, and nothing that the host sent was waiting for it. So an overloaded leader notices a death
 //! late, and never makes one up.
 
-use super::Hosts;
+use super::{Host, Hosts};
 use crate::farm::Farm;
 use std::{convert::Infallible, time::Duration};
 use tokio::time::{Instant, sleep_until};
@@ -43,7 +43,11 @@ impl Hosts<'_> {
 
     fn tick(self, farm: &mut Farm) {
         let mut expired = Vec::new();
-        for (name, host) in farm.hosts.iter_mut().filter(|(_, host)| host.is_expected()) {
+        let view = |host: &Host| (host.offer(), host.is_heard());
+        farm.hosts.change_all(view, |name, host| {
+            if !host.is_expected() {
+                return;
+            }
             if !host.link.as_ref().is_some_and(|link| link.has_unheard()) {
                 host.silence += TICK;
             }
@@ -55,7 +59,7 @@ impl Hosts<'_> {
                 self.leader.journal.write(host.save());
                 self.leader.replan.notify_one();
             }
-        }
+        });
         expired.iter().for_each(|name| self.lose_host(farm, name, "its lease ran out"));
     }
 }

@@ -10,9 +10,8 @@ pub use link::Link;
 
 use super::{
     Farm, Leader,
-    clusters::{Loss, Reached, Standing},
+    clusters::{Cluster, Loss, Standing},
     orders::Subject,
-    placing::Offer,
 };
 use crate::store::Write;
 use crowding::Crowding;
@@ -22,6 +21,7 @@ use lockstep_api::{
     self as api, Cause, ClusterId, ErrorKind, HostState, Result,
     link::{Agent, HEARTBEAT, LEAST_DISK_BYTES, Load, PartState, SILENCE, ToAgent, ToController},
 };
+use lockstep_placing::Offer;
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, HashMap},
@@ -169,19 +169,20 @@ impl Farm {
     fn witnesses(&self, name: &str) -> Vec<SocketAddr> {
         let machine = self.hosts[name].record.agent.machine;
         let next =
-            self.hosts.range::<str, _>((Included(name), Unbounded)).chain(&self.hosts).take(self.hosts.len().min(16));
+            self.hosts.range::<str, _>((Included(name), Unbounded)).chain(&*self.hosts).take(self.hosts.len().min(16));
         let others = next.map(|(_, host)| host).filter(|host| host.is_heard() && host.record.agent.machine != machine);
         others.map(|host| host.record.agent.address).take(5).collect()
     }
 
     /// Whether a host has nothing from the queue that will end by itself, and so free its disk.
     pub(super) fn is_at_rest(&self, host: &str) -> bool {
-        let mut here = self.clusters.values().filter(|cluster| cluster.part_on(host).is_some());
-        here.all(|cluster| cluster.batch().is_none() || cluster.is_paused() && cluster.source.is_none())
+        let is_at_rest =
+            |cluster: &Cluster| cluster.batch().is_none() || cluster.is_paused() && cluster.source.is_none();
+        self.clusters.on(host).all(|(_, cluster)| is_at_rest(cluster))
     }
 
     fn clusters_on(&self, host: &str) -> Vec<ClusterId> {
-        self.clusters.iter().filter(|(_, cluster)| cluster.part_on(host).is_some()).map(|(id, _)| *id).collect()
+        self.clusters.on(host).map(|(id, _)| id).collect()
     }
 }
 
@@ -282,15 +283,13 @@ impl<'a> Hosts<'a> {
         let draining = farm.hosts[name].record.draining;
         farm.tell(name, ToAgent::Heard { witnesses: farm.witnesses(name), draining });
         for (id, load) in parts {
-            let Some(part) = farm.clusters.get_mut(&id).and_then(|cluster| cluster.part_on_mut(name)) else {
+            let cluster = farm.clusters.get_mut(&id);
+            let Some(cluster) = cluster.and_then(|cluster| cluster.note_load(name, load).then_some(cluster)) else {
                 self.leader.disown(farm, name, id);
                 continue;
             };
-            part.load = load;
-            let reached = Reached { clock_ns: load.clock_ns, warps: load.warps, offset_ns: load.skipped_ns };
-            farm.clusters.entry(id).and_modify(|cluster| cluster.reached.raise(reached));
-            if let Some(measured) = farm.clusters[&id].measured() {
-                farm.demands.learn(farm.clusters[&id].kind, measured);
+            if let Some(measured) = cluster.measured() {
+                farm.demands.learn(cluster.kind, measured);
             }
         }
         self.leader.replan.notify_one();

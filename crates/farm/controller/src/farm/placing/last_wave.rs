@@ -9,18 +9,18 @@ use std::time::Duration;
 const LEAST_AGE: Duration = Duration::from_secs(3);
 
 impl Farm {
-    /// How many clusters may start beyond the cores, given the batches that wait. Only a farm of one host has any: on
+    /// How many clusters may start beyond the cores, while only this batch waits. Only a farm of one host has any: on
     /// others, the host that is first to have room may be twice as fast.
-    pub(super) fn last_wave(&self, waiting: &[String]) -> usize {
-        let ([batch], Some(host), 1) = (waiting, self.hosts.values().next(), self.hosts.len()) else { return 0 };
-        let Some(queue) = self.batches[batch].running_queue() else { return 0 };
+    pub(super) fn last_wave(&self, batch: &str) -> Option<usize> {
+        let host = self.hosts.values().next().filter(|_| self.hosts.len() == 1)?;
+        let queue = self.batches[batch].running_queue()?;
         let (cores, queued) = (host.record.agent.cores, queue.queued() as usize);
         if queue.source.left().is_none() || queued > cores / 2 {
-            return 0;
+            return None;
         }
-        let own = self.clusters.iter().filter(|(id, it)| it.batch() == Some(batch) && self.replica(**id).is_none());
+        let own = self.clusters.of(batch).filter(|(id, _)| self.replica(*id).is_none());
         let warped = own.map(|(_, cluster)| cluster).filter(|cluster| cluster.episode.warp != Warp::Off);
         let ages = Vec::from_iter(warped.map(|cluster| cluster.placed.elapsed()));
-        if ages.len() >= cores && ages.iter().any(|age| *age >= LEAST_AGE) { cores / 2 } else { 0 }
+        (ages.len() >= cores && ages.iter().any(|age| *age >= LEAST_AGE)).then_some(cores / 2)
     }
 }

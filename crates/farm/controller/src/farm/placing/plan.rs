@@ -1,61 +1,42 @@
-//! The room that the farm's clusters leave, for one round of placing.
+//! The room that the farm's clusters leave, with hosts by their names.
 
-use super::{
-    demands::Size,
-    refusal::Refusal,
-    room::{Demand, Room, Urgency},
-};
-use crate::farm::{
-    Farm,
-    clusters::{Cluster, Origin, Standing},
-};
-use lockstep_api::ClusterId;
+use super::counting::Backlog;
+use crate::farm::clusters::Groups;
 use lockstep_episode::Episode;
-use std::collections::HashMap;
+use lockstep_placing::{Demand, Refusal, Room, Size, Urgency};
 
-/// A cluster that is handing in its output leaves its core to the next, but not wholly, or short episodes would
-/// outrun the object store without end.
-const ENDING_CORES: f64 = 0.25;
+/// The hosts that a cluster may have, if not all.
+pub type Allowed<'a> = Option<&'a dyn Fn(&str) -> bool>;
 
-/// A cluster that waits for a timer or a peer is still at work, and will free its room in time.
-const LEAST_WORKING_CORES: f64 = 1e-6;
-
-/// The room on every host, with their names in the same order.
+#[derive(Default)]
 pub struct Plan {
-    room: Room,
-    names: Vec<String>,
-    /// How many processes each cluster has together with its copies.
-    groups: HashMap<ClusterId, u64>,
-    /// How many clusters each batch has at work.
-    pub running: HashMap<String, usize>,
+    pub(super) room: Room,
+    /// The room's hosts, in order.
+    pub(super) names: Vec<String>,
+    /// The clusters that each batch has at work.
+    pub(super) running: Groups,
+    pub(super) backlog: Backlog,
 }
 
 impl Plan {
-    fn index(&self, host: &str) -> Option<usize> {
+    pub(super) fn index(&self, host: &str) -> Option<usize> {
         self.names.binary_search_by(|name| name.as_str().cmp(host)).ok()
     }
 
-    pub fn overbook(&mut self, clusters: usize) {
-        self.room.overbook(clusters);
+    fn names_of(&self, hosts: Vec<usize>) -> Vec<String> {
+        hosts.into_iter().map(|host| self.names[host].clone()).collect()
     }
 
-    /// Whether a trunk and a branch of it would fit among their kin.
-    pub fn has_room_among(&self, kin: ClusterId, host: &str, demand: Demand) -> bool {
-        let processes = self.groups.get(&kin).unwrap_or(&0) + 2 * demand.processes;
-        self.index(host).is_some_and(|host| self.room.fits_in_group(host, processes))
+    /// Whether a trunk and a branch of it would fit among kin that have this many processes.
+    pub fn has_room_among(&self, processes: u64, host: &str, demand: Demand) -> bool {
+        self.index(host).is_some_and(|host| self.room.fits_in_group(host, processes + 2 * demand.processes))
     }
 
-    /// Takes room beside a cluster, on its hosts, if all of them have it.
-    pub fn take_beside(&mut self, source: ClusterId, hosts: &[String], demand: Demand, urgency: Urgency) -> bool {
+    /// Takes room beside kin that have this many processes, if all of their hosts have it.
+    pub fn take_beside(&mut self, processes: u64, hosts: &[String], demand: Demand, urgency: Urgency) -> bool {
         let Some(hosts) = hosts.iter().map(|host| self.index(host)).collect::<Option<Vec<_>>>() else { return false };
-        let processes = self.groups.get(&source).unwrap_or(&0) + demand.processes;
-        let fits = |host: &usize| self.room.fits_in_group(*host, processes / hosts.len() as u64);
-        let is_taken =
-            (urgency == Urgency::Always || hosts.iter().all(fits)) && self.room.take_on(&hosts, demand, urgency);
-        if is_taken {
-            self.groups.insert(source, processes);
-        }
-        is_taken
+        let fits = |host: &usize| self.room.fits_in_group(*host, (processes + demand.processes) / hosts.len() as u64);
+        (urgency == Urgency::Always || hosts.iter().all(fits)) && self.room.take_on(&hosts, demand, urgency)
     }
 
     /// How many copies of a cluster its hosts have the descriptors for, and the host that has the fewest.
@@ -70,10 +51,6 @@ impl Plan {
 
     pub fn would_starve(&self, host: &str, starved_bytes: u64) -> bool {
         self.index(host).is_some_and(|host| self.room.would_starve(host, starved_bytes))
-    }
-
-    pub fn is_all_kept(&self) -> bool {
-        self.room.is_all_kept()
     }
 
     pub fn spread(&self, episode: &Episode, size: Size) -> usize {
@@ -93,90 +70,37 @@ impl Plan {
     }
 
     /// Chooses hosts. `size` decides whether a cluster that did not ask to be spread must be.
-    pub fn place(
+    pub fn place(&mut self, episode: &Episode, demand: Demand, size: Size) -> Result<Vec<String>, Refusal> {
+        self.room.take(demand, (size, self.spread(episode, size)), None).map(|hosts| self.names_of(hosts))
+    }
+
+    /// The same among some hosts, for a cluster that will not wait for them.
+    pub fn try_place(
         &mut self,
         episode: &Episode,
         demand: Demand,
         size: Size,
         allowed: impl Fn(&str) -> bool,
-    ) -> Result<Vec<String>, Refusal> {
-        let hosts = self.room.take(demand, (size, self.spread(episode, size)), |host| allowed(&self.names[host]))?;
-        Ok(hosts.into_iter().map(|host| self.names[host].clone()).collect())
+    ) -> Option<Vec<String>> {
+        let shape = (size, self.spread(episode, size));
+        self.room.try_take(demand, shape, Some(&|host| allowed(&self.names[host]))).map(|hosts| self.names_of(hosts))
     }
 
-    /// The same, but if the farm is full, no later cluster of this round gets the room that this one waits for.
+    /// If the farm is full, no later cluster of this round gets the room that this one waits for.
     pub fn place_or_keep(
         &mut self,
         episode: &Episode,
         demand: Demand,
         size: Size,
-        allowed: impl Fn(&str) -> bool,
+        allowed: Allowed,
     ) -> Result<Vec<String>, Refusal> {
-        let placed = self.place(episode, demand, size, &allowed);
-        if placed == Err(Refusal::Full) {
-            self.room.keep(demand, (size, self.spread(episode, size)), |host| allowed(&self.names[host]));
+        let shape = (size, self.spread(episode, size));
+        let by_number = allowed.map(|allowed| |host: usize| allowed(&self.names[host]));
+        let allowed = by_number.as_ref().map(|allowed| allowed as _);
+        let taken = self.room.take(demand, shape, allowed);
+        if taken == Err(Refusal::Full) {
+            self.room.keep(demand, shape, allowed);
         }
-        placed
-    }
-}
-
-impl Farm {
-    /// What a cluster may yet come to, by all that is known of its kind by now.
-    fn outlook(&self, cluster: &Cluster, is_trunk: bool, is_paused: bool) -> Demand {
-        if cluster.batch().is_none() {
-            return cluster.expected;
-        }
-        let boot = self.demands.of_boot(cluster.kind, is_trunk);
-        let memory_bytes = match (cluster.is_copy, cluster.size().memory_bytes) {
-            _ if is_paused => 0,
-            (true, 0) => cluster.expected.memory_bytes,
-            (true, _) => self.demands.of_copy(cluster.kind).memory_bytes,
-            (false, _) => boot.memory_bytes,
-        };
-        Demand { memory_bytes, branch_bytes: boot.branch_bytes, ..cluster.expected }
-    }
-
-    pub(in crate::farm) fn plan(&self) -> Plan {
-        let room = Room::new(self.hosts.values().map(|host| host.offer()).collect());
-        let (names, (groups, running)) = (self.hosts.keys().cloned().collect(), Default::default());
-        let mut plan = Plan { room, names, groups, running };
-        for (id, cluster) in &self.clusters {
-            // A trunk that has been told to move on is no longer paused, though its hosts have not said so yet. A batch's
-            // other clusters pause only for a moment, as a copy does until its fork is committed.
-            let replica = self.replica(*id);
-            let paused =
-                cluster.is_paused() && replica.map_or(cluster.batch().is_none(), |replica| replica.is_paused());
-            *plan.groups.entry(cluster.kin.or(cluster.source).unwrap_or(*id)).or_default() +=
-                cluster.expected.at_least(cluster.size()).processes;
-            let expected = self.outlook(cluster, replica.is_some(), paused).share(cluster.parts.len());
-            for part in cluster.parts.iter().filter(|part| part.standing != Standing::Lost) {
-                let demand = match part.has_guests() {
-                    true => Demand {
-                        cores: if paused {
-                            0.0
-                        } else {
-                            part.load.busy_cores.unwrap_or(expected.cores).max(LEAST_WORKING_CORES)
-                        },
-                        memory_bytes: expected.memory_bytes.saturating_sub(part.load.memory_bytes),
-                        processes: expected.processes.saturating_sub(part.load.processes),
-                        ..expected
-                    },
-                    false => Demand { cores: ENDING_CORES / cluster.parts.len() as f64, ..Demand::default() },
-                };
-                let Some(host) = plan.index(&part.host) else { continue };
-                plan.room.charge(host, demand);
-                match cluster.batch() {
-                    Some(_) => plan.room.note_passing(host, part.load.memory_bytes, part.load.processes),
-                    None if part.has_guests() => plan.room.note_lasting(host, demand),
-                    None => {}
-                }
-            }
-            if let Origin::Batch { batch, .. } = &cluster.origin
-                && !paused
-            {
-                *plan.running.entry(batch.clone()).or_default() += 1;
-            }
-        }
-        plan
+        taken.map(|hosts| self.names_of(hosts))
     }
 }

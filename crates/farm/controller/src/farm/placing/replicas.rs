@@ -1,9 +1,12 @@
 //! What a trunk's replica does between two rounds of placing. If it ends meanwhile, its ending takes it away.
 
-use crate::farm::{
-    Farm, Inspector, Leader,
-    batches::{Activity, Open, Recording},
-    clusters::Loss,
+use crate::{
+    farm::{
+        Farm, Inspector, Leader,
+        batches::{Activity, Open, Recording},
+        clusters::Loss,
+    },
+    source::Slot,
 };
 use lockstep_api::{
     Cause, ClusterId, ErrorKind, Result,
@@ -47,36 +50,50 @@ pub async fn move_on(leader: Arc<Leader>, id: ClusterId, to_ns: u64) {
     }
 }
 
+/// Does what a job's replicas need, apart from forking them.
+pub fn tend(leader: &Arc<Leader>, farm: &mut Farm, batch: &str, root: Slot) {
+    leave_closed_hosts(leader, farm, batch, root);
+    let Some(open) = farm.queue_mut(batch).and_then(|queue| queue.open_mut(root)) else { return };
+    for replica in open.replicas.iter_mut().filter(|replica| replica.activity == Activity::Unknown) {
+        replica.activity = Activity::Locating;
+        leader.spawn(locate(leader.clone(), replica.cluster));
+    }
+    if let Some(head) = open.head().filter(|head| head.is_paused() && open.wants_recording()) {
+        take_recording(leader, batch, open, head.cluster, head.at_ns);
+    }
+    let spent = open.replicas.iter().filter(|replica| open.is_spent(replica)).map(|replica| replica.cluster);
+    Vec::from_iter(spent).into_iter().for_each(|replica| leader.discard(farm, replica, Vec::new()));
+}
+
 /// Gives up the idle replicas on hosts that are being drained or have no disk, if other hosts can take their branches.
 ///
 /// A trunk may be what fills its disk. So it leaves a cramped host only once, and is otherwise forked there. It always
 /// leaves a disk that is quite full.
-pub fn leave_closed_hosts(leader: &Arc<Leader>, farm: &mut Farm, batch: &str) {
-    let Some(queue) = farm.batches[batch].running_queue() else { return };
+fn leave_closed_hosts(leader: &Arc<Leader>, farm: &mut Farm, batch: &str, root: Slot) {
+    let Some(queue) = farm.batches.get(batch).and_then(|batch| batch.running_queue()) else { return };
+    let Some(open) = queue.waiting_job(root) else { return };
     let (mut drained, mut diskless) = (Vec::new(), Vec::new());
-    for open in queue.waiting() {
-        for replica in open.replicas.iter().filter(|replica| replica.activity == Activity::Idle) {
-            let parts = &farm.clusters[&replica.cluster].parts;
-            let hosts = parts.iter().map(|part| (&part.host, &farm.hosts[&part.host]));
-            let closed = hosts.filter(|(_, host)| host.is_heard() && !host.is_open());
-            let worst = closed.min_by_key(|(_, host)| (host.can_work(), host.is_cramped()));
-            let Some((name, host)) = worst else { continue };
-            let others = farm.hosts.iter().filter(|(name, host)| host.is_open() && queue.is_fit(&open.job, name));
-            let can_move = others.count() >= parts.len();
-            // A follower's loss is not recorded while there are other replicas.
-            let has_moved = || {
-                replica.horizon_ns.is_some()
-                    || queue.retries(open.job.root).iter().any(|loss| loss.cause == Cause::HostFault)
-            };
-            if host.can_work() {
-                drained.extend(can_move.then_some(replica.cluster));
-            } else if (!host.is_cramped() || can_move && !has_moved())
-                && farm.clusters[&replica.cluster].loss.is_none()
-                && farm.is_at_rest(name)
-            {
-                // Nothing that ends there will free the disk. It counts as an attempt, since the trunk may be what filled it.
-                diskless.push((replica.cluster, format!("its trunk was on {}", host.why_closed())));
-            }
+    for replica in open.replicas.iter().filter(|replica| replica.activity == Activity::Idle) {
+        let parts = &farm.clusters[&replica.cluster].parts;
+        let hosts = parts.iter().map(|part| (&part.host, &farm.hosts[&part.host]));
+        let closed = hosts.filter(|(_, host)| host.is_heard() && !host.is_open());
+        let worst = closed.min_by_key(|(_, host)| (host.can_work(), host.is_cramped()));
+        let Some((name, host)) = worst else { continue };
+        let others = farm.hosts.iter().filter(|(name, host)| host.is_open() && queue.is_fit(&open.job, name));
+        let can_move = others.take(parts.len()).count() == parts.len();
+        // A follower's loss is not recorded while there are other replicas.
+        let has_moved = || {
+            replica.horizon_ns.is_some()
+                || queue.retries(open.job.root).iter().any(|loss| loss.cause == Cause::HostFault)
+        };
+        if host.can_work() {
+            drained.extend(can_move.then_some(replica.cluster));
+        } else if (!host.is_cramped() || can_move && !has_moved())
+            && farm.clusters[&replica.cluster].loss.is_none()
+            && farm.is_at_rest(name)
+        {
+            // Nothing that ends there will free the disk. It counts as an attempt, since the trunk may be what filled it.
+            diskless.push((replica.cluster, format!("its trunk was on {}", host.why_closed())));
         }
     }
     drained.into_iter().for_each(|id| farm.replica_mut(id).into_iter().for_each(|replica| replica.shunned = true));
@@ -84,7 +101,7 @@ pub fn leave_closed_hosts(leader: &Arc<Leader>, farm: &mut Farm, batch: &str) {
 }
 
 /// Finds where an earlier leader sent a replica.
-pub async fn locate(leader: Arc<Leader>, id: ClusterId) {
+async fn locate(leader: Arc<Leader>, id: ClusterId) {
     while leader.await_pause(id).await.is_ok() {
         if let Ok(status) = Inspector::of(&leader).status(id).await {
             leader.farm().job_of(id).into_iter().for_each(|open| open.locate(id, status.clock_ns));
@@ -129,7 +146,9 @@ pub fn take_recording(leader: &Arc<Leader>, batch: &str, open: &mut Open, head: 
                 Recording::Impossible
             }
         };
-        if let Some(open) = task.farm().queue_mut(&batch).and_then(|queue| queue.open_mut(root)) {
+        let farm = &mut *task.farm();
+        farm.agenda.add_job(&batch, root);
+        if let Some(open) = farm.queue_mut(&batch).and_then(|queue| queue.open_mut(root)) {
             open.recording = recording;
             task.journal.write([open.save_recording(&batch)]);
         }

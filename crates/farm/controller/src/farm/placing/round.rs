@@ -1,19 +1,14 @@
-//! One round of moving episodes from the queue to hosts.
+//! What a batch does with its turn: fork a trunk, boot an episode, or put a trunk on one more host.
 
 use super::{
-    Backoff, Demand, Fitness,
+    Fitness,
     boot::{Boot, Past},
-    demands::Size,
-    fairness::{Claim, Turns},
-    plan::Plan,
-    refusal::Refusal,
-    replicas,
-    room::Urgency,
-    warmth,
+    plan::{Allowed, Plan},
+    replicas, warmth,
 };
 use crate::{
     farm::{
-        Batches, Farm, Leader,
+        Farm, Leader,
         batches::{Activity, Open, Queue, Recording, Replica},
         clusters::{Cluster, Origin, Sharing},
     },
@@ -21,6 +16,7 @@ use crate::{
 };
 use lockstep_api::{ClusterId, link::Prefix};
 use lockstep_episode::{Follow, PrefixKey};
+use lockstep_placing::{Demand, Passed, Refusal, Served, Size, Urgency};
 use std::{
     collections::{HashMap, HashSet},
     sync::Arc,
@@ -30,10 +26,13 @@ use std::{
 /// How many of a batch's jobs may be passed over, to wait for others' boots or for other hosts. Every round looks at each.
 const MAX_AWAITING: usize = 1000;
 
-struct Round<'a> {
+pub struct Round<'a> {
     leader: &'a Arc<Leader>,
     farm: &'a mut Farm,
+    /// The farm's, which gets it back at the end.
     plan: Plan,
+    /// The batches that have had a turn.
+    asked: HashSet<String>,
     /// The copies that each replica is to make, all at once.
     forks: HashMap<ClusterId, Vec<ClusterId>>,
     /// For each batch, the last job that was passed over, and how many were.
@@ -52,78 +51,17 @@ enum Share {
     Scout(Replica, u64),
 }
 
-/// Gives out the free places, to batches in [`Turns`].
-pub fn hold(leader: &Arc<Leader>, farm: &mut Farm) {
-    let live: Vec<_> =
-        farm.batches.iter().filter(|(_, batch)| batch.queue.is_some()).map(|(id, _)| id.clone()).collect();
-    for id in &live {
-        tend_replicas(leader, farm, id);
-        Batches::of(leader).end_if_over(farm, id);
-    }
-    let now = Instant::now();
-    let mut is_due = |id: &String| {
-        let may_have_work = farm.batches[id].may_have_work();
-        farm.queue_mut(id).is_some_and(|queue| {
-            let backoff = queue.backoff.as_ref().filter(|backoff| backoff.holds(now));
-            queue.waiting_for = backoff.and_then(Backoff::describe);
-            may_have_work && backoff.is_none()
-        })
-    };
-    let waiting: Vec<_> = live.into_iter().filter(|id| is_due(id)).collect();
-    if waiting.is_empty() {
-        return;
-    }
-    let mut plan = farm.plan();
-    plan.overbook(farm.last_wave(&waiting));
-    let mut turns = Turns::among(waiting.into_iter().map(|id| Claim {
-        held: plan.running.get(&id).copied().unwrap_or(0),
-        served: queue_of(farm, &id).served,
-        since_ns: farm.batches[&id].record.submitted_at_ns,
-        claimant: id,
-    }));
-    let (forks, awaiting, blocked, spare) = Default::default();
-    let mut round = Round { leader, farm, plan, forks, awaiting, blocked, spare };
-    while let Some(claim) = turns.take() {
-        let (running, id) = (claim.held, &claim.claimant);
-        if running >= round.queue(id).jobs {
-            continue;
-        }
-        let urgency = if running == 0 { Urgency::Always } else { Urgency::IfStuck };
-        if round.use_replica(id, urgency) || !round.plan.is_all_kept() && round.boot_next(id) {
-            let served = round.farm.served.advance();
-            round.queue(id).served = served;
-            turns.grant(claim, served);
-        } else if running == 0 {
-            round.note_held_replica(id);
-        }
-    }
-    for (source, copies) in round.forks {
-        round.farm.replica_mut(source).into_iter().for_each(|replica| replica.activity = Activity::Forking);
-        leader.spawn(replicas::fork(leader.clone(), source, copies));
-    }
-}
-
-fn tend_replicas(leader: &Arc<Leader>, farm: &mut Farm, batch: &str) {
-    replicas::leave_closed_hosts(leader, farm, batch);
-    let mut spent = Vec::new();
-    for open in farm.queue_mut(batch).into_iter().flat_map(Queue::all_open) {
-        for replica in open.replicas.iter_mut().filter(|replica| replica.activity == Activity::Unknown) {
-            replica.activity = Activity::Locating;
-            leader.spawn(replicas::locate(leader.clone(), replica.cluster));
-        }
-        if let Some(head) = open.head().filter(|head| head.is_paused() && open.wants_recording()) {
-            replicas::take_recording(leader, batch, open, head.cluster, head.at_ns);
-        }
-        spent.extend(open.replicas.iter().filter(|replica| open.is_spent(replica)).map(|replica| replica.cluster));
-    }
-    spent.into_iter().for_each(|replica| leader.discard(farm, replica, Vec::new()));
-}
-
 fn queue_of<'a>(farm: &'a Farm, batch: &str) -> &'a Queue {
     farm.batches[batch].queue.as_ref().expect("a round ends no batch")
 }
 
 impl Farm {
+    /// How many processes a cluster has together with its copies, which are all on its hosts.
+    fn processes_of(&self, kin: ClusterId, host: &str) -> u64 {
+        let group = self.clusters.on(host).filter(|(id, cluster)| cluster.kin.or(cluster.source).unwrap_or(*id) == kin);
+        group.map(|(_, cluster)| cluster.expected.at_least(cluster.size()).processes).sum()
+    }
+
     /// What it takes to boot a job.
     fn needs_of(&self, open: &Open) -> (Demand, Size) {
         let (starved_bytes, shuffle) = (open.starved_bytes_of_boot(Instant::now()), open.cuts);
@@ -132,7 +70,46 @@ impl Farm {
     }
 }
 
-impl Round<'_> {
+impl<'a> Round<'a> {
+    pub fn new(leader: &'a Arc<Leader>, farm: &'a mut Farm) -> Self {
+        let (asked, forks, awaiting, blocked, spare) = Default::default();
+        Self { leader, plan: std::mem::take(&mut farm.plan), farm, asked, forks, awaiting, blocked, spare }
+    }
+
+    pub fn is_all_kept(&self) -> bool {
+        self.plan.room.is_all_kept()
+    }
+
+    /// Gives a turn to a batch that has this many clusters at work.
+    pub fn serve(&mut self, batch: &str, running: usize) -> Result<Served, Passed> {
+        if self.asked.insert(batch.to_owned()) {
+            self.queue(batch).waiting_for = None;
+        }
+        if running >= self.queue(batch).jobs {
+            return Err(Passed::Blocked);
+        }
+        let urgency = if running == 0 { Urgency::Always } else { Urgency::IfStuck };
+        if !self.use_replica(batch, urgency)
+            && let Err(why) = if self.is_all_kept() { Err(Passed::Blocked) } else { self.boot_next(batch) }
+        {
+            if running == 0 {
+                self.note_held_replica(batch);
+            }
+            return Err(why);
+        }
+        self.farm.agenda.batches.insert(batch.to_owned());
+        self.queue(batch).served = self.farm.agenda.served.advance();
+        Ok(self.farm.agenda.served)
+    }
+
+    pub fn end(self) {
+        for (source, copies) in self.forks {
+            self.farm.replica_mut(source).into_iter().for_each(|replica| replica.activity = Activity::Forking);
+            self.leader.spawn(replicas::fork(self.leader.clone(), source, copies));
+        }
+        self.farm.plan = self.plan;
+    }
+
     fn queue(&mut self, batch: &str) -> &mut Queue {
         self.farm.queue_mut(batch).expect("a round ends no batch")
     }
@@ -153,7 +130,8 @@ impl Round<'_> {
             let can_work =
                 |host: &String| farm.hosts[host].can_work() || farm.hosts[host].is_cramped() && farm.is_at_rest(host);
             let may = (is_there || !is_needed_here) && hosts.iter().all(can_work);
-            (may && plan.take_beside(cluster.kin.unwrap_or(replica.cluster), &hosts, needed, urgency))
+            let processes = || farm.processes_of(cluster.kin.unwrap_or(replica.cluster), &hosts[0]);
+            (may && plan.take_beside(processes(), &hosts, needed, urgency))
                 .then(|| (*replica, next.0, open.slot(next), demand))
         };
         let found =
@@ -201,18 +179,20 @@ impl Round<'_> {
     }
 
     /// Boots a plain episode or a trunk, or else gives a trunk that has more branches than room another replica.
-    fn boot_next(&mut self, batch: &str) -> bool {
+    fn boot_next(&mut self, batch: &str) -> Result<(), Passed> {
         loop {
             let (last, count) = self.awaiting.get(batch).copied().unzip();
             let queue = self.queue(batch);
             let root = queue.waiting_after(last).find(|open| open.needs_boot()).map(|open| open.job.root);
-            let Some(root) = root.or_else(|| queue.open_next()) else { return self.share(batch).is_some() };
+            let Some(root) = root.or_else(|| queue.open_next()) else {
+                return self.share(batch).ok_or(Passed::Blocked);
+            };
             let (file, files) = (queue.open(root).expect("it is waiting").job.file, queue.source.files());
             let may_pass_over = count < Some(MAX_AWAITING);
             if !self.blocked.get(batch).is_some_and(|blocked| blocked.contains(&file)) {
                 match self.boot_or_await(batch, root, may_pass_over) {
-                    Some(Ok(())) => return true,
-                    Some(Err(Refusal::Full)) => return false,
+                    Some(Ok(())) => return Ok(()),
+                    Some(Err(Refusal::Full)) => return Err(Passed::KeepsRoom),
                     // The episode's other jobs may need less memory.
                     Some(Err(Refusal::Starved)) | None => {}
                     Some(Err(_)) => _ = self.blocked.entry(batch.to_owned()).or_default().insert(file),
@@ -220,7 +200,7 @@ impl Round<'_> {
             }
             // The batch's other episodes need not wait for what one of them lacks.
             if !may_pass_over || self.blocked.get(batch).is_some_and(|blocked| blocked.len() >= files) {
-                return self.share(batch).is_some();
+                return self.share(batch).ok_or(Passed::Blocked);
             }
             self.awaiting.insert(batch.to_owned(), (root, count.unwrap_or(0) + 1));
         }
@@ -256,8 +236,9 @@ impl Round<'_> {
         let choices: [&dyn Fn(&str) -> bool; 2] =
             [&|host| farm.warmth.is_warm(host, prefix), &|host| !booting.contains(host)];
         let placed = [copy, boot].into_iter().zip(choices).find_map(|(demand, is_chosen)| {
-            let hosts = self.plan.place(&job.episode, demand, size, |host| queue.is_fit(job, host) && is_chosen(host));
-            Some((hosts.ok()?, demand))
+            let hosts =
+                self.plan.try_place(&job.episode, demand, size, |host| queue.is_fit(job, host) && is_chosen(host));
+            Some((hosts?, demand))
         });
         placed.map(|(hosts, demand)| self.boot(batch, root, hosts, demand, false)).is_some()
     }
@@ -286,10 +267,13 @@ impl Round<'_> {
         let is_arranged = |host: &str| arranged.iter().flatten().any(|own| own == host);
         // Once some part has no host left that has not refused it, the next refusal is its verdict.
         let last_resort = lacks_hosts && arranged.is_none();
-        let choices: [&dyn Fn(&str) -> bool; 2] = match lacks_hosts {
-            true if last_resort => [&|host| fitness.is_proven(host), &|_| true],
-            true => [&is_arranged; 2],
-            false => [&|host| is_fit(host) && !suspects.contains(host) && !open.refused.contains(host), &is_fit],
+        let is_proven = |host: &str| fitness.is_proven(host);
+        let is_best = |host: &str| is_fit(host) && !suspects.contains(host) && !open.refused.contains(host);
+        let choices: [Allowed; 2] = match lacks_hosts {
+            true if last_resort => [Some(&is_proven), None],
+            true => [Some(&is_arranged); 2],
+            false if !fitness.has_refusals() && suspects.is_empty() && open.refused.is_empty() => [None; 2],
+            false => [Some(&is_best), Some(&is_fit)],
         };
         let hosts = match plan.place_or_keep(&job.episode, demand, size, choices[0]) {
             Err(refusal) if refusal != Refusal::Full => plan.place_or_keep(&job.episode, demand, size, choices[1]),
@@ -339,7 +323,7 @@ impl Round<'_> {
                 && !taken.contains(&farm.hosts[host].record.agent.machine)
         };
         let (demand, size) = farm.needs_of(open);
-        let hosts = self.plan.place(episode, demand, size, is_free).ok()?;
+        let hosts = self.plan.try_place(episode, demand, size, is_free)?;
         match step {
             Share::Follow => self.boot(batch, root, hosts, demand, false),
             Share::Scout(head, to_ns) => self.send(head.cluster, to_ns),
@@ -352,7 +336,8 @@ impl Round<'_> {
     }
 
     fn boot(&mut self, batch: &str, root: Slot, hosts: Vec<String>, demand: Demand, last_resort: bool) {
-        let is_roomy = |prefix: &Prefix| self.plan.has_room_among(warmth::kin(&hosts[0], *prefix), &hosts[0], demand);
+        let processes = |prefix| self.farm.processes_of(warmth::kin(&hosts[0], prefix), &hosts[0]);
+        let is_roomy = |prefix: &Prefix| self.plan.has_room_among(processes(*prefix), &hosts[0], demand);
         let mut prefix = queue_of(self.farm, batch).prefix(root).filter(|prefix| hosts.len() == 1 && is_roomy(prefix));
         let (cluster, queue) = (ClusterId::random(), self.queue(batch));
         let (queued_since, keeping) = (queue.since, queue.source.keeping());

@@ -1,6 +1,7 @@
 //! Plays agents against a leader that places batches.
 
 mod retries;
+mod scale;
 
 use crate::{
     farm::{
@@ -344,7 +345,7 @@ async fn a_copy_counts_against_the_jobs_of_its_batch_while_it_is_still_paused() 
         agent.next_call().await;
         let copy = leader.farm().clusters.keys().copied().find(|id| *id != trunk).unwrap();
         agent.report(copy, PartState::Paused);
-        assert_eq!(leader.farm().plan().running[BATCH], 1);
+        assert_eq!(leader.farm().plan().running.count(BATCH), 1);
     };
     placing(&Stores::new(), work).await;
 }

@@ -57,7 +57,7 @@ async fn a_host_that_is_long_gone_is_forgotten_unless_it_was_drained() {
     let work = async |leader: &Arc<Leader>| {
         ["drained", "other"].map(|name| FakeAgent::join(leader, name)).into_iter().for_each(FakeAgent::hang_up);
         Hosts::of(leader).drain("drained", true).unwrap();
-        leader.farm().hosts.values_mut().for_each(|host| host.record.lost_at_s = Some(0));
+        leader.farm().hosts.iter_mut().for_each(|(_, host)| host.record.lost_at_s = Some(0));
         Sweeper::of(leader).sweep_once().await.unwrap();
         Vec::from_iter(leader.farm().hosts.keys().cloned())
     };

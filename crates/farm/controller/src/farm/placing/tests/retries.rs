@@ -88,8 +88,8 @@ async fn a_new_leader_waits_for_a_host_that_has_run_an_episode_however_long_it_i
         leader
             .farm()
             .hosts
-            .values_mut()
-            .for_each(|host| (host.record.lost_at_s, host.record.given_up) = (Some(0), true));
+            .iter_mut()
+            .for_each(|(_, host)| (host.record.lost_at_s, host.record.given_up) = (Some(0), true));
         FakeAgent::join(leader, "old").refuse(ErrorKind::BadInput.because("no such program")).await;
         waits_for(leader, BATCH, "host new, which is lost").await;
         let mut agent = FakeAgent::join(leader, "new");

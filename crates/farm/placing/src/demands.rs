@@ -1,6 +1,6 @@
 //! What episodes have been measured to use, so that the next of a kind is admitted on more than a guess.
 
-use super::Demand;
+use crate::Demand;
 use lockstep_episode::{Episode, limits::DEFAULT_MEMORY_BYTES};
 use std::{
     collections::HashMap,
@@ -51,6 +51,12 @@ struct Known {
     outgrown_bytes: u64,
 }
 
+impl Known {
+    fn memory(&self) -> impl PartialEq + use<> {
+        (self.used.map(|used| (used.memory_bytes, used.branch_bytes)), self.has_ended, self.outgrown_bytes)
+    }
+}
+
 /// What decides how many hosts a cluster gets, and which.
 #[derive(Clone, Copy, Default)]
 pub struct Size {
@@ -76,18 +82,29 @@ impl Size {
 }
 
 #[derive(Default)]
-pub struct Demands(HashMap<u64, Known>);
+pub struct Demands {
+    kinds: HashMap<u64, Known>,
+    revision: u64,
+}
 
 impl Demands {
     fn known(&self, kind: Kind) -> Known {
-        self.0.get(&kind.id).copied().unwrap_or_default()
+        self.kinds.get(&kind.id).copied().unwrap_or_default()
     }
 
-    fn known_mut(&mut self, kind: Kind) -> &mut Known {
-        if self.0.len() >= MAX_KINDS {
-            self.0.clear();
+    /// It changes whenever the memory that some kind is expected to take does.
+    pub fn revision(&self) -> u64 {
+        self.revision
+    }
+
+    fn change(&mut self, kind: Kind, change: impl FnOnce(&mut Known)) {
+        if self.kinds.len() >= MAX_KINDS {
+            self.kinds.clear();
         }
-        self.0.entry(kind.id).or_default()
+        let known = self.kinds.entry(kind.id).or_default();
+        let before = known.memory();
+        change(known);
+        self.revision += u64::from(known.memory() != before);
     }
 
     /// What has been seen so far, with no room to grow.
@@ -124,27 +141,28 @@ impl Demands {
     }
 
     pub fn learn(&mut self, kind: Kind, measured: Demand) {
-        let known = self.known_mut(kind).used.get_or_insert(measured);
-        // It rises faster than it falls, since a cluster that waits for a stalled peer looks idle.
-        let weight = if measured.cores > known.cores { 0.3 } else { 0.1 };
-        known.cores += (measured.cores - known.cores) * weight;
-        *known = Demand { branch_bytes: known.branch_bytes.max(measured.branch_bytes), ..known.at_least(measured) };
+        self.change(kind, |known| {
+            let known = known.used.get_or_insert(measured);
+            // It rises faster than it falls, since a cluster that waits for a stalled peer looks idle.
+            let weight = if measured.cores > known.cores { 0.3 } else { 0.1 };
+            known.cores += (measured.cores - known.cores) * weight;
+            *known = Demand { branch_bytes: known.branch_bytes.max(measured.branch_bytes), ..known.at_least(measured) };
+        });
     }
 
     pub fn learn_of_verdict(&mut self, kind: Kind) {
-        self.known_mut(kind).has_ended = true;
+        self.change(kind, |known| known.has_ended = true);
     }
 
     /// What its size would be after [`Demands::learn_of_shortage`].
     pub fn size_beyond(&self, kind: Kind, hosts_bytes: u64) -> Size {
-        let mut later = Self([(kind.id, self.known(kind))].into());
+        let mut later = Self { kinds: [(kind.id, self.known(kind))].into(), revision: 0 };
         later.learn_of_shortage(kind, hosts_bytes);
         later.size(kind, false)
     }
 
     pub fn learn_of_shortage(&mut self, kind: Kind, hosts_bytes: u64) {
-        let known = self.known_mut(kind);
-        known.outgrown_bytes = known.outgrown_bytes.max(hosts_bytes);
+        self.change(kind, |known| known.outgrown_bytes = known.outgrown_bytes.max(hosts_bytes));
     }
 }
 

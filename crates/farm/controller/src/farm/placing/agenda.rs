@@ -1,0 +1,55 @@
+//! What the next round is to look at: whatever has changed, and a few other batches in rotation.
+//!
+//! The rotation is for a batch that waits for the time to pass, or for something that is not its own to change.
+
+use crate::source::Slot;
+use lockstep_placing::{Served, Turns};
+use std::{
+    collections::BTreeSet,
+    ops::Bound::{Excluded, Unbounded},
+};
+
+/// How many batches each round looks at for no reason of their own.
+const ROTATED: usize = 8;
+
+#[derive(Default)]
+pub struct Agenda {
+    /// The jobs whose replicas may need tending, each after its batch.
+    pub jobs: BTreeSet<(String, Slot)>,
+    pub batches: BTreeSet<String>,
+    /// The batches that have a queue.
+    live: BTreeSet<String>,
+    last_rotated: String,
+    /// Those of them that have something to start.
+    pub turns: Turns<String>,
+    /// When any batch last got a place.
+    pub served: Served,
+}
+
+impl Agenda {
+    pub fn add_job(&mut self, batch: &str, slot: Slot) {
+        self.jobs.insert((batch.to_owned(), slot.root()));
+        self.batches.insert(batch.to_owned());
+    }
+
+    pub fn note_live(&mut self, batch: &str, is_live: bool) {
+        if !is_live {
+            self.live.remove(batch);
+        } else if !self.live.contains(batch) {
+            self.live.insert(batch.to_owned());
+        }
+    }
+
+    pub fn rotate(&mut self) {
+        let later = self.live.range::<String, _>((Excluded(&self.last_rotated), Unbounded));
+        for batch in later.chain(&self.live).take(ROTATED.min(self.live.len())) {
+            self.batches.insert(batch.clone());
+            self.last_rotated.clone_from(batch);
+        }
+    }
+
+    /// Whether one round leaves some batches out.
+    pub fn needs_rotation(&self) -> bool {
+        self.live.len() > ROTATED
+    }
+}

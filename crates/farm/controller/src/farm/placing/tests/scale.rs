@@ -1,0 +1,62 @@
+//! Farms with more hosts and batches than a round looks at.
+
+use super::*;
+use crate::farm::{placing::turns::hold_round, tracked::USES};
+use lockstep_api::link::Agent;
+
+fn join(leader: &Arc<Leader>, machine: u64) -> FakeAgent {
+    FakeAgent::join_as(leader, Agent { machine, ..FakeAgent::describe(&format!("h{machine}")) }, Vec::new()).unwrap()
+}
+
+/// How often the leader looks up a host, a batch or a cluster, to fill a place that has come free on a full farm.
+async fn lookups_for_a_place(hosts: u64) -> u64 {
+    let work = async |leader: &Arc<Leader>| {
+        for nth in 0..5 * hosts {
+            submit(leader, &format!("b{nth}"), &[PLAIN; 3], None).await;
+        }
+        let _agents = Vec::from_iter((0..hosts).map(|machine| join(leader, machine)));
+        let farm = &mut *leader.farm();
+        while hold_round(leader, farm) {}
+        hold_round(leader, farm);
+        let (places, before) = (farm.clusters.len(), USES.get());
+        let id = farm.clusters.on("h0").next().unwrap().0;
+        leader.discard(farm, id, Vec::new());
+        (0..2).for_each(|_| assert!(!hold_round(leader, farm)));
+        let lookups = USES.get() - before;
+        assert_eq!([places, farm.clusters.len()], [4 * hosts as usize; 2]);
+        farm.check_plan();
+        lookups
+    };
+    Stores::new().term(usize::MAX, work).await.unwrap()
+}
+
+#[tokio::test]
+async fn filling_a_place_takes_no_more_work_on_a_larger_farm() {
+    let (small, large) = (lookups_for_a_place(4).await, lookups_for_a_place(80).await);
+    assert!(large <= small + small / 4, "{small} lookups, and then {large}");
+}
+
+#[tokio::test]
+async fn batches_that_stand_aside_start_once_what_they_lack_has_come() {
+    let work = async |leader: &Arc<Leader>| {
+        const BATCHES: usize = 60;
+        let _first = join(leader, 0);
+        join(leader, 1).hang_up();
+        for nth in 0..BATCHES {
+            submit(leader, &format!("b{nth}"), &[&format!("spread = 2\n{PLAIN}count = 2")], None).await;
+        }
+        for nth in 0..BATCHES {
+            waits_for(leader, &format!("b{nth}"), "needs 2 host(s)").await;
+        }
+        let _others = Vec::from_iter((1..20).map(|machine| join(leader, machine)));
+        until(|| leader.farm().clusters.len() == BATCHES).await;
+    };
+    // No host reports anything, so only the rotation leads to further rounds.
+    let work = async |leader: &Arc<Leader>| {
+        tokio::select! {
+            never = crate::farm::placing::keep_placing(leader) => match never {},
+            done = tokio::time::timeout(Duration::from_secs(100), work(leader)) => done.expect("it hangs"),
+        }
+    };
+    Stores::new().term(usize::MAX, work).await.unwrap();
+}

@@ -1,0 +1,82 @@
+//! A round of placing: brings what has changed up to date, and then gives batches their turns.
+
+use super::{Backoff, replicas, round::Round};
+use crate::farm::{Batches, Farm, Leader};
+use lockstep_placing::{Claim, Turns};
+use std::{collections::BTreeSet, mem::take, sync::Arc, time::Instant};
+
+/// A round holds the farm's lock, so it ends after this many turns.
+const MOST_TURNS: usize = 256;
+
+/// Gives out free places, and says whether it has stopped short.
+pub fn hold_round(leader: &Arc<Leader>, farm: &mut Farm) -> bool {
+    farm.plan();
+    for (batch, root) in take(&mut farm.agenda.jobs) {
+        replicas::tend(leader, farm, &batch, root);
+    }
+    farm.agenda.rotate();
+    let mut batches = farm.take_batches_to_look_at();
+    for id in &batches {
+        if farm.batches.get(id).is_some_and(|batch| batch.queue.is_some()) {
+            Batches::of(leader).end_if_over(farm, id);
+        }
+    }
+    farm.plan();
+    batches.extend(farm.take_batches_to_look_at());
+    let now = Instant::now();
+    batches.iter().for_each(|id| farm.renew_claim(id, now));
+    if let Some(extra) = farm.agenda.turns.only().and_then(|batch| farm.last_wave(batch)) {
+        farm.plan.room.overbook(0, extra);
+    }
+
+    let mut turns = take(&mut farm.agenda.turns);
+    let mut round = Round::new(leader, farm);
+    let is_cut_short = (0..MOST_TURNS).all(|_| !round.is_all_kept() && give_turn(&mut round, &mut turns));
+    if round.is_all_kept() {
+        // Nothing can boot, but a trunk may still have to be forked. Only a change makes that so.
+        let mut rest = Turns::among(batches.iter().filter_map(|id| turns.claim(id).cloned()));
+        while give_turn(&mut round, &mut rest) {}
+    }
+    round.end();
+    turns.end_round();
+    farm.agenda.turns = turns;
+    // A turn that gave a batch nothing is no reason for another.
+    farm.batches.take_changed();
+    is_cut_short
+}
+
+/// Says whether anyone was left to have one.
+fn give_turn(round: &mut Round, turns: &mut Turns<String>) -> bool {
+    let Some(claim) = turns.take() else { return false };
+    match round.serve(&claim.claimant, claim.held) {
+        Ok(served) => turns.grant(claim, served),
+        Err(why) => turns.pass(claim, why),
+    }
+    true
+}
+
+impl Farm {
+    fn take_batches_to_look_at(&mut self) -> BTreeSet<String> {
+        let mut batches = take(&mut self.agenda.batches);
+        batches.extend(self.batches.take_changed());
+        batches
+    }
+
+    /// Puts a batch in line if it has something to start, and otherwise takes it out.
+    fn renew_claim(&mut self, id: &String, now: Instant) {
+        let claim = self.batches.get_mut(id).and_then(|batch| {
+            let (may_have_work, since_ns) = (batch.may_have_work(), batch.record.submitted_at_ns);
+            let queue = batch.queue.as_mut()?;
+            let backoff = queue.backoff.as_ref().filter(|backoff| backoff.holds(now));
+            queue.waiting_for = backoff.and_then(Backoff::describe);
+            let claim =
+                || Claim { held: self.plan.running.count(id), served: queue.served, since_ns, claimant: id.clone() };
+            Some((may_have_work && backoff.is_none()).then(claim))
+        });
+        self.agenda.note_live(id, claim.is_some());
+        match claim.flatten() {
+            Some(claim) => self.agenda.turns.set(claim),
+            None => self.agenda.turns.withdraw(id),
+        }
+    }
+}

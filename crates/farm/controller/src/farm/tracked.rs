@@ -1,0 +1,95 @@
+//! A map that knows which of its entries may have changed, so that whatever is derived from them cannot miss one.
+
+use std::{
+    borrow::Borrow,
+    collections::{BTreeMap, BTreeSet, btree_map::Entry},
+    ops::Deref,
+};
+
+#[cfg(test)]
+thread_local! {
+    /// How often any has been used.
+    pub static USES: std::cell::Cell<u64> = const { std::cell::Cell::new(0) };
+}
+
+pub struct Tracked<K, V> {
+    map: BTreeMap<K, V>,
+    changed: BTreeSet<K>,
+}
+
+impl<K, V> Default for Tracked<K, V> {
+    fn default() -> Self {
+        Self { map: BTreeMap::new(), changed: BTreeSet::new() }
+    }
+}
+
+impl<K, V> Deref for Tracked<K, V> {
+    type Target = BTreeMap<K, V>;
+
+    fn deref(&self) -> &Self::Target {
+        #[cfg(test)]
+        USES.set(USES.get() + 1);
+        &self.map
+    }
+}
+
+impl<K: Clone + Ord, V> From<BTreeMap<K, V>> for Tracked<K, V> {
+    fn from(map: BTreeMap<K, V>) -> Self {
+        Self { changed: map.keys().cloned().collect(), map }
+    }
+}
+
+impl<K: Clone + Ord, V> Tracked<K, V> {
+    /// Has an entry count as changed.
+    pub fn touch<Q: Ord + ToOwned<Owned = K> + ?Sized>(&mut self, key: &Q)
+    where
+        K: Borrow<Q>,
+    {
+        if !self.changed.contains(key) {
+            self.changed.insert(key.to_owned());
+        }
+    }
+
+    pub fn get_mut<Q: Ord + ToOwned<Owned = K> + ?Sized>(&mut self, key: &Q) -> Option<&mut V>
+    where
+        K: Borrow<Q>,
+    {
+        self.touch(key);
+        self.map.get_mut(key)
+    }
+
+    pub fn remove<Q: Ord + ToOwned<Owned = K> + ?Sized>(&mut self, key: &Q) -> Option<V>
+    where
+        K: Borrow<Q>,
+    {
+        self.touch(key);
+        self.map.remove(key)
+    }
+
+    pub fn entry(&mut self, key: K) -> Entry<'_, K, V> {
+        self.changed.insert(key.clone());
+        self.map.entry(key)
+    }
+
+    pub fn insert(&mut self, key: K, value: V) {
+        self.entry(key).insert_entry(value);
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = (&K, &mut V)> {
+        self.map.iter_mut().inspect(|(key, _)| _ = self.changed.insert((*key).clone()))
+    }
+
+    /// Changes every entry, and counts only those whose `view` is another afterwards.
+    pub fn change_all<T: PartialEq>(&mut self, view: impl Fn(&V) -> T, mut change: impl FnMut(&K, &mut V)) {
+        for (key, value) in &mut self.map {
+            let before = view(value);
+            change(key, value);
+            self.changed.extend((view(value) != before).then(|| key.clone()));
+        }
+    }
+
+    /// The keys that have been added, changed or removed since this was last called.
+    pub fn take_changed(&mut self) -> BTreeSet<K> {
+        std::mem::take(&mut self.changed)
+    }
+}

@@ -1,0 +1,24 @@
+//! Whose turn it is for a place, and on which hosts. It reads no clock and does no I/O.
+//!
+//! [`Turns`] and [`Room`] last from one round of placing to the next, and are told only what has changed. So a round
+//! costs about as much on a thousand hosts as on ten. [`Demands`] learns how much room each kind of episode takes.
+
+mod demand;
+mod demands;
+mod fairness;
+mod refusal;
+mod room;
+#[cfg(test)]
+mod simulation;
+
+pub use demand::Demand;
+pub use demands::{Demands, Kind, Size};
+pub use fairness::{Claim, Passed, Served, Turns};
+pub use refusal::{Refusal, Resource};
+pub use room::{Allowed, Offer, Room, Urgency, Usage};
+
+/// Counts one look at a host or a claim, for the simulation.
+fn count_step() {
+    #[cfg(test)]
+    simulation::STEPS.set(simulation::STEPS.get() + 1);
+}

@@ -1,0 +1,185 @@
+//! Where a cluster goes.
+//!
+//! A warped cluster is always busy and a cluster in real time mostly is not, so room is counted in measured cores and
+//! bytes. Cores are freed as clusters end, which is all that it takes for a slow host to get less work.
+
+mod choosing;
+mod host;
+mod index;
+#[cfg(test)]
+mod tests;
+
+pub use choosing::Allowed;
+pub use host::{Offer, Usage};
+
+use crate::{Demand, Size, count_step};
+use host::Host;
+use index::Index;
+use std::collections::{HashMap, HashSet};
+
+/// When a branch is forked on a host that seems to have no room for it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Urgency {
+    /// Its batch has nothing else at work.
+    Always,
+    /// Nothing is at work there, so no room would ever come.
+    IfStuck,
+}
+
+/// The room on every host. Hosts go by their number, which also breaks ties.
+///
+/// What is taken or kept lasts until the round ends. By the next, a cluster that was started counts in its hosts' usage.
+#[derive(Debug, Default, PartialEq)]
+pub struct Room {
+    hosts: Vec<Host>,
+    /// Each machine's hosts.
+    machines: HashMap<u64, Vec<usize>>,
+    index: Index,
+    /// How the hosts that this round has changed were before it.
+    before: HashMap<usize, (Offer, Usage)>,
+    /// The machines whose room is kept for a cluster that found none.
+    kept: HashSet<u64>,
+    /// So is that of every machine that has an open host.
+    is_all_kept: bool,
+}
+
+impl Room {
+    pub fn new(hosts: impl IntoIterator<Item = (Offer, Usage)>) -> Self {
+        let hosts = Vec::from_iter(hosts.into_iter().map(|(offer, own)| Host { offer, own, machine: own }));
+        let mut room = Self { index: Index::new(hosts.len()), hosts, ..Self::default() };
+        for (number, host) in room.hosts.iter().enumerate() {
+            room.machines.entry(host.offer.machine).or_default().push(number);
+        }
+        Vec::from_iter(room.machines.keys().copied()).into_iter().for_each(|machine| room.sum_up(machine));
+        room
+    }
+
+    fn host(&self, host: usize) -> &Host {
+        count_step();
+        &self.hosts[host]
+    }
+
+    pub fn get(&self, host: usize) -> (Offer, Usage) {
+        (self.hosts[host].offer, self.hosts[host].own)
+    }
+
+    /// Takes in how a host is now, between two rounds.
+    pub fn set(&mut self, host: usize, offer: Offer, usage: Usage) {
+        let (old, _) = self.get(host);
+        (self.hosts[host].offer, self.hosts[host].own) = (offer, usage);
+        match old.machine == offer.machine {
+            true => self.sum_up(offer.machine),
+            false => *self = Self::new((0..self.hosts.len()).map(|host| self.get(host))),
+        }
+    }
+
+    fn sum_up(&mut self, machine: u64) {
+        let (hosts, mut sum) = (&self.machines[&machine], Usage::default());
+        hosts.iter().for_each(|host| sum.add(&self.host(*host).own));
+        for host in hosts {
+            self.hosts[*host].machine = sum;
+            self.index.set(*host, &self.hosts[*host]);
+        }
+    }
+
+    fn change_for_round(&mut self, host: usize, change: impl FnOnce(&mut Offer, &mut Usage)) {
+        let (mut offer, mut usage) = self.get(host);
+        self.before.entry(host).or_insert((offer, usage));
+        change(&mut offer, &mut usage);
+        self.set(host, offer, usage);
+    }
+
+    fn charge(&mut self, hosts: &[usize], part: Demand) {
+        hosts.iter().for_each(|host| self.change_for_round(*host, |_, usage| usage.charge(part)));
+    }
+
+    /// Lets a host take this many busy clusters more than it has cores.
+    pub fn overbook(&mut self, host: usize, clusters: usize) {
+        self.change_for_round(host, |offer, _| offer.cores += clusters);
+    }
+
+    pub fn end_round(&mut self) {
+        std::mem::take(&mut self.before).into_iter().for_each(|(host, (offer, usage))| self.set(host, offer, usage));
+        (self.kept, self.is_all_kept) = Default::default();
+    }
+
+    /// How many more such parts a host has the descriptors for.
+    pub fn most_parts(&self, host: usize, part: Demand) -> u64 {
+        let Host { offer, own, .. } = self.host(host);
+        offer.descriptors.saturating_sub(own.now.descriptors) / part.descriptors()
+    }
+
+    /// The fewest hosts that could hold a cluster, or one if the farm has too few machines to help. Hosts that are
+    /// away count only for one that has already failed without them.
+    pub fn hosts_needed(&self, size: Size, members: usize) -> usize {
+        if size.wanted_bytes == 0 {
+            return 1;
+        }
+        let offers = || self.hosts.iter().map(|host| &host.offer);
+        let counted = || offers().filter(|offer| offer.open || offer.expected && size.outgrown_bytes > 0);
+        let needed = size.wanted_bytes.div_ceil(counted().map(Offer::usable_bytes).max().unwrap_or(u64::MAX).max(1));
+        let machines: HashSet<_> = counted().map(|offer| offer.machine).collect();
+        (needed as usize).min(members).min(machines.len()).max(1)
+    }
+
+    /// Whether this many hosts can have more memory than a cluster has outgrown.
+    pub fn has_larger(&self, size: Size, spread: usize) -> bool {
+        self.hosts.iter().filter(|host| host.is_larger((size, spread))).take(spread).count() == spread
+    }
+
+    /// What other programs and callers' clusters leave of a host's memory.
+    pub fn left_bytes(&self, host: usize) -> u64 {
+        self.host(host).left_bytes()
+    }
+
+    pub fn would_starve(&self, host: usize, starved_bytes: u64) -> bool {
+        self.left_bytes(host) < starved_bytes
+    }
+
+    fn is_kept(&self, host: usize) -> bool {
+        let machine = self.host(host).offer.machine;
+        self.kept.contains(&machine)
+            || self.is_all_kept && self.machines[&machine].iter().any(|host| self.host(*host).offer.open)
+    }
+
+    /// Whether nothing more can boot in this round.
+    pub fn is_all_kept(&self) -> bool {
+        self.is_all_kept
+    }
+
+    /// Whether a part and its copies may have this many processes. A quarter is left for those that come and go.
+    pub fn fits_in_group(&self, host: usize, processes: u64) -> bool {
+        processes <= self.host(host).offer.group_processes / 4 * 3
+    }
+
+    /// Takes room on these very hosts, for a fork, if all of them have it. Paused trunks may be what fills a machine
+    /// whose room is kept, and only their own branches can use them up.
+    pub fn take_on(&mut self, hosts: &[usize], demand: Demand, urgency: Urgency) -> bool {
+        let part = demand.share(hosts.len());
+        let may = |host: usize| {
+            urgency == Urgency::Always
+                || self.host(host).machine.now.used.cores == 0.0
+                || !self.is_kept(host) && self.host(host).has_room(part, true)
+        };
+        let fits = hosts.iter().all(|host| !self.host(*host).is_resting(part) && may(*host));
+        if fits {
+            self.charge(hosts, part);
+        }
+        fits
+    }
+
+    /// Whether a host is open, and large enough for a part.
+    pub fn suits(&self, host: usize, demand: Demand, (size, spread): (Size, usize)) -> bool {
+        let host = self.host(host);
+        host.offer.open && host.is_larger((size, spread)) && host.offer.could_hold(demand.share(spread))
+    }
+
+    /// Whether a host has room for a part just now. One that has only callers' clusters asks for no room to grow.
+    pub fn takes(&self, host: usize, demand: Demand, (size, spread): (Size, usize)) -> bool {
+        let (part, least, own) = (demand.share(spread), demand.least_share(size, spread), self.host(host));
+        !own.is_resting(part)
+            && !self.is_kept(host)
+            && !self.would_starve(host, size.starved_bytes)
+            && (own.is_roomy(part) || own.is_idle() && own.has_room(least, false))
+    }
+}
