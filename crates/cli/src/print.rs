@@ -38,6 +38,16 @@ impl Printer {
         }
     }
 
+    /// Names what a search for episode files left out, with `--json` too, since a pass says nothing of those.
+    pub fn skipped(self, paths: &[PathBuf]) {
+        const SHOWN: usize = 10;
+        if !paths.is_empty() {
+            let shown = paths.iter().take(SHOWN).map(|path| path.display()).join(", ");
+            let more = if paths.len() > SHOWN { format!(" and {} more", paths.len() - SHOWN) } else { String::new() };
+            let _ = writeln!(io::stderr(), "notice: skipped, as no episode files: {shown}{more}");
+        }
+    }
+
     /// Prints a line of JSON for each item, or a table with tabs between the cells of `header` and of each `row`.
     pub fn rows<T: Serialize>(self, items: &[T], header: &str, row: impl Fn(&T) -> String) -> Result<()> {
         if self.json {

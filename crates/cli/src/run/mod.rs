@@ -7,6 +7,7 @@ mod destination;
 mod draft;
 mod folder;
 mod gaps;
+mod inputs;
 mod junit;
 mod listing;
 mod place;
@@ -20,6 +21,7 @@ mod uploads;
 
 pub use draft::rename_if_free;
 pub use folder::ResultFolder;
+pub use inputs::Inputs;
 pub use junit::write_error as write_junit_error;
 pub use plan::Overrides;
 
@@ -80,9 +82,8 @@ pub enum Command {
 
 #[derive(clap::Args)]
 pub struct Run {
-    /// Episode files
-    #[arg(required = true, value_name = "FILE")]
-    files: Vec<PathBuf>,
+    #[command(flatten)]
+    inputs: Inputs,
     /// Run each episode this many times, into DIR/EPISODE-0, DIR/EPISODE-1 and so on
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
     repeat: Option<u32>,
@@ -172,14 +173,15 @@ impl Results {
 
 impl Run {
     async fn run(&self, printer: Printer, cases: &mut Cases) -> Result<Exit> {
+        let files = self.inputs.find(printer)?;
         // A temporary farm ends before a lone file's trunk could serve again.
-        let fresh = self.fresh || self.repeat.is_some() || (self.files.len() == 1 && !self.place.stays_up());
+        let fresh = self.fresh || self.repeat.is_some() || (files.len() == 1 && !self.place.stays_up());
         let overrides = self.overrides.keeping_fork(!fresh);
         let destination = &Destination::at(self.results.out.clone());
         let (repeat, numbered) = (self.repeat.unwrap_or(1), self.repeat.is_some());
-        let episodes = self.files.iter().zip(plan::load_all(&self.files, &overrides, self.place.programs())?);
+        let episodes = files.iter().zip(plan::load_all(&files, &overrides, self.place.programs())?);
         let episodes = &episodes
-            .map(|(file, episode)| destination.spare_file(file, episode, numbered))
+            .map(|(file, episode)| destination.spare_file(&file.path, episode, numbered))
             .collect::<Result<Vec<_>>>()?;
         cases.await_only(collect::titles(episodes, repeat, numbered).map(|(_, title)| title).take(UNSENT_LISTED));
         if !self.place.detach {

@@ -1,12 +1,10 @@
 //! From files and flags to the episodes that will run.
 
+use super::inputs::Input;
 use crate::exit::{Exit, Failure, Result};
 use itertools::Itertools;
-use lockstep_episode::{Computing, Episode, Programs, Warp, limits, units};
-use std::{
-    collections::HashMap,
-    path::{Path, PathBuf},
-};
+use lockstep_episode::{Computing, Episode, Loader, Programs, Warp, limits, units};
+use std::{collections::HashMap, path::Path};
 
 /// Flags that change what an episode file says.
 #[derive(Clone, Default, clap::Args)]
@@ -85,7 +83,17 @@ impl Overrides {
     }
 
     pub fn load(&self, path: &Path, programs: Programs) -> Result<Episode> {
-        self.apply(lockstep_episode::load_with(path, programs, &self.set)?).map_err(Failure::bad_path(path))
+        self.loader(programs)(&path.to_owned().into())
+    }
+
+    /// For many files, which may all name one large folder.
+    pub fn loader(&self, programs: Programs) -> impl FnMut(&Input) -> Result<Episode> {
+        let mut loader = Loader::new(programs, &self.set);
+        move |Input { path, prefix }| {
+            let episode = loader.load(path)?;
+            let name = format!("{prefix}{}", episode.name);
+            self.apply(episode.named(&name)).map_err(Failure::bad_path(path))
+        }
     }
 
     fn apply(&self, mut episode: Episode) -> Result<Episode, String> {
@@ -133,10 +141,10 @@ impl Tracing {
 }
 
 /// Loads a batch's files. Each episode must be able to end, and have a folder of results to itself.
-pub fn load_all(paths: &[PathBuf], overrides: &Overrides, programs: Programs) -> Result<Vec<Episode>> {
-    let mut owners = HashMap::new();
-    let load = |path| {
-        let episode = overrides.load(path, programs)?;
+pub fn load_all(files: &[Input], overrides: &Overrides, programs: Programs) -> Result<Vec<Episode>> {
+    let (mut owners, mut load, mut episodes) = (HashMap::new(), overrides.loader(programs), Vec::new());
+    for file in files {
+        let (episode, path) = (load(file)?, file.path.as_path());
         if !episode.has_verdict() {
             let message = "no member gives a verdict, so the episode could never pass\n help: \
                            add `verdict = true` to the member that checks the others, or use `lockstep start`";
@@ -150,7 +158,7 @@ pub fn load_all(paths: &[PathBuf], overrides: &Overrides, programs: Programs) ->
                 return Err(Exit::BAD_INPUT.because(format!("{both} both hold an episode `{name}`\n help: {help}")));
             }
         }
-        Ok(episode)
-    };
-    paths.iter().map(PathBuf::as_path).map(load).collect()
+        episodes.push(episode);
+    }
+    Ok(episodes)
 }

@@ -6,7 +6,7 @@ use crate::{
     Cli,
     exit::{Exit, Failure, Result},
     print::{Printer, nanoseconds},
-    run::Overrides,
+    run::{Inputs, Overrides},
 };
 use clap::CommandFactory;
 use itertools::Itertools;
@@ -30,8 +30,8 @@ pub enum Command {
     },
     /// Check episode files without running them. With --json, print them as the API takes them
     Check {
-        #[arg(required = true, value_name = "FILE")]
-        files: Vec<PathBuf>,
+        #[command(flatten)]
+        inputs: Inputs,
         /// They are for a farm, so do not look for their programs on this machine
         #[arg(long)]
         remote: bool,
@@ -56,10 +56,10 @@ impl Command {
     pub async fn run(self, printer: Printer) -> Result<Exit> {
         match self {
             Self::Init { file } => init(&file, printer)?,
-            Self::Check { files, remote, overrides } => {
-                for file in files {
-                    let mut episode =
-                        overrides.load(&file, if remote { Programs::OnTheFarm } else { Programs::OnThisMachine })?;
+            Self::Check { inputs, remote, overrides } => {
+                let mut load = overrides.loader(if remote { Programs::OnTheFarm } else { Programs::OnThisMachine });
+                for file in inputs.find(printer)? {
+                    let mut episode = load(&file)?;
                     for source in episode.sources_mut().filter(|_| printer.json) {
                         // With its bytes replaced it would name another file.
                         if let Source::Local(path) = source

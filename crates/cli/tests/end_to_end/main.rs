@@ -43,6 +43,7 @@ mod host_files;
 mod host_signals;
 mod hostile;
 mod images;
+mod inputs;
 mod inspect;
 mod kept_alive;
 mod kept_trunks;

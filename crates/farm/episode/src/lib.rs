@@ -19,7 +19,7 @@ mod upgrade;
 mod validate;
 
 pub use fault::{Action, Clock, Condition, Disk, Fault, InForce, Link, Partition, Signalling, Throttle};
-pub use file::{FaultError, FileError, Programs, json_schema, load, load_with, parse};
+pub use file::{FaultError, FileError, Loader, Programs, is_other_toml, json_schema, load, parse};
 pub use model::{
     Branch, Computing, DEFAULT_PATH, Episode, FORMAT_VERSION, Follow, ForkPoint, GuestFile, Member, Source, Warp,
     folder_name, member_address,

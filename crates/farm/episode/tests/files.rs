@@ -1,6 +1,6 @@
 //! Episode files that must be read, and ones that must be refused with a line and a fix.
 
-use lockstep_episode::{Action, Disk, Episode, FileError, Member, Partition, Programs, Source, load, load_with, parse};
+use lockstep_episode::{Action, Disk, Episode, FileError, Loader, Member, Partition, Programs, Source, load, parse};
 use std::{fs, path::Path};
 
 const SECOND: u64 = 1_000_000_000;
@@ -248,8 +248,9 @@ fn variables_are_filled_once_and_shell_variables_never() {
     let text = "[vars]\nv = 1\nword = '{v}'\n[[member]]\nname = 'a'\nfiles = { '/{v}' = 'v{v}.sh' }\n\
                 command = ['sh', '{v} ${v} ${ip} {{v}} {word} {extra} {unset} {']";
     fs::write(&path, text).unwrap();
-    let with =
-        |name: &str| load_with(&path, Programs::OnTheFarm, &[("v".into(), "2".into()), (name.into(), "a=b".into())]);
+    let with = |name: &str| {
+        Loader::new(Programs::OnTheFarm, &[("v".into(), "2".into()), (name.into(), "a=b".into())]).load(&path)
+    };
     let member = with("extra").unwrap().members.remove(0);
     assert_eq!(member.command[1], "2 ${v} ${ip} {2} {v} a=b {unset} {");
     assert_eq!(member.files[0].path, "/2");
@@ -315,4 +316,17 @@ fn unknown_fields_are_refused_at_any_depth() {
         let misspelt = include_str!("version_1.json").replacen(&key, &format!("\"sed\":1,{key}"), 1);
         assert!(serde_json::from_str::<Episode>(&misspelt).unwrap_err().to_string().contains("unknown field `sed`"));
     }
+}
+
+#[test]
+fn a_loader_measures_a_folder_once_for_all_its_files() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("episode.toml");
+    std::fs::write(&path, "[[member]]\nname = 'a'\ncommand = ['true']\nfiles = { '/app' = '.' }").unwrap();
+    let mut loader = Loader::new(Programs::OnTheFarm, &[]);
+    loader.load(&path).unwrap();
+    std::fs::File::create(folder.path().join("hole")).unwrap().set_len(5 << 30).unwrap();
+    loader.load(&path).unwrap();
+    let mut later = Loader::new(Programs::OnTheFarm, &[]);
+    assert!((0..2).all(|_| later.load(&path).is_err_and(|error| error.to_string().contains("holds over"))));
 }

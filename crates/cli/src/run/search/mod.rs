@@ -94,7 +94,7 @@ impl Search {
     pub async fn run(self, printer: Printer) -> Result<Exit> {
         let Self { file, for_ns, first, out, shared, overrides } = self;
         let plan = |_: &Destination| {
-            let mut episode = plan::load_all(&[file], &overrides, shared.place.programs())?.remove(0);
+            let mut episode = plan::load_all(&[file.into()], &overrides, shared.place.programs())?.remove(0);
             episode.branches.retain(|_| episode.sweeps.is_empty());
             let search = SearchSettings { goal: if first { Goal::First } else { Goal::All }, for_ns };
             Ok(Plan { episodes: vec![episode], results: None, search, retry: None })
@@ -133,7 +133,7 @@ impl Retry {
             let record = with_signs(&folder, record)?;
             let old = folder.replay()?;
             let old = Episode { spread: None, follow: None, ..old.clone() }.named(&old.name);
-            let mut new = plan::load_all(&[file], &overrides, shared.place.programs())?.remove(0);
+            let mut new = plan::load_all(&[file.into()], &overrides, shared.place.programs())?.remove(0);
             new.branches.retain(|_| new.sweeps.is_empty());
             let (search, retry) = (SearchSettings { goal: Goal::Retry, for_ns }, Some(RetrySettings { record, runs }));
             Ok(Plan { episodes: vec![old, new], results: Some(folder), search, retry })

@@ -5,8 +5,7 @@ use crate::suggest;
 use regex::Regex;
 
 /// Keys that end up inside the last table when they are added at the end of a file.
-const TOP_LEVEL_KEYS: [&str; 14] = [
-    "mute",
+pub const TOP_LEVEL_KEYS: [&str; 13] = [
     "limit",
     "real_limit",
     "seed",

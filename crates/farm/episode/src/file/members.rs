@@ -8,6 +8,7 @@ use super::{
 };
 use crate::{DEFAULT_PATH, GuestFile, Invalid, Member, Source, limits, member_address, suggest, units, validate};
 use std::{
+    collections::HashSet,
     fs,
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
@@ -19,7 +20,13 @@ pub struct Group<'a> {
     pub members: Vec<Member>,
 }
 
-pub fn expand<'a>(file: &'a EpisodeFile, vars: &Vars, folder: &Path) -> Result<Vec<Group<'a>>, Problem> {
+/// The paths in `measured` are known not to be too large.
+pub fn expand<'a>(
+    file: &'a EpisodeFile,
+    vars: &Vars,
+    folder: &Path,
+    measured: &mut HashSet<PathBuf>,
+) -> Result<Vec<Group<'a>>, Problem> {
     let mut groups = Vec::new();
     let mut total = 0;
     for table in &file.member {
@@ -28,7 +35,7 @@ pub fn expand<'a>(file: &'a EpisodeFile, vars: &Vars, folder: &Path) -> Result<V
             return Err(Invalid::new("count", "`count` is zero", "use 1 or more, or remove the table")).within(table);
         }
         validate::check_member_count(usize::from(total) + usize::from(count)).within(table)?;
-        let shared = shared_settings(table, file.image.as_ref(), vars, folder)?;
+        let shared = shared_settings(table, file.image.as_ref(), vars, folder, measured)?;
         // Earlier releases spelled branches out with no `table`, which is then guessed.
         let is_known = table.count.is_some() || file.as_branch.is_empty();
         let its_table = table.table.clone().or(is_known.then(|| table.name.clone())).unwrap_or_default();
@@ -50,11 +57,15 @@ fn shared_settings(
     default_image: Option<&At<PathBuf>>,
     vars: &Vars,
     folder: &Path,
+    measured: &mut HashSet<PathBuf>,
 ) -> Result<Member, Problem> {
     let tidy = |path: &String| if path.len() > 1 { path.trim_end_matches('/').to_owned() } else { path.clone() };
     let files = table.files.iter().map(|(path, written)| {
         let source = existing(written, vars, folder)?;
-        check_size(&source, written)?;
+        if !measured.contains(&source) {
+            check_size(&source, written)?;
+            measured.insert(source.clone());
+        }
         Ok(GuestFile { path: tidy(&vars.fill(path)), source: Source::Local(source) })
     });
     let image = table.image.as_ref().or(default_image).map(|image| existing(image, vars, folder)).transpose()?;

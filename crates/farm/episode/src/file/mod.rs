@@ -21,38 +21,79 @@ pub(crate) use {
     write::Keys,
 };
 
-use crate::{Branch, Episode, ForkPoint, Warp, limits, units, upgrade, validate};
+use crate::{Branch, Episode, ForkPoint, Warp, limits, suggest, units, upgrade, validate};
 use error::Locate;
 use std::{
     collections::HashSet,
     fs::File,
     io::{self, Read},
-    path::Path,
+    path::{Path, PathBuf},
 };
 use syntax::{EpisodeFile, WarpMode};
 use vars::Vars;
 
 /// Reads, resolves and checks an episode file, and the files that it names.
 pub fn load(path: &Path, programs: Programs) -> Result<Episode, FileError> {
-    load_with(path, programs, &[])
+    Loader::new(programs, &[]).load(path)
 }
 
-/// As [`load`], with these names and values laid over the file's `[vars]`.
-pub fn load_with(path: &Path, programs: Programs, set: &[(String, String)]) -> Result<Episode, FileError> {
-    let refuse = |message: String, help: &str| Problem::new(None, message, help).in_file(path, "");
-    let (bytes, most_bytes) = read(path).map_err(|error| {
-        refuse(format!("cannot read it: {error}"), "name a .toml file, or make one with `lockstep init`")
-    })?;
-    if bytes.len() as u64 > most_bytes {
-        let most = units::format_size(most_bytes);
-        return Err(refuse(
-            format!("it is over {most}"),
-            "keep data in `files`, and draw many branches with a [[sweep]]",
-        ));
+/// Loads many files, and measures each file or folder that they name only once.
+pub struct Loader<'a> {
+    programs: Programs,
+    set: &'a [(String, String)],
+    measured: HashSet<PathBuf>,
+}
+
+impl<'a> Loader<'a> {
+    /// The names and values in `set` are laid over each file's `[vars]`.
+    pub fn new(programs: Programs, set: &'a [(String, String)]) -> Self {
+        Self { programs, set, measured: HashSet::new() }
     }
-    let text =
-        String::from_utf8(bytes).map_err(|error| refuse(format!("it is not UTF-8: {error}"), "save it as UTF-8"))?;
-    parse_with(&text, path, programs, set)
+
+    pub fn load(&mut self, path: &Path) -> Result<Episode, FileError> {
+        let refuse = |message: String, help: &str| Problem::new(None, message, help).in_file(path, "");
+        let (bytes, most_bytes) = read(path).map_err(|error| {
+            refuse(format!("cannot read it: {error}"), "name a .toml file, or make one with `lockstep init`")
+        })?;
+        if bytes.len() as u64 > most_bytes {
+            let most = units::format_size(most_bytes);
+            return Err(refuse(
+                format!("it is over {most}"),
+                "keep data in `files`, and draw many branches with a [[sweep]]",
+            ));
+        }
+        let text = String::from_utf8(bytes)
+            .map_err(|error| refuse(format!("it is not UTF-8: {error}"), "save it as UTF-8"))?;
+        self.parse(&text, path)
+    }
+
+    fn parse(&mut self, text: &str, path: &Path) -> Result<Episode, FileError> {
+        // A script in a multi-line string must not get a carriage return because of the editor that saved it.
+        let text = text.trim_start_matches('\u{feff}').replace("\r\n", "\n").replace('\r', "\n");
+        let is_typed = !text.starts_with(write::HEADING);
+        let mut episode = toml::from_str(&text)
+            .map_err(|error| advice::explain(&error, &text))
+            .and_then(|file| resolve(&file, &Vars::of(&file, self.set, &text)?, path, self, is_typed))
+            .map_err(|problem| problem.in_file(path, &text))?;
+        // Before version 3 the heading named none.
+        if text.strip_prefix(write::HEADING).is_some_and(|rest| rest.starts_with('.')) {
+            episode.upgrade_from_version_2();
+        }
+        Ok(episode)
+    }
+}
+
+/// Whether a file is surely another program's: it is TOML with keys, and none is an episode's or a slip for `member`.
+pub fn is_other_toml(path: &Path) -> bool {
+    let text = read(path).ok().and_then(|(bytes, _)| String::from_utf8(bytes).ok());
+    // Nearly every episode is then parsed only once.
+    let table = text.filter(|text| !text.contains("[[member]]")).and_then(|text| text.parse::<toml::Table>().ok());
+    let is_ours = |key: &String| {
+        advice::TOP_LEVEL_KEYS.contains(&key.as_str())
+            || ["name", "vars", "image", "fault", "branch", "sweep"].contains(&key.as_str())
+            || suggest::nearest(key, ["member"]).is_some()
+    };
+    table.is_some_and(|table| !table.is_empty() && !table.keys().any(is_ours))
 }
 
 /// Reads a file up to just past its limit, which it gives too.
@@ -69,22 +110,7 @@ fn read(path: &Path) -> io::Result<(Vec<u8>, u64)> {
 
 /// As [`load`], for text that stands for the file at `path`.
 pub fn parse(text: &str, path: &Path, programs: Programs) -> Result<Episode, FileError> {
-    parse_with(text, path, programs, &[])
-}
-
-fn parse_with(text: &str, path: &Path, programs: Programs, set: &[(String, String)]) -> Result<Episode, FileError> {
-    // A script in a multi-line string must not get a carriage return because of the editor that saved it.
-    let text = text.trim_start_matches('\u{feff}').replace("\r\n", "\n").replace('\r', "\n");
-    let is_typed = !text.starts_with(write::HEADING);
-    let mut episode = toml::from_str(&text)
-        .map_err(|error| advice::explain(&error, &text))
-        .and_then(|file| resolve(&file, &Vars::of(&file, set, &text)?, path, programs, is_typed))
-        .map_err(|problem| problem.in_file(path, &text))?;
-    // Before version 3 the heading named none.
-    if text.strip_prefix(write::HEADING).is_some_and(|rest| rest.starts_with('.')) {
-        episode.upgrade_from_version_2();
-    }
-    Ok(episode)
+    Loader::new(programs, &[]).parse(text, path)
 }
 
 /// The JSON Schema of episode files, for editors.
@@ -96,13 +122,13 @@ fn resolve(
     file: &EpisodeFile,
     vars: &Vars,
     path: &Path,
-    programs: Programs,
+    Loader { programs, measured, .. }: &mut Loader,
     is_typed: bool,
 ) -> Result<Episode, Problem> {
     let path = std::path::absolute(path).map_err(|error| Problem::new(None, error.to_string(), "check the path"))?;
     let folder = path.parent().unwrap_or(&path);
     let stem = path.file_stem().unwrap_or_default().to_string_lossy();
-    let groups = members::expand(file, vars, folder)?;
+    let groups = members::expand(file, vars, folder, measured)?;
 
     let mut episode = Episode::new(file.name.as_deref().unwrap_or(&stem), Vec::new());
     episode.members = groups.iter().flat_map(|group| group.members.clone()).collect();

@@ -1,0 +1,100 @@
+//! From folders and lists of names to episode files.
+
+use super::ResultFolder;
+use crate::{
+    exit::{Exit, Failure, Result},
+    print::Printer,
+};
+use std::{
+    ffi::OsStr,
+    fs::File,
+    io::{self, Read},
+    os::unix::ffi::OsStrExt,
+    path::{Path, PathBuf},
+};
+use walkdir::{DirEntry, WalkDir};
+
+const MAX_LIST_BYTES: u64 = 256 << 20;
+
+#[derive(clap::Args)]
+pub struct Inputs {
+    /// Episode files, or folders to search for them
+    #[arg(required_unless_present = "files_from", value_name = "PATH")]
+    paths: Vec<PathBuf>,
+    /// Read more paths from this file, or from standard input if it is `-`. Newlines or NULs end them
+    #[arg(long, value_name = "LIST")]
+    files_from: Vec<PathBuf>,
+}
+
+/// An episode file.
+pub struct Input {
+    pub path: PathBuf,
+    /// What goes before its episode's name: the subfolders that it was found in, each with a dot.
+    pub prefix: String,
+}
+
+impl From<PathBuf> for Input {
+    fn from(path: PathBuf) -> Self {
+        Self { path, prefix: String::new() }
+    }
+}
+
+impl Inputs {
+    /// The files, in the order given. There is at least one.
+    pub fn find(&self, printer: Printer) -> Result<Vec<Input>> {
+        let mut paths = self.paths.clone();
+        for list in &self.files_from {
+            paths.extend(read_list(list).map_err(Failure::bad_path(list))?);
+        }
+        let (mut inputs, mut skipped) = (Vec::new(), Vec::new());
+        for path in paths {
+            if path.is_dir() {
+                inputs.extend(search(&path, &mut skipped)?);
+            } else {
+                inputs.push(path.into());
+            }
+        }
+        printer.skipped(&skipped);
+        if inputs.is_empty() { Err(Exit::BAD_INPUT.because("--files-from names no file")) } else { Ok(inputs) }
+    }
+}
+
+fn read_list(list: &Path) -> io::Result<Vec<PathBuf>> {
+    let reader: Box<dyn Read> = if list == "-" { Box::new(io::stdin()) } else { Box::new(File::open(list)?) };
+    let mut bytes = Vec::new();
+    if reader.take(MAX_LIST_BYTES + 1).read_to_end(&mut bytes)? as u64 > MAX_LIST_BYTES {
+        return Err(io::Error::other(format!("the list is over {} MiB", MAX_LIST_BYTES >> 20)));
+    }
+    let ends: &[u8] = if bytes.contains(&0) { b"\0" } else { b"\r\n" };
+    let names = bytes.split(|byte| ends.contains(byte)).filter(|name| !name.is_empty());
+    Ok(names.map(|name| OsStr::from_bytes(name).into()).collect())
+}
+
+/// The episode files below a folder, by name. It notes what a user could have expected among them as `skipped`.
+fn search(folder: &Path, skipped: &mut Vec<PathBuf>) -> Result<Vec<Input>> {
+    let is_wanted = |entry: &DirEntry| {
+        let holds_results = || entry.file_type().is_dir() && ResultFolder::at(entry.path().to_owned()).is_some();
+        !entry.file_name().as_bytes().starts_with(b".") && !holds_results()
+    };
+    let mut inputs = Vec::new();
+    for entry in WalkDir::new(folder).min_depth(1).sort_by_file_name().into_iter().filter_entry(is_wanted) {
+        let entry = entry.map_err(|error| Exit::BAD_INPUT.because(error))?;
+        let path = entry.path();
+        if entry.path_is_symlink() && path.is_dir() {
+            skipped.push(entry.into_path());
+        } else if path.extension() == Some("toml".as_ref()) && !entry.file_type().is_dir() {
+            // Reading a pipe could wait for ever. A broken link is left for loading to refuse.
+            if path.metadata().is_ok_and(|it| !it.is_file()) || lockstep_episode::is_other_toml(path) {
+                skipped.push(entry.into_path());
+                continue;
+            }
+            let subfolders = path.iter().rev().skip(1).take(entry.depth() - 1);
+            let prefix = subfolders.fold(String::new(), |inner, name| format!("{}.{inner}", name.display()));
+            inputs.push(Input { path: entry.into_path(), prefix });
+        }
+    }
+    if inputs.is_empty() {
+        return Err(Failure::bad_path(folder)("it has no episode file\n help: their names must end in .toml"));
+    }
+    Ok(inputs)
+}
