@@ -122,11 +122,11 @@ impl Leader {
             Some(_) => (mark.count, Some(now_s + STRANGERS_TIME_S)),
         };
         let (mut count, mut unknown_until_s) = weigh(found);
-        let (last_mark, former) = if last.is_none() { objects.last_marks().await? } else { (None, None) };
-        let has_former = former.is_some();
+        let last_mark = if last.is_none() { objects.last_mark().await? } else { None };
         // A disk that replaces another has the same origin.
-        let is_restored = last.is_none() && last_mark.is_none() && !has_former;
-        for (last_count, last_until_s) in [last_mark, former].into_iter().filter(Option::is_some).map(weigh) {
+        let is_restored = last.is_none() && last_mark.is_none();
+        if last_mark.is_some() {
+            let (last_count, last_until_s) = weigh(last_mark);
             (count, unknown_until_s) = (count.max(last_count), unknown_until_s.max(last_until_s));
         }
         if let Some(date_s) = unknown_until_s {
@@ -162,9 +162,6 @@ impl Leader {
                     self.journal.durable().await?;
                 }
                 mark.expect_folder(objects);
-                if has_former && let Err(error) = objects.delete_former_last_mark().await {
-                    tracing::warn!(%error, "cannot delete an earlier build's mark");
-                }
             }
             // Only other stores need it, and deleting may be what makes room for it.
             Err(error) => tracing::warn!(%error, "cannot mark the object store"),

@@ -1,7 +1,7 @@
 //! What only a folder of objects needs: that it is the one that was meant, and that its log has room.
 
 use super::{
-    FORMER_LAST_MARK, LAST_MARK, MARK,
+    LAST_MARK, MARK,
     draft::{Draft, make_folders},
     room::Room,
 };
@@ -121,9 +121,7 @@ impl Folder {
     async fn may_be_old_copy(&self, read: &ReadMark) -> bool {
         let outdated = async |name| tokio::fs::read(self.path.join(name)).await.map(|found| read(&found));
         let Ok(Some(mark)) = outdated(MARK).await else { return false };
-        let last_marks = [outdated(LAST_MARK).await, outdated(FORMER_LAST_MARK).await];
-        let last_marks = Vec::from_iter(last_marks.into_iter().flatten());
-        last_marks.iter().all(Option::is_some) && !(last_marks.is_empty() && mark.is_recent)
+        outdated(LAST_MARK).await.map_or(!mark.is_recent, |last| last.is_some())
     }
 
     /// Once the farm has stored anything, no write makes the folder or its `v1/`, which are what show that it is there.

@@ -37,7 +37,7 @@ struct Stored<T> {
     changes: T,
     #[serde(default)]
     lineage: Lineage,
-    /// The numbers that a snapshot's history has left out. An earlier build gave none.
+    /// The numbers that a snapshot's history has left out. An entry has none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     gaps: Option<Vec<Gap>>,
 }
@@ -218,9 +218,9 @@ impl LogObjects<'_> {
         self.objects.create(&path, seal::sealed(&path, serde_json::to_vec(&stored)?)).await
     }
 
-    pub async fn put_snapshot(&self, number: u64, changes: &Changes, gaps: Option<Vec<Gap>>) -> Result<()> {
+    pub async fn put_snapshot(&self, number: u64, changes: &Changes, gaps: Vec<Gap>) -> Result<()> {
         let path = self.path(SNAPSHOT, number);
-        let stored = Stored { version: VERSION, changes, lineage: Lineage::default(), gaps };
+        let stored = Stored { version: VERSION, changes, lineage: Lineage::default(), gaps: Some(gaps) };
         let bytes = seal::sealed(&path, serde_json::to_vec(&stored)?);
         self.objects.folder.iter().for_each(|folder| folder.size_reserve(bytes.len()));
         self.objects.put_in_log(&path, bytes, PutMode::Overwrite).await.map(drop)

@@ -59,8 +59,6 @@ use tokio_util::{io::ReaderStream, sync::CancellationToken, task::TaskTracker};
 const MARK: &str = "v1/mark";
 /// The same, where a backup that is copied over the objects does not set it back, and giving up `log/` does not lose it.
 const LAST_MARK: &str = "marks/last";
-/// Where an earlier build put that. It counts until a leader has replaced it.
-const FORMER_LAST_MARK: &str = "last-mark";
 /// How long a stopping controller waits for the object store to drop its unfinished uploads.
 const ABORT_PATIENCE: Duration = Duration::from_secs(3);
 
@@ -343,14 +341,8 @@ impl Objects {
         found(self.read_bytes(&MARK.into(), |_| false).await)
     }
 
-    /// Under its name, and under its former one.
-    pub(crate) async fn last_marks(&self) -> Result<(Option<Vec<u8>>, Option<Vec<u8>>)> {
-        let read = async |name: &str| found(self.read_bytes(&name.into(), |_| false).await);
-        tokio::try_join!(read(LAST_MARK), read(FORMER_LAST_MARK))
-    }
-
-    pub(crate) async fn delete_former_last_mark(&self) -> Result<()> {
-        self.delete(&FORMER_LAST_MARK.into()).await
+    pub(crate) async fn last_mark(&self) -> Result<Option<Vec<u8>>> {
+        found(self.read_bytes(&LAST_MARK.into(), |_| false).await)
     }
 
     pub(crate) async fn put_mark(&self, mark: Vec<u8>) -> Result<()> {

@@ -179,7 +179,7 @@ impl<'a> Log<'a> {
         tokio::try_join!(self.check_gaps(), self.check_passed())?;
         let puts = self.store.contents().await?.into_iter().map(|put| vec![put]);
         let gaps = self.logged.lock().gaps.iter().filter(|gap| gap.entries.is_some()).cloned().collect();
-        self.objects.put_snapshot(entry, &[Write::delete_all()].into_iter().chain(puts).collect(), Some(gaps)).await?;
+        self.objects.put_snapshot(entry, &[Write::delete_all()].into_iter().chain(puts).collect(), gaps).await?;
         self.objects.trim(entry, self.check_passed().await?).await
     }
 

@@ -96,22 +96,6 @@ async fn a_copy_of_the_store_is_noticed_though_its_mark_is_put_back_too() {
 }
 
 #[tokio::test]
-async fn a_last_mark_under_its_former_name_counts_and_is_replaced() {
-    let stores = Stores::new();
-    stores.lead(delete_strays).await;
-    let (backup, mark) = (stores.backup().await, fs::read(stores.path("v1/mark")).unwrap());
-    stores.lead(async |leader| end(leader, add_trunk(leader).await).await).await;
-    fs::rename(stores.path("marks/last"), stores.path("last-mark")).unwrap();
-    fs::remove_dir(stores.path("marks")).unwrap();
-    stores.restore(&backup).await;
-    fs::write(stores.path("v1/mark"), mark).unwrap();
-    stores.lead(delete_strays).await;
-    assert_eq!(stores.results().len(), 1);
-    assert!(stores.path("marks/last").exists());
-    assert!(stores.path("").read_dir().unwrap().all(|entry| entry.unwrap().path().is_dir()));
-}
-
-#[tokio::test]
 async fn an_earlier_releases_store_waits_for_the_folder_that_it_has_marked() {
     let stores = Stores::new();
     let mark = serde_json::json!({"version": 1, "farm": 5, "sweeps": 3, "sure_since_s": 0});
@@ -335,31 +319,27 @@ impl Stores {
 
 #[tokio::test]
 async fn a_folder_on_another_mount_is_the_farms_unless_it_is_an_old_copy() {
-    for last_mark in ["marks/last", "last-mark"] {
-        let stores = Stores::new();
-        let read_marks = |last| ["v1/mark", last].map(|name| (stores.path(name), fs::read(stores.path(name)).unwrap()));
-        let put_back = |marks: &[(PathBuf, Vec<u8>)]| marks.iter().for_each(|(path, it)| fs::write(path, it).unwrap());
+    let stores = Stores::new();
+    let read_marks = || ["v1/mark", "marks/last"].map(|name| (stores.path(name), fs::read(stores.path(name)).unwrap()));
+    let put_back = |marks: &[(PathBuf, Vec<u8>)]| marks.iter().for_each(|(path, it)| fs::write(path, it).unwrap());
 
-        // A full disk has missed some raises before it is copied.
+    // A full disk has missed some raises before it is copied.
+    stores.store_something().await.unwrap();
+    let old = read_marks();
+    for _ in 0..2 {
         stores.store_something().await.unwrap();
-        let old = read_marks("marks/last");
-        for _ in 0..2 {
-            stores.store_something().await.unwrap();
-            put_back(&old);
-        }
-        stores.move_folder().await;
-        stores.store_something().await.unwrap();
-
         put_back(&old);
-        fs::rename(stores.path("marks/last"), stores.path(last_mark)).unwrap();
-        let old = read_marks(last_mark);
-        stores.move_folder().await;
-        let refusal = stores.store_something().await.unwrap_err().message;
-        assert!(refusal.contains("holds an old copy") && refusal.ends_with("v1/mark"), "{refusal}");
-        assert_eq!(read_marks(last_mark), old);
-        fs::write(stores.path("v1/mark"), "").unwrap();
-        stores.store_something().await.unwrap();
     }
+    stores.move_folder().await;
+    stores.store_something().await.unwrap();
+
+    put_back(&old);
+    stores.move_folder().await;
+    let refusal = stores.store_something().await.unwrap_err().message;
+    assert!(refusal.contains("holds an old copy") && refusal.ends_with("v1/mark"), "{refusal}");
+    assert_eq!(read_marks(), old);
+    fs::write(stores.path("v1/mark"), "").unwrap();
+    stores.store_something().await.unwrap();
 }
 
 #[tokio::test]

@@ -261,9 +261,8 @@ pub async fn lacking(log: &LogObjects<'_>, listing: &Listing, logged: &Logged) -
     let (mut changes, mut gaps) = match snapshot {
         Some(snapshot) => {
             let (puts, gaps) = log.snapshot(snapshot).await?;
-            // An earlier version took in, and deleted, other keys under the farm's prefix too.
-            let puts = puts.into_iter().skip(1).filter(|put| put.iter().all(Write::is_own));
-            ([Write::delete_all()].into_iter().chain(puts).collect(), gaps)
+            // This release may have more kinds of keys to delete than the one that made it.
+            ([Write::delete_all()].into_iter().chain(puts.into_iter().skip(1)).collect(), gaps)
         }
         None => (Changes::new(), None),
     };

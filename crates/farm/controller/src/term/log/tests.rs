@@ -637,11 +637,6 @@ async fn keys_of_a_farm_with_a_longer_prefix_are_neither_counted_nor_restored() 
     let (stores, theirs) = (Stores::new(), |value: usize| vec![Write::put("staging/head".to_owned(), &value)]);
     stores.restore(&(None, theirs(1))).await;
     stores.two_commits().await;
-    let log = stores.objects.log(stores.store.name(), stores.objects.own_logs(stores.store.name()).await.unwrap()[0]);
-    // As an earlier version made it.
-    log.put_snapshot(1, &vec![vec![Write::DeleteRange("i".to_owned().."~".to_owned())], theirs(1)], None)
-        .await
-        .unwrap();
     stores.restore(&(None, theirs(2))).await;
     assert_eq!(stores.all_values().await.unwrap(), ["a", "b"]);
     assert_eq!(stores.store.get::<usize>("staging/head").await, Ok(Some(2)));
