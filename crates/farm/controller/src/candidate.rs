@@ -3,8 +3,8 @@
 use crate::{
     Controller, Role,
     farm::{self, Leader},
-    store::Head,
-    term::{self, Candidate, Journal, Outlook, Preview},
+    store::{FORMAT, Head},
+    term::{self, Appender, Candidate, Outlook, Preview},
 };
 use lockstep_api::{Error, ErrorKind, Result};
 use std::{
@@ -48,7 +48,7 @@ impl Controller {
         found.map_err(|error| if error == *why { error } else { why.kind.because(format!("{why}; {error}")) })
     }
 
-    async fn load_unled(self: &Arc<Self>, why: &Error, journal: Journal) -> Result<Unled> {
+    async fn load_unled(self: &Arc<Self>, why: &Error, appender: Appender) -> Result<Unled> {
         let crate::Config { store, objects, identity, .. } = &self.config;
         if !store.is_shared() {
             // It has no log, and leads whenever it may serve the store at all.
@@ -64,7 +64,7 @@ impl Controller {
             Ok((copy, preview))
         };
         let (copy, preview) = Self::look_at_log(why, preview).await?;
-        Ok(Unled { head, preview, farm: Leader::load_from(self.clone(), copy, journal).await? })
+        Ok(Unled { head, preview, farm: Leader::load(self.clone(), appender.into_journal(&copy)).await? })
     }
 
     /// The farm as it is while nobody leads. It is loaded when a caller first asks, and again if the log has moved on.
@@ -73,7 +73,7 @@ impl Controller {
         loop {
             let unled = match &mut *loaded.lock().await {
                 Some(unled) => unled.clone(),
-                none => none.insert(Arc::new(self.load_unled(&why, Journal::read_only(why.clone())).await?)).clone(),
+                none => none.insert(Arc::new(self.load_unled(&why, Appender::read_only(why.clone())).await?)).clone(),
             };
             if unled.head != store.head().await? {
                 return Err(term::deposed());
@@ -93,8 +93,8 @@ impl Controller {
         let first_head = self.config.store.head().await?;
         let turn = self.changing_unled.lock().await;
         loop {
-            let (journal, mut take_changes) = Journal::draft(why.clone());
-            let Unled { head, preview, farm } = self.load_unled(&why, journal).await?;
+            let (appender, mut take_changes) = Appender::draft(why.clone());
+            let Unled { head, preview, farm } = self.load_unled(&why, appender).await?;
             if head != first_head {
                 return Err(term::deposed());
             }
@@ -148,7 +148,7 @@ impl Candidate for Controller {
         let _ = farm::expect_mount(store, objects).await;
         objects.probe_log().await?;
         match store.head().await?.as_deref().map(serde_json::from_slice::<Head>).transpose()? {
-            Some(head) if head.format < term::FORMAT => objects.check_room_for_log(store).await,
+            Some(head) if head.format < FORMAT => objects.check_room_for_log(store).await,
             _ => Ok(()),
         }
     }
@@ -156,6 +156,6 @@ impl Candidate for Controller {
     /// A leader that reaches only the store would go on renewing its lease, and fence hosts that are healthy.
     async fn should_replace(&self, leader: &Head) -> bool {
         let is_dialled = self.last_request.lock().is_some_and(|then| then.elapsed() < DIAL_MEMORY);
-        is_dialled && farm::hears_no_host(&self.config.store, leader).await && !self.reaches(&leader.leader).await
+        is_dialled && farm::hears_no_host(&self.config.store, leader.nonce).await && !self.reaches(&leader.leader).await
     }
 }

@@ -12,6 +12,7 @@ mod http;
 mod identity;
 #[cfg(test)]
 mod idle;
+mod journal;
 mod metrics;
 mod objects;
 mod source;
@@ -25,6 +26,7 @@ pub use store::{Compaction, EtcdTls, Store};
 
 use credentials::Credentials;
 use farm::Leader;
+use journal::Journal;
 use lockstep_api::{Client, Error, ErrorKind, Result};
 use metrics::Metrics;
 use std::{
@@ -33,7 +35,7 @@ use std::{
     sync::{Arc, atomic::AtomicUsize},
     time::Duration,
 };
-use term::{Journal, Log};
+use term::Log;
 use tokio::{sync::watch, time::Instant};
 
 /// Before it leads again after damage, which waits for a person, or after a leader on another etcd has taken over.
@@ -123,19 +125,19 @@ async fn take_terms(controller: &Arc<Controller>) -> Result<()> {
     let Config { store, objects, url, .. } = &controller.config;
     let (process, mut rest, mut lease_ends) = (rand::random(), Duration::ZERO, Instant::now());
     loop {
-        let (journal, writer) = term::stand(store, url, process, &**controller, rest, &mut lease_ends).await?;
+        let (appender, writer) = term::stand(store, url, process, &**controller, rest, &mut lease_ends).await?;
         controller.role.send_replace(Role::Waiting);
         // Another controller may have the object store that this one lacks.
         rest = term::LEASE + 2 * term::RENEWAL;
         let lead = async {
             if !store.is_shared() {
-                return lead(controller, journal).await;
+                return lead(controller, appender.into_journal(store)).await;
             }
-            let (journal, logging) = Log::open(store, objects, journal).await?.into_journal();
+            let (appender, logging) = Log::open(store, objects, appender).await?.into_appender();
             rest = Duration::ZERO;
             let lead = async {
                 tokio::time::sleep_until(lease_ends).await;
-                lead(controller, journal).await
+                lead(controller, appender.into_journal(store)).await
             };
             tokio::select! { ended = logging => ended, ended = lead => ended }
         };
@@ -156,7 +158,7 @@ async fn lead(controller: &Arc<Controller>, journal: Journal) -> Result<Infallib
     tracing::info!(term = journal.term(), "leading");
     let Config { store, objects, identity, .. } = &controller.config;
     if let Some(identity) = identity {
-        identity.check(&journal.view(store), objects).await?;
+        identity.check(journal.store(), objects).await?;
     }
     let leader = Leader::load(controller.clone(), journal).await?;
     let _deposed = leader.deposed.clone().drop_guard();
@@ -164,5 +166,5 @@ async fn lead(controller: &Arc<Controller>, journal: Journal) -> Result<Infallib
         identity.note(leader.store(), async { leader.raise_mark().await.map(drop) }).await?;
     }
     controller.role.send_replace(Role::Leading(leader.clone()));
-    leader.run().await
+    tokio::select! { ended = leader.run() => ended, never = store.keep_compacting() => match never {} }
 }

@@ -5,10 +5,9 @@
 
 use super::Leader;
 use crate::{
-    Objects, Store,
+    Objects,
     objects::{Outdated, check_version},
-    store::{MARK, Write},
-    term::FORMAT,
+    store::{FORMAT, MARK, Read, Write},
 };
 use lockstep_api::Result;
 use serde::{Deserialize, Serialize};
@@ -72,7 +71,7 @@ struct Retention {
 pub type LastRaise = tokio::sync::Mutex<Option<(Instant, u64)>>;
 
 /// Keeps the objects from being changed while their folder is not the one that the store knows.
-pub async fn expect_mount(store: &Store, objects: &Objects) -> Result<()> {
+pub async fn expect_mount(store: &dyn Read, objects: &Objects) -> Result<()> {
     match store.get::<Mark>(MARK).await? {
         // An earlier release noted no mount, but left its mark there.
         Some(Mark { format: None, .. }) => objects.expect_mark(),
@@ -149,7 +148,7 @@ impl Leader {
             let life = self.controller.config.retention;
             mark.retentions.retain(|_, other| other.life > life && other.until_s > now_s);
             let until_s = now_s.saturating_add(life.as_secs());
-            mark.retentions.extend(self.store_id().map(|store| (store, Retention { life, until_s })));
+            mark.retentions.extend(self.journal.store_id().map(|store| (store, Retention { life, until_s })));
             self.journal.write([Write::put(MARK.to_owned(), &mark)]);
             self.journal.durable().await?;
         }
@@ -170,14 +169,11 @@ impl Leader {
         Ok(mark.sure_since_s)
     }
 
-    fn store_id(&self) -> Option<u64> {
-        Some(self.journal.head()?.logged?.store)
-    }
-
     /// This controller's, or a longer one that was promised on another etcd and has not run out.
     pub(super) async fn retention(&self) -> Result<Duration> {
         let mut others = self.store().get::<Mark>(MARK).await?.map(|mark| mark.retentions).unwrap_or_default();
-        others.retain(|store, other| Some(*store) != self.store_id() && other.until_s > super::date().as_secs());
+        others
+            .retain(|store, other| Some(*store) != self.journal.store_id() && other.until_s > super::date().as_secs());
         Ok(others.into_values().map(|other| other.life).fold(self.controller.config.retention, Duration::max))
     }
 

@@ -13,6 +13,7 @@
 //! | moving episodes from the queue to hosts | [`placing`] |
 //! | callers' own clusters | [`Steering`] |
 //! | reading a cluster | [`Inspector`] |
+//! | streams from agents | [`streams`] |
 //! | spreading uploads among agents | [`swarms`] |
 //! | refusing orders that come late | [`orders`] |
 //! | telling whose the objects are | [`mark`] |
@@ -27,6 +28,7 @@ mod mark;
 mod orders;
 mod placing;
 mod solitude;
+pub mod streams;
 mod swarms;
 mod sweeper;
 #[cfg(test)]
@@ -35,13 +37,13 @@ mod tracked;
 mod uploads;
 
 pub use batches::{Batches, Searches, Verdicts, batch_folder, verdict_folders};
-pub use clusters::{Inspector, Steering, unknown_cluster};
+pub use clusters::{Inspector, Keeper, Steering, unknown_cluster};
 pub use hosts::{Hosts, Link};
 pub use mark::expect_mount;
 pub use orders::{Moment, Sent, Try};
 pub use solitude::hears_no_host;
 
-use crate::{Controller, Objects, Store, metrics::Gauges, term::Journal};
+use crate::{Controller, Objects, journal::Journal, metrics::Gauges, store::Read};
 use axum::extract::ws::WebSocket;
 use batches::Batch;
 use clusters::Clusters;
@@ -93,7 +95,6 @@ struct Farm {
 pub struct Leader {
     controller: Arc<Controller>,
     pub journal: Journal,
-    store: Store,
     since: tokio::time::Instant,
     farm: Mutex<Farm>,
     /// It is locked before the farm.
@@ -128,14 +129,8 @@ pub fn date() -> Duration {
 
 impl Leader {
     pub(crate) async fn load(controller: Arc<Controller>, journal: Journal) -> Result<Arc<Self>> {
-        let store = journal.view(&controller.config.store);
-        Self::load_from(controller, store, journal).await
-    }
-
-    pub(crate) async fn load_from(controller: Arc<Controller>, store: Store, journal: Journal) -> Result<Arc<Self>> {
         let (replan, sweep, packing, search_over, discarding, accepting, joined, streams, deposed) = Default::default();
         let leader = Arc::new(Self {
-            store,
             controller,
             journal,
             since: tokio::time::Instant::now(),
@@ -188,7 +183,6 @@ impl Leader {
             never = sweeper.keep_sweeping() => never,
             never = sweeper.keep_deleting_strays() => never,
             never = self.keep_deleting_discarded() => never,
-            never = self.store().keep_compacting() => never,
         }
     }
 
@@ -205,8 +199,8 @@ impl Leader {
         self.farm.lock()
     }
 
-    pub(crate) fn store(&self) -> &Store {
-        &self.store
+    pub(crate) fn store(&self) -> &dyn Read {
+        self.journal.store()
     }
 
     pub fn objects(&self) -> &Objects {

@@ -118,12 +118,8 @@ impl Leader {
         Ok(())
     }
 
-    fn nonce(&self) -> u64 {
-        self.journal.head().map_or(0, |head| head.nonce)
-    }
-
     pub fn moment(&self) -> Moment {
-        Moment { term: self.nonce(), orders: self.orders.lock().count }
+        Moment { term: self.journal.nonce(), orders: self.orders.lock().count }
     }
 
     /// Does a request's work, unless a later try has overtaken it.
@@ -137,7 +133,7 @@ impl Leader {
     pub(super) fn obey<T>(&self, subject: Subject, change: impl FnOnce() -> T) -> Result<T> {
         let (sent, mut orders) = (SENT.try_get().unwrap_or_default(), self.orders.lock());
         orders.admit(sent)?;
-        orders.take(subject, self.nonce(), sent.after)?;
+        orders.take(subject, self.journal.nonce(), sent.after)?;
         // It lands before the change and the reply. A store that is full takes only what a removal needs.
         if self.journal.check_writable().is_ok()
             && let Some(write) = orders.save(sent)

@@ -4,10 +4,7 @@
 //! ends no lease: that would lose every cluster, and free nothing that anybody could use.
 
 use super::Leader;
-use crate::{
-    Store,
-    store::{Head, Write},
-};
+use crate::store::{Read, Write};
 use lockstep_api::Result;
 use std::{convert::Infallible, pin::pin, sync::atomic::Ordering::Relaxed, time::Duration};
 use tokio::time::Instant;
@@ -20,8 +17,8 @@ const FINDING_TIME: Duration = Duration::from_secs(5);
 /// A caller that is waiting already may send nothing, and must hear in the end that all hosts are dead.
 const LONGEST_CUT: Duration = Duration::from_secs(600);
 
-pub async fn hears_no_host(store: &Store, leader: &Head) -> bool {
-    store.get::<u64>(KEY).await.is_ok_and(|nonce| nonce == Some(leader.nonce))
+pub async fn hears_no_host(store: &dyn Read, leaders_nonce: u64) -> bool {
+    store.get::<u64>(KEY).await.is_ok_and(|nonce| nonce == Some(leaders_nonce))
 }
 
 /// Whether the leader seems to be cut off. It does no I/O.
@@ -51,7 +48,7 @@ impl Leader {
     }
 
     pub(super) async fn keep_listening(&self) -> Infallible {
-        let nonce = self.journal.head().filter(|_| self.store().is_shared()).map(|head| head.nonce);
+        let nonce = self.journal.is_shared().then(|| self.journal.nonce());
         let (mut joined, mut has_told, mut cut) = (pin!(self.joined.notified()), false, Cut::default());
         loop {
             tokio::time::sleep(LOOK_GAP).await;

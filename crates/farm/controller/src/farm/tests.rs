@@ -45,6 +45,10 @@ pub struct Stores {
 }
 
 impl Stores {
+    async fn load(&self, appender: term::Appender) -> lockstep_api::Result<Arc<Leader>> {
+        Leader::load(self.controller.clone(), appender.into_journal(&self.controller.config.store)).await
+    }
+
     pub fn new() -> Self {
         let folder = tempfile::tempdir().unwrap();
         let (store, objects) = (Store::in_memory(), Objects::in_folder(folder.path(), false).unwrap());
@@ -57,7 +61,7 @@ impl Stores {
     pub async fn term<T>(&self, writes: usize, work: impl AsyncFnOnce(&Arc<Leader>) -> T) -> Option<T> {
         let store = &self.controller.config.store;
         let (journal, writer) = term::campaign(store, "leader", rand::random(), |_| {}).await.unwrap();
-        let leader = Leader::load(self.controller.clone(), journal).await.unwrap();
+        let leader = self.load(journal).await.unwrap();
         let _deposed = leader.deposed.clone().drop_guard();
         tokio::select! {
             () = writer.run_for(store, writes) => None,
@@ -70,7 +74,7 @@ impl Stores {
     pub async fn stalled_term(&self, work: impl AsyncFnOnce(&Arc<Leader>)) {
         let store = &self.controller.config.store;
         let (journal, _writer) = term::campaign(store, "leader", rand::random(), |_| {}).await.unwrap();
-        let leader = Leader::load(self.controller.clone(), journal).await.unwrap();
+        let leader = self.load(journal).await.unwrap();
         let _deposed = leader.deposed.clone().drop_guard();
         work(&leader).await;
     }
@@ -557,7 +561,7 @@ async fn no_host_is_blamed_while_the_store_stalls() {
 
     let store = &stores.controller.config.store;
     let (journal, writer) = term::campaign(store, "leader", 2, |_| {}).await.unwrap();
-    let leader = Leader::load(stores.controller.clone(), journal).await.unwrap();
+    let leader = stores.load(journal).await.unwrap();
     let is_lost = |farm: &super::Farm| farm.hosts[HOST].record.lost_at_s.is_some();
     let watch = || super::Hosts::of(&leader).keep_watching_leases();
     tokio::time::timeout(super::hosts::LEASE + Duration::from_secs(1), watch()).await.unwrap_err();

@@ -1,13 +1,10 @@
 //! A caller's WebSocket to a command or a port in a member. While it is open, it holds the cluster.
 
-use super::{
-    Failure, Leading, Reply,
-    agents::lean,
-    callers::Caller,
-    clusters::Id,
-    output::{next_frame, open_in_member},
+use super::{Failure, Leading, Reply, agents::lean, callers::Caller, clusters::Id};
+use crate::farm::{
+    Steering,
+    streams::{next_frame, open_in_member},
 };
-use crate::farm::Steering;
 use axum::{
     Extension,
     extract::{

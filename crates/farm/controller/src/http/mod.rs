@@ -16,8 +16,6 @@ mod replay;
 mod spool;
 mod strictness;
 
-pub use replay::Keeper;
-
 use crate::{Controller, Role, credentials::Principal, farm::Leader, metrics::Gauges};
 use axum::{
     Extension, Json, Router,

@@ -1,105 +1,29 @@
 //! Streams into and out of a cluster. A live part's come from its agent, and an ended cluster's from the object store.
 
-use super::{Failure, JSON_LINES, Leading, Reply, clusters::Id, spool::unpacked, streamed};
+use super::{Failure, JSON_LINES, Leading, Reply, clusters::Id, streamed};
 use crate::{
-    farm::{Inspector, Leader},
+    farm::{
+        Inspector,
+        streams::{from_agents, unknown_member, unpacked},
+    },
     objects::Output,
 };
-use axum::{
-    Extension,
-    extract::{
-        Query,
-        ws::{Message, WebSocket},
-    },
-    http::HeaderMap,
-    response::Response,
-};
+use axum::{Extension, extract::Query, http::HeaderMap, response::Response};
 use bytes::Bytes;
 use futures_util::{
-    Stream, StreamExt, TryStreamExt,
-    future::try_join_all,
+    StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
 use lockstep_api::{
-    ByteStream, ClusterId, ErrorKind, LOSS_ALLOWED_HEADER, LOST_MEMBERS_HEADER, LogLine, LogQuery, Result, WarpRecord,
-    json_lines,
-    link::{HEARTBEAT, Request, SILENCE, Target, part_of},
+    ClusterId, ErrorKind, LOSS_ALLOWED_HEADER, LOST_MEMBERS_HEADER, LogLine, LogQuery, Result, WarpRecord, json_lines,
+    link::{HEARTBEAT, Target},
     pipe,
-    socket::{Frame, broken, unless_silent},
 };
 use std::{collections::HashMap, io, sync::Arc};
-use tokio::sync::oneshot;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 pub fn routes() -> OpenApiRouter {
     OpenApiRouter::new().routes(routes!(get_logs)).routes(routes!(get_warps)).routes(routes!(get_output))
-}
-
-/// Has a part's agent open a stream to this controller. Each has its own connection, so TCP does the flow control.
-async fn open(leader: &Arc<Leader>, id: ClusterId, part: usize, target: Target) -> Result<WebSocket> {
-    Inspector::of(leader).once_started(id, || open_now(leader, id, part, target.clone())).await
-}
-
-async fn open_now(leader: &Arc<Leader>, id: ClusterId, part: usize, target: Target) -> Result<WebSocket> {
-    let (stream, (sender, socket)) = (rand::random(), oneshot::channel());
-    leader.streams.lock().insert(stream, sender);
-    scopeguard::defer!(drop(leader.streams.lock().remove(&stream)));
-    leader.call(id, part, Request::Open { stream, target }).await?;
-    tokio::time::timeout(SILENCE, socket).await.map_err(broken)?.map_err(broken)
-}
-
-/// The same, for the part that has this member.
-pub(super) async fn open_in_member(
-    leader: &Arc<Leader>,
-    id: ClusterId,
-    name: &str,
-    target: impl FnOnce(u16) -> Target,
-) -> Result<WebSocket> {
-    let (episode, parts) = Inspector::of(leader).live(id).await?;
-    let member = episode.member_index(name).ok_or_else(|| unknown_member(name, &episode.member_names()))?;
-    open(leader, id, part_of(member.into(), parts), target(member)).await
-}
-
-pub(super) async fn next_frame(
-    from_agent: &mut (impl Stream<Item = Result<Message, axum::Error>> + Unpin),
-) -> Result<Frame> {
-    loop {
-        if let Message::Binary(bytes) = unless_silent(from_agent, "the cluster's host").await? {
-            return Frame::decode(&bytes);
-        }
-    }
-}
-
-pub(super) fn bytes_of(socket: WebSocket) -> ByteStream {
-    let chunks = stream::try_unfold(socket, async |mut socket| match next_frame(&mut socket).await? {
-        Frame::Output(bytes) => Ok(Some((bytes, socket))),
-        Frame::Failed(error) => Err(error.into()),
-        _ => Ok(None),
-    });
-    chunks.fuse().boxed()
-}
-
-/// The streams of a cluster's first `most` parts, or `None` once the object store has its output.
-pub(super) async fn from_agents(
-    leader: &Arc<Leader>,
-    id: ClusterId,
-    most: usize,
-    target: Target,
-) -> Result<Option<Vec<ByteStream>>> {
-    let Some(parts) = Inspector::of(leader).parts(id) else { return Ok(None) };
-    match try_join_all((0..parts.min(most)).map(|part| open(leader, id, part, target.clone()))).await {
-        Ok(sockets) => Ok(Some(sockets.into_iter().map(bytes_of).collect())),
-        Err(_) if Inspector::of(leader).parts(id).is_none() => Ok(None),
-        // Only a recording has other conflicts than its part's end.
-        Err(error) if error.kind == ErrorKind::Conflict && !matches!(target, Target::Recording) => {
-            Inspector::of(leader).await_storing(id).await.map(|()| None)
-        }
-        Err(error) => Err(error),
-    }
-}
-
-fn unknown_member(name: &str, members: &[String]) -> lockstep_api::Error {
-    ErrorKind::NotFound.because(format!("no member is named {name:?}; the members are {}", members.join(", ")))
 }
 
 fn lost_output(id: ClusterId, members: &[String]) -> lockstep_api::Error {

@@ -1,60 +1,23 @@
 //! Recordings, core files and copies of files: the ways from a failure back to its cause.
 
-use super::{
-    Failure, Leading, Reply,
-    clusters::Id,
-    output::{bytes_of, from_agents, open_in_member},
-    spool::unpacked,
-    streamed,
+use super::{Failure, Leading, Reply, clusters::Id, streamed};
+use crate::farm::{
+    Keeper,
+    streams::{bytes_of, open_in_member},
 };
-use crate::farm::Leader;
 use axum::{
     Extension, Json,
     extract::{Path, Query},
     response::Response,
 };
-use futures_util::{StreamExt, stream};
-use lockstep_api::{ClusterId, ErrorKind, Result, link::Target, results, upload};
-use lockstep_episode::{Episode, Follow, Source};
-use lockstep_record::recording::FOLDER;
+use lockstep_api::{ErrorKind, link::Target};
+use lockstep_episode::Episode;
 use serde::Deserialize;
-use std::sync::Arc;
 use utoipa::IntoParams;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 pub fn routes() -> OpenApiRouter {
     OpenApiRouter::new().routes(routes!(keep_recording)).routes(routes!(get_core)).routes(routes!(get_files))
-}
-
-/// Whom a recording is stored for.
-#[derive(PartialEq)]
-pub enum Keeper {
-    Caller,
-    /// The farm may delete its own at once, so a mark keeps their digests apart from any that a caller relies on.
-    Farm,
-}
-
-impl Leader {
-    /// Stores the recording of a cluster that is paused or has a verdict, and gives the episode that replays it.
-    pub async fn keep_recording(self: &Arc<Self>, id: ClusterId, keeper: Keeper) -> Result<Episode> {
-        let archives = match from_agents(self, id, usize::MAX, Target::Recording).await? {
-            Some(parts) => stream::iter(parts).flatten().boxed(),
-            None => self.objects().output(id).await?.archives,
-        };
-        let folder = unpacked(archives).await?;
-        let pack = move || {
-            let recording = folder.path().join(FOLDER);
-            if keeper == Keeper::Farm {
-                std::fs::create_dir(recording.join("farm"))?;
-            }
-            Ok((results::read_episode(folder.path())?, upload::pack(&recording)?))
-        };
-        let packed: Result<_> = tokio::task::spawn_blocking(pack).await?;
-        let (episode, (file, digest)) =
-            packed.map_err(|_| ErrorKind::Conflict.because(format!("cluster {id} left no recording")))?;
-        self.objects().put_file(&digest, upload::body_of(file)).await?;
-        Ok(Episode { follow: Some(Follow { recording: Source::Stored(digest), until_ns: None }), ..episode })
-    }
 }
 
 /// Store a cluster's recording, and get the episode that replays it

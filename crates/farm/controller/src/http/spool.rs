@@ -7,13 +7,13 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use futures_util::{StreamExt, stream};
-use lockstep_api::{ByteStream, ErrorKind, Result, upload};
+use lockstep_api::{ByteStream, Result, upload};
 use serde::Serialize;
 use std::{
     io::{self, BufWriter, Cursor, Read, Seek, SeekFrom, Write},
     path::PathBuf,
 };
-use tempfile::{SpooledData, TempDir};
+use tempfile::SpooledData;
 
 const MAX_UNSPOOLED_BYTES: usize = 4 << 20;
 const MAX_UNSPOOLABLE_BYTES: usize = 256 << 20;
@@ -94,23 +94,6 @@ impl Seek for Spool {
             SpooledData::OnDisk(file) => file.seek(to),
         }
     }
-}
-
-/// A cluster's output, in a temporary folder.
-pub async fn unpacked(archives: ByteStream) -> Result<TempDir> {
-    let unpack = async {
-        let folder = tempfile::tempdir().map_err(|error| ErrorKind::Internal.because(error))?;
-        upload::unpack_output(archives, folder.path().to_owned()).await.map(|()| folder)
-    };
-    unpack.await.map_err(|error| match error.kind {
-        ErrorKind::Internal | ErrorKind::DiskFull => {
-            let folder = tempfile::env::temp_dir();
-            error
-                .kind
-                .because(format!("the controller cannot unpack output in its TMPDIR, {}: {error}", folder.display()))
-        }
-        _ => error,
-    })
 }
 
 /// What `write` writes, and its length.

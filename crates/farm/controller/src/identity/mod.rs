@@ -8,7 +8,10 @@ mod notes;
 
 pub use notes::Notes;
 
-use crate::{Objects, Store, store::MARK};
+use crate::{
+    Objects, Store,
+    store::{MARK, Read},
+};
 use lockstep_api::{Error, ErrorKind, Result};
 use serde::{Deserialize, Serialize};
 use std::{fmt, num::ParseIntError, str::FromStr, sync::OnceLock};
@@ -35,7 +38,7 @@ struct Mark {
     farm: FarmId,
 }
 
-async fn farm_in(store: &Store) -> Result<Option<FarmId>> {
+async fn farm_in(store: &dyn Read) -> Result<Option<FarmId>> {
     Ok(store.get::<Mark>(MARK).await?.map(|mark| mark.farm))
 }
 
@@ -66,7 +69,7 @@ impl Identity {
     }
 
     /// Fails unless the store, as it is, may be served with these objects. It writes to neither.
-    pub async fn check(&self, store: &Store, objects: &Objects) -> Result<()> {
+    pub async fn check(&self, store: &dyn Read, objects: &Objects) -> Result<()> {
         let held = farm_in(store).await?;
         if let Some(farm) = held.filter(|_| held == self.forgotten) {
             let why =
@@ -104,7 +107,7 @@ impl Identity {
     }
 
     /// Notes a store that has been checked. One that has no id yet gets it from `begin`.
-    pub(crate) async fn note(&self, store: &Store, begin: impl Future<Output = Result<()>>) -> Result<()> {
+    pub(crate) async fn note(&self, store: &dyn Read, begin: impl Future<Output = Result<()>>) -> Result<()> {
         let is_new = farm_in(store).await?.is_none();
         if is_new {
             begin.await?;

@@ -3,17 +3,24 @@
 mod embedded;
 mod etcd;
 mod head;
+mod read;
 
 pub use etcd::{Compaction, EtcdTls};
 pub(crate) use head::{Gap, Head, Logged, Moment, Run};
+pub(crate) use read::{Expected, Read};
 
-use futures_util::future::try_join_all;
+use futures_util::{
+    FutureExt,
+    future::{BoxFuture, try_join_all},
+};
 use head::HEAD;
 use lockstep_api::{Error, ErrorKind, Result};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{convert::Infallible, ops::Range, path::Path, sync::Arc};
 use tokio::sync::watch;
 
+/// The version of every record in the store. Each format only adds to the one before, so all open as they are.
+pub(crate) const FORMAT: u32 = 4;
 /// The key that says which farm a store is.
 pub(crate) const MARK: &str = "mark";
 /// These and the head are all that a farm has ever stored. Other keys under its prefix, as of a farm whose prefix is longer, are left alone.
@@ -51,7 +58,7 @@ pub struct Store {
     committed: Option<watch::Receiver<Head>>,
 }
 
-type Page = Vec<(String, Vec<u8>)>;
+pub(crate) type Page = Vec<(String, Vec<u8>)>;
 
 enum Backend {
     Embedded(embedded::Embedded),
@@ -220,16 +227,16 @@ impl Store {
         }
     }
 
-    async fn bytes(&self, key: &str) -> Result<Option<Vec<u8>>> {
-        Ok(self.range(only(key), 1).await?.pop().map(|(_, value)| value))
-    }
-
     pub(crate) async fn head(&self) -> Result<Option<Vec<u8>>> {
-        self.bytes(HEAD).await
+        Ok(self.range(only(HEAD), 1).await?.pop().map(|(_, value)| value))
     }
 
     pub(crate) async fn get<T: DeserializeOwned>(&self, key: &str) -> Result<Option<T>> {
-        Ok(self.bytes(key).await?.as_deref().map(serde_json::from_slice).transpose()?)
+        <dyn Read>::get(self, key).await
+    }
+
+    pub(crate) async fn all<T: DeserializeOwned>(&self, folder: &str) -> Result<Vec<(String, T)>> {
+        <dyn Read>::all(self, folder).await
     }
 
     /// If the head is `expected`, replaces it and makes the writes, atomically and durably.
@@ -239,18 +246,6 @@ impl Store {
             Backend::Embedded(store) => store.swap(expected.map(<[u8]>::to_vec), writes).await,
             Backend::Etcd(store) => store.swap(expected, &writes).await,
         }
-    }
-
-    /// The small records in a short range of keys. etcd counts all the keys of a range, however few are asked for.
-    pub(crate) async fn values<T: DeserializeOwned>(&self, keys: Range<String>) -> Result<Vec<T>> {
-        self.pages(keys, PAGE_KEYS).await?.iter().map(|(_, value)| Ok(serde_json::from_slice(value)?)).collect()
-    }
-
-    /// All of a folder's records, by name.
-    pub(crate) async fn all<T: DeserializeOwned>(&self, folder: &str) -> Result<Vec<(String, T)>> {
-        let record =
-            |(key, value): (String, Vec<u8>)| Ok((key[folder.len()..].to_owned(), serde_json::from_slice(&value)?));
-        self.pages(under(folder), FIRST_PAGE_KEYS).await?.into_iter().map(record).collect()
     }
 
     /// A write for each of the farm's keys but the head.
@@ -279,6 +274,17 @@ impl Store {
             if is_last {
                 return Ok(records);
             }
+        }
+    }
+}
+
+impl Read for Store {
+    fn read(&self, keys: Range<String>, expected: Expected) -> BoxFuture<'_, Result<Page>> {
+        match expected {
+            Expected::One => self.range(keys, 1).boxed(),
+            // etcd counts all the keys of a range, however few are asked for.
+            Expected::Small => self.pages(keys, PAGE_KEYS).boxed(),
+            Expected::Any => self.pages(keys, FIRST_PAGE_KEYS).boxed(),
         }
     }
 }

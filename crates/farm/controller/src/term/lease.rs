@@ -31,7 +31,7 @@ impl Renewal {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::term::Journal;
+    use crate::term::Appender;
     use futures_util::FutureExt;
     use lockstep_api::ErrorKind;
     use tokio::sync::watch;
@@ -40,12 +40,12 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_leader_that_wakes_from_a_suspend_answers_nothing_until_it_has_renewed() {
         let (renewed, last_renewal) = watch::channel(Some(Renewal::now()));
-        let journal =
-            Journal { last_renewal: Some(last_renewal), ..Journal::read_only(ErrorKind::Internal.because("")) };
+        let appender =
+            Appender { last_renewal: Some(last_renewal), ..Appender::read_only(ErrorKind::Internal.because("")) };
         std::thread::sleep(LEASE - RENEWAL);
-        assert_eq!(journal.still_leads().now_or_never(), None);
+        assert_eq!(appender.still_leads().now_or_never(), None);
         renewed.send_replace(Some(Renewal::now()));
-        assert_eq!(journal.still_leads().await, Ok(()));
+        assert_eq!(appender.still_leads().await, Ok(()));
     }
 
     /// In a time namespace the machine seems to have been suspended for a year.

@@ -11,7 +11,7 @@ mod upgrade;
 
 pub use preview::{Preview, preview};
 
-use super::{Change, Journal, LEASE, Renewal, deposed};
+use super::{Appender, Change, LEASE, Renewal, deposed};
 use crate::{
     Objects, Store,
     objects::{Changes, Lineage, Listing, LogObjects},
@@ -44,7 +44,7 @@ pub struct Log<'a> {
     logged: Mutex<Logged>,
     /// The store as this term has written it.
     store: Store,
-    to_store: Journal,
+    to_store: Appender,
     claim: u64,
 }
 
@@ -54,7 +54,7 @@ fn superseded() -> Error {
 }
 
 /// Takes the next number of a log, or begins that again if it is behind the store. The listing ends with the claim.
-async fn claim_next(objects: &LogObjects<'_>, logged: &mut Logged, to_store: &Journal) -> Result<(u64, Listing)> {
+async fn claim_next(objects: &LogObjects<'_>, logged: &mut Logged, to_store: &Appender) -> Result<(u64, Listing)> {
     let mut before = objects.list_own().await?;
     if before.start_for(logged).is_err() {
         // The last leader may have been trimming it. If not, a claim could take the number of an entry that is late.
@@ -83,7 +83,7 @@ async fn claim_next(objects: &LogObjects<'_>, logged: &mut Logged, to_store: &Jo
 
 impl<'a> Log<'a> {
     /// Fences every earlier term, and brings the store up to date.
-    pub async fn open(store: &Store, all_objects: &'a Objects, to_store: Journal) -> Result<Self> {
+    pub async fn open(store: &Store, all_objects: &'a Objects, to_store: Appender) -> Result<Self> {
         let (store, logged) = (to_store.view(store), to_store.head().and_then(|head| head.logged));
         let left_at = to_store.head().and_then(|head| head.left_at());
         let mut logged = match logged {
@@ -183,8 +183,8 @@ impl<'a> Log<'a> {
         self.objects.trim(entry, self.check_passed().await?).await
     }
 
-    /// The term's journal, and the work behind it, which returns when the term is over.
-    pub fn into_journal(self) -> (Journal, impl Future<Output = Result<Infallible>>) {
+    /// The term's appender, and the work behind it, which returns when the term is over.
+    pub fn into_appender(self) -> (Appender, impl Future<Output = Result<Infallible>>) {
         let ((changes, taken), began) = (mpsc::unbounded_channel(), self.to_store.last_renewal.clone());
         // The lease begins with the first renewal after the claim has been seen to stand.
         let (renewed, last_renewal) = watch::channel(None);
@@ -198,7 +198,7 @@ impl<'a> Log<'a> {
                 ended = self.keep_trimming() => ended,
             }
         };
-        (Journal { term, changes, head, last_renewal, refusal: None }, work)
+        (Appender { term, changes, head, last_renewal, refusal: None }, work)
     }
 
     async fn keep_appending(&self, mut taken: mpsc::UnboundedReceiver<Change>) -> Result<Infallible> {

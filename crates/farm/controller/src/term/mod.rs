@@ -5,12 +5,13 @@
 //! of what the leader decided. Clocks decide when a takeover is tried, and for how long a leader may answer from its memory,
 //! but never whether a write is safe. A shared store may itself forget commits, which the [`Log`] makes up for.
 
+mod backend;
 mod lease;
 mod log;
 
 pub use log::{Log, Preview, preview};
 
-use crate::store::{Head, Logged, Store, Write};
+use crate::store::{FORMAT, Head, Logged, Store, Write};
 use lease::Renewal;
 use lockstep_api::{Error, ErrorKind, Result};
 use std::{convert::Infallible, time::Duration};
@@ -19,8 +20,6 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-/// The version of every record in the store. Each format only adds to the one before, so all open as they are.
-pub const FORMAT: u32 = 4;
 /// A leader commits at least this often.
 pub const RENEWAL: Duration = Duration::from_millis(500);
 /// The others look this often.
@@ -68,7 +67,7 @@ pub trait Candidate {
 }
 
 #[cfg(test)]
-pub async fn campaign(store: &Store, url: &str, process: u64, tell: impl Fn(Outlook)) -> Result<(Journal, Writer)> {
+pub async fn campaign(store: &Store, url: &str, process: u64, tell: impl Fn(Outlook)) -> Result<(Appender, Writer)> {
     struct Plain<F>(F);
     impl<F: Fn(Outlook)> Candidate for Plain<F> {
         fn tell(&self, outlook: Outlook) {
@@ -87,7 +86,7 @@ pub async fn stand(
     candidate: &impl Candidate,
     rest: Duration,
     lease_ends: &mut Instant,
-) -> Result<(Journal, Writer)> {
+) -> Result<(Appender, Writer)> {
     let (mut seen, mut since) = (None, Instant::now());
     let (mut made_room, mut is_read_only) = (None::<Instant>, false);
     // The nonce of a term to cut short.
@@ -162,8 +161,8 @@ pub async fn stand(
                     let (sender, changes) = mpsc::unbounded_channel();
                     let last_renewal = store.is_shared().then_some(last_renewal);
                     let (committed, head) = watch::channel(head);
-                    let journal = Journal { term, changes: sender, head: Some(head), last_renewal, refusal: None };
-                    return Ok((journal, Writer { committed, logged: None, changes, renewed }));
+                    let appender = Appender { term, changes: sender, head: Some(head), last_renewal, refusal: None };
+                    return Ok((appender, Writer { committed, logged: None, changes, renewed }));
                 }
                 Err(error) if error.kind == ErrorKind::StoreFull => {
                     if made_room.is_none_or(|then| then.elapsed() > ROOM_GAP) {
@@ -215,7 +214,7 @@ enum Change {
 }
 
 /// Takes a leader's changes, in order. The queue cannot grow for long: a store that is a lease behind ends the term.
-pub struct Journal {
+pub struct Appender {
     term: u64,
     changes: mpsc::UnboundedSender<Change>,
     /// As of the last commit that landed.
@@ -226,7 +225,7 @@ pub struct Journal {
     refusal: Option<Error>,
 }
 
-impl Journal {
+impl Appender {
     /// For reading a store that nobody can write. It drops every change.
     pub fn read_only(why: Error) -> Self {
         Self::draft(why).0
@@ -240,21 +239,17 @@ impl Journal {
         (Self { term: 0, changes, head: None, last_renewal: None, refusal: Some(why) }, take)
     }
 
-    /// Fails if the farm stands still, so that nobody waits for it.
-    pub fn check_writable(&self) -> Result<()> {
-        self.refusal.clone().map_or(Ok(()), Err)
-    }
-
+    #[cfg(test)]
     pub fn term(&self) -> u64 {
         self.term
     }
 
-    pub fn head(&self) -> Option<Head> {
+    fn head(&self) -> Option<Head> {
         self.head.as_ref().map(|head| head.borrow().clone())
     }
 
     /// The store for this term to read, which never shows less than the term has committed.
-    pub fn view(&self, store: &Store) -> Store {
+    fn view(&self, store: &Store) -> Store {
         store.as_of(self.head.clone())
     }
 
@@ -263,18 +258,12 @@ impl Journal {
     }
 
     /// Returns once no rival can have taken over yet. A leader that was paused must not answer before that.
-    pub async fn still_leads(&self) -> Result<()> {
+    async fn still_leads(&self) -> Result<()> {
         if let Some(mut last_renewal) = self.last_renewal.clone() {
             let renewed = last_renewal.wait_for(|began| began.is_some_and(Renewal::is_fresh)).await;
             renewed.map_err(|_| ErrorKind::Unavailable.because("the controller no longer leads"))?;
         }
         Ok(())
-    }
-
-    /// Returns once the leader can answer. Nobody is to blame for a silence that lasts until then.
-    pub async fn can_answer(&self) -> Result<()> {
-        self.still_leads().await?;
-        self.durable().await
     }
 
     /// Queues a few writes, which land together or not at all.
@@ -293,7 +282,7 @@ impl Journal {
     }
 }
 
-/// Commits a [`Journal`]'s changes, many to a transaction.
+/// Commits an [`Appender`]'s changes, many to a transaction.
 pub struct Writer {
     committed: watch::Sender<Head>,
     /// For the next commit's head.
@@ -386,15 +375,15 @@ mod tests {
     #[tokio::test]
     async fn a_deposed_leader_cannot_write_a_second_verdict() {
         let store = Store::in_memory();
-        let (old_journal, old_writer) = campaign(&store, "old", 1, |_| {}).await.unwrap();
-        let (new_journal, new_writer) = campaign(&store, "new", 2, |_| {}).await.unwrap();
-        new_journal.write([Write::put("verdict/0".to_owned(), &"pass")]);
+        let (old_appender, old_writer) = campaign(&store, "old", 1, |_| {}).await.unwrap();
+        let (new_appender, new_writer) = campaign(&store, "new", 2, |_| {}).await.unwrap();
+        new_appender.write([Write::put("verdict/0".to_owned(), &"pass")]);
         tokio::select! {
             Err(error) = new_writer.run(&store) => panic!("{error}"),
-            durable = new_journal.durable() => durable.unwrap(),
+            durable = new_appender.durable() => durable.unwrap(),
         }
-        old_journal.write([Write::put("verdict/0".to_owned(), &"fail")]);
-        let durable = old_journal.durable();
+        old_appender.write([Write::put("verdict/0".to_owned(), &"fail")]);
+        let durable = old_appender.durable();
         assert_eq!(old_writer.run(&store).await.unwrap_err().message, "another controller leads");
         assert!(durable.await.is_err());
         assert_eq!(store.all::<String>("verdict/").await.unwrap(), [("0".to_owned(), "pass".to_owned())]);
@@ -424,13 +413,13 @@ mod tests {
     #[tokio::test]
     async fn writes_to_one_key_share_a_commit_and_the_last_wins() {
         let store = Store::in_memory();
-        let (journal, writer) = campaign(&store, "only", 1, |_| {}).await.unwrap();
-        (0..500).for_each(|value| journal.write([Write::put("a/kept".to_owned(), &value)]));
-        journal.write([Write::put("a/brief".to_owned(), &0)]);
-        journal.write([Write::Delete("a/brief".to_owned())]);
+        let (appender, writer) = campaign(&store, "only", 1, |_| {}).await.unwrap();
+        (0..500).for_each(|value| appender.write([Write::put("a/kept".to_owned(), &value)]));
+        appender.write([Write::put("a/brief".to_owned(), &0)]);
+        appender.write([Write::Delete("a/brief".to_owned())]);
         tokio::select! {
             Err(error) = writer.run(&store) => panic!("{error}"),
-            durable = journal.durable() => durable.unwrap(),
+            durable = appender.durable() => durable.unwrap(),
         }
         assert_eq!(store.all::<u32>("a/").await.unwrap(), [("kept".to_owned(), 499)]);
         assert_eq!(serde_json::from_slice::<Head>(&store.head().await.unwrap().unwrap()).unwrap().commits, 1);
@@ -439,13 +428,13 @@ mod tests {
     #[tokio::test]
     async fn writes_land_in_order_across_groups_and_pages() {
         let store = Store::in_memory();
-        let (journal, writer) = campaign(&store, "only", 1, |_| {}).await.unwrap();
-        journal.write([Write::put("a/early".to_owned(), &0), Write::put("ab/kept".to_owned(), &0)]);
-        journal.write([Write::delete_under("a/")]);
-        (0..4500).for_each(|index| journal.write([Write::put(format!("a/{index:04}"), &index)]));
+        let (appender, writer) = campaign(&store, "only", 1, |_| {}).await.unwrap();
+        appender.write([Write::put("a/early".to_owned(), &0), Write::put("ab/kept".to_owned(), &0)]);
+        appender.write([Write::delete_under("a/")]);
+        (0..4500).for_each(|index| appender.write([Write::put(format!("a/{index:04}"), &index)]));
         tokio::select! {
             Err(error) = writer.run(&store) => panic!("{error}"),
-            durable = journal.durable() => durable.unwrap(),
+            durable = appender.durable() => durable.unwrap(),
         }
         assert!(store.all::<u32>("a/").await.unwrap().into_iter().map(|(_, value)| value).eq(0..4500));
         assert_eq!(store.all::<u32>("ab/").await.unwrap().len(), 1);

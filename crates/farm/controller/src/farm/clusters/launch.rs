@@ -1,7 +1,7 @@
 //! Starting a cluster on its hosts, and asking things of its parts.
 
-use super::Origin;
-use crate::{budget::LAUNCHES, farm::Leader, http::Keeper};
+use super::{Keeper, Origin};
+use crate::{budget::LAUNCHES, farm::Leader};
 use futures_util::future::{join_all, try_join_all};
 use lockstep_api::{
     self as api, ClusterId, Error, ErrorKind, Result,

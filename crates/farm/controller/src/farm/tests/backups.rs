@@ -233,8 +233,8 @@ async fn a_callers_removal_is_work_that_no_late_log_may_undo_and_the_farms_own_i
         let stores = Stores::new();
         let id = stores.lead(async |leader| add_callers(leader).await).await;
         stores.lead(async |leader| end(leader, id).await).await;
-        let (journal, mut take) = term::Journal::draft(ErrorKind::StoreFull.because("it only takes notes"));
-        let leader = Leader::load(stores.controller.clone(), journal).await.unwrap();
+        let (journal, mut take) = term::Appender::draft(ErrorKind::StoreFull.because("it only takes notes"));
+        let leader = stores.load(journal).await.unwrap();
         match is_asked {
             true => Steering::of(&leader).remove(id).await.unwrap(),
             false => leader.discard(&mut leader.farm(), id, Vec::new()),
@@ -277,8 +277,8 @@ async fn a_failure_does_not_hide_an_ending_that_an_earlier_release_did_not_name(
 #[tokio::test]
 async fn a_drain_is_work_that_no_late_log_may_undo() {
     let stores = Stores::new();
-    let (journal, mut take) = term::Journal::draft(ErrorKind::StoreFull.because("it only takes notes"));
-    let leader = Leader::load(stores.controller.clone(), journal).await.unwrap();
+    let (journal, mut take) = term::Appender::draft(ErrorKind::StoreFull.because("it only takes notes"));
+    let leader = stores.load(journal).await.unwrap();
     let _agent = crate::farm::hosts::fake::FakeAgent::join(&leader, HOST);
     assert!(!take().iter().flatten().any(Write::is_work));
     for drain in [true, false] {

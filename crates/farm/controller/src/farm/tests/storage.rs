@@ -237,8 +237,8 @@ async fn a_task_that_panics_ends_the_term() {
 async fn a_farm_that_can_only_be_read_does_not_guess_the_state_of_a_live_cluster() {
     let stores = Stores::new();
     stores.lead(async |leader| add_callers(leader).await).await;
-    let journal = term::Journal::read_only(ErrorKind::StoreFull.because("it is full"));
-    let reader = Leader::load(stores.controller.clone(), journal).await.unwrap();
+    let journal = term::Appender::read_only(ErrorKind::StoreFull.because("it is full"));
+    let reader = stores.load(journal).await.unwrap();
     let states: Vec<_> = Inspector::of(&reader).list().map(|cluster| cluster.unwrap().state).collect().await;
     assert_eq!(states, [lockstep_api::ClusterState::Unreadable]);
 }

@@ -21,14 +21,14 @@ impl Stores {
     }
 
     /// Does the work in a new term, unless that ends first.
-    async fn term<T>(&self, snapshot: bool, work: impl AsyncFnOnce(&Journal) -> Result<T>) -> Result<T> {
+    async fn term<T>(&self, snapshot: bool, work: impl AsyncFnOnce(&Appender) -> Result<T>) -> Result<T> {
         let (journal, writer) = campaign(&self.store, "leader", 1, |_| {}).await?;
         let lead = async {
             let log = Log::open(&self.store, &self.objects, journal).await?;
             if snapshot {
                 log.snapshot(log.claim).await?;
             }
-            let (journal, logging) = log.into_journal();
+            let (journal, logging) = log.into_appender();
             tokio::select! { Err(error) = logging => Err(error), done = work(&journal) => done }
         };
         tokio::select! { Err(error) = writer.run(&self.store) => Err(error), done = lead => done }
@@ -53,12 +53,12 @@ impl Stores {
         panic!("something is still writing");
     }
 
-    async fn values(&self, journal: &Journal) -> Result<BTreeMap<String, usize>> {
+    async fn values(&self, journal: &Appender) -> Result<BTreeMap<String, usize>> {
         Ok(journal.view(&self.store).all("k/").await?.into_iter().collect())
     }
 }
 
-async fn put(journal: &Journal, name: &str, value: usize) -> Result<()> {
+async fn put(journal: &Appender, name: &str, value: usize) -> Result<()> {
     journal.write([Write::put(format!("k/{name}"), &value)]);
     journal.durable().await
 }
@@ -77,7 +77,7 @@ proptest::proptest! {
                 if let Some(back) = back {
                     stores.restore(back.get(&backups)).await;
                 }
-                let work = async |journal: &Journal| {
+                let work = async |journal: &Appender| {
                     assert!(journal.term() > std::mem::replace(&mut last_term, journal.term()));
                     assert_eq!(stores.values(journal).await?, model);
                     for (key, deletes) in changes {
@@ -105,7 +105,7 @@ async fn a_leader_whose_successor_is_forgotten_confirms_nothing() {
     let (journal, writer) = campaign(&stores.store, "old", 2, |_| {}).await.unwrap();
     let mut writing = Box::pin(writer.run(&stores.store));
     let log = tokio::select! { Err(error) = &mut writing => Err(error), log = Log::open(&stores.store, &stores.objects, journal) => log };
-    let ((journal, logging), before) = (log.unwrap().into_journal(), stores.backup().await);
+    let ((journal, logging), before) = (log.unwrap().into_appender(), stores.backup().await);
     stores.term(false, async |journal| put(journal, "verdict", 1).await).await.unwrap();
     stores.term(true, async |_| Ok(())).await.unwrap();
 
@@ -121,7 +121,7 @@ async fn a_leader_whose_successor_is_forgotten_confirms_nothing() {
 #[tokio::test]
 async fn a_leader_reads_nothing_from_a_store_that_has_gone_back() {
     let stores = Stores::new();
-    let work = async |journal: &Journal| {
+    let work = async |journal: &Appender| {
         let before = stores.backup().await;
         put(journal, "verdict", 1).await?;
         stores.restore(&before).await;
@@ -141,7 +141,7 @@ async fn a_lost_or_emptied_object_stops_only_a_store_that_lacks_it() {
 async fn damaged(name: &str, is_lost: bool) {
     let stores = Stores::new();
     let empty = stores.backup().await;
-    let work = async |journal: &Journal| {
+    let work = async |journal: &Appender| {
         let before = stores.backup().await;
         put(journal, "a", 1).await?;
         put(journal, "b", 2).await.map(|()| before)
@@ -183,8 +183,9 @@ async fn a_store_of_an_earlier_format_keeps_its_own_contents_and_terms() {
     let mark = Write::put(MARK.to_owned(), &serde_json::json!({"farm": 5}));
     let old = (Some(head), vec![mark, Write::put("k/old".to_owned(), &1)]);
     stores.restore(&old).await;
-    let work =
-        async |journal: &Journal| put(journal, "term", journal.term() as usize).await.map(|()| journal.term() as usize);
+    let work = async |journal: &Appender| {
+        put(journal, "term", journal.term() as usize).await.map(|()| journal.term() as usize)
+    };
     let term = stores.term(false, work).await.unwrap();
     assert!(term > 70);
     assert!(stores.term(false, async |journal| Ok(journal.term() as usize)).await.unwrap() > term);
@@ -218,7 +219,7 @@ async fn files_that_only_look_like_the_logs_stop_nobody() {
 #[tokio::test]
 async fn a_damaged_last_snapshot_is_not_taken_for_a_stray() {
     let stores = Stores::new();
-    let work = async |journal: &Journal| {
+    let work = async |journal: &Appender| {
         let before = stores.backup().await;
         put(journal, "a", 1).await.map(|()| before)
     };
@@ -259,7 +260,7 @@ impl Stores {
     }
 }
 
-async fn accept(journal: &Journal) -> Result<()> {
+async fn accept(journal: &Appender) -> Result<()> {
     journal.write([Write::put("batch/new".to_owned(), &()), Write::put("k/new".to_owned(), &0)]);
     journal.durable().await
 }
@@ -270,7 +271,7 @@ async fn an_old_or_empty_store_is_restored_from_a_log_that_comes_late() {
         let stores = Stores::new();
         stores.restore(&stores.two_commits().await[backup]).await;
         stores.rename("log", "away");
-        let meanwhile = async |journal: &Journal| {
+        let meanwhile = async |journal: &Appender| {
             put(journal, "housekeeping", 0).await.unwrap();
             stores.bring_log_back(is_mount);
             accept(journal).await
@@ -480,7 +481,7 @@ async fn a_store_that_cannot_be_written_is_not_shown_while_its_log_is_away() {
 async fn an_idle_leader_notices_a_successor_on_another_store() {
     let (old, mut new) = (Stores::new(), Stores::new());
     new.objects = old.objects.clone();
-    let idle = async |journal: &Journal| {
+    let idle = async |journal: &Appender| {
         accept(journal).await?;
         new.term(false, async |_| Ok(())).await?;
         sleep(Duration::from_secs(60)).await;
@@ -503,7 +504,8 @@ async fn a_store_that_cannot_be_written_is_shown_with_all_that_its_log_has() {
 #[tokio::test(start_paused = true)]
 async fn a_leader_whose_lease_has_lapsed_cannot_answer_though_it_has_nothing_to_commit() {
     let (renewed, last_renewal) = watch::channel(None);
-    let journal = Journal { last_renewal: Some(last_renewal), ..Journal::read_only(deposed()) };
+    let journal = Appender { last_renewal: Some(last_renewal), ..Appender::read_only(deposed()) };
+    let journal = journal.into_journal(&Store::in_memory());
     journal.durable().await.unwrap();
     tokio::time::timeout(LEASE, journal.can_answer()).await.unwrap_err();
     renewed.send_replace(Some(Renewal::now()));
@@ -650,7 +652,7 @@ async fn a_start_on_empty_stores_keeps_no_backup_from_being_restored_unless_it_t
         let backup = stores.backup().await;
         stores.rename("log", "lost");
         stores.restore(&(None, Vec::new())).await;
-        let meanwhile = async |journal: &Journal| {
+        let meanwhile = async |journal: &Appender| {
             journal.write([Write::put("host/a".to_owned(), &())]);
             if takes_work { accept(journal).await } else { journal.durable().await }
         };
@@ -666,7 +668,7 @@ async fn a_start_on_empty_stores_keeps_no_backup_from_being_restored_unless_it_t
 #[tokio::test]
 async fn a_change_that_etcd_would_refuse_stays_out_of_the_log() {
     let stores = Stores::new();
-    let large = async |journal: &Journal| {
+    let large = async |journal: &Appender| {
         put(journal, "a", 1).await?;
         journal.write([Write::Put("k/large".to_owned(), " ".repeat(1536 << 10) + "1")]);
         journal.durable().await
@@ -696,7 +698,7 @@ impl Stores {
 async fn a_commit_that_is_copied_over_a_claim_makes_two_histories() {
     for keeps_new in [false, true] {
         let stores = Stores::with_late_entries(4).await;
-        let meanwhile = async |journal: &Journal| {
+        let meanwhile = async |journal: &Appender| {
             accept(journal).await?;
             stores.bring_log_back(false);
             sleep(Duration::from_secs(60)).await;
@@ -737,7 +739,7 @@ async fn a_commit_that_is_copied_over_another_is_noticed() {
 async fn a_leader_with_nothing_to_write_notices_that_its_commit_was_copied_over() {
     let stores = Stores::with_late_entries(3).await;
     let log = stores.objects.own_logs(stores.store.name()).await.unwrap()[0];
-    let meanwhile = async |journal: &Journal| {
+    let meanwhile = async |journal: &Appender| {
         accept(journal).await?;
         while !stores.objects.log(stores.store.name(), log).list().await?.snapshots.iter().eq(&[4]) {
             sleep(SNAPSHOT_GAP).await;
@@ -756,7 +758,7 @@ async fn commits_of_another_history_are_not_replayed_after_the_stores_own() {
         let stores = Stores::new();
         stores.term(false, async |journal| put(journal, "a", 1).await).await.unwrap();
         let (old, log) = (stores.backup().await, stores.objects.own_logs(stores.store.name()).await.unwrap()[0]);
-        let late = async |journal: &Journal| {
+        let late = async |journal: &Appender| {
             put(journal, "b", 2).await?;
             if has_claim_between { Ok(()) } else { put(journal, "c", 3).await }
         };

@@ -85,7 +85,7 @@ async fn a_backup_from_just_before_an_upgrade_catches_up() {
 #[tokio::test]
 async fn a_copy_is_not_current_once_the_entries_that_it_lacks_are_trimmed() {
     let stores = Stores::new();
-    let work = async |journal: &Journal| {
+    let work = async |journal: &Appender| {
         let copy = stores.preview().await;
         put(journal, "a", 1).await?;
         put(journal, "b", 2).await.map(|()| copy)

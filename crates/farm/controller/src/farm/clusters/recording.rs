@@ -1,0 +1,42 @@
+//! Storing a cluster's recording, for others to follow.
+
+use crate::farm::{
+    Leader,
+    streams::{from_agents, unpacked},
+};
+use futures_util::{StreamExt, stream};
+use lockstep_api::{ClusterId, ErrorKind, Result, link::Target, results, upload};
+use lockstep_episode::{Episode, Follow, Source};
+use lockstep_record::recording::FOLDER;
+use std::sync::Arc;
+
+/// Whom a recording is stored for.
+#[derive(PartialEq)]
+pub enum Keeper {
+    Caller,
+    /// The farm may delete its own at once, so a mark keeps their digests apart from any that a caller relies on.
+    Farm,
+}
+
+impl Leader {
+    /// Stores the recording of a cluster that is paused or has a verdict, and gives the episode that replays it.
+    pub async fn keep_recording(self: &Arc<Self>, id: ClusterId, keeper: Keeper) -> Result<Episode> {
+        let archives = match from_agents(self, id, usize::MAX, Target::Recording).await? {
+            Some(parts) => stream::iter(parts).flatten().boxed(),
+            None => self.objects().output(id).await?.archives,
+        };
+        let folder = unpacked(archives).await?;
+        let pack = move || {
+            let recording = folder.path().join(FOLDER);
+            if keeper == Keeper::Farm {
+                std::fs::create_dir(recording.join("farm"))?;
+            }
+            Ok((results::read_episode(folder.path())?, upload::pack(&recording)?))
+        };
+        let packed: Result<_> = tokio::task::spawn_blocking(pack).await?;
+        let (episode, (file, digest)) =
+            packed.map_err(|_| ErrorKind::Conflict.because(format!("cluster {id} left no recording")))?;
+        self.objects().put_file(&digest, upload::body_of(file)).await?;
+        Ok(Episode { follow: Some(Follow { recording: Source::Stored(digest), until_ns: None }), ..episode })
+    }
+}
