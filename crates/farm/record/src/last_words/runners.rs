@@ -1,5 +1,5 @@
 //! Reads which tests failed, and why, from what test runners print: `go test`, `cargo test`, pytest, unittest, JUnit by
-//! itself or under Maven or Gradle, Node.js's own, and TAP.
+//! itself or under Maven or Gradle, Node.js's own, Ginkgo, GoogleTest, and TAP.
 
 use super::{
     Complaint,
@@ -35,6 +35,8 @@ enum Report {
     Trace(Box<Ending>),
     /// The last exception, whose lines begin with `E`, and the last place.
     Pytest,
+    /// The line after the first that ends with `Failure`, which has the place.
+    GoogleTest,
     /// The first line that begins so, once it is trimmed.
     LineAfter(&'static str),
 }
@@ -42,6 +44,7 @@ enum Report {
 #[derive(Clone, Copy, PartialEq)]
 enum List {
     Cargo,
+    Ginkgo,
     Junit,
     Pytest,
 }
@@ -63,10 +66,12 @@ fn title(line: &str, rule: char) -> Option<&str> {
 impl Runners {
     /// Says whether the line names a test that failed.
     pub fn add(&mut self, line: &str) -> bool {
-        let readers = [Self::go, Self::cargo, Self::pytest, Self::unittest, Self::junit, Self::tap, Self::node];
+        let readers =
+            [Self::go, Self::googletest, Self::cargo, Self::pytest, Self::unittest, Self::junit, Self::tap, Self::node];
         // That list holds whatever its tests have printed.
         let failed = match self.list {
             Some(List::Pytest) => self.pytest(line),
+            Some(List::Ginkgo) => self.ginkgo(line),
             _ => readers.into_iter().find_map(|read| read(self, line)),
         };
         // A panic's first line is a part of its report.
@@ -141,6 +146,11 @@ impl Runners {
                     note.place = place(line).filter(|place| place.contains(".py:")).or(note.place.take());
                 });
             }
+            Report::GoogleTest if self.previous.ends_with(": Failure") => {
+                let place = place(&self.previous);
+                return self.note(&test, |note| (note.place, note.message) = (place, rest.to_owned()));
+            }
+            Report::GoogleTest => {}
             Report::LineAfter(opening) => match rest.strip_prefix(*opening) {
                 // YAML gives a long text on the lines that follow.
                 Some("|-" | "|" | ">-") => *opening = "",
@@ -154,6 +164,9 @@ impl Runners {
     fn go(&mut self, line: &str) -> Option<String> {
         if let Some(test) = ["=== RUN ", "=== CONT ", "=== NAME "].iter().find_map(|it| line.strip_prefix(it)) {
             self.open(test.trim(), Report::GoLog);
+        } else if line.starts_with("Summarizing ") && (line.ends_with(" Failure:") || line.ends_with(" Failures:")) {
+            self.close();
+            self.list = Some(List::Ginkgo);
         } else if let Some(test) = between(line.trim_start(), "--- FAIL: ", " (") {
             return self.open(test, Report::GoLog);
         } else if let Some(test) =
@@ -168,6 +181,25 @@ impl Runners {
             return self.open_trace(&test);
         }
         None
+    }
+
+    /// Its list ends with the failure of the one Go test that runs all the specs, which says nothing more.
+    fn ginkgo(&mut self, line: &str) -> Option<String> {
+        let spec = |line: &str| Some(line.trim_start().strip_prefix('[')?.split_once("] ")?.1.to_owned());
+        if let Some(spec) = spec(&self.previous) {
+            self.note(&spec, |note| note.place = place(line.trim_start()));
+        } else if line.starts_with("--- FAIL: ") {
+            self.list = None;
+        }
+        spec(line)
+    }
+
+    fn googletest(&mut self, line: &str) -> Option<String> {
+        if let Some(test) = line.strip_prefix("[ RUN      ] ") {
+            self.open(test, Report::GoogleTest);
+        }
+        let test = line.strip_prefix("[  FAILED  ] ").filter(|_| line.ends_with(" ms)"))?;
+        Some(first_word(test).trim_end_matches(',').to_owned())
     }
 
     fn cargo(&mut self, line: &str) -> Option<String> {

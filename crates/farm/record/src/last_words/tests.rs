@@ -120,6 +120,28 @@ fn nextest_and_nodes_own_runner_name_each_test_that_failed() {
 }
 
 #[test]
+fn googletest_names_each_test_that_failed() {
+    let thrown = "Store.Elects | C++ exception with description \"no leader\" thrown in the test body.";
+    assert_eq!(sample!("googletest"), [thrown, "Store.Keeps | Expected equality of these values: | kv.cc:2"]);
+}
+
+/// This sample is written from the format, and not taken from a run.
+#[test]
+fn ginkgo_names_each_spec_that_failed() {
+    let lines = [
+        "Summarizing 2 Failures:",
+        "  [FAIL] store [It] keeps writes",
+        "  /src/a_test.go:5",
+        "  [TIMEDOUT] store [It] elects",
+        "  /src/a_test.go:7",
+        "FAIL! -- 1 Passed | 2 Failed | 0 Pending | 0 Skipped",
+        "--- FAIL: TestE2E (0.00s)",
+        "FAIL",
+    ];
+    assert_eq!(read(lines), ["store [It] elects |  | a_test.go:7", "store [It] keeps writes |  | a_test.go:5"]);
+}
+
+#[test]
 fn pythons_runners_name_each_test_that_failed() {
     let bare = ["TestLeader.test_read | KeyError: 'leader'", "test_lost[3] | AssertionError: lost 3 writes"];
     for found in [sample!("pytest"), sample!("pytest-short")] {
