@@ -9,7 +9,7 @@ A model that wrote none of those changes compared each edited test with its form
 | `a_guests_fault_is_in_force_when_its_write_returns` | the refused line has a newline | As strict under the new rule. It also showed that a refusal reaches a writer with no newline, which the next test shows at `close`. |
 | `no_fault_at_the_end_of_a_long_write_is_lost_or_taken_for_another` | one more `close`, and no notice of a wait | As strict: the same four faults in the same order, and the same outcome. That notice no longer exists. |
 | `a_muted_failure_is_counted_and_passes`, and `clean_search_is_checked` in `checks` | exit code 3 for 0 | Stricter, and each still takes only one code. |
-| `test_unseen_failures.py` | failures for warnings, and three more cases | Stricter. The counts are still exact. |
+| `test_unseen_failures.py` | failures for warnings, and three more cases | Stricter. The counts are still exact. `test_its_source_boots_again` still checks the clock, before it reads the report that its crash now needs. |
 | `last_words_name_the_cause` | two cases also have a place | Stricter. All ten cases are kept. |
 | `derived.rs`, `files.rs`, `properties.rs`, `streams.rs`, `starting.rs`, and the tests of the agent and the simulated search | new types and fields | No check changed. |
 

@@ -85,6 +85,21 @@ def test_unseen_after_a_copy_saw_an_earlier_crash(cluster):
         copy.wait()
     cluster.advance(10)
 
+@pytest.mark.episode("two.toml", vars={"act": "exit 9"})
+def test_second_crash(cluster):
+    cluster.advance(1)
+    with cluster.fork() as copy:
+        copy.wait()
+    cluster.advance(10)
+
+@pytest.mark.episode("two.toml", vars={"act": "true"})
+def test_same_crash_again(cluster):
+    cluster.advance(1)
+    with cluster.fork() as copy:
+        copy.wait()
+    cluster.restart("n")
+    cluster.advance(1)
+
 @pytest.mark.episode("two.toml")
 def test_report_of_a_copy_of_a_copy(cluster):
     cluster.advance(10)
@@ -182,7 +197,8 @@ def episodes(pytester: pytest.Pytester) -> None:
 def test_what_would_fail_a_run_fails_a_test_unless_it_read_a_report(pytester: pytest.Pytester) -> None:
     pytester.makepyfile(TESTS)
     result = pytester.runpytest_subprocess()
-    result.assert_outcomes(failed=11, errors=3, passed=12, warnings=0)
+    result.assert_outcomes(failed=13, errors=3, passed=12, warnings=0)
+    result.stdout.fnmatch_lines(["*did not pass: m exited with 9*", "*did not pass: n exited with 1*"])
     result.stdout.fnmatch_lines(
         ["the cluster broke 'one leader'*", "*did not pass: m exited with 7*", *["FAILED *test_unseen*"] * 7]
     )

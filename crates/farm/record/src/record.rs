@@ -101,6 +101,9 @@ pub struct Record {
     /// Until it ends, the cluster time and the reason of its first failure. With no verdict member it runs on after one.
     #[serde(default)]
     pub first_failure: Option<(u64, String)>,
+    /// The same of the last command that failed, also once it has ended.
+    #[serde(default)]
+    pub last_crash: Option<(u64, String)>,
     /// The same of the first fault that came to nothing, which would keep it from passing.
     #[serde(default)]
     pub first_missed_fault: Option<(u64, String)>,
@@ -322,6 +325,7 @@ impl Record {
         (self.seed, self.epoch_ns) = (self.seed.or(other.seed), self.epoch_ns.max(other.epoch_ns));
         self.differed |= other.differed;
         self.first_failure = self.first_failure.into_iter().chain(other.first_failure).min();
+        self.last_crash = self.last_crash.max(other.last_crash);
         self.first_missed_fault = self.first_missed_fault.into_iter().chain(other.first_missed_fault).min();
         self.first_unchecked = self.first_unchecked.into_iter().chain(other.first_unchecked).min();
         self.forced |= other.forced;

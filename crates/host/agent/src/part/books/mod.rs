@@ -154,6 +154,7 @@ impl Books {
     pub fn snapshot(&self) -> Record {
         let mut record = Record {
             assertions: self.world.assertions.clone(),
+            last_crash: self.world.last_crash(),
             cut_ports: self.world.switch.cut_ports.clone(),
             events: self.world.events.clone(),
             members: self.world.members.iter().map(|member| member.record.clone()).collect(),

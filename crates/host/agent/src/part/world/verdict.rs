@@ -54,6 +54,8 @@ pub(super) struct Findings {
     failure: Option<Failure>,
     /// The earliest of this part's members. The episode may end before the others hear of it.
     own_failure: Option<Failure>,
+    /// When a command of this part's members last failed, and how.
+    last_crash: Option<(u64, String)>,
     /// Why the episode ends with no verdict, as when a caller cancels it.
     pub cut_off: Option<(Cause, String)>,
 }
@@ -98,7 +100,13 @@ enum Command {
 
 impl Findings {
     pub fn new(members: usize) -> Self {
-        Self { fates: vec![Fate::default(); members], failure: None, own_failure: None, cut_off: None }
+        Self {
+            fates: vec![Fate::default(); members],
+            failure: None,
+            own_failure: None,
+            last_crash: None,
+            cut_off: None,
+        }
     }
 
     pub fn restarts(&self, member: u16) -> u32 {
@@ -135,6 +143,9 @@ impl Findings {
 
     /// Returns whether the other parts must hear of it.
     pub fn failed_here(&mut self, failure: &Failure) -> bool {
+        if failure.cause != Cause::Assertion {
+            self.last_crash = self.last_crash.take().max(Some((failure.at_ns, failure.reason.clone())));
+        }
         keep_earliest(&mut self.own_failure, failure)
     }
 }
@@ -196,6 +207,10 @@ impl World {
     /// When and how this part's members first failed the episode.
     pub fn first_failure(&self) -> Option<(u64, String)> {
         self.findings.own_failure.as_ref().map(|failure| (failure.at_ns, failure.reason.clone()))
+    }
+
+    pub fn last_crash(&self) -> Option<(u64, String)> {
+        self.findings.last_crash.clone()
     }
 
     /// A line that is still being written does not count.
