@@ -107,12 +107,14 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [What only 60 machines showed](sixty-machines.md)
 - [When etcd forgets](forgetful-etcd.md)
 - [Telling a new farm from a missing store](farm-identity.md)
+- [The object store as the only truth](one-truth.md): *decided, and not yet built*
 - [A farm of small hosts](small-hosts.md)
 - [Where fifty kubeadm files spend their time](last-wave.md)
 
 ## Interfaces
 
 - [Reading episode files](episode-files.md)
+- [Folders and lists of episode files](folders-of-episodes.md)
 - [The Python client](python-client.md)
 - [Real pipes for `exec`, and output that outlasts its command](exec-pipes.md)
 - [Connections that are kept alive](idle-connections.md)
