@@ -13,7 +13,7 @@ use std::{
 /// How many of those that pass for one reason are asked again in every round.
 const MOST_STAYING: usize = 8;
 
-/// When a claimant last got a place, counted in places. The default is never.
+/// When a claimant last got a place, or else when it came. If newcomers went first, a stream of them would starve the rest.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Served(u64);
 

@@ -434,8 +434,10 @@ impl<'a> Batches<'a> {
     }
 
     /// Does nothing if the batch of this id has the submission with this digest.
-    fn add(self, id: &str, batch: Batch, digest: &str) -> Result<()> {
-        match self.leader.farm().batches.entry(id.to_owned()) {
+    fn add(self, id: &str, mut batch: Batch, digest: &str) -> Result<()> {
+        let farm = &mut *self.leader.farm();
+        batch.queue.iter_mut().for_each(|queue| queue.served = farm.agenda.served.advance());
+        match farm.batches.entry(id.to_owned()) {
             Entry::Vacant(new) => self.leader.journal.write([new.insert(batch).save(id)]),
             Entry::Occupied(old) if old.get().record.removed => {
                 return Err(ErrorKind::Unavailable.because(format!("an earlier batch {id} is still being deleted")));

@@ -517,3 +517,26 @@ async fn a_small_batch_gets_its_turn_among_more_batches_than_places() {
     };
     placing(&Stores::new(), work).await;
 }
+
+#[tokio::test]
+async fn a_stream_of_new_batches_does_not_starve_an_old_one() {
+    let work = async |leader: &Arc<Leader>| {
+        const WAITING: usize = 20;
+        submit(leader, "old", &[PLAIN; 50], None).await;
+        for nth in 0..WAITING {
+            submit(leader, &format!("first{nth}"), &[PLAIN], None).await;
+        }
+        let (mut agent, mut turns) = (FakeAgent::join(leader, "a"), 0);
+        for nth in 0..3 * WAITING {
+            let id = agent.launch().await;
+            if leader.farm().clusters[&id].batch().is_some_and(|batch| batch == "old") {
+                turns += 1;
+            } else {
+                submit(leader, &format!("next{nth}"), &[PLAIN], None).await;
+            }
+            agent.end(id, passed(0));
+        }
+        assert!(turns >= 2, "{turns}");
+    };
+    placing(&Stores::new(), work).await;
+}
