@@ -30,12 +30,12 @@ A controller serves a store only if neither its note nor the objects' mark names
 - A farm that this very process began yields to an older one that turns up. Otherwise a first start before the mount would make the mistake the noted farm, and refuse the real one.
 - `rm -r farm` and another `lockstep up` is everyday use. It starts anew if the whole folder is gone and the path still leads to the same place in its file system, since then no mount hides anything. `controller` makes no such exception.
 - Temporary farms note nothing. The project's tests and benchmarks keep their notes in their own folders.
-- With no home the note goes to `/var/tmp`, which is used only if this user owns the folder there. With nowhere to write, an existing farm is served and no new one is begun.
+- The note [also goes](bugs/bare-mount-point-with-the-home-on-it-is-a-new-farm.md) to `/var/tmp`, which is used only if this user owns the folder there. With nowhere to write, an existing farm is served and no new one is begun.
 
 ## Costs and limits
 
 A term begins with a few more reads of the store and of `v1/mark`, and an embedded store's leader now waits for S3 to answer one. A new farm flushes its mark and its note first. None of it was timed.
 
 A note is about 150 bytes and is never deleted, since a place that is gone looks like one that is not mounted. `/var/tmp` may be cleaned after weeks.
-The first start of this release at a place has no note. It is guarded only if the objects are elsewhere and are there. So is a container whose home does not last, and a folder under a new spelling through a link.
+The first start of this release at a place has no note. It is guarded only if the objects are elsewhere and are there. So is a container whose home does not last.
 A bucket that is emptied under an embedded store's running leader is not noticed.

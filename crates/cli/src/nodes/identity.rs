@@ -11,7 +11,7 @@ pub struct Forget {
     pub farm: Option<FarmId>,
 }
 
-/// Links are not followed, since where they lead may depend on what is mounted.
+/// Its links are kept, since where they lead may depend on what is mounted.
 pub fn notes_of_folder(folder: &Path) -> Result<Notes> {
     let folder: PathBuf = std::path::absolute(folder).map_err(Failure::bad_path(folder))?.components().collect();
     Ok(notes(folder.display().to_string()))
@@ -23,11 +23,10 @@ pub fn notes_of_bucket(location: &str) -> Notes {
     notes(format!("s3://{}{at}", location.trim_end_matches('/')))
 }
 
-/// A service's user often has no home that it can write to, and `/var/tmp` outlasts a reboot too.
+/// A service's user often has no home that it can write to, or has it on the farm's own disk. `/var/tmp` outlasts a reboot too.
 fn notes(place: String) -> Notes {
-    let homeless = format!("/var/tmp/lockstep-farms-{}", rustix::process::geteuid().as_raw()).into();
-    Notes::new(
-        place,
-        dirs::state_dir().map(|state| state.join("lockstep/farms")).into_iter().chain([homeless]).collect(),
-    )
+    let shared = format!("/var/tmp/lockstep-farms-{}", rustix::process::geteuid().as_raw()).into();
+    let folders = dirs::state_dir().map(|state| state.join("lockstep/farms")).into_iter().chain([shared]);
+    let is_chosen = std::env::var_os("XDG_STATE_HOME").is_some();
+    Notes::new(place, folders.collect(), if is_chosen { 1 } else { 2 })
 }

@@ -151,6 +151,36 @@ fn a_controller_with_no_home_keeps_its_note_elsewhere_or_begins_no_farm() {
 }
 
 #[test]
+fn a_bare_mount_point_is_refused_though_the_home_is_on_the_same_disk() {
+    let nodes = Nodes::new(1);
+    let start = || {
+        let listen = nodes.controller_address(0);
+        let script = format!(
+            "mkdir -p var mnt && mount --bind var /var/tmp && unset XDG_STATE_HOME && \
+             HOME=$PWD/mnt exec \"$0\" controller --listen {listen} --data mnt/data"
+        );
+        launch(&nodes, nodes.other_command("unshare", &["--map-root-user", "--mount", "sh", "-c", &script, BINARY]))
+    };
+    let controller = start();
+    nodes.leader(&[0]);
+    drop(controller);
+    nodes.shell("mv mnt disk");
+    let _controller = start();
+    assert!(refusal(&nodes).contains("is missing or empty"));
+}
+
+#[test]
+fn a_bare_mount_point_is_refused_by_any_name() {
+    let nodes = Nodes::new(1);
+    nodes.shell("mkdir mnt other; ln -s mnt link");
+    submit_and_stop(&nodes, &["--data", "link/data"], "before");
+    nodes.shell("mv mnt disk; mkdir mnt");
+    for name in ["link/data", "mnt/data", "other/../mnt/data"] {
+        assert!(refused(&nodes, &["--data", name]).1.contains("is missing or empty"));
+    }
+}
+
+#[test]
 fn up_refuses_a_bare_folder_but_starts_anew_where_its_whole_folder_was_deleted() {
     let scratch = Scratch::new();
     let is_served = |before: &str| {

@@ -2,6 +2,7 @@
 
 use super::FarmId;
 use crate::objects::{check_version, origin};
+use itertools::Itertools;
 use lockstep_api::{ErrorKind, Result};
 use serde::{Deserialize, Serialize};
 use std::{
@@ -13,7 +14,7 @@ use std::{
 
 const VERSION: u32 = 1;
 
-#[derive(Serialize, Deserialize, PartialEq)]
+#[derive(Serialize, Deserialize)]
 struct Note {
     version: u32,
     place: String,
@@ -26,8 +27,9 @@ struct Note {
 pub struct Notes {
     /// A folder's absolute path, or a bucket's URL.
     pub(super) place: String,
-    /// All are read, and the first that can be is written.
+    /// All are read, and the first that can be are written.
     folders: Vec<PathBuf>,
+    copies: usize,
 }
 
 /// Another user may have made one that is in a shared folder.
@@ -41,17 +43,25 @@ fn make(folder: &Path) -> io::Result<tempfile::NamedTempFile> {
 }
 
 impl Notes {
-    pub fn new(place: String, folders: Vec<PathBuf>) -> Self {
-        Self { place, folders }
+    pub fn new(place: String, folders: Vec<PathBuf>, copies: usize) -> Self {
+        Self { place, folders, copies }
     }
 
-    fn file(&self, folder: &Path) -> PathBuf {
-        folder.join(format!("{}.json", &blake3::hash(self.place.as_bytes()).to_hex()[..32]))
+    /// A folder is noted as it was named, and as where that leads, so that another name for it finds the note too.
+    fn files(&self, folder: &Path) -> Vec<PathBuf> {
+        let names = [self.place.clone()].into_iter().chain(self.resolved().map(|path| path.display().to_string()));
+        names
+            .dedup()
+            .map(|name| folder.join(format!("{}.json", &blake3::hash(name.as_bytes()).to_hex()[..32])))
+            .collect()
     }
 
     fn read(&self) -> Result<Option<Note>> {
-        for file in self.folders.iter().filter(|folder| is_own(folder)).map(|folder| self.file(folder)) {
-            let refuse = |why: String| ErrorKind::BadInput.because(format!("cannot read {}: {why}", file.display()));
+        for file in self.folders.iter().filter(|folder| is_own(folder)).flat_map(|folder| self.files(folder)) {
+            let refuse = |why: String| {
+                let help = "If the farm's disks are mounted, delete it";
+                ErrorKind::BadInput.because(format!("cannot read the note {}: {why}. {help}", file.display()))
+            };
             let note: Note = match fs::read(&file) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
                 Err(error) => return Err(refuse(error.to_string())),
@@ -68,10 +78,15 @@ impl Notes {
         Ok(self.read()?.map(|note| note.farm))
     }
 
-    fn origin(&self) -> Option<String> {
+    /// The folder's path with no links in it, as far as it exists.
+    fn resolved(&self) -> Option<PathBuf> {
         let place = Some(Path::new(&self.place)).filter(|place| place.is_absolute())?;
         let nearest = place.ancestors().find(|folder| folder.symlink_metadata().is_ok())?;
-        origin(&nearest.canonicalize().ok()?.join(place.strip_prefix(nearest).ok()?))
+        Some(nearest.canonicalize().ok()?.components().chain(place.strip_prefix(nearest).ok()?.components()).collect())
+    }
+
+    fn origin(&self) -> Option<String> {
+        origin(&self.resolved()?)
     }
 
     /// That farm, if its whole folder has gone from a file system that is still there. No mount will bring it back.
@@ -87,20 +102,22 @@ impl Notes {
 
     pub(super) fn write(&self, farm: FarmId) -> Result<()> {
         let note = Note { version: VERSION, place: self.place.clone(), farm, origin: self.origin() };
-        if self.read()?.as_ref() == Some(&note) {
-            return Ok(());
-        }
-        let write = |folder: &PathBuf| -> io::Result<()> {
+        let json = serde_json::to_vec(&note)?;
+        let write = |folder: &Path, file: &PathBuf| -> io::Result<()> {
+            if is_own(folder) && fs::read(file).is_ok_and(|old| old == json) {
+                return Ok(());
+            }
             let mut draft = make(folder)?;
-            draft.write_all(&serde_json::to_vec(&note)?)?;
+            draft.write_all(&json)?;
             draft.as_file().sync_all()?;
-            draft.persist(self.file(folder))?;
+            draft.persist(file)?;
             // Any of them may be new.
             folder.ancestors().filter_map(|folder| File::open(folder).ok()).for_each(|folder| drop(folder.sync_all()));
             Ok(())
         };
-        let is_written = self.folders.iter().any(|folder| write(folder).is_ok());
-        is_written.then_some(()).ok_or_else(|| self.unwritable())
+        let is_written = |folder: &&PathBuf| self.files(folder).iter().all(|file| write(folder, file).is_ok());
+        let copies = self.folders.iter().filter(is_written).take(self.copies).count();
+        (copies > 0).then_some(()).ok_or_else(|| self.unwritable())
     }
 
     pub(super) fn unwritable(&self) -> lockstep_api::Error {

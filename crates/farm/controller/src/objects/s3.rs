@@ -221,7 +221,7 @@ mod tests {
         let put = move |body| async move { (headers, *mark.lock() = Some(body)) };
         let objects = serve(axum::Router::new().route("/b/v1/mark", axum::routing::get(get).put(put))).await;
         let (store, folder) = (crate::Store::in_memory(), tempfile::tempdir().unwrap());
-        let identity = crate::Identity::new(crate::Notes::new("place".to_owned(), vec![folder.path().into()]), None);
+        let identity = crate::Identity::new(crate::Notes::new("place".to_owned(), vec![folder.path().into()], 1), None);
         assert_eq!(identity.check(&store, &objects).await, Ok(()));
         let named = crate::store::Write::put(crate::store::MARK.to_owned(), &serde_json::json!({ "farm": 5 }));
         store.swap(None, b"{}", &[named]).await.unwrap();
