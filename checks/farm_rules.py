@@ -10,6 +10,8 @@ from run_rules import last_verdicts, was_cancelled
 MIB = 1 << 20
 ALLOWED_GROWTH = {"descriptors": 24, "threads": 64, "mounts": 0, "memory": 64 * MIB, "disk": 16 * MIB, "keys": 0}
 """Over the idle farm's first measurement. It is for pools and caches, so it does not grow with the length of a run."""
+CANCEL_SECONDS = 4.9
+"""A cancellation waits 5 s for its episodes to stop. If the recorder had its reply sooner, none may still be running."""
 
 
 def one_verdict_each(batch: Batch) -> Iterator[str]:
@@ -41,7 +43,9 @@ def batch_end_is_final(batch: Batch) -> Iterator[str]:
         yield f"its states were {states}"
     if batch["cancelled_at"] is not None:
         counts = [len(verdicts) for verdicts in batch["readings"][batch["cancelled_at"] :]]
-        if counts and max(counts) - min(counts) > batch.get("stopping", 0):
+        told, answered = batch.get("stopping_dates", (0, 0))
+        stopping = batch.get("stopping", 0) if answered - told >= CANCEL_SECONDS else 0
+        if counts and max(counts) - min(counts) > stopping:
             yield f"after it was cancelled, it had {counts} verdicts"
 
 

@@ -255,6 +255,13 @@ def verdict_after_cancelling(record: Record) -> None:
     verdicts.append(record.batch()["readings"][-1][0] | {"seq": len(verdicts)})
 
 
+def verdict_that_a_quick_cancel_calls_running(record: Record) -> None:
+    verdict_after_cancelling(record)
+    batch = record.cancelled_batch()
+    told = batch["stopping_dates"][0]
+    batch["stopping"], batch["stopping_dates"] = 100, (told, told + 1)
+
+
 def verdict_that_collect_missed(record: Record) -> None:
     next(e for e in record.entries if e["kind"] == "batch" and "collected" in e)["collected"].pop()
 
@@ -575,6 +582,7 @@ PLANTS = [
     (changed_output, "verdicts_stay"),
     (cancelled_batch_that_runs_again, "batch_end_is_final"),
     (verdict_after_cancelling, "batch_end_is_final"),
+    (verdict_that_a_quick_cancel_calls_running, "batch_end_is_final"),
     (verdict_that_collect_missed, "collect_is_whole"),
     (part_of_an_abandoned_fork, "forks_are_all_or_none"),
     (return_of_the_removed, "stays_removed"),

@@ -9,3 +9,7 @@
 **Fix.** In a cancelled batch, each trunk that is still being stopped counts as running. The rule is unchanged.
 
 **Test.** `farm_waiting::so_does_a_trunk_which_counts_as_running_until_then`, which reads 0 without the fix. **Cost:** none.
+
+**A second opinion on the rule,** by a model that did not write it. It allowed as many late verdicts as the reply said were running, so a farm that went on and said so would have passed.
+A cancellation waits 5 s, so the rule now allows none if the recorder's own clock shows a quicker reply. Only after a full wait does the reply's count apply, as a promise that the farm is held to.
+`verdict_that_a_quick_cancel_calls_running` plants the difference.
