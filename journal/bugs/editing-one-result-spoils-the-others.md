@@ -33,3 +33,4 @@ The argument above holds only while the one copy belongs to a result. It also mi
   Folders that are moved away together still share their copy, and have left its spare behind.
 - **Argued, and not built:** Folders that always only name one copy would stop standing alone, and moving one out of `out` is far more common than a forced edit.
   Parity blocks would mend a changed byte in little room, but not a file that is overwritten. An immutable file needs root.
+- **Since then:** Folders that only named the spare [lost it when they were moved](moved-results-lose-their-only-upload.md), so each now has a link to it.

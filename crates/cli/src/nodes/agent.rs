@@ -45,6 +45,9 @@ pub struct Agent {
     /// Then remove this folder, since the parent no longer can
     #[arg(long, hide = true, requires = "supervised")]
     temporary: Option<PathBuf>,
+    /// The farm lasts, and keeps its uploads in this folder on the same disk
+    #[arg(long, hide = true, requires = "supervised")]
+    uploads: Option<PathBuf>,
 }
 
 impl Agent {
@@ -63,7 +66,8 @@ impl Agent {
             cache_bytes: self.cache,
             trunk_bytes: self.trunk_memory,
             shelf: self.temporary.as_ref().map(|_| crate::connection::shelf()).unwrap_or_default(),
-            shares_disk: self.supervised,
+            is_temporary: self.supervised && self.uploads.is_none(),
+            uploads: self.uploads,
             flush_before_resume: self.flush_before_resume,
         })?;
         let mut runtime = tokio::runtime::Builder::new_current_thread();

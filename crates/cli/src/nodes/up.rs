@@ -10,7 +10,7 @@ use crate::{
     print::{Printer, shell_word},
 };
 use lockstep_api::Client;
-use lockstep_controller::{Config, DiskSharing, Identity, Objects};
+use lockstep_controller::{Config, DiskSharing, FILES, Identity, Objects};
 use std::{
     fs,
     io::{self, Write},
@@ -68,14 +68,16 @@ impl Up {
         let token = fs::read_to_string(&token_file).map_err(Failure::bad_path(&token_file))?.trim().to_owned();
         controller::check_token(&token, self.listen)?;
         let sharing = if self.supervised { DiskSharing::Temporary } else { DiskSharing::Lasting };
-        let objects = Objects::beside_agents(&self.data.join("objects"), sharing)?;
+        let folder = self.data.join("objects");
+        let objects = Objects::beside_agents(&folder, sharing)?;
+        let flags = if self.supervised { Vec::new() } else { vec!["--uploads".into(), folder.join(FILES).into()] };
         let (listener, url) = controller::listen(self.listen)?;
         let variables = format!("{ENV_START}{url}\nexport LOCKSTEP_TOKEN={}\n", shell_word(&token));
         let ended = super::serve(controller::threads(), async {
             if let Some(identity) = &identity {
                 identity.check(&store, &objects).await?;
             }
-            let starting = Starting::agents(self.hosts.into(), &url, &token, &self.data, Vec::new())?;
+            let starting = Starting::agents(self.hosts.into(), &url, &token, &self.data, flags)?;
             let client = Client::new(&url, &token)?;
             let config = Config {
                 store,

@@ -9,7 +9,7 @@ use std::{
     cell::{Cell, RefCell},
     collections::HashMap,
     fs::{self, File},
-    io::{self, Write},
+    io,
     path::{Path, PathBuf},
     rc::Rc,
 };
@@ -109,10 +109,10 @@ impl<'a> Uploads<'a> {
         }
         let shared = shared.get_or_try_init(|| self.share(archive, bytes)).await?.path().join(SHARED);
         if !shared.exists() {
-            let note = format!(
-                "The disk had room for only one copy: {}\n",
-                spares::path(Path::new("../.."), &archive.digest).display()
-            );
+            let folder = to.ancestors().nth(2).expect("an upload is in a folder of results");
+            spares::give(self.out, folder, &archive.digest).map_err(Failure::writing(folder))?;
+            let spare = spares::path(Path::new(".."), &archive.digest);
+            let note = format!("The disk had room for only one copy: {}\n", spare.display());
             return fs::write(to, note).map_err(Failure::writing(to));
         }
         match fs::hard_link(shared, to) {
@@ -135,11 +135,6 @@ impl<'a> Uploads<'a> {
         let kept = spawn_blocking(move || spares::keep(&out, &digest, &from, &drafts)).await;
         kept.map_err(Failure::writing(&spare))?.map_err(Failure::writing(&spare))?;
         if bytes > self.free_bytes() / 4 * 3 {
-            let _ = writeln!(
-                io::stderr(),
-                "note: the disk is nearly full, so these results replay only beside {}",
-                spare.display()
-            );
             return Ok(draft);
         }
         let shared = draft.path().join(SHARED);

@@ -45,6 +45,16 @@ fn an_edit_of_one_result_spoils_no_other_however_little_room_there_is() {
 }
 
 #[test]
+fn a_result_stands_alone_however_little_room_there_is() {
+    let scratch = Scratch::new();
+    scratch.write("e.toml", shell("cksum /data") + "files = { '/data' = 'data' }").write("other.toml", shell("true"));
+    let commands = "head -c 4000000 /dev/urandom > data; lockstep run e.toml --repeat 4 -o small
+                    cp -r small/e-0 copied; mkdir small/kept; mv small/e-* small/kept; lockstep run other.toml -o small
+                    for folder in copied small/kept/e-1; do rm -rf data .cache; lockstep replay $folder; done";
+    on_a_disk(&scratch, "7M", commands).exits(0);
+}
+
+#[test]
 fn a_temporary_farm_keeps_nothing_that_its_caller_has() {
     let scratch = Scratch::new();
     let branches: String = (0..30).map(|index| format!("[[branch]]\nname = 'b{index}'\n")).collect();
@@ -148,4 +158,31 @@ fn agents_that_share_a_disk_take_turns_with_what_fits_only_once() {
     let scratch = Scratch::new();
     scratch.write("e.toml", format!("warp = 'off'\n{}", shell("head -c 18M /dev/zero; sleep 1")));
     on_a_disk(&scratch, "50M", "TMPDIR=$PWD/small lockstep run e.toml --hosts 2 --repeat 2").exits(0);
+}
+
+/// Has another program take room under `lockstep up`, and give it back once the episode has lost two attempts to that.
+fn outlast_a_shortage(meanwhile: &str) {
+    let scratch = Scratch::new();
+    let commands = format!(
+        "up() {{
+           unshare --map-user=1000 --map-group=1000 \"$0\" up --data small/farm & farm=$!
+           until [ -e small/farm/env ]; do kill -0 $farm; sleep 0.1; done; . small/farm/env
+         }}
+         trap 'kill $farm' EXIT; up; head -c 60M /dev/zero > small/filler; {meanwhile}
+         lockstep run e.toml --batch b --detach
+         retries() {{ curl -sH \"Authorization: Bearer $LOCKSTEP_TOKEN\" $LOCKSTEP_SERVER/metrics | grep ^lockstep_retries_total; }}
+         until retries | grep -qv ' [01]$' || lockstep batches b | grep -q finished; do sleep 0.1; done
+         rm small/filler; lockstep collect b --brief"
+    );
+    on_a_disk(scratch.write("e.toml", printer("45M")), "100M", &commands).exits(0);
+}
+
+#[test]
+fn a_long_shortage_costs_a_farm_on_one_machine_no_episode() {
+    outlast_a_shortage("sleep 12");
+}
+
+#[test]
+fn nor_does_one_during_which_it_starts_again() {
+    outlast_a_shortage("kill $farm; wait $farm || true; up");
 }

@@ -1,8 +1,10 @@
 //! Compressed copies of the uploads that folders of results share. They lie beside those folders and belong to none, so
-//! nothing that is done to one result costs another its replay.
+//! nothing that is done to one result costs another its replay. Only on a disk with no room for an upload itself does
+//! each folder have a link to the spare too, so that it can be moved or copied alone.
 
 use crate::results::upload_path;
 use std::{
+    ffi::OsStr,
     fs::{self, File},
     io::{self, Write},
     os::unix::fs::PermissionsExt,
@@ -41,15 +43,21 @@ pub fn unpack(out: &Path, digest: &str, mut into: impl Write) -> io::Result<()> 
     if hasher.finalize().to_hex().as_str() == digest { Ok(()) } else { Err(io::ErrorKind::InvalidData.into()) }
 }
 
+fn digest_in(name: &OsStr) -> Option<&str> {
+    name.to_str()?.strip_suffix(EXTENSION)?.strip_suffix('.')
+}
+
+/// Has another folder hold a spare too, in no more room if it can.
+pub fn give(out: &Path, other: &Path, digest: &str) -> io::Result<()> {
+    fs::create_dir_all(other.join(FOLDER))?;
+    let (from, to) = (path(out, digest), path(other, digest));
+    fs::hard_link(&from, &to).or_else(|_| fs::copy(&from, &to).map(drop))
+}
+
 /// Gives another folder the same spares, before folders of results move there.
 pub fn share_with(out: &Path, other: &Path) -> io::Result<()> {
-    for spare in fs::read_dir(out.join(FOLDER)).into_iter().flatten() {
-        let (spare, folder) = (spare?, other.join(FOLDER));
-        fs::create_dir_all(&folder)?;
-        let (from, to) = (spare.path(), folder.join(spare.file_name()));
-        fs::hard_link(&from, &to).or_else(|_| fs::copy(&from, &to).map(drop))?;
-    }
-    Ok(())
+    let mut spares = fs::read_dir(out.join(FOLDER)).into_iter().flatten();
+    spares.try_for_each(|spare| digest_in(&spare?.file_name()).map_or(Ok(()), |digest| give(out, other, digest)))
 }
 
 /// Deletes those that no folder names any more.
@@ -58,7 +66,7 @@ pub fn sweep(out: &Path) -> io::Result<()> {
     let folders = fs::read_dir(out)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
     for spare in spares {
         let name = spare.file_name();
-        let Some((digest, EXTENSION)) = name.to_str().and_then(|name| name.split_once('.')) else { continue };
+        let Some(digest) = digest_in(&name) else { continue };
         let may_name = |folder: &PathBuf| folder.is_dir() && upload_path(folder, digest).try_exists().unwrap_or(true);
         if !folders.iter().any(may_name) {
             fs::remove_file(spare.path())?;

@@ -21,7 +21,7 @@ mod term;
 
 pub use http::openapi;
 pub use identity::{FarmId, Identity, Notes};
-pub use objects::{DiskSharing, Objects};
+pub use objects::{DiskSharing, FILES, Objects};
 pub use store::{Compaction, EtcdTls, Store};
 
 use credentials::Credentials;

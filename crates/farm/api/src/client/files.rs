@@ -181,7 +181,7 @@ impl Client {
 
     async fn unpack_spare(&self, path: &Path, digest: &str) -> Result<Option<Archive>> {
         // The folder may be a link to another disk, or be reached through a link.
-        let mut outs = path.ancestors().nth(3).map(Path::to_owned).into_iter().chain(results::out_of(path));
+        let mut outs = path.ancestors().skip(2).take(2).map(Path::to_owned).chain(results::out_of(path));
         let Some(out) = outs.find(|out| spares::path(out, digest).exists()) else { return Ok(None) };
         let (shelf, digest) = (self.shelf.clone(), digest.to_owned());
         let unpack = move || {

@@ -58,7 +58,8 @@ impl Draft {
             }
         };
         self.held_bytes = 0;
-        self.held.drain(..).try_for_each(|bytes| file.write_all(&bytes)).map(|()| file)
+        // The draft's name would make each try's error a new one.
+        self.held.drain(..).try_for_each(|bytes| file.as_file_mut().write_all(&bytes)).map(|()| file)
     }
 
     /// Gives `false` if it may not replace another, and its name is taken.

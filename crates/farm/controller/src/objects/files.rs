@@ -13,7 +13,8 @@ use serde_json::value::RawValue;
 use std::{ops::Range, os::unix::fs::MetadataExt, time::Duration};
 use tokio::{task::spawn_blocking, time::Instant};
 
-const FILES: &str = "v1/files";
+/// The folder of uploads among the objects.
+pub const FILES: &str = "v1/files";
 const SPARE: &str = "spare";
 const BATCHES: &str = "v1/batches";
 const LOOKS_AT_ONCE: usize = 16;

@@ -27,6 +27,7 @@ mod room;
 mod s3;
 mod seal;
 
+pub use files::FILES;
 pub(crate) use folder::{Outdated, origin};
 pub(crate) use label::Beginning;
 pub(crate) use log::{Changes, Lineage, Listing, LogObjects};

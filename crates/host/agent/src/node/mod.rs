@@ -67,8 +67,10 @@ pub struct Config {
     pub trunk_bytes: Option<u64>,
     /// For a temporary farm, where its caller leaves large uploads.
     pub shelf: Shelf,
-    /// The farm's objects are on its disk.
-    pub shares_disk: bool,
+    /// The folder of the farm's uploads, if that is on its disk.
+    pub uploads: Option<PathBuf>,
+    /// Its farm ends with one caller, so nobody will make room on its disk.
+    pub is_temporary: bool,
     pub flush_before_resume: bool,
 }
 
@@ -119,7 +121,8 @@ impl Node {
             cache_bytes,
             trunk_bytes,
             shelf,
-            shares_disk,
+            uploads,
+            is_temporary,
             flush_before_resume,
         } = config;
         if !lockstep_api::is_name(&name) {
@@ -157,7 +160,7 @@ impl Node {
             host,
             trunk_bytes: trunk_bytes.unwrap_or(agent.memory_bytes / 2),
             agent,
-            disk: Disk::new(data.work.clone(), shares_disk),
+            disk: Disk::new(data.work.clone(), uploads, is_temporary),
             data,
             cache,
             state: Mutex::default(),
