@@ -11,7 +11,7 @@ MIB = 1 << 20
 ALLOWED_GROWTH = {"descriptors": 24, "threads": 64, "mounts": 0, "memory": 64 * MIB, "disk": 16 * MIB, "keys": 0}
 """Over the idle farm's first measurement. It is for pools and caches, so it does not grow with the length of a run."""
 CANCEL_SECONDS = 4.9
-"""A cancellation waits 5 s for its episodes to stop. If the recorder had its reply sooner, none may still be running."""
+"""A cancellation waits 5 s for its episodes to stop. If its reply came sooner, none may still be running."""
 
 
 def one_verdict_each(batch: Batch) -> Iterator[str]:
