@@ -20,9 +20,12 @@
 
 - **What it found:** The searches all began at an entry, and so could not see code that was added to an open page. But the code is nearly always still there when its mapping or its process ends,
   and the end of a run ends every process. So all bytes of each open page are now searched then, and as it closes. That replaced the second search from a stale entry.
-- **Telling code from operands with no entry:** The page is decoded from its start, since decoding falls into step within a few instructions, and the instruction must lead on to a jump, a call or a return.
+- **Telling code from operands with no entry:** The page is decoded from its start, since decoding falls into step within a few instructions. The instruction must lead on to a jump or a return, and lie in no address.
   The code caches of two JVMs that had compiled 60 files (4,234 pages) and of Node (72) had no such bytes at all. We then gave each of their 3,307 near backward calls the offset that reads as `rdrand`:
-  one was taken for it. About one such call in 65,000 has that offset, so about one JVM in 100,000 would lose its replay that way. Bytes in tables were too rare to count.
+  one was taken for it, and none of Erlang's 174,573. About one such call in 65,000 has that offset.
+- **A wrong guess:** From the JVMs we took it that bytes in tables were too rare to matter, and let a conditional jump end the check. The RabbitMQ example then lost its replay in the first whole run of the tests.
+  Erlang's compiler puts tables of addresses among its code: with every module loaded it has 557,264 in 10,164 pages, and one read as `rdrand ecx; nop; lodsb; jg`. With the rule above none does, and 29 of 69,658 that
+  we planted do. So about one such Erlang in 1,500 would still lose its replay, by our arithmetic, and the report would name `rdrand`.
 - **Cost:** 2.5 ms for a JVM's 2,037 pages, once, off the cluster's clock. Pages of stubs are left out, so a process with no generated code pays nothing.
 - **Test:** `telltales::so_does_one_that_adds_code_to_a_page_which_has_run_often`, for an exit, `munmap`, `mprotect`, `exec` and the run's end. The third reproducer passed too. It now erases its code again, and stays open.
 - **Why the rest cannot be mended:** No setting of x86 that a process can reach makes `rdrand` trap, so only knowing each instruction before it runs would do. That takes two things.

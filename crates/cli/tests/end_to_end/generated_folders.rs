@@ -44,7 +44,10 @@ fn a_copy_leaves_out_what_the_kernel_makes_up() {
     for folder in ["run", "dev"] {
         farm.lockstep(&["cp", &format!("{id}:m:/{folder}"), "."]).ok();
     }
-    assert_eq!(farm.shell("cat run/pid; ls run").split_whitespace().collect::<Vec<_>>(), ["2", "lock", "pid"]);
+    assert_eq!(
+        farm.shell("cat run/pid; ls run").split_whitespace().collect::<Vec<_>>(),
+        ["2", "antithesis", "lock", "pid"]
+    );
     for path in MADE_UP.into_iter().chain(["/proc", "/sys/fs", "/run/lockstep", "/etc/mtab", "/dev/fd"]) {
         let said = farm.lockstep(&["cp", &format!("{id}:m:{path}"), "nothing"]).stderr;
         assert!(said.contains("makes it up"), "{path}: {said}");

@@ -91,8 +91,8 @@ pub fn find_from(code: &[u8], entry: usize) -> Option<Kind> {
 
 /// One whose bytes seldom come by chance, in code whose entries are not known.
 ///
-/// Decoding that starts at a wrong byte falls into step within a few instructions, so it passes over operands. And what
-/// follows one that was meant to run leads to a jump, a call or a return, which a table's bytes seldom do.
+/// Decoding that starts at a wrong byte falls into step within a few instructions, so it passes over operands. What follows
+/// one that was meant to run leads to a jump or a return, which a table's bytes seldom do. `code` starts at a multiple of eight.
 pub fn find_anywhere(code: &[u8]) -> Option<Kind> {
     let decoded = |at: usize| InstDecoder::default().decode_slice(&code[at..]).ok();
     let is_rare = |at: &usize| decoded(*at).is_some_and(|it| kind_of(&it).is_some() && is_rare_by_chance(it.opcode()));
@@ -101,7 +101,9 @@ pub fn find_anywhere(code: &[u8]) -> Option<Kind> {
     let past = |at: usize| at + decoded(at).filter(|_| code[at] != 0).map_or(1, |it| length(&it));
     let leads_on = |at: &usize| {
         let mut run = instructions(&code[*at..]).take_while(|(offset, _)| code[at + offset] != 0);
-        run.any(|(_, it)| it.opcode().is_jcc() || matches!(it.opcode(), Opcode::JMP | Opcode::CALL | Opcode::RETURN))
+        // Most tables among code hold addresses.
+        let is_in_address = matches!(code[at & !7..], [_, _, _, _, _, 1..=0x7f, 0, 0, ..]);
+        !is_in_address && run.any(|(_, it)| matches!(it.opcode(), Opcode::JMP | Opcode::RETURN))
     };
     let starts = core::iter::successors(Some(0), |&at| Some(past(at)).filter(|next| *next <= last));
     kind_of(&decoded(starts.filter(is_rare).find(leads_on)?)?)
@@ -237,6 +239,8 @@ mod tests {
         assert!(!found(&[&[0xe8], &rdrand[1..], &[0xff], ret]));
         assert!(!found(&[ret, rdrand, &[0; 8], ret]));
         assert!(!found(&[ret, &FNSTENV, ret]));
+        // Addresses in a switch's table, which go on as `nop; lodsb; jg` and as `ret`.
+        assert!([0x7fac_90f1_c70f_u64, 0x7fac_c3f1_c70f].iter().all(|it| !found(&[&it.to_le_bytes()])));
     }
 
     proptest! {
