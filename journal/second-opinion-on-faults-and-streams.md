@@ -13,6 +13,8 @@ A model that wrote none of those changes compared each edited test with its form
 | `last_words_name_the_cause` | two cases also have a place | Stricter. All ten cases are kept. |
 | `derived.rs`, `files.rs`, `properties.rs`, `streams.rs`, `starting.rs`, and the tests of the agent and the simulated search | new types and fields | No check changed. |
 
+`a_run_goes_on_past_a_muted_assertion_and_so_does_all_that_is_made_of_it` had not been seen to fail. With the binary of 4f9a60a0 it does: 3,236 branches are muted, and nothing is found.
+
 It also tried the real system, and found nothing wrong in these: sweeps over standing and added faults, with one digest on one host and on three; their replays, searches, shrinks and retries; twelve uses of
 `exec`'s pipes; a kept-alive Redis client across forks, restarts and freezes; and seventeen tests under the pytest plugin. What it found is in the entries of
 [stored partitions](bugs/stored-partitions-add-up-after-an-upgrade.md), [sweeps](bugs/sweep-passes-though-no-fault-acted.md), [drawn stops](bugs/drawn-undoing-ends-a-guests-stop.md),

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 
 /// A cause is among this many lines before a farewell, not counting the frames of stack traces.
 const LINES_KEPT: usize = 8;
-const PANICS: [&str; 5] = ["# Problematic frame:", "panic: ", "fatal error: ", "thread '", "Exception in thread "];
+const PANICS: [&str; 5] = ["# Problematic frame:", "panic: ", "fatal error: ", "thread '", "Exception in thread \""];
 const FAREWELLS: &str = "exit,shutting down,shutdown,shut down,abort,terminat,stopping,stopped,bye,clean,tear";
 const ALARMS: &str = "fatal,panic,critical,error,exception,assert,fail,corrupt";
 /// A line with only these words, and numbers, says that something failed and not what.
@@ -24,6 +24,8 @@ pub struct Ending {
     /// The first panic of the last burst.
     panic: Option<Said>,
     last_thrown: Option<Said>,
+    /// When a thread of Python's last raised. That may be the cause of the end, or harmless.
+    raised_ns: Option<u64>,
     /// The innermost frame so far of a Python traceback that has yet to name its exception.
     traceback: Option<String>,
 }
@@ -83,6 +85,9 @@ impl Ending {
         let is_old = |earlier: &Said| at_ns.saturating_sub(earlier.at_ns) > LAST_BURST_NS;
         self.panic.take_if(|panic| is_old(panic));
         self.follow_panic(at_ns, &text);
+        if text.starts_with("Exception in thread ") {
+            self.raised_ns = Some(at_ns);
+        }
         let is_indented = text.starts_with(char::is_whitespace);
         if let Some(place) = traces::place_of_python_frame(&text) {
             self.traceback = Some(place);
@@ -148,7 +153,9 @@ impl Ending {
         let alarms = || earlier().filter(|said| said.mentions(ALARMS) && !is_summary(&said.text));
         let says_nothing = |said: &Said| has_only(&said.text, &[SUMMARY_WORDS, FAREWELL_WORDS]);
         // An exception's message may have several lines, which come in one write.
-        let begun = self.last_thrown.as_ref().filter(|thrown| !said.is_thrown && thrown.at_ns == said.at_ns);
+        let has_raised = self.raised_ns.is_some_and(|at_ns| said.at_ns.saturating_sub(at_ns) <= LAST_BURST_NS);
+        let goes_with = |thrown: &&Said| !said.is_thrown && (has_raised || thrown.at_ns == said.at_ns);
+        let begun = self.last_thrown.as_ref().filter(goes_with);
         let cause = earlier()
             .find(|said| said.is_thrown)
             .or(begun)

@@ -111,6 +111,19 @@ fn an_exception_of_several_lines_keeps_its_first() {
 }
 
 #[test]
+fn a_python_threads_exception_counts_beside_the_last_line() {
+    let lines = [
+        "Exception in thread Thread-1 (work):",
+        "Traceback (most recent call last):",
+        "  File \"/usr/lib/python3.11/threading.py\", line 1038, in _bootstrap_inner",
+        "  File \"a.py\", line 3, in work",
+        "KeyError: 'leader'",
+        "lost a write",
+    ];
+    assert_eq!(read_timed((0..).zip(lines)), ["KeyError: 'leader' ... lost a write | a.py:3"]);
+}
+
+#[test]
 fn nextest_and_nodes_own_runner_name_each_test_that_failed() {
     let tests = |found: Vec<String>| Vec::from_iter(found.iter().map(|it| it.split(" | ").next().unwrap().to_owned()));
     assert_eq!(tests(sample!("nextest")), ["lost", "stale"]);
