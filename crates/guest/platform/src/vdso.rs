@@ -35,12 +35,25 @@ pub struct Clock {
     pub attention_ns: Cell<u64>,
     /// Each reading takes one. With none left it traps, as it does after a host tick, and past the [deadline](crate::deadline).
     pub steps_left: Cell<u64>,
-    /// What a reading costs.
+    /// The least that a reading costs.
     pub reading_ns: Cell<u64>,
     /// `CLOCK_REALTIME` at cluster time zero.
     pub epoch_ns: Cell<u64>,
     /// `CLOCK_MONOTONIC` at cluster time zero, wrapped.
     pub uptime_ns: Cell<u64>,
+}
+
+/// Spreads the bits of a time. What comes out in the top three is added to a reading's cost.
+const MIXER: u32 = 0x2c1b_3c6d;
+const JITTER_SHIFT: u32 = 29;
+
+impl Clock {
+    /// What a reading costs now, here and in the vDSO. Libraries for cryptography refuse a clock whose steps never vary.
+    #[inline]
+    pub fn next_reading_ns(&self) -> u64 {
+        let mixed = (self.now_ns.get() as u32).wrapping_mul(MIXER).swap_bytes().wrapping_mul(MIXER);
+        self.reading_ns.get() + u64::from(mixed >> JITTER_SHIFT)
+    }
 }
 
 pub static CLOCK: Global<Clock> = Global::new(Clock {
@@ -109,11 +122,17 @@ lockstep_vdso:
     .macro again start
     .byte 0xeb, \start - . - 1
     .endm
+    # Leaves in rax the time plus `Clock::next_reading_ns`.
+    .macro after_reading
+    mov rax, [rip + {clock} + {now}]
+    imul ecx, eax, {mixer}; bswap ecx; imul ecx, ecx, {mixer}; shr ecx, {jitter_shift}
+    add rax, rcx; add rax, [rip + {clock} + {reading}]
+    .endm
     # Pays for a reading, and leaves in rax cluster time plus the offset that rdx points at.
     .balign 64
 .Lread:
     mov r8, [rdx]; mov r9, rdi; mov r10, rsi
-    mov rax, [rip + {clock} + {now}]; add rax, [rip + {clock} + {reading}]
+    after_reading
     cmp rax, [rip + {clock} + {attention}]; jae 2f
     cmp qword ptr [rip + {clock} + {steps}], 0; je 2f
     cmp byte ptr [rip + {ticked}], 0; jne 2f
@@ -136,7 +155,7 @@ lockstep_vdso_paid:
     mov rdi, r9; mov rsi, r10
     cmp rax, [rip + {deadline} + {host}]; jae .Ltrap
     mov [rip + {deadline} + {met}], rax
-    mov rax, [rip + {clock} + {now}]; add rax, [rip + {clock} + {reading}]
+    after_reading
     jmp .Lpay
     # Splits rax into seconds in rdx and nanoseconds in rax.
     .macro split
@@ -212,6 +231,8 @@ lockstep_vsyscalls:
     attention = const offset_of!(Clock, attention_ns),
     steps = const offset_of!(Clock, steps_left),
     reading = const offset_of!(Clock, reading_ns),
+    mixer = const MIXER,
+    jitter_shift = const JITTER_SHIFT,
     epoch = const offset_of!(Clock, epoch_ns),
     uptime = const offset_of!(Clock, uptime_ns),
     trap_flag = const crate::cpu::TRAP_FLAG,

@@ -61,7 +61,7 @@ pub fn call_ns() -> u64 {
 
 #[inline]
 pub fn reading_ns() -> u64 {
-    CLOCK.reading_ns.get()
+    CLOCK.next_reading_ns()
 }
 
 /// Makes the fixed costs this share of their usual size.
