@@ -28,3 +28,9 @@
 - **Cost:** A run pays nothing. A replay may hold 256 MiB of copies, and one tick's more. Programs with such mappings, as under AddressSanitizer, now replay their preemptions in the shadow,
   at a fault for each return from another page. That was not measured.
 - **Left:** A store that rewrites its own instruction, and replays on CPUs with other vector registers, as above.
+
+## A third look
+
+- **The cost** was [a hundredfold under AddressSanitizer](sanitized-program-replays-a-hundred-times-slower.md), so the fix above was changed.
+- **A store that rewrites its own instruction** failed only since the thread still stood in the slot that had to be made anew. All that was left of that slot was its jump, so the thread now takes that first.
+  The test is `telltales::a_store_that_rewrites_itself_replays_in_a_loop_that_reads_it`, whose replay differed before.

@@ -1,6 +1,6 @@
 //! Instructions that show the host, and that do not trap, are made harmless or named in the report.
 
-use crate::support::{Scratch, programs::program_episode};
+use crate::support::{Scratch, programs::program_episode, repository};
 
 fn compiled(flags: &[&str]) -> Scratch {
     let scratch = Scratch::new();
@@ -46,6 +46,18 @@ fn so_does_one_that_also_has_aes_instructions() {
         scratch.run(&program_episode("1m", &["lsl"]), &[]).ok();
         let reason = scratch.report("episode")["not_replayable"].to_string();
         assert!(reason.contains("lsl"), "{flags:?}: {reason}");
+    }
+}
+
+#[test]
+fn so_does_one_in_go_assembly() {
+    let (scratch, folder) = (Scratch::new(), repository("crates/cli/tests/programs/go_telltale"));
+    for flags in ["", "-ldflags=-s", "-ldflags=-s -buildmode=pie"] {
+        let program = scratch.path("program");
+        scratch.shell(&format!("cd {folder:?} && CGO_ENABLED=0 go build -buildvcs=false {flags} -o {program:?}"));
+        scratch.run(&program_episode("1m", &[]), &[]).ok();
+        let reason = scratch.report("episode")["not_replayable"].to_string();
+        assert!(reason.contains("lsl"), "{flags}: {reason}");
     }
 }
 
@@ -149,5 +161,23 @@ fn a_loop_among_folded_mappings_replays() {
     let scratch = Scratch::new();
     scratch.compile("programs/folded_counter.c", &[]);
     scratch.run(&program_episode("1m", &[]), &[]).ok();
+    scratch.check_replay("episode", &[]);
+}
+
+/// The time limit of a test is what tells.
+#[test]
+fn a_loop_with_such_stores_that_calls_other_pages_is_not_left_to_a_shadow() {
+    let scratch = Scratch::new();
+    scratch.compile("programs/own_code.c", &["-pthread"]);
+    for way in ["far", "long", "many"] {
+        scratch.run(&program_episode("1m", &["calls", way]), &[]).ok();
+        scratch.check_replay("episode", &[]);
+    }
+}
+
+#[test]
+fn a_store_that_rewrites_itself_replays_in_a_loop_that_reads_it() {
+    let scratch = Scratch::new();
+    scratch.compile("programs/own_code.c", &["-pthread"]).run(&program_episode("1m", &["store"]), &[]).ok();
     scratch.check_replay("episode", &[]);
 }

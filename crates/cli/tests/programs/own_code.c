@@ -2,6 +2,7 @@
 #define _GNU_SOURCE
 #include <pthread.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
 #include <unistd.h>
@@ -26,16 +27,34 @@ static void take_checksums(void) {
     printf("%lx\n", sum);
 }
 
-// The same, where a replay could not undo its stores: they are too many, or among too many mappings or in too long a one.
-static void scatter_checksums(const char *way) {
-    long bytes = !strcmp(way, "far") ? 512 << 20 : !strcmp(way, "long") ? 65L << 30 : 1 << 20, mask = bytes > 1 << 30 ? 0xfffff : bytes - 1;
+// Memory in which stores are hard to undo: they are too many, or among too many mappings or in too long a one.
+static volatile char *awkward_heap(const char *way, long *mask) {
+    long bytes = !strcmp(way, "far") ? 512 << 20 : !strcmp(way, "long") ? 65L << 30 : 1 << 20;
+    *mask = bytes > 1 << 30 ? 0xfffff : bytes - 1;
     volatile char *heap = mmap(NULL, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
     for (int nth = 0; !strcmp(way, "many") && nth < 11000; nth++) mmap(NULL, 4096, nth % 2, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    return heap;
+}
+
+static void scatter_checksums(const char *way) {
+    long mask;
+    volatile char *heap = awkward_heap(way, &mask);
     unsigned long sum = 0;
     pthread_t thread;
     pthread_create(&thread, NULL, tick, NULL);
     while (ticks < 4)
         for (long at = 0; at < etext - __executable_start; at++) heap[at << 17 & mask] = sum = sum * 31 + __executable_start[at];
+    printf("%lx\n", sum);
+}
+
+// A loop with such stores that reads no code, and calls into libc in each round. From a shadow it would take hours.
+static void call_other_pages(const char *way) {
+    static long (*volatile size)(long) = labs;
+    long mask, sum = 0;
+    volatile char *heap = awkward_heap(way, &mask);
+    pthread_t thread;
+    pthread_create(&thread, NULL, tick, NULL);
+    for (long round = 0; ticks < 40; round++) heap[round << 17 & mask] = sum += size(round);
     printf("%lx\n", sum);
 }
 
@@ -115,6 +134,20 @@ static void take_checksums_across_pages(int is_within) {
     printf("%lx\n", sum);
 }
 
+// A generated loop that reads itself, and has a store that changes its own operand.
+static void take_checksums_of_a_store(void) {
+    extern const char storing[], storing_end[];
+    __asm__(".pushsection .rodata; storing: mov %rdi, %rax; addl $0x1234, 3f - 4(%rip); 3: xor %ecx, %ecx;"
+            "1: movzbl %cl, %edx; movzbl (%rsi, %rdx), %edx; imul $0x10001, %rax, %rax; add %rdx, %rax;"
+            "inc %ecx; cmp $1000000, %ecx; jne 1b; ret; storing_end: .popsection");
+    char *page = mmap(NULL, 4096, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    unsigned long sum = 0, (*pass)(unsigned long, char *) = memcpy(page, storing, storing_end - storing);
+    pthread_t thread;
+    pthread_create(&thread, NULL, tick, NULL);
+    while (ticks < 4) sum = pass(sum, page);
+    printf("%lx\n", sum);
+}
+
 static void generate(const char *way, const char *name) {
     int is_shared = !strcmp(way, "twice"), file = memfd_create("", 0), all = PROT_READ | PROT_WRITE | PROT_EXEC;
     if (ftruncate(file, 4096)) return;
@@ -152,6 +185,8 @@ int main(int count, char **arguments) {
     if (count == 1) take_checksums();
     else if (!strcmp(arguments[1], "pointers")) take_checksums_through_pointers();
     else if (!strcmp(arguments[1], "scatter")) scatter_checksums(arguments[2]);
+    else if (!strcmp(arguments[1], "store")) take_checksums_of_a_store();
+    else if (!strcmp(arguments[1], "calls")) call_other_pages(arguments[2]);
     else if (!strcmp(arguments[1], "busy")) add_to_busy_page(arguments[2], arguments[3]);
     else if (!strcmp(arguments[1], "compare")) return compare(*arguments[2] == '1');
     else if (!strcmp(arguments[1], "generated")) take_checksums_of_generated(arguments[2]);

@@ -4,7 +4,7 @@ use alloc::vec::Vec;
 use core::ops::Range;
 use gimli::{BaseAddresses, CieOrFde, EhFrame, LittleEndian, UnwindSection};
 use object::{
-    LittleEndian as Le,
+    LittleEndian as Le, U32, U64,
     elf::{self, FileHeader64, SectionHeader64, Sym64},
     pod,
     read::elf::FileHeader,
@@ -14,6 +14,9 @@ const MAX_SECTION_BYTES: u64 = 64 << 20;
 const MAX_FUNCTION_BYTES: u64 = 1 << 20;
 /// How much is looked at of a function whose symbol has no size, as is usual in assembly.
 const UNSIZED_BYTES: u64 = 128;
+const GO_MAGICS: [u32; 2] = [0xffff_fff0, 0xffff_fff1];
+/// Go starts each function at a multiple of this.
+const GO_ALIGNMENT: u64 = 32;
 
 pub struct Function {
     /// In the file.
@@ -22,7 +25,7 @@ pub struct Function {
     pub is_sized: bool,
 }
 
-/// Those that the unwinding tables or the symbols name, in order. None overlaps another.
+/// Those that the unwinding tables, the symbols or Go's table name, in order. None overlaps another.
 pub fn functions(read: &impl Fn(u64, usize) -> Option<Vec<u8>>) -> Option<Vec<Function>> {
     let head = read(0, size_of::<FileHeader64<Le>>())?;
     let header = FileHeader64::<Le>::parse(&*head).ok().filter(|header| header.e_machine.get(Le) == elf::EM_X86_64)?;
@@ -39,8 +42,11 @@ pub fn functions(read: &impl Fn(u64, usize) -> Option<Vec<u8>>) -> Option<Vec<Fu
     };
 
     let mut spans = named(b".eh_frame").map_or_else(Vec::new, |it| unwound(&contents(it), it.sh_addr.get(Le)));
-    // Go's compiler has no telltale instructions, and what is linked with it has unwinding tables.
-    if let Some(symbols) = named(b".symtab").or(named(b".dynsym")).filter(|_| named(b".go.buildinfo").is_none()) {
+    let go_table = named(b".gopclntab").or(named(b".data.rel.ro.gopclntab"));
+    if let Some((table, text)) = go_table.zip(named(b".text")).filter(|_| named(b".symtab").is_none()) {
+        spans.extend(of_go(read, table.sh_offset.get(Le), text).into_iter().flatten());
+    }
+    if let Some(symbols) = named(b".symtab").or(named(b".dynsym")) {
         let bytes = contents(symbols);
         let symbols = pod::slice_from_all_bytes::<Sym64<Le>>(&bytes).unwrap_or_default().iter();
         let symbols = symbols.filter(|symbol| symbol.st_type() == elf::STT_FUNC);
@@ -70,6 +76,28 @@ pub fn functions(read: &impl Fn(u64, usize) -> Option<Vec<u8>>) -> Option<Vec<Fu
         functions.push(Function { offsets, is_sized: bytes > 0 });
     }
     Some(functions)
+}
+
+/// The address and the length of each function in the table that Go keeps at this offset, since 1.18, for its own stack traces.
+fn of_go(
+    read: &impl Fn(u64, usize) -> Option<Vec<u8>>,
+    offset: u64,
+    text: &SectionHeader64<Le>,
+) -> Option<Vec<(u64, u64)>> {
+    let header = read(offset, 9 * size_of::<u64>())?;
+    let words: &[U64<Le>] = pod::slice_from_all_bytes(&header).ok()?;
+    let [magic, count, base, entries_at] = [0, 1, 3, 8].map(|nth| words[nth].get(Le));
+    if !GO_MAGICS.contains(&(magic as u32)) || count >= MAX_SECTION_BYTES / 8 {
+        return None;
+    }
+    // Each begins with its function's offset from the base, and the last with where they end.
+    let entries = read(offset.checked_add(entries_at)?, count as usize * 8 + 4)?;
+    let words: &[U32<Le>] = pod::slice_from_all_bytes(&entries).ok()?;
+    let starts: Vec<u64> = words.iter().step_by(2).map(|word| word.get(Le).into()).collect();
+    // From 1.26 on it names no base. That is the section's start if Go's code fills it.
+    let fills_text = text.sh_size.get(Le).abs_diff(*starts.last()?) < GO_ALIGNMENT;
+    let base = Some(base).filter(|base| *base != 0).or(fills_text.then_some(text.sh_addr.get(Le)))?;
+    starts.array_windows().map(|[start, end]| base.checked_add(*start).zip(end.checked_sub(*start))).collect()
 }
 
 /// The address and the length of all that an `.eh_frame` section describes.

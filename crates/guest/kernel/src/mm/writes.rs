@@ -52,15 +52,18 @@ struct Undo {
 }
 
 impl Undo {
-    fn keep(mut self, space: &AddressSpace, runs: &[Range<usize>]) -> Self {
+    fn keep(mut self, space: &AddressSpace, runs: &[Range<usize>]) -> Option<Self> {
         let new: Vec<_> = runs.iter().flat_map(|run| self.copied.gaps(run)).collect();
+        if new.iter().map(Range::len).sum::<usize>() > LONGEST_REGION_BYTES {
+            return None;
+        }
         for page in new.into_iter().flat_map(|run| run.step_by(PAGE)) {
             let Ok(bytes) = space.read_unnoticed(&(page..page + PAGE)) else { continue };
             self.copied.insert(page..page + PAGE);
             self.copied_bytes += PAGE;
             self.copies.extend((bytes != ZEROES).then_some((page, bytes)));
         }
-        self
+        Some(self)
     }
 }
 
@@ -283,10 +286,18 @@ impl AddressSpace {
     /// if some stores would meet no guard.
     pub fn begin_undo(&self) -> bool {
         self.guard();
-        let is_too_long = |it: &Region| it.is_writable() && it.bytes() > LONGEST_REGION_BYTES;
-        let sees_all = self.has_room_for_guards() && !self.regions.borrow().iter().any(is_too_long);
+        let long = self.long_regions();
+        let sees_all = self.has_room_for_guards() && long.iter().all(|it| matches!(it.backing, Backing::Zero));
+        if sees_all {
+            long.iter().for_each(|it| self.guard_run(it.start..it.end, it.protection));
+        }
         self.writes.undo.replace(sees_all.then(|| Undo { untouched_stack: self.untouched_stack(), ..Undo::default() }));
         sees_all
+    }
+
+    /// Those that are guarded only for an undo, which need not list their pages.
+    fn long_regions(&self) -> Vec<Region> {
+        self.regions_where(|it| it.is_writable() && it.bytes() > LONGEST_REGION_BYTES)
     }
 
     /// How much it has had to look at since.
@@ -296,7 +307,9 @@ impl AddressSpace {
 
     /// Ends what [`begin_undo`](Self::begin_undo) began, if anything, and says whether it went back. No mapping may have changed since.
     pub fn end_undo(&self, goes_back: bool) -> bool {
-        let Some(undo) = self.writes.undo.take().filter(|_| goes_back) else { return false };
+        let undo = self.writes.undo.take();
+        self.long_regions().iter().for_each(|it| _ = self.unguard(&(it.start..it.end)));
+        let Some(undo) = undo.filter(|_| goes_back) else { return false };
         for page in undo.copied.iter().flat_map(|run| run.clone().step_by(PAGE)) {
             let old = undo.copies.get(&page).map_or(&ZEROES[..], Vec::as_slice);
             // A store to any other page would make it the program's own.
@@ -319,7 +332,7 @@ impl AddressSpace {
         let range = if self.is_crowded() { &(0..usize::MAX) } else { range };
         let runs = self.guards_in(range);
         self.writes.guarded.borrow_mut().remove(range.clone());
-        self.writes.undo.replace(self.writes.undo.take().map(|undo| undo.keep(self, &runs)));
+        self.writes.undo.replace(self.writes.undo.take().and_then(|undo| undo.keep(self, &runs)));
         // A shared mapping of a file opens its pages by its own rules, at the next fault.
         for part in runs.iter().flat_map(|run| self.within(run)).filter(|part| !part.is_shared_file()) {
             self.protect_on_host(&(part.start..part.end), part.protection);

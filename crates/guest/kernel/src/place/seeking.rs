@@ -14,10 +14,15 @@ use lockstep_platform::{Fault, Trap, UserContext, timer::USUAL_TICK_NS};
 /// More than a stack can grow by in a burst.
 const STACK_GROWTH_BYTES: usize = 1 << 30;
 /// A try with a patch keeps copies of what it writes, so it is given up past this much.
-const MOST_UNDONE_BYTES: usize = 256 << 20;
+const MOST_UNDONE_BYTES: usize = 32 << 20;
+/// A page's shadows stand in for an undo until they have had so many traps, which take about a second.
+/// A loop that calls other pages would go on thousands of times slower than its run.
+const MOST_ENTRIES: u32 = 200_000;
 
 /// The pages in which a patch has failed, so that only a [`Shadow`] is tried.
 static READ_PAGES: Global<RefCell<BTreeSet<usize>>> = Global::new(RefCell::new(BTreeSet::new()));
+/// The pages whose bursts have been past undoing, which is not tried again. Each has its count of such traps.
+static ENTRIES: Global<RefCell<BTreeMap<usize, u32>>> = Global::new(RefCell::new(BTreeMap::new()));
 static HAS_TAKEN_NEAREST: Global<Cell<bool>> = Global::new(Cell::new(false));
 
 /// What a search tells of, so that it can be given up.
@@ -49,15 +54,25 @@ pub fn seek(
     space.unguard(&(page..page + PAGE));
     let goal = Goal { program, place, space: &space, protection: region.protection };
     let own_page = page..page + PAGE;
-    let by_shadow = || space.sparing(&own_page, || goal.seek_in_shadow(own_page.clone(), goes_on.clone()));
     let by_patch = |may_go_on: &dyn Fn() -> bool| {
         let mut goes_on = goes_on.clone();
         space.sparing(&own_page, || goal.seek_at(&place.site, None, patience_ns, |it| may_go_on() && goes_on(it)))
     };
-    // A patch is quicker, but the burst may read it and go another way. So it is tried only while there is a way back.
+    let by_shadow = || {
+        let (mut goes_on, was_read) = (goes_on.clone(), READ_PAGES.borrow().contains(&page));
+        let add_entries = |more| *ENTRIES.borrow_mut().entry(page).and_modify(|count| *count += more).or_default();
+        let is_slow = || !was_read && add_entries(0) > MOST_ENTRIES;
+        let counting = |passed| {
+            add_entries(u32::from(passed == Passed::Entry && !was_read));
+            !is_slow() && goes_on(passed)
+        };
+        let is_found = !is_slow() && space.sparing(&own_page, || goal.seek_in_shadow(own_page.clone(), counting))?;
+        Ok::<_, Trap>(is_found || is_slow() && by_patch(&|| true)?)
+    };
+    // A patch is quicker, but the burst may read it and go another way. So it comes first only while there is a way back.
     let is_at_site = if patience_ns.is_some() {
         by_patch(&|| true)?
-    } else if READ_PAGES.borrow().contains(&page) || !space.begin_undo() {
+    } else if READ_PAGES.borrow().contains(&page) || ENTRIES.borrow().contains_key(&page) || !space.begin_undo() {
         by_shadow()?
     } else {
         let start = program.thread.context.borrow_mut().duplicate();
@@ -196,7 +211,7 @@ impl Search<'_> {
     /// Runs one instruction that may write the site's page, and says whether the search can go on.
     fn pass_store(&self) -> Result<bool, Trap> {
         let Goal { program, protection, .. } = self.goal;
-        let keeps_up = |()| self.shadow.is_none_or(|shadow| shadow.keep_up(program.rip(), protection));
+        let keeps_up = |()| self.shadow.is_none_or(|shadow| shadow.keep_up(program, protection));
         self.unpatched(|| program.trap_after_one().map(keeps_up))
     }
 

@@ -5,7 +5,10 @@
 //!
 //! Code that runs on over the page's edge traps there. If that keeps happening, the next shadow covers both pages.
 
-use super::site::{JUMP_BYTES, Site, branch, decode, length, relocated};
+use super::{
+    Program,
+    site::{JUMP_BYTES, Site, branch, code_at, decode, length, relocated},
+};
 use crate::{
     mm::{
         AddressSpace,
@@ -78,8 +81,17 @@ impl Shadow {
         Some(code)
     }
 
-    /// Makes anew the slots that a store to the page has outdated. It fails if the thread, which is at `rip`, is half way through one.
-    pub fn keep_up(&self, rip: usize, protection: u32) -> bool {
+    /// Makes anew the slots that a store to the page has outdated. It fails if the thread is half way through one.
+    pub fn keep_up(&self, program: Program, protection: u32) -> bool {
+        // The store may have rewritten itself, so the thread leaves its slot first.
+        let mut rip = program.rip();
+        if self.room.contains(&rip)
+            && !(rip - self.room.start).is_multiple_of(SLOT_BYTES)
+            && let [JMP, a, b, c, d, ..] = code_at(rip)[..]
+        {
+            rip = (rip + JUMP_BYTES).wrapping_add_signed(i32::from_le_bytes([a, b, c, d]) as isize);
+            program.go_to(rip);
+        }
         let Ok(now) = Addr::new(self.pages.start).read_vec(self.pages.len()) else { return false };
         let changed: Vec<_> = now.iter().zip(&*self.text.borrow()).map(|(new, old)| new != old).collect();
         let (Some(first), Some(last)) = (changed.iter().position(|it| *it), changed.iter().rposition(|it| *it)) else {
