@@ -31,4 +31,4 @@ That work showed a second fault. In a fork of the cluster the host counts faults
 - **Cost:** Each process has its pages listed at an exec and at its end, off the clock. A shell that runs `/bin/true` 2,000 times took 2.16 to 2.59 s of real time, against 1.95 to 2.17 s before, in alternating runs of a debug build on a busy host. That is about 0.14 ms for each.
 - **Shared memory:** The first version left it out, as `VmRSS` does, so Python's `mmap.mmap(-1, size)` still passed any budget. Which of its pages a process has depends on the host's read-ahead within 64 KiB,
   so whole blocks count, up to what the memory holds.
-- **Left:** Mapped files count only if they are kept in memory and were stored to, where Linux counts the pages that were touched. Those depend on the host's cache.
+- **Left:** [Pages that were only read from a file](pages-read-from-a-file-are-in-no-peak.md).

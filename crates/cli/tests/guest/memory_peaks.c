@@ -87,9 +87,34 @@ static void shared_memory_counts_for_those_who_use_it(void) {
     NEAR(peak_kib(RUSAGE_SELF), 0);
 }
 
+static void store_and_lose(int file, int way) {
+    OK(ftruncate(file, 0)), OK(ftruncate(file, HELD));
+    char *held = fill(OK(mmap(NULL, HELD, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0)), HELD);
+    if (way == 0) OK(ftruncate(file, 0));
+    if (way == 1) OK(fallocate(file, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, HELD));
+    if (way == 2) OK(msync(held, HELD, MS_SYNC)), OK(munmap(held, HELD));
+    hold();
+}
+
+static void stores_to_a_file_count_until_it_loses_them(void) {
+    int files[] = {OK(memfd_create("", 0)), OK(open("peaks", O_RDWR | O_CREAT, 0600))};
+    OK(unlink("peaks"));
+    for (int way = 0; way < 6; way++) NEAR(peak_of(CHILD(store_and_lose(files[way / 3], way % 3))), HELD);
+    for (int nth = 0; nth < 2; nth++) {
+        OK(ftruncate(files[nth], HELD));
+        char *shared = OK(mmap(NULL, HELD, PROT_READ | PROT_WRITE, MAP_SHARED, files[nth], 0));
+        char *copied = OK(mmap(NULL, HELD, PROT_READ | PROT_WRITE, MAP_PRIVATE, files[nth], 0));
+        NEAR(peak_of(CHILD(fill(shared, HELD); OK(msync(shared, HELD, MS_SYNC)); hold())), 2 * HELD);
+        NEAR(peak_of(CHILD(fill(copied, HELD); OK(ftruncate(files[nth], 0)))), HELD);
+        OK(ftruncate(files[nth], HELD));
+        NEAR(peak_of(CHILD(fill(shared, HELD); OK(ftruncate(files[nth], 0)))), HELD);
+    }
+}
+
 int main(void) {
     RUN_APART(what_was_given_back_counts_once);
     RUN_APART(a_parent_learns_the_peak_of_its_largest_descendant);
     RUN_APART(a_peak_can_be_forgotten_and_is_not_inherited);
     RUN_APART(shared_memory_counts_for_those_who_use_it);
+    RUN_APART(stores_to_a_file_count_until_it_loses_them);
 }

@@ -68,6 +68,8 @@ pub(super) struct Census {
     private: RefCell<RangeMap<usize, Origin>>,
     /// The pages of shared memory that it has been seen to use.
     used: RefCell<RangeSet<usize>>,
+    /// The pages that it has stored to in shared mappings of files, whether or not they have been written back since.
+    pub stored: RefCell<RangeSet<usize>>,
     era: Cell<u64>,
     /// The host's count of faults at the last listing.
     faults: Cell<Option<usize>>,
@@ -107,6 +109,7 @@ impl Default for Census {
             opened: RefCell::default(),
             private: RefCell::default(),
             used: RefCell::default(),
+            stored: RefCell::default(),
             era: Cell::new(new_era()),
             faults: Cell::new(None),
             gained_bytes: Cell::new(None),
@@ -130,6 +133,10 @@ impl Census {
 
     pub fn has_opened(&self, range: &Range<usize>) -> bool {
         self.opened.borrow().overlaps(range)
+    }
+
+    pub fn stored_bytes_in(&self, range: &Range<usize>) -> usize {
+        self.stored.borrow().overlapping(range).map(|run| common(run, range).len()).sum()
     }
 
     /// Call it before listing only a part. That lets a copy of the process count faults again, from another start.
@@ -183,7 +190,7 @@ impl Census {
 
     pub fn note_unmapped(&self, range: &Range<usize>) {
         self.note_discarded(range);
-        self.opened.borrow_mut().remove(range.clone());
+        [&self.opened, &self.stored].into_iter().for_each(|set| set.borrow_mut().remove(range.clone()));
     }
 
     /// The pages of a range are now at `to`, where there was nothing.
@@ -194,7 +201,7 @@ impl Census {
         };
         let runs: Vec<_> = private.overlapping(from).map(moved).collect();
         private.extend(runs);
-        [&self.opened, &self.used].into_iter().for_each(|set| copy_within(set, from, to));
+        [&self.opened, &self.used, &self.stored].into_iter().for_each(|set| copy_within(set, from, to));
         self.era.set(new_era());
     }
 
@@ -322,15 +329,10 @@ impl AddressSpace {
     pub fn used_bytes(&self) -> usize {
         self.survey();
         let shared_bytes = self.census.used.borrow().iter().map(Range::len).sum::<usize>();
-        self.census.bytes_where(|_| true) + shared_bytes + self.stored_bytes_in(&(0..GUEST_END))
-    }
-
-    /// What it has stored to in a range's mappings of files that are kept in memory.
-    pub(super) fn stored_bytes_in(&self, range: &Range<usize>) -> usize {
         let is_in_memory = |open: &Rc<OpenFile>| vfs::location_of(open).dentry.volume().kind.storage == Storage::Memory;
-        let stored: Vec<_> =
-            self.stored.borrow().overlapping(range).flat_map(|run| self.within(&common(run, range))).collect();
-        stored.iter().filter(|part| part.file.as_ref().is_some_and(is_in_memory)).map(Region::bytes).sum()
+        let stored: Vec<_> = self.stored.borrow().iter().flat_map(|run| self.within(run)).collect();
+        let in_files = stored.iter().filter(|part| part.file.as_ref().is_some_and(is_in_memory)).map(Region::bytes);
+        self.census.bytes_where(|_| true) + shared_bytes + in_files.sum::<usize>()
     }
 
     /// The shared memory that it has used. A read may make the host map the pages around it too, so only the blocks
@@ -347,7 +349,7 @@ impl AddressSpace {
             let blocks: RangeSet<_> = used.overlapping(&range).map(|run| common(&block(run), &range)).collect();
             Some(shared(region)?.bytes_in(region.offsets()).min(blocks.iter().map(|run| run.len() as u64).sum()))
         };
-        regions.iter().filter_map(used_in).sum::<u64>() + self.stored_bytes_in(&(0..GUEST_END)) as u64
+        regions.iter().filter_map(used_in).sum::<u64>() + self.census.stored_bytes_in(&(0..GUEST_END)) as u64
     }
 
     fn list_shared(&self) {

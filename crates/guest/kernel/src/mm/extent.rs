@@ -230,6 +230,7 @@ impl Extent {
             return Ok(());
         }
         self.window()?;
+        view::keep_peaks(self, &pages_inside(&(size..self.mappable_bytes().max(size))))?;
         self.clear_tail(size)?;
         self.set_size(size)?;
         if size < before { self.discard(size..Self::BYTES) } else { Ok(()) }
@@ -267,6 +268,7 @@ impl Extent {
             return Ok(());
         }
         self.telltales.take();
+        view::keep_peaks(self, &overlap(&pages_inside(&range), &(0..self.mappable_bytes())))?;
         let start = self.window()?.start;
         for edge in [range.start, range.end] {
             if chunk_at(edge).start != edge && self.homes.borrow().contains_key(&edge) {

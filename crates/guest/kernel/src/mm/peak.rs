@@ -1,11 +1,11 @@
-//! The most memory that a space has had at once, apart from files on the disk.
+//! The most memory that a space has had at once, apart from the pages of files that it has only read.
 //!
 //! Programs take pages without the kernel's knowledge, but can give them back only by a call. So the peak is the size
 //! now, or the size before one of those calls. To measure takes time for each page, so small releases are left to add up first.
 //! Which calls are measured follows from what the program did alone, and none of this leaves a trace.
 
 use super::{AddressSpace, Backing, Precision, Region};
-use crate::{prelude::*, process, sched};
+use crate::{machine, prelude::*, process, sched};
 use core::ops::Range;
 
 /// Releases and growth may each go unmeasured up to one part in this many, or as far as Linux lets its own count fall behind.
@@ -62,6 +62,16 @@ impl AddressSpace {
         self.peak.bytes()
     }
 
+    /// Call it before a file gives up the pages that a region of any space maps.
+    pub(super) fn before_truncation(&self, region: &Region) {
+        let range = region.start..region.end;
+        let bytes = if region.borrows { region.bytes() } else { self.census.stored_bytes_in(&range) };
+        if machine::is_on() && self.peak.note_release(bytes as u64) {
+            self.peak_bytes();
+        }
+        self.census.stored.borrow_mut().remove(range);
+    }
+
     /// Call it before a call takes the pages of a range of the running space away.
     pub fn before_release(&self, range: &Range<usize>) {
         if range.is_empty() {
@@ -72,7 +82,7 @@ impl AddressSpace {
             shared.iter().filter(|it| matches!(it.backing, Backing::Shared(_))).map(Region::bytes).sum::<usize>();
         let list = || sched::off_the_clock(|| self.census.private_bytes_in(range)) as u64;
         let bytes = if self.census.has_opened(range) { list() } else { 0 };
-        if self.peak.note_release(bytes + (shared_bytes + self.stored_bytes_in(range)) as u64) {
+        if self.peak.note_release(bytes + (shared_bytes + self.census.stored_bytes_in(range)) as u64) {
             self.peak_bytes();
             process::current().process.cgroup().measure_peaks();
         }

@@ -132,6 +132,14 @@ pub(super) fn outdate(extent: &Rc<Extent>, pages: &Range<u64>, is_affected: impl
     })
 }
 
+/// Call it before a file gives up some pages.
+pub(super) fn keep_peaks(extent: &Rc<Extent>, pages: &Range<u64>) -> Result<()> {
+    for_each_mapping(extent, pages, |space, region| {
+        space.before_truncation(&region);
+        Ok(())
+    })
+}
+
 /// Makes the next store to some pages a first one, in every shared mapping.
 pub(super) fn refuse_stores(extent: &Rc<Extent>, pages: &Range<u64>) -> Result<()> {
     for_each_mapping(extent, pages, |space, region| {
@@ -237,7 +245,9 @@ pub(super) fn admit_store(space: &AddressSpace, region: &Region, page: usize) ->
     };
     // To lift it may have folded it.
     space.unfold_views(&(region.address_of(opened.start)..region.address_of(opened.end)));
-    space.stored.borrow_mut().insert(region.address_of(opened.start)..region.address_of(opened.end));
+    for set in [&space.stored, &space.census.stored] {
+        set.borrow_mut().insert(region.address_of(opened.start)..region.address_of(opened.end));
+    }
     space.unguard(&(region.address_of(opened.start)..region.address_of(opened.end)));
     protect(region, &opened, region.protection)?;
     space.openings.update(|count| count + 1);
