@@ -133,6 +133,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [equal-writes-wait-for-delayed-acks](equal-writes-wait-for-delayed-acks.md) | Equal writes waited for delayed acknowledgements | mended |
 | [etcd-does-not-take-a-member-back](etcd-does-not-take-a-member-back.md) | The fault check fails by chance, since its own backup breaks etcd | mended |
 | [etcd-member-on-old-disk-loses-batch](etcd-member-on-old-disk-loses-batch.md) | One etcd member on an old disk made the farm forget a confirmed batch | mended |
+| [even-clock-stops-fips-programs](even-clock-stops-fips-programs.md) | Go in FIPS mode panicked, since the clock's steps never varied | mended |
 | [exec-at-an-episodes-end-passes-on-a-cleaned-member](exec-at-an-episodes-end-passes-on-a-cleaned-member.md) | `exec` at an episode's end passed on a cleaned member | mended |
 | [exec-cuts-a-childs-large-output-for-a-slow-caller](exec-cuts-a-childs-large-output-for-a-slow-caller.md) | `exec` cut a child's late output with no word | mended |
 | [exec-drops-output-that-goes-through-tee](exec-drops-output-that-goes-through-tee.md) | `exec` dropped output that went through `tee` | mended |
@@ -318,6 +319,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [long-exec-says-the-farm-is-away](long-exec-says-the-farm-is-away.md) | A long `exec` said that the farm could not be reached | mended |
 | [long-guest-fault-is-refused](long-guest-fault-is-refused.md) | A guest's valid fault of over 4,096 bytes was refused | mended |
 | [long-shortage-of-disk-costs-episodes](long-shortage-of-disk-costs-episodes.md) | A long shortage of disk cost episodes | mended |
+| [loop-that-reads-itself-and-calls-out-spoils-replay](loop-that-reads-itself-and-calls-out-spoils-replay.md) | A loop that reads itself, calls other pages and cannot be undone spoils its replay | open |
 | [loopback-source-leaves-host](loopback-source-leaves-host.md) | A socket with a loopback source could connect to another member | mended |
 | [loosened-checks](loosened-checks.md) | Four checks had been made gentler, with no second opinion | mended |
 | [lost-hold-leaves-commands-children-running](lost-hold-leaves-commands-children-running.md) | A lost hold left its command's children running | mended |
@@ -370,6 +372,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [own-voidstar-library-swallows-assertions](own-voidstar-library-swallows-assertions.md) | A member's own `libvoidstar.so` swallowed its assertions | mended |
 | [package-upgrade-leaves-controllers-down](package-upgrade-leaves-controllers-down.md) | Upgrading the package left the other controllers down | mended |
 | [packaged-agent-unit-serves-stale-trunks](packaged-agent-unit-serves-stale-trunks.md) | Under the packaged unit, no host file was ever seen to change | mended |
+| [pages-read-from-a-file-are-in-no-peak](pages-read-from-a-file-are-in-no-peak.md) | Pages that were only read from a mapped file are in no figure of memory | open |
 | [panic-in-a-task-is-ignored](panic-in-a-task-is-ignored.md) | A panic in one of the leader's tasks was ignored | mended |
 | [passing-shortage-makes-a-kind-too-large-for-good](passing-shortage-makes-a-kind-too-large-for-good.md) | A passing shortage made a kind need a whole host for good | mended |
 | [patched-calls-fail-a-self-check](patched-calls-fail-a-self-check.md) | A program that checked its own code saw patched calls (narrowed) | open |
@@ -428,9 +431,11 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [python-workers-get-each-others-verdicts](python-workers-get-each-others-verdicts.md) | Forked Python workers got each other's verdicts | mended |
 | [raised-map-count-is-not-honoured](raised-map-count-is-not-honoured.md) | A raised `vm.max_map_count` was taken and not honoured | mended |
 | [raised-weight-keeps-its-old-debt](raised-weight-keeps-its-old-debt.md) | A group or thread whose weight was raised kept the debt from its old weight | mended |
+| [rdrand-after-a-self-check-spoils-replay-silently](rdrand-after-a-self-check-spoils-replay-silently.md) | `rdrand` in a file whose marks were taken back spoils a replay, and the report does not say so | open |
 | [rdrand-beside-aes-spoils-replay-silently](rdrand-beside-aes-spoils-replay-silently.md) | `rdrand` in a file with AES instructions spoiled a replay, and the report did not say so | mended |
 | [rare-calls-answer-unlike-linux](rare-calls-answer-unlike-linux.md) | Some rare calls answered as Linux would not | mended |
 | [rare-job-reads-as-no-time](rare-job-reads-as-no-time.md) | A rare job between two readings read as no time | mended |
+| [rdrand-in-go-assembly-spoils-replay-silently](rdrand-in-go-assembly-spoils-replay-silently.md) | `rdrand` in Go assembly spoiled a replay, and the report did not say so | mended |
 | [rdrand-spoils-replay-silently](rdrand-spoils-replay-silently.md) | `rdrand` spoiled a replay, and the report did not say so (narrowed) | open |
 | [read-only-agent-disk-fails-the-queue](read-only-agent-disk-fails-the-queue.md) | A read-only disk on an agent failed the queue in seconds | mended |
 | [read-only-memory-is-not-counted](read-only-memory-is-not-counted.md) | Memory that was made read-only was not counted | mended |
@@ -494,6 +499,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [run-under-a-low-limit-makes-thirty-attempts](run-under-a-low-limit-makes-thirty-attempts.md) | `run` under `ulimit -n 256` made 30 attempts | mended |
 | [running-branch-toml-deletes-it](running-branch-toml-deletes-it.md) | Running a `branch.toml` deleted it, and the failure's recording | mended |
 | [s3-500-for-one-object-stops-the-farm](s3-500-for-one-object-stops-the-farm.md) | One object for which S3 always answered 500 looked like an outage | mended |
+| [sanitized-program-replays-a-hundred-times-slower](sanitized-program-replays-a-hundred-times-slower.md) | A program under AddressSanitizer replayed a hundred times slower | mended |
 | [saving-a-private-mapping-kills-forked-workers](saving-a-private-mapping-kills-forked-workers.md) | Saving a private mapping to its file got forked workers killed for memory | narrowed |
 | [saving-a-scattered-private-mapping-kills-forked-workers](saving-a-scattered-private-mapping-kills-forked-workers.md) | Saving a scattered private mapping got forked workers killed for memory | mended |
 | [scattered-stores-slow-every-fork](scattered-stores-slow-every-fork.md) | Scattered stores to a mapped file slowed every `fork` | mended |

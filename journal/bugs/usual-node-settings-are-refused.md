@@ -20,3 +20,24 @@
 - **Wrong guesses, which Linux caught:** `file-max` binds only once a count that moves in batches has noticed. Debian's kernel starts with `protected_symlinks` on, where Linus's has it off.
 - **Cost:** Linux's defaults now bind: 128 inotify instances for a user. Not timed.
 - **Left:** `TPROXY` needs routing rules and more tables, which guests lack.
+
+## A second look
+
+Another model wrote 105 settings in a guest: some from the sources of kubespray, k3s, kubelet and systemd, and most from its memory of guides to tuning and hardening. Ninety were absent or refused.
+Of those in the sources, only k3s's `devconf_inherit_init_net` was, and k3s goes on without it.
+
+- **These now act:** `fs.mqueue.*`, `pipe-user-pages-soft`, `unix.max_dgram_qlen`, `ipv6.ip_nonlocal_bind`, `tcp_rfc1337`, and `yama.ptrace_scope` with `PR_SET_PTRACER`.
+  `system_node_settings.c` has them, but for the effect of `tcp_rfc1337`. Some thirty more are hints.
+- **Two more bend the rule:** `randomize_va_space` is taken, since every guide to hardening sets it, and the one layout is among those that Linux can draw. Two runs of a program can tell.
+  `tcp_timestamps = 0` ends the reuse of `TIME_WAIT`, which is what it is set for, but segments keep the option.
+- **Still refused:** `tcp_sack = 0`, `bbr`, `proxy_arp`, `arp_ignore = 2`, `suid_dumpable`, and `CT --zone`, which Istio needs to capture DNS.
+
+The same model read the tests that had been edited since 4f9a60a0, and found none looser:
+
+| test | change |
+|---|---|
+| `netfilter.rs`, `programs.rs` | Each names another missing feature, since the old one now works. The assertions are the same. |
+| `cpus.rs` | Stricter: one run must pass, where one of eight had to. |
+| `steered_work.c` | The median of 51 short pairs, where it was the sum of four long ones. It would miss a fault in under half of the pairs, but the bound is the same and the retries are gone. |
+| `memory_scattered.c` | Stricter: bounds come from the quickest round, and not from a slow one. |
+| `write_back.rs`, `preemption.rs`, `charges.c`, `system_settings.c`, `fuzz.rs` | A line's end, a shared function, a comment, one more check, and a new name. |

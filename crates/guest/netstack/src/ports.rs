@@ -20,7 +20,7 @@ impl Stack {
         if !ours
             && !socket.options.free_bind
             && !socket.options.transparent
-            && (self.sysctls.ip_nonlocal_bind == 0 || ip.is_ipv6())
+            && (if ip.is_ipv6() { self.sysctls.ip6_nonlocal_bind } else { self.sysctls.ip_nonlocal_bind }) == 0
         {
             return Err(Error::AddressNotAvailable);
         }

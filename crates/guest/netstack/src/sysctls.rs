@@ -14,6 +14,9 @@ pub struct Sysctls {
     pub ip_local_port_range: [u32; 2],
     pub ip_local_reserved_ports: BTreeSet<u16>,
     pub ip_nonlocal_bind: u32,
+    /// The one in the folder `ipv6`.
+    pub ip6_nonlocal_bind: u32,
+    pub max_dgram_qlen: u32,
     pub tcp_congestion_control: Algorithm,
     pub tcp_fin_timeout: u32,
     pub tcp_keepalive_intvl: u32,
@@ -24,12 +27,15 @@ pub struct Sysctls {
     pub tcp_notsent_lowat: u32,
     pub tcp_orphan_retries: u32,
     pub tcp_retries2: u32,
+    pub tcp_rfc1337: u32,
     /// A buffer's least size, its first size, and the most that it grows to.
     pub tcp_rmem: [u32; 3],
     pub tcp_slow_start_after_idle: u32,
     pub tcp_syn_retries: u32,
     pub tcp_synack_retries: u32,
     pub tcp_syncookies: u32,
+    /// Segments have them all the same, so this only forbids what Linux needs them for.
+    pub tcp_timestamps: u32,
     pub tcp_tw_reuse: u32,
     pub tcp_wmem: [u32; 3],
 }
@@ -45,6 +51,9 @@ impl Default for Sysctls {
             ip_local_port_range: [32_768, 60_999],
             ip_local_reserved_ports: BTreeSet::new(),
             ip_nonlocal_bind: 0,
+            ip6_nonlocal_bind: 0,
+            // As systemd sets it.
+            max_dgram_qlen: 512,
             tcp_congestion_control: Algorithm::Cubic,
             tcp_fin_timeout: 60,
             tcp_keepalive_intvl: 75,
@@ -55,11 +64,13 @@ impl Default for Sysctls {
             tcp_notsent_lowat: u32::MAX,
             tcp_orphan_retries: 0,
             tcp_retries2: 15,
+            tcp_rfc1337: 0,
             tcp_rmem: [4096, 131_072, 6_291_456],
             tcp_slow_start_after_idle: 1,
             tcp_syn_retries: 6,
             tcp_synack_retries: 5,
             tcp_syncookies: 1,
+            tcp_timestamps: 1,
             tcp_tw_reuse: 2,
             tcp_wmem: [4096, 16_384, 4_194_304],
         }

@@ -1,9 +1,13 @@
 // What the set-up scripts of nodes and databases write, and what that does.
 #include "netlink.h"
 #include <linux/keyctl.h>
+#include <mqueue.h>
 #include <sys/inotify.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/ptrace.h>
 #include <sys/resource.h>
+#include <sys/un.h>
 
 #define RW (PROT_READ | PROT_WRITE)
 #define AS_USER(uid, ...) EQ(wait_status(CHILD(OK(setuid(uid)); __VA_ARGS__)), 0)
@@ -28,6 +32,11 @@ static void usual_settings_are_taken_and_read_back(void) {
         {"net/ipv4/conf/default/forwarding", "1"}, {"net/ipv6/conf/default/accept_ra", "2"}, {"net/ipv6/conf/lo/forwarding", "1"},
         {"/sys/kernel/mm/transparent_hugepage/enabled", "madvise"}, {"/sys/kernel/mm/transparent_hugepage/enabled", "never"},
         {"/sys/kernel/mm/transparent_hugepage/defrag", "defer+madvise"}, {"/sys/kernel/mm/transparent_hugepage/khugepaged/defrag", "0"},
+        {"kernel/randomize_va_space", "2"}, {"kernel/kexec_load_disabled", "1"}, {"kernel/printk_ratelimit", "10"},
+        {"kernel/watchdog", "0"}, {"user/max_user_namespaces", "15000"}, {"vm/compaction_proactiveness", "0"},
+        {"vm/watermark_boost_factor", "0"}, {"vm/mmap_rnd_bits", "32"}, {"vm/oom_dump_tasks", "0"}, {"net/core/bpf_jit_harden", "2"},
+        {"net/ipv4/tcp_rfc1337", "1"}, {"net/ipv4/tcp_ecn", "0"}, {"net/ipv4/tcp_low_latency", "1"}, {"net/ipv4/udp_rmem_min", "8192"},
+        {"net/ipv4/neigh/default/gc_interval", "60"}, {"net/ipv4/route/gc_timeout", "100"},
         {"/proc/self/coredump_filter", "0x37"}, {"/proc/self/oom_adj", "-17"}, {"/proc/self/oom_adj", "15"},
     };
     for (size_t at = 0; at < sizeof usual / sizeof *usual; at++) {
@@ -161,6 +170,69 @@ static void a_processs_files_can_be_written(void) {
     end(child);
 }
 
+static void limits_on_queues_and_pipes_act(void) {
+    struct mq_attr asked = {.mq_maxmsg = 50, .mq_msgsize = 128};
+    AS_USER(1000, FAILS(mq_open("/first", O_CREAT | O_RDWR, 0600, &asked), EINVAL));
+    PUT("fs/mqueue/msg_max", "50"), PUT("fs/mqueue/msg_default", "20"), PUT("fs/mqueue/msgsize_max", "1024");
+    PUT("fs/mqueue/queues_max", "2");
+    AS_USER(1000, OK(mq_open("/first", O_CREAT | O_RDWR, 0600, &asked));
+            OK(mq_getattr(OK(mq_open("/second", O_CREAT | O_RDWR, 0600, NULL)), &asked));
+            CHECK(asked.mq_maxmsg == 20 && asked.mq_msgsize == 1024);
+            FAILS(mq_open("/third", O_CREAT | O_RDWR, 0600, NULL), ENOSPC));
+
+    int ends[2];
+    PUT("fs/pipe-user-pages-soft", "32");
+    AS_USER(1001, OK(pipe(ends)); FAILS(fcntl(ends[0], F_SETPIPE_SZ, 1 << 20), EPERM));
+    PUT("fs/pipe-user-pages-soft", "0");
+    AS_USER(1001, OK(pipe(ends)); OK(fcntl(ends[0], F_SETPIPE_SZ, 1 << 20)));
+
+    PUT("net/unix/max_dgram_qlen", "3");
+    struct sockaddr_un name = {AF_UNIX, "\0queue"};
+    OK(bind(OK(socket(AF_UNIX, SOCK_DGRAM, 0)), (void *)&name, sizeof name));
+    int sender = OK(socket(AF_UNIX, SOCK_DGRAM, 0)), sent = 0;
+    while (sendto(sender, "x", 1, MSG_DONTWAIT, (void *)&name, sizeof name) == 1) sent++;
+    EQ(sent, 4);
+}
+
+static void the_settings_of_ports_act(void) {
+    OK(setns(new_namespace(), 0)), OK(set_up("lo", 1));
+    struct sockaddr_in6 foreign = {AF_INET6, .sin6_addr.s6_addr = {0xfd, [15] = 9}};
+    FAILS(bind(OK(socket(AF_INET6, SOCK_STREAM, 0)), (void *)&foreign, sizeof foreign), EADDRNOTAVAIL);
+    PUT("/proc/sys/net/ipv6/ip_nonlocal_bind", "1");
+    OK(bind(OK(socket(AF_INET6, SOCK_STREAM, 0)), (void *)&foreign, sizeof foreign));
+
+    // Without timestamps, no connection takes the place of one in TIME_WAIT.
+    PUT("/proc/sys/net/ipv4/tcp_timestamps", "0"), PUT("/proc/sys/net/ipv4/ip_local_port_range", "5000 5000");
+    struct sockaddr_in to = {AF_INET, htons(80), {htonl(INADDR_LOOPBACK)}};
+    int listener = OK(socket(AF_INET, SOCK_STREAM, 0)), client = OK(socket(AF_INET, SOCK_STREAM, 0));
+    OK(bind(listener, (void *)&to, sizeof to)), OK(listen(listener, 2)), OK(connect(client, (void *)&to, sizeof to));
+    OK(close(client)), OK(close(OK(accept(listener, NULL, NULL)))), sleep_ms(1100);
+    FAILS(connect(OK(socket(AF_INET, SOCK_STREAM, 0)), (void *)&to, sizeof to), EADDRNOTAVAIL);
+}
+
+static int may_open_memory(pid_t pid) { return open(format("/proc/%d/mem", pid), O_RDONLY) != -1; }
+
+static void try_relatives(int scope) {
+    OK(prctl(PR_SET_DUMPABLE, 1));
+    pid_t self = getpid(), child = CHILD(pause());
+    EQ(may_open_memory(child), scope < 2);
+    EQ(wait_status(CHILD(EQ(may_open_memory(self), scope < 1); EQ(ptrace(PTRACE_TRACEME, 0, 0, 0), scope < 2 ? 0 : -1))), 0);
+    OK(prctl(PR_SET_PTRACER, self));
+    EQ(wait_status(CHILD(EQ(may_open_memory(self), scope < 2))), 0);
+    end(child);
+}
+
+static void the_scope_of_ptrace_acts(void) {
+    pid_t child = CHILD(pause());
+    for (int scope = 0; scope <= 3; scope++) {
+        PUT("kernel/yama/ptrace_scope", "%d", scope);
+        AS_USER(1000, try_relatives(scope));
+        EQ(may_open_memory(child), scope < 3);
+    }
+    FAILS(put("kernel/yama/ptrace_scope", "0"), EINVAL);
+    end(child);
+}
+
 int main(void) {
     OK(chdir("/proc/sys"));
     RUN_APART(usual_settings_are_taken_and_read_back);
@@ -170,4 +242,7 @@ int main(void) {
     RUN_APART(what_another_user_has_planted_is_protected);
     RUN_APART(the_settings_of_links_act);
     RUN_APART(a_processs_files_can_be_written);
+    RUN_APART(limits_on_queues_and_pipes_act);
+    RUN_APART(the_settings_of_ports_act);
+    RUN_APART(the_scope_of_ptrace_acts);
 }

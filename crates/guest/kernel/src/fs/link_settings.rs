@@ -18,9 +18,11 @@ const ANY: [u32; 2] = [0, u32::MAX];
 
 /// No packet is a redirect or has a source route, nothing is logged, and no neighbour learns from another's question.
 pub const V4: &[Setting] = &[
+    ("accept_local", 0, [0, 0]),
     ("accept_redirects", 1, ANY),
     ("accept_source_route", 0, ANY),
     ("arp_announce", 0, ANY),
+    ("arp_filter", 0, [0, 0]),
     (ARP_IGNORE, 0, [0, 1]),
     ("arp_notify", 0, ANY),
     (FORWARDING, 0, ANY),
@@ -43,7 +45,11 @@ pub const V6: &[Setting] = &[
     ("v6/accept_source_route", 0, ANY),
     ("autoconf", 1, ANY),
     (DISABLE_IPV6, 0, ANY),
+    ("enhanced_dad", 1, ANY),
     (FORWARDING_V6, 0, ANY),
+    ("ndisc_notify", 0, ANY),
+    ("proxy_ndp", 0, [0, 0]),
+    ("router_solicitations", 0, ANY),
     ("use_tempaddr", 0, ANY),
 ];
 

@@ -18,8 +18,6 @@ use linux_raw_sys::{
 pub const CALLS: &[Call] = calls![__NR_pipe => create_plain, __NR_pipe2 => create];
 
 const DEFAULT_CAPACITY: usize = 64 << 10;
-/// Linux's default `pipe-user-pages-soft`, and the size of an ordinary user's new pipes past it.
-pub const SOFT_LIMIT_PAGES: usize = 16_384;
 const SHRUNK_CAPACITY: usize = 2 * PAGE;
 
 /// The capacity of each ordinary user's pipes.
@@ -109,7 +107,8 @@ impl Pipe {
     /// Whether its user's limit allows it this size.
     fn may_grow_to(&self, bytes: usize) -> bool {
         let reserved = self.user.get().and_then(|user| RESERVED_BYTES.borrow().get(&user).copied());
-        reserved.is_none_or(|total| total + bytes - self.capacity() <= SOFT_LIMIT_PAGES * PAGE)
+        let most_pages = crate::system::tuned(|it| &it.pipe_user_pages) as usize;
+        most_pages == 0 || reserved.is_none_or(|total| (total + bytes - self.capacity()) / PAGE <= most_pages)
     }
 
     fn count_against(&self, user: u32) {

@@ -1,4 +1,4 @@
-//! The limits of an IPC namespace, which `/proc/sys/kernel` sets.
+//! The limits of an IPC namespace, which `/proc/sys` sets.
 
 use crate::prelude::*;
 
@@ -18,6 +18,11 @@ pub struct Limits {
     /// In all sets together.
     pub semaphores: Cell<u64>,
     pub operations: Cell<u64>,
+    /// How many POSIX queues an ordinary user finds room for.
+    pub named_queues: Cell<u64>,
+    /// The most messages of such a queue, and the longest one: by default, and the most that an ordinary user may ask for.
+    pub named_defaults: [Cell<u64>; 2],
+    pub named_maxima: [Cell<u64>; 2],
 }
 
 impl Default for Limits {
@@ -31,6 +36,9 @@ impl Default for Limits {
             set_len: 32_000.into(),
             semaphores: 1_024_000_000.into(),
             operations: 500.into(),
+            named_queues: 256.into(),
+            named_defaults: [10, 8192].map(Cell::new),
+            named_maxima: [10, 8192].map(Cell::new),
         }
     }
 }

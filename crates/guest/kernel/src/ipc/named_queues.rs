@@ -28,10 +28,8 @@ pub const CALLS: &[Call] = calls![
     __NR_mq_getsetattr => get_and_set_attributes,
 ];
 
-/// The most messages and the longest one: by default, which is also the most for an ordinary user, and for root.
-const DEFAULT_SIZES: [usize; 2] = [10, 8192];
+/// The most messages and the longest one that root may ask for.
 const HARD_SIZES: [usize; 2] = [65_536, 16 << 20];
-const MAX_QUEUES: usize = 256;
 const PRIORITIES: u32 = 32_768;
 /// About what a message costs beyond its text.
 const OVERHEAD_BYTES: usize = 96;
@@ -92,8 +90,11 @@ impl NamedQueue {
         asked: Option<Attributes>,
         others: &BTreeMap<Vec<u8>, Rc<Self>>,
     ) -> Result<Rc<Self>> {
-        let (who, sizes) = (Credentials::effective(), asked.map_or(DEFAULT_SIZES, |asked| asked.sizes));
-        let most = if who.can(CAP_SYS_RESOURCE) { HARD_SIZES } else { DEFAULT_SIZES };
+        let (who, namespace) = (Credentials::effective(), thread.namespaces().ipc.clone());
+        let maxima = namespace.limits.named_maxima.each_ref().map(|most| most.get() as usize);
+        let defaults = [0, 1].map(|nth| maxima[nth].min(namespace.limits.named_defaults[nth].get() as usize));
+        let sizes = asked.map_or(defaults, |asked| asked.sizes);
+        let most = if who.can(CAP_SYS_RESOURCE) { HARD_SIZES } else { maxima };
         if sizes.iter().zip(most).any(|(size, most)| !(1..=most).contains(size)) {
             return Err(Errno::EINVAL);
         }
@@ -222,7 +223,9 @@ fn open(thread: &Thread, name: Addr, flags: u32, mode: u32, attributes: Ptr<Attr
         Some(queue) if !may_use(queue.stat) => return Err(Errno::EACCES),
         Some(queue) => queue.clone(),
         None if flags & O_CREAT == 0 => return Err(Errno::ENOENT),
-        None if queues.len() >= MAX_QUEUES && !who.can(CAP_SYS_RESOURCE) => return Err(Errno::ENOSPC),
+        None if queues.len() as u64 >= namespace.limits.named_queues.get() && !who.can(CAP_SYS_RESOURCE) => {
+            return Err(Errno::ENOSPC);
+        }
         None => NamedQueue::new(thread, &name, mode, attributes, &queues)?,
     };
     queues.insert(name, queue.clone());

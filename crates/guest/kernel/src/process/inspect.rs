@@ -72,6 +72,22 @@ impl Thread {
         self.credentials().require_control_of(&target.credentials(), CAP_SYS_PTRACE)
     }
 
+    /// The same, for taking hold of it or its memory. That is held to `ptrace_scope` too.
+    pub fn require_may_attach(&self, target: &Self) -> Result<()> {
+        self.require_may_inspect(target)?;
+        let is_under = |process: &Rc<Process>, pid| {
+            core::iter::successors(Some(process.clone()), |it| it.parent()).any(|it| it.pid == pid)
+        };
+        let allowed = target.process.options.allowed_tracer.get();
+        match crate::system::tuned(|it| &it.ptrace_scope) {
+            scope if scope == 0 || target.process.pid == self.process.pid => Ok(()),
+            1 if is_under(&target.process, self.process.pid) => Ok(()),
+            1 if allowed == u32::MAX || is_under(&self.process, allowed) => Ok(()),
+            1 | 2 => self.credentials().require(CAP_SYS_PTRACE),
+            _ => Err(Errno::EPERM),
+        }
+    }
+
     pub fn is_traced(&self) -> bool {
         self.tracing.tracer.borrow().strong_count() > 0
     }
@@ -197,9 +213,16 @@ fn ptrace(caller: &Thread, request: u32, tid: u32, address: usize, data: Addr) -
     let attached = || traced().and_then(|thread| thread.tracing.stop.get().and(Some(thread)).ok_or(Errno::ESRCH));
     let signal = || u32::try_from(data.address).ok().filter(|&signal| signal <= LAST_SIGNAL).ok_or(Errno::EIO);
     match request {
-        PTRACE_TRACEME => caller.attach_to(&*caller.process.parent_thread().ok_or(Errno::EPERM)?),
+        PTRACE_TRACEME => {
+            let parent = caller.process.parent_thread().ok_or(Errno::EPERM)?;
+            if crate::system::tuned(|it| &it.ptrace_scope) > 1 {
+                parent.require_may_attach(caller)?;
+            }
+            caller.attach_to(&parent)
+        }
         PTRACE_ATTACH => {
             let thread = find_target(caller, tid)?;
+            caller.require_may_attach(&thread)?;
             thread.attach_to(caller).map(|()| thread.stop_for_tracer(Info::of_kernel(SIGSTOP)))
         }
         PTRACE_DETACH => attached().and(signal()).map(|signal| caller.process.detach(|it| it.tid() == id, signal)),
@@ -263,7 +286,9 @@ fn transfer<const WRITES: bool>(
     let (from, to) =
         if WRITES { ((own, own_count), (other, other_count)) } else { ((other, other_count), (own, own_count)) };
     let (mut to, mut from) = (Writer::vectored(to.0, to.1)?, Reader::vectored(from.0, from.1)?);
-    let space = find_target(caller, pid)?.space().ok_or(Errno::ESRCH)?;
+    let target = find_target(caller, pid)?;
+    caller.require_may_attach(&target)?;
+    let space = target.space().ok_or(Errno::ESRCH)?;
     while to.remaining() > 0 && from.remaining() > 0 {
         let most = to.remaining().min(16 * PAGE);
         let step = match WRITES {

@@ -38,6 +38,8 @@ pub struct Options {
     /// What it is sent when the thread that made it ends, or zero.
     pub parent_death_signal: Cell<u32>,
     pub is_undumpable: Cell<bool>,
+    /// The process that may attach to it, with its descendants, though `ptrace_scope` is 1. The largest number is any.
+    pub allowed_tracer: Cell<u32>,
     /// The session whose controlling terminal it has given up, or zero.
     pub session_without_terminal: Cell<u32>,
     /// Who logged in, and the number of that session.
@@ -54,7 +56,12 @@ pub struct Options {
 
 impl Options {
     pub fn for_child(&self) -> Self {
-        Self { is_subreaper: Cell::new(false), parent_death_signal: Cell::new(0), ..self.clone() }
+        Self {
+            is_subreaper: Cell::new(false),
+            parent_death_signal: Cell::new(0),
+            allowed_tracer: Cell::new(0),
+            ..self.clone()
+        }
     }
 
     pub fn reset_for_exec(&self, has_new_identity: bool) {
@@ -120,13 +127,17 @@ fn prctl(thread: &Thread, option: u32, argument: usize, third: usize, fourth: us
         PR_SET_PDEATHSIG if argument <= LAST_SIGNAL as usize => options.parent_death_signal.set(argument as u32),
         PR_SET_CHILD_SUBREAPER => options.is_subreaper.set(flag),
         PR_SET_DUMPABLE if argument <= 1 => options.is_undumpable.set(!flag),
+        PR_SET_PTRACER => options.allowed_tracer.set(match argument as u32 {
+            special @ (0 | u32::MAX) => special,
+            tid => thread.process.find_thread(tid).ok_or(Errno::EINVAL)?.process.pid,
+        }),
         PR_SET_THP_DISABLE => options.avoids_huge_pages.set(flag),
         PR_SET_TIMERSLACK => super::set_timer_slack(thread, argument as u64),
         PR_SET_KEEPCAPS | PR_SET_SECUREBITS | PR_SET_NO_NEW_PRIVS | PR_CAPBSET_DROP => {
             thread.change_credentials(|new| restrict(new, option, argument))?;
         }
-        // Linux refuses the last two as well, when built without them.
-        PR_SET_PDEATHSIG | PR_SET_DUMPABLE | PR_SET_TIMING | PR_SET_VMA | PR_SET_PTRACER => return Err(Errno::EINVAL),
+        // Linux refuses the last as well, when built without it.
+        PR_SET_PDEATHSIG | PR_SET_DUMPABLE | PR_SET_TIMING | PR_SET_VMA => return Err(Errno::EINVAL),
         _ => return Err(machine::unsupported(&format!("prctl option {option}"), Errno::EINVAL)),
     }
     Ok(0)

@@ -39,11 +39,15 @@ tuning! {
     nr_open = 1 << 20,
     lease_break_seconds = 45,
     pipe_max_bytes = 1 << 20,
+    /// An ordinary user's pipes get no more room once they have this much. Zero is no limit.
+    pipe_user_pages = 16_384,
     protected_fifos = 0,
     protected_hardlinks = 0,
     protected_regular = 0,
     protected_symlinks = 0,
     dmesg_restrict = 0,
+    /// Without `CAP_SYS_PTRACE`, one allows attaching only to descendants, and two to none. Three allows nobody.
+    ptrace_scope = 0,
     pid_max = 1 << 22,
     threads_max = MAX_THREADS as u64,
     user_max_keys = 200,

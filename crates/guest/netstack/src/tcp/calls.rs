@@ -46,6 +46,7 @@ impl Stack {
         let is_bound = self.sockets[id].claim == Claim::Bound;
         let reuses =
             is_bound || self.sysctls.tcp_tw_reuse == 1 || (self.sysctls.tcp_tw_reuse == 2 && reach == Reach::Local);
+        let reuses = reuses && self.sysctls.tcp_timestamps != 0;
         let is_free = |stack: &Self, port: u16| {
             let old = stack.tcp.find((source, port).into(), remote);
             old.is_none_or(|old| reuses && stack.summary(old).state == State::TimeWait)

@@ -100,6 +100,7 @@ impl Connection {
         let in_window = self.is_in_window(start);
         let end = start + segment.segment_len() as Position;
         match (segment.control, ack) {
+            (TcpControl::Rst, _) if self.state == State::TimeWait && context.sysctls.tcp_rfc1337 != 0 => {}
             (TcpControl::Rst, _) if in_window => self.reset(context),
             (TcpControl::Rst, _) => {}
             (TcpControl::Syn, None) if self.state == State::SynReceived && start == 0 => {

@@ -132,7 +132,9 @@ impl Addressed {
     pub fn entry(self, thread: Weak<Thread>) -> (u32, Body) {
         let open = move || -> Result<Rc<dyn File>> {
             let target = thread.upgrade().ok_or(Errno::ESRCH)?;
-            process::current().require_may_inspect(&target).or(Err(Errno::EACCES))?;
+            let require =
+                if let Self::Contents = self { Thread::require_may_attach } else { Thread::require_may_inspect };
+            require(&process::current(), &target).or(Err(Errno::EACCES))?;
             let program = target.process.program().as_ref().map(Rc::downgrade).unwrap_or_default();
             let (process, inode) = (Rc::downgrade(&target.process), new_inode_number());
             Ok(Rc::new(Opened { kind: self, process, program, inode, position: Cell::new(0) }))

@@ -16,13 +16,6 @@ use crate::{
 };
 use core::{fmt::Display, ops::RangeInclusive};
 
-pub const SYS: &[(&str, Node)] = &[
-    ("fs", Folder(FS)),
-    ("kernel", Folder(KERNEL)),
-    ("net", Folder(crate::fs::network::SETTINGS)),
-    ("vm", Folder(VM)),
-];
-
 const ANY_INTEGER: RangeInclusive<i64> = i32::MIN as i64..=i32::MAX as i64;
 const NOT_NEGATIVE: RangeInclusive<i64> = 0..=i32::MAX as i64;
 const ANY_LONG: RangeInclusive<u64> = 0..=i64::MAX as u64;
@@ -33,8 +26,8 @@ const OBJECT_COUNTS: RangeInclusive<u64> = 0..=32_768;
 
 /// A number that is kept in one of the opener's namespaces, and the values that it may have.
 macro_rules! number {
-    ($name:literal, $($field:ident).+, $range:expr) => {
-        ($name, Entry(|| numbers($name, |set| [&set.$($field).+], $range)))
+    ($name:literal, $($field:ident).+ $([$nth:literal])?, $range:expr) => {
+        ($name, Entry(|| numbers($name, |set| [&set.$($field).+ $([$nth])?], $range)))
     };
 }
 
@@ -52,6 +45,15 @@ macro_rules! hint {
     };
 }
 
+pub const SYS: &[(&str, Node)] = &[
+    ("fs", Folder(FS)),
+    ("kernel", Folder(KERNEL)),
+    ("net", Folder(crate::fs::network::SETTINGS)),
+    // Guests can make no user namespace, whatever this allows.
+    ("user", Folder(&[hint!("max_user_namespaces", "0", NOT_NEGATIVE)])),
+    ("vm", Folder(VM)),
+];
+
 const FS: &[(&str, Node)] = &[
     number!("aio-max-nr", user.tuning.aio_max_nr, 0..=u64::MAX),
     ("aio-nr", Made(|| format!("{}\n", io::reserved_aio_events()))),
@@ -66,10 +68,21 @@ const FS: &[(&str, Node)] = &[
         ]),
     ),
     number!("lease-break-time", user.tuning.lease_break_seconds, 1..=i32::MAX as u64),
+    pinned!("leases-enable", 1),
+    (
+        "mqueue",
+        Folder(&[
+            number!("msg_default", ipc.limits.named_defaults[0], 1..=65_536),
+            number!("msg_max", ipc.limits.named_maxima[0], 1..=65_536),
+            number!("msgsize_default", ipc.limits.named_defaults[1], 128..=16 << 20),
+            number!("msgsize_max", ipc.limits.named_maxima[1], 128..=16 << 20),
+            number!("queues_max", ipc.limits.named_queues, ANY_COUNT),
+        ]),
+    ),
     number!("nr_open", user.tuning.nr_open, 64..=0x7fff_ffc0),
     ("pipe-max-size", Entry(pipe_max_size)),
     pinned!("pipe-user-pages-hard", 0),
-    pinned!("pipe-user-pages-soft", io::pipe::SOFT_LIMIT_PAGES),
+    number!("pipe-user-pages-soft", user.tuning.pipe_user_pages, 0..=u64::MAX),
     number!("protected_fifos", user.tuning.protected_fifos, 0..=2),
     number!("protected_hardlinks", user.tuning.protected_hardlinks, 0..=1),
     number!("protected_regular", user.tuning.protected_regular, 0..=2),
@@ -83,12 +96,15 @@ const KERNEL: &[(&str, Node)] = &[
     ("core_pattern", Entry(|| hint(CORE_PATTERN, "|/bin/false", |text| Some(text.into())))),
     hint!("core_pipe_limit", "0", ANY_INTEGER),
     hint!("core_uses_pid", "0", ANY_INTEGER),
+    hint!("ctrl-alt-del", "0", ANY_INTEGER),
     number!("dmesg_restrict", user.tuning.dmesg_restrict, 0..=1),
     ("domainname", Entry(|| name(|uts| &uts.domain_name))),
     ("hostname", Entry(|| name(|uts| &uts.host_name))),
     // The kernel never hangs, warns or panics and goes on.
     hint!("hung_task_panic", "0", 0..=1),
     hint!("hung_task_timeout_secs", "120", NOT_NEGATIVE),
+    // No other kernel can be loaded.
+    hint!("kexec_load_disabled", "0", 1..=1),
     (
         "keys",
         Folder(&[
@@ -114,12 +130,16 @@ const KERNEL: &[(&str, Node)] = &[
     pinned!("overflowuid", 65_534),
     hint!("panic", "0", ANY_INTEGER),
     hint!("panic_on_oops", "0", ANY_INTEGER),
+    hint!("panic_on_rcu_stall", "0", 0..=1),
     hint!("panic_on_warn", "0", 0..=1),
     // There are no perf events.
+    hint!("perf_event_max_sample_rate", "100000", 1..=i32::MAX as i64),
     hint!("perf_event_paranoid", "2", ANY_INTEGER),
     number!("pid_max", user.tuning.pid_max, 301..=1 << 22),
     // There is no console.
     ("printk", Entry(|| hint("printk", LOG_LEVELS, log_levels))),
+    hint!("printk_ratelimit", "5", NOT_NEGATIVE),
+    hint!("printk_ratelimit_burst", "10", NOT_NEGATIVE),
     (
         "random",
         Folder(&[
@@ -128,29 +148,36 @@ const KERNEL: &[(&str, Node)] = &[
             ("uuid", Made(|| uuid(entropy::random()))),
         ]),
     ),
-    pinned!("randomize_va_space", 0),
+    // Each program gets the same layout, which is one that Linux could draw.
+    hint!("randomize_va_space", "0", ANY_INTEGER),
     pinned!("sched_autogroup_enabled", 0),
     // No thread has a real-time policy.
+    hint!("sched_rt_period_us", "1000000", 1..=i32::MAX as i64),
     hint!("sched_rt_runtime_us", "950000", -1..=1_000_000),
     ("sem", Entry(|| numbers("sem", |set| set.ipc.semaphore_limits(), ANY_COUNT))),
     ("shm_rmid_forced", Entry(forced_removal)),
     number!("shmall", ipc.limits.segment_pages, 0..=u64::MAX),
     number!("shmmax", ipc.limits.segment_bytes, 0..=u64::MAX),
     number!("shmmni", ipc.segments.most, OBJECT_COUNTS),
+    hint!("soft_watchdog", "1", 0..=1),
+    hint!("softlockup_all_cpu_backtrace", "0", 0..=1),
     hint!("softlockup_panic", "0", 0..=1),
     // There is no keyboard.
     hint!("sysrq", "1", ANY_INTEGER),
     number!("threads-max", user.tuning.threads_max, 1..=0x3fff_ffff),
+    hint!("timer_migration", "1", 0..=1),
     // Only root can load the one kind of program that there is.
     hint!("unprivileged_bpf_disabled", "2", 0..=2),
     ("version", Made(|| format!("{}\n", system::VERSION))),
+    hint!("watchdog", "1", 0..=1),
     hint!("watchdog_thresh", "10", 0..=60),
-    ("yama", Folder(&[pinned!("ptrace_scope", 0)])),
+    ("yama", Folder(&[("ptrace_scope", Entry(ptrace_scope))])),
 ];
 
 /// Nothing is swapped, reclaimed or compacted, so what tunes those is a hint.
 const VM: &[(&str, Node)] = &[
     ("compact_memory", Entry(|| command(|_| Some(Ok(()))))),
+    hint!("compaction_proactiveness", "20", 0..=100),
     // Any dirty page may have been written back by the time of a power loss.
     hint!("dirty_background_bytes", "0", 1..=i64::MAX),
     hint!("dirty_background_ratio", "10", 0..=100),
@@ -159,11 +186,16 @@ const VM: &[(&str, Node)] = &[
     ("dirty_ratio", Entry(|| either(|it| [&it.dirty_ratio, &it.dirty_bytes], 0..=100))),
     number!("dirty_writeback_centisecs", user.tuning.dirty_writeback_centisecs, ANY_COUNT),
     ("drop_caches", Entry(|| command(drop_caches))),
+    hint!("extfrag_threshold", "500", 0..=1000),
+    hint!("hugetlb_shm_group", "0", ANY_INTEGER),
     number!("max_map_count", user.tuning.max_map_count, ANY_COUNT),
     hint!("min_free_kbytes", "67584", NOT_NEGATIVE),
     pinned!("mmap_min_addr", 65_536),
+    hint!("mmap_rnd_bits", "28", 28..=32),
     // It reads as how many could be set aside, which is none.
     ("nr_hugepages", Entry(|| hint("nr_hugepages", "0", |text| vfs::parse_integer::<u64>(text).map(|_| "0".into())))),
+    hint!("nr_overcommit_hugepages", "0", 0..=i64::MAX),
+    hint!("oom_dump_tasks", "1", ANY_INTEGER),
     pinned!("oom_kill_allocating_task", 0),
     ("overcommit_kbytes", Entry(|| either(|it| [&it.overcommit_kbytes, &it.overcommit_ratio], ANY_LONG))),
     number!("overcommit_memory", user.tuning.overcommit_memory, 0..=2),
@@ -172,7 +204,9 @@ const VM: &[(&str, Node)] = &[
     pinned!("panic_on_oom", 0),
     hint!("stat_interval", "1", NOT_NEGATIVE),
     hint!("swappiness", "60", 0..=200),
+    hint!("unprivileged_userfaultfd", "0", 0..=1),
     hint!("vfs_cache_pressure", "100", NOT_NEGATIVE),
+    hint!("watermark_boost_factor", "15000", NOT_NEGATIVE),
     hint!("watermark_scale_factor", "10", 1..=3000),
     hint!("zone_reclaim_mode", "0", NOT_NEGATIVE),
 ];
@@ -312,6 +346,16 @@ fn pipe_max_size() -> (u32, Body) {
         Ok(())
     };
     setting(|set| set.user.tuning.pipe_max_bytes.get().to_string(), store)
+}
+
+/// The strictest can never be left.
+fn ptrace_scope() -> (u32, Body) {
+    let store = |set: &Namespaces, text: &str| {
+        let scope = &set.user.tuning.ptrace_scope;
+        let is_allowed = |new: &u64| *new == 3 || *new < 3 && scope.get() < 3;
+        vfs::parse_integer(text.trim()).filter(is_allowed).map(|new| scope.set(new)).ok_or(Errno::EINVAL)
+    };
+    setting(|set| set.user.tuning.ptrace_scope.get().to_string(), store)
 }
 
 fn forced_removal() -> (u32, Body) {

@@ -24,9 +24,6 @@ use core::{any::Any, fmt::Write};
 use linux_raw_sys::net::*;
 use queue::{Message, Queue, Refund};
 
-/// `max_dgram_qlen`, as systemd sets it.
-const MAX_DATAGRAMS: usize = 512;
-
 #[derive(Default)]
 enum Role {
     #[default]
@@ -50,6 +47,8 @@ pub struct Unix {
     incoming: RefCell<Queue>,
     /// What it has sent and nobody has read yet, to all receivers together.
     sent_bytes: Cell<usize>,
+    /// `max_dgram_qlen`, as it was when the socket was made.
+    most_datagrams: usize,
     /// Sockets that wait for room in `incoming` or in the backlog, by inode.
     waiting: RefCell<BTreeMap<u64, Weak<Unix>>>,
     /// A listener keeps its own here, for those who connect.
@@ -94,6 +93,7 @@ impl Unix {
     fn new(kind: Kind, settings: Settings) -> Rc<Self> {
         let (name, key, role, incoming, waiting, peer_credentials, read_shut, write_shut, error) = Default::default();
         let common = Common::new(kind, settings);
+        let most_datagrams = common.namespace.network.stack.borrow().sysctls.max_dgram_qlen as usize;
         Rc::new_cyclic(|this| {
             let this = this.clone();
             let node = Default::default();
@@ -106,6 +106,7 @@ impl Unix {
                 role,
                 incoming,
                 sent_bytes: Cell::new(0),
+                most_datagrams,
                 waiting,
                 peer_credentials,
                 read_shut,
@@ -163,7 +164,7 @@ impl Unix {
 
     /// Whether a socket that anyone may send to has too many datagrams.
     fn is_crowded(&self) -> bool {
-        self.incoming.borrow().count() > MAX_DATAGRAMS && self.peer().is_none()
+        self.incoming.borrow().count() > self.most_datagrams && self.peer().is_none()
     }
 
     /// Whether `poll` calls this socket writable. If not, it is woken later.
