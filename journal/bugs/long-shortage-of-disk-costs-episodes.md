@@ -8,3 +8,11 @@
 - **Also:** While output waited for room, each try printed a new `waiting` line, since the error named a random draft. It has no test.
 - **Cost:** Where results or other programs have taken a tenth of the room for good, what can never fit takes 30 attempts, as in 4f9a60a0, and a restart no longer shortens that.
   That stays: nothing tells such a disk from one that is about to be freed, and the other mistake loses episodes. An agent whose very first start is in a shortage still takes that room for all there is.
+
+## Inodes
+
+- **How it showed:** Another program held most of the inodes, and an episode that fits failed in two attempts, since all the bytes were free.
+- **Fix:** A full disk is not the episode's doing if others have taken a tenth of the inodes that were free at the agent's start. It goes by those in use, since XFS has fewer free as its bytes fill. That figure is not kept over a restart.
+- **Test:** `small_disks::nor_does_a_shortage_of_inodes`.
+- **A test that changed:** `a_disk_that_fills_while_an_images_folders_are_made_gives_no_verdict` waited for the words `it tries again`, on a disk that never had the inodes for its image. There the farm is right to give up.
+  It now follows the run to its end, and asks for exit code 3, `cluster-failed`, a second attempt, and the folder and the cause in both reasons. The new test has the case in which trying again helps.

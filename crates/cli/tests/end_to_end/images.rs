@@ -1,16 +1,11 @@
 //! Members that run on an image. `crates/host/oci/tests` has the archive formats one by one.
 
 use crate::support::{
-    BINARY, Farm, Finished, Running, Scratch, TWO_HOSTS, eventually,
+    BINARY, Farm, Finished, Scratch, TWO_HOSTS, eventually,
     members::{member, verdict_member},
 };
 use serde_json::json;
-use std::{
-    fs,
-    io::{BufRead, BufReader},
-    os::unix::fs::symlink,
-    process::Stdio,
-};
+use std::{fs, os::unix::fs::symlink};
 
 /// A folder `root` with a static shell, and `image.tar`, which has that folder and another as its layers.
 fn with_images() -> Scratch {
@@ -103,9 +98,12 @@ fn a_disk_that_fills_while_an_images_folders_are_made_gives_no_verdict() {
                exec unshare --map-user=1000 --map-group=1000 \"$0\" run e.toml";
     let run = |inodes| scratch.other_command("unshare", &["-rm", "sh", "-ec", run, BINARY, inodes]);
     Finished::of(run("9000")).exits(0);
-    let mut short = Running(run("1000").stderr(Stdio::piped()).spawn().unwrap());
-    let told = BufReader::new(short.0.stderr.as_mut().unwrap()).lines().next().unwrap().unwrap();
-    assert!(["it tries again", "/v/", "No space left"].iter().all(|words| told.contains(words)), "{told}");
+    Finished::of(run("1000")).exits(3);
+    let report = scratch.report("e");
+    assert!(report["outcome"] == "cluster-failed" && report["attempts"].as_u64() >= Some(2), "{report}");
+    for told in [&report["reason"], &report["retries"][0]] {
+        assert!(["/v/", "No space left"].iter().all(|words| told.to_string().contains(words)), "{report}");
+    }
 }
 
 #[test]

@@ -161,28 +161,34 @@ fn agents_that_share_a_disk_take_turns_with_what_fits_only_once() {
 }
 
 /// Has another program take room under `lockstep up`, and give it back once the episode has lost two attempts to that.
-fn outlast_a_shortage(meanwhile: &str) {
+fn outlast_a_shortage(episode: &str, take: &str) {
     let scratch = Scratch::new();
     let commands = format!(
         "up() {{
            unshare --map-user=1000 --map-group=1000 \"$0\" up --data small/farm & farm=$!
            until [ -e small/farm/env ]; do kill -0 $farm; sleep 0.1; done; . small/farm/env
          }}
-         trap 'kill $farm' EXIT; up; head -c 60M /dev/zero > small/filler; {meanwhile}
+         trap 'kill $farm' EXIT; mount -o remount,nr_inodes=2000 small; up; {take}
          lockstep run e.toml --batch b --detach
          retries() {{ curl -sH \"Authorization: Bearer $LOCKSTEP_TOKEN\" $LOCKSTEP_SERVER/metrics | grep ^lockstep_retries_total; }}
          until retries | grep -qv ' [01]$' || lockstep batches b | grep -q finished; do sleep 0.1; done
-         rm small/filler; lockstep collect b --brief"
+         rm -r small/filler; lockstep collect b --brief"
     );
-    on_a_disk(scratch.write("e.toml", printer("45M")), "100M", &commands).exits(0);
+    on_a_disk(scratch.write("e.toml", episode), "100M", &commands).exits(0);
 }
 
 #[test]
 fn a_long_shortage_costs_a_farm_on_one_machine_no_episode() {
-    outlast_a_shortage("sleep 12");
+    outlast_a_shortage(&printer("45M"), "head -c 60M /dev/zero > small/filler; sleep 12");
 }
 
 #[test]
 fn nor_does_one_during_which_it_starts_again() {
-    outlast_a_shortage("kill $farm; wait $farm || true; up");
+    outlast_a_shortage(&printer("45M"), "head -c 60M /dev/zero > small/filler; kill $farm; wait $farm || true; up");
+}
+
+#[test]
+fn nor_does_a_shortage_of_inodes() {
+    let take = "mkdir many small/filler; (cd many; seq 700 | xargs touch); (cd small/filler; seq 1400 | xargs touch)";
+    outlast_a_shortage(&(shell("ls /many/700") + "files = { '/many' = 'many' }"), take);
 }

@@ -5,7 +5,7 @@ use lockstep_api::{ClusterId, Space, link::LEAST_DISK_BYTES};
 use parking_lot::Mutex;
 use std::{
     fs,
-    path::PathBuf,
+    path::{Path, PathBuf},
     time::{Duration, Instant},
 };
 
@@ -23,10 +23,17 @@ pub struct Disk {
     /// The most bytes that it has had free, and when it last had about that.
     most: Mutex<(u64, Instant)>,
     saved_bytes: Mutex<u64>,
+    /// How many inodes may be in use, beside the agent's, before others have taken a tenth of those that were free at its start.
+    most_inodes: u64,
 }
 
 fn is_about(bytes: u64, most_bytes: u64) -> bool {
     bytes >= most_bytes - most_bytes / 10
+}
+
+/// Those that are in use, and those that are free. On some file systems their sum changes with the free bytes.
+fn inodes_of(folder: &Path) -> Option<(u64, u64)> {
+    rustix::fs::statvfs(folder).ok().map(|disk| (disk.f_files.saturating_sub(disk.f_ffree), disk.f_favail))
 }
 
 impl Disk {
@@ -39,7 +46,8 @@ impl Disk {
         let room_bytes = space.map_or(0, |space| space.free_bytes) + uploads.as_deref().map_or(0, tree_bytes);
         let memory = if is_temporary { TEMPORARY_MEMORY } else { Duration::MAX };
         let most = Mutex::new((room_bytes.max(saved_bytes), Instant::now()));
-        Self { folder, uploads, memory, most, saved_bytes: Mutex::new(saved_bytes) }
+        let most_inodes = inodes_of(&folder).map_or(u64::MAX, |(used, free)| used.saturating_add(free / 10));
+        Self { folder, uploads, memory, most, saved_bytes: Mutex::new(saved_bytes), most_inodes }
     }
 
     /// A disk that cannot be measured has none.
@@ -51,6 +59,12 @@ impl Disk {
             *saved_bytes = most_bytes;
         }
         free_bytes
+    }
+
+    async fn has_lost_inodes(&self) -> bool {
+        let excess = inodes_of(&self.folder).map_or(0, |(used, _)| used.saturating_sub(self.most_inodes)) as usize;
+        let own = walkdir::WalkDir::new(&self.folder).into_iter().take(excess);
+        tokio::task::spawn_blocking(move || own.count()).await.unwrap_or(0) < excess
     }
 
     /// Gives the most room.
@@ -77,7 +91,8 @@ impl Node {
         };
         let walked = tokio::task::spawn_blocking(move || folders.iter().map(|folder| tree_bytes(folder)).sum()).await;
         let room_bytes = unwalked_bytes.saturating_add(walked.unwrap_or(0));
-        room_bytes >= LEAST_DISK_BYTES && is_about(room_bytes, self.disk.most.lock().0)
+        let has_had_bytes = room_bytes >= LEAST_DISK_BYTES && is_about(room_bytes, self.disk.most.lock().0);
+        has_had_bytes && !self.disk.has_lost_inodes().await
     }
 }
 
