@@ -134,3 +134,4 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [Every step is checked against the host's clock](every-step-is-timed.md)
 - [The scheduler's policy is a crate with no I/O](policy-crate.md)
 - [A second opinion on the changed tests of faults, assertions and streams](second-opinion-on-faults-and-streams.md)
+- [The seeds of property tests](seeds-of-property-tests.md)

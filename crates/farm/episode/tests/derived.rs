@@ -8,7 +8,6 @@ use proptest::{
     collection::{btree_map, vec},
     option,
     prelude::*,
-    test_runner::RngSeed,
 };
 use std::{fs, path::Path};
 
@@ -112,7 +111,7 @@ fn with_files_in_order(mut episode: Episode) -> Episode {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Default::default() })]
+    #![proptest_config(ProptestConfig { failure_persistence: None, ..Default::default() })]
 
     #[test]
     fn what_is_accepted_survives_being_spelled_out(mut episode in episode()) {

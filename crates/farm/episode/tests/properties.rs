@@ -3,7 +3,7 @@
 use lockstep_episode::{
     Action, Branch, Episode, Fault, InForce, Partition, Programs, Signal, Signalling, limits, parse, units,
 };
-use proptest::{prelude::*, test_runner::RngSeed};
+use proptest::prelude::*;
 use std::path::Path;
 
 fn read(text: &str) -> Result<Episode, lockstep_episode::FileError> {
@@ -77,7 +77,7 @@ fn branches_of_a_sweep_differ() {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Default::default() })]
+    #![proptest_config(ProptestConfig { failure_persistence: None, ..Default::default() })]
 
     #[test]
     fn units_read_back(number in 0..3650u64, scale in 0..8usize) {

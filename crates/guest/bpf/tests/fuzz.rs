@@ -1,7 +1,7 @@
 //! Whatever the checks accept must run to its end. The kernel's C tests have Linux judge what is accepted and computed.
 
 use lockstep_bpf::{classic, extended};
-use proptest::{collection::vec, prelude::*, test_runner::RngSeed};
+use proptest::{collection::vec, prelude::*};
 
 const CONTEXT_BYTES: usize = 12;
 
@@ -39,7 +39,7 @@ fn grow<I: Copy>(start: &[I], candidates: Vec<I>, ending: &[I], mut is_valid: im
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), cases: 500, ..ProptestConfig::default() })]
+    #![proptest_config(ProptestConfig { cases: 500, ..ProptestConfig::default() })]
 
     #[test]
     fn a_classic_program_that_is_accepted_reads_only_its_input(

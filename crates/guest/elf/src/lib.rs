@@ -147,7 +147,7 @@ pub fn parse_script(head: &[u8]) -> Option<(&[u8], Option<&[u8]>)> {
 mod tests {
     extern crate std;
     use super::*;
-    use proptest::{prelude::*, test_runner::RngSeed};
+    use proptest::prelude::*;
 
     fn parse_bytes(file: &[u8]) -> Option<Elf> {
         parse(|offset, len| file.get(offset as usize..)?.get(..len).map(<[u8]>::to_vec))
@@ -174,7 +174,7 @@ mod tests {
     }
 
     proptest! {
-        #![proptest_config(ProptestConfig { cases: 20_000, rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+        #![proptest_config(ProptestConfig { cases: 20_000, ..Default::default() })]
 
         /// The loader does plain arithmetic on the plan, so whatever is accepted must keep it in range.
         #[test]

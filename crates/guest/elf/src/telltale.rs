@@ -182,7 +182,7 @@ fn in_function(function: &Function, code: &[u8]) -> Option<Vec<(Kind, Telltale)>
 mod tests {
     extern crate std;
     use super::*;
-    use proptest::{prelude::*, sample::Index, test_runner::RngSeed};
+    use proptest::{prelude::*, sample::Index};
 
     const FNSTENV: [u8; 2] = [0xd9, 0x37];
 
@@ -244,7 +244,7 @@ mod tests {
     }
 
     proptest! {
-        #![proptest_config(ProptestConfig { cases: 300, rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+        #![proptest_config(ProptestConfig { cases: 300, ..Default::default() })]
 
         #[test]
         fn a_damaged_file_causes_no_panic(edits in prop::collection::vec((any::<Index>(), any::<bool>(), any::<u8>()), 0..200)) {

@@ -4,7 +4,7 @@ mod support;
 
 use fastrand::Rng;
 use lockstep_netstack::{Error, IpFamily, Protocol, Ready, SocketId, Stack};
-use proptest::{prelude::*, test_runner::RngSeed};
+use proptest::prelude::*;
 use support::*;
 
 /// A program that writes its data and reads the peer's. Once blocked, it goes on only after an event.
@@ -97,7 +97,7 @@ fn buffer_sizes() -> impl Strategy<Value = usize> {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..ProptestConfig::default() })]
+    #![proptest_config(ProptestConfig { failure_persistence: None, ..ProptestConfig::default() })]
 
     #[test]
     fn streams_survive_loss_reordering_and_duplicates(

@@ -7,7 +7,7 @@ use lockstep_routing::{
     netlink::{Reference, Request, Snapshot, serve},
     settings::{FORWARDING, Scope},
 };
-use proptest::{collection::vec, option, prelude::*, sample::select, test_runner::RngSeed};
+use proptest::{collection::vec, option, prelude::*, sample::select};
 use std::{cell::Cell, net::IpAddr};
 use zerocopy::IntoBytes;
 
@@ -117,7 +117,7 @@ fn check_packets(topology: &mut Topology, from: NamespaceId) -> usize {
 #[test]
 fn no_message_breaks_the_tables() {
     let crossings = Cell::new(0);
-    let config = ProptestConfig { rng_seed: RngSeed::Fixed(1), cases: 200, ..ProptestConfig::default() };
+    let config = ProptestConfig { cases: 200, ..ProptestConfig::default() };
     proptest!(config, |(messages in vec((0..NAMESPACES, message()), 150))| {
         let mut topology = Topology::new(0, 2, 1);
         topology[INITIAL].set_setting(Scope::All, FORWARDING, 1);

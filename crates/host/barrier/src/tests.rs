@@ -2,7 +2,7 @@
 
 use crate::*;
 use lockstep_device::{BASE_LATENCY_NS, Tally, WarpRecord};
-use proptest::{prelude::*, test_runner::RngSeed};
+use proptest::prelude::*;
 use std::collections::VecDeque;
 
 const MS: u64 = 1_000_000;
@@ -278,7 +278,7 @@ fn a_stalled_host_stops_time_at_its_timer() {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig { cases: 10_000, rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+    #![proptest_config(ProptestConfig { cases: 10_000, ..ProptestConfig::default() })]
 
     /// Damages live traffic: single bytes are changed, and numbers swapped for the largest.
     #[test]

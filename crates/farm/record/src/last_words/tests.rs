@@ -1,6 +1,6 @@
 use super::*;
 use crate::output::Stream;
-use proptest::{collection::vec, prelude::*, sample::select, test_runner::RngSeed};
+use proptest::{collection::vec, prelude::*, sample::select};
 
 /// Each as `TEST | MESSAGE | PLACE`, without what it lacks.
 fn read_timed<'a>(lines: impl IntoIterator<Item = (u64, &'a str)>) -> Vec<String> {
@@ -237,7 +237,7 @@ const PIECES: [&str; 20] = [
 ];
 
 proptest! {
-    #![proptest_config(ProptestConfig { cases: 2000, rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+    #![proptest_config(ProptestConfig { cases: 2000, ..ProptestConfig::default() })]
 
     #[test]
     fn any_output_with_a_word_gives_a_complaint(pieces in vec(select(&PIECES), 0..40)) {

@@ -1,7 +1,7 @@
 use super::{frame::MAX_FRAME_BYTES, peers::Lost, *};
 use crate::PeerHost;
 use lockstep_barrier::{Barrier, Config, Local, Message, Packet, Position};
-use proptest::{prelude::*, test_runner::RngSeed};
+use proptest::prelude::*;
 use std::{
     io::{Read, Write},
     net::{TcpListener, TcpStream},
@@ -145,7 +145,7 @@ fn a_stranger_is_cut_off_and_a_silent_one_holds_nobody_up() {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig { cases: 5000, rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+    #![proptest_config(ProptestConfig { cases: 5000, ..ProptestConfig::default() })]
 
     #[test]
     fn any_bytes_decode_within_their_length_or_are_refused(

@@ -303,7 +303,7 @@ impl World {
 #[cfg(test)]
 mod tests {
     use super::{super::tests::world_with_faults, *};
-    use proptest::{collection::vec, prelude::*, sample::select, test_runner::RngSeed};
+    use proptest::{collection::vec, prelude::*, sample::select};
 
     const ONE: Writer = Writer { process: 7, thread: 7 };
     const OTHER: Writer = Writer { process: 8, thread: 8 };
@@ -386,7 +386,7 @@ mod tests {
     }
 
     proptest! {
-        #![proptest_config(ProptestConfig { cases: 3000, rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+        #![proptest_config(ProptestConfig { cases: 3000, ..ProptestConfig::default() })]
 
         #[test]
         fn a_false_assertion_is_no_pass_whatever_other_threads_have_half_written(

@@ -3,7 +3,7 @@
 mod world;
 
 use lockstep_device::NEVER;
-use proptest::{prelude::*, test_runner::RngSeed};
+use proptest::prelude::*;
 use stateright::{Checker, HasDiscoveries, Model, Property};
 use world::{Act, BASE_NS, Budget, LATE_PACKET, Scenario, World};
 
@@ -184,7 +184,7 @@ fn the_stock_clock() {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig { cases: 2000, rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+    #![proptest_config(ProptestConfig { cases: 2000, ..ProptestConfig::default() })]
 
     #[test]
     fn long_random_runs_keep_every_promise(

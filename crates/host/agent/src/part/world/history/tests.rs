@@ -167,7 +167,7 @@ fn fits(held: &Value, left: &[&Operation]) -> bool {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig { cases: 3000, rng_seed: prop::test_runner::RngSeed::Fixed(1), ..Default::default() })]
+    #![proptest_config(ProptestConfig { cases: 3000, ..Default::default() })]
 
     #[test]
     fn it_agrees_with_trying_every_order(steps in prop::collection::vec((0..4usize, 0..3i64, 0..3i64, 0..12i64, -4..5i64), 0..8)) {

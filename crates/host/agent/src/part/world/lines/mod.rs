@@ -64,7 +64,7 @@ impl Lines {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use proptest::{collection::vec, prelude::*, test_runner::RngSeed};
+    use proptest::{collection::vec, prelude::*};
 
     fn join(pieces: &[(u32, &str)]) -> Vec<String> {
         let mut lines = Lines::default();
@@ -151,7 +151,7 @@ mod tests {
     }
 
     proptest! {
-        #![proptest_config(ProptestConfig { cases: 5000, rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+        #![proptest_config(ProptestConfig { cases: 5000, ..ProptestConfig::default() })]
 
         #[test]
         fn threads_that_each_write_whole_objects_cut_anywhere_are_kept_apart(
