@@ -1,5 +1,6 @@
 #!/bin/bash
 # Known issue: Spread clusters on crowded cores pause for over 1 ms at p99.
+# Needs luck: it shows only on crowded cores.
 # Expects: each pause stays under 1 ms at p99 while clusters share the hosts (B6). Sixty clusters of eight members, each spread over
 # four agents on loopback, run as the farm admits them. Each member sends a heartbeat to the next every 0.1 to 0.2 s. The median of
 # the clusters' p99 is judged.

@@ -1,0 +1,28 @@
+# An open bug's test must show its bug
+
+## The problem
+
+The scripts in `reproducers/open` were a loose `xfail`. A shown bug, a mended one, a time-out and "could not run" were all green, so they asserted nothing.
+The reason was that some show only on some machines.
+
+## The choice
+
+Exit code 1 is the only expected failure. Any other code fails the test, and so does a pass, unless the script has a `# Needs luck:` line that says why it may.
+Retrying until a bug shows was not tried: it would make CI slowest exactly when a bug is mended.
+
+To learn which need luck, each script ran five times on 15 cores and once on two, on an AMD EPYC at a load of about 60. None failed to run.
+
+| script | showed |
+|---|---|
+| `host-load-flips-verdict` | 2 of 6 |
+| `short-job-after-a-sleep-reads-short` | 2 of 6 |
+| `spread-pauses-pass-a-millisecond` | 5 of 6 |
+| the 18 others | 6 of 6 |
+
+Those three have the line. So do `file-calls-read-too-long`, which depends on the host's file system, and `short-task-beats-its-time-out`, which depends on the seed.
+None was run on Intel.
+
+## The lists that every change touches
+
+`CHANGELOG.md`, the journal's indexes and the list of test modules merge by union (`.gitattributes`). Fragments or a generator would each have needed a step before every commit.
+A union can keep both the old and the new form of a line, so two tests check that each entry is listed once, and that exactly the open bugs are called open.
