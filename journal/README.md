@@ -132,6 +132,7 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [Measured against Linux: TCP and the Linux Test Project](measured-against-linux.md)
 - [Figures for a7cb0ad, against 596ea74](third-release-figures.md)
 - [Which faults are in force](faults-in-force.md)
+- [Snapshots: a part and its guests in one file](snapshots.md)
 - [Every step is checked against the host's clock](every-step-is-timed.md)
 - [The scheduler's policy is a crate with no I/O](policy-crate.md)
 - [A second opinion on the changed tests of faults, assertions and streams](second-opinion-on-faults-and-streams.md)

@@ -76,6 +76,7 @@ mod search;
 mod short_work;
 mod signal_faults;
 mod small_disks;
+mod snapshots;
 mod socket_memory;
 mod stored;
 mod streams;

@@ -12,7 +12,7 @@ use std::fs;
 const TALKERS: [&str; 4] = ["m0", "m1", "m2", "judge"];
 
 /// Four members that trade packets and print all that chance or the host could change, under faults.
-fn chatter(keys: &str) -> String {
+pub fn chatter(keys: &str) -> String {
     let lossy = "link = { from = 'm0', to = 'judge', latency = '1ms', jitter = '2ms', loss = 0.1 }";
     let (others, judge) = (script("m", "chatter.py", &TALKERS), script("judge", "chatter.py", &TALKERS));
     format!("{keys}\n{others}count = 3\n{judge}verdict = true\n{}", faults(&[(1, lossy), (2, "restart = 'm1'")]))

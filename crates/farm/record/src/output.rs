@@ -38,7 +38,7 @@ pub fn index_file_name(member: &str) -> String {
 
 /// The next `len` bytes of a stream were written at this cluster time. With none, the member's programs were killed,
 /// which ends their lines.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Chunk {
     pub at_ns: u64,
     pub stream: Stream,

@@ -43,6 +43,8 @@ pub const BROKEN_EXIT_CODE: i32 = 255;
 pub const MEMORY_FILE_BYTES: u64 = 1 << 62;
 /// Where the guest kernel's statics and heap start.
 pub const ARENA_OFFSET: u64 = 1 << 24;
+/// Where a member that is saved puts its processes' private pages.
+pub const SAVED_PAGES_OFFSET: u64 = 1 << 36;
 /// Where anonymous shared memory starts.
 pub const SHARED_MEMORY_OFFSET: u64 = 1 << 40;
 

@@ -31,6 +31,12 @@ pub enum Phase {
     Reclaim = 7,
     /// A new copy maps its own files wherever it still has its source's.
     Remap = 8,
+    /// The guest puts all its state in its memory file and the top layer of its store. It must never run again.
+    Save = 9,
+    /// Its processes could not be rebuilt exactly, so it has not.
+    NotSaved = 10,
+    /// A guest that is launched in this phase has such files, and rebuilds its processes from them.
+    Restore = 11,
 }
 
 /// Bytes that one side writes during its turn and the other reads during the next.
@@ -124,6 +130,9 @@ impl Device {
             6 => Ok(Phase::Survey),
             7 => Ok(Phase::Reclaim),
             8 => Ok(Phase::Remap),
+            9 => Ok(Phase::Save),
+            10 => Ok(Phase::NotSaved),
+            11 => Ok(Phase::Restore),
             _ => Err(Malformed),
         }
     }

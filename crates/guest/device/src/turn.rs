@@ -1,5 +1,6 @@
 //! What a turn is for, and how it ended. All times are cluster time unless they say "host".
 
+use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 /// A time that is never reached.
@@ -21,7 +22,7 @@ pub enum TurnKind {
 }
 
 /// What a quiet TCP acknowledgement would do to a member, until it is due.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, FromBytes, IntoBytes, Immutable)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, FromBytes, IntoBytes, Immutable, Serialize, Deserialize)]
 #[repr(transparent)]
 pub struct QuietAcks(u8);
 

@@ -31,6 +31,7 @@ pub mod pages;
 #[cfg(feature = "runtime")]
 mod runtime;
 mod signals;
+pub mod snapshot;
 mod space;
 pub mod store;
 pub mod timer;

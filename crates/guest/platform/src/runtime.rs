@@ -4,7 +4,7 @@ use crate::{
     copy, cpu,
     heap::Heap,
     host::{self, Result},
-    layout, signals, timer,
+    layout, signals, space, timer,
 };
 use core::arch::{global_asm, naked_asm};
 use linux_raw_sys::general::{
@@ -12,7 +12,10 @@ use linux_raw_sys::general::{
     PROT_READ, PROT_WRITE,
 };
 use linux_raw_sys::prctl::{PR_SET_TSC, PR_TSC_SIGSEGV};
-use lockstep_device::layout::{ARCH_SET_CPUID, ARENA_OFFSET, MEMORY_FD};
+use lockstep_device::{
+    Phase,
+    layout::{ARCH_SET_CPUID, ARENA_OFFSET, MEMORY_FD},
+};
 
 /// The scheduler's stack is the first part of the heap's mapping.
 const MAIN_STACK_BYTES: usize = 256 << 10;
@@ -56,17 +59,25 @@ unsafe extern "C" fn _start() -> ! {
 
 /// Runs on the stack that the host gave. The exit code is the errno of the step that failed.
 extern "C" fn prepare() {
-    fn steps() -> Result<()> {
+    /// Says whether the memory file holds a kernel that was saved.
+    fn steps() -> Result<bool> {
+        let mut phase = [0; 4];
+        rustix::io::pread(host::fixed_fd(MEMORY_FD), &mut phase[..], 0)?;
+        let is_saved = u32::from_ne_bytes(phase) == Phase::Restore as u32;
         let statics = layout::statics();
         let (access, flags) = (PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED);
         let private_bytes = layout::HOME_STACK_TOP - layout::PRIVATE;
         // SAFETY: nothing is mapped at these addresses yet but the statics, which are first saved to
-        // the file that replaces them. The heap is claimed once, and leaves out the main stack.
+        // the file that replaces them, unless it has a saved kernel's. The heap is claimed once, and leaves out the main stack.
         unsafe {
             host::call(__NR_mmap, [layout::PRIVATE, private_bytes, access as usize, flags as usize, usize::MAX])?;
-            host::call(__NR_pwrite64, [MEMORY_FD as usize, statics.start, statics.len(), ARENA_OFFSET as usize])?;
-            copy::map_shared_regions()?;
-            HEAP.claim(layout::HEAP + MAIN_STACK_BYTES..layout::HEAP + layout::HEAP_BYTES)?;
+            if is_saved {
+                copy::map_shared_regions()?;
+            } else {
+                host::call(__NR_pwrite64, [MEMORY_FD as usize, statics.start, statics.len(), ARENA_OFFSET as usize])?;
+                copy::map_shared_regions()?;
+                HEAP.claim(layout::HEAP + MAIN_STACK_BYTES..layout::HEAP + layout::HEAP_BYTES)?;
+            }
         }
         // SAFETY: it touches no memory, and the kernel has no `rdtsc`.
         unsafe { host::call(__NR_prctl, [PR_SET_TSC as usize, PR_TSC_SIGSEGV as usize]) }?;
@@ -75,12 +86,19 @@ extern "C" fn prepare() {
         let _ = unsafe { host::call(__NR_arch_prctl, [ARCH_SET_CPUID as usize, 0]) };
         signals::install()?;
         signals::arm_dispatch()?;
-        timer::create()
+        timer::create().map(|()| is_saved)
     }
-    steps().unwrap_or_else(|error| host::exit(error.raw_os_error() as usize));
+    if steps().unwrap_or_else(|error| host::exit(error.raw_os_error() as usize)) {
+        space::resume_saved(drop_hosts_mappings);
+    }
 }
 
 extern "C" fn main() -> ! {
+    drop_hosts_mappings();
+    lockstep_kernel_main()
+}
+
+extern "C" fn drop_hosts_mappings() {
     // The host's stack and vDSO go, with the host's time in them. A host that has
     // sealed its vDSO refuses, and there the trap on `rdtsc` keeps it useless.
     let above = layout::HEAP + layout::HEAP_BYTES;
@@ -88,7 +106,6 @@ extern "C" fn main() -> ! {
         // SAFETY: the kernel has left that stack, and has nothing else in these ranges.
         let _ = unsafe { host::call(__NR_munmap, [start, end - start]) };
     }
-    lockstep_kernel_main()
 }
 
 // The C library's versions would clobber the vector registers that a trap leaves in the CPU.

@@ -70,6 +70,19 @@ impl Space {
         fork_current()
     }
 
+    /// A kernel that has been restored has only its first process. Each space must then be [forked again](Self::fork_again).
+    pub fn forget_processes() {
+        IN_LINE.store(NOBODY, Ordering::SeqCst);
+        forget_exiting();
+        SPARE.get().inspect(|slot| on_home_stack(fork_into, *slot));
+    }
+
+    /// Gives such a space a process, which is a copy of another's or blank. Afterwards the current space is unspecified.
+    pub fn fork_again(&self, parent: Option<&Self>) {
+        enter(parent.map_or(MONITOR, |parent| parent.slot));
+        on_home_stack(fork_into, self.slot);
+    }
+
     /// Goes on running in this space's process.
     #[inline]
     pub fn enter(&self) {
@@ -142,21 +155,21 @@ pub(crate) fn forget_givers() {
     GIVERS.set([NOBODY; 2]);
 }
 
-fn fork_current() -> Result<Space> {
-    extern "C" fn fork(slot: usize) {
-        match copy::clone_process() {
-            Ok(copy::Side::Child) => {
-                private().slot.set(slot);
-                wait_for_baton();
-            }
-            Ok(copy::Side::Parent) => {}
-            Err(error) => host::host_failed(error, format_args!("start a process: {error}")),
+extern "C" fn fork_into(slot: usize) {
+    match copy::clone_process() {
+        Ok(copy::Side::Child) => {
+            private().slot.set(slot);
+            wait_for_baton();
         }
+        Ok(copy::Side::Parent) => {}
+        Err(error) => host::host_failed(error, format_args!("start a process: {error}")),
     }
+}
 
+fn fork_current() -> Result<Space> {
     let slot = free_slot().ok_or(HostError::AGAIN)?;
     SLOTS[slot].store(LIVE, Ordering::Release);
-    on_home_stack(fork, slot);
+    on_home_stack(fork_into, slot);
     COUNT.set(COUNT.get() + 1);
     Ok(Space { slot })
 }
@@ -246,6 +259,21 @@ pub(crate) extern "C" fn on_home_stack(wait: extern "C" fn(usize), argument: usi
         "mov [rip + {resume_at}], rsp",
         "movabs rsp, {home}",
         "mov rax, rdi; mov rdi, rsi; call rax",
+        "mov rsp, [rip + {resume_at}]",
+        "pop r15; pop r14; pop r13; pop r12; pop rbx; pop rbp",
+        "ret",
+        resume_at = sym RESUME_AT,
+        home = const layout::HOME_STACK_TOP,
+    )
+}
+
+/// Calls `first` on this process's private stack, and then returns from the [`on_home_stack`] in which a saved kernel stands.
+#[cfg(feature = "runtime")]
+#[unsafe(naked)]
+pub(crate) extern "C" fn resume_saved(first: extern "C" fn()) -> ! {
+    naked_asm!(
+        "movabs rsp, {home}",
+        "call rdi",
         "mov rsp, [rip + {resume_at}]",
         "pop r15; pop r14; pop r13; pop r12; pop rbx; pop rbp",
         "ret",

@@ -85,7 +85,7 @@ pub fn shared_bytes_in(offset: u64, len: u64) -> Result<u64> {
     Ok(bytes)
 }
 
-fn punch_hole(fd: i32, offset: u64, len: u64) {
+pub(crate) fn punch_hole(fd: i32, offset: u64, len: u64) {
     let punched = fs::fallocate(fixed_fd(fd), FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, offset, len);
     let _ = only_errors(punched, &[], format_args!("free memory"));
 }

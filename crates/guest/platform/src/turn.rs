@@ -1,6 +1,6 @@
 //! The guest's end of the device: passing the turn on and waiting for the next.
 
-use crate::{Global, copy, host, layout, meter, space};
+use crate::{Global, copy, cpu, host, layout, meter, space};
 use core::{cell::Cell, sync::atomic::Ordering};
 use lockstep_device::{ClusterPage, Device, Phase, Rest};
 
@@ -67,8 +67,9 @@ pub fn park(rest: Rest, host_ns: u64) {
 /// Follows [`park`], which also returns for the agent to ask for a chore. `serve` gives the phase to answer with.
 #[inline]
 pub fn serve_chores(serve: impl Fn(Phase) -> Phase) {
-    extern "C" fn answer_and_wait(is_frozen: usize) {
-        device().pass(if is_frozen != 0 { Phase::Frozen } else { Phase::Usual });
+    extern "C" fn answer_and_wait(answer: usize) {
+        // SAFETY: it is the address of `answer` below, which outlives this call.
+        device().pass(unsafe { *(answer as *const Phase) });
         wait_for_turn();
     }
     while let Some(chore) = device().phase().ok().filter(|phase| is_chore(*phase)) {
@@ -76,13 +77,16 @@ pub fn serve_chores(serve: impl Fn(Phase) -> Phase) {
         let answer = serve(chore);
         if chore == Phase::Freeze {
             copy::discard_descriptors();
+        } else if chore == Phase::Save {
+            cpu::unload();
         }
-        space::on_home_stack(answer_and_wait, (answer == Phase::Frozen).into());
+        space::on_home_stack(answer_and_wait, &raw const answer as usize);
     }
 }
 
 fn is_chore(phase: Phase) -> bool {
-    matches!(phase, Phase::Freeze | Phase::Count | Phase::Survey | Phase::Reclaim | Phase::Remap)
+    use Phase::*;
+    matches!(phase, Freeze | Count | Survey | Reclaim | Remap | Save | Restore)
 }
 
 /// Gives the agent the turn, and never takes another.

@@ -5,7 +5,7 @@ use lockstep_record::Cause;
 use lockstep_sandbox::{Death, Demise, Launch, Member as Processes, MemoryFile, SandboxGroup};
 use std::{
     io,
-    os::fd::BorrowedFd,
+    os::fd::{AsFd, BorrowedFd},
     path::Path,
     sync::atomic::{AtomicBool, Ordering},
     time::Duration,
@@ -48,6 +48,13 @@ impl From<Death> for Trouble {
     }
 }
 
+/// All that there is of a guest that has been saved.
+pub struct GuestFiles {
+    pub memory: MemoryFile,
+    pub store: MemoryFile,
+    pub process_count: u32,
+}
+
 pub struct Guest {
     pub processes: Processes,
     memory: MemoryFile,
@@ -76,6 +83,26 @@ impl Guest {
         let processes =
             sandbox_group.launch(Launch { memory: &memory, store: &store, warp_page, base, files, cpu: Some(core) })?;
         Ok(Self { processes, memory, store, device, process_count: 0, slot, status: Vec::new() })
+    }
+
+    /// Launches a guest that rebuilds itself. The trees are its base and its `files`, and must be as they were.
+    pub fn restore(
+        GuestFiles { memory, store, process_count }: GuestFiles,
+        sandbox_group: &SandboxGroup,
+        (warp_page, page): (BorrowedFd, &ClusterPage),
+        [base, files]: [Option<&Path>; 2],
+        core: usize,
+        slot: usize,
+    ) -> io::Result<Self> {
+        let device = Mapped::<Device>::new(&memory)?;
+        device.pass(Phase::Restore);
+        let processes =
+            sandbox_group.launch(Launch { memory: &memory, store: &store, warp_page, base, files, cpu: Some(core) })?;
+        let guest = Self { processes, memory, store, device, process_count, slot, status: Vec::new() };
+        match guest.await_answer(Phase::Restore, page, &AtomicBool::new(false)) {
+            Ok(Phase::Usual) => Ok(guest),
+            other => Err(io::Error::other(other.map_or_else(|trouble| trouble.why, |_| garbled()))),
+        }
     }
 
     pub fn has_run(&self) -> bool {
@@ -108,6 +135,10 @@ impl Guest {
     /// Hands a parked guest a phase, and waits for the one that it answers with.
     fn enter(&self, phase: Phase, page: &ClusterPage, cancelled: &AtomicBool) -> Result<Phase, Trouble> {
         self.device.pass(phase);
+        self.await_answer(phase, page, cancelled)
+    }
+
+    fn await_answer(&self, phase: Phase, page: &ClusterPage, cancelled: &AtomicBool) -> Result<Phase, Trouble> {
         page.doors[self.slot].bell.ring();
         let answered = || {
             self.device.wait(phase, Some(CHECK_EVERY));
@@ -196,6 +227,35 @@ impl Guest {
         Ok(joined.and_then(|()| {
             let parted = copy.order(Phase::Remap, copys_page, cancelled).and_then(|()| copy.part_from(self));
             parted.map(|()| copy).map_err(|trouble| io::Error::other(trouble.why))
+        }))
+    }
+
+    /// Saves a guest that could be [forked](Self::fork). A fork of it does the work, and then goes.
+    pub fn save(
+        &self,
+        core: usize,
+        page: &ClusterPage,
+        cancelled: &AtomicBool,
+    ) -> Result<io::Result<GuestFiles>, Trouble> {
+        let new_page = || {
+            let file = tempfile::tempfile()?;
+            file.set_len(size_of::<ClusterPage>() as u64)?;
+            io::Result::Ok((Mapped::<ClusterPage>::new(&file)?, file))
+        };
+        let (copys_page, page_file) = match new_page() {
+            Ok(new) => new,
+            Err(error) => return Ok(Err(error)),
+        };
+        Ok(self.fork((page_file.as_fd(), &copys_page), core, page, cancelled)?.and_then(|copy| {
+            match copy.enter(Phase::Save, &copys_page, cancelled).map_err(|trouble| io::Error::other(trouble.why))? {
+                Phase::Usual => {
+                    Ok(GuestFiles { memory: copy.memory, store: copy.store, process_count: copy.process_count })
+                }
+                Phase::NotSaved => {
+                    Err(io::Error::other("a member's processes could not be rebuilt exactly from a snapshot"))
+                }
+                _ => Err(io::Error::other(garbled())),
+            }
         }))
     }
 }

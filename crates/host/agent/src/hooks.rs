@@ -11,6 +11,7 @@ mod present {
     use rustix::process::{Signal, getpid, kill_process};
     use std::{
         env,
+        fs::File,
         hash::{BuildHasher, RandomState},
         io,
         sync::LazyLock,
@@ -67,6 +68,16 @@ mod present {
         total.parse().ok().zip(free.parse().ok())
     }
 
+    /// With `LOCKSTEP_SNAPSHOTS=FOLDER`, each fork goes through a snapshot, which is left in a new file there.
+    /// With `LOCKSTEP_RESTORE=FILE`, its copies come from that one instead.
+    pub fn snapshot_file() -> io::Result<Option<File>> {
+        if let Some(path) = env::var_os("LOCKSTEP_RESTORE") {
+            return File::open(path).map(Some);
+        }
+        let new_file = |folder| Ok(tempfile::NamedTempFile::with_prefix_in("fork-", folder)?.keep()?.0);
+        env::var_os("LOCKSTEP_SNAPSHOTS").map(new_file).transpose()
+    }
+
     /// What the agent sends to others is delayed at random, by up to this much.
     pub fn link_delay() -> Duration {
         Duration::from_micros(env::var("LOCKSTEP_LINK_DELAY_US").ok().and_then(|text| text.parse().ok()).unwrap_or(0))
@@ -76,7 +87,7 @@ mod present {
 #[cfg(not(feature = "test-hooks"))]
 mod absent {
     use lockstep_device::Terms;
-    use std::{io, time::Duration};
+    use std::{fs::File, io, time::Duration};
 
     pub fn lane(_slot: usize) -> Option<usize> {
         None
@@ -97,6 +108,10 @@ mod absent {
     }
 
     pub fn crash_point(_part: u16, _seq: u64, _step: &str) {}
+
+    pub fn snapshot_file() -> io::Result<Option<File>> {
+        Ok(None)
+    }
 
     pub fn link_delay() -> Duration {
         Duration::ZERO

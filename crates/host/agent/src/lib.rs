@@ -5,6 +5,7 @@
 //! - [`node`] is the farm's node. It steers parts through `host`, `part`, `state` and `channel`.
 //! - `part` is a part's thread. Its `world` holds the episode's members, links, faults and verdict, and does no I/O.
 //! - `replay` decides whether this host can follow a recording, and `stand_ins` makes up for the files that differ here.
+//! - `snapshot` is the file that holds a part and its guests.
 //! - `guest`, `peer`, [`warp_log`], `capture`, `files`, `base`, `telltales`, `cores` and `memory` are its ways to the host.
 
 mod base;
@@ -22,6 +23,7 @@ pub mod node;
 mod part;
 mod peer;
 mod replay;
+mod snapshot;
 mod stand_ins;
 mod state;
 mod telltales;

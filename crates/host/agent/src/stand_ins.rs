@@ -3,6 +3,7 @@
 use crate::base::{BaseView, as_path};
 use lockstep_device::{StandIn, ToGuest, layout::MAX_CHUNK_BYTES};
 use lockstep_record::recording::{AccountLine, BaseEntry, Carried, Piece};
+use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, io, path::Path, sync::Arc};
 
 /// The other files that are carried list accounts.
@@ -14,7 +15,7 @@ const NOBODY_ID: u32 = 65534;
 /// By absolute path. With nothing, the run found nothing there.
 pub type StandIns = BTreeMap<Vec<u8>, Option<Arc<Replacement>>>;
 
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Replacement {
     pub entry: BaseEntry,
     /// A file's contents, or a folder's names.

@@ -6,14 +6,19 @@ use rustix::{
     io::Errno,
 };
 use std::{
+    fs::File,
     io,
-    os::fd::{AsFd, BorrowedFd, OwnedFd},
+    ops::Range,
+    os::{
+        fd::{AsFd, BorrowedFd},
+        unix::fs::FileExt,
+    },
     time::Duration,
 };
 
 /// A sparse file in memory, whose length nobody can change.
 #[derive(Debug)]
-pub struct MemoryFile(OwnedFd);
+pub struct MemoryFile(File);
 
 impl MemoryFile {
     /// The size of each, nearly all of which is a hole.
@@ -23,7 +28,7 @@ impl MemoryFile {
         let file = fs::memfd_create("lockstep-member", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?;
         fs::ftruncate(&file, MEMORY_FILE_BYTES)?;
         fs::fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::GROW)?;
-        Ok(Self(file))
+        Ok(Self(file.into()))
     }
 
     /// Makes it unchangeable, once no process has a mapping that could write.
@@ -31,16 +36,22 @@ impl MemoryFile {
         crate::patiently(timeout, || Ok(fs::fcntl_add_seals(self, SealFlags::WRITE).map_err(io::Error::from)))
     }
 
-    /// Copies the parts that hold data. The member must be parked.
-    pub fn copy(&self) -> io::Result<Self> {
-        let copy = Self::new()?;
-        let mut offset = 0;
+    /// The parts that hold data, in whole pages. The member must be parked.
+    pub fn data(&self) -> io::Result<Vec<Range<u64>>> {
+        let mut parts = Vec::<Range<u64>>::new();
         loop {
-            offset = match fs::seek(self, SeekFrom::Data(offset)) {
-                Err(Errno::NXIO) => return Ok(copy),
+            let start = match fs::seek(self, SeekFrom::Data(parts.last().map_or(0, |last| last.end))) {
+                Err(Errno::NXIO) => return Ok(parts),
                 start => start?,
             };
-            let end = fs::seek(self, SeekFrom::Hole(offset))?;
+            parts.push(start..fs::seek(self, SeekFrom::Hole(start))?);
+        }
+    }
+
+    /// Copies those parts.
+    pub fn copy(&self) -> io::Result<Self> {
+        let copy = Self::new()?;
+        for Range { start: mut offset, end } in self.data()? {
             while offset < end {
                 let (mut target, len) = (offset, (end - offset) as usize);
                 if fs::copy_file_range(self, Some(&mut offset), &copy, Some(&mut target), len)? == 0 {
@@ -48,6 +59,15 @@ impl MemoryFile {
                 }
             }
         }
+        Ok(copy)
+    }
+
+    pub fn read_exact_at(&self, bytes: &mut [u8], offset: u64) -> io::Result<()> {
+        self.0.read_exact_at(bytes, offset)
+    }
+
+    pub fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.0.write_all_at(bytes, offset)
     }
 
     /// The host memory that the file takes.

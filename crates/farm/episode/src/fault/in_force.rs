@@ -1,10 +1,11 @@
 //! Which faults are in force, after those that have happened.
 
 use super::{Action, Partition, Target, outage};
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
 /// Each fault has a note of the caller's, such as when it began.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct InForce<Note>(BTreeMap<Target, Vec<(Action, Note)>>);
 
 impl<Note> Default for InForce<Note> {

@@ -116,7 +116,7 @@ pub(crate) trait Kind {
 }
 
 /// Faults can end each other only if they have the same one.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Target {
     Network,
     Link(u16, u16),

@@ -80,6 +80,11 @@ pub fn root() -> Rc<Cgroup> {
     ROOT.borrow().clone()
 }
 
+/// Call it when the member may have come to a host with another clock.
+pub fn forget_host_times() {
+    root().subtree().iter().for_each(|group| group.doubt_memory());
+}
+
 /// Comes after every process has ended.
 pub fn power_off() {
     ROOT.take().subtree().iter().for_each(|group| drop(group.children.take()));

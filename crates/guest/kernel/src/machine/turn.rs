@@ -72,7 +72,7 @@ fn take_turn(status: &mut Yield, reported_host_ns: &mut u64) {
     }
     let host_ns = meter::lap();
     sched::book_laps();
-    if host_ns > *reported_host_ns + REPORT_EVERY_NS {
+    if host_ns.abs_diff(*reported_host_ns) > REPORT_EVERY_NS {
         *reported_host_ns = host_ns;
         power::report_wakeups();
     }

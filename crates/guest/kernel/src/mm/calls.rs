@@ -186,7 +186,7 @@ fn remap(space: &AddressSpace, mut old: Range<usize>, new_len: usize, flags: u32
 }
 
 /// One region can be several mappings on the host, and older hosts move only one at a time.
-fn move_pages(from: &Range<usize>, to: usize) -> Result<()> {
+pub(super) fn move_pages(from: &Range<usize>, to: usize) -> Result<()> {
     match map::relocate(from.start, from.len(), to, from.len()).map_err(Errno::from) {
         Err(Errno::EFAULT) if from.len() > PAGE => {
             let half = page_floor(from.len() / 2);

@@ -57,9 +57,9 @@ impl Precision {
 
 /// A page's name is an era of one space, and the address that the page had then. An era ends at a fork or a move.
 #[derive(Clone, Copy, PartialEq, Eq)]
-struct Origin {
-    era: u64,
-    moved_by: usize,
+pub(super) struct Origin {
+    pub era: u64,
+    pub moved_by: usize,
 }
 
 pub(super) struct Census {
@@ -86,7 +86,7 @@ pub(super) fn common(one: &Range<usize>, other: &Range<usize>) -> Range<usize> {
     one.start.max(other.start)..one.end.min(other.end)
 }
 
-fn shifted(range: Range<usize>, by: usize) -> Range<usize> {
+pub(super) fn shifted(range: Range<usize>, by: usize) -> Range<usize> {
     range.start.wrapping_add(by)..range.end.wrapping_add(by)
 }
 
@@ -169,6 +169,11 @@ impl Census {
             }
         }
         bytes
+    }
+
+    /// The parts of a range that are on its list.
+    pub fn named_in(&self, range: &Range<usize>) -> Vec<(Range<usize>, Origin)> {
+        self.private.borrow().overlapping(range).map(|(run, origin)| (common(run, range), *origin)).collect()
     }
 
     /// A range has lost its private pages.
@@ -291,7 +296,7 @@ impl AddressSpace {
     }
 
     /// Whether a private page in view is more than the page of zeroes that a read gives.
-    fn was_written(&self, page: usize, state: State) -> Result<bool> {
+    pub(super) fn was_written(&self, page: usize, state: State) -> Result<bool> {
         let is_named = self.census.private.borrow().contains_key(&page);
         // Patched code has no name either, but it is not the page of zeroes.
         Ok(state != State::Common || is_named || Addr::new(page).read_vec(PAGE)?.iter().any(|byte| *byte != 0))

@@ -1,6 +1,6 @@
 //! What the agent has a parked member do about its memory. No program can tell.
 
-use super::{Precision, layers, space};
+use super::{Precision, layers, snapshot, space};
 use crate::{machine, process, sched};
 use core::sync::atomic::Ordering;
 use lockstep_device::Phase;
@@ -23,6 +23,8 @@ pub fn do_chore(chore: Phase) -> Phase {
             }),
             Phase::Reclaim => layers::reclaim_holes(),
             Phase::Remap => space::remap_shared(),
+            Phase::Save if snapshot::save(before.clone()).is_err() => answer = Phase::NotSaved,
+            Phase::Restore => snapshot::restore(),
             _ => {}
         }
         before.inspect(|space| space.enter());

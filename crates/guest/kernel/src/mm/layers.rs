@@ -56,6 +56,11 @@ pub(super) fn freeze_store() -> bool {
     true
 }
 
+/// Leaves nothing in a frozen layer, for a member that will not have them when it is restored.
+pub(super) fn vacate_all() {
+    vacate(&Vec::from_iter(FROZEN_BYTES.take().into_keys()));
+}
+
 /// Moves all that is left in these layers to the top one. Borrowers keep the old pages, which are as good.
 fn vacate(layers: &[Layer]) {
     for extent in EXTENTS.borrow().values().filter(|_| !layers.is_empty()).filter_map(Weak::upgrade) {

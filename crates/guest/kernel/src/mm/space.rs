@@ -89,7 +89,7 @@ impl Mapping {
 
 /// Methods that change memory are for the running task's own space.
 pub struct AddressSpace {
-    host: Space,
+    pub(super) host: Space,
     pub(super) regions: RefCell<Regions>,
     /// From the start of the `brk` heap to the current break.
     pub heap: RefCell<Range<usize>>,

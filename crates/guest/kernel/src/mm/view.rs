@@ -45,7 +45,7 @@ pub(super) fn present(extent: &Rc<Extent>, region: &Region) -> Result<()> {
     telltales::present_marked(extent, region, |protection| present_with(extent, region, guarded(protection)))
 }
 
-fn present_with(extent: &Rc<Extent>, region: &Region, guarded: u32) -> Result<()> {
+pub(super) fn present_with(extent: &Rc<Extent>, region: &Region, guarded: u32) -> Result<()> {
     let show = |run: &Range<u64>, protection, pages: Pages| {
         map::map(region.address_of(run.start), (run.end - run.start) as usize, protection, pages)?;
         let inside = overlap(run, &(0..extent.mappable_bytes()));

@@ -1,6 +1,7 @@
 //! Keeps output within a cap by leaving out its middle, since a failure shows at its end.
 
 use lockstep_record::output::{Chunk, Stream};
+use serde::{Deserialize, Serialize};
 use std::{collections::VecDeque, sync::Arc};
 
 /// The end waits in memory until the episode is over.
@@ -14,7 +15,7 @@ const MARK_BYTES: usize = 128;
 /// Something was left out for the first time.
 pub struct LimitReached;
 
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Cap {
     head_left_bytes: u64,
     head_left_writes: u64,
@@ -23,7 +24,7 @@ pub struct Cap {
     tail: Arc<Tail>,
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct Tail {
     writes: VecDeque<Chunk>,
     bytes: VecDeque<u8>,

@@ -9,8 +9,10 @@ use lockstep_record::{
     history,
     output::{Chunk, INDEX_HEADER, Stream, index_file_name},
 };
+use serde::{Deserialize, Serialize};
 use std::{io, path::Path};
 
+#[derive(Serialize, Deserialize)]
 pub struct Console {
     /// Stdout, stderr, the index, the histories, and the trace if there is one. The index is written after what it describes.
     pub spools: Vec<Spool>,
@@ -46,8 +48,8 @@ impl Console {
         }
     }
 
-    pub fn fork(&self, folder: &Path) -> io::Result<Self> {
-        let spools = self.spools.iter().map(|spool| spool.fork(folder)).collect::<io::Result<_>>()?;
+    pub fn fork(&self) -> io::Result<Self> {
+        let spools = self.spools.iter().map(Spool::fork).collect::<io::Result<_>>()?;
         Ok(Self { spools, output: self.output.clone(), trace: self.trace.clone(), ..*self })
     }
 

@@ -1,6 +1,7 @@
 //! A packet capture in the pcap format, with nanosecond stamps and raw IP packets.
 
 use super::spool::Spool;
+use serde::{Deserialize, Serialize};
 use std::{io, path::Path};
 
 const NANOSECOND_MAGIC: u32 = 0xa1b2_3c4d;
@@ -9,6 +10,7 @@ const LINKTYPE_RAW: u32 = 101;
 /// Later packets are left out.
 const MAX_BYTES: usize = 4 << 30;
 
+#[derive(Serialize, Deserialize)]
 pub struct Pcap {
     pub spool: Spool,
     bytes: usize,
@@ -21,8 +23,8 @@ impl Pcap {
         Self { spool: Spool::new(folder.join(format!("capture-{part}.pcap")), header.as_flattened()), bytes: 0 }
     }
 
-    pub fn fork(&self, folder: &Path) -> io::Result<Self> {
-        Ok(Self { spool: self.spool.fork(folder)?, ..*self })
+    pub fn fork(&self) -> io::Result<Self> {
+        Ok(Self { spool: self.spool.fork()?, ..*self })
     }
 
     /// The stamp is cluster time itself, so that tools show the same seconds as the episode file and the logs.

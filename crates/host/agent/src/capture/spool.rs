@@ -1,8 +1,11 @@
 //! A file that only grows, and that a fork can copy without reading it.
 
+use serde::{Deserialize, Deserializer, Serialize, Serializer, ser};
+use serde_bytes::ByteBuf;
 use std::{
     fs::{File, OpenOptions},
     io::{self, Write},
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -28,14 +31,19 @@ impl Spool {
         Self { is_optional: true, ..Self::new(path, b"") }
     }
 
-    /// A spool with the same name and contents in another folder.
-    pub fn fork(&self, folder: &Path) -> io::Result<Self> {
+    /// A spool with the same name and contents, which has yet to be [put in a folder](Self::put_in).
+    pub fn fork(&self) -> io::Result<Self> {
         let prefix = match self.written_bytes {
             Some(bytes @ 1..) => Some((Arc::new(File::open(&self.path)?), bytes)),
             _ => self.prefix.clone(),
         };
-        let path = folder.join(self.path.file_name().unwrap_or_default());
-        Ok(Self { prefix, is_optional: self.is_optional, ..Self::new(path, &self.pending) })
+        let name = self.path.file_name().unwrap_or_default().into();
+        Ok(Self { prefix, is_optional: self.is_optional, ..Self::new(name, &self.pending) })
+    }
+
+    /// It must not have been flushed.
+    pub fn put_in(&mut self, folder: &Path) {
+        self.path = folder.join(self.path.file_name().unwrap_or_default());
     }
 
     pub fn flush(&mut self) -> io::Result<()> {
@@ -59,6 +67,23 @@ impl Spool {
     }
 }
 
+impl Serialize for Spool {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        let Self { path, prefix, written_bytes: _, is_optional, pending } = self.fork().map_err(ser::Error::custom)?;
+        let mut bytes = vec![0; prefix.as_ref().map_or(0, |(_, len)| *len as usize)];
+        prefix.iter().try_for_each(|(file, _)| file.read_exact_at(&mut bytes, 0)).map_err(ser::Error::custom)?;
+        bytes.extend(pending);
+        (path, is_optional, ByteBuf::from(bytes)).serialize(to)
+    }
+}
+
+impl<'de> Deserialize<'de> for Spool {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        let (name, is_optional, bytes): (_, _, ByteBuf) = Deserialize::deserialize(from)?;
+        Ok(Self { is_optional, pending: bytes.into_vec(), ..Self::new(name, b"") })
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -69,9 +94,11 @@ mod tests {
         let mut source = Spool::new(folders[0].path().join("out"), b"a");
         source.flush().unwrap();
         source.pending.push(b'b');
-        let mut copy = source.fork(folders[1].path()).unwrap();
+        let mut copy = source.fork().unwrap();
+        copy.put_in(folders[1].path());
         copy.pending.push(b'c');
-        let mut grandchild = copy.fork(folders[2].path()).unwrap();
+        let mut grandchild = copy.fork().unwrap();
+        grandchild.put_in(folders[2].path());
         source.pending.push(b'x');
         source.flush().unwrap();
         assert_eq!(std::fs::read(&source.path).unwrap(), b"abx");

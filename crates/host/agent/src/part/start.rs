@@ -2,14 +2,13 @@
 
 use super::{
     Books, Callers, Flow, PartRunner, Peering, Turns, Upkeep,
-    books::{Output, Past, Recorder, Report},
+    books::Past,
     handle::{Mailbox, PartEndpoint},
     world::{Ending, Plan, World},
 };
-use crate::{Host, PartSpec, State};
-use lockstep_barrier::Position;
+use crate::{Host, PartSpec, State, base::BaseView};
 use lockstep_record::Record;
-use std::{io, sync::Arc};
+use std::{io, path::PathBuf, sync::Arc};
 
 /// Starts the thread of a part, which `make` builds there.
 pub(crate) fn spawn(
@@ -56,14 +55,11 @@ impl PartRunner {
         }
         let mut world = World::new(plan, until_ns);
         world.tell_all(&host.0.telltales.message());
-        let past = Past {
-            position: Position::default(),
-            report: Report::new(Record { epoch_ns, seed: world.plan.episode.seed, ..Record::default() }),
-            recorder: Recorder::new(&host, &mut world, submitted, replay)?,
-            output: Output::new(folder, &world),
-            world,
-        };
-        let mut runner = Self::without_guests(host, &cluster, &mailbox, past)?;
+        // A view may be made just now, and what is made after the run has begun counts as changed.
+        let base = host.0.digests.view()?;
+        let past = Past::new(world, submitted);
+        let mut runner = Self::without_guests(host, &cluster, &mailbox, past, base, folder)?;
+        replay.into_iter().for_each(|replay| runner.books.recorder.follow(&mut runner.books.world, replay, 0));
         let Self { host, books, turns, .. } = &runner;
         let group = host.0.sandbox.sandbox_group()?;
         // Members that start late are launched now too, so that a host that cannot run them says so at once.
@@ -84,9 +80,16 @@ impl PartRunner {
     }
 
     /// Gives a new part, or a copy, its own peers, core, clock and log.
-    pub(super) fn without_guests(host: Host, cluster: &str, mailbox: &Arc<Mailbox>, past: Past) -> io::Result<Self> {
+    pub(super) fn without_guests(
+        host: Host,
+        cluster: &str,
+        mailbox: &Arc<Mailbox>,
+        past: Past,
+        base: BaseView,
+        folder: PathBuf,
+    ) -> io::Result<Self> {
         let peering = Peering::connect(&host, cluster, &past.world.plan)?;
-        let books = Books::new(&host, mailbox, past)?;
+        let books = Books::new(&host, mailbox, past, base, folder)?;
         let turns = Turns::new(&host, mailbox, &books)?;
         Ok(Self { host, books, turns, peering, upkeep: Upkeep::new(mailbox), callers: Callers::default() })
     }

@@ -37,6 +37,14 @@ impl Farewell {
     }
 }
 
+/// The channels that a fork finds open.
+#[derive(Default, serde::Serialize, serde::Deserialize)]
+pub(super) struct OpenChannels {
+    last_id: u64,
+    /// Each one's id, and its member's slot.
+    slots: Vec<(u64, usize)>,
+}
+
 impl Channels {
     pub fn new(mailbox: &Arc<Mailbox>) -> Self {
         let mailbox = mailbox.clone();
@@ -44,11 +52,18 @@ impl Channels {
         Self { mailbox, open, commands, connections, visitors, leavers, farewells, last_id: 0 }
     }
 
-    /// Callers stay with a fork's source, so to the copy they have hung up.
-    pub fn hang_up_on(&self, copy: &mut Self, its_world: &mut World) {
-        copy.last_id = self.last_id;
-        for (id, channel) in &self.open {
-            its_world.members[channel.slot].inbox.push_outside(&ToGuest::Close { channel: *id });
+    pub(super) fn open_ones(&self) -> OpenChannels {
+        OpenChannels {
+            last_id: self.last_id,
+            slots: self.open.iter().map(|(id, channel)| (*id, channel.slot)).collect(),
+        }
+    }
+
+    /// A source's callers stay with it, so the guests of its copy hear that they have gone.
+    pub(super) fn hang_up_on(&mut self, sources: OpenChannels, world: &mut World) {
+        self.last_id = sources.last_id;
+        for (channel, slot) in sources.slots {
+            world.members[slot].inbox.push_outside(&ToGuest::Close { channel });
         }
     }
 

@@ -6,11 +6,11 @@ use crate::{
 };
 use lockstep_device::{Look, NEVER};
 use lockstep_record::recording::{Barred, BaseEntry, Piece};
+use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, io, sync::Arc, time::SystemTime};
 
-#[derive(Clone)]
 pub struct HostFiles {
-    base: BaseView,
+    pub base: BaseView,
     /// By absolute path. Forks share them until one sees more.
     seen: Arc<BTreeMap<Vec<u8>, Seen>>,
     pub stand_ins: Arc<StandIns>,
@@ -18,7 +18,7 @@ pub struct HostFiles {
     began: SystemTime,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 struct Seen {
     /// How it looked to the first member that looked it up, with its inode.
     first: Option<(Option<Look>, u64)>,
@@ -39,9 +39,28 @@ fn changed_while_running(path: &[u8], from_ns: u64) -> Barred {
     Barred { from_ns, reason: format!("{} changed on its host while it ran", as_path(path).display()) }
 }
 
+/// The same, apart from the view of the host.
+#[derive(Serialize, Deserialize)]
+pub struct SeenFiles {
+    seen: Arc<BTreeMap<Vec<u8>, Seen>>,
+    stand_ins: Arc<StandIns>,
+    began: SystemTime,
+}
+
+impl SeenFiles {
+    pub fn none() -> Self {
+        Self { seen: Arc::default(), stand_ins: Arc::default(), began: SystemTime::now() }
+    }
+}
+
 impl HostFiles {
-    pub fn new(base: BaseView) -> Self {
-        Self { base, seen: Arc::default(), stand_ins: Arc::default(), began: SystemTime::now() }
+    pub fn new(base: BaseView, SeenFiles { seen, stand_ins, began }: SeenFiles) -> Self {
+        Self { base, seen, stand_ins, began }
+    }
+
+    pub fn seen(&self) -> SeenFiles {
+        let Self { base: _, seen, stand_ins, began } = self;
+        SeenFiles { seen: seen.clone(), stand_ins: stand_ins.clone(), began: *began }
     }
 
     /// What was edited while a trunk was kept, and that it has not seen, is no change to its sequel.

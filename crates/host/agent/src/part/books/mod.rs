@@ -4,12 +4,14 @@ mod channels;
 mod hearing;
 mod host_files;
 mod output;
+mod past;
 mod recorder;
 mod report;
 mod stops;
 
 pub use channels::{Channels, Farewell};
 pub use output::{MemberOutput, Output};
+pub use past::Past;
 pub use recorder::Recorder;
 pub use report::Report;
 pub use stops::Waiter;
@@ -18,12 +20,12 @@ use super::{
     Mailbox, real_ns,
     world::{StopReason, World},
 };
-use crate::{Host, WARPS_FOLDER, warp_log::WarpLog};
-use lockstep_barrier::{Barrier, Config, Event, Local, Position};
+use crate::{Host, WARPS_FOLDER, base::BaseView, warp_log::WarpLog};
+use lockstep_barrier::{Barrier, Config, Event, Local};
 use lockstep_device::QuietAcks;
 use lockstep_episode::Warp;
 use lockstep_record::Record;
-use std::{io, sync::Arc};
+use std::{io, path::PathBuf, sync::Arc};
 use stops::{Stops, When};
 
 /// Output waits in memory until there is this much, or a caller asks.
@@ -41,18 +43,10 @@ pub struct Books {
     pub channels: Channels,
 }
 
-/// What a part starts from, and all that a fork's copy takes over beside its guests.
-pub struct Past {
-    pub world: World,
-    pub position: Position,
-    pub report: Report,
-    pub recorder: Recorder,
-    pub output: Output,
-}
-
 impl Books {
-    pub fn new(host: &Host, mailbox: &Arc<Mailbox>, past: Past) -> io::Result<Self> {
-        let Past { world, position, report, recorder, output } = past;
+    pub fn new(host: &Host, mailbox: &Arc<Mailbox>, past: Past, base: BaseView, folder: PathBuf) -> io::Result<Self> {
+        let Past { mut world, position, record, recorded, written, channels: open, stops: asked } = past;
+        let output = Output::new(folder, written)?;
         let log = WarpLog::create(&output.folder.join(WARPS_FOLDER), position, host.0.flush_before_resume)?;
         let config = Config {
             host: world.plan.part.into(),
@@ -62,17 +56,23 @@ impl Books {
             flush_before_resume: host.0.flush_before_resume,
             start: position,
         };
-        let (barrier, stops) = (Barrier::new(config, real_ns()), Stops::new(world.plan.part));
+        let (mut barrier, mut stops) = (Barrier::new(config, real_ns()), Stops::new(world.plan.part));
+        for (reason, when, waiter) in asked {
+            stops.ask(&mut barrier, when, reason, waiter.map(|(slot, id)| Waiter::Guest { slot, id }));
+        }
+        let recorder = Recorder::new(host, base, recorded, &mut world, position.now_ns);
+        let mut channels = Channels::new(mailbox);
+        channels.hang_up_on(open, &mut world);
         Ok(Self {
             host: host.clone(),
             world,
             barrier,
             log,
-            report,
+            report: Report::new(record),
             recorder,
             output,
             stops,
-            channels: Channels::new(mailbox),
+            channels,
         })
     }
 

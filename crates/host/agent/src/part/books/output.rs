@@ -5,6 +5,7 @@ use crate::{
     part::world::World,
 };
 use lockstep_episode::Member;
+use serde::{Deserialize, Serialize};
 use std::{
     io,
     path::{Path, PathBuf},
@@ -29,24 +30,38 @@ impl MemberOutput {
     pub fn new(folder: &Path, member: &Member) -> Self {
         Self { console: Console::new(folder, member), cores: CoreFiles::default() }
     }
+}
 
-    pub fn fork(&self, folder: &Path) -> io::Result<Self> {
-        Ok(Self { console: self.console.fork(folder)?, cores: CoreFiles::default() })
+/// All that has been written, in no folder.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Written {
+    consoles: Vec<Console>,
+    pcap: Option<Pcap>,
+}
+
+impl Written {
+    pub fn new(world: &World) -> Self {
+        let consoles = (0..world.members.len()).map(|slot| Console::new(Path::new(""), world.spec(slot))).collect();
+        Self { consoles, pcap: world.plan.episode.pcap.then(|| Pcap::new(Path::new(""), world.plan.part)) }
     }
 }
 
 impl Output {
-    pub fn new(folder: PathBuf, world: &World) -> Self {
-        let members = (0..world.members.len()).map(|slot| MemberOutput::new(&folder, world.spec(slot))).collect();
-        let pcap = world.plan.episode.pcap.then(|| Pcap::new(&folder, world.plan.part));
-        Self { folder, members, archive: None, unwritten_bytes: 0, pcap }
+    pub(super) fn new(folder: PathBuf, Written { mut consoles, mut pcap }: Written) -> io::Result<Self> {
+        std::fs::create_dir_all(&folder)?;
+        let spools = consoles.iter_mut().flat_map(|console| &mut console.spools);
+        spools.chain(pcap.as_mut().map(|pcap| &mut pcap.spool)).for_each(|spool| spool.put_in(&folder));
+        let members =
+            consoles.into_iter().map(|console| MemberOutput { console, cores: CoreFiles::default() }).collect();
+        Ok(Self { folder, members, archive: None, unwritten_bytes: 0, pcap })
     }
 
-    /// The members' own are left to the caller, which copies them side by side.
-    pub fn fork_without_members(&self, folder: PathBuf) -> io::Result<Self> {
-        std::fs::create_dir_all(&folder)?;
-        let pcap = self.pcap.as_ref().map(|pcap| pcap.fork(&folder)).transpose()?;
-        Ok(Self { folder, members: Vec::new(), archive: None, unwritten_bytes: 0, pcap })
+    /// Core files stay with the part that wrote them.
+    pub(super) fn written(&self) -> io::Result<Written> {
+        let Self { folder: _, members, archive: _, unwritten_bytes: _, pcap } = self;
+        let consoles =
+            members.iter().map(|MemberOutput { console, cores: _ }| console.fork()).collect::<io::Result<_>>()?;
+        Ok(Written { consoles, pcap: pcap.as_ref().map(Pcap::fork).transpose()? })
     }
 
     /// Returns whether this packet has filled the capture.

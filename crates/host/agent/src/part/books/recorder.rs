@@ -1,8 +1,9 @@
 //! Recording a run, and holding a replay to its recording.
 
-use super::host_files::{HostFiles, absolute};
+use super::host_files::{HostFiles, SeenFiles, absolute};
 use crate::{
     Host,
+    base::BaseView,
     part::{
         Flow,
         world::{
@@ -20,6 +21,7 @@ use lockstep_record::{
     Cause, Difference, Outcome, Record,
     recording::{self, Barred, MemberRecording, Piece, Verdict},
 };
+use serde::{Deserialize, Serialize};
 use std::{fs, io, path::Path, sync::Arc};
 
 /// The most that one part keeps of what its guests report for the recording.
@@ -31,7 +33,6 @@ const OUTPUT_KIND: u32 = 1 << 16;
 const EXIT_KIND: u32 = 2 << 16;
 const ASSERTIONS_KIND: u32 = 3 << 16;
 
-#[derive(Clone)]
 pub struct Recorder {
     host: Host,
     /// By slot.
@@ -46,13 +47,21 @@ pub struct Recorder {
     differed: bool,
 }
 
-impl Recorder {
-    pub fn new(
-        host: &Host,
-        world: &mut World,
-        submitted: Vec<Member>,
-        following: Option<Arc<Replay>>,
-    ) -> io::Result<Self> {
+/// What a copy's recorder starts from.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Recorded {
+    members: Vec<MemberRecording>,
+    submitted: Arc<[Member]>,
+    submitted_bytes: usize,
+    files: SeenFiles,
+    kept_bytes: usize,
+    barred: Option<Barred>,
+    was_following: bool,
+    differed: bool,
+}
+
+impl Recorded {
+    pub fn new(world: &World, submitted: Vec<Member>) -> Self {
         let member = |index: u16| MemberRecording {
             index,
             cpu: world.plan.cpus[usize::from(index)],
@@ -62,19 +71,51 @@ impl Recorder {
         };
         // Few programs use what they should not see, so a replay is still tried.
         let reason = "its host lacks `cpuid_fault`, so programs could use the CPU's own random numbers";
-        let mut new = Self {
-            host: host.clone(),
+        Self {
             members: world.members.iter().map(|it| member(it.record.index)).collect(),
             submitted_bytes: members_bytes(&submitted),
             submitted: submitted.into(),
-            files: HostFiles::new(host.0.digests.view()?),
+            files: SeenFiles::none(),
             kept_bytes: 0,
             barred: (!*TRAPS_CPUID).then(|| Barred { from_ns: NEVER, reason: reason.to_owned() }),
-            following: None,
+            was_following: false,
             differed: false,
-        };
-        following.into_iter().for_each(|replay| new.follow(world, replay, 0));
-        Ok(new)
+        }
+    }
+}
+
+impl Recorder {
+    /// It follows no replay. `base` must show the files that were seen.
+    pub(super) fn new(host: &Host, base: BaseView, recorded: Recorded, world: &mut World, now_ns: u64) -> Self {
+        let Recorded { members, submitted, submitted_bytes, files, kept_bytes, barred, was_following, differed } =
+            recorded;
+        let (host, files) = (host.clone(), HostFiles::new(base, files));
+        let mut new =
+            Self { host, members, submitted, submitted_bytes, files, kept_bytes, barred, following: None, differed };
+        if was_following {
+            new.measure_afresh(world, now_ns);
+        }
+        new
+    }
+
+    pub(super) fn recorded(&self) -> Recorded {
+        let Self { host: _, members, submitted, submitted_bytes, files, kept_bytes, barred, following, differed } =
+            self;
+        Recorded {
+            members: members.clone(),
+            submitted: submitted.clone(),
+            submitted_bytes: *submitted_bytes,
+            files: files.seen(),
+            kept_bytes: *kept_bytes,
+            barred: barred.clone(),
+            was_following: following.is_some(),
+            differed: *differed,
+        }
+    }
+
+    /// The host's files, as its guests see them.
+    pub fn base(&self) -> BaseView {
+        self.files.base.clone()
     }
 
     /// What each copy of it takes of the agent's memory.
@@ -297,11 +338,15 @@ impl Recorder {
     /// From this stop on, the run is a new one.
     pub fn stop_following(&mut self, world: &mut World, now_ns: u64) {
         if self.following.take().is_some() {
-            // Its later places will show this host's registers, and its earlier ones another's.
-            let others = self.members.iter_mut().filter(|own| own.register_sets != host_register_sets());
-            others.for_each(|own| own.register_sets = MemberRecording::MIXED_REGISTER_SETS);
-            world.members.iter_mut().for_each(|member| member.inbox.push(now_ns, &ToGuest::MeasureAfresh));
+            self.measure_afresh(world, now_ns);
         }
+    }
+
+    fn measure_afresh(&mut self, world: &mut World, now_ns: u64) {
+        // Its later places will show this host's registers, and its earlier ones another's.
+        let others = self.members.iter_mut().filter(|own| own.register_sets != host_register_sets());
+        others.for_each(|own| own.register_sets = MemberRecording::MIXED_REGISTER_SETS);
+        world.members.iter_mut().for_each(|member| member.inbox.push(now_ns, &ToGuest::MeasureAfresh));
     }
 
     /// How a run ends at this stop, given how its world would end it.

@@ -29,11 +29,6 @@ impl Report {
         self.running_since_real_ns = running.then(real_ns);
     }
 
-    /// The run so far was another episode's or branch's too.
-    pub fn note_shared(&mut self) {
-        self.record.shared_ns = self.record.wall_ns;
-    }
-
     pub fn note_wait(&mut self, since_real_ns: u64) {
         self.record.real_time.waiting_ns += (real_ns() - since_real_ns).min(self.running_ns());
     }

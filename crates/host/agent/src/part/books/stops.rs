@@ -8,14 +8,18 @@ use crate::{
     },
 };
 use lockstep_barrier::{Barrier, Stop};
+use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Past this many requests on their way, guests' requests for faults are refused.
 const MAX_UNANSWERED: usize = 1024;
 
 /// A stop's time, and its rank among those at that time: the schedule's, then guests' by member, and then callers'.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct When(u64, u32);
+
+/// A stop that a guest has caused, with the slot and the id of a request that waits for it.
+pub(super) type GuestsStop = (StopReason, When, Option<(usize, u64)>);
 
 impl When {
     pub const AT_ONCE: Self = Self(0, Stop::AT_ONCE);
@@ -105,9 +109,9 @@ impl Stops {
     }
 
     /// What guests have asked for. They wait for it in a fork's copy too, while callers wait only on the source.
-    pub fn of_guests(&self) -> impl Iterator<Item = (StopReason, When, Option<Waiter>)> {
+    pub(super) fn of_guests(&self) -> impl Iterator<Item = GuestsStop> {
         self.unanswered.values().filter_map(|(reason, when, waiter)| match (reason, waiter) {
-            (_, &Some(Waiter::Guest { slot, id })) => Some((reason.clone(), *when, Some(Waiter::Guest { slot, id }))),
+            (_, &Some(Waiter::Guest { slot, id })) => Some((reason.clone(), *when, Some((slot, id)))),
             (StopReason::Succeeded { .. } | StopReason::Killed { .. } | StopReason::Failed(_), _)
             | (StopReason::CutOff(..), None) => Some((reason.clone(), *when, None)),
             _ => None,

@@ -2,9 +2,10 @@
 
 use crate::part::world::{Member, Power};
 use lockstep_device::{Hearing, NEVER, QuietAcks, Rest};
+use serde::{Deserialize, Serialize};
 
 /// It is part of the world, so a fork copies it.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Activity {
     /// Its reading.
     pub now_ns: u64,

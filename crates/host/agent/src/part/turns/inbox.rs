@@ -1,6 +1,7 @@
 //! The messages that wait for room in a member's device.
 
 use lockstep_device::{Delivery, NEVER, ToGuest, decode, encode};
+use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, VecDeque},
     mem,
@@ -14,14 +15,14 @@ const LEAST_SHARE_BYTES: usize = 1 << 20;
 const OVERHEAD_BYTES: usize = 32;
 
 /// The earliest packets of one link to a frozen member.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct Withheld {
     /// By arrival, and then in the order sent.
     packets: Vec<(u64, Vec<u8>)>,
     bytes: usize,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Inbox {
     /// Encoded deliveries, oldest first.
     queue: VecDeque<Vec<u8>>,

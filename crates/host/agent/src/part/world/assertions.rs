@@ -8,7 +8,7 @@ use super::{
 };
 use lockstep_episode::mutes;
 use lockstep_record::{Assertion, AssertionKind, Cause};
-use serde::{Deserialize, de::IgnoredAny};
+use serde::{Deserialize, Serialize, de::IgnoredAny};
 use serde_json::{json, value::RawValue};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -27,7 +27,7 @@ const ADVICE: [&str; 1] = ["Go application under test compiled with CGO enabled"
 const FIELDS: [&str; 4] = ["assert_type", "must_hit", "call_ns", "return_ns"];
 
 /// What has become of one member's lines.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct AssertionLines {
     lines: Lines,
     /// One notice is enough.
@@ -37,7 +37,7 @@ pub struct AssertionLines {
     /// When the first check could not be made, and why.
     unchecked: Option<(u64, String)>,
     /// When a check was first left half written, by a process that has gone since, and what it was.
-    unended: Option<(u64, &'static str)>,
+    unended: Option<(u64, String)>,
 }
 
 /// What some lines of a member call for.
@@ -151,8 +151,8 @@ fn check_in(line: &lines::Line) -> Option<&'static str> {
 }
 
 /// When the first of some unfinished checks was given up, if their writers went at this time, and what it was.
-fn first_unended(lines: &Lines, gone_ns: u64) -> Option<(u64, &'static str)> {
-    let unended = |(given_up_ns, line)| Some((gone_ns.min(given_up_ns), check_in(&line)?));
+fn first_unended(lines: &Lines, gone_ns: u64) -> Option<(u64, String)> {
+    let unended = |(given_up_ns, line)| Some((gone_ns.min(given_up_ns), check_in(&line)?.to_owned()));
     lines.unfinished().filter_map(unended).min()
 }
 
@@ -163,7 +163,7 @@ impl AssertionLines {
 
     /// A process has ended, or all have.
     pub(super) fn forget_unfinished(&mut self, process: Option<u32>, at_ns: u64) {
-        self.unended = self.unended.into_iter().chain(first_unended(&self.lines.take(process), at_ns)).min();
+        self.unended = self.unended.take().into_iter().chain(first_unended(&self.lines.take(process), at_ns)).min();
     }
 }
 
@@ -172,7 +172,7 @@ impl Member {
     pub(super) fn first_unchecked(&self) -> Option<(u64, String)> {
         let AssertionLines { lines, unchecked, unended, .. } = &self.assertion_lines;
         let why = |what| format!("{what} of {} was not checked, since its line never ended", self.record.name);
-        let unended = first_unended(lines, u64::MAX).into_iter().chain(*unended);
+        let unended = first_unended(lines, u64::MAX).into_iter().chain(unended.clone());
         unended.map(|(at_ns, what)| (at_ns, why(what))).chain(unchecked.clone()).min()
     }
 }

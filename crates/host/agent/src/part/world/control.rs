@@ -75,7 +75,7 @@ pub struct Asked {
     pub reason: StopReason,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Control {
     pub paused: bool,
     until_ns: Option<u64>,

@@ -4,9 +4,10 @@ use super::{Power, World};
 use lockstep_device::ToGuest;
 use lockstep_episode::{Action, Branch, Episode, Fault, ForkPoint, Member, branch_seed};
 use lockstep_record::EventKind;
+use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Lineage {
     /// The episode's, or the one that the latest fork derived.
     seed: u64,

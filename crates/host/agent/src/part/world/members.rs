@@ -12,19 +12,20 @@ use crate::{
 use lockstep_device::{BASE_LATENCY_NS, Boot, NEVER, Route, ToGuest};
 use lockstep_episode::{Action, Computing, DEFAULT_PATH, Warp};
 use lockstep_record::{Cause, EventKind, IdleFault, MemberRecord, Notice};
+use serde::{Deserialize, Serialize};
 
 const MAX_NOTICES: usize = 100;
 /// A command starts up to this long after its member boots.
 pub(super) const MOST_SKEW_NS: u64 = 5_000_000;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Power {
     Waiting { start_ns: u64 },
     On,
     Off,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Member {
     pub record: MemberRecord,
     pub power: Power,

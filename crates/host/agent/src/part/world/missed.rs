@@ -2,9 +2,10 @@
 
 use super::Member;
 use lockstep_episode::units::format_duration;
+use serde::{Deserialize, Serialize};
 
 /// The lines of `/run/lockstep/fault` that a member has begun and not ended.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct UnfinishedFaults {
     count: u64,
     /// There has been one ever since.

@@ -34,13 +34,14 @@ use lineage::Lineage;
 use lockstep_device::ToGuest;
 use lockstep_episode::{Branch, Fault, InForce};
 use lockstep_record::{Assertion, Event, EventKind, FaultSource};
+use serde::{Deserialize, Serialize};
 use std::{collections::VecDeque, sync::Arc};
 use switch::Switch;
 use verdict::Findings;
 
 const MAX_EVENTS: usize = 30_000;
 
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct World {
     pub plan: Arc<Plan>,
     /// The branch that this copy runs.
@@ -91,8 +92,8 @@ impl World {
     }
 
     /// A copy that starts paused, has luck of its own, and meets the branch's faults too.
-    pub fn fork(&self, branch: Option<&Branch>, cluster: &str, now_ns: u64) -> Self {
-        let mut copy = Self { control: Control::of_copy(), ..self.clone() };
+    pub fn fork(self, branch: Option<&Branch>, cluster: &str, now_ns: u64) -> Self {
+        let mut copy = Self { control: Control::of_copy(), ..self };
         copy.become_copy(branch, cluster, now_ns);
         if let Some(branch) = branch {
             copy.is_branch = true;

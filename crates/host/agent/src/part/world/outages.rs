@@ -5,7 +5,7 @@ use lockstep_episode::{Action, Fault, InForce};
 use lockstep_record::FaultSource;
 
 /// The stops that each would have in force, whether or not they found the member running.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
 pub struct Outages {
     planned: InForce<()>,
     requested: InForce<()>,

@@ -4,9 +4,10 @@ use super::footprint;
 use crate::PeerHost;
 use lockstep_device::Cpu;
 use lockstep_episode::Episode;
+use serde::{Deserialize, Serialize};
 
 /// What never changes, and is the same in every copy that is not a sequel.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Plan {
     pub episode: Episode,
     /// What that takes of the agent's memory.
@@ -49,7 +50,7 @@ impl Plan {
 }
 
 /// Where a member runs.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum Home {
     Here { slot: usize },
     On { part: usize },

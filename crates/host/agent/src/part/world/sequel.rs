@@ -35,18 +35,18 @@ impl World {
     }
 
     /// A paused copy that nothing in a guest can tell from this. It keeps its seed and date, and takes all else from `episode`.
-    pub fn sequel(&self, episode: &Episode, own_seed: Option<u64>, now_ns: u64) -> Self {
+    pub fn sequel(self, episode: &Episode, own_seed: Option<u64>, now_ns: u64) -> Self {
         let Episode { seed, date_ns, .. } = self.plan.episode;
         let episode = Episode { seed, date_ns, ..episode.clone() };
-        let mut copy = Self { control: Control::of_copy(), is_branch: false, ..self.clone() };
-        for slot in self.late_slots(now_ns) {
-            let index = self.members[slot].record.index;
+        let mut copy = Self { control: Control::of_copy(), is_branch: false, ..self };
+        for slot in copy.late_slots(now_ns) {
+            let index = copy.members[slot].record.index;
             copy.members[slot] = Member::new(index, &episode.members[usize::from(index)]);
         }
         copy.lineage.go_on_as(&episode);
         copy.faults = episode.faults.iter().filter(|fault| fault.at_ns > now_ns).cloned().collect();
         let episode_bytes = super::footprint::episode_bytes(&episode);
-        copy.plan = Arc::new(Plan { episode, episode_bytes, own_seed, ..Plan::clone(&self.plan) });
+        copy.plan = Arc::new(Plan { episode, episode_bytes, own_seed, ..Plan::clone(&copy.plan) });
         copy
     }
 }

@@ -2,9 +2,10 @@
 
 use super::World;
 use lockstep_episode::{Action, Fault, Signal, Signalling, units::format_duration};
+use serde::{Deserialize, Serialize};
 
 /// A member's share of that.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Signals {
     /// Its kernel's answer to the latest signal.
     pub found_process: bool,

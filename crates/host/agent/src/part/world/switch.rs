@@ -3,7 +3,9 @@
 use lockstep_device::{BASE_LATENCY_NS, NEVER};
 use lockstep_episode::Partition;
 use lockstep_netstack::Frames;
-use rand::{Rng, SeedableRng, rngs::SmallRng};
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
+use serde::{Deserialize, Serialize};
 use std::{
     borrow::Cow,
     cmp::Reverse,
@@ -27,7 +29,7 @@ const QUEUE_BYTES: usize = 1_500_000;
 type Arrival<'a> = (u64, Cow<'a, [u8]>);
 
 /// One direction between two members, as netem would make it.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Conditions {
     pub latency_ns: u64,
     pub loss: f64,
@@ -43,11 +45,11 @@ impl Conditions {
 }
 
 /// A link that a fault has changed.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Link {
     conditions: Conditions,
     /// Its own, so that what befalls its packets depends neither on other links nor on where members run.
-    dice: SmallRng,
+    dice: Xoshiro256PlusPlus,
     /// When it will have sent all that waits for it.
     free_ns: u64,
 }
@@ -99,11 +101,11 @@ impl Link {
     }
 }
 
-fn dice(seed: &[u8; 32], (from, to): (u16, u16)) -> SmallRng {
-    SmallRng::from_seed(blake3::keyed_hash(seed, [from, to].map(u16::to_le_bytes).as_flattened()).into())
+fn dice(seed: &[u8; 32], (from, to): (u16, u16)) -> Xoshiro256PlusPlus {
+    Xoshiro256PlusPlus::from_seed(blake3::keyed_hash(seed, [from, to].map(u16::to_le_bytes).as_flattened()).into())
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Delayed {
     pub from: u16,
     pub to: u16,
@@ -111,7 +113,7 @@ pub struct Delayed {
 }
 
 /// What is on its way on one link. It goes by the sender's own times, so it is the same on any placement.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct Backlog {
     /// Each packet's arrival and size.
     packets: BinaryHeap<Reverse<(u64, usize)>>,
@@ -135,7 +137,7 @@ impl Backlog {
 }
 
 /// A partition, in the form that is quick to ask.
-#[derive(Clone, PartialEq)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Cut {
     /// Each member's sides, in order.
     sides: Vec<Vec<usize>>,
@@ -153,7 +155,7 @@ impl Cut {
 }
 
 /// One host's view of the network. The sender's host decides each packet's fate, and the receiver's keeps it until its time.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Switch {
     /// Of the links that no fault has changed.
     latency_ns: u64,

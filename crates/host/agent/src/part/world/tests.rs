@@ -177,7 +177,7 @@ fn a_member_killed_in_the_prefix_fails_only_the_branches_that_do_not_restart_it(
     let mut world = world_of(&episode, Some(20));
     stop(&mut world, 20, StopReason::Tick);
     assert!(world.control.paused && outcome(&world, 20).is_none());
-    let outcomes = episode.branches.iter().map(|branch| outcome(&world.fork(Some(branch), "copy", 20), 20));
+    let outcomes = episode.branches.iter().map(|branch| outcome(&world.clone().fork(Some(branch), "copy", 20), 20));
     assert!(outcomes.eq([None, Some(Outcome::Fail)]));
 }
 
@@ -203,7 +203,7 @@ fn parts_that_fork_before_and_after_another_fork_stop_make_the_same_copy() {
     let mut world = world_with_faults(&[]);
     let copies = [StopReason::ForkStop, StopReason::ForkStop, StopReason::Pause].map(|reason| {
         stop(&mut world, 5, reason);
-        format!("{:?}", world.fork(None, "copy", 5).control)
+        format!("{:?}", world.clone().fork(None, "copy", 5).control)
     });
     assert!(copies.iter().all(|copy| *copy == copies[0]), "{copies:#?}");
 }
@@ -224,7 +224,7 @@ fn nothing_changes_while_any_fork_is_under_way() {
     }
     assert!(!world.control.paused && outcome(&world, 5).is_none());
     assert_eq!(
-        stop(&mut world.fork(None, "copy", 5), 5, StopReason::Commit { resume: false }),
+        stop(&mut world.clone().fork(None, "copy", 5), 5, StopReason::Commit { resume: false }),
         [StopReason::Commit { resume: false }]
     );
     assert_eq!(
@@ -354,4 +354,19 @@ fn every_fault_that_does_nothing_is_recorded_as_such() {
     let record = &world.members[0].record;
     let idle = Vec::from_iter(record.idle_faults.iter().map(|fault| (fault.at_ns, &*fault.action)));
     assert_eq!((idle, record.notices.len()), (vec![(0, "heal"), (3, "thaw"), (5, "freeze"), (8, "kill")], 4));
+}
+
+#[test]
+fn a_world_that_was_saved_goes_on_as_its_source_does() {
+    let lossy =
+        serde_json::json!({ "link": { "from": 0, "to": 1, "latency_ns": 1000, "jitter_ns": 900_000, "loss": 0.3 } });
+    let mut world = world_with_faults(&[(10, serde_json::from_value(lossy).unwrap()), (10, CRASH), (30, RELAUNCH)]);
+    stop(&mut world, 10, StopReason::Tick);
+    let saved = |world: &World| ciborium::Value::serialized(world).unwrap();
+    let mut restored: World = saved(&world).deserialized().unwrap();
+    for world in [&mut world, &mut restored] {
+        stop(world, 30, StopReason::Tick);
+    }
+    assert_eq!((saved(&restored), &restored.events), (saved(&world), &world.events));
+    assert!(world.events.len() >= 3, "{:?}", world.events);
 }

@@ -46,7 +46,7 @@ impl From<Failure> for Ending {
 }
 
 /// What the verdict rests on.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Findings {
     /// Of every member of the cluster.
     fates: Vec<Fate>,
@@ -61,7 +61,7 @@ pub(super) struct Findings {
 }
 
 /// What all parts agree has become of a member.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Fate {
     command: Command,
     /// Whether it is on, once a fault has decided that.
@@ -90,7 +90,7 @@ impl Fate {
     }
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 enum Command {
     #[default]
     Open,

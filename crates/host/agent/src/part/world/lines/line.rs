@@ -1,12 +1,12 @@
 //! Where one line ends, and what can be told of it before that.
 
-use serde::de::IgnoredAny;
+use serde::{Deserialize, Serialize, de::IgnoredAny};
 use std::{collections::BTreeMap, mem};
 
 /// How the keys start that mean something to the agent.
 const KNOWN_KEYS: [&str; 2] = ["antithesis_", "lockstep_history"];
 
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Line {
     pub bytes: Vec<u8>,
     /// A sibling thread may have written a part of it, which could not be put in its place.

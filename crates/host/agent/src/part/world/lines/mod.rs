@@ -7,6 +7,7 @@ mod process;
 pub use line::{Line, with_nulls};
 
 use process::ProcessLines;
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
 /// The most that one member's unfinished lines may take, and how many there may be.
@@ -20,7 +21,7 @@ pub struct Writer {
 }
 
 /// One member's lines that are still being written.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Lines {
     /// Of the processes that have any.
     processes: BTreeMap<u32, ProcessLines>,

@@ -8,6 +8,7 @@ use super::{
     super::assertions::is_check,
     line::{Line, begins_line, may_close},
 };
+use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet},
     mem,
@@ -18,13 +19,13 @@ const SHORT_BYTES: usize = 4096;
 /// A live process that has not added to its line for this long is not in the middle of writing it.
 pub const STALLED_NS: u64 = 1_000_000_000;
 
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct ProcessLines {
     by_thread: BTreeMap<u32, Open>,
     joint: Option<Joint>,
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct Open {
     line: Line,
     last_piece: Stamp,
@@ -36,7 +37,7 @@ struct Open {
 pub type Stamp = (u64, u64);
 
 /// A thread's line, read as if its siblings had gone on with it.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Joint {
     line: Line,
     last_piece: Stamp,

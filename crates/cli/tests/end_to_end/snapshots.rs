@@ -1,0 +1,122 @@
+//! A fork that goes through a snapshot is like any other, and needs no privilege.
+
+use crate::{
+    replay::chatter,
+    support::{
+        BINARY, Farm, Finished, Scratch, TWO_HOSTS, files_in, members::verdict_member, programs::program_episode,
+    },
+};
+use std::fs;
+
+const FREE: &str = "computing = 'free'\ndate = '2030-01-01T00:00:00Z'";
+const BRANCHES: &str = "\n[[branch]]\nname = 'a'\n[[branch]]\nname = 'b'\n";
+
+/// Runs an episode as an ordinary user, and gives the digest of each branch and how many snapshots were made.
+fn digests(scratch: &Scratch, episode: &str, flags: &[&str], saves: bool) -> ([String; 2], usize) {
+    scratch.write("episode.toml", episode).shell("rm -rf snapshots; mkdir snapshots");
+    let run = ["--map-user=1000", "--map-group=1000", BINARY, "run", "episode.toml", "--out", "out"];
+    let mut command = scratch.other_command("unshare", &[&run, flags].concat());
+    command.envs(saves.then(|| ("LOCKSTEP_SNAPSHOTS", scratch.path("snapshots"))));
+    Finished::of(command).ok();
+    let digest = |branch| {
+        let report = scratch.report(branch);
+        assert_eq!(report["attempts"], 1, "{report:#}");
+        report["digest"].as_str().unwrap().to_owned()
+    };
+    let made = files_in(scratch.path("snapshots"));
+    assert!(made.iter().all(|file| fs::read(file).unwrap().starts_with(b"lockstep-snapsht")));
+    (["episode.a", "episode.b"].map(digest), made.len())
+}
+
+#[track_caller]
+fn check_like_a_plain_fork(scratch: &Scratch, episode: &str, flags: &[&str]) {
+    let ((plain, _), (saved, count)) =
+        (digests(scratch, episode, flags, false), digests(scratch, episode, flags, true));
+    assert!(plain == saved && count > 0, "{plain:?} {saved:?} {count}\n{episode}");
+}
+
+#[test]
+fn under_faults_and_on_two_hosts_it_has_the_digests_and_capture_of_a_plain_fork() {
+    let scratch = Scratch::new();
+    for (at, hosts) in [("1500ms", &[][..]), ("2s", TWO_HOSTS)] {
+        let episode =
+            chatter(&format!("{FREE}\nseed = 1\nfork_at = '{at}'")).replace("at = '2s'\nrestart", "at = '1s'\nrestart");
+        let flags = [hosts, &["--pcap"]].concat();
+        let (plain, _) = digests(&scratch, &(episode.clone() + BRANCHES), &flags, false);
+        scratch.shell("rm -rf plain; cp -rL out/episode.a plain");
+        let (saved, count) = digests(&scratch, &(episode + BRANCHES), &flags, true);
+        assert!(plain == saved && count > 0, "{plain:?} {saved:?} {count}");
+        scratch.shell("cd plain; for file in *.std* *.index *.pcap; do cmp $file ../out/episode.a/$file; done");
+    }
+}
+
+#[test]
+fn relatives_share_the_pages_that_they_shared_before() {
+    let scratch = Scratch::new();
+    scratch.compile("programs/relatives.c", &[]);
+    for seed in [1, 3, 5] {
+        let keys = format!("{FREE}\nseed = {seed}\nfork_at = '{}ms'\n", 1050 + 500 * seed);
+        check_like_a_plain_fork(&scratch, &(keys + &program_episode("1m", &[]) + BRANCHES), &[]);
+    }
+}
+
+#[test]
+fn with_charged_computing_it_replays_from_boot() {
+    let scratch = Scratch::new();
+    assert_eq!(digests(&scratch, &(chatter("seed = 1\nfork_at = '2s'") + BRANCHES), &[], true).1, 1);
+    scratch.check_replay("episode.b", &[]);
+    // These forks find threads in handlers, in a vfork and half way through an exec.
+    scratch.compile("guest/process_lifecycle.c", &[]);
+    let member = verdict_member("app", &["sh", "-c", "cd /tmp; /program && /program && sleep 1"]);
+    for at_ms in [7, 23] {
+        let episode =
+            format!("seed = 1\nfork_at = '{at_ms}ms'\n{member}files = {{ '/program' = 'program' }}{BRANCHES}");
+        assert_eq!(digests(&scratch, &episode, &[], true).1, 1);
+        scratch.check_replay("episode.a", &[]);
+    }
+}
+
+#[test]
+fn another_agent_with_an_earlier_clock_holds_a_restored_process_to_its_limit_and_runs_no_damaged_one() {
+    let grower = "import os, time
+print(os.environ['RUN'], flush=True)
+for name, text in [('cgroup.subtree_control', '+memory'), ('own/memory.max', '100M'), ('own/cgroup.procs', '0')]:
+    os.makedirs('/sys/fs/cgroup/own', exist_ok=True)
+    with open('/sys/fs/cgroup/' + name, 'w') as file: file.write(text)
+time.sleep(2)
+held = [(b'x' * (10 << 20), time.sleep(0.01)) for _ in range(30)]";
+    let episode = |run: &str| {
+        let member = verdict_member("m", &["sh", "-c", "RUN=$1 python3 -c \"$0\"; [ $? = 137 ]", grower, run]);
+        format!("{FREE}\nseed = 1\nfork_at = '1s'\n{member}{BRANCHES}")
+    };
+    let mut scratch = Scratch::new();
+    scratch.write("episode.toml", episode("saved")).shell("mkdir snapshots");
+    let a_day_later = [
+        "--map-user=1000",
+        "--map-group=1000",
+        "-Tf",
+        "--monotonic=86400",
+        BINARY,
+        "run",
+        "episode.toml",
+        "--out",
+        "first",
+    ];
+    let mut saving = scratch.other_command("unshare", &a_day_later);
+    saving.env("LOCKSTEP_SNAPSHOTS", scratch.path("snapshots"));
+    Finished::of(saving).ok();
+
+    let [snapshot] = &files_in(scratch.path("snapshots"))[..] else { panic!("there was one fork") };
+    scratch.set_env("LOCKSTEP_RESTORE", snapshot.to_str().unwrap());
+    scratch.run(&episode("booted"), &[]).ok();
+    assert_eq!(scratch.stdout("episode.a", "m"), "saved\n");
+
+    let mut bytes = fs::read(snapshot).unwrap();
+    bytes[100_000] ^= 1;
+    fs::write(snapshot, bytes).unwrap();
+    let farm = Farm::up_in(scratch, 1);
+    let source = farm.start(&verdict_member("m", &["sleep", "5"]), &["--until", "1s"]);
+    let fork = farm.lockstep(&["fork", &source]);
+    assert!(fork.stderr.contains("the snapshot is damaged"), "{fork:?}");
+    assert_eq!(farm.clock_ns(&source), 1_000_000_000);
+}

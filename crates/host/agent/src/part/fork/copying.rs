@@ -1,0 +1,67 @@
+//! Giving a fork's copies their guests, which copy themselves.
+
+use super::{Fork, NewCopy};
+use crate::{
+    cores,
+    part::{Flow, turns::Slot, world::Member},
+};
+use rustix::thread::sched_setaffinity;
+use std::{
+    io,
+    os::fd::AsFd,
+    thread::{self, ScopedJoinHandle},
+};
+
+impl Fork<'_> {
+    /// The cluster stands still meanwhile, so members are copied side by side, each on cores of its own: left to the host,
+    /// several end up waiting for one.
+    pub(super) fn copy_guests(&self, copies: &mut [NewCopy]) -> Flow<io::Result<()>> {
+        let targets: Vec<_> = copies
+            .iter()
+            .map(|NewCopy { runner, anew, .. }| {
+                (runner.books.log.page_file(), &*runner.turns.page, runner.turns.seating.home, anew)
+            })
+            .collect();
+        let (all_cores, home, cancelled) = (cores::set_of(&self.host.0.cores), self.turns.seating.home, self.cancelled);
+        let page = &*self.turns.page;
+        let copy_member = |place: usize, member: &Member, slot: &Slot| {
+            let mut made = Vec::new();
+            for (warp_page, copys_page, core, anew) in &targets {
+                if anew.contains(&place) {
+                    made.push(None);
+                    continue;
+                }
+                let forked = slot.guest.fork((warp_page.as_fd(), copys_page), *core, page, cancelled);
+                match forked.map_err(|why| member.lost(why))? {
+                    Ok(guest) => made.push(Some(slot.of_copy(guest))),
+                    Err(error) => return Ok(Err(error)),
+                }
+            }
+            Flow::Ok(Ok(made))
+        };
+        // New threads inherit it.
+        sched_setaffinity(None, &all_cores).map_err(io::Error::from)?;
+        let copied: Flow<Vec<_>> = thread::scope(|scope| {
+            let members = self.books.world.members.iter().zip(&self.turns.slots);
+            let workers = members.enumerate().map(|(place, (member, slot))| {
+                let own_cores =
+                    cores::share_of(&self.host.0.cores, member.record.index.into(), self.books.world.plan.names.len());
+                let work = move || {
+                    let _ = sched_setaffinity(None, &own_cores);
+                    slot.guest.processes.roaming(&own_cores, home, || copy_member(place, member, slot))
+                };
+                thread::Builder::new().name("fork".to_owned()).spawn_scoped(scope, work)
+            });
+            let join = |worker: io::Result<ScopedJoinHandle<_>>| match worker {
+                Ok(worker) => worker.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)),
+                Err(error) => Ok(Err(error)),
+            };
+            workers.collect::<Vec<_>>().into_iter().map(join).collect()
+        });
+        self.turns.seating.sit()?;
+        Ok(copied?.into_iter().try_for_each(|made| {
+            copies.iter_mut().zip(made?).for_each(|(copy, slot)| copy.runner.turns.slots.extend(slot));
+            Ok(())
+        }))
+    }
+}

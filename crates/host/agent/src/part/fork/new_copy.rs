@@ -1,0 +1,68 @@
+//! A fork's copy, from its past to its start.
+
+use crate::{
+    CopySpec, Host, Part, State,
+    base::BaseView,
+    part::{
+        PartRunner,
+        books::{MemberOutput, Past},
+        callers::expiry_after,
+        handle::PartEndpoint,
+        spawn,
+    },
+};
+use std::io;
+
+pub struct NewCopy {
+    part: Part,
+    endpoint: PartEndpoint,
+    pub runner: PartRunner,
+    /// The slots that a sequel launches anew. It gets no copy of those: one that was still dying could take its successor's turn.
+    pub anew: Vec<usize>,
+}
+
+impl NewCopy {
+    /// It has no guests yet.
+    pub fn new(host: &Host, source: Past, base: BaseView, spec: &CopySpec) -> io::Result<Self> {
+        let (now_ns, past) = (source.position.now_ns, source.into_copy(spec));
+        let anew = if spec.sequel.is_some() { past.world.late_slots(now_ns) } else { Vec::new() };
+        let (part, endpoint) = Part::new(State::Paused { clock_ns: now_ns })?;
+        let runner = PartRunner::without_guests(
+            host.clone(),
+            &spec.cluster,
+            &endpoint.mailbox,
+            past,
+            base,
+            spec.folder.clone(),
+        )?;
+        Ok(Self { part, endpoint, runner, anew })
+    }
+
+    /// Gives a sequel's members that start later the new episode's commands and files, or has a replay follow its
+    /// recording from here. The world is already that episode's.
+    pub fn begin_sequel(&mut self, spec: &CopySpec) -> io::Result<()> {
+        let Some(spec) = &spec.sequel else { return Ok(()) };
+        let group = self.runner.host.0.sandbox.sandbox_group()?;
+        for &slot in &self.anew {
+            let PartRunner { host, books, turns, .. } = &mut self.runner;
+            let member = &spec.episode.members[usize::from(books.world.members[slot].record.index)];
+            turns.slots.insert(slot, turns.launch(host, &group, books, member, slot)?);
+            books.output.members[slot] = MemberOutput::new(&books.output.folder, member);
+            self.runner.tell_hard_links(slot)?;
+        }
+        let books = &mut self.runner.books;
+        if let Some(replay) = &spec.replay {
+            books.recorder.follow(&mut books.world, replay.clone(), books.barrier.now_ns());
+        }
+        books.recorder.begin_sequel(&spec.submitted);
+        Ok(())
+    }
+
+    /// It is removed unless it is committed within the lease.
+    pub fn start(self, lease_ms: u64) -> io::Result<Part> {
+        let Self { part, endpoint, mut runner, .. } = self;
+        runner.upkeep.commit_by_real_ns = expiry_after(lease_ms);
+        spawn(endpoint, |_| Ok(runner))?;
+        Ok(part)
+    }
+}
