@@ -6,7 +6,7 @@ use crate::{
     store::{Gap, Write},
 };
 use bytes::Bytes;
-use futures_util::{StreamExt, TryStreamExt, future, stream};
+use futures_util::{FutureExt, StreamExt, TryStreamExt, future, stream};
 use hyper::StatusCode;
 use itertools::Itertools;
 use lockstep_api::{Error, ErrorKind, Result};
@@ -104,13 +104,15 @@ impl Objects {
         }
         // A folder's entries are made by one system call.
         if self.folder.is_none() {
-            self.has_raced.get_or_try_init(|| stream::iter(0..RACES).map(Ok).try_for_each(|_| self.race())).await?;
+            // A candidate stops probing once another leads, and the race must still delete its object.
+            let race = |_| tokio::spawn(self.clone().race()).map(|raced| raced?);
+            self.has_raced.get_or_try_init(|| stream::iter(0..RACES).map(Ok).try_for_each(race)).await?;
         }
         Ok(())
     }
 
     /// Some servers look for the name and then write it, and so refuse only a writer that comes after another has ended.
-    async fn race(&self) -> Result<()> {
+    async fn race(self) -> Result<()> {
         let path = Path::from(format!("{PROBE}-{}", lockstep_api::random_name()));
         let results = future::join_all((0..RACERS).map(|_| self.create(&path, CLAIM.to_vec()))).await;
         let deleted = self.delete(&path).await;

@@ -188,6 +188,18 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_probe_that_is_dropped_leaves_nothing() {
+        let (objects, names) = conditional_server(true).await;
+        let until_count = async |count| {
+            while names.lock().len() != count {
+                tokio::task::yield_now().await;
+            }
+        };
+        tokio::select! { biased; () = until_count(2) => {}, ended = objects.probe_log() => panic!("{ended:?}") }
+        tokio::time::timeout(std::time::Duration::from_secs(20), until_count(1)).await.unwrap();
+    }
+
+    #[tokio::test]
     async fn nothing_is_given_up_for_an_object_that_keeps_giving_500() {
         let cluster = lockstep_api::ClusterId(1);
         let entry = move |kind| {
