@@ -62,7 +62,13 @@ All on three cores of a crowded machine, in the tests' build.
 - With free computing, 14 seeds of `programs/relatives.c` printed the same 24,914 lines as after a plain fork. Its processes fork, move,
   drop and protect private, shared and file pages at random, and print their contents, `mincore` and the free memory.
 - 90 end-to-end tests of forks, branches, kept trunks and containers ran with every fork sent through a snapshot, 872 in all. None was
-  declined, and 89 passed. The other is the first wrong guess below.
+  declined, and 89 passed. The other is the first failure below.
+- With free computing and one seed, all branches of five examples had a plain fork's digests. Their snapshots took 4.4 MiB (etcd), 3.6 (Sentinel),
+  3.0 (NATS), 0.5 (supervisor) and 25 (ZooKeeper).
+- `kubernetes/pods.toml`, at 140 s, took **294 MiB and 11.5 s to save**, on one core. Both restored branches passed, and the one with the power loss
+  **replayed from boot** with its digest. Restoring was not timed, and neither was a plain fork before and after the change.
+- With the sharing taken out, `relatives_share_the_pages_that_they_shared_before` fails. With `safe_until_host_ns` left alone, a process that is restored
+  under a clock a day earlier outlives its `memory.max`, and that test fails. No test shows the other three readings.
 
 ## What failed
 
