@@ -12,6 +12,11 @@ thread_local! {
     pub static USES: std::cell::Cell<u64> = const { std::cell::Cell::new(0) };
 }
 
+pub fn count_use() {
+    #[cfg(test)]
+    USES.set(USES.get() + 1);
+}
+
 pub struct Tracked<K, V> {
     map: BTreeMap<K, V>,
     changed: BTreeSet<K>,
@@ -27,8 +32,7 @@ impl<K, V> Deref for Tracked<K, V> {
     type Target = BTreeMap<K, V>;
 
     fn deref(&self) -> &Self::Target {
-        #[cfg(test)]
-        USES.set(USES.get() + 1);
+        count_use();
         &self.map
     }
 }
@@ -75,6 +79,7 @@ impl<K: Clone + Ord, V> Tracked<K, V> {
         self.entry(key).insert_entry(value);
     }
 
+    #[cfg(test)]
     pub fn iter_mut(&mut self) -> impl Iterator<Item = (&K, &mut V)> {
         self.map.iter_mut().inspect(|(key, _)| _ = self.changed.insert((*key).clone()))
     }

@@ -182,14 +182,6 @@ impl Cluster {
         self.parts.iter_mut().find(|part| part.host == host && part.standing != Standing::Lost)
     }
 
-    /// Takes in a host's report of its part, and says whether that part still counts.
-    pub fn note_load(&mut self, host: &str, load: PartLoad) -> bool {
-        let Some(part) = self.part_on_mut(host) else { return false };
-        part.load = load;
-        self.reached.raise(Reached { clock_ns: load.clock_ns, warps: load.warps, offset_ns: load.skipped_ns });
-        true
-    }
-
     pub fn is_paused(&self) -> bool {
         self.loss.is_none() && self.parts.iter().all(|part| part.standing == Standing::Held(PartState::Paused))
     }

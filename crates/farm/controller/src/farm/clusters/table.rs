@@ -1,10 +1,9 @@
 //! The clusters that are on hosts, by their id, their hosts and their batch.
 
-use super::{Cluster, Origin, Part};
-use crate::farm::tracked::Tracked;
-use lockstep_api::ClusterId;
+use super::{Cluster, Origin, Part, Reached};
+use lockstep_api::{ClusterId, link::PartLoad};
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap},
+    collections::{BTreeSet, HashMap},
     ops::Deref,
 };
 
@@ -39,18 +38,21 @@ pub struct Removed {
     pub hosts: Vec<String>,
 }
 
+/// Like a [`Tracked`](crate::farm::tracked::Tracked) map, it knows which of them may have changed.
 #[derive(Default)]
 pub struct Clusters {
-    all: Tracked<ClusterId, Cluster>,
+    all: HashMap<ClusterId, Cluster>,
+    changed: BTreeSet<ClusterId>,
     by_host: Groups,
     by_batch: Groups,
     removed: Vec<Removed>,
 }
 
 impl Deref for Clusters {
-    type Target = BTreeMap<ClusterId, Cluster>;
+    type Target = HashMap<ClusterId, Cluster>;
 
     fn deref(&self) -> &Self::Target {
+        crate::farm::tracked::count_use();
         &self.all
     }
 }
@@ -63,6 +65,7 @@ impl Clusters {
 
     pub fn insert(&mut self, id: ClusterId, cluster: Cluster) {
         self.index(id, &cluster, true);
+        self.touch(id);
         self.all.insert(id, cluster);
     }
 
@@ -82,7 +85,18 @@ impl Clusters {
     }
 
     pub fn get_mut(&mut self, id: &ClusterId) -> Option<&mut Cluster> {
+        self.touch(*id);
         self.all.get_mut(id)
+    }
+
+    /// Takes in a host's report of a part that still counts. That host is counted again anyway, so it changes the
+    /// cluster only for its other hosts.
+    pub fn note_load(&mut self, id: ClusterId, host: &str, load: PartLoad) -> Option<&Cluster> {
+        let cluster = self.all.get_mut(&id)?;
+        cluster.part_on_mut(host)?.load = load;
+        cluster.reached.raise(Reached { clock_ns: load.clock_ns, warps: load.warps, offset_ns: load.skipped_ns });
+        self.changed.extend((cluster.parts.len() > 1).then_some(id));
+        Some(cluster)
     }
 
     pub fn modify(&mut self, id: ClusterId, change: impl FnOnce(&mut Cluster)) {
@@ -90,23 +104,24 @@ impl Clusters {
     }
 
     pub fn iter_mut(&mut self) -> impl Iterator<Item = (&ClusterId, &mut Cluster)> {
+        self.changed.extend(self.all.keys());
         self.all.iter_mut()
     }
 
     /// Has placing look at a cluster and its job again.
     pub fn touch(&mut self, id: ClusterId) {
-        self.all.touch(&id);
+        self.changed.insert(id);
     }
 
     pub fn on(&self, host: &str) -> impl Iterator<Item = (ClusterId, &Cluster)> + use<'_> {
-        self.by_host.ids(host).map(|id| (id, &self.all[&id]))
+        self.by_host.ids(host).map(|id| (id, &self[&id]))
     }
 
     pub fn of(&self, batch: &str) -> impl Iterator<Item = (ClusterId, &Cluster)> + use<'_> {
-        self.by_batch.ids(batch).map(|id| (id, &self.all[&id]))
+        self.by_batch.ids(batch).map(|id| (id, &self[&id]))
     }
 
     pub fn take_changes(&mut self) -> (Vec<Removed>, BTreeSet<ClusterId>) {
-        (std::mem::take(&mut self.removed), self.all.take_changed())
+        (std::mem::take(&mut self.removed), std::mem::take(&mut self.changed))
     }
 }

@@ -283,8 +283,7 @@ impl<'a> Hosts<'a> {
         let draining = farm.hosts[name].record.draining;
         farm.tell(name, ToAgent::Heard { witnesses: farm.witnesses(name), draining });
         for (id, load) in parts {
-            let cluster = farm.clusters.get_mut(&id);
-            let Some(cluster) = cluster.and_then(|cluster| cluster.note_load(name, load).then_some(cluster)) else {
+            let Some(cluster) = farm.clusters.note_load(id, name, load) else {
                 self.leader.disown(farm, name, id);
                 continue;
             };
