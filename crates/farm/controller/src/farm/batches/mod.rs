@@ -372,8 +372,9 @@ impl<'a> Batches<'a> {
         batch.open(id, self.leader.objects().value(&batch.record.submission).await?);
         Searches::of(self.leader).restore(id, batch, Saved { progress, later, snapshot: None }).await?;
         if let Some(queue) = &mut batch.queue {
-            let proven = self.leader.store().all::<(u32, HashSet<String>)>(&proven_folder(id)).await?;
-            queue.fitness.extend(proven.into_iter().map(|(_, (file, hosts))| (file, hosts.into())));
+            for (_, (file, hosts)) in self.leader.store().all::<(u32, Vec<String>)>(&proven_folder(id)).await? {
+                queue.fitness.entry(file).or_default().note_start(&hosts);
+            }
         }
         let Some(queue) = batch.queue.as_mut().filter(|queue| queue.source.resumes()) else { return Ok(()) };
         queue.losses.extend(self.leader.store().all(&loss_folder(id)).await?.into_iter().map(|(_, losses)| losses));

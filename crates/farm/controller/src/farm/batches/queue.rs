@@ -301,8 +301,8 @@ impl Queue {
 
     /// Takes in that these hosts have started an episode. If one is new, it gives the write that tells a later leader.
     pub fn note_start(&mut self, id: &str, file: u32, hosts: &[String]) -> Option<Write> {
-        let proven = self.fitness.entry(file).or_default().note_start(hosts)?;
-        Some(Write::put(format!("{}{file}", proven_folder(id)), &(file, proven)))
+        let new = self.fitness.entry(file).or_default().note_start(hosts);
+        Some(Write::put(format!("{}{file}.{}", proven_folder(id), new.first()?), &(file, new)))
     }
 
     pub fn is_fit(&self, job: &Job, host: &str) -> bool {

@@ -19,12 +19,6 @@ pub struct Fitness {
     proven: HashSet<String>,
 }
 
-impl From<HashSet<String>> for Fitness {
-    fn from(proven: HashSet<String>) -> Self {
-        Self { proven, ..Self::default() }
-    }
-}
-
 impl Fitness {
     /// Takes in that one of a cluster's hosts has refused its part.
     pub fn note_refusal(&mut self, hosts: &[String], host: &str) {
@@ -33,8 +27,8 @@ impl Fitness {
         self.last_refusal = Some(Instant::now());
     }
 
-    /// Gives all the hosts that have started it, if one of these is new.
-    pub fn note_start(&mut self, hosts: &[String]) -> Option<&HashSet<String>> {
+    /// Gives those of these hosts that had not started it before.
+    pub fn note_start<'a>(&mut self, hosts: &'a [String]) -> Vec<&'a String> {
         for (part, host) in hosts.iter().enumerate() {
             let Some(shares) = self.refused.get_mut(host) else { continue };
             shares.retain(|(refused, parts)| *parts == hosts.len() && *refused != part);
@@ -42,9 +36,7 @@ impl Fitness {
                 self.refused.remove(host);
             }
         }
-        let known = self.proven.len();
-        self.proven.extend(hosts.iter().cloned());
-        (self.proven.len() > known).then_some(&self.proven)
+        hosts.iter().filter(|host| self.proven.insert((*host).clone())).collect()
     }
 
     /// Gives each part one of these hosts that has not refused it, if there is a way.
