@@ -6,6 +6,7 @@
 mod demand;
 mod demands;
 mod fairness;
+mod pace;
 mod refusal;
 mod room;
 #[cfg(test)]
@@ -14,6 +15,7 @@ mod simulation;
 pub use demand::Demand;
 pub use demands::{Demands, Kind, Size};
 pub use fairness::{Claim, Passed, Served, Turns};
+pub use pace::{MOST_RESULTS, Pace};
 pub use refusal::{Refusal, Resource};
 pub use room::{Allowed, Offer, Room, Urgency, Usage};
 

@@ -1,6 +1,6 @@
 //! What one host offers, what its parts use, and whether that leaves room for another.
 
-use crate::{Demand, Resource, Size};
+use crate::{Demand, Resource, Size, pace::MOST_RESULTS_OF_A_HOST};
 
 /// How far past its cores a machine may be filled, so that measuring noise does not leave a core empty.
 pub const SPARE_CORES: f64 = 0.3;
@@ -71,6 +71,8 @@ pub struct Usage {
     pub(super) now: Tally,
     /// What will be left when the queue's clusters have ended.
     pub(super) lasting: Tally,
+    /// The results that are on their way from it.
+    pub(super) results: usize,
 }
 
 impl Usage {
@@ -88,6 +90,11 @@ impl Usage {
     pub fn note_passing(&mut self, memory_bytes: u64, processes: u64) {
         self.lasting.given_back.memory_bytes += memory_bytes;
         self.lasting.given_back.processes += processes;
+    }
+
+    /// Notes that one has ended, and its results are not yet stored.
+    pub fn note_result(&mut self) {
+        self.results = MOST_RESULTS_OF_A_HOST.min(self.results + 1);
     }
 
     pub(super) fn add(&mut self, other: &Self) {

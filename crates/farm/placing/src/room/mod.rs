@@ -35,6 +35,7 @@ pub struct Room {
     /// Each machine's hosts.
     machines: HashMap<u64, Vec<usize>>,
     index: Index,
+    results: usize,
     /// How the hosts that this round has changed were before it.
     before: HashMap<usize, (Offer, Usage)>,
     /// The machines whose room is kept for a cluster that found none.
@@ -49,6 +50,7 @@ impl Room {
         let mut room = Self { index: Index::new(hosts.len()), hosts, ..Self::default() };
         for (number, host) in room.hosts.iter().enumerate() {
             room.machines.entry(host.offer.machine).or_default().push(number);
+            room.results += host.own.results;
         }
         Vec::from_iter(room.machines.keys().copied()).into_iter().for_each(|machine| room.sum_up(machine));
         room
@@ -63,9 +65,15 @@ impl Room {
         (self.hosts[host].offer, self.hosts[host].own)
     }
 
+    /// How many results are on their way.
+    pub fn results(&self) -> usize {
+        self.results
+    }
+
     /// Takes in how a host is now, between two rounds.
     pub fn set(&mut self, host: usize, offer: Offer, usage: Usage) {
-        let (old, _) = self.get(host);
+        let (old, old_usage) = self.get(host);
+        self.results = self.results + usage.results - old_usage.results;
         (self.hosts[host].offer, self.hosts[host].own) = (offer, usage);
         match old.machine == offer.machine {
             true => self.sum_up(offer.machine),

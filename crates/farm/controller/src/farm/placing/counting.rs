@@ -134,6 +134,9 @@ impl Farm {
             false => Demand { cores: ENDING_CORES / cluster.parts.len() as f64, ..Demand::default() },
         };
         usage.charge(demand);
+        if !part.has_guests() {
+            usage.note_result();
+        }
         match cluster.batch() {
             Some(_) => usage.note_passing(part.load.memory_bytes, part.load.processes),
             None if part.has_guests() => usage.note_lasting(demand),
@@ -147,7 +150,8 @@ impl Farm {
         while self.plan().backlog.hosts > 0 {}
         let usage = |host: &str| {
             let mut usage = Usage::default();
-            self.clusters.iter().for_each(|(id, cluster)| self.count(*id, cluster, host, &mut usage));
+            let ids = BTreeSet::from_iter(self.clusters.keys());
+            ids.into_iter().for_each(|id| self.count(*id, &self.clusters[id], host, &mut usage));
             usage
         };
         assert_eq!(self.plan.room, Room::new(self.hosts.iter().map(|(name, host)| (host.offer(), usage(name)))));

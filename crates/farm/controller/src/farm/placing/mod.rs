@@ -23,25 +23,26 @@ pub use warmth::Warmth;
 
 use super::Leader;
 use std::{convert::Infallible, sync::Arc, time::Duration};
+use turns::Next;
 
-/// While a round leaves some batches out, there is one at least this often.
-const ROTATION_GAP: Duration = Duration::from_millis(10);
+/// While a round leaves some batches out or holds launches back, there is one at least this often.
+const ROUND_GAP: Duration = Duration::from_millis(10);
 
 /// Holds a round whenever there may be new work or new room.
 pub async fn keep_placing(leader: &Arc<Leader>) -> Infallible {
     loop {
-        let (is_cut_short, needs_rotation) = {
+        let next = {
             let farm = &mut *leader.farm();
             #[cfg(test)]
             farm.check_plan();
-            (turns::hold_round(leader, farm), farm.agenda.needs_rotation())
+            turns::hold_round(leader, farm)
         };
         // Reports that have already arrived are then served by one round.
         tokio::task::yield_now().await;
         tokio::select! {
             () = leader.replan.notified() => {}
-            () = std::future::ready(()), if is_cut_short => {}
-            () = tokio::time::sleep(ROTATION_GAP), if needs_rotation => {}
+            () = std::future::ready(()), if next == Next::AtOnce => {}
+            () = tokio::time::sleep(ROUND_GAP), if next == Next::Soon => {}
         }
     }
 }

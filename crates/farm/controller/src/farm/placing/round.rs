@@ -33,6 +33,7 @@ pub struct Round<'a> {
     plan: Plan,
     /// The batches that have had a turn.
     asked: HashSet<String>,
+    grants: usize,
     /// The copies that each replica is to make, all at once.
     forks: HashMap<ClusterId, Vec<ClusterId>>,
     /// For each batch, the last job that was passed over, and how many were.
@@ -72,12 +73,16 @@ impl Farm {
 
 impl<'a> Round<'a> {
     pub fn new(leader: &'a Arc<Leader>, farm: &'a mut Farm) -> Self {
-        let (asked, forks, awaiting, blocked, spare) = Default::default();
-        Self { leader, plan: std::mem::take(&mut farm.plan), farm, asked, forks, awaiting, blocked, spare }
+        let (asked, grants, forks, awaiting, blocked, spare) = Default::default();
+        Self { leader, plan: std::mem::take(&mut farm.plan), farm, asked, grants, forks, awaiting, blocked, spare }
     }
 
     pub fn is_all_kept(&self) -> bool {
         self.plan.room.is_all_kept()
+    }
+
+    pub fn grants(&self) -> usize {
+        self.grants
     }
 
     /// Gives a turn to a batch that has this many clusters at work.
@@ -97,6 +102,7 @@ impl<'a> Round<'a> {
             }
             return Err(why);
         }
+        self.grants += 1;
         self.farm.agenda.batches.insert(batch.to_owned());
         self.queue(batch).served = self.farm.agenda.served.advance();
         Ok(self.farm.agenda.served)
@@ -107,6 +113,7 @@ impl<'a> Round<'a> {
             self.farm.replica_mut(source).into_iter().for_each(|replica| replica.activity = Activity::Forking);
             self.leader.spawn(replicas::fork(self.leader.clone(), source, copies));
         }
+        self.farm.agenda.pace.note_launches(self.grants);
         self.farm.plan = self.plan;
     }
 

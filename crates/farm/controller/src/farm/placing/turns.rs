@@ -2,14 +2,24 @@
 
 use super::{Backoff, replicas, round::Round};
 use crate::farm::{Batches, Farm, Leader};
-use lockstep_placing::{Claim, Turns};
+use lockstep_placing::{Claim, MOST_RESULTS, Turns};
 use std::{collections::BTreeSet, mem::take, sync::Arc, time::Instant};
 
 /// A round holds the farm's lock, so it ends after this many turns.
 const MOST_TURNS: usize = 256;
 
-/// Gives out free places, and says whether it has stopped short.
-pub fn hold_round(leader: &Arc<Leader>, farm: &mut Farm) -> bool {
+const BEHIND: &str = "the leader is overloaded, and has yet to store earlier results";
+
+/// When the next round is due, if nothing changes.
+#[derive(Debug, PartialEq)]
+pub enum Next {
+    AtOnce,
+    Soon,
+    Never,
+}
+
+/// Gives out free places.
+pub fn hold_round(leader: &Arc<Leader>, farm: &mut Farm) -> Next {
     farm.plan();
     for (batch, root) in take(&mut farm.agenda.jobs) {
         replicas::tend(leader, farm, &batch, root);
@@ -29,9 +39,12 @@ pub fn hold_round(leader: &Arc<Leader>, farm: &mut Farm) -> bool {
         farm.plan.room.overbook(0, extra);
     }
 
+    let allowance = farm.agenda.pace.allowance(now, farm.plan.room.results());
     let mut turns = take(&mut farm.agenda.turns);
     let mut round = Round::new(leader, farm);
-    let is_cut_short = (0..MOST_TURNS).all(|_| !round.is_all_kept() && give_turn(&mut round, &mut turns));
+    let is_cut_short = (0..MOST_TURNS)
+        .all(|_| !round.is_all_kept() && round.grants() < allowance && give_turn(&mut round, &mut turns));
+    let is_held_back = round.grants() >= allowance;
     if round.is_all_kept() {
         // Nothing can boot, but a trunk may still have to be forked. Only a change makes that so.
         let mut rest = Turns::among(batches.iter().filter_map(|id| turns.claim(id).cloned()));
@@ -42,7 +55,11 @@ pub fn hold_round(leader: &Arc<Leader>, farm: &mut Farm) -> bool {
     farm.agenda.turns = turns;
     // A turn that gave a batch nothing is no reason for another.
     farm.batches.take_changed();
-    is_cut_short
+    match is_cut_short {
+        true => Next::AtOnce,
+        false if is_held_back || farm.agenda.needs_rotation() => Next::Soon,
+        false => Next::Never,
+    }
 }
 
 /// Says whether anyone was left to have one.
@@ -68,7 +85,8 @@ impl Farm {
             let (may_have_work, since_ns) = (batch.may_have_work(), batch.record.submitted_at_ns);
             let queue = batch.queue.as_mut()?;
             let backoff = queue.backoff.as_ref().filter(|backoff| backoff.holds(now));
-            queue.waiting_for = backoff.and_then(Backoff::describe);
+            let is_behind = may_have_work && self.plan.room.results() >= MOST_RESULTS;
+            queue.waiting_for = backoff.and_then(Backoff::describe).or_else(|| is_behind.then(|| BEHIND.to_owned()));
             let claim =
                 || Claim { held: self.plan.running.count(id), served: queue.served, since_ns, claimant: id.clone() };
             Some((may_have_work && backoff.is_none()).then(claim))

@@ -1,7 +1,11 @@
 //! Farms with more hosts and batches than a round looks at.
 
 use super::*;
-use crate::farm::{placing::turns::hold_round, tracked::USES};
+use crate::farm::{
+    clusters::Standing,
+    placing::turns::{Next, hold_round},
+    tracked::USES,
+};
 use lockstep_api::link::Agent;
 
 fn join(leader: &Arc<Leader>, machine: u64) -> FakeAgent {
@@ -16,12 +20,12 @@ async fn lookups_for_a_place(hosts: u64) -> u64 {
         }
         let _agents = Vec::from_iter((0..hosts).map(|machine| join(leader, machine)));
         let farm = &mut *leader.farm();
-        while hold_round(leader, farm) {}
+        while hold_round(leader, farm) == Next::AtOnce {}
         hold_round(leader, farm);
         let (places, before) = (farm.clusters.len(), USES.get());
         let id = farm.clusters.on("h0").next().unwrap().0;
         leader.discard(farm, id, Vec::new());
-        (0..2).for_each(|_| assert!(!hold_round(leader, farm)));
+        (0..2).for_each(|_| assert_ne!(hold_round(leader, farm), Next::AtOnce));
         let lookups = USES.get() - before;
         assert_eq!([places, farm.clusters.len()], [4 * hosts as usize; 2]);
         farm.check_plan();
@@ -57,6 +61,32 @@ async fn batches_that_stand_aside_start_once_what_they_lack_has_come() {
             never = crate::farm::placing::keep_placing(leader) => match never {},
             done = tokio::time::timeout(Duration::from_secs(100), work(leader)) => done.expect("it hangs"),
         }
+    };
+    Stores::new().term(usize::MAX, work).await.unwrap();
+}
+
+#[tokio::test]
+async fn nothing_starts_while_too_many_results_are_on_their_way_and_batches_say_so() {
+    let work = async |leader: &Arc<Leader>| {
+        let _agents = Vec::from_iter((0..128).map(|machine| join(leader, machine)));
+        let episode = Arc::new(episode(PLAIN));
+        let kind = lockstep_placing::Kind::of(&episode);
+        for nth in 0..lockstep_placing::MOST_RESULTS as u64 {
+            let (origin, host) = (Origin::Caller { episode: String::new() }, format!("h{}", nth % 128));
+            let mut cluster = Cluster::new(origin, episode.clone(), kind, vec![host], kind.first_guess);
+            cluster.parts[0].standing = Standing::Held(PartState::Uploading);
+            leader.farm().clusters.insert(ClusterId(nth), cluster);
+        }
+        let _idle = join(leader, 128);
+        submit(leader, BATCH, &[PLAIN], None).await;
+        let progress = || {
+            hold_round(leader, &mut leader.farm());
+            let batch = Batches::of(leader).describe(BATCH).unwrap();
+            (batch.running, batch.waiting_for.is_some_and(|why| why.contains("overloaded")))
+        };
+        assert_eq!(progress(), (0, true));
+        leader.farm().clusters.remove(&ClusterId(0));
+        assert_eq!(progress(), (1, false));
     };
     Stores::new().term(usize::MAX, work).await.unwrap();
 }
