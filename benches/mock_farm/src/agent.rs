@@ -18,7 +18,7 @@ use std::{
 use tokio::{
     sync::Semaphore,
     task::JoinSet,
-    time::{Instant, interval, sleep, timeout},
+    time::{MissedTickBehavior, interval, sleep, timeout},
 };
 
 const MEMORY_BYTES: u64 = 128 << 30;
@@ -68,13 +68,14 @@ impl Mock {
         }
     }
 
-    /// Like a real agent, it hangs up on a controller that is silent.
+    /// Like a real agent, it hangs up on a controller that is silent, and does not count its own delay.
     async fn serve_link(&mut self) -> Option<()> {
         let version = link::VERSION.to_string();
         let mut socket = timeout(SILENCE, self.fleet.client.socket(&["link", &version], &[])).await.ok()?.ok()?;
         let parts = Vec::from_iter(self.parts.clone());
         let mut news = vec![ToController::Hello { agent: self.agent.clone(), load: self.load(), parts }];
-        let (mut beats, mut heard) = (interval(HEARTBEAT), Instant::now());
+        let (mut beats, mut silence) = (interval(HEARTBEAT), Duration::ZERO);
+        beats.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             for message in news {
                 socket.feed(Message::Binary(link::encode(&message))).await.ok()?;
@@ -83,10 +84,13 @@ impl Mock {
             news = tokio::select! {
                 biased;
                 message = socket.next() => {
-                    heard = Instant::now();
+                    silence = Duration::ZERO;
                     self.obey(link::decode(&message?.ok()?.into_data()).ok()?)
                 }
-                _ = beats.tick() => (heard.elapsed() < SILENCE).then(|| vec![ToController::Load(self.load())])?,
+                _ = beats.tick() => {
+                    silence += HEARTBEAT;
+                    (silence <= SILENCE).then(|| vec![ToController::Load(self.load())])?
+                }
                 Some(Ok((cluster, state))) = self.steps.join_next() => Vec::from_iter(self.change(cluster, state)),
             };
         }

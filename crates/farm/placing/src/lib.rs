@@ -6,7 +6,6 @@
 mod demand;
 mod demands;
 mod fairness;
-mod pace;
 mod refusal;
 mod room;
 #[cfg(test)]
@@ -15,9 +14,8 @@ mod simulation;
 pub use demand::Demand;
 pub use demands::{Demands, Kind, Size};
 pub use fairness::{Claim, Passed, Served, Turns};
-pub use pace::{MOST_RESULTS, Pace};
 pub use refusal::{Refusal, Resource};
-pub use room::{Allowed, Offer, Room, Urgency, Usage};
+pub use room::{Allowed, MOST_IN_TRANSIT, Offer, Room, Urgency, Usage};
 
 /// Counts one look at a host or a claim, for the simulation.
 fn count_step() {

@@ -1,11 +1,13 @@
 //! What one host offers, what its parts use, and whether that leaves room for another.
 
-use crate::{Demand, Resource, Size, pace::MOST_RESULTS_OF_A_HOST};
+use crate::{Demand, Resource, Size};
 
 /// How far past its cores a machine may be filled, so that measuring noise does not leave a core empty.
 pub const SPARE_CORES: f64 = 0.3;
 /// The share of a machine's memory that is never promised.
 const RESERVED_MEMORY: f64 = 0.1;
+/// A host counts for no more parts in transit than this, so a few whose files or results are stuck hold up no other.
+const MOST_IN_TRANSIT: usize = 16;
 
 /// An agent, and the machine that it may share with others.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -71,8 +73,7 @@ pub struct Usage {
     pub(super) now: Tally,
     /// What will be left when the queue's clusters have ended.
     pub(super) lasting: Tally,
-    /// The results that are on their way from it.
-    pub(super) results: usize,
+    pub(super) in_transit: usize,
 }
 
 impl Usage {
@@ -92,9 +93,9 @@ impl Usage {
         self.lasting.given_back.processes += processes;
     }
 
-    /// Notes that one has ended, and its results are not yet stored.
-    pub fn note_result(&mut self) {
-        self.results = MOST_RESULTS_OF_A_HOST.min(self.results + 1);
+    /// Notes that one is starting or handing in its results, which is work for the leader.
+    pub fn note_in_transit(&mut self) {
+        self.in_transit = MOST_IN_TRANSIT.min(self.in_transit + 1);
     }
 
     pub(super) fn add(&mut self, other: &Self) {

@@ -17,6 +17,9 @@ use host::Host;
 use index::Index;
 use std::collections::{HashMap, HashSet};
 
+/// The most parts that may be starting or handing in their results. Short episodes would otherwise bury the leader.
+pub const MOST_IN_TRANSIT: usize = 2048;
+
 /// When a branch is forked on a host that seems to have no room for it.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Urgency {
@@ -35,7 +38,7 @@ pub struct Room {
     /// Each machine's hosts.
     machines: HashMap<u64, Vec<usize>>,
     index: Index,
-    results: usize,
+    in_transit: usize,
     /// How the hosts that this round has changed were before it.
     before: HashMap<usize, (Offer, Usage)>,
     /// The machines whose room is kept for a cluster that found none.
@@ -50,7 +53,7 @@ impl Room {
         let mut room = Self { index: Index::new(hosts.len()), hosts, ..Self::default() };
         for (number, host) in room.hosts.iter().enumerate() {
             room.machines.entry(host.offer.machine).or_default().push(number);
-            room.results += host.own.results;
+            room.in_transit += host.own.in_transit;
         }
         Vec::from_iter(room.machines.keys().copied()).into_iter().for_each(|machine| room.sum_up(machine));
         room
@@ -65,15 +68,15 @@ impl Room {
         (self.hosts[host].offer, self.hosts[host].own)
     }
 
-    /// How many results are on their way.
-    pub fn results(&self) -> usize {
-        self.results
+    /// How many more clusters the leader can start without falling behind.
+    pub fn allowance(&self) -> usize {
+        MOST_IN_TRANSIT.saturating_sub(self.in_transit)
     }
 
     /// Takes in how a host is now, between two rounds.
     pub fn set(&mut self, host: usize, offer: Offer, usage: Usage) {
         let (old, old_usage) = self.get(host);
-        self.results = self.results + usage.results - old_usage.results;
+        self.in_transit = self.in_transit + usage.in_transit - old_usage.in_transit;
         (self.hosts[host].offer, self.hosts[host].own) = (offer, usage);
         match old.machine == offer.machine {
             true => self.sum_up(offer.machine),

@@ -3,7 +3,7 @@
 //! The rotation is for a batch that waits for the time to pass, or for something that is not its own to change.
 
 use crate::source::Slot;
-use lockstep_placing::{Pace, Served, Turns};
+use lockstep_placing::{Served, Turns};
 use std::{
     collections::BTreeSet,
     ops::Bound::{Excluded, Unbounded},
@@ -24,7 +24,6 @@ pub struct Agenda {
     pub turns: Turns<String>,
     /// When any batch last got a place.
     pub served: Served,
-    pub pace: Pace,
 }
 
 impl Agenda {

@@ -134,8 +134,9 @@ impl Farm {
             false => Demand { cores: ENDING_CORES / cluster.parts.len() as f64, ..Demand::default() },
         };
         usage.charge(demand);
-        if !part.has_guests() {
-            usage.note_result();
+        // What an earlier leader placed counts as preparing until its hosts are heard from.
+        if !part.has_guests() || cluster.is_preparing() && !cluster.inherited {
+            usage.note_in_transit();
         }
         match cluster.batch() {
             Some(_) => usage.note_passing(part.load.memory_bytes, part.load.processes),

@@ -113,7 +113,6 @@ impl<'a> Round<'a> {
             self.farm.replica_mut(source).into_iter().for_each(|replica| replica.activity = Activity::Forking);
             self.leader.spawn(replicas::fork(self.leader.clone(), source, copies));
         }
-        self.farm.agenda.pace.note_launches(self.grants);
         self.farm.plan = self.plan;
     }
 

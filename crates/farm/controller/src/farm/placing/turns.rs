@@ -2,13 +2,13 @@
 
 use super::{Backoff, replicas, round::Round};
 use crate::farm::{Batches, Farm, Leader};
-use lockstep_placing::{Claim, MOST_RESULTS, Turns};
+use lockstep_placing::{Claim, Turns};
 use std::{collections::BTreeSet, mem::take, sync::Arc, time::Instant};
 
 /// A round holds the farm's lock, so it ends after this many turns.
 const MOST_TURNS: usize = 256;
 
-const BEHIND: &str = "the leader is overloaded, and has yet to store earlier results";
+const BEHIND: &str = "the farm is overloaded with clusters that are starting or handing in their results";
 
 /// When the next round is due, if nothing changes.
 #[derive(Debug, PartialEq)]
@@ -39,7 +39,7 @@ pub fn hold_round(leader: &Arc<Leader>, farm: &mut Farm) -> Next {
         farm.plan.room.overbook(0, extra);
     }
 
-    let allowance = farm.agenda.pace.allowance(now, farm.plan.room.results());
+    let allowance = farm.plan.room.allowance();
     let mut turns = take(&mut farm.agenda.turns);
     let mut round = Round::new(leader, farm);
     let is_cut_short = (0..MOST_TURNS)
@@ -85,7 +85,7 @@ impl Farm {
             let (may_have_work, since_ns) = (batch.may_have_work(), batch.record.submitted_at_ns);
             let queue = batch.queue.as_mut()?;
             let backoff = queue.backoff.as_ref().filter(|backoff| backoff.holds(now));
-            let is_behind = may_have_work && self.plan.room.results() >= MOST_RESULTS;
+            let is_behind = may_have_work && self.plan.room.allowance() == 0;
             queue.waiting_for = backoff.and_then(Backoff::describe).or_else(|| is_behind.then(|| BEHIND.to_owned()));
             let claim =
                 || Claim { held: self.plan.running.count(id), served: queue.served, since_ns, claimant: id.clone() };

@@ -66,15 +66,16 @@ async fn batches_that_stand_aside_start_once_what_they_lack_has_come() {
 }
 
 #[tokio::test]
-async fn nothing_starts_while_too_many_results_are_on_their_way_and_batches_say_so() {
+async fn nothing_starts_while_too_many_clusters_are_starting_or_ending_and_batches_say_so() {
     let work = async |leader: &Arc<Leader>| {
         let _agents = Vec::from_iter((0..128).map(|machine| join(leader, machine)));
         let episode = Arc::new(episode(PLAIN));
         let kind = lockstep_placing::Kind::of(&episode);
-        for nth in 0..lockstep_placing::MOST_RESULTS as u64 {
+        for nth in 0..lockstep_placing::MOST_IN_TRANSIT as u64 {
             let (origin, host) = (Origin::Caller { episode: String::new() }, format!("h{}", nth % 128));
             let mut cluster = Cluster::new(origin, episode.clone(), kind, vec![host], kind.first_guess);
-            cluster.parts[0].standing = Standing::Held(PartState::Uploading);
+            cluster.parts[0].standing =
+                Standing::Held(if nth % 2 == 0 { PartState::Uploading } else { PartState::Preparing });
             leader.farm().clusters.insert(ClusterId(nth), cluster);
         }
         let _idle = join(leader, 128);
