@@ -172,6 +172,11 @@ impl Leader {
         let is_over = move || ErrorKind::Conflict.because(format!("part {part} of {id} is over"));
         // Its agent keeps the output, and tries again.
         self.check_not_stranded(id).map_err(|error| ErrorKind::Unavailable.because(error))?;
+        let broken = CancellationToken::new();
+        let body = body.inspect_err({
+            let broken = broken.clone();
+            move |_| broken.cancel()
+        });
         let storing = {
             let mut farm = self.farm();
             let cluster = farm.clusters.get_mut(&id).ok_or_else(is_over)?;
@@ -194,7 +199,9 @@ impl Leader {
                 async move { objects.put_upload(id, kind, part, body.boxed(), is_batchs).await },
             )
         };
-        self.note_storing(id, tokio::spawn(storing).await?)
+        let stored = tokio::spawn(storing).await?;
+        // One that its agent broke off says nothing of the store.
+        if broken.is_cancelled() { stored } else { self.note_storing(id, stored) }
     }
 
     /// Has a cluster's batch say why its results wait, if they do.

@@ -255,3 +255,16 @@ async fn a_proxys_error_counts_as_an_attempt_while_the_controller_and_its_store_
     };
     placing(&Stores::new(), work).await;
 }
+
+#[tokio::test]
+async fn a_hand_in_that_its_agent_breaks_off_does_not_hide_what_the_batch_waits_for() {
+    use futures_util::{StreamExt, stream};
+    let work = async |leader: &Arc<Leader>| {
+        let mut agent = FakeAgent::join(leader, "a");
+        submit(leader, BATCH, &[PLAIN], None).await;
+        let (id, body) = (agent.launch().await, stream::iter([Err(ErrorKind::Unavailable.because("it broke").into())]));
+        leader.hand_in(id, 0, lockstep_api::link::Upload::Output, body.boxed()).await.unwrap_err();
+        assert_eq!(Batches::of(leader).describe(BATCH).unwrap().waiting_for, None);
+    };
+    placing(&Stores::new(), work).await;
+}
