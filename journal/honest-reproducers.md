@@ -26,3 +26,4 @@ None was run on Intel.
 
 `CHANGELOG.md`, the journal's indexes and the list of test modules merge by union (`.gitattributes`). Fragments or a generator would each have needed a step before every commit.
 A union can keep both the old and the new form of a line, so two tests check that each entry is listed once, and that exactly the open bugs are called open.
+In the changelog it also put lines under the wrong heading, and kept one row twice. That has to be put right by reading it before a release.
