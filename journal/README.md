@@ -108,6 +108,7 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [When etcd forgets](forgetful-etcd.md)
 - [Telling a new farm from a missing store](farm-identity.md)
 - [The object store as the only truth](one-truth.md): *decided, and not yet built*
+- [A plan that is kept up to date step by step](placing-step-by-step.md)
 - [A farm of small hosts](small-hosts.md)
 - [Where fifty kubeadm files spend their time](last-wave.md)
 

@@ -40,6 +40,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [brief-cut-between-agents-loses-episodes](brief-cut-between-agents-loses-episodes.md) | A cut of 3 s between agents failed the whole queue of spread episodes | mended |
 | [briefly-held-lock-looks-always-held](briefly-held-lock-looks-always-held.md) | A lock that was held briefly looked always held (narrowed) | open |
 | [broken-core-replaces-the-old-one](broken-core-replaces-the-old-one.md) | A `core` that broke off destroyed the old file | mended |
+| [broken-hand-in-hides-what-a-batch-waits-for](broken-hand-in-hides-what-a-batch-waits-for.md) | A hand-in that its agent broke off hid what the batch waited for | mended |
 | [broken-history-within-bound-is-undecided](broken-history-within-bound-is-undecided.md) | A broken history within the stated bound was `incomplete` | mended |
 | [busy-connection-jumps-to-stale-address-holder](busy-connection-jumps-to-stale-address-holder.md) | A healthy connection jumped to an address's old holder | mended |
 | [busy-farm-adopts-a-stand-in-for-its-moved-folder](busy-farm-adopts-a-stand-in-for-its-moved-folder.md) | A busy farm adopted a stand-in for its moved folder | mended |
@@ -318,6 +319,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [long-branch-name-cannot-be-replayed](long-branch-name-cannot-be-replayed.md) | A branch with a long name could not be replayed, shrunk or run alone | mended |
 | [long-exec-says-the-farm-is-away](long-exec-says-the-farm-is-away.md) | A long `exec` said that the farm could not be reached | mended |
 | [long-guest-fault-is-refused](long-guest-fault-is-refused.md) | A guest's valid fault of over 4,096 bytes was refused | mended |
+| [long-rounds-make-the-leader-fence-healthy-hosts](long-rounds-make-the-leader-fence-healthy-hosts.md) | Long rounds of placing made the leader fence healthy hosts | mended |
 | [long-shortage-of-disk-costs-episodes](long-shortage-of-disk-costs-episodes.md) | A long shortage of disk cost episodes | mended |
 | [loop-that-reads-itself-and-calls-out-spoils-replay](loop-that-reads-itself-and-calls-out-spoils-replay.md) | A loop that reads itself, calls other pages and cannot be undone spoils its replay | open |
 | [loopback-source-leaves-host](loopback-source-leaves-host.md) | A socket with a loopback source could connect to another member | mended |
