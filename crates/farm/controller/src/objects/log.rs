@@ -6,7 +6,7 @@ use crate::{
     store::{Gap, Write},
 };
 use bytes::Bytes;
-use futures_util::{FutureExt, StreamExt, TryStreamExt, future, stream};
+use futures_util::{FutureExt, TryFutureExt, TryStreamExt, future};
 use hyper::StatusCode;
 use itertools::Itertools;
 use lockstep_api::{Error, ErrorKind, Result};
@@ -21,9 +21,9 @@ use std::{
 const VERSION: u32 = 1;
 const ENTRY: &str = "entry";
 const PROBE: &str = "log/probe";
-/// The first race opens the connections, so that the later ones are close.
-const RACES: usize = 4;
-const RACERS: usize = 8;
+/// They run side by side, and each has few writers, since some servers make each loser wait seconds longer than the last.
+const RACES: usize = 16;
+const RACERS: usize = 2;
 const SNAPSHOT: &str = "snapshot";
 /// A listing tells a claim by its size, which is neither that of another entry nor of one that a disk has emptied.
 const CLAIM: &[u8] = b"claim";
@@ -106,7 +106,7 @@ impl Objects {
         if self.folder.is_none() {
             // A candidate stops probing once another leads, and the race must still delete its object.
             let race = |_| tokio::spawn(self.clone().race()).map(|raced| raced?);
-            self.has_raced.get_or_try_init(|| stream::iter(0..RACES).map(Ok).try_for_each(race)).await?;
+            self.has_raced.get_or_try_init(|| future::try_join_all((0..RACES).map(race)).map_ok(drop)).await?;
         }
         Ok(())
     }

@@ -159,12 +159,16 @@ mod tests {
 
     /// One that is not atomic looks for the name, and writes it once a second writer has looked too.
     async fn conditional_server(is_atomic: bool) -> (crate::Objects, Arc<Mutex<HashSet<Uri>>>) {
-        let (names, lookers) = (Arc::new(Mutex::new(HashSet::new())), Arc::new(watch::Sender::new(0)));
+        let (names, lookers) = (Arc::new(Mutex::new(HashSet::new())), Arc::new(watch::Sender::new(Vec::new())));
         let (stored, deleting) = (names.clone(), names.clone());
         let put = move |name: Uri| async move {
-            if !is_atomic && name.path().contains("probe-") && !stored.lock().contains(&name) {
-                lookers.send_modify(|count| *count += 1);
-                lookers.subscribe().wait_for(|count| *count > 1).await.unwrap();
+            let writers = |all: &Vec<Uri>| all.iter().filter(|it| **it == name).count();
+            lookers.send_modify(|all| all.push(name.clone()));
+            // SeaweedFS has each loser wait longer than the last. Here a second one waits for ever.
+            if writers(&lookers.borrow()) > 2 {
+                std::future::pending::<()>().await;
+            } else if !is_atomic && name.path().contains("probe-") && !stored.lock().contains(&name) {
+                lookers.subscribe().wait_for(|all| writers(all) > 1).await.unwrap();
                 stored.lock().insert(name);
             } else if !stored.lock().insert(name) {
                 return (StatusCode::PRECONDITION_FAILED, [("etag", "1")]);
@@ -190,13 +194,13 @@ mod tests {
     #[tokio::test]
     async fn a_probe_that_is_dropped_leaves_nothing() {
         let (objects, names) = conditional_server(true).await;
-        let until_count = async |count| {
-            while names.lock().len() != count {
+        let until_count = async |is_right: fn(usize) -> bool| {
+            while !is_right(names.lock().len()) {
                 tokio::task::yield_now().await;
             }
         };
-        tokio::select! { biased; () = until_count(2) => {}, ended = objects.probe_log() => panic!("{ended:?}") }
-        tokio::time::timeout(std::time::Duration::from_secs(20), until_count(1)).await.unwrap();
+        tokio::select! { biased; () = until_count(|count| count > 1) => {}, ended = objects.probe_log() => panic!("{ended:?}") }
+        tokio::time::timeout(std::time::Duration::from_secs(20), until_count(|count| count == 1)).await.unwrap();
     }
 
     #[tokio::test]
