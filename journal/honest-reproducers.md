@@ -20,7 +20,9 @@ To learn which need luck, each script ran five times on 15 cores and once on two
 | the 18 others | 6 of 6 |
 
 Those three have the line. So do `file-calls-read-too-long`, which depends on the host's file system, and `short-task-beats-its-time-out`, which depends on the seed.
-None was run on Intel.
+The next whole run of the tests showed that six runs are too few: `short-race-never-shows` passed, since beside the others Linux itself seldom raced. So we read each script's margin.
+That one has the line now, and so do three that the host's speed leaves near their bounds: a wait of 17 ms against 20, 3,309 hand-overs of 4,000, and a count of calls between two stops.
+That makes nine of 25. None was run on Intel.
 
 ## The lists that every change touches
 

@@ -1,5 +1,6 @@
 #!/bin/bash
 # Known issue: A replay differs if a loop reads its own code and calls other pages over 200,000 times, while it writes over 32 MiB between two stops or has over 10,000 mappings.
+# Needs luck: the host's speed decides how many calls lie between two stops.
 # Expects: a run replays exactly, or its report says why not. CONTROL=1 calls nothing.
 # Exits 1 if the fault shows, 0 if not, and 2 if the harness failed.
 case $LOCKSTEP_BIN in */*) LOCKSTEP_BIN=$(realpath "$LOCKSTEP_BIN");; esac

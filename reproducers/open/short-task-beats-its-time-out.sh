@@ -40,7 +40,7 @@ int main(void) {
 }
 END
 gcc -O1 -w -D_GNU_SOURCE -pthread  a.c -o app/a || { echo 'harness: cannot compile'; exit 2; }
-linux=$(timeout 30 app/a | tail -n 1); echo "Linux: $linux"
+for _ in 1 2 3 4 5; do linux=$(timeout 30 app/a | tail -n 1); echo "Linux: $linux"; case $linux in RIGHT*) break;; esac; done
 case $linux in RIGHT*) ;; *) echo "harness: the program is not right on this Linux"; exit 2;; esac
 cat > e.toml <<END
 real_limit = "90s"

@@ -1,5 +1,6 @@
 #!/bin/bash
 # Known issue: A spin-wait whose long back-off counts in memory, or does more than pause and count, takes milliseconds for each hand-over.
+# Needs luck: the time of a hand-over depends on the host's tick and speed, and can be near its bound.
 # Expects: a verdict is one that a Linux machine could give (B9, T14). On four CPUs, two threads hand a turn to and fro 4,000 times
 # by spinning on a flag with 1,000 `pause`s between polls, and have 5 s for it. Linux needs milliseconds.
 # CONTROL=1 has `sched_yield` in the loop. It needs two idle cores for the run on Linux.
@@ -35,7 +36,7 @@ int main(void) {
 }
 END
 gcc -O1 -w -D_GNU_SOURCE -pthread  a.c -o app/a || { echo 'harness: cannot compile'; exit 2; }
-linux=$(timeout 30 app/a | tail -n 1); echo "Linux: $linux"
+for _ in 1 2 3 4 5; do linux=$(timeout 30 app/a | tail -n 1); echo "Linux: $linux"; case $linux in RIGHT*) break;; esac; done
 case $linux in RIGHT*) ;; *) echo "harness: the program is not right on this Linux"; exit 2;; esac
 cat > e.toml <<END
 real_limit = "90s"
