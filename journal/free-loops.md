@@ -42,6 +42,16 @@ It rests on three facts of Go's runtime that have held since 1.18: `r14` is the 
 | `profile.toml` | 2 | yes |
 | 51 C tests and 51 small clusters, before the fixed charge | 4 | all but `process_inspect` |
 
+Then the whole of it ran on a release build of 0a23f520, on 20 cores. Half of the boots, and one run of each example, had a busy loop on every core.
+
+| episodes | runs of each | with one digest |
+|---|---|---|
+| the boot of `control-planes.toml` | 20 | yes |
+| 40 examples and their branches | 3 | 39 |
+
+The other is the `partition` branch of `control-planes.toml`, which we cancelled after about 20 minutes, so nothing is known of it. 4f9a60a0 is slow there too: it covered 48 s of that branch in four minutes.
+We guess that the cut-off API server's retries are to blame, which free computing does not slow down. Nothing ran on Intel.
+
 ## What is left
 
 A wait that counts its rounds shows the count, and no host can know another's. It still runs for 5 s first. Its charges used to be the host's measurements, which put the host on

@@ -29,3 +29,9 @@ That makes nine of 25. None was run on Intel.
 `CHANGELOG.md`, the journal's indexes and the list of test modules merge by union (`.gitattributes`). Fragments or a generator would each have needed a step before every commit.
 A union can keep both the old and the new form of a line, so two tests check that each entry is listed once, and that exactly the open bugs are called open.
 In the changelog it also put lines under the wrong heading, and kept one row twice. That has to be put right by reading it before a release.
+
+## Two second opinions
+
+- `checks/farm_rules.py` now allows no late verdict after a cancellation that answered within its 5 s. That only narrows the old rule.
+- `images::a_disk_that_fills_while_an_images_folders_are_made_gives_no_verdict` waited for the words "it tries again", on a disk that could never hold its image. It now asks for exit code 3, `cluster-failed`,
+  a second attempt and the cause in both. A model that wrote neither read both, and found it as strict.

@@ -18,3 +18,7 @@ A request at the very moment of the last host's silence counted as later, which 
 
 **Cost.** If the only host dies while nobody is heard, the first caller sees it `silent`, and `lost` up to 12 s later. A program that waits on one bare request hears of a silent host after ten minutes.
 A cut that lasts longer than that still loses the clusters, and so does one that leaves a caller on the controller's side.
+
+**A change that came with it.** Without the rule about two parties, a host that has been silent for 7 s is kept too once the last other host falls silent. So the reproducer of
+[an abort under a dead leader](abort-under-a-dead-leader-counts-as-flaky.md), which pauses both hosts and waits with no request, no longer reaches its trigger. With a request in that wait it passed three times of three.
+Putting the rule back was considered: but a link that closes counts as seconds of silence at once, so a true cut could then lose a host.
