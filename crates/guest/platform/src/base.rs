@@ -9,8 +9,17 @@ use crate::{
     layout::PAGE,
     user::Sink,
 };
-use alloc::{ffi::CString, vec::Vec};
-use core::{cell::Cell, ffi::CStr, mem::MaybeUninit};
+use alloc::{
+    collections::BTreeMap,
+    ffi::CString,
+    rc::{Rc, Weak},
+    vec::Vec,
+};
+use core::{
+    cell::{Cell, RefCell},
+    ffi::CStr,
+    mem::MaybeUninit,
+};
 use linux_raw_sys::general::{__NR_close, __NR_pread64};
 use lockstep_device::{
     FileId,
@@ -104,10 +113,10 @@ pub type OnUse = fn(Layer, &CStr);
 pub struct BaseFile {
     pub layer: Layer,
     pub path: CString,
-    pub identity: FileId,
+    pub identity: Cell<FileId>,
     id: u64,
     size: u64,
-    modified: (i64, u64),
+    modified: Cell<(i64, u64)>,
     on_first_opening: Cell<Option<OnUse>>,
     on_first_use: Cell<Option<OnUse>>,
 }
@@ -115,21 +124,49 @@ pub struct BaseFile {
 /// The few base files that a host process keeps open: an id, or zero, and a descriptor.
 pub(crate) type OpenFiles = [Cell<(u64, i32)>; 8];
 
+/// By id.
+static FILES: Global<RefCell<BTreeMap<u64, Weak<BaseFile>>>> = Global::new(RefCell::new(BTreeMap::new()));
+
+fn identity(stat: &Stat) -> FileId {
+    [stat.st_dev, stat.st_ino, stat.st_ctime as u64, stat.st_ctime_nsec]
+}
+
+/// Takes the inodes and times that a restored member's files have on this host. The agent has checked the contents of the
+/// layers that `is_checked` picks. In another, a file must have its time to the second, or it is lost when it is next read.
+pub fn find_files_again(is_checked: impl Fn(Layer) -> bool) {
+    for file in FILES.borrow().values().filter_map(Weak::upgrade) {
+        if let Ok(now) = file.layer.stat_on_host(&file.path)
+            && (is_checked(file.layer) || now.st_mtime == file.modified.get().0)
+        {
+            file.identity.set(identity(&now));
+            file.modified.set((now.st_mtime, now.st_mtime_nsec));
+        }
+    }
+}
+
+impl Drop for BaseFile {
+    fn drop(&mut self) {
+        FILES.borrow_mut().remove(&self.id);
+    }
+}
+
 impl BaseFile {
     /// Does not touch the host.
-    pub fn new(layer: Layer, path: CString, stat: &Stat, on_first_opening: OnUse, on_first_use: OnUse) -> Self {
+    pub fn new(layer: Layer, path: CString, stat: &Stat, on_first_opening: OnUse, on_first_use: OnUse) -> Rc<Self> {
         static LAST_ID: Global<Cell<u64>> = Global::new(Cell::new(0));
         LAST_ID.set(LAST_ID.get() + 1);
-        Self {
+        let file = Rc::new(Self {
             layer,
             path,
-            identity: [stat.st_dev, stat.st_ino, stat.st_ctime as u64, stat.st_ctime_nsec],
+            identity: identity(stat).into(),
             id: LAST_ID.get(),
             size: stat.st_size as u64,
-            modified: (stat.st_mtime, stat.st_mtime_nsec),
+            modified: (stat.st_mtime, stat.st_mtime_nsec).into(),
             on_first_opening: Cell::new(Some(on_first_opening)),
             on_first_use: Cell::new(Some(on_first_use)),
-        }
+        });
+        FILES.borrow_mut().insert(file.id, Rc::downgrade(&file));
+        file
     }
 
     pub fn read(&self, offset: u64, to: Sink) -> Result<usize> {
@@ -171,9 +208,9 @@ impl BaseFile {
             replace(entry, (self.id, self.layer.open(&self.path)?.into_raw_fd()));
             // An upgrade of the host would otherwise give the new file's bytes, at the old one's length.
             let now = self.layer.stat_on_host(&self.path);
-            if !now
-                .is_ok_and(|now| (now.st_size as u64, (now.st_mtime, now.st_mtime_nsec)) == (self.size, self.modified))
-            {
+            if !now.is_ok_and(|now| {
+                (now.st_size as u64, (now.st_mtime, now.st_mtime_nsec)) == (self.size, self.modified.get())
+            }) {
                 self.lost();
             }
         }

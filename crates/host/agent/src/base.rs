@@ -112,6 +112,14 @@ impl BaseView {
         Ok(fstat(&*self.tree.0)?.st_dev == fstat(&*other.tree.0)?.st_dev)
     }
 
+    pub fn root(&self) -> Arc<OwnedFd> {
+        self.tree.0.clone()
+    }
+
+    pub fn inode(&self, path: &Path) -> io::Result<Option<u64>> {
+        Ok(self.tree.status(path)?.map(|found| found.ino()))
+    }
+
     /// Has a file read in the background, so that a run need not wait for that at its end.
     pub fn prepare(&self, path: &Path) {
         let _ = self.wanted.send((self.tree.clone(), path.to_owned()));

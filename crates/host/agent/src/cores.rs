@@ -27,6 +27,9 @@ const TICK: Duration = Duration::from_millis(10);
 /// A survey of idle cores needs two looks that are this far apart.
 const SURVEY_SPAN: std::ops::Range<Duration> = Duration::from_millis(40)..Duration::from_secs(3);
 
+/// More would only wait for each other at the few files that a snapshot fills.
+const MOST_POOL_THREADS: usize = 16;
+
 /// The cores that the agent may use.
 pub fn allowed() -> io::Result<Vec<usize>> {
     let set = thread::sched_getaffinity(Some(rustix::process::getpid()))?;
@@ -37,6 +40,12 @@ pub fn set_of(cores: &[usize]) -> CpuSet {
     let mut set = CpuSet::new();
     cores.iter().for_each(|core| set.set(*core));
     set
+}
+
+/// Threads for one piece of work, which may use all these cores wherever their maker sits.
+pub fn pool(cores: &[usize]) -> io::Result<rayon::ThreadPool> {
+    let (set, pool) = (set_of(cores), rayon::ThreadPoolBuilder::new().num_threads(cores.len().min(MOST_POOL_THREADS)));
+    pool.start_handler(move |_| _ = thread::sched_setaffinity(None, &set)).build().map_err(io::Error::other)
 }
 
 /// The `nth` of `count` even shares of the cores. Shares overlap only if there are more of them than cores.

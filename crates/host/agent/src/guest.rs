@@ -55,11 +55,38 @@ pub struct GuestFiles {
     pub process_count: u32,
 }
 
+/// A fork of a guest, which only saves itself.
+pub struct ThrowawayFork {
+    guest: Guest,
+    page: Mapped<ClusterPage>,
+}
+
+impl ThrowawayFork {
+    pub fn save(self, cores: &[usize]) -> io::Result<GuestFiles> {
+        let Self { guest, page } = self;
+        guest.processes.pin(cores)?;
+        match guest
+            .enter(Phase::Save, &page, &AtomicBool::new(false))
+            .map_err(|trouble| io::Error::other(trouble.why))?
+        {
+            Phase::Usual => {
+                Ok(GuestFiles { memory: guest.memory, store: guest.store, process_count: guest.process_count })
+            }
+            Phase::NotSaved => {
+                Err(io::Error::other("a member's processes could not be rebuilt exactly from a snapshot"))
+            }
+            _ => Err(io::Error::other(garbled())),
+        }
+    }
+}
+
 pub struct Guest {
     pub processes: Processes,
     memory: MemoryFile,
     /// The top layer of its store. Only the processes hold those that are frozen.
     store: MemoryFile,
+    /// What all those held when they were frozen. It may have let some go since.
+    frozen_bytes: u64,
     device: Mapped<Device>,
     /// As of its last turn. Zero until it has had one.
     process_count: u32,
@@ -82,10 +109,11 @@ impl Guest {
         device.slot.store(slot as u32, Ordering::Relaxed);
         let processes =
             sandbox_group.launch(Launch { memory: &memory, store: &store, warp_page, base, files, cpu: Some(core) })?;
-        Ok(Self { processes, memory, store, device, process_count: 0, slot, status: Vec::new() })
+        Ok(Self { processes, memory, store, frozen_bytes: 0, device, process_count: 0, slot, status: Vec::new() })
     }
 
     /// Launches a guest that rebuilds itself. The trees are its base and its `files`, and must be as they were.
+    /// It may use any core until it is whole. The inner error says what its kernel did wrong.
     pub fn restore(
         GuestFiles { memory, store, process_count }: GuestFiles,
         sandbox_group: &SandboxGroup,
@@ -93,16 +121,22 @@ impl Guest {
         [base, files]: [Option<&Path>; 2],
         core: usize,
         slot: usize,
-    ) -> io::Result<Self> {
+    ) -> io::Result<Result<Self, String>> {
         let device = Mapped::<Device>::new(&memory)?;
         device.pass(Phase::Restore);
         let processes =
-            sandbox_group.launch(Launch { memory: &memory, store: &store, warp_page, base, files, cpu: Some(core) })?;
-        let guest = Self { processes, memory, store, device, process_count, slot, status: Vec::new() };
+            sandbox_group.launch(Launch { memory: &memory, store: &store, warp_page, base, files, cpu: None })?;
+        let guest = Self { processes, memory, store, frozen_bytes: 0, device, process_count, slot, status: Vec::new() };
         match guest.await_answer(Phase::Restore, page, &AtomicBool::new(false)) {
-            Ok(Phase::Usual) => Ok(guest),
-            other => Err(io::Error::other(other.map_or_else(|trouble| trouble.why, |_| garbled()))),
+            Ok(Phase::Usual) => guest.processes.pin(&[core]).map(|()| Ok(guest)),
+            Ok(_) => Ok(Err(garbled())),
+            Err(Trouble { cause: Cause::Broken, why }) => Ok(Err(why)),
+            Err(Trouble { why, .. }) => Err(io::Error::other(why)),
         }
+    }
+
+    pub fn frozen_bytes(&self) -> u64 {
+        self.frozen_bytes
     }
 
     pub fn has_run(&self) -> bool {
@@ -186,7 +220,7 @@ impl Guest {
             _ => return Err(garbled().into()),
         };
         other.seal(JOIN_TIMEOUT).map_err(|error| self.trouble("its frozen disk could not be sealed", &error))?;
-        Ok(Ok(()))
+        Ok(other.allocated_bytes().map(|bytes| self.frozen_bytes += bytes))
     }
 
     /// Makes sure that it has kept nothing of the other side of a fork.
@@ -230,13 +264,13 @@ impl Guest {
         }))
     }
 
-    /// Saves a guest that could be [forked](Self::fork). A fork of it does the work, and then goes.
-    pub fn save(
+    /// As [`fork`](Self::fork).
+    pub fn fork_to_save(
         &self,
         core: usize,
         page: &ClusterPage,
         cancelled: &AtomicBool,
-    ) -> Result<io::Result<GuestFiles>, Trouble> {
+    ) -> Result<io::Result<ThrowawayFork>, Trouble> {
         let new_page = || {
             let file = tempfile::tempfile()?;
             file.set_len(size_of::<ClusterPage>() as u64)?;
@@ -246,17 +280,8 @@ impl Guest {
             Ok(new) => new,
             Err(error) => return Ok(Err(error)),
         };
-        Ok(self.fork((page_file.as_fd(), &copys_page), core, page, cancelled)?.and_then(|copy| {
-            match copy.enter(Phase::Save, &copys_page, cancelled).map_err(|trouble| io::Error::other(trouble.why))? {
-                Phase::Usual => {
-                    Ok(GuestFiles { memory: copy.memory, store: copy.store, process_count: copy.process_count })
-                }
-                Phase::NotSaved => {
-                    Err(io::Error::other("a member's processes could not be rebuilt exactly from a snapshot"))
-                }
-                _ => Err(io::Error::other(garbled())),
-            }
-        }))
+        let forked = self.fork((page_file.as_fd(), &copys_page), core, page, cancelled)?;
+        Ok(forked.map(|guest| ThrowawayFork { guest, page: copys_page }))
     }
 }
 

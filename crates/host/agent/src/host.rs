@@ -1,13 +1,14 @@
 //! What all the parts on one agent share.
 
 use crate::{
-    Error, Part, PartSpec, State,
+    Error, Part, PartSpec, RestoreAs, State,
     base::Digests,
     cores,
     files::FileTrees,
     hard_links::ImageLinks,
     part::{self, PartRunner},
     peer::Network,
+    snapshot::Snapshot,
     telltales::Telltales,
 };
 use lockstep_sandbox::Sandbox;
@@ -71,6 +72,19 @@ impl Host {
         let host = self.clone();
         part::spawn(endpoint, move |mailbox| PartRunner::boot(host, spec, mailbox))?;
         Ok(handle)
+    }
+
+    /// Makes a paused part from a snapshot, and blocks meanwhile. Like a fork's copy, it ends as failed unless it gets
+    /// [`Command::Commit`](crate::Command::Commit) within `lease_ms`. [`Error::Refused`] says why this host can never run it.
+    pub fn restore(
+        &self,
+        spec: PartSpec,
+        snapshot: &Snapshot,
+        restore_as: RestoreAs,
+        lease_ms: u64,
+    ) -> Result<Part, Error> {
+        check(&spec).map_err(Error::Refused)?;
+        PartRunner::restore(self, &spec, snapshot, restore_as, lease_ms)
     }
 }
 

@@ -5,7 +5,7 @@
 //! - [`node`] is the farm's node. It steers parts through `host`, `part`, `state` and `channel`.
 //! - `part` is a part's thread. Its `world` holds the episode's members, links, faults and verdict, and does no I/O.
 //! - `replay` decides whether this host can follow a recording, and `stand_ins` makes up for the files that differ here.
-//! - `snapshot` is the file that holds a part and its guests.
+//! - [`snapshot`] is the file that holds a part and its guests.
 //! - `guest`, `peer`, [`warp_log`], `capture`, `files`, `base`, `telltales`, `cores` and `memory` are its ways to the host.
 
 mod base;
@@ -23,7 +23,7 @@ pub mod node;
 mod part;
 mod peer;
 mod replay;
-mod snapshot;
+pub mod snapshot;
 mod stand_ins;
 mod state;
 mod telltales;
@@ -36,7 +36,7 @@ pub use lockstep_api::{
     link::{Answer, Command},
 };
 pub use lockstep_device::Channel as ChannelTarget;
-pub use part::{CopySpec, Extract, Gauges, Part, PartSpec, PeerHost, WARPS_FOLDER};
+pub use part::{CopySpec, Extract, Gauges, Part, PartSpec, PeerHost, RestoreAs, Saving, WARPS_FOLDER};
 pub use peer::Network;
 pub use replay::Replay;
 pub use state::{ChannelEvent, Error, State};

@@ -27,6 +27,11 @@ pub fn measure() -> Memory {
     within_groups(machine, Path::new("/sys/fs/cgroup"), &fs::read_to_string("/proc/self/cgroup").unwrap_or_default())
 }
 
+pub fn check_room(needed_bytes: u64) -> Result<(), crate::Error> {
+    let free_bytes = measure().free_bytes;
+    if needed_bytes > free_bytes { Err(crate::Error::NoRoom { needed_bytes, free_bytes }) } else { Ok(()) }
+}
+
 /// What one version of control groups calls things.
 struct Names {
     controller: &'static str,

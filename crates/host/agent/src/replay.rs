@@ -100,9 +100,7 @@ impl Replay {
         let mut changed = Vec::new();
         let pieces = recording.pieces_of(members).map(|piece| Ok((piece, stand_ins_for(piece, base, &mut changed)?)));
         let pieces = pieces.collect::<io::Result<Vec<_>>>()?;
-        if let Some(changed) = name_some(changed) {
-            return Err(format!("the run used files that are now changed or missing: {changed}").into());
-        }
+        check_none_changed(changed)?;
         let (stand_ins, own_stand_ins) = merge(pieces);
         let is_alike = members.iter().all(|index| recording.member(*index).register_sets == host_register_sets());
         let registers = "it was recorded on a CPU with other vector registers, which shows in programs' memory";
@@ -137,7 +135,7 @@ pub fn host_register_sets() -> u32 {
     core::arch::x86_64::__cpuid_count(0xd, 0).eax
 }
 
-fn check_cpu(recorded: &MemberRecording) -> Result<(), String> {
+pub fn check_cpu(recorded: &MemberRecording) -> Result<(), String> {
     let (then, now) = (recorded.cpu, Cpu::of_this_host());
     if then.vendor != now.vendor {
         return Err(format!(
@@ -153,6 +151,10 @@ fn check_cpu(recorded: &MemberRecording) -> Result<(), String> {
         return Err("it was recorded on a host with `cpuid_fault`, which this one lacks".to_owned());
     }
     Ok(())
+}
+
+pub fn check_none_changed(changed: Vec<&Path>) -> Result<(), String> {
+    name_some(changed).map_or(Ok(()), |them| Err(format!("the run used files that are now changed or missing: {them}")))
 }
 
 fn name_some(mut paths: Vec<&Path>) -> Option<String> {

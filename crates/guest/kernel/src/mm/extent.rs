@@ -33,7 +33,7 @@ pub(super) type Run = (Range<u64>, Option<Home>);
 #[derive(Default)]
 pub struct Extent {
     size: Cell<u64>,
-    pub(super) base: Option<BaseFile>,
+    pub(super) base: Option<Rc<BaseFile>>,
     /// Its place in every layer, once it has been changed or shared.
     window: OnceCell<Window>,
     /// In whole chunks.
@@ -78,7 +78,7 @@ impl Extent {
     /// The largest size of a file.
     pub const BYTES: u64 = Window::BYTES;
 
-    pub fn over(base: BaseFile, size: u64) -> Self {
+    pub fn over(base: Rc<BaseFile>, size: u64) -> Self {
         let mut extent = Self::default();
         (extent.base, extent.size) = (Some(base), Cell::new(size));
         if size > 0 {
@@ -102,16 +102,16 @@ impl Extent {
     }
 
     pub fn note_opening(&self) {
-        self.base.iter().for_each(BaseFile::note_opening);
+        self.base.as_deref().into_iter().for_each(BaseFile::note_opening);
     }
 
     pub fn note_use(&self) {
-        self.base.iter().for_each(BaseFile::note_use);
+        self.base.as_deref().into_iter().for_each(BaseFile::note_use);
     }
 
     /// Its file in the base, if it is still just that.
     pub(super) fn pristine(&self) -> Option<&BaseFile> {
-        self.base.as_ref().filter(|_| self.window.get().is_none())
+        self.base.as_deref().filter(|_| self.window.get().is_none())
     }
 
     pub(super) fn window(self: &Rc<Self>) -> Result<&Window> {

@@ -6,9 +6,9 @@
 use super::{
     AddressSpace, Backing, Region, calls, census, layers,
     rebuilding::{self, Contents, Step, has_private_pages},
-    space, view, writes,
+    space, telltales, view, writes,
 };
-use crate::{cgroup, prelude::*};
+use crate::{cgroup, prelude::*, vfs};
 use core::ops::Range;
 use linux_raw_sys::general::{MADV_DONTNEED, PROT_READ, PROT_WRITE};
 use lockstep_platform::{
@@ -87,6 +87,8 @@ fn part_offset(part: &Range<usize>, within: &Range<usize>, shift: usize) -> usiz
 
 /// After this the member must never run, whatever the outcome.
 pub(super) fn save(in_view: Option<Rc<AddressSpace>>) -> Result<()> {
+    let carried = vfs::tree::carried_files().into_iter().filter(|extent| extent.size() > 0);
+    carried.into_iter().try_for_each(|extent| extent.move_to_top(&(0..extent.size())))?;
     layers::vacate_all();
     let mut saved = SavedPages::default();
     let contents = space::spaces().into_iter().map(|space| save_space(space, &mut saved));
@@ -134,6 +136,8 @@ fn save_space(space: Rc<AddressSpace>, saved: &mut SavedPages) -> Result<Content
 /// Runs in a member's first process, which is blank and as yet its only one.
 pub(super) fn restore() {
     let Saved { steps, in_view } = SAVED.take().expect("it was saved");
+    vfs::tree::find_files_again();
+    telltales::forget_known();
     Space::forget_processes();
     steps.into_iter().try_for_each(take_step).expect("what was mapped can be mapped again");
     snapshot::finish_restoring();

@@ -31,6 +31,11 @@ pub fn learn_telltales(files: Vec<(FileId, Vec<Telltale>)>) {
     KNOWN.borrow_mut().extend(files);
 }
 
+/// They go by inodes, which another host gives to other files.
+pub(super) fn forget_known() {
+    KNOWN.take();
+}
+
 impl Extent {
     fn read_exactly(&self, offset: u64, len: usize) -> Option<Vec<u8>> {
         let mut bytes = (offset.checked_add(len as u64)? <= self.size()).then(|| vec![0; len])?;
@@ -39,7 +44,7 @@ impl Extent {
 
     fn telltales(&self) -> Rc<[Telltale]> {
         let find = || {
-            let known = self.pristine().and_then(|base| KNOWN.borrow().get(&base.identity).cloned());
+            let known = self.pristine().and_then(|base| KNOWN.borrow().get(&base.identity.get()).cloned());
             known.unwrap_or_else(|| {
                 let found = sched::off_the_clock(|| telltale::find(|offset, len| self.read_exactly(offset, len)));
                 self.pristine().into_iter().for_each(|base| machine::scanned(base, found.clone()));

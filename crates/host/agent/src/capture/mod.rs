@@ -13,3 +13,4 @@ pub use console::Console;
 pub use cores::{CoreFiles, crash_core_path};
 pub use pcap::Pcap;
 pub use results::Results;
+pub use spool::Spool;

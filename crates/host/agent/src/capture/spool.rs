@@ -1,10 +1,9 @@
 //! A file that only grows, and that a fork can copy without reading it.
 
-use serde::{Deserialize, Deserializer, Serialize, Serializer, ser};
-use serde_bytes::ByteBuf;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::{
     fs::{File, OpenOptions},
-    io::{self, Write},
+    io::{self, Read, Write},
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::Arc,
@@ -19,12 +18,14 @@ pub struct Spool {
     written_bytes: Option<u64>,
     /// The file is made only once it has something in it.
     is_optional: bool,
+    /// What it had when it was serialized, and has yet to be [given again](Self::refill).
+    missing_bytes: u64,
     pub pending: Vec<u8>,
 }
 
 impl Spool {
     pub fn new(path: PathBuf, header: &[u8]) -> Self {
-        Self { path, prefix: None, written_bytes: None, is_optional: false, pending: header.to_vec() }
+        Self { path, prefix: None, written_bytes: None, is_optional: false, missing_bytes: 0, pending: header.to_vec() }
     }
 
     pub fn optional(path: PathBuf) -> Self {
@@ -39,6 +40,23 @@ impl Spool {
         };
         let name = self.path.file_name().unwrap_or_default().into();
         Ok(Self { prefix, is_optional: self.is_optional, ..Self::new(name, &self.pending) })
+    }
+
+    pub fn name(&self) -> String {
+        self.path.file_name().unwrap_or_default().to_string_lossy().into_owned()
+    }
+
+    /// The contents of a [fork](Self::fork).
+    pub fn reader(&self) -> impl Read {
+        Prefix { of: self, offset: 0 }.chain(&self.pending[..])
+    }
+
+    /// Takes the next bytes of what it had. Any beyond those are left out.
+    pub fn refill(&mut self, bytes: &[u8]) -> io::Result<()> {
+        let wanted = &bytes[..bytes.len().min(self.missing_bytes as usize)];
+        self.missing_bytes -= wanted.len() as u64;
+        self.pending.extend(wanted);
+        if self.missing_bytes > 0 { self.flush() } else { Ok(()) }
     }
 
     /// It must not have been flushed.
@@ -67,20 +85,34 @@ impl Spool {
     }
 }
 
+/// Forks share the file, so this leaves its position alone.
+struct Prefix<'a> {
+    of: &'a Spool,
+    offset: u64,
+}
+
+impl Read for Prefix<'_> {
+    fn read(&mut self, to: &mut [u8]) -> io::Result<usize> {
+        let Some((file, bytes)) = &self.of.prefix else { return Ok(0) };
+        let len = to.len().min((bytes - self.offset) as usize);
+        file.read_exact_at(&mut to[..len], self.offset)?;
+        self.offset += len as u64;
+        Ok(len)
+    }
+}
+
+/// Of a [fork](Spool::fork), and without its contents.
 impl Serialize for Spool {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        let Self { path, prefix, written_bytes: _, is_optional, pending } = self.fork().map_err(ser::Error::custom)?;
-        let mut bytes = vec![0; prefix.as_ref().map_or(0, |(_, len)| *len as usize)];
-        prefix.iter().try_for_each(|(file, _)| file.read_exact_at(&mut bytes, 0)).map_err(ser::Error::custom)?;
-        bytes.extend(pending);
-        (path, is_optional, ByteBuf::from(bytes)).serialize(to)
+        let bytes = self.prefix.as_ref().map_or(0, |(_, bytes)| *bytes) + self.pending.len() as u64;
+        (self.name(), self.is_optional, bytes).serialize(to)
     }
 }
 
 impl<'de> Deserialize<'de> for Spool {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        let (name, is_optional, bytes): (_, _, ByteBuf) = Deserialize::deserialize(from)?;
-        Ok(Self { is_optional, pending: bytes.into_vec(), ..Self::new(name, b"") })
+        let (name, is_optional, missing_bytes) = Deserialize::deserialize(from)?;
+        Ok(Self { is_optional, missing_bytes, ..Self::new(name, b"") })
     }
 }
 

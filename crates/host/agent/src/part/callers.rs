@@ -410,7 +410,7 @@ impl Callers {
 
     /// A fork whose stop this part has reached, or whose caller is gone.
     pub fn next_fork(&mut self, world: &World) -> Option<ForkRequest> {
-        let ready = |fork: &ForkRequest| fork.lease <= world.control.last_fork_stop() || fork.answer.is_closed();
+        let ready = |fork: &ForkRequest| fork.lease <= world.control.last_fork_stop() || fork.is_abandoned();
         self.forks.iter().position(ready).map(|position| self.forks.remove(position))
     }
 }

@@ -2,7 +2,10 @@
 
 use super::deadline::{Deadline, Due};
 use super::world::Ending;
-use crate::{Answer, ChannelInput, ChannelOutput, ChannelTarget, Command, Error, Replay, State, bell::Bell};
+use crate::{
+    Answer, ChannelInput, ChannelOutput, ChannelTarget, Command, Error, Replay, Saving, State, bell::Bell,
+    snapshot::Key,
+};
 use lockstep_episode::{Branch, Episode, Member};
 use lockstep_record::Cause;
 use rustix::event::{PollFd, Timespec, poll};
@@ -138,9 +141,22 @@ pub(crate) struct OpenRequest {
 
 pub(crate) struct ForkRequest {
     pub lease: u64,
-    pub copies: Vec<CopySpec>,
     pub lease_ms: u64,
-    pub answer: Responder<Vec<Part>>,
+    pub target: ForkTarget,
+}
+
+pub(crate) enum ForkTarget {
+    Copies(Vec<CopySpec>, Responder<Vec<Part>>),
+    File(File, Option<Key>, Responder<Saving>),
+}
+
+impl ForkRequest {
+    pub fn is_abandoned(&self) -> bool {
+        match &self.target {
+            ForkTarget::Copies(_, answer) => answer.is_closed(),
+            ForkTarget::File(.., answer) => answer.is_closed(),
+        }
+    }
 }
 
 /// What a part's thread shares with its callers.
@@ -264,7 +280,14 @@ impl Part {
     /// Makes all these copies of this part, or none. Call it on every part, with the lease that
     /// [`Command::ForkStop`] gave. A copy ends as failed unless it gets [`Command::Commit`] within `lease_ms`.
     pub async fn fork(&self, lease: u64, copies: Vec<CopySpec>, lease_ms: u64) -> Result<Vec<Part>, Error> {
-        self.ask(|answer| Request::Fork(ForkRequest { lease, copies, lease_ms, answer })).await
+        self.ask(|answer| Request::Fork(ForkRequest { lease, lease_ms, target: ForkTarget::Copies(copies, answer) }))
+            .await
+    }
+
+    /// Like a [fork](Self::fork), whose copy is a snapshot in this empty file. It returns once the part may go on.
+    pub async fn save(&self, lease: u64, lease_ms: u64, to: File, key: Option<Key>) -> Result<Saving, Error> {
+        self.ask(|answer| Request::Fork(ForkRequest { lease, lease_ms, target: ForkTarget::File(to, key, answer) }))
+            .await
     }
 
     /// Opens a stream into one of this part's members. No warp happens while it is open.

@@ -28,6 +28,7 @@ mod turns;
 mod upkeep;
 mod world;
 
+pub use fork::{RestoreAs, Saving};
 pub(crate) use handle::{ChannelAct, Mailbox, Request};
 pub use handle::{CopySpec, Extract, Gauges, Part, PartSpec, PeerHost, WARPS_FOLDER};
 pub(crate) use start::spawn;

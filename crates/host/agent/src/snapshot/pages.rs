@@ -1,126 +1,190 @@
-//! Sparse files as runs of numbered pages. Each page is stored once, whichever files have it.
+//! Sparse files as runs of pages. Each page is stored once, whichever files have it, and not at all if the guests'
+//! [trees](super::trees) have it.
 
-use super::{ZSTD_LEVEL, damaged};
+use super::{
+    Trees, damaged,
+    frames::{FRAME_BYTES, Frame, FrameWriter},
+    trees::Excerpt,
+};
+use crate::Error;
 use lockstep_sandbox::MemoryFile;
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use std::{
-    collections::{HashMap, hash_map::Entry},
+    collections::{HashMap, HashSet},
     fs::File,
-    io::{self, Write},
-    os::unix::fs::FileExt,
+    io,
 };
-use zstd::bulk::{Compressor, Decompressor};
 
-const PAGE: usize = 4096;
-const FRAME_PAGES: usize = 256;
-const FRAME_BYTES: usize = FRAME_PAGES * PAGE;
+pub const PAGE: usize = 4096;
+/// The trees are searched for no more than this many times the bytes that could be found there.
+const SEARCH_FACTOR: usize = 4;
 
-/// All but the last hold [`FRAME_PAGES`]. They lie one after another.
 #[derive(Serialize, Deserialize)]
-pub struct Frame {
-    packed_bytes: u32,
-    #[serde(with = "serde_bytes")]
-    digest: [u8; blake3::OUT_LEN],
+pub struct Pages {
+    chunks: Vec<Chunk>,
+    files: Vec<Vec<Run>>,
 }
 
-/// An offset in a file, the number of the page that is there, and how many pages of that frame follow in order.
+/// Where about a frame's worth of pages comes from.
+#[derive(Serialize, Deserialize)]
+enum Chunk {
+    /// They are kept apart from holes, since guests count the memory that has pages.
+    Zeroes,
+    Packed(Frame),
+    InTree(Excerpt),
+}
+
+/// A chunk, and an offset in it.
+type Place = (u32, u32);
+const ZEROES: u32 = 0;
+
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Run(u64, usize, usize);
-
-pub struct PageWriter<W> {
-    to: W,
-    compressor: Compressor<'static>,
-    numbers: HashMap<blake3::Hash, usize>,
-    frames: Vec<Frame>,
-    /// The pages of the next frame.
-    pending: Vec<u8>,
+struct Run {
+    /// The number of its first page in its file.
+    first: u64,
+    pages: u16,
+    from: Place,
 }
 
-impl<W: Write> PageWriter<W> {
-    pub fn new(to: W) -> io::Result<Self> {
-        let compressor = Compressor::new(ZSTD_LEVEL)?;
-        Ok(Self { to, compressor, numbers: HashMap::new(), frames: Vec::new(), pending: Vec::new() })
+impl Run {
+    fn bytes(&self) -> usize {
+        usize::from(self.pages) * PAGE
+    }
+}
+
+/// The first page to have some contents.
+struct Unique<'a> {
+    file: &'a MemoryFile,
+    offset: u64,
+    place: Option<Place>,
+}
+
+/// The different pages of some files.
+#[derive(Default)]
+struct Census<'a> {
+    uniques: Vec<Unique<'a>>,
+    by_digest: HashMap<blake3::Hash, usize>,
+    samples: HashSet<u64>,
+}
+
+/// Tells most pages apart, at a sixteenth of the reading.
+fn sample(page: &[u8]) -> u64 {
+    let words = page.as_chunks().0.iter().step_by(16).map(|word| u64::from_le_bytes(*word));
+    words.fold(0, |sum, word| sum.rotate_left(7).wrapping_add(word))
+}
+
+impl<'a> Census<'a> {
+    /// Gives each page's offset, and its place among the unique ones unless it is all zeroes.
+    fn add(&mut self, file: &'a MemoryFile) -> io::Result<Vec<(u64, Option<usize>)>> {
+        let data = file.data()?;
+        let spans = data.iter().flat_map(|data| data.clone().step_by(FRAME_BYTES).map(|start| (start, data.end)));
+        let digest = |buffer: &mut Vec<u8>, (start, end): (u64, u64)| {
+            let bytes = &mut buffer[..FRAME_BYTES.min((end - start) as usize)];
+            file.read_exact_at(bytes, start)?;
+            let digests =
+                bytes.chunks(PAGE).map(|page| (page != [0; PAGE]).then(|| (blake3::hash(page), sample(page))));
+            Ok(Vec::from_iter((start..).step_by(PAGE).zip(digests)))
+        };
+        let digests: io::Result<Vec<_>> =
+            Vec::from_iter(spans).into_par_iter().map_init(|| vec![0; FRAME_BYTES], digest).collect();
+        let mut number = |offset, (digest, sample)| {
+            *self.by_digest.entry(digest).or_insert_with(|| {
+                self.samples.insert(sample);
+                self.uniques.push(Unique { file, offset, place: None });
+                self.uniques.len() - 1
+            })
+        };
+        Ok(digests?.into_iter().flatten().map(|(offset, page)| (offset, page.map(|it| number(offset, it)))).collect())
     }
 
-    /// A page of zeroes is kept apart from a hole, since guests count the shared memory that has pages.
-    pub fn add(&mut self, file: &MemoryFile) -> io::Result<Vec<Run>> {
-        let (mut runs, mut buffer) = (Vec::new(), vec![0; FRAME_BYTES]);
-        for data in file.data()? {
-            for start in data.clone().step_by(FRAME_BYTES) {
-                let bytes = &mut buffer[..FRAME_BYTES.min((data.end - start) as usize)];
-                file.read_exact_at(bytes, start)?;
-                for (offset, page) in (start..).step_by(PAGE).zip(bytes.chunks(PAGE)) {
-                    let number = self.number_of(page)?;
-                    match runs.last_mut() {
-                        Some(Run(at, first, count))
-                            if (*at + (*count * PAGE) as u64, *first + *count) == (offset, number)
-                                && number % FRAME_PAGES != 0 =>
-                        {
-                            *count += 1
-                        }
-                        _ => runs.push(Run(offset, number, 1)),
-                    }
+    fn find(&self, page: &[u8]) -> Option<usize> {
+        self.samples.contains(&sample(page)).then(|| self.by_digest.get(&blake3::hash(page)).copied())?
+    }
+
+    fn place_in_trees(&mut self, trees: &Trees, chunks: &mut Vec<Chunk>) {
+        for (excerpt, found) in trees.search((self.uniques.len() * PAGE * SEARCH_FACTOR) as u64, |page| self.find(page))
+        {
+            if found.iter().any(|(number, _)| self.uniques[*number].place.is_none()) {
+                for (number, offset) in found {
+                    self.uniques[number].place.get_or_insert((chunks.len() as u32, offset));
                 }
+                chunks.push(Chunk::InTree(excerpt));
             }
         }
-        Ok(runs)
     }
 
-    fn number_of(&mut self, page: &[u8]) -> io::Result<usize> {
-        let next = self.numbers.len();
-        match self.numbers.entry(blake3::hash(page)) {
-            Entry::Occupied(known) => return Ok(*known.get()),
-            Entry::Vacant(new) => new.insert(next),
+    fn pack_the_rest(&mut self, to: &FrameWriter, chunks: &mut Vec<Chunk>) -> io::Result<()> {
+        let mut rest = Vec::from_iter(self.uniques.iter_mut().filter(|unique| unique.place.is_none()));
+        let pack = |(nth, uniques): (usize, &mut [&mut Unique])| {
+            let (mut bytes, mut len) = (vec![0; uniques.len() * PAGE], 0);
+            let follows = |one: &&mut Unique, next: &&mut Unique| {
+                std::ptr::eq(one.file, next.file) && one.offset + PAGE as u64 == next.offset
+            };
+            for run in uniques.chunk_by(follows) {
+                run[0].file.read_exact_at(&mut bytes[len..][..run.len() * PAGE], run[0].offset)?;
+                len += run.len() * PAGE;
+            }
+            for (offset, unique) in (0..).step_by(PAGE).zip(uniques) {
+                unique.place = Some(((chunks.len() + nth) as u32, offset));
+            }
+            to.add(&bytes).map(Chunk::Packed)
         };
-        if self.pending.len() == FRAME_BYTES {
-            self.end_frame()?;
+        let packed: io::Result<Vec<_>> = rest.par_chunks_mut(FRAME_BYTES / PAGE).enumerate().map(pack).collect();
+        packed.map(|packed| chunks.extend(packed))
+    }
+
+    fn runs(&self, pages: Vec<(u64, Option<usize>)>) -> Vec<Run> {
+        let mut runs = Vec::<Run>::new();
+        for (offset, number) in pages {
+            let (page, from) =
+                (offset / PAGE as u64, number.and_then(|it| self.uniques[it].place).unwrap_or((ZEROES, 0)));
+            let goes_on = |run: &&mut Run| {
+                let is_next = from.0 == ZEROES || run.from.1 as usize + run.bytes() == from.1 as usize;
+                run.first + u64::from(run.pages) == page && run.from.0 == from.0 && is_next && run.bytes() < FRAME_BYTES
+            };
+            match runs.last_mut().filter(goes_on) {
+                Some(run) => run.pages += 1,
+                None => runs.push(Run { first: page, pages: 1, from }),
+            }
         }
-        self.pending.extend_from_slice(page);
-        Ok(next)
-    }
-
-    fn end_frame(&mut self) -> io::Result<()> {
-        let packed = self.compressor.compress(&self.pending)?;
-        self.pending.clear();
-        self.frames.push(Frame { packed_bytes: packed.len() as u32, digest: blake3::hash(&packed).into() });
-        self.to.write_all(&packed)
-    }
-
-    pub fn finish(mut self) -> io::Result<(W, Vec<Frame>)> {
-        self.end_frame()?;
-        Ok((self.to, self.frames))
+        runs
     }
 }
 
-/// Gives each file its runs. The frames begin at `start`, and each is read once.
-pub fn unpack<'a>(
-    from: &File,
-    mut start: u64,
-    frames: &[Frame],
-    targets: impl Iterator<Item = (&'a MemoryFile, &'a [Run])>,
-) -> io::Result<()> {
-    let mut uses = vec![Vec::new(); frames.len()];
-    for (file, run) in targets.flat_map(|(file, runs)| runs.iter().map(move |run| (file, *run))) {
-        uses.get_mut(run.1 / FRAME_PAGES).ok_or_else(damaged)?.push((file, run));
+impl Pages {
+    pub fn pack(files: &[&MemoryFile], trees: &Trees, to: &FrameWriter) -> io::Result<Self> {
+        let (mut census, mut chunks) = (Census::default(), vec![Chunk::Zeroes]);
+        let files = files.iter().map(|file| census.add(file)).collect::<io::Result<Vec<_>>>()?;
+        census.place_in_trees(trees, &mut chunks);
+        census.pack_the_rest(to, &mut chunks)?;
+        Ok(Self { chunks, files: files.into_iter().map(|pages| census.runs(pages)).collect() })
     }
-    let (mut packed, mut pages) =
-        (vec![0; zstd::zstd_safe::compress_bound(FRAME_BYTES)], Vec::with_capacity(FRAME_BYTES));
-    let mut decompressor = Decompressor::new()?;
-    for (frame, uses) in frames.iter().zip(uses) {
-        let packed = packed.get_mut(..frame.packed_bytes as usize).ok_or_else(damaged)?;
-        from.read_exact_at(packed, start)?;
-        start += packed.len() as u64;
-        if blake3::hash(packed) != frame.digest {
-            return Err(damaged());
-        }
-        decompressor.decompress_to_buffer(packed, &mut pages)?;
-        for (file, Run(offset, first, count)) in uses {
-            let rest = pages.get(first % FRAME_PAGES * PAGE..);
-            file.write_all_at(
-                rest.and_then(|rest| rest.get(..count.saturating_mul(PAGE))).ok_or_else(damaged)?,
-                offset,
-            )?;
-        }
+
+    /// What each file takes once it is unpacked.
+    pub fn file_bytes(&self) -> impl ExactSizeIterator<Item = u64> {
+        self.files.iter().map(|runs| runs.iter().map(|run| run.bytes() as u64).sum())
     }
-    Ok(())
+
+    /// Fills the files that are given. Each chunk is read once.
+    pub fn unpack(&self, from: &File, trees: &Trees, files: &[Option<&MemoryFile>]) -> Result<(), Error> {
+        let mut uses = vec![Vec::new(); self.chunks.len()];
+        for (file, runs) in files.iter().zip(&self.files).filter_map(|(file, runs)| Some(((*file)?, runs))) {
+            for run in runs {
+                let fits = run.pages > 0 && run.first <= MemoryFile::BYTES / PAGE as u64 - u64::from(run.pages);
+                uses.get_mut(run.from.0 as usize).filter(|_| fits).ok_or_else(damaged)?.push((file, run));
+            }
+        }
+        self.chunks.par_iter().zip(uses).filter(|(_, uses)| !uses.is_empty()).try_for_each(|(chunk, uses)| {
+            let bytes = match chunk {
+                Chunk::Zeroes => vec![0; FRAME_BYTES],
+                Chunk::Packed(frame) => frame.read(from)?,
+                Chunk::InTree(excerpt) => trees.read(excerpt)?,
+            };
+            uses.into_iter().try_for_each(|(file, run)| {
+                let pages = bytes.get(run.from.1 as usize..run.from.1 as usize + run.bytes()).ok_or_else(damaged)?;
+                Ok(file.write_all_at(pages, run.first * PAGE as u64)?)
+            })
+        })
+    }
 }

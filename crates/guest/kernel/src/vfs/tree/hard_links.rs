@@ -2,6 +2,7 @@
 
 use super::Inode;
 use crate::prelude::*;
+use alloc::ffi::CString;
 use lockstep_platform::base::{Layer, Stat};
 
 pub(super) struct Linked {
@@ -24,6 +25,15 @@ pub fn add_hard_link(is_in_base: bool, path: &[u8], first: &[u8]) {
     let file = all.entry((is_in_base, first.clone())).or_insert_with(new).clone();
     file.unloaded_names.update(|count| count + 1);
     all.insert((is_in_base, path), file);
+}
+
+/// Takes the numbers that a restored member's files have on this host.
+pub(super) fn find_again() {
+    for ((is_in_base, path), file) in BY_PATH.borrow().iter().filter(|((_, path), file)| *path == file.first) {
+        let layer = if *is_in_base { Layer::Base } else { Layer::Files };
+        let number = || Some(layer.describe(&CString::new(path.clone()).ok()?).ok()?.0.st_ino);
+        file.loaded.set(file.loaded.take().map(|(before, inode)| (number().unwrap_or(before), inode)));
+    }
 }
 
 impl Linked {

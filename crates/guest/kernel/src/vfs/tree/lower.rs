@@ -1,7 +1,7 @@
 //! Reads inodes from the read-only layers.
 
 use super::{Attributes, Body, Directory, Inode, Name, Regular, Volume, directory::hash_name, hard_links::Linked};
-use crate::{machine, prelude::*, sched::clock};
+use crate::{machine, mm::Extent, prelude::*, sched::clock};
 use alloc::ffi::CString;
 use core::ffi::CStr;
 use linux_raw_sys::general::S_IFMT;
@@ -9,7 +9,7 @@ use lockstep_device::{
     Look, StandIn,
     layout::{is_carried, keeps_its_time},
 };
-use lockstep_platform::base::{BaseFile, FileType, Layer, Stat};
+use lockstep_platform::base::{self, BaseFile, FileType, Layer, Stat};
 
 /// The start of 2020, which stands for the time at which a host installed a file or unpacked a folder.
 const INSTALLED_NS: i128 = 1_577_836_800_000_000_000;
@@ -25,6 +25,19 @@ pub fn add_stand_in(path: &[u8], part: StandIn) {
     if let StandIn::Bytes(bytes) = part {
         whole.get_or_insert_default().extend(bytes);
     }
+}
+
+/// The host's files that have been loaded, and of which another host may have its own.
+static CARRIED: Global<RefCell<Vec<Weak<Extent>>>> = Global::new(RefCell::new(Vec::new()));
+
+pub fn carried_files() -> Vec<Rc<Extent>> {
+    CARRIED.borrow().iter().filter_map(Weak::upgrade).collect()
+}
+
+/// Call it when the member has been restored, before any file is read.
+pub fn find_files_again() {
+    base::find_files_again(is_hosts);
+    super::hard_links::find_again();
 }
 
 /// A path in a layer. It holds no symbolic link, except perhaps at its end.
@@ -108,6 +121,10 @@ impl Lower {
                     regular.extent.write(0, contents.len(), &mut Reader::kernel(&contents)).expect("it is short");
                 }
                 regular.size_is_a_use.set(is_carried);
+                if is_carried {
+                    CARRIED.borrow_mut().retain(|extent| extent.strong_count() > 0);
+                    CARRIED.borrow_mut().push(Rc::downgrade(&regular.extent));
+                }
                 Body::Regular(regular)
             }
             FileType::Symlink => {

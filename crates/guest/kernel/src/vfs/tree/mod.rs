@@ -27,7 +27,7 @@ pub use flushes::end_flushes_by;
 pub use hard_links::add_hard_link;
 pub use held::Held;
 pub use inode::{Attributes, Body, Inode, Name, now_ns};
-pub use lower::{Lower, add_stand_in};
+pub use lower::{Lower, add_stand_in, carried_files, find_files_again};
 pub use quota::{NO_CAP, Quota};
 pub use regular::Regular;
 pub use unflushed::SECTOR_BYTES;

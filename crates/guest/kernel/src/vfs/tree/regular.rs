@@ -84,7 +84,7 @@ impl Regular {
         Self::new(Extent::default(), volume)
     }
 
-    pub fn over(file: BaseFile, size: u64, volume: &Volume) -> Self {
+    pub fn over(file: Rc<BaseFile>, size: u64, volume: &Volume) -> Self {
         Self::new(Extent::over(file, size), volume)
     }
 

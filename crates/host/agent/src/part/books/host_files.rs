@@ -1,11 +1,15 @@
 //! What a part's guests have seen of their host's own folders. A replay must see the same, and so must a trunk's sequel.
 
 use crate::{
+    Error,
     base::{BaseView, as_path},
-    stand_ins::StandIns,
+    replay::check_none_changed,
+    snapshot::unfit,
+    stand_ins::{StandIns, stand_ins_for},
 };
-use lockstep_device::{Look, NEVER};
+use lockstep_device::{Look, NEVER, layout::is_carried};
 use lockstep_record::recording::{Barred, BaseEntry, Piece};
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, io, sync::Arc, time::SystemTime};
 
@@ -35,21 +39,49 @@ pub fn absolute(path: &[u8]) -> &[u8] {
     path.get(1..).filter(|rest| !rest.is_empty()).unwrap_or(b"/")
 }
 
+fn is_plain_path(path: &[u8]) -> bool {
+    path.starts_with(b"/") && !path.contains(&0) && !path.split(|byte| *byte == b'/').any(|name| name == b"..")
+}
+
 fn changed_while_running(path: &[u8], from_ns: u64) -> Barred {
     Barred { from_ns, reason: format!("{} changed on its host while it ran", as_path(path).display()) }
 }
 
 /// The same, apart from the view of the host.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct SeenFiles {
     seen: Arc<BTreeMap<Vec<u8>, Seen>>,
-    stand_ins: Arc<StandIns>,
+    pub stand_ins: Arc<StandIns>,
     began: SystemTime,
 }
 
 impl SeenFiles {
     pub fn none() -> Self {
         Self { seen: Arc::default(), stand_ins: Arc::default(), began: SystemTime::now() }
+    }
+
+    /// The same on another host, or on the same one later, if that has what `piece` says that they were.
+    /// Times and inodes are then that host's, as if all had been seen just now.
+    pub fn on_host(self, piece: &Piece, base: &BaseView) -> Result<Self, Error> {
+        let (began, mut changed) = (SystemTime::now(), Vec::new());
+        let mut paths =
+            piece.base.iter().map(|it| &it.path).chain(piece.looks.iter().map(|it| &it.0)).chain(self.seen.keys());
+        if paths.any(|path| !is_plain_path(path)) {
+            return Err(unfit("it names a file that no guest can reach"));
+        }
+        // A new agent has read none of them, and some take a while.
+        piece.base.par_iter().with_max_len(1).for_each(|entry| _ = base.find(as_path(&entry.path)));
+        let mut stand_ins = stand_ins_for(piece, base, &mut changed)?;
+        check_none_changed(changed).map_err(unfit)?;
+        stand_ins.extend(Arc::unwrap_or_clone(self.stand_ins));
+        let renew = |(path, seen): (&Vec<u8>, &Seen)| {
+            let inode = base.inode(as_path(path))?.unwrap_or(0);
+            let is_watched = seen.is_watched.map(|was| was && base.watch(as_path(path)).unwrap_or(false));
+            let first = seen.first.map(|(look, _)| (look, inode));
+            Ok((path.clone(), Seen { first, is_used: seen.is_used, is_watched, since: began }))
+        };
+        let seen = Arc::new(self.seen.par_iter().map(renew).collect::<io::Result<_>>()?);
+        Ok(Self { seen, stand_ins: Arc::new(stand_ins), began })
     }
 }
 
@@ -90,6 +122,13 @@ impl HostFiles {
             self.base.prepare(as_path(path));
             self.entry(path).is_used = true;
         }
+    }
+
+    /// A guest that is saved takes along the carried files that it has looked up, since the next host may have others.
+    pub fn use_carried(&mut self) {
+        let found =
+            self.seen.iter().filter(|(path, seen)| is_carried(path) && matches!(seen.first, Some((Some(_), _))));
+        Vec::from_iter(found.map(|(path, _)| path.clone())).iter().for_each(|path| self.add_use(path));
     }
 
     /// Says so if another member found something else there.

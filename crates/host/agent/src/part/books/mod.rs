@@ -7,6 +7,7 @@ mod output;
 mod past;
 mod recorder;
 mod report;
+mod saved;
 mod stops;
 
 pub use channels::{Channels, Farewell};
@@ -14,6 +15,7 @@ pub use output::{MemberOutput, Output};
 pub use past::Past;
 pub use recorder::Recorder;
 pub use report::Report;
+pub use saved::Saved;
 pub use stops::Waiter;
 
 use super::{
@@ -60,7 +62,7 @@ impl Books {
         for (reason, when, waiter) in asked {
             stops.ask(&mut barrier, when, reason, waiter.map(|(slot, id)| Waiter::Guest { slot, id }));
         }
-        let recorder = Recorder::new(host, base, recorded, &mut world, position.now_ns);
+        let recorder = Recorder::new(base, recorded, &mut world, position.now_ns);
         let mut channels = Channels::new(mailbox);
         channels.hang_up_on(open, &mut world);
         Ok(Self {

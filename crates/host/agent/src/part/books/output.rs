@@ -1,8 +1,10 @@
 //! What members leave in the part's folder as they run: their output, their packets and their core files.
 
 use crate::{
-    capture::{Archive, Console, CoreFiles, Pcap},
+    Error,
+    capture::{Archive, Console, CoreFiles, Pcap, Spool},
     part::world::World,
+    snapshot::Snapshot,
 };
 use lockstep_episode::Member;
 use serde::{Deserialize, Serialize};
@@ -44,6 +46,26 @@ impl Written {
         let consoles = (0..world.members.len()).map(|slot| Console::new(Path::new(""), world.spec(slot))).collect();
         Self { consoles, pcap: world.plan.episode.pcap.then(|| Pcap::new(Path::new(""), world.plan.part)) }
     }
+
+    /// Whether it has just the files that this world's members write.
+    pub fn fits(&self, world: &World) -> bool {
+        let names = |all: &Self| {
+            let consoles = all.consoles.iter().map(|console| Vec::from_iter(console.spools.iter().map(Spool::name)));
+            (Vec::from_iter(consoles), all.pcap.as_ref().map(|pcap| pcap.spool.name()))
+        };
+        names(self) == names(&Self::new(world))
+    }
+
+    /// Its files as they would be if the part ended now.
+    pub fn finished(&self) -> io::Result<Vec<Spool>> {
+        let mut spools = Vec::from_iter(self.pcap.as_ref().map(|pcap| pcap.spool.fork()).transpose()?);
+        for console in &self.consoles {
+            let mut console = console.fork()?;
+            console.finish();
+            spools.extend(console.spools);
+        }
+        Ok(spools)
+    }
 }
 
 impl Output {
@@ -82,7 +104,17 @@ impl Output {
 
     pub(super) fn write_out(&mut self) -> io::Result<()> {
         self.unwritten_bytes = 0;
+        self.spools().try_for_each(|spool| spool.flush())
+    }
+
+    fn spools(&mut self) -> impl Iterator<Item = &mut Spool> {
         let consoles = self.members.iter_mut().flat_map(|member| &mut member.console.spools);
-        consoles.chain(self.pcap.as_mut().map(|pcap| &mut pcap.spool)).try_for_each(|spool| spool.flush())
+        consoles.chain(self.pcap.as_mut().map(|pcap| &mut pcap.spool))
+    }
+
+    /// Gives the files of a part that is being restored their contents.
+    pub fn fill_from(&mut self, snapshot: &Snapshot) -> Result<(), Error> {
+        snapshot.check_room_for_output(&self.folder)?;
+        self.spools().try_for_each(|spool| snapshot.read_output(&spool.name(), |bytes| spool.refill(bytes)))
     }
 }

@@ -1,9 +1,11 @@
 //! A part's state as one value, with nothing of its host in it.
 
-use super::{Books, channels::OpenChannels, output::Written, recorder::Recorded, stops::GuestsStop};
-use crate::{CopySpec, part::world::World};
+use super::{
+    Books, channels::OpenChannels, host_files::HostFiles, output::Written, recorder::Recorded, stops::GuestsStop,
+};
+use crate::{CopySpec, PartSpec, Replay, base::BaseView, capture::Spool, part::world::World, snapshot::Summary};
 use lockstep_barrier::Position;
-use lockstep_episode::Member;
+use lockstep_episode::{Episode, Member};
 use lockstep_record::Record;
 use serde::{Deserialize, Serialize};
 use std::io;
@@ -47,6 +49,55 @@ impl Past {
             None => self.world.fork(spec.branch.as_ref(), &spec.cluster, self.position.now_ns),
         };
         self
+    }
+
+    /// That of the same part on another host. It too starts paused, and must be committed.
+    pub fn into_same(self) -> Self {
+        Self { world: self.world.moved(), ..self }
+    }
+
+    /// Whether it is a past that another episode with the same prefix could have. Its guests see the host through `base`,
+    /// and a run that began now would see it through `present`.
+    pub fn check_sequel(&self, spec: &PartSpec, base: &BaseView, present: &BaseView) -> Result<(), String> {
+        let why_not = self.world.why_no_sequel(self.position.now_ns).or(self.recorded.why_not_replayable());
+        why_not.map_or(self.check_leads_to(spec.replay.as_deref()), Err)?;
+        let stand_ins = spec.replay.as_ref().map(|replay| replay.stand_ins.clone()).unwrap_or_default();
+        HostFiles::new(base.clone(), self.recorded.files.clone()).check_same(present, &stand_ins)
+    }
+
+    pub(super) fn check_leads_to(&self, replay: Option<&Replay>) -> Result<(), &'static str> {
+        let leads = replay.is_none_or(|replay| self.recorded.leads_to(replay, self.position.now_ns));
+        leads.then_some(()).ok_or("the recording that is to be followed begins otherwise")
+    }
+
+    /// Whether one that came from a file can be run. The error names what is wrong.
+    pub(super) fn check(&self) -> Result<(), &'static str> {
+        let Self { world, recorded, written, .. } = self;
+        let here = (0..).zip(&world.plan.names).filter(|(index, _)| world.slot_of(*index).is_some());
+        let are_its_members = here.eq(world.members.iter().map(|it| (it.record.index, &it.record.name)))
+            && world.members.iter().map(|it| it.record.index).eq(recorded.members.iter().map(|it| it.index))
+            && recorded.submitted.len() == world.plan.names.len();
+        are_its_members.then_some(()).ok_or("members")?;
+        written.fits(world).then_some(()).ok_or("output")
+    }
+
+    pub fn summary(&self) -> Summary {
+        let (plan, submitted) = (&self.world.plan, &self.recorded.submitted);
+        let episode = Episode { members: submitted.to_vec(), follow: None, ..plan.episode.clone() };
+        Summary {
+            episode: episode.named(&plan.episode.name),
+            as_it_ran: self.world.as_it_ran(submitted),
+            clock_ns: self.position.now_ns,
+            epoch_ns: plan.epoch_ns,
+            part: plan.part,
+            parts: plan.hosts.len().max(1) as u16,
+            steered: plan.steered,
+            own_seed: plan.own_seed,
+        }
+    }
+
+    pub fn finished_output(&self) -> io::Result<Vec<Spool>> {
+        self.written.finished()
     }
 }
 

@@ -2,7 +2,6 @@
 
 use super::host_files::{HostFiles, SeenFiles, absolute};
 use crate::{
-    Host,
     base::BaseView,
     part::{
         Flow,
@@ -34,7 +33,6 @@ const EXIT_KIND: u32 = 2 << 16;
 const ASSERTIONS_KIND: u32 = 3 << 16;
 
 pub struct Recorder {
-    host: Host,
     /// By slot.
     members: Vec<MemberRecording>,
     /// The episode's members before their files were fetched and their images laid in.
@@ -50,12 +48,12 @@ pub struct Recorder {
 /// What a copy's recorder starts from.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Recorded {
-    members: Vec<MemberRecording>,
-    submitted: Arc<[Member]>,
+    pub members: Vec<MemberRecording>,
+    pub submitted: Arc<[Member]>,
     submitted_bytes: usize,
-    files: SeenFiles,
+    pub files: SeenFiles,
     kept_bytes: usize,
-    barred: Option<Barred>,
+    pub barred: Option<Barred>,
     was_following: bool,
     differed: bool,
 }
@@ -82,16 +80,31 @@ impl Recorded {
             differed: false,
         }
     }
+
+    /// Whether all that it has recorded is how a replay's recording begins.
+    pub fn leads_to(&self, replay: &Replay, now_ns: u64) -> bool {
+        replay.own_stand_ins.is_empty()
+            && self.members.iter().all(|own| {
+                let whole = replay.recording.member(own.index);
+                let kills_ns = whole.memory_kills_ns.iter().filter(|at_ns| **at_ns <= now_ns);
+                whole.measured.starts_with(&own.measured) && kills_ns.eq(&own.memory_kills_ns)
+            })
+    }
+
+    /// Why a replay would not even be tried.
+    pub fn why_not_replayable(&self) -> Option<&str> {
+        self.barred.as_ref().filter(|barred| barred.from_ns < NEVER).map(|barred| barred.reason.as_str())
+    }
 }
 
 impl Recorder {
     /// It follows no replay. `base` must show the files that were seen.
-    pub(super) fn new(host: &Host, base: BaseView, recorded: Recorded, world: &mut World, now_ns: u64) -> Self {
+    pub(super) fn new(base: BaseView, recorded: Recorded, world: &mut World, now_ns: u64) -> Self {
         let Recorded { members, submitted, submitted_bytes, files, kept_bytes, barred, was_following, differed } =
             recorded;
-        let (host, files) = (host.clone(), HostFiles::new(base, files));
+        let files = HostFiles::new(base, files);
         let mut new =
-            Self { host, members, submitted, submitted_bytes, files, kept_bytes, barred, following: None, differed };
+            Self { members, submitted, submitted_bytes, files, kept_bytes, barred, following: None, differed };
         if was_following {
             new.measure_afresh(world, now_ns);
         }
@@ -99,8 +112,7 @@ impl Recorder {
     }
 
     pub(super) fn recorded(&self) -> Recorded {
-        let Self { host: _, members, submitted, submitted_bytes, files, kept_bytes, barred, following, differed } =
-            self;
+        let Self { members, submitted, submitted_bytes, files, kept_bytes, barred, following, differed } = self;
         Recorded {
             members: members.clone(),
             submitted: submitted.clone(),
@@ -135,29 +147,13 @@ impl Recorder {
             + self.following.as_ref().map_or(0, followed)
     }
 
-    /// Whether all that it has recorded is how a replay's recording begins.
-    pub fn leads_to(&self, replay: &Replay, now_ns: u64) -> bool {
-        replay.own_stand_ins.is_empty()
-            && self.members.iter().all(|own| {
-                let whole = replay.recording.member(own.index);
-                let kills_ns = whole.memory_kills_ns.iter().filter(|at_ns| **at_ns <= now_ns);
-                whole.measured.starts_with(&own.measured) && kills_ns.eq(&own.memory_kills_ns)
-            })
-    }
-
-    /// Whether a run that began now would have seen the same of the host's files.
-    pub fn check_host_files(&self, following: Option<&Replay>) -> Result<(), String> {
-        let present = self.host.0.digests.view().map_err(|error| error.to_string())?;
-        self.files.check_same(&present, &following.map(|replay| replay.stand_ins.clone()).unwrap_or_default())
-    }
-
     /// Goes on as the run of an episode with these members.
     pub fn begin_sequel(&mut self, submitted: &[Member]) {
         (self.submitted, self.submitted_bytes) = (submitted.into(), members_bytes(submitted));
         self.files.begin_sequel();
     }
 
-    /// Follows a replay that it [leads to](Self::leads_to), from now on.
+    /// Follows a replay that it [leads to](Recorded::leads_to), from now on.
     pub fn follow(&mut self, world: &mut World, replay: Arc<Replay>, now_ns: u64) {
         for (member, own) in world.members.iter_mut().zip(&mut self.members) {
             // The places that it follows become its own.
@@ -187,11 +183,6 @@ impl Recorder {
     pub fn checked_only_to_ns(&self) -> Option<u64> {
         let recording = &self.following.as_ref()?.recording;
         self.members.iter().filter_map(|own| recording.member(own.index).trail.checked_only_to_ns(&own.trail)).min()
-    }
-
-    /// Why a replay would not even be tried.
-    pub fn why_not_replayable(&self) -> Option<&str> {
-        self.barred.as_ref().filter(|barred| barred.from_ns < NEVER).map(|barred| barred.reason.as_str())
     }
 
     /// The run cannot be replayed past this cluster time.

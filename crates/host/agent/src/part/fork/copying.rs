@@ -3,6 +3,7 @@
 use super::{Fork, NewCopy};
 use crate::{
     cores,
+    guest::Trouble,
     part::{Flow, turns::Slot, world::Member},
 };
 use rustix::thread::sched_setaffinity;
@@ -13,8 +14,6 @@ use std::{
 };
 
 impl Fork<'_> {
-    /// The cluster stands still meanwhile, so members are copied side by side, each on cores of its own: left to the host,
-    /// several end up waiting for one.
     pub(super) fn copy_guests(&self, copies: &mut [NewCopy]) -> Flow<io::Result<()>> {
         let targets: Vec<_> = copies
             .iter()
@@ -22,23 +21,36 @@ impl Fork<'_> {
                 (runner.books.log.page_file(), &*runner.turns.page, runner.turns.seating.home, anew)
             })
             .collect();
-        let (all_cores, home, cancelled) = (cores::set_of(&self.host.0.cores), self.turns.seating.home, self.cancelled);
-        let page = &*self.turns.page;
-        let copy_member = |place: usize, member: &Member, slot: &Slot| {
+        let (page, cancelled) = (&*self.turns.page, self.cancelled);
+        let copied = self.for_each_member(|place, slot| {
             let mut made = Vec::new();
             for (warp_page, copys_page, core, anew) in &targets {
                 if anew.contains(&place) {
                     made.push(None);
                     continue;
                 }
-                let forked = slot.guest.fork((warp_page.as_fd(), copys_page), *core, page, cancelled);
-                match forked.map_err(|why| member.lost(why))? {
+                match slot.guest.fork((warp_page.as_fd(), copys_page), *core, page, cancelled)? {
                     Ok(guest) => made.push(Some(slot.of_copy(guest))),
                     Err(error) => return Ok(Err(error)),
                 }
             }
-            Flow::Ok(Ok(made))
-        };
+            Ok(Ok(made))
+        })?;
+        Ok(copied.map(|copied| {
+            for made in copied {
+                copies.iter_mut().zip(made).for_each(|(copy, slot)| copy.runner.turns.slots.extend(slot));
+            }
+        }))
+    }
+
+    /// The cluster stands still meanwhile, so members are copied side by side, each on cores of its own: left to the host,
+    /// several end up waiting for one.
+    pub(super) fn for_each_member<T: Send>(
+        &self,
+        copy: impl Fn(usize, &Slot) -> Result<io::Result<T>, Trouble> + Sync,
+    ) -> Flow<io::Result<Vec<T>>> {
+        let (all_cores, home) = (cores::set_of(&self.host.0.cores), self.turns.seating.home);
+        let copy_member = |place, member: &Member, slot| copy(place, slot).map_err(|why| member.lost(why));
         // New threads inherit it.
         sched_setaffinity(None, &all_cores).map_err(io::Error::from)?;
         let copied: Flow<Vec<_>> = thread::scope(|scope| {
@@ -59,9 +71,6 @@ impl Fork<'_> {
             workers.collect::<Vec<_>>().into_iter().map(join).collect()
         });
         self.turns.seating.sit()?;
-        Ok(copied?.into_iter().try_for_each(|made| {
-            copies.iter_mut().zip(made?).for_each(|(copy, slot)| copy.runner.turns.slots.extend(slot));
-            Ok(())
-        }))
+        Ok(copied?.into_iter().collect())
     }
 }

@@ -1,12 +1,20 @@
-//! A fork. This file stops the source and checks that it can be copied, `copying` or `saving` gives each
-//! [copy](new_copy) its guests, and the copy then starts.
+//! A fork. This file stops the source and checks that it can be copied, `copying` gives each [copy](new_copy) its guests,
+//! and the copy then starts. Or `saving` writes a snapshot, from which `restoring` makes a copy, anywhere and later.
 
 mod copying;
 mod new_copy;
+mod restoring;
 mod saving;
 
-use super::{Books, Flow, Turns, handle::ForkRequest, turns::Slot};
-use crate::{CopySpec, Error, Host, Part, PartSpec, hooks};
+pub use restoring::RestoreAs;
+pub use saving::Saving;
+
+use super::{
+    Books, Flow, Turns,
+    handle::{ForkRequest, ForkTarget},
+    turns::Slot,
+};
+use crate::{CopySpec, Error, Host, Part, hooks};
 use new_copy::NewCopy;
 use std::{io, sync::atomic::AtomicBool};
 
@@ -22,34 +30,41 @@ pub struct Fork<'a> {
 }
 
 impl Fork<'_> {
-    pub fn serve(mut self, ForkRequest { lease, copies, lease_ms, answer }: ForkRequest) -> Flow {
+    pub fn serve(mut self, ForkRequest { lease, lease_ms, target }: ForkRequest) -> Flow {
         let is_leased = self.books.world.control.has_fork_stop(lease);
-        let parts = if is_leased { self.fork(copies, lease_ms)? } else { Err(Error::LeaseLost) };
         // If the caller is gone, dropping the copies removes them.
-        let _ = answer.send(parts);
+        match target {
+            ForkTarget::Copies(copies, answer) => {
+                _ = answer.send(if is_leased { self.fork(copies, lease_ms)? } else { Err(Error::LeaseLost) });
+            }
+            ForkTarget::File(to, key, answer) => {
+                let unsaved = match is_leased.then(|| self.stand_still()).transpose()? {
+                    None => Err(Error::LeaseLost),
+                    Some(Err(error)) => Err(error.into()),
+                    Some(Ok(())) => self.fork_to_save()?,
+                };
+                _ = answer.send(unsaved.and_then(|unsaved| unsaved.write_in_background(to, key)));
+            }
+        }
         Ok(())
     }
 
     /// The outer error ends the source. After the inner one it is as it was.
     fn fork(&mut self, specs: Vec<CopySpec>, lease_ms: u64) -> Flow<Result<Vec<Part>, Error>> {
-        let failed = |error: io::Error| Ok(Err(Error::Host(format!("the fork failed: {error}"))));
-        if let Err(error) = self.stand_still()? {
-            return failed(error);
-        }
-        if let Err(error) = self.check_fork(&specs) {
-            return Ok(Err(error));
-        }
-        let copies = match hooks::snapshot_file()? {
-            Some(file) => self.copy_through(file, &specs)?,
-            None => self.copy(&specs)?,
+        let checked = self.stand_still()?.map_err(Error::from).and_then(|()| self.check_fork(&specs));
+        let copies = match (checked, hooks::snapshot_file()?) {
+            (Err(error), _) => Err(error),
+            (Ok(()), Some(file)) => self.copy_through(file, &specs)?,
+            (Ok(()), None) => self.copy(&specs)?,
         };
-        let sequels = |mut copies: Vec<NewCopy>| {
-            copies.iter_mut().zip(&specs).try_for_each(|(copy, spec)| copy.begin_sequel(spec)).map(|()| copies)
+        let start = |mut copies: Vec<NewCopy>| {
+            copies.iter_mut().zip(&specs).try_for_each(|(copy, spec)| copy.begin_sequel(spec))?;
+            copies.into_iter().map(|copy| Ok(copy.start(lease_ms)?)).collect()
         };
-        match copies.and_then(sequels) {
-            Ok(copies) => Ok(copies.into_iter().map(|copy| Ok(copy.start(lease_ms)?)).collect()),
-            Err(error) => failed(error),
-        }
+        Ok(copies.and_then(start).map_err(|error| match error {
+            Error::Host(why) => Error::Host(format!("the fork failed: {why}")),
+            other => other,
+        }))
     }
 
     /// Brings every guest to where it can be copied.
@@ -69,10 +84,16 @@ impl Fork<'_> {
         Ok(Ok(()))
     }
 
-    fn copy(&self, specs: &[CopySpec]) -> Flow<io::Result<Vec<NewCopy>>> {
-        let new_copy = |spec| NewCopy::new(self.host, self.books.past()?, self.books.recorder.base(), spec);
-        match specs.iter().map(new_copy).collect::<io::Result<Vec<_>>>() {
-            Ok(mut copies) => Ok(self.copy_guests(&mut copies)?.map(|()| copies)),
+    fn copy(&self, specs: &[CopySpec]) -> Flow<Result<Vec<NewCopy>, Error>> {
+        let new_copy = |spec: &CopySpec| {
+            let (past, base) = (self.books.past()?, self.books.recorder.base());
+            if let Some(sequel) = &spec.sequel {
+                past.check_sequel(sequel, &base, &self.host.0.digests.view()?).map_err(Error::Refused)?;
+            }
+            Ok(NewCopy::new(self.host, past.into_copy(spec), base, spec)?)
+        };
+        match specs.iter().map(new_copy).collect::<Result<Vec<_>, _>>() {
+            Ok(mut copies) => Ok(self.copy_guests(&mut copies)?.map(|()| copies).map_err(Error::from)),
             Err(error) => Ok(Err(error)),
         }
     }
@@ -90,7 +111,6 @@ impl Fork<'_> {
         for fault in specs.iter().flat_map(|spec| &spec.branch).flat_map(|branch| &branch.faults) {
             self.books.world.check_fault(&fault.action)?;
         }
-        specs.iter().flat_map(|spec| &spec.sequel).try_for_each(|sequel| self.check_sequel(sequel))?;
         let books_bytes = self.books.world.heap_bytes() + self.books.recorder.kept_bytes();
         let (mut copy_bytes, mut shared_bytes) = (books_bytes as u64, 0);
         for slot in &self.turns.slots {
@@ -101,21 +121,6 @@ impl Fork<'_> {
             shared_bytes += private_bytes - private_bytes / PRIVATE_SHARE;
         }
         // Copies take turns while memory is short, so all can end if any one has the room to rewrite all that it shares.
-        let needed_bytes = copy_bytes.saturating_mul(specs.len() as u64).saturating_add(shared_bytes);
-        let free_bytes = crate::memory::measure().free_bytes;
-        if needed_bytes > free_bytes {
-            return Err(Error::NoRoom { needed_bytes, free_bytes });
-        }
-        Ok(())
-    }
-
-    /// Whether this run is still a past that another episode with the same prefix could have.
-    fn check_sequel(&self, spec: &PartSpec) -> Result<(), Error> {
-        let (Books { world, recorder, .. }, now_ns) = (&*self.books, self.books.now_ns());
-        let is_other = spec.replay.as_ref().is_some_and(|replay| !recorder.leads_to(replay, now_ns));
-        let why_not = world.why_no_sequel(now_ns).or(recorder.why_not_replayable());
-        let why_not = why_not.or(is_other.then_some("the recording that is to be followed begins otherwise"));
-        let checked = why_not.map_or(Ok(()), |why| Err(why.to_owned()));
-        checked.and_then(|()| recorder.check_host_files(spec.replay.as_deref())).map_err(Error::Refused)
+        crate::memory::check_room(copy_bytes.saturating_mul(specs.len() as u64).saturating_add(shared_bytes))
     }
 }

@@ -23,8 +23,8 @@ pub struct NewCopy {
 
 impl NewCopy {
     /// It has no guests yet.
-    pub fn new(host: &Host, source: Past, base: BaseView, spec: &CopySpec) -> io::Result<Self> {
-        let (now_ns, past) = (source.position.now_ns, source.into_copy(spec));
+    pub fn new(host: &Host, past: Past, base: BaseView, spec: &CopySpec) -> io::Result<Self> {
+        let now_ns = past.position.now_ns;
         let anew = if spec.sequel.is_some() { past.world.late_slots(now_ns) } else { Vec::new() };
         let (part, endpoint) = Part::new(State::Paused { clock_ns: now_ns })?;
         let runner = PartRunner::without_guests(

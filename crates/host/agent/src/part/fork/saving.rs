@@ -1,55 +1,93 @@
-//! Saving a part that stands still, and making copies from what was saved.
+//! Saving a part that stands still. It waits only for a fork of each guest, and another thread does the rest.
 
-use super::{Fork, NewCopy};
+use super::Fork;
+use crate::base::BaseView;
 use crate::{
-    CopySpec, files,
-    guest::Guest,
-    part::Flow,
-    snapshot::{Snapshot, SnapshotWriter},
+    Error, Host, cores, files,
+    files::FileTree,
+    guest::ThrowawayFork,
+    memory,
+    part::{
+        Flow,
+        books::{Past, Saved},
+    },
+    snapshot::{self, Key, Tree, Trees},
 };
-use std::{
-    fs::File,
-    io::{self, Write},
-    os::fd::AsFd,
-};
+use rayon::prelude::*;
+use std::{fs::File, io, sync::Arc};
+use tokio::sync::oneshot;
+
+/// A snapshot that is being written. The part that it is of may run or end meanwhile, but its images must last.
+pub struct Saving(oneshot::Receiver<Result<(), Error>>);
+
+impl Saving {
+    /// Waits until the file is whole. It has not been flushed to its disk.
+    pub async fn finish(self) -> Result<(), Error> {
+        self.0.await.unwrap_or(Err(Error::Ended))
+    }
+}
+
+/// All that a snapshot is made from.
+pub(super) struct Unsaved {
+    host: Host,
+    past: Past,
+    base: BaseView,
+    guests: Vec<(ThrowawayFork, Option<Arc<FileTree>>)>,
+}
 
 impl Fork<'_> {
-    /// It gives the copies that a plain fork would. It is saved to the file unless that has a snapshot already.
-    /// The outer error ends the source.
-    pub(super) fn copy_through(&self, file: File, specs: &[CopySpec]) -> Flow<io::Result<Vec<NewCopy>>> {
-        let saved = if file.metadata()?.len() == 0 { self.save(&file)? } else { Ok(()) };
-        let snapshot = saved.and_then(|()| Snapshot::open(file));
-        Ok(snapshot.and_then(|snapshot| specs.iter().map(|spec| self.restore(&snapshot, spec)).collect()))
+    /// The part must stand still. The outer error ends it.
+    pub(super) fn fork_to_save(&self) -> Flow<Result<Unsaved, Error>> {
+        // Each guest copies its private pages and its frozen files.
+        let copied_bytes = self.turns.slots.iter().enumerate().map(|(place, slot)| {
+            let spec = self.books.world.spec(place);
+            slot.memory.bytes + slot.guest.frozen_bytes().min(spec.disk_bytes + spec.memory_bytes)
+        });
+        if let Err(error) = memory::check_room(copied_bytes.sum()) {
+            return Ok(Err(error));
+        }
+        let (home, page, cancelled) = (self.turns.seating.home, &*self.turns.page, self.cancelled);
+        let guests = self.for_each_member(|_, slot| {
+            Ok(slot.guest.fork_to_save(home, page, cancelled)?.map(|fork| (fork, slot.files.clone())))
+        })?;
+        let (host, base) = (self.host.clone(), self.books.recorder.base());
+        Ok(guests.and_then(|guests| Ok(Unsaved { host, past: self.books.past()?, base, guests })).map_err(Error::from))
+    }
+}
+
+impl Unsaved {
+    pub fn write_in_background(self, to: File, key: Option<Key>) -> Result<Saving, Error> {
+        let (done, outcome) = oneshot::channel();
+        let write = move || _ = done.send(self.write(&to, key.as_ref()));
+        std::thread::Builder::new().name("save".to_owned()).spawn(write)?;
+        Ok(Saving(outcome))
     }
 
-    fn save(&self, to: impl Write) -> Flow<io::Result<()>> {
-        let mut guests = Vec::new();
-        for (member, slot) in self.books.world.members.iter().zip(&self.turns.slots) {
-            let saved = slot.guest.save(self.turns.seating.home, &self.turns.page, self.cancelled);
-            match saved.map_err(|why| member.lost(why))? {
-                Ok(files) => guests.push(files),
-                Err(error) => return Ok(Err(error)),
-            }
+    pub fn write(self, to: &File, key: Option<&Key>) -> Result<(), Error> {
+        let Self { host, past, base, guests } = self;
+        let ((forks, file_trees), mut trees): ((Vec<_>, Vec<_>), _) = (guests.into_iter().unzip(), Trees::default());
+        // A sequel may give other files to a member that has yet to boot.
+        for slot in (0..forks.len()).filter(|slot| past.world.members[*slot].has_booted) {
+            add_trees(&mut trees, slot, past.world.spec(slot), file_trees[slot].as_deref())?;
         }
-        Ok(SnapshotWriter::new(to).and_then(|mut writer| {
-            guests.into_iter().try_for_each(|files| writer.add(&files))?;
-            writer.finish(&self.books.past()?)
-        }))
+        cores::pool(&host.0.cores)?.install(|| {
+            let guests: io::Result<Vec<_>> =
+                forks.into_par_iter().with_max_len(1).map(|fork| fork.save(&host.0.cores)).collect();
+            let (summary, output) = (past.summary(), past.finished_output()?);
+            let saved = Saved::new(past, &base, &host.0.digests.view()?)?;
+            trees.add_host(base.root(), saved.used_host_paths());
+            let output = output.iter().map(|spool| (spool.name(), spool.reader()));
+            Ok(snapshot::write((to, key), &summary, output, &saved, &guests?, &trees)?)
+        })
     }
+}
 
-    /// Of the source it takes only the trees of files that its guests see.
-    fn restore(&self, snapshot: &Snapshot, spec: &CopySpec) -> io::Result<NewCopy> {
-        let mut copy = NewCopy::new(self.host, snapshot.state()?, self.books.recorder.base(), spec)?;
-        let (group, books, turns) = (self.host.0.sandbox.sandbox_group()?, &copy.runner.books, &mut copy.runner.turns);
-        for (place, (saved, slot)) in snapshot.unpack()?.into_iter().zip(&self.turns.slots).enumerate() {
-            if !copy.anew.contains(&place) {
-                let base = self.books.world.spec(place).image.as_ref().map(files::local).transpose()?;
-                let files = slot.files.as_ref().map(|tree| tree.root());
-                let (pages, trees) = ((books.log.page_file().as_fd(), &*turns.page), [base, files.as_deref()]);
-                let guest = Guest::restore(saved, &group, pages, trees, turns.seating.home, place)?;
-                turns.slots.push(slot.of_copy(guest));
-            }
-        }
-        Ok(copy)
-    }
+pub(super) fn add_trees(
+    trees: &mut Trees,
+    slot: usize,
+    member: &lockstep_episode::Member,
+    files: Option<&FileTree>,
+) -> io::Result<()> {
+    member.image.iter().try_for_each(|image| trees.add(Tree::Image { slot }, files::local(image)?))?;
+    files.iter().try_for_each(|files| trees.add(Tree::Files { slot }, &files.root()))
 }

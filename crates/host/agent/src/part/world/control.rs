@@ -111,6 +111,10 @@ impl Control {
         Self { paused: true, committed: false, ..Self::new(None) }
     }
 
+    pub(super) fn moved(&self) -> Self {
+        Self { until_ns: self.until_ns, is_paused_by_order: self.is_paused_by_order, ..Self::of_copy() }
+    }
+
     /// Where it will pause.
     pub fn until_ns(&self) -> Option<u64> {
         self.until_ns

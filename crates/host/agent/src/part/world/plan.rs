@@ -1,9 +1,9 @@
 //! What a part was asked to run, and where.
 
 use super::footprint;
-use crate::PeerHost;
+use crate::{PartSpec, PeerHost};
 use lockstep_device::Cpu;
-use lockstep_episode::Episode;
+use lockstep_episode::{Episode, Member, Source};
 use serde::{Deserialize, Serialize};
 
 /// What never changes, and is the same in every copy that is not a sequel.
@@ -42,6 +42,58 @@ impl Plan {
         let cpus = vec![Cpu::of_this_host(); placement.len()];
         let (names, episode_bytes) = (episode.member_names(), footprint::episode_bytes(&episode));
         Self { names, episode, episode_bytes, hosts, part, homes, epoch_ns, steered, own_seed: None, cpus }
+    }
+
+    /// Each member's part.
+    fn placement(&self) -> Vec<u16> {
+        self.homes.iter().map(|home| if let Home::On { part } = home { *part as u16 } else { self.part }).collect()
+    }
+
+    /// As a snapshot holds it: with none of this host's paths and peers.
+    pub fn without_host(&self, submitted: &[Member]) -> Self {
+        let mut episode = Episode { members: submitted.to_vec(), ..self.episode.clone() };
+        episode.follow.iter_mut().for_each(|follow| follow.recording = Source::Stored("0".repeat(64)));
+        Self { episode, hosts: Vec::new(), ..self.clone() }
+    }
+
+    /// One from a snapshot, on the spec's hosts. All that can be derived is derived anew.
+    pub fn placed_as(&self, spec: &PartSpec) -> Result<Self, String> {
+        self.episode.check_rules().map_err(|invalid| invalid.to_string())?;
+        if self.episode.member_names() != spec.episode.member_names() || self.cpus.len() != spec.placement.len() {
+            return Err("it is of an episode with other members".to_owned());
+        }
+        if (self.part, self.placement()) != (spec.part, spec.placement.clone()) {
+            return Err("its members were spread over hosts in another way".to_owned());
+        }
+        let new = Self::new(
+            self.episode.clone(),
+            spec.hosts.clone(),
+            spec.part,
+            &spec.placement,
+            self.epoch_ns,
+            self.steered,
+        );
+        Ok(Self { own_seed: self.own_seed, cpus: self.cpus.clone(), ..new })
+    }
+
+    /// What would ask for this part, but for its name and folder.
+    pub fn spec(&self, submitted: Vec<Member>) -> PartSpec {
+        let Self { episode, hosts, part, epoch_ns, steered, own_seed, .. } = self.clone();
+        let ((cluster, replay, until_ns, folder), placement) = (Default::default(), self.placement());
+        PartSpec {
+            cluster,
+            episode,
+            submitted,
+            replay,
+            hosts,
+            part,
+            placement,
+            epoch_ns,
+            until_ns,
+            steered,
+            own_seed,
+            folder,
+        }
     }
 
     pub fn is_spread(&self) -> bool {
