@@ -3,7 +3,7 @@
 //! An object that no key names is garbage only if the store has known of all that was stored: to an empty store, an older
 //! copy or another farm's, every result looks like that. So both stores keep a mark, which rises whenever objects are stored.
 
-use super::Leader;
+use super::leader::{Leader, date};
 use crate::{
     Objects,
     objects::{Outdated, check_version},
@@ -67,9 +67,6 @@ struct Retention {
     until_s: u64,
 }
 
-/// When the last raise began, and the date that it gave.
-pub type LastRaise = tokio::sync::Mutex<Option<(Instant, u64)>>;
-
 /// Keeps the objects from being changed while their folder is not the one that the store knows.
 pub async fn expect_mount(store: &dyn Read, objects: &Objects) -> Result<()> {
     match store.get::<Mark>(MARK).await? {
@@ -92,7 +89,7 @@ impl Leader {
         if let Some((_, sure_since_s)) = last.filter(|(began, _)| *began > asked) {
             return Ok(sure_since_s);
         }
-        let (began, now_s, objects) = (Instant::now(), super::date().as_secs(), self.objects());
+        let (began, now_s, objects) = (Instant::now(), date().as_secs(), self.objects());
         objects.check_mounted().await?;
         // A store from before there were marks has had terms already.
         let sure_since_s = if self.journal.term() == 1 { now_s } else { 0 };
@@ -172,8 +169,7 @@ impl Leader {
     /// This controller's, or a longer one that was promised on another etcd and has not run out.
     pub(super) async fn retention(&self) -> Result<Duration> {
         let mut others = self.store().get::<Mark>(MARK).await?.map(|mark| mark.retentions).unwrap_or_default();
-        others
-            .retain(|store, other| Some(*store) != self.journal.store_id() && other.until_s > super::date().as_secs());
+        others.retain(|store, other| Some(*store) != self.journal.store_id() && other.until_s > date().as_secs());
         Ok(others.into_values().map(|other| other.life).fold(self.controller.config.retention, Duration::max))
     }
 

@@ -5,8 +5,10 @@
 //! since. A caller that is still there asks again. It may also number its tries, of which a leader obeys only the latest.
 //! No other leader takes a moment, so only the tries of orders that name none are stored.
 
-use super::Leader;
-use crate::{objects::check_version, store::Write};
+use crate::{
+    objects::check_version,
+    store::{Read, Write},
+};
 use lockstep_api::{ClusterId, ErrorKind, Result};
 use serde::{Deserialize, Serialize};
 use std::collections::{HashMap, VecDeque};
@@ -16,11 +18,6 @@ const KEY: &str = "tries";
 const VERSION: u32 = 1;
 /// They are one value, which is written whole for each.
 const MOST_STORED: usize = 1024;
-
-tokio::task_local! {
-    /// Of the request that this task serves.
-    static SENT: Sent;
-}
 
 /// What a request says of when it was made.
 #[derive(Clone, Copy, Default)]
@@ -59,7 +56,7 @@ struct Stored {
 
 #[derive(Default)]
 pub(super) struct Orders {
-    count: u64,
+    pub count: u64,
     /// The count at each subject's last order.
     last: HashMap<Subject, u64>,
     /// No other subject has had one since this count.
@@ -71,7 +68,13 @@ pub(super) struct Orders {
 }
 
 impl Orders {
-    fn admit(&mut self, sent: Sent) -> Result<()> {
+    pub async fn load(store: &dyn Read) -> Result<Self> {
+        let Some(Stored { version, tries }) = store.get(KEY).await? else { return Ok(Self::default()) };
+        check_version("the store's list of tries", version, VERSION)?;
+        Ok(Self { retried: tries.clone(), stored: tries, ..Self::default() })
+    }
+
+    pub fn admit(&mut self, sent: Sent) -> Result<()> {
         let Some(new) = sent.as_try else { return Ok(()) };
         match self.retried.iter_mut().rfind(|known| known.id == new.id) {
             Some(known) if known.nth > new.nth => {
@@ -86,7 +89,7 @@ impl Orders {
     }
 
     /// What later leaders must know of an order that has been admitted.
-    fn save(&mut self, sent: Sent) -> Option<Write> {
+    pub fn save(&mut self, sent: Sent) -> Option<Write> {
         let new = sent.as_try.filter(|new| new.nth > 0 && sent.after.is_none() && !self.stored.contains(new))?;
         self.stored.retain(|known| known.id != new.id);
         self.stored.push_back(new);
@@ -94,7 +97,7 @@ impl Orders {
         Some(Write::put(KEY.to_owned(), &Stored { version: VERSION, tries: self.stored.clone() }))
     }
 
-    fn take(&mut self, subject: Subject, term: u64, after: Option<Moment>) -> Result<()> {
+    pub fn take(&mut self, subject: Subject, term: u64, after: Option<Moment>) -> Result<()> {
         let last = self.last.get(&subject).copied().unwrap_or(self.forgotten);
         if after.is_some_and(|after| after.term != term || after.orders < last) {
             let why = "another order or another leader has come since this request was made, so it was not obeyed";
@@ -106,41 +109,6 @@ impl Orders {
         self.count += 1;
         self.last.insert(subject, self.count);
         Ok(())
-    }
-}
-
-impl Leader {
-    pub(super) async fn load_tries(&self) -> Result<()> {
-        if let Some(Stored { version, tries }) = self.store().get(KEY).await? {
-            check_version("the store's list of tries", version, VERSION)?;
-            *self.orders.lock() = Orders { retried: tries.clone(), stored: tries, ..Orders::default() };
-        }
-        Ok(())
-    }
-
-    pub fn moment(&self) -> Moment {
-        Moment { term: self.journal.nonce(), orders: self.orders.lock().count }
-    }
-
-    /// Does a request's work, unless a later try has overtaken it.
-    pub async fn serve<T>(&self, sent: Sent, work: impl Future<Output = T>) -> Result<T> {
-        self.orders.lock().admit(sent)?;
-        Ok(SENT.scope(sent, work).await)
-    }
-
-    /// Makes a change, unless its request has been overtaken by now. No other order comes in between.
-    /// The farm must not be locked.
-    pub(super) fn obey<T>(&self, subject: Subject, change: impl FnOnce() -> T) -> Result<T> {
-        let (sent, mut orders) = (SENT.try_get().unwrap_or_default(), self.orders.lock());
-        orders.admit(sent)?;
-        orders.take(subject, self.journal.nonce(), sent.after)?;
-        // It lands before the change and the reply. A store that is full takes only what a removal needs.
-        if self.journal.check_writable().is_ok()
-            && let Some(write) = orders.save(sent)
-        {
-            self.journal.write([write]);
-        }
-        Ok(change())
     }
 }
 

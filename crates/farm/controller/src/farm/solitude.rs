@@ -3,7 +3,7 @@
 //! It says so in a shared store, where a controller that agents do reach can see it. And while it hears nobody at all, it
 //! ends no lease: that would lose every cluster, and free nothing that anybody could use.
 
-use super::Leader;
+use super::leader::Leader;
 use crate::store::{Read, Write};
 use lockstep_api::Result;
 use std::{convert::Infallible, pin::pin, sync::atomic::Ordering::Relaxed, time::Duration};

@@ -1,6 +1,6 @@
 //! Streams from the parts of a live cluster.
 
-use super::{Inspector, Leader};
+use super::{clusters::inspector::Inspector, leader::Leader};
 use axum::extract::ws::{Message, WebSocket};
 use futures_util::{Stream, StreamExt, future::try_join_all, stream};
 use lockstep_api::{

@@ -1,15 +1,13 @@
 //! Deletes results, files and lost hosts once they are older than the farm's retention.
 
 use super::{
-    Batches, Farm, Leader, Searches, Verdicts,
-    batches::{Batch, Queue, by_chunk},
-    clusters::Origin,
-    hosts,
+    batches::{Batches, searches::Searches, verdicts::Verdicts},
+    leader::{Leader, date},
+    state::{Batch, by_chunk, host_key},
 };
 use crate::store::Write;
 use futures_util::future::try_join_all;
-use lockstep_api::{ErrorKind, Result, Submission};
-use lockstep_episode::{Episode, Source};
+use lockstep_api::{ErrorKind, Result};
 use std::{collections::HashSet, convert::Infallible, ops::Range, sync::Arc, time::Duration};
 
 const SWEEP_GAPS: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(600));
@@ -20,7 +18,7 @@ const RETRY_GAP: Duration = Duration::from_secs(10);
 const FILES_AT_ONCE: usize = 64;
 
 fn ago(age: Duration) -> u64 {
-    super::date().saturating_sub(age).as_secs()
+    date().saturating_sub(age).as_secs()
 }
 
 impl Leader {
@@ -61,7 +59,7 @@ impl<'a> Sweeper<'a> {
     pub async fn keep_deleting_strays(&self) -> Infallible {
         loop {
             let gap_ms = (self.retention / 4).clamp(SWEEP_GAPS.0, MAX_STRAY_GAP).as_millis() as u64;
-            tokio::time::sleep(Duration::from_millis(gap_ms - super::date().as_millis() as u64 % gap_ms)).await;
+            tokio::time::sleep(Duration::from_millis(gap_ms - date().as_millis() as u64 % gap_ms)).await;
             if let Err(error) = self.delete_strays(ago(self.retention)).await {
                 tracing::warn!(%error, "cannot delete stray results");
             }
@@ -137,7 +135,7 @@ impl<'a> Sweeper<'a> {
             let old = farm.hosts.iter().filter(|(_, host)| is_old(host.record.lost_at_s) && !host.record.draining);
             for name in Vec::from_iter(old.map(|(name, _)| name).filter(|name| !in_use.contains(*name)).cloned()) {
                 farm.hosts.remove(&name);
-                leader.journal.write([Write::Delete(hosts::key(&name))]);
+                leader.journal.write([Write::Delete(host_key(&name))]);
             }
             let batches =
                 farm.batches.iter().filter(|(_, batch)| batch.record.removed || is_old(batch.record.ended_at_s));
@@ -156,26 +154,11 @@ impl<'a> Sweeper<'a> {
         deleted.and(self.delete_files(&file_dates_s).await)
     }
 
-    pub(super) async fn look_up_uploads(&self) -> Result<()> {
-        let unknown = |(id, batch): (&String, &Batch)| {
-            batch.uploads.is_none().then(|| (id.clone(), batch.record.submission.clone()))
-        };
-        let unknown: Vec<_> = self.leader.farm().batches.iter().filter_map(unknown).collect();
-        for (id, digest) in unknown {
-            let uploads = match self.leader.objects().value::<Submission>(&digest).await {
-                Err(error) if error.kind == ErrorKind::Damaged => continue,
-                submission => uploads_of(&mut submission?.episodes),
-            };
-            self.leader.farm().batches.entry(id).and_modify(|batch| batch.uploads = Some(uploads));
-        }
-        Ok(())
-    }
-
     async fn delete_files(&self, dates_s: &Range<u64>) -> Result<()> {
         let leader = self.leader;
         let old = leader.objects().files_from(dates_s).await?;
         if !old.is_empty() {
-            self.look_up_uploads().await?;
+            leader.look_up_uploads().await?;
         }
         if !leader.farm().knows_files_in_use() {
             return Ok(());
@@ -228,36 +211,5 @@ impl<'a> Sweeper<'a> {
         farm.batches.remove(id);
         leader.journal.write(Batch::erase(id));
         Ok(())
-    }
-}
-
-pub fn uploads_of(episodes: &mut [Episode]) -> HashSet<String> {
-    let sources = episodes.iter_mut().flat_map(Episode::sources_mut);
-    sources.filter_map(|source| if let Source::Stored(digest) = source { Some(digest.clone()) } else { None }).collect()
-}
-
-impl Farm {
-    /// What a batch or a cluster uses is not known while its own objects are away, and they may come back.
-    pub(super) fn knows_files_in_use(&self) -> bool {
-        self.stranded.is_empty()
-            && self.knows_ended_uploads()
-            && self.batches.values().all(|batch| batch.uploads.is_some() && !batch.is_stranded())
-    }
-
-    /// A batch's files stay as long as its results, since a folder of results has a copy of them.
-    pub(super) fn files_in_use(&self) -> HashSet<String> {
-        let mut digests: HashSet<_> = self.ended_uploads.values().flatten().cloned().collect();
-        for batch in self.batches.values() {
-            digests.extend(batch.uploads.iter().flatten().chain([&batch.record.submission]).cloned());
-            digests.extend(batch.stored.uploads().chain(batch.queue.iter().flat_map(Queue::uploads)).cloned());
-        }
-        for cluster in self.clusters.values() {
-            if let Origin::Caller { episode } = &cluster.origin
-                && digests.insert(episode.clone())
-            {
-                digests.extend(uploads_of(&mut [Episode::clone(&cluster.episode)]));
-            }
-        }
-        digests
     }
 }

@@ -7,9 +7,11 @@ mod starting;
 mod storage;
 
 use super::{
-    Batches, Inspector, Leader, Searches, Steering, Sweeper, Verdicts,
-    batches::{Recording, Replica},
-    clusters::{Cluster, Loss, Origin, Reached, Standing},
+    batches::{Batches, searches::Searches, verdicts::Verdicts},
+    clusters::{inspector::Inspector, steering::Steering},
+    leader::Leader,
+    state::{Cluster, Loss, Origin, Reached, Recording, Replica, Standing},
+    sweeper::Sweeper,
 };
 use crate::{Config, Controller, Objects, Store, store::Write, term};
 use futures_util::TryStreamExt;
@@ -554,7 +556,7 @@ async fn no_host_is_blamed_while_the_store_stalls() {
     let join = async |leader: &Arc<Leader>| {
         leader
             .journal
-            .write([Write::put(super::hosts::key(HOST), &serde_json::json!({"agent": agent, "draining": false}))]);
+            .write([Write::put(super::state::host_key(HOST), &serde_json::json!({"agent": agent, "draining": false}))]);
         leader.journal.durable().await.unwrap();
     };
     stores.term(usize::MAX, join).await.unwrap();

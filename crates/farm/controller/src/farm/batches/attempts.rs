@@ -1,16 +1,8 @@
 //! What becomes of a batch's cluster when it has ended: another attempt, or verdicts.
 
-use super::{
-    Batches, CANCELLED, Replica,
-    queue::{Open, Queue},
-    verdicts::VerdictRecord,
-};
+use super::{Batches, recording::take_recording};
 use crate::{
-    farm::{
-        Farm,
-        clusters::Loss,
-        placing::{self, Backoff},
-    },
+    farm::state::{Backoff, CANCELLED, Farm, Loss, Open, Queue, Replica, VerdictRecord},
     objects::Ending,
     source::{Keep, Slot},
     store::Write,
@@ -175,7 +167,7 @@ impl Batches<'_> {
         }
         match batch.queue.as_mut().and_then(|queue| queue.open_mut(slot)) {
             Some(open) if open.is_trunk(slot) && !heard.kept.is_empty() && open.wants_recording() => {
-                placing::take_recording(self.leader, id, open, cluster, record.clock_ns.saturating_sub(1));
+                take_recording(self.leader, id, open, cluster, record.clock_ns.saturating_sub(1));
             }
             Some(_) => {}
             None => {

@@ -1,6 +1,7 @@
 //! Batches that an earlier release accepted.
 
-use super::{BatchRecord, Batches};
+use super::Batches;
+use crate::farm::state::BatchRecord;
 use lockstep_api::{ErrorKind, Result, Submission};
 use lockstep_episode::guess_tables;
 use tokio::task::spawn_blocking;

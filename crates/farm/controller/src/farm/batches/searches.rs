@@ -3,13 +3,15 @@
 //! A search's whole state is stored as a snapshot about once a second, and a later leader goes on from the last one.
 //! Each run that it keeps has a key, from its end until a snapshot that does without it is durable.
 
-use super::{Batch, Batches, Queue};
+use super::Batches;
 use crate::{
+    Objects,
     farm::{
-        Farm, Inspector, Leader, Sweeper,
-        clusters::{Cluster, Origin},
+        clusters::inspector::Inspector,
+        leader::Leader,
+        state::{Batch, BatchRecord, Farm, Queue, digest_of, kept_folder, kept_key, unknown_batch},
     },
-    source::{Rank, Saved, Slot, Snapshot, status_in},
+    source::{Descent, Rank, Saved, Snapshot, status_in},
     store::Write,
 };
 use futures_util::future::try_join_all;
@@ -18,85 +20,56 @@ use lockstep_episode::Source;
 use lockstep_search::Running;
 use serde_json::value::RawValue;
 use std::{
-    collections::{HashMap, HashSet},
     convert::Infallible,
     sync::Arc,
     time::{Duration, Instant},
 };
-use tokio::sync::OnceCell;
 
 const WATCH_GAP: Duration = Duration::from_millis(200);
 const SNAPSHOT_GAP: Duration = Duration::from_secs(1);
 /// A large search is stored less often, so that this takes at most one part in so many of the leader's time.
 const SNAPSHOT_SHARE: u32 = 10;
 
-pub fn kept_folder(id: &str) -> String {
-    format!("kept/{id}/")
-}
-
-fn kept_key(id: &str, cluster: ClusterId) -> String {
-    format!("{}{cluster}", kept_folder(id))
-}
-
-/// What this leader has stored for a search. It deletes nothing that an earlier one stored, until the batch goes: this may
-/// be an older copy of the store, and a later one may have that as a finding.
-#[derive(Default)]
-pub struct Stored {
-    runs: HashSet<ClusterId>,
-    /// The runs that the search has let go of since the last snapshot.
-    released: Vec<ClusterId>,
-    /// The uploads that jobs follow, by the run that they were taken from.
-    recordings: HashMap<ClusterId, Arc<OnceCell<Source>>>,
-    /// As of the last snapshot, or of the start.
-    pub status: Option<SearchStatus>,
-    /// The last snapshot's digest.
-    snapshot: Option<String>,
-}
-
-impl Stored {
-    /// Gives the write that keeps a run's results.
-    pub fn keep(&mut self, id: &str, cluster: ClusterId) -> Option<Write> {
-        self.runs.insert(cluster).then(|| Write::put(kept_key(id, cluster), &()))
-    }
-
-    pub fn uploads(&self) -> impl Iterator<Item = &String> {
-        self.recordings.values().filter_map(|recording| digest_of(recording))
-    }
-}
-
-fn digest_of(recording: &OnceCell<Source>) -> Option<&String> {
-    if let Source::Stored(digest) = recording.get()? { Some(digest) } else { None }
-}
-
-impl Batch {
-    /// A cancel overrides how its search would end.
-    fn end_state(&self, otherwise: BatchState) -> BatchState {
-        if self.record.state == BatchState::Cancelled { BatchState::Cancelled } else { otherwise }
+impl BatchRecord {
+    /// A search's, with its digest. Only one that has grown from it can stand in for the one that this names, whose findings callers have seen.
+    async fn latest_snapshot(&self, folder: &str, objects: &Objects) -> Result<Option<(String, Box<RawValue>)>> {
+        let named = self.snapshot.as_ref();
+        let (mut latest, mut highest, mut damage) = (None, None, None);
+        let mut base = named.map(|_| (self.snapshot_line, self.snapshot_rank));
+        let (mut names, spares) = objects.snapshots(folder).await?;
+        names.retain(|name| Some(name) != named);
+        names.splice(..0, named.cloned());
+        let first_spare = names.len();
+        for (nth, name) in names.into_iter().chain(spares).enumerate() {
+            // A spare may be from much later in a copy than the results are.
+            if nth == first_spare && latest.is_some() {
+                break;
+            }
+            let (digest, snapshot) = match objects.snapshot(folder, &name).await {
+                Err(error) if error.kind == ErrorKind::Damaged => {
+                    damage = damage.or((Some(&name) == named).then_some(error));
+                    continue;
+                }
+                snapshot => snapshot?,
+            };
+            let descent = Descent::of(&snapshot)?;
+            // Earlier releases stored no rank.
+            if Some(&name) == named {
+                base = Some((descent.line, descent.rank));
+            }
+            if base.is_none_or(|(line, rank)| descent.includes(line, rank)) && Some(descent.rank) > highest {
+                (latest, highest) = (Some((digest, snapshot)), Some(descent.rank));
+            }
+        }
+        damage.filter(|_| latest.is_none()).map_or(Ok(latest), Err)
     }
 }
 
 impl Farm {
-    /// Whether a search must wait for a branch or a trunk that runs, or for results that are on their way. It hears of a pass at
-    /// once, and of a failure once it is stored. If it ended in between, a slow store would leave it with only the passes.
-    pub(super) fn awaits_runs(&self, id: &str) -> bool {
-        let running = self.batches.get(id).filter(|batch| batch.record.state == BatchState::Running);
-        let Some(queue) = running.and_then(|batch| batch.queue.as_ref()) else { return false };
-        self.runs_of(id).any(|(_, run, slot, is_trunk)| {
-            run.is_handing_in || run.is_wanted || !(is_trunk && run.is_paused()) && queue.source.awaits(slot)
-        })
-    }
-
-    /// A batch's clusters, each with its slot and whether it is a trunk.
-    fn runs_of(&self, id: &str) -> impl Iterator<Item = (ClusterId, &Cluster, Slot, bool)> {
-        self.clusters.of(id).filter_map(|(cluster, run)| match run.origin {
-            Origin::Batch { slot, .. } => Some((cluster, run, slot, self.replica(cluster).is_some())),
-            Origin::Caller { .. } => None,
-        })
-    }
-
     /// Shows a batch's source what runs, and cuts off what it has no more patience for.
     fn watch(&mut self, id: &str) {
-        let running = self.runs_of(id).filter(|(_, run, _, is_trunk)| !(run.closing || *is_trunk && run.is_paused()));
+        let running =
+            self.runs_of(id).filter(|(_, run, _, is_trunk)| !(run.life.is_closing() || *is_trunk && run.is_paused()));
         let running = Vec::from_iter(running.map(|(cluster, run, slot, is_trunk)| Running {
             cluster,
             job: slot.job,
@@ -165,7 +138,7 @@ impl<'a> Searches<'a> {
     /// had handed that in, or a backup lacks it, and then the same seed and faults still come close.
     pub(in crate::farm) async fn recording(self, id: &str, run: ClusterId) -> Result<Option<Source>> {
         let cell = |batch: &mut Batch| batch.stored.recordings.entry(run).or_default().clone();
-        let cell = self.leader.farm().batches.get_mut(id).map(cell).ok_or_else(|| super::unknown(id))?;
+        let cell = self.leader.farm().batches.get_mut(id).map(cell).ok_or_else(|| unknown_batch(id))?;
         let upload = async {
             // Its output may still be on its way from its host. A sweep that waited for that would hold up every submission.
             if !cell.initialized() {
@@ -248,7 +221,7 @@ impl<'a> Searches<'a> {
         if uploads.is_empty() {
             return Ok(());
         }
-        Sweeper::of(self.leader).look_up_uploads().await?;
+        self.leader.look_up_uploads().await?;
         let _no_uploads = self.leader.accepting.write().await;
         if !self.leader.farm().knows_files_in_use() {
             return Ok(());
@@ -295,10 +268,12 @@ impl<'a> Searches<'a> {
 mod tests {
     use super::*;
     use crate::farm::tests::{BATCH, Stores, add_trunk};
-    use crate::source;
+    use crate::source::{self, Slot};
     use futures_util::FutureExt;
     use lockstep_api::{Cause, Record};
     use lockstep_episode::{Episode, Follow, Member};
+    use std::collections::HashMap;
+    use tokio::sync::OnceCell;
 
     #[test]
     fn once_a_search_has_stopped_looking_only_a_job_that_has_begun_waits() {

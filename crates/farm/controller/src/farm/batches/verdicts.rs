@@ -3,13 +3,21 @@
 //! A verdict begins as a key in the store, since it must be committed together with the end of its cluster's placement.
 //! A thousand at a time are then packed into a chunk in the object store, and one key with its digest takes their place.
 
-use super::Batch;
-use crate::farm::clusters::Loss;
-use crate::{farm::Leader, objects::check_version, source::Slot, store::Write};
+use crate::{
+    farm::{
+        leader::Leader,
+        state::{
+            Batch, CHUNK_VERDICTS, Loss, VerdictRecord, by_chunk, chunk_key, missing_upload, unknown_batch,
+            verdict_keys,
+        },
+    },
+    objects::check_version,
+    source::Slot,
+    store::Write,
+};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use lockstep_api::{
-    ClusterId, DrawnFaults, Error, ErrorKind, LostVerdict, Outcome, Result, Verdict, VerdictLine,
-    link::MAX_INLINE_BYTES, word,
+    ClusterId, Error, ErrorKind, LostVerdict, Result, Verdict, VerdictLine, link::MAX_INLINE_BYTES, word,
 };
 use serde::{Deserialize, Serialize};
 use std::{
@@ -20,10 +28,6 @@ use std::{
     time::{Duration, Instant},
 };
 
-/// Only a batch's last chunk has fewer.
-pub const CHUNK_VERDICTS: u64 = 1000;
-/// A batch's record adds up the sweeps of only so many of its episodes, since it must fit under one key.
-const EPISODES_WITH_SWEEPS: u32 = 1000;
 const CHUNK_VERSION: u32 = 1;
 const REPORTS_AT_ONCE: usize = 32;
 /// One reading ends when it has this much, or has taken this long.
@@ -32,78 +36,10 @@ const READING_TIME: Duration = Duration::from_secs(5);
 const RANGES_AT_ONCE: usize = 4;
 const RETRY_GAP: Duration = Duration::from_secs(1);
 
-#[derive(Clone, Serialize, Deserialize)]
-pub struct VerdictRecord {
-    pub slot: Slot,
-    pub outcome: Outcome,
-    pub cluster: ClusterId,
-    /// Of the leader that stored the cluster's ending.
-    pub term: u64,
-    /// A branch whose trunk ended before the fork has the trunk's report, under this name.
-    pub name: Option<String>,
-    /// The attempts that such a branch had lost itself.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub losses: Vec<Loss>,
-    #[serde(default, skip_serializing_if = "DrawnFaults::is_empty")]
-    pub drawn: DrawnFaults,
-}
-
 #[derive(Serialize, Deserialize)]
 struct Chunk {
     version: u32,
     verdicts: Vec<VerdictRecord>,
-}
-
-/// The keys of a batch's verdicts and chunks are in these.
-pub fn folders(id: &str) -> [String; 2] {
-    [format!("verdict/{id}/"), format!("chunk/{id}/")]
-}
-
-fn verdict_key(id: &str, seq: u64) -> String {
-    format!("verdict/{id}/{seq:07}")
-}
-
-fn verdict_keys(id: &str, seqs: &Range<u64>) -> Range<String> {
-    verdict_key(id, seqs.start)..verdict_key(id, seqs.end)
-}
-
-fn chunk_key(id: &str, seq: u64) -> String {
-    format!("chunk/{id}/{}", seq / CHUNK_VERDICTS)
-}
-
-/// Splits verdicts' numbers where chunks meet.
-pub fn by_chunk(seqs: Range<u64>) -> impl Iterator<Item = Range<u64>> {
-    let chunks = seqs.start / CHUNK_VERDICTS..seqs.end.div_ceil(CHUNK_VERDICTS);
-    let within = move |chunk| seqs.start.max(chunk * CHUNK_VERDICTS)..seqs.end.min((chunk + 1) * CHUNK_VERDICTS);
-    chunks.map(within).filter(|seqs| !seqs.is_empty())
-}
-
-impl Batch {
-    /// Gives the write that keeps one more verdict.
-    pub(super) fn append(&mut self, id: &str, verdict: &VerdictRecord) -> Write {
-        let write = Write::put(verdict_key(id, self.kept()), verdict);
-        self.count(verdict);
-        self.last_verdict = Some(tokio::time::Instant::now());
-        self.progress.send_replace(());
-        write
-    }
-
-    pub(super) fn count(&mut self, verdict: &VerdictRecord) {
-        *self.record.outcomes.entry(verdict.outcome).or_default() += 1;
-        if let (episode @ ..EPISODES_WITH_SWEEPS, Some(name)) = (verdict.slot.job % self.record.files, &verdict.name) {
-            self.record.sweeps.add(episode, name, &verdict.drawn);
-        }
-    }
-
-    /// The verdicts that fill chunks, and once it has ended all that are left.
-    fn to_pack(&self) -> Range<u64> {
-        let rest = if self.record.ended_at_s.is_some() { 0 } else { self.kept() % CHUNK_VERDICTS };
-        self.record.packed..self.kept() - rest
-    }
-
-    pub(super) fn has_chunk_to_pack(&self) -> bool {
-        !self.record.removed && !self.is_stranded() && !self.to_pack().is_empty()
-    }
 }
 
 /// Reads and packs batches' verdicts.
@@ -193,7 +129,7 @@ impl<'a> Verdicts<'a> {
     /// Verdicts of one chunk that have been kept, from wherever they are by now.
     pub(in crate::farm) async fn records(self, id: &str, seqs: Range<u64>) -> Result<Vec<VerdictRecord>> {
         let (leader, count) = (self.leader, (seqs.end - seqs.start) as usize);
-        let folder = leader.farm().batches.get(id).map(|batch| batch.folder(id)).ok_or_else(|| super::unknown(id))?;
+        let folder = leader.farm().batches.get(id).map(|batch| batch.folder(id)).ok_or_else(|| unknown_batch(id))?;
         leader.journal.durable().await?;
         let loose: Vec<VerdictRecord> = leader.store().values(verdict_keys(id, &seqs)).await?;
         if loose.len() == count {
@@ -264,7 +200,7 @@ impl<'a> Verdicts<'a> {
         let Ok((all, folder, submission, _storing)) = self.leader.farm().batch(id).map(due) else { return Ok(()) };
         // A chunk is the only copy of its verdicts, so it must not go to a place that the batch's objects will replace.
         if let Some(digest) = self.leader.objects().missing_file(Vec::from_iter(submission)).await? {
-            return Err(super::missing(&digest));
+            return Err(missing_upload(&digest));
         }
         self.leader.journal.durable().await?;
         let store = async |seqs: Range<u64>| {

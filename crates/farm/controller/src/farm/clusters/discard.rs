@@ -4,13 +4,12 @@
 //! its placement, and then its verdict, its `ended/` key or its `discarded/` key. So whatever a leader leaves undone,
 //! the next one finds.
 
-use super::{
-    owners::owner_key,
-    stored::{ended_key, ending_key},
-    unknown_cluster,
-};
 use crate::{
-    farm::{Batch, Farm, Leader, Verdicts},
+    farm::{
+        batches::verdicts::Verdicts,
+        leader::Leader,
+        state::{Batch, Farm, ended_key, ending_key, owner_key, unknown_cluster},
+    },
     store::Write,
 };
 use lockstep_api::{ClusterId, ErrorKind, Result};
@@ -45,7 +44,8 @@ impl Leader {
             writes.push(Write::put(key(id), &()));
         }
         // An earlier leader or this one may have begun to store its ending, which can land after the deletion.
-        let in_doubt = farm.clusters.get(&id).filter(|it| it.inherited || it.closing && !it.storing.is_empty());
+        let in_doubt =
+            farm.clusters.get(&id).filter(|it| it.inherited || it.life.is_closing() && !it.storing.is_empty());
         writes.extend(in_doubt.and_then(|it| it.batch()).map(|batch| Write::put(void_key(batch, id), &())));
         if farm.ended.remove(&id).is_some() {
             writes.extend([ended_key(id), ending_key(id)].map(Write::Delete));

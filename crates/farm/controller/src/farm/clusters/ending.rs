@@ -1,18 +1,18 @@
 //! How a cluster ends: with a verdict, or with its episode back in the queue.
 
-use super::{
-    Cluster, Loss, Origin, Part, Reached, Standing,
-    stored::{ended_key, ending_key},
-};
 use crate::{
-    farm::{Batches, Farm, Leader},
+    farm::{
+        batches::Batches,
+        leader::Leader,
+        state::{Cluster, Farm, Life, Loss, Origin, Part, Reached, Standing, ended_key, ending_key},
+    },
     objects::Ending,
     store::Write,
 };
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use lockstep_api::{
     self as api, ByteStream, Cause, ClusterId, ClusterState, ErrorKind, MemberState, Outcome, Record, Report, Result,
-    link::{Command, PartMember, PartState, Request, ToAgent, Upload},
+    link::{PartMember, PartState, Request, Upload},
 };
 use std::{sync::Arc, time::Duration};
 use tokio_util::sync::CancellationToken;
@@ -31,6 +31,25 @@ fn is_failed(record: &Record) -> bool {
 }
 
 impl Leader {
+    pub(in crate::farm) fn part_changed(
+        self: &Arc<Self>,
+        farm: &mut Farm,
+        host: &str,
+        id: ClusterId,
+        state: PartState,
+    ) {
+        let Some(part) = farm.clusters.get_mut(&id).and_then(|cluster| cluster.part_on_mut(host)) else {
+            return self.disown(farm, host, id);
+        };
+        if !part.is_over() {
+            part.standing = Standing::Held(state);
+            farm.clusters.modify(id, |cluster| cluster.inherited &= !cluster.is_alive());
+            self.replan.notify_one();
+            self.ask_to_end_once_durable(farm, id);
+            self.review(farm, id);
+        }
+    }
+
     /// Gives up on a cluster. Its remaining parts stop and hand in what they have.
     pub(in crate::farm) fn fail(self: &Arc<Self>, farm: &mut Farm, id: ClusterId, loss: Loss) {
         let Some(cluster) = farm.clusters.get_mut(&id) else { return };
@@ -44,14 +63,14 @@ impl Leader {
 
     /// Ends a cluster if nothing more is to come from any of its parts.
     pub(in crate::farm) fn review(self: &Arc<Self>, farm: &mut Farm, id: ClusterId) {
-        let Some(cluster) = farm.clusters.get_mut(&id).filter(|cluster| !cluster.closing) else { return };
+        let Some(cluster) = farm.clusters.get_mut(&id).filter(|cluster| !cluster.life.is_closing()) else { return };
         if !cluster.parts.iter().all(|part| part.is_over()) {
             if records(cluster).any(|record| is_failed(record) || record.forced) {
                 farm.abort_parts(id);
             }
             return;
         }
-        cluster.closing = true;
+        cluster.life.reach(Life::Closing);
         match cluster.inherited {
             true => self.spawn(self.clone().end_inherited(id, cluster.gone.clone())),
             false => self.end(farm, id),
@@ -160,10 +179,10 @@ impl Leader {
                 self.controller.metrics.count(&record);
                 return self.discard(farm, id, Vec::new());
             }
-            farm.clusters.modify(id, |cluster| cluster.is_wanted = true);
+            farm.clusters.modify(id, |cluster| cluster.life.reach(Life::Wanted));
         }
         let Some(cluster) = farm.clusters.get_mut(&id) else { return };
-        let close = self.clone().close(status, record, cluster.is_wanted, cluster.gone.clone());
+        let close = self.clone().close(status, record, cluster.life == Life::Wanted, cluster.gone.clone());
         self.spawn(self.store_results(id, cluster, close).map(drop));
     }
 
@@ -184,10 +203,14 @@ impl Leader {
                 .parts
                 .get(usize::from(part))
                 .filter(|part| {
-                    !part.is_over() || cluster.is_wanted || cluster.inherited && part.standing != Standing::Lost
+                    !part.is_over()
+                        || cluster.life == Life::Wanted
+                        || cluster.inherited && part.standing != Standing::Lost
                 })
                 .ok_or_else(is_over)?;
-            cluster.is_handing_in |= matches!(kind, Upload::Output);
+            if kind == Upload::Output {
+                cluster.life.reach(Life::HandingIn);
+            }
             let (objects, gone, is_batchs) = (self.objects().clone(), cluster.gone.clone(), cluster.batch().is_some());
             let body = stream::try_unfold((body, gone), move |(mut body, gone)| async move {
                 let chunk = gone.run_until_cancelled(body.try_next()).await.ok_or_else(is_over)??;
@@ -253,7 +276,7 @@ impl Leader {
     pub(super) fn keep_ending(self: &Arc<Self>, farm: &mut Farm, id: ClusterId, ending: &Ending) {
         match farm.clusters.get(&id).map(|cluster| cluster.origin.clone()) {
             None => return,
-            Some(_) if farm.clusters[&id].is_wanted => self.retire(farm, id, Vec::new()),
+            Some(_) if farm.clusters[&id].life == Life::Wanted => self.retire(farm, id, Vec::new()),
             Some(Origin::Batch { batch, slot }) => Batches::of(self).keep_verdicts(farm, &batch, slot, id, ending),
             Some(Origin::Caller { .. }) => {
                 let ended_at_s = crate::farm::date().as_secs();
@@ -265,18 +288,6 @@ impl Leader {
             }
         }
         self.controller.metrics.count(&ending.record);
-    }
-
-    /// No later leader can undo a cut-off, so the cancel that led to it must be durable first.
-    pub(in crate::farm) fn ask_to_end_once_durable(self: &Arc<Self>, farm: &Farm, id: ClusterId) {
-        if farm.clusters.get(&id).is_some_and(|cluster| cluster.cut_off.is_some()) {
-            let (leader, durable) = (self.clone(), self.journal.durable());
-            self.spawn(async move {
-                if durable.await.is_ok() {
-                    leader.farm().ask_to_end(id);
-                }
-            });
-        }
     }
 }
 
@@ -291,29 +302,6 @@ where
             Err(error) => tracing::warn!(cluster = %id, %error, "cannot store a report"),
         }
         gone.run_until_cancelled(tokio::time::sleep(STORE_RETRY_GAP)).await?;
-    }
-}
-
-impl Farm {
-    /// Has a cluster end as incomplete, and hand in its output so far.
-    pub(in crate::farm) fn cut_off(&mut self, id: ClusterId, reason: &str) {
-        self.clusters.modify(id, |cluster| cluster.cut_off = Some(reason.to_owned()));
-        self.ask_to_end(id);
-    }
-
-    /// This is done again with each report of a part's state, since the cluster may not have started, or a link be lost.
-    fn ask_to_end(&self, id: ClusterId) {
-        let Some(cluster) = self.clusters.get(&id).filter(|cluster| !cluster.is_preparing()) else { return };
-        if let Some(reason) = cluster.cut_off.clone().filter(|_| cluster.parts[0].has_guests())
-            && let Ok(link) = self.link(&cluster.parts[0].host)
-        {
-            drop(link.call(id, Command::CutOff { reason }.into()));
-        }
-    }
-
-    fn abort_parts(&self, id: ClusterId) {
-        let parts = self.clusters.get(&id).into_iter().flat_map(|cluster| &cluster.parts);
-        parts.filter(|part| part.has_guests()).for_each(|part| self.tell(&part.host, ToAgent::Abort(id)));
     }
 }
 

@@ -7,9 +7,12 @@
 //! until all exist, and a leader that finds such a key removes them. No copy's ending is stored until that key has gone,
 //! so one that is there shows that the fork was confirmed, and that the store is a backup from the middle of it.
 
-use super::{Cluster, Origin, Reached, launch::unexpected};
+use super::launch::unexpected;
 use crate::{
-    farm::{Farm, Leader},
+    farm::{
+        leader::Leader,
+        state::{Cluster, Farm, Origin, Reached},
+    },
     store::Write,
 };
 use futures_util::{

@@ -1,72 +1,24 @@
 //! What callers read of a cluster.
 
-use super::{Cluster, Origin, Standing, launch::unexpected};
-use crate::farm::{Hosts, Leader};
+use super::launch::unexpected;
+use crate::farm::{leader::Leader, state::STATUS_RETRY_GAP};
 use futures_util::{
     Stream, StreamExt, TryStreamExt,
     future::{self, try_join_all},
     stream,
 };
 use lockstep_api::{
-    self as api, ClusterId, ClusterState, ErrorKind, MemberStatus, Record, Result,
-    link::{Answer, Command, PartMember, PartState, PartStatus, part_of},
+    self as api, ClusterId, ClusterState, ErrorKind, Record, Result,
+    link::{Answer, Command},
 };
-use lockstep_episode::{Episode, member_address};
+use lockstep_episode::Episode;
 use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 /// Longer than a host's lease, by which time a cluster that cannot answer has failed.
 const STATUS_PATIENCE: Duration = Duration::from_secs(15);
-pub(super) const STATUS_RETRY_GAP: Duration = Duration::from_millis(100);
 const STATUS_STOP_MS: u64 = 2000;
-
-impl Cluster {
-    /// Its status, from all its parts' at one reading.
-    pub fn describe_at(&self, id: ClusterId, parts: &[PartStatus]) -> api::Cluster {
-        let members: Vec<_> = parts.iter().flat_map(|part| part.members.iter().copied()).collect();
-        let PartStatus { paused, clock_ns, warps, .. } = parts[0];
-        let state = if paused { ClusterState::Paused } else { ClusterState::Running };
-        let checked_only_to_ns = parts.iter().filter_map(|part| part.checked_only_to_ns).min().filter(|_| paused);
-        api::Cluster { state, clock_ns, warps, checked_only_to_ns, ..self.describe(id, &members) }
-    }
-
-    /// Its status, with what is known of its members just now.
-    pub fn describe(&self, id: ClusterId, members: &[PartMember]) -> api::Cluster {
-        let (episode, reached) = (&self.episode, self.reached);
-        let (name, batch) = match &self.origin {
-            Origin::Batch { batch, slot } => (slot.name(episode), Some(batch.clone())),
-            Origin::Caller { .. } => (episode.name.clone(), None),
-        };
-        let state = match self.parts[0].standing {
-            Standing::Held(PartState::Preparing) => ClusterState::Starting,
-            _ if self.is_paused() => ClusterState::Paused,
-            _ => ClusterState::Running,
-        };
-        let members = episode.members.iter().zip(0..).map(|(member, index)| {
-            let unknown = PartMember { offset_ns: reached.offset_ns, ..PartMember::default() };
-            let PartMember { state, offset_ns, exit_code, .. } =
-                members.iter().find(|member| member.index == index).copied().unwrap_or(unknown);
-            let host = self.parts[part_of(index.into(), self.parts.len())].host.clone();
-            let address = member_address(index).to_string();
-            (member.name.clone(), MemberStatus { index, host, address, state, offset_ns, exit_code })
-        });
-        let (clock_ns, warps, limit_ns, source) = (reached.clock_ns, reached.warps, episode.limit_ns, self.source);
-        api::Cluster {
-            id,
-            name,
-            state,
-            clock_ns,
-            limit_ns,
-            warps,
-            checked_only_to_ns: None,
-            members: members.collect(),
-            source,
-            batch,
-            report: None,
-        }
-    }
-}
 
 /// Reads clusters: live ones from their hosts, and ended ones from the object store.
 #[derive(Clone, Copy)]
@@ -81,7 +33,7 @@ impl<'a> Inspector<'a> {
 
     /// The episode and number of parts of a cluster that is on hosts.
     pub async fn live(self, id: ClusterId) -> Result<(Arc<Episode>, usize)> {
-        Hosts::of(self.leader).await_links().await;
+        self.leader.await_links().await;
         if let Ok(cluster) = self.leader.farm().cluster(id) {
             return Ok((cluster.episode.clone(), cluster.parts.len()));
         }

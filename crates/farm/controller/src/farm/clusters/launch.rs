@@ -1,14 +1,16 @@
 //! Starting a cluster on its hosts, and asking things of its parts.
 
-use super::{Keeper, Origin};
-use crate::{budget::LAUNCHES, farm::Leader};
+use crate::{
+    budget::LAUNCHES,
+    farm::{leader::Leader, state::Origin},
+};
 use futures_util::future::{join_all, try_join_all};
 use lockstep_api::{
     self as api, ClusterId, Error, ErrorKind, Result,
     link::{self, Answer, Command, Keeping, LaunchSpec, MAX_INLINE_BYTES, PartStatus, Prefix, Request},
 };
 use lockstep_episode::{Episode, Source};
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, time::Duration};
 
 const RETRY_GAP: Duration = Duration::from_millis(200);
 
@@ -84,11 +86,6 @@ impl Leader {
                 .try_for_each(|(host, answer)| answer.map(drop).map_err(|error| (host.clone(), error)))?;
         }
         Ok(())
-    }
-
-    /// Stores the recording of a cluster that is paused or has a verdict.
-    pub(in crate::farm) async fn upload_recording(self: &Arc<Self>, id: ClusterId) -> Result<Source> {
-        self.keep_recording(id, Keeper::Farm).await?.follow.map(|follow| follow.recording).ok_or_else(unexpected)
     }
 
     /// Sends a request to one part at once.

@@ -1,31 +1,18 @@
 //! Clusters that last only as long as their caller keeps renewing a lease, whether or not they have ended.
 
 use crate::{
-    farm::{Farm, Leader},
+    farm::{
+        leader::Leader,
+        state::{Farm, Lease, OWNER_FOLDER, owner_key},
+    },
     store::Write,
 };
-use lockstep_api::{ClusterId, Owner, Result};
+use lockstep_api::{ClusterId, Result};
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
-/// A cluster that is on hosts has its owner in its placement. One that has ended has it here.
-const FOLDER: &str = "owner/";
 const TICK: Duration = Duration::from_millis(500);
 
-pub struct Lease {
-    pub owner: Owner,
-    /// The time since its owner was heard from.
-    unrenewed: Duration,
-}
-
-pub fn owner_key(id: ClusterId) -> String {
-    format!("{FOLDER}{id}")
-}
-
 impl Farm {
-    pub(super) fn lease(&mut self, id: ClusterId, owner: Option<Owner>) {
-        self.leases.extend(owner.map(|owner| (id, Lease { owner, unrenewed: Duration::ZERO })));
-    }
-
     /// Gives the write that keeps a cluster's owner once it has ended.
     pub(super) fn save_owner(&self, id: ClusterId) -> Option<Write> {
         self.leases.get(&id).map(|lease| Write::put(owner_key(id), &lease.owner))
@@ -34,7 +21,7 @@ impl Farm {
 
 impl Leader {
     pub(super) async fn load_owners(&self, farm: &mut Farm) -> Result<()> {
-        for (id, owner) in self.store().all(FOLDER).await? {
+        for (id, owner) in self.store().all(OWNER_FOLDER).await? {
             farm.lease(id.parse()?, owner);
         }
         Ok(())

@@ -1,7 +1,8 @@
 //! Storing a cluster's recording, for others to follow.
 
+use super::launch::unexpected;
 use crate::farm::{
-    Leader,
+    leader::Leader,
     streams::{from_agents, unpacked},
 };
 use futures_util::{StreamExt, stream};
@@ -19,6 +20,11 @@ pub enum Keeper {
 }
 
 impl Leader {
+    /// Stores the recording of a cluster that is paused or has a verdict.
+    pub(in crate::farm) async fn upload_recording(self: &Arc<Self>, id: ClusterId) -> Result<Source> {
+        self.keep_recording(id, Keeper::Farm).await?.follow.map(|follow| follow.recording).ok_or_else(unexpected)
+    }
+
     /// Stores the recording of a cluster that is paused or has a verdict, and gives the episode that replays it.
     pub async fn keep_recording(self: &Arc<Self>, id: ClusterId, keeper: Keeper) -> Result<Episode> {
         let archives = match from_agents(self, id, usize::MAX, Target::Recording).await? {

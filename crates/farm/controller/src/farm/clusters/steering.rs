@@ -1,8 +1,14 @@
 //! What callers do to clusters.
 
-use super::{Cluster, Inspector, Origin, inspector::STATUS_RETRY_GAP, launch::unexpected};
-use crate::farm::{Hosts, Leader, orders::Subject};
-use crate::store::Write;
+use super::{inspector::Inspector, launch::unexpected};
+use crate::{
+    farm::{
+        leader::Leader,
+        orders::Subject,
+        state::{Cluster, Origin, Part, STATUS_RETRY_GAP},
+    },
+    store::Write,
+};
 use futures_util::future::join_all;
 use itertools::Itertools;
 use lockstep_api::{
@@ -97,7 +103,7 @@ impl<'a> Steering<'a> {
     pub async fn start(self, request: StartRequest) -> Result<api::Cluster> {
         let StartRequest { mut episode, until_ns, owner } = request;
         check_owner(owner.as_ref())?;
-        Hosts::of(self.leader).await_links().await;
+        self.leader.await_links().await;
         let accepting = self.leader.accepting.read().await;
         self.leader.check_episodes(std::slice::from_mut(&mut episode)).await?;
         episode.settle(derive_seed(rand::random(), "start"), crate::farm::date().as_nanos() as u64);
@@ -247,7 +253,7 @@ impl<'a> Steering<'a> {
         self.leader.spawn(async move {
             // If the removal is not committed, the cluster goes on.
             if durable.await.is_ok() {
-                let call = |part: &super::Part| Some(leader.farm().link(&part.host).ok()?.call(id, Request::Remove));
+                let call = |part: &Part| Some(leader.farm().link(&part.host).ok()?.call(id, Request::Remove));
                 futures_util::future::join_all(Vec::from_iter(parts.iter().filter_map(call))).await;
                 let _ = done.send(());
             }

@@ -4,13 +4,11 @@
 //! its store let it answer, and nothing that the host sent was waiting for it. So an overloaded leader notices a death
 //! late, and never makes one up.
 
-use super::{Host, Hosts};
-use crate::farm::Farm;
+use super::{Hosts, LEASE};
+use crate::farm::state::{Farm, Host};
 use std::{convert::Infallible, time::Duration};
 use tokio::time::{Instant, sleep_until};
 
-/// A host that is silent for this long is lost. It outlasts a stall of a few seconds, which should cost only that.
-pub const LEASE: Duration = Duration::from_secs(10);
 const TICK: Duration = Duration::from_millis(250);
 /// Connecting takes an agent several turns of the leader's tasks, and it gives up after a few seconds.
 const MOST_DELAY: Duration = Duration::from_millis(250);

@@ -1,28 +1,19 @@
 //! Agents: their leases, and what they report.
 
-mod crowding;
 #[cfg(test)]
 pub mod fake;
-mod leases;
-mod link;
-
-pub use link::Link;
+pub mod leases;
 
 use super::{
-    Farm, Leader,
-    clusters::{Cluster, Loss, Standing},
+    leader::{Leader, date},
     orders::Subject,
+    state::{Farm, HOST_FOLDER, Host, HostRecord, Link, Loss, Standing},
 };
 use crate::store::Write;
-use crowding::Crowding;
-pub(super) use leases::LEASE;
-use link::out_of_reach;
 use lockstep_api::{
     self as api, Cause, ClusterId, ErrorKind, HostState, Result,
-    link::{Agent, HEARTBEAT, LEAST_DISK_BYTES, Load, PartState, SILENCE, ToAgent, ToController},
+    link::{Agent, Load, PartState, ToAgent, ToController},
 };
-use lockstep_placing::Offer;
-use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, HashMap},
     net::SocketAddr,
@@ -31,140 +22,12 @@ use std::{
     time::Duration,
 };
 
+/// A host that is silent for this long is lost. It outlasts a stall of a few seconds, which should cost only that.
+pub const LEASE: Duration = Duration::from_secs(10);
 /// A living agent whose link has closed is back in well under this.
 const REDIAL_GRACE: Duration = Duration::from_secs(3);
-const FOLDER: &str = "host/";
-
-#[derive(Serialize, Deserialize)]
-pub struct HostRecord {
-    pub agent: Agent,
-    pub draining: bool,
-    /// The date at which its lease ran out.
-    pub lost_at_s: Option<u64>,
-    /// One leader has seen it lost for as long as any is waited for. Dates are no measure of that, since they may be wrong.
-    #[serde(default)]
-    pub given_up: bool,
-}
-
-pub struct Host {
-    pub record: HostRecord,
-    link: Option<Arc<Link>>,
-    /// For how long the leader could have heard it, and has not.
-    pub(super) silence: Duration,
-    /// It closed its link while it was still heard, as an agent that is killed does.
-    pub(super) has_hung_up: bool,
-    /// Its last report, without the parts and the trunks.
-    load: Load,
-    crowding: Crowding,
-}
-
-pub fn key(name: &str) -> String {
-    format!("{FOLDER}{name}")
-}
-
-impl Host {
-    fn new(record: HostRecord) -> Self {
-        Self {
-            record,
-            link: None,
-            silence: Duration::ZERO,
-            has_hung_up: false,
-            load: Load::default(),
-            crowding: Crowding::default(),
-        }
-    }
-
-    fn save(&self) -> [Write; 1] {
-        [Write::put(key(&self.record.agent.name), &self.record)]
-    }
-
-    pub fn is_heard(&self) -> bool {
-        self.link.is_some() && self.silence < SILENCE
-    }
-
-    pub fn state(&self) -> HostState {
-        match self.record {
-            HostRecord { lost_at_s: Some(_), .. } => HostState::Lost,
-            _ if !self.is_heard() => HostState::Silent,
-            HostRecord { draining: true, .. } => HostState::Draining,
-            _ => HostState::Up,
-        }
-    }
-
-    pub fn offer(&self) -> Offer {
-        let Agent { machine, cores, memory_bytes, descriptors, .. } = self.record.agent;
-        let Load { available_memory_bytes: available_bytes, available_processes, group_processes, .. } = self.load;
-        let (most_parts, open, expected) = (self.crowding.most_parts(), self.is_open(), self.is_expected());
-        Offer {
-            machine,
-            cores,
-            memory_bytes,
-            available_bytes,
-            descriptors,
-            available_processes,
-            group_processes,
-            most_parts,
-            open,
-            expected,
-        }
-    }
-
-    /// Whether what it has can go on, and be forked.
-    pub fn can_work(&self) -> bool {
-        self.is_heard() && self.has_disk()
-    }
-
-    /// Whether it has too little disk for new work, though that disk takes writes.
-    pub fn is_cramped(&self) -> bool {
-        self.is_heard() && (1..LEAST_DISK_BYTES).contains(&self.load.available_disk_bytes)
-    }
-
-    /// Whether it may be given new work.
-    pub fn is_open(&self) -> bool {
-        self.can_work() && !self.record.draining
-    }
-
-    /// Whether it is open, or may soon be again.
-    pub fn is_expected(&self) -> bool {
-        self.record.lost_at_s.is_none() || !self.record.given_up
-    }
-
-    /// Names a host that is not open, and says why not.
-    pub fn why_closed(&self) -> String {
-        let why = match self.is_heard() && !self.has_disk() {
-            true => "has no disk that takes writes".to_owned(),
-            false => format!("is {}", api::word(self.state())),
-        };
-        format!("host {}, which {why}", self.record.agent.name)
-    }
-
-    fn has_disk(&self) -> bool {
-        self.load.available_disk_bytes >= LEAST_DISK_BYTES
-    }
-
-    fn is_on(&self, link: &Arc<Link>) -> bool {
-        self.link.as_ref().is_some_and(|current| Arc::ptr_eq(current, link))
-    }
-
-    fn unlink(&mut self) {
-        if let Some(link) = self.link.take() {
-            link.closed.cancel();
-        }
-    }
-}
 
 impl Farm {
-    pub(super) fn link(&self, host: &str) -> Result<&Arc<Link>> {
-        self.hosts.get(host).and_then(|host| host.link.as_ref()).ok_or_else(|| out_of_reach(host))
-    }
-
-    /// Sends a message that need not arrive, since the agent is set right when it next connects.
-    pub(super) fn tell(&self, host: &str, message: ToAgent) {
-        if let Ok(link) = self.link(host) {
-            link.send(message);
-        }
-    }
-
     /// A few agents on other machines, from among those whose names come next.
     fn witnesses(&self, name: &str) -> Vec<SocketAddr> {
         let machine = self.hosts[name].record.agent.machine;
@@ -172,17 +35,6 @@ impl Farm {
             self.hosts.range::<str, _>((Included(name), Unbounded)).chain(&*self.hosts).take(self.hosts.len().min(16));
         let others = next.map(|(_, host)| host).filter(|host| host.is_heard() && host.record.agent.machine != machine);
         others.map(|host| host.record.agent.address).take(5).collect()
-    }
-
-    /// Whether a host has nothing from the queue that will end by itself, and so free its disk.
-    pub(super) fn is_at_rest(&self, host: &str) -> bool {
-        let is_at_rest =
-            |cluster: &Cluster| cluster.batch().is_none() || cluster.is_paused() && cluster.source.is_none();
-        self.clusters.on(host).all(|(_, cluster)| is_at_rest(cluster))
-    }
-
-    fn clusters_on(&self, host: &str) -> Vec<ClusterId> {
-        self.clusters.on(host).map(|(id, _)| id).collect()
     }
 }
 
@@ -199,7 +51,14 @@ impl<'a> Hosts<'a> {
 
     /// Each host gets a whole lease in which to find the new leader.
     pub(super) async fn load(self) -> Result<BTreeMap<String, Host>> {
-        Ok(self.leader.store().all(FOLDER).await?.into_iter().map(|(name, record)| (name, Host::new(record))).collect())
+        Ok(self
+            .leader
+            .store()
+            .all(HOST_FOLDER)
+            .await?
+            .into_iter()
+            .map(|(name, record)| (name, Host::new(record)))
+            .collect())
     }
 
     /// Takes in an agent that has connected, and settles every difference between what it holds and what it should.
@@ -300,7 +159,7 @@ impl<'a> Hosts<'a> {
         tracing::warn!(host = name, why, "host lost");
         self.leader.controller.metrics.hosts_lost.inc();
         host.unlink();
-        (host.record.lost_at_s, host.record.given_up) = (Some(super::date().as_secs()), false);
+        (host.record.lost_at_s, host.record.given_up) = (Some(date().as_secs()), false);
         let saved = host.save();
         farm.clusters_on(name).into_iter().for_each(|id| self.lose_part(farm, id, name, why));
         self.leader.journal.write(saved);
@@ -313,23 +172,6 @@ impl<'a> Hosts<'a> {
         if !part.is_over() {
             part.standing = Standing::Lost;
             self.leader.fail(farm, id, Loss::new(Cause::LostHost, format!("host {host} was lost: {why}")));
-        }
-    }
-
-    /// Early in a term, waits for the agents that have yet to find this leader.
-    pub(super) async fn await_links(self) {
-        let is_awaited = |host: &Host| host.link.is_none() && host.record.lost_at_s.is_none();
-        let all_linked = async {
-            loop {
-                let joined = self.leader.joined.notified();
-                if !self.leader.farm().hosts.values().any(is_awaited) {
-                    return;
-                }
-                joined.await;
-            }
-        };
-        if self.leader.since.elapsed() < HEARTBEAT {
-            let _ = tokio::time::timeout_at(self.leader.since + HEARTBEAT, all_linked).await;
         }
     }
 

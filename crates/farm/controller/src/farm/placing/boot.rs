@@ -3,9 +3,10 @@
 use super::replicas;
 use crate::{
     farm::{
-        Batches, Leader, Searches,
-        clusters::{Cluster, Loss, Sharing},
-        sweeper::uploads_of,
+        batches::{Batches, searches::Searches},
+        clusters::launch::Sharing,
+        leader::Leader,
+        state::{Cluster, Loss, uploads_of},
     },
     source::Slot,
 };

@@ -1,7 +1,7 @@
 //! The last few episodes of a batch would leave most cores idle while they run. So they start early, and their agent has
 //! all take turns.
 
-use crate::farm::Farm;
+use crate::farm::state::Farm;
 use lockstep_episode::Warp;
 use std::time::Duration;
 

@@ -1,27 +1,14 @@
 //! Moving episodes from the queue to hosts. [`lockstep_placing`] says whose turn it is and where there is room.
 
-mod agenda;
-mod backoff;
 mod boot;
-mod counting;
-mod fitness;
 mod last_wave;
-mod plan;
 mod replicas;
 mod round;
 #[cfg(test)]
 mod tests;
 mod turns;
-mod warmth;
 
-pub use agenda::Agenda;
-pub use backoff::Backoff;
-pub use fitness::Fitness;
-pub use plan::Plan;
-pub use replicas::take_recording;
-pub use warmth::Warmth;
-
-use super::Leader;
+use super::leader::Leader;
 use std::{convert::Infallible, sync::Arc, time::Duration};
 use turns::Next;
 

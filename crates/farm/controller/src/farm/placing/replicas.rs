@@ -2,15 +2,16 @@
 
 use crate::{
     farm::{
-        Farm, Inspector, Leader,
-        batches::{Activity, Open, Recording},
-        clusters::Loss,
+        batches::recording::take_recording,
+        clusters::inspector::Inspector,
+        leader::Leader,
+        state::{Activity, Farm, Loss},
     },
     source::Slot,
 };
 use lockstep_api::{
-    Cause, ClusterId, ErrorKind, Result,
-    link::{Command, HEARTBEAT, Request},
+    Cause, ClusterId,
+    link::{Command, Request},
 };
 use std::sync::Arc;
 
@@ -115,43 +116,4 @@ pub async fn fork(leader: Arc<Leader>, id: ClusterId, copies: Vec<ClusterId>) {
         copies.iter().for_each(|copy| leader.fail(&mut leader.farm(), *copy, error.clone().into()));
     }
     make_idle(&leader, id);
-}
-
-/// Stores the recording of a head that is paused or has ended.
-pub fn take_recording(leader: &Arc<Leader>, batch: &str, open: &mut Open, head: ClusterId, until_ns: u64) {
-    let before = std::mem::replace(&mut open.recording, Recording::Taking);
-    let (task, batch, root) = (leader.clone(), batch.to_owned(), open.job.root);
-    leader.spawn(async move {
-        let take = async || -> Result<_> {
-            let record = Inspector::of(&task).record(head).await?;
-            let boot = record.seed.map(|seed| (seed, record.epoch_ns));
-            Ok(match record.not_replayable {
-                Some(reason) => {
-                    tracing::info!(batch, reason, "a trunk cannot be replayed, so its branches stay on its hosts");
-                    Recording::Impossible
-                }
-                None => Recording::Stored { upload: task.upload_recording(head).await?, until_ns, boot },
-            })
-        };
-        // Until it counts as in use, a search could delete it as its own twin.
-        let _accepting = task.accepting.read().await;
-        let recording = match take().await {
-            Ok(recording) => recording,
-            Err(error) if error.kind == ErrorKind::Unavailable => {
-                tokio::time::sleep(HEARTBEAT).await;
-                before
-            }
-            Err(error) => {
-                tracing::warn!(batch, %error, "cannot store a trunk's recording");
-                Recording::Impossible
-            }
-        };
-        let farm = &mut *task.farm();
-        farm.agenda.add_job(&batch, root);
-        if let Some(open) = farm.queue_mut(&batch).and_then(|queue| queue.open_mut(root)) {
-            open.recording = recording;
-            task.journal.write([open.save_recording(&batch)]);
-        }
-        task.replan.notify_one();
-    });
 }

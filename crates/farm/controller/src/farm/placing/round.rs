@@ -1,16 +1,15 @@
 //! What a batch does with its turn: fork a trunk, boot an episode, or put a trunk on one more host.
 
 use super::{
-    Fitness,
     boot::{Boot, Past},
-    plan::{Allowed, Plan},
-    replicas, warmth,
+    replicas,
 };
 use crate::{
     farm::{
-        Farm, Leader,
-        batches::{Activity, Open, Queue, Recording, Replica},
-        clusters::{Cluster, Origin, Sharing},
+        batches::recording::take_recording,
+        clusters::launch::Sharing,
+        leader::Leader,
+        state::{Activity, Allowed, Cluster, Farm, Fitness, Open, Origin, Plan, Queue, Recording, Replica, kin},
     },
     source::{Job, Slot},
 };
@@ -335,14 +334,14 @@ impl<'a> Round<'a> {
             Share::Scout(head, to_ns) => self.send(head.cluster, to_ns),
             Share::Record(head) => {
                 let (leader, open) = (self.leader, self.queue(batch).open_mut(root).expect("it is waiting"));
-                replicas::take_recording(leader, batch, open, head.cluster, head.at_ns);
+                take_recording(leader, batch, open, head.cluster, head.at_ns);
             }
         }
         Some(())
     }
 
     fn boot(&mut self, batch: &str, root: Slot, hosts: Vec<String>, demand: Demand, last_resort: bool) {
-        let processes = |prefix| self.farm.processes_of(warmth::kin(&hosts[0], prefix), &hosts[0]);
+        let processes = |prefix| self.farm.processes_of(kin(&hosts[0], prefix), &hosts[0]);
         let is_roomy = |prefix: &Prefix| self.plan.has_room_among(processes(*prefix), &hosts[0], demand);
         let mut prefix = queue_of(self.farm, batch).prefix(root).filter(|prefix| hosts.len() == 1 && is_roomy(prefix));
         let (cluster, queue) = (ClusterId::random(), self.queue(batch));
@@ -375,7 +374,7 @@ impl<'a> Round<'a> {
             let before = self.farm.warmth.coming(prefix).1;
             self.farm.warmth.place(cluster, &placed.parts[0].host, prefix);
             self.spare.entry(prefix.key).and_modify(|spare| *spare += self.farm.warmth.coming(prefix).1 - before);
-            placed.kin = Some(warmth::kin(&placed.parts[0].host, prefix));
+            placed.kin = Some(kin(&placed.parts[0].host, prefix));
         }
         self.leader.add_cluster(self.farm, cluster, placed);
         let batch = batch.to_owned();

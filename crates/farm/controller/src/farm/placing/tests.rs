@@ -5,10 +5,14 @@ mod scale;
 
 use crate::{
     farm::{
-        Batches, Hosts, Inspector, Leader, Steering, Verdicts,
-        batches::{Activity, Recording, Replica},
-        clusters::{Cluster, Loss, Origin},
-        hosts::fake::{FakeAgent, MEMORY_BYTES},
+        batches::{Batches, verdicts::Verdicts},
+        clusters::{inspector::Inspector, steering::Steering},
+        hosts::{
+            Hosts,
+            fake::{FakeAgent, MEMORY_BYTES},
+        },
+        leader::Leader,
+        state::{Activity, Cluster, Loss, Origin, Recording, Replica},
         tests::{BATCH, Stores},
     },
     source::Slot,

@@ -1,7 +1,11 @@
 //! A round of placing: brings what has changed up to date, and then gives batches their turns.
 
-use super::{Backoff, replicas, round::Round};
-use crate::farm::{Batches, Farm, Leader};
+use super::{replicas, round::Round};
+use crate::farm::{
+    batches::Batches,
+    leader::Leader,
+    state::{Backoff, Farm},
+};
 use lockstep_placing::{Claim, Turns};
 use std::{collections::BTreeSet, mem::take, sync::Arc, time::Instant};
 

@@ -2,9 +2,9 @@
 
 use super::*;
 use crate::farm::{
-    clusters::Standing,
     placing::turns::{Next, hold_round},
-    tracked::USES,
+    state::Standing,
+    state::USES,
 };
 use lockstep_api::link::Agent;
 

@@ -1,62 +1,11 @@
-//! Backing off from a host that has run short of something that its clusters share.
-//!
-//! Placement counts what it can measure, but a cluster may grow after it is admitted, and other programs share the host.
-//! So a shortage halves the host's work, until whoever still fails has failed alone. Its share then creeps back.
+//! Who is to blame when a cluster runs short of something.
 
-use crate::farm::{
-    Farm,
-    clusters::{Loss, Part},
-};
+use super::{cluster::Part, farm::Farm, loss::Loss};
 use lockstep_api::{Cause, ClusterId};
-use std::time::Duration;
-
-/// For this long after a shortage a host starts nothing, and more failures count as the same one.
-const REST: Duration = Duration::from_millis(1250);
-/// A host gains one part with each verdict, and this often.
-const GAIN_GAP: Duration = Duration::from_secs(10);
-
-pub struct Crowding {
-    most_parts: usize,
-    since_shortage: Duration,
-}
-
-impl Default for Crowding {
-    fn default() -> Self {
-        Self { most_parts: usize::MAX, since_shortage: REST }
-    }
-}
-
-impl Crowding {
-    fn is_resting(&self) -> bool {
-        self.since_shortage < REST
-    }
-
-    pub fn most_parts(&self) -> usize {
-        if self.is_resting() {
-            return 0;
-        }
-        self.most_parts.saturating_add(self.since_shortage.div_duration_f64(GAIN_GAP) as usize)
-    }
-
-    pub fn tick(&mut self, gap: Duration) {
-        self.since_shortage += gap;
-    }
-
-    /// Takes in a shortage with this many parts on the host, and says whether the one that failed had company.
-    fn cut(&mut self, paused: usize, working: usize) -> bool {
-        if self.is_resting() {
-            return true;
-        }
-        // Whatever one part alone ran into, fewer would not have helped.
-        let most_parts = if working > 1 { paused + working / 2 } else { self.most_parts() };
-        *self = Self { most_parts, since_shortage: Duration::ZERO };
-        working > 1
-    }
-}
 
 impl Farm {
     /// Takes in that a cluster has failed. Whatever went wrong on a host whose disk is failing is the host's doing.
-    pub(in crate::farm) fn note_loss(&mut self, id: ClusterId, loss: &mut Loss) {
+    pub fn note_loss(&mut self, id: ClusterId, loss: &mut Loss) {
         let mut hosts = self.clusters[&id].parts.iter().filter_map(|part| self.hosts.get(&part.host));
         loss.of_host |= loss.cause != Cause::DiskFull && hosts.any(|host| host.is_heard() && !host.has_disk());
         if loss.is_shortage() {
@@ -137,7 +86,7 @@ impl Farm {
         }
     }
 
-    pub(in crate::farm) fn note_success(&mut self, id: ClusterId) {
+    pub fn note_success(&mut self, id: ClusterId) {
         let cluster = &self.clusters[&id];
         if cluster.batch().is_some() && cluster.cut_off.is_none() {
             self.demands.learn_of_verdict(cluster.kind);
@@ -147,24 +96,5 @@ impl Farm {
                 host.crowding.most_parts = host.crowding.most_parts.saturating_add(1);
             }
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn shortages_halve_a_hosts_work_until_a_cluster_fails_alone() {
-        let (mut crowding, mut working, mut seen) = (Crowding::default(), 40, Vec::new());
-        while crowding.cut(1, working) {
-            assert!(crowding.cut(1, 1) && crowding.most_parts() == 0, "the rest fail in the same spell");
-            crowding.tick(REST);
-            working = crowding.most_parts() - 1;
-            seen.push(working);
-        }
-        assert_eq!(seen, [20, 10, 5, 2, 1]);
-        crowding.tick(GAIN_GAP * 3);
-        assert_eq!(crowding.most_parts(), 5);
     }
 }

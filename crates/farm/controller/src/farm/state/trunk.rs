@@ -2,108 +2,15 @@
 //!
 //! The first replica is the *head*, which goes where no other has been. Others on other hosts follow its recording.
 
-use super::queue::{Open, Pending};
-use crate::farm::{
-    Farm,
-    clusters::{Loss, Origin},
+use super::{
+    job::{Open, Pending},
+    loss::Loss,
+    replica::{Activity, Recording, Replica},
 };
 use lockstep_api::{Cause, ClusterId};
-use lockstep_episode::Source;
-use serde::{Deserialize, Serialize};
 
 /// If this many hosts cannot follow a recording, it is the recording that is at fault.
 const MAX_REFUSALS: usize = 3;
-
-/// What other hosts need to run a trunk.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Recording {
-    None,
-    /// The head must stay where it is meanwhile.
-    Taking,
-    Stored {
-        upload: Source,
-        until_ns: u64,
-        /// The seed and date that the head booted with, which are another job's if it is a copy of a kept trunk.
-        #[serde(default)]
-        boot: Option<(u64, u64)>,
-    },
-    /// The trunk cannot be replayed, so its branches stay where it ran.
-    Impossible,
-}
-
-impl Recording {
-    pub fn digest(&self) -> Option<&String> {
-        if let Self::Stored { upload: Source::Stored(digest), .. } = self { Some(digest) } else { None }
-    }
-}
-
-/// A cluster that runs a trunk.
-#[derive(Clone, Copy, Debug)]
-pub struct Replica {
-    pub cluster: ClusterId,
-    /// Where it is paused, or will be.
-    pub at_ns: u64,
-    /// Where the recording that it follows ends. A head has none.
-    pub horizon_ns: Option<u64>,
-    pub activity: Activity,
-    /// Its branches keep failing on its hosts, or those are being drained, so the trunk is to run on others.
-    pub shunned: bool,
-    /// It was last forked on a host with little disk, so it is given up if a branch is lost.
-    pub is_cramped: bool,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Activity {
-    /// An earlier leader placed it, and it has not been asked where it is.
-    Unknown,
-    /// It has been asked, and will say once it pauses.
-    Locating,
-    Moving,
-    Forking,
-    Idle,
-}
-
-impl Replica {
-    pub fn heading_for(cluster: ClusterId, at_ns: u64) -> Self {
-        Self { cluster, at_ns, horizon_ns: None, activity: Activity::Moving, shunned: false, is_cramped: false }
-    }
-
-    pub fn inherited(cluster: ClusterId, horizon_ns: Option<u64>) -> Self {
-        Self { activity: Activity::Unknown, horizon_ns, ..Self::heading_for(cluster, 0) }
-    }
-
-    /// Where it was sent, unless only an earlier leader knew.
-    pub fn goal_ns(&self) -> Option<u64> {
-        (!matches!(self.activity, Activity::Unknown | Activity::Locating)).then_some(self.at_ns)
-    }
-
-    fn can_reach(&self, at_ns: u64) -> bool {
-        (self.at_ns..=self.horizon_ns.unwrap_or(u64::MAX)).contains(&at_ns)
-    }
-
-    pub fn is_paused(&self) -> bool {
-        matches!(self.activity, Activity::Forking | Activity::Idle)
-    }
-}
-
-impl Farm {
-    pub(in crate::farm) fn replica(&self, id: ClusterId) -> Option<&Replica> {
-        let Origin::Batch { batch, slot } = &self.clusters.get(&id).filter(|own| own.source.is_none())?.origin else {
-            return None;
-        };
-        self.batches.get(batch)?.queue.as_ref()?.open(*slot)?.replicas.iter().find(|replica| replica.cluster == id)
-    }
-
-    pub(in crate::farm) fn replica_mut(&mut self, id: ClusterId) -> Option<&mut Replica> {
-        self.job_of(id)?.replica_mut(id)
-    }
-
-    pub(in crate::farm) fn job_of(&mut self, id: ClusterId) -> Option<&mut Open> {
-        self.clusters.touch(id);
-        let Origin::Batch { batch, slot } = &self.clusters.get(&id)?.origin else { return None };
-        self.batches.get_mut(batch)?.queue.as_mut()?.open_mut(*slot)
-    }
-}
 
 impl Open {
     pub fn replica_mut(&mut self, cluster: ClusterId) -> Option<&mut Replica> {
@@ -203,10 +110,10 @@ impl Open {
 mod tests {
     use super::*;
     use crate::{
-        farm::batches::Queue,
+        farm::state::Queue,
         source::{Fixed, Slot},
     };
-    use lockstep_episode::{Action, Branch, Episode, Fault, Member};
+    use lockstep_episode::{Action, Branch, Episode, Fault, Member, Source};
 
     const ROOT: Slot = Slot { job: 0, trunk: 0, branch: None };
 

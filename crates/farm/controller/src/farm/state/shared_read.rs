@@ -1,6 +1,9 @@
 //! Sharing a reading that stops a cluster among its callers, so that however many they are, the cluster runs half of the time.
 
+use std::time::Duration;
 use tokio::{sync::Mutex, time::Instant};
+
+pub const STATUS_RETRY_GAP: Duration = Duration::from_millis(100);
 
 pub struct SharedRead<T>(Mutex<Option<Last<T>>>);
 
@@ -25,7 +28,7 @@ impl<T: Clone> SharedRead<T> {
             if *began > asked {
                 return Ok(value.clone());
             }
-            tokio::time::sleep_until(*ended + (*ended - *began).min(super::inspector::STATUS_RETRY_GAP)).await;
+            tokio::time::sleep_until(*ended + (*ended - *began).min(STATUS_RETRY_GAP)).await;
         }
         let (began, value) = (Instant::now(), read.await?);
         Ok(last.insert(Last { began, ended: Instant::now(), value }).value.clone())
@@ -36,7 +39,7 @@ impl<T: Clone> SharedRead<T> {
 mod tests {
     use super::*;
     use futures_util::future::join_all;
-    use std::{cell::RefCell, time::Duration};
+    use std::cell::RefCell;
 
     #[tokio::test(start_paused = true)]
     async fn many_callers_get_fresh_readings_with_gaps_between() {

@@ -1,17 +1,19 @@
 //! The jobs that a batch has taken from its source, until each of their slots has ended.
 
-use super::trunk::{Recording, Replica};
+use super::{
+    backoff::Backoff,
+    fitness::Fitness,
+    job::{Open, place_of, recording_key},
+    loss::Loss,
+    replica::{Recording, Replica},
+};
 use crate::{
-    farm::{
-        clusters::Loss,
-        placing::{Backoff, Fitness},
-    },
     source::{Job, Slot, Source},
     store::Write,
 };
 use lockstep_api::{BatchState, Cause, ClusterId, link::Prefix};
 use lockstep_episode::Episode;
-use lockstep_placing::{Kind, Served};
+use lockstep_placing::Served;
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap, HashSet},
     ops::Bound::{Excluded, Unbounded},
@@ -31,81 +33,6 @@ const MAX_UNCOUNTED: usize = 10;
 const SUSPECT_ANY_AFTER: usize = 10;
 /// For each attempt that it has lost, a slot waits this long for memory that others hold. It may need more than they have.
 const STARVED_WAIT: Duration = Duration::from_secs(5);
-
-/// A slot that waits for a cluster, after the time at which it forks.
-pub type Pending = (u64, Option<u32>);
-
-/// A job that is under way.
-pub struct Open {
-    pub job: Job,
-    pub kind: Kind,
-    pub pending: BTreeSet<Pending>,
-    /// How many slots have not ended.
-    unfinished: usize,
-    /// The clusters that run its trunk.
-    pub replicas: Vec<Replica>,
-    pub recording: Recording,
-    /// The hosts that could not follow that recording.
-    pub refused: HashSet<String>,
-    /// For each slot that has starved, the memory that it waits for, and until when.
-    starved: HashMap<Option<u32>, (u64, Instant)>,
-    /// How often its hosts could not reach each other, or its files. The least loaded hosts may be those that never can.
-    pub cuts: u64,
-}
-
-impl Open {
-    fn new(job: Job) -> Self {
-        let plain = job.branches.is_empty().then_some(None);
-        let slots = job.branches.iter().copied().map(Some).chain(plain);
-        let pending: BTreeSet<_> = slots.map(|branch| place_of(&job, branch)).collect();
-        Self {
-            kind: Kind::of(&job.episode),
-            job,
-            unfinished: pending.len(),
-            pending,
-            replicas: Vec::new(),
-            recording: Recording::None,
-            refused: HashSet::new(),
-            starved: HashMap::new(),
-            cuts: 0,
-        }
-    }
-
-    /// The memory that others must leave of a host for one of its slots.
-    pub fn starved_bytes(&self, branch: Option<u32>, now: Instant) -> u64 {
-        self.starved.get(&branch).filter(|(_, until)| now < *until).map_or(0, |(bytes, _)| *bytes)
-    }
-
-    /// The same for a boot, which is of use once any slot can run.
-    pub fn starved_bytes_of_boot(&self, now: Instant) -> u64 {
-        if self.starved.is_empty() {
-            return 0;
-        }
-        let least = self.pending.iter().map(|(_, branch)| self.starved_bytes(*branch, now)).min();
-        least.unwrap_or(0).max(self.starved_bytes(None, now))
-    }
-
-    fn is_wanted_by(&self, source: &dyn Source) -> bool {
-        self.pending.iter().any(|pending| source.wants(self.slot(*pending)))
-    }
-
-    pub fn is_trunk(&self, slot: Slot) -> bool {
-        slot.branch.is_none() && !self.job.branches.is_empty()
-    }
-
-    /// Gives the write that lets a later leader go on with the same trunk.
-    pub fn save_recording(&self, id: &str) -> Write {
-        Write::put(recording_key(id, self.job.root), &(self.job.root, &self.recording))
-    }
-
-    pub fn slot(&self, (_, branch): Pending) -> Slot {
-        Slot { branch, ..self.job.root }
-    }
-}
-
-fn place_of(job: &Job, branch: Option<u32>) -> Pending {
-    (branch.map_or(0, |branch| job.episode.fork_time_ns(&job.episode.branches[branch as usize])), branch)
-}
 
 pub struct Queue {
     pub source: Box<dyn Source>,
@@ -136,16 +63,8 @@ pub fn loss_folder(id: &str) -> String {
     format!("loss/{id}/")
 }
 
-pub fn recording_folder(id: &str) -> String {
-    format!("trunk/{id}/")
-}
-
 pub fn proven_folder(id: &str) -> String {
     format!("proven/{id}/")
-}
-
-fn recording_key(id: &str, root: Slot) -> String {
-    format!("{}{}.{}", recording_folder(id), root.job, root.trunk)
 }
 
 fn loss_key(id: &str, slot: Slot) -> String {

@@ -1,25 +1,47 @@
 //! The room that the farm's clusters leave, with hosts by their names.
 
-use super::counting::Backlog;
-use crate::farm::clusters::Groups;
+use super::table::Groups;
 use lockstep_episode::Episode;
 use lockstep_placing::{Demand, Refusal, Room, Size, Urgency};
 
 /// The hosts that a cluster may have, if not all.
 pub type Allowed<'a> = Option<&'a dyn Fn(&str) -> bool>;
 
+/// What is learnt of a kind bears on every host. It reaches this many in each round, and any other with its next report.
+const CAUGHT_UP_AT_ONCE: usize = 4;
+
+/// The hosts that have not been counted since something was learnt of a kind.
+#[derive(Default)]
+pub struct Backlog {
+    revision: u64,
+    pub hosts: usize,
+    last: usize,
+}
+
+impl Backlog {
+    pub fn take(&mut self, revision: u64, all_hosts: usize) -> impl Iterator<Item = usize> {
+        let is_news = std::mem::replace(&mut self.revision, revision) != revision;
+        let behind = if is_news { all_hosts } else { self.hosts.min(all_hosts) };
+        self.hosts = behind.saturating_sub(CAUGHT_UP_AT_ONCE);
+        (self.hosts..behind).map(move |_| {
+            self.last = (self.last + 1) % all_hosts;
+            self.last
+        })
+    }
+}
+
 #[derive(Default)]
 pub struct Plan {
-    pub(super) room: Room,
+    pub room: Room,
     /// The room's hosts, in order.
-    pub(super) names: Vec<String>,
+    pub names: Vec<String>,
     /// The clusters that each batch has at work.
-    pub(super) running: Groups,
-    pub(super) backlog: Backlog,
+    pub running: Groups,
+    pub backlog: Backlog,
 }
 
 impl Plan {
-    pub(super) fn index(&self, host: &str) -> Option<usize> {
+    pub fn index(&self, host: &str) -> Option<usize> {
         self.names.binary_search_by(|name| name.as_str().cmp(host)).ok()
     }
 

@@ -36,13 +36,13 @@ impl Link {
     }
 
     /// Notes a message until the guard is dropped.
-    pub(super) fn note_arrival(&self) -> impl Drop {
+    pub fn note_arrival(&self) -> impl Drop {
         self.unheard.fetch_add(1, Relaxed);
         scopeguard::guard((), |()| _ = self.unheard.fetch_sub(1, Relaxed))
     }
 
     /// Whether the agent has spoken, and it is the leader that has yet to listen.
-    pub(super) fn has_unheard(&self) -> bool {
+    pub fn has_unheard(&self) -> bool {
         self.unheard.load(Relaxed) > 0
     }
 

@@ -1,9 +1,10 @@
 //! Keeps the plan up to date. A host is counted again, part by part, when it or one of its clusters has changed.
 
-use super::plan::Plan;
-use crate::farm::{
-    Farm,
-    clusters::{Cluster, Origin, Removed, Standing},
+use super::{
+    cluster::{Cluster, Origin, Standing},
+    farm::Farm,
+    plan::Plan,
+    table::Removed,
 };
 use lockstep_api::ClusterId;
 use lockstep_placing::{Demand, Room, Usage};
@@ -16,32 +17,9 @@ const ENDING_CORES: f64 = 0.25;
 /// A cluster that waits for a timer or a peer is still at work, and will free its room in time.
 const LEAST_WORKING_CORES: f64 = 1e-6;
 
-/// What is learnt of a kind bears on every host. It reaches this many in each round, and any other with its next report.
-const CAUGHT_UP_AT_ONCE: usize = 4;
-
-/// The hosts that have not been counted since something was learnt of a kind.
-#[derive(Default)]
-pub struct Backlog {
-    revision: u64,
-    hosts: usize,
-    last: usize,
-}
-
-impl Backlog {
-    fn take(&mut self, revision: u64, all_hosts: usize) -> impl Iterator<Item = usize> {
-        let is_news = std::mem::replace(&mut self.revision, revision) != revision;
-        let behind = if is_news { all_hosts } else { self.hosts.min(all_hosts) };
-        self.hosts = behind.saturating_sub(CAUGHT_UP_AT_ONCE);
-        (self.hosts..behind).map(move |_| {
-            self.last = (self.last + 1) % all_hosts;
-            self.last
-        })
-    }
-}
-
 impl Farm {
     /// The room that is left now. What was taken from it before is given back, unless a cluster has been added for it.
-    pub(in crate::farm) fn plan(&mut self) -> &mut Plan {
+    pub fn plan(&mut self) -> &mut Plan {
         self.plan.room.end_round();
         let mut hosts = self.take_changed_hosts();
         hosts.extend(self.plan.backlog.take(self.demands.revision(), self.plan.names.len()));
@@ -147,7 +125,7 @@ impl Farm {
 
     /// Compares the plan with one that is made afresh, from every cluster.
     #[cfg(test)]
-    pub(super) fn check_plan(&mut self) {
+    pub fn check_plan(&mut self) {
         while self.plan().backlog.hosts > 0 {}
         let usage = |host: &str| {
             let mut usage = Usage::default();
@@ -156,7 +134,7 @@ impl Farm {
             usage
         };
         assert_eq!(self.plan.room, Room::new(self.hosts.iter().map(|(name, host)| (host.offer(), usage(name)))));
-        let mut running = crate::farm::clusters::Groups::default();
+        let mut running = super::table::Groups::default();
         for (id, cluster) in self.clusters.iter() {
             cluster.batch().inspect(|batch| _ = running.set(batch, *id, !self.is_at_ease(*id, cluster)));
         }

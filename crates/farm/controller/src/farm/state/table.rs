@@ -1,6 +1,9 @@
 //! The clusters that are on hosts, by their id, their hosts and their batch.
 
-use super::{Cluster, Origin, Part, Reached};
+use super::{
+    cluster::{Cluster, Origin, Part},
+    reached::Reached,
+};
 use lockstep_api::{ClusterId, link::PartLoad};
 use std::{
     collections::{BTreeSet, HashMap},
@@ -38,7 +41,7 @@ pub struct Removed {
     pub hosts: Vec<String>,
 }
 
-/// Like a [`Tracked`](crate::farm::tracked::Tracked) map, it knows which of them may have changed.
+/// Like a [`Tracked`](super::tracked::Tracked) map, it knows which of them may have changed.
 #[derive(Default)]
 pub struct Clusters {
     all: HashMap<ClusterId, Cluster>,
@@ -52,7 +55,7 @@ impl Deref for Clusters {
     type Target = HashMap<ClusterId, Cluster>;
 
     fn deref(&self) -> &Self::Target {
-        crate::farm::tracked::count_use();
+        super::tracked::count_use();
         &self.all
     }
 }

@@ -1,0 +1,109 @@
+//! Taking up the batches of earlier leaders, and those whose objects were away.
+
+use super::{Batches, searches::Searches, verdicts::Verdicts};
+use crate::{
+    farm::state::{
+        BATCH_FOLDER, Batch, BatchRecord, batch_key, loss_folder, proven_folder, recording_folder, unknown_batch,
+        uploads_of,
+    },
+    source::Saved,
+};
+use lockstep_api::{ErrorKind, Result};
+use lockstep_episode::Episode;
+use std::collections::BTreeMap;
+
+impl Batches<'_> {
+    pub(in crate::farm) async fn load(self) -> Result<BTreeMap<String, Batch>> {
+        let mut batches = BTreeMap::new();
+        for (id, record) in self.leader.store().all::<BatchRecord>(BATCH_FOLDER).await? {
+            let batch = self.load_one(&id, record).await?;
+            batch.damage.iter().for_each(|error| tracing::error!(batch = id, %error, "a batch cannot go on"));
+            batches.insert(id, batch);
+        }
+        Ok(batches)
+    }
+
+    /// Damage to its own objects strands it, and holds up nothing else.
+    async fn load_one(self, id: &str, record: BatchRecord) -> Result<Batch> {
+        let mut batch = Batch::new(record);
+        match self.load_queue(id, &mut batch).await {
+            Err(error) if error.kind == ErrorKind::Damaged => (batch.queue, batch.damage) = (None, Some(error)),
+            loaded => loaded?,
+        }
+        Ok(batch)
+    }
+
+    /// Has a batch wait if a file of this episode has gone, and says whether one has.
+    pub(in crate::farm) async fn wait_if_lacking(self, id: &str, episode: &Episode) -> bool {
+        // Such a farm reads large uploads from its caller's shelf, and never had them.
+        if self.leader.controller.config.shares_files {
+            return false;
+        }
+        let uploads = Vec::from_iter(uploads_of(&mut [episode.clone()]));
+        let Ok(Some(digest)) = self.leader.objects().missing_file(uploads).await else { return false };
+        self.leader.farm().batches.entry(id.to_owned()).and_modify(|batch| batch.lacks = Some(digest));
+        true
+    }
+
+    pub(in crate::farm) async fn revive_all(self) {
+        let lacking =
+            |(id, batch): (&String, &Batch)| Some((id.clone(), batch.running_queue().and(batch.lacks.clone())?));
+        let lacking: Vec<_> = self.leader.farm().batches.iter().filter_map(lacking).collect();
+        for (id, digest) in lacking {
+            if let Ok(true) = self.leader.objects().is_file_back(&digest).await {
+                self.leader.farm().batches.entry(id).and_modify(|batch| batch.lacks = None);
+                self.leader.replan.notify_one();
+            }
+        }
+        let stranded = |(id, batch): (&String, &Batch)| batch.is_stranded().then(|| id.clone());
+        let stranded: Vec<_> = self.leader.farm().batches.iter().filter_map(stranded).collect();
+        for id in stranded {
+            if let Err(error) = self.revive(&id).await {
+                self.leader
+                    .farm()
+                    .batches
+                    .entry(id)
+                    .and_modify(|batch| _ = batch.damage.as_mut().map(|why| *why = error));
+            }
+        }
+    }
+
+    async fn revive(self, id: &str) -> Result<()> {
+        let mut batch =
+            self.load_one(id, self.leader.store().get(&batch_key(id)).await?.ok_or_else(|| unknown_batch(id))?).await?;
+        batch.damage.take().map_or(Ok(()), Err)?;
+        // Objects come back in any order.
+        batch.lacks = self.leader.objects().missing_file(batch.uploads.iter().flatten().cloned().collect()).await?;
+        let endings = self.leader.unsettled_endings(id).await?;
+        let mut farm = self.leader.farm();
+        let is_same = |old: &&mut Batch| old.is_stranded() && old.folder(id) == batch.folder(id);
+        if let Some(old) = farm.batches.get_mut(id).filter(is_same) {
+            tracing::info!(batch = id, "a batch goes on, since its objects are back");
+            *old = batch;
+            self.leader.settle(&mut farm, id, &endings);
+            self.leader.replan.notify_one();
+            self.leader.packing.notify_one();
+        }
+        Ok(())
+    }
+
+    async fn load_queue(self, id: &str, batch: &mut Batch) -> Result<()> {
+        if batch.record.ended_at_s.is_some() {
+            return Ok(());
+        }
+        let later = Verdicts::of(self.leader).loose_from(id, batch.kept()).await?;
+        later.iter().for_each(|verdict| batch.count(verdict));
+        let (progress, later) = (batch.record.progress.clone(), later.iter().map(|verdict| verdict.slot).collect());
+        batch.open(id, self.leader.objects().value(&batch.record.submission).await?);
+        Searches::of(self.leader).restore(id, batch, Saved { progress, later, snapshot: None }).await?;
+        if let Some(queue) = &mut batch.queue {
+            for (_, (file, hosts)) in self.leader.store().all::<(u32, Vec<String>)>(&proven_folder(id)).await? {
+                queue.fitness.entry(file).or_default().note_start(&hosts);
+            }
+        }
+        let Some(queue) = batch.queue.as_mut().filter(|queue| queue.source.resumes()) else { return Ok(()) };
+        queue.losses.extend(self.leader.store().all(&loss_folder(id)).await?.into_iter().map(|(_, losses)| losses));
+        queue.recordings.extend(self.leader.store().all(&recording_folder(id)).await?.into_iter().map(|(_, own)| own));
+        Ok(())
+    }
+}

@@ -1,0 +1,86 @@
+//! Accepting a batch.
+
+use super::Batches;
+use crate::{
+    farm::{
+        leader::date,
+        orders::Subject,
+        state::{Batch, BatchRecord},
+    },
+    source::{self, Rank},
+};
+use lockstep_api::{self as api, BatchState, ErrorKind, Result, Submission};
+use std::collections::{BTreeMap, btree_map::Entry};
+use tokio::task::spawn_blocking;
+
+/// The most episodes in a batch, with each repeat and branch counted.
+const MAX_SLOTS: u64 = 1_000_000;
+
+impl Batches<'_> {
+    pub async fn submit(self, id: &str, mut submission: Submission) -> Result<api::Batch> {
+        let refuse = |why: String| Err(ErrorKind::BadInput.because(why));
+        if !api::is_name(id) {
+            return refuse(format!("a batch's id must be {}", api::NAME_RULE));
+        }
+        let per_repeat: u64 = submission.episodes.iter().map(|episode| episode.branches.len().max(1) as u64).sum();
+        let slots = per_repeat.saturating_mul(submission.repeat.into());
+        if !(1..=MAX_SLOTS).contains(&slots) || submission.jobs == Some(0) {
+            return refuse(format!("a batch needs 1 to {MAX_SLOTS} episodes and at least one job; this has {slots}"));
+        }
+        if let Some(episode) = submission.episodes.iter().find(|episode| !episode.has_verdict()) {
+            return refuse(format!("{} has no verdict member, so it could only time out", episode.name));
+        }
+        let accepting = self.leader.accepting.read().await;
+        self.leader.check_episodes(&mut submission.episodes).await?;
+        if let Some(why) = source::refusal(&submission) {
+            return refuse(why);
+        }
+        let (json, submission) = spawn_blocking(|| (serde_json::to_vec(&submission), submission)).await?;
+        let mut batch = Batch::new(BatchRecord {
+            submission: self.leader.objects().put_json(json?).await?,
+            files: submission.episodes.len() as u32,
+            repeat: submission.repeat,
+            keep_warps: submission.keep_warps,
+            namesakes: Vec::new(),
+            namesake_bits: None,
+            slots: 0,
+            search: submission.search,
+            submitted_at_ns: date().as_nanos() as u64,
+            state: BatchState::Running,
+            outcomes: BTreeMap::new(),
+            sweeps: api::Sweeps::default(),
+            progress: None,
+            snapshot: None,
+            snapshot_rank: Rank::default(),
+            snapshot_line: 0,
+            packed: 0,
+            ended_at_s: None,
+            removed: false,
+        });
+        let earlier = self.earlier_digest(id, &batch.record.submission).await?;
+        let digest = earlier.unwrap_or_else(|| batch.record.submission.clone());
+        let source = &batch.open(id, submission).source;
+        (batch.record.slots, batch.stored.status) = (source.left().unwrap_or(0), source.status());
+        self.leader.obey(Subject::Batch(id.to_owned()), || self.add(id, batch, &digest))??;
+        drop(accepting);
+        self.leader.replan.notify_one();
+        self.leader.outdate_copies().await;
+        self.complete(id).await?;
+        self.describe(id)
+    }
+
+    /// Does nothing if the batch of this id has the submission with this digest.
+    fn add(self, id: &str, mut batch: Batch, digest: &str) -> Result<()> {
+        let farm = &mut *self.leader.farm();
+        batch.queue.iter_mut().for_each(|queue| queue.served = farm.agenda.served.advance());
+        match farm.batches.entry(id.to_owned()) {
+            Entry::Vacant(new) => self.leader.journal.write([new.insert(batch).save(id)]),
+            Entry::Occupied(old) if old.get().record.removed => {
+                return Err(ErrorKind::Unavailable.because(format!("an earlier batch {id} is still being deleted")));
+            }
+            Entry::Occupied(old) if old.get().record.submission == digest => {}
+            Entry::Occupied(_) => return Err(ErrorKind::Conflict.because(format!("another batch has the id {id}"))),
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,45 @@
+//! Telling a cluster's hosts to end it.
+
+use crate::farm::{leader::Leader, state::Farm};
+use lockstep_api::{
+    ClusterId,
+    link::{Command, ToAgent},
+};
+use std::sync::Arc;
+
+impl Leader {
+    /// No later leader can undo a cut-off, so the cancel that led to it must be durable first.
+    pub(in crate::farm) fn ask_to_end_once_durable(self: &Arc<Self>, farm: &Farm, id: ClusterId) {
+        if farm.clusters.get(&id).is_some_and(|cluster| cluster.cut_off.is_some()) {
+            let (leader, durable) = (self.clone(), self.journal.durable());
+            self.spawn(async move {
+                if durable.await.is_ok() {
+                    leader.farm().ask_to_end(id);
+                }
+            });
+        }
+    }
+}
+
+impl Farm {
+    /// Has a cluster end as incomplete, and hand in its output so far.
+    pub(in crate::farm) fn cut_off(&mut self, id: ClusterId, reason: &str) {
+        self.clusters.modify(id, |cluster| cluster.cut_off = Some(reason.to_owned()));
+        self.ask_to_end(id);
+    }
+
+    /// This is done again with each report of a part's state, since the cluster may not have started, or a link be lost.
+    fn ask_to_end(&self, id: ClusterId) {
+        let Some(cluster) = self.clusters.get(&id).filter(|cluster| !cluster.is_preparing()) else { return };
+        if let Some(reason) = cluster.cut_off.clone().filter(|_| cluster.parts[0].has_guests())
+            && let Ok(link) = self.link(&cluster.parts[0].host)
+        {
+            drop(link.call(id, Command::CutOff { reason }.into()));
+        }
+    }
+
+    pub(super) fn abort_parts(&self, id: ClusterId) {
+        let parts = self.clusters.get(&id).into_iter().flat_map(|cluster| &cluster.parts);
+        parts.filter(|part| part.has_guests()).for_each(|part| self.tell(&part.host, ToAgent::Abort(id)));
+    }
+}

@@ -1,0 +1,132 @@
+//! What all of a term's tasks share.
+
+use super::{
+    orders::Orders,
+    state::{Batch, Farm, Host},
+    swarms::Swarms,
+};
+use crate::{Controller, Objects, journal::Journal, metrics::Gauges, store::Read};
+use axum::extract::ws::WebSocket;
+use futures_util::FutureExt;
+use lockstep_api::link::HEARTBEAT;
+use parking_lot::{Mutex, MutexGuard};
+use std::{
+    collections::HashMap,
+    panic::AssertUnwindSafe,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+use tokio::sync::{Notify, RwLock, oneshot, watch};
+use tokio_util::sync::CancellationToken;
+
+/// When the last raise began, and the date that it gave.
+pub type LastRaise = tokio::sync::Mutex<Option<(tokio::time::Instant, u64)>>;
+
+pub struct Leader {
+    pub(super) controller: Arc<Controller>,
+    pub journal: Journal,
+    pub(super) since: tokio::time::Instant,
+    farm: Mutex<Farm>,
+    /// It is locked before the farm.
+    pub(super) orders: Mutex<Orders>,
+    /// Told whenever there may be new work, or new room.
+    pub(super) replan: Notify,
+    /// Told when a batch is removed.
+    pub(super) sweep: Notify,
+    /// Told when a batch has verdicts to pack.
+    pub(super) packing: Notify,
+    /// Told when a search is done, or is cancelled.
+    pub(super) search_over: Notify,
+    /// Told when a cluster is discarded.
+    pub(super) discarding: Notify,
+    /// Read from when an episode's files are looked for until it counts as using them. Deleting files writes it.
+    pub(super) accepting: RwLock<()>,
+    pub(super) last_raise: LastRaise,
+    pub(super) is_cut_off: watch::Sender<bool>,
+    /// Told when an agent connects.
+    pub(super) joined: Notify,
+    /// Callers that wait for an agent to open a stream, by its number.
+    pub streams: Mutex<HashMap<u64, oneshot::Sender<WebSocket>>>,
+    pub swarms: Mutex<Swarms>,
+    /// Ends the term's tasks, links and requests.
+    pub deposed: CancellationToken,
+}
+
+/// The date, from the Unix epoch.
+pub fn date() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
+impl Leader {
+    pub(super) fn new(controller: Arc<Controller>, journal: Journal) -> Arc<Self> {
+        let (replan, sweep, packing, search_over, discarding, accepting, joined, streams, deposed) = Default::default();
+        Arc::new(Self {
+            controller,
+            journal,
+            since: tokio::time::Instant::now(),
+            farm: Mutex::default(),
+            orders: Mutex::default(),
+            replan,
+            sweep,
+            packing,
+            search_over,
+            discarding,
+            accepting,
+            last_raise: Default::default(),
+            is_cut_off: Default::default(),
+            joined,
+            streams,
+            swarms: Mutex::default(),
+            deposed,
+        })
+    }
+
+    pub(super) fn farm(&self) -> MutexGuard<'_, Farm> {
+        self.farm.lock()
+    }
+
+    pub(crate) fn store(&self) -> &dyn Read {
+        self.journal.store()
+    }
+
+    pub fn objects(&self) -> &Objects {
+        &self.controller.config.objects
+    }
+
+    /// Runs a task until it or the term ends. A panic ends the term, so that the next one takes up the task's work.
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        let deposed = self.deposed.clone();
+        tokio::spawn(async move {
+            if let Some(Err(_)) = deposed.run_until_cancelled(AssertUnwindSafe(task).catch_unwind()).await {
+                deposed.cancel();
+            }
+        });
+    }
+
+    pub fn gauges(&self) -> Gauges {
+        let farm = self.farm();
+        Gauges {
+            leading: true,
+            queued: farm.batches.values().map(Batch::queued).sum(),
+            clusters: farm.clusters.len(),
+            hosts: farm.hosts.values().map(Host::state).collect(),
+        }
+    }
+
+    /// Early in a term, waits for the agents that have yet to find this leader.
+    pub(super) async fn await_links(&self) {
+        let is_awaited = |host: &Host| host.link.is_none() && host.record.lost_at_s.is_none();
+        let all_linked = async {
+            loop {
+                let joined = self.joined.notified();
+                if !self.farm().hosts.values().any(is_awaited) {
+                    return;
+                }
+                joined.await;
+            }
+        };
+        if self.since.elapsed() < HEARTBEAT {
+            let _ = tokio::time::timeout_at(self.since + HEARTBEAT, all_linked).await;
+        }
+    }
+}

@@ -1,0 +1,254 @@
+//! A batch, and its record in the store.
+
+use super::{
+    kept::{Stored, kept_folder},
+    queue::Queue,
+    verdict::{CHUNK_VERDICTS, VerdictRecord, verdict_folders, verdict_key},
+};
+use crate::{
+    source::{self, Rank},
+    store::Write,
+};
+use base64::{Engine, prelude::BASE64_STANDARD};
+use lockstep_api::{self as api, BatchState, Error, ErrorKind, Outcome, SearchSettings, Submission};
+use lockstep_episode::{Episode, Source, derive_seed};
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+use std::{
+    collections::{BTreeMap, HashSet},
+    ops::Range,
+};
+use tokio::sync::watch;
+use tokio_util::task::TaskTracker;
+
+pub const CANCELLED: &str = "its batch was cancelled";
+pub const BATCH_FOLDER: &str = "batch/";
+/// A batch's record adds up the sweeps of only so many of its episodes, since it must fit under one key.
+pub const EPISODES_WITH_SWEEPS: u32 = 1000;
+
+#[derive(Serialize, Deserialize)]
+pub struct BatchRecord {
+    pub submission: String,
+    /// How many episodes the submission lists.
+    pub files: u32,
+    pub repeat: u32,
+    pub slots: u64,
+    #[serde(default)]
+    pub keep_warps: bool,
+    /// As earlier versions listed them, which can take more than etcd holds under a key.
+    #[serde(default)]
+    pub namesakes: Vec<u32>,
+    pub namesake_bits: Option<String>,
+    pub submitted_at_ns: u64,
+    /// A cancelled batch has ended only once its clusters have.
+    pub state: BatchState,
+    /// How many verdicts have each outcome. Until the batch ends, the store has more after those that this counts.
+    pub outcomes: BTreeMap<Outcome, u64>,
+    /// Of the same verdicts.
+    #[serde(default)]
+    pub sweeps: api::Sweeps,
+    pub search: Option<SearchSettings>,
+    /// Its source's note of how far it had got by then.
+    pub progress: Option<String>,
+    /// The digest of its source's last snapshot.
+    pub snapshot: Option<String>,
+    #[serde(default)]
+    pub snapshot_rank: Rank,
+    #[serde(default)]
+    pub snapshot_line: u64,
+    /// How many verdicts are in chunks.
+    #[serde(default)]
+    pub packed: u64,
+    pub ended_at_s: Option<u64>,
+    /// Its results are being deleted, and callers no longer see it.
+    pub removed: bool,
+}
+
+pub struct Batch {
+    pub record: BatchRecord,
+    /// Until the batch ends.
+    pub queue: Option<Queue>,
+    /// The digests of its episodes' files. For a batch that ended under an earlier leader, the sweeper looks them up.
+    pub uploads: Option<HashSet<String>>,
+    pub stored: Stored,
+    /// Why it can neither go on nor end by itself.
+    pub damage: Option<Error>,
+    /// An upload that has gone from the object store. Nothing is started until it is back.
+    pub lacks: Option<String>,
+    /// When this leader last kept one.
+    pub last_verdict: Option<tokio::time::Instant>,
+    /// Told of each verdict, and of the end.
+    pub progress: watch::Sender<()>,
+    /// The writes to its folder that are under way.
+    pub storing: TaskTracker,
+}
+
+pub fn batch_folder(id: &str, submitted_at_ns: u64) -> String {
+    format!("{id}-{submitted_at_ns}")
+}
+
+pub fn batch_key(id: &str) -> String {
+    format!("{BATCH_FOLDER}{id}")
+}
+
+pub fn unknown_batch(id: &str) -> Error {
+    ErrorKind::NotFound.because(format!("no batch has the id {id:?}"))
+}
+
+pub fn missing_upload(digest: &str) -> Error {
+    ErrorKind::Damaged.because(format!("the file {digest} is missing from the object store, or damaged"))
+}
+
+pub fn uploads_of(episodes: &mut [Episode]) -> HashSet<String> {
+    let sources = episodes.iter_mut().flat_map(Episode::sources_mut);
+    sources.filter_map(|source| if let Source::Stored(digest) = source { Some(digest.clone()) } else { None }).collect()
+}
+
+impl BatchRecord {
+    /// Notes what callers need to know of its submission.
+    pub fn note(&mut self, submission: &Submission) {
+        let (mut namesakes, mut bytes) = (RoaringBitmap::from_iter(submission.namesakes()), Vec::new());
+        namesakes.optimize();
+        namesakes.serialize_into(&mut bytes).expect("a vector takes any bytes");
+        (self.keep_warps, self.namesakes) = (submission.keep_warps, Vec::new());
+        self.namesake_bits = Some(BASE64_STANDARD.encode(bytes));
+    }
+
+    pub fn namesakes(&self) -> Vec<u32> {
+        let read = |bits| RoaringBitmap::deserialize_from(&BASE64_STANDARD.decode(bits).ok()?[..]).ok();
+        self.namesake_bits.as_ref().and_then(read).map_or_else(|| self.namesakes.clone(), Vec::from_iter)
+    }
+}
+
+impl Batch {
+    pub fn new(mut record: BatchRecord) -> Self {
+        // Formats 1 and 2 kept a search's snapshot there.
+        record.snapshot = record.snapshot.or(record.progress.take_if(|_| record.search.is_some()));
+        Self {
+            record,
+            queue: None,
+            uploads: None,
+            stored: Default::default(),
+            damage: None,
+            lacks: None,
+            last_verdict: None,
+            progress: watch::Sender::default(),
+            storing: TaskTracker::new(),
+        }
+    }
+
+    pub fn open(&mut self, id: &str, mut submission: Submission) -> &mut Queue {
+        let (seed, date_ns) = (derive_seed(self.record.submitted_at_ns, id), self.record.submitted_at_ns);
+        self.uploads = Some(uploads_of(&mut submission.episodes));
+        if self.record.namesake_bits.is_none() {
+            self.record.note(&submission);
+        }
+        let jobs = submission.jobs;
+        self.queue.insert(Queue::new(source::open(submission, seed, date_ns), jobs))
+    }
+
+    /// Whether it cannot end before one more snapshot is stored.
+    pub fn owes_snapshot(&self) -> bool {
+        self.queue.as_ref().is_some_and(|queue| queue.source.needs_snapshots())
+    }
+
+    pub fn kept(&self) -> u64 {
+        self.record.outcomes.values().sum()
+    }
+
+    pub fn is_stranded(&self) -> bool {
+        self.damage.is_some() && self.record.ended_at_s.is_none()
+    }
+
+    /// Its queue, if more is to be started from it.
+    pub fn running_queue(&self) -> Option<&Queue> {
+        self.queue.as_ref().filter(|queue| self.record.state == BatchState::Running && !queue.is_done())
+    }
+
+    pub fn may_have_work(&self) -> bool {
+        self.lacks.is_none() && self.running_queue().is_some_and(Queue::may_have_work)
+    }
+
+    pub fn queued(&self) -> u64 {
+        self.running_queue().map_or(0, Queue::queued)
+    }
+
+    /// Its place in the object store. A later batch may have the same id.
+    pub fn folder(&self, id: &str) -> String {
+        batch_folder(id, self.record.submitted_at_ns)
+    }
+
+    pub fn save(&mut self, id: &str) -> Write {
+        self.record.progress = self.queue.as_ref().and_then(|queue| queue.source.progress());
+        Write::put(batch_key(id), &self.record)
+    }
+
+    /// Names those of its clusters that do not count, whatever turns up of them in the object store.
+    pub fn void_folder(id: &str) -> String {
+        format!("void/{id}/")
+    }
+
+    /// The writes that take it out of the store.
+    pub fn erase(id: &str) -> Vec<Write> {
+        let folders = verdict_folders(id).into_iter().chain([kept_folder(id), Self::void_folder(id)]);
+        folders.map(|folder| Write::delete_under(&folder)).chain([Write::Delete(batch_key(id))]).collect()
+    }
+
+    pub fn describe(&self, id: &str) -> api::Batch {
+        let count = |outcome| self.record.outcomes.get(&outcome).copied().unwrap_or(0);
+        let lack = self.running_queue().and(self.lacks.as_deref()).map(missing_upload);
+        let damage = self.damage.as_ref().filter(|_| self.is_stranded()).or(lack.as_ref());
+        let damage = damage.map(|error| format!("it cannot go on: {error}"));
+        api::Batch {
+            id: id.to_owned(),
+            state: if self.owes_snapshot() { BatchState::Running } else { self.record.state },
+            episodes: self.record.slots,
+            repeat: self.record.repeat,
+            queued: self.queued(),
+            running: self.queue.as_ref().map_or(0, |queue| queue.running(self.record.state)),
+            passed: count(Outcome::Pass),
+            failed: count(Outcome::Fail),
+            timed_out: count(Outcome::Timeout),
+            incomplete: count(Outcome::Incomplete),
+            cluster_failed: count(Outcome::ClusterFailed),
+            untested: self.record.sweeps.flaws().filter(|_| self.record.state == BatchState::Finished).collect(),
+            search: self.record.search,
+            keep_warps: self.record.keep_warps,
+            namesakes: self.record.namesakes(),
+            waiting_for: damage
+                .or_else(|| self.queue.as_ref()?.unstored.clone())
+                .or_else(|| self.running_queue()?.waiting_for.clone()),
+        }
+    }
+
+    /// A cancel overrides how its search would end.
+    pub fn end_state(&self, otherwise: BatchState) -> BatchState {
+        if self.record.state == BatchState::Cancelled { BatchState::Cancelled } else { otherwise }
+    }
+
+    /// Gives the write that keeps one more verdict.
+    pub fn append(&mut self, id: &str, verdict: &VerdictRecord) -> Write {
+        let write = Write::put(verdict_key(id, self.kept()), verdict);
+        self.count(verdict);
+        self.last_verdict = Some(tokio::time::Instant::now());
+        self.progress.send_replace(());
+        write
+    }
+
+    pub fn count(&mut self, verdict: &VerdictRecord) {
+        *self.record.outcomes.entry(verdict.outcome).or_default() += 1;
+        if let (episode @ ..EPISODES_WITH_SWEEPS, Some(name)) = (verdict.slot.job % self.record.files, &verdict.name) {
+            self.record.sweeps.add(episode, name, &verdict.drawn);
+        }
+    }
+
+    /// The verdicts that fill chunks, and once it has ended all that are left.
+    pub fn to_pack(&self) -> Range<u64> {
+        let rest = if self.record.ended_at_s.is_some() { 0 } else { self.kept() % CHUNK_VERDICTS };
+        self.record.packed..self.kept() - rest
+    }
+
+    pub fn has_chunk_to_pack(&self) -> bool {
+        !self.record.removed && !self.is_stranded() && !self.to_pack().is_empty()
+    }
+}

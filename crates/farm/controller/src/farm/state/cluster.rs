@@ -1,0 +1,197 @@
+//! A cluster that is on hosts, from its launch to its ending.
+
+use super::{loss::Loss, reached::Reached, shared_read::SharedRead};
+use crate::source::Slot;
+use futures_util::future::{BoxFuture, Shared};
+use lockstep_api::{
+    ClusterId, Error, ErrorKind, Owner, Result,
+    link::{PartLoad, PartState},
+};
+use lockstep_episode::Episode;
+use lockstep_placing::{Demand, Kind};
+use serde::{Deserialize, Serialize};
+use std::{sync::Arc, time::Instant};
+use tokio_util::{sync::CancellationToken, task::TaskTracker};
+
+pub fn unknown_cluster(id: ClusterId) -> Error {
+    ErrorKind::NotFound.because(format!("no cluster has the id {id}"))
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Origin {
+    /// Started or forked by a caller, from the episode with this digest.
+    Caller {
+        episode: String,
+    },
+    Batch {
+        batch: String,
+        slot: Slot,
+    },
+}
+
+#[derive(Debug, PartialEq)]
+pub enum Standing {
+    Held(PartState),
+    Lost,
+}
+
+pub struct Part {
+    pub host: String,
+    pub standing: Standing,
+    pub load: PartLoad,
+}
+
+impl Part {
+    pub fn is_over(&self) -> bool {
+        matches!(self.standing, Standing::Lost | Standing::Held(PartState::Ended(_)))
+    }
+
+    pub fn has_guests(&self) -> bool {
+        matches!(self.standing, Standing::Held(PartState::Preparing | PartState::Running | PartState::Paused))
+    }
+}
+
+/// How far a cluster has come. It never goes back, and may leave the farm at any point.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Life {
+    /// Its parts say whether it is starting, running or paused.
+    OnHosts,
+    /// A part has ended, and has begun to hand in its output.
+    HandingIn,
+    /// Nothing more is to come from its parts, and its ending is being stored.
+    Closing,
+    /// The same, and its search has heard of that ending already, and wants the output that it withheld.
+    Wanted,
+}
+
+impl Life {
+    pub fn reach(&mut self, stage: Self) {
+        *self = stage.max(*self);
+    }
+
+    pub fn is_closing(self) -> bool {
+        self >= Self::Closing
+    }
+}
+
+pub struct Cluster {
+    pub origin: Origin,
+    pub episode: Arc<Episode>,
+    pub kind: Kind,
+    pub source: Option<ClusterId>,
+    /// It has a source, or was placed where a kept trunk can stand in for its boot.
+    pub is_copy: bool,
+    /// Names the sandbox whose limit on processes it shares with all that grew from one kept trunk.
+    pub kin: Option<ClusterId>,
+    /// Set for a replica that follows its head's recording, to where that ends.
+    pub horizon_ns: Option<u64>,
+    pub parts: Vec<Part>,
+    pub placed: Instant,
+    /// What it is charged until it has been measured.
+    pub expected: Demand,
+    pub reached: Reached,
+    /// What its record says that it has reached.
+    pub saved: Reached,
+    /// Ready once the store knows of it. A search's cluster is recorded only if it has results to store.
+    pub recorded: Option<Shared<BoxFuture<'static, Result<()>>>>,
+    /// The writes of its results that are under way.
+    pub storing: TaskTracker,
+    pub life: Life,
+    pub loss: Option<Loss>,
+    pub owner: Option<Owner>,
+    /// Why it is to end now, with the output that it has.
+    pub cut_off: Option<String>,
+    /// An earlier leader placed it, and may have stored its ending. That is ruled out once all its parts are heard to live.
+    pub inherited: bool,
+    /// For a caller's copy, this is cancelled once its fork is confirmed.
+    pub confirmed: Option<CancellationToken>,
+    pub status: Arc<SharedRead<lockstep_api::Cluster>>,
+    /// Cancelled when the cluster leaves the farm's state.
+    pub gone: CancellationToken,
+}
+
+impl Cluster {
+    pub fn new(origin: Origin, episode: Arc<Episode>, kind: Kind, hosts: Vec<String>, expected: Demand) -> Self {
+        let part = |host| Part { host, standing: Standing::Held(PartState::Preparing), load: PartLoad::default() };
+        let (parts, gone) = (hosts.into_iter().map(part).collect(), CancellationToken::new());
+        Self {
+            origin,
+            kind,
+            episode,
+            source: None,
+            is_copy: false,
+            status: Arc::default(),
+            kin: None,
+            horizon_ns: None,
+            parts,
+            placed: Instant::now(),
+            expected,
+            reached: Reached::default(),
+            saved: Reached::default(),
+            recorded: None,
+            storing: TaskTracker::new(),
+            life: Life::OnHosts,
+            loss: None,
+            owner: None,
+            cut_off: None,
+            inherited: false,
+            confirmed: None,
+            gone,
+        }
+    }
+
+    pub fn forked_from(self, source: ClusterId) -> Self {
+        Self { source: Some(source), is_copy: true, ..self }
+    }
+
+    pub fn batch(&self) -> Option<&str> {
+        if let Origin::Batch { batch, .. } = &self.origin { Some(batch) } else { None }
+    }
+
+    /// Whether a batch's branches grow from it.
+    pub fn is_trunk(&self) -> bool {
+        matches!(self.origin, Origin::Batch { slot, .. } if slot.branch.is_none()) && !self.episode.branches.is_empty()
+    }
+
+    pub fn is_preparing(&self) -> bool {
+        self.parts.iter().any(|part| part.standing == Standing::Held(PartState::Preparing))
+    }
+
+    pub fn is_alive(&self) -> bool {
+        self.parts.iter().all(|part| matches!(part.standing, Standing::Held(PartState::Running | PartState::Paused)))
+    }
+
+    pub fn hosts(&self) -> Vec<String> {
+        self.parts.iter().map(|part| part.host.clone()).collect()
+    }
+
+    pub fn part_on(&self, host: &str) -> Option<&Part> {
+        self.parts.iter().find(|part| part.host == host)
+    }
+
+    /// Its part on a host, unless that has been fenced.
+    pub fn part_on_mut(&mut self, host: &str) -> Option<&mut Part> {
+        self.parts.iter_mut().find(|part| part.host == host && part.standing != Standing::Lost)
+    }
+
+    pub fn is_paused(&self) -> bool {
+        self.loss.is_none() && self.parts.iter().all(|part| part.standing == Standing::Held(PartState::Paused))
+    }
+
+    /// What it uses left to itself, once every part has been measured.
+    pub fn measured(&self) -> Option<Demand> {
+        let is_running = |part: &Part| part.standing == Standing::Held(PartState::Running);
+        if matches!(self.origin, Origin::Caller { .. }) || !self.parts.iter().all(is_running) {
+            return None;
+        }
+        let cores = self.parts.iter().map(|part| part.load.busy_cores).sum::<Option<f64>>()?;
+        let size = self.size();
+        Some(Demand { cores, branch_bytes: self.source.map_or(0, |_| size.memory_bytes), ..size })
+    }
+
+    /// Its memory and processes, as its hosts last reported them.
+    pub fn size(&self) -> Demand {
+        let sum = |of: fn(&PartLoad) -> u64| self.parts.iter().map(|part| of(&part.load)).sum();
+        Demand { memory_bytes: sum(|load| load.memory_bytes), processes: sum(|load| load.processes), ..self.expected }
+    }
+}

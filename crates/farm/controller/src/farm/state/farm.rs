@@ -1,0 +1,113 @@
+//! Hosts, batches and clusters together.
+
+use super::{
+    agenda::Agenda,
+    batch::{Batch, unknown_batch},
+    cluster::{Cluster, Origin},
+    host::Host,
+    job::Open,
+    link::{Link, out_of_reach},
+    plan::Plan,
+    queue::Queue,
+    record::{ClusterRecord, Lease},
+    replica::Replica,
+    table::Clusters,
+    tracked::Tracked,
+    warmth::Warmth,
+};
+use lockstep_api::{ClusterId, Error, ErrorKind, Owner, Result, link::ToAgent};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+    time::Duration,
+};
+use tokio_util::task::TaskTracker;
+
+#[derive(Default)]
+pub struct Farm {
+    pub hosts: Tracked<String, Host>,
+    pub batches: Tracked<String, Batch>,
+    pub clusters: Clusters,
+    /// Callers' clusters that have ended, with the date, until they are removed.
+    pub ended: HashMap<ClusterId, u64>,
+    pub ended_uploads: HashMap<ClusterId, HashSet<String>>,
+    /// Callers' clusters whose episodes cannot be read from the object store. Their hosts keep them meanwhile.
+    pub stranded: HashMap<ClusterId, (ClusterRecord, Error)>,
+    /// The copies of each fork that an earlier leader left unconfirmed, while they are stranded.
+    pub doubted: Vec<Vec<ClusterId>>,
+    /// Callers' clusters that have an owner.
+    pub leases: HashMap<ClusterId, Lease>,
+    /// Clusters whose results are still to be deleted, with the writes that must end first.
+    pub discarded: HashMap<ClusterId, TaskTracker>,
+    /// Clusters that an earlier leader placed, and that nothing wants.
+    pub orphans: Vec<ClusterId>,
+    /// Those of each stranded batch. They run no more, but may have left verdicts among its objects.
+    pub unsettled: HashMap<String, Vec<(ClusterId, ClusterRecord)>>,
+    pub demands: lockstep_placing::Demands,
+    pub warmth: Warmth,
+    /// These two follow from the hosts, the batches and the clusters, as of the last call of [`Farm::plan`].
+    pub plan: Plan,
+    pub agenda: Agenda,
+}
+
+impl Farm {
+    pub fn lease(&mut self, id: ClusterId, owner: Option<Owner>) {
+        self.leases.extend(owner.map(|owner| (id, Lease { owner, unrenewed: Duration::ZERO })));
+    }
+
+    /// Only the object store can say that an id is unknown. One that is not here may have ended a moment ago.
+    pub fn cluster(&self, id: ClusterId) -> Result<&Cluster> {
+        self.clusters.get(&id).ok_or_else(|| ErrorKind::Conflict.because(format!("cluster {id} has ended")))
+    }
+
+    pub fn clusters_of(&self, batch: &str) -> Vec<ClusterId> {
+        self.clusters.of(batch).map(|(id, _)| id).collect()
+    }
+
+    pub fn link(&self, host: &str) -> Result<&Arc<Link>> {
+        self.hosts.get(host).and_then(|host| host.link.as_ref()).ok_or_else(|| out_of_reach(host))
+    }
+
+    /// Sends a message that need not arrive, since the agent is set right when it next connects.
+    pub fn tell(&self, host: &str, message: ToAgent) {
+        if let Ok(link) = self.link(host) {
+            link.send(message);
+        }
+    }
+
+    /// Whether a host has nothing from the queue that will end by itself, and so free its disk.
+    pub fn is_at_rest(&self, host: &str) -> bool {
+        let is_at_rest =
+            |cluster: &Cluster| cluster.batch().is_none() || cluster.is_paused() && cluster.source.is_none();
+        self.clusters.on(host).all(|(_, cluster)| is_at_rest(cluster))
+    }
+
+    pub fn clusters_on(&self, host: &str) -> Vec<ClusterId> {
+        self.clusters.on(host).map(|(id, _)| id).collect()
+    }
+
+    pub fn queue_mut(&mut self, batch: &str) -> Option<&mut Queue> {
+        self.batches.get_mut(batch)?.queue.as_mut()
+    }
+
+    pub fn batch(&self, id: &str) -> Result<&Batch> {
+        self.batches.get(id).filter(|batch| !batch.record.removed).ok_or_else(|| unknown_batch(id))
+    }
+
+    pub fn replica(&self, id: ClusterId) -> Option<&Replica> {
+        let Origin::Batch { batch, slot } = &self.clusters.get(&id).filter(|own| own.source.is_none())?.origin else {
+            return None;
+        };
+        self.batches.get(batch)?.queue.as_ref()?.open(*slot)?.replicas.iter().find(|replica| replica.cluster == id)
+    }
+
+    pub fn replica_mut(&mut self, id: ClusterId) -> Option<&mut Replica> {
+        self.job_of(id)?.replica_mut(id)
+    }
+
+    pub fn job_of(&mut self, id: ClusterId) -> Option<&mut Open> {
+        self.clusters.touch(id);
+        let Origin::Batch { batch, slot } = &self.clusters.get(&id)?.origin else { return None };
+        self.batches.get_mut(batch)?.queue.as_mut()?.open_mut(*slot)
+    }
+}

@@ -1,0 +1,131 @@
+//! What the leader knows of one agent.
+
+use super::{crowding::Crowding, link::Link};
+use crate::store::Write;
+use lockstep_api::{
+    self as api, HostState,
+    link::{Agent, LEAST_DISK_BYTES, Load, SILENCE},
+};
+use lockstep_placing::Offer;
+use serde::{Deserialize, Serialize};
+use std::{sync::Arc, time::Duration};
+
+pub const HOST_FOLDER: &str = "host/";
+
+#[derive(Serialize, Deserialize)]
+pub struct HostRecord {
+    pub agent: Agent,
+    pub draining: bool,
+    /// The date at which its lease ran out.
+    pub lost_at_s: Option<u64>,
+    /// One leader has seen it lost for as long as any is waited for. Dates are no measure of that, since they may be wrong.
+    #[serde(default)]
+    pub given_up: bool,
+}
+
+pub struct Host {
+    pub record: HostRecord,
+    pub link: Option<Arc<Link>>,
+    /// For how long the leader could have heard it, and has not.
+    pub silence: Duration,
+    /// It closed its link while it was still heard, as an agent that is killed does.
+    pub has_hung_up: bool,
+    /// Its last report, without the parts and the trunks.
+    pub load: Load,
+    pub crowding: Crowding,
+}
+
+pub fn host_key(name: &str) -> String {
+    format!("{HOST_FOLDER}{name}")
+}
+
+impl Host {
+    pub fn new(record: HostRecord) -> Self {
+        Self {
+            record,
+            link: None,
+            silence: Duration::ZERO,
+            has_hung_up: false,
+            load: Load::default(),
+            crowding: Crowding::default(),
+        }
+    }
+
+    pub fn save(&self) -> [Write; 1] {
+        [Write::put(host_key(&self.record.agent.name), &self.record)]
+    }
+
+    pub fn is_heard(&self) -> bool {
+        self.link.is_some() && self.silence < SILENCE
+    }
+
+    pub fn state(&self) -> HostState {
+        match self.record {
+            HostRecord { lost_at_s: Some(_), .. } => HostState::Lost,
+            _ if !self.is_heard() => HostState::Silent,
+            HostRecord { draining: true, .. } => HostState::Draining,
+            _ => HostState::Up,
+        }
+    }
+
+    pub fn offer(&self) -> Offer {
+        let Agent { machine, cores, memory_bytes, descriptors, .. } = self.record.agent;
+        let Load { available_memory_bytes: available_bytes, available_processes, group_processes, .. } = self.load;
+        let (most_parts, open, expected) = (self.crowding.most_parts(), self.is_open(), self.is_expected());
+        Offer {
+            machine,
+            cores,
+            memory_bytes,
+            available_bytes,
+            descriptors,
+            available_processes,
+            group_processes,
+            most_parts,
+            open,
+            expected,
+        }
+    }
+
+    /// Whether what it has can go on, and be forked.
+    pub fn can_work(&self) -> bool {
+        self.is_heard() && self.has_disk()
+    }
+
+    /// Whether it has too little disk for new work, though that disk takes writes.
+    pub fn is_cramped(&self) -> bool {
+        self.is_heard() && (1..LEAST_DISK_BYTES).contains(&self.load.available_disk_bytes)
+    }
+
+    /// Whether it may be given new work.
+    pub fn is_open(&self) -> bool {
+        self.can_work() && !self.record.draining
+    }
+
+    /// Whether it is open, or may soon be again.
+    pub fn is_expected(&self) -> bool {
+        self.record.lost_at_s.is_none() || !self.record.given_up
+    }
+
+    /// Names a host that is not open, and says why not.
+    pub fn why_closed(&self) -> String {
+        let why = match self.is_heard() && !self.has_disk() {
+            true => "has no disk that takes writes".to_owned(),
+            false => format!("is {}", api::word(self.state())),
+        };
+        format!("host {}, which {why}", self.record.agent.name)
+    }
+
+    pub fn has_disk(&self) -> bool {
+        self.load.available_disk_bytes >= LEAST_DISK_BYTES
+    }
+
+    pub fn is_on(&self, link: &Arc<Link>) -> bool {
+        self.link.as_ref().is_some_and(|current| Arc::ptr_eq(current, link))
+    }
+
+    pub fn unlink(&mut self) {
+        if let Some(link) = self.link.take() {
+            link.closed.cancel();
+        }
+    }
+}

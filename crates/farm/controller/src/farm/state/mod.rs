@@ -1,0 +1,54 @@
+//! All that is behind the leader's lock. Nothing here waits, or knows of the leader or its stores.
+
+mod agenda;
+mod backoff;
+mod batch;
+mod cluster;
+mod counting;
+mod crowding;
+mod farm;
+mod fitness;
+mod host;
+mod job;
+mod kept;
+mod link;
+mod loss;
+mod plan;
+mod queue;
+mod reached;
+mod record;
+mod replica;
+mod shared_read;
+mod shortage;
+mod status;
+mod table;
+mod tracked;
+mod trunk;
+mod verdict;
+mod warmth;
+
+pub use backoff::Backoff;
+pub use batch::{
+    BATCH_FOLDER, Batch, BatchRecord, CANCELLED, batch_folder, batch_key, missing_upload, unknown_batch, uploads_of,
+};
+pub use cluster::{Cluster, Life, Origin, Part, Standing, unknown_cluster};
+pub use farm::Farm;
+pub use fitness::Fitness;
+pub use host::{HOST_FOLDER, Host, HostRecord, host_key};
+pub use job::{Open, recording_folder};
+pub use kept::{digest_of, kept_folder, kept_key};
+pub use link::Link;
+pub use loss::Loss;
+pub use plan::{Allowed, Plan};
+pub use queue::{Queue, loss_folder, proven_folder};
+pub use reached::Reached;
+pub use record::{
+    CLUSTER_FOLDER, ClusterRecord, ENDED_FOLDER, ENDING_FOLDER, Lease, OWNER_FOLDER, cluster_key, ended_key,
+    ending_key, owner_key,
+};
+pub use replica::{Activity, Recording, Replica};
+pub use shared_read::STATUS_RETRY_GAP;
+#[cfg(test)]
+pub use tracked::USES;
+pub use verdict::{CHUNK_VERDICTS, VerdictRecord, by_chunk, chunk_key, verdict_folders, verdict_keys};
+pub use warmth::kin;

@@ -1,0 +1,80 @@
+//! The store's record of a cluster.
+
+use super::{
+    cluster::{Cluster, Origin},
+    reached::Reached,
+};
+use crate::store::Write;
+use lockstep_api::{ClusterId, Owner};
+use serde::{Deserialize, Serialize};
+use std::{collections::HashSet, time::Duration};
+
+pub const CLUSTER_FOLDER: &str = "cluster/";
+pub const ENDED_FOLDER: &str = "ended/";
+/// The term of each such cluster's ending. Earlier versions stored none.
+pub const ENDING_FOLDER: &str = "ending/";
+/// A cluster that is on hosts has its owner in its placement. One that has ended has it here.
+pub const OWNER_FOLDER: &str = "owner/";
+
+pub fn cluster_key(id: ClusterId) -> String {
+    format!("{CLUSTER_FOLDER}{id}")
+}
+
+pub fn ended_key(id: ClusterId) -> String {
+    format!("{ENDED_FOLDER}{id}")
+}
+
+pub fn ending_key(id: ClusterId) -> String {
+    format!("{ENDING_FOLDER}{id}")
+}
+
+pub fn owner_key(id: ClusterId) -> String {
+    format!("{OWNER_FOLDER}{id}")
+}
+
+pub struct Lease {
+    pub owner: Owner,
+    /// The time since its owner was heard from.
+    pub unrenewed: Duration,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ClusterRecord {
+    pub origin: Origin,
+    pub hosts: Vec<String>,
+    pub source: Option<ClusterId>,
+    #[serde(default)]
+    pub reached: Reached,
+    pub owner: Option<Owner>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub horizon_ns: Option<u64>,
+    /// Those of its hosts that have connected without it, while it is stranded.
+    #[serde(skip)]
+    pub lacking: HashSet<String>,
+}
+
+impl ClusterRecord {
+    /// Notes what a host says of it as it connects.
+    pub fn note_holding(&mut self, host: &str, is_held: bool) {
+        if is_held {
+            self.lacking.remove(host);
+        } else if self.hosts.iter().any(|own| own == host) {
+            self.lacking.insert(host.to_owned());
+        }
+    }
+
+    /// The hosts that may still have it.
+    pub fn holders(&self) -> impl Iterator<Item = &String> {
+        self.hosts.iter().filter(|host| !self.lacking.contains(*host))
+    }
+}
+
+impl Cluster {
+    pub fn save(&mut self, id: ClusterId) -> [Write; 1] {
+        self.saved = self.reached;
+        let (origin, hosts, owner) = (self.origin.clone(), self.hosts(), self.owner.clone());
+        let Self { source, reached, horizon_ns, .. } = *self;
+        let lacking = HashSet::new();
+        [Write::put(cluster_key(id), &ClusterRecord { origin, hosts, source, reached, owner, horizon_ns, lacking })]
+    }
+}

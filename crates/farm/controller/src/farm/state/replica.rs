@@ -1,0 +1,77 @@
+//! A cluster that runs a trunk, and the recording that it may follow.
+
+use lockstep_api::ClusterId;
+use lockstep_episode::Source;
+use serde::{Deserialize, Serialize};
+
+/// What other hosts need to run a trunk.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Recording {
+    None,
+    /// The head must stay where it is meanwhile.
+    Taking,
+    Stored {
+        upload: Source,
+        until_ns: u64,
+        /// The seed and date that the head booted with, which are another job's if it is a copy of a kept trunk.
+        #[serde(default)]
+        boot: Option<(u64, u64)>,
+    },
+    /// The trunk cannot be replayed, so its branches stay where it ran.
+    Impossible,
+}
+
+impl Recording {
+    pub fn digest(&self) -> Option<&String> {
+        if let Self::Stored { upload: Source::Stored(digest), .. } = self { Some(digest) } else { None }
+    }
+}
+
+/// A cluster that runs a trunk.
+#[derive(Clone, Copy, Debug)]
+pub struct Replica {
+    pub cluster: ClusterId,
+    /// Where it is paused, or will be.
+    pub at_ns: u64,
+    /// Where the recording that it follows ends. A head has none.
+    pub horizon_ns: Option<u64>,
+    pub activity: Activity,
+    /// Its branches keep failing on its hosts, or those are being drained, so the trunk is to run on others.
+    pub shunned: bool,
+    /// It was last forked on a host with little disk, so it is given up if a branch is lost.
+    pub is_cramped: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Activity {
+    /// An earlier leader placed it, and it has not been asked where it is.
+    Unknown,
+    /// It has been asked, and will say once it pauses.
+    Locating,
+    Moving,
+    Forking,
+    Idle,
+}
+
+impl Replica {
+    pub fn heading_for(cluster: ClusterId, at_ns: u64) -> Self {
+        Self { cluster, at_ns, horizon_ns: None, activity: Activity::Moving, shunned: false, is_cramped: false }
+    }
+
+    pub fn inherited(cluster: ClusterId, horizon_ns: Option<u64>) -> Self {
+        Self { activity: Activity::Unknown, horizon_ns, ..Self::heading_for(cluster, 0) }
+    }
+
+    /// Where it was sent, unless only an earlier leader knew.
+    pub fn goal_ns(&self) -> Option<u64> {
+        (!matches!(self.activity, Activity::Unknown | Activity::Locating)).then_some(self.at_ns)
+    }
+
+    pub fn can_reach(&self, at_ns: u64) -> bool {
+        (self.at_ns..=self.horizon_ns.unwrap_or(u64::MAX)).contains(&at_ns)
+    }
+
+    pub fn is_paused(&self) -> bool {
+        matches!(self.activity, Activity::Forking | Activity::Idle)
+    }
+}

@@ -1,0 +1,50 @@
+//! A verdict as the store has it.
+
+use super::loss::Loss;
+use crate::source::Slot;
+use lockstep_api::{ClusterId, DrawnFaults, Outcome};
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+
+/// Only a batch's last chunk has fewer.
+pub const CHUNK_VERDICTS: u64 = 1000;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct VerdictRecord {
+    pub slot: Slot,
+    pub outcome: Outcome,
+    pub cluster: ClusterId,
+    /// Of the leader that stored the cluster's ending.
+    pub term: u64,
+    /// A branch whose trunk ended before the fork has the trunk's report, under this name.
+    pub name: Option<String>,
+    /// The attempts that such a branch had lost itself.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub losses: Vec<Loss>,
+    #[serde(default, skip_serializing_if = "DrawnFaults::is_empty")]
+    pub drawn: DrawnFaults,
+}
+
+/// The keys of a batch's verdicts and chunks are in these.
+pub fn verdict_folders(id: &str) -> [String; 2] {
+    [format!("verdict/{id}/"), format!("chunk/{id}/")]
+}
+
+pub fn verdict_key(id: &str, seq: u64) -> String {
+    format!("verdict/{id}/{seq:07}")
+}
+
+pub fn verdict_keys(id: &str, seqs: &Range<u64>) -> Range<String> {
+    verdict_key(id, seqs.start)..verdict_key(id, seqs.end)
+}
+
+pub fn chunk_key(id: &str, seq: u64) -> String {
+    format!("chunk/{id}/{}", seq / CHUNK_VERDICTS)
+}
+
+/// Splits verdicts' numbers where chunks meet.
+pub fn by_chunk(seqs: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+    let chunks = seqs.start / CHUNK_VERDICTS..seqs.end.div_ceil(CHUNK_VERDICTS);
+    let within = move |chunk| seqs.start.max(chunk * CHUNK_VERDICTS)..seqs.end.min((chunk + 1) * CHUNK_VERDICTS);
+    chunks.map(within).filter(|seqs| !seqs.is_empty())
+}
