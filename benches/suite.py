@@ -6,6 +6,7 @@ A sixth have no `fork_at`, and the others fork at one of two times for their sha
 Other flags go to `lockstep run`. The exit code is 1 unless every verdict is right.
 """
 
+import contextlib
 import json
 import os
 import random
@@ -22,6 +23,7 @@ from typing import Any
 from harness import GUESTS, REPOSITORY, episode_text, flags
 
 SECONDS = 540
+SAMPLE_SECONDS = 10
 KINDS = ("eviction", "rollout", "volumes", "writes", "jobs", "scaling")
 # How a driver ends if all is as it should be, but its settings ask for something else.
 INTENDED_FAILURE = "driver exited with 7"
@@ -125,11 +127,31 @@ def write_suite(folder: Path, files: int, seed: int) -> dict[str, bool]:
     return meant_to_fail
 
 
+def idle_seconds() -> float:
+    """Of the cores that this process may use, since the machine booted."""
+    own = {f"cpu{core}" for core in os.sched_getaffinity(0)}
+    rows = [line.split() for line in Path("/proc/stat").read_text().splitlines()]
+    return sum(int(row[4]) + int(row[5]) for row in rows if row[0] in own) / os.sysconf("SC_CLK_TCK") / len(own)
+
+
+def run_watched(command: list[str], folder: Path, env: dict[str, str]) -> tuple[bytes, list[int]]:
+    """Gives what a command printed, and how busy the cores were in each `SAMPLE_SECONDS`, in percent."""
+    busy = []
+    with subprocess.Popen(command, cwd=folder, env=env, stdout=subprocess.PIPE) as process:
+        while True:
+            began, idle, printed = time.monotonic(), idle_seconds(), None
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                printed = process.communicate(timeout=SAMPLE_SECONDS)[0]
+            busy.append(round(100 - 100 * (idle_seconds() - idle) / (time.monotonic() - began)))
+            if printed is not None:
+                return printed, busy
+
+
 def main() -> int:
     parser = flags(__doc__)
     parser.add_argument("--files", type=int, default=96)
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--keep", type=Path, help="a new folder for the files and the results of those that fail")
+    parser.add_argument("--keep", type=Path, help="a new folder for the files, their reports, and the results of those that fail")
     parser.add_argument("--write-only", action="store_true", help="with --keep: run nothing")
     options, run_flags = parser.parse_known_args()
     with tempfile.TemporaryDirectory() as scratch:
@@ -146,9 +168,10 @@ def main() -> int:
             *run_flags,
         ]
         env = os.environ | {"XDG_CACHE_HOME": f"{scratch}/cache"}
-        began = time.monotonic()
-        printed = subprocess.run(command, cwd=folder, env=env, stdout=subprocess.PIPE, check=False).stdout
-        seconds = time.monotonic() - began
+        began, idle = time.monotonic(), idle_seconds()
+        printed, timeline = run_watched(command, folder, env)
+        seconds, idle = time.monotonic() - began, idle_seconds() - idle
+        (folder / "reports.jsonl").write_bytes(printed)
     reports = {report["name"].partition(".")[0]: report for report in map(json.loads, printed.splitlines())}
     wrong = {}
     for name, fails in meant_to_fail.items():
@@ -162,6 +185,7 @@ def main() -> int:
         "right": right,
         "lost_attempts": sum(report["attempts"] - 1 for report in reports.values()),
         "own_seconds": {"sum": round(sum(own_seconds)), "median": round(statistics.median(own_seconds), 1)},
+        "busy_percent": {"mean": round(100 - 100 * idle / seconds), "timeline": timeline},
         "seconds": round(seconds, 1),
         "episodes_an_hour": round(right * 3600 / seconds),
     }
