@@ -151,7 +151,7 @@ def main() -> int:
     parser = flags(__doc__)
     parser.add_argument("--files", type=int, default=96)
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--keep", type=Path, help="a new folder for the files, their reports, and the results of those that fail")
+    parser.add_argument("--keep", type=Path, help="a new folder for the files, their reports and failed results")
     parser.add_argument("--write-only", action="store_true", help="with --keep: run nothing")
     options, run_flags = parser.parse_known_args()
     with tempfile.TemporaryDirectory() as scratch:

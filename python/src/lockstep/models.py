@@ -62,6 +62,7 @@ class Report(BaseModel, frozen=True):
     cluster_seconds: float
     wall_seconds: float
     shared_seconds: float = 0
+    boot: str | None = None
     warps: int
     idle_seconds: float
     skipped_seconds: float

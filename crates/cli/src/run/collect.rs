@@ -193,10 +193,15 @@ fn branch_alone(folder: &Path, submitted: Option<&Episode>, branch: u32) -> Resu
     let Some((submitted, branch)) =
         submitted.and_then(|episode| Some((episode, episode.branches.get(branch as usize)?)))
     else {
-        return Some(ran).filter(|ran| !ran.as_branch.is_empty()).ok_or("it ended before its fork");
+        return Some(ran)
+            .filter(|ran| ran.as_branch.iter().any(|fork| !fork.is_to_own_seed()))
+            .ok_or("it ended before its fork");
     };
     // A trunk that ended before the fork never heard of the branch's faults.
     let mut alone = submitted.only_branch(branch);
-    alone.as_branch.iter_mut().zip(ran.as_branch).for_each(|(fork, taken)| fork.seed = taken.seed);
+    let (shared, own): (Vec<_>, Vec<_>) = ran.as_branch.into_iter().partition(|fork| fork.is_to_own_seed());
+    alone.as_branch.retain(|fork| !fork.is_to_own_seed());
+    alone.as_branch.iter_mut().zip(own).for_each(|(fork, taken)| fork.seed = taken.seed);
+    alone.as_branch.splice(..0, shared);
     Ok(Episode { members: ran.members, seed: ran.seed, date_ns: ran.date_ns, ..alone })
 }

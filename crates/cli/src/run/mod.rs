@@ -89,7 +89,7 @@ pub struct Run {
     repeat: Option<u32>,
     // It gains a new draw of the boot's own races. Off, since each episode then pays for a boot, which is most of a kubeadm
     // episode. Turn it on to hunt a fault that comes before `fork_at`: journal/kept-trunks.md.
-    /// Boot anew, where a trunk that the farm has kept would serve
+    /// Boot each episode, where another's run or a trunk that the farm has kept would serve
     #[arg(long)]
     fresh: bool,
     // Off, since a log can have millions of lines, and no verdict needs it. That cost was not measured. Turn it on to

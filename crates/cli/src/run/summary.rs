@@ -11,7 +11,7 @@ use lockstep_api::{ClusterId, Outcome, Report, Sweeps, word};
 use lockstep_episode::Episode;
 use lockstep_record::KILLED_CODE;
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     io::{self, Write},
     path::Path,
     time::Instant,
@@ -173,6 +173,7 @@ pub struct Summary {
     damaged: u64,
     counts: BTreeMap<Outcome, u64>,
     cluster_seconds: f64,
+    boots: BTreeSet<String>,
     started: Instant,
     /// Why the first episode that no host would start was refused.
     refusal: Option<String>,
@@ -194,6 +195,7 @@ impl Summary {
             damaged: 0,
             counts: BTreeMap::new(),
             cluster_seconds: 0.0,
+            boots: BTreeSet::new(),
             started: Instant::now(),
             refusal: None,
             with_notices: 0,
@@ -213,6 +215,7 @@ impl Summary {
                 finished.report.reason.as_ref().map(|why| harmless(&format!("{}: {why}", finished.title)).to_string());
         }
         self.cluster_seconds += finished.report.cluster_seconds;
+        self.boots.extend(finished.report.boot.clone());
         let (passed, is_large) = (outcome == Outcome::Pass, self.expected > PASSES_LISTED);
         let (noticed, retried) = (passed && !finished.report.notices.is_empty(), !finished.report.retries.is_empty());
         self.with_notices += u64::from(noticed);
@@ -255,7 +258,9 @@ impl Summary {
             let mut counts = counts.chain(attempts.map(|(count, what)| format!("{count} {what}")));
             let (covered, took) = (seconds(self.cluster_seconds), seconds(self.started.elapsed().as_secs_f64()));
             let (counts, out) = (counts.join(", "), out.display());
-            writeln!(io::stdout(), "{counts}: {covered} of cluster time in {took}. Results are in {out}")?;
+            let boots =
+                if done > 1 { format!(", from {}", counted(self.boots.len() as u64, "boot")) } else { "".into() };
+            writeln!(io::stdout(), "{counts}: {covered} of cluster time in {took}{boots}. Results are in {out}")?;
         }
         if self.damaged > 0 {
             let (damaged, all) = (self.damaged, self.expected);

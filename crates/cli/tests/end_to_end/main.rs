@@ -73,6 +73,7 @@ mod result_folders;
 mod result_moves;
 mod run;
 mod search;
+mod shared_pasts;
 mod short_work;
 mod signal_faults;
 mod small_disks;

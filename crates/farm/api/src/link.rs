@@ -8,7 +8,7 @@
 
 use crate::{ClusterId, ErrorKind, LogQuery, MemberState, Outcome, Record, Result};
 use bytes::Bytes;
-use lockstep_episode::{Action, Branch, Episode, PrefixKey};
+use lockstep_episode::{Action, Branch, Episode, PrefixKey, SharedPoint};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{net::SocketAddr, time::Duration};
 
@@ -117,12 +117,19 @@ pub struct KeptTrunk {
 }
 
 /// What an episode asks of a kept trunk.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Prefix {
-    pub key: PrefixKey,
+    /// In time order. It starts at the last that has a trunk, and leaves one at each later point that is wanted.
+    pub points: Vec<SharedPoint>,
     pub branches: u32,
     /// Set if it follows a recording. The latest trunk along that serves it, and trunks are kept at these times, in order.
     pub stops_ns: Option<[u64; 2]>,
+}
+
+impl Prefix {
+    pub fn has(&self, key: PrefixKey) -> bool {
+        self.points.iter().any(|point| point.key == key)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -154,8 +161,8 @@ pub enum Request {
     Prepare(Box<LaunchSpec>),
     /// Starts a part, once every part is prepared.
     Launch,
-    /// Keeps a copy of a part that has a prefix and is paused at its fork. A refusal says why it cannot serve others.
-    KeepTrunk,
+    /// Answers once a part has passed this point of its prefix. A refusal says why it has left no trunk there.
+    AwaitTrunk(PrefixKey),
     Command(Command),
     /// Answers once the part is not running, or runs only for commands, connections and holds.
     Settle,
@@ -238,9 +245,9 @@ pub struct LaunchSpec {
     pub keeping: Keeping,
     /// A caller started it, and may ask for any fault.
     pub steered: bool,
-    /// A kept trunk with this prefix may stand in for the run up to `until_ns`.
+    /// A kept trunk with this prefix may stand in for the first part of the run.
     pub prefix: Option<Prefix>,
-    /// The seed from which its branches derive theirs, if its trunk may have booted with another.
+    /// Its seed, or that from which its branches derive theirs, if it may have booted with another.
     pub own_seed: Option<u64>,
 }
 

@@ -24,6 +24,9 @@ pub struct Report {
     /// The real time of a prefix that other verdicts share, which `wall_seconds` leaves out.
     #[serde(default)]
     pub shared_seconds: f64,
+    /// The id of the cluster that booted. Verdicts that grew from one boot have the same.
+    #[serde(default)]
+    pub boot: Option<String>,
     pub warps: u64,
     /// The cluster time in which all members were idle.
     pub idle_seconds: f64,
@@ -182,6 +185,7 @@ impl Report {
             cluster_seconds: seconds(record.clock_ns),
             wall_seconds: seconds(record.wall_ns.saturating_sub(record.shared_ns)),
             shared_seconds: seconds(record.shared_ns),
+            boot: record.boot.clone(),
             warps: record.warps,
             idle_seconds: seconds(record.idle_ns),
             skipped_seconds: seconds(record.skipped_ns),

@@ -11,6 +11,7 @@ mod mute;
 mod outline;
 mod prefix;
 mod seed;
+mod sharing;
 mod signal;
 mod suggest;
 mod sweep;
@@ -27,6 +28,7 @@ pub use model::{
 pub use mute::{MAX_MUTES, mutes};
 pub use prefix::PrefixKey;
 pub use seed::{branch_seed, derive_seed, repeat_seed, trunk_seed};
+pub use sharing::{Share, SharedPoint, plan_sharing};
 pub use signal::Signal;
 pub use sweep::{Span, Sweep, SweepAction, time_within};
 pub use upgrade::guess_tables;

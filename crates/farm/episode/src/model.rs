@@ -1,6 +1,6 @@
 //! The resolved episode. It uses only plain serde shapes, so that JSON and binary formats can both carry it.
 
-use crate::{Action, Fault, FaultError, Sweep, limits, trunk_seed};
+use crate::{Action, Fault, FaultError, Sweep, branch_seed, limits, trunk_seed};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::BTreeMap,
@@ -54,7 +54,7 @@ pub struct Episode {
     pub members: Vec<Member>,
     /// In time order; equal times keep the file's order. Those after the fork happen in every branch.
     pub faults: Vec<Fault>,
-    /// When the branches are forked. Without it, each is forked just before its first fault.
+    /// When the branches are forked, and how far other episodes may share the run. Without it, each branch is forked just before its first fault.
     pub fork_at_ns: Option<u64>,
     pub branches: Vec<Branch>,
     /// The rules by which branches were drawn, for a search to go by.
@@ -98,6 +98,29 @@ pub struct ForkPoint {
     /// The seed from which the branch derives its own, if that is not the one that the run had until then.
     #[serde(default)]
     pub seed: Option<u64>,
+}
+
+impl ForkPoint {
+    /// No caller's copy has this name, since those are named by their clusters' ids.
+    const OWN_SEED: &str = "own-seed";
+
+    /// Where a run that began as another episode goes from one seed to its own. That makes it no branch.
+    /// It has the bits in which the two differ, so that another seed at the boot gives other chance from here on too.
+    pub fn to_own_seed([from, own]: [u64; 2], at_ns: u64, after_faults: u32) -> Self {
+        Self { at_ns, name: Self::OWN_SEED.to_owned(), after_faults, unnamed: true, seed: Some(from ^ own) }
+    }
+
+    pub fn is_to_own_seed(&self) -> bool {
+        self.unnamed && self.name == Self::OWN_SEED
+    }
+
+    /// The seed from here on, of a run that has had this one.
+    pub fn next_seed(&self, seed: u64) -> u64 {
+        match self.is_to_own_seed() {
+            true => seed ^ self.seed.unwrap_or(0),
+            false => branch_seed(self.seed.unwrap_or(seed), &self.name),
+        }
+    }
 }
 
 /// What computing costs in cluster time.

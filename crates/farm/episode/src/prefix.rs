@@ -1,4 +1,4 @@
-//! The part of a run that comes before `fork_at`, which other episodes may have in common with it.
+//! The first part of a run, which other episodes may have in common with it.
 
 use crate::{Computing, Episode, Member};
 use serde::{Deserialize, Serialize};
@@ -7,6 +7,86 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct PrefixKey(pub [u8; 32]);
 
+fn digest(value: &impl Serialize) -> [u8; 32] {
+    blake3::hash(&serde_json::to_vec(value).expect("an episode is plain data")).into()
+}
+
+/// What an episode may share with others. Those that part ways sooner come first in order.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Past {
+    /// A digest of what holds from the start.
+    settings: [u8; 32],
+    /// A digest of each boot and fault, with the first time at which a pause has that behind it. The last has no
+    /// digest: from then on the run is its own.
+    changes: Vec<(u64, Option<[u8; 32]>)>,
+    /// A trunk at a `fork_at` serves those that have none too.
+    has_no_fork_at: bool,
+    limit_ns: u64,
+}
+
+impl Past {
+    pub fn of(episode: &Episode) -> Option<Self> {
+        let first_fault_ns = episode.faults.first().map_or(u64::MAX, |fault| fault.at_ns);
+        let forks_ns = episode.branches.iter().map(|branch| episode.fork_time_ns(branch) + 1);
+        let own_ns = episode.fork_at_ns.map_or_else(|| forks_ns.fold(first_fault_ns, u64::min), |fork_ns| fork_ns + 1);
+        let faults = episode.faults.iter().take_while(|fault| fault.at_ns < own_ns);
+        let mut hit = faults.clone().filter_map(|fault| episode.members.get(usize::from(fault.action.member()?)));
+        // With free computing the reported seed must name the whole run, and a borrowed boot would have another.
+        let is_named = episode.computing == Computing::Free && episode.seed.is_none();
+        if is_named || episode.is_derived() || !episode.is_on_one_host() || hit.any(|member| episode.is_late(member)) {
+            return None;
+        }
+        let early = episode.members.iter().filter(|member| member.start_ns + 1 < own_ns);
+        let boots = early.map(|member| (member.start_ns + 1, Some(digest(member))));
+        let faults = faults.map(|fault| (fault.at_ns, Some(digest(fault))));
+        let mut changes = Vec::from_iter(boots.chain(faults).chain([(own_ns, None)]));
+        changes.sort_by_key(|(from_ns, _)| *from_ns);
+        let unstarted = |Member { name, table, verdict, .. }: &Member| Member {
+            table: table.clone(),
+            verdict: *verdict,
+            ..Member::new(name, [""; 0])
+        };
+        // It names what is left out, so a new setting is in the key until someone knows better.
+        let (name, limit_ns, faults, fork_at_ns, branches, sweeps, signs, as_branch, follow) = Default::default();
+        let (members, mute) = (episode.members.iter().map(unstarted).collect(), episode.mute.clone());
+        let settings = digest(&Episode {
+            name,
+            limit_ns,
+            members,
+            faults,
+            fork_at_ns,
+            branches,
+            sweeps,
+            signs,
+            as_branch,
+            follow,
+            mute,
+            ..*episode
+        });
+        Some(Self { settings, changes, has_no_fork_at: episode.fork_at_ns.is_none(), limit_ns: episode.limit_ns })
+    }
+
+    /// Runs whose `kind` differs never stand in for each other.
+    pub fn key(&self, at_ns: u64, kind: impl Serialize) -> PrefixKey {
+        let behind = &self.changes[..self.changes.partition_point(|(from_ns, _)| *from_ns <= at_ns)];
+        PrefixKey(digest(&(self.settings, behind, at_ns, kind)))
+    }
+
+    /// The last time at which one paused run could go on as either. Two that never part ways do so at their last boot.
+    pub fn common_ns(&self, other: &Self) -> u64 {
+        if self.settings != other.settings {
+            return 0;
+        }
+        let same = self.changes.iter().zip(&other.changes).take_while(|(own, other)| own == other && own.1.is_some());
+        let same = same.count();
+        let apart_ns = match self.changes[same].0.min(other.changes[same].0) {
+            u64::MAX => self.changes[..same].last().map_or(0, |(from_ns, _)| *from_ns),
+            apart_ns => apart_ns,
+        };
+        apart_ns.min(self.limit_ns).min(other.limit_ns).saturating_sub(1)
+    }
+}
+
 impl Episode {
     /// Whether a member starts too late to be part of the prefix.
     pub fn is_late(&self, member: &Member) -> bool {
@@ -14,37 +94,8 @@ impl Episode {
     }
 
     /// Only a cluster on one host is kept, so one that asks to be spread has no key.
-    fn key_of(&self, past: &impl Serialize) -> Option<PrefixKey> {
-        let bytes = serde_json::to_vec(past).ok().filter(|_| self.spread.unwrap_or(1) == 1)?;
-        Some(PrefixKey(blake3::hash(&bytes).into()))
-    }
-
-    /// The key of one of its trunks, if another episode's run may stand in for that.
-    pub fn prefix_key(&self, trunk: u16) -> Option<PrefixKey> {
-        let fork_ns = self.fork_at_ns?;
-        let is_late = |member: &Member| self.is_late(member);
-        let faults: Vec<_> = self.faults.iter().filter(|fault| fault.at_ns <= fork_ns).cloned().collect();
-        let mut hit = faults.iter().filter_map(|fault| self.members.get(usize::from(fault.action.member()?)));
-        // With free computing the reported seed must name the whole run, and a borrowed boot would have another.
-        let is_named = self.computing == Computing::Free && self.seed.is_none();
-        let is_plain = self.follow.is_none() && self.as_branch.is_empty();
-        if is_named || !is_plain || hit.any(is_late) {
-            return None;
-        }
-        let member = |member: &Member| match is_late(member) {
-            true => {
-                let (table, verdict) = (member.table.clone(), member.verdict);
-                Member { table, verdict, start_ns: fork_ns, ..Member::new(&member.name, [""; 0]) }
-            }
-            false => member.clone(),
-        };
-        // It names what is left out, so a new setting is in the key until someone knows better.
-        let (name, members, branches, sweeps) =
-            (String::new(), self.members.iter().map(member).collect(), Vec::new(), Vec::new());
-        let (limit_ns, signs, as_branch, follow, mute) = (0, false, Vec::new(), None, self.mute.clone());
-        let prefix =
-            Self { name, limit_ns, members, faults, branches, sweeps, signs, as_branch, follow, mute, ..*self };
-        self.key_of(&(prefix, trunk))
+    fn is_on_one_host(&self) -> bool {
+        self.spread.unwrap_or(1) == 1
     }
 
     /// The key of the runs that follow recordings of one boot, whatever their faults and forks. It must have its seed and
@@ -52,7 +103,7 @@ impl Episode {
     pub fn boot_key(&self, boot: u32) -> Option<PrefixKey> {
         let (name, faults, fork_at_ns, branches, sweeps, as_branch, follow) = Default::default();
         let booted = Self { name, faults, fork_at_ns, branches, sweeps, as_branch, follow, ..self.clone() };
-        self.key_of(&("boot", booted, boot))
+        self.is_on_one_host().then(|| PrefixKey(digest(&("boot", booted, boot))))
     }
 }
 
@@ -67,6 +118,12 @@ mod tests {
         episode.fork_at_ns = Some(10);
         change(&mut episode);
         episode
+    }
+
+    impl Episode {
+        fn prefix_key(&self, trunk: u16) -> Option<PrefixKey> {
+            Some(self.fork_point(trunk)?.key)
+        }
     }
 
     fn file() -> GuestFile {

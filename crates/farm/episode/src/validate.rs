@@ -57,7 +57,7 @@ impl Episode {
             self.check_member(member, &mut names)?;
         }
         self.check_faults(&self.faults, 0)?;
-        self.check_fork()?;
+        check_branch_count(self.branches.len())?;
         self.sweeps.iter().try_for_each(|sweep| sweep.check(self))?;
         let mut names = HashSet::new();
         for branch in &self.branches {
@@ -107,17 +107,6 @@ impl Episode {
             );
         }
         self.fork_at_ns.map_or(Ok(()), |at_ns| self.check_within_limit("fork_at", at_ns))
-    }
-
-    fn check_fork(&self) -> Result<(), Invalid> {
-        let branches = self.branches.len();
-        require!(
-            branches > 0 || !self.sweeps.is_empty() || self.fork_at_ns.is_none(),
-            "fork_at",
-            "`fork_at` has no branches",
-            "add a [[branch]] or a [[sweep]]"
-        );
-        check_branch_count(branches)
     }
 
     pub(crate) fn check_member(&self, member: &Member, taken: &mut HashSet<String>) -> Result<(), Invalid> {

@@ -59,6 +59,9 @@ pub struct Record {
     /// The part of that which its trunk took, if other verdicts grow from that too.
     #[serde(default)]
     pub shared_ns: u64,
+    /// The cluster that booted. It is the same for all that grew from that boot.
+    #[serde(default)]
+    pub boot: Option<String>,
     #[serde(default)]
     pub real_time: RealTime,
     pub warps: u64,
@@ -333,6 +336,7 @@ impl Record {
         self.clock_ns = self.clock_ns.max(other.clock_ns);
         self.wall_ns = self.wall_ns.max(other.wall_ns);
         self.shared_ns = self.shared_ns.max(other.shared_ns);
+        self.boot = self.boot.or(other.boot);
         self.real_time.merge(other.real_time);
         self.warps = self.warps.max(other.warps);
         self.skipped_ns = self.skipped_ns.max(other.skipped_ns);

@@ -510,7 +510,12 @@ async fn a_trunks_recording_is_in_use_under_its_own_leader_and_the_next() {
         let id = add_trunk(leader).await;
         let mut write = None;
         if let Some(open) = leader.farm().job_of(id) {
-            open.recording = Recording::Stored { upload: Source::Stored(digest.clone()), until_ns: 1, boot: None };
+            open.recording = Recording::Stored {
+                upload: Source::Stored(digest.clone()),
+                until_ns: 1,
+                boot: None,
+                forks: Vec::new(),
+            };
             write = Some(open.save_recording(BATCH));
         }
         leader.discard(&mut leader.farm(), id, Vec::from_iter(write));

@@ -3,7 +3,7 @@
 use super::{Job, Keep, Saved, Slot, Source};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use lockstep_api::{ClusterId, ErrorKind, Record, Result, link::Keeping};
-use lockstep_episode::{Episode, derive_seed, repeat_seed, trunk_seed};
+use lockstep_episode::{Episode, Share, derive_seed, plan_sharing, repeat_seed, trunk_seed};
 use roaring::RoaringBitmap;
 use std::{
     collections::{BTreeMap, HashSet},
@@ -24,9 +24,12 @@ pub struct Fixed {
     keeping: Keeping,
     /// Every trunk boots, even where a kept one would serve.
     fresh: bool,
+    /// The episodes in the order in which they start, and for each episode its place in that.
+    shares: Vec<Share>,
+    ranks: Vec<u32>,
     /// The slots that have a verdict, by [`Fixed::number`].
     done: RoaringBitmap,
-    /// The first job and trunk that have not been given.
+    /// The first rank and trunk that have not been given.
     cursor: (u32, u32),
     resumed: HashSet<Slot>,
     /// How many slots have been given and not heard of.
@@ -34,7 +37,11 @@ pub struct Fixed {
 }
 
 impl Fixed {
-    pub fn new(episodes: Vec<Episode>, repeat: u32, seed: u64, date_ns: u64, keeping: Keeping) -> Self {
+    pub fn new(episodes: Vec<Episode>, repeat: u32, seed: u64, date_ns: u64, keeping: Keeping, fresh: bool) -> Self {
+        let (fresh, alone) = (fresh || repeat > 1, |file| Share { file, points: Vec::new() });
+        let shares = if fresh { (0..episodes.len()).map(alone).collect() } else { plan_sharing(&episodes, seed) };
+        let mut ranks = vec![0; shares.len()];
+        shares.iter().zip(0..).for_each(|(share, rank)| ranks[share.file] = rank);
         let (mut trunks, mut offsets) = (Vec::new(), vec![0]);
         for episode in &episodes {
             let mut branches = BTreeMap::from([(0, Vec::new())]);
@@ -45,12 +52,22 @@ impl Fixed {
             offsets.push(offsets[offsets.len() - 1] + episode.branches.len().max(1) as u32);
         }
         let (episodes, (done, cursor, resumed)) = (episodes.into_iter().map(Arc::new).collect(), Default::default());
-        let fresh = repeat > 1;
-        Self { episodes, trunks, offsets, repeat, seed, date_ns, keeping, fresh, done, cursor, resumed, under_way: 0 }
-    }
-
-    pub fn booting_each(self, fresh: bool) -> Self {
-        Self { fresh: self.fresh || fresh, ..self }
+        Self {
+            episodes,
+            trunks,
+            offsets,
+            repeat,
+            seed,
+            date_ns,
+            keeping,
+            fresh,
+            shares,
+            ranks,
+            done,
+            cursor,
+            resumed,
+            under_way: 0,
+        }
     }
 
     /// A job's repeat, and its place in the submission.
@@ -80,7 +97,10 @@ impl Fixed {
         let (seed, date_ns) =
             (trunk_seed(repeat_seed(seed, repeat), root.trunk), episode.date_ns.unwrap_or(self.date_ns));
         self.under_way += branches.len().max(1) as u64;
-        let prefix = (!self.fresh && !branches.is_empty()).then(|| episode.prefix_key(root.trunk)).flatten();
+        let points = match root.trunk {
+            0 => self.shares[self.ranks[file] as usize].points.clone(),
+            trunk => Vec::from_iter(episode.fork_point(trunk).filter(|_| !self.fresh)),
+        };
         Some(Job {
             root,
             episode: episode.clone(),
@@ -88,7 +108,8 @@ impl Fixed {
             seed,
             date_ns,
             branches,
-            prefix,
+            rank: root.job - file as u32 + self.ranks[file],
+            points,
             stops_ns: None,
             ancestor: None,
         })
@@ -98,15 +119,16 @@ impl Fixed {
 impl Source for Fixed {
     fn next(&mut self) -> Option<Job> {
         loop {
-            let (job, least) = self.cursor;
-            let (_, file) = Some(self.split(job)).filter(|(repeat, _)| *repeat < self.repeat)?;
+            let (rank, least) = self.cursor;
+            let (repeat, nth) = Some(self.split(rank)).filter(|(repeat, _)| *repeat < self.repeat)?;
+            let file = self.shares[nth].file;
             let next = u16::try_from(least).ok().and_then(|least| self.trunks[file].range(least..).next());
             let Some((&trunk, _)) = next else {
-                self.cursor = (job + 1, 0);
+                self.cursor = (rank + 1, 0);
                 continue;
             };
-            self.cursor = (job, u32::from(trunk) + 1);
-            let root = Slot { job, trunk, branch: None };
+            self.cursor = (rank, u32::from(trunk) + 1);
+            let root = Slot { job: repeat * self.episodes.len() as u32 + file as u32, trunk, branch: None };
             if !self.resumed.contains(&root)
                 && let Some(job) = self.job(root)
             {
@@ -188,7 +210,7 @@ mod tests {
                     branches: trunks.iter().map(|&trunk| Branch { name: String::new(), faults: Vec::new(), trunk }).collect(),
                     ..Episode::new("e", vec![Member::new("m", ["true"])])
                 };
-                let new = || Fixed::new(trunks.iter().map(episode).collect(), repeat, 7, 0, Keeping::Output);
+                let new = || Fixed::new(trunks.iter().map(episode).collect(), repeat, 7, 0, Keeping::Output, false);
                 let drain = |source: &mut Fixed, first: Option<Job>| -> Vec<_> {
                     let jobs = first.into_iter().chain(std::iter::from_fn(|| source.next()));
                     jobs.flat_map(|job| slots(&job).into_iter().map(move |slot| (slot, job.seed))).collect()

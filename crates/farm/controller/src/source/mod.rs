@@ -7,7 +7,7 @@ pub use fixed::Fixed;
 pub use search::{Descent, Rank, status_in};
 
 use lockstep_api::{BatchState, ClusterId, Record, Result, SearchStatus, Submission, link::Keeping};
-use lockstep_episode::{Episode, PrefixKey};
+use lockstep_episode::{Episode, SharedPoint};
 use lockstep_search::{Ancestor, Running, Search};
 use search::Searching;
 use serde::{Deserialize, Serialize};
@@ -52,9 +52,10 @@ pub struct Job {
     pub date_ns: u64,
     /// Those of the episode's branches that are to run. With none, the episode itself does.
     pub branches: Vec<u32>,
-    /// A kept trunk with this key may stand in for its own.
-    pub prefix: Option<PrefixKey>,
-    /// As in [`lockstep_api::link::Prefix`].
+    /// Of the jobs that wait, those of the lowest rank start first.
+    pub rank: u32,
+    /// These two are as in [`lockstep_api::link::Prefix`].
+    pub points: Vec<SharedPoint>,
     pub stops_ns: Option<[u64; 2]>,
     /// An earlier run whose recording it follows at first.
     pub ancestor: Option<Ancestor>,
@@ -99,7 +100,7 @@ pub fn open(submission: Submission, seed: u64, date_ns: u64) -> Box<dyn Source> 
     let keeping = if keep_warps { Keeping::OutputAndWarps } else { Keeping::Output };
     match search {
         Some(settings) => Box::new(Searching::new(episodes, settings, retry, seed, date_ns)),
-        None => Box::new(Fixed::new(episodes, repeat, seed, date_ns, keeping).booting_each(fresh)),
+        None => Box::new(Fixed::new(episodes, repeat, seed, date_ns, keeping, fresh)),
     }
 }
 

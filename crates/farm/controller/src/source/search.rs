@@ -4,7 +4,7 @@ use super::{Job, Keep, Saved, Slot, Snapshot, Source};
 use lockstep_api::{
     BatchState, ClusterId, ErrorKind, Goal, Record, Result, RetrySettings, SearchSettings, SearchStatus, link::Keeping,
 };
-use lockstep_episode::{Episode, derive_seed};
+use lockstep_episode::{Episode, SharedPoint, derive_seed};
 use lockstep_search::{Running, Search};
 use serde::{Deserialize, Serialize, de::IgnoredAny};
 use serde_json::value::RawValue;
@@ -142,8 +142,10 @@ impl Source for Searching {
         let (job, next) = self.search.next(self.elapsed())?;
         let (stops_ns, boot) = (next.stops_ns(), next.boot(job));
         let lockstep_search::Job { episode, follow } = next;
+        let key = stops_ns.and_then(|_| episode.boot_key(boot));
         Some(Job {
-            prefix: stops_ns.and_then(|_| episode.boot_key(boot)),
+            rank: job,
+            points: Vec::from_iter(key.map(|key| SharedPoint { at_ns: 0, key, takers: None })),
             stops_ns,
             root: Slot { job, trunk: 0, branch: None },
             file: 0,

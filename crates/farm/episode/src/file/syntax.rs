@@ -50,7 +50,8 @@ pub struct EpisodeFile {
     /// Patterns of assertions that are known to break. They fail nothing, and the run goes on.
     #[serde(default)]
     pub mute: Vec<String>,
-    /// Run once to this cluster time, then fork the cluster for each branch. Default: each at its first fault.
+    /// Run once to this cluster time, then fork the cluster for each branch. Other episodes may share the run so far, with its faults.
+    /// Default: each branch at its first fault.
     pub fork_at: Option<Duration>,
     /// Become these branches at these times, with no copy made. Lockstep writes it when it spells out a branch.
     #[serde(default)]

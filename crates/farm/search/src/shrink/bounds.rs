@@ -14,7 +14,7 @@ pub struct Bounds {
 impl Bounds {
     /// What a run shows of its episode's: a first fork that came with no fault is at `fork_at`.
     pub fn of(plan: &Plan) -> Self {
-        let fork_ns = plan.forks.first().map(|fork| fork.at_ns);
+        let fork_ns = plan.forks.iter().find(|fork| !fork.is_to_own_seed()).map(|fork| fork.at_ns);
         let fork_ns = fork_ns.filter(|fork_ns| plan.spans.iter().all(|span| span.start.at_ns != *fork_ns));
         Self { from_ns: fork_ns.unwrap_or(0), ..Self::default() }
     }

@@ -16,16 +16,18 @@ impl Node {
         match request {
             Request::Prepare(spec) => self.prepare(id, std::future::ready(Ok(*spec))).map_ok(done).boxed(),
             Request::Launch => async move { node.launch(id).await.map(done) }.boxed(),
-            Request::KeepTrunk => {
-                async move { node.keep_trunk(id).await.inspect(|()| node.report_load()).map(done) }.boxed()
-            }
+            Request::AwaitTrunk(key) => async move { node.await_trunk(id, key).await.map(done) }.boxed(),
             Request::Remove => self.remove(id).map(done).map(Ok).boxed(),
             Request::Fork { lease, copies, lease_ms } => {
                 async move { node.fork(id, lease, copies, lease_ms).await.map(done) }.boxed()
             }
             Request::Open { stream, target } => async move { node.open(id, stream, target).await.map(done) }.boxed(),
             Request::HandIn => async move { node.hand_in_on_request(id).await.map(done) }.boxed(),
-            Request::Settle => async move { settle(&node.part(id)?.0).await.map(done) }.boxed(),
+            Request::Settle => async move {
+                node.await_own_way(id).await;
+                settle(&node.part(id)?.0).await.map(done)
+            }
+            .boxed(),
             Request::Command(command) => async move { Ok(node.part(id)?.0.command(command).await?) }.boxed(),
         }
     }

@@ -1,6 +1,13 @@
 //! The life of a part on this host: prepared, launched or forked, ended, handed in and removed.
 
-use super::{Node, State, cache::Entry, load::Meter, rota::Turn, shedding};
+use super::{
+    Node, State,
+    cache::Entry,
+    load::Meter,
+    rota::Turn,
+    shedding,
+    trunks::{Boot, Passed, Route},
+};
 use crate::{CopySpec, Part, PartSpec, PeerHost, Replay, files, replay::Unfit};
 use lockstep_api::{
     Cause, ClusterId, Error, ErrorKind, Outcome, Record, Result,
@@ -24,8 +31,6 @@ const DEADLINE_CHECK_GAP: Duration = Duration::from_secs(1);
 /// What a part has in common with its forks.
 #[derive(Default)]
 pub struct ForkLineage {
-    /// The date that its launch asked for.
-    pub epoch_ns: u64,
     pub part: u16,
     pub parts: usize,
     pub keeping: Keeping,
@@ -42,8 +47,10 @@ pub struct ForkLineage {
 
 pub struct Held {
     pub state: PartState,
-    /// From its preparing until its launch, or until a trunk that it has booted is kept.
+    /// From its preparing until its launch.
     spec: Option<PartSpec>,
+    /// Set if it has a prefix that later episodes may start from.
+    pub passed: Option<Passed>,
     /// From its launch on.
     pub part: Option<Part>,
     pub lineage: Arc<ForkLineage>,
@@ -63,9 +70,22 @@ pub struct Held {
 
 impl Held {
     fn new(lineage: Arc<ForkLineage>) -> Self {
-        let (spec, part, meter, readers, _following) = Default::default();
+        let (spec, passed, part, meter, readers, _following) = Default::default();
         let (state, since) = (PartState::Preparing, Instant::now());
-        Self { state, spec, part, lineage, is_copy: false, since, shed: None, turn: None, meter, readers, _following }
+        Self {
+            state,
+            spec,
+            passed,
+            part,
+            lineage,
+            is_copy: false,
+            since,
+            shed: None,
+            turn: None,
+            meter,
+            readers,
+            _following,
+        }
     }
 
     pub fn is_live(&self) -> bool {
@@ -140,17 +160,8 @@ impl Node {
                 own_seed,
                 folder,
             });
-            held.lineage = Arc::new(ForkLineage {
-                part,
-                parts,
-                epoch_ns,
-                keeping,
-                steered,
-                takes_turns,
-                prefix,
-                members,
-                _files: files,
-            });
+            held.lineage =
+                Arc::new(ForkLineage { part, parts, keeping, steered, takes_turns, prefix, members, _files: files });
             Ok(())
         }
     }
@@ -209,28 +220,33 @@ impl Node {
     }
 
     pub(super) async fn launch(self: &Arc<Self>, id: ClusterId) -> Result<()> {
-        let prefix = self.state.lock().preparing(id)?.lineage.prefix;
-        let spec = self.take_spec(id).ok_or_else(ended)?;
-        let copy = match prefix {
-            Some(Prefix { key, stops_ns: Some(stops_ns), .. }) => {
-                self.copy_along_recording(id, key, stops_ns, &spec).await
+        let lineage = self.state.lock().preparing(id)?.lineage.clone();
+        let spec = self.state.lock().preparing(id)?.spec.take().ok_or_else(ended)?;
+        let (copy, source) = match &lineage.prefix {
+            Some(Prefix { points, stops_ns: Some(stops_ns), .. }) => {
+                (self.copy_along_recording(id, points.first().ok_or_else(ended)?.key, *stops_ns, &spec).await, None)
             }
-            Some(prefix) => self.copy_trunk(prefix, &spec).await,
-            None => None,
+            Some(prefix) => self.copy_trunk(prefix, &spec).await.unzip(),
+            None => (None, None),
         };
         let state = &mut *self.state.lock();
         let Ok(held) = state.preparing(id) else {
             copy.into_iter().for_each(|copy| drop(tokio::spawn(remove_part(copy, spec.folder.clone()))));
             return Err(ended());
         };
-        held.spec = (prefix.is_some_and(|prefix| prefix.stops_ns.is_none()) && copy.is_none()).then(|| spec.clone());
-        let part = copy.map_or_else(|| self.host.start(spec), Ok)?;
+        let part = match lineage.prefix.clone() {
+            Some(Prefix { points, branches, stops_ns: None }) => {
+                let (from_ns, boot) = source.unzip();
+                let boot = boot.unwrap_or_else(|| Boot::new(spec.epoch_ns, branches));
+                let route = Route { cluster: id, spec, boot, points, from_ns, turn: held.turn.take() };
+                let part = copy.map_or_else(|| self.host.start(route.first_spec()), Ok)?;
+                (held.is_copy, held.passed) = (from_ns.is_some(), Some(route.follow(self.clone(), part.clone())));
+                part
+            }
+            _ => copy.map_or_else(|| self.host.start(spec), Ok)?,
+        };
         self.adopt(state, id, part);
         Ok(())
-    }
-
-    pub(super) fn take_spec(&self, id: ClusterId) -> Option<PartSpec> {
-        self.state.lock().parts.get_mut(&id)?.spec.take()
     }
 
     pub(super) async fn fork(
@@ -328,11 +344,11 @@ impl Node {
             record.cause = Some(self.blame_full_disk(id).await);
         }
         let shed = self.state.lock().parts.get(&id).and_then(|held| held.shed);
-        match (shed, lineage.prefix) {
+        match (shed, &lineage.prefix) {
             (Some(cause), _) if has_failed => {
                 record.end(cause, format_args!("host {} {}", self.agent.name, shedding::why(cause)))
             }
-            (None, Some(prefix)) if has_failed => self.state.lock().distrust(prefix.key),
+            (None, Some(prefix)) if has_failed => self.state.lock().distrust(prefix),
             _ => {}
         }
         if lineage.keeping.withholds(lineage.parts, &record) {

@@ -57,7 +57,7 @@ impl PartRunner {
         world.tell_all(&host.0.telltales.message());
         // A view may be made just now, and what is made after the run has begun counts as changed.
         let base = host.0.digests.view()?;
-        let past = Past::new(world, submitted);
+        let past = Past::new(&cluster, world, submitted);
         let mut runner = Self::without_guests(host, &cluster, &mailbox, past, base, folder)?;
         replay.into_iter().for_each(|replay| runner.books.recorder.follow(&mut runner.books.world, replay, 0));
         let Self { host, books, turns, .. } = &runner;

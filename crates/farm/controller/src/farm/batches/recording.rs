@@ -21,7 +21,10 @@ pub fn take_recording(leader: &Arc<Leader>, batch: &str, open: &mut Open, head: 
                     tracing::info!(batch, reason, "a trunk cannot be replayed, so its branches stay on its hosts");
                     Recording::Impossible
                 }
-                None => Recording::Stored { upload: task.upload_recording(head).await?, until_ns, boot },
+                None => {
+                    let (upload, forks) = task.upload_recording(head).await?;
+                    Recording::Stored { upload, until_ns, boot, forks }
+                }
             })
         };
         // Until it counts as in use, a search could delete it as its own twin.

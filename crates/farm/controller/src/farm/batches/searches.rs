@@ -145,7 +145,7 @@ impl<'a> Searches<'a> {
                 Inspector::of(self.leader).wait(run).await?;
             }
             let _accepting = self.leader.accepting.read().await;
-            cell.get_or_try_init(|| self.leader.upload_recording(run)).await
+            cell.get_or_try_init(async || self.leader.upload_recording(run).await.map(|(upload, _)| upload)).await
         };
         match upload.await {
             Err(error) if matches!(error.kind, ErrorKind::NotFound | ErrorKind::Damaged) => Ok(None),

@@ -142,7 +142,7 @@ impl Leader {
             None => farm.note_success(id),
         }
         if loss.as_ref().is_none_or(|loss| !loss.of_host) {
-            farm.warmth.arrive(id, false);
+            farm.warmth.end(id);
         }
         let Some(cluster) = farm.clusters.get_mut(&id) else { return };
         if let Some(loss) = &loss {

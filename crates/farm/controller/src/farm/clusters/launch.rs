@@ -15,7 +15,7 @@ use std::{collections::BTreeSet, time::Duration};
 const RETRY_GAP: Duration = Duration::from_millis(200);
 
 /// What a trunk may have in common with other episodes'. [`LaunchSpec`] says what each means.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 pub struct Sharing {
     pub prefix: Option<Prefix>,
     pub own_seed: Option<u64>,

@@ -11,7 +11,7 @@ use crate::{
     source::Slot,
 };
 use lockstep_api::{ClusterId, Error, ErrorKind, link::Keeping};
-use lockstep_episode::{Episode, Follow};
+use lockstep_episode::{Episode, Follow, ForkPoint};
 use lockstep_search::Ancestor;
 use std::{sync::Arc, time::Instant};
 
@@ -38,7 +38,7 @@ pub enum Past {
     /// Whatever its episode says.
     AsSubmitted,
     Ancestor(Ancestor),
-    Head(Follow),
+    Head(Follow, Vec<ForkPoint>),
 }
 
 impl Boot {
@@ -47,11 +47,8 @@ impl Boot {
             Ok(()) => {
                 self.note_start(&leader);
                 leader.controller.metrics.queue_waits.record(self.queued_since.elapsed());
-                match self.sharing.prefix.map(|prefix| prefix.stops_ns) {
-                    Some(None) => return replicas::arrive_and_keep(&leader, self.cluster).await,
-                    // One that follows a recording has left its trunks by now.
-                    Some(Some(_)) => replicas::note_kept(&leader, self.cluster),
-                    None => {}
+                if let Some(prefix) = &self.sharing.prefix {
+                    replicas::await_trunks(&leader, self.cluster, prefix).await;
                 }
                 if self.until_ns.is_some() {
                     replicas::arrive(&leader, self.cluster).await;
@@ -79,7 +76,7 @@ impl Boot {
     async fn launch(&self, leader: &Arc<Leader>) -> Result<(), (String, Error)> {
         let follow = match &self.past {
             Past::AsSubmitted => self.episode.follow.clone(),
-            Past::Head(follow) => Some(follow.clone()),
+            Past::Head(follow, _) => Some(follow.clone()),
             Past::Ancestor(Ancestor { cluster, until_ns, .. }) => {
                 let recording = Searches::of(leader).recording(&self.batch, *cluster).await;
                 let recording = recording.map_err(|error| (String::new(), error))?;
@@ -87,8 +84,10 @@ impl Boot {
             }
         };
         let (seed, date_ns) = (Some(self.seed), Some(self.date_ns));
-        let episode = || Episode { seed, date_ns, follow: follow.clone(), ..self.episode.outline() };
-        leader.launch(self.cluster, episode, self.until_ns, self.keeping, self.sharing).await
+        let forks = if let Past::Head(_, forks) = &self.past { forks } else { &self.episode.as_branch };
+        let episode =
+            || Episode { seed, date_ns, follow: follow.clone(), as_branch: forks.clone(), ..self.episode.outline() };
+        leader.launch(self.cluster, episode, self.until_ns, self.keeping, self.sharing.clone()).await
     }
 
     fn note_start(&self, leader: &Leader) {
@@ -117,7 +116,7 @@ impl Boot {
                 }
                 // It may be only this recording that the host cannot follow, and the search has others.
                 Past::Ancestor(_) => queue.give_up(self.root),
-                Past::Head(_) => {}
+                Past::Head(..) => {}
             }
         }
         leader.fail(farm, self.cluster, loss);

@@ -11,7 +11,7 @@ use crate::{
 };
 use lockstep_api::{
     Cause, ClusterId,
-    link::{Command, Request},
+    link::{Command, Prefix, Request},
 };
 use std::sync::Arc;
 
@@ -29,20 +29,15 @@ pub async fn arrive(leader: &Leader, id: ClusterId) {
     }
 }
 
-/// The same for one that has a prefix, whose host then keeps a copy of it.
-pub async fn arrive_and_keep(leader: &Leader, id: ClusterId) {
-    if leader.await_pause(id).await.is_err() {
-        return;
-    }
+/// Hears of each trunk that a cluster leaves on its way. One that follows a recording has left its trunks by its launch.
+pub async fn await_trunks(leader: &Leader, id: ClusterId, prefix: &Prefix) {
     let refused = |error: &_| tracing::info!(cluster = %id, %error, "a trunk is not kept");
-    let is_kept = leader.call(id, 0, Request::KeepTrunk).await.inspect_err(refused).is_ok();
-    leader.farm().warmth.arrive(id, is_kept);
-    make_idle(leader, id);
-}
-
-pub fn note_kept(leader: &Leader, id: ClusterId) {
-    leader.farm().warmth.arrive(id, true);
-    leader.replan.notify_one();
+    for key in Vec::from_iter(prefix.points.iter().filter(|point| point.is_wanted()).map(|point| point.key)) {
+        let is_kept =
+            prefix.stops_ns.is_some() || leader.insist(id, Request::AwaitTrunk(key)).await.inspect_err(refused).is_ok();
+        leader.farm().warmth.arrive(id, key, is_kept);
+        leader.replan.notify_one();
+    }
 }
 
 pub async fn move_on(leader: Arc<Leader>, id: ClusterId, to_ns: u64) {

@@ -39,8 +39,8 @@ pub struct Round<'a> {
     awaiting: HashMap<String, (Slot, usize)>,
     /// For each batch, the submitted episodes that wait for something other than their turn.
     blocked: HashMap<String, HashSet<u32>>,
-    /// For each prefix that jobs wait for, how many more branches the boots that are under way can serve.
-    spare: HashMap<PrefixKey, u32>,
+    /// For each point that boots are on their way to, how many branches wait for those.
+    promised: HashMap<PrefixKey, u32>,
 }
 
 /// The steps that put a trunk on another host, from the last to the first.
@@ -72,8 +72,8 @@ impl Farm {
 
 impl<'a> Round<'a> {
     pub fn new(leader: &'a Arc<Leader>, farm: &'a mut Farm) -> Self {
-        let (asked, grants, forks, awaiting, blocked, spare) = Default::default();
-        Self { leader, plan: std::mem::take(&mut farm.plan), farm, asked, grants, forks, awaiting, blocked, spare }
+        let (asked, grants, forks, awaiting, blocked, promised) = Default::default();
+        Self { leader, plan: std::mem::take(&mut farm.plan), farm, asked, grants, forks, awaiting, blocked, promised }
     }
 
     pub fn is_all_kept(&self) -> bool {
@@ -218,28 +218,31 @@ impl<'a> Round<'a> {
         let Some(prefix) = prefix.filter(|_| self.farm.demands.size(kind, false).outgrown_bytes == 0) else {
             return Some(self.boot_anywhere(batch, root));
         };
-        if !self.spare.contains_key(&prefix.key) && self.boot_near_trunk(batch, root, prefix) {
+        let coming = self.farm.warmth.coming(&prefix);
+        let promised = coming.and_then(|(key, _)| self.promised.get(&key).copied());
+        if promised.is_none() && self.boot_near_trunk(batch, root, &prefix) {
             return Some(Ok(()));
         }
         // Every host with room is booting this prefix, and a second boot there would only end later.
-        let spare = self.spare.entry(prefix.key).or_insert_with(|| self.farm.warmth.coming(prefix).1);
-        if *spare < prefix.branches || !may_await {
+        let promised = promised.unwrap_or(0) + prefix.branches;
+        let Some((key, _)) = coming.filter(|(_, room)| promised <= *room && may_await) else {
             return Some(self.boot_anywhere(batch, root));
-        }
-        *spare -= prefix.branches;
+        };
+        self.promised.insert(key, promised);
         None
     }
 
     /// Places a trunk on a host that keeps its prefix, or else on one that is not booting that already.
-    fn boot_near_trunk(&mut self, batch: &str, root: Slot, prefix: Prefix) -> bool {
+    fn boot_near_trunk(&mut self, batch: &str, root: Slot, prefix: &Prefix) -> bool {
         let (farm, queue) = (&*self.farm, queue_of(self.farm, batch));
         let open = queue.open(root).expect("it is waiting");
         let (job, (boot, size)) = (&open.job, farm.needs_of(open));
         // A copy of a kept trunk takes only what its branch will. One along a recording may have to boot.
-        let copy = if prefix.stops_ns.is_none() { Demand { memory_bytes: boot.branch_bytes, ..boot } } else { boot };
-        let booting = farm.warmth.coming(prefix).0;
+        let is_copy = prefix.stops_ns.is_none() && open.is_trunk(root);
+        let copy = if is_copy { Demand { memory_bytes: boot.branch_bytes, ..boot } } else { boot };
+        let booting = farm.warmth.booting(prefix);
         let choices: [&dyn Fn(&str) -> bool; 2] =
-            [&|host| farm.warmth.is_warm(host, prefix), &|host| !booting.contains(host)];
+            [&|host| !booting.contains(host) && farm.warmth.is_warm(host, prefix), &|host| !booting.contains(host)];
         let placed = [copy, boot].into_iter().zip(choices).find_map(|(demand, is_chosen)| {
             let hosts =
                 self.plan.try_place(&job.episode, demand, size, |host| queue.is_fit(job, host) && is_chosen(host));
@@ -341,39 +344,38 @@ impl<'a> Round<'a> {
     }
 
     fn boot(&mut self, batch: &str, root: Slot, hosts: Vec<String>, demand: Demand, last_resort: bool) {
-        let processes = |prefix| self.farm.processes_of(kin(&hosts[0], prefix), &hosts[0]);
-        let is_roomy = |prefix: &Prefix| self.plan.has_room_among(processes(*prefix), &hosts[0], demand);
+        let processes = |prefix: &Prefix| self.farm.processes_of(kin(&hosts[0], prefix), &hosts[0]);
+        let is_roomy = |prefix: &Prefix| self.plan.has_room_among(processes(prefix), &hosts[0], demand);
         let mut prefix = queue_of(self.farm, batch).prefix(root).filter(|prefix| hosts.len() == 1 && is_roomy(prefix));
         let (cluster, queue) = (ClusterId::random(), self.queue(batch));
         let (queued_since, keeping) = (queue.since, queue.source.keeping());
         let open = queue.open_mut(root).expect("it is waiting");
         let Job { ref episode, file, mut seed, mut date_ns, ancestor, .. } = open.job;
-        let (own_seed, kind) = (open.job.prefix.map(|_| seed), open.kind);
+        let (own_seed, kind) = (open.job.points.first().map(|_| seed), open.kind);
         let (episode, mut past) = (episode.clone(), ancestor.map_or(Past::AsSubmitted, Past::Ancestor));
         let until_ns = open.pending.first().map(|(fork_ns, _)| *fork_ns).filter(|_| open.is_trunk(root));
         if let Some(fork_ns) = until_ns {
             let mut replica = Replica::heading_for(cluster, fork_ns);
-            if let Recording::Stored { upload, until_ns, boot } = &open.recording
+            if let Recording::Stored { upload, until_ns, boot, forks } = &open.recording
                 && *until_ns >= fork_ns
                 && !hosts.iter().any(|host| open.refused.contains(host))
             {
                 (replica.horizon_ns, prefix) = (Some(*until_ns), None);
                 (seed, date_ns) = boot.unwrap_or((seed, date_ns));
-                past = Past::Head(Follow { recording: upload.clone(), until_ns: replica.horizon_ns });
+                past = Past::Head(Follow { recording: upload.clone(), until_ns: replica.horizon_ns }, forks.clone());
             }
             open.replicas.push(replica);
         } else {
             queue.claim(root);
         }
         let mut placed = Cluster::new(origin(batch, root), episode.clone(), kind, hosts, demand);
-        if let Past::Head(follow) = &past {
+        if let Past::Head(follow, _) = &past {
             placed.horizon_ns = follow.until_ns;
         }
-        if let Some(prefix) = prefix {
-            placed.is_copy = prefix.stops_ns.is_none() && self.farm.warmth.is_warm(&placed.parts[0].host, prefix);
-            let before = self.farm.warmth.coming(prefix).1;
+        if let Some(prefix) = &prefix {
+            let may_be_copy = prefix.stops_ns.is_none() && until_ns.is_some();
+            placed.is_copy = may_be_copy && self.farm.warmth.is_warm(&placed.parts[0].host, prefix);
             self.farm.warmth.place(cluster, &placed.parts[0].host, prefix);
-            self.spare.entry(prefix.key).and_modify(|spare| *spare += self.farm.warmth.coming(prefix).1 - before);
             placed.kin = Some(kin(&placed.parts[0].host, prefix));
         }
         self.leader.add_cluster(self.farm, cluster, placed);

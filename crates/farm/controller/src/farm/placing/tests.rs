@@ -390,7 +390,12 @@ async fn leave_replica(stores: &Stores, horizon_ns: Option<u64>) -> ClusterId {
             let queue = farm.queue_mut(BATCH).unwrap();
             let open = queue.open_next().and_then(|root| queue.open_mut(root)).unwrap();
             if let Some(until_ns) = horizon_ns {
-                open.recording = Recording::Stored { upload: Source::Stored("0".repeat(64)), until_ns, boot: None };
+                open.recording = Recording::Stored {
+                    upload: Source::Stored("0".repeat(64)),
+                    until_ns,
+                    boot: None,
+                    forks: Vec::new(),
+                };
                 leader.journal.write([open.save_recording(BATCH)]);
             }
             let (origin, kind) = (Origin::Batch { batch: BATCH.to_owned(), slot: ROOT }, open.kind);

@@ -42,8 +42,8 @@ pub struct Queue {
     pub served: Served,
     /// By root.
     open: BTreeMap<Slot, Open>,
-    /// The roots that have something pending.
-    waiting: BTreeSet<Slot>,
+    /// The roots that have something pending, by their ranks.
+    waiting: BTreeSet<(u32, Slot)>,
     pub losses: BTreeMap<Slot, Vec<Loss>>,
     /// What earlier leaders stored for trunks that this one has not come to.
     pub recordings: HashMap<Slot, Recording>,
@@ -128,7 +128,8 @@ impl Queue {
     }
 
     pub fn waiting_after(&self, root: Option<Slot>) -> impl Iterator<Item = &Open> {
-        let waiting = self.waiting.range((root.map_or(Unbounded, Excluded), Unbounded)).map(|root| &self.open[root]);
+        let after = root.and_then(|root| Some((self.open(root)?.job.rank, root))).map_or(Unbounded, Excluded);
+        let waiting = self.waiting.range((after, Unbounded)).map(|(_, root)| &self.open[root]);
         waiting.filter(|open| open.is_wanted_by(&*self.source))
     }
 
@@ -143,8 +144,12 @@ impl Queue {
     pub fn prefix(&self, root: Slot) -> Option<Prefix> {
         let open = self.open(root)?;
         let has_failed = self.losses.range(root.with_siblings()).any(|(_, losses)| own_failures(losses) > 0);
-        let key = open.job.prefix.filter(|_| !has_failed && self.suspects(root).is_empty())?;
-        Some(Prefix { key, branches: open.pending.len().max(1) as u32, stops_ns: open.job.stops_ns })
+        let (points, branches) = (&open.job.points, open.pending.len().max(1) as u32);
+        (!points.is_empty() && !has_failed && self.suspects(root).is_empty()).then(|| Prefix {
+            points: points.clone(),
+            branches,
+            stops_ns: open.job.stops_ns,
+        })
     }
 
     /// The digests of its trunks' recordings.
@@ -163,8 +168,8 @@ impl Queue {
     fn add(&mut self, job: Job) -> Slot {
         let root = job.root;
         let recording = self.recordings.remove(&root).unwrap_or(Recording::None);
+        self.waiting.insert((job.rank, root));
         self.open.insert(root, Open { recording, ..Open::new(job) });
-        self.waiting.insert(root);
         root
     }
 
@@ -190,10 +195,10 @@ impl Queue {
     /// Takes a slot out of the queue, for a cluster.
     pub fn claim(&mut self, slot: Slot) {
         self.source.begin(slot);
-        let Some(open) = self.open_mut(slot) else { return };
+        let Some(open) = self.open.get_mut(&slot.root()) else { return };
         open.pending.remove(&place_of(&open.job, slot.branch));
         if open.pending.is_empty() {
-            self.waiting.remove(&slot.root());
+            self.waiting.remove(&(open.job.rank, slot.root()));
         }
     }
 
@@ -266,7 +271,7 @@ impl Queue {
     fn put_back(&mut self, slot: Slot) {
         if let Some(open) = self.open.get_mut(&slot.root()).filter(|open| !open.is_trunk(slot)) {
             open.pending.insert(place_of(&open.job, slot.branch));
-            self.waiting.insert(slot.root());
+            self.waiting.insert((open.job.rank, slot.root()));
         }
     }
 

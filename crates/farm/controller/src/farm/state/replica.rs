@@ -1,7 +1,7 @@
 //! A cluster that runs a trunk, and the recording that it may follow.
 
 use lockstep_api::ClusterId;
-use lockstep_episode::Source;
+use lockstep_episode::{ForkPoint, Source};
 use serde::{Deserialize, Serialize};
 
 /// What other hosts need to run a trunk.
@@ -16,6 +16,9 @@ pub enum Recording {
         /// The seed and date that the head booted with, which are another job's if it is a copy of a kept trunk.
         #[serde(default)]
         boot: Option<(u64, u64)>,
+        /// Where it changed from one episode's seed to the next one's.
+        #[serde(default)]
+        forks: Vec<ForkPoint>,
     },
     /// The trunk cannot be replayed, so its branches stay where it ran.
     Impossible,

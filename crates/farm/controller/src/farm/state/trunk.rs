@@ -123,7 +123,7 @@ mod tests {
         let branch = |at_ns: &u64| Branch { name: String::new(), faults: vec![fault(*at_ns)], trunk: 0 };
         let branches = times_ns.iter().map(branch).collect();
         let episode = Episode { branches, ..Episode::new("e", vec![Member::new("m", ["true"])]) };
-        let mut queue = Queue::new(Box::new(Fixed::new(vec![episode], 1, 0, 0, Default::default())), None);
+        let mut queue = Queue::new(Box::new(Fixed::new(vec![episode], 1, 0, 0, Default::default(), false)), None);
         queue.open_next();
         queue
     }
@@ -153,7 +153,7 @@ mod tests {
         assert!(!open.is_spent(&open.replicas[0]) && !open.needs_boot());
         for recording in [
             Recording::Impossible,
-            Recording::Stored { upload: Source::Stored(String::new()), until_ns: 20, boot: None },
+            Recording::Stored { upload: Source::Stored(String::new()), until_ns: 20, boot: None, forks: Vec::new() },
         ] {
             open.recording = recording;
             assert!(open.is_spent(&open.replicas[0]) && open.needs_boot());

@@ -19,10 +19,10 @@ static CREDENTIAL: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(&format!("(?-u){}", forms.join("|"))).expect("the pattern is fixed")
 });
 
-/// The earliest date at which a trunk may have booted, if all that the members that start later are given is to be older than its fork.
+/// The earliest date at which a trunk may have booted, if all that the members that start later are given is to be older than the trunk at `at_ns`.
 /// A trunk with the launch's own date always serves, which is so for every episode that sets `date`.
-pub fn earliest_boot_ns(spec: &PartSpec) -> u64 {
-    let late = || spec.episode.members.iter().filter(|member| spec.episode.is_late(member));
+pub fn earliest_boot_ns(spec: &PartSpec, at_ns: u64) -> u64 {
+    let late = || spec.episode.members.iter().filter(|member| member.start_ns >= at_ns);
     // Text has no time of its own, but was written before its episode was submitted.
     let texts = late().flat_map(|member| member.command.iter().chain(member.env.values()));
     let issued_ns = texts.filter(|text| CREDENTIAL.is_match(text.as_bytes())).map(|_| spec.epoch_ns);
@@ -35,7 +35,7 @@ pub fn earliest_boot_ns(spec: &PartSpec) -> u64 {
         }
     });
     let newest_ns = issued_ns.chain(written_ns).max().unwrap_or(0);
-    newest_ns.saturating_sub(spec.episode.fork_at_ns.unwrap_or(0)).min(spec.epoch_ns)
+    newest_ns.saturating_sub(at_ns).min(spec.epoch_ns)
 }
 
 #[cfg(test)]

@@ -4,35 +4,67 @@
 //! it finds, boots as usual.
 
 mod dated;
+mod points;
 mod replayed;
+
+pub use points::{Passed, Route};
 
 use super::{
     Node, State,
-    parts::{ForkLineage, ended, remove_folder, remove_part},
+    parts::{ForkLineage, remove_folder, remove_part},
 };
 use crate::{Answer, Command, CopySpec, Error, Part, PartSpec};
 use lockstep_api::{
     ClusterId, Result,
     link::{KeptTrunk, Prefix},
 };
-use lockstep_episode::{PrefixKey, limits::BRANCHES_PER_TRUNK};
+use lockstep_episode::{PrefixKey, SharedPoint, limits::BRANCHES_PER_TRUNK};
 use replayed::Past;
 use std::{
     path::PathBuf,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
 /// A branch has its trunk's date, and programs may hold that against their files, such as certificates.
 const MAX_AGE: Duration = Duration::from_secs(12 * 3600);
+/// A trunk that is only for its batch goes once no cluster here has shared it for this long. Its takers went elsewhere.
+const MAX_UNTAKEN: Duration = Duration::from_secs(15);
 /// Each keeps a thread, and some descriptors for each member.
 const MAX_MEMBERS: usize = 256;
 const LEASE_MS: u64 = 60_000;
 
+/// What the trunks that grew from one boot have in common.
+pub struct Boot {
+    epoch_ns: u64,
+    /// How many more branches may grow from them.
+    left: AtomicU32,
+    expires: Instant,
+}
+
+impl Boot {
+    /// One that has these branches of its own.
+    pub fn new(epoch_ns: u64, branches: u32) -> Arc<Self> {
+        Self::serving(epoch_ns, BRANCHES_PER_TRUNK.saturating_sub(branches))
+    }
+
+    fn serving(epoch_ns: u64, left: u32) -> Arc<Self> {
+        Arc::new(Self { epoch_ns, left: left.into(), expires: Instant::now() + MAX_AGE })
+    }
+
+    fn left(&self) -> u32 {
+        self.left.load(Relaxed)
+    }
+}
+
 pub struct Trunk {
     key: PrefixKey,
-    /// How many more branches may grow from it.
-    left: u32,
+    boot: Arc<Boot>,
+    /// How many more episodes are to start from it, if it is only for its batch.
+    takers: Option<u32>,
     /// As measured before its first copy, after which its files no longer count as its own.
     memory_bytes: u64,
     expires: Instant,
@@ -64,15 +96,20 @@ impl Drop for Paused {
 impl State {
     /// Whether no cluster shares its memory, so that dropping it would free that.
     fn is_idle(&self, trunk: &Trunk) -> bool {
-        !self.parts.values().any(|held| held.lineage.prefix.is_some_and(|prefix| prefix.key == trunk.key))
+        !self.parts.values().any(|held| held.lineage.prefix.as_ref().is_some_and(|prefix| prefix.has(trunk.key)))
     }
 
     /// What the controller needs to know of them, and the memory that they would give up for a cluster.
     pub(super) fn describe_trunks(&mut self) -> (Vec<KeptTrunk>, u64) {
         let is_paused = |trunk: &Trunk| matches!(*trunk.paused.part.state().borrow(), crate::State::Paused { .. });
+        for nth in 0..self.trunks.len() {
+            if self.trunks[nth].takers.is_some() && !self.is_idle(&self.trunks[nth]) {
+                self.trunks[nth].expires = Instant::now() + MAX_UNTAKEN;
+            }
+        }
         self.trunks.retain(|trunk| is_paused(trunk) && Instant::now() < trunk.expires);
         let idle_bytes = self.trunks.iter().filter(|trunk| self.is_idle(trunk)).map(|trunk| trunk.memory_bytes).sum();
-        (self.trunks.iter().map(|&Trunk { key, left, .. }| KeptTrunk { key, left }).collect(), idle_bytes)
+        (self.trunks.iter().map(|trunk| KeptTrunk { key: trunk.key, left: trunk.boot.left() }).collect(), idle_bytes)
     }
 
     /// Drops the idle one that was used longest ago, and gives it for the caller to await its end.
@@ -82,19 +119,20 @@ impl State {
     }
 
     /// A cluster that grew from such a trunk has failed by itself, and the trunk may be why.
-    pub(super) fn distrust(&mut self, key: PrefixKey) {
-        self.trunks.retain(|trunk| trunk.key != key);
+    pub(super) fn distrust(&mut self, prefix: &Prefix) {
+        let dropped = Vec::from_iter(self.trunks.extract_if(.., |trunk| prefix.has(trunk.key)));
+        self.trunks.retain(|trunk| !dropped.iter().any(|dropped| Arc::ptr_eq(&dropped.boot, &trunk.boot)));
     }
 
-    fn take_trunk(&mut self, Prefix { key, branches, .. }: Prefix, earliest_ns: u64) -> Option<Arc<Paused>> {
-        let serves =
-            |trunk: &Trunk| trunk.key == key && trunk.left >= branches && trunk.paused.lineage.epoch_ns >= earliest_ns;
-        let place = self.trunks.iter().position(serves)?;
-        let mut trunk = self.trunks.remove(place);
-        trunk.left -= branches;
-        let paused = trunk.paused.clone();
-        self.trunks.extend((trunk.left > 0).then_some(trunk));
-        Some(paused)
+    fn take_trunk(&mut self, key: PrefixKey, branches: u32, earliest_ns: u64) -> Option<(Arc<Paused>, Arc<Boot>)> {
+        let serves = |it: &&mut Trunk| it.key == key && it.boot.left() >= branches && it.boot.epoch_ns >= earliest_ns;
+        let trunk = self.trunks.iter_mut().find(serves)?;
+        trunk.boot.left.fetch_sub(branches, Relaxed);
+        trunk.takers = trunk.takers.map(|takers| takers - 1);
+        let (paused, boot) = (trunk.paused.clone(), trunk.boot.clone());
+        self.trunks.sort_by_key(|trunk| Arc::ptr_eq(&trunk.paused, &paused));
+        self.trunks.retain(|trunk| trunk.boot.left() > 0 && trunk.takers != Some(0));
+        Some((paused, boot))
     }
 }
 
@@ -119,12 +157,22 @@ async fn sequel(part: &Part, spec: &PartSpec) -> std::result::Result<Part, Error
 }
 
 impl Node {
-    /// The part that a launch asks for, already at its fork, if a kept trunk can give it.
-    pub(super) async fn copy_trunk(&self, prefix: Prefix, spec: &PartSpec) -> Option<Part> {
-        let own = self.state.lock().trunks.iter().any(|trunk| trunk.key == prefix.key).then(|| spec.clone())?;
-        let earliest_ns = tokio::task::spawn_blocking(move || dated::earliest_boot_ns(&own)).await.ok()?;
-        let paused = self.state.lock().take_trunk(prefix, earliest_ns)?;
-        self.copy_or_drop(&paused, spec).await
+    /// The part that a launch asks for, paused at the last of its points that has a trunk, with that time and its boot.
+    pub(super) async fn copy_trunk(&self, prefix: &Prefix, spec: &PartSpec) -> Option<(Part, (u64, Arc<Boot>))> {
+        for &SharedPoint { at_ns, key, .. } in prefix.points.iter().rev() {
+            if !self.state.lock().trunks.iter().any(|trunk| trunk.key == key) {
+                continue;
+            }
+            let own = spec.clone();
+            let earliest_ns = tokio::task::spawn_blocking(move || dated::earliest_boot_ns(&own, at_ns)).await.ok()?;
+            let Some((paused, boot)) = self.state.lock().take_trunk(key, prefix.branches, earliest_ns) else {
+                continue;
+            };
+            if let Some(copy) = self.copy_or_drop(&paused, spec).await {
+                return Some((copy, (at_ns, boot)));
+            }
+        }
+        None
     }
 
     async fn copy_or_drop(&self, paused: &Arc<Paused>, spec: &PartSpec) -> Option<Part> {
@@ -136,19 +184,19 @@ impl Node {
         copy.ok()
     }
 
-    /// Keeps a copy of a part that has booted and is paused at its fork. The error says why not.
-    pub(super) async fn keep_trunk(&self, id: ClusterId) -> Result<()> {
-        let (part, lineage) = self.part(id)?;
-        let Prefix { key, branches, .. } = lineage.prefix.ok_or_else(ended)?;
-        let (spec, left) = (self.take_spec(id), BRANCHES_PER_TRUNK.saturating_sub(branches));
-        // One that is itself a copy has no spec left.
-        let Some(spec) = spec.filter(|_| left > 0) else { return Ok(()) };
+    /// Keeps a copy of a part that is paused at a point. The error says why not.
+    async fn keep_trunk(&self, id: ClusterId, point: SharedPoint, spec: &PartSpec, boot: &Arc<Boot>) -> Result<()> {
+        let ((part, lineage), SharedPoint { key, takers, .. }) = (self.part(id)?, point);
+        if boot.left() == 0 {
+            return Ok(());
+        }
         let over_cap = || Error::Refused("it is over the agent's cap on kept trunks".to_owned());
         let memory_bytes = self.size_to_keep(&part, &lineage).ok_or_else(over_cap)?;
         let id = ClusterId::random();
-        let spec = PartSpec { cluster: id.to_string(), folder: self.folder(id), ..spec };
+        let spec = PartSpec { cluster: id.to_string(), folder: self.folder(id), ..spec.clone() };
         let paused = Arc::new(Paused { part: sequel(&part, &spec).await?, folder: spec.folder, lineage });
-        self.keep(Trunk { key, left, memory_bytes, expires: Instant::now() + MAX_AGE, past: None, paused });
+        let expires = takers.map_or(boot.expires, |_| Instant::now() + MAX_UNTAKEN);
+        self.keep(Trunk { key, boot: boot.clone(), takers, memory_bytes, expires, past: None, paused });
         Ok(())
     }
 

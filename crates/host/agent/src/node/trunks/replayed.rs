@@ -3,7 +3,7 @@
 //! Such a run starts as a copy of the latest trunk that has had its past, and follows its recording from there. Only a
 //! run that was itself following is kept so: one that measures may be in the middle of a burst whose end is not yet known.
 
-use super::{Paused, Trunk};
+use super::{Boot, Paused, Trunk};
 use crate::{
     Command, Part, PartSpec, State,
     node::{Node, parts::ForkLineage},
@@ -56,7 +56,8 @@ impl Node {
                     self.state.lock().trunks.retain(|trunk| trunk.key != key || trunk.past != past);
                     self.keep(Trunk {
                         key,
-                        left: u32::MAX,
+                        boot: Boot::serving(spec.epoch_ns, u32::MAX),
+                        takers: None,
                         memory_bytes,
                         expires: Instant::now() + MAX_IDLE,
                         past,

@@ -25,10 +25,11 @@ pub struct Past {
 
 impl Past {
     /// That of a part that has yet to boot.
-    pub fn new(world: World, submitted: Vec<Member>) -> Self {
+    pub fn new(cluster: &str, world: World, submitted: Vec<Member>) -> Self {
+        let boot = Some(cluster.to_owned());
         Self {
             position: Position::default(),
-            record: Record { epoch_ns: world.plan.epoch_ns, seed: world.plan.episode.seed, ..Record::default() },
+            record: Record { epoch_ns: world.plan.epoch_ns, seed: world.plan.episode.seed, boot, ..Record::default() },
             recorded: Recorded::new(&world, submitted),
             written: Written::new(&world),
             channels: OpenChannels::default(),
@@ -59,7 +60,8 @@ impl Past {
     /// Whether it is a past that another episode with the same prefix could have. Its guests see the host through `base`,
     /// and a run that began now would see it through `present`.
     pub fn check_sequel(&self, spec: &PartSpec, base: &BaseView, present: &BaseView) -> Result<(), String> {
-        let why_not = self.world.why_no_sequel(self.position.now_ns).or(self.recorded.why_not_replayable());
+        let why_not =
+            self.world.why_no_sequel(&spec.episode, self.position.now_ns).or(self.recorded.why_not_replayable());
         why_not.map_or(self.check_leads_to(spec.replay.as_deref()), Err)?;
         let stand_ins = spec.replay.as_ref().map(|replay| replay.stand_ins.clone()).unwrap_or_default();
         HostFiles::new(base.clone(), self.recorded.files.clone()).check_same(present, &stand_ins)

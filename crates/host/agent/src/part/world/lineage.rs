@@ -2,7 +2,7 @@
 
 use super::{Power, World};
 use lockstep_device::ToGuest;
-use lockstep_episode::{Action, Branch, Episode, Fault, ForkPoint, Member, branch_seed};
+use lockstep_episode::{Action, Branch, Episode, Fault, ForkPoint, Member};
 use lockstep_record::EventKind;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
@@ -65,13 +65,29 @@ impl World {
     pub(super) fn become_copy(&mut self, branch: Option<&Branch>, cluster: &str, at_ns: u64) {
         let name = branch.map_or(cluster, |branch| &branch.name).to_owned();
         let after_faults = self.lineage.faults_at(at_ns);
-        let seed = self.plan.own_seed.filter(|own| *own != self.lineage.seed && self.lineage.forks.is_empty());
+        let seed = self.seed_to_take();
         self.take_fork(ForkPoint { at_ns, name, after_faults, unnamed: branch.is_none(), seed });
     }
 
-    /// The seed of a branch whose trunk booted with another episode's.
+    /// Its own, while it still runs with that of the episode whose trunk it grew from.
+    fn seed_to_take(&self) -> Option<u64> {
+        let is_trunk = self.lineage.forks.iter().all(ForkPoint::is_to_own_seed);
+        self.plan.own_seed.filter(|own| *own != self.lineage.seed && is_trunk)
+    }
+
+    /// Keeps a sequel from having the same chance as the run that it was copied from. A replay redoes that by itself.
+    pub(super) fn take_own_seed(&mut self, at_ns: u64) {
+        if let Some(own) = self.seed_to_take().filter(|_| self.plan.episode.follow.is_none()) {
+            self.take_fork(ForkPoint::to_own_seed([self.lineage.seed, own], at_ns, self.lineage.faults_at(at_ns)));
+        }
+    }
+
+    /// The seed with which the episode alone would have the chance that it has now.
     pub fn own_seed(&self) -> Option<u64> {
-        self.lineage.forks.first()?.seed
+        let forks = &self.lineage.forks;
+        let (shared, own) = forks.split_at(forks.iter().take_while(|fork| fork.is_to_own_seed()).count());
+        let trunks = self.plan.episode.seed.map(|boot| shared.iter().fold(boot, |seed, fork| fork.next_seed(seed)));
+        own.first().and_then(|fork| fork.seed).or(trunks)
     }
 
     /// Redoes the earlier run's forks that come before the next fault.
@@ -85,7 +101,7 @@ impl World {
     }
 
     fn take_fork(&mut self, fork: ForkPoint) {
-        self.lineage.seed = branch_seed(fork.seed.unwrap_or(self.lineage.seed), &fork.name);
+        self.lineage.seed = fork.next_seed(self.lineage.seed);
         self.switch.reseed(self.lineage.entropy("links"));
         if !fork.unnamed {
             self.branch = Some(fork.name.clone());
@@ -94,7 +110,7 @@ impl World {
             let entropy = self.lineage.entropy(&format!("member {}", member.record.index));
             member.inbox.push(fork.at_ns, &ToGuest::Branched { entropy, name: self.branch.as_deref() });
         }
-        if self.plan.part == 0 {
+        if self.plan.part == 0 && !fork.is_to_own_seed() {
             let text = if fork.unnamed { "forked".to_owned() } else { format!("forked for {}", fork.name) };
             self.add_event(fork.at_ns, EventKind::Fork, None, text);
         }

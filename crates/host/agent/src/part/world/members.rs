@@ -248,7 +248,7 @@ impl World {
             cpu: self.plan.cpus[usize::from(index)],
             cpus: spec.cpus,
             host_base: spec.image.is_none(),
-            may_be_kept: self.plan.episode.fork_at_ns.is_some(),
+            may_be_kept: episode.fork_at_ns.is_some() || self.plan.own_seed.is_some() && episode.follow.is_none(),
             memory_bytes: spec.memory_bytes,
             disk_bytes: spec.disk_bytes,
             branch: self.branch.clone().unwrap_or_default(),

@@ -146,6 +146,7 @@ impl World {
             StopReason::Fault(ref actions, FaultSource::Caller) => {
                 actions.iter().for_each(|action| self.lineage.note_callers_fault(action, now_ns));
             }
+            StopReason::Resume { .. } => self.take_own_seed(now_ns),
             StopReason::Succeeded { member, restarts, at_ns } => self.findings.succeeded(member, restarts, at_ns),
             StopReason::Killed { member, restarts } => self.findings.killed(member, restarts),
             StopReason::Failed(ref failure) => self.findings.failed(failure),

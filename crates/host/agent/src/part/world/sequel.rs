@@ -14,19 +14,22 @@ impl World {
         (0..self.members.len()).filter(|slot| start_ns(*slot) >= now_ns && self.plan.episode.follow.is_none()).collect()
     }
 
-    /// Why an episode with the same prefix might have had another past, if it might.
-    pub fn why_no_sequel(&self, now_ns: u64) -> Option<&'static str> {
+    /// Why an episode with the same prefix might have had another past, or must not have this one.
+    pub fn why_no_sequel(&self, episode: &Episode, now_ns: u64) -> Option<&'static str> {
         let is_reached = |slot: &usize| {
             let Member { record, last_arrival_ns, .. } = &self.members[*slot];
             *last_arrival_ns >= now_ns || self.events.iter().any(|event| event.member == Some(record.index))
         };
         let is_late_boot = |event: &Event| event.kind == EventKind::Boot && event.at_ns + 2 * MOST_SKEW_NS > now_ns;
+        let has_asked = episode.fork_at_ns.is_some() || episode.follow.is_some();
         if self.plan.is_spread() || self.plan.steered || self.events.len() >= MAX_EVENTS {
             Some("it is spread, or a caller's, or has met more faults than its record holds")
         } else if self.late_slots(now_ns).iter().any(is_reached) {
             Some("a fault or a packet has reached a member that starts later")
         } else if self.plan.episode.follow.is_none() && self.events.iter().any(is_late_boot) {
             Some("a boot just before the fork depends on when the next member starts")
+        } else if !has_asked && self.events.iter().any(|event| event.kind == EventKind::Fault) {
+            Some("a guest has asked for a fault, which only a `fork_at` lets episodes share")
         } else if self.awaits_restart() {
             Some("a verdict member is down, and only later faults decide whether that ends it")
         } else {

@@ -1,0 +1,178 @@
+//! Where the episodes of one batch part ways, so that what they have in common runs once.
+//!
+//! They are sorted by their pasts, as the words of a dictionary are. Each then has most in common with the one before it,
+//! and a trunk is needed only from one to the next few.
+
+use crate::{Episode, PrefixKey, limits::BRANCHES_PER_TRUNK, prefix::Past};
+use serde::{Deserialize, Serialize};
+
+/// This many boots that others wait for go ahead of all else. More would leave more trunks than an agent keeps.
+const EARLY_BOOTS: usize = 8;
+
+/// A cluster time up to which an episode's run may be another's too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SharedPoint {
+    pub at_ns: u64,
+    pub key: PrefixKey,
+    /// How many of its batch's later episodes are to start here. At a `fork_at` there is no count, since any batch's may.
+    pub takers: Option<u32>,
+}
+
+impl SharedPoint {
+    /// Whether a run that comes by should leave a trunk.
+    pub fn is_wanted(&self) -> bool {
+        self.takers != Some(0)
+    }
+}
+
+impl Episode {
+    /// The `fork_at` of one of its trunks, if another episode's run may stand in for that.
+    pub fn fork_point(&self, trunk: u16) -> Option<SharedPoint> {
+        let at_ns = self.fork_at_ns?;
+        Some(SharedPoint { at_ns, key: Past::of(self)?.key(at_ns, trunk), takers: None })
+    }
+}
+
+/// What the first trunk of one of a batch's episodes may share.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Share {
+    /// The episode's place in the batch.
+    pub file: usize,
+    /// In time order.
+    pub points: Vec<SharedPoint>,
+}
+
+/// Adds an episode to those that grow from one boot. It has the past of the last of them up to `from`.
+fn join(family: &mut Vec<Share>, file: usize, from: SharedPoint) {
+    let place = |share: &Share| share.points.partition_point(|point| point.at_ns < from.at_ns);
+    let (last, nth) = (family.len() - 1, place(&family[family.len() - 1]));
+    let next = family[last].points.get(nth).copied();
+    // All that go on to the same next point come by here.
+    let comes_by = |share: &Share| share.points.get(nth).zip(next).is_some_and(|(own, next)| own.key == next.key);
+    let first = family.iter().position(comes_by).unwrap_or(last);
+    let existing = next.filter(|next| next.at_ns == from.at_ns);
+    if existing.is_none() {
+        family[first..].iter_mut().for_each(|share| share.points.insert(nth, from));
+    }
+    let points = family[last].points[..=nth].to_vec();
+    family[first..].iter_mut().flat_map(|share| &mut share.points[nth].takers).for_each(|takers| *takers += 1);
+    family.push(Share { file, points });
+}
+
+/// Every episode, in the order in which they should start. No two batches may have the same `salt`.
+pub fn plan_sharing(episodes: &[Episode], salt: u64) -> Vec<Share> {
+    let mut sorted = Vec::from_iter(episodes.iter().enumerate().map(|(file, episode)| (Past::of(episode), file)));
+    sorted.sort_unstable();
+    let (mut families, mut served, mut before) = (Vec::<Vec<Share>>::new(), 0, None);
+    for (past, file) in &sorted {
+        let (episode, file) = (&episodes[*file], *file);
+        let branches = episode.branches.iter().filter(|branch| branch.trunk == 0).count().max(1) as u32;
+        let common = std::mem::replace(&mut before, past.as_ref()).zip(past.as_ref());
+        let common = common.map(|(before, past)| (past.common_ns(before), past));
+        match (families.last_mut(), common) {
+            (Some(family), Some((at_ns @ 1.., past))) if served + branches <= BRANCHES_PER_TRUNK => {
+                let key = past.key(at_ns, (salt, family[0].file));
+                join(family, file, SharedPoint { at_ns, key, takers: Some(0) });
+                served += branches;
+            }
+            _ => {
+                families.push(vec![Share { file, points: Vec::new() }]);
+                served = branches;
+            }
+        }
+        let points = &mut families.iter_mut().flatten().next_back().expect("it was just added").points;
+        points.extend(episode.fork_point(0).filter(|fork| points.iter().all(|point| point.key != fork.key)));
+    }
+    // Those that share nothing have the longest way to go.
+    families.sort_by_cached_key(|family| (family.len() > 1, family.iter().map(|share| share.file).min()));
+    let shared = families.iter_mut().filter(|family| family.len() > 1);
+    let mut order = Vec::from_iter(shared.take(EARLY_BOOTS).map(|family| family.remove(0)));
+    order.extend(families.into_iter().flatten());
+    order
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Action, Branch, Fault, Member};
+    use proptest::{collection::vec, option};
+    use std::collections::HashMap;
+
+    fn episode(driver: &str, start_ns: u64, faults_ns: &[u64]) -> Episode {
+        let driver = Member { start_ns, verdict: true, ..Member::new("driver", [driver]) };
+        let faults = faults_ns.iter().map(|at_ns| Fault::new(*at_ns, Action::Heal)).collect();
+        Episode { faults, ..Episode::new("e", vec![Member::new("server", ["serve"]), driver]) }
+    }
+
+    /// For each episode, the time at which it starts, and the one that has left its trunk there.
+    fn starts(episodes: &[Episode]) -> Vec<(u64, usize)> {
+        let (mut trunks, mut starts) = (HashMap::new(), vec![None; episodes.len()]);
+        for Share { file, points } in plan_sharing(episodes, 1) {
+            assert!(points.is_sorted_by(|first, second| first.at_ns < second.at_ns));
+            let mut start = (0, file);
+            if let Some(point) = points.iter().rfind(|point| trunks.contains_key(&point.key)) {
+                let (source, takers): (usize, Option<u32>) = trunks.remove(&point.key).unwrap();
+                trunks.extend((takers != Some(1)).then(|| (point.key, (source, takers.map(|takers| takers - 1)))));
+                start = (point.at_ns, source);
+            }
+            let left = points.iter().filter(|point| point.at_ns > start.0 && point.is_wanted());
+            trunks.extend(left.map(|point| (point.key, (file, point.takers))));
+            assert_eq!(starts[file].replace(start), None);
+        }
+        assert!(trunks.values().all(|(_, takers)| takers.is_none()));
+        starts.into_iter().map(Option::unwrap).collect()
+    }
+
+    fn starts_ns<const N: usize>(episodes: [Episode; N]) -> Vec<u64> {
+        starts(&episodes).into_iter().map(|(at_ns, _)| at_ns).collect()
+    }
+
+    #[test]
+    fn episodes_share_up_to_their_first_difference_or_fault() {
+        let all = [("a", 120), ("b", 100), ("a", 100), ("b", 110), ("a", 140)];
+        let mut found = starts_ns(all.map(|(driver, fault_ns)| episode(driver, 60, &[fault_ns])));
+        found.sort();
+        assert_eq!(found, [0, 60, 99, 99, 119]);
+        assert_eq!(starts_ns([episode("a", 0, &[50]), episode("b", 0, &[50])]), [0, 0]);
+        assert_eq!(starts_ns([episode("a", 0, &[]), episode("a", 0, &[]), episode("a", 0, &[9])]), [8, 0, 0]);
+    }
+
+    #[test]
+    fn only_files_that_ask_share_past_a_common_fault() {
+        let forked = |driver, at_ns| Episode { fork_at_ns: at_ns, ..episode(driver, 80, &[30]) };
+        assert_eq!(starts_ns([forked("a", None), forked("b", None)]).iter().max(), Some(&29));
+        assert_eq!(starts_ns([forked("a", Some(75)), forked("b", Some(60)), forked("c", None)]), [60, 29, 0]);
+    }
+
+    #[test]
+    fn a_boot_serves_fifty_and_no_other_seed_or_date_or_batch() {
+        let many = Vec::from_iter((1..=101).map(|nth| episode("a", 0, &[100 * nth])));
+        assert_eq!(starts(&many).iter().filter(|(at_ns, _)| *at_ns == 0).count(), 3);
+        assert_ne!(plan_sharing(&many, 1)[0].points[0].key, plan_sharing(&many, 2)[0].points[0].key);
+        let given = [(None, None), (Some(1), None), (Some(2), None), (None, Some(1)), (None, Some(2))];
+        assert_eq!(starts_ns(given.map(|(seed, date_ns)| Episode { seed, date_ns, ..many[0].clone() })), [0; 5]);
+    }
+
+    proptest::proptest! {
+        #[test]
+        fn nothing_is_shared_that_differs_and_no_trunk_is_left_over(
+            drawn in vec((0..2u8, 0..6u64, vec(0..9u64, 0..3), option::of(1..9u64), option::of(0..9u64), 9..12u64), 1..9),
+        ) {
+            let episodes = Vec::from_iter(drawn.into_iter().map(|(driver, start_ns, mut faults_ns, fork_at_ns, branch_ns, limit_ns)| {
+                faults_ns.sort();
+                let branch = |at_ns| Branch { name: "b".into(), faults: vec![Fault::new(at_ns, Action::Heal)], trunk: 0 };
+                let branches = Vec::from_iter(branch_ns.map(branch));
+                Episode { fork_at_ns, branches, limit_ns, ..episode(&driver.to_string(), start_ns, &faults_ns) }
+            }));
+            for (own, (at_ns, source)) in episodes.iter().zip(starts(&episodes)).filter(|(_, start)| start.0 > 0) {
+                let past = |episode: &Episode| {
+                    let faults = Vec::from_iter(episode.faults.iter().filter(|fault| fault.at_ns <= at_ns).cloned());
+                    assert!(episode.fork_at_ns.map_or(faults.is_empty(), |fork_ns| at_ns <= fork_ns));
+                    assert!(episode.branches.iter().all(|branch| at_ns <= episode.fork_time_ns(branch)));
+                    (faults, Vec::from_iter(episode.members.iter().filter(|member| member.start_ns < at_ns).cloned()))
+                };
+                assert_eq!(past(own), past(&episodes[source]));
+            }
+        }
+    }
+}
