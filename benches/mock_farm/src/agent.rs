@@ -1,8 +1,8 @@
 //! An agent that speaks the link and runs no guests. Each cluster claims a core for a while, and then passes.
 
-use futures_util::{SinkExt, StreamExt, stream};
+use futures_util::{SinkExt, StreamExt};
 use lockstep_api::{
-    Client, ClusterId, ErrorKind, Outcome, Record, Result,
+    Client, ClusterId, Outcome, Record,
     link::{self, Agent, Answer, HEARTBEAT, Load, PartLoad, PartState, Request, SILENCE, ToAgent, ToController},
     socket::Message,
 };
@@ -16,13 +16,12 @@ use std::{
     time::Duration,
 };
 use tokio::{
-    sync::Semaphore,
     task::JoinSet,
     time::{MissedTickBehavior, interval, sleep, timeout},
 };
 
 const MEMORY_BYTES: u64 = 128 << 30;
-const UPLOADS_AT_ONCE: usize = 16;
+/// As large as that of `echo done`, once compressed.
 static OUTPUT: [u8; 10_000] = [0; _];
 
 /// What all agents have in common.
@@ -40,7 +39,6 @@ pub struct Mock {
     parts: HashMap<ClusterId, PartState>,
     /// The next state of each part that is under way.
     steps: JoinSet<(ClusterId, PartState)>,
-    uploads: Arc<Semaphore>,
 }
 
 impl Mock {
@@ -56,8 +54,7 @@ impl Mock {
             memory_bytes: MEMORY_BYTES,
             descriptors: 500_000,
         };
-        let uploads = Arc::new(Semaphore::new(UPLOADS_AT_ONCE));
-        Self { fleet, agent, parts: HashMap::new(), steps: JoinSet::new(), uploads }
+        Self { fleet, agent, parts: HashMap::new(), steps: JoinSet::new() }
     }
 
     pub async fn run(mut self) {
@@ -129,20 +126,12 @@ impl Mock {
 
     fn change(&mut self, cluster: ClusterId, state: PartState) -> Option<ToController> {
         *self.parts.get_mut(&cluster)? = state.clone();
-        let (fleet, uploads) = (self.fleet.clone(), self.uploads.clone());
+        let fleet = self.fleet.clone();
         if state == PartState::Running {
             self.steps.spawn(async move {
                 fleet.running.fetch_add(1, Relaxed);
                 sleep(Duration::from_secs_f64(rand::random_range(fleet.episode_seconds.clone()))).await;
                 fleet.running.fetch_sub(1, Relaxed);
-                (cluster, PartState::Uploading)
-            });
-        } else if state == PartState::Uploading {
-            self.steps.spawn(async move {
-                let _turn = uploads.acquire().await;
-                while hand_in(&fleet.client, cluster).await.is_err_and(|error| error.kind == ErrorKind::Unavailable) {
-                    sleep(HEARTBEAT).await;
-                }
                 (cluster, passed())
             });
         }
@@ -151,10 +140,5 @@ impl Mock {
 }
 
 fn passed() -> PartState {
-    PartState::Ended(Box::new(Record { outcome: Some(Outcome::Pass), ..Record::default() }))
-}
-
-async fn hand_in(client: &Client, cluster: ClusterId) -> Result<()> {
-    let body = stream::iter([Ok(OUTPUT[..].into())]).boxed();
-    client.put_stream(&["link", "results", &cluster.to_string(), "0", "output"], body).await
+    PartState::Ended(Box::new(Record { outcome: Some(Outcome::Pass), ..Record::default() }), Some(OUTPUT[..].into()))
 }

@@ -43,7 +43,7 @@ fn a_host_joins_again_with_ended_records_that_no_message_could_hold_together() {
     let stored = files_in(nodes.path("c/objects/v1/results"))
         .into_iter()
         .filter_map(|path| path.file_name()?.to_str().map(str::to_owned));
-    let record = stored.filter(|name| name.starts_with("record-")).exactly_one().unwrap();
+    let record = stored.filter(|name| name.starts_with("ending-")).exactly_one().unwrap();
     // They hand in their output, and then stay on their host, since their records cannot be stored.
     for id in copies.lines() {
         fs::create_dir_all(nodes.path(&format!("c/objects/v1/results/{id}/{record}/in-the-way"))).unwrap();

@@ -1,6 +1,6 @@
 //! What a farm has confirmed stays, whatever happens to its two stores, and what it cannot give back it names.
 
-use crate::support::nodes::{Nodes, TOKEN, napper, spawn};
+use crate::support::nodes::{Nodes, TOKEN, leaver, napper, spawn};
 use crate::support::{Running, eventually, files_in};
 use rustix::process::Signal;
 use serde_json::Value;
@@ -64,16 +64,16 @@ fn a_boot_on_an_older_copy_of_the_store_changes_nothing_that_was_confirmed() {
 fn collect_gives_all_that_is_intact_and_names_the_rest() {
     let nodes = Nodes::new(1);
     let (_controller, _agent) = (nodes.controller(0, DATA), nodes.agent("a", 2));
-    nodes.submit("batch", &napper("e", 0.0, 0), &["--repeat", "10"]);
+    nodes.submit("batch", &leaver("e", 100_000, 0), &["--repeat", "10"]);
     let reports = nodes.collect("batch", 0);
     fs::remove_dir_all(nodes.path("out")).unwrap();
 
     fs::remove_dir_all(result_file(&nodes, &reports[0], "output").parent().unwrap()).unwrap();
     fs::remove_file(result_file(&nodes, &reports[1], "output")).unwrap();
-    fs::remove_file(result_file(&nodes, &reports[2], "record")).unwrap();
+    fs::remove_file(result_file(&nodes, &reports[2], "ending")).unwrap();
     alter(result_file(&nodes, &reports[3], "output"), "woke\n", "wake\n");
     alter(result_file(&nodes, &reports[4], "output"), "m.stdout", "n.stdout");
-    alter(result_file(&nodes, &reports[5], "status"), "pass", "fail");
+    alter(result_file(&nodes, &reports[5], "ending"), "pass", "fail");
     fs::copy(result_file(&nodes, &reports[9], "output"), result_file(&nodes, &reports[6], "output")).unwrap();
 
     let collected = nodes.lockstep(&["collect", "batch", "--junit", "junit.xml"]).exits(3);
@@ -156,6 +156,26 @@ fn a_full_etcd_says_so_and_the_farm_goes_on_once_it_has_room() {
     assert!(shows(0, "404 Not Found"));
     let is_its = |path: &PathBuf| path.to_string_lossy().contains(before[0]["cluster"].as_str().unwrap());
     eventually("its results have gone", || (!files_in(nodes.path("objects")).iter().any(is_its)).then_some(()));
+}
+
+#[test]
+fn a_small_verdict_is_one_object_and_no_part_of_it_can_be_altered_unseen() {
+    let nodes = Nodes::new(1);
+    let (_controller, _agent) = (nodes.controller(0, DATA), nodes.agent("a", 2));
+    nodes.submit("batch", &napper("e", 0.0, 0), &["--repeat", "5"]);
+    let reports = nodes.collect("batch", 0);
+    fs::remove_dir_all(nodes.path("out")).unwrap();
+    assert_eq!(files_in(nodes.path("data/objects/v1/results")).len(), 5);
+    let ending = |nth: usize| result_file(&nodes, &reports[nth], "ending");
+    alter(ending(0), "\"version\":1", "\"version\":0");
+    alter(ending(1), "\"ended\"", "\"Ended\"");
+    alter(ending(2), "\"pass\"", "\"fail\"");
+    let mut bytes = fs::read(ending(3)).unwrap();
+    *bytes.iter_mut().nth_back(100).unwrap() ^= 1;
+    fs::write(ending(3), bytes).unwrap();
+    let [intact] = &nodes.collect("batch", 3)[..] else { panic!("not just one is intact") };
+    assert_eq!(intact["cluster"], reports[4]["cluster"]);
+    assert_eq!(nodes.read(&format!("{}/m.stdout", intact["folder"].as_str().unwrap())), "woke\n");
 }
 
 #[test]

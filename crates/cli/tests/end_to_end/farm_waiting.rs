@@ -3,7 +3,7 @@
 use crate::support::{
     eventually,
     members::verdict_member,
-    nodes::{Nodes, kill, napper, spawn},
+    nodes::{Nodes, kill, leaver, napper, spawn},
 };
 use rustix::process::Signal;
 use std::fs;
@@ -97,7 +97,7 @@ fn output_that_a_proxy_never_passes_on_costs_an_attempt() {
     let proxy = proxy_that_fails_hand_ins(nodes.controller_address(0));
     let agent = nodes.command(&["agent", "--name", "behind", "--data", "behind", "--server", &proxy]);
     let _behind = spawn(agent);
-    nodes.submit("batch", &napper("e", 0.0, 0), &[]);
+    nodes.submit("batch", &leaver("e", 100_000, 0), &[]);
     nodes.await_host("behind", "clusters", 1);
     nodes.lockstep(&["drain", "behind"]).ok();
     let _direct = nodes.agent("direct", 1);

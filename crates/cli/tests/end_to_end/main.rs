@@ -25,6 +25,7 @@ mod farm_memory;
 mod farm_objects;
 mod farm_queue;
 mod farm_requests;
+mod farm_routes;
 mod farm_search;
 mod farm_setup;
 mod farm_shortages;

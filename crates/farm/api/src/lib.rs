@@ -7,9 +7,11 @@ mod error;
 mod host;
 pub mod link;
 mod log;
+pub mod object;
 pub mod pipe;
 mod report;
 pub mod results;
+pub mod seal;
 mod search;
 pub mod socket;
 mod space;
@@ -21,7 +23,7 @@ pub mod upload;
 pub use batch::{BATCH_STAMP, Batch, BatchState, LostVerdict, Submission, Verdict, VerdictLine};
 pub use client::{
     ByteStream, Client, IDLE_CONNECTION_LIFE, LIFELINE_HEADER, LOSS_ALLOWED_HEADER, LOST_MEMBERS_HEADER, MOMENT_HEADER,
-    TRY_HEADER, json_lines,
+    Movement, TRY_HEADER, json_lines,
 };
 pub use cluster::{
     Cluster, ClusterId, ClusterState, FaultRequest, ForkRequest, Hold, HoldRequest, MemberState, MemberStatus, Owner,
@@ -31,6 +33,7 @@ pub use error::{Error, ErrorKind, Result};
 pub use host::{DrainRequest, Host, HostState};
 pub use lockstep_record::{Cause, Declined, Outcome, RealTime, Record};
 pub use log::{LogLine, LogQuery};
+pub use object::Object;
 pub use report::{AppliedFault, DrawnFaults, Notice, Pauses, Report, Sweeps};
 pub use search::{
     Conclusion, CoreSeconds, Coverage, FailureKind, Finding, Goal, NoVerdict, NoVerdictKind, Outcomes, Rate, Retried,

@@ -16,6 +16,8 @@ use std::{net::SocketAddr, time::Duration};
 pub const VERSION: u32 = 8;
 /// A record or a call that is larger than this is a parcel.
 pub const MAX_INLINE_BYTES: usize = 256 << 10;
+/// An output up to this size travels with its record, and is stored in one object with it.
+pub const MAX_INLINE_OUTPUT_BYTES: usize = 64 << 10;
 /// A host with less free disk would only fail what it was given.
 pub const LEAST_DISK_BYTES: u64 = 32 << 20;
 /// An agent reports its load at least this often, and the controller answers each report.
@@ -151,7 +153,8 @@ pub enum PartState {
     Paused,
     /// Its guests are gone, and its output is on its way to the object store.
     Uploading,
-    Ended(Box<Record>),
+    /// With its output, compressed, if that is small. Otherwise it has been handed in, or is withheld.
+    Ended(Box<Record>, Option<Bytes>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -349,6 +352,14 @@ impl Upload {
             Self::Warps => "warps",
         }
     }
+}
+
+pub fn compress_output(archive: &[u8]) -> Bytes {
+    zstd::bulk::compress(archive, 1).expect("it writes to memory").into_boxed_slice().into()
+}
+
+pub fn expand_output(compressed: &[u8]) -> Result<Bytes> {
+    Ok(zstd::bulk::decompress(compressed, MAX_INLINE_OUTPUT_BYTES)?.into())
 }
 
 pub fn encode(message: &impl Serialize) -> Bytes {

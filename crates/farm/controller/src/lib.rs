@@ -90,7 +90,8 @@ impl Controller {
         let credentials = Credentials::from_token(&config.token);
         config.objects.set_log_owner(&credentials.log_owner);
         let (peers, role) = (Client::new(&config.url, &config.token)?, watch::Sender::new(Role::Waiting));
-        let (metrics, last_request, open_requests, changing_unled) = Default::default();
+        let metrics = Metrics::new(config.objects.carried.clone());
+        let (last_request, open_requests, changing_unled) = Default::default();
         Ok(Arc::new(Self { config, credentials, role, metrics, peers, last_request, open_requests, changing_unled }))
     }
 }

@@ -1,4 +1,4 @@
-//! Prometheus metrics. Only the leader's move, so sum them over a farm's controllers.
+//! Prometheus metrics. Most move only at the leader, so sum them over a farm's controllers.
 
 use lockstep_api::{HostState, Record, word};
 use lockstep_record::Histogram;
@@ -23,6 +23,7 @@ pub struct Metrics {
     pauses: Durations,
     cross_host_pauses: Durations,
     pub queue_waits: Durations,
+    carried_bytes: Counter,
     pub retries: Counter,
     pub hosts_lost: Counter,
     pub overloaded_seconds: Counter<f64, AtomicU64>,
@@ -38,6 +39,10 @@ pub struct Gauges {
 }
 
 impl Metrics {
+    pub fn new(carried_bytes: Counter) -> Self {
+        Self { carried_bytes, ..Self::default() }
+    }
+
     /// Counts a cluster that has ended for good.
     pub fn count(&self, record: &Record) {
         self.episodes.get_or_create(&[("outcome", word(record.outcome))]).inc();
@@ -67,6 +72,7 @@ impl Metrics {
         all.register("leader", "Whether this controller leads", gauge(now.leading.into()));
         all.register("queued_episodes", "Episodes that wait for room", gauge(now.queued));
         all.register("clusters", "Clusters on hosts", gauge(now.clusters as u64));
+        all.register("carried_bytes", "Results and uploads that passed through it", self.carried_bytes.clone());
         all.register("hosts", "Agents by state", hosts);
         all.register("hosts_lost", "Agents whose lease ran out, or that started again", self.hosts_lost.clone());
         all.register("overloaded_seconds", "Time for which the leader ran late", self.overloaded_seconds.clone());

@@ -21,6 +21,14 @@ pub fn napper(name: &str, seconds: f64, code: i32) -> String {
     )
 }
 
+/// One member that leaves a result of this size, prints as a napper does, and exits with the code.
+pub fn leaver(name: &str, bytes: usize, code: i32) -> String {
+    format!(
+        "name = '{name}'\n[[member]]\nname = 'm'\nverdict = true\nresults = ['/left']\n\
+         command = ['sh', '-c', 'head -c {bytes} /dev/urandom > /left; echo woke; exit {code}']\n"
+    )
+}
+
 /// Two members on two hosts that warp flat out, and never end.
 pub const SPREAD_TICKERS: &str = "spread = 2\nlimit = '3000d'\n[[member]]\nname = 'm'\ncount = 2\n\
                                   command = ['sh', '-c', 'while sleep 1; do :; done']\n";

@@ -1,8 +1,8 @@
 //! Getting episodes' files to a farm, and back.
 
-use super::{ByteStream, Client, json};
+use super::Client;
 use crate::{
-    ErrorKind, Result, results, spares,
+    ErrorKind, Object, Result, results, spares,
     swarm::{Progress, Transfer},
     upload::{self, Archive, Piece},
 };
@@ -14,7 +14,6 @@ use std::{
     fs::File,
     io::Write,
     path::{Path, PathBuf},
-    sync::{Arc, OnceLock},
 };
 use tokio::task::spawn_blocking;
 
@@ -139,7 +138,9 @@ impl Client {
     }
 
     async fn put_file(&self, path: &Path, digest: &str) -> Result<()> {
-        self.patiently(|| async { self.put_stream(&["files", digest], upload::body_of(File::open(path)?)).await }).await
+        let (object, bytes) = (Object::File(digest.to_owned()), path.metadata()?.len());
+        let body = || stream::iter([File::open(path).map(upload::body_of)]).try_flatten().boxed();
+        self.patiently(|| self.put_object(&object, bytes, body)).await
     }
 
     /// Uploads all that the episode from [`results::read_replay`] needs of its folder of results.
@@ -204,7 +205,7 @@ impl Client {
         let digest = digest.to_owned();
         let download = || async {
             let mut draft = self.shelf.draft()?;
-            let mut bytes = upload::checked(&digest, self.download(&["files", &digest], &()).await?);
+            let mut bytes = self.get_object(&Object::File(digest.clone())).await?;
             while let Some(chunk) = bytes.try_next().await? {
                 draft.write_all(&chunk)?;
             }
@@ -221,18 +222,5 @@ impl Client {
 
     pub async fn next_transfer(&self, digest: &str, progress: &Progress) -> Result<Option<Transfer>> {
         self.ask(|| self.request(Method::POST, &["link", "files", digest]).json(progress)).await
-    }
-
-    /// Sends a body that can be read only once, so with no second try.
-    pub async fn put_stream(&self, path: &[&str], body: ByteStream) -> Result<()> {
-        // The HTTP client would report a failure to read the body as one of the connection.
-        let unreadable = Arc::new(OnceLock::new());
-        let noted = unreadable.clone();
-        let body = body.inspect_err(move |error| drop(noted.set(ErrorKind::Internal.because(error))));
-        let failures = self.choose().await;
-        let sending = self.request_by(&self.streaming, Method::PUT, path).body(reqwest::Body::wrap_stream(body)).send();
-        let sent = self.unless_stalled(failures, sending).await?;
-        unreadable.get().cloned().map_or(Ok(()), Err)?;
-        json(self.check(sent?).await?).await
     }
 }

@@ -3,10 +3,12 @@
 mod controllers;
 mod files;
 mod lifeline;
+mod objects;
 mod operations;
 mod verdicts;
 
 pub use lifeline::LIFELINE_HEADER;
+pub use objects::Movement;
 
 use crate::{
     BATCH_STAMP, Error, ErrorKind, Result,
@@ -86,6 +88,7 @@ pub struct Client {
     /// The stamp of each batch that it has dealt with, so that it never takes a later one of that name for it.
     stamps: Arc<Mutex<HashMap<String, HeaderValue>>>,
     lifelines: Arc<lifeline::Lifelines>,
+    routes: Arc<objects::Routes>,
     token: Arc<str>,
     shelf: Shelf,
     /// For a farm that reads the shelf itself, the archives that it needs.
@@ -116,10 +119,16 @@ impl Client {
             answered: Arc::default(),
             stamps: Arc::default(),
             lifelines: Arc::new(lifeline::Lifelines::new()),
+            routes: Arc::default(),
             token: token.into(),
             shelf: Shelf::default(),
             lent: None,
         })
+    }
+
+    /// The same connection pools, for this controller alone.
+    pub fn with_server(&self, server: &str) -> Result<Self> {
+        Ok(Self { servers: [parse_server(server)?].into(), ..self.clone() })
     }
 
     /// Keeps large uploads here, for later commands.

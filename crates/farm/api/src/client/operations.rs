@@ -16,6 +16,7 @@ use reqwest::header::HeaderMap;
 use serde::{Serialize, de::DeserializeOwned};
 use std::{
     collections::HashMap,
+    convert::identity,
     path::Path,
     sync::{Arc, atomic::AtomicBool},
     time::{Duration, Instant},
@@ -236,7 +237,7 @@ impl Client {
     }
 
     pub async fn warps(&self, id: ClusterId) -> Result<BoxStream<'static, Result<WarpRecord>>> {
-        Ok(json_lines(self.download(&["clusters", &id.to_string(), "warps"], &()).await?))
+        Ok(json_lines(self.download_objects(&["clusters", &id.to_string(), "warps"], identity).await?.1))
     }
 
     /// All that the report sums up, and the timeline.
@@ -263,8 +264,7 @@ impl Client {
     /// A cluster that failed may lack some or all of them, so this gives the number of members whose files were lost.
     pub async fn save_output(&self, id: ClusterId, folder: &Path) -> Result<usize> {
         self.patiently(|| async {
-            let (headers, archives) =
-                self.download_with_headers(&["clusters", &id.to_string(), "output"], &(), HeaderMap::new()).await?;
+            let (headers, archives) = self.download_objects(&["clusters", &id.to_string(), "output"], identity).await?;
             upload::unpack_output(archives, folder.to_owned()).await?;
             Ok(lost_members(&headers))
         })

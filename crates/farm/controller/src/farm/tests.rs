@@ -152,7 +152,7 @@ async fn add_callers(leader: &Leader) -> ClusterId {
 
 async fn end(leader: &Arc<Leader>, id: ClusterId) {
     let record = Record { outcome: Some(Outcome::Fail), ..Record::default() };
-    leader.part_changed(&mut leader.farm(), HOST, id, PartState::Ended(Box::new(record)));
+    leader.part_changed(&mut leader.farm(), HOST, id, PartState::Ended(Box::new(record), None));
     until(leader, |farm| farm.clusters.is_empty()).await;
 }
 
@@ -232,7 +232,7 @@ async fn a_search_whose_time_is_up_tries_again_a_run_that_failed_by_itself() {
         tokio::time::sleep(time).await;
         let record =
             Record { outcome: Some(Outcome::ClusterFailed), reason: Some("it died".into()), ..Record::default() };
-        leader.part_changed(&mut leader.farm(), HOST, id, PartState::Ended(Box::new(record)));
+        leader.part_changed(&mut leader.farm(), HOST, id, PartState::Ended(Box::new(record), None));
         Searches::of(leader).save(BATCH).await.unwrap();
         assert!(leader.farm().batches[BATCH].running_queue().is_some());
     };
@@ -472,7 +472,7 @@ async fn a_late_write_does_not_bring_a_removed_cluster_back() {
                 None => Steering::of(leader).remove(id).await.unwrap(),
             }
             until(leader, |farm| farm.discarded.is_empty()).await;
-            leader.objects().put_ending(&status, None, &Record::default(), 0).await.unwrap();
+            leader.objects().put_ending(&status, None, &Record::default(), &<_>::default(), 0).await.unwrap();
             assert_eq!(leader.check_not_removed(id).await.unwrap_err().kind, ErrorKind::NotFound);
         }
     };

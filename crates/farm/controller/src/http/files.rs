@@ -1,8 +1,8 @@
 //! Uploaded files, folders and images.
 
-use super::{Failure, Leading, Reply, body_stream, streamed};
+use super::{Failure, Leading, Reply, body_stream, streamed, transfers::Routes};
 use axum::{Extension, Json, body::Body, extract::Path, response::Response};
-use lockstep_api::{ErrorKind, Result, upload};
+use lockstep_api::{ErrorKind, Object, Result, upload};
 use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::{router::OpenApiRouter, routes};
@@ -38,7 +38,10 @@ async fn put_file(Extension(leader): Leading, Path(path): Path<FilePath>, body: 
 /// Fetch a stored file
 #[utoipa::path(get, path = "/v1/files/{digest}", params(FilePath),
     responses((status = 200, content_type = "application/x-tar"), Failure))]
-async fn get_file(Extension(leader): Leading, Path(path): Path<FilePath>) -> Reply<Response> {
+async fn get_file(Extension(leader): Leading, routes: Routes, Path(path): Path<FilePath>) -> Reply<Response> {
+    if let Some(elsewhere) = routes.redirect(&leader, Some(vec![Object::File(path.digest()?.to_owned())])).await {
+        return Ok(elsewhere);
+    }
     Ok(streamed("application/x-tar", leader.objects().file(path.digest()?).await?))
 }
 

@@ -15,6 +15,7 @@ mod proxy;
 mod replay;
 mod spool;
 mod strictness;
+mod transfers;
 
 use crate::{Controller, Role, credentials::Principal, farm::Leader, metrics::Gauges};
 use axum::{
@@ -115,7 +116,9 @@ pub async fn serve(listener: TcpListener, controller: Arc<Controller>) -> Result
         .route_layer(middleware::from_fn(orders::refuse_overtaken))
         .merge(agents::routes())
         .merge(parcels::routes())
+        .merge(transfers::routes())
         .route_layer(middleware::from_fn_with_state(controller.clone(), lead_or_follow))
+        .merge(transfers::own_routes(controller.clone()))
         .route("/v1/lifelines/{id}", get(callers::keep_lifeline))
         .route("/metrics", get(metrics).with_state(controller.clone()))
         .route_layer(middleware::from_fn_with_state(controller.clone(), authorize))

@@ -1,12 +1,12 @@
 //! Streams into and out of a cluster. A live part's come from its agent, and an ended cluster's from the object store.
 
-use super::{Failure, JSON_LINES, Leading, Reply, clusters::Id, streamed};
+use super::{Failure, JSON_LINES, Leading, Reply, clusters::Id, streamed, transfers::Routes};
 use crate::{
     farm::{
-        Inspector,
+        Inspector, Leader,
         streams::{from_agents, unknown_member, unpacked},
     },
-    objects::Output,
+    objects::Contents,
 };
 use axum::{Extension, extract::Query, http::HeaderMap, response::Response};
 use bytes::Bytes;
@@ -69,7 +69,7 @@ async fn get_logs(
             }
             // A task of its own deletes the folder only once nothing writes to it.
             let mut unpacking = tokio::spawn(async move {
-                let folder = unpacked(output.archives).await?;
+                let folder = unpacked(leader.objects().read_contents(output.archives)).await?;
                 Result::<_>::Ok(pipe::pipe(move |into| {
                     query.write_log(folder.path(), &query.members_in(folder.path(), members), into)
                 }))
@@ -117,19 +117,23 @@ fn merge_in_time(parts: Vec<LogLines>, members: Vec<String>) -> LogLines {
 /// The warp log, a record on each line
 #[utoipa::path(get, path = "/v1/clusters/{id}/warps", params(Id),
     responses((status = 200, body = WarpRecord, content_type = "application/x-ndjson"), Failure))]
-async fn get_warps(Extension(leader): Leading, Id(id): Id) -> Reply<Response> {
-    let log = match from_agents(&leader, id, 1, Target::Warps).await? {
-        Some(mut parts) => parts.pop(),
-        None => leader.objects().warps(id).await?,
-    };
-    let Some(log) = log else {
+async fn get_warps(Extension(leader): Leading, routes: Routes, Id(id): Id) -> Reply<Response> {
+    if let Some(mut parts) = from_agents(&leader, id, 1, Target::Warps).await? {
+        return Ok(streamed(JSON_LINES, parts.remove(0)));
+    }
+    let Some(log) = leader.objects().warps(id).await? else {
         let why = match leader.objects().status(id).await?.batch {
             Some(_) => "its batch did not ask to keep warp logs",
             None => "it was lost with the cluster's hosts",
         };
         return Err(ErrorKind::NotFound.because(format!("cluster {id} has no warp log: {why}")).into());
     };
-    Ok(streamed(JSON_LINES, log))
+    Ok(stored(&leader, routes, JSON_LINES, log).await)
+}
+
+async fn stored(leader: &Leader, routes: Routes, kind: &'static str, contents: Contents) -> Response {
+    let elsewhere = routes.redirect(leader, contents.objects()).await;
+    elsewhere.unwrap_or_else(|| streamed(kind, leader.objects().read_contents(contents)))
 }
 
 /// All of a cluster's files
@@ -138,12 +142,13 @@ async fn get_warps(Extension(leader): Leading, Id(id): Id) -> Reply<Response> {
 /// If it lacks members whose host was lost, the header `Lockstep-Lost-Members` says how many.
 #[utoipa::path(get, path = "/v1/clusters/{id}/output", params(Id),
     responses((status = 200, content_type = "application/x-tar"), Failure))]
-async fn get_output(Extension(leader): Leading, Id(id): Id) -> Reply<Response> {
-    let Output { archives, lost } = match from_agents(&leader, id, usize::MAX, Target::Output).await? {
-        Some(parts) => Output { archives: stream::iter(parts).flatten().boxed(), lost: Vec::new() },
-        None => leader.objects().output(id).await?,
-    };
-    Ok(lacking(lost.len(), streamed("application/x-tar", archives)))
+async fn get_output(Extension(leader): Leading, routes: Routes, Id(id): Id) -> Reply<Response> {
+    let kind = "application/x-tar";
+    if let Some(parts) = from_agents(&leader, id, usize::MAX, Target::Output).await? {
+        return Ok(streamed(kind, stream::iter(parts).flatten().boxed()));
+    }
+    let output = leader.objects().output(id).await?;
+    Ok(lacking(output.lost.len(), stored(&leader, routes, kind, output.archives).await))
 }
 
 #[cfg(test)]

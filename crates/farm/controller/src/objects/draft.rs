@@ -10,23 +10,18 @@ use std::{
 use tempfile::NamedTempFile;
 use tokio::task::spawn_blocking;
 
-/// Most objects are smaller, and are written in one step.
-const MOST_BYTES_HELD: usize = 8 << 20;
-
 /// An object that appears whole, or not at all.
 pub struct Draft {
     /// The folders beneath this one are made as needed.
     top: PathBuf,
     path: PathBuf,
     flush: bool,
-    held: Vec<Bytes>,
-    held_bytes: usize,
     file: Option<NamedTempFile>,
 }
 
 impl Draft {
     pub fn new(top: PathBuf, path: PathBuf, flush: bool) -> Self {
-        Self { top, path, flush, held: Vec::new(), held_bytes: 0, file: None }
+        Self { top, path, flush, file: None }
     }
 
     fn folder(&self) -> &Path {
@@ -34,15 +29,10 @@ impl Draft {
     }
 
     pub async fn append(mut self, bytes: Bytes) -> io::Result<Self> {
-        self.held_bytes += bytes.len();
-        self.held.push(bytes);
-        if self.held_bytes < MOST_BYTES_HELD {
-            return Ok(self);
-        }
-        spawn_blocking(move || self.write_held().map(|file| Self { file: Some(file), ..self })).await?
+        spawn_blocking(move || self.write(&bytes).map(|file| Self { file: Some(file), ..self })).await?
     }
 
-    fn write_held(&mut self) -> io::Result<NamedTempFile> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<NamedTempFile> {
         let mut file = match self.file.take() {
             Some(file) => file,
             None => {
@@ -57,15 +47,14 @@ impl Draft {
                     .tempfile_in(self.folder())?
             }
         };
-        self.held_bytes = 0;
         // The draft's name would make each try's error a new one.
-        self.held.drain(..).try_for_each(|bytes| file.as_file_mut().write_all(&bytes)).map(|()| file)
+        file.as_file_mut().write_all(bytes).map(|()| file)
     }
 
     /// Gives `false` if it may not replace another, and its name is taken.
-    pub async fn finish(mut self, replaces: bool) -> io::Result<bool> {
+    pub async fn finish(mut self, last: Bytes, replaces: bool) -> io::Result<bool> {
         let finish = move || {
-            let file = self.write_held()?;
+            let file = self.write(&last)?;
             if self.flush {
                 file.as_file().sync_all()?;
             }

@@ -139,7 +139,7 @@ impl Folder {
 
     /// Gives `false` if it may not replace another, and the name is taken.
     pub async fn put(&self, name: &str, bytes: Bytes, replaces: bool) -> io::Result<bool> {
-        self.draft(name).append(bytes).await?.finish(replaces).await
+        self.draft(name).finish(bytes, replaces).await
     }
 
     /// Has room set aside from now on. Deleting results takes a commit, so a log with none could never be given any.

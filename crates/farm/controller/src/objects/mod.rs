@@ -6,7 +6,8 @@
 //! | `batches/<batch>/<digest>` | a chunk of a batch's verdicts, or its search's state |
 //! | `batches/<batch>/spare-<term>.sealed` | that state once more |
 //! | `results/<cluster>/{output,warps}-<part>.sealed` | what a part handed in |
-//! | `results/<cluster>/{status,record}-<term>.sealed` | how the cluster ended, as the leader of that term saw it |
+//! | `results/<cluster>/ending-<term>.sealed` | how the cluster ended, as the leader of that term saw it, and a small output |
+//! | `snapshots/<name>.sealed` | a saved part |
 //! | `mark` | which store the objects belong to |
 //!
 //! Beside `v1/`, `log/<etcd prefix>/<log>/{entry,snapshot}-<number>.sealed` is the second copy of a store in etcd.
@@ -18,6 +19,7 @@
 
 mod damage;
 mod draft;
+mod ending;
 mod files;
 mod folder;
 mod label;
@@ -26,12 +28,15 @@ mod results;
 mod room;
 mod s3;
 mod seal;
+mod streaming;
+mod transfers;
 
+pub(crate) use ending::Files;
 pub use files::FILES;
 pub(crate) use folder::{Outdated, origin};
 pub(crate) use label::Beginning;
 pub(crate) use log::{Changes, Lineage, Listing, LogObjects};
-pub(crate) use results::{Ending, Output};
+pub(crate) use results::{Contents, Ending};
 pub use room::Sharing as DiskSharing;
 
 use bytes::Bytes;
@@ -40,10 +45,11 @@ use folder::{Expected, Folder, ReadMark};
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use lockstep_api::{ByteStream, ClusterId, Error, ErrorKind, Result};
 use object_store::{
-    GetResult, GetResultPayload, ObjectMeta, ObjectStore, ObjectStoreExt, buffered::BufWriter, local::LocalFileSystem,
-    path::Path,
+    GetResult, GetResultPayload, ObjectMeta, ObjectStore, ObjectStoreExt, local::LocalFileSystem, path::Path,
+    signer::Signer,
 };
 use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
 use std::{
     collections::{BTreeMap, HashMap},
     io,
@@ -52,7 +58,7 @@ use std::{
     time::Duration,
 };
 use tokio::{
-    sync::{Notify, OnceCell},
+    sync::{Notify, OnceCell, Semaphore},
     time::Instant,
 };
 use tokio_util::{io::ReaderStream, sync::CancellationToken, task::TaskTracker};
@@ -62,10 +68,18 @@ const MARK: &str = "v1/mark";
 const LAST_MARK: &str = "marks/last";
 /// How long a stopping controller waits for the object store to drop its unfinished uploads.
 const ABORT_PATIENCE: Duration = Duration::from_secs(3);
+/// Enough for 5,000 a second, at 50 ms each.
+const ENDINGS_AT_ONCE: usize = 256;
 
 #[derive(Clone)]
 pub struct Objects {
     store: Arc<dyn ObjectStore>,
+    /// The bytes of results, snapshots and uploads that have passed through this controller.
+    pub(crate) carried: Counter,
+    signer: Option<Arc<dyn Signer>>,
+    budget: Arc<streaming::Budget>,
+    /// Bounds the threads or connections that endings take, which the log needs too.
+    ending_turns: Arc<Semaphore>,
     /// In a folder, a write that was cut short leaves a file that the library does not list.
     folder: Option<Arc<Folder>>,
     /// Objects that were lately found damaged, and when.
@@ -116,7 +130,8 @@ impl Objects {
 
     /// `bucket` or `bucket/prefix`, with the endpoint and credentials from the usual `AWS_*` variables.
     pub fn in_s3(location: &str) -> Result<Self> {
-        Ok(Self::new(s3::open(location)?, None))
+        let (store, signer) = s3::open(location)?;
+        Ok(Self { signer, ..Self::new(store, None) })
     }
 
     fn new(store: impl ObjectStore, folder: Option<Folder>) -> Self {
@@ -124,6 +139,10 @@ impl Objects {
         let (store, folder) = (Arc::new(store), folder.map(Arc::new));
         Self {
             store,
+            carried: Counter::default(),
+            signer: None,
+            budget: Arc::default(),
+            ending_turns: Arc::new(Semaphore::new(ENDINGS_AT_ONCE)),
             folder,
             damaged,
             checked_files,
@@ -206,11 +225,13 @@ impl Objects {
 
     fn body(&self, path: &Path, object: GetResult) -> ByteStream {
         let (objects, path) = (self.clone(), path.clone());
+        self.carried.inc_by(object.meta.size);
         let explain = move |error| objects.clone().explain(path.clone(), error).map(Err);
         match object.payload {
             // The library's own stream hands each 8 KiB of a file to another thread, and manages only 120 MB/s.
             GetResultPayload::File(file, _) => {
-                ReaderStream::with_capacity(tokio::fs::File::from_std(file), 256 << 10).or_else(explain).boxed()
+                let chunk_bytes = object.meta.size.clamp(1, 256 << 10) as usize;
+                ReaderStream::with_capacity(tokio::fs::File::from_std(file), chunk_bytes).or_else(explain).boxed()
             }
             GetResultPayload::Stream(stream) => stream.map_err(|error| failed(error).into()).boxed(),
         }
@@ -238,62 +259,6 @@ impl Objects {
     async fn settle<T>(&self, written: io::Result<T>) -> Result<T> {
         self.check_mounted().await?;
         written.map_err(not_stored)
-    }
-
-    /// The object appears only if the whole body arrives. It cleans up after itself even if its caller has gone.
-    async fn write(&self, path: Path, body: ByteStream, can_be_remade: bool) -> Result<()> {
-        self.check_writable().await?;
-        let objects = self.clone();
-        let write = async move {
-            match &objects.folder {
-                Some(folder) => objects.write_draft(folder, &path, body, can_be_remade).await?,
-                None => objects.write_parts(path, body).await?,
-            }
-            objects.written.notify_one();
-            Ok(())
-        };
-        self.writes.spawn(write).await?
-    }
-
-    async fn next_chunk(&self, body: &mut ByteStream) -> Result<Option<Bytes>> {
-        let stopped = || ErrorKind::Unavailable.because("the controller is stopping");
-        Ok(self.stopping.run_until_cancelled(body.try_next()).await.ok_or_else(stopped)??)
-    }
-
-    /// On a full disk it reads the body to its end, to learn whether it could ever fit.
-    async fn write_draft(&self, folder: &Folder, path: &Path, mut body: ByteStream, can_be_remade: bool) -> Result<()> {
-        let is_full = |error: &io::Error| error.kind() == io::ErrorKind::StorageFull;
-        let (mut draft, mut bytes) = (Ok(folder.draft(path.as_ref())), 0);
-        while let Some(chunk) = self.next_chunk(&mut body).await? {
-            bytes += chunk.len() as u64;
-            draft = match draft {
-                Ok(draft) => draft.append(chunk).await,
-                Err(error) if is_full(&error) => Err(error),
-                Err(error) => return Err(not_stored(error)),
-            };
-        }
-        let written = async { draft?.finish(true).await }.await;
-        if written.as_ref().is_err_and(is_full) {
-            self.check_mounted().await?;
-            folder.room.check_worth_waiting(path.as_ref(), bytes, can_be_remade)?;
-        }
-        self.settle(written).await.map(drop)
-    }
-
-    async fn write_parts(&self, path: Path, mut body: ByteStream) -> Result<()> {
-        use tokio::io::AsyncWriteExt;
-        let mut writer = BufWriter::new(self.store.clone(), path).with_max_concurrency(4);
-        let store = async {
-            while let Some(chunk) = self.next_chunk(&mut body).await? {
-                writer.put(chunk).await.map_err(not_stored)?;
-            }
-            writer.shutdown().await.map_err(not_stored)
-        };
-        let stored = store.await;
-        if stored.is_err() {
-            let _ = writer.abort().await;
-        }
-        stored
     }
 
     async fn list(&self, folder: &Path) -> Result<Vec<ObjectMeta>> {

@@ -1,14 +1,15 @@
 //! What clusters leave behind.
 
-use super::{Objects, found, missing, seal, unreadable};
-use crate::{
-    budget::{READINGS, UNKNOWN_BYTES},
-    farm::unknown_cluster,
+use super::{
+    Objects,
+    ending::{self, ENDING, Files, RECORD, Read, STATUS},
+    found, missing, seal,
 };
+use crate::farm::unknown_cluster;
 use futures_util::{StreamExt, TryStreamExt, future, stream};
 use lockstep_api::{
-    ByteStream, Cluster, ClusterId, ClusterState, ErrorKind, Record, Result,
-    link::{MAX_INLINE_BYTES, Upload, part_of},
+    ByteStream, Cluster, ClusterId, ClusterState, ErrorKind, Object, Record, Result,
+    link::{self, Upload, part_of},
 };
 use object_store::{ObjectMeta, path::Path};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -18,8 +19,6 @@ use std::{
 };
 
 const RESULTS: &str = "v1/results";
-const STATUS: &str = "status";
-const RECORD: &str = "record";
 const CLUSTERS_AT_ONCE: usize = 16;
 
 /// How a cluster ended, as it is stored.
@@ -28,10 +27,24 @@ pub struct Ending {
     pub record: Record,
 }
 
+/// A download that has not begun.
+pub enum Contents {
+    Inline(bytes::Bytes),
+    /// One after another.
+    Objects(Vec<Path>),
+}
+
+impl Contents {
+    /// Its objects, if others can read and check them.
+    pub fn objects(&self) -> Option<Vec<Object>> {
+        let Self::Objects(paths) = self else { return None };
+        paths.iter().map(|path| path.to_string().try_into().ok()).collect()
+    }
+}
+
 /// What a cluster's parts handed in.
 pub struct Output {
-    /// One after another.
-    pub archives: ByteStream,
+    pub archives: Contents,
     /// The members whose part handed in nothing. Only a cluster that failed has any.
     pub lost: Vec<String>,
 }
@@ -68,21 +81,42 @@ fn numbered(objects: &[ObjectMeta], kind: &str) -> BTreeMap<u64, Path> {
     objects.iter().filter_map(|object| Some((number(&object.location)?, object.location.clone()))).collect()
 }
 
+/// The objects that have a cluster's status, or its record, by term.
+fn endings(objects: &[ObjectMeta], kind: &str) -> BTreeMap<u64, Path> {
+    numbered(objects, kind).into_iter().chain(numbered(objects, ENDING)).collect()
+}
+
 impl Objects {
-    pub(crate) async fn put_upload(
-        &self,
-        cluster: ClusterId,
-        kind: Upload,
-        part: u16,
-        body: ByteStream,
-        can_be_remade: bool,
-    ) -> Result<()> {
-        self.write_sealed(sealed(cluster, kind.as_str(), part.into()), body, can_be_remade).await
+    /// A cluster's status, its inline output, and the objects that its parts handed in before it ended.
+    async fn handed_in(&self, cluster: ClusterId) -> Result<(Cluster, Option<bytes::Bytes>, Vec<ObjectMeta>)> {
+        let mut objects = self.list(&folder_of(cluster)).await?;
+        let Read { value: status, files, .. } = self.latest(cluster, &objects, STATUS).await?;
+        if let Some(names) = files.handed_in {
+            objects.retain(|object| names.iter().any(|name| object.location.filename() == Some(name)));
+        }
+        Ok((status, files.inline, objects))
+    }
+
+    /// The names of a cluster's objects, unless they cannot be read.
+    pub(crate) async fn result_names(&self, cluster: ClusterId) -> Result<Option<Vec<String>>> {
+        let name = |object: &ObjectMeta| object.location.filename().map(str::to_owned);
+        Ok(self.results_if_readable(cluster).await?.map(|objects| objects.iter().filter_map(name).collect()))
+    }
+
+    async fn results_if_readable(&self, cluster: ClusterId) -> Result<Option<Vec<ObjectMeta>>> {
+        self.check_mounted().await?;
+        match self.list(&folder_of(cluster)).await {
+            Err(error) if error.kind == ErrorKind::Damaged => Ok(None),
+            objects => objects.map(Some),
+        }
     }
 
     pub(crate) async fn output(&self, cluster: ClusterId) -> Result<Output> {
-        let (objects, kind) = (self.list(&folder_of(cluster)).await?, Upload::Output.as_str());
-        let (status, parts): (Cluster, _) = (self.latest(cluster, &objects, STATUS).await?, numbered(&objects, kind));
+        let ((status, inline, objects), kind) = (self.handed_in(cluster).await?, Upload::Output.as_str());
+        if let Some(inline) = inline {
+            return Ok(Output { archives: Contents::Inline(link::expand_output(&inline)?), lost: Vec::new() });
+        }
+        let parts = numbered(&objects, kind);
         let hosts: HashSet<_> = status.members.values().map(|member| &member.host).collect();
         let lacking = (0..hosts.len() as u64).find(|part| !parts.contains_key(part));
         let could_boot = status.report.as_ref().is_none_or(|report| !report.bad_input);
@@ -91,38 +125,45 @@ impl Objects {
         let archives = match lacking.filter(|_| status.state == ClusterState::Ended) {
             Some(part) => return Err(missing(&sealed(cluster, kind, part))),
             // Two blocks of zeroes are an archive of nothing.
-            None if parts.is_empty() => stream::iter([Ok(vec![0; 1024].into())]).boxed(),
-            None => self.read_in_turn(parts.into_values().collect())?,
+            None if parts.is_empty() => Contents::Inline(vec![0; 1024].into()),
+            None => self.unless_damaged(parts.into_values().collect())?,
         };
         Ok(Output { archives, lost })
     }
 
     /// The parts that have handed in their output, unless that cannot be read.
     pub(crate) async fn parts_with_output(&self, cluster: ClusterId) -> Result<Option<HashSet<u64>>> {
-        self.check_mounted().await?;
-        match self.list(&folder_of(cluster)).await {
-            Err(error) if error.kind == ErrorKind::Damaged => Ok(None),
-            objects => Ok(Some(numbered(&objects?, Upload::Output.as_str()).into_keys().collect())),
-        }
+        let objects = self.results_if_readable(cluster).await?;
+        Ok(objects.map(|objects| numbered(&objects, Upload::Output.as_str()).into_keys().collect()))
     }
 
     /// The longest warp log that a part handed in. After a failure, a part that had nothing to do may lack the last warps.
-    pub(crate) async fn warps(&self, cluster: ClusterId) -> Result<Option<ByteStream>> {
-        let mut objects = self.list(&folder_of(cluster)).await?;
+    pub(crate) async fn warps(&self, cluster: ClusterId) -> Result<Option<Contents>> {
+        let mut objects = match self.handed_in(cluster).await {
+            // The log is of use without the status.
+            Err(error) if error.kind == ErrorKind::Damaged => self.list(&folder_of(cluster)).await?,
+            handed_in => handed_in?.2,
+        };
         let logs = numbered(&objects, Upload::Warps.as_str());
         objects.retain(|object| logs.values().any(|path| *path == object.location));
         let longest = objects.into_iter().max_by_key(|object| object.size);
-        longest.map(|log| self.read_in_turn(vec![log.location])).transpose()
+        longest.map(|log| self.unless_damaged(vec![log.location])).transpose()
     }
 
-    fn read_in_turn(&self, paths: Vec<Path>) -> Result<ByteStream> {
-        paths.iter().try_for_each(|path| self.check_not_damaged(path))?;
-        let objects = self.clone();
+    fn unless_damaged(&self, paths: Vec<Path>) -> Result<Contents> {
+        paths.iter().try_for_each(|path| self.check_not_damaged(path)).map(|()| Contents::Objects(paths))
+    }
+
+    pub(crate) fn read_contents(&self, contents: Contents) -> ByteStream {
+        let (objects, paths) = match contents {
+            Contents::Inline(bytes) => return stream::iter([Ok(bytes)]).boxed(),
+            Contents::Objects(paths) => (self.clone(), paths),
+        };
         let bodies = stream::iter(paths).then(move |path| {
             let objects = objects.clone();
             async move { objects.read_checked(path).await.map_err(std::io::Error::from) }
         });
-        Ok(bodies.try_flatten().boxed())
+        bodies.try_flatten().boxed()
     }
 
     pub(crate) async fn put_ending(
@@ -130,26 +171,23 @@ impl Objects {
         status: &Cluster,
         batch_stamp: Option<u64>,
         record: &Record,
+        files: &Files,
         term: u64,
     ) -> Result<()> {
-        let paths = [STATUS, RECORD].map(|kind| sealed(status.id, kind, term));
-        let (status, record) = (serde_json::to_vec(&Stamped { status, batch_stamp })?, serde_json::to_vec(record)?);
-        let (status, record) = (self.write_sealed_bytes(&paths[0], status), self.write_sealed_bytes(&paths[1], record));
-        tokio::try_join!(status, record).map(drop)
+        let _turn = self.ending_turns.acquire().await;
+        let ending = ending::encode(&Stamped { status, batch_stamp }, record, files)?;
+        self.carried.inc_by(ending.len() as u64);
+        self.write_sealed_bytes(&sealed(status.id, ENDING, term), ending).await
     }
 
     /// The last ending that a leader stored whole.
     pub(crate) async fn ending(&self, cluster: ClusterId) -> Result<Option<Ending>> {
-        self.check_mounted().await?;
-        let objects = match self.list(&folder_of(cluster)).await {
-            Err(error) if error.kind == ErrorKind::Damaged => return Ok(None),
-            objects => objects?,
-        };
-        let Some((term, _)) = numbered(&objects, STATUS).pop_last() else { return Ok(None) };
-        let Some(path) = numbered(&objects, RECORD).remove(&term) else { return Ok(None) };
-        match self.patient().read_json(path).await {
+        let Some(objects) = self.results_if_readable(cluster).await? else { return Ok(None) };
+        let Some((term, _)) = endings(&objects, STATUS).pop_last() else { return Ok(None) };
+        let Some(path) = endings(&objects, RECORD).remove(&term) else { return Ok(None) };
+        match self.patient().read_whole(path, RECORD).await {
             Err(error) if error.kind == ErrorKind::Damaged => Ok(None),
-            record => Ok(Some(Ending { term, record: record? })),
+            record => Ok(Some(Ending { term, record: record?.value })),
         }
     }
 
@@ -160,26 +198,29 @@ impl Objects {
         term: u64,
         most_bytes: usize,
     ) -> Result<Option<(Cluster, usize)>> {
-        let path = sealed(cluster, STATUS, term);
-        if let Some(status) = found(self.read_json_within(path.clone(), most_bytes).await)? {
-            return Ok(status);
-        }
-        let unsealed = numbered(&self.list(&folder_of(cluster)).await?, STATUS).remove(&term);
-        self.read_json_within(unsealed.ok_or_else(|| missing(&path))?, most_bytes).await
+        let path = sealed(cluster, ENDING, term);
+        let status = match found(self.read_ending(path.clone(), STATUS, most_bytes).await)? {
+            Some(status) => status,
+            None => {
+                let earlier = numbered(&self.list(&folder_of(cluster)).await?, STATUS).remove(&term);
+                self.read_ending(earlier.ok_or_else(|| missing(&path))?, STATUS, most_bytes).await?
+            }
+        };
+        Ok(status.map(|status| (status.value, status.bytes)))
     }
 
     pub(crate) async fn status(&self, cluster: ClusterId) -> Result<Cluster> {
-        self.latest(cluster, &self.list(&folder_of(cluster)).await?, STATUS).await
+        Ok(self.latest(cluster, &self.list(&folder_of(cluster)).await?, STATUS).await?.value)
     }
 
     pub(crate) async fn belonging(&self, cluster: ClusterId) -> Result<Belonging> {
         let objects = self.list(&folder_of(cluster)).await?;
-        let is_ambiguous = numbered(&objects, STATUS).len() > 1 && !self.named_endings.lock().contains_key(&cluster);
-        Ok(Belonging { is_ambiguous, ..self.latest(cluster, &objects, STATUS).await? })
+        let is_ambiguous = endings(&objects, STATUS).len() > 1 && !self.named_endings.lock().contains_key(&cluster);
+        Ok(Belonging { is_ambiguous, ..self.latest(cluster, &objects, STATUS).await?.value })
     }
 
     pub(crate) async fn record(&self, cluster: ClusterId) -> Result<Record> {
-        self.latest(cluster, &self.list(&folder_of(cluster)).await?, RECORD).await
+        Ok(self.latest(cluster, &self.list(&folder_of(cluster)).await?, RECORD).await?.value)
     }
 
     /// Those of these clusters whose report, record or output is missing or damaged.
@@ -212,15 +253,20 @@ impl Objects {
 
     /// A leader ends a cluster only if no earlier one's ending was committed, so the latest is the one that counts.
     /// But a leader on an older copy of the store may have added one, so none counts after one that the store names.
-    async fn latest<T: DeserializeOwned>(&self, cluster: ClusterId, objects: &[ObjectMeta], kind: &str) -> Result<T> {
+    async fn latest<T: DeserializeOwned>(
+        &self,
+        cluster: ClusterId,
+        objects: &[ObjectMeta],
+        kind: &str,
+    ) -> Result<Read<T>> {
         let named = self.named_endings.lock().get(&cluster).copied();
         let named = match named {
             Some(term) => term,
             None => self.hidden_ending(objects).await?.unwrap_or(u64::MAX),
         };
-        let last = |kind| numbered(objects, kind).into_iter().rfind(|(term, _)| *term <= named);
+        let last = |kind| endings(objects, kind).into_iter().rfind(|(term, _)| *term <= named);
         match (last(kind), last(STATUS)) {
-            (Some((_, path)), _) => self.read_json(path).await,
+            (Some((_, path)), _) => self.read_whole(path, kind).await,
             (None, Some((term, _))) => Err(missing(&sealed(cluster, kind, term))),
             (None, None) => Err(unknown_cluster(cluster)),
         }
@@ -229,15 +275,15 @@ impl Objects {
     /// The term of a caller's cluster's verdict, if only failures follow it that got no further. A leader that had seen
     /// it would have adopted it. This stands in for the name that earlier releases did not store.
     async fn hidden_ending(&self, objects: &[ObjectMeta]) -> Result<Option<u64>> {
-        let (statuses, records) = (numbered(objects, STATUS), numbered(objects, RECORD));
+        let (statuses, records) = (endings(objects, STATUS), endings(objects, RECORD));
         if statuses.len() < 2 {
             return Ok(None);
         }
         let mut reached_ns = 0;
         for (term, path) in statuses.into_iter().rev() {
-            let status: Cluster = match self.patient().read_json(path).await {
+            let status: Cluster = match self.patient().read_whole(path, STATUS).await {
                 Err(error) if error.kind == ErrorKind::Damaged => break,
-                status => status?,
+                status => status?.value,
             };
             if status.state != ClusterState::Failed || status.batch.is_some() {
                 let stands = status.batch.is_none() && status.clock_ns >= reached_ns && records.contains_key(&term);
@@ -248,22 +294,8 @@ impl Objects {
         Ok(None)
     }
 
-    async fn read_json<T: DeserializeOwned>(&self, path: Path) -> Result<T> {
-        Ok(self.read_json_within(path, usize::MAX).await?.expect("nothing is larger").0)
-    }
-
-    async fn read_json_within<T: DeserializeOwned>(&self, path: Path, most_bytes: usize) -> Result<Option<(T, usize)>> {
-        let (mut body, mut bytes, mut room) = (self.read_checked(path.clone()).await?, Vec::new(), None);
-        while let Some(chunk) = body.try_next().await? {
-            bytes.extend_from_slice(&chunk);
-            if bytes.len() > most_bytes {
-                return Ok(None);
-            }
-            if bytes.len() > MAX_INLINE_BYTES && room.is_none() {
-                room = READINGS.take(UNKNOWN_BYTES).await;
-            }
-        }
-        Ok(Some((serde_json::from_slice(&bytes).map_err(|error| unreadable(&path, error))?, bytes.len())))
+    async fn read_whole<T: DeserializeOwned>(&self, path: Path, kind: &str) -> Result<Read<T>> {
+        Ok(self.read_ending(path, kind, usize::MAX).await?.expect("nothing is larger"))
     }
 
     /// The clusters whose results are all from between two dates.

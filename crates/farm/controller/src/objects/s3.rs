@@ -8,21 +8,31 @@ use object_store::{
         HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
     },
     prefix::PrefixStore,
+    signer::Signer,
 };
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 /// For an answer to begin once its request has been sent, and between two pieces of it.
 const PATIENCE: Duration = Duration::from_secs(30);
 /// A request's body gets the time that it takes at this rate, since hundreds may share a slow link.
 const LEAST_BYTES_PER_S: usize = 8 << 10;
 
-pub fn open(location: &str) -> Result<impl ObjectStore> {
+pub fn open(location: &str) -> Result<(impl ObjectStore, Option<Arc<dyn Signer>>)> {
     let _ = lockstep_api::tls::provider().install_default();
     let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
     let retry = RetryConfig { retry_timeout: Duration::from_secs(15), ..Default::default() };
     let builder = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry);
+    let can_sign = can_sign(&builder);
     let store = builder.with_http_connector(Connector).build().map_err(|error| ErrorKind::BadInput.because(error))?;
-    Ok(PrefixStore::new(store, prefix))
+    let signer = can_sign.then(|| Arc::new(PrefixStore::new(store.clone(), prefix)) as _);
+    Ok((PrefixStore::new(store, prefix), signer))
+}
+
+/// A signed URL needs credentials, and would not ask for the encryption that the controller's own requests do.
+fn can_sign(builder: &AmazonS3Builder) -> bool {
+    let setting = |name: &str| builder.get_config_value(&name.parse().expect("the library knows it"));
+    let is_off = |value: String| ["0", "false", "off", "no", "n"].contains(&&*value.to_lowercase());
+    setting("aws_skip_signature").is_none_or(is_off) && setting("aws_server_side_encryption").is_none()
 }
 
 #[derive(Debug)]
@@ -73,7 +83,7 @@ mod tests {
     };
     use futures_util::{StreamExt, stream};
     use parking_lot::Mutex;
-    use std::{collections::HashSet, sync::Arc};
+    use std::collections::HashSet;
     use tokio::sync::watch;
 
     async fn serve(server: axum::Router) -> crate::Objects {
@@ -84,6 +94,13 @@ mod tests {
         let builder = builder.with_retry(RetryConfig { max_retries: 0, ..Default::default() });
         let store = builder.with_bucket_name("b").with_allow_http(true).with_skip_signature(true).build().unwrap();
         crate::Objects::new(store, None)
+    }
+
+    #[test]
+    fn no_url_is_signed_without_credentials_or_past_the_encryption_that_was_asked_for() {
+        let with = |name: &str, value| can_sign(&AmazonS3Builder::new().with_config(name.parse().unwrap(), value));
+        assert!(with("aws_region", "here") && with("aws_skip_signature", "FALSE"));
+        assert!(!with("aws_skip_signature", "true") && !with("aws_server_side_encryption", "aws:kms"));
     }
 
     #[tokio::test]

@@ -1,39 +1,17 @@
-//! Objects that end in a digest of their own name and contents, so that they can be checked with nothing else at hand.
+//! Objects that have a [seal](lockstep_api::seal).
+
+pub use lockstep_api::seal::{EXTENSION, sealed};
 
 use super::{Objects, altered};
-use blake3::Hasher;
-use bytes::{Bytes, BytesMut};
-use futures_util::{StreamExt, TryStreamExt, stream};
-use lockstep_api::{ByteStream, Error, ErrorKind, Result};
+use futures_util::TryStreamExt;
+use lockstep_api::{ByteStream, Error, ErrorKind, Result, seal};
 use object_store::path::Path;
 use serde::de::DeserializeOwned;
 
-/// An object with no such ending is from before there were seals, and is read as it is.
-pub const EXTENSION: &str = "sealed";
-const SEAL_BYTES: usize = 2 * blake3::OUT_LEN;
-
-fn hasher(path: &Path) -> Hasher {
-    Hasher::new().update(path.as_ref().as_bytes()).clone()
-}
-
-fn seal_of(hasher: &Hasher) -> Bytes {
-    hasher.finalize().to_string().into()
-}
-
-pub fn sealed(path: &Path, mut bytes: Vec<u8>) -> Vec<u8> {
-    bytes.extend(seal_of(hasher(path).update(&bytes)));
-    bytes
-}
-
 impl Objects {
     pub(super) async fn write_sealed(&self, path: Path, body: ByteStream, can_be_remade: bool) -> Result<()> {
-        let sealed = stream::try_unfold(Some((body, hasher(&path))), async |open| {
-            let Some((mut body, mut hasher)) = open else { return Ok(None) };
-            let Some(chunk) = body.try_next().await? else { return Ok(Some((seal_of(&hasher), None))) };
-            hasher.update(&chunk);
-            Ok(Some((chunk, Some((body, hasher)))))
-        });
-        self.write(path, sealed.boxed(), can_be_remade).await
+        let sealed = seal::sealing(path.as_ref(), body);
+        self.write(path, sealed, can_be_remade).await
     }
 
     pub(super) async fn write_sealed_bytes(&self, path: &Path, bytes: Vec<u8>) -> Result<()> {
@@ -55,26 +33,15 @@ impl Objects {
         if path.extension() != Some(EXTENSION) {
             return Ok(body);
         }
-        let start = (body, hasher(&path), BytesMut::new(), self.clone(), path);
-        let checked = stream::try_unfold(start, async |(mut body, mut hasher, mut tail, objects, path)| {
-            let Some(chunk) = body.try_next().await? else {
-                if tail == seal_of(&hasher) {
-                    return Ok(None);
-                }
-                return Err(objects.note_damage(&path, altered(&path)).into());
-            };
-            tail.extend_from_slice(&chunk);
-            let contents = tail.split_to(tail.len().saturating_sub(SEAL_BYTES)).freeze();
-            hasher.update(&contents);
-            Ok(Some((contents, (body, hasher, tail, objects, path))))
-        });
-        Ok(checked.fuse().boxed())
+        let (objects, key) = (self.clone(), path.to_string());
+        Ok(seal::checked(&key, body, move || objects.note_damage(&path, altered(&path))))
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use futures_util::{StreamExt, stream};
 
     proptest::proptest! {
         #![proptest_config(proptest::test_runner::Config::with_cases(32))]
@@ -85,7 +52,7 @@ mod tests {
         ) {
             let folder = tempfile::tempdir().unwrap();
             let objects = Objects::in_folder(folder.path(), false).unwrap();
-            let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
             let body = stream::iter(chunks.clone()).map(|chunk| Ok(chunk.into())).boxed();
             runtime.block_on(objects.write_sealed("a.sealed".into(), body, true)).unwrap();
             let whole = std::fs::read(folder.path().join("a.sealed")).unwrap();

@@ -3,7 +3,7 @@
 use super::{Node, Swarm};
 use futures_util::{StreamExt, stream};
 use lockstep_api::{
-    Client, ErrorKind, Result,
+    Client, ErrorKind, Object, Result,
     upload::{self, Shelf},
 };
 use lockstep_episode::Source;
@@ -188,8 +188,15 @@ impl Cache {
         let seal = match nearby {
             Some(archive) => entry.unpack(digest, archive).await?,
             None => {
-                let archive = upload::checked(digest, client.download(&["files", digest], &()).await?);
-                entry.unpack(digest, SyncIoBridge::new(StreamReader::new(archive))).await?
+                let download = async || {
+                    let archive = client.get_object(&Object::File(digest.to_owned())).await?;
+                    Result::<_>::Ok(entry.unpack(digest, SyncIoBridge::new(StreamReader::new(archive))).await)
+                };
+                match download().await? {
+                    // One that broke off takes another route.
+                    Err(error) if error.kind == ErrorKind::Unavailable => download().await??,
+                    seal => seal?,
+                }
             }
         };
         Ok((None, seal.share()))

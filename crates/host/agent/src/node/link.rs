@@ -78,7 +78,7 @@ impl Node {
         let (hello, ended) = {
             let (mut state, mut ended) = (self.state.lock(), Vec::new());
             let name = |(id, held): (&ClusterId, &Held)| match held.state {
-                PartState::Ended(_) => {
+                PartState::Ended(..) => {
                     ended.push(*id);
                     (*id, PartState::Uploading)
                 }

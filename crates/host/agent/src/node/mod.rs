@@ -88,6 +88,7 @@ pub struct Node {
     /// Told when a link is lost.
     unlinked: Notify,
     uploads: Semaphore,
+    inline_budget: Arc<Semaphore>,
 }
 
 /// One lock covers both, so that each change is either in a link's `Hello` or sent on that link.
@@ -167,6 +168,7 @@ impl Node {
             started: Notify::new(),
             unlinked: Notify::new(),
             uploads: Semaphore::new(UPLOADS_AT_ONCE),
+            inline_budget: Arc::new(Semaphore::new(uploads::INLINE_BUDGET_BYTES)),
         }))
     }
 

@@ -1,6 +1,6 @@
 //! The link's messages that are too large for it.
 
-use super::Node;
+use super::{Node, uploads::Destination};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use lockstep_api::{
     Cause, ClusterId, ErrorKind, Record, Result,
@@ -45,7 +45,7 @@ impl Node {
             let _ = line.outbox.send(match call {
                 Some(call) => ToController::Answer { call, cluster, answer: Err(error.kind.because(reason)) },
                 None => {
-                    let state = PartState::Ended(Box::new(Record::failed(Cause::Broken, reason)));
+                    let state = PartState::Ended(Box::new(Record::failed(Cause::Broken, reason)), None);
                     ToController::Changed { cluster, state }
                 }
             });
@@ -62,7 +62,8 @@ impl Node {
             stream::iter(Vec::from_iter(chunks)).boxed()
         };
         let link = line.number().await;
-        self.upload(&["link", "parcels", &link, &id.to_string(), kind, &parcel.len().to_string()], None, body).await
+        let path = ["link", "parcels", &link, &id.to_string(), kind, &parcel.len().to_string()];
+        self.upload(Destination::Parcel(&path), body).await
     }
 
     pub(super) async fn fetch_parcel(&self, line: &Line, call: u64) -> Result<Request> {

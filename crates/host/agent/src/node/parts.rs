@@ -306,7 +306,7 @@ impl Node {
         self.started.notify_one();
     }
 
-    /// Reports a part's states. It counts as ended only once its output is in the object store.
+    /// Reports a part's states. It counts as ended only once its output is in the object store, or comes with the record.
     async fn follow(
         self: Arc<Self>,
         id: ClusterId,
@@ -352,7 +352,18 @@ impl Node {
             _ => {}
         }
         if lineage.keeping.withholds(lineage.parts, &record) {
-            return self.state.lock().report(id, PartState::Ended(record));
+            return self.state.lock().report(id, PartState::Ended(record, None));
+        }
+        // Any other's output must outlast its host, or its record may wait long for its peers'.
+        if !lineage.steered
+            && lineage.parts == 1
+            && lineage.keeping != Keeping::OutputAndWarps
+            && record.outcome != Some(Outcome::ClusterFailed)
+            && let Some((output, _room)) = self.inline_output(id).await
+        {
+            self.state.lock().report(id, PartState::Ended(record, Some(output)));
+            // Until the part is removed.
+            return std::future::pending().await;
         }
         self.state.lock().report(id, PartState::Uploading);
         // Parts' warp logs are the same, but after a failure there is no knowing which part is left.
@@ -374,7 +385,7 @@ impl Node {
         if record.outcome == Some(Outcome::ClusterFailed) {
             self.report_trouble();
         }
-        self.state.lock().report(id, PartState::Ended(record));
+        self.state.lock().report(id, PartState::Ended(record, None));
     }
 
     async fn blame_full_disk(&self, id: ClusterId) -> Cause {
@@ -396,7 +407,7 @@ impl Node {
             Some(part) => drop(tokio::spawn(async move { part.remove().await })),
             None => {
                 let record = Record::failed(Cause::Aborted, "it was given up before it started");
-                state.report(id, PartState::Ended(Box::new(record)));
+                state.report(id, PartState::Ended(Box::new(record), None));
             }
         }
     }

@@ -174,13 +174,15 @@ fn frames_of(output: Lingering) -> BoxStream<'static, Frame> {
 
 /// A part's folder as a tar archive, without the warp log.
 pub fn output(folder: PathBuf) -> ByteStream {
-    pipe(move |into| {
-        // A part that could not start has none. Making it here could bring back one that has just been removed.
-        if !folder.try_exists()? {
-            return tar::Builder::new(into).finish();
-        }
-        upload::write_tree(&folder, Path::new(""), |name| name != Path::new(WARPS_FOLDER), into)
-    })
+    pipe(move |into| write_output(&folder, into))
+}
+
+pub fn write_output(folder: &Path, into: impl Write) -> io::Result<()> {
+    // A part that could not start has none. Making it here could bring back one that has just been removed.
+    if !folder.try_exists()? {
+        return tar::Builder::new(into).finish();
+    }
+    upload::write_tree(folder, Path::new(""), |name| name != Path::new(WARPS_FOLDER), into)
 }
 
 fn recording(folder: PathBuf) -> ByteStream {

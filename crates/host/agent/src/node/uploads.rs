@@ -1,14 +1,19 @@
-//! Sending a controller what is too large for the link. A slow store may take any time over it.
+//! Handing in what parts leave, and sending whatever is too large for the link. A slow store may take any time over it.
 
 use super::{Node, streams};
-use futures_util::{StreamExt, future::OptionFuture};
-use lockstep_api::{ByteStream, ClusterId, ErrorKind, Result, link::Upload};
-use std::{sync::Arc, time::Duration};
-use tokio::{
-    sync::Notify,
-    time::{sleep, timeout},
+use futures_util::{StreamExt, TryStreamExt, future::OptionFuture, stream};
+use lockstep_api::{
+    ByteStream, ClusterId, ErrorKind, Movement, Object, Result,
+    link::{self, MAX_INLINE_OUTPUT_BYTES, Upload},
 };
+use std::time::Duration;
+use tokio::{sync::OwnedSemaphorePermit, task::spawn_blocking, time::sleep};
+use tokio_util::bytes::Bytes;
 
+/// The leader holds inline outputs in memory until they are stored, so each host may have only so much there.
+pub(super) const INLINE_BUDGET_BYTES: usize = 512 << 10;
+/// S3 must be told a body's size. One that is larger than this is made twice, and first only measured.
+const MOST_BYTES_HELD: u64 = 4 << 20;
 /// An upload that does not move for this long starts again, with twice the patience.
 const FIRST_PATIENCE: Duration = Duration::from_secs(120);
 const FIRST_RETRY_GAP: Duration = Duration::from_millis(250);
@@ -16,38 +21,73 @@ const LONGEST_RETRY_GAP: Duration = Duration::from_secs(2);
 /// A proxy that fails this often, while the link through it works, may never pass the upload on.
 const MOST_PROXY_ERRORS: u32 = 8;
 
-/// How a part's files are sent, unlike a parcel.
-pub(super) struct HandIn {
-    /// Its cluster is a batch's, and can run again.
-    can_be_remade: bool,
+pub(super) enum Destination<'a> {
+    /// A path of the leader's.
+    Parcel(&'a [&'a str]),
+    /// An object, and its size.
+    Store(&'a Object, u64),
+    /// A part's files, and whether its cluster is a batch's, and so can run again.
+    Results(&'a Object, bool),
 }
 
 impl Node {
-    pub(super) async fn hand_in(&self, id: ClusterId, part: u16, kind: Upload) -> Result<()> {
-        let body = || match kind {
-            Upload::Output => streams::output(self.folder(id)),
-            Upload::Warps => streams::warps(&self.folder(id)),
+    /// An ended part's output, compressed, if it can travel with the record. The permit must last as long as the part.
+    pub(super) async fn inline_output(&self, id: ClusterId) -> Option<(Bytes, OwnedSemaphorePermit)> {
+        let folder = self.folder(id);
+        let pack = move || {
+            let mut archive = std::io::Cursor::new(vec![0; MAX_INLINE_OUTPUT_BYTES].into_boxed_slice());
+            streams::write_output(&folder, &mut archive).ok()?;
+            Some(link::compress_output(&archive.get_ref()[..archive.position() as usize]))
         };
-        let hand_in = HandIn { can_be_remade: self.part(id).is_ok_and(|(_, lineage)| !lineage.steered) };
-        self.upload(&["link", "results", &id.to_string(), &part.to_string(), kind.as_str()], Some(hand_in), body).await
+        let output = spawn_blocking(pack).await.ok()??;
+        let room = self.inline_budget.clone().try_acquire_many_owned(output.len() as u32).ok()?;
+        Some((output, room))
+    }
+
+    pub(super) async fn hand_in(&self, cluster: ClusterId, part: u16, kind: Upload) -> Result<()> {
+        let body = || match kind {
+            Upload::Output => streams::output(self.folder(cluster)),
+            Upload::Warps => streams::warps(&self.folder(cluster)),
+        };
+        let can_be_remade = self.part(cluster).is_ok_and(|(_, lineage)| !lineage.steered);
+        self.upload(Destination::Results(&Object::Part { cluster, kind, part }, can_be_remade), body).await
+    }
+
+    /// Puts an object in the object store, however long that takes. `body` gives the same `bytes` each time.
+    pub async fn store(&self, object: &Object, bytes: u64, body: impl Fn() -> ByteStream) -> Result<()> {
+        self.upload(Destination::Store(object, bytes), body).await
+    }
+
+    async fn try_upload(&self, to: &Destination<'_>, body: impl Fn() -> ByteStream) -> Result<()> {
+        let object = match *to {
+            Destination::Parcel(path) => return self.client.put_stream(path, body()).await,
+            Destination::Store(object, bytes) => return self.client.put_object(object, bytes, body).await,
+            Destination::Results(object, _) => object,
+        };
+        let (mut measured, mut bytes, mut held) = (body(), 0, Some(Vec::new()));
+        while let Some(chunk) = measured.try_next().await? {
+            bytes += chunk.len() as u64;
+            held = held.filter(|_| bytes <= MOST_BYTES_HELD);
+            held.iter_mut().for_each(|held| held.push(chunk.clone()));
+        }
+        let body = || held.clone().map_or_else(&body, |held| stream::iter(held).map(Ok).boxed());
+        self.client.put_object(object, bytes, body).await
     }
 
     /// Keeps trying while the farm or its store is out of reach, since nothing else has a copy, and logs each new reason.
     /// Each try at a hand-in takes a turn of its own, so that what cannot be stored holds up nothing else.
-    pub(super) async fn upload(
-        &self,
-        path: &[&str],
-        hand_in: Option<HandIn>,
-        body: impl Fn() -> ByteStream,
-    ) -> Result<()> {
+    pub(super) async fn upload(&self, to: Destination<'_>, body: impl Fn() -> ByteStream) -> Result<()> {
         let (mut patience, mut gap, mut last_reason) = (FIRST_PATIENCE, FIRST_RETRY_GAP, String::new());
-        let (may_give_up, mut proxy_errors) = (hand_in.as_ref().is_some_and(|hand_in| hand_in.can_be_remade), 0);
+        let (may_give_up, mut proxy_errors) = (matches!(to, Destination::Results(_, true)), 0);
+        let name = match to {
+            Destination::Parcel(path) => path.join("/"),
+            Destination::Store(object, _) | Destination::Results(object, _) => object.key(),
+        };
         loop {
-            let turn = OptionFuture::from(hand_in.as_ref().map(|_| self.uploads.acquire())).await;
-            let (takeover, moved) = (self.takeover(), Arc::new(Notify::new()));
-            let (mover, stall) = (moved.clone(), async { while timeout(patience, moved.notified()).await.is_ok() {} });
+            let turn = OptionFuture::from(matches!(to, Destination::Results(..)).then(|| self.uploads.acquire())).await;
+            let (takeover, movement) = (self.takeover(), Movement::default());
             let reason = tokio::select! {
-                sent = self.client.put_stream(path, body().inspect(move |_| mover.notify_one()).boxed()) => match sent {
+                sent = self.try_upload(&to, || movement.watch(body())) => match sent {
                     Err(error) if error.kind == ErrorKind::Unavailable => {
                         proxy_errors += u32::from(error.is_from_proxy() && self.state.lock().outbox.is_some());
                         if may_give_up && proxy_errors == MOST_PROXY_ERRORS {
@@ -58,14 +98,14 @@ impl Node {
                     sent => return sent,
                 },
                 () = takeover.cancelled() => "another controller leads".to_owned(),
-                () = stall => {
+                () = movement.stalled(patience) => {
                     patience *= 2;
                     format!("it has not moved for {:?}", patience / 2)
                 }
             };
             drop(turn);
             if reason != last_reason {
-                tracing::warn!(upload = path.join("/"), reason, "an upload starts again");
+                tracing::warn!(upload = name, reason, "an upload starts again");
             }
             sleep(gap).await;
             (gap, last_reason) = (LONGEST_RETRY_GAP.min(gap * 2), reason);

@@ -43,6 +43,7 @@ impl Leader {
             entry.insert(farm.clusters.get(&id).map(|cluster| cluster.storing.clone()).unwrap_or_default());
             writes.push(Write::put(key(id), &()));
         }
+        farm.clusters.get(&id).inspect(|cluster| self.delete_late_writes(id, cluster));
         // An earlier leader or this one may have begun to store its ending, which can land after the deletion.
         let in_doubt =
             farm.clusters.get(&id).filter(|it| it.inherited || it.life.is_closing() && !it.storing.is_empty());

@@ -6,13 +6,13 @@ use crate::{
         leader::Leader,
         state::{Cluster, Farm, Life, Loss, Origin, Part, Reached, Standing, ended_key, ending_key},
     },
-    objects::Ending,
+    objects::{Ending, Files},
     store::Write,
 };
-use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures_util::FutureExt;
 use lockstep_api::{
-    self as api, ByteStream, Cause, ClusterId, ClusterState, ErrorKind, MemberState, Outcome, Record, Report, Result,
-    link::{PartMember, PartState, Request, Upload},
+    self as api, Cause, ClusterId, ClusterState, ErrorKind, MemberState, Outcome, Record, Report, Result,
+    link::{PartMember, PartState, Request},
 };
 use std::{sync::Arc, time::Duration};
 use tokio_util::sync::CancellationToken;
@@ -21,9 +21,13 @@ const STORE_RETRY_GAP: Duration = Duration::from_secs(1);
 
 fn records(cluster: &Cluster) -> impl Iterator<Item = &Record> {
     cluster.parts.iter().filter_map(|part| match &part.standing {
-        Standing::Held(PartState::Ended(record)) => Some(&**record),
+        Standing::Held(PartState::Ended(record, _)) => Some(&**record),
         _ => None,
     })
+}
+
+fn inline_output(part: &Part) -> Option<&bytes::Bytes> {
+    if let Standing::Held(PartState::Ended(_, output)) = &part.standing { output.as_ref() } else { None }
 }
 
 fn is_failed(record: &Record) -> bool {
@@ -82,7 +86,8 @@ impl Leader {
         let Some(stored) = until_stored(id, &gone, || self.objects().parts_with_output(id)).await else { return };
         let lacks = |(nth, part): (usize, &Part)| {
             let is_lacking = stored.as_ref().is_some_and(|stored| !stored.contains(&(nth as u64)));
-            (is_lacking && part.standing != Standing::Lost).then(|| (nth, part.host.clone()))
+            (is_lacking && inline_output(part).is_none() && part.standing != Standing::Lost)
+                .then(|| (nth, part.host.clone()))
         };
         let parts = |cluster: &Cluster| Vec::from_iter(cluster.parts.iter().enumerate().filter_map(lacks));
         let (lacking, mut lost) = (self.farm().clusters.get(&id).map(parts).unwrap_or_default(), None);
@@ -182,60 +187,9 @@ impl Leader {
             farm.clusters.modify(id, |cluster| cluster.life.reach(Life::Wanted));
         }
         let Some(cluster) = farm.clusters.get_mut(&id) else { return };
-        let close = self.clone().close(status, record, cluster.life == Life::Wanted, cluster.gone.clone());
+        let inline = inline_output(&cluster.parts[0]).cloned();
+        let close = self.clone().close(status, record, inline, cluster.life == Life::Wanted, cluster.gone.clone());
         self.spawn(self.store_results(id, cluster, close).map(drop));
-    }
-
-    /// Stores what a part hands in. It runs to its end even if the agent hangs up, so that it leaves nothing half made.
-    pub async fn hand_in(&self, id: ClusterId, part: u16, kind: Upload, body: ByteStream) -> Result<()> {
-        let is_over = move || ErrorKind::Conflict.because(format!("part {part} of {id} is over"));
-        // Its agent keeps the output, and tries again.
-        self.check_not_stranded(id).map_err(|error| ErrorKind::Unavailable.because(error))?;
-        let broken = CancellationToken::new();
-        let body = body.inspect_err({
-            let broken = broken.clone();
-            move |_| broken.cancel()
-        });
-        let storing = {
-            let mut farm = self.farm();
-            let cluster = farm.clusters.get_mut(&id).ok_or_else(is_over)?;
-            cluster
-                .parts
-                .get(usize::from(part))
-                .filter(|part| {
-                    !part.is_over()
-                        || cluster.life == Life::Wanted
-                        || cluster.inherited && part.standing != Standing::Lost
-                })
-                .ok_or_else(is_over)?;
-            if kind == Upload::Output {
-                cluster.life.reach(Life::HandingIn);
-            }
-            let (objects, gone, is_batchs) = (self.objects().clone(), cluster.gone.clone(), cluster.batch().is_some());
-            let body = stream::try_unfold((body, gone), move |(mut body, gone)| async move {
-                let chunk = gone.run_until_cancelled(body.try_next()).await.ok_or_else(is_over)??;
-                Ok(chunk.map(|chunk| (chunk, (body, gone))))
-            });
-            self.store_results(
-                id,
-                cluster,
-                async move { objects.put_upload(id, kind, part, body.boxed(), is_batchs).await },
-            )
-        };
-        let stored = tokio::spawn(storing).await?;
-        // One that its agent broke off says nothing of the store.
-        if broken.is_cancelled() { stored } else { self.note_storing(id, stored) }
-    }
-
-    /// Has a cluster's batch say why its results wait, if they do.
-    fn note_storing(&self, id: ClusterId, stored: Result<()>) -> Result<()> {
-        let farm = &mut *self.farm();
-        let batch = farm.clusters.get(&id).and_then(Cluster::batch).map(str::to_owned);
-        if let Some(queue) = batch.and_then(|batch| farm.queue_mut(&batch)) {
-            let refusal = stored.as_ref().err().filter(|error| error.kind == ErrorKind::Unavailable);
-            queue.unstored = refusal.map(|error| format!("its results are not yet stored, since {error}"));
-        }
-        stored
     }
 
     /// Stores how a cluster ended, and only then the verdict that points to it.
@@ -243,6 +197,7 @@ impl Leader {
         self: Arc<Self>,
         status: api::Cluster,
         record: Record,
+        inline: Option<bytes::Bytes>,
         is_withheld: bool,
         gone: CancellationToken,
     ) -> Result<()> {
@@ -262,7 +217,13 @@ impl Leader {
         }
         let stamp =
             status.batch.as_ref().and_then(|batch| Some(self.farm().batches.get(batch)?.record.submitted_at_ns));
-        let put = || self.objects().put_ending(&status, stamp, &record, term).map(|put| self.note_storing(id, put));
+        let mut files = Files { inline, handed_in: None };
+        if files.inline.is_none() && (is_failed(&record) || record.cause == Some(Cause::Cancelled)) {
+            let Some(names) = until_stored(id, &gone, || self.objects().result_names(id)).await else { return Ok(()) };
+            files.handed_in = names;
+        }
+        let put =
+            || self.objects().put_ending(&status, stamp, &record, &files, term).map(|put| self.note_storing(id, put));
         if until_stored(id, &gone, put).await.is_some() {
             tracing::debug!(cluster = %id, name = status.name, outcome = ?record.outcome, "cluster ended");
             if status.batch.is_none() {

@@ -3,6 +3,7 @@
 pub mod discard;
 pub mod ending;
 pub mod fork;
+pub mod hand_in;
 pub mod inherited;
 pub mod inspector;
 pub mod launch;

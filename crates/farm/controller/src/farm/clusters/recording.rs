@@ -30,7 +30,7 @@ impl Leader {
     pub async fn keep_recording(self: &Arc<Self>, id: ClusterId, keeper: Keeper) -> Result<Episode> {
         let archives = match from_agents(self, id, usize::MAX, Target::Recording).await? {
             Some(parts) => stream::iter(parts).flatten().boxed(),
-            None => self.objects().output(id).await?.archives,
+            None => self.objects().read_contents(self.objects().output(id).await?.archives),
         };
         let folder = unpacked(archives).await?;
         let pack = move || {

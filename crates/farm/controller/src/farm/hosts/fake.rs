@@ -74,7 +74,7 @@ impl FakeAgent {
     }
 
     pub fn end(&self, cluster: ClusterId, record: Record) {
-        self.report(cluster, PartState::Ended(Box::new(record)));
+        self.report(cluster, PartState::Ended(Box::new(record), None));
     }
 
     pub async fn next_call(&mut self) -> Call {

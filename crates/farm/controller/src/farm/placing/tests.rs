@@ -448,7 +448,11 @@ async fn an_ending_that_a_cluster_has_outlived_is_not_adopted() {
         let id = start(leader, &mut FakeAgent::join(leader, "a"), 500).await;
         let status = leader.farm().clusters[&id].describe(id, &[]);
         let stale = Record { clock_ns: 10, ..Record::failed(Cause::LostHost, "stale") };
-        leader.objects().put_ending(&lockstep_api::Cluster { clock_ns: 10, ..status }, None, &stale, 0).await.unwrap();
+        leader
+            .objects()
+            .put_ending(&lockstep_api::Cluster { clock_ns: 10, ..status }, None, &stale, &<_>::default(), 0)
+            .await
+            .unwrap();
         id
     };
     let id = placing(&stores, begin).await;

@@ -43,7 +43,7 @@ pub struct Part {
 
 impl Part {
     pub fn is_over(&self) -> bool {
-        matches!(self.standing, Standing::Lost | Standing::Held(PartState::Ended(_)))
+        matches!(self.standing, Standing::Lost | Standing::Held(PartState::Ended(..)))
     }
 
     pub fn has_guests(&self) -> bool {
@@ -97,6 +97,8 @@ pub struct Cluster {
     /// The writes of its results that are under way.
     pub storing: TaskTracker,
     pub life: Life,
+    /// A part has had leave to hand in by a route that the leader cannot cut.
+    pub may_write_late: bool,
     pub loss: Option<Loss>,
     pub owner: Option<Owner>,
     /// Why it is to end now, with the output that it has.
@@ -131,6 +133,7 @@ impl Cluster {
             recorded: None,
             storing: TaskTracker::new(),
             life: Life::OnHosts,
+            may_write_late: false,
             loss: None,
             owner: None,
             cut_off: None,

@@ -109,7 +109,7 @@ async fn a_deposed_leader_does_not_set_the_spare_back() {
 
 #[tokio::test]
 async fn a_finding_whose_results_a_copy_lacks_is_run_again() {
-    for (has_ended, lacks) in itertools::iproduct!([false, true], ["", "output", "record", "status"]) {
+    for (has_ended, lacks) in itertools::iproduct!([false, true], ["", "output", "ending"]) {
         let stores = Stores::new();
         let (cold, found) = stores.search_and_find(has_ended).await;
         stores.restore(&cold).await;
@@ -170,7 +170,7 @@ async fn a_copy_of_the_store_from_within_a_fork_keeps_its_copies_only_if_one_has
             leader.journal.durable().await.unwrap();
             if has_ended {
                 let status = leader.farm().clusters[&copies[1]].describe(copies[1], &[]);
-                leader.objects().put_ending(&status, None, &Record::default(), 1).await.unwrap();
+                leader.objects().put_ending(&status, None, &Record::default(), &<_>::default(), 1).await.unwrap();
             }
             copies
         };
@@ -326,7 +326,7 @@ async fn cancel_running(leader: &Arc<Leader>, id: ClusterId) {
     let stop = async {
         let mut record = Record::default();
         record.end(Cause::Cancelled, leader.farm().clusters[&id].cut_off.clone().unwrap());
-        leader.part_changed(&mut leader.farm(), HOST, id, PartState::Ended(Box::new(record)));
+        leader.part_changed(&mut leader.farm(), HOST, id, PartState::Ended(Box::new(record), None));
         until(leader, |farm| farm.clusters.is_empty()).await;
     };
     tokio::join!(biased; Batches::of(leader).cancel(BATCH), stop).0.unwrap();
@@ -461,7 +461,7 @@ async fn output_that_a_backup_lacks_is_handed_in_again_or_its_episode_runs_again
         let id = stores.lead(add).await;
         fs::remove_dir_all(stores.path(&format!("v1/results/{id}"))).unwrap();
         let hear = async |leader: &Arc<Leader>| {
-            let ended = PartState::Ended(Box::new(Record { outcome: Some(Outcome::Fail), ..Record::default() }));
+            let ended = PartState::Ended(Box::new(Record { outcome: Some(Outcome::Fail), ..Record::default() }), None);
             let mut agent = FakeAgent::join_as(leader, FakeAgent::describe(HOST), vec![(id, ended)]).unwrap();
             let serve = async {
                 let call = agent.next_call().await;

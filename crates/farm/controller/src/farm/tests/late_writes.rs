@@ -59,7 +59,7 @@ async fn a_lost_attempt_does_not_come_back_with_the_ending_that_an_earlier_leade
     let give_up = async |leader: &Arc<Leader>| {
         lose(leader, status.id);
         until(leader, |farm| farm.clusters.is_empty() && farm.discarded.is_empty()).await;
-        leader.objects().put_ending(&status, stamp, &Record::default(), 1).await.unwrap();
+        leader.objects().put_ending(&status, stamp, &Record::default(), &<_>::default(), 1).await.unwrap();
         Results::of(&stores, status.id).land();
     };
     stores.term(usize::MAX, give_up).await.unwrap();

@@ -152,7 +152,7 @@ async fn an_unreadable_result_is_named_unless_nothing_can_be_read() {
     let work = async |leader: &Arc<Leader>| {
         let id = add_trunk(leader).await;
         end(leader, id).await;
-        stores.make_unreadable(&format!("v1/results/{id}/status-1.sealed"));
+        stores.make_unreadable(&format!("v1/results/{id}/ending-1.sealed"));
         let lines = Verdicts::of(leader).read(BATCH, 0).await.unwrap();
         assert!(matches!(&lines[0], VerdictLine::Lost(lost) if lost.error.message.contains("cannot be read")));
         stores.make_unreadable("v1/mark");
@@ -271,8 +271,15 @@ async fn a_write_that_is_under_way_makes_no_stand_in_for_a_folder_that_is_moved(
             let (from, to) = (folder.clone(), away.clone());
             let moving = stream::once(async { fs::rename(from, to).map(|()| vec![2].into()) });
             let body = stream::iter([Ok(vec![1; bytes].into())]).chain(moving).boxed();
-            let error =
-                leader.objects().put_upload(ClusterId::random(), Upload::Output, 0, body, true).await.unwrap_err();
+            let error = leader
+                .objects()
+                .put_object(
+                    &lockstep_api::Object::Part { cluster: ClusterId::random(), kind: Upload::Output, part: 0 },
+                    body,
+                    true,
+                )
+                .await
+                .unwrap_err();
             assert!(error.message.contains("has been moved") && !folder.exists(), "{error}");
             fs::rename(&away, &folder).unwrap();
             leader.objects().put_value(&"new").await.unwrap();

@@ -1,0 +1,71 @@
+//! The objects that agents and callers move themselves.
+
+use super::{Objects, date_s, found};
+use hyper::{
+    Method,
+    header::{HeaderValue, IF_NONE_MATCH},
+};
+use lockstep_api::{
+    ByteStream, Object, Result,
+    object::{URL_LIFE, Writing},
+};
+use object_store::{ObjectStoreExt, path::Path, signer::SignedUrlOptions};
+use std::ops::Range;
+
+/// S3 takes no more in one request.
+const MOST_BYTES_BY_URL: u64 = 5_000_000_000;
+
+fn path(object: &Object) -> Path {
+    object.key().into()
+}
+
+impl Objects {
+    pub(crate) async fn put_object(&self, object: &Object, body: ByteStream, can_be_remade: bool) -> Result<()> {
+        match object {
+            Object::File(digest) => self.put_file(digest, body).await,
+            _ => self.write_sealed(path(object), body, can_be_remade).await,
+        }
+    }
+
+    pub(crate) async fn object(&self, object: &Object) -> Result<ByteStream> {
+        match object {
+            Object::File(digest) => self.file(digest).await,
+            _ => {
+                self.check_not_damaged(&path(object))?;
+                self.read_checked(path(object)).await
+            }
+        }
+    }
+
+    /// Its size with its seal, if it is there.
+    pub(crate) async fn stored_bytes(&self, object: &Object) -> Result<Option<u64>> {
+        let path = path(object);
+        let object = found(self.patient().reading(&path, |_| false, || self.store.head(&path)).await)?;
+        self.check_mounted().await.map(|()| object.map(|object| object.size))
+    }
+
+    pub async fn delete_object(&self, object: &Object) -> Result<()> {
+        self.delete(&path(object)).await
+    }
+
+    /// The snapshots that were stored between two dates.
+    pub async fn snapshots_from(&self, dates_s: &Range<u64>) -> Result<Vec<Object>> {
+        let all = self.list(&"v1/snapshots".into()).await?.into_iter().filter(|it| dates_s.contains(&date_s(it)));
+        Ok(all.filter_map(|it| it.location.to_string().try_into().ok()).collect())
+    }
+
+    pub(crate) async fn url_to_read(&self, object: &Object) -> Option<String> {
+        self.sign(Method::GET, object, SignedUrlOptions::new()).await
+    }
+
+    /// It is good for one key, and only while nothing has that key.
+    pub(crate) async fn url_to_write(&self, Writing { object, bytes }: &Writing) -> Option<String> {
+        let once = SignedUrlOptions::new().with_signed_header(IF_NONE_MATCH, HeaderValue::from_static("*"));
+        if *bytes <= MOST_BYTES_BY_URL { self.sign(Method::PUT, object, once).await } else { None }
+    }
+
+    /// It fails only for want of credentials, which the request that takes its place will report.
+    async fn sign(&self, method: Method, object: &Object, options: SignedUrlOptions) -> Option<String> {
+        self.signer.as_ref()?.signed_url_opts(method, &path(object), URL_LIFE, &options).await.ok().map(String::from)
+    }
+}
