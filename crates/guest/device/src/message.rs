@@ -2,6 +2,7 @@
 
 use crate::Cpu;
 use alloc::{boxed::Box, string::String, vec::Vec};
+use lockstep_elf::telltale::Findings;
 use serde::{Deserialize, Serialize, Serializer};
 
 /// A message and the cluster time at which it takes effect.
@@ -52,8 +53,8 @@ pub enum ToGuest<'a> {
     RecordedOnOtherCpu,
     /// The kernel drops what is left of those.
     MeasureAfresh,
-    /// What the kernel would find if it searched these files for telltales: each one's offset, and the room that it has.
-    Telltales(Vec<(FileId, Vec<(u64, u8)>)>),
+    /// What the kernel would find if it searched these files for telltales.
+    Telltales(Vec<(FileId, Findings)>),
     /// One of several names of a file in the image, or else in `files`. Both paths are relative to that tree's root.
     HardLink { is_in_base: bool, path: &'a [u8], first: &'a [u8] },
     /// What to find at an absolute path in the host's own system folders, whatever is there.
@@ -260,7 +261,7 @@ pub enum FromGuest<'a> {
     /// The kernel searched this file of its base, or else of its `files`, for telltales.
     Scanned {
         file: FileId,
-        found: Vec<(u64, u8)>,
+        found: Findings,
         is_in_base: bool,
         #[serde(serialize_with = "whole")]
         path: &'a [u8],

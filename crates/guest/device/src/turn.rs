@@ -61,5 +61,7 @@ pub struct Yield {
     pub flushing: u8,
     pub quiet_acks: QuietAcks,
     /// Nonzero if it has messages that did not fit its outbox.
-    pub has_more: u16,
+    pub has_more: u8,
+    /// Nonzero if `rdtsc` does not trap in the process that it ended in.
+    pub has_counter: u8,
 }

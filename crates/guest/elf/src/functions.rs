@@ -25,8 +25,15 @@ pub struct Function {
     pub is_sized: bool,
 }
 
-/// Those that the unwinding tables, the symbols or Go's table name, in order. None overlaps another.
-pub fn functions(read: &impl Fn(u64, usize) -> Option<Vec<u8>>) -> Option<Vec<Function>> {
+#[derive(Default)]
+pub struct Code {
+    /// In the file.
+    pub sections: Vec<Range<u64>>,
+    /// Those that the unwinding tables, the symbols or Go's table name, in order. None overlaps another.
+    pub functions: Vec<Function>,
+}
+
+pub fn code(read: &impl Fn(u64, usize) -> Option<Vec<u8>>) -> Option<Code> {
     let head = read(0, size_of::<FileHeader64<Le>>())?;
     let header = FileHeader64::<Le>::parse(&*head).ok().filter(|header| header.e_machine.get(Le) == elf::EM_X86_64)?;
     let table = read(header.e_shoff.get(Le), usize::from(header.e_shnum.get(Le)) * size_of::<SectionHeader64<Le>>())?;
@@ -75,7 +82,9 @@ pub fn functions(read: &impl Fn(u64, usize) -> Option<Vec<u8>>) -> Option<Vec<Fu
         }
         functions.push(Function { offsets, is_sized: bytes > 0 });
     }
-    Some(functions)
+    let span =
+        |it: &&SectionHeader64<Le>| it.sh_offset.get(Le)..it.sh_offset.get(Le).saturating_add(it.sh_size.get(Le));
+    Some(Code { sections: code.iter().map(span).collect(), functions })
 }
 
 /// The address and the length of each function in the table that Go keeps at this offset, since 1.18, for its own stack traces.

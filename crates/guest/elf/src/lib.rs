@@ -4,6 +4,7 @@
 extern crate alloc;
 
 pub mod core_file;
+pub mod counter;
 mod functions;
 pub mod telltale;
 

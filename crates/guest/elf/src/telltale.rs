@@ -1,6 +1,9 @@
 //! Finding a file's *telltales*: instructions that show something of the host, and that no host can be made to trap.
 
-use crate::functions::{Function, functions};
+use crate::{
+    counter::{self, Readers},
+    functions::{self, Code, Function},
+};
 use alloc::vec::Vec;
 use yaxpeax_arch::LengthedInstruction;
 use yaxpeax_x86::long_mode::{InstDecoder, Instruction, Opcode, Operand};
@@ -9,13 +12,28 @@ use yaxpeax_x86::long_mode::{InstDecoder, Instruction, Opcode, Operand};
 const BATCH_BYTES: u64 = 64 << 10;
 /// The compiler tests this many bytes side by side.
 const BLOCK_BYTES: usize = 32;
-/// No real file has nearly as many.
-pub const MOST: usize = 1024;
+/// No real file has nearly as many telltales, or findings of all kinds.
+const MOST_TELLTALES: usize = 1024;
+pub const MOST: usize = 1536;
 
 /// Its offset in the file, and how many bytes from there on are reached in no other way than through it.
 pub type Telltale = (u64, u8);
 /// In place of that count, which only a patch needs: the file may refuse to run unless this one reads as it was built.
 pub const MAY_BE_CHECKED: u8 = 0;
+
+/// What the search of a file has found.
+#[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct Findings {
+    /// In order.
+    pub telltales: Vec<Telltale>,
+    pub readers: Readers,
+}
+
+impl Findings {
+    pub fn count(&self) -> usize {
+        self.telltales.len() + self.readers.sites.len() + self.readers.sure_pages.len()
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -37,9 +55,10 @@ pub fn kind_of(instruction: &Instruction) -> Option<Kind> {
     })
 }
 
-/// In order. `read` gives exactly this many bytes from an offset in the file, or nothing.
-pub fn find(read: impl Fn(u64, usize) -> Option<Vec<u8>>) -> Vec<Telltale> {
-    let (functions, mut found, mut has_aes) = (functions(&read).unwrap_or_default(), Vec::new(), false);
+/// `read` gives exactly this many bytes from an offset in the file, or nothing.
+pub fn find(read: impl Fn(u64, usize) -> Option<Vec<u8>>) -> Findings {
+    let Code { sections, functions } = functions::code(&read).unwrap_or_default();
+    let (mut found, mut has_aes) = (Vec::new(), false);
     let mut rest = &functions[..];
     while let Some(start) = rest.first().map(|first| first.offsets.start) {
         let batch;
@@ -61,7 +80,9 @@ pub fn find(read: impl Fn(u64, usize) -> Option<Vec<u8>>) -> Vec<Telltale> {
     }
     // Certified code for cryptography hashes its own bytes.
     let room = |kind, room| if has_aes && kind != Kind::SavesX87 { MAY_BE_CHECKED } else { room };
-    found.into_iter().map(|(kind, (offset, bytes))| (offset, room(kind, bytes))).take(MOST).collect()
+    let telltales = found.into_iter().map(|(kind, (offset, bytes))| (offset, room(kind, bytes)));
+    let readers = counter::find(&read, sections.into_iter(), &functions).unwrap_or_default();
+    Findings { telltales: telltales.take(MOST_TELLTALES).collect(), readers }
 }
 
 /// One that a thread can reach from the instruction at `entry`, by direct jumps and calls within `code`.
@@ -124,19 +145,23 @@ fn distance_of(instruction: &Instruction) -> Option<isize> {
 
 /// The offsets of bytes that could be the opcode of a telltale, or if `with_aes`, of `aesenc`.
 fn suspects(code: &[u8], with_aes: bool) -> Vec<usize> {
-    let is_suspect = |first: u8, second: u8, third: u8| {
+    suspects_where(code, |[first, second, third]| {
         let saves_x87 = (first & 0xfb == 0xd9) & (second & 0x38 == 0x30) & (second < 0xc0);
         let is_other = (third >= 0xc0) & (second == 0x03) | (third >= 0xf0) & (second == 0xc7);
         let is_rare = (second == 0x01) & (third == 0xfd) | with_aes & (second == 0x38) & (third == 0xdc);
         saves_x87 | (first == 0x0f) & (is_other | is_rare)
-    };
+    })
+}
+
+/// The offsets from which three bytes pass a test, which should have no branches.
+pub(crate) fn suspects_where(code: &[u8], is_suspect: impl Fn([u8; 3]) -> bool) -> Vec<usize> {
     let (mut found, byte) = (Vec::new(), |at: usize| code.get(at).copied().unwrap_or(0));
     for start in (0..code.len()).step_by(BLOCK_BYTES) {
         let has_any = |block: &[u8; BLOCK_BYTES + 2]| {
-            (0..BLOCK_BYTES).fold(false, |any, at| any | is_suspect(block[at], block[at + 1], block[at + 2]))
+            (0..BLOCK_BYTES).fold(false, |any, at| any | is_suspect([block[at], block[at + 1], block[at + 2]]))
         };
         if code[start..].first_chunk().is_none_or(has_any) {
-            found.extend((start..start + BLOCK_BYTES).filter(|&at| is_suspect(byte(at), byte(at + 1), byte(at + 2))));
+            found.extend((start..start + BLOCK_BYTES).filter(|&at| is_suspect([byte(at), byte(at + 1), byte(at + 2)])));
         }
     }
     found
@@ -152,8 +177,17 @@ fn instructions(code: &[u8]) -> impl Iterator<Item = (usize, Instruction)> {
     core::iter::successors(at(0), move |(offset, instruction)| at(offset + length(instruction)))
 }
 
+/// A function's instructions. All offsets are from its start.
+pub(crate) struct Whole {
+    pub instructions: Vec<(usize, Instruction)>,
+    pub end: usize,
+    /// Where its own jumps lead, and its end.
+    entries: Vec<usize>,
+    has_unknown_entries: bool,
+}
+
 /// Gives nothing unless the whole function reads as code. To patch a table would change what its program computes.
-fn in_function(function: &Function, code: &[u8]) -> Option<Vec<(Kind, Telltale)>> {
+pub(crate) fn whole_function(function: &Function, code: &[u8]) -> Option<Whole> {
     use Opcode::*;
     let mut all: Vec<_> = instructions(code).collect();
     if !function.is_sized {
@@ -169,6 +203,11 @@ fn in_function(function: &Function, code: &[u8]) -> Option<Vec<(Kind, Telltale)>
             target => has_unknown_entries |= target.is_none() || instruction.opcode() != JMP,
         }
     }
+    Some(Whole { instructions: all, end, entries, has_unknown_entries })
+}
+
+fn in_function(function: &Function, code: &[u8]) -> Option<Vec<(Kind, Telltale)>> {
+    let Whole { instructions: all, mut entries, has_unknown_entries, .. } = whole_function(function, code)?;
     entries.sort_unstable();
     let telltale = |(at, instruction): &(usize, Instruction)| {
         let next_entry = entries[entries.partition_point(|entry| entry <= at)];
@@ -193,7 +232,7 @@ mod tests {
     }
 
     fn find_in(file: &[u8]) -> Vec<Telltale> {
-        find(|offset, len| file.get(offset as usize..)?.get(..len).map(<[u8]>::to_vec))
+        find(|offset, len| file.get(offset as usize..)?.get(..len).map(<[u8]>::to_vec)).telltales
     }
 
     #[test]

@@ -2,20 +2,18 @@
 
 use crate::{
     mm::{
-        close_opened_code, is_first_store, note_mark, note_wire, pass_mark, pass_wire, patch, serve_fault,
+        close_opened_code, counter, is_first_store, note_mark, note_wire, pass_mark, pass_wire, patch, serve_fault,
         serve_fault_late,
     },
     prelude::*,
     sched::{self, BurstEnd, clock},
     system,
 };
-use linux_raw_sys::general::{SI_KERNEL, SIGSEGV};
+use lockstep_elf::counter::RDTSCP;
 use lockstep_platform::{Fault, Registers, Trap};
 
 /// Going back this far makes a call or a reading again.
 const CALL_BYTES: u64 = 2;
-const RDTSC: [u8; 2] = [0x0f, 0x31];
-const RDTSCP: [u8; 3] = [0x0f, 0x01, 0xf9];
 
 /// What a thread must see to.
 pub enum Event {
@@ -40,10 +38,12 @@ pub fn run(thread: &Thread) -> Event {
                 with_registers(thread, |registers| patch::note_dispatched_call(registers));
             }
             close_opened_code();
+            counter::count_call();
             sched::spend(clock::call_ns());
             return Event::Call;
         }
         BurstEnd::Trap(Trap::Reading) => {
+            counter::count_reading();
             sched::spend(clock::reading_ns());
             with_registers(thread, |registers| registers.rax = clock::now());
             return Event::Reading;
@@ -86,7 +86,8 @@ fn serve(thread: &Thread, fault: Fault) -> Option<Fault> {
         false if is_first_store(&fault) => Some(fault),
         false => {
             let rip = with_registers(thread, |registers| registers.rip);
-            note_mark(&fault, rip).or_else(|| note_wire(&fault)).or_else(|| serve_fault(fault, rip as usize))
+            let at_mark = note_mark(&fault, rip).or_else(|| counter::note_marked_reader(&fault, rip));
+            at_mark.or_else(|| note_wire(&fault)).or_else(|| serve_fault(fault, rip as usize))
         }
     }
 }
@@ -98,7 +99,7 @@ fn on_fault(thread: &Thread, fault: Fault, is_early: bool) -> Event {
     if pass_mark(thread, &fault) || pass_wire(&fault) {
         return Event::Interrupted;
     }
-    if let Some(len) = with_registers(thread, |registers| counter_instruction_bytes(&fault, registers.rip)) {
+    if let Some(len) = with_registers(thread, |registers| counter::trapped_reader_bytes(&fault, registers.rip)) {
         if !is_early {
             sched::spend(clock::reading_ns());
             with_registers(thread, |registers| read_counter(registers, len));
@@ -114,13 +115,6 @@ fn on_fault(thread: &Thread, fault: Fault, is_early: bool) -> Event {
         sched::spend(clock::call_ns());
     }
     Event::Fault(fault)
-}
-
-/// If a fault stands for `rdtsc` or `rdtscp`, the length of that instruction.
-fn counter_instruction_bytes(fault: &Fault, rip: u64) -> Option<usize> {
-    ((fault.signal, fault.code) == (SIGSEGV, SI_KERNEL as i32)).then_some(())?;
-    let is_rdtsc = Ptr::new(rip as usize).read() == Ok(RDTSC);
-    is_rdtsc.then_some(RDTSC.len()).or_else(|| (Ptr::new(rip as usize).read() == Ok(RDTSCP)).then_some(RDTSCP.len()))
 }
 
 /// The time-stamp counter counts `CLOCK_MONOTONIC` in nanoseconds. `rdtscp` also gives the CPU's number.

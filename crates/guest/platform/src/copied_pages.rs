@@ -62,7 +62,7 @@ impl CopiedPages {
             let mut took_ns: [u64; PROBE_PAGES] = core::array::from_fn(|nth| {
                 let began_ns = host_now_ns();
                 probe(nth).store(true, Relaxed);
-                host_now_ns() - began_ns
+                host_now_ns().saturating_sub(began_ns)
             });
             took_ns.sort_unstable();
             self.each_ns.set(took_ns[PROBE_PAGES / 2].clamp(1, SLOWEST_COPY_NS));

@@ -1,6 +1,6 @@
 //! The host's time by which the running program may owe a charge. Every call and clock reading is checked against it.
 //!
-//! That is a host call each time, but nothing cheaper can tell that a program has not been computing: journal/every-step-is-timed.md.
+//! Where the [counter](crate::counter) traps, that is a host call each time: journal/every-step-is-timed.md.
 //! The [vDSO](crate::vdso) makes the same check without entering the kernel.
 
 use crate::{Global, meter};
@@ -14,12 +14,18 @@ pub(crate) struct Deadline {
     pub host_ns: Cell<u64>,
     /// The host's time at the last step that was before it.
     pub met_host_ns: Cell<u64>,
+    /// How many checks and laps have taken a host call, since their cost was last [taken](take_checking_ns).
+    pub host_calls: Cell<u64>,
     /// Where the vDSO has the host write its time.
     pub timespec: Cell<[u64; 2]>,
 }
 
-pub(crate) static DEADLINE: Global<Deadline> =
-    Global::new(Deadline { host_ns: Cell::new(NONE), met_host_ns: Cell::new(0), timespec: Cell::new([0; 2]) });
+pub(crate) static DEADLINE: Global<Deadline> = Global::new(Deadline {
+    host_ns: Cell::new(NONE),
+    met_host_ns: Cell::new(0),
+    host_calls: Cell::new(0),
+    timespec: Cell::new([0; 2]),
+});
 
 static CHECK_NS: Global<Cell<u64>> = Global::new(Cell::new(0));
 
@@ -33,7 +39,7 @@ pub fn set(used_ns: Option<u64>) {
 #[inline]
 pub fn is_met() -> bool {
     DEADLINE.host_ns.get() == NONE || {
-        let now_ns = meter::host_now_ns();
+        let now_ns = meter::check_host_ns();
         let is_met = now_ns < DEADLINE.host_ns.get();
         if is_met {
             DEADLINE.met_host_ns.set(now_ns);
@@ -48,15 +54,15 @@ pub fn met_in_lap_ns() -> u64 {
     DEADLINE.met_host_ns.get().saturating_sub(meter::lap_began_ns())
 }
 
-/// What a check costs on this host, as last [timed](time_check).
+/// What asking the host for its time has cost since the last call, as last [timed](time_check).
 #[inline]
-pub fn check_ns() -> u64 {
-    CHECK_NS.get()
+pub fn take_checking_ns() -> u64 {
+    DEADLINE.host_calls.take() * CHECK_NS.get()
 }
 
 /// Takes the quickest of a few, since any one may be interrupted.
 #[cold]
 pub fn time_check() {
-    let times_ns: [u64; 4] = core::array::from_fn(|_| meter::host_now_ns());
+    let times_ns: [u64; 4] = core::array::from_fn(|_| meter::ask_host_ns());
     CHECK_NS.set(times_ns.array_windows().map(|[before, after]| after - before).fold(u64::MAX, u64::min));
 }

@@ -61,7 +61,10 @@ pub(crate) fn fixed_fd(number: i32) -> BorrowedFd<'static> {
 }
 
 /// What differs between a member's host processes. All zeroes is the first process's state.
+#[repr(C)]
 pub(crate) struct Private {
+    /// Whether `rdtsc` runs with no trap.
+    pub has_counter: Cell<bool>,
     /// This process's place in the baton table.
     pub slot: Cell<usize>,
     pub readings: Cell<crate::meter::Readings>,

@@ -17,6 +17,7 @@ extern crate alloc;
 pub mod base;
 pub mod copied_pages;
 mod copy;
+pub mod counter;
 mod cpu;
 pub mod deadline;
 pub mod fiber;

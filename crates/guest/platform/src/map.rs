@@ -10,7 +10,7 @@ use crate::{
 };
 use linux_raw_sys::general::{
     __NR_getrusage, __NR_madvise, __NR_mincore, __NR_mmap, __NR_mprotect, __NR_mremap, __NR_munmap, MAP_ANONYMOUS,
-    MAP_FIXED, MAP_NORESERVE, MAP_PRIVATE, MAP_SHARED, MREMAP_FIXED, MREMAP_MAYMOVE, RUSAGE_SELF,
+    MAP_FIXED, MAP_NORESERVE, MAP_PRIVATE, MAP_SHARED, MREMAP_FIXED, MREMAP_MAYMOVE, PROT_EXEC, RUSAGE_SELF,
 };
 use lockstep_device::layout::{MEMORY_FD, STORE_FD};
 
@@ -36,6 +36,13 @@ fn on_range(number: u32, address: usize, len: usize, rest: [usize; 4]) -> Result
     only_errors(changed.map(drop), BAD_ARGUMENTS, format_args!("change a mapping"))
 }
 
+/// Pages that gain the right to run may have an `rdtsc`.
+fn trap_counter_for(protection: u32) {
+    if protection & PROT_EXEC != 0 {
+        crate::counter::trap();
+    }
+}
+
 /// Maps pages, in place of whatever was there.
 pub fn map(address: usize, len: usize, protection: u32, pages: Pages) -> Result<()> {
     let (flags, fd, offset) = match pages {
@@ -46,6 +53,7 @@ pub fn map(address: usize, len: usize, protection: u32, pages: Pages) -> Result<
         Pages::Shared(offset) => (MAP_SHARED, MEMORY_FD, store::shared_offset(offset, len as u64)?),
     };
     let flags = flags | MAP_FIXED | MAP_NORESERVE;
+    trap_counter_for(protection);
     on_range(__NR_mmap, address, len, [protection as usize, flags as usize, fd as usize, offset as usize])
 }
 
@@ -54,6 +62,7 @@ pub fn unmap(address: usize, len: usize) -> Result<()> {
 }
 
 pub fn protect(address: usize, len: usize, protection: u32) -> Result<()> {
+    trap_counter_for(protection);
     on_range(__NR_mprotect, address, len, [protection as usize, 0, 0, 0])
 }
 

@@ -1,11 +1,11 @@
 //! The host's clocks, and how much of its CPU the member has used.
 //!
-//! The kernel runs where `rdtsc` traps, so each reading is a host call, and the CPU clock costs twice what the wall clock
-//! does. A short lap is therefore timed by the wall clock alone. A long one may have waited for the core, or for a
+//! The wall clock takes a host call only where the [`counter`] traps, and the CPU clock always takes a slow one.
+//! A short lap is therefore timed by the wall clock alone. A long one may have waited for the core, or for a
 //! paused VM, and is checked against the CPU clock and the host's count of ticks.
 
 use crate::{
-    Global,
+    Global, counter, deadline,
     host::{self, private},
 };
 use core::cell::Cell;
@@ -53,10 +53,24 @@ fn read(clock: u32) -> u64 {
     time[0] * 1_000_000_000 + time[1]
 }
 
-/// The host's `CLOCK_MONOTONIC`.
+/// The host's `CLOCK_MONOTONIC`. It can be off by a few microseconds, and so go back by as much.
 #[inline]
 pub fn host_now_ns() -> u64 {
-    read(CLOCK_MONOTONIC)
+    counter::host_now_ns().unwrap_or_else(ask_host_ns)
+}
+
+/// The same, where a program would otherwise pay for the host call.
+#[inline]
+pub(crate) fn check_host_ns() -> u64 {
+    counter::host_now_ns().unwrap_or_else(|| {
+        deadline::DEADLINE.host_calls.update(|count| count + 1);
+        ask_host_ns()
+    })
+}
+
+#[inline(never)]
+pub(crate) fn ask_host_ns() -> u64 {
+    counter::compare(|| read(CLOCK_MONOTONIC))
 }
 
 /// Reads the CPU clocks, and returns the most that the present lap can have used.
@@ -76,7 +90,7 @@ fn read_cpu() -> u64 {
 /// Counts the time since the last lap or restart as used. Returns the host's time.
 #[inline]
 pub fn lap() -> u64 {
-    let now_ns = host_now_ns();
+    let now_ns = check_host_ns();
     let mut used_ns = now_ns.saturating_sub(LAP_BEGAN_NS.replace(now_ns));
     if used_ns < SHORT_LAP_NS {
         private().readings.update(|old| Readings { counted_ns: old.counted_ns + used_ns, ..old });
@@ -137,11 +151,11 @@ fn count_hand_off() -> bool {
 }
 
 /// As [`restart`]. While hand-offs are quick, most of those that began at a known time are taken to have lasted as long as
-/// usual, and the host's time is not read unless it `is_wanted`.
+/// usual, and the host's time is not read unless it `is_wanted` or takes no host call.
 #[inline]
 pub fn restart_after(hand_off_began_ns: Option<u64>, is_wanted: bool) -> Option<u64> {
     let Some(began_ns) = hand_off_began_ns else { return Some(restart()) };
-    if !is_wanted && DOUBTS.get() == 0 && !count_hand_off() {
+    if !is_wanted && !counter::is_lifted() && DOUBTS.get() == 0 && !count_hand_off() {
         LAP_BEGAN_NS.set(began_ns + HAND_OFF_NS.get());
         IS_COLD.set(false);
         return None;

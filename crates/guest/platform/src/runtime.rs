@@ -1,17 +1,17 @@
 //! What a C library would supply: the entry point, the allocator and the memory routines.
 
 use crate::{
-    copy, cpu,
+    copy, counter, cpu,
     heap::Heap,
     host::{self, Result},
     layout, signals, space, timer,
 };
 use core::arch::{global_asm, naked_asm};
 use linux_raw_sys::general::{
-    __NR_arch_prctl, __NR_mmap, __NR_munmap, __NR_prctl, __NR_pwrite64, MAP_ANONYMOUS, MAP_FIXED, MAP_PRIVATE,
-    PROT_READ, PROT_WRITE,
+    __NR_arch_prctl, __NR_mmap, __NR_munmap, __NR_pwrite64, MAP_ANONYMOUS, MAP_FIXED, MAP_PRIVATE, PROT_READ,
+    PROT_WRITE,
 };
-use linux_raw_sys::prctl::{PR_SET_TSC, PR_TSC_SIGSEGV};
+use linux_raw_sys::prctl::PR_TSC_SIGSEGV;
 use lockstep_device::{
     Phase,
     layout::{ARCH_SET_CPUID, ARENA_OFFSET, MEMORY_FD},
@@ -79,8 +79,7 @@ extern "C" fn prepare() {
                 HEAP.claim(layout::HEAP + MAIN_STACK_BYTES..layout::HEAP + layout::HEAP_BYTES)?;
             }
         }
-        // SAFETY: it touches no memory, and the kernel has no `rdtsc`.
-        unsafe { host::call(__NR_prctl, [PR_SET_TSC as usize, PR_TSC_SIGSEGV as usize]) }?;
+        counter::set_mode(PR_TSC_SIGSEGV);
         cpu::identify();
         // SAFETY: it touches no memory, and the kernel has no other `cpuid`. Where a host refuses, the agent knows.
         let _ = unsafe { host::call(__NR_arch_prctl, [ARCH_SET_CPUID as usize, 0]) };

@@ -42,4 +42,5 @@ unsafe fn transfer(call: u32, offset: usize, (address, len): (usize, usize)) -> 
 pub fn finish_restoring() {
     store::punch_hole(MEMORY_FD, SAVED_PAGES_OFFSET, ROOM_BYTES as u64);
     deadline::DEADLINE.met_host_ns.set(0);
+    crate::counter::forget_scale();
 }

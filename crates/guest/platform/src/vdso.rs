@@ -7,8 +7,10 @@
 
 use crate::{
     Global,
+    counter::{RATE_SHIFT, SCALE, Scale},
     deadline::{DEADLINE, Deadline},
-    timer,
+    host::Private,
+    layout, timer,
 };
 use core::{arch::global_asm, cell::Cell, mem::offset_of};
 use linux_raw_sys::general::{
@@ -150,9 +152,17 @@ lockstep_vdso_paid:
     ret
     # As `deadline::is_met`.
 .Lcheck:
+    movabs rax, {has_counter}; cmp byte ptr [rax], 0; je .Lask
+    mov rcx, rdx; rdtsc; shl rdx, 32; or rax, rdx; mov rdx, rcx
+    sub rax, [rip + {scale} + {cycles}]; cmp rax, [rip + {scale} + {span}]; jae .Lask
+    imul rax, [rip + {scale} + {rate}]; shr rax, {rate_shift}; add rax, [rip + {scale} + {scale_ns}]
+    jmp .Lcompare
+.Lask:
+    inc qword ptr [rip + {deadline} + {host_calls}]
     mov edi, {host_clock}; lea rsi, [rip + {deadline} + {timespec}]; mov eax, {clock_gettime}; syscall
     imul rax, [rsi], 1000000000; add rax, [rsi + 8]
     mov rdi, r9; mov rsi, r10
+.Lcompare:
     cmp rax, [rip + {deadline} + {host}]; jae .Ltrap
     mov [rip + {deadline} + {met}], rax
     after_reading
@@ -225,6 +235,14 @@ lockstep_vsyscalls:
     host = const offset_of!(Deadline, host_ns),
     met = const offset_of!(Deadline, met_host_ns),
     timespec = const offset_of!(Deadline, timespec),
+    host_calls = const offset_of!(Deadline, host_calls),
+    has_counter = const layout::PRIVATE + offset_of!(Private, has_counter),
+    scale = sym SCALE,
+    cycles = const offset_of!(Scale, cycles),
+    span = const offset_of!(Scale, span),
+    rate = const offset_of!(Scale, rate),
+    scale_ns = const offset_of!(Scale, host_ns),
+    rate_shift = const RATE_SHIFT,
     host_clock = const CLOCK_MONOTONIC,
     ticked = sym timer::TICKED,
     now = const offset_of!(Clock, now_ns),

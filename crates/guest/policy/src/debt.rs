@@ -8,8 +8,6 @@ pub const DUE: ClusterNs = ClusterNs(50_000);
 pub const LEAST_CREDIT: ClusterNs = ClusterNs(4_000);
 /// Work that idle time has paid for becomes CPU time once there is this much.
 const DUE_OFF_CLOCK: ClusterNs = ClusterNs(500_000);
-/// What a sample adds to the lap that it ends.
-const SAMPLE: HostNs = HostNs(250);
 /// Checking the host's clock is left off the member's, but one part in so many of a lap always counts. So no error in its cost
 /// can hide work, and a loop that only reads the clock takes no more than so many times real time.
 const LAP_PER_SURE_WORK: u64 = 4;
@@ -33,7 +31,7 @@ impl Lap {
     #[inline]
     pub fn owed(self, throttle: Throttle) -> ClusterNs {
         let work = (self.used - self.checking).max(HostNs(self.used.0 / LAP_PER_SURE_WORK));
-        throttle.apply(work + self.surcharge - SAMPLE) - self.paid
+        throttle.apply(work + self.surcharge) - self.paid
     }
 }
 

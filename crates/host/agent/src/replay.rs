@@ -27,7 +27,7 @@ const PATHS_NAMED: usize = 5;
 
 /// Whether this host makes `cpuid` trap. A thread of its own finds out, so that no other is left trapping.
 pub static TRAPS_CPUID: LazyLock<bool> =
-    LazyLock::new(|| std::thread::spawn(lockstep_sandbox::trap_like_guests).join().unwrap_or(false));
+    LazyLock::new(|| std::thread::spawn(|| lockstep_sandbox::trap_like_guests(false)).join().unwrap_or(false));
 
 /// A recording that this host has found that it can follow.
 #[derive(Debug)]

@@ -8,7 +8,7 @@ use crate::{
     files,
 };
 use lockstep_device::{FileId, ToGuest};
-use lockstep_elf::telltale::{self, Telltale};
+use lockstep_elf::telltale::{self, Findings};
 use lockstep_episode::Member;
 use parking_lot::Mutex;
 use rustix::fs::OFlags;
@@ -24,11 +24,11 @@ use std::{
     sync::{Arc, mpsc},
 };
 
-/// Each boot is told of all that are remembered, so past this many files and telltales the oldest are forgotten.
-const MOST_KEPT: usize = 2048;
+/// Each boot is told of all that are remembered, so past this many files and findings the oldest are forgotten.
+const MOST_KEPT: usize = 4096;
 const MOST_WAITING: usize = 256;
 
-type Known = Mutex<VecDeque<(FileId, Vec<Telltale>)>>;
+type Known = Mutex<VecDeque<(FileId, Findings)>>;
 
 pub struct Telltales {
     known: Arc<Known>,
@@ -90,7 +90,7 @@ fn search(known: &Known, Wanted { root, path, is_borrowed }: &Wanted) -> Option<
     (!failed.get() && identity(&file) == Some(id)).then_some(())?;
     let mut known = known.lock();
     known.push_back((id, found));
-    while known.iter().map(|(_, found)| 1 + found.len()).sum::<usize>() > MOST_KEPT {
+    while known.iter().map(|(_, found)| 1 + found.count()).sum::<usize>() > MOST_KEPT {
         known.pop_front();
     }
     Some(())

@@ -70,7 +70,7 @@ fn guarded() -> Vec<(c_long, Vec<Test>)> {
         (SYS_timer_create, vec![is(0, CLOCK_THREAD_CPUTIME_ID)]),
         (SYS_timer_create, vec![is(0, CLOCK_MONOTONIC)]),
         (SYS_prctl, vec![is(0, PR_SET_SYSCALL_USER_DISPATCH)]),
-        (SYS_prctl, vec![is(0, PR_SET_TSC), is(1, PR_TSC_SIGSEGV)]),
+        (SYS_prctl, vec![is(0, PR_SET_TSC)]),
         (SYS_arch_prctl, vec![is(0, ARCH_SET_CPUID), is(1, 0)]),
         (SYS_clone, vec![is(0, CLONE_PARENT | SIGCHLD)]),
         (SYS_openat, vec![lacks(2, O_ACCMODE | O_CREAT | O_TRUNC | (O_TMPFILE & !O_DIRECTORY))]),

@@ -128,12 +128,16 @@ pub fn shorten_time_slice(pid: Option<Pid>) -> io::Result<()> {
     check(unsafe { libc::syscall(libc::SYS_sched_setattr, Pid::as_raw(pid), &raw const attributes, 0) }).map(drop)
 }
 
-/// Makes `cpuid` and `rdtsc` trap in this thread, as they do in guests, and returns whether the host can trap `cpuid`.
+thread_local! {
+    static TRAPS_COUNTER: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
+}
+
+/// Makes `cpuid` trap in this thread, as it does in guests, and `rdtsc` too if `with_counter`. It returns whether the host can trap `cpuid`.
 ///
 /// The host writes a register, which in a VM takes microseconds, at each switch between a thread that traps and one that
 /// does not. Both still work in this thread: they lift the traps, until the next call of this function. The usual ways to
 /// read a clock use `rdtsc`, and [`monotonic_ns`] does not. A program that this thread started would inherit its trap.
-pub fn trap_like_guests() -> bool {
+pub fn trap_like_guests(with_counter: bool) -> bool {
     const ARCH_GET_CPUID: c_int = 0x1011;
     static EARLIER: OnceLock<libc::sigaction> = OnceLock::new();
 
@@ -161,16 +165,24 @@ pub fn trap_like_guests() -> bool {
             libc::sigaction(libc::SIGSEGV, &raw const action, &raw mut earlier);
             earlier
         });
-        libc::syscall(libc::SYS_prctl, libc::PR_SET_TSC, libc::PR_TSC_SIGSEGV);
+        let mode = if with_counter { libc::PR_TSC_SIGSEGV } else { libc::PR_TSC_ENABLE };
+        libc::syscall(libc::SYS_prctl, libc::PR_SET_TSC, mode);
+        TRAPS_COUNTER.set(with_counter);
         libc::syscall(libc::SYS_arch_prctl, ARCH_SET_CPUID, 0) == 0
     }
 }
 
-/// The host's `CLOCK_MONOTONIC`, by a real system call.
+/// The host's `CLOCK_MONOTONIC`, by a real system call in a thread that traps `rdtsc`.
 pub fn monotonic_ns() -> u64 {
     let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
-    // SAFETY: it writes one timespec, which is what `time` is.
-    unsafe { libc::syscall(libc::SYS_clock_gettime, libc::CLOCK_MONOTONIC, &raw mut time) };
+    // SAFETY: each writes one timespec, which is what `time` is.
+    unsafe {
+        if TRAPS_COUNTER.get() {
+            libc::syscall(libc::SYS_clock_gettime, libc::CLOCK_MONOTONIC, &raw mut time);
+        } else {
+            libc::clock_gettime(libc::CLOCK_MONOTONIC, &raw mut time);
+        }
+    }
     time.tv_sec.unsigned_abs() * 1_000_000_000 + time.tv_nsec.unsigned_abs()
 }
 

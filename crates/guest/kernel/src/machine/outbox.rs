@@ -152,7 +152,7 @@ pub fn base_seen(path: &[u8], look: Option<Look>, inode: u64) {
 }
 
 /// Says which telltales the kernel found in a file, and ends the turn, so that the agent can spare others the search.
-pub fn scanned(file: &BaseFile, found: Vec<(u64, u8)>) {
+pub fn scanned(file: &BaseFile, found: lockstep_elf::telltale::Findings) {
     let (is_in_base, path) = (file.layer == Layer::Base, file.path.to_bytes());
     send(&FromGuest::Scanned { file: file.identity.get(), found, is_in_base, path });
     end_turn_now();

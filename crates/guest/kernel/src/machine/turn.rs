@@ -13,7 +13,7 @@ use lockstep_device::{
     BASE_LATENCY_NS, Hearing, Held, Passage, QuietAcks, Rest, TurnKind, WarpRecord, Yield, reach_without_warp,
 };
 use lockstep_platform::{
-    Space, meter,
+    Space, counter, meter,
     turn::{cluster_page, device, park, serve_chores, slot, wait_for_first},
 };
 
@@ -90,6 +90,7 @@ fn take_turn(status: &mut Yield, reported_host_ns: &mut u64) {
         processes: Space::count(),
         flushing: flushing.into(),
         has_more: has_more.into(),
+        has_counter: counter::is_lifted().into(),
         ..*status
     };
     device().status.put(status.as_bytes());

@@ -6,7 +6,7 @@
 use super::{layers, pages_around, pages_inside, view, window::Window};
 use crate::{prelude::*, user};
 use core::{cell::OnceCell, ops::Range};
-use lockstep_elf::telltale::Telltale;
+use lockstep_elf::telltale::Findings;
 use lockstep_platform::{
     base::BaseFile,
     store::{self, Layer},
@@ -51,7 +51,7 @@ pub struct Extent {
     /// Its holes may have been given pages.
     pub(super) top_was_mapped: Cell<bool>,
     /// Once it has been mapped as code, and until it changes.
-    pub(super) telltales: RefCell<Option<Rc<[Telltale]>>>,
+    pub(super) findings: RefCell<Option<Rc<Findings>>>,
 }
 
 fn chunk_at(offset: u64) -> Range<u64> {
@@ -184,7 +184,7 @@ impl Extent {
         }
         let start = self.window()?.locate(offset, (range.end - offset) as usize)?;
         self.clear_tail(offset)?;
-        self.telltales.take();
+        self.forget_findings()?;
         self.lift_unchanged(&range)?;
         let write = || from.drain_with(most, |source, moved| Ok(store::write(start + moved as u64, source)?));
         let written = self.renewing_views(&range, write)?;
@@ -267,7 +267,7 @@ impl Extent {
         if range.is_empty() || self.homes.borrow().is_empty() {
             return Ok(());
         }
-        self.telltales.take();
+        self.forget_findings()?;
         view::keep_peaks(self, &overlap(&pages_inside(&range), &(0..self.mappable_bytes())))?;
         let start = self.window()?.start;
         for edge in [range.start, range.end] {
@@ -351,7 +351,7 @@ impl Extent {
 
     /// Lets shared mappings store to whole pages.
     pub fn open(self: &Rc<Self>, pages: Range<u64>) -> Result<()> {
-        self.telltales.take();
+        self.forget_findings()?;
         self.lift(&pages)?;
         self.written.borrow_mut().insert(pages.clone());
         self.open.borrow_mut().insert(pages);

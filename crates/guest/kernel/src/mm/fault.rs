@@ -89,6 +89,10 @@ fn serve(space: &AddressSpace, page: usize, fault: Fault, rip: usize) -> Option<
             None
         }
         _ if is_allowed && !(is_write && space.is_guarded(page)) && space.unfold(&(page..page + 1)) => None,
+        _ if is_allowed && fault.error_code & IS_FETCH != 0 && !space.is_shadowed(page) && !space.is_wire(page) => {
+            off_the_clock(true, || space.open_pages_in_doubt(&region));
+            None
+        }
         _ => Some(fault),
     }
 }

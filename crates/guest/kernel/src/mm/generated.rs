@@ -125,6 +125,13 @@ impl AddressSpace {
         self.within(pages).iter().for_each(|part| self.protect_anew(part));
     }
 
+    /// Whether a region is generated code, none of which can run but the kernel's own.
+    pub(super) fn is_closed_but_for_stubs(&self, region: &Region) -> bool {
+        let (closed, range) = (self.generated.closed.borrow(), region.start..region.end);
+        let mut open = closed.gaps(&range).flat_map(|run| run.step_by(PAGE));
+        region.is_generated_code() && open.all(|page| patch::is_in_stub(self, page))
+    }
+
     pub(super) fn is_shadowed(&self, page: usize) -> bool {
         self.generated.shadowed.borrow().contains(&page)
     }

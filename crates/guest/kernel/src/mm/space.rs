@@ -119,6 +119,7 @@ pub struct AddressSpace {
     pub(super) wires: RefCell<Wires>,
     pub(super) generated: Generated,
     pub(super) traps: super::patch::TrapCounts,
+    pub(super) counter: super::counter::Counter,
 }
 
 impl AddressSpace {
@@ -146,6 +147,7 @@ impl AddressSpace {
         let (heap, writes) = (self.heap.borrow().clone(), self.writes.clone());
         let child = Self::register(self.host.fork()?, regions, heap, writes, census, self.generated.clone());
         child.wires.replace(self.wires.borrow().clone());
+        child.counter.become_like(&self.counter);
         child.folded_views.replace(self.folded_views.borrow().clone());
         // As on Linux, its own first store to a page of a file is a fault.
         if self.openings.get() > 0 {
@@ -177,6 +179,7 @@ impl AddressSpace {
         self.locks_new_mappings.set(None);
         self.unmap(LOWEST_ADDRESS..GUEST_END)?;
         self.generated.start_afresh();
+        self.counter.become_like(&Default::default());
         self.folds.set(None);
         Ok(())
     }
@@ -210,6 +213,7 @@ impl AddressSpace {
             wires: RefCell::default(),
             generated,
             traps: Default::default(),
+            counter: Default::default(),
         });
         let mut spaces = SPACES.borrow_mut();
         spaces.retain(|space| space.strong_count() > 0);
@@ -364,6 +368,7 @@ impl AddressSpace {
         self.check_room(&region)?;
         self.search_open_code(&(start..end));
         self.forget_pages(&(start..end));
+        self.counter.note_mapped(&region);
         self.install(region)?;
         Ok(start)
     }
@@ -440,6 +445,10 @@ impl AddressSpace {
     /// Gives a region's private pages back to the host.
     pub(super) fn discard(&self, region: &Region) -> Result<()> {
         self.census.note_discarded(&(region.start..region.end));
+        if region.protection & PROT_EXEC != 0 {
+            // Its marks go.
+            lockstep_platform::counter::trap();
+        }
         Ok(map::advise(region.start, region.bytes(), MADV_DONTNEED)?)
     }
 
@@ -487,6 +496,9 @@ impl AddressSpace {
             self.unfold_views(&(part.start..part.end));
             let (borrowed, was_writable) = (part.borrows, part.is_writable());
             let part = with_protection(part, protection);
+            if borrowed && protection & PROT_EXEC != 0 {
+                self.counter.note_changed_code();
+            }
             if !was_writable {
                 self.check_room(&part).or(Err(Errno::ENOMEM))?;
             }

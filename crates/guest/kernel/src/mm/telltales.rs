@@ -13,7 +13,7 @@ use crate::{
 };
 use linux_raw_sys::general::{PROT_EXEC, PROT_READ, PROT_WRITE, SIGILL};
 use lockstep_device::FileId;
-use lockstep_elf::telltale::{self, Kind, Telltale};
+use lockstep_elf::telltale::{self, Findings, Kind};
 use lockstep_platform::{Fault, map};
 
 /// Each opcode and its mark. A mark says what it stands for, since a program may move its own code.
@@ -25,9 +25,9 @@ const ADDRESSES_AT: [i32; 2] = [12, 18];
 const STUB_BYTES: usize = 64;
 
 /// What other members and earlier runs have found.
-static KNOWN: Global<RefCell<BTreeMap<FileId, Vec<Telltale>>>> = Global::new(RefCell::new(BTreeMap::new()));
+static KNOWN: Global<RefCell<BTreeMap<FileId, Findings>>> = Global::new(RefCell::new(BTreeMap::new()));
 
-pub fn learn_telltales(files: Vec<(FileId, Vec<Telltale>)>) {
+pub fn learn_telltales(files: Vec<(FileId, Findings)>) {
     KNOWN.borrow_mut().extend(files);
 }
 
@@ -42,7 +42,7 @@ impl Extent {
         (self.read(offset, &mut Writer::kernel(&mut bytes)) == Ok(len)).then_some(bytes)
     }
 
-    fn telltales(&self) -> Rc<[Telltale]> {
+    fn findings(&self) -> Rc<Findings> {
         let find = || {
             let known = self.pristine().and_then(|base| KNOWN.borrow().get(&base.identity.get()).cloned());
             known.unwrap_or_else(|| {
@@ -51,15 +51,15 @@ impl Extent {
                 found
             })
         };
-        self.telltales.borrow_mut().get_or_insert_with(|| find().into()).clone()
+        self.findings.borrow_mut().get_or_insert_with(|| find().into()).clone()
     }
 }
 
 /// Maps a region with `present`, which takes the protection to give, and marks the telltales in it.
 pub(super) fn present_marked(extent: &Extent, region: &Region, present: impl Fn(u32) -> Result<()>) -> Result<()> {
     let is_code = !region.shared && region.protection & PROT_EXEC != 0;
-    let all = if is_code { extent.telltales() } else { Rc::default() };
-    let mut own = all.iter().filter(|(offset, _)| region.offsets().contains(offset)).peekable();
+    let all = if is_code { extent.findings() } else { Rc::default() };
+    let mut own = all.telltales.iter().filter(|(offset, _)| region.offsets().contains(offset)).peekable();
     if own.peek().is_none() {
         return present(region.protection);
     }
@@ -124,7 +124,7 @@ pub fn pass_mark(thread: &Thread, fault: &Fault) -> bool {
 /// Makes a stub, and gives the jump to it. No thread has passed the mark, so none stands in what that jump covers.
 fn divert(space: &AddressSpace, region: &Region, address: usize, code: &[u8]) -> Option<Vec<u8>> {
     let Backing::File(extent) = &region.backing else { return None };
-    let &(_, room) = extent.telltales().iter().find(|(offset, _)| *offset == region.offset_of(address))?;
+    let &(_, room) = extent.findings().telltales.iter().find(|(offset, _)| *offset == region.offset_of(address))?;
     let site = Site { address, code: code[..code.len().min(room.into())].to_vec() };
     let stores = ADDRESSES_AT.map(|offset| store_of_zero(code, offset)).into_iter().collect::<Option<Vec<_>>>()?;
     let stub = (site.code.len() >= JUMP_BYTES).then(|| patch::allocate_stub(space, address, STUB_BYTES))?.ok()?;

@@ -104,7 +104,7 @@ pub(super) fn protect_borrowed(extent: &Extent, region: &Region) -> Result<()> {
 }
 
 /// Calls `each` with every mapping of a range of an extent, cut to that range.
-fn for_each_mapping(
+pub(super) fn for_each_mapping(
     extent: &Rc<Extent>,
     offsets: &Range<u64>,
     mut each: impl FnMut(&AddressSpace, Region) -> Result<()>,

@@ -32,6 +32,12 @@ pub(super) struct Wires {
     withdrawn: BTreeSet<usize>,
 }
 
+impl Region {
+    pub(super) fn is_small(&self) -> bool {
+        self.bytes() <= LONGEST_SMALL_BYTES
+    }
+}
+
 impl AddressSpace {
     /// Sees to it that a reader meets a wire before this page, which runs, and says whether the page may have a patch.
     pub(super) fn lay_wire(&self, region: &Region, page: usize) -> bool {
@@ -48,7 +54,7 @@ impl AddressSpace {
         }
         match below {
             Some(below) if is_new => self.protect_on_host(&(below..below + PAGE), region.protection),
-            None if region.bytes() <= LONGEST_SMALL_BYTES => {
+            None if region.is_small() => {
                 self.withdraw_patches(region);
                 return false;
             }
@@ -66,7 +72,7 @@ impl AddressSpace {
     pub(super) fn hide_mark(&self, region: &Region, address: usize, mark: u8, opcode: u8) -> bool {
         let (wires, page) = (&mut *self.wires.borrow_mut(), page_floor(address));
         let is_allowed = !wires.barred.contains(&page);
-        if is_allowed && region.bytes() > LONGEST_SMALL_BYTES {
+        if is_allowed && !region.is_small() {
             wires.patches.insert(address, [vec![mark], vec![opcode]]);
             wires.pages.extend(Some(page).filter(|page| !wires.running.contains(page)));
         }

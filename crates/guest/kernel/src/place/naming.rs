@@ -86,7 +86,7 @@ fn watch(program: Program, space: &AddressSpace) -> Result<(), Trap> {
     for _ in 0..MOST_WATCHES {
         let (faults, began_ns) = (space.guard_faults(), host_now_ns());
         program.run_for(WATCH_NS)?;
-        let took_ns = host_now_ns() - began_ns;
+        let took_ns = host_now_ns().saturating_sub(began_ns);
         let was_undisturbed = space.guard_faults() == faults && (WATCH_NS..2 * WATCH_NS).contains(&took_ns);
         if was_undisturbed || space.guard_faults() >= ENOUGH_FAULTS {
             break;

@@ -295,10 +295,10 @@ fn book() -> (u64, ClusterNs) {
     cpu::add_to_account(used_ns);
     count_fixed_costs();
     let copying_ns = if used_ns >= COPYING_LAP_NS { take_copying_ns().min(used_ns) } else { 0 };
-    let checks = measured::step() - BOOKS.booked_step.replace(measured::step());
+    BOOKS.booked_step.set(measured::step());
     let lap = Lap {
         used: HostNs(used_ns - copying_ns),
-        checking: HostNs(deadline::check_ns()) * checks,
+        checking: HostNs(deadline::take_checking_ns()),
         surcharge: HostNs(BOOKS.surcharge_ns.take()),
         paid: ClusterNs(BOOKS.fixed_ns.take()),
     };

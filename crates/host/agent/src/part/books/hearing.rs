@@ -124,7 +124,10 @@ impl Books {
             FromGuest::Scanned { file, found, is_in_base, path } => {
                 // Without it, later runs only search again.
                 let _ = self.host.learn_telltales(self.world.spec(slot), is_in_base, path);
-                if self.recorder.has_room(self.world.members.len() * (SCAN_BYTES + size_of_val(&*found)), 0) {
+                if self
+                    .recorder
+                    .has_room(self.world.members.len() * (SCAN_BYTES + found.count() * size_of::<[u64; 2]>()), 0)
+                {
                     self.world.tell_all(&ToGuest::Telltales(vec![(file, found)]));
                 }
             }

@@ -36,7 +36,7 @@ pub fn next_message<'a>(outbox: &mut &'a [u8], turn_ns: &RangeInclusive<u64>) ->
         FromGuest::Unsupported { call: text, process } | FromGuest::MissingFile { path: text, process, .. } => {
             (text.len().max(process.len()), MAX_TEXT_BYTES)
         }
-        FromGuest::Scanned { ref found, .. } => (found.len(), lockstep_elf::telltale::MOST),
+        FromGuest::Scanned { ref found, .. } => (found.count(), lockstep_elf::telltale::MOST),
         _ => (0, 0),
     };
     if let FromGuest::Packet { sent_ns: at_ns, .. }

@@ -30,6 +30,8 @@ pub(super) struct Scratch {
     outbox: Vec<u8>,
     ran: Vec<(usize, Yield)>,
     works: Vec<Work>,
+    /// Since the traps were set, how many more members' turns have ended with `rdtsc` free than with it trapped.
+    lead_of_counters: i64,
 }
 
 #[derive(Default)]
@@ -66,7 +68,7 @@ impl Turns {
         self.seating.before_window(&self.slots, began_real_ns)?;
         self.opened += 1;
         if self.opened.is_multiple_of(WINDOWS_PER_TRAP) {
-            lockstep_sandbox::trap_like_guests();
+            lockstep_sandbox::trap_like_guests(mem::take(&mut self.scratch.lead_of_counters) <= 0);
         }
         hooks::cut_window(books.world.members[first].due_ns(), &mut terms);
         let opened_real_ns = real_ns();
@@ -101,6 +103,7 @@ impl Turns {
             let used_ns = status.used_ns.wrapping_sub(member.activity.used_ns).min(took_ns);
             let (busy_before_ns, turns) = (member.record.busy_ns, status.turns.wrapping_sub(member.record.turns));
             self.take_in(books, slot, TurnKind::Running, status)?;
+            self.scratch.lead_of_counters += if status.has_counter != 0 { 1 } else { -1 };
             works.push(Work {
                 slot,
                 used_ns,

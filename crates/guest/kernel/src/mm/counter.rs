@@ -1,0 +1,207 @@
+//! Puts the time-stamp counter out of a busy program's reach, so that the kernel can [have it](lockstep_platform::counter).
+//!
+//! Each `rdtsc` that [its file's search](lockstep_elf::counter) has found gets a mark, which traps in its place. Programs can see
+//! marks, so those are made after a number of calls, as in a replay.
+//!
+//! To lift the trap, the kernel closes every page that may still have a reader. If one is run, or if the process gains any
+//! code, the trap is back. No program can tell any of that, so it may differ between runs.
+
+use super::{AddressSpace, Backing, Extent, Region, overlap, page_floor, patch, view};
+use crate::{prelude::*, sched};
+use core::ops::Range;
+use linux_raw_sys::general::{PROT_EXEC, PROT_READ, SI_KERNEL, SIGILL, SIGSEGV};
+use lockstep_elf::{
+    counter::{RDTSC, RDTSCP},
+    telltale::Findings,
+};
+use lockstep_platform::{Fault, counter, map};
+use rangemap::RangeSet;
+
+/// Takes the place of a reader's first byte.
+const MARK: u8 = 0x3f;
+/// One in so many of a member's calls is counted for its process. It is prime, so that processes which call in turn each have some.
+const CALLS_PER_COUNT: u32 = 61;
+/// New code is left alone for so many counts, since the trap has by then cost about as much as marks do.
+const FIRST_WAIT: u32 = 8;
+/// A try at lifting waits one count more for so many regions, which it walks.
+const REGIONS_PER_COUNT: usize = 200;
+/// Closed pages cut the host's mappings into pieces.
+const MOST_CLOSED_RUNS: usize = 256;
+
+static CALLS_LEFT: Global<Cell<u32>> = Global::new(Cell::new(0));
+
+#[derive(Clone, Default)]
+pub(super) struct Counter {
+    /// The counts that are left until new code is marked, if there is any.
+    until_marks: Cell<Option<u32>>,
+    has_marks: Cell<bool>,
+    /// The counts since the last try at lifting, and how many must pass. Each failure doubles that.
+    waited: Cell<u32>,
+    wait: Cell<u32>,
+    /// Some of its code may not be as its file's search found it.
+    has_changed_code: Cell<bool>,
+}
+
+impl Counter {
+    pub fn become_like(&self, other: &Self) {
+        self.until_marks.set(other.until_marks.get().map(|_| FIRST_WAIT));
+        self.has_marks.set(other.has_marks.get());
+        self.wait.set(other.wait.get());
+        self.has_changed_code.set(other.has_changed_code.get());
+    }
+
+    pub fn note_mapped(&self, region: &Region) {
+        if region.borrows && region.protection & PROT_EXEC != 0 {
+            self.until_marks.set(Some(FIRST_WAIT));
+            self.waited.set(0);
+            self.wait.update(|wait| wait.max(2 * FIRST_WAIT));
+        }
+    }
+
+    /// Call it in the space's own process.
+    pub fn note_changed_code(&self) {
+        self.has_changed_code.set(true);
+        counter::trap();
+    }
+
+    fn note_failure(&self) {
+        self.wait.update(|wait| wait.saturating_mul(2).max(FIRST_WAIT));
+    }
+}
+
+impl Extent {
+    /// Call it before its bytes change.
+    #[inline]
+    pub(super) fn forget_findings(self: &Rc<Self>) -> Result<()> {
+        if self.findings.take().is_none() {
+            return Ok(());
+        }
+        view::for_each_mapping(self, &(0..u64::MAX), |space, region| {
+            if region.protection & PROT_EXEC != 0 {
+                space.visit(|| space.counter.note_changed_code());
+            }
+            Ok(())
+        })
+    }
+}
+
+impl Region {
+    /// What its file's search has found, if it is code that nobody can change unseen.
+    fn findings(&self) -> Option<Rc<Findings>> {
+        let Backing::File(extent) = &self.backing else { return None };
+        let is_fixed = !self.shared && self.protection == PROT_READ | PROT_EXEC && extent.open.borrow().is_empty();
+        extent.findings.borrow().clone().filter(|_| is_fixed)
+    }
+
+    fn readers<'a>(&'a self, findings: &'a Findings) -> impl Iterator<Item = usize> + 'a {
+        findings.readers.sites.iter().filter(|at| self.offsets().contains(at)).map(|at| self.address_of(*at))
+    }
+}
+
+impl AddressSpace {
+    fn code(&self) -> Vec<Region> {
+        self.regions_where(|region| region.protection & PROT_EXEC != 0)
+    }
+
+    fn mark_readers(&self) {
+        // A small mapping may have no page for a wire.
+        for region in self.code().iter().filter(|region| !region.is_small()) {
+            for site in region.findings().iter().flat_map(|findings| region.readers(findings)) {
+                if Addr::new(site).read() == Ok(RDTSC[0]) && self.hide_mark(region, site, MARK, RDTSC[0]) {
+                    self.counter.has_marks.set(true);
+                    patch::overwrite_code(site, &[MARK], region.protection).expect("it has just been read");
+                }
+            }
+        }
+    }
+
+    /// The pages that can run and may have a reader, unless some of them cannot be closed.
+    fn pages_in_doubt(&self) -> Option<RangeSet<usize>> {
+        let mut pages = RangeSet::new();
+        for region in self.code().iter().filter(|region| !self.is_closed_but_for_stubs(region)) {
+            let findings = region.findings()?;
+            pages.extend(Some(region.backed()).filter(|backed| !backed.is_empty()));
+            let sure = findings.readers.sure_pages.iter().map(|run| overlap(run, &region.offsets()));
+            for Range { start, end } in sure.filter(|run| !run.is_empty()) {
+                pages.remove(page_floor(region.address_of(start))..super::page_ceil(region.address_of(end)));
+            }
+            let is_live = |site: &usize| !self.is_wire(*site) && Addr::new(*site).read() != Ok(MARK);
+            pages.extend(region.readers(&findings).filter(is_live).map(page_floor).map(|page| page..page + PAGE));
+        }
+        (pages.len() <= MOST_CLOSED_RUNS).then_some(pages)
+    }
+
+    fn try_lifting(&self) {
+        let state = &self.counter;
+        state.waited.update(|count| count.saturating_add(1));
+        let walk = (self.regions.borrow().count() / REGIONS_PER_COUNT) as u32;
+        let is_due = state.waited.get() > state.wait.get().saturating_add(walk);
+        if !is_due || state.has_changed_code.get() || self.folds.get().is_some() {
+            return;
+        }
+        state.waited.set(0);
+        sched::off_the_clock(|| {
+            let Some(pages) = self.pages_in_doubt() else { return state.note_failure() };
+            for run in pages {
+                map::protect(run.start, run.len(), PROT_READ).expect("it is mapped");
+                self.lay_wires_again(&run);
+            }
+            counter::lift();
+        });
+    }
+
+    /// Serves a fetch from a page that was closed here.
+    pub(super) fn open_pages_in_doubt(&self, region: &Region) {
+        self.counter.note_failure();
+        self.protect_anew(region);
+    }
+}
+
+/// Call it at each call.
+#[inline]
+pub fn count_call() {
+    match CALLS_LEFT.get().checked_sub(1) {
+        Some(left) => CALLS_LEFT.set(left),
+        None => count_for_process(),
+    }
+}
+
+#[inline(never)]
+fn count_for_process() {
+    CALLS_LEFT.set(CALLS_PER_COUNT - 1);
+    let space = AddressSpace::current();
+    let state = &space.counter;
+    let left = state.until_marks.replace(state.until_marks.get().and_then(|left| left.checked_sub(1)));
+    if left == Some(0) && !state.has_changed_code.get() {
+        sched::off_the_clock(|| space.mark_readers());
+        state.wait.set(0);
+    }
+    count_reading();
+}
+
+/// Call it at each reading that has trapped, so that a program which makes no calls is served too.
+#[inline]
+pub fn count_reading() {
+    if !counter::is_lifted() {
+        AddressSpace::current().try_lifting();
+    }
+}
+
+/// The length of the reader at an address, if it has one of these for its first byte.
+fn reader_bytes(address: u64, firsts: &[u8]) -> Option<usize> {
+    [&RDTSC[..], &RDTSCP].into_iter().find_map(|reader| {
+        let code = Addr::new(address as usize).read_vec(reader.len()).ok()?;
+        (firsts.contains(&code[0]) && code[1..] == reader[1..]).then_some(reader.len())
+    })
+}
+
+/// Makes a fault at a mark what the host's trap would have been. That must be done at once, since another thread may remove the mark.
+pub fn note_marked_reader(fault: &Fault, rip: u64) -> Option<Fault> {
+    (fault.signal == SIGILL && AddressSpace::current().counter.has_marks.get()).then_some(())?;
+    reader_bytes(rip, &[MARK]).map(|_| Fault { signal: SIGSEGV, code: SI_KERNEL as i32, ..*fault })
+}
+
+/// If a fault stands for `rdtsc` or `rdtscp`, the length of that instruction.
+pub fn trapped_reader_bytes(fault: &Fault, rip: u64) -> Option<usize> {
+    ((fault.signal, fault.code) == (SIGSEGV, SI_KERNEL as i32)).then(|| reader_bytes(rip, &[RDTSC[0], MARK]))?
+}
