@@ -20,6 +20,19 @@ long after_data(void);
 __asm__(".text; .balign 4096; .fill 200, 1, 0x90; .byte 0xb8\n"
         "after_data: .cfi_startproc; rdtsc; shl $32, %rdx; or %rdx, %rax; ret; .cfi_endproc; .balign 4096");
 
+// Its function can be decoded, so it gets a mark.
+long marked(void), marked_ordered(void);
+__asm__(".text; .balign 4096\n"
+        "marked: .cfi_startproc; rdtsc; shl $32, %rdx; or %rdx, %rax; ret; .cfi_endproc\n"
+        "marked_ordered: .cfi_startproc; rdtscp; shl $32, %rdx; or %rdx, %rax; ret; .cfi_endproc; .balign 4096");
+// Room for `READS`. It also makes the file long enough to have marks.
+long blank(void);
+__asm__(".text; .globl blank; .balign 4096\nblank: ret; .fill 70000, 1, 0x90");
+// The only kind that is out of the kernel's sight, by which the tests tell that the trap is gone: it lies in an operand.
+long hiding(void);
+__asm__(".text; .balign 4096\n"
+        "hiding: .cfi_startproc; .byte 0x48, 0xb8; rdtsc; shl $32, %rdx; nop; nop; or %rdx, %rax; ret; .cfi_endproc; .balign 4096");
+
 static const char READS[] = "\x90\x0f\x31\x48\xc1\xe2\x20\x48\x09\xd0\xc3";
 // `mov eax, 0x310f; ret`, with the same two bytes in the same place.
 static const char ONLY_LOOKS_ALIKE[] = "\xb8\x0f\x31\0\0\xc3\0\0\0\0\0";
@@ -35,6 +48,15 @@ static void get_busy(void) {
 #define SHOWS_CLUSTER_TIME(read) ({ \
     long long before = now_ns(CLOCK_MONOTONIC), cycles = (read)(); \
     CHECK(before <= cycles && cycles <= now_ns(CLOCK_MONOTONIC)); })
+
+static void lose_the_trap(void) {
+    Function volatile hidden = (Function)((char *)hiding + 2);
+    for (long calls = 0;; calls++) {
+        long long before = now_ns(CLOCK_MONOTONIC), cycles = hidden();
+        if (cycles < before || cycles > now_ns(CLOCK_MONOTONIC)) return;
+        CHECK(getppid() > 0 && calls < 100000);
+    }
+}
 
 static Function generate(void *at, const char *code) {
     void *page = OK(mmap(at, 4096, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | (at ? MAP_FIXED : 0), -1, 0));
@@ -115,11 +137,59 @@ static void a_mapped_file_that_moves(void) {
     SHOWS_CLUSTER_TIME(read);
 }
 
+static void marks_trap_in_its_place(void) {
+    for (int i = 0; i < 30; i++) {
+        lose_the_trap();
+        SHOWS_CLUSTER_TIME(marked);
+        SHOWS_CLUSTER_TIME(marked_ordered);
+    }
+    EQ(wait_status(CHILD(SHOWS_CLUSTER_TIME(marked); SHOWS_CLUSTER_TIME(run_in_a_child))), 0);
+}
+
+static void a_marked_page_that_is_dropped(void) {
+    lose_the_trap();
+    marked();
+    lose_the_trap();
+    OK(madvise(marked, 4096, MADV_DONTNEED));
+    SHOWS_CLUSTER_TIME(marked);
+    lose_the_trap();
+    SHOWS_CLUSTER_TIME(marked);
+}
+
+static void linked_code_that_is_rewritten(void) {
+    lose_the_trap();
+    OK(mprotect(blank, 4096, PROT_READ | PROT_WRITE));
+    memcpy(blank, READS, sizeof READS);
+    OK(mprotect(blank, 4096, PROT_READ | PROT_EXEC));
+    get_busy();
+    SHOWS_CLUSTER_TIME(blank);
+}
+
+static void a_library_whose_file_is_rewritten(void) {
+    EQ(system("cp /library /tmp/library"), 0);
+    Dl_info library;
+    Function function = dlsym(dlopen("/tmp/library", RTLD_NOW), "blank");
+    CHECK(function != blank && dladdr(function, &library));
+    lose_the_trap();
+    OK(pwrite(OK(open("/tmp/library", O_WRONLY)), READS, sizeof READS, (char *)function - (char *)library.dli_fbase));
+    SHOWS_CLUSTER_TIME(function);
+}
+
+static void generated_code_that_changes_after_it_ran(void) {
+    Function function = OK(mmap(NULL, 4096, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+    memcpy(function, ONLY_LOOKS_ALIKE, sizeof READS);
+    lose_the_trap();
+    for (int i = 0; i < 50000; i++) EQ(function() + getppid(), 0x310f + getppid());
+    memcpy(function, READS, sizeof READS);
+    SHOWS_CLUSTER_TIME(function);
+}
+
 int main(void) {
     void (*const cases[])(void) = {
         linked_code, a_library_loaded_later, generated_code_that_moves, code_that_its_owner_copies,
         other_code_in_the_same_place, another_library_in_the_same_place, a_mapped_file_that_moves,
-        a_function_that_follows_data};
+        a_function_that_follows_data, marks_trap_in_its_place, a_marked_page_that_is_dropped, linked_code_that_is_rewritten,
+        a_library_whose_file_is_rewritten, generated_code_that_changes_after_it_ran};
     int failures = 0;
     sleep(86400);
     for (size_t i = 0; i < sizeof cases / sizeof *cases; i++)
