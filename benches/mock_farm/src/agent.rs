@@ -44,6 +44,7 @@ pub struct Mock {
 impl Mock {
     pub fn new(fleet: Arc<Fleet>, machine: u64) -> Self {
         let agent = Agent {
+            ephemeral: false,
             name: format!("mock{machine:04}"),
             incarnation: 1,
             address: ([127, 0, 0, 1], 1).into(),

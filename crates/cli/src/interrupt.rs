@@ -14,7 +14,7 @@ const ECHO: Duration = Duration::from_millis(500);
 
 /// From its making, SIGINT, SIGTERM and SIGHUP no longer end the process, so that a command can clean up.
 pub struct Interrupt {
-    signals: Vec<Signal>,
+    signals: Vec<(SignalKind, Signal)>,
     last: Option<Instant>,
     alarm: broadcast::Sender<Error>,
 }
@@ -34,7 +34,8 @@ impl Interrupt {
     pub fn catch_with(others: &[SignalKind]) -> std::io::Result<Self> {
         let others = others.iter().copied().chain([SignalKind::hangup()]).filter(|kind| !is_ignored(*kind));
         let kinds = [SignalKind::interrupt(), SignalKind::terminate()].into_iter().chain(others);
-        Ok(Self { signals: kinds.map(signal).collect::<Result<_, _>>()?, last: None, alarm: broadcast::Sender::new(1) })
+        let signals = kinds.map(|kind| Ok((kind, signal(kind)?))).collect::<std::io::Result<_>>()?;
+        Ok(Self { signals, last: None, alarm: broadcast::Sender::new(1) })
     }
 
     /// An error that is sent here interrupts the work that is under way, as a signal would.
@@ -43,11 +44,25 @@ impl Interrupt {
     }
 
     pub async fn arrived(&mut self) {
+        self.next().await;
+    }
+
+    /// The same, but SIGTERM counts only once `notice` has then run to its end, or another signal has come.
+    pub async fn arrived_with_notice(&mut self, notice: impl Future<Output = ()>) {
+        if self.next().await == SignalKind::terminate() {
+            tokio::select! {
+                () = notice => {}
+                () = self.arrived() => {}
+            }
+        }
+    }
+
+    async fn next(&mut self) -> SignalKind {
         loop {
-            select_all(self.signals.iter_mut().map(|signal| signal.recv().boxed())).await;
+            let (_, nth, _) = select_all(self.signals.iter_mut().map(|(_, signal)| signal.recv().boxed())).await;
             if self.last.is_none_or(|last| last.elapsed() >= ECHO) {
                 self.last = Some(Instant::now());
-                return;
+                return self.signals[nth].0;
             }
         }
     }

@@ -5,7 +5,11 @@ use crate::{
     exit::{Exit, Result},
     print::Printer,
 };
-use lockstep_api::{Batch, BatchState, ErrorKind, Host, word};
+use lockstep_api::{Batch, BatchState, Client, DrainRequest, ErrorKind, Host, HostState, word};
+use lockstep_episode::units;
+use std::time::Duration;
+
+const DRAIN_POLL_GAP: Duration = Duration::from_millis(100);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -29,12 +33,18 @@ pub enum Command {
         #[command(flatten)]
         farm: Connection,
     },
-    /// Let a host finish what it has, and give it nothing new
+    /// Move a host's clusters to other hosts, and give it nothing new
     Drain {
         host: String,
         /// Give it work again
-        #[arg(long)]
+        #[arg(long, conflicts_with_all = ["wait", "deadline"])]
         undo: bool,
+        /// Return once it is empty. The exit code is 3 if a cluster failed at the deadline
+        #[arg(long)]
+        wait: bool,
+        /// Fail the clusters that are still on it after this much real time. A batch runs its own again
+        #[arg(long, value_name = "TIME", value_parser = parse_deadline)]
+        deadline: Option<u32>,
         #[command(flatten)]
         farm: Connection,
     },
@@ -63,9 +73,41 @@ impl Command {
                 print_batches(printer, &[cancelled])
             }
             Self::Hosts { farm } => print_hosts(printer, &farm.client()?.hosts().await?),
-            Self::Drain { host, undo, farm } => print_hosts(printer, &[farm.client()?.drain(&host, !undo).await?]),
+            Self::Drain { host, undo, wait, deadline: deadline_ms, farm } => {
+                let client = farm.client()?;
+                let host = client.drain(&host, DrainRequest { drain: !undo, deadline_ms }).await?;
+                if wait { await_empty(&client, host, printer).await } else { print_hosts(printer, &[host]) }
+            }
         }?;
         Ok(Exit::PASSED)
+    }
+}
+
+fn parse_deadline(text: &str) -> Result<u32, String> {
+    let deadline_ns = units::parse_duration(text).map_err(|error| error.to_string())?;
+    u32::try_from(deadline_ns / 1_000_000).map_err(|_| "a deadline is at most 49 days".to_owned())
+}
+
+async fn await_empty(client: &Client, mut host: Host, printer: Printer) -> Result<()> {
+    while host.clusters > 0 {
+        tokio::time::sleep(DRAIN_POLL_GAP).await;
+        let listed = client.hosts().await?.into_iter().find(|listed| listed.name == host.name);
+        let now = listed.ok_or_else(|| Exit::SERVICE.because(format!("host {} has left the farm", host.name)))?;
+        if let Some(why) = now.waiting_for.as_ref().filter(|_| now.waiting_for != host.waiting_for) {
+            printer.waiting(format_args!("{why}"));
+        }
+        match now.state {
+            HostState::Up => return Err(ErrorKind::Conflict.because("another order has undone the drain").into()),
+            HostState::Lost => return Err(Exit::SERVICE.because(format!("host {} was lost meanwhile", host.name))),
+            _ => host = now,
+        }
+    }
+    print_hosts(printer, std::slice::from_ref(&host))?;
+    match host.unmoved {
+        0 => Ok(()),
+        count => {
+            Err(Exit::SERVICE.because(format!("{count} of its clusters had not moved by the deadline, and failed")))
+        }
     }
 }
 
@@ -85,6 +127,8 @@ fn print_hosts(printer: Printer, hosts: &[Host]) -> Result<()> {
     printer.rows(hosts, "NAME\tPID\tSTATE\tCLUSTERS\tBUSY CORES\tFREE MEMORY\tADDRESS", |host| {
         let Host { name, pid, clusters, busy_cores, cores, address, .. } = host;
         let (state, free) = (word(host.state), indicatif::BinaryBytes(host.available_memory_bytes));
-        format!("{name}\t{pid}\t{state}\t{clusters}\t{busy_cores:.1} of {cores}\t{free}\t{address}")
+        let remark =
+            host.waiting_for.as_ref().map(|why| format!("\t{}", crate::print::harmless(why))).unwrap_or_default();
+        format!("{name}\t{pid}\t{state}\t{clusters}\t{busy_cores:.1} of {cores}\t{free}\t{address}{remark}")
     })
 }

@@ -122,6 +122,11 @@ class Cluster:
                 watch.copies[fork.id] = Findings(fork._record())
         return fork
 
+    def save(self, path: str | os.PathLike[str]) -> None:
+        """Writes the paused cluster to a file that ``Farm.start`` takes. It holds all the guests' secrets."""
+        with self._unless_ended():
+            self._connection.download(os.fspath(path), lambda to: ["save", "--json", "--", self.id, to])
+
     # Time
 
     @property

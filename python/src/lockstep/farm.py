@@ -58,6 +58,7 @@ class Farm:
         """Starts an episode file's cluster, and returns with it paused at ``until``.
 
         Only with ``keep`` does it outlive this process. The other arguments override the file.
+        A file from ``Cluster.save`` takes none of those, and starts at its own clock unless ``until`` is later.
         """
         limit = None if real_limit is None else f"{nanoseconds(real_limit)}ns"
         flags = _flags(vars, seed=seed, date=date, computing=computing, real_limit=limit)
@@ -127,6 +128,12 @@ class Farm:
 
     def hosts(self) -> list[Host]:
         return [Host.model_validate(host) for host in self._connection.call("GET", "hosts")]
+
+    def drain(self, host: str, *, wait: bool = False, deadline: float | None = None, undo: bool = False) -> Host:
+        """Moves a host's clusters to others. Those left after ``deadline`` seconds fail, and ``wait`` raises."""
+        limit = None if deadline is None else f"{nanoseconds(deadline)}ns"
+        flags = _flags(None, deadline=limit) + ["--wait"] * wait + ["--undo"] * undo
+        return Host.model_validate_json(self._connection.run("drain", "--json", *flags, "--", host, strict=True))
 
 
 def _remove(folder: str) -> None:

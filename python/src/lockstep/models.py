@@ -141,6 +141,8 @@ class Host(BaseModel, frozen=True):
     pid: int
     state: Literal["up", "draining", "silent", "lost"]
     clusters: int
+    waiting_for: str | None = None
+    unmoved: int = 0
 
 
 class Failure(BaseModel, frozen=True):

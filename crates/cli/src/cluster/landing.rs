@@ -1,16 +1,23 @@
 //! Where a download goes, given the name that the user chose for it.
 
-use crate::{exit::Result, print::Printer};
+use crate::{
+    exit::{Failure, Result},
+    interrupt::Interrupt,
+    print::Printer,
+};
+use futures_util::TryStreamExt;
+use lockstep_api::ByteStream;
 use rustix::{
     fs::{OFlags, PROC_SUPER_MAGIC, fstat, stat, statfs},
     io::Errno,
 };
 use std::{
     fs::File,
-    io,
+    io::{self, Write},
     os::fd::{AsFd, BorrowedFd},
     path::{Path, PathBuf},
 };
+use tempfile::NamedTempFile;
 
 /// As many as Linux follows.
 const MAX_LINKS: usize = 40;
@@ -80,4 +87,30 @@ pub fn announce(printer: Printer, path: &Path) -> Result<()> {
         return Ok(());
     }
     printer.value(&serde_json::json!({ "path": path.to_string_lossy() }), || path.display())
+}
+
+/// Writes one file, which only its owner may read if it is new.
+pub async fn download(printer: Printer, mut bytes: ByteStream, path: &Path) -> Result<()> {
+    let (mut file, draft) = match Landing::at(path) {
+        Landing::Replace(place) if !place.is_dir() => {
+            let draft = NamedTempFile::new_in(place.parent().unwrap_or(&place));
+            let (file, draft) = draft.map_err(Failure::bad_path(path))?.into_parts();
+            (file, Some((draft, place)))
+        }
+        _ => (open(path).map_err(Failure::bad_path(path))?, None),
+    };
+    let copy = async {
+        while let Some(chunk) = bytes.try_next().await? {
+            file.write_all(&chunk).map_err(Failure::writing(path))?;
+        }
+        Ok(())
+    };
+    match draft {
+        Some((draft, place)) => {
+            Interrupt::catch()?.or(copy).await?;
+            draft.persist(place).map_err(Failure::writing(path))?;
+        }
+        None => copy.await?,
+    }
+    announce(printer, path)
 }

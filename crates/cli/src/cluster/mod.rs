@@ -9,6 +9,7 @@ mod forward;
 mod hold;
 mod landing;
 pub mod show;
+mod start;
 
 use crate::{
     connection::Connection,
@@ -17,8 +18,8 @@ use crate::{
     run::Overrides,
 };
 use clap::value_parser;
-use lockstep_api::{Client, Cluster, ClusterId, ClusterState, ForkRequest, Owner, StartRequest};
-use lockstep_episode::{Programs, units};
+use lockstep_api::{Client, Cluster, ClusterId, ClusterState, ForkRequest, Owner};
+use lockstep_episode::units;
 use std::path::PathBuf;
 
 /// A cluster and the farm that has it.
@@ -47,6 +48,7 @@ pub struct Ownership {
 pub enum Command {
     /// Start a cluster on a farm, and print its id
     Start {
+        /// An episode, or a cluster that `save` wrote, which starts paused at its own clock
         file: PathBuf,
         /// Return with the cluster paused at this cluster time
         #[arg(long, value_name = "TIME", value_parser = units::parse_duration)]
@@ -78,6 +80,15 @@ pub enum Command {
         paused: bool,
         #[command(flatten)]
         target: Target,
+    },
+    /// Write a paused cluster to a file, which `start` takes on any farm of this build
+    ///
+    /// The file holds the guests' memory and disks, and so all their secrets.
+    Save {
+        #[command(flatten)]
+        target: Target,
+        #[arg(help_heading = None)]
+        file: PathBuf,
     },
     /// Run a command in a member, while no warp may happen
     ///
@@ -136,11 +147,7 @@ impl Command {
     pub async fn run(self, printer: Printer) -> Result<Exit> {
         match self {
             Self::Start { file, until, ownership: Ownership { owner }, overrides, farm } => {
-                let mut episodes = [overrides.load(&file, Programs::OnTheFarm)?];
-                let client = farm.client()?;
-                printer.left_out(&client.upload(&mut episodes).await?);
-                let [episode] = episodes;
-                let cluster = client.start(&StartRequest { episode, until_ns: until, owner }).await?;
+                let cluster = start::start(&file, until, owner, &overrides, &farm, printer).await?;
                 printer.value(&cluster, || cluster.id)?;
                 check_reached(&cluster, until)?;
             }
@@ -153,6 +160,9 @@ impl Command {
             Self::Fork { count, paused, target } => {
                 let copies = target.client()?.fork(target.id, ForkRequest { count, paused, owner: None }).await?;
                 copies.iter().try_for_each(|copy| printer.value(copy, || copy.id))?;
+            }
+            Self::Save { target, file } => {
+                landing::download(printer, target.client()?.save(target.id).await?, &file).await?
             }
             Self::Exec(exec) => return exec.run(printer).await,
             Self::Hold(hold) => return hold.run(printer).await,

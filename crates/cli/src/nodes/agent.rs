@@ -5,7 +5,7 @@ use crate::{
     print::Printer,
 };
 use lockstep_agent::node::{Config, Node};
-use lockstep_episode::units::parse_size;
+use lockstep_episode::units::{parse_duration, parse_size};
 use std::{net::SocketAddr, num::NonZero, path::PathBuf, time::Duration};
 
 #[derive(clap::Args)]
@@ -34,6 +34,12 @@ pub struct Agent {
     /// The most memory for trunks that it keeps paused for later episodes [default: half of the machine's]
     #[arg(long, env = "LOCKSTEP_TRUNK_MEMORY", value_name = "SIZE", value_parser = parse_size)]
     trunk_memory: Option<u64>,
+    /// How long it may take after SIGTERM to move its clusters to other hosts. SIGINT or a second signal stops it at once
+    #[arg(long, env = "LOCKSTEP_NOTICE", value_name = "TIME", default_value = "60s", value_parser = parse_duration)]
+    notice: u64,
+    /// Have the farm forget it when it goes, and never wait for it, as for a spot machine
+    #[arg(long, env = "LOCKSTEP_EPHEMERAL", value_parser = clap::builder::FalseyValueParser::new())]
+    ephemeral: bool,
     // It gains a log that is whole after a host's power loss. Off, since it took a pause from 7 to 196 µs at p50, and from
     // 12 to 1,966 µs at p99, for a cluster that has then failed anyway. Turn it on if such logs must be audited: journal/warp-log.md.
     /// Flush each warp's record before guests go on, and not only before anything that depends on it leaves the farm
@@ -67,15 +73,17 @@ impl Agent {
             trunk_bytes: self.trunk_memory,
             shelf: self.temporary.as_ref().map(|_| crate::connection::shelf()).unwrap_or_default(),
             is_temporary: self.supervised && self.uploads.is_none(),
+            ephemeral: self.ephemeral,
             uploads: self.uploads,
             flush_before_resume: self.flush_before_resume,
         })?;
         let mut runtime = tokio::runtime::Builder::new_current_thread();
         // A thousand agents on one machine cannot each keep idle threads.
         runtime.thread_keep_alive(Duration::from_secs(1));
-        super::serve(runtime, async {
+        let leave = node.leave(Duration::from_nanos(self.notice));
+        super::serve_with_notice(runtime, leave, async {
             tokio::select! {
-                Err(refusal) = node.run() => Err(refusal.into()),
+                Err(refusal) = node.clone().run() => Err(refusal.into()),
                 closed = super::parent_gone(), if self.supervised => {
                     self.temporary.inspect(|folder| drop(std::fs::remove_dir_all(folder)));
                     Ok(closed?)

@@ -63,16 +63,34 @@ fn serve(runtime: tokio::runtime::Builder, node: impl Future<Output = Result<()>
     serve_and_tidy(runtime, node, async {})
 }
 
+/// After SIGTERM it goes on until `leave` returns, or another signal comes.
+fn serve_with_notice(
+    runtime: tokio::runtime::Builder,
+    leave: impl Future<Output = ()>,
+    node: impl Future<Output = Result<()>>,
+) -> Result<Exit> {
+    run_node(runtime, node, leave, async {})
+}
+
 fn serve_and_tidy(
+    runtime: tokio::runtime::Builder,
+    node: impl Future<Output = Result<()>>,
+    tidy: impl Future<Output = ()>,
+) -> Result<Exit> {
+    run_node(runtime, node, async {}, tidy)
+}
+
+fn run_node(
     mut runtime: tokio::runtime::Builder,
     node: impl Future<Output = Result<()>>,
+    leave: impl Future<Output = ()>,
     tidy: impl Future<Output = ()>,
 ) -> Result<Exit> {
     let runtime = runtime.enable_all().build()?;
     let result = runtime.block_on(async {
         let mut interrupt = Interrupt::catch()?;
         tokio::select! {
-            () = interrupt.arrived() => Ok(()),
+            () = interrupt.arrived_with_notice(leave) => Ok(()),
             result = node => result,
         }
     });

@@ -6,7 +6,12 @@ use super::{
 };
 use crate::exit::{Failure, Result};
 use itertools::Itertools;
-use lockstep_api::{Record, Report, results};
+pub use lockstep_api::results::RECORD;
+use lockstep_api::{
+    Record, Report,
+    results::{self, RECORD_VERSION},
+    saved,
+};
 use lockstep_episode::Episode;
 use lockstep_record::output::{Chunk, INDEX_HEADER, Line, Lines, Stream, index_file_name};
 use serde::{Deserialize, Serialize};
@@ -16,14 +21,13 @@ use std::{
     io::{self, BufRead, BufReader, Cursor, Read, Seek, SeekFrom},
     path::{Path, PathBuf},
 };
+use tempfile::TempDir;
 
 pub const REPORT: &str = "report.json";
-pub const RECORD: &str = "record.json";
 pub const BRANCH: &str = "branch.toml";
 pub const WARPS: &str = "warps.jsonl";
 /// Marks what a search, a shrink or a retry found. It may have taken hours, so nothing is written over it.
 const FINDING: &str = "finding.json";
-const RECORD_VERSION: u32 = 1;
 
 /// `record.json`: all that `explain` and `timeline` need.
 #[derive(Serialize, Deserialize)]
@@ -36,16 +40,17 @@ struct RecordFile {
     files: Vec<Listed>,
 }
 
-pub struct ResultFolder(PathBuf);
+/// A saved cluster's is temporary.
+pub struct ResultFolder(PathBuf, #[expect(dead_code, reason = "it is kept until it is dropped")] Option<TempDir>);
 
 impl ResultFolder {
     pub(super) fn new(path: PathBuf) -> Self {
-        Self(path)
+        Self(path, None)
     }
 
     /// The folder, if it holds an episode's results.
     pub fn at(path: PathBuf) -> Option<Self> {
-        path.join(RECORD).exists().then_some(Self(path))
+        path.join(RECORD).exists().then_some(Self(path, None))
     }
 
     /// Says what was found, and keeps later commands from writing over it.
@@ -67,7 +72,11 @@ impl ResultFolder {
     /// The folder itself if it holds one episode's results, and otherwise those in it that do.
     pub fn find(path: &Path) -> Result<Vec<Self>> {
         if path.join(RECORD).exists() {
-            return Ok(vec![Self(path.to_owned())]);
+            return Ok(vec![Self::new(path.to_owned())]);
+        } else if saved::is_saved_cluster(path) {
+            let folder = tempfile::tempdir()?;
+            saved::unpack_results(path, folder.path()).map_err(Failure::bad_path(path))?;
+            return Ok(vec![Self(folder.path().to_owned(), Some(folder))]);
         }
         let entries = fs::read_dir(path).map_err(Failure::bad_path(path))?;
         let mut found: Vec<_> = entries
@@ -83,7 +92,7 @@ impl ResultFolder {
             let text = sub.to_string_lossy();
             (text.trim_end_matches(|c: char| c.is_ascii_digit()).to_owned(), text.len(), text.into_owned())
         });
-        Ok(found.into_iter().map(Self).collect())
+        Ok(found.into_iter().map(Self::new).collect())
     }
 
     pub fn path(&self) -> &Path {

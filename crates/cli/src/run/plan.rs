@@ -7,7 +7,7 @@ use lockstep_episode::{Computing, Episode, Loader, Programs, Warp, limits, units
 use std::{collections::HashMap, path::Path};
 
 /// Flags that change what an episode file says.
-#[derive(Clone, Default, clap::Args)]
+#[derive(Clone, Default, PartialEq, clap::Args)]
 #[command(next_help_heading = "Changes to the episode")]
 pub struct Overrides {
     /// The seed of all chance. Each repeat and branch derives its own
@@ -45,7 +45,7 @@ pub struct Overrides {
 }
 
 /// Flags that show more of a run, and never change it.
-#[derive(Clone, Default, clap::Args)]
+#[derive(Clone, Default, PartialEq, clap::Args)]
 pub struct Tracing {
     /// Capture the packets between members, as capture.pcap
     #[arg(long)]
@@ -55,7 +55,7 @@ pub struct Tracing {
     strace: Vec<String>,
 }
 
-#[derive(Clone, Copy, clap::ValueEnum)]
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 enum WarpMode {
     /// No timer is early or late
     Jump,
@@ -65,7 +65,7 @@ enum WarpMode {
     Slack,
 }
 
-#[derive(Clone, Copy, clap::ValueEnum)]
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 enum Cost {
     /// The CPU time that it took
     Charged,

@@ -127,7 +127,12 @@ impl Replay {
         let ([mut episode], client) = (episodes.try_into().map_err(several)?, self.farm.client()?);
         client.upload_replay(folders[0].path(), &mut episode).await?;
         let cluster = client
-            .start(&StartRequest { episode, until_ns: Some(until_ns), owner: self.ownership.owner.clone() })
+            .start(&StartRequest {
+                episode,
+                snapshots: Vec::new(),
+                until_ns: Some(until_ns),
+                owner: self.ownership.owner.clone(),
+            })
             .await?;
         printer.value(&cluster, || cluster.id)?;
         if let Some(words) = show::unchecked(&cluster) {

@@ -115,6 +115,9 @@ pub enum MemberState {
 pub struct StartRequest {
     /// Its files and images must have been uploaded.
     pub episode: Episode,
+    /// For a saved cluster, as `PUT /v1/snapshots` gave them. It starts paused at its own clock, unless `until_ns` is later.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub snapshots: Vec<String>,
     /// Answer only once the cluster is paused at this cluster time, or has ended.
     pub until_ns: Option<u64>,
     /// Without one, the cluster stays until it is removed.

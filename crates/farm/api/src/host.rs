@@ -18,13 +18,19 @@ pub struct Host {
     pub busy_cores: f64,
     pub memory_bytes: u64,
     pub available_memory_bytes: u64,
+    /// Why a host that is being drained is not empty yet, if a cluster has failed to move.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub waiting_for: Option<String>,
+    /// How many clusters have failed at its drain's deadline.
+    #[serde(default)]
+    pub unmoved: usize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum HostState {
     Up,
-    /// It finishes what it has, and gets nothing new.
+    /// Its clusters move to other hosts, and it gets nothing new.
     Draining,
     /// It has gone quiet, and gets nothing new until it is heard from.
     Silent,
@@ -37,4 +43,6 @@ pub enum HostState {
 pub struct DrainRequest {
     /// False gives the host work again.
     pub drain: bool,
+    /// Clusters that are still on the host after this much real time fail. Without it they wait.
+    pub deadline_ms: Option<u32>,
 }

@@ -6,7 +6,10 @@
 //! A large message would hold up the heartbeats and everybody's calls behind it. So it is a *parcel*, and travels in an
 //! HTTP request of its own, which the agent makes.
 
-use crate::{ClusterId, ErrorKind, LogQuery, MemberState, Outcome, Record, Result};
+use crate::{
+    ClusterId, ErrorKind, LogQuery, MemberState, Outcome, Record, Result,
+    moving::{Fenced, Step},
+};
 use bytes::Bytes;
 use lockstep_episode::{Action, Branch, Episode, PrefixKey, SharedPoint};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -96,6 +99,9 @@ pub struct Agent {
     pub memory_bytes: u64,
     /// How many descriptors it can spare for parts.
     pub descriptors: u64,
+    /// The farm forgets it when it goes.
+    #[serde(default)]
+    pub ephemeral: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -175,6 +181,12 @@ pub enum Request {
         copies: Vec<(ClusterId, Option<Branch>)>,
         lease_ms: u64,
     },
+    /// In place of a launch, makes a prepared part from the snapshot with this digest. It is then like a fork's copy.
+    Restore {
+        digest: String,
+        lease_ms: u64,
+    },
+    Move(Step),
     /// Hands in the output that an ended part has withheld, or that the object store has lost.
     HandIn,
     /// Like [`ToAgent::Remove`], and answers once the guests are gone.
@@ -231,6 +243,12 @@ pub enum Command {
 impl From<Command> for Request {
     fn from(command: Command) -> Self {
         Self::Command(command)
+    }
+}
+
+impl From<Step> for Request {
+    fn from(step: Step) -> Self {
+        Self::Move(step)
     }
 }
 
@@ -306,6 +324,13 @@ pub enum Target {
     Output,
     /// The same with only the recording and the episode as it ran, of a part that is paused or has ended.
     Recording,
+    /// A paused part's share of a [saved cluster](crate::saved), as tar archives, at the fork stop that this lease keeps.
+    Saved {
+        lease: u64,
+        lease_ms: u64,
+    },
+    /// A fenced part, for its new host.
+    Departure,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -315,6 +340,8 @@ pub enum Answer {
     Lease { lease: u64, clock_ns: u64 },
     Status(PartStatus),
     Record(Box<Record>),
+    Spec(Box<LaunchSpec>),
+    Fenced(Fenced),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -12,6 +12,8 @@ use std::{
 };
 
 pub const UPLOADS_FOLDER: &str = Source::PACKED_FOLDER;
+pub const RECORD: &str = "record.json";
+pub const RECORD_VERSION: u32 = 1;
 
 pub fn upload_path(folder: &Path, digest: &str) -> PathBuf {
     folder.join(Source::packed_path(digest))

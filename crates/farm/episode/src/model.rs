@@ -413,4 +413,11 @@ impl Episode {
             .flat_map(|member| member.image.iter_mut().chain(member.files.iter_mut().map(|file| &mut file.source)))
             .chain(self.follow.iter_mut().map(|follow| &mut follow.recording))
     }
+
+    /// Makes it that of a replay's copy, which is a new run. An exact replay has no limit of real time, so neither has that.
+    pub fn stop_following(&mut self) {
+        if self.follow.take().is_some_and(|follow| follow.until_ns.is_none()) {
+            self.real_limit_ns = None;
+        }
+    }
 }

@@ -78,6 +78,16 @@ mod present {
         env::var_os("LOCKSTEP_SNAPSHOTS").map(new_file).transpose()
     }
 
+    /// With `LOCKSTEP_MOVE_STEPS=FOLDER`, a move waits after a step while a file there has its name, and says so in that file.
+    pub async fn move_step(step: &str) {
+        let file = env::var_os("LOCKSTEP_MOVE_STEPS").map(|folder| std::path::Path::new(&folder).join(step));
+        let Some(file) = file.filter(|file| file.exists()) else { return };
+        let _ = std::fs::write(&file, "reached");
+        while file.exists() {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    }
+
     /// What the agent sends to others is delayed at random, by up to this much.
     pub fn link_delay() -> Duration {
         Duration::from_micros(env::var("LOCKSTEP_LINK_DELAY_US").ok().and_then(|text| text.parse().ok()).unwrap_or(0))
@@ -112,6 +122,8 @@ mod absent {
     pub fn snapshot_file() -> io::Result<Option<File>> {
         Ok(None)
     }
+
+    pub async fn move_step(_step: &str) {}
 
     pub fn link_delay() -> Duration {
         Duration::ZERO

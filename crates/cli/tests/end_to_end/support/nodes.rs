@@ -51,6 +51,8 @@ impl Nodes {
             (0..controllers).map(|index| format!("http://{}", nodes.controller_address(index))).collect();
         nodes.scratch.set_env("LOCKSTEP_SERVER", &urls.join(","));
         nodes.scratch.set_env("LOCKSTEP_TOKEN", TOKEN);
+        // Dropping an agent sends it SIGTERM.
+        nodes.scratch.set_env("LOCKSTEP_NOTICE", "0s");
         nodes
     }
 

@@ -3,6 +3,7 @@
 mod controllers;
 mod files;
 mod lifeline;
+mod moving;
 mod objects;
 mod operations;
 mod verdicts;

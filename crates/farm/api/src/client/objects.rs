@@ -12,6 +12,7 @@ use reqwest::{
     Body, Method, RequestBuilder, Response, StatusCode,
     header::{CONTENT_LENGTH, HeaderMap, HeaderName, IF_NONE_MATCH},
 };
+use serde::de::DeserializeOwned;
 use std::{
     collections::HashMap,
     sync::{Arc, OnceLock, atomic::Ordering::Relaxed},
@@ -133,10 +134,19 @@ impl Client {
 
     /// Sends the leader a body that can be read only once, so with no second try.
     pub async fn put_stream(&self, path: &[&str], body: ByteStream) -> Result<()> {
+        self.put_for(path, body).await
+    }
+
+    pub(super) async fn put_for<T: DeserializeOwned>(&self, path: &[&str], body: ByteStream) -> Result<T> {
         self.send_stream(self.choose().await, self.request_by(&self.streaming, Method::PUT, path), body).await
     }
 
-    async fn send_stream(&self, controller: usize, request: RequestBuilder, body: ByteStream) -> Result<()> {
+    async fn send_stream<T: DeserializeOwned>(
+        &self,
+        controller: usize,
+        request: RequestBuilder,
+        body: ByteStream,
+    ) -> Result<T> {
         // The HTTP client would report a failure to read the body as one of the connection.
         let unreadable = Arc::new(OnceLock::new());
         let noted = unreadable.clone();

@@ -283,8 +283,8 @@ impl Client {
         self.ask_at_length(|| self.request(Method::GET, &["hosts"]).query(&[("up", up)])).await
     }
 
-    pub async fn drain(&self, name: &str, drain: bool) -> Result<Host> {
-        self.insist(|| self.request(Method::PUT, &["hosts", name, "drain"]).json(&DrainRequest { drain })).await
+    pub async fn drain(&self, name: &str, request: DrainRequest) -> Result<Host> {
+        self.insist(|| self.request(Method::PUT, &["hosts", name, "drain"]).json(&request)).await
     }
 }
 

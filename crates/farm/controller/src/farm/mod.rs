@@ -16,6 +16,7 @@
 //! | moving episodes from the queue to hosts | [`placing`] |
 //! | callers' own clusters | [`Steering`] |
 //! | reading a cluster | [`Inspector`] |
+//! | moving clusters off drained hosts | [`draining`] |
 //! | streams from agents | [`streams`] |
 //! | spreading uploads among agents | [`swarms`] |
 //! | refusing orders that come late | [`orders`] |
@@ -26,6 +27,7 @@
 
 mod batches;
 mod clusters;
+mod draining;
 mod hosts;
 mod leader;
 mod mark;
@@ -88,6 +90,7 @@ impl Leader {
         let sweeper = Sweeper::of(self);
         tokio::select! {
             never = self.keep_watching_owners() => never,
+            never = self.keep_draining() => never,
             never = self.keep_reviving() => never,
             never = Verdicts::of(self).keep_packing() => never,
             never = Searches::of(self).keep_saving() => never,

@@ -5,7 +5,7 @@ use axum::extract::ws::{Message, WebSocket};
 use futures_util::{Stream, StreamExt, future::try_join_all, stream};
 use lockstep_api::{
     ByteStream, ClusterId, ErrorKind, Result,
-    link::{Request, SILENCE, Target, part_of},
+    link::{Answer, Request, SILENCE, Target, part_of},
     socket::{Frame, broken, unless_silent},
     upload,
 };
@@ -15,14 +15,21 @@ use tokio::sync::oneshot;
 
 /// Has a part's agent open a stream to this controller. Each has its own connection, so TCP does the flow control.
 async fn open(leader: &Arc<Leader>, id: ClusterId, part: usize, target: Target) -> Result<WebSocket> {
-    Inspector::of(leader).once_started(id, || open_now(leader, id, part, target.clone())).await
+    Inspector::of(leader)
+        .once_started(id, || open_by(leader, target.clone(), |request| leader.call(id, part, request)))
+        .await
 }
 
-async fn open_now(leader: &Arc<Leader>, id: ClusterId, part: usize, target: Target) -> Result<WebSocket> {
+/// The same, for the part that `call` reaches.
+pub(super) async fn open_by<F: Future<Output = Result<Answer>>>(
+    leader: &Leader,
+    target: Target,
+    call: impl FnOnce(Request) -> F,
+) -> Result<WebSocket> {
     let (stream, (sender, socket)) = (rand::random(), oneshot::channel());
     leader.streams.lock().insert(stream, sender);
     scopeguard::defer!(drop(leader.streams.lock().remove(&stream)));
-    leader.call(id, part, Request::Open { stream, target }).await?;
+    call(Request::Open { stream, target }).await?;
     tokio::time::timeout(SILENCE, socket).await.map_err(broken)?.map_err(broken)
 }
 

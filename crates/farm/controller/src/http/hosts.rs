@@ -44,7 +44,7 @@ async fn list_hosts(Extension(leader): Leading, Query(query): Query<HostQuery>) 
     Ok(Json(Hosts::of(&leader).list()))
 }
 
-/// Give a host no new work, or give it work again
+/// Move a host's clusters to others and give it no new work, or give it work again
 #[utoipa::path(put, path = "/v1/hosts/{name}/drain", params(("name" = String, Path)), request_body = DrainRequest,
     responses((status = 200, body = Host), Failure))]
 async fn drain_host(
@@ -52,5 +52,5 @@ async fn drain_host(
     Path(name): Path<String>,
     Json(request): Json<DrainRequest>,
 ) -> Reply<Json<Host>> {
-    Ok(Json(Hosts::of(&leader).drain(&name, request.drain)?))
+    Ok(Json(Hosts::of(&leader).set_drain(&name, request)?))
 }

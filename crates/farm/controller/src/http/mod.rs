@@ -13,6 +13,7 @@ mod output;
 mod parcels;
 mod proxy;
 mod replay;
+mod snapshots;
 mod spool;
 mod strictness;
 mod transfers;
@@ -102,6 +103,7 @@ fn api() -> OpenApiRouter {
         .merge(output::routes())
         .merge(channels::routes())
         .merge(replay::routes())
+        .merge(snapshots::routes())
 }
 
 /// The API's OpenAPI description, in JSON.
@@ -117,6 +119,7 @@ pub async fn serve(listener: TcpListener, controller: Arc<Controller>) -> Result
         .merge(agents::routes())
         .merge(parcels::routes())
         .merge(transfers::routes())
+        .merge(snapshots::agents_routes())
         .route_layer(middleware::from_fn_with_state(controller.clone(), lead_or_follow))
         .merge(transfers::own_routes(controller.clone()))
         .route("/v1/lifelines/{id}", get(callers::keep_lifeline))

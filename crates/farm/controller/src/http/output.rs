@@ -12,14 +12,16 @@ use axum::{Extension, extract::Query, http::HeaderMap, response::Response};
 use bytes::Bytes;
 use futures_util::{
     StreamExt, TryStreamExt,
-    stream::{self, BoxStream},
+    stream::{self, BoxStream, TryReadyChunksError},
 };
 use lockstep_api::{
-    ClusterId, ErrorKind, LOSS_ALLOWED_HEADER, LOST_MEMBERS_HEADER, LogLine, LogQuery, Result, WarpRecord, json_lines,
+    ByteStream, ClusterId, ErrorKind, LOSS_ALLOWED_HEADER, LOST_MEMBERS_HEADER, LogLine, LogQuery, Result, WarpRecord,
+    json_lines,
     link::{HEARTBEAT, Target},
     pipe,
 };
 use std::{collections::HashMap, io, sync::Arc};
+use tokio_util::sync::CancellationToken;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 pub fn routes() -> OpenApiRouter {
@@ -42,6 +44,66 @@ async fn get_logs(
     Query(query): Query<LogQuery>,
     headers: HeaderMap,
 ) -> Reply<Response> {
+    let (moved, is_loss_allowed) = (leader.next_move(id), headers.contains_key(LOSS_ALLOWED_HEADER));
+    let (lost, mut lines) = open_logs(leader.clone(), id, query.clone(), is_loss_allowed).await?;
+    if query.follow {
+        let reopen = move || (leader.next_move(id), open_logs(leader.clone(), id, query.clone(), false));
+        lines = encoded(across_moves(moved, lines, reopen));
+    }
+    Ok(lacking(lost, streamed(JSON_LINES, lines)))
+}
+
+/// A followed log is opened again after each move, without the lines that it has given.
+fn across_moves<F>(
+    moved: CancellationToken,
+    first: ByteStream,
+    reopen: impl Fn() -> (CancellationToken, F) + Send + 'static,
+) -> LogLines
+where
+    F: Future<Output = Result<(usize, ByteStream)>> + Send,
+{
+    // For each member, how many lines have been given, and how many the present stream has had.
+    let start = (moved, json_lines::<LogLine>(first), HashMap::<String, (u64, u64)>::new(), reopen);
+    let lines = stream::try_unfold(start, |(mut moved, mut lines, mut counts, reopen)| async move {
+        loop {
+            // The old host's stream ends only after the move, as if the cluster had.
+            let Some(line) = moved.run_until_cancelled(lines.try_next()).await.filter(|_| !moved.is_cancelled()) else {
+                let (next_move, opening) = reopen();
+                (moved, lines) = (next_move, json_lines(opening.await?.1));
+                counts.values_mut().for_each(|(_, read)| *read = 0);
+                continue;
+            };
+            let Some(line) = line? else { return Ok(None) };
+            let (given, read) = counts.entry(line.member.clone()).or_default();
+            *read += 1;
+            if read > given {
+                *given += 1;
+                return Ok(Some((line, (moved, lines, counts, reopen))));
+            }
+        }
+    });
+    lines.boxed()
+}
+
+fn encoded(lines: LogLines) -> ByteStream {
+    let encode = |lines: Vec<LogLine>| {
+        let mut bytes = Vec::new();
+        lines.iter().try_for_each(|line| pipe::write_json_line(&mut bytes, line)).map(|()| Bytes::from(bytes))
+    };
+    let with_error = move |chunk| match chunk {
+        Ok(lines) => stream::iter(vec![encode(lines)]),
+        Err(TryReadyChunksError(lines, error)) => stream::iter(vec![encode(lines), Err(io::Error::from(error))]),
+    };
+    lines.try_ready_chunks(512).flat_map(with_error).boxed()
+}
+
+/// Gives the number of members whose output was lost, and the others' lines.
+async fn open_logs(
+    leader: Arc<Leader>,
+    id: ClusterId,
+    query: LogQuery,
+    is_loss_allowed: bool,
+) -> Result<(usize, ByteStream)> {
     let members = Inspector::of(&leader).member_names(id).await?;
     if let Some(name) = query.member.as_ref().filter(|name| !members.contains(name)) {
         Err(unknown_member(name, &members))?;
@@ -51,13 +113,7 @@ async fn get_logs(
         Some(mut parts) if parts.len() == 1 => parts.remove(0),
         Some(parts) => {
             let parts: Vec<_> = parts.into_iter().map(json_lines::<LogLine>).collect();
-            let lines = if query.follow { stream::select_all(parts).boxed() } else { merge_in_time(parts, members) };
-            let encode = |lines: Vec<Result<LogLine>>| {
-                let mut bytes = Vec::new();
-                lines.into_iter().try_for_each(|line| pipe::write_json_line(&mut bytes, &line?))?;
-                Ok(Bytes::from(bytes))
-            };
-            lines.ready_chunks(512).map(encode).boxed()
+            encoded(if query.follow { stream::select_all(parts).boxed() } else { merge_in_time(parts, members) })
         }
         None => {
             let mut output = leader.objects().output(id).await?;
@@ -79,11 +135,11 @@ async fn get_logs(
                 Ok(lines) => lines??,
                 Err(_) => stream::once(async { io::Result::Ok(unpacking.await??) }).try_flatten().boxed(),
             };
-            let cut = loss.filter(|_| !headers.contains_key(LOSS_ALLOWED_HEADER));
+            let cut = loss.filter(|_| !is_loss_allowed);
             lines.chain(stream::iter(cut.map(|loss| Err(loss.into())))).boxed()
         }
     };
-    Ok(lacking(lost, streamed(JSON_LINES, lines)))
+    Ok((lost, lines))
 }
 
 fn lacking(members: usize, mut response: Response) -> Response {

@@ -7,6 +7,8 @@ use std::{
     path::{Path, PathBuf},
 };
 
+pub const CORE_EXTENSION: &str = "core";
+
 #[derive(Default)]
 pub struct CoreFiles {
     /// The one that is being written.
@@ -18,7 +20,7 @@ pub struct CoreFiles {
 
 /// Where a crashed process's core is, in a part's folder.
 pub fn crash_core_path(folder: &Path, member: &str, pid: u32) -> PathBuf {
-    folder.join(format!("{member}.{pid}.core"))
+    folder.join(format!("{member}.{pid}.{CORE_EXTENSION}"))
 }
 
 impl CoreFiles {

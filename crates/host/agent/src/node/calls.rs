@@ -22,6 +22,10 @@ impl Node {
                 async move { node.fork(id, lease, copies, lease_ms).await.map(done) }.boxed()
             }
             Request::Open { stream, target } => async move { node.open(id, stream, target).await.map(done) }.boxed(),
+            Request::Restore { digest, lease_ms } => {
+                async move { node.restore_upload(id, &digest, lease_ms).await.map(done) }.boxed()
+            }
+            Request::Move(step) => async move { node.take_step(id, step).await }.boxed(),
             Request::HandIn => async move { node.hand_in_on_request(id).await.map(done) }.boxed(),
             Request::Settle => async move {
                 node.await_own_way(id).await;

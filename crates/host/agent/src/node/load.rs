@@ -65,7 +65,13 @@ impl Meter {
 }
 
 /// A new incarnation of an agent on this machine.
-pub fn describe(name: String, address: SocketAddr, cores: Option<usize>, folder: &Path) -> io::Result<Agent> {
+pub fn describe(
+    name: String,
+    address: SocketAddr,
+    cores: Option<usize>,
+    folder: &Path,
+    ephemeral: bool,
+) -> io::Result<Agent> {
     // Machines that were cloned from one snapshot share a boot id, but not an address.
     let (boot, allowed) = (fs::read_to_string("/proc/sys/kernel/random/boot_id")?, crate::cores::allowed()?);
     let number = |text: String| {
@@ -82,6 +88,7 @@ pub fn describe(name: String, address: SocketAddr, cores: Option<usize>, folder:
         memory_bytes: crate::memory::measure().total_bytes,
         // The rest are for its link, its uploads and callers' streams.
         descriptors: getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 4 * 3,
+        ephemeral,
     })
 }
 

@@ -9,12 +9,15 @@ mod calls;
 mod data;
 mod disk;
 mod isolation;
+mod leaving;
 mod linger;
 mod link;
 mod load;
+mod moving;
 mod parcels;
 mod parts;
 mod rota;
+mod saving;
 mod shedding;
 mod shortage;
 mod streams;
@@ -71,6 +74,8 @@ pub struct Config {
     pub uploads: Option<PathBuf>,
     /// Its farm ends with one caller, so nobody will make room on its disk.
     pub is_temporary: bool,
+    /// The farm forgets it when it goes.
+    pub ephemeral: bool,
     pub flush_before_resume: bool,
 }
 
@@ -124,6 +129,7 @@ impl Node {
             shelf,
             uploads,
             is_temporary,
+            ephemeral,
             flush_before_resume,
         } = config;
         if !lockstep_api::is_name(&name) {
@@ -140,7 +146,7 @@ impl Node {
         if address.ip().is_unspecified() {
             address.set_ip(own_address(&client)?);
         }
-        let agent = load::describe(name, address, cores, &data.work)?;
+        let agent = load::describe(name, address, cores, &data.work, ephemeral)?;
         let settings = peer::Settings {
             incarnation: agent.incarnation,
             token,

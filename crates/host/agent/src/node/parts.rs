@@ -8,7 +8,7 @@ use super::{
     shedding,
     trunks::{Boot, Passed, Route},
 };
-use crate::{CopySpec, Part, PartSpec, PeerHost, Replay, files, replay::Unfit};
+use crate::{CopySpec, Part, PartSpec, PeerHost, Replay, files, part::Fence, replay::Unfit};
 use lockstep_api::{
     Cause, ClusterId, Error, ErrorKind, Outcome, Record, Result,
     link::{Agent, Keeping, LEAST_DISK_BYTES, LaunchSpec, PartState, Prefix, ToController, Upload, part_of},
@@ -22,6 +22,7 @@ use std::{
     time::{Duration, Instant},
 };
 use tokio_util::{
+    bytes::Bytes,
     sync::{CancellationToken, DropGuard},
     task::{TaskTracker, task_tracker::TaskTrackerToken},
 };
@@ -42,6 +43,8 @@ pub struct ForkLineage {
     pub prefix: Option<Prefix>,
     /// Those on this host.
     pub members: Vec<String>,
+    /// Its [`LaunchSpec`], encoded, for a host that it may move to.
+    pub spec: Bytes,
     _files: Vec<Arc<Entry>>,
 }
 
@@ -64,13 +67,17 @@ pub struct Held {
     pub meter: Meter,
     /// The streams that are reading its files.
     readers: TaskTracker,
+    /// The streams that a move waits for.
+    pub streams: TaskTracker,
+    /// Set as a move fences it.
+    pub fence: Option<Fence>,
     /// Stops the task that follows it.
     _following: Option<DropGuard>,
 }
 
 impl Held {
     fn new(lineage: Arc<ForkLineage>) -> Self {
-        let (spec, passed, part, meter, readers, _following) = Default::default();
+        let (spec, passed, part, meter, readers, streams, fence, _following) = Default::default();
         let (state, since) = (PartState::Preparing, Instant::now());
         Self {
             state,
@@ -84,6 +91,8 @@ impl Held {
             turn: None,
             meter,
             readers,
+            streams,
+            fence,
             _following,
         }
     }
@@ -95,6 +104,10 @@ impl Held {
 
 pub fn ended() -> Error {
     crate::Error::Ended.into()
+}
+
+pub(super) fn peer(Agent { name, incarnation, address, .. }: Agent) -> PeerHost {
+    PeerHost { name, incarnation, address }
 }
 
 /// Points a source at its fetched copy, and gives that.
@@ -128,8 +141,9 @@ impl Node {
         self.state.lock().parts.insert(id, Held::new(Arc::default()));
         let node = self.clone();
         async move {
-            let LaunchSpec { mut episode, agents, part, epoch_ns, until_ns, keeping, steered, prefix, own_seed } =
-                spec.await?;
+            let spec = spec.await?;
+            let encoded = lockstep_api::link::encode(&spec);
+            let LaunchSpec { mut episode, agents, part, epoch_ns, until_ns, keeping, steered, prefix, own_seed } = spec;
             let placement: Vec<_> =
                 (0..episode.members.len()).map(|member| part_of(member, agents.len()) as u16).collect();
             let here: Vec<_> = (0..placement.len()).filter(|member| placement[*member] == part).collect();
@@ -140,7 +154,6 @@ impl Node {
             let members = here.iter().map(|member| episode.members[*member].name.clone()).collect();
             let parts = agents.len();
             let takes_turns = !steered && parts == 1 && keeping != Keeping::Failures && episode.warp != Warp::Off;
-            let peer = |Agent { name, incarnation, address, .. }| PeerHost { name, incarnation, address };
             let (cluster, hosts, folder) = (id.to_string(), agents.into_iter().map(peer).collect(), node.folder(id));
             let mut state = node.state.lock();
             let held = state.preparing(id)?;
@@ -160,8 +173,17 @@ impl Node {
                 own_seed,
                 folder,
             });
-            held.lineage =
-                Arc::new(ForkLineage { part, parts, keeping, steered, takes_turns, prefix, members, _files: files });
+            held.lineage = Arc::new(ForkLineage {
+                part,
+                parts,
+                keeping,
+                steered,
+                takes_turns,
+                prefix,
+                members,
+                spec: encoded,
+                _files: files,
+            });
             Ok(())
         }
     }
@@ -219,9 +241,13 @@ impl Node {
         Ok(Some(Arc::new(replay)))
     }
 
+    pub(super) fn take_spec(&self, id: ClusterId) -> Result<PartSpec> {
+        self.state.lock().preparing(id)?.spec.take().ok_or_else(ended)
+    }
+
     pub(super) async fn launch(self: &Arc<Self>, id: ClusterId) -> Result<()> {
         let lineage = self.state.lock().preparing(id)?.lineage.clone();
-        let spec = self.state.lock().preparing(id)?.spec.take().ok_or_else(ended)?;
+        let spec = self.take_spec(id)?;
         let (copy, source) = match &lineage.prefix {
             Some(Prefix { points, stops_ns: Some(stops_ns), .. }) => {
                 (self.copy_along_recording(id, points.first().ok_or_else(ended)?.key, *stops_ns, &spec).await, None)
@@ -294,7 +320,7 @@ impl Node {
         self.state.lock().parts.get(&id).map(|held| held.readers.token()).ok_or_else(ended)
     }
 
-    fn adopt(self: &Arc<Self>, state: &mut State, id: ClusterId, part: Part) {
+    pub(super) fn adopt(self: &Arc<Self>, state: &mut State, id: ClusterId, part: Part) {
         let Some(held) = state.parts.get_mut(&id) else { return };
         let (removed, states) = (CancellationToken::new(), part.state());
         let now = if *states.borrow() == crate::State::Running { PartState::Running } else { PartState::Paused };

@@ -36,6 +36,9 @@ impl Node {
     /// Opens the target, so that a refusal reaches the caller, and then the WebSocket that carries it.
     pub(super) async fn open(&self, id: ClusterId, stream: u64, target: Target) -> Result<()> {
         let ((part, lineage), folder) = (self.part(id)?, self.folder(id));
+        // The controller takes up a followed log again after a move.
+        let is_awaited = !matches!(target, Target::Logs(LogQuery { follow: true, .. }) | Target::Departure);
+        let awaited = self.state.lock().parts.get(&id).filter(|_| is_awaited).map(|held| held.streams.token());
         let mut awaits_caller = false;
         let (input, frames) = match target {
             Target::Exec { member, command } if is_running(&part, member).await => {
@@ -52,8 +55,10 @@ impl Node {
             }
             files => {
                 let kept = self.keep_files(id)?;
-                // A part that has been aborted takes no commands, and its files are complete.
-                let _ = part.command(Command::Status).await;
+                // A part that has been aborted takes no commands, and its files are complete. Nor does a fenced one.
+                if !matches!(files, Target::Departure) {
+                    let _ = part.command(Command::Status).await;
+                }
                 let bytes = match files {
                     Target::Logs(query) => {
                         let members = query.members_in(&folder, lineage.members.iter().cloned());
@@ -69,6 +74,8 @@ impl Node {
                         Ok(_) | Err(Error::Ended) => recording(folder),
                         Err(error) => return Err(error.into()),
                     },
+                    Target::Saved { lease, lease_ms } => self.saved(id, lease, lease_ms).await?,
+                    Target::Departure => self.departure(id).await?,
                     _ => output(folder),
                 };
                 let frames = bytes.map(|bytes| bytes.map_or_else(|error| Frame::Failed(error.into()), Frame::Output));
@@ -85,6 +92,7 @@ impl Node {
             if !awaits_caller || unless_silent(&mut socket, "the controller").await.is_ok_and(|first| first.is_ping()) {
                 carry(socket, input, frames).await;
             }
+            drop(awaited);
         }));
         Ok(())
     }

@@ -4,6 +4,7 @@ use super::{
     Books, Flow, Turns,
     books::Waiter,
     handle::{ChannelAct, ForkRequest, OpenRequest, PartEndpoint, Request, Responder},
+    moving::FenceRequest,
     real_ns,
     world::{StopReason, World},
 };
@@ -12,6 +13,7 @@ use lockstep_api::link::{PartMember, PartStatus};
 use lockstep_device::NEVER;
 use lockstep_episode::limits::MAX_COMMAND_BYTES;
 use lockstep_record::{Cause, FaultSource};
+use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet},
     mem,
@@ -39,6 +41,8 @@ pub struct Callers {
     unchecked: Vec<Release>,
     /// Those that share the check that is under way. There is one at a time, so a crowd of them stalls nothing.
     in_check: Vec<Release>,
+    /// Nothing that came after it has been taken.
+    pub fence: Option<Box<FenceRequest>>,
     last_id: u64,
     /// The status at the cluster's pause, for as long as it runs for nothing but visitors.
     at_pause: Option<PartStatus>,
@@ -54,12 +58,31 @@ enum AtReading {
     IsTold,
 }
 
+#[derive(Clone, Serialize, Deserialize)]
 struct Lease {
     /// It keeps the cluster still for a fork. Otherwise it is a hold.
     is_fork_stop: bool,
     /// It lets a cluster warp that a caller has sent on to some time.
     yields: bool,
+    /// As it was last granted or renewed.
+    lease_ms: u64,
+    #[serde(skip)]
     expiry_real_ns: u64,
+}
+
+/// The holds on a part that is moving.
+#[derive(Serialize, Deserialize)]
+pub struct Holds {
+    leases: BTreeMap<u64, Lease>,
+    visitors: BTreeSet<u64>,
+    last_id: u64,
+    at_pause: Option<PartStatus>,
+}
+
+impl Holds {
+    pub fn leases_ms(&self) -> Vec<(u64, u64)> {
+        self.leases.iter().map(|(id, lease)| (*id, lease.lease_ms)).collect()
+    }
 }
 
 /// The end of a hold. What its caller saw may rest on any member's files, so it holds on until those are found whole.
@@ -111,7 +134,7 @@ impl Callers {
     pub fn lease_fork_stop(&mut self, lease: u64, lease_ms: u64, clock_ns: u64, answer: Responder<Answer>) {
         let heard = answer.send(Ok(Answer::Lease { lease, clock_ns })).is_ok();
         let expiry_real_ns = if heard { expiry_after(lease_ms) } else { 0 };
-        self.leases.insert(lease, Lease { is_fork_stop: true, yields: false, expiry_real_ns });
+        self.leases.insert(lease, Lease { is_fork_stop: true, yields: false, lease_ms, expiry_real_ns });
     }
 
     fn begin_hold(&mut self, books: &mut Books, lease_ms: u64, yields: bool, answer: Responder<Answer>) {
@@ -119,7 +142,10 @@ impl Callers {
         if !books.world.control.paused && books.world.control.runs_only_for_visitors() {
             self.visit(books, self.last_id, None);
         }
-        self.leases.insert(self.last_id, Lease { is_fork_stop: false, yields, expiry_real_ns: expiry_after(lease_ms) });
+        self.leases.insert(
+            self.last_id,
+            Lease { is_fork_stop: false, yields, lease_ms, expiry_real_ns: expiry_after(lease_ms) },
+        );
         self.unread.push((self.last_id, AtReading::Begins, answer));
     }
 
@@ -183,8 +209,43 @@ impl Callers {
     }
 
     pub fn renew(&mut self, lease: u64, lease_ms: u64) -> Result<(), Error> {
-        self.leases.get_mut(&lease).ok_or(Error::LeaseLost)?.expiry_real_ns = expiry_after(lease_ms);
+        let lease = self.leases.get_mut(&lease).ok_or(Error::LeaseLost)?;
+        (lease.lease_ms, lease.expiry_real_ns) = (lease_ms, expiry_after(lease_ms));
         Ok(())
+    }
+
+    /// Leaves the end of a fork stop to a move, unless that would lose something that a caller has asked for.
+    pub fn give_way_to_move(&mut self, books: &Books, fork_stop: u64) -> Result<(), Error> {
+        let control = &books.world.control;
+        if !control.has_fork_stop(fork_stop) || books.world.plan.part == 0 && !self.leases.contains_key(&fork_stop) {
+            return Err(Error::LeaseLost);
+        }
+        let waiting =
+            [self.entering.len(), self.early.len(), self.unread.len(), self.unchecked.len(), self.in_check.len()];
+        if waiting != [0; 5]
+            || !control.is_committed()
+            || books.channels.count() > 0
+            || books.stops.has_callers()
+            || self.leases.iter().any(|(id, lease)| lease.is_fork_stop && *id != fork_stop)
+        {
+            return refused("it is busy with a caller's request");
+        }
+        self.leases.remove(&fork_stop);
+        Ok(())
+    }
+
+    pub fn holds(&self) -> Holds {
+        let (leases, visitors, at_pause) = (self.leases.clone(), self.visitors.clone(), self.at_pause.clone());
+        Holds { leases, visitors, last_id: self.last_id, at_pause }
+    }
+
+    pub fn take_over(&mut self, holds: Holds) {
+        Holds { leases: self.leases, visitors: self.visitors, last_id: self.last_id, at_pause: self.at_pause } = holds;
+    }
+
+    /// The leader has answered renewals while the part was fenced.
+    pub fn restart_holds(&mut self) {
+        self.leases.values_mut().for_each(|lease| lease.expiry_real_ns = expiry_after(lease.lease_ms));
     }
 
     fn is_crowded(&self, books: &Books) -> bool {
@@ -211,6 +272,10 @@ impl Callers {
                         visit_for(books, channel);
                     }
                     books.channels.act(&mut books.world, channel, act);
+                }
+                Request::Fence(request) => {
+                    self.fence = Some(request);
+                    break;
                 }
                 Request::Reading(answer) => self.unread.push((0, AtReading::IsTold, answer)),
             }

@@ -1,11 +1,13 @@
 //! The handle that the rest of the agent holds on a part. Its futures need no particular runtime.
 
 use super::deadline::{Deadline, Due};
+use super::moving::{Fence, FenceRequest, Role};
 use super::world::Ending;
 use crate::{
     Answer, ChannelInput, ChannelOutput, ChannelTarget, Command, Error, Replay, Saving, State, bell::Bell,
     snapshot::Key,
 };
+use lockstep_api::moving::Fenced;
 use lockstep_episode::{Branch, Episode, Member};
 use lockstep_record::Cause;
 use rustix::event::{PollFd, Timespec, poll};
@@ -107,6 +109,7 @@ pub(crate) enum Request {
     Extract(ExtractRequest),
     Channel { channel: u64, act: ChannelAct },
     Reading(Responder<Answer>),
+    Fence(Box<FenceRequest>),
 }
 
 pub(crate) enum ChannelAct {
@@ -173,6 +176,10 @@ impl Mailbox {
     /// A request to a part that has ended is dropped, with its answer.
     pub fn post(&self, request: Request) {
         let _ = self.requests.send(request);
+        self.bell.ring();
+    }
+
+    pub fn wake(&self) {
         self.bell.ring();
     }
 
@@ -298,6 +305,10 @@ impl Part {
     /// The same for a stream that leaves it to its caller's hold to run a paused cluster.
     pub async fn open_in_hold(&self, member: u16, to: ChannelTarget) -> Result<(ChannelInput, ChannelOutput), Error> {
         self.ask(|answer| Request::Open(OpenRequest { member, to, visits: false, answer })).await
+    }
+
+    pub(crate) async fn fence(&self, role: Role) -> Result<(Fence, Fenced), Error> {
+        self.ask(|answer| Request::Fence(Box::new(FenceRequest { role, answer }))).await
     }
 
     /// Takes something out of one of this part's members. The run goes on as if nobody had asked.

@@ -19,6 +19,7 @@ mod ending;
 mod extracts;
 mod fork;
 mod handle;
+mod moving;
 mod peering;
 mod run;
 mod seating;
@@ -31,6 +32,7 @@ mod world;
 pub use fork::{RestoreAs, Saving};
 pub(crate) use handle::{ChannelAct, Mailbox, Request};
 pub use handle::{CopySpec, Extract, Gauges, Part, PartSpec, PeerHost, WARPS_FOLDER};
+pub(crate) use moving::{Fence, Remainder, Role};
 pub(crate) use start::spawn;
 
 use crate::Host;

@@ -118,6 +118,17 @@ impl WarpLog {
         })
     }
 
+    /// Has a log that has no warps yet begin with these, which led to its start on another host.
+    pub fn prepend(&mut self, start: Position, warps: &[Warp]) -> io::Result<()> {
+        let mut segments = self.flusher.0.segments.lock();
+        segments.restart(start)?;
+        for block in warps.chunks(WarpPage::SLOTS).chain([&[][..]]) {
+            segments.append(block)?;
+            self.full_since = (!segments.reserve()).then(Instant::now);
+        }
+        if segments.end().seq == self.seq { Ok(()) } else { Err(io::Error::other("the warp log has a gap")) }
+    }
+
     /// The [`ClusterPage`] to share with the cluster's guests.
     pub fn page_file(&self) -> &File {
         &self.loans

@@ -77,6 +77,11 @@ impl Segments {
         })
     }
 
+    /// Replaces its first segment, which must be the only one.
+    pub fn restart(&mut self, start: Position) -> io::Result<()> {
+        Self::create(&self.folder, start, self.limits).map(|new| *self = new)
+    }
+
     /// The position just after the last warp.
     pub fn end(&self) -> Position {
         self.end

@@ -77,6 +77,7 @@ impl<'a> Inspector<'a> {
 
     /// It never answers from an old report. If a host is out of reach, it waits until it is back or lost.
     pub async fn status(self, id: ClusterId) -> Result<api::Cluster> {
+        self.leader.between_moves(id, |_| ()).await;
         let read = async {
             loop {
                 match self.read_status(id).await {

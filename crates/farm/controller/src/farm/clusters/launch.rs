@@ -2,7 +2,10 @@
 
 use crate::{
     budget::LAUNCHES,
-    farm::{leader::Leader, state::Origin},
+    farm::{
+        leader::Leader,
+        state::{Farm, Origin},
+    },
 };
 use futures_util::future::{join_all, try_join_all};
 use lockstep_api::{
@@ -11,6 +14,7 @@ use lockstep_api::{
 };
 use lockstep_episode::{Episode, Source};
 use std::{collections::BTreeSet, time::Duration};
+use tokio_util::sync::CancellationToken;
 
 const RETRY_GAP: Duration = Duration::from_millis(200);
 
@@ -59,7 +63,20 @@ impl Leader {
         outline: impl Fn() -> Episode,
         until_ns: Option<u64>,
         keeping: Keeping,
+        sharing: Sharing,
+    ) -> Result<(), (String, Error)> {
+        self.launch_by(id, outline, until_ns, keeping, sharing, |_| Request::Launch).await
+    }
+
+    /// The same, with the request that starts each prepared part.
+    pub(super) async fn launch_by(
+        &self,
+        id: ClusterId,
+        outline: impl Fn() -> Episode,
+        until_ns: Option<u64>,
+        keeping: Keeping,
         Sharing { prefix, own_seed }: Sharing,
+        start: impl Fn(usize) -> Request + Sync,
     ) -> Result<(), (String, Error)> {
         let parts = self.farm().cluster(id).map_or(0, |cluster| cluster.parts.len());
         let bytes = link::encoded_bytes(&outline());
@@ -77,7 +94,7 @@ impl Leader {
             )
         };
         let prepare = |part: usize| Request::Prepare(Box::new(LaunchSpec { part: part as u16, ..spec.clone() }));
-        let steps: [&(dyn Fn(usize) -> Request + Sync); 2] = [&prepare, &|_| Request::Launch];
+        let steps: [&(dyn Fn(usize) -> Request + Sync); 2] = [&prepare, &start];
         for step in steps {
             let answers = join_all((0..hosts.len()).map(|part| self.call(id, part, step(part)))).await;
             hosts
@@ -88,23 +105,39 @@ impl Leader {
         Ok(())
     }
 
-    /// Sends a request to one part at once.
+    /// Sends a request to one part at once, or in its turn once the cluster has moved.
     pub fn call<R: Into<Request>>(
         &self,
         id: ClusterId,
         part: usize,
         request: R,
     ) -> impl Future<Output = Result<Answer>> + use<R> {
-        let farm = self.farm();
-        let link = farm.cluster(id).and_then(|cluster| farm.link(&cluster.parts[part].host));
-        let call = link.map(|link| link.call(id, request.into()));
-        async { call?.await }
+        self.farm().call_part(id, part, request.into())
+    }
+
+    /// Does something with the farm once a cluster is not in the middle of a move.
+    pub(in crate::farm) async fn between_moves<T>(&self, id: ClusterId, work: impl FnOnce(&mut Farm) -> T) -> T {
+        loop {
+            let opened = {
+                let farm = &mut *self.farm();
+                let Some(gate) = farm.gate(id) else { return work(farm) };
+                gate.opened()
+            };
+            opened.cancelled().await;
+        }
+    }
+
+    /// It is cancelled as the cluster next changes hosts.
+    pub fn next_move(&self, id: ClusterId) -> CancellationToken {
+        self.farm().clusters.get(&id).map(|cluster| cluster.moves.next.clone()).unwrap_or_default()
     }
 
     /// Repeats a request to part 0 for as long as its host is out of reach, and the cluster has not failed for that.
     pub(in crate::farm) async fn insist(&self, id: ClusterId, request: Request) -> Result<Answer> {
         loop {
+            let moved = self.next_move(id);
             match self.call(id, 0, request.clone()).await {
+                Err(_) if moved.is_cancelled() => {}
                 Err(error) if error.kind == ErrorKind::Unavailable => tokio::time::sleep(RETRY_GAP).await,
                 answer => return answer,
             }

@@ -5,7 +5,7 @@ use crate::{
     farm::{
         leader::Leader,
         orders::Subject,
-        state::{Cluster, Origin, Part, STATUS_RETRY_GAP},
+        state::{Cluster, Farm, Origin, Part, STATUS_RETRY_GAP},
     },
     store::Write,
 };
@@ -16,7 +16,7 @@ use lockstep_api::{
     link::{Answer, Command, Keeping, Request, part_of},
 };
 use lockstep_episode::{Action, Episode, derive_seed};
-use lockstep_placing::{Demand, Kind};
+use lockstep_placing::{Demand, Kind, Refusal};
 use std::{sync::Arc, time::Duration};
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
@@ -24,6 +24,8 @@ use tokio_util::sync::CancellationToken;
 const REMOVAL_PATIENCE: Duration = Duration::from_secs(2);
 const MAX_LEASE_MS: u32 = 600_000;
 const MAX_COPIES: u32 = 1000;
+/// A saved cluster is tried on no more hosts than this.
+const MOST_UNFIT: usize = 8;
 
 fn of_a_batch(id: ClusterId, batch: &str) -> Error {
     ErrorKind::Conflict.because(format!("batch {batch} runs cluster {id} and owns its results"))
@@ -65,7 +67,7 @@ impl<'a> Steering<'a> {
     }
 
     /// A batch's verdicts must follow from its files alone.
-    async fn check_steerable(self, id: ClusterId) -> Result<Arc<Episode>> {
+    pub(super) async fn check_steerable(self, id: ClusterId) -> Result<Arc<Episode>> {
         let (episode, _) = self.inspector().live(id).await?;
         if let Some(batch) = self.leader.farm().cluster(id)?.batch() {
             return Err(of_a_batch(id, batch));
@@ -101,36 +103,63 @@ impl<'a> Steering<'a> {
 
     /// A caller's cluster is mostly paused or held, and its caller is waiting, so only memory can keep it out.
     pub async fn start(self, request: StartRequest) -> Result<api::Cluster> {
-        let StartRequest { mut episode, until_ns, owner } = request;
+        let StartRequest { mut episode, snapshots, until_ns, owner } = request;
         check_owner(owner.as_ref())?;
         self.leader.await_links().await;
         let accepting = self.leader.accepting.read().await;
+        if !snapshots.is_empty() {
+            self.leader.check_snapshots(&mut episode, &snapshots).await?;
+        }
         self.leader.check_episodes(std::slice::from_mut(&mut episode)).await?;
         episode.settle(derive_seed(rand::random(), "start"), crate::farm::date().as_nanos() as u64);
-        let (id, origin) =
-            (ClusterId::random(), Origin::Caller { episode: self.leader.objects().put_value(&episode).await? });
-        {
-            let farm = &mut *self.leader.farm();
-            let kind = Kind::of(&episode);
-            let (expected, size) =
-                (Demand { branch_bytes: 0, ..farm.demands.seen(kind) }, farm.demands.size(kind, true));
-            let hosts = farm.plan().place(&episode, Demand { cores: 0.0, ..expected }, size);
-            let hosts = hosts.map_err(|refusal| ErrorKind::NoRoom.because(refusal.describe(&episode.name)))?;
-            let cluster = Cluster::new(origin, Arc::new(episode.clone()), kind, hosts, expected);
-            self.leader.add_cluster(farm, id, Cluster { owner, ..cluster });
-        }
+        let origin = Origin::Caller { episode: self.leader.objects().put_value(&episode).await? };
+        let (episode, mut unfit) = (Arc::new(episode), Vec::new());
+        let first = self.place(&episode, &origin, &owner, &unfit)?;
         drop(accepting);
         // A caller that gets an error, or has gone, never learns the id.
-        let unclaimed = scopeguard::guard((), |()| self.leader.discard(&mut self.leader.farm(), id, Vec::new()));
-        self.leader
-            .launch(id, || episode.outline(), until_ns, Keeping::OutputAndWarps, Default::default())
-            .await
-            .map_err(|(_, error)| error)?;
-        let status = self.settle(id, until_ns).await?;
+        let discard = |id| self.leader.discard(&mut self.leader.farm(), id, Vec::new());
+        let mut unclaimed = scopeguard::guard(first, discard);
+        if snapshots.is_empty() {
+            let launch =
+                self.leader.launch(first, || episode.outline(), until_ns, Keeping::OutputAndWarps, Default::default());
+            launch.await.map_err(|(_, error)| error)?;
+        } else {
+            // Only some hosts may have the CPU and the files that it needs.
+            while let Err((host, error)) = self.leader.restore(*unclaimed, &episode, &snapshots, until_ns).await {
+                unfit.push(host);
+                let next = (error.kind == ErrorKind::BadInput).then(|| self.place(&episode, &origin, &owner, &unfit));
+                unclaimed = scopeguard::guard(next.and_then(Result::ok).ok_or(error)?, discard);
+            }
+        }
+        let status = self.settle(*unclaimed, until_ns).await?;
         // The reply waits for this anyway, and its caller may go meanwhile.
         self.leader.journal.durable().await?;
         scopeguard::ScopeGuard::into_inner(unclaimed);
         Ok(status)
+    }
+
+    fn place(
+        self,
+        episode: &Arc<Episode>,
+        origin: &Origin,
+        owner: &Option<Owner>,
+        unfit: &[String],
+    ) -> Result<ClusterId> {
+        let (farm, id, kind) = (&mut *self.leader.farm(), ClusterId::random(), Kind::of(episode));
+        let (expected, size) = (Demand { branch_bytes: 0, ..farm.demands.seen(kind) }, farm.demands.size(kind, true));
+        let demand = Demand { cores: 0.0, ..expected };
+        let hosts = match unfit {
+            [] => farm.plan().place(episode, demand, size),
+            _ if unfit.len() >= MOST_UNFIT => Err(Refusal::Full),
+            _ => farm
+                .plan()
+                .try_place(episode, demand, size, |host| unfit.iter().all(|it| it != host))
+                .ok_or(Refusal::Full),
+        };
+        let hosts = hosts.map_err(|refusal| ErrorKind::NoRoom.because(refusal.describe(&episode.name)))?;
+        let cluster = Cluster::new(origin.clone(), episode.clone(), kind, hosts, expected);
+        self.leader.add_cluster(farm, id, Cluster { owner: owner.clone(), ..cluster });
+        Ok(id)
     }
 
     /// If a cluster is to pause, waits until it has or has a report.
@@ -168,7 +197,8 @@ impl<'a> Steering<'a> {
         self.check_steerable(source).await?;
         let (leader, (mut answer, answered)) = (self.leader.clone(), oneshot::channel());
         let confirmed = CancellationToken::new();
-        let copies = self.add_copies(source, &request, &confirmed)?;
+        let copies =
+            self.leader.between_moves(source, |farm| self.add_copies(farm, source, &request, &confirmed)).await?;
         self.leader.spawn(async move {
             let state = if request.paused { ClusterState::Paused } else { ClusterState::Running };
             let made = leader.copy(source, &copies, !request.paused).await.and_then(|statuses| {
@@ -198,8 +228,13 @@ impl<'a> Steering<'a> {
         answered.await.map_err(|_| ErrorKind::Unavailable.because("the controller stopped leading"))?
     }
 
-    fn add_copies(self, id: ClusterId, request: &ForkRequest, confirmed: &CancellationToken) -> Result<Vec<ClusterId>> {
-        let farm = &mut *self.leader.farm();
+    fn add_copies(
+        self,
+        farm: &mut Farm,
+        id: ClusterId,
+        request: &ForkRequest,
+        confirmed: &CancellationToken,
+    ) -> Result<Vec<ClusterId>> {
         let source = farm.cluster(id)?;
         let expected = Demand { cores: if request.paused { 0.0 } else { 1.0 }, memory_bytes: 0, ..source.expected };
         let (origin, episode, kind, hosts) =

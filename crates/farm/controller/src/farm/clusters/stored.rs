@@ -91,6 +91,9 @@ impl Leader {
 
     /// Has an agent remove a part that the farm does not count, once the decision that led to that is durable.
     pub(in crate::farm) fn disown(&self, farm: &Farm, host: &str, id: ClusterId) {
+        if farm.clusters.get(&id).is_some_and(|cluster| cluster.moves.targets.iter().any(|target| target == host)) {
+            return;
+        }
         let Some(link) = farm.link(host).ok().filter(|_| !farm.stranded.contains_key(&id)).cloned() else { return };
         let durable = self.journal.durable();
         self.spawn(async move {

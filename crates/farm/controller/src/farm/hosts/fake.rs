@@ -34,7 +34,18 @@ impl FakeAgent {
     pub fn describe(name: &str) -> Agent {
         let (machine, address) = (name.bytes().map(u64::from).sum(), ([127, 0, 0, 1], 1).into());
         let (name, memory_bytes, descriptors) = (name.to_owned(), MEMORY_BYTES, 1000);
-        Agent { name, incarnation: 1, address, pid: 1, machine, home: machine, cores: 4, memory_bytes, descriptors }
+        Agent {
+            name,
+            incarnation: 1,
+            address,
+            pid: 1,
+            machine,
+            home: machine,
+            cores: 4,
+            memory_bytes,
+            descriptors,
+            ephemeral: false,
+        }
     }
 
     pub fn join(leader: &Arc<Leader>, name: &str) -> Self {

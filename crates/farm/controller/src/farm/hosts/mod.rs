@@ -7,7 +7,7 @@ pub mod leases;
 use super::{
     leader::{Leader, date},
     orders::Subject,
-    state::{Farm, HOST_FOLDER, Host, HostRecord, Link, Loss, Standing},
+    state::{Drain, Farm, HOST_FOLDER, Host, HostRecord, Link, Loss, Standing},
 };
 use crate::store::Write;
 use lockstep_api::{
@@ -75,10 +75,12 @@ impl<'a> Hosts<'a> {
         }
         let mut old = farm.hosts.remove(&name);
         old.iter_mut().for_each(Host::unlink);
-        let draining = old.as_ref().is_some_and(|old| old.record.draining);
+        let drain = old.as_ref().filter(|old| old.record.draining).map(|old| old.record.drain.clone());
+        let drain = drain.filter(|drain| drain.only_while.is_none_or(|incarnation| incarnation == agent.incarnation));
+        let (draining, drain) = (drain.is_some(), drain.unwrap_or_default());
         let host = Host {
             link: Some(link.clone()),
-            ..Host::new(HostRecord { agent, draining, lost_at_s: None, given_up: false })
+            ..Host::new(HostRecord { agent, draining, drain, lost_at_s: None, given_up: false })
         };
         if old.is_none_or(|old| old.record.lost_at_s.is_some()) {
             tracing::info!(host = name, "host joined");
@@ -216,15 +218,38 @@ impl<'a> Hosts<'a> {
             let Agent { pid, address, cores, memory_bytes, .. } = host.record.agent;
             let (name, state, address) = (name.clone(), host.state(), address.to_string());
             let available_memory_bytes = host.load.available_memory_bytes;
-            api::Host { name, pid, state, clusters, address, cores, busy_cores, memory_bytes, available_memory_bytes }
+            let (waiting_for, unmoved) = (farm.why_occupied(&name), host.record.drain.unmoved);
+            api::Host {
+                name,
+                pid,
+                state,
+                clusters,
+                address,
+                cores,
+                busy_cores,
+                memory_bytes,
+                available_memory_bytes,
+                waiting_for,
+                unmoved,
+            }
         };
         farm.hosts.iter().map(describe).collect()
     }
 
+    #[cfg(test)]
     pub fn drain(self, name: &str, drain: bool) -> Result<api::Host> {
+        self.set_drain(name, api::DrainRequest { drain, deadline_ms: None })
+    }
+
+    pub fn set_drain(
+        self,
+        name: &str,
+        api::DrainRequest { drain, deadline_ms }: api::DrainRequest,
+    ) -> Result<api::Host> {
         self.leader.obey(Subject::Host(name.to_owned()), || {
             if let Some(host) = self.leader.farm().hosts.get_mut(name) {
                 host.record.draining = drain;
+                host.record.drain = Drain::within(deadline_ms.filter(|_| drain).map(u64::from));
                 self.leader.journal.write([host.save(), [Write::asked_for()]].concat());
             }
         })?;

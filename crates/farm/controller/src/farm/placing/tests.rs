@@ -104,7 +104,7 @@ fn status(clock_ns: u64) -> Answer {
 }
 
 async fn start(leader: &Arc<Leader>, agent: &mut FakeAgent, clock_ns: u64) -> ClusterId {
-    let request = StartRequest { episode: episode(PLAIN), until_ns: None, owner: None };
+    let request = StartRequest { episode: episode(PLAIN), snapshots: Vec::new(), until_ns: None, owner: None };
     let serve = async {
         let id = agent.launch().await;
         let call = agent.next_call().await;

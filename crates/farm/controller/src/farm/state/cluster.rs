@@ -1,6 +1,6 @@
 //! A cluster that is on hosts, from its launch to its ending.
 
-use super::{loss::Loss, reached::Reached, shared_read::SharedRead};
+use super::{loss::Loss, moves::Moves, reached::Reached, shared_read::SharedRead};
 use crate::source::Slot;
 use futures_util::future::{BoxFuture, Shared};
 use lockstep_api::{
@@ -86,6 +86,7 @@ pub struct Cluster {
     /// Set for a replica that follows its head's recording, to where that ends.
     pub horizon_ns: Option<u64>,
     pub parts: Vec<Part>,
+    pub moves: Moves,
     pub placed: Instant,
     /// What it is charged until it has been measured.
     pub expected: Demand,
@@ -126,6 +127,7 @@ impl Cluster {
             kin: None,
             horizon_ns: None,
             parts,
+            moves: Moves::default(),
             placed: Instant::now(),
             expected,
             reached: Reached::default(),
@@ -162,6 +164,10 @@ impl Cluster {
 
     pub fn is_alive(&self) -> bool {
         self.parts.iter().all(|part| matches!(part.standing, Standing::Held(PartState::Running | PartState::Paused)))
+    }
+
+    pub fn can_move(&self) -> bool {
+        self.loss.is_none() && self.is_alive()
     }
 
     pub fn hosts(&self) -> Vec<String> {

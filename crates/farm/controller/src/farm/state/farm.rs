@@ -7,6 +7,7 @@ use super::{
     host::Host,
     job::Open,
     link::{Link, out_of_reach},
+    moves::{Call, Gate},
     plan::Plan,
     queue::Queue,
     record::{ClusterRecord, Lease},
@@ -15,7 +16,10 @@ use super::{
     tracked::Tracked,
     warmth::Warmth,
 };
-use lockstep_api::{ClusterId, Error, ErrorKind, Owner, Result, link::ToAgent};
+use lockstep_api::{
+    ClusterId, Error, ErrorKind, Owner, Result,
+    link::{Request, ToAgent},
+};
 use std::{
     collections::{HashMap, HashSet},
     sync::Arc,
@@ -66,6 +70,28 @@ impl Farm {
 
     pub fn link(&self, host: &str) -> Result<&Arc<Link>> {
         self.hosts.get(host).and_then(|host| host.link.as_ref()).ok_or_else(|| out_of_reach(host))
+    }
+
+    pub fn call_part(&mut self, id: ClusterId, part: usize, request: Request) -> Call {
+        if self.gate(id).is_some_and(|gate| gate.stops(&request))
+            && let Some(gate) = self.clusters.get_mut(&id).and_then(|cluster| cluster.moves.gate.as_mut())
+        {
+            return gate.keep(part, request);
+        }
+        match self.cluster(id) {
+            Ok(cluster) => self.call_host(&cluster.parts[part].host, id, request),
+            Err(error) => Box::pin(std::future::ready(Err(error))),
+        }
+    }
+
+    pub fn gate(&self, id: ClusterId) -> Option<&Gate> {
+        self.clusters.get(&id)?.moves.gate.as_ref()
+    }
+
+    /// Sends a request at once, even while the cluster moves.
+    pub fn call_host(&self, host: &str, id: ClusterId, request: Request) -> Call {
+        let call = self.link(host).map(|link| link.call(id, request));
+        Box::pin(async { call?.await })
     }
 
     /// Sends a message that need not arrive, since the agent is set right when it next connects.

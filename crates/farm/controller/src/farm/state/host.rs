@@ -1,6 +1,6 @@
 //! What the leader knows of one agent.
 
-use super::{crowding::Crowding, link::Link};
+use super::{crowding::Crowding, link::Link, moves::Drain};
 use crate::store::Write;
 use lockstep_api::{
     self as api, HostState,
@@ -16,6 +16,8 @@ pub const HOST_FOLDER: &str = "host/";
 pub struct HostRecord {
     pub agent: Agent,
     pub draining: bool,
+    #[serde(default)]
+    pub drain: Drain,
     /// The date at which its lease ran out.
     pub lost_at_s: Option<u64>,
     /// One leader has seen it lost for as long as any is waited for. Dates are no measure of that, since they may be wrong.

@@ -108,6 +108,15 @@ impl Plan {
         self.room.try_take(demand, shape, Some(&|host| allowed(&self.names[host]))).map(|hosts| self.names_of(hosts))
     }
 
+    /// Chooses a host for a part that is moving. It cannot wait for a core, so if none is free, one is drawn by lot.
+    pub fn place_part(&mut self, demand: Demand, allowed: impl Fn(&str) -> bool) -> Option<String> {
+        let size = Size { seen_bytes: demand.memory_bytes, ..Size::default() };
+        let wishes = [(demand, size), (Demand { cores: 0.0, ..demand }, Size { shuffle: rand::random(), ..size })];
+        let allowed = |host: usize| allowed(&self.names[host]);
+        let hosts = wishes.into_iter().find_map(|(demand, size)| self.room.try_take(demand, (size, 1), Some(&allowed)));
+        self.names_of(hosts?).pop()
+    }
+
     /// If the farm is full, no later cluster of this round gets the room that this one waits for.
     pub fn place_or_keep(
         &mut self,

@@ -22,7 +22,8 @@ impl Reached {
 impl From<&Answer> for Reached {
     fn from(answer: &Answer) -> Self {
         match answer {
-            Answer::Done => Self::default(),
+            Answer::Done | Answer::Spec(_) => Self::default(),
+            Answer::Fenced(fenced) => Self { clock_ns: fenced.clock_ns, ..Self::default() },
             Answer::At { clock_ns } | Answer::Lease { clock_ns, .. } => Self { clock_ns: *clock_ns, ..Self::default() },
             Answer::Status(status) => {
                 Self { clock_ns: status.clock_ns, warps: status.warps, offset_ns: status.offset_ns }

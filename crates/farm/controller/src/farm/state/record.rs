@@ -5,7 +5,7 @@ use super::{
     reached::Reached,
 };
 use crate::store::Write;
-use lockstep_api::{ClusterId, Owner};
+use lockstep_api::{ClusterId, Owner, moving::Placement};
 use serde::{Deserialize, Serialize};
 use std::{collections::HashSet, time::Duration};
 
@@ -42,6 +42,8 @@ pub struct Lease {
 pub struct ClusterRecord {
     pub origin: Origin,
     pub hosts: Vec<String>,
+    #[serde(default, skip_serializing_if = "Placement::is_first")]
+    pub placement: Placement,
     pub source: Option<ClusterId>,
     #[serde(default)]
     pub reached: Reached,
@@ -74,7 +76,10 @@ impl Cluster {
         self.saved = self.reached;
         let (origin, hosts, owner) = (self.origin.clone(), self.hosts(), self.owner.clone());
         let Self { source, reached, horizon_ns, .. } = *self;
-        let lacking = HashSet::new();
-        [Write::put(cluster_key(id), &ClusterRecord { origin, hosts, source, reached, owner, horizon_ns, lacking })]
+        let (placement, lacking) = (self.moves.placement, HashSet::new());
+        [Write::put(
+            cluster_key(id),
+            &ClusterRecord { origin, hosts, placement, source, reached, owner, horizon_ns, lacking },
+        )]
     }
 }

@@ -79,7 +79,13 @@ impl Clusters {
         Some(cluster)
     }
 
-    /// Leaves a cluster on no host. This is the only way in which its hosts may change.
+    pub fn change_hosts(&mut self, id: ClusterId, hosts: impl IntoIterator<Item = String>) {
+        let Some(mut cluster) = self.remove(&id) else { return };
+        cluster.parts.iter_mut().zip(hosts).for_each(|(part, host)| part.host = host);
+        self.insert(id, cluster);
+    }
+
+    /// Leaves a cluster on no host. Its hosts may change in no way but these two.
     pub fn take_parts(&mut self, id: ClusterId) -> Vec<Part> {
         let Some(mut cluster) = self.remove(&id) else { return Vec::new() };
         let parts = std::mem::take(&mut cluster.parts);

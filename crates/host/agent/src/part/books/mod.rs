@@ -3,6 +3,7 @@
 mod channels;
 mod hearing;
 mod host_files;
+mod moving;
 mod output;
 mod past;
 mod recorder;
@@ -23,12 +24,12 @@ use super::{
     world::{StopReason, World},
 };
 use crate::{Host, WARPS_FOLDER, base::BaseView, warp_log::WarpLog};
-use lockstep_barrier::{Barrier, Config, Event, Local};
+use lockstep_barrier::{Barrier, Config, Event, Local, Position};
 use lockstep_device::QuietAcks;
 use lockstep_episode::Warp;
 use lockstep_record::Record;
 use std::{io, path::PathBuf, sync::Arc};
-use stops::{Stops, When};
+use stops::{GuestsStop, Stops, When};
 
 /// Output waits in memory until there is this much, or a caller asks.
 const WRITE_AFTER_BYTES: usize = 1 << 20;
@@ -45,23 +46,28 @@ pub struct Books {
     pub channels: Channels,
 }
 
+fn start_barrier(host: &Host, world: &World, position: Position, asked: Vec<GuestsStop>) -> (Barrier, Stops) {
+    let config = Config {
+        host: world.plan.part.into(),
+        hosts: world.plan.hosts.len().max(1),
+        warps: world.plan.episode.warp != Warp::Off,
+        lookahead_ns: world.switch.lookahead_ns(),
+        flush_before_resume: host.0.flush_before_resume,
+        start: position,
+    };
+    let (mut barrier, mut stops) = (Barrier::new(config, real_ns()), Stops::new(world.plan.part));
+    for (reason, when, waiter) in asked {
+        stops.ask(&mut barrier, when, reason, waiter.map(|(slot, id)| Waiter::Guest { slot, id }));
+    }
+    (barrier, stops)
+}
+
 impl Books {
     pub fn new(host: &Host, mailbox: &Arc<Mailbox>, past: Past, base: BaseView, folder: PathBuf) -> io::Result<Self> {
         let Past { mut world, position, record, recorded, written, channels: open, stops: asked } = past;
         let output = Output::new(folder, written)?;
         let log = WarpLog::create(&output.folder.join(WARPS_FOLDER), position, host.0.flush_before_resume)?;
-        let config = Config {
-            host: world.plan.part.into(),
-            hosts: world.plan.hosts.len().max(1),
-            warps: world.plan.episode.warp != Warp::Off,
-            lookahead_ns: world.switch.lookahead_ns(),
-            flush_before_resume: host.0.flush_before_resume,
-            start: position,
-        };
-        let (mut barrier, mut stops) = (Barrier::new(config, real_ns()), Stops::new(world.plan.part));
-        for (reason, when, waiter) in asked {
-            stops.ask(&mut barrier, when, reason, waiter.map(|(slot, id)| Waiter::Guest { slot, id }));
-        }
+        let (barrier, stops) = start_barrier(host, &world, position, asked);
         let recorder = Recorder::new(base, recorded, &mut world, position.now_ns);
         let mut channels = Channels::new(mailbox);
         channels.hang_up_on(open, &mut world);

@@ -52,9 +52,10 @@ impl Past {
         self
     }
 
-    /// That of the same part on another host. It too starts paused, and must be committed.
-    pub fn into_same(self) -> Self {
-        Self { world: self.world.moved(), ..self }
+    /// That of the same part on another host. It stands at its fork stop, and its guests still have any recording that they follow.
+    pub fn into_same(mut self) -> Self {
+        self.recorded.was_following = false;
+        self
     }
 
     /// Whether it is a past that another episode with the same prefix could have. Its guests see the host through `base`,

@@ -54,7 +54,7 @@ pub(super) struct Recorded {
     pub files: SeenFiles,
     kept_bytes: usize,
     pub barred: Option<Barred>,
-    was_following: bool,
+    pub was_following: bool,
     differed: bool,
 }
 
@@ -173,6 +173,11 @@ impl Recorder {
         }
         self.files.stand_ins = replay.stand_ins.clone();
         self.following = Some(replay);
+    }
+
+    /// For a part that has moved, whose guests have the recording already.
+    pub fn go_on_following(&mut self, replay: Option<Arc<Replay>>) {
+        self.following = replay;
     }
 
     pub fn is_following(&self) -> bool {

@@ -108,6 +108,14 @@ impl Stops {
         if part == self.part { self.unanswered.remove(&ticket)?.2 } else { None }
     }
 
+    /// Whether a request of a caller's has yet to be carried out.
+    pub fn has_callers(&self) -> bool {
+        self.unanswered.values().any(|(reason, _, waiter)| match waiter {
+            None => matches!(reason, StopReason::Visit { .. } | StopReason::Leave { .. }),
+            Some(waiter) => !matches!(waiter, Waiter::Guest { .. }),
+        })
+    }
+
     /// What guests have asked for. They wait for it in a fork's copy too, while callers wait only on the source.
     pub(super) fn of_guests(&self) -> impl Iterator<Item = GuestsStop> {
         self.unanswered.values().filter_map(|(reason, when, waiter)| match (reason, waiter) {

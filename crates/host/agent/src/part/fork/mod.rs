@@ -14,9 +14,9 @@ use super::{
     handle::{ForkRequest, ForkTarget},
     turns::Slot,
 };
-use crate::{CopySpec, Error, Host, Part, hooks};
+use crate::{CopySpec, Error, Host, Part, hooks, snapshot::Key};
 use new_copy::NewCopy;
-use std::{io, sync::atomic::AtomicBool};
+use std::{fs::File, io, sync::atomic::AtomicBool};
 
 /// A copy shares its processes' pages at first. This share of them is set aside for its page tables and first writes.
 const PRIVATE_SHARE: u64 = 8;
@@ -38,15 +38,19 @@ impl Fork<'_> {
                 _ = answer.send(if is_leased { self.fork(copies, lease_ms)? } else { Err(Error::LeaseLost) });
             }
             ForkTarget::File(to, key, answer) => {
-                let unsaved = match is_leased.then(|| self.stand_still()).transpose()? {
-                    None => Err(Error::LeaseLost),
-                    Some(Err(error)) => Err(error.into()),
-                    Some(Ok(())) => self.fork_to_save()?,
-                };
-                _ = answer.send(unsaved.and_then(|unsaved| unsaved.write_in_background(to, key)));
+                _ = answer.send(if is_leased { self.save(to, key)? } else { Err(Error::LeaseLost) });
             }
         }
         Ok(())
+    }
+
+    /// The outer error ends the part.
+    pub fn save(&mut self, to: File, key: Option<Key>) -> Flow<Result<Saving, Error>> {
+        let unsaved = match self.stand_still()? {
+            Err(error) => Err(error.into()),
+            Ok(()) => self.fork_to_save()?,
+        };
+        Ok(unsaved.and_then(|unsaved| unsaved.write_in_background(to, key)))
     }
 
     /// The outer error ends the source. After the inner one it is as it was.

@@ -52,11 +52,7 @@ impl NewCopy {
             past.world.tell_all(&host.0.telltales.message());
             let past = if is_same { past.into_same() } else { past.into_copy(copy) };
             let mut new = Self::new(host, past, base, copy)?;
-            let books = &mut new.runner.books;
-            if let Some(replay) = spec.replay.clone().filter(|_| is_same) {
-                books.recorder.follow(&mut books.world, replay, books.barrier.now_ns());
-            }
-            books.output.fill_from(snapshot)?;
+            new.runner.books.output.fill_from(snapshot)?;
             new.restore_guests(snapshot).map(|()| new)
         })
     }

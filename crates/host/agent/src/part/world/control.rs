@@ -111,10 +111,6 @@ impl Control {
         Self { paused: true, committed: false, ..Self::new(None) }
     }
 
-    pub(super) fn moved(&self) -> Self {
-        Self { until_ns: self.until_ns, is_paused_by_order: self.is_paused_by_order, ..Self::of_copy() }
-    }
-
     /// Where it will pause.
     pub fn until_ns(&self) -> Option<u64> {
         self.until_ns
@@ -150,6 +146,15 @@ impl Control {
 
     pub fn has_fork_stop(&self, id: u64) -> bool {
         self.fork_stops.contains(&id)
+    }
+
+    /// For a cluster that has moved at this stop. Other stops and requests may have reached only some of its parts.
+    pub fn keep_only_fork_stop(&mut self, id: u64) {
+        (self.fork_stops, self.last_fork_stop, self.requests) = ([id].into(), id, VecDeque::new());
+    }
+
+    pub fn is_committed(&self) -> bool {
+        self.committed
     }
 
     /// An ending waits for a fork that is under way, so that the fork is still all or none.

@@ -103,11 +103,6 @@ impl World {
         copy
     }
 
-    /// The same on another host, where it starts paused.
-    pub fn moved(self) -> Self {
-        Self { control: self.control.moved(), ..self }
-    }
-
     pub fn slot_of(&self, member: u16) -> Option<usize> {
         match self.plan.homes.get(usize::from(member))? {
             Home::Here { slot } => Some(*slot),

@@ -1,0 +1,39 @@
+//! `lockstep start`, from an episode or a saved cluster.
+
+use crate::{
+    connection::Connection,
+    exit::{Failure, Result},
+    print::Printer,
+    run::Overrides,
+};
+use lockstep_api::{Cluster, ErrorKind, Owner, StartRequest, saved::is_saved_cluster};
+use lockstep_episode::Programs;
+use std::path::Path;
+
+pub async fn start(
+    file: &Path,
+    until_ns: Option<u64>,
+    owner: Option<Owner>,
+    overrides: &Overrides,
+    farm: &Connection,
+    printer: Printer,
+) -> Result<Cluster> {
+    if !is_saved_cluster(file) {
+        let (mut episode, client) = (overrides.load(file, Programs::OnTheFarm)?, farm.client()?);
+        printer.left_out(&client.upload(std::slice::from_mut(&mut episode)).await?);
+        return Ok(client.start(&StartRequest { episode, snapshots: Vec::new(), until_ns, owner }).await?);
+    }
+    if *overrides != Overrides::default() {
+        return Err(Failure::bad_path(file)("it is a saved cluster, whose episode no flag can change"));
+    }
+    let (client, name) = (farm.client()?, file.display());
+    let request = client.upload_saved(file).await.map_err(|error| error.kind.because(format!("{name}: {error}")))?;
+    client.start(&StartRequest { until_ns, owner, ..request }).await.map_err(|error| {
+        let help =
+            format!("\n help: `lockstep logs {name}` still shows its output, and `tar xf` gives its episode.json");
+        error
+            .kind
+            .because(format!("{name}: {error}{}", if error.kind == ErrorKind::BadInput { &help } else { "" }))
+            .into()
+    })
+}

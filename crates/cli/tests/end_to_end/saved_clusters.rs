@@ -1,0 +1,75 @@
+//! `save`, and `start` of its file on another farm.
+
+use crate::{
+    moves::{FREE, sameness},
+    replay::chatter,
+    support::{Farm, members::*},
+};
+use std::{fs, os::unix::fs::PermissionsExt};
+
+#[test]
+fn a_saved_cluster_starts_on_another_farm_at_its_clock_with_its_faults_and_replays_from_boot() {
+    let (ours, theirs) = (Farm::up(2), Farm::up(2));
+    for spread in ["1", "2"] {
+        let id = ours.start(&chatter(""), &["--spread", spread, "--until", "1500ms"]);
+        ours.lockstep(&["fault", &id, "freeze", "m2"]).ok();
+        let file = theirs.path("saved");
+        ours.lockstep(&["save", &id, file.to_str().unwrap()]).ok();
+        assert_eq!(file.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+
+        let copy = theirs.lockstep(&["start", "saved"]).ok();
+        let [(status, logs, _), (own_status, own_logs, _)] = [sameness(&ours, &id), sameness(&theirs, &copy)];
+        assert!(status == own_status && logs == own_logs && status["state"] == "paused", "{status} {own_status}");
+        let frozen = theirs.lockstep(&["logs", &copy, "m2"]).ok();
+        let report = theirs.finish(&copy);
+        assert_eq!(report["faults"].as_array().unwrap().len(), 3);
+        assert_eq!(theirs.lockstep(&["logs", &copy, "m2"]).ok(), frozen);
+        assert_eq!(theirs.replay_through_the_api(&copy).json()["digest"], report["digest"]);
+        assert_eq!(ours.finish(&id)["outcome"], "pass");
+    }
+    let later = theirs.lockstep(&["start", "saved", "--until", "3s"]).ok();
+    assert_eq!(theirs.clock_ns(&later), 3 * SECOND_NS);
+    let refusal = Farm::up(1).lockstep(&["start", theirs.path("saved").to_str().unwrap()]).exits(2).stderr;
+    assert!(refusal.contains("2 hosts, and the farm has 1"), "{refusal}");
+}
+
+#[test]
+fn start_says_why_a_file_cannot_run_and_its_output_and_episode_can_still_be_read() {
+    let farm = Farm::up(1);
+    let teller = verdict_member("m", &["sh", "-c", "cat /note; sleep 1d"]) + "files = { '/note' = 'note' }";
+    farm.write("note", "a secret\n");
+    let id = farm.start(&format!("{FREE}\nwarp = 'off'\n{teller}"), &[]);
+    assert!(farm.lockstep(&["save", &id, "saved"]).stderr.contains("pause it first") && !farm.path("saved").exists());
+    let id = farm.start(&format!("{FREE}\n{teller}"), &["--until", "1s"]);
+    farm.lockstep(&["save", &id, "saved"]).ok();
+    assert!(farm.lockstep(&["start", "saved", "--seed", "2"]).exits(2).stderr.contains("no flag"));
+
+    let whole = fs::read(farm.path("saved")).unwrap();
+    let find = |what: &[u8]| whole.windows(what.len()).position(|bytes| bytes == what).unwrap();
+    let flipped = |at: usize| [&whole[..at], &[whole[at] ^ 1], &whole[at + 1..]].concat();
+    let snapshot = find(b"lockstep-snapsht");
+    for (bytes, why) in [
+        (flipped(snapshot + 5000), "damaged"),
+        (flipped(find(b"sleep 1d") + 6), "damaged"),
+        (whole[..snapshot + 5000].to_vec(), "cut short"),
+        (whole[..snapshot - 512].to_vec(), "cut short"),
+        (flipped(find(b"\"version\":1") + 10), "has format 0"),
+    ] {
+        let refusal = farm.write("bad", bytes).lockstep(&["start", "bad"]).exits(2).stderr;
+        assert!(refusal.contains(why), "{refusal}");
+    }
+    // Another build's has another digest in its header, and is whole.
+    farm.shell("mkdir unpacked; tar xf saved -C unpacked");
+    let own = fs::read_dir(farm.path("unpacked/snapshots/0")).unwrap().next().unwrap().unwrap().path();
+    let mut other = fs::read(&own).unwrap();
+    other[16] ^= 64;
+    fs::remove_file(own).unwrap();
+    farm.write(&format!("unpacked/snapshots/0/{}", blake3::hash(&other)), other);
+    farm.shell("cd unpacked; tar cf ../older lockstep-saved.json; rm lockstep-saved.json; tar rf ../older *");
+    let refusal = farm.lockstep(&["start", "older"]).exits(2).stderr;
+    assert!(refusal.contains("snapshot") && refusal.contains("lockstep logs older"), "{refusal}");
+    assert_eq!(farm.lockstep(&["status", "--json"]).json_lines().len(), 2);
+    assert_eq!(farm.lockstep(&["logs", "older", "m"]).ok(), "a secret");
+    let replayed = farm.lockstep(&["replay", "older", "--until", "1s"]).ok();
+    assert_eq!(farm.lockstep(&["logs", &replayed, "m"]).ok(), "a secret");
+}

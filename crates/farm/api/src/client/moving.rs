@@ -1,0 +1,37 @@
+//! Saved clusters, and what agents ask while clusters move.
+
+use super::{ByteStream, Client, json};
+use crate::{
+    ClusterId, Result, StartRequest,
+    moving::{Leaving, Placement, Progress},
+    upload,
+};
+use reqwest::Method;
+use std::{fs::File, path::Path};
+
+impl Client {
+    /// A paused cluster as a [file](crate::saved).
+    pub async fn save(&self, id: ClusterId) -> Result<ByteStream> {
+        self.download(&["clusters", &id.to_string(), "snapshot"], &()).await
+    }
+
+    /// Stores such a file on the farm, and gives the request that starts it.
+    pub async fn upload_saved(&self, path: &Path) -> Result<StartRequest> {
+        self.patiently(|| async { self.put_for(&["snapshots"], upload::body_of(File::open(path)?)).await }).await
+    }
+
+    /// For an agent: a cluster's placement once this try at a move has been decided, if it is on hosts.
+    pub async fn placement_after(&self, id: ClusterId, attempt: Placement) -> Result<Option<Placement>> {
+        self.get(&["link", "moves", &id.to_string(), &attempt.0.to_string()]).await
+    }
+
+    /// For an agent: the part that is moving to it, as a tar archive.
+    pub async fn departure(&self, id: ClusterId, attempt: Placement, part: u16) -> Result<ByteStream> {
+        self.download(&["link", "moves", &id.to_string(), &attempt.0.to_string(), &part.to_string()], &()).await
+    }
+
+    /// For an agent that is stopping. It makes one try.
+    pub async fn leave(&self, host: &str, leaving: Leaving) -> Result<Progress> {
+        json(self.send(|| self.request(Method::PUT, &["link", "leaving", host]).json(&leaving)).await?).await
+    }
+}

@@ -1,0 +1,59 @@
+//! What the leader and agents say to each other about moving a cluster: journal/moving-clusters.md.
+
+use crate::link::Agent;
+use serde::{Deserialize, Serialize};
+
+/// Names one assignment of a cluster to hosts. The first is the default, and each move draws another.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Placement(pub u64);
+
+impl Placement {
+    pub fn is_first(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
+/// One try at a move. It has happened if the store names `to` as the cluster's placement.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Move {
+    pub to: Placement,
+    /// Every part's agent afterwards.
+    pub agents: Vec<Agent>,
+}
+
+/// The steps of a move, in order. None ends it: each fenced part's agent asks the leader for the placement.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Step {
+    /// Answers with the spec from which another host can prepare this part.
+    Describe,
+    /// Answers once the part has no open stream, or is refused after a moment.
+    AwaitStreams,
+    /// Fences a part at the fork stop that this lease keeps. It is refused while a caller is being served.
+    Fence { lease: u64, from: Placement, attempt: Move },
+    /// Makes a prepared part from the one that is fenced on its old host, and leaves it fenced too.
+    Arrive(Move),
+}
+
+/// A part that has been fenced.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fenced {
+    pub clock_ns: u64,
+    /// Each hold, with the lease in milliseconds that it will have afresh when the cluster goes on.
+    pub holds: Vec<(u64, u64)>,
+}
+
+/// What an agent that has been told to stop says, until it does.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Leaving {
+    pub incarnation: u64,
+    /// How long its clusters have left to move.
+    pub deadline_ms: u64,
+}
+
+/// The answer to [`Leaving`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Progress {
+    Moving,
+    NoOtherHost,
+    Empty,
+}

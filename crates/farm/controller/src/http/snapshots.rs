@@ -1,0 +1,64 @@
+//! Saved clusters, and what agents ask while clusters move.
+
+use super::{Failure, Leading, Reply, body_stream, clusters::Id, streamed};
+use axum::{
+    Extension, Json, Router,
+    body::Body,
+    extract::Path,
+    response::Response,
+    routing::{get, put},
+};
+use lockstep_api::{
+    ClusterId, StartRequest,
+    moving::{Leaving, Placement, Progress},
+};
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+pub fn routes() -> OpenApiRouter {
+    OpenApiRouter::new().routes(routes!(save_cluster)).routes(routes!(upload_saved_cluster))
+}
+
+pub fn agents_routes() -> Router {
+    Router::new()
+        .route("/v1/link/moves/{cluster}/{attempt}", get(placement_after))
+        .route("/v1/link/moves/{cluster}/{attempt}/{part}", get(departure))
+        .route("/v1/link/leaving/{host}", put(let_leave))
+}
+
+/// A paused cluster as one file, with its guests' memory and disks and all their secrets
+///
+/// It is a tar archive, which also holds the cluster's episode, uploads, output and recording.
+#[utoipa::path(get, path = "/v1/clusters/{id}/snapshot", params(Id),
+    responses((status = 200, content_type = "application/x-tar"), Failure))]
+async fn save_cluster(Extension(leader): Leading, Id(id): Id) -> Reply<Response> {
+    Ok(streamed("application/x-tar", leader.save(id).await?))
+}
+
+/// Store a saved cluster, and get the request that starts it
+#[utoipa::path(put, path = "/v1/snapshots", request_body(content_type = "application/x-tar"),
+    responses((status = 200, body = StartRequest), Failure))]
+async fn upload_saved_cluster(Extension(leader): Leading, body: Body) -> Reply<Json<StartRequest>> {
+    Ok(Json(leader.take_saved(body_stream(body)).await?))
+}
+
+async fn placement_after(
+    Extension(leader): Leading,
+    Path((id, attempt)): Path<(ClusterId, u64)>,
+) -> Reply<Json<Option<Placement>>> {
+    Ok(Json(leader.placement_after(id, Placement(attempt)).await?))
+}
+
+async fn departure(
+    Extension(leader): Leading,
+    Path((id, attempt, part)): Path<(ClusterId, u64, usize)>,
+) -> Reply<Response> {
+    Ok(streamed("application/x-tar", leader.departure(id, Placement(attempt), part).await?))
+}
+
+async fn let_leave(
+    Extension(leader): Leading,
+    Path(host): Path<String>,
+    Json(leaving): Json<Leaving>,
+) -> Reply<Json<Progress>> {
+    Ok(Json(leader.let_leave(&host, leaving).await?))
+}

@@ -1,0 +1,48 @@
+//! An agent that has been told to stop has its clusters moved first.
+
+use super::Node;
+use lockstep_api::{
+    link::SILENCE,
+    moving::{Leaving, Progress},
+};
+use std::time::Duration;
+use tokio::time::{Instant, sleep, timeout};
+
+const ASKING_GAP: Duration = Duration::from_millis(100);
+/// Clusters that could not move have this long to hand in their output.
+const HANDING_IN: Duration = Duration::from_secs(5);
+/// It outlasts a change of leader.
+const PATIENCE_ALONE: Duration = Duration::from_secs(8);
+
+impl Node {
+    /// Returns once the farm needs nothing more of this host, or the notice has run out.
+    ///
+    /// With no leader or no other host, the whole farm is likely to be stopping, so only an ephemeral agent waits for one.
+    pub async fn leave(&self, notice: Duration) {
+        let began = Instant::now();
+        let patience = if self.agent.ephemeral { notice } else { PATIENCE_ALONE };
+        let (mut hopeful, deadline) = (began, notice - HANDING_IN.min(notice / 4));
+        // Nothing new can come without a link.
+        while !self.is_empty_and_unlinked() {
+            let left = (notice.saturating_sub(began.elapsed())).min(patience.saturating_sub(hopeful.elapsed()));
+            if left.is_zero() {
+                return tracing::warn!("the agent stops, though not all its clusters have moved");
+            }
+            let deadline_ms = deadline.saturating_sub(began.elapsed()).as_millis() as u64;
+            let leaving = Leaving { incarnation: self.agent.incarnation, deadline_ms };
+            let answer = self.client.leave(&self.agent.name, leaving);
+            match timeout(left.min(SILENCE), answer).await {
+                Ok(Ok(Progress::Empty)) => return,
+                Ok(Ok(Progress::NoOtherHost)) => {}
+                _ if self.state.lock().outbox.is_some() => hopeful = Instant::now(),
+                _ => {}
+            }
+            sleep(ASKING_GAP).await;
+        }
+    }
+
+    fn is_empty_and_unlinked(&self) -> bool {
+        let state = self.state.lock();
+        state.parts.is_empty() && state.outbox.is_none()
+    }
+}
