@@ -111,10 +111,9 @@ impl Mock {
         let mut news = Vec::new();
         match message {
             ToAgent::Call { call, cluster, request } => {
-                match request {
-                    Request::Prepare(_) => drop(self.parts.insert(cluster, PartState::Preparing)),
-                    Request::Launch => news.extend(self.change(cluster, PartState::Running)),
-                    _ => {}
+                if matches!(request, Request::Start(_)) && !self.parts.contains_key(&cluster) {
+                    self.parts.insert(cluster, PartState::Preparing);
+                    news.extend(self.change(cluster, PartState::Running));
                 }
                 news.push(ToController::Answer { call, cluster, answer: Ok(Answer::Done) });
             }

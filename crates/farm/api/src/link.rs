@@ -170,6 +170,10 @@ pub enum Request {
     Prepare(Box<LaunchSpec>),
     /// Starts a part, once every part is prepared.
     Launch,
+    /// Both at once, for a cluster of one part. It is never a parcel.
+    ///
+    /// Each of these three may be sent again on another link. It is done once, and has the same answer.
+    Start(Box<LaunchSpec>),
     /// Answers once a part has passed this point of its prefix. A refusal says why it has left no trunk there.
     AwaitTrunk(PrefixKey),
     Command(Command),

@@ -2,7 +2,7 @@
 
 use super::{
     orders::Orders,
-    state::{Batch, Farm, Host},
+    state::{Batch, Farm, Host, Link, Mail},
     swarms::Swarms,
 };
 use crate::{Controller, Objects, journal::Journal, metrics::Gauges, store::Read};
@@ -11,7 +11,7 @@ use futures_util::FutureExt;
 use lockstep_api::link::HEARTBEAT;
 use parking_lot::{Mutex, MutexGuard};
 use std::{
-    collections::HashMap,
+    collections::{HashMap, VecDeque},
     panic::AssertUnwindSafe,
     sync::Arc,
     time::{Duration, SystemTime},
@@ -29,6 +29,10 @@ pub struct Leader {
     farm: Mutex<Farm>,
     /// It is locked before the farm.
     pub(super) orders: Mutex<Orders>,
+    /// It cannot grow far: each link has one report here at most, and the rest follows from what the leader has asked.
+    pub(super) inbox: Mutex<VecDeque<(Arc<Link>, Mail)>>,
+    /// Told when that has more.
+    pub(super) posted: Notify,
     /// Told whenever there may be new work, or new room.
     pub(super) replan: Notify,
     /// Told when a batch is removed.
@@ -66,6 +70,8 @@ impl Leader {
             since: tokio::time::Instant::now(),
             farm: Mutex::default(),
             orders: Mutex::default(),
+            inbox: Mutex::default(),
+            posted: Notify::new(),
             replan,
             sweep,
             packing,

@@ -79,7 +79,10 @@ impl Leader {
     /// Whatever takes the farm's lock has tasks of its own, so the caller's goes on accepting and committing meanwhile.
     pub(crate) async fn run(self: &Arc<Self>) -> Result<Infallible> {
         let [placer, watcher, keeper] = [(); 3].map(|()| self.clone());
-        self.spawn(async move { match placing::keep_placing(&placer).await {} });
+        // These two have the lock for most of the time, so on two threads they would only wait for each other.
+        self.spawn(async move {
+            match tokio::join!(Hosts::of(&placer).keep_hearing(), placing::keep_placing(&placer)).0 {}
+        });
         self.spawn(async move { match Hosts::of(&watcher).keep_watching_leases().await {} });
         self.spawn(async move { match keeper.keep_house().await {} });
         self.deposed.cancelled().await;

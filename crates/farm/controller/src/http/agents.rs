@@ -72,9 +72,8 @@ async fn serve_link(leader: Arc<Leader>, socket: WebSocket) {
     let Ok(Some(ToController::Hello { agent, load, parts })) = tokio::time::timeout(link::SILENCE, next()).await else {
         return;
     };
-    let name = agent.name.clone();
-    let (link, mut outbox) = Link::new(name.clone(), leader.deposed.child_token());
-    let desk = Desk::open(name.clone(), link.clone());
+    let (link, mut outbox) = Link::new(agent.name.clone(), leader.deposed.child_token());
+    let desk = Desk::open(link.clone());
     link.send(ToAgent::Welcome { controller: *INCARNATION, link: desk.number });
     if let Err(error) = Hosts::of(&leader).admit(&link, agent, load, parts) {
         let _ = sink.send(Message::Binary(link::encode(&ToAgent::Refused(error.message)))).await;
@@ -87,7 +86,7 @@ async fn serve_link(leader: Arc<Leader>, socket: WebSocket) {
             if let ToController::Answer { call, .. } = message {
                 desk.forget(call);
             }
-            Hosts::of(&leader).hear(&name, &link, message);
+            Hosts::of(&leader).post(&link, message);
         }
     };
     tokio::select! {
@@ -95,7 +94,7 @@ async fn serve_link(leader: Arc<Leader>, socket: WebSocket) {
         () = receive => {}
         () = link.closed.cancelled() => {}
     }
-    Hosts::of(&leader).hang_up(&name, &link);
+    Hosts::of(&leader).post_hang_up(&link);
 }
 
 async fn dial_back(Extension(leader): Leading, Path(stream): Path<u64>, upgrade: WebSocketUpgrade) -> Reply<Response> {

@@ -41,7 +41,6 @@ type SharedRoom = Shared<BoxFuture<'static, Arc<Room>>>;
 /// Where one link's parcels come and go.
 pub struct Desk {
     pub number: u64,
-    host: String,
     link: Arc<Link>,
     /// The calls that its agent has yet to fetch.
     waiting: Mutex<HashMap<u64, Bytes>>,
@@ -49,8 +48,8 @@ pub struct Desk {
 
 impl Desk {
     /// It is open for as long as the guard lives.
-    pub fn open(host: String, link: Arc<Link>) -> impl std::ops::Deref<Target = Arc<Self>> {
-        let desk = Arc::new(Self { number: rand::random(), host, link, waiting: Mutex::default() });
+    pub fn open(link: Arc<Link>) -> impl std::ops::Deref<Target = Arc<Self>> {
+        let desk = Arc::new(Self { number: rand::random(), link, waiting: Mutex::default() });
         DESKS.lock().insert(desk.number, desk.clone());
         scopeguard::guard(desk, |desk| drop(DESKS.lock().remove(&desk.number)))
     }
@@ -104,7 +103,7 @@ async fn take(
         parcel.extend_from_slice(&chunk);
     }
     let message = tokio::task::spawn_blocking(move || link::decode(&parcel)).await??;
-    Hosts::of(&leader).hear(&desk.host, &desk.link, message);
+    Hosts::of(&leader).hear(&desk.link, message);
     Ok(())
 }
 

@@ -2,21 +2,33 @@
 
 use super::{Node, parcels::Line, parts::ended};
 use crate::{Part, State};
-use futures_util::{FutureExt, TryFutureExt, future::BoxFuture};
+use futures_util::{
+    FutureExt, TryFutureExt,
+    future::{BoxFuture, ok},
+};
 use lockstep_api::{
     ClusterId, ErrorKind, Result,
     link::{Answer, Request},
 };
 use std::sync::Arc;
 
+#[derive(Clone, Copy)]
+enum Step {
+    Prepare,
+    Launch,
+}
+
 impl Node {
     /// Whatever changes the set of parts does so before this returns, and so in the order of the link.
     pub(super) fn call(self: &Arc<Self>, id: ClusterId, request: Request) -> BoxFuture<'static, Result<Answer>> {
         let (node, done) = (self.clone(), |()| Answer::Done);
         match request {
-            Request::Prepare(spec) => self.prepare(id, std::future::ready(Ok(*spec))).map_ok(done).boxed(),
-            Request::Launch => async move { node.launch(id).await.map(done) }.boxed(),
             Request::AwaitTrunk(key) => async move { node.await_trunk(id, key).await.map(done) }.boxed(),
+            Request::Prepare(spec) => self.once(id, Step::Prepare, || self.prepare(id, ok(*spec))),
+            Request::Launch => self.once(id, Step::Launch, || async move { node.launch(id).await }),
+            Request::Start(spec) => self.once(id, Step::Launch, || {
+                self.prepare(id, ok(*spec)).and_then(move |()| async move { node.launch(id).await })
+            }),
             Request::Remove => self.remove(id).map(done).map(Ok).boxed(),
             Request::Fork { lease, copies, lease_ms } => {
                 async move { node.fork(id, lease, copies, lease_ms).await.map(done) }.boxed()
@@ -54,7 +66,20 @@ impl Node {
                 _ => Err(ErrorKind::Internal.because("the parcel prepares no part")),
             }
         };
-        self.prepare(id, spec).map_ok(|()| Answer::Done).boxed()
+        self.once(id, Step::Prepare, || self.prepare(id, spec))
+    }
+
+    /// Takes a step of a part's start, or gives the answer of one that was asked for on an earlier link.
+    fn once<F>(&self, id: ClusterId, step: Step, take: impl FnOnce() -> F) -> BoxFuture<'static, Result<Answer>>
+    where
+        F: Future<Output = Result<()>> + Send + 'static,
+    {
+        let earlier = self.state.lock().parts.get(&id).and_then(|held| held.steps[step as usize].clone());
+        let taken = earlier.unwrap_or_else(|| take().boxed().shared());
+        if let Some(held) = self.state.lock().parts.get_mut(&id) {
+            held.steps[step as usize] = Some(taken.clone());
+        }
+        taken.map_ok(|()| Answer::Done).boxed()
     }
 }
 

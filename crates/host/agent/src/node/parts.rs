@@ -9,6 +9,7 @@ use super::{
     trunks::{Boot, Passed, Route},
 };
 use crate::{CopySpec, Part, PartSpec, PeerHost, Replay, files, part::Fence, replay::Unfit};
+use futures_util::future::{BoxFuture, Shared};
 use lockstep_api::{
     Cause, ClusterId, Error, ErrorKind, Outcome, Record, Result,
     link::{Agent, Keeping, LEAST_DISK_BYTES, LaunchSpec, PartState, Prefix, ToController, Upload, part_of},
@@ -54,6 +55,8 @@ pub struct Held {
     spec: Option<PartSpec>,
     /// Set if it has a prefix that later episodes may start from.
     pub passed: Option<Passed>,
+    /// Its preparing and its launch, once they have been asked for.
+    pub steps: [Option<Shared<BoxFuture<'static, Result<()>>>>; 2],
     /// From its launch on.
     pub part: Option<Part>,
     pub lineage: Arc<ForkLineage>,
@@ -77,12 +80,13 @@ pub struct Held {
 
 impl Held {
     fn new(lineage: Arc<ForkLineage>) -> Self {
-        let (spec, passed, part, meter, readers, streams, fence, _following) = Default::default();
+        let (spec, passed, steps, part, meter, readers, streams, fence, _following) = Default::default();
         let (state, since) = (PartState::Preparing, Instant::now());
         Self {
             state,
             spec,
             passed,
+            steps,
             part,
             lineage,
             is_copy: false,

@@ -4,7 +4,7 @@ use crate::{
     budget::LAUNCHES,
     farm::{
         leader::Leader,
-        state::{Farm, Origin},
+        state::{Cluster, Farm, Origin, out_of_reach},
     },
 };
 use futures_util::future::{join_all, try_join_all};
@@ -78,10 +78,14 @@ impl Leader {
         Sharing { prefix, own_seed }: Sharing,
         start: impl Fn(usize) -> Request + Sync,
     ) -> Result<(), (String, Error)> {
-        let parts = self.farm().cluster(id).map_or(0, |cluster| cluster.parts.len());
-        let bytes = link::encoded_bytes(&outline());
-        let _room = LAUNCHES.take(if bytes > MAX_INLINE_BYTES { bytes * parts } else { 0 }).await;
-        let episode = outline();
+        let (mut episode, mut _room) = (outline(), None);
+        let bytes = link::encoded_bytes(&episode);
+        if bytes > MAX_INLINE_BYTES {
+            drop(episode);
+            let parts = self.farm().cluster(id).map_or(0, |cluster| cluster.parts.len());
+            _room = LAUNCHES.take(bytes * parts).await;
+            episode = outline();
+        }
         let (hosts, spec) = {
             let farm = self.farm();
             let cluster = farm.cluster(id).map_err(|error| (String::new(), error))?;
@@ -93,16 +97,38 @@ impl Leader {
                 LaunchSpec { episode, agents, part: 0, epoch_ns, until_ns, keeping, steered, prefix, own_seed },
             )
         };
+        if let [host] = &hosts[..]
+            && bytes < MAX_INLINE_BYTES / 2
+            && matches!(start(0), Request::Launch)
+        {
+            return self
+                .call_to_start(id, 0, || Request::Start(Box::new(spec.clone())))
+                .await
+                .map_err(|error| (host.clone(), error));
+        }
         let prepare = |part: usize| Request::Prepare(Box::new(LaunchSpec { part: part as u16, ..spec.clone() }));
         let steps: [&(dyn Fn(usize) -> Request + Sync); 2] = [&prepare, &start];
         for step in steps {
-            let answers = join_all((0..hosts.len()).map(|part| self.call(id, part, step(part)))).await;
-            hosts
-                .iter()
-                .zip(answers)
-                .try_for_each(|(host, answer)| answer.map(drop).map_err(|error| (host.clone(), error)))?;
+            let answers = join_all((0..hosts.len()).map(|part| self.call_to_start(id, part, move || step(part)))).await;
+            hosts.iter().zip(answers).try_for_each(|(host, answer)| answer.map_err(|error| (host.clone(), error)))?;
         }
         Ok(())
+    }
+
+    /// If the link is lost, it asks again on the next, for as long as the start [goes on](Cluster::start_goes_on).
+    async fn call_to_start(&self, id: ClusterId, part: usize, request: impl Fn() -> Request) -> Result<()> {
+        loop {
+            let Err(error) = self.call(id, part, request()).await else { return Ok(()) };
+            let is_of_link =
+                |cluster: &Cluster| cluster.start_goes_on() && error == out_of_reach(&cluster.parts[part].host);
+            let may_repeat = || self.farm().clusters.get(&id).is_some_and(is_of_link);
+            if may_repeat() {
+                tokio::time::sleep(RETRY_GAP).await;
+            }
+            if !may_repeat() {
+                return Err(error);
+            }
+        }
     }
 
     /// Sends a request to one part at once, or in its turn once the cluster has moved.

@@ -1,6 +1,6 @@
 //! An agent that a test plays, one message at a time.
 
-use super::{Hosts, Link};
+use super::{Hosts, Link, Mail};
 use crate::farm::Leader;
 use lockstep_api::{
     Cause, ClusterId, Record, Result,
@@ -65,11 +65,18 @@ impl FakeAgent {
     }
 
     pub fn hang_up(self) {
-        Hosts::of(&self.leader).hang_up(&self.name, &self.link);
+        Hosts::of(&self.leader).take_in([(self.link, Mail::HangUp)]);
     }
 
     fn send(&self, message: ToController) {
-        Hosts::of(&self.leader).hear(&self.name, &self.link, message);
+        Hosts::of(&self.leader).hear(&self.link, message);
+    }
+
+    /// A heartbeat that waits in the inbox. It says whether that was answered.
+    pub fn post_heartbeat(&mut self) -> bool {
+        while self.messages.try_recv().is_ok() {}
+        Hosts::of(&self.leader).post(&self.link, ToController::Load(load(1 << 30)));
+        matches!(self.messages.try_recv(), Ok(ToAgent::Heard { .. }))
     }
 
     pub fn report_memory(&self, available_memory_bytes: u64) {
@@ -105,7 +112,7 @@ impl FakeAgent {
         loop {
             let call = self.next_call().await;
             self.answer(&call, Ok(Answer::Done));
-            if matches!(call.request, Request::Launch) {
+            if matches!(call.request, Request::Launch | Request::Start(_)) {
                 self.report(call.cluster, PartState::Running);
                 return call.cluster;
             }
@@ -118,10 +125,14 @@ impl FakeAgent {
         match self.messages.try_recv().ok()? {
             ToAgent::Abort(id) => self.end(id, Record::failed(Cause::Aborted, "it was given up")),
             ToAgent::Call { call: number, cluster, request } => {
-                let error = if let Request::Prepare(spec) = &request { refusal(spec.part) } else { None };
+                let error = if let Request::Prepare(spec) | Request::Start(spec) = &request {
+                    refusal(spec.part)
+                } else {
+                    None
+                };
                 let call = Call { number, cluster, request };
                 self.answer(&call, error.map_or(Ok(Answer::Done), Err));
-                if matches!(call.request, Request::Launch) {
+                if matches!(call.request, Request::Launch | Request::Start(_)) {
                     self.report(cluster, PartState::Running);
                     return Some(cluster);
                 }

@@ -77,21 +77,14 @@ mod tests {
     use std::sync::Arc;
 
     #[tokio::test]
-    async fn a_host_whose_report_waits_for_the_lock_is_not_silent() {
+    async fn heartbeats_are_answered_and_count_while_another_has_the_lock() {
         let work = async |leader: &Arc<Leader>| {
-            let [speaking, _quiet] = ["speaking", "quiet"].map(|name| FakeAgent::join(leader, name));
-            std::thread::scope(|threads| {
-                let farm = &mut *leader.farm();
-                threads.spawn(|| speaking.report_disk(1 << 30));
-                while !farm.link("speaking").unwrap().has_unheard() {
-                    std::thread::yield_now();
-                }
-                (0..100).for_each(|_| Hosts::of(leader).tick(farm));
-                assert_eq!(
-                    ["speaking", "quiet"].map(|name| farm.hosts[name].state()),
-                    [HostState::Up, HostState::Lost]
-                );
-            });
+            let [mut speaking, _quiet] = ["speaking", "quiet"].map(|name| FakeAgent::join(leader, name));
+            let farm = &mut *leader.farm();
+            assert!((0..3).all(|_| speaking.post_heartbeat()));
+            assert_eq!(leader.inbox.lock().len(), 1);
+            (0..100).for_each(|_| Hosts::of(leader).tick(farm));
+            assert_eq!(["speaking", "quiet"].map(|name| farm.hosts[name].state()), [HostState::Up, HostState::Lost]);
         };
         Stores::new().term(usize::MAX, work).await.unwrap();
     }

@@ -2,12 +2,13 @@
 
 #[cfg(test)]
 pub mod fake;
+mod inbox;
 pub mod leases;
 
 use super::{
     leader::{Leader, date},
     orders::Subject,
-    state::{Drain, Farm, HOST_FOLDER, Host, HostRecord, Link, Loss, Standing},
+    state::{Cluster, Drain, Farm, HOST_FOLDER, Heard, Host, HostRecord, Link, Loss, Mail, Part, Standing},
 };
 use crate::store::Write;
 use lockstep_api::{
@@ -28,6 +29,15 @@ pub const LEASE: Duration = Duration::from_secs(10);
 const REDIAL_GRACE: Duration = Duration::from_secs(3);
 
 impl Farm {
+    fn hang_up(&mut self, link: &Arc<Link>) {
+        link.closed.cancel();
+        if let Some(host) = self.hosts.get_mut(&link.host).filter(|host| host.is_on(link)) {
+            host.has_hung_up = host.is_heard();
+            host.unlink();
+            host.silence = host.silence.max(LEASE - REDIAL_GRACE);
+        }
+    }
+
     /// A few agents on other machines, from among those whose names come next.
     fn witnesses(&self, name: &str) -> Vec<SocketAddr> {
         let machine = self.hosts[name].record.agent.machine;
@@ -90,9 +100,12 @@ impl<'a> Hosts<'a> {
 
         let mut held: HashMap<_, _> = parts.into_iter().collect();
         farm.stranded.iter_mut().for_each(|(id, (record, _))| record.note_holding(&name, held.contains_key(id)));
-        // Whoever was launching a part that is only prepared lost the link that it needed.
         for id in farm.clusters_on(&name) {
+            let is_unstarted = |part: &Part| part.standing == Standing::Held(PartState::Preparing);
+            let is_asked_again =
+                |cluster: &Cluster| cluster.start_goes_on() && cluster.part_on(&name).is_some_and(is_unstarted);
             match held.remove(&id) {
+                None | Some(PartState::Preparing) if farm.clusters.get(&id).is_some_and(is_asked_again) => {}
                 None | Some(PartState::Preparing) => self.lose_part(farm, id, &name, "it no longer has the cluster"),
                 Some(state) => {
                     if farm.clusters.get(&id).is_some_and(|cluster| cluster.loss.is_some()) {
@@ -108,9 +121,27 @@ impl<'a> Hosts<'a> {
         Ok(())
     }
 
-    pub fn hear(self, name: &str, link: &Arc<Link>, message: ToController) {
-        let _arrival = link.note_arrival();
+    /// Takes in a message at once, ahead of the [inbox].
+    pub fn hear(self, link: &Arc<Link>, message: ToController) {
+        self.take_in([(link.clone(), Mail::Message(Box::new(message)))]);
+    }
+
+    fn take_in(self, mail: impl IntoIterator<Item = (Arc<Link>, Mail)>) {
         let farm = &mut *self.leader.farm();
+        for (link, mail) in mail {
+            match mail {
+                Mail::Message(message) => self.take_message(farm, &link, *message),
+                Mail::Load => link
+                    .take_load()
+                    .into_iter()
+                    .for_each(|load| self.take_message(farm, &link, ToController::Load(load))),
+                Mail::HangUp => farm.hang_up(&link),
+            }
+        }
+    }
+
+    fn take_message(self, farm: &mut Farm, link: &Arc<Link>, message: ToController) {
+        let name = &*link.host;
         let Some(host) = farm.hosts.get_mut(name).filter(|host| host.is_on(link)) else { return };
         host.silence = Duration::ZERO;
         match message {
@@ -126,23 +157,15 @@ impl<'a> Hosts<'a> {
         }
     }
 
-    pub fn hang_up(self, name: &str, link: &Arc<Link>) {
-        link.closed.cancel();
-        let mut farm = self.leader.farm();
-        if let Some(host) = farm.hosts.get_mut(name).filter(|host| host.is_on(link)) {
-            host.has_hung_up = host.is_heard();
-            host.unlink();
-            host.silence = host.silence.max(LEASE - REDIAL_GRACE);
-        }
-    }
-
     fn take_load(self, farm: &mut Farm, name: &str, mut load: Load) {
         let Some(host) = farm.hosts.get_mut(name) else { return };
         let parts = std::mem::take(&mut load.parts);
         farm.warmth.hear(name, std::mem::take(&mut load.trunks));
         host.load = load;
         let draining = farm.hosts[name].record.draining;
-        farm.tell(name, ToAgent::Heard { witnesses: farm.witnesses(name), draining });
+        if let Ok(link) = farm.link(name) {
+            link.answer_heartbeats_with(Heard { witnesses: farm.witnesses(name), draining });
+        }
         for (id, load) in parts {
             let Some(cluster) = farm.clusters.note_load(id, name, load) else {
                 self.leader.disown(farm, name, id);

@@ -162,6 +162,11 @@ impl Cluster {
         self.parts.iter().any(|part| part.standing == Standing::Held(PartState::Preparing))
     }
 
+    /// Whether this leader is booting it for a batch, which a lost link does not stop. A caller is told at once.
+    pub fn start_goes_on(&self) -> bool {
+        self.batch().is_some() && self.source.is_none() && !self.inherited && self.loss.is_none()
+    }
+
     pub fn is_alive(&self) -> bool {
         self.parts.iter().all(|part| matches!(part.standing, Standing::Held(PartState::Running | PartState::Paused)))
     }

@@ -2,27 +2,47 @@
 
 use lockstep_api::{
     ClusterId, Error, ErrorKind, Result,
-    link::{Answer, Request, ToAgent},
+    link::{Answer, Load, Request, ToAgent, ToController},
 };
 use parking_lot::Mutex;
-use std::{
-    collections::HashMap,
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
-};
+use std::{collections::HashMap, sync::Arc};
 use tokio::sync::{mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
 
 pub struct Link {
-    host: String,
+    pub host: String,
     /// It cannot grow for long: an agent that stops reading loses its lease.
     outbox: mpsc::UnboundedSender<ToAgent>,
     calls: Mutex<HashMap<u64, oneshot::Sender<Result<Answer>>>>,
-    /// How many messages have arrived, and wait for the farm's lock.
-    unheard: AtomicUsize,
+    heartbeat: Mutex<Heartbeat>,
     pub closed: CancellationToken,
+}
+
+#[derive(Default)]
+struct Heartbeat {
+    waiting: Option<Load>,
+    answer: Option<Heard>,
+}
+
+/// As in [`ToAgent::Heard`].
+#[derive(Clone, PartialEq)]
+pub struct Heard {
+    pub witnesses: Vec<std::net::SocketAddr>,
+    pub draining: bool,
+}
+
+impl From<Heard> for ToAgent {
+    fn from(Heard { witnesses, draining }: Heard) -> Self {
+        Self::Heard { witnesses, draining }
+    }
+}
+
+/// What a link has for the leader.
+pub enum Mail {
+    Message(Box<ToController>),
+    /// The link has the latest.
+    Load,
+    HangUp,
 }
 
 pub fn out_of_reach(host: &str) -> Error {
@@ -32,18 +52,31 @@ pub fn out_of_reach(host: &str) -> Error {
 impl Link {
     pub fn new(host: String, closed: CancellationToken) -> (Arc<Self>, mpsc::UnboundedReceiver<ToAgent>) {
         let (outbox, messages) = mpsc::unbounded_channel();
-        (Arc::new(Self { host, outbox, calls: Mutex::default(), unheard: 0.into(), closed }), messages)
+        (Arc::new(Self { host, outbox, calls: Mutex::default(), heartbeat: Mutex::default(), closed }), messages)
     }
 
-    /// Notes a message until the guard is dropped.
-    pub fn note_arrival(&self) -> impl Drop {
-        self.unheard.fetch_add(1, Relaxed);
-        scopeguard::guard((), |()| _ = self.unheard.fetch_sub(1, Relaxed))
+    /// Answers a report at once, and keeps it for the leader. Gives `false` if it replaces one that is still waiting.
+    pub fn answer_heartbeat(&self, load: Load) -> bool {
+        let mut heartbeat = self.heartbeat.lock();
+        heartbeat.answer.clone().into_iter().for_each(|answer| self.send(answer.into()));
+        heartbeat.waiting.replace(load).is_none()
     }
 
-    /// Whether the agent has spoken, and it is the leader that has yet to listen.
+    pub fn take_load(&self) -> Option<Load> {
+        self.heartbeat.lock().waiting.take()
+    }
+
+    /// The agent hears at once of an answer that is new.
+    pub fn answer_heartbeats_with(&self, answer: Heard) {
+        let mut heartbeat = self.heartbeat.lock();
+        if heartbeat.answer.as_ref() != Some(&answer) {
+            self.send(heartbeat.answer.insert(answer).clone().into());
+        }
+    }
+
+    /// Whether the agent has reported, and it is the leader that has yet to listen.
     pub fn has_unheard(&self) -> bool {
-        self.unheard.load(Relaxed) > 0
+        self.heartbeat.lock().waiting.is_some()
     }
 
     pub fn send(&self, message: ToAgent) {

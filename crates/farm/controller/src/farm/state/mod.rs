@@ -38,7 +38,7 @@ pub use fitness::Fitness;
 pub use host::{HOST_FOLDER, Host, HostRecord, host_key};
 pub use job::{Open, recording_folder};
 pub use kept::{digest_of, kept_folder, kept_key};
-pub use link::Link;
+pub use link::{Heard, Link, Mail, out_of_reach};
 pub use loss::Loss;
 pub use moves::{Drain, Gate};
 pub use plan::{Allowed, Plan};

@@ -268,3 +268,21 @@ async fn a_hand_in_that_its_agent_breaks_off_does_not_hide_what_the_batch_waits_
     };
     placing(&Stores::new(), work).await;
 }
+
+#[tokio::test]
+async fn a_start_whose_link_is_lost_goes_on_and_costs_no_attempt() {
+    for has_arrived in [false, true] {
+        let work = async |leader: &Arc<Leader>| {
+            let mut agent = FakeAgent::join(leader, "a");
+            submit(leader, BATCH, &[PLAIN], None).await;
+            let id = agent.next_call().await.cluster;
+            agent.hang_up();
+            let held = Vec::from_iter(has_arrived.then_some((id, PartState::Preparing)));
+            let mut agent = FakeAgent::join_as(leader, FakeAgent::describe("a"), held).unwrap();
+            assert_eq!(agent.launch().await, id);
+            agent.end(id, passed(1));
+            reports(leader).await.remove(0)
+        };
+        assert_eq!(placing(&Stores::new(), work).await.attempts, 1);
+    }
+}
