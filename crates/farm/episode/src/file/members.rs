@@ -135,6 +135,34 @@ pub enum Programs {
     OnTheFarm,
 }
 
+impl Member {
+    fn search_path(&self, program: &str) -> impl Iterator<Item = &str> {
+        if program.contains('/') { "" } else { self.env.get("PATH").map_or(DEFAULT_PATH, String::as_str) }.split(':')
+    }
+
+    /// Where in its guest a program may be.
+    fn paths_of(&self, program: &str) -> impl Iterator<Item = PathBuf> {
+        let start = Path::new(self.working_dir.as_deref().unwrap_or("/"));
+        self.search_path(program).map(move |folder| start.join(folder).join(program))
+    }
+
+    /// A host that lacks the program of one member lacks that of any other for which this is the same.
+    pub fn needs(&self) -> impl serde::Serialize {
+        let paths = Vec::from_iter(self.command.first().into_iter().flat_map(|program| self.paths_of(program)));
+        // An image has a search path of its own.
+        let may_have_it = |file: &&GuestFile| {
+            self.image.is_some()
+                || file.source.packed_digest().is_some()
+                || paths.iter().any(|path| path.starts_with(&file.path))
+        };
+        (
+            Vec::from_iter(self.files.iter().filter(may_have_it)),
+            paths,
+            self.image.as_ref().map(|image| (image, &self.user)),
+        )
+    }
+}
+
 impl Programs {
     /// Looks for a member's program, if it is to be found on this machine.
     pub fn check(self, member: &Member, episode_folder: Option<&Path>) -> Result<(), Invalid> {
@@ -145,10 +173,7 @@ impl Programs {
         if member.files.iter().any(|file| file.source.packed_digest().is_some()) {
             return Ok(());
         }
-        let search = member.env.get("PATH").map_or(DEFAULT_PATH, String::as_str);
-        let folders: Vec<_> = if program.contains('/') { vec![""] } else { search.split(':').collect() };
-        let start = Path::new(member.working_dir.as_deref().unwrap_or("/"));
-        let paths = folders.iter().flat_map(|folder| on_host(member, &start.join(folder).join(program)));
+        let paths = member.paths_of(program).flat_map(|path| on_host(member, &path));
         let found: Vec<_> = paths.filter_map(|path| Some((fs::metadata(&path).ok()?, path))).collect();
         if found.iter().any(|(metadata, _)| metadata.is_file() && metadata.permissions().mode() & 0o111 != 0) {
             return Ok(());
@@ -163,7 +188,7 @@ impl Programs {
         } else if program.contains(' ') {
             "give each argument its own string, as in [\"sleep\", \"60\"]".to_owned()
         } else if let Some(help) =
-            similar_file(program, folders.iter().map(Path::new)).filter(|_| !program.contains('/'))
+            similar_file(program, member.search_path(program).map(Path::new)).filter(|_| !program.contains('/'))
         {
             format!("{help} If not, install it or add it to `files`")
         } else {

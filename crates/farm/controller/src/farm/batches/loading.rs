@@ -8,19 +8,27 @@ use crate::{
     },
     source::Saved,
 };
+use futures_util::{StreamExt, TryStreamExt, stream};
 use lockstep_api::{ErrorKind, Result};
 use lockstep_episode::Episode;
 use std::collections::BTreeMap;
+use tokio_util::task::AbortOnDropHandle;
+
+/// Each open one is a read of the object store. At 30 ms for each, 5,000 then take 0.6 s.
+const BATCHES_AT_ONCE: usize = 256;
 
 impl Batches<'_> {
     pub(in crate::farm) async fn load(self) -> Result<BTreeMap<String, Batch>> {
-        let mut batches = BTreeMap::new();
-        for (id, record) in self.leader.store().all::<BatchRecord>(BATCH_FOLDER).await? {
-            let batch = self.load_one(&id, record).await?;
-            batch.damage.iter().for_each(|error| tracing::error!(batch = id, %error, "a batch cannot go on"));
-            batches.insert(id, batch);
-        }
-        Ok(batches)
+        let load = |(id, record): (String, BatchRecord)| {
+            let leader = self.leader.clone();
+            AbortOnDropHandle::new(tokio::spawn(async move {
+                let batch = Batches::of(&leader).load_one(&id, record).await?;
+                batch.damage.iter().for_each(|error| tracing::error!(batch = id, %error, "a batch cannot go on"));
+                Ok((id, batch))
+            }))
+        };
+        let records = self.leader.store().all(BATCH_FOLDER).await?;
+        stream::iter(records).map(load).buffer_unordered(BATCHES_AT_ONCE).map(|loaded| loaded?).try_collect().await
     }
 
     /// Damage to its own objects strands it, and holds up nothing else.
@@ -98,7 +106,7 @@ impl Batches<'_> {
         Searches::of(self.leader).restore(id, batch, Saved { progress, later, snapshot: None }).await?;
         if let Some(queue) = &mut batch.queue {
             for (_, (file, hosts)) in self.leader.store().all::<(u32, Vec<String>)>(&proven_folder(id)).await? {
-                queue.fitness.entry(file).or_default().note_start(&hosts);
+                queue.fitness.of(file).note_start(&hosts);
             }
         }
         let Some(queue) = batch.queue.as_mut().filter(|queue| queue.source.resumes()) else { return Ok(()) };

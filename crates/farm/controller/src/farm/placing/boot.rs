@@ -109,7 +109,7 @@ impl Boot {
         if let Some(queue) = farm.queue_mut(&self.batch).filter(|_| error.kind == ErrorKind::BadInput) {
             match self.past {
                 Past::AsSubmitted => {
-                    queue.fitness.entry(self.file).or_default().note_refusal(&hosts, &host);
+                    queue.fitness.of(self.file).note_refusal(&hosts, &host);
                     if self.last_resort {
                         queue.give_up(self.root);
                     }

@@ -258,7 +258,7 @@ impl<'a> Round<'a> {
         let (job, suspects) = (&open.job, queue.suspects(root));
         let (demand, size) = farm.needs_of(open);
         let (unasked, spread) = (Fitness::default(), plan.spread(&job.episode, size));
-        let fitness = queue.fitness.get(&job.file).unwrap_or(&unasked);
+        let fitness = queue.fitness.get(job.file).unwrap_or(&unasked);
         let is_fit = |host: &str| !fitness.has_refused(host);
         let awaited = || farm.hosts.iter().filter(|(name, host)| host.is_expected() || fitness.is_proven(name));
         let hopes = || awaited().filter(|(name, _)| is_fit(name));
@@ -294,7 +294,7 @@ impl<'a> Round<'a> {
             }
             let queue = self.queue(batch);
             queue.waiting_for.get_or_insert(why);
-            queue.fitness.entry(file).and_modify(Fitness::forget_old_refusals);
+            queue.fitness.of(file).forget_old_refusals();
         }
         let hosts = hosts?;
         self.boot(batch, root, arranged.unwrap_or(hosts), demand, last_resort);

@@ -1,6 +1,7 @@
 //! A batch, and its record in the store.
 
 use super::{
+    fitness::Fitnesses,
     kept::{Stored, kept_folder},
     queue::Queue,
     verdict::{CHUNK_VERDICTS, VerdictRecord, verdict_folders, verdict_key},
@@ -143,8 +144,12 @@ impl Batch {
         if self.record.namesake_bits.is_none() {
             self.record.note(&submission);
         }
-        let jobs = submission.jobs;
-        self.queue.insert(Queue::new(source::open(submission, seed, date_ns), jobs))
+        // A search numbers its episodes in its own way.
+        let (jobs, fitness) =
+            (submission.jobs, Fitnesses::new(if submission.search.is_some() { &[] } else { &submission.episodes }));
+        let queue = self.queue.insert(Queue::new(source::open(submission, seed, date_ns), jobs));
+        queue.fitness = fitness;
+        queue
     }
 
     /// Whether it cannot end before one more snapshot is stored.

@@ -1,5 +1,7 @@
 //! Which hosts can run an episode, as far as they have said. One that cannot may lack a program, or a recording's CPU.
 
+use lockstep_api::link::encode;
+use lockstep_episode::{Episode, Member};
 use std::{
     collections::{HashMap, HashSet},
     time::{Duration, Instant},
@@ -7,6 +9,45 @@ use std::{
 
 /// While an episode waits for a host that is away, the others are asked again this often.
 const ASK_AGAIN: Duration = Duration::from_secs(60);
+
+/// Of the hosts that have started an episode, it remembers only so many. Each is a write to the store.
+const MOST_PROVEN: usize = 8;
+
+/// What hosts have said of a batch's episodes. Those that need the same programs share that.
+#[derive(Default)]
+pub struct Fitnesses {
+    /// For each submitted episode, the first that has the same needs.
+    firsts: Vec<u32>,
+    by_first: HashMap<u32, Fitness>,
+}
+
+impl Fitnesses {
+    pub fn new(episodes: &[Episode]) -> Self {
+        let mut seen = HashMap::new();
+        let first = |(episode, file): (&Episode, u32)| {
+            // Whether a recording can be followed depends on all of the episode.
+            let needs = (
+                Vec::from_iter(episode.members.iter().map(Member::needs)),
+                episode.follow.as_ref().map(|_| file),
+                episode.spread,
+            );
+            *seen.entry(blake3::hash(&encode(&needs))).or_insert(file)
+        };
+        Self { firsts: episodes.iter().zip(0..).map(first).collect(), by_first: HashMap::new() }
+    }
+
+    fn first(&self, file: u32) -> u32 {
+        self.firsts.get(file as usize).copied().unwrap_or(file)
+    }
+
+    pub fn get(&self, file: u32) -> Option<&Fitness> {
+        self.by_first.get(&self.first(file))
+    }
+
+    pub fn of(&mut self, file: u32) -> &mut Fitness {
+        self.by_first.entry(self.first(file)).or_default()
+    }
+}
 
 /// Which part of a cluster, and of how many. A host checks only its own part's members.
 type Share = (usize, usize);
@@ -27,7 +68,7 @@ impl Fitness {
         self.last_refusal = Some(Instant::now());
     }
 
-    /// Gives those of these hosts that had not started it before.
+    /// Gives those of these hosts that count as proven from now on.
     pub fn note_start<'a>(&mut self, hosts: &'a [String]) -> Vec<&'a String> {
         for (part, host) in hosts.iter().enumerate() {
             let Some(shares) = self.refused.get_mut(host) else { continue };
@@ -36,7 +77,10 @@ impl Fitness {
                 self.refused.remove(host);
             }
         }
-        hosts.iter().filter(|host| self.proven.insert((*host).clone())).collect()
+        hosts
+            .iter()
+            .filter(|host| self.proven.len() < MOST_PROVEN.max(hosts.len()) && self.proven.insert((*host).clone()))
+            .collect()
     }
 
     /// Gives each part one of these hosts that has not refused it, if there is a way.

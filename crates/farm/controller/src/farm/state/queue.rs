@@ -2,7 +2,7 @@
 
 use super::{
     backoff::Backoff,
-    fitness::Fitness,
+    fitness::Fitnesses,
     job::{Open, place_of, recording_key},
     loss::Loss,
     replica::{Recording, Replica},
@@ -48,8 +48,7 @@ pub struct Queue {
     /// What earlier leaders stored for trunks that this one has not come to.
     pub recordings: HashMap<Slot, Recording>,
     hopeless: HashSet<Slot>,
-    /// For each of the submitted episodes, what hosts have said of it.
-    pub fitness: HashMap<u32, Fitness>,
+    pub fitness: Fitnesses,
     /// From a loss that was the farm's doing until the next verdict.
     pub backoff: Option<Backoff>,
     pub waiting_for: Option<String>,
@@ -225,12 +224,12 @@ impl Queue {
 
     /// Takes in that these hosts have started an episode. If one is new, it gives the write that tells a later leader.
     pub fn note_start(&mut self, id: &str, file: u32, hosts: &[String]) -> Option<Write> {
-        let new = self.fitness.entry(file).or_default().note_start(hosts);
+        let new = self.fitness.of(file).note_start(hosts);
         Some(Write::put(format!("{}{file}.{}", proven_folder(id), new.first()?), &(file, new)))
     }
 
     pub fn is_fit(&self, job: &Job, host: &str) -> bool {
-        self.fitness.get(&job.file).is_none_or(|fitness| !fitness.has_refused(host))
+        self.fitness.get(job.file).is_none_or(|fitness| !fitness.has_refused(host))
     }
 
     /// The hosts on which a job keeps failing. A sick host fails fast, and so always has room for the next attempt.

@@ -79,7 +79,7 @@ async fn a_new_leader_waits_for_a_host_that_has_run_an_episode_however_long_it_i
         let mut agent = FakeAgent::join(leader, "new");
         submit(leader, BATCH, &[PLAIN], None).await;
         let id = agent.launch().await;
-        until(|| leader.farm().queue_mut(BATCH).unwrap().fitness.contains_key(&0)).await;
+        until(|| leader.farm().queue_mut(BATCH).unwrap().fitness.of(0).is_proven("new")).await;
         Hosts::of(leader).drain("new", true).unwrap();
         agent.end(id, Record::failed(Cause::HostFault, "its host is going down"));
     };
@@ -207,7 +207,7 @@ async fn an_episode_that_only_one_host_can_lead_does_not_wait_for_a_full_host_be
         submit(leader, BATCH, &[SPREAD], None).await;
         for host in ["a", "b"] {
             let mut farm = leader.farm();
-            let fitness = farm.queue_mut(BATCH).unwrap().fitness.entry(0).or_default();
+            let fitness = farm.queue_mut(BATCH).unwrap().fitness.of(0);
             fitness.note_refusal(&[host.to_owned(), "c".to_owned()], host);
         }
         for host in ["b", "c"] {
@@ -285,4 +285,29 @@ async fn a_start_whose_link_is_lost_goes_on_and_costs_no_attempt() {
         };
         assert_eq!(placing(&Stores::new(), work).await.attempts, 1);
     }
+}
+
+#[tokio::test]
+async fn each_host_is_asked_once_for_a_program_that_many_episodes_lack() {
+    const HOSTS: usize = 12;
+    const FILES: usize = 10;
+    let work = async |leader: &Arc<Leader>| {
+        let mut agents = Vec::from_iter(('a'..).take(HOSTS).map(|name| FakeAgent::join(leader, &name.to_string())));
+        let texts = Vec::from_iter((0..FILES).map(|nth| PLAIN.replace("'true'", &format!("'missing', '{nth}'"))));
+        submit(leader, BATCH, &Vec::from_iter(texts.iter().map(String::as_str)), None).await;
+        let tries = std::cell::Cell::new(0);
+        let refusal = |_| {
+            tries.update(|tries| tries + 1);
+            Some(ErrorKind::BadInput.because("no such program"))
+        };
+        while leader.farm().batches[BATCH].record.ended_at_s.is_none() {
+            agents.iter_mut().for_each(|agent| _ = agent.serve(refusal));
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        assert_eq!(reports(leader).await.iter().filter(|report| report.bad_input).count(), FILES);
+        tries.get()
+    };
+    // An episode may have been placed before a refusal was known, and its last try gives it its verdict.
+    let tries = placing(&Stores::new(), work).await;
+    assert!((HOSTS..=HOSTS + 2 * FILES).contains(&tries), "{tries}");
 }
