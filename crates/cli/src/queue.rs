@@ -16,6 +16,12 @@ pub enum Command {
     /// List the farm's batches, or show one
     Batches {
         batch: Option<String>,
+        /// List only those that were submitted after this one
+        #[arg(long, value_name = "BATCH", conflicts_with = "batch")]
+        after: Option<String>,
+        /// List only the oldest N
+        #[arg(long, value_name = "N", conflicts_with = "batch")]
+        limit: Option<usize>,
         #[command(flatten)]
         farm: Connection,
     },
@@ -53,8 +59,10 @@ pub enum Command {
 impl Command {
     pub async fn run(self, printer: Printer) -> Result<Exit> {
         match self {
-            Self::Batches { batch: None, farm } => print_batches(printer, &farm.client()?.batches().await?),
-            Self::Batches { batch: Some(id), farm } => print_batches(printer, &[farm.client()?.batch(&id).await?]),
+            Self::Batches { batch: None, after, limit, farm } => {
+                print_batches(printer, &farm.client()?.page_of_batches(after.as_deref(), limit).await?)
+            }
+            Self::Batches { batch: Some(id), farm, .. } => print_batches(printer, &[farm.client()?.batch(&id).await?]),
             Self::Cancel { batch, delete, farm } => {
                 let client = farm.client()?;
                 let cancelled = match client.cancel(&batch).await {

@@ -38,7 +38,12 @@ impl Client {
     }
 
     pub async fn batches(&self) -> Result<Vec<Batch>> {
-        self.get(&["batches"]).await
+        self.page_of_batches(None, None).await
+    }
+
+    /// The oldest of those that were submitted after one.
+    pub async fn page_of_batches(&self, after: Option<&str>, limit: Option<usize>) -> Result<Vec<Batch>> {
+        self.ask(|| self.request(Method::GET, &["batches"]).query(&[("after", after)]).query(&[("limit", limit)])).await
     }
 
     pub async fn batch(&self, id: &str) -> Result<Batch> {

@@ -187,6 +187,7 @@ impl<'a> Sweeper<'a> {
         let leader = self.leader;
         // It is not found if a caller has removed it already.
         let _ = Batches::of(leader).hide(id);
+        leader.journal.durable().await?;
         let found = leader.farm().batches.get(id).map(|batch| (batch.kept(), batch.folder(id), batch.storing.clone()));
         let Some((kept, folder, storing)) = found else { return Ok(()) };
         storing.close();

@@ -1,6 +1,6 @@
 //! Batches and their verdicts.
 
-use super::{Failure, JSON_LINES, Leading, Reply, leader_changed, spool::spooled, streamed};
+use super::{Committed, Failure, JSON_LINES, Leading, Reply, leader_changed, spool::spooled, streamed};
 use crate::farm::{Batches, Leader, Searches, Verdicts};
 use axum::{
     Extension, Json,
@@ -42,10 +42,26 @@ struct BatchPath {
     id: String,
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+struct Page {
+    /// Only those that were submitted after the batch with this id.
+    after: Option<String>,
+    /// At most this many.
+    limit: Option<usize>,
+}
+
 /// List the batches, oldest first
-#[utoipa::path(get, path = "/v1/batches", responses((status = 200, body = Vec<Batch>), Failure))]
-async fn list_batches(Extension(leader): Leading) -> Json<Vec<Batch>> {
-    Json(Batches::of(&leader).list())
+#[utoipa::path(get, path = "/v1/batches", params(Page), responses((status = 200, body = Vec<Batch>), Failure))]
+async fn list_batches(
+    Extension(leader): Leading,
+    Query(page): Query<Page>,
+) -> Reply<(Extension<Committed>, Json<Vec<Batch>>)> {
+    Ok((
+        Extension(Committed),
+        Json(Batches::of(&leader).list(page.after.as_deref(), page.limit.unwrap_or(usize::MAX))?),
+    ))
 }
 
 /// Queue a batch
@@ -66,9 +82,12 @@ async fn submit_batch(
 
 /// A batch's progress
 #[utoipa::path(get, path = "/v1/batches/{id}", params(BatchPath), responses((status = 200, body = Batch), Failure))]
-async fn get_batch(Extension(leader): Leading, Path(path): Path<BatchPath>) -> Reply<Json<Batch>> {
+async fn get_batch(
+    Extension(leader): Leading,
+    Path(path): Path<BatchPath>,
+) -> Reply<(Extension<Committed>, Json<Batch>)> {
     Batches::of(&leader).complete(&path.id).await?;
-    Ok(Json(Batches::of(&leader).describe(&path.id)?))
+    Ok((Extension(Committed), Json(Batches::of(&leader).describe_committed(&path.id)?)))
 }
 
 /// Cancel a batch and delete its results

@@ -1,7 +1,7 @@
 //! Starting and steering clusters.
 
 use super::{
-    Failure, Leading, Reply,
+    Committed, Failure, Leading, Reply,
     spool::{large_json, spool, spooled_json},
 };
 use crate::farm::{Inspector, Steering};
@@ -9,7 +9,7 @@ use axum::{
     Extension, Json,
     extract::{FromRequestParts, Path},
     http::{Method, request::Parts},
-    response::Response,
+    response::{IntoResponse, Response},
 };
 use futures_util::TryStreamExt;
 use lockstep_api::{
@@ -106,7 +106,9 @@ async fn list_clusters(Extension(leader): Leading) -> Reply<Response> {
 /// A cluster's status, with all its members at one reading
 #[utoipa::path(get, path = "/v1/clusters/{id}", params(Id), responses((status = 200, body = Cluster), Failure))]
 async fn get_cluster(Extension(leader): Leading, Id(id): Id) -> Reply<Response> {
-    large_json(Inspector::of(&leader).status(id).await?).await
+    let status = Inspector::of(&leader).status(id).await?;
+    let committed = Inspector::of(&leader).is_committed(id).then_some(Extension(Committed));
+    Ok((committed, large_json(status).await?).into_response())
 }
 
 /// End a cluster and delete its output

@@ -195,10 +195,16 @@ async fn lead_or_follow(
     }
 }
 
+/// Marks a reply that shows only what is in the store already.
+#[derive(Clone)]
+struct Committed;
+
 /// Holds a reply back until all that it may have shown is in the store, so that no later leader can take it back.
 async fn once_durable(Extension(leader): Leading, request: Request, next: Next) -> Reply<Response> {
     let response = next.run(request).await;
-    leader.journal.durable().await?;
+    if response.extensions().get::<Committed>().is_none() {
+        leader.journal.durable().await?;
+    }
     Ok(response)
 }
 

@@ -113,7 +113,9 @@ impl Batches<'_> {
             Some(first) => self.leader.retire(farm, cluster, vec![first]),
             None => self.leader.discard(farm, cluster, Vec::new()),
         }
-        kept.chain(forgotten).for_each(|write| self.leader.journal.write([write]));
+        kept.for_each(|write| self.leader.journal.write([write]));
+        farm.batches.get_mut(id).into_iter().for_each(|batch| self.note_written(batch));
+        forgotten.into_iter().for_each(|write| self.leader.journal.write([write]));
         self.end_if_over(farm, id);
     }
 

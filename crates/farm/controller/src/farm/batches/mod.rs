@@ -15,11 +15,15 @@ use super::{
     batches::verdicts::Verdicts,
     leader::Leader,
     orders::Subject,
-    state::{CANCELLED, Cluster, Farm, Life, Origin, Replica, loss_folder, proven_folder, recording_folder},
+    state::{
+        Batch, CANCELLED, Cluster, Farm, Life, Origin, Replica, loss_folder, proven_folder, recording_folder,
+        unknown_batch,
+    },
 };
 use crate::{source::Slot, store::Write};
+use futures_util::FutureExt;
 use lockstep_api::{self as api, BatchState, ClusterId, Result};
-use std::{sync::Arc, time::Duration};
+use std::{cmp::Reverse, collections::BinaryHeap, sync::Arc, time::Duration};
 
 /// How long the reply to a cancellation waits for the output so far. A host that is silent takes longer.
 const CANCEL_PATIENCE: Duration = Duration::from_secs(5);
@@ -39,12 +43,32 @@ impl<'a> Batches<'a> {
         Ok(self.leader.farm().batch(id)?.describe(id))
     }
 
-    /// Oldest first.
-    pub fn list(self) -> Vec<api::Batch> {
+    /// It need not wait for the store.
+    pub fn describe_committed(self, id: &str) -> Result<api::Batch> {
+        self.leader
+            .farm()
+            .batches
+            .get(id)
+            .and_then(|batch| batch.describe_committed(id))
+            .ok_or_else(|| unknown_batch(id))
+    }
+
+    /// The oldest of those that were submitted after one, as they are committed.
+    pub fn list(self, after: Option<&str>, limit: usize) -> Result<Vec<api::Batch>> {
         let farm = self.leader.farm();
-        let mut batches: Vec<_> = farm.batches.iter().filter(|(_, batch)| !batch.record.removed).collect();
-        batches.sort_by_key(|(_, batch)| batch.record.submitted_at_ns);
-        batches.into_iter().map(|(id, batch)| batch.describe(id)).collect()
+        let place =
+            |id| farm.batches.get(id).map(|batch| (batch.record.submitted_at_ns, id)).ok_or_else(|| unknown_batch(id));
+        let after = after.map(place).transpose()?;
+        let places = farm.batches.iter().map(|(id, batch)| (batch.record.submitted_at_ns, id.as_str()));
+        let mut later = BinaryHeap::from_iter(places.filter(|place| Some(*place) > after).map(Reverse));
+        let batches =
+            std::iter::from_fn(|| later.pop()).filter_map(|Reverse((_, id))| farm.batches[id].describe_committed(id));
+        Ok(batches.take(limit).collect())
+    }
+
+    /// Comes after the writes of the changes that a batch has staged.
+    fn note_written(self, batch: &mut Batch) {
+        batch.uncommitted.await_commit(self.leader.journal.durable().shared());
     }
 
     /// Drops what is queued, and has what is running hand in its output so far.
@@ -52,8 +76,10 @@ impl<'a> Batches<'a> {
         self.leader.obey(Subject::Batch(id.to_owned()), || {
             let farm = &mut *self.leader.farm();
             if let Some(batch) = farm.batches.get_mut(id).filter(|batch| batch.record.state == BatchState::Running) {
+                batch.stage_change(id);
                 batch.record.state = BatchState::Cancelled;
                 self.leader.journal.write([batch.save(id)]);
+                self.note_written(batch);
                 self.end_if_over(farm, id);
             }
         })?;
@@ -71,8 +97,10 @@ impl<'a> Batches<'a> {
         farm.batch(id)?;
         self.end(farm, id, BatchState::Cancelled);
         if let Some(batch) = farm.batches.get_mut(id) {
+            batch.stage_change(id);
             batch.record.removed = true;
             self.leader.journal.write([batch.save(id)]);
+            self.note_written(batch);
         }
         self.leader.sweep.notify_one();
         Ok(())
@@ -115,6 +143,7 @@ impl<'a> Batches<'a> {
         }
         farm.clusters_of(id).into_iter().for_each(|cluster| self.leader.discard(farm, cluster, Vec::new()));
         let Some(batch) = farm.batches.get_mut(id).filter(|batch| batch.record.ended_at_s.is_none()) else { return };
+        batch.stage_change(id);
         (batch.queue, batch.record.state, batch.record.ended_at_s) = (None, state, Some(super::date().as_secs()));
         batch.progress.send_replace(());
         self.leader.journal.write([
@@ -123,6 +152,7 @@ impl<'a> Batches<'a> {
             Write::delete_under(&recording_folder(id)),
             Write::delete_under(&proven_folder(id)),
         ]);
+        self.note_written(batch);
         self.leader.packing.notify_one();
     }
 }

@@ -5,7 +5,7 @@ use crate::{
     farm::{
         leader::date,
         orders::Subject,
-        state::{Batch, BatchRecord},
+        state::{Batch, BatchRecord, Change},
     },
     source::{self, Rank},
 };
@@ -74,7 +74,11 @@ impl Batches<'_> {
         let farm = &mut *self.leader.farm();
         batch.queue.iter_mut().for_each(|queue| queue.served = farm.agenda.served.advance());
         match farm.batches.entry(id.to_owned()) {
-            Entry::Vacant(new) => self.leader.journal.write([new.insert(batch).save(id)]),
+            Entry::Vacant(new) => {
+                batch.uncommitted.stage(Change::Submitted);
+                self.leader.journal.write([batch.save(id)]);
+                self.note_written(new.insert(batch));
+            }
             Entry::Occupied(old) if old.get().record.removed => {
                 return Err(ErrorKind::Unavailable.because(format!("an earlier batch {id} is still being deleted")));
             }

@@ -234,7 +234,7 @@ impl Leader {
         Ok(())
     }
 
-    pub(super) fn keep_ending(self: &Arc<Self>, farm: &mut Farm, id: ClusterId, ending: &Ending) {
+    pub(in crate::farm) fn keep_ending(self: &Arc<Self>, farm: &mut Farm, id: ClusterId, ending: &Ending) {
         match farm.clusters.get(&id).map(|cluster| cluster.origin.clone()) {
             None => return,
             Some(_) if farm.clusters[&id].life == Life::Wanted => self.retire(farm, id, Vec::new()),

@@ -1,7 +1,10 @@
 //! What callers read of a cluster.
 
 use super::launch::unexpected;
-use crate::farm::{leader::Leader, state::STATUS_RETRY_GAP};
+use crate::farm::{
+    leader::Leader,
+    state::{STATUS_RETRY_GAP, has_landed},
+};
 use futures_util::{
     Stream, StreamExt, TryStreamExt,
     future::{self, try_join_all},
@@ -45,6 +48,14 @@ impl<'a> Inspector<'a> {
     /// How many parts a cluster has, if it is on hosts.
     pub fn parts(self, id: ClusterId) -> Option<usize> {
         self.leader.farm().clusters.get(&id).map(|cluster| cluster.parts.len())
+    }
+
+    /// Whether the store has all that it will of a cluster while that is on its hosts. Only a caller's has its readings stored.
+    pub fn is_committed(self, id: ClusterId) -> bool {
+        let farm = self.leader.farm();
+        farm.clusters
+            .get(&id)
+            .is_some_and(|cluster| cluster.batch().is_some() && cluster.recorded.as_ref().is_some_and(has_landed))
     }
 
     /// What is cancelled when a cluster leaves its hosts, if it is on them.

@@ -3,7 +3,7 @@
 use crate::{
     farm::{
         leader::Leader,
-        state::{Cluster, Farm, Origin, Reached, cluster_key},
+        state::{Change, Cluster, Farm, Origin, Reached, cluster_key},
     },
     store::Write,
 };
@@ -28,6 +28,12 @@ impl Leader {
         let queue = cluster.batch().and_then(|batch| farm.queue_mut(batch));
         if queue.is_none_or(|queue| queue.source.resumes()) {
             drop(self.record(id, &mut cluster));
+        }
+        if let Some(commit) = cluster.recorded.clone().filter(|_| !cluster.is_trunk())
+            && let Some(batch) = cluster.batch().and_then(|batch| farm.batches.get_mut(batch))
+        {
+            batch.uncommitted.stage(Change::Placed);
+            batch.uncommitted.await_commit(commit);
         }
         farm.lease(id, cluster.owner.clone());
         farm.clusters.insert(id, cluster);
@@ -80,13 +86,7 @@ impl Leader {
             open.replicas.retain(|replica| replica.cluster != id);
         }
         self.replan.notify_one();
-        let (leader, durable) = (self.clone(), self.journal.durable());
-        self.spawn(async move {
-            if durable.await.is_ok() {
-                let farm = leader.farm();
-                cluster.parts.iter().for_each(|part| farm.tell(&part.host, ToAgent::Remove(id)));
-            }
-        });
+        cluster.parts.iter().for_each(|part| self.disown(farm, &part.host, id));
     }
 
     /// Has an agent remove a part that the farm does not count, once the decision that led to that is durable.

@@ -4,6 +4,7 @@ use super::{
     fitness::Fitnesses,
     kept::{Stored, kept_folder},
     queue::Queue,
+    uncommitted::{Change, Uncommitted},
     verdict::{CHUNK_VERDICTS, VerdictRecord, verdict_folders, verdict_key},
 };
 use crate::{
@@ -80,6 +81,7 @@ pub struct Batch {
     pub last_verdict: Option<tokio::time::Instant>,
     /// Told of each verdict, and of the end.
     pub progress: watch::Sender<()>,
+    pub uncommitted: Uncommitted,
     /// The writes to its folder that are under way.
     pub storing: TaskTracker,
 }
@@ -132,6 +134,7 @@ impl Batch {
             stored: Default::default(),
             damage: None,
             lacks: None,
+            uncommitted: Uncommitted::default(),
             last_verdict: None,
             progress: watch::Sender::default(),
             storing: TaskTracker::new(),
@@ -199,6 +202,16 @@ impl Batch {
         folders.map(|folder| Write::delete_under(&folder)).chain([Write::Delete(batch_key(id))]).collect()
     }
 
+    /// Comes before it is cancelled, ended or removed.
+    pub fn stage_change(&mut self, id: &str) {
+        self.uncommitted.stage(Change::From(Box::new(self.describe(id))));
+    }
+
+    /// As the store has it just now, if that has it.
+    pub fn describe_committed(&self, id: &str) -> Option<api::Batch> {
+        self.uncommitted.undo((!self.record.removed).then(|| self.describe(id)))
+    }
+
     pub fn describe(&self, id: &str) -> api::Batch {
         let count = |outcome| self.record.outcomes.get(&outcome).copied().unwrap_or(0);
         let lack = self.running_queue().and(self.lacks.as_deref()).map(missing_upload);
@@ -235,6 +248,7 @@ impl Batch {
     pub fn append(&mut self, id: &str, verdict: &VerdictRecord) -> Write {
         let write = Write::put(verdict_key(id, self.kept()), verdict);
         self.count(verdict);
+        self.uncommitted.stage(Change::Verdict(verdict.outcome));
         self.last_verdict = Some(tokio::time::Instant::now());
         self.progress.send_replace(());
         write

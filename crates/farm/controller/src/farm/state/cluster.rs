@@ -1,10 +1,9 @@
 //! A cluster that is on hosts, from its launch to its ending.
 
-use super::{loss::Loss, moves::Moves, reached::Reached, shared_read::SharedRead};
+use super::{loss::Loss, moves::Moves, reached::Reached, shared_read::SharedRead, uncommitted::Commit};
 use crate::source::Slot;
-use futures_util::future::{BoxFuture, Shared};
 use lockstep_api::{
-    ClusterId, Error, ErrorKind, Owner, Result,
+    ClusterId, Error, ErrorKind, Owner,
     link::{PartLoad, PartState},
 };
 use lockstep_episode::Episode;
@@ -94,7 +93,7 @@ pub struct Cluster {
     /// What its record says that it has reached.
     pub saved: Reached,
     /// Ready once the store knows of it. A search's cluster is recorded only if it has results to store.
-    pub recorded: Option<Shared<BoxFuture<'static, Result<()>>>>,
+    pub recorded: Option<Commit>,
     /// The writes of its results that are under way.
     pub storing: TaskTracker,
     pub life: Life,

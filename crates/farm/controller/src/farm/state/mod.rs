@@ -25,6 +25,7 @@ mod status;
 mod table;
 mod tracked;
 mod trunk;
+mod uncommitted;
 mod verdict;
 mod warmth;
 
@@ -52,5 +53,6 @@ pub use replica::{Activity, Recording, Replica};
 pub use shared_read::STATUS_RETRY_GAP;
 #[cfg(test)]
 pub use tracked::USES;
+pub use uncommitted::{Change, has_landed};
 pub use verdict::{CHUNK_VERDICTS, VerdictRecord, by_chunk, chunk_key, verdict_folders, verdict_keys};
 pub use warmth::kin;
