@@ -55,8 +55,9 @@ struct Explanation<'a> {
     warps: u64,
     pause_us: Pauses,
     declined: Declined,
-    /// The costliest first.
+    /// In these two, the costliest come first.
     members: Vec<MemberCost<'a>>,
+    processes: Vec<ProcessCost<'a>>,
     /// The most frequent first.
     timers: Vec<TimerCost<'a>>,
     slack: Vec<SlackGain>,
@@ -72,6 +73,14 @@ struct MemberCost<'a> {
     warps: u64,
     packets_sent: u64,
     flushes: u64,
+}
+
+/// A member's processes of one name.
+#[derive(Serialize)]
+struct ProcessCost<'a> {
+    member: &'a str,
+    process: &'a str,
+    cost_ns: u64,
 }
 
 /// A thread or a part of the guest kernel, and the idle spells that its timers ended.
@@ -160,6 +169,9 @@ impl<'a> Explanation<'a> {
             packets_sent: member.packets_sent,
             flushes: member.flushes,
         });
+        let processes = record.members.iter().flat_map(|member| {
+            member.processes_ns.iter().map(|(process, &cost_ns)| ProcessCost { member: &member.name, process, cost_ns })
+        });
         let timers = record.members.iter().flat_map(|member| {
             member.wakeups.iter().map(|(owner, wakeups)| TimerCost {
                 member: &member.name,
@@ -186,6 +198,7 @@ impl<'a> Explanation<'a> {
             pause_us: (&record.pauses).into(),
             declined: record.declined,
             members: members.sorted_by_key(|member| Reverse(member.cost_ns)).collect(),
+            processes: processes.filter(|it| it.cost_ns > 0).sorted_by_key(|it| Reverse(it.cost_ns)).collect(),
             timers: timers.sorted_by_key(|timer| Reverse((timer.wakeups, timer.busy_ns))).collect(),
             slack: SLACKS_NS.map(|slack_ns| SlackGain::estimate(record, slack_ns)).into(),
         }
@@ -251,10 +264,17 @@ impl<'a> Explanation<'a> {
             "MEMBER\tBUSY\tCOST\tSHARE\tTURNS\tWARPS ENDED\tPACKETS\tFLUSHES",
             members,
         )?;
+        let processes = self.processes.iter().map(|&ProcessCost { member, process, cost_ns }| {
+            format!("{member}\t{}\t{}\t{:.0}%", cell(process), nanoseconds(cost_ns), percent(cost_ns, all_ns))
+        });
+        // Older results do not have them.
+        if !self.processes.is_empty() {
+            section(out, "Processes, by the real time that they used", "MEMBER\tPROCESS\tCOST\tSHARE", processes)?;
+        }
         let timers = self.timers.iter().map(|timer| {
             let every = self.cluster_ns.checked_div(timer.wakeups).map_or("-".to_owned(), nanoseconds);
             let busy = nanoseconds(timer.busy_ns);
-            let owner = harmless(timer.owner).replace('\t', " ");
+            let owner = cell(timer.owner);
             format!("{}\t{owner}\t{}\t{every}\t{busy}", timer.member, HumanCount(timer.wakeups))
         });
         section(
@@ -285,6 +305,11 @@ impl<'a> Explanation<'a> {
         });
         section(out, "What slack would gain, roughly", "WITH\tWARPS\tREAL TIME SAVED", gains)
     }
+}
+
+/// A name that a guest chose, as a table can show it.
+fn cell(name: &str) -> String {
+    harmless(name).replace('\t', " ")
 }
 
 fn percent(part: u64, whole: u64) -> f64 {

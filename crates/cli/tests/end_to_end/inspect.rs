@@ -74,3 +74,30 @@ fn tshark_reads_one_capture_of_all_hosts_in_cluster_time() {
     let packets: Vec<_> = packets.map(|(at, from)| (at.parse::<f64>().unwrap() as u64 / 100, from)).collect();
     assert_eq!(packets, [(1, "10.0.0.1"), (2, "10.0.0.2")], "{text}");
 }
+
+#[test]
+fn explain_names_the_process_that_used_the_real_time_whatever_its_threads_are_called() {
+    let scratch = Scratch::new();
+    let episode = r#"
+        [[member]]
+        name = 'calm'
+        command = ['sleep', '60']
+        [[member]]
+        name = 'stormy'
+        verdict = true
+        command = ['python3', '-c', '''
+import ctypes, threading
+def work(nth):
+    ctypes.CDLL(None).prctl(15, b"worker-%d" % nth)
+    sum(range(100_000))
+for nth in range(300):
+    thread = threading.Thread(target=work, args=[nth])
+    thread.start()
+    thread.join()''']"#;
+    scratch.run(episode, &[]).ok();
+    let explained = scratch.lockstep(&["explain", "out/episode", "--json"]).json();
+    let (top, cost) = (&explained["processes"][0], |it: &serde_json::Value| it["cost_ns"].as_f64().unwrap());
+    assert!(top["member"] == "stormy" && top["process"] == "python3", "{explained}");
+    assert!(cost(top) > 0.8 * explained["processes"].as_array().unwrap().iter().map(cost).sum::<f64>(), "{explained}");
+    assert!(scratch.lockstep(&["explain", "out/episode"]).ok().contains("PROCESS"));
+}

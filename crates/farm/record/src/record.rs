@@ -200,6 +200,9 @@ pub struct MemberRecord {
     pub missing_files: Vec<MissingFile>,
     /// By the thread or kernel part that owns the timers.
     pub wakeups: BTreeMap<String, Wakeups>,
+    /// The host's CPU time that the processes of each name have used, with the kernel's work for them.
+    #[serde(default)]
+    pub processes_ns: BTreeMap<String, u64>,
     /// Set at the end, if the episode asks for signs.
     #[serde(default)]
     pub signs: Option<Signs>,

@@ -204,6 +204,7 @@ pub enum FromGuest<'a> {
     /// How often this owner's timers ended an idle spell, since the last such message.
     /// Sent now and then, and at power-off.
     Wakeups {
+        process: &'a str,
         owner: &'a str,
         count: u64,
         busy_ns: u64,

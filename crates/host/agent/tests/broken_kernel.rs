@@ -140,7 +140,7 @@ async fn no_scribble_breaks_the_agent_or_moves_the_clock_past_its_limit() {
         FromGuest::MissingFile { at_ns: 0, path: "/proc/file", process: "app" },
         FromGuest::Signalled { any: true },
         FromGuest::Trace { at_ns: NEVER, line: "line" },
-        FromGuest::Wakeups { owner: "owner", count: u64::MAX, busy_ns: u64::MAX },
+        FromGuest::Wakeups { process: "process", owner: "owner", count: u64::MAX, busy_ns: u64::MAX },
         FromGuest::ChannelFile { channel: 1, path: b"../path" },
         FromGuest::ChannelOutput { channel: 1, stream, bytes: b"bytes" },
         FromGuest::Credit { channel: 1, bytes: u32::MAX },

@@ -84,10 +84,12 @@ fn end_all_processes() {
 }
 
 pub(super) fn report_wakeups() {
-    for (owner, account) in sched::accounts().iter() {
-        let (count, busy_ns) = (account.wakeups.take(), account.used_ns.take());
-        if count + busy_ns > 0 {
-            outbox::send(&FromGuest::Wakeups { owner, count, busy_ns });
+    for (process, threads) in sched::accounts().iter() {
+        for (owner, account) in threads {
+            let (count, busy_ns) = (account.wakeups.take(), account.used_ns.take());
+            if count + busy_ns > 0 {
+                outbox::send(&FromGuest::Wakeups { process, owner, count, busy_ns });
+            }
         }
     }
 }

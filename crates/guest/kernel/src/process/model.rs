@@ -315,7 +315,7 @@ impl Thread {
         thread.process.threads.borrow_mut().push(thread.clone());
         // Many runtimes never name their threads. Counting live ones tells them apart, and churn makes no new names.
         if let number @ 2.. = thread.process.threads.borrow().len() {
-            thread.task.set_name(&alloc::format!("{} thread {number}", String::from_utf8_lossy(&from.name)));
+            thread.name_account(&alloc::format!("{} thread {number}", String::from_utf8_lossy(&from.name)));
         }
         numbers.set_thread(Some(thread.clone()));
         thread.update_hold();
@@ -385,8 +385,13 @@ impl Thread {
 
     pub fn set_name(&self, name: &[u8]) {
         let name = &name[..name.len().min(MAX_NAME_BYTES)];
-        self.task.set_name(&String::from_utf8_lossy(name));
         self.name.replace(name.to_vec());
+        self.name_account(&String::from_utf8_lossy(name));
+    }
+
+    fn name_account(&self, name: &str) {
+        let process = self.process.leader().map_or_else(|| self.name(), |leader| leader.name());
+        self.task.set_names(&String::from_utf8_lossy(&process), name);
     }
 
     /// Takes the leader's place, as a thread that execs does.

@@ -2,8 +2,9 @@
 
 use crate::prelude::*;
 
-/// Names past this many share one account.
-const MAX_ACCOUNTS: usize = 256;
+/// Processes with further names share their accounts, and so do the threads of one name of process.
+const MAX_PROCESSES: usize = 256;
+const MAX_THREADS: usize = 64;
 
 #[derive(Default)]
 pub struct Account {
@@ -13,7 +14,10 @@ pub struct Account {
     pub used_ns: Cell<u64>,
 }
 
-static ACCOUNTS: Global<RefCell<BTreeMap<String, Rc<Account>>>> = Global::new(RefCell::new(BTreeMap::new()));
+/// By the names of the process and of the thread.
+type Accounts = BTreeMap<String, BTreeMap<String, Rc<Account>>>;
+
+static ACCOUNTS: Global<RefCell<Accounts>> = Global::new(RefCell::new(BTreeMap::new()));
 
 /// CPU time that is in no account yet.
 static UNBLAMED_NS: Global<Cell<u64>> = Global::new(Cell::new(0));
@@ -31,12 +35,15 @@ impl Account {
     }
 }
 
-pub(super) fn named(name: &str) -> Rc<Account> {
-    let mut accounts = ACCOUNTS.borrow_mut();
-    let name = if accounts.len() < MAX_ACCOUNTS || accounts.contains_key(name) { name } else { "others" };
-    accounts.entry(name.to_owned()).or_default().clone()
+fn entry<'a, T: Default>(all: &'a mut BTreeMap<String, T>, name: &str, most: usize) -> &'a mut T {
+    let name = if all.len() < most || all.contains_key(name) { name } else { "others" };
+    all.entry(name.to_owned()).or_default()
 }
 
-pub fn accounts() -> core::cell::Ref<'static, BTreeMap<String, Rc<Account>>> {
+pub(super) fn named(process: &str, thread: &str) -> Rc<Account> {
+    entry(entry(&mut ACCOUNTS.borrow_mut(), process, MAX_PROCESSES), thread, MAX_THREADS).clone()
+}
+
+pub fn accounts() -> core::cell::Ref<'static, Accounts> {
     ACCOUNTS.borrow()
 }

@@ -95,7 +95,7 @@ pub fn spawn(kind: TaskKind, body: impl FnOnce() + 'static) -> Rc<Task> {
             timeout: Timer::new(move || task.upgrade().iter().for_each(Task::wake)),
             space: RefCell::new(None),
             owner: RefCell::new(None),
-            account: RefCell::new(account::named("kernel")),
+            account: RefCell::new(account::named("kernel", "kernel")),
             tab: RefCell::new(None),
             set_aside: Cell::default(),
             timer_step: Cell::new(None),
@@ -234,9 +234,9 @@ impl Task {
         self.owner.replace(Some(owner));
     }
 
-    /// The name under which `lockstep explain` lists the task's wake-ups and CPU time.
-    pub fn set_name(&self, name: &str) {
-        self.account.replace(account::named(name));
+    /// The names under which `lockstep explain` lists the task's wake-ups and CPU time.
+    pub fn set_names(&self, process: &str, thread: &str) {
+        self.account.replace(account::named(process, thread));
     }
 
     /// The cluster time for which it has had a CPU, and its work that idle time has paid for.

@@ -116,7 +116,9 @@ impl Books {
                 );
             }
             FromGuest::Notice { at_ns, text } => member.add_notice(at_ns, text),
-            FromGuest::Wakeups { owner, count, busy_ns } => {
+            FromGuest::Wakeups { process, owner, count, busy_ns } => {
+                let used_ns = validate::entry(&mut member.record.processes_ns, process);
+                *used_ns = used_ns.saturating_add(busy_ns);
                 let sums = validate::entry(&mut member.record.wakeups, owner);
                 (sums.count, sums.busy_ns) = (sums.count.saturating_add(count), sums.busy_ns.saturating_add(busy_ns));
             }

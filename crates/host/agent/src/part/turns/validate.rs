@@ -30,12 +30,11 @@ pub fn next_message<'a>(outbox: &mut &'a [u8], turn_ns: &RangeInclusive<u64>) ->
         | FromGuest::NotReplayable { why: text, .. }
         | FromGuest::Astray { why: text }
         | FromGuest::Trace { line: text, .. }
-        | FromGuest::Wakeups { owner: text, .. }
         | FromGuest::Closed { result: Err(text), .. }
         | FromGuest::Panic { text } => (text.len(), MAX_TEXT_BYTES),
-        FromGuest::Unsupported { call: text, process } | FromGuest::MissingFile { path: text, process, .. } => {
-            (text.len().max(process.len()), MAX_TEXT_BYTES)
-        }
+        FromGuest::Unsupported { call: text, process }
+        | FromGuest::MissingFile { path: text, process, .. }
+        | FromGuest::Wakeups { owner: text, process, .. } => (text.len().max(process.len()), MAX_TEXT_BYTES),
         FromGuest::Scanned { ref found, .. } => (found.count(), lockstep_elf::telltale::MOST),
         _ => (0, 0),
     };
