@@ -104,6 +104,7 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [What a leader leaves half done](unfinished-work.md)
 - [Keeping ten million verdicts, and never deleting a confirmed one](verdict-storage.md)
 - [Moving a gigabyte once](uploads.md)
+- [Taking results' bytes off the leader](result-routes.md)
 - [What only 60 machines showed](sixty-machines.md)
 - [When etcd forgets](forgetful-etcd.md)
 - [Telling a new farm from a missing store](farm-identity.md)

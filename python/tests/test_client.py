@@ -568,3 +568,12 @@ def test_a_forward_that_is_refused_says_why(cluster: Cluster) -> None:
     with pytest.raises(LockstepError, match="no member `nobody`") as refused, cluster.forward("nobody", 7):
         pass
     assert refused.value.kind == "bad_input"
+
+
+def test_a_batch_can_keep_less_of_its_passes(lockstep_farm: Farm, tmp_path: Path) -> None:
+    files = [tmp_path / f"{name}.toml" for name in ("true", "false")]
+    for file in files:
+        file.write_text(f"member = [{{ name = 'm', verdict = true, command = ['{file.stem}'] }}]")
+    reports = lockstep_farm.run(*files, out=tmp_path / "out", keep_passes="output")
+    kept = {it.outcome: [(at / name).exists() for name in ("m.stdout", "recording")] for at, it in reports.items()}
+    assert kept == {"pass": [True, False], "fail": [True, True]}

@@ -55,7 +55,16 @@ async fn submit(client: &Client, flags: &Flags) -> Result<()> {
         let member = Member { verdict: true, ..Member::new("m", ["test", &nth.to_string()]) };
         let (episodes, repeat) = (vec![Episode::new("e", vec![member])], f64::from(flags.episodes / nth) / shares);
         let (repeat, jobs, search, retry) = (repeat.ceil() as u32, None, None, None);
-        let submission = Submission { episodes, repeat, jobs, fresh: false, keep_warps: false, search, retry };
+        let submission = Submission {
+            episodes,
+            repeat,
+            jobs,
+            fresh: false,
+            keep_warps: false,
+            keep_passes: <_>::default(),
+            search,
+            retry,
+        };
         client.submit(&format!("b{nth}"), &submission).await.map(drop)
     };
     Ok(stream::iter(1..=flags.batches).map(one).buffer_unordered(64).try_collect().await?)

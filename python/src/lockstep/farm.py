@@ -12,7 +12,7 @@ from typing import Literal, Self
 from .cluster import Cluster, nanoseconds
 from .connection import Connection, background, ending_with, program
 from .errors import ClusterEnded, LockstepError
-from .models import Host, Retry, Search, Status
+from .models import Host, Report, Retry, Search, Status
 
 
 class Farm:
@@ -63,6 +63,21 @@ class Farm:
         limit = None if real_limit is None else f"{nanoseconds(real_limit)}ns"
         flags = _flags(vars, seed=seed, date=date, computing=computing, real_limit=limit)
         return self._start("start", episode, until, spread, keep, *flags)
+
+    def run(
+        self,
+        *episodes: str | os.PathLike[str],
+        out: str | os.PathLike[str],
+        repeat: int | None = None,
+        keep_passes: Literal["all", "output", "report"] = "all",
+        seed: int | None = None,
+        vars: Mapping[str, object] | None = None,
+    ) -> dict[Path, Report]:
+        """Runs episode files, or folders of them, as one batch. It gives each report by its folder in ``out``."""
+        flags = _flags(vars, out=os.fspath(out), repeat=repeat, keep_passes=keep_passes, seed=seed)
+        paths = [os.fspath(episode) for episode in episodes]
+        printed = self._connection.run("run", "--json", *flags, "--", *paths, strict=True)
+        return {Path(said["folder"]): Report.model_validate(said) for said in map(json.loads, printed.splitlines())}
 
     def search(
         self,

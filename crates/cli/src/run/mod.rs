@@ -31,12 +31,15 @@ use crate::{
     interrupt::Interrupt,
     print::Printer,
 };
-use clap::value_parser;
+use clap::{
+    builder::{PossibleValuesParser, TypedValueParser},
+    value_parser,
+};
 use collect::Collection;
 use destination::Destination;
 use futures_util::TryFutureExt;
 use junit::{Cases, Junit};
-use lockstep_api::Submission;
+use lockstep_api::{KeepPasses, Submission};
 use place::{Place, submit, with_help};
 use std::path::PathBuf;
 
@@ -97,6 +100,11 @@ pub struct Run {
     /// Keep each warp log, as warps.jsonl
     #[arg(long)]
     keep_warps: bool,
+    // `output` stores a fourteenth as much of a passing kubeadm episode. It is not the default, since a pass can then
+    // not be replayed. Use it for large batches on a farm: journal/result-routes.md.
+    /// What the farm stores of an episode that passes: all, its output with no recording, or its report
+    #[arg(long, value_name = "WHAT", default_value = "all", value_parser = keep_passes())]
+    keep_passes: KeepPasses,
     #[command(flatten)]
     place: Place,
     #[command(flatten)]
@@ -118,6 +126,10 @@ pub struct Results {
     /// For episodes that pass, write only report.json
     #[arg(long)]
     brief: bool,
+}
+
+fn keep_passes() -> impl TypedValueParser<Value = KeepPasses> {
+    PossibleValuesParser::new(["all", "output", "report"]).try_map(|word| serde_json::from_value(word.into()))
 }
 
 impl Command {
@@ -190,8 +202,16 @@ impl Run {
         let interrupt = &mut Interrupt::catch()?;
         let (client, temporary) = &self.place.connect(episodes, interrupt).await?;
         let (jobs, keep_warps) = (self.place.jobs, self.keep_warps);
-        let mut submission =
-            Submission { episodes: episodes.clone(), repeat, jobs, fresh, keep_warps, search: None, retry: None };
+        let mut submission = Submission {
+            episodes: episodes.clone(),
+            repeat,
+            jobs,
+            fresh,
+            keep_warps,
+            keep_passes: self.keep_passes,
+            search: None,
+            retry: None,
+        };
         printer.left_out(&interrupt.or(client.upload(&mut submission.episodes).err_into()).await?);
         let batch = submit(client, self.place.batch.as_deref(), &submission, interrupt).await?;
         if self.place.detach {

@@ -98,8 +98,16 @@ impl Replay {
             stream::iter(uploads).buffer_unordered(UPLOADS_AT_ONCE).try_collect::<()>().await
         };
         interrupt.or(upload.err_into()).await?;
-        let submission =
-            Submission { episodes, repeat: 1, jobs: None, fresh: false, keep_warps: false, search: None, retry: None };
+        let submission = Submission {
+            episodes,
+            repeat: 1,
+            jobs: None,
+            fresh: false,
+            keep_warps: false,
+            keep_passes: <_>::default(),
+            search: None,
+            retry: None,
+        };
         let (batch, episodes) = (submit(client, None, &submission, interrupt).await?, &submission.episodes);
         Collection {
             client,

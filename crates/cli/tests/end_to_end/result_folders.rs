@@ -312,3 +312,27 @@ fn a_guest_may_ask_for_a_fault_of_several_pages() {
         .ok();
     assert_eq!(scratch.report("episode")["faults"].as_array().unwrap().len(), 2);
 }
+
+#[test]
+fn a_batch_can_keep_less_of_its_passes_and_of_nothing_else() {
+    use crate::support::nodes::leaver;
+    let scratch = Scratch::new();
+    let branches = |fork_at| format!("fork_at = '{fork_at}'\n{}[[branch]]\nname = 'b'", leaver(fork_at, 10, 0));
+    scratch.write("all/small.toml", leaver("small", 10, 0)).write("all/large.toml", leaver("large", 100_000, 0));
+    scratch.write("all/fails.toml", leaver("fails", 10, 1));
+    scratch.write("all/forked.toml", branches("1us")).write("all/unforked.toml", branches("1m"));
+    for kept in ["all", "output", "report"] {
+        let ran = scratch.lockstep(&["run", "all", "--keep-passes", kept, "--out", kept, "--json"]).exits(1);
+        let reports = Vec::from_iter(ran.stdout.lines().map(|line| line.parse::<serde_json::Value>().unwrap()));
+        assert_eq!((reports.len(), reports.iter().filter(|it| it["outcome"] == "pass").count()), (5, 3));
+        for report in reports {
+            let kept = if report["outcome"] == "pass" { kept } else { "all" };
+            let has = |name| scratch.path(report["folder"].as_str().unwrap()).join(name).exists();
+            let found = ["record.json", "m.stdout", "results/m/left", "recording"].map(has);
+            assert_eq!(found, [true, kept != "report", kept != "report", kept == "all"], "{kept}: {report}");
+            assert_eq!(report["not_replayable"].is_null(), kept == "all", "{report}");
+        }
+    }
+    assert!(scratch.lockstep(&["replay", "output/small"]).exits(2).stderr.contains("recording"));
+    scratch.lockstep(&["replay", "report/fails"]).exits(1);
+}

@@ -26,12 +26,32 @@ pub struct Submission {
     /// Also store each warp log, which can take megabytes.
     #[serde(default)]
     pub keep_warps: bool,
+    #[serde(default, skip_serializing_if = "KeepPasses::is_all")]
+    pub keep_passes: KeepPasses,
     /// Search the one episode, or shrink it. Such a batch has findings and no verdicts.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub search: Option<SearchSettings>,
     /// Goes with the goal `retry`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub retry: Option<RetrySettings>,
+}
+
+/// What is stored of an episode that passes. A cluster that is spread over several hosts keeps all.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum KeepPasses {
+    #[default]
+    All,
+    /// All but what a replay needs.
+    Output,
+    /// Its report and its record.
+    Report,
+}
+
+impl KeepPasses {
+    pub fn is_all(&self) -> bool {
+        *self == Self::All
+    }
 }
 
 impl Submission {

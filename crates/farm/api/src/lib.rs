@@ -22,7 +22,7 @@ pub mod swarm;
 pub mod tls;
 pub mod upload;
 
-pub use batch::{BATCH_STAMP, Batch, BatchState, LostVerdict, Submission, Verdict, VerdictLine};
+pub use batch::{BATCH_STAMP, Batch, BatchState, KeepPasses, LostVerdict, Submission, Verdict, VerdictLine};
 pub use client::{
     ByteStream, Client, IDLE_CONNECTION_LIFE, LIFELINE_HEADER, LOSS_ALLOWED_HEADER, LOST_MEMBERS_HEADER, MOMENT_HEADER,
     Movement, TRY_HEADER, json_lines,

@@ -7,7 +7,7 @@
 //! HTTP request of its own, which the agent makes.
 
 use crate::{
-    ClusterId, ErrorKind, LogQuery, MemberState, Outcome, Record, Result,
+    ClusterId, ErrorKind, KeepPasses, LogQuery, MemberState, Outcome, Record, Result,
     moving::{Fenced, Step},
 };
 use bytes::Bytes;
@@ -277,16 +277,35 @@ pub struct LaunchSpec {
 }
 
 /// What a part hands in when it ends, and its copies too.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Keeping {
-    #[default]
-    Output,
-    OutputAndWarps,
+    Output(KeepPasses),
+    OutputAndWarps(KeepPasses),
     /// The output of a run in which nothing failed waits for [`Request::HandIn`]. A search wants few of those.
     Failures,
 }
 
+impl Default for Keeping {
+    fn default() -> Self {
+        Self::Output(KeepPasses::All)
+    }
+}
+
 impl Keeping {
+    pub fn has_warps(self) -> bool {
+        matches!(self, Self::OutputAndWarps(_))
+    }
+
+    /// How much of its output a part hands in. One of several cannot know that its cluster has passed.
+    pub fn of_output(self, parts: usize, record: &Record) -> KeepPasses {
+        match self {
+            Self::Output(kept) | Self::OutputAndWarps(kept) if parts == 1 && record.outcome == Some(Outcome::Pass) => {
+                kept
+            }
+            _ => KeepPasses::All,
+        }
+    }
+
     /// The parts of a spread cluster may not agree on its outcome, so they withhold nothing.
     pub fn withholds(self, parts: usize, record: &Record) -> bool {
         self == Self::Failures && parts == 1 && matches!(record.outcome, Some(Outcome::Pass | Outcome::Incomplete))

@@ -212,6 +212,7 @@ impl Shared {
             jobs: self.place.jobs,
             fresh: false,
             keep_warps: false,
+            keep_passes: <_>::default(),
             search: Some(search),
             retry,
         };

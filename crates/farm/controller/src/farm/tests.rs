@@ -134,6 +134,7 @@ async fn add_job_of(leader: &Arc<Leader>, episode: Episode, search: Option<Searc
         jobs: None,
         fresh: false,
         keep_warps: false,
+        keep_passes: <_>::default(),
         search,
         retry: None,
     };

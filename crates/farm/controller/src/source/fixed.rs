@@ -210,7 +210,7 @@ mod tests {
                     branches: trunks.iter().map(|&trunk| Branch { name: String::new(), faults: Vec::new(), trunk }).collect(),
                     ..Episode::new("e", vec![Member::new("m", ["true"])])
                 };
-                let new = || Fixed::new(trunks.iter().map(episode).collect(), repeat, 7, 0, Keeping::Output, false);
+                let new = || Fixed::new(trunks.iter().map(episode).collect(), repeat, 7, 0, Keeping::default(), false);
                 let drain = |source: &mut Fixed, first: Option<Job>| -> Vec<_> {
                     let jobs = first.into_iter().chain(std::iter::from_fn(|| source.next()));
                     jobs.flat_map(|job| slots(&job).into_iter().map(move |slot| (slot, job.seed))).collect()

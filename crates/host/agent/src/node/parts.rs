@@ -11,7 +11,7 @@ use super::{
 use crate::{CopySpec, Part, PartSpec, PeerHost, Replay, files, part::Fence, replay::Unfit};
 use futures_util::future::{BoxFuture, Shared};
 use lockstep_api::{
-    Cause, ClusterId, Error, ErrorKind, Outcome, Record, Result,
+    Cause, ClusterId, Error, ErrorKind, KeepPasses, Outcome, Record, Result,
     link::{Agent, Keeping, LEAST_DISK_BYTES, LaunchSpec, PartState, Prefix, ToController, Upload, part_of},
 };
 use lockstep_episode::{Branch, Episode, Programs, Source, Warp};
@@ -62,6 +62,10 @@ pub struct Held {
     pub lineage: Arc<ForkLineage>,
     /// A fork made it.
     pub is_copy: bool,
+    /// It was launched to pause and be forked. If it ends first, that is no pass.
+    is_trunk: bool,
+    /// How much of its output it hands in.
+    pub kept: KeepPasses,
     pub since: Instant,
     /// Why it was ended to free memory.
     pub shed: Option<Cause>,
@@ -90,6 +94,8 @@ impl Held {
             part,
             lineage,
             is_copy: false,
+            is_trunk: false,
+            kept: KeepPasses::All,
             since,
             shed: None,
             turn: None,
@@ -163,6 +169,7 @@ impl Node {
             let held = state.preparing(id)?;
             // The controller alone pauses and resumes a trunk.
             held.turn = (takes_turns && until_ns.is_none()).then(Turn::default);
+            held.is_trunk = until_ns.is_some();
             held.spec = Some(PartSpec {
                 cluster,
                 episode,
@@ -384,10 +391,16 @@ impl Node {
         if lineage.keeping.withholds(lineage.parts, &record) {
             return self.state.lock().report(id, PartState::Ended(record, None));
         }
+        if let Some(held) = self.state.lock().parts.get_mut(&id).filter(|held| !held.is_trunk) {
+            held.kept = lineage.keeping.of_output(lineage.parts, &record);
+            if !held.kept.is_all() {
+                record.not_replayable.get_or_insert_with(|| "its batch keeps no recordings of passes".to_owned());
+            }
+        }
         // Any other's output must outlast its host, or its record may wait long for its peers'.
         if !lineage.steered
             && lineage.parts == 1
-            && lineage.keeping != Keeping::OutputAndWarps
+            && !lineage.keeping.has_warps()
             && record.outcome != Some(Outcome::ClusterFailed)
             && let Some((output, _room)) = self.inline_output(id).await
         {
@@ -397,7 +410,7 @@ impl Node {
         }
         self.state.lock().report(id, PartState::Uploading);
         // Parts' warp logs are the same, but after a failure there is no knowing which part is left.
-        let keep_warps = lineage.keeping == Keeping::OutputAndWarps && (lineage.part == 0 || has_failed);
+        let keep_warps = lineage.keeping.has_warps() && (lineage.part == 0 || has_failed);
         for kind in [Upload::Output].into_iter().chain(keep_warps.then_some(Upload::Warps)) {
             let Err(error) = self.hand_in(id, lineage.part, kind).await else { continue };
             let lost = format!("host {} could not hand in the {}: {error}", self.agent.name, kind.as_str());
@@ -425,7 +438,7 @@ impl Node {
     pub(super) async fn hand_in_on_request(&self, id: ClusterId) -> Result<()> {
         let (_, lineage) = self.part(id)?;
         // The controller goes by the output, so that comes last.
-        if lineage.keeping == Keeping::OutputAndWarps && lineage.part == 0 {
+        if lineage.keeping.has_warps() && lineage.part == 0 {
             self.hand_in(id, lineage.part, Upload::Warps).await?;
         }
         self.hand_in(id, lineage.part, Upload::Output).await

@@ -33,7 +33,7 @@ impl Node {
         let ((part, lineage), snapshot) = (self.part(id)?, tempfile::tempfile_in(&self.data.work)?);
         part.command(Command::SaveRecording).await?;
         // The save is refused if the lease has run out, so these are of the same moment.
-        let output = self.spooled(streams::output(self.folder(id))).await?;
+        let output = self.spooled(streams::output(self.folder(id), lockstep_api::KeepPasses::All)).await?;
         part.save(lease, lease_ms, snapshot.try_clone()?, None).await?.finish().await?;
         let snapshot = pipe(move |into| {
             let (mut archive, name) = (

@@ -10,7 +10,7 @@ use futures_util::{
     stream::{self, BoxStream},
 };
 use lockstep_api::{
-    ByteStream, ClusterId, ErrorKind, LogQuery, MemberState, Result, WarpRecord,
+    ByteStream, ClusterId, ErrorKind, KeepPasses, LogQuery, MemberState, Result, WarpRecord,
     link::{Answer, Target},
     pipe::{pipe, write_json_line},
     socket::{Frame, Message, Socket, unless_silent, with_beats},
@@ -76,7 +76,7 @@ impl Node {
                     },
                     Target::Saved { lease, lease_ms } => self.saved(id, lease, lease_ms).await?,
                     Target::Departure => self.departure(id).await?,
-                    _ => output(folder),
+                    _ => output(folder, KeepPasses::All),
                 };
                 let frames = bytes.map(|bytes| bytes.map_or_else(|error| Frame::Failed(error.into()), Frame::Output));
                 let end = stream::once(async move {
@@ -181,16 +181,22 @@ fn frames_of(output: Lingering) -> BoxStream<'static, Frame> {
 }
 
 /// A part's folder as a tar archive, without the warp log.
-pub fn output(folder: PathBuf) -> ByteStream {
-    pipe(move |into| write_output(&folder, into))
+pub fn output(folder: PathBuf, kept: KeepPasses) -> ByteStream {
+    pipe(move |into| write_output(&folder, kept, into))
 }
 
-pub fn write_output(folder: &Path, into: impl Write) -> io::Result<()> {
+pub fn write_output(folder: &Path, kept: KeepPasses, into: impl Write) -> io::Result<()> {
     // A part that could not start has none. Making it here could bring back one that has just been removed.
     if !folder.try_exists()? {
         return tar::Builder::new(into).finish();
     }
-    upload::write_tree(folder, Path::new(""), |name| name != Path::new(WARPS_FOLDER), into)
+    let is_kept = |name: &Path| match name.to_str() {
+        Some("") => true,
+        Some(WARPS_FOLDER) => false,
+        Some(recording::FOLDER | EPISODE_FILE) => kept == KeepPasses::All,
+        _ => kept != KeepPasses::Report,
+    };
+    upload::write_tree(folder, Path::new(""), is_kept, into)
 }
 
 fn recording(folder: PathBuf) -> ByteStream {
@@ -233,7 +239,8 @@ mod tests {
     #[tokio::test]
     async fn the_output_of_a_removed_part_is_empty_and_leaves_no_folder() {
         let work = tempfile::tempdir().unwrap();
-        let bytes = super::output(work.path().join("part")).try_collect::<Vec<_>>().await.unwrap().concat();
+        let bytes =
+            super::output(work.path().join("part"), <_>::default()).try_collect::<Vec<_>>().await.unwrap().concat();
         assert!(!bytes.is_empty() && tar::Archive::new(&bytes[..]).entries().unwrap().next().is_none());
         assert!(!work.path().join("part").exists());
     }

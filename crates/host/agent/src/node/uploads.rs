@@ -3,7 +3,7 @@
 use super::{Node, streams};
 use futures_util::{StreamExt, TryStreamExt, future::OptionFuture, stream};
 use lockstep_api::{
-    ByteStream, ClusterId, ErrorKind, Movement, Object, Result,
+    ByteStream, ClusterId, ErrorKind, KeepPasses, Movement, Object, Result,
     link::{self, MAX_INLINE_OUTPUT_BYTES, Upload},
 };
 use std::time::Duration;
@@ -31,12 +31,16 @@ pub(super) enum Destination<'a> {
 }
 
 impl Node {
+    fn kept(&self, id: ClusterId) -> KeepPasses {
+        self.state.lock().parts.get(&id).map(|held| held.kept).unwrap_or_default()
+    }
+
     /// An ended part's output, compressed, if it can travel with the record. The permit must last as long as the part.
     pub(super) async fn inline_output(&self, id: ClusterId) -> Option<(Bytes, OwnedSemaphorePermit)> {
-        let folder = self.folder(id);
+        let (folder, kept) = (self.folder(id), self.kept(id));
         let pack = move || {
             let mut archive = std::io::Cursor::new(vec![0; MAX_INLINE_OUTPUT_BYTES].into_boxed_slice());
-            streams::write_output(&folder, &mut archive).ok()?;
+            streams::write_output(&folder, kept, &mut archive).ok()?;
             Some(link::compress_output(&archive.get_ref()[..archive.position() as usize]))
         };
         let output = spawn_blocking(pack).await.ok()??;
@@ -45,8 +49,9 @@ impl Node {
     }
 
     pub(super) async fn hand_in(&self, cluster: ClusterId, part: u16, kind: Upload) -> Result<()> {
+        let kept = self.kept(cluster);
         let body = || match kind {
-            Upload::Output => streams::output(self.folder(cluster)),
+            Upload::Output => streams::output(self.folder(cluster), kept),
             Upload::Warps => streams::warps(&self.folder(cluster)),
         };
         let can_be_remade = self.part(cluster).is_ok_and(|(_, lineage)| !lineage.steered);

@@ -33,7 +33,15 @@ impl Leader {
         until_ns: Option<u64>,
     ) -> Result<(), (String, Error)> {
         let restore = |part: usize| Request::Restore { digest: snapshots[part].clone(), lease_ms: LEASE_MS };
-        self.launch_by(id, || episode.outline(), None, Keeping::OutputAndWarps, Default::default(), restore).await?;
+        self.launch_by(
+            id,
+            || episode.outline(),
+            None,
+            Keeping::OutputAndWarps(<_>::default()),
+            Default::default(),
+            restore,
+        )
+        .await?;
         let resume = until_ns.map(|_| Command::Resume { until_ns });
         for command in [Command::Commit { resume: false }].into_iter().chain(resume) {
             self.call(id, 0, command).await.map_err(|error| (String::new(), error))?;

@@ -120,8 +120,13 @@ impl<'a> Steering<'a> {
         let discard = |id| self.leader.discard(&mut self.leader.farm(), id, Vec::new());
         let mut unclaimed = scopeguard::guard(first, discard);
         if snapshots.is_empty() {
-            let launch =
-                self.leader.launch(first, || episode.outline(), until_ns, Keeping::OutputAndWarps, Default::default());
+            let launch = self.leader.launch(
+                first,
+                || episode.outline(),
+                until_ns,
+                Keeping::OutputAndWarps(<_>::default()),
+                Default::default(),
+            );
             launch.await.map_err(|(_, error)| error)?;
         } else {
             // Only some hosts may have the CPU and the files that it needs.

@@ -47,8 +47,16 @@ fn passed(clock_ns: u64) -> Record {
 
 async fn submit(leader: &Arc<Leader>, batch: &str, texts: &[&str], jobs: Option<u32>) {
     let episodes = texts.iter().map(|text| episode(text)).collect();
-    let submission =
-        Submission { episodes, repeat: 1, jobs, fresh: true, keep_warps: false, search: None, retry: None };
+    let submission = Submission {
+        episodes,
+        repeat: 1,
+        jobs,
+        fresh: true,
+        keep_warps: false,
+        keep_passes: <_>::default(),
+        search: None,
+        retry: None,
+    };
     Batches::of(leader).submit(batch, submission).await.unwrap();
 }
 
