@@ -5,6 +5,7 @@
 
 use crate::{Episode, PrefixKey, limits::BRANCHES_PER_TRUNK, prefix::Past};
 use serde::{Deserialize, Serialize};
+use std::{cmp::Reverse, collections::HashSet};
 
 /// This many boots that others wait for go ahead of all else. More would leave more trunks than an agent keeps.
 const EARLY_BOOTS: usize = 8;
@@ -83,8 +84,27 @@ pub fn plan_sharing(episodes: &[Episode], salt: u64) -> Vec<Share> {
         let points = &mut families.iter_mut().flatten().next_back().expect("it was just added").points;
         points.extend(episode.fork_point(0).filter(|fork| points.iter().all(|point| point.key != fork.key)));
     }
-    // Those that share nothing have the longest way to go.
-    families.sort_by_cached_key(|family| (family.len() > 1, family.iter().map(|share| share.file).min()));
+    in_order(families, episodes)
+}
+
+/// A batch ends soonest if the runs that others wait for start first, and then the longest. Those that share nothing have
+/// the furthest to go, and more CPUs or a later fork tell of more work.
+fn in_order(mut families: Vec<Vec<Share>>, episodes: &[Episode]) -> Vec<Share> {
+    for family in &mut families {
+        // Only a trunk that has no count of takers can be left out of turn.
+        let mut forks = HashSet::new();
+        let mut leads = |share: &mut Share| {
+            share.points.iter().all(|point| point.takers.is_none())
+                && forks.insert(share.points.last().map(|it| it.key))
+        };
+        let leaders = Vec::from_iter(family.extract_if(.., &mut leads));
+        family.splice(..0, leaders);
+    }
+    families.sort_by_cached_key(|family| {
+        let Episode { members, fork_at_ns, .. } = &episodes[family[0].file];
+        let cpus: u32 = members.iter().map(|member| u32::from(member.cpus)).sum();
+        (family.len() > 1, Reverse((cpus, *fork_at_ns)), family.iter().map(|share| share.file).min())
+    });
     let shared = families.iter_mut().filter(|family| family.len() > 1);
     let mut order = Vec::from_iter(shared.take(EARLY_BOOTS).map(|family| family.remove(0)));
     order.extend(families.into_iter().flatten());
@@ -151,6 +171,17 @@ mod tests {
         assert_ne!(plan_sharing(&many, 1)[0].points[0].key, plan_sharing(&many, 2)[0].points[0].key);
         let given = [(None, None), (Some(1), None), (Some(2), None), (None, Some(1)), (None, Some(2))];
         assert_eq!(starts_ns(given.map(|(seed, date_ns)| Episode { seed, date_ns, ..many[0].clone() })), [0; 5]);
+    }
+
+    #[test]
+    fn boots_that_others_wait_for_start_first_and_then_the_longest() {
+        let sized = |(cpus, fork_ns): (u16, u64)| {
+            let mut episode = Episode { fork_at_ns: Some(fork_ns).filter(|it| *it > 0), ..episode("a", fork_ns, &[]) };
+            episode.members[0].cpus = cpus;
+            episode
+        };
+        let episodes = [(1, 5), (1, 5), (1, 0), (2, 5), (2, 5), (2, 9), (2, 9), (2, 0)].map(sized);
+        assert_eq!(Vec::from_iter(plan_sharing(&episodes, 1).iter().map(|share| share.file)), [3, 0, 7, 2, 5, 4, 6, 1]);
     }
 
     proptest::proptest! {

@@ -38,8 +38,8 @@ pub struct ForkLineage {
     pub keeping: Keeping,
     /// A caller started it, so it cannot run again.
     pub steered: bool,
-    /// Only its verdict is awaited, and it would keep a core busy for as long as it runs.
-    takes_turns: bool,
+    /// Set if only its verdict is awaited, and it would keep a core busy for as long as it runs.
+    turn: Option<Turn>,
     /// Set for a trunk that other episodes may share.
     pub prefix: Option<Prefix>,
     /// Those on this host.
@@ -164,12 +164,13 @@ impl Node {
             let members = here.iter().map(|member| episode.members[*member].name.clone()).collect();
             let parts = agents.len();
             let takes_turns = !steered && parts == 1 && keeping != Keeping::Failures && episode.warp != Warp::Off;
+            let turn = takes_turns.then(|| Turn::new(episode.limit_ns));
             let (cluster, hosts, folder) = (id.to_string(), agents.into_iter().map(peer).collect(), node.folder(id));
             let mut state = node.state.lock();
             let held = state.preparing(id)?;
             // The controller alone pauses and resumes a trunk.
-            held.turn = (takes_turns && until_ns.is_none()).then(Turn::default);
             held.is_trunk = until_ns.is_some();
+            held.turn = turn.filter(|_| until_ns.is_none());
             held.spec = Some(PartSpec {
                 cluster,
                 episode,
@@ -189,7 +190,7 @@ impl Node {
                 parts,
                 keeping,
                 steered,
-                takes_turns,
+                turn,
                 prefix,
                 members,
                 spec: encoded,
@@ -314,7 +315,7 @@ impl Node {
         };
         let state = &mut *self.state.lock();
         for (id, part) in ids.into_iter().zip(parts) {
-            let turn = lineage.takes_turns.then(Turn::default);
+            let turn = lineage.turn;
             state.parts.insert(id, Held { is_copy: true, turn, ..Held::new(lineage.clone()) });
             self.adopt(state, id, part);
         }

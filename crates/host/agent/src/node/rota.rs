@@ -1,16 +1,16 @@
 //! Has busy clusters take turns while there are more of them than cores, as at the end of a batch.
 //!
-//! Those that have run least go first, so all end at about the same time and no core is idle before. A turn lasts
+//! Those that seem to have most left to do go first, so all end at about the same time and no core is idle before. A turn lasts
 //! seconds, since clusters that shared a core by the host's time slices would have long pauses. Waiting shows on no clock.
 
 use super::{Node, State};
 use crate::{Command, Part};
 use futures_util::future::join_all;
 use lockstep_api::link::PartState;
-use std::{cmp::Reverse, convert::Infallible, time::Duration};
+use std::{convert::Infallible, sync::atomic::Ordering::Relaxed, time::Duration};
 
 const CHECK_EVERY: Duration = Duration::from_millis(100);
-/// One that runs keeps its core until it is ahead by this, and by a sixteenth of its time.
+/// One that runs keeps its core until it is ahead by this, and by a sixteenth of what it has left.
 const LEAST_TURN: Duration = Duration::from_secs(1);
 /// A cluster that uses less of a core can share one.
 const BUSY_CORES: f64 = 0.8;
@@ -18,20 +18,41 @@ const BUSY_CORES: f64 = 0.8;
 /// A part's place in the rota.
 #[derive(Clone, Copy, Default)]
 pub struct Turn {
+    limit_ns: u64,
+    clock_ns: Option<u64>,
+    /// It has taken this long for this much cluster time.
     has_run: Duration,
+    covered: Duration,
     is_waiting: bool,
 }
 
 impl Turn {
-    fn rank(self) -> Duration {
-        if self.is_waiting { self.has_run + self.has_run / 16 + LEAST_TURN } else { self.has_run }
+    pub fn new(limit_ns: u64) -> Self {
+        Self { limit_ns, ..Self::default() }
+    }
+
+    /// Comes once in each [`CHECK_EVERY`].
+    fn note(&mut self, clock_ns: u64) {
+        self.covered += Duration::from_nanos(clock_ns.saturating_sub(self.clock_ns.unwrap_or(clock_ns)));
+        self.has_run += if self.is_waiting { Duration::ZERO } else { CHECK_EVERY };
+        // A copy's gauge reads zero at first.
+        self.clock_ns = Some(clock_ns).filter(|clock_ns| *clock_ns > 0);
+    }
+
+    /// The seconds that it would take to an end, at its pace so far. One that is new counts as running in real time.
+    fn rank(self, end_ns: u64) -> f64 {
+        let pace = (self.has_run + LEAST_TURN).div_duration_f64(self.covered + LEAST_TURN);
+        let left = pace * end_ns.min(self.limit_ns).saturating_sub(self.clock_ns.unwrap_or(0)) as f64 / 1e9;
+        if self.is_waiting { left } else { left + left / 16.0 + LEAST_TURN.as_secs_f64() }
     }
 }
 
-/// Gives this many cores to the first in rank, and says for each whether that changes anything.
+/// Gives this many cores to the highest in rank, and says for each whether that changes anything.
 fn deal(turns: &mut [&mut Turn], cores: usize) -> Vec<bool> {
     let mut order = Vec::from_iter(0..turns.len());
-    order.sort_by_key(|nth| Reverse(turns[*nth].rank()));
+    // Limits are mostly generous, so the furthest is taken to be halfway.
+    let end_ns = turns.iter().filter_map(|turn| turn.clock_ns).max().unwrap_or(0).saturating_mul(2);
+    order.sort_by(|first, second| turns[*first].rank(end_ns).total_cmp(&turns[*second].rank(end_ns)));
     let waiting = &order[..turns.len().saturating_sub(cores)];
     let changes = |(nth, turn): (usize, &mut &mut Turn)| {
         std::mem::replace(&mut turn.is_waiting, waiting.contains(&nth)) != turn.is_waiting
@@ -48,7 +69,7 @@ impl State {
             let (Some(part), true) = (&held.part, held.is_live()) else { continue };
             match &mut held.turn {
                 Some(turn) if turn.is_waiting || is_running && busy_cores >= BUSY_CORES => {
-                    turn.has_run += if turn.is_waiting { Duration::ZERO } else { CHECK_EVERY };
+                    turn.note(part.gauges().clock_ns.load(Relaxed));
                     turns.push(turn);
                     parts.push(part);
                 }
@@ -97,16 +118,36 @@ mod tests {
         assert_eq!(sent.get(), 3);
     }
 
-    #[test]
-    fn ten_equal_clusters_keep_eight_cores_busy_almost_to_the_end() {
-        let (mut turns, mut took, mut changes) = (vec![Turn::default(); 10], Duration::ZERO, 0);
-        while !turns.is_empty() {
-            changes += deal(&mut Vec::from_iter(&mut turns), 8).into_iter().filter(|changed| *changed).count();
+    /// Runs clusters of nine minutes on eight cores. Each comes with the second at which it starts, and those that it
+    /// takes. Gives the seconds for all, and how often one was paused or resumed.
+    fn simulate(clusters: &[(u64, u64)]) -> (u64, usize) {
+        const END_NS: u64 = 540_000_000_000;
+        let mut left = Vec::from_iter(clusters.iter().map(|cluster| (*cluster, 0, Turn::new(u64::MAX))));
+        let (mut took, mut changes) = (Duration::ZERO, 0);
+        while !left.is_empty() {
+            let mut started = Vec::from_iter(left.iter_mut().filter(|((start, _), ..)| *start <= took.as_secs()));
+            let mut turns = Vec::from_iter(started.iter_mut().map(|(.., turn)| turn));
+            changes += deal(&mut turns, 8).into_iter().filter(|changed| *changed).count();
             assert_eq!(turns.iter().filter(|turn| !turn.is_waiting).count(), turns.len().min(8));
-            turns.iter_mut().filter(|turn| !turn.is_waiting).for_each(|turn| turn.has_run += CHECK_EVERY);
-            turns.retain(|turn| turn.has_run < Duration::from_secs(80));
+            for ((_, seconds), clock_ns, turn) in started {
+                *clock_ns += if turn.is_waiting { 0 } else { END_NS.div_ceil(*seconds * 10) };
+                turn.note(*clock_ns);
+            }
+            left.retain(|(_, clock_ns, _)| *clock_ns < END_NS);
             took += CHECK_EVERY;
         }
-        assert!((100..106).contains(&took.as_secs()) && changes < 200, "{took:?}, {changes}");
+        (took.as_secs(), changes)
+    }
+
+    #[test]
+    fn ten_equal_clusters_keep_eight_cores_busy_almost_to_the_end() {
+        let (seconds, changes) = simulate(&[(0, 80); 10]);
+        assert!((100..106).contains(&seconds) && changes < 200, "{seconds}, {changes}");
+    }
+
+    #[test]
+    fn a_slow_cluster_keeps_its_core_when_quick_ones_join() {
+        let (seconds, _) = simulate(&[[(0, 150)].as_slice(), &[(60, 50); 11]].concat());
+        assert!(seconds < 155, "{seconds}");
     }
 }
