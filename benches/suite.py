@@ -107,10 +107,10 @@ def episode(name: str, shape: Shape, kind: str, forks: bool, fails: bool, dice: 
     )
 
 
-def write_suite(folder: Path, files: int, seed: int) -> dict[str, bool]:
+def write_suite(folder: Path, files: int, seed: int, cluster: Path) -> dict[str, bool]:
     """Gives each episode's name, and whether it is meant to fail."""
     dice = random.Random(seed)
-    shutil.copytree(REPOSITORY / "examples/kubernetes/cluster", folder / "cluster")
+    shutil.copytree(cluster, folder / "cluster")
     shutil.copytree(GUESTS / "suite", folder / "app")
     # Each share is dealt out exactly, so that suites of one size cost about the same.
     pack = [shape for shape in SHAPES for _ in range(shape.weight)]
@@ -151,12 +151,14 @@ def main() -> int:
     parser = flags(__doc__)
     parser.add_argument("--files", type=int, default=96)
     parser.add_argument("--seed", type=int, default=1)
+    stock = REPOSITORY / "examples/kubernetes/cluster"
+    parser.add_argument("--cluster", type=Path, default=stock, help="another commit's examples/kubernetes/cluster")
     parser.add_argument("--keep", type=Path, help="a new folder for the files, their reports and failed results")
     parser.add_argument("--write-only", action="store_true", help="with --keep: run nothing")
     options, run_flags = parser.parse_known_args()
     with tempfile.TemporaryDirectory() as scratch:
         folder = options.keep or Path(scratch, "suite")
-        meant_to_fail = write_suite(folder, options.files, options.seed)
+        meant_to_fail = write_suite(folder, options.files, options.seed, options.cluster)
         if options.write_only:
             return 0
         command = [

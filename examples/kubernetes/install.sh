@@ -67,6 +67,9 @@ for name in iptables iptables-save iptables-restore ip6tables ip6tables-save ip6
 done
 image images/kube-proxy images.local/kube-proxy:v$version proxy null /usr/sbin/nft /usr/sbin/xtables-nft-multi
 
+"$here/unpack-images.sh" $programs/images
+"$here/unpack-images.sh" $programs/control
+
 # For the hunt. The server is this program under another name.
 cp /usr/bin/redis-check-rdb redis-server
 image redis redis:local shell '["redis-server"]' ./redis-server

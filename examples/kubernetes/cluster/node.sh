@@ -32,6 +32,21 @@ import_images() {
     done
 }
 
+# The cluster's own images come unpacked, as in kind. containerd does not miss a layer of which it has a snapshot.
+adopt_images() {
+    known=$(ctr --namespace k8s.io snapshots list)
+    for layer in "$programs/$1"/unpacked/*/; do
+        name=sha256:$(basename "$layer") draft=$(date +%s%N)
+        case $known in *"$name"*) continue ;; esac
+        install -d -m 1777 "$layer/tmp"
+        folder=$(ctr --namespace k8s.io snapshots prepare --target /mnt "$draft" | grep -o '/var/lib/[^ ]*')
+        rmdir "$folder"
+        ln -s "$layer" "$folder"
+        ctr --namespace k8s.io snapshots commit "$name" "$draft"
+    done
+    import_images "$programs/$1/unpacked/manifests.tar"
+}
+
 await_control_plane() {
     until busybox nc "$1" 6443 -e true 2> /dev/null; do sleep 1; done
 }
@@ -77,11 +92,12 @@ until [ -S /run/containerd/containerd.sock ]; do sleep 0.1; done
 supervise run_kubelet
 
 if [ ! -e /var/lib/joined ]; then
-    import_images $programs/images/*.tar /images/*.tar
+    adopt_images images
+    import_images /images/*.tar
     # shellcheck disable=SC2086
     case $me in
     control*)
-        import_images $programs/control/*.tar
+        adopt_images control
         echo 'example,admin,admin,system:masters' > /etc/kubernetes/pki/tokens.csv
         # etcd takes one new member at a time.
         previous=$(echo "$controls" | sed "/^$me\$/,\$d" | tail -n 1)
