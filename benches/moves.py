@@ -92,6 +92,8 @@ def main() -> None:
         problems = [repr(error) for caller in callers if (error := caller.exception())]
         reports = rows(farm, "collect", "load")
         problems += [reason for report in reports for reason in report["retries"]]
+        replays = rows(farm, "replay", "out")
+        assert sorted(report["digest"] for report in replays) == sorted(report["digest"] for report in reports)
         print(f"an agent left in {statistics.median(took):.1f} s, and {max(took):.1f} s at most")
         print(f"{len(reports)} verdicts; callers: {dict(counts)}; {len(problems)} problems", *problems, sep="\n")
         sys.exit(bool(problems))

@@ -58,6 +58,11 @@ fn start_says_why_a_file_cannot_run_and_its_output_and_episode_can_still_be_read
         let refusal = farm.write("bad", bytes).lockstep(&["start", "bad"]).exits(2).stderr;
         assert!(refusal.contains(why), "{refusal}");
     }
+    let api = r#". farm/env; api() { curl -sS -H "Authorization: Bearer $LOCKSTEP_TOKEN" "$LOCKSTEP_SERVER/v1/$@"; }"#;
+    let start =
+        |edit: &str| farm.shell(&format!("{api}; api snapshots -T saved | sed '{edit}' | api clusters --json @-"));
+    let refusal = start(&format!(r#"s|"stored":"[0-9a-f]*"|"local":{:?}|"#, farm.path("note")));
+    assert!(refusal.contains("must be uploaded") && start("").contains(r#""clock_ns":1000000000,"#), "{refusal}");
     // Another build's has another digest in its header, and is whole.
     farm.shell("mkdir unpacked; tar xf saved -C unpacked");
     let own = fs::read_dir(farm.path("unpacked/snapshots/0")).unwrap().next().unwrap().unwrap().path();
@@ -68,7 +73,7 @@ fn start_says_why_a_file_cannot_run_and_its_output_and_episode_can_still_be_read
     farm.shell("cd unpacked; tar cf ../older lockstep-saved.json; rm lockstep-saved.json; tar rf ../older *");
     let refusal = farm.lockstep(&["start", "older"]).exits(2).stderr;
     assert!(refusal.contains("snapshot") && refusal.contains("lockstep logs older"), "{refusal}");
-    assert_eq!(farm.lockstep(&["status", "--json"]).json_lines().len(), 2);
+    assert_eq!(farm.lockstep(&["status", "--json"]).json_lines().len(), 3);
     assert_eq!(farm.lockstep(&["logs", "older", "m"]).ok(), "a secret");
     let replayed = farm.lockstep(&["replay", "older", "--until", "1s"]).ok();
     assert_eq!(farm.lockstep(&["logs", &replayed, "m"]).ok(), "a secret");

@@ -26,6 +26,7 @@ pub struct Metrics {
     carried_bytes: Counter,
     pub retries: Counter,
     pub hosts_lost: Counter,
+    pub moves: Counter,
     pub overloaded_seconds: Counter<f64, AtomicU64>,
 }
 
@@ -75,6 +76,7 @@ impl Metrics {
         all.register("carried_bytes", "Results and uploads that passed through it", self.carried_bytes.clone());
         all.register("hosts", "Agents by state", hosts);
         all.register("hosts_lost", "Agents whose lease ran out, or that started again", self.hosts_lost.clone());
+        all.register("moves", "Clusters that have moved off drained hosts", self.moves.clone());
         all.register("overloaded_seconds", "Time for which the leader ran late", self.overloaded_seconds.clone());
         all.register("episodes", "Clusters that have ended, by outcome", self.episodes.clone());
         all.register("retries", "Attempts that were lost and queued again", self.retries.clone());

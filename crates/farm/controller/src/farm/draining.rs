@@ -11,16 +11,16 @@ use lockstep_api::{
     link::Agent,
     moving::{Leaving, Progress},
 };
-use lockstep_placing::Demand;
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use lockstep_placing::{Demand, Urgency};
+use std::{collections::HashMap, convert::Infallible, sync::Arc, time::Duration};
 use tokio::time::Instant;
 
-const BUSY_GAP: Duration = Duration::from_millis(50);
+const BUSY_GAP: Duration = Duration::from_millis(100);
 const IDLE_GAP: Duration = Duration::from_millis(250);
 /// Most of a batch's episodes end sooner than they would move.
 const LEAST_AGE: Duration = Duration::from_secs(2);
-const NO_ROOM_GAP: Duration = Duration::from_millis(250);
-const LEAST_AT_ONCE: usize = 4;
+/// For each host. An agent packs fewer at once, and a cluster stands still while it waits for that.
+const MOVES_AT_ONCE: usize = 4;
 /// The deadline that an agent repeats differs by the time on the way.
 const DEADLINE_SLACK: Duration = Duration::from_secs(1);
 
@@ -28,7 +28,7 @@ impl Leader {
     pub(super) async fn keep_draining(self: &Arc<Self>) -> Infallible {
         loop {
             let is_busy = self.drain_hosts(&mut self.farm());
-            tokio::time::sleep(if is_busy { BUSY_GAP } else { IDLE_GAP }).await;
+            let _ = tokio::time::timeout(if is_busy { BUSY_GAP } else { IDLE_GAP }, self.may_move.notified()).await;
         }
     }
 
@@ -45,39 +45,47 @@ impl Leader {
             }
         }
         for name in &occupied {
-            match farm.hosts.get_mut(name).and_then(|host| host.record.drain.time_left()) {
-                Some(Duration::ZERO) => self.fail_unmoved(farm, name),
-                _ => self.start_moves(farm, name),
+            if farm.hosts.get_mut(name).and_then(|host| host.record.drain.time_left()) == Some(Duration::ZERO) {
+                self.fail_unmoved(farm, name);
             }
         }
+        self.start_moves(farm, &occupied);
         !occupied.is_empty()
     }
 
     /// Callers' clusters go first, since they cannot run again, and then those that have run longest.
-    fn start_moves(self: &Arc<Self>, farm: &mut Farm, host: &str) {
-        let under_way = farm.clusters.on(host).filter(|(_, cluster)| !cluster.moves.targets.is_empty()).count();
-        let mut free = farm.hosts[host].record.agent.cores.max(LEAST_AT_ONCE).saturating_sub(under_way);
-        let due = farm.clusters.on(host).filter(|(_, cluster)| is_due(cluster));
-        let mut due = Vec::from_iter(due.map(|(id, cluster)| (cluster.batch().is_some(), cluster.placed, id)));
-        if free == 0 || due.is_empty() {
-            return;
+    fn start_moves(self: &Arc<Self>, farm: &mut Farm, hosts: &[String]) {
+        if farm.plan.unplaced_part.take().is_some() {
+            self.replan.notify_one();
         }
-        due.sort_unstable();
-        farm.plan();
-        for (.., id) in due {
-            let (agents, cluster) = (farm.choose_agents(id), farm.clusters.get_mut(&id).expect("it is on the host"));
-            match agents {
-                Some(agents) => Mover::start(self, id, cluster, agents),
-                None => {
-                    let refusal = cluster.moves.setback.take().filter(|_| !cluster.moves.unfit.is_empty());
-                    let why = refusal.map_or_else(|| "no other host is up and has room for it".to_owned(), |it| it.0);
-                    cluster.moves.setback = Some((why, Instant::now() + NO_ROOM_GAP));
-                    continue;
+        let (mut due, mut arriving, mut free) = (Vec::new(), HashMap::new(), vec![MOVES_AT_ONCE; hosts.len()]);
+        for (nth, host) in hosts.iter().enumerate() {
+            for (id, cluster) in farm.clusters.on(host) {
+                due.extend(is_due(cluster).then(|| (cluster.batch().is_some(), cluster.placed, id, nth)));
+                if let Some(part) = cluster.part_on(host).filter(|_| !cluster.moves.targets.is_empty()) {
+                    arriving.insert(id, (cluster.moves.targets.clone(), demand_of(cluster, part)));
+                    free[nth] = free[nth].saturating_sub(1);
                 }
             }
-            free -= 1;
-            if free == 0 {
-                break;
+        }
+        if due.is_empty() {
+            return;
+        }
+        let plan = farm.plan();
+        for (targets, demand) in arriving.values() {
+            targets.chunks(1).for_each(|target| _ = plan.take_beside(0, target, *demand, Urgency::Always));
+        }
+        due.sort_unstable();
+        for (.., id, nth) in due {
+            if free[nth] == 0 || !is_due(&farm.clusters[&id]) {
+                continue;
+            }
+            let (agents, cluster) = (farm.choose_agents(id), farm.clusters.get_mut(&id).expect("it is on a host"));
+            if let Some(agents) = agents {
+                Mover::start(self, id, cluster, agents);
+                free[nth] -= 1;
+            } else if cluster.moves.unfit.is_empty() {
+                cluster.moves.setback = Some(("no other host is up and has room for it".to_owned(), Instant::now()));
             }
         }
     }
@@ -100,6 +108,16 @@ impl Leader {
         }
     }
 
+    /// Has a host's clusters try to move at once, whatever has stopped them before.
+    pub(super) fn begin_drain(&self, farm: &mut Farm, host: &str) {
+        for id in farm.clusters_on(host) {
+            farm.clusters
+                .modify(id, |Cluster { moves, .. }| (moves.unfit, moves.setback, moves.failures) = Default::default());
+        }
+        self.may_move.notify_one();
+        self.replan.notify_one();
+    }
+
     /// Drains a host for as long as this incarnation of its agent lives.
     pub async fn let_leave(&self, name: &str, Leaving { incarnation, deadline_ms }: Leaving) -> Result<Progress> {
         let progress = {
@@ -112,7 +130,7 @@ impl Leader {
                 (host.record.draining, host.record.drain) = (true, Drain::within(Some(deadline_ms)));
                 host.record.drain.only_while = only_while;
                 self.journal.write(host.save());
-                self.replan.notify_one();
+                self.begin_drain(farm, name);
             }
             if farm.is_unused(name) {
                 Progress::Empty
@@ -130,6 +148,16 @@ fn has_gone_for_good(host: &Host) -> bool {
     let has_left = host.record.draining && host.has_hung_up;
     host.record.agent.ephemeral
         && (host.record.lost_at_s.is_some() || has_left && host.record.drain.only_while.is_some())
+}
+
+fn demand_of(cluster: &Cluster, Part { load, .. }: &Part) -> Demand {
+    Demand {
+        cores: load.busy_cores.unwrap_or(1.0),
+        memory_bytes: load.memory_bytes,
+        processes: load.processes,
+        branch_bytes: 0,
+        ..cluster.expected.share(cluster.parts.len())
+    }
 }
 
 /// A trunk is not moved: its batch boots or replays it elsewhere.
@@ -151,20 +179,14 @@ impl Farm {
     fn choose_agents(&mut self, id: ClusterId) -> Option<Vec<Agent>> {
         let (Self { clusters, hosts, plan, .. }, mut chosen) = (self, Vec::<Agent>::new());
         let cluster = &clusters[&id];
-        for Part { host, load, .. } in &cluster.parts {
-            let is_allowed = |name: &str| {
-                cluster.part_on(name).is_none()
-                    && chosen.iter().all(|agent| agent.name != name)
-                    && !cluster.moves.unfit.contains(&hosts[name].record.agent.incarnation)
+        let is_unfit = |agent: &&Agent| hosts.get(&agent.name).is_some_and(|host| host.record.agent == **agent);
+        for part in &cluster.parts {
+            let taken = chosen.iter().chain(cluster.moves.unfit.iter().filter(is_unfit));
+            let shunned = taken.map(|agent| agent.name.clone()).chain(cluster.hosts()).collect();
+            let name = match hosts[&part.host].record.draining {
+                true => &plan.place_part(demand_of(cluster, part), shunned)?,
+                false => &part.host,
             };
-            let demand = Demand {
-                cores: load.busy_cores.unwrap_or(1.0),
-                memory_bytes: load.memory_bytes,
-                processes: load.processes,
-                branch_bytes: 0,
-                ..cluster.expected.share(cluster.parts.len())
-            };
-            let name = if hosts[host].record.draining { &plan.place_part(demand, is_allowed)? } else { host };
             chosen.push(hosts[name].record.agent.clone());
         }
         Some(chosen)

@@ -49,6 +49,8 @@ pub struct Leader {
     pub(super) is_cut_off: watch::Sender<bool>,
     /// Told when an agent connects.
     pub(super) joined: Notify,
+    /// Told when a drain begins, or a move ends.
+    pub(super) may_move: Notify,
     /// Callers that wait for an agent to open a stream, by its number.
     pub streams: Mutex<HashMap<u64, oneshot::Sender<WebSocket>>>,
     pub swarms: Mutex<Swarms>,
@@ -81,6 +83,7 @@ impl Leader {
             last_raise: Default::default(),
             is_cut_off: Default::default(),
             joined,
+            may_move: Notify::new(),
             streams,
             swarms: Mutex::default(),
             deposed,

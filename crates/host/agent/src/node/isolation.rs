@@ -45,7 +45,10 @@ impl Node {
             let stop = async |(id, part, lease): (ClusterId, Part, Option<u64>)| {
                 let lease_ms = STOP_LEASE_MS;
                 let command = lease.map_or(Command::ForkStop { lease_ms }, |lease| Command::Renew { lease, lease_ms });
-                let Ok(Answer::Lease { lease, .. }) = part.command(command).await else { return None };
+                // One that is fenced stands still anyway, and would not answer.
+                let Ok(Ok(Answer::Lease { lease, .. })) = timeout(HEARTBEAT, part.command(command)).await else {
+                    return None;
+                };
                 Some((id, (part, lease)))
             };
             let was_running = stops.is_empty();

@@ -52,6 +52,8 @@ use tokio_util::sync::CancellationToken;
 
 /// Each takes a thread and a connection.
 const UPLOADS_AT_ONCE: usize = 16;
+/// Each takes all cores, and as much memory again as its part has. It checks for that, but not for what others will take.
+const SAVES_AT_ONCE: usize = 1;
 
 pub struct Config {
     /// The controllers' URLs, with commas between them.
@@ -93,6 +95,7 @@ pub struct Node {
     /// Told when a link is lost.
     unlinked: Notify,
     uploads: Semaphore,
+    saves: Semaphore,
     inline_budget: Arc<Semaphore>,
 }
 
@@ -174,6 +177,7 @@ impl Node {
             started: Notify::new(),
             unlinked: Notify::new(),
             uploads: Semaphore::new(UPLOADS_AT_ONCE),
+            saves: Semaphore::new(SAVES_AT_ONCE),
             inline_budget: Arc::new(Semaphore::new(uploads::INLINE_BUDGET_BYTES)),
         }))
     }

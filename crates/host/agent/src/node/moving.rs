@@ -119,7 +119,7 @@ impl Node {
     /// A fenced part, as a tar archive.
     pub(super) async fn departure(&self, id: ClusterId) -> Result<ByteStream> {
         let fence = self.state.lock().parts.get_mut(&id).and_then(|held| held.fence.take()).ok_or_else(ended)?;
-        let folder = self.scratch_folder()?;
+        let (folder, _turn) = (self.scratch_folder()?, self.saves.acquire().await);
         let remainder = fence.save(File::create_new(folder.path().join(SNAPSHOT_FILE))?).await?;
         link_core_files(&self.folder(id), folder.path())?;
         hooks::move_step("saved").await;

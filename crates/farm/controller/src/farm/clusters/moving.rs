@@ -92,7 +92,7 @@ impl Mover {
     async fn ask_target(&self, agent: &Agent, request: Request) -> Result<()> {
         self.call(&agent.name, request).await.map(drop).map_err(|error| {
             if error.kind == ErrorKind::BadInput {
-                self.modify(|cluster| cluster.moves.unfit.push(agent.incarnation));
+                self.modify(|cluster| cluster.moves.unfit.push(agent.clone()));
             }
             error.kind.because(format!("it could not go to host {}: {error}", agent.name))
         })
@@ -173,6 +173,7 @@ impl Mover {
             }
             leader.ask_to_end_once_durable(farm, *id);
         }
+        leader.controller.metrics.moves.inc_by(moved.is_ok().into());
         match &moved {
             Ok(()) => self.arrivals().for_each(|(part, agent)| {
                 tracing::info!(cluster = %id, from = self.old_hosts[part], to = agent.name, "cluster moved");
@@ -189,6 +190,7 @@ impl Mover {
             let gap = RETRY_GAP * (1 << moves.failures.saturating_sub(1).min(MOST_DOUBLINGS));
             moves.setback = moved.err().map(|error| (error.message, Instant::now() + gap));
         });
+        leader.may_move.notify_one();
         leader.replan.notify_one();
     }
 }

@@ -181,8 +181,12 @@ impl<'a> Hosts<'a> {
     /// Fences a host: nothing that it holds counts from now on, and it is told to remove all that if it comes back.
     fn lose_host(self, farm: &mut Farm, name: &str, why: &str) {
         let Some(host) = farm.hosts.get_mut(name).filter(|host| host.record.lost_at_s.is_none()) else { return };
-        tracing::warn!(host = name, why, "host lost");
-        self.leader.controller.metrics.hosts_lost.inc();
+        if host.record.drain.only_while.is_some() && farm.clusters.on(name).next().is_none() {
+            tracing::info!(host = name, "host left");
+        } else {
+            tracing::warn!(host = name, why, "host lost");
+            self.leader.controller.metrics.hosts_lost.inc();
+        }
         host.unlink();
         (host.record.lost_at_s, host.record.given_up) = (Some(date().as_secs()), false);
         let saved = host.save();
@@ -276,7 +280,7 @@ impl<'a> Hosts<'a> {
                 self.leader.journal.write([host.save(), [Write::asked_for()]].concat());
             }
         })?;
-        self.leader.replan.notify_one();
+        self.leader.begin_drain(&mut self.leader.farm(), name);
         let host = self.list().into_iter().find(|host| host.name == name);
         host.ok_or_else(|| ErrorKind::NotFound.because(format!("no host is named {name:?}")))
     }

@@ -73,6 +73,7 @@ impl Farm {
 impl<'a> Round<'a> {
     pub fn new(leader: &'a Arc<Leader>, farm: &'a mut Farm) -> Self {
         let (asked, grants, forks, awaiting, blocked, promised) = Default::default();
+        farm.plan.keep_room_for_move();
         Self { leader, plan: std::mem::take(&mut farm.plan), farm, asked, grants, forks, awaiting, blocked, promised }
     }
 

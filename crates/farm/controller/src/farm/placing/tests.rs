@@ -1,5 +1,6 @@
 //! Plays agents against a leader that places batches.
 
+mod moves;
 mod reads;
 mod retries;
 mod scale;

@@ -3,7 +3,7 @@
 use futures_util::{FutureExt, future::BoxFuture};
 use lockstep_api::{
     ErrorKind, Result,
-    link::{Answer, Command, Request},
+    link::{Agent, Answer, Command, Request},
     moving::{Fenced, Placement},
 };
 use serde::{Deserialize, Serialize};
@@ -21,8 +21,8 @@ pub struct Moves {
     /// The hosts to which it is being moved, which may hold a part that the farm does not count yet.
     pub targets: Vec<String>,
     pub gate: Option<Gate>,
-    /// The agents that can never run it, by their incarnations.
-    pub unfit: Vec<u64>,
+    /// The agents that can never run it.
+    pub unfit: Vec<Agent>,
     /// Why the last try failed, and when the next may begin.
     pub setback: Option<(String, Instant)>,
     /// How many tries have failed after it was fenced.
