@@ -104,6 +104,18 @@ impl Usage {
     }
 }
 
+/// Of one host's parts.
+impl<'a> std::iter::Sum<&'a Self> for Usage {
+    fn sum<I: Iterator<Item = &'a Self>>(parts: I) -> Self {
+        let mut sum = Self::default();
+        for part in parts {
+            sum.add(part);
+            sum.in_transit = MOST_IN_TRANSIT.min(sum.in_transit + part.in_transit);
+        }
+        sum
+    }
+}
+
 #[derive(Clone, Debug, PartialEq)]
 pub struct Host {
     pub offer: Offer,

@@ -191,12 +191,15 @@ impl<'a> Inspector<'a> {
     pub fn list(self) -> impl Stream<Item = Result<api::Cluster>> + use<'a> {
         let (clusters, ended): (Vec<_>, Vec<_>) = {
             let farm = &mut *self.leader.farm();
-            let live = farm.clusters.iter_mut().map(|(id, cluster)| {
+            let callers = farm.clusters.iter().filter(|(_, cluster)| cluster.batch().is_none()).map(|(id, _)| *id);
+            for id in Vec::from_iter(callers) {
+                farm.clusters.modify(id, |cluster| self.leader.note_reading(id, cluster, cluster.reached));
+            }
+            let live = farm.clusters.iter().map(|(id, cluster)| {
                 // A farm that can only be read has no link to any host.
                 if self.leader.journal.check_writable().is_err() {
                     return unreadable(*id);
                 }
-                self.leader.note_reading(*id, cluster, cluster.reached);
                 cluster.describe(*id, &[])
             });
             (live.chain(farm.stranded.keys().copied().map(unreadable)).collect(), farm.ended.keys().copied().collect())

@@ -1,14 +1,16 @@
-//! Keeps the plan up to date. A host is counted again, part by part, when it or one of its clusters has changed.
+//! Keeps the plan up to date. A part is counted again when its cluster has changed or its host has reported.
+//! The host's parts are then added up anew, since subtracting would drift, and cannot undo a maximum.
 
 use super::{
-    cluster::{Cluster, Origin, Standing},
+    cluster::{Cluster, Origin, Part, Standing},
     farm::Farm,
-    plan::Plan,
+    host::Host,
+    plan::{Counted, Plan},
     table::Removed,
 };
 use lockstep_api::ClusterId;
 use lockstep_placing::{Demand, Room, Usage};
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, mem::take};
 
 /// A cluster that is handing in its output leaves its core to the next, but not wholly, or short episodes would
 /// outrun the object store without end.
@@ -22,17 +24,30 @@ impl Farm {
     pub fn plan(&mut self) -> &mut Plan {
         self.plan.room.end_round();
         let mut hosts = self.take_changed_hosts();
-        hosts.extend(self.plan.backlog.take(self.demands.revision(), self.plan.names.len()));
+        let mut stale = BTreeSet::from_iter(self.plan.backlog.take(self.demands.revision(), self.plan.names.len()));
+        stale.extend(self.clusters.take_reporters().iter().filter_map(|name| self.plan.index(name)));
         let (removed, changed) = self.clusters.take_changes();
         for Removed { id, origin, hosts: names } in removed {
-            hosts.extend(names.iter().filter_map(|name| self.plan.index(name)));
+            for name in names {
+                hosts.extend(
+                    self.plan.index(&name).inspect(|host| self.plan.parts[*host].retain(|part| part.cluster != id)),
+                );
+            }
             if let Origin::Batch { batch, slot } = origin {
                 self.plan.running.set(&batch, id, false);
                 self.agenda.add_job(&batch, slot);
             }
         }
         for (id, cluster) in changed.into_iter().filter_map(|id| Some((id, self.clusters.get(&id)?))) {
-            hosts.extend(cluster.parts.iter().filter_map(|part| self.plan.index(&part.host)));
+            for Part { host: name, .. } in &cluster.parts {
+                let Some(host) = self.plan.index(name) else { continue };
+                let (part, parts) = (self.count(id, cluster, name), &mut self.plan.parts[host]);
+                match parts.binary_search_by_key(&id, |part| part.cluster) {
+                    Ok(place) => parts[place] = part,
+                    Err(place) => parts.insert(place, part),
+                }
+                hosts.insert(host);
+            }
             let is_running = !self.is_at_ease(id, cluster);
             if let Origin::Batch { batch, slot } = &cluster.origin
                 && (self.plan.running.set(batch, id, is_running) || !cluster.episode.branches.is_empty())
@@ -40,7 +55,10 @@ impl Farm {
                 self.agenda.add_job(batch, *slot);
             }
         }
-        hosts.into_iter().for_each(|host| self.recount(host));
+        for &host in &stale {
+            self.plan.parts[host] = self.count_all(&self.plan.names[host]);
+        }
+        hosts.union(&stale).for_each(|host| self.add_up(*host));
         &mut self.plan
     }
 
@@ -48,24 +66,34 @@ impl Farm {
     fn take_changed_hosts(&mut self) -> BTreeSet<usize> {
         let (changed, plan) = (self.hosts.take_changed(), &mut self.plan);
         if changed.iter().any(|name| self.hosts.contains_key(name) != plan.index(name).is_some()) {
-            let usage = |name| plan.index(name).map(|host| plan.room.get(host).1).unwrap_or_default();
-            plan.room = Room::new(self.hosts.iter().map(|(name, host)| (host.offer(), usage(name))));
+            let mut old = take(&mut plan.parts);
+            let kept =
+                |name| plan.index(name).map(|host| (plan.room.get(host).1, take(&mut old[host]))).unwrap_or_default();
+            let (usages, parts): (Vec<_>, _) = self.hosts.keys().map(String::as_str).map(kept).unzip();
+            (plan.room, plan.parts) = (Room::new(self.hosts.values().map(Host::offer).zip(usages)), parts);
             plan.names = self.hosts.keys().cloned().collect();
         }
         changed.iter().filter_map(|name| plan.index(name)).collect()
     }
 
-    fn recount(&mut self, host: usize) {
-        let (name, mut usage) = (&self.plan.names[host], Usage::default());
-        for (id, cluster) in self.clusters.on(name) {
-            self.count(id, cluster, name, &mut usage);
-            if let Origin::Batch { batch, slot } = &cluster.origin
-                && cluster.is_trunk()
-            {
+    fn add_up(&mut self, host: usize) {
+        let parts = &self.plan.parts[host];
+        for trunk in parts.iter().filter(|part| part.is_trunk) {
+            if let Origin::Batch { batch, slot } = &self.clusters[&trunk.cluster].origin {
                 self.agenda.add_job(batch, *slot);
             }
         }
-        self.plan.room.set(host, self.hosts[name].offer(), usage);
+        self.plan.room.set(
+            host,
+            self.hosts[&self.plan.names[host]].offer(),
+            parts.iter().map(|part| &part.usage).sum(),
+        );
+    }
+
+    fn count_all(&self, host: &str) -> Vec<Counted> {
+        let mut parts = Vec::with_capacity(self.clusters.count_on(host));
+        parts.extend(self.clusters.on(host).map(|(id, cluster)| self.count(id, cluster, host)));
+        parts
     }
 
     fn is_replica(&self, id: ClusterId, cluster: &Cluster) -> bool {
@@ -93,9 +121,14 @@ impl Farm {
         Demand { memory_bytes, branch_bytes: boot.branch_bytes, ..cluster.expected }
     }
 
-    /// Adds a cluster's part on a host to that host's usage.
-    fn count(&self, id: ClusterId, cluster: &Cluster, host: &str, usage: &mut Usage) {
-        let Some(part) = cluster.part_on(host).filter(|part| part.standing != Standing::Lost) else { return };
+    fn count(&self, id: ClusterId, cluster: &Cluster, host: &str) -> Counted {
+        Counted { cluster: id, is_trunk: cluster.is_trunk(), usage: self.usage(id, cluster, host) }
+    }
+
+    /// What a cluster's part takes of its host.
+    fn usage(&self, id: ClusterId, cluster: &Cluster, host: &str) -> Usage {
+        let mut usage = Usage::default();
+        let Some(part) = cluster.part_on(host).filter(|part| part.standing != Standing::Lost) else { return usage };
         let paused = self.is_at_ease(id, cluster);
         let expected = self.outlook(cluster, self.is_replica(id, cluster), paused).share(cluster.parts.len());
         let demand = match part.has_guests() {
@@ -121,6 +154,7 @@ impl Farm {
             None if part.has_guests() => usage.note_lasting(demand),
             None => {}
         }
+        usage
     }
 
     /// Compares the plan with one that is made afresh, from every cluster.
@@ -128,10 +162,8 @@ impl Farm {
     pub fn check_plan(&mut self) {
         while self.plan().backlog.hosts > 0 {}
         let usage = |host: &str| {
-            let mut usage = Usage::default();
             let ids = BTreeSet::from_iter(self.clusters.keys());
-            ids.into_iter().for_each(|id| self.count(*id, &self.clusters[id], host, &mut usage));
-            usage
+            Vec::from_iter(ids.into_iter().map(|id| self.usage(*id, &self.clusters[id], host))).iter().sum()
         };
         assert_eq!(self.plan.room, Room::new(self.hosts.iter().map(|(name, host)| (host.offer(), usage(name)))));
         let mut running = super::table::Groups::default();

@@ -1,8 +1,9 @@
 //! The room that the farm's clusters leave, with hosts by their names.
 
 use super::table::Groups;
+use lockstep_api::ClusterId;
 use lockstep_episode::Episode;
-use lockstep_placing::{Demand, Refusal, Room, Size, Urgency};
+use lockstep_placing::{Demand, Refusal, Room, Size, Urgency, Usage};
 
 /// The hosts that a cluster may have, if not all.
 pub type Allowed<'a> = Option<&'a dyn Fn(&str) -> bool>;
@@ -30,11 +31,20 @@ impl Backlog {
     }
 }
 
+/// A part as it was last counted.
+pub struct Counted {
+    pub cluster: ClusterId,
+    pub is_trunk: bool,
+    pub usage: Usage,
+}
+
 #[derive(Default)]
 pub struct Plan {
     pub room: Room,
     /// The room's hosts, in order.
     pub names: Vec<String>,
+    /// Those of each host, in the order of their clusters' ids.
+    pub parts: Vec<Vec<Counted>>,
     /// The clusters that each batch has at work.
     pub running: Groups,
     pub backlog: Backlog,

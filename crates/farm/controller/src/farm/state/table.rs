@@ -49,6 +49,8 @@ pub struct Clusters {
     by_host: Groups,
     by_batch: Groups,
     removed: Vec<Removed>,
+    /// The hosts that have reported on their parts.
+    reporters: Vec<String>,
 }
 
 impl Deref for Clusters {
@@ -104,17 +106,15 @@ impl Clusters {
         let cluster = self.all.get_mut(&id)?;
         cluster.part_on_mut(host)?.load = load;
         cluster.reached.raise(Reached { clock_ns: load.clock_ns, warps: load.warps, offset_ns: load.skipped_ns });
+        if self.reporters.last().is_none_or(|last| last != host) {
+            self.reporters.push(host.to_owned());
+        }
         self.changed.extend((cluster.parts.len() > 1).then_some(id));
         Some(cluster)
     }
 
     pub fn modify(&mut self, id: ClusterId, change: impl FnOnce(&mut Cluster)) {
         self.get_mut(&id).map(change);
-    }
-
-    pub fn iter_mut(&mut self) -> impl Iterator<Item = (&ClusterId, &mut Cluster)> {
-        self.changed.extend(self.all.keys());
-        self.all.iter_mut()
     }
 
     /// Has placing look at a cluster and its job again.
@@ -128,6 +128,14 @@ impl Clusters {
 
     pub fn of(&self, batch: &str) -> impl Iterator<Item = (ClusterId, &Cluster)> + use<'_> {
         self.by_batch.ids(batch).map(|id| (id, &self[&id]))
+    }
+
+    pub fn count_on(&self, host: &str) -> usize {
+        self.by_host.count(host)
+    }
+
+    pub fn take_reporters(&mut self) -> Vec<String> {
+        std::mem::take(&mut self.reporters)
     }
 
     pub fn take_changes(&mut self) -> (Vec<Removed>, BTreeSet<ClusterId>) {
