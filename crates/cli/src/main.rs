@@ -56,7 +56,10 @@ enum ClientCommand {
 
 impl ClientCommand {
     fn run(self, printer: Printer) -> Result<Exit> {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        // A temporary farm's controller and the downloads then do not take turns with the saving of results.
+        let mut runtime =
+            if let Self::Run(_) = self { nodes::threads() } else { tokio::runtime::Builder::new_current_thread() };
+        let runtime = runtime.enable_all().build()?;
         let result = runtime.block_on(async {
             match self {
                 Self::Run(command) => command.run(printer).await,

@@ -7,6 +7,7 @@ mod local;
 mod temporary;
 mod up;
 
+pub use controller::threads;
 pub use temporary::LocalFarm;
 
 use crate::{
