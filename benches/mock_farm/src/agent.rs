@@ -1,5 +1,6 @@
 //! An agent that speaks the link and runs no guests. Each cluster claims a core for a while, and then passes.
 
+use crate::callers::PROBE;
 use futures_util::{SinkExt, StreamExt};
 use lockstep_api::{
     Client, ClusterId, Outcome, Record,
@@ -11,7 +12,7 @@ use std::{
     ops::RangeInclusive,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -20,29 +21,36 @@ use tokio::{
     time::{MissedTickBehavior, interval, sleep, timeout},
 };
 
+/// A real agent reports this often, and so many times, after each start.
+const EARLY_REPORTS: (Duration, u32) = (Duration::from_millis(200), 3);
 const MEMORY_BYTES: u64 = 128 << 30;
 /// As large as that of `echo done`, once compressed.
 static OUTPUT: [u8; 10_000] = [0; _];
 
 /// What all agents have in common.
 pub struct Fleet {
-    pub client: Client,
     pub cores: usize,
     pub episode_seconds: RangeInclusive<f64>,
     /// How many clusters run just now.
     pub running: AtomicU64,
+    /// The first so many say nothing more, and leave their links open.
+    pub silent: AtomicU64,
+    /// Episodes take no time from now on.
+    pub hurries: AtomicBool,
 }
 
 pub struct Mock {
     fleet: Arc<Fleet>,
+    client: Client,
     agent: Agent,
+    /// How many early reports are still due.
+    early_reports: u32,
     parts: HashMap<ClusterId, PartState>,
-    /// The next state of each part that is under way.
-    steps: JoinSet<(ClusterId, PartState)>,
+    runs: JoinSet<ClusterId>,
 }
 
 impl Mock {
-    pub fn new(fleet: Arc<Fleet>, machine: u64) -> Self {
+    pub fn new(fleet: Arc<Fleet>, client: Client, machine: u64) -> Self {
         let agent = Agent {
             ephemeral: false,
             name: format!("mock{machine:04}"),
@@ -55,13 +63,14 @@ impl Mock {
             memory_bytes: MEMORY_BYTES,
             descriptors: 500_000,
         };
-        Self { fleet, agent, parts: HashMap::new(), steps: JoinSet::new() }
+        Self { fleet, client, agent, early_reports: 0, parts: HashMap::new(), runs: JoinSet::new() }
     }
 
     pub async fn run(mut self) {
         sleep(HEARTBEAT.mul_f64(rand::random())).await;
         loop {
             self.serve_link().await;
+            self.client.fail_over();
             sleep(Duration::from_millis(rand::random_range(0..400))).await;
         }
     }
@@ -69,28 +78,33 @@ impl Mock {
     /// Like a real agent, it hangs up on a controller that is silent, and does not count its own delay.
     async fn serve_link(&mut self) -> Option<()> {
         let version = link::VERSION.to_string();
-        let mut socket = timeout(SILENCE, self.fleet.client.socket(&["link", &version], &[])).await.ok()?.ok()?;
+        let mut socket = timeout(SILENCE, self.client.socket(&["link", &version], &[])).await.ok()?.ok()?;
         let parts = Vec::from_iter(self.parts.clone());
         let mut news = vec![ToController::Hello { agent: self.agent.clone(), load: self.load(), parts }];
-        let (mut beats, mut silence) = (interval(HEARTBEAT), Duration::ZERO);
+        let (mut beats, [mut silence, mut unreported]) = (interval(EARLY_REPORTS.0), [Duration::ZERO; 2]);
         beats.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
+            if self.agent.machine < self.fleet.silent.load(Relaxed) {
+                return std::future::pending().await;
+            }
             for message in news {
                 socket.feed(Message::Binary(link::encode(&message))).await.ok()?;
             }
             socket.flush().await.ok()?;
             news = tokio::select! {
-                biased;
-                message = socket.next() => {
-                    silence = Duration::ZERO;
-                    self.obey(link::decode(&message?.ok()?.into_data()).ok()?)
-                }
-                _ = beats.tick() => {
-                    silence += HEARTBEAT;
-                    (silence <= SILENCE).then(|| vec![ToController::Load(self.load())])?
-                }
-                Some(Ok((cluster, state))) = self.steps.join_next() => Vec::from_iter(self.change(cluster, state)),
-            };
+                            biased;
+                            message = socket.next() => {
+                                silence = Duration::ZERO;
+                                self.obey(link::decode(&message?.ok()?.into_data()).ok()?)
+                            }
+                            _ = beats.tick() => {
+            (silence, unreported) = (silence + EARLY_REPORTS.0, unreported + EARLY_REPORTS.0);
+            let is_due = self.early_reports > 0 || unreported >= HEARTBEAT;
+            if is_due { (self.early_reports, unreported) = (self.early_reports.saturating_sub(1), Duration::ZERO); }
+            (silence <= SILENCE).then(|| Vec::from_iter(is_due.then(|| ToController::Load(self.load()))))?
+                            }
+                            Some(Ok(cluster)) = self.runs.join_next() => Vec::from_iter(self.end(cluster)),
+                        };
         }
     }
 
@@ -111,31 +125,38 @@ impl Mock {
         let mut news = Vec::new();
         match message {
             ToAgent::Call { call, cluster, request } => {
-                if matches!(request, Request::Start(_)) && !self.parts.contains_key(&cluster) {
-                    self.parts.insert(cluster, PartState::Preparing);
-                    news.extend(self.change(cluster, PartState::Running));
+                if let Request::Start(spec) = request
+                    && !self.parts.contains_key(&cluster)
+                {
+                    self.start(cluster, spec.episode.name == PROBE);
+                    news.push(ToController::Changed { cluster, state: PartState::Running });
                 }
                 news.push(ToController::Answer { call, cluster, answer: Ok(Answer::Done) });
             }
-            ToAgent::Abort(cluster) => news.extend(self.change(cluster, passed())),
+            ToAgent::Abort(cluster) => news.extend(self.end(cluster)),
             ToAgent::Remove(cluster) => drop(self.parts.remove(&cluster)),
             _ => {}
         }
         news
     }
 
-    fn change(&mut self, cluster: ClusterId, state: PartState) -> Option<ToController> {
-        *self.parts.get_mut(&cluster)? = state.clone();
+    fn start(&mut self, cluster: ClusterId, is_probe: bool) {
+        self.parts.insert(cluster, PartState::Running);
+        self.early_reports = EARLY_REPORTS.1;
         let fleet = self.fleet.clone();
-        if state == PartState::Running {
-            self.steps.spawn(async move {
+        self.runs.spawn(async move {
+            if !is_probe && !fleet.hurries.load(Relaxed) {
                 fleet.running.fetch_add(1, Relaxed);
                 sleep(Duration::from_secs_f64(rand::random_range(fleet.episode_seconds.clone()))).await;
                 fleet.running.fetch_sub(1, Relaxed);
-                (cluster, passed())
-            });
-        }
-        Some(ToController::Changed { cluster, state })
+            }
+            cluster
+        });
+    }
+
+    fn end(&mut self, cluster: ClusterId) -> Option<ToController> {
+        *self.parts.get_mut(&cluster)? = passed();
+        Some(ToController::Changed { cluster, state: passed() })
     }
 }
 

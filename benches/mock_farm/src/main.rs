@@ -3,27 +3,23 @@
 //! The agents run no guests, so the figures are the leader's ceiling. Its CPU time is the figure to compare.
 
 mod agent;
+mod callers;
+mod nodes;
 
 use agent::{Fleet, Mock};
 use clap::Parser;
-use futures_util::{StreamExt, TryStreamExt, stream};
-use lockstep_api::{Client, Submission};
-use lockstep_episode::{Episode, Member};
-use procfs::process::Process;
+use lockstep_api::Client;
+use nodes::Launcher;
 use std::{
     error::Error,
-    net::TcpListener,
+    ops::RangeInclusive,
     path::PathBuf,
-    process::Command,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
-
-/// A request that takes longer counts as this long.
-const PATIENCE: Duration = Duration::from_secs(5);
 
 /// Measures a leader with a queue, under agents that run no guests. The store and the results go to TMPDIR.
 #[derive(Parser)]
@@ -31,7 +27,7 @@ struct Flags {
     #[arg(long, default_value = "target/release/lockstep")]
     lockstep: PathBuf,
     #[arg(long, default_value_t = 1000)]
-    hosts: u64,
+    hosts: u32,
     #[arg(long, default_value_t = 32)]
     cores: usize,
     #[arg(long, default_value_t = 5000)]
@@ -47,92 +43,117 @@ struct Flags {
     warm_up: u64,
     #[arg(long, default_value_t = 30)]
     seconds: u64,
+    /// The object store, such as s3://BUCKET/PREFIX. It must be empty.
+    #[arg(long)]
+    objects: Option<PathBuf>,
+    /// Start real agents, whose episodes sleep in real time. Those take no core, so give --jobs too.
+    #[arg(long, requires = "jobs")]
+    real: bool,
+    /// The most clusters of each batch at once.
+    #[arg(long)]
+    jobs: Option<u32>,
+    /// Then cause this, and measure for as long again.
+    #[arg(long)]
+    fault: Option<Fault>,
+    /// At last, let all batches end, and check that each episode has one verdict. Mocks' episodes then take no time.
+    #[arg(long)]
+    check: bool,
 }
 
-async fn submit(client: &Client, flags: &Flags) -> Result<()> {
-    let shares: f64 = (1..=flags.batches).map(|nth| 1.0 / f64::from(nth)).sum();
-    let one = async |nth: u32| {
-        let member = Member { verdict: true, ..Member::new("m", ["test", &nth.to_string()]) };
-        let (episodes, repeat) = (vec![Episode::new("e", vec![member])], f64::from(flags.episodes / nth) / shares);
-        let (repeat, jobs, search, retry) = (repeat.ceil() as u32, None, None, None);
-        let submission = Submission {
-            episodes,
-            repeat,
-            jobs,
-            fresh: false,
-            keep_warps: false,
-            keep_passes: <_>::default(),
-            search,
-            retry,
-        };
-        client.submit(&format!("b{nth}"), &submission).await.map(drop)
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Fault {
+    KillLeader,
+    /// A tenth of the hosts. Mocks fall silent, and real agents are killed.
+    LoseHosts,
+}
+
+impl Flags {
+    fn episode_seconds(&self) -> RangeInclusive<f64> {
+        self.episode_seconds[0]..=self.episode_seconds[1]
+    }
+}
+
+/// The verdicts that are committed each second meanwhile, and the seconds.
+async fn rate(client: &Client, meanwhile: impl Future<Output = Result<()>>) -> Result<(f64, f64)> {
+    let count = async || {
+        client.batches().await.map(|batches| (batches.iter().map(|batch| batch.passed).sum::<u64>(), Instant::now()))
     };
-    Ok(stream::iter(1..=flags.batches).map(one).buffer_unordered(64).try_collect().await?)
+    let (before, began) = count().await?;
+    meanwhile.await?;
+    let (after, ended) = count().await?;
+    let seconds = (ended - began).as_secs_f64();
+    Ok(((after - before) as f64 / seconds, seconds))
 }
 
-/// The sum of each of these metrics over its labels.
-async fn metrics<const N: usize>(client: &Client, token: &str, names: [&str; N]) -> Result<[f64; N]> {
-    let request = client.http().get(client.servers()[0].join("metrics")?).bearer_auth(token);
-    let text = request.send().await?.text().await?;
-    let sum = |name| {
-        let lines = text.lines().filter(|line| line.starts_with(&format!("lockstep_{name}_total")));
-        lines.filter_map(|line| line.rsplit(' ').next()?.parse::<f64>().ok()).fold(0.0, |sum, value| sum + value)
-    };
-    Ok(names.map(sum))
-}
-
-/// In the program and in the kernel.
-fn cpu_seconds(process: &Process) -> Result<[f64; 2]> {
-    let stat = process.stat()?;
-    Ok([stat.utime, stat.stime].map(|ticks| ticks as f64 / procfs::ticks_per_second() as f64))
+async fn print_fullness(fleet: &Fleet, flags: &Flags) {
+    let mut running = 0;
+    for _ in 0..flags.seconds {
+        running += fleet.running.load(Relaxed);
+        sleep(Duration::from_secs(1)).await;
+    }
+    if !flags.real {
+        let places = flags.seconds as f64 * f64::from(flags.hosts) * flags.cores as f64;
+        println!("{:.1}% of places full", 100.0 * running as f64 / places);
+    }
 }
 
 #[tokio::main]
 async fn main() -> Result<()> {
-    let (flags, data, token) = (Flags::parse(), tempfile::tempdir()?, lockstep_api::random_name());
-    let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?.to_string();
-    let mut command = Command::new(&flags.lockstep);
-    command.args(["controller", "--listen", &address, "--data"]).arg(data.path().join("farm"));
-    command.env("LOCKSTEP_TOKEN", &token).env("XDG_STATE_HOME", data.path());
-    let controller = scopeguard::guard(command.spawn()?, |mut child| drop(child.kill().and_then(|()| child.wait())));
-    let (leader, url) = (Process::new(controller.id() as i32)?, format!("http://{address}"));
-    let client = Client::new(&url, &token)?;
-    while client.hosts().await.is_err() {
-        leader.cwd()?;
-        sleep(Duration::from_millis(50)).await;
+    let (flags, folder, token) = (&Flags::parse(), tempfile::tempdir()?, &lockstep_api::random_name());
+    let (launcher, spell) = (Launcher { flags, folder: folder.path(), token }, Duration::from_secs(flags.seconds));
+    let mut controllers = vec![launcher.controller("first").await?];
+    if let Some(Fault::KillLeader) = flags.fault {
+        controllers.push(launcher.controller("second").await?);
     }
-    submit(&client, &flags).await?;
-
-    let episode_seconds = flags.episode_seconds[0]..=flags.episode_seconds[1];
-    let fleet = Fleet { client: Client::new(&url, &token)?, cores: flags.cores, episode_seconds, running: 0.into() };
-    let fleet = Arc::new(fleet);
-    (0..flags.hosts).for_each(|machine| drop(tokio::spawn(Mock::new(fleet.clone(), machine).run())));
+    let servers = Vec::from_iter(controllers.iter().map(|controller| &*controller.url)).join(",");
+    let client = &Client::new(&servers, token)?;
+    let (running, silent, hurries) = Default::default();
+    let (cores, episode_seconds) = (flags.cores, flags.episode_seconds());
+    let fleet = Arc::new(Fleet { cores, episode_seconds, running, silent, hurries });
+    let mut agents = Vec::new();
+    if flags.real {
+        agents = (0..flags.hosts).map(|number| launcher.agent(&servers, number)).collect::<Result<_>>()?;
+        client.await_hosts(agents.len()).await?;
+    }
+    callers::submit(client, flags).await?;
+    for number in agents.len() as u32..flags.hosts {
+        tokio::spawn(Mock::new(fleet.clone(), Client::new(&servers, token)?, number.into()).run());
+    }
     sleep(Duration::from_secs(flags.warm_up)).await;
 
-    let [earlier] = metrics(&client, &token, ["episodes"]).await?;
-    let (began, cpu_before, mut waits, mut running) = (Instant::now(), cpu_seconds(&leader)?, Vec::new(), 0);
-    while began.elapsed().as_secs() < flags.seconds {
-        let asked = Instant::now();
-        timeout(PATIENCE, client.batch("b1")).await.ok().transpose()?;
-        waits.push(asked.elapsed());
-        running += fleet.running.load(Relaxed);
-        sleep(Duration::from_millis(100)).await;
-    }
-    let names = ["episodes", "hosts_lost", "retries", "overloaded_seconds"];
-    let [all, fenced, lost, overloaded] = metrics(&client, &token, names).await?;
-    let (verdicts, seconds, cpu) = (all - earlier, began.elapsed().as_secs_f64(), cpu_seconds(&leader)?);
-    let [user, kernel] = [0, 1].map(|nth| cpu[nth] - cpu_before[nth]);
-    let full = 100.0 * running as f64 / (waits.len() * flags.hosts as usize * flags.cores) as f64;
-    waits.sort();
-    println!("{fenced} hosts fenced, {lost} attempts lost, {overloaded:.1} s overloaded");
-    println!("{:.0} verdicts/s, {full:.1}% of places full", verdicts / seconds);
+    let before = controllers[0].cpu_seconds()?;
+    let watch = async { tokio::join!(callers::time_requests(client, spell), print_fullness(&fleet, flags)).0 };
+    let ((usual, seconds), after) = (rate(client, watch).await?, controllers[0].cpu_seconds()?);
+    let [user, kernel] = [0, 1].map(|nth| (after[nth] - before[nth]) / seconds);
+    let [user_ms, kernel_ms] = [user, kernel].map(|cores| 1e3 * cores / usual);
     println!(
-        "leader: {:.2} cores, {:.2} ms a verdict and {:.2} in the kernel, {} MiB at most",
-        (user + kernel) / seconds,
-        1e3 * user / verdicts,
-        1e3 * kernel / verdicts,
-        leader.status()?.vmhwm.unwrap_or(0) >> 10
+        "{usual:.0} verdicts/s on {:.2} cores: {user_ms:.3} ms each and {kernel_ms:.3} in the kernel",
+        user + kernel
     );
-    println!("a batch's status: p50 {:.1?}, p99 {:.1?}", waits[waits.len() / 2], waits[waits.len() * 99 / 100]);
+    controllers[0].print_totals().await?;
+
+    if let Some(fault) = flags.fault {
+        let mut share = 1.0;
+        let suffer = async {
+            match fault {
+                Fault::KillLeader => drop(controllers.remove(0)),
+                Fault::LoseHosts => {
+                    fleet.silent.store((flags.hosts / 10).into(), Relaxed);
+                    agents.truncate(agents.len() - agents.len() / 10);
+                    share = 0.9;
+                }
+            }
+            sleep(spell).await;
+            Ok(())
+        };
+        let (since, seconds) = rate(client, suffer).await?;
+        let cost = seconds * (1.0 - since / (share * usual));
+        println!("after the fault: {since:.0} verdicts/s, which is {cost:.1} s short of the remaining hosts' share");
+        controllers[0].print_totals().await?;
+    }
+    if flags.check {
+        fleet.hurries.store(true, Relaxed);
+        callers::check_verdicts(client, flags).await?;
+    }
     Ok(())
 }
