@@ -292,7 +292,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [late-mount-of-the-data-folder-loses-batches](late-mount-of-the-data-folder-loses-batches.md) | A late mount of the data folder lost the batches that came after it | mended |
 | [late-pause-undoes-a-resume](late-pause-undoes-a-resume.md) | The first try of a `pause` could arrive after the next `resume` | mended |
 | [late-segment-corrupts-stream-after-4-gib](late-segment-corrupts-stream-after-4-gib.md) | After 4 GiB, a late TCP segment was read as new data | mended |
-| [late-start-leaves-an-unclaimed-cluster](late-start-leaves-an-unclaimed-cluster.md) | A `start` or `fork` that comes after its caller has gone leaves a cluster (open) | open |
+| [late-start-leaves-an-unclaimed-cluster](late-start-leaves-an-unclaimed-cluster.md) | A `start` or `fork` that comes after its caller has gone leaves a cluster | mended |
 | [late-try-outlasts-a-change-of-leader](late-try-outlasts-a-change-of-leader.md) | A first try that outlasted a change of leader was obeyed | mended |
 | [late-try-without-a-moment-outlasts-its-leader](late-try-without-a-moment-outlasts-its-leader.md) | A late try that named no moment was obeyed by the next leader | mended |
 | [late-try-without-a-moment-outlasts-one-that-had-one](late-try-without-a-moment-outlasts-one-that-had-one.md) | A late try with no moment was obeyed by the next leader, if a later try had one | mended |

@@ -10,5 +10,5 @@
 - **Tests:** `late_requests::an_order_whose_caller_has_gone_undoes_no_later_one_under_any_leader`, `an_order_whose_caller_still_waits_is_obeyed_whatever_overtakes_it`, and `python/tests/test_late_orders.py`.
 - **Cost:** One more round trip for each order, one optional header and one kind of error. Not measured.
 - **Limits:** A request with neither header is taken whenever it comes. So is a client's fourth in a row, or a caller that steers in a tight loop could starve a distant one.
-  A late start or fork [is not refused](late-start-leaves-an-unclaimed-cluster.md). A late hold [could undo a pause](late-hold-undoes-a-pause.md).
+  A late start or fork [must be claimed](late-start-leaves-an-unclaimed-cluster.md). A late hold [could undo a pause](late-hold-undoes-a-pause.md).
 - **Rejected:** Dates in requests, since callers' clocks may be wrong.

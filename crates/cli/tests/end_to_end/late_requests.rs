@@ -317,3 +317,16 @@ fn an_interrupt_ends_a_hold_whose_release_gets_no_answer() {
         assert_eq!(eventually("it has ended", || hold.0.try_wait().unwrap()).code(), Some(130));
     }
 }
+
+#[test]
+fn a_start_or_a_fork_whose_caller_has_gone_leaves_no_cluster() {
+    let nodes = Nodes::new(1);
+    let _farm = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 1));
+    let (id, proxy) = (nodes.start(&napper("slow", 999.0, 0)), Proxy::new(&nodes));
+    nodes.write("late.toml", napper("late", 999.0, 0));
+    for args in [["start", "late.toml"], ["fork", &id]] {
+        assert_eq!(status_of(&nodes, &proxy.abandoned(&nodes, &args)), "200");
+    }
+    let list = || serde_json::from_str::<Vec<serde_json::Value>>(&nodes.get(0, "/v1/clusters").unwrap()).unwrap();
+    assert_eq!(eventually("one is left", || Some(list()).filter(|left| left.len() < 2))[0]["id"], *id);
+}

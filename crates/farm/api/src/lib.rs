@@ -24,8 +24,8 @@ pub mod upload;
 
 pub use batch::{BATCH_STAMP, Batch, BatchState, KeepPasses, LostVerdict, Submission, Verdict, VerdictLine};
 pub use client::{
-    ByteStream, Client, IDLE_CONNECTION_LIFE, LIFELINE_HEADER, LOSS_ALLOWED_HEADER, LOST_MEMBERS_HEADER, MOMENT_HEADER,
-    Movement, TRY_HEADER, json_lines,
+    ByteStream, CLAIM_HEADER, Client, IDLE_CONNECTION_LIFE, LIFELINE_HEADER, LOSS_ALLOWED_HEADER, LOST_MEMBERS_HEADER,
+    MOMENT_HEADER, Movement, TRY_HEADER, json_lines,
 };
 pub use cluster::{
     Cluster, ClusterId, ClusterState, FaultRequest, ForkRequest, Hold, HoldRequest, MemberState, MemberStatus, Owner,

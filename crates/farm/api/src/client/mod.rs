@@ -49,6 +49,8 @@ pub type ByteStream = BoxStream<'static, std::io::Result<Bytes>>;
 
 /// Has `ID.N` for try `N` of one request. The leader refuses a try that a later one has overtaken.
 pub const TRY_HEADER: &str = "lockstep-try";
+/// Says that the caller will claim the clusters that it asks for, once it has their ids.
+pub const CLAIM_HEADER: &str = "lockstep-claim";
 /// Asks that a log which lacks lost members end in good order, so that any cut is a failure.
 pub const LOSS_ALLOWED_HEADER: &str = "lockstep-loss-allowed";
 /// On a cluster's output or log, it counts the members whose files were lost with their host.

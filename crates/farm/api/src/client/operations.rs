@@ -71,7 +71,24 @@ impl Client {
 impl Client {
     /// Starts a cluster for the caller to work with. It is not run again if it loses a host.
     pub async fn start(&self, request: &StartRequest) -> Result<Cluster> {
-        self.post(&["clusters"], request).await
+        self.make_clusters(&["clusters"], request, std::slice::from_ref).await
+    }
+
+    /// A proxy may pass a request on when its caller has gone, so the farm keeps new clusters only if they are claimed.
+    async fn make_clusters<T: DeserializeOwned>(
+        &self,
+        path: &[&str],
+        body: &impl Serialize,
+        clusters: fn(&T) -> &[Cluster],
+    ) -> Result<T> {
+        let made =
+            json(self.send(|| self.request(Method::POST, path).header(CLAIM_HEADER, 1).json(body)).await?).await?;
+        let ids = Vec::from_iter(clusters(&made).iter().map(|cluster| cluster.id));
+        match self.ask::<()>(|| self.request(Method::POST, &["claims"]).json(&ids)).await {
+            // An earlier release has no such path, and keeps them anyway.
+            Err(error) if error.kind != ErrorKind::NotFound => Err(error),
+            _ => Ok(made),
+        }
     }
 
     /// Those that are on hosts now, and those that callers started and have not removed.
@@ -112,7 +129,7 @@ impl Client {
 
     /// Makes all the copies or none. Each one's `clock_ns` is the reading at the fork.
     pub async fn fork(&self, id: ClusterId, request: ForkRequest) -> Result<Vec<Cluster>> {
-        self.post(&["clusters", &id.to_string(), "forks"], &request).await
+        self.make_clusters(&["clusters", &id.to_string(), "forks"], &request, Vec::as_slice).await
     }
 
     /// Returns when a fault such as `kill = "etcd3"` is in force.

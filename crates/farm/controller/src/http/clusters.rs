@@ -8,13 +8,13 @@ use crate::farm::{Inspector, Steering};
 use axum::{
     Extension, Json,
     extract::{FromRequestParts, Path},
-    http::{Method, request::Parts},
+    http::{HeaderMap, Method, request::Parts},
     response::{IntoResponse, Response},
 };
 use futures_util::TryStreamExt;
 use lockstep_api::{
-    Cluster, ClusterId, ErrorKind, FaultRequest, ForkRequest, Hold, HoldRequest, Reading, Record, ResumeRequest,
-    StartRequest,
+    CLAIM_HEADER, Cluster, ClusterId, ErrorKind, FaultRequest, ForkRequest, Hold, HoldRequest, Reading, Record,
+    ResumeRequest, StartRequest,
 };
 use serde::Deserialize;
 use std::{
@@ -37,6 +37,7 @@ pub fn routes() -> OpenApiRouter {
         .routes(routes!(take_hold))
         .routes(routes!(renew_hold, release_hold))
         .routes(routes!(renew_owner))
+        .routes(routes!(claim_clusters))
 }
 
 /// The cluster in a request's path, unless it has been removed.
@@ -75,8 +76,14 @@ struct HoldPath {
 /// It is not run again if it loses a host.
 #[utoipa::path(post, path = "/v1/clusters", request_body = StartRequest,
     responses((status = 200, body = Cluster), Failure))]
-async fn start_cluster(Extension(leader): Leading, Json(request): Json<StartRequest>) -> Reply<Json<Cluster>> {
-    Ok(Json(Steering::of(&leader).start(request).await?))
+async fn start_cluster(
+    Extension(leader): Leading,
+    headers: HeaderMap,
+    Json(request): Json<StartRequest>,
+) -> Reply<Json<Cluster>> {
+    let cluster = Steering::of(&leader).start(request).await?;
+    leader.await_claim(headers.contains_key(CLAIM_HEADER).then_some(cluster.id));
+    Ok(Json(cluster))
 }
 
 /// List the clusters on hosts, and callers' clusters that have ended
@@ -156,10 +163,13 @@ async fn resume_cluster(
     responses((status = 200, body = Vec<Cluster>), Failure))]
 async fn fork_cluster(
     Extension(leader): Leading,
+    headers: HeaderMap,
     Id(id): Id,
     Json(request): Json<ForkRequest>,
 ) -> Reply<Json<Vec<Cluster>>> {
-    Ok(Json(Steering::of(&leader).fork(id, request).await?))
+    let copies = Steering::of(&leader).fork(id, request).await?;
+    leader.await_claim(copies.iter().map(|copy| copy.id).filter(|_| headers.contains_key(CLAIM_HEADER)));
+    Ok(Json(copies))
 }
 
 /// Put a fault in force
@@ -210,4 +220,13 @@ async fn release_hold(Extension(leader): Leading, Id(id): Id, Path(path): Path<H
     responses((status = 200, description = "It is renewed"), Failure))]
 async fn renew_owner(Extension(leader): Leading, Path(name): Path<String>) {
     leader.renew_owner(&name);
+}
+
+/// Keep new clusters
+///
+/// Those of a start or a fork that had the header `lockstep-claim` are removed unless this follows within 8 s.
+#[utoipa::path(post, path = "/v1/claims", request_body = Vec<ClusterId>,
+    responses((status = 200, description = "They stay"), Failure))]
+async fn claim_clusters(Extension(leader): Leading, Json(clusters): Json<Vec<ClusterId>>) -> Reply<()> {
+    Ok(leader.claim(&clusters)?)
 }

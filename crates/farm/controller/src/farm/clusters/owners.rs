@@ -7,10 +7,11 @@ use crate::{
     },
     store::Write,
 };
-use lockstep_api::{ClusterId, Result};
+use lockstep_api::{ClusterId, ErrorKind, Result};
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 const TICK: Duration = Duration::from_millis(500);
+const CLAIM_PATIENCE: Duration = Duration::from_secs(8);
 
 impl Farm {
     /// Gives the write that keeps a cluster's owner once it has ended.
@@ -35,6 +36,24 @@ impl Leader {
             .for_each(|own| own.unrenewed = Duration::ZERO);
     }
 
+    /// Has new clusters removed unless they are claimed soon. A later leader leaves them.
+    pub fn await_claim(&self, clusters: impl IntoIterator<Item = ClusterId>) {
+        self.farm().unclaimed.extend(clusters.into_iter().map(|id| (id, Duration::ZERO)));
+    }
+
+    pub fn claim(&self, clusters: &[ClusterId]) -> Result<()> {
+        let mut farm = self.farm();
+        clusters.iter().for_each(|id| _ = farm.unclaimed.remove(id));
+        let exists =
+            |id| farm.clusters.contains_key(id) || farm.ended.contains_key(id) || farm.stranded.contains_key(id);
+        // A fork's copies run out together. If only some have gone, another caller has removed those.
+        let gone = clusters.first().filter(|_| !clusters.iter().any(exists));
+        let why = |id| {
+            format!("cluster {id} has been removed, as a new one is unless it is claimed within {CLAIM_PATIENCE:?}")
+        };
+        gone.map_or(Ok(()), |id| Err(ErrorKind::Conflict.because(why(id))))
+    }
+
     /// Time is counted in ticks, so that a controller that was stalled, or has just taken over, blames nobody.
     pub(in crate::farm) async fn keep_watching_owners(self: &Arc<Self>) -> Infallible {
         loop {
@@ -47,6 +66,8 @@ impl Leader {
                 }
                 *unrenewed += TICK;
             }
+            farm.unclaimed.values_mut().for_each(|waited| *waited += TICK);
+            expired.extend(farm.unclaimed.extract_if(|_, waited| *waited > CLAIM_PATIENCE).map(|(id, _)| id));
             expired.into_iter().for_each(|id| self.discard(farm, id, Vec::new()));
         }
     }

@@ -41,6 +41,8 @@ pub struct Farm {
     pub doubted: Vec<Vec<ClusterId>>,
     /// Callers' clusters that have an owner.
     pub leases: HashMap<ClusterId, Lease>,
+    /// New clusters whose caller has yet to say that it has their ids, with the time since it was told them.
+    pub unclaimed: HashMap<ClusterId, Duration>,
     /// Clusters whose results are still to be deleted, with the writes that must end first.
     pub discarded: HashMap<ClusterId, TaskTracker>,
     /// Clusters that an earlier leader placed, and that nothing wants.
