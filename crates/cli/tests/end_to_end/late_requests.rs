@@ -327,6 +327,6 @@ fn a_start_or_a_fork_whose_caller_has_gone_leaves_no_cluster() {
     for args in [["start", "late.toml"], ["fork", &id]] {
         assert_eq!(status_of(&nodes, &proxy.abandoned(&nodes, &args)), "200");
     }
-    let list = || serde_json::from_str::<Vec<serde_json::Value>>(&nodes.get(0, "/v1/clusters").unwrap()).unwrap();
-    assert_eq!(eventually("one is left", || Some(list()).filter(|left| left.len() < 2))[0]["id"], *id);
+    let list = || nodes.lockstep(&["status", "--json"]).ok();
+    assert!(eventually("one is left", || Some(list()).filter(|left| left.lines().count() < 2)).contains(&id));
 }

@@ -217,7 +217,8 @@ async fn an_episode_waits_for_a_host_that_has_not_refused_it_and_holds_no_other_
     let work = async |leader: &Arc<Leader>| {
         let mut old = FakeAgent::join(leader, "old");
         FakeAgent::join(leader, "new").hang_up();
-        submit(leader, BATCH, &[PLAIN, &format!("name = 'other'\n{PLAIN}")], Some(1)).await;
+        let other = format!("name = 'other'\n{}", PLAIN.replace("'true'", "'echo'"));
+        submit(leader, BATCH, &[PLAIN, &other], Some(1)).await;
         old.refuse(ErrorKind::BadInput.because("no such program")).await;
         let other = old.launch().await;
         old.end(other, passed(1));
