@@ -92,19 +92,21 @@ impl Mock {
             }
             socket.flush().await.ok()?;
             news = tokio::select! {
-                            biased;
-                            message = socket.next() => {
-                                silence = Duration::ZERO;
-                                self.obey(link::decode(&message?.ok()?.into_data()).ok()?)
-                            }
-                            _ = beats.tick() => {
-            (silence, unreported) = (silence + EARLY_REPORTS.0, unreported + EARLY_REPORTS.0);
-            let is_due = self.early_reports > 0 || unreported >= HEARTBEAT;
-            if is_due { (self.early_reports, unreported) = (self.early_reports.saturating_sub(1), Duration::ZERO); }
-            (silence <= SILENCE).then(|| Vec::from_iter(is_due.then(|| ToController::Load(self.load()))))?
-                            }
-                            Some(Ok(cluster)) = self.runs.join_next() => Vec::from_iter(self.end(cluster)),
-                        };
+                biased;
+                message = socket.next() => {
+                    silence = Duration::ZERO;
+                    self.obey(link::decode(&message?.ok()?.into_data()).ok()?)
+                }
+                _ = beats.tick() => {
+                    (silence, unreported) = (silence + EARLY_REPORTS.0, unreported + EARLY_REPORTS.0);
+                    let is_due = self.early_reports > 0 || unreported >= HEARTBEAT;
+                    if is_due {
+                        (self.early_reports, unreported) = (self.early_reports.saturating_sub(1), Duration::ZERO);
+                    }
+                    (silence <= SILENCE).then(|| Vec::from_iter(is_due.then(|| ToController::Load(self.load()))))?
+                }
+                Some(Ok(cluster)) = self.runs.join_next() => Vec::from_iter(self.end(cluster)),
+            };
         }
     }
 

@@ -76,7 +76,10 @@ impl<'a> Verdicts<'a> {
     pub async fn read(self, id: &str, from: u64) -> Result<Vec<VerdictLine>> {
         let extent = |batch: &Batch| (batch.record.files, batch.kept(), batch.last_verdict);
         let (files, kept, last_verdict) = self.leader.farm().batch(id).map(extent)?;
-        let Some(seqs) = by_chunk(from..kept).next() else { return Ok(Vec::new()) };
+        let Some(seqs) = by_chunk(from..kept).next() else {
+            // One who follows takes this for the batch's end, which must then show.
+            return self.leader.journal.durable().await.map(|()| Vec::new());
+        };
         self.leader.outdate_copies_before(last_verdict.unwrap_or(self.leader.since)).await;
         let lost = |seq, what: String, error: &Error| {
             VerdictLine::Lost(LostVerdict { seq, error: error.kind.because(format!("{what}: {error}")) })

@@ -26,7 +26,11 @@ async fn a_batch_reads_as_the_store_has_it_before_and_after_each_commit() {
             let after = batches.describe(BATCH);
             assert_ne!(after.as_ref(), Ok(&before));
             assert_eq!(batches.list(None, 9), Ok(vec![before]));
-            leader.journal.durable().await.unwrap();
+            match after {
+                // This is how a stream of verdicts ends.
+                Ok(_) => assert_eq!(Verdicts::of(leader).read(BATCH, 6).await, Ok(Vec::new())),
+                Err(_) => leader.journal.durable().await.unwrap(),
+            }
             assert_eq!(batches.describe_committed(BATCH), after);
         }
     };
