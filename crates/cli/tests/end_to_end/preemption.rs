@@ -26,6 +26,15 @@ fn loops_of_every_shape() {
 }
 
 #[test]
+fn a_large_program_is_stopped_by_a_count_of_its_calls() {
+    let scratch = Scratch::new();
+    scratch.compile("programs/counted_calls.c", &[]);
+    for cpus in ["cpus = 1", "cpus = 2"] {
+        check_is_preempted_and_replays(&scratch, &(program_episode("20s", &[]) + cpus));
+    }
+}
+
+#[test]
 fn python_loses_an_update_and_does_not_beat_its_alarm() {
     check_is_preempted_and_replays(&Scratch::new(), &racing(&["python3", "/racing/race.py"]));
 }

@@ -2,8 +2,8 @@
 
 use crate::{
     mm::{
-        close_opened_code, counter, is_first_store, note_mark, note_wire, pass_mark, pass_wire, patch, serve_fault,
-        serve_fault_late,
+        AddressSpace, close_opened_code, counter, is_first_store, note_mark, note_wire, pass_mark, pass_wire, patch,
+        serve_fault, serve_fault_late,
     },
     prelude::*,
     sched::{self, BurstEnd, clock},
@@ -30,8 +30,9 @@ pub enum Event {
 #[inline]
 pub fn run(thread: &Thread) -> Event {
     with_registers(thread, go_where_code_has_moved);
-    match sched::run_burst(thread, |trap| {
-        if let Trap::Fault(fault) = trap { serve(thread, fault).map(Trap::Fault) } else { Some(trap) }
+    match sched::run_burst(thread, |trap| match trap {
+        Trap::Tick | Trap::Fault(_) => sift(thread, trap),
+        _ => Some(trap),
     }) {
         BurstEnd::Trap(trap @ (Trap::DirectCall | Trap::DispatchedCall)) => {
             if let Trap::DispatchedCall = trap {
@@ -67,6 +68,18 @@ fn go_where_code_has_moved(registers: &mut Registers) {
         (registers.rip, registers.rcx) =
             (moved_to, if registers.rcx == registers.rip { moved_to } else { registers.rcx });
     }
+}
+
+/// Takes a thread out of a stub that counts calls, whose own trap is like a tick.
+#[cold]
+fn sift(thread: &Thread, trap: Trap) -> Option<Trap> {
+    let leave = || with_registers(thread, |registers| AddressSpace::current().leave_counting_stub(registers));
+    match trap {
+        Trap::Fault(Fault { trap_number: Fault::BREAKPOINT, .. }) if leave() => return Some(Trap::Tick),
+        Trap::Fault(Fault { trap_number: Fault::SINGLE_STEP, .. }) | Trap::Tick => _ = leave(),
+        _ => {}
+    }
+    if let Trap::Fault(fault) = trap { serve(thread, fault).map(Trap::Fault) } else { Some(trap) }
 }
 
 /// Deals with a fault that another host or another run might not take, and returns any other.

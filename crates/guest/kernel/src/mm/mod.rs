@@ -3,6 +3,7 @@
 mod calls;
 mod census;
 mod chores;
+pub mod counted_calls;
 pub mod counter;
 mod extent;
 mod fault;

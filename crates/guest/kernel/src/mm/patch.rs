@@ -11,7 +11,7 @@
 //! In the second, the stub holds the `cmp`, and a thread that is to go on at the `int3` is sent there.
 
 use super::{
-    AddressSpace, Backing, Mapping, Placement, page_floor,
+    AddressSpace, Mapping, Placement, page_floor,
     space::{MAPPINGS_TOP, in_view},
 };
 use crate::prelude::*;
@@ -62,7 +62,7 @@ fn patch(space: &AddressSpace, site: usize, number: u64) -> Result<()> {
     let (before, after) = (site.saturating_sub(8), site + 2);
     let region = space.region_at(before).filter(|region| region.end >= after + 6).ok_or(Errno::EFAULT)?;
     // Generated code may be moved or rewritten by its owner.
-    if region.shared || region.protection != PROT_READ | PROT_EXEC || matches!(region.backing, Backing::Zero) {
+    if !region.is_plain_code() {
         return Ok(());
     }
     let code: [u8; 16] = Ptr::new(before).read()?;

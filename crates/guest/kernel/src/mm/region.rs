@@ -4,7 +4,7 @@ use super::{Extent, overlap, window::SharedMemory};
 use crate::{file::OpenFile, prelude::*, sched};
 use alloc::collections::BTreeSet;
 use core::ops::Range;
-use linux_raw_sys::general::PROT_WRITE;
+use linux_raw_sys::general::{PROT_EXEC, PROT_READ, PROT_WRITE};
 use rangemap::RangeSet;
 
 /// Where a mapping's pages come from.
@@ -102,6 +102,11 @@ impl Region {
 
     pub fn bytes(&self) -> usize {
         self.end - self.start
+    }
+
+    /// Whether it is a file's code, which its program neither writes nor shares.
+    pub fn is_plain_code(&self) -> bool {
+        !self.shared && self.protection == PROT_READ | PROT_EXEC && !matches!(self.backing, Backing::Zero)
     }
 
     /// Its addresses up to the end of its backing. The rest have no access on the host, and give `SIGBUS`.

@@ -3,6 +3,7 @@
 use super::{
     Backing, Region, StackLimits,
     census::{self, Census},
+    counted_calls::CountedCalls,
     folding::Folds,
     generated::Generated,
     page_ceil,
@@ -120,6 +121,8 @@ pub struct AddressSpace {
     pub(super) generated: Generated,
     pub(super) traps: super::patch::TrapCounts,
     pub(super) counter: super::counter::Counter,
+    pub(super) counted_calls: RefCell<CountedCalls>,
+    pub choices: crate::place::Choices,
 }
 
 impl AddressSpace {
@@ -148,6 +151,7 @@ impl AddressSpace {
         let child = Self::register(self.host.fork()?, regions, heap, writes, census, self.generated.clone());
         child.wires.replace(self.wires.borrow().clone());
         child.counter.become_like(&self.counter);
+        child.counted_calls.replace(self.counted_calls.borrow().clone());
         child.folded_views.replace(self.folded_views.borrow().clone());
         // As on Linux, its own first store to a page of a file is a fault.
         if self.openings.get() > 0 {
@@ -174,6 +178,8 @@ impl AddressSpace {
     pub fn clear(&self) -> Result<()> {
         self.peak.reset();
         self.stub_rooms.take();
+        self.counted_calls.take();
+        self.writes.forget_size();
         self.unused_stack.take();
         self.openings.set(0);
         self.locks_new_mappings.set(None);
@@ -214,6 +220,8 @@ impl AddressSpace {
             generated,
             traps: Default::default(),
             counter: Default::default(),
+            counted_calls: RefCell::default(),
+            choices: Default::default(),
         });
         let mut spaces = SPACES.borrow_mut();
         spaces.retain(|space| space.strong_count() > 0);

@@ -3,7 +3,7 @@
 //! A page that is guarded, or was never touched, has not been written in this leg. So a replay need only guard that page.
 //! The programs whose digests cost most are those that keep coming to such pages.
 
-use super::{Program, program::Snapshot};
+use super::{Arrival, Program};
 use crate::mm::{AddressSpace, page_floor};
 use linux_raw_sys::general::SIGSEGV;
 use lockstep_platform::{Fault, Trap};
@@ -12,9 +12,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Serialize, Deserialize)]
 pub struct FirstStore {
     page: usize,
-    /// These only check a replay.
-    rip: usize,
-    registers: Snapshot,
+    arrival: Arrival,
 }
 
 impl FirstStore {
@@ -32,7 +30,7 @@ impl FirstStore {
     /// The store is made first, since CPUs differ in how much of a long one is done at its fault.
     fn finish(program: Program, page: usize) -> Result<Option<Self>, Trap> {
         let has_stopped = program.step_and_stand(1)?;
-        Ok(has_stopped.then(|| Self { page, rip: program.rip(), registers: program.snapshot() }))
+        Ok(has_stopped.then(|| Self { page, arrival: Arrival::of(program) }))
     }
 
     /// Runs a replayed thread to it, and says whether it got there. `goes_on` hears of each tick.
@@ -50,12 +48,7 @@ impl FirstStore {
         space.watch(&[]);
         match ran {
             Err(Trap::Fault(Fault { signal: SIGSEGV, address, .. })) if page_floor(address as usize) == page => {
-                // Models differ in the flags that an instruction leaves undefined. So those are set, and not compared.
-                let flags = self.registers.flags;
-                let agrees = |it: Self| (it.rip, Snapshot { flags, ..it.registers }) == (self.rip, self.registers);
-                let is_there = Self::finish(program, page)?.is_some_and(agrees);
-                program.stand_at(program.rip(), flags);
-                Ok(is_there)
+                Ok(Self::finish(program, page)?.is_some() && self.arrival.confirm(program))
             }
             ran => ran.map(|()| false),
         }

@@ -3,10 +3,12 @@
 //! A place is an instruction, the registers, and a digest of every page that the burst may have written. Two visits that
 //! agree in all that have the same whole state, so it does not matter at which of them a replay stops. Less than that is
 //! not enough: an inner loop repeats its registers and its stack, while the outer one counts somewhere on the heap.
-//! Only a [`FirstStore`] can do without the digest.
+//! Only a [`Counted`] place and a [`FirstStore`] can do without the digest.
 
+mod choosing;
 mod comparator;
 mod cost;
+mod counted;
 mod delay;
 mod first_store;
 mod go_select;
@@ -18,7 +20,9 @@ mod shadow;
 mod site;
 mod spin;
 
-pub use cost::{cost_ns, lie_in_wait};
+pub use choosing::{Choices, Recount, count_soon, counts_too_often, recount, take_recounts};
+pub use cost::{DEAR_BYTES, cost_ns, lie_in_wait};
+pub use counted::{Counted, restart_count};
 pub use first_store::FirstStore;
 pub use go_select::find_select_spin;
 pub use naming::{name, name_soon, watched_ns};
@@ -61,6 +65,25 @@ impl Place {
         pages.is_some_and(|(end, count)| end <= usize::MAX / PAGE && count <= writable_pages)
             && self.site.is_sound()
             && self.probes.iter().all(comparator::Probe::is_sound)
+    }
+}
+
+/// Where a thread was stopped with no digest. This only checks a replay.
+#[derive(Serialize, Deserialize)]
+struct Arrival {
+    rip: usize,
+    registers: program::Snapshot,
+}
+
+impl Arrival {
+    fn of(program: Program) -> Self {
+        Self { rip: program.rip(), registers: program.snapshot() }
+    }
+
+    /// Models differ in the flags that an instruction leaves undefined. So those are set, and not compared.
+    fn confirm(&self, program: Program) -> bool {
+        program.stand_at(program.rip(), self.registers.flags);
+        (program.rip(), program.snapshot()) == (self.rip, self.registers)
     }
 }
 

@@ -7,6 +7,7 @@ use crate::{
         patch::{is_in_stub, overwrite_code},
     },
     prelude::*,
+    sched,
 };
 use core::result::Result;
 use linux_raw_sys::general::SIGTRAP;
@@ -165,18 +166,22 @@ impl Program<'_> {
 
     /// Runs a repeated instruction to its end, unless it could read the breakpoint that this takes.
     fn run_to(self, instruction: &Instruction, end: usize) -> Result<bool, Trap> {
-        let may_read_it = self.may_read(instruction, end);
-        let region =
-            AddressSpace::current().region_at(end).filter(|it| !it.is_writable() && !it.shared && !may_read_it);
-        let (Some(region), Ok(byte)) = (region, Addr::new(end).read()) else { return Ok(false) };
-        if overwrite_code(end, &[INT3], region.protection).is_err() {
+        Ok(!self.may_read(instruction, end) && self.run_to_breakpoint(end, || Err(self.run_past_ticks()))?)
+    }
+
+    /// Has `run` run it with a breakpoint at an instruction, if that can have one. Says whether it now stands there.
+    pub(super) fn run_to_breakpoint(self, at: usize, run: impl FnOnce() -> Result<(), Trap>) -> Result<bool, Trap> {
+        let region = AddressSpace::current().region_at(at).filter(|it| !it.is_writable() && !it.shared);
+        let (Some(region), Ok(byte)) = (region, Addr::new(at).read()) else { return Ok(false) };
+        let write = |byte| sched::off_the_clock(|| overwrite_code(at, &[byte], region.protection));
+        if write(INT3).is_err() {
             return Ok(false);
         }
-        let trap = self.run_past_ticks();
-        overwrite_code(end, &[byte], region.protection).expect("it was written before");
-        match trap {
-            Trap::Fault(Fault { trap_number: Fault::BREAKPOINT, .. }) if self.rip() == end + 1 => self.go_to(end),
-            trap => return Err(trap),
+        let ran = run();
+        write(byte).expect("it was written before");
+        match ran {
+            Err(Trap::Fault(Fault { trap_number: Fault::BREAKPOINT, .. })) if self.rip() == at + 1 => self.go_to(at),
+            ran => return ran.map(|()| false),
         }
         Ok(true)
     }

@@ -20,7 +20,7 @@ use lockstep_platform::{Trap, timer::USUAL_TICK_NS};
 use lockstep_policy::{
     exposure::SHORTEST_TASK,
     looking::Look,
-    splitting::{Cut, FINEST_NS, Split},
+    splitting::{Cut, FINEST_NS, Purse, Split},
 };
 
 /// A lap is this share of the burst so far, which bounds the error in the time of a store or a spin.
@@ -31,6 +31,12 @@ const SPIN_RECURS_BURSTS: u32 = 64;
 const STEP_NS: u64 = 10_000;
 const LONGEST_STEPPED_SPIN: usize = 24;
 const MOST_KNOWN_INSTRUCTIONS: usize = 2048;
+/// A split for a race stays at the instruction that its timer met, unless a name would cover more than this.
+const MOST_NAMED_BYTES: usize = 16 << 20;
+/// Any other waits this long for a counted call.
+const COUNTED_WAIT_NS: u64 = 200_000;
+/// A purse pays this for a counted place, in place of a dear name's cost. At its own cost it would only buy more tries.
+const COUNTED_PRICE_NS: u64 = 1_500_000;
 
 /// What a thread's spins have shown. It decides only how soon the next is found, so a replay need not have the same.
 #[derive(Default)]
@@ -100,6 +106,18 @@ pub(super) fn stop_if_spinning(program: Program, lap_ns: u64) -> Option<End> {
     let mut laps = Laps { program, is_timed: true, split: None, used_ns: lap_ns, spare_ns, old_debt_ns: 0, own_ns: 0 };
     match laps.look() {
         Ok(found) => found.map(|(stop, spin)| laps.stop(stop, Some(spin))),
+        Err(trap) => Some(burst::end(program.thread, trap, false)),
+    }
+}
+
+/// Stops a burst that the host's tick has met, if that is to rid it of a counted call.
+pub(super) fn stop_if_counting_too_often(program: Program) -> Option<End> {
+    if !charge::is_measuring() || !place::counts_too_often() {
+        return None;
+    }
+    let mut laps = Laps { program, is_timed: false, split: None, used_ns: 0, spare_ns: 0, old_debt_ns: 0, own_ns: 0 };
+    match laps.run_to_counted() {
+        Ok(stop) => stop.map(|stop| laps.stop(stop, None)),
         Err(trap) => Some(burst::end(program.thread, trap, false)),
     }
 }
@@ -182,6 +200,14 @@ impl Laps<'_> {
         {
             return Ok(Outcome::Stopped(stop, Some(spin)));
         }
+        let is_for_task = self.split.is_some_and(|split| split.purse == Purse::Task);
+        let most_bytes = if is_for_task { place::DEAR_BYTES } else { MOST_NAMED_BYTES };
+        if self.own(|| AddressSpace::current().has_written(most_bytes))
+            && let Some(stop) = self.run_to_counted()?
+        {
+            self.own_ns += COUNTED_PRICE_NS;
+            return Ok(Outcome::Stopped(stop, None));
+        }
         self.own_ns += AddressSpace::current().guard_faults_ns();
         let used_ns = self.used_ns;
         let place = self.own(|| place::name_soon(program, used_ns))?;
@@ -189,6 +215,15 @@ impl Laps<'_> {
         charge::add_unmeasured(place::watched_ns(used_ns));
         charge::sample();
         Ok(place.map_or(Outcome::Long, |place| Outcome::Stopped(Stop::Place(place.into()), None)))
+    }
+
+    fn run_to_counted(&mut self) -> Result<Option<Stop>, Trap> {
+        let until_ns = self.used_ns + charge::unthrottled(COUNTED_WAIT_NS);
+        let counted = place::count_soon(self.program, || {
+            self.run_a_lap(until_ns.saturating_sub(self.used_ns).max(FINEST_NS))?;
+            Ok(self.used_ns < until_ns)
+        })?;
+        Ok(counted.map(|it| Stop::Counted(it.into())))
     }
 
     fn run_a_lap(&mut self, most_ns: u64) -> Result<(), Trap> {
@@ -243,7 +278,8 @@ impl Laps<'_> {
             }
             None => (debt_ns.max(self.split.map_or(0, |split| split.stall.0)), None),
         };
-        let leg = Leg { used_ns: self.used_ns, charged_ns, stop: Some(stop), wait, ..Leg::default() };
+        let mut leg = Leg { used_ns: self.used_ns, charged_ns, stop: Some(stop), wait, ..Leg::default() };
+        leg.recount();
         measured::write_leg(&leg);
         burst::end_leg(self.program, &leg, None, 0)
     }

@@ -14,7 +14,8 @@ use super::{
 };
 use crate::{
     cgroup, machine,
-    place::{self, FirstStore, Passed, Place, Program, Spin},
+    mm::AddressSpace,
+    place::{self, Counted, FirstStore, Passed, Place, Program, Recount, Spin},
     prelude::*,
 };
 use core::result::Result;
@@ -31,6 +32,8 @@ const PAST_DUE_NS: u64 = 100_000;
 /// One that nothing waits for is settled after this long, and so many times what its name would cost. So a paused replay
 /// is never far ahead.
 const LONGEST_LEG: (u64, u64) = (1_000_000_000, 50);
+/// One whose name would be dear waits this long for a counted call.
+const COUNTED_WAIT_NS: u64 = 1_000_000;
 /// A burst that has shown no place in this much CPU time is preempted anyway.
 const WATCHDOG_NS: u64 = 200_000_000;
 /// With free computing, a burst takes no time unless it runs this long. Then it must, or its kill would never come.
@@ -85,6 +88,15 @@ pub(super) struct Leg {
     pub stop: Option<Stop>,
     /// The spin that it was stopped in, and how much of its charge is spare.
     pub wait: Option<(Spin, u64)>,
+    pub recounts: Vec<Recount>,
+}
+
+impl Leg {
+    /// Call it when a run has come to its end, and before it is logged.
+    pub(super) fn recount(&mut self) {
+        self.recounts = place::take_recounts();
+        place::recount(&self.recounts);
+    }
 }
 
 /// Where a leg was stopped.
@@ -96,6 +108,7 @@ pub(super) enum Stop {
     Steps(u8),
     /// In a loop that would never have ended.
     Spin,
+    Counted(Box<Counted>),
 }
 
 /// Runs the current thread's program to its next trap, leaving out those that `sift` deals with by itself.
@@ -134,6 +147,9 @@ pub(super) fn run_to_end(program: Program) -> End {
 pub(super) fn end(thread: &Thread, trap: Trap, is_early: bool) -> End {
     thread.task.habits.exposure.note_end(thread, trap, spinning::release());
     let (task, is_call) = (&thread.task, matches!(trap, Trap::DirectCall | Trap::DispatchedCall));
+    if is_call {
+        place::restart_count();
+    }
     let charge_ns = charge::end_burst(task, is_call.then(|| thread.context.borrow_mut().registers().rax));
     task.habits.exposure.note_used(charge::unthrottled(charge_ns));
     if is_early {
@@ -173,6 +189,7 @@ pub(super) fn end_leg(program: Program, leg: &Leg, trap: Option<Trap>, paid_ns: 
 /// With free computing, ends a burst that has been stopped in a spin.
 pub(super) fn end_free_spin(program: Program, spin: Spin) -> End {
     program.thread.task.habits.has_spun.set(true);
+    place::restart_count();
     let wait = cpu::has_several().then_some((spin, SPIN_NS));
     end_leg(program, &Leg { charged_ns: SPIN_NS, wait, ..Leg::default() }, None, 0)
 }
@@ -216,7 +233,9 @@ pub(super) fn run_long(program: Program) -> End {
                 Err(trap) => return end(thread, trap, false),
             }
         }
-        if let Some(end) = beside::stop_if_spinning(program, lap_ns) {
+        if let Some(end) =
+            beside::stop_if_counting_too_often(program).or_else(|| beside::stop_if_spinning(program, lap_ns))
+        {
             return end;
         }
         if used_ns >= LONGEST_FREE_NS && !habits.is_endless.replace(true) && charge::is_free() {
@@ -245,6 +264,7 @@ pub(super) fn settle_now(program: Program, used_ns: u64) -> End {
     let mut recording = Recording { program, leg: Leg { used_ns, ..Leg::default() } };
     let trap = recording.settle().err();
     spinning::note_stores(recording.take_charge_ns());
+    recording.leg.recount();
     measured::write_leg(&recording.leg);
     end_leg(program, &recording.leg, trap, 0)
 }
@@ -285,6 +305,7 @@ impl Recording<'_> {
             settled.err()
         });
         self.leg.percent = charge::present_throttle().percent;
+        self.leg.recount();
         measured::end_leg(&self.leg);
         thread.task.habits.long_bursts.note_leg(self.leg.used_ns);
         if is_out_of_turn {
@@ -333,7 +354,7 @@ impl Recording<'_> {
             let charge_ns = self.take_progress_ns();
             measured::write(Entry::Progress(charge_ns));
             progress(thread, charge_ns);
-            if UNSETTLED.borrow().is_none() || thread.task.is_interrupted() {
+            if UNSETTLED.borrow().is_none() || thread.task.is_interrupted() || place::counts_too_often() {
                 return Ok(());
             }
             if self.leg.used_ns >= longest_ns {
@@ -356,8 +377,20 @@ impl Recording<'_> {
         while self.leg.used_ns < charge::unthrottled(SHORTEST_LEG_NS) {
             self.run_a_tick()?;
         }
-        let wait_ns = charge::unthrottled(charge::off_the_clock(place::lie_in_wait));
-        let until_ns = self.leg.used_ns + wait_ns;
+        let due_ns = self.leg.used_ns;
+        if place::counts_too_often() || charge::off_the_clock(|| AddressSpace::current().has_written(place::DEAR_BYTES))
+        {
+            let until_ns = due_ns + charge::unthrottled(COUNTED_WAIT_NS);
+            let counted = place::count_soon(self.program, || {
+                self.run_a_lap(until_ns.saturating_sub(self.leg.used_ns).max(FINEST_NS))?;
+                Ok(self.leg.used_ns < until_ns)
+            })?;
+            if let Some(counted) = counted {
+                self.leg.stop = Some(Stop::Counted(counted.into()));
+                return Ok(());
+            }
+        }
+        let until_ns = due_ns + charge::unthrottled(charge::off_the_clock(place::lie_in_wait));
         while self.leg.used_ns < until_ns {
             let most_ns = (until_ns - self.leg.used_ns).clamp(USUAL_TICK_NS / 20, USUAL_TICK_NS);
             if let Some(store) = self.timed(|program| FirstStore::run_to_any(program, most_ns))? {
@@ -407,6 +440,7 @@ fn follow(program: Program) -> End {
             place::seek(program, place, patience_ns, goes_on)
         }
         Some(Stop::Store(store)) => store.seek(program, || goes_on(Passed::Tick)),
+        Some(Stop::Counted(counted)) => counted.seek(program, || goes_on(Passed::Tick)),
         Some(Stop::Steps(count)) => program.step_and_stand(*count),
         Some(Stop::Spin) => run_to_spin(program, leg.used_ns, goes_on),
         None => loop {
@@ -420,6 +454,7 @@ fn follow(program: Program) -> End {
         let name = String::from_utf8_lossy(&thread.name()).into_owned();
         machine::astray(&format!("{name} did not come to the place where its computing was stopped"));
     }
+    place::recount(&leg.recounts);
     let mut paid_ns = 0;
     while let Some(charge_ns) = measured::follow(|it| if let Entry::Progress(ns) = it { Some(ns) } else { None }) {
         paid_ns += charge_ns;
