@@ -16,6 +16,8 @@ pub(crate) const PROBE_PAGES: usize = 5;
 pub(crate) const SIGNAL_STACK: usize = PROBES + PROBE_PAGES * PAGE;
 /// The top of the stack on which a process waits while another has the baton.
 pub(crate) const HOME_STACK_TOP: usize = SIGNAL_STACK + 2 * STACK_BYTES;
+/// One more page is private, and can be run.
+pub(crate) const STEP_PAGE: usize = HOME_STACK_TOP;
 pub(crate) const WARP_PAGE: usize = PRIVATE + (256 << 10);
 pub(crate) const DEVICE: usize = PRIVATE + (512 << 10);
 const _: () = assert!(WARP_PAGE + size_of::<lockstep_device::ClusterPage>() <= DEVICE);

@@ -34,6 +34,7 @@ mod runtime;
 mod signals;
 pub mod snapshot;
 mod space;
+pub mod step_page;
 pub mod store;
 pub mod timer;
 pub mod turn;

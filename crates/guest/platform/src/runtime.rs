@@ -8,8 +8,8 @@ use crate::{
 };
 use core::arch::{global_asm, naked_asm};
 use linux_raw_sys::general::{
-    __NR_arch_prctl, __NR_mmap, __NR_munmap, __NR_pwrite64, MAP_ANONYMOUS, MAP_FIXED, MAP_PRIVATE, PROT_READ,
-    PROT_WRITE,
+    __NR_arch_prctl, __NR_mmap, __NR_munmap, __NR_pwrite64, MAP_ANONYMOUS, MAP_FIXED, MAP_PRIVATE, PROT_EXEC,
+    PROT_READ, PROT_WRITE,
 };
 use linux_raw_sys::prctl::PR_TSC_SIGSEGV;
 use lockstep_device::{
@@ -71,6 +71,8 @@ extern "C" fn prepare() {
         // the file that replaces them, unless it has a saved kernel's. The heap is claimed once, and leaves out the main stack.
         unsafe {
             host::call(__NR_mmap, [layout::PRIVATE, private_bytes, access as usize, flags as usize, usize::MAX])?;
+            let runnable = (access | PROT_EXEC) as usize;
+            host::call(__NR_mmap, [layout::STEP_PAGE, layout::PAGE, runnable, flags as usize, usize::MAX])?;
             if is_saved {
                 copy::map_shared_regions()?;
             } else {

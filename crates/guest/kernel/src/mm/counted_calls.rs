@@ -51,10 +51,6 @@ impl AddressSpace {
         sites.len() < MOST_SITES && !sites.contains(&site) && self.target_of_call(site).is_some_and(is_near)
     }
 
-    pub fn counts_calls(&self) -> bool {
-        !self.counted_calls.borrow().targets.is_empty()
-    }
-
     /// Does nothing if it cannot.
     pub fn start_counting(&self, site: usize) -> Option<()> {
         let (region, target) =

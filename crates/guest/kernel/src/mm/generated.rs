@@ -136,6 +136,14 @@ impl AddressSpace {
         self.generated.shadowed.borrow().contains(&page)
     }
 
+    /// Whether code here runs with no fault that the kernel must hear of.
+    pub fn can_fetch(&self, address: usize) -> bool {
+        self.regions.borrow().at(address).is_some_and(|region| region.protection & PROT_EXEC != 0)
+            && !(self.is_wire(address)
+                || self.is_shadowed(address)
+                || self.generated.closed.borrow().contains(&address))
+    }
+
     /// Serves a fetch from a page of generated code, by the instruction at `rip`.
     pub(super) fn open_code(&self, region: &Region, page: usize, rip: usize) {
         let (generated, range) = (&self.generated, page..page + PAGE);

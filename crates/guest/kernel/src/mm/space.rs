@@ -179,7 +179,6 @@ impl AddressSpace {
         self.peak.reset();
         self.stub_rooms.take();
         self.counted_calls.take();
-        self.writes.forget_size();
         self.unused_stack.take();
         self.openings.set(0);
         self.locks_new_mappings.set(None);

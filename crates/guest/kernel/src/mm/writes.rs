@@ -72,8 +72,6 @@ pub(super) struct Writes {
     guarded: RefCell<RangeSet<usize>>,
     /// The shared pages that may have been written before they were folded. The host no longer lists them.
     folded: RefCell<RangeSet<usize>>,
-    /// How much was [written](AddressSpace::written) when that was last asked.
-    written_bytes: Cell<usize>,
     faults: Cell<u64>,
     faults_ns: Cell<u64>,
     /// By the host's clock.
@@ -91,10 +89,6 @@ pub(super) struct Writes {
 impl Writes {
     pub fn forget_folded(&self, range: &Range<usize>) {
         self.folded.borrow_mut().remove(range.clone());
-    }
-
-    pub fn forget_size(&self) {
-        self.written_bytes.set(0);
     }
 
     /// What is to lose its guards at a store to `page`.
@@ -152,15 +146,6 @@ impl AddressSpace {
         self.resident().into_iter().chain(self.writes.folded.borrow().iter().cloned()).collect()
     }
 
-    /// Whether that is, or has been, more than this much. It takes no time to say so again.
-    pub fn has_written(&self, bytes: usize) -> bool {
-        let known = &self.writes.written_bytes;
-        if known.get() <= bytes {
-            known.set(self.written().iter().map(Range::len).sum());
-        }
-        known.get() > bytes
-    }
-
     /// Call it before shared pages that can be written are folded.
     pub(super) fn note_written_before_fold(&self) {
         let parts = self.resident().into_iter().flat_map(|run| self.within(&run));
@@ -191,7 +176,6 @@ impl AddressSpace {
 
     /// Guards all that is not guarded.
     pub fn guard(&self) {
-        self.writes.forget_size();
         self.writes.faults.set(0);
         self.writes.faults_ns.set(0);
         if self.has_room_for_guards() {

@@ -21,7 +21,7 @@ use lockstep_platform::Trap;
 use serde::{Deserialize, Serialize};
 
 /// So many calls are taken from so many words of a stack.
-const NEW_SITES: usize = 3;
+const NEW_SITES: usize = 4;
 const STACK_WORDS: usize = 256;
 const LONGEST_INSTRUCTION_BYTES: usize = 15;
 /// Decoding that begins this far before an instruction has nearly always found the true boundaries by then.
@@ -46,6 +46,12 @@ pub enum Recount {
 pub struct Choices {
     wanted: RefCell<Vec<Recount>>,
     vain_waits_left: Cell<u8>,
+}
+
+impl Choices {
+    pub fn most_waits_succeed(&self) -> bool {
+        self.vain_waits_left.get() > 0
+    }
 }
 
 /// Stops a thread at a counted place, if one is likely to come while `run` says to go on.

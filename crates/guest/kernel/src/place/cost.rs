@@ -5,8 +5,8 @@ use crate::{mm::AddressSpace, prelude::*};
 /// About what a name costs: once, and for each page that it covers.
 const NAME_NS: u64 = 400_000;
 const PAGE_NS: u64 = 500;
-/// Past this much, the pages are most of it.
-pub const DEAR_BYTES: usize = (NAME_NS / PAGE_NS) as usize * PAGE;
+/// Of a higher cost, the pages are most.
+pub const DEAR_NS: u64 = 2 * NAME_NS;
 /// A thread runs on for at most this long in the hope of a first store, and is that much further ahead.
 const LONGEST_WAIT_NS: u64 = 2_000_000;
 

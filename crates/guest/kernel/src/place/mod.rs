@@ -19,18 +19,20 @@ mod seeking;
 mod shadow;
 mod site;
 mod spin;
+mod stepping;
 
 pub use choosing::{Choices, Recount, count_soon, counts_too_often, recount, take_recounts};
-pub use cost::{DEAR_BYTES, cost_ns, lie_in_wait};
+pub use cost::{DEAR_NS, cost_ns, lie_in_wait};
 pub use counted::{Counted, restart_count};
 pub use first_store::FirstStore;
 pub use go_select::find_select_spin;
-pub use naming::{name, name_soon, watched_ns};
+pub use naming::{name, name_once, name_soon, watched_ns};
 pub use operands::Span;
 pub use program::Program;
 pub use seeking::{Passed, seek};
 pub use site::{JUMP_BYTES, Site, code_at, decode};
 pub use spin::{Spin, find_spin};
+pub use stepping::with_saving;
 
 use crate::prelude::*;
 use core::ops::Range;

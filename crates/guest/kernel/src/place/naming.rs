@@ -3,6 +3,7 @@
 use super::{
     Memory, Onward, Place, Program,
     comparator::{Comparator, Probe},
+    operands::spans,
     program::general,
     site::{JUMP_BYTES, Site, code_at, decode, length},
 };
@@ -19,6 +20,7 @@ use rangemap::RangeSet;
 const WATCH_NS: u64 = 100_000;
 const MOST_WATCHES: usize = 16;
 const GLANCE_STEPS: u8 = 8;
+const UNGUARDED_STEPS: u8 = 64;
 /// A loop that has met this many guards has changed enough to tell its rounds apart.
 const ENOUGH_FAULTS: u64 = 48;
 const MOST_WORDS: usize = 12;
@@ -38,7 +40,15 @@ pub fn name_soon(program: Program, used_ns: u64) -> Result<Option<Place>, Trap> 
     if watched_ns(used_ns) > 0 {
         return name(program);
     }
-    name_after(program, |program, _| program.step_and_stand(GLANCE_STEPS).map(drop))
+    name_after(program, |program, space| {
+        space.guard();
+        program.step_and_stand(GLANCE_STEPS).map(|_| Vec::new())
+    })
+}
+
+/// As [`name_soon`], for a space whose next place will probably be counted. Guards would cost more than this digest, in vain.
+pub fn name_once(program: Program) -> Result<Option<Place>, Trap> {
+    name_after(program, |program, _| step_copying_operands(program))
 }
 
 /// About how much further than a few steps [`name_soon`] runs a thread.
@@ -46,18 +56,23 @@ pub fn watched_ns(used_ns: u64) -> u64 {
     if used_ns > 2 * WATCH_NS { WATCH_NS } else { 0 }
 }
 
-fn name_after(program: Program, watch: fn(Program, &AddressSpace) -> Result<(), Trap>) -> Result<Option<Place>, Trap> {
+/// `watch` returns some memory as it was before, beside the pages whose guards it meets.
+fn name_after(
+    program: Program,
+    watch: fn(Program, &AddressSpace) -> Result<Vec<PageCopy>, Trap>,
+) -> Result<Option<Place>, Trap> {
     let space = AddressSpace::current();
     let mut written = space.written();
-    space.guard();
     let (old_registers, old_lanes) = (general(&program.registers()), program.lanes());
-    let (site, copies) = space.copying_on_write(|| watch(program, &space).and_then(|()| step_to_site(program, &space)));
+    let (ran, mut copies) = space.copying_on_write(|| Ok((watch(program, &space)?, step_to_site(program, &space)?)));
+    let (operands, site) = ran?;
+    copies.extend(operands);
     let give_up = |written: RangeSet<usize>| {
         // The burst goes on, so its next name must cover these pages too.
         written.iter().for_each(|run| _ = space.unguard(run));
         Ok(None)
     };
-    let Some((site, steps)) = site? else { return give_up(written) };
+    let Some((site, steps)) = site else { return give_up(written) };
     program.stand_at(site.address, program.registers().rflags);
     written.extend(space.written());
 
@@ -82,7 +97,8 @@ fn go_onward(program: Program, steps: usize) -> Result<Option<Onward>, Trap> {
 }
 
 /// Runs for long enough to see what a tight loop changes. Faults, and waiting for the host's core, do not count.
-fn watch(program: Program, space: &AddressSpace) -> Result<(), Trap> {
+fn watch(program: Program, space: &AddressSpace) -> Result<Vec<PageCopy>, Trap> {
+    space.guard();
     for _ in 0..MOST_WATCHES {
         let (faults, began_ns) = (space.guard_faults(), host_now_ns());
         program.run_for(WATCH_NS)?;
@@ -92,7 +108,21 @@ fn watch(program: Program, space: &AddressSpace) -> Result<(), Trap> {
             break;
         }
     }
-    Ok(())
+    Ok(Vec::new())
+}
+
+fn step_copying_operands(program: Program) -> Result<Vec<PageCopy>, Trap> {
+    let mut operands = Vec::new();
+    let fs_base = program.thread.context.borrow_mut().fs_base();
+    for _ in 0..UNGUARDED_STEPS {
+        let touched = decode(&code_at(program.rip())).and_then(|it| spans(&it, &program.registers(), fs_base));
+        let copy = |address| Some((address, Ptr::new(address).read_vec(1).ok()?));
+        operands.extend(touched.iter().flatten().filter_map(|span| copy(span.address)));
+        if !program.step()? {
+            break;
+        }
+    }
+    Ok(operands)
 }
 
 /// How poorly a value is likely to tell one round from the next. Best is one that looks like a count.

@@ -1,6 +1,9 @@
 //! Running a thread's program a little at a time, in ways that it cannot notice.
 
-use super::site::{INT3, code_at, decode, is_repeated, length};
+use super::{
+    site::{INT3, code_at, decode, is_repeated, length},
+    stepping,
+};
 use crate::{
     mm::{
         AddressSpace,
@@ -93,13 +96,14 @@ impl Program<'_> {
     pub(super) fn step(self) -> Result<bool, Trap> {
         use Opcode::*;
         let (registers, at) = (self.registers(), self.rip());
-        let Some(instruction) = decode(&code_at(at)) else { return Ok(false) };
+        let code = code_at(at);
+        let Some(instruction) = decode(&code) else { return Ok(false) };
         match instruction.opcode() {
             _ if at >= GUEST_END || registers.rflags & TRAP_FLAG != 0 => Ok(false),
             // These show the trap flag, change it or trap by themselves.
             PUSHF | POPF | SYSCALL | SYSENTER | INT | CPUID | IRET | IRETD | IRETQ => Ok(false),
             _ if is_repeated(&instruction) => self.run_to(&instruction, at + length(&instruction)),
-            _ => self.trap_after_one().map(|()| true),
+            _ => stepping::run_one(self, &instruction, &code[..length(&instruction)]).map(|()| true),
         }
     }
 
@@ -135,7 +139,7 @@ impl Program<'_> {
         Err(trap)
     }
 
-    fn run_past_ticks(self) -> Trap {
+    pub(super) fn run_past_ticks(self) -> Trap {
         loop {
             if let Err(trap) = self.run_to_tick() {
                 return trap;

@@ -31,12 +31,12 @@ const SPIN_RECURS_BURSTS: u32 = 64;
 const STEP_NS: u64 = 10_000;
 const LONGEST_STEPPED_SPIN: usize = 24;
 const MOST_KNOWN_INSTRUCTIONS: usize = 2048;
-/// A split for a race stays at the instruction that its timer met, unless a name would cover more than this.
-const MOST_NAMED_BYTES: usize = 16 << 20;
+/// A split for a race stays at the instruction that its timer met, unless a name would cost more than this.
+const DEAREST_NAME_NS: u64 = 2_500_000;
 /// Any other waits this long for a counted call.
-const COUNTED_WAIT_NS: u64 = 200_000;
-/// A purse pays this for a counted place, in place of a dear name's cost. At its own cost it would only buy more tries.
-const COUNTED_PRICE_NS: u64 = 1_500_000;
+const COUNTED_WAIT_NS: u64 = 100_000;
+/// A counted place is taken to have saved no more than this.
+const MOST_SAVED_NS: u64 = 6_000_000;
 
 /// What a thread's spins have shown. It decides only how soon the next is found, so a replay need not have the same.
 #[derive(Default)]
@@ -131,7 +131,7 @@ struct Laps<'a> {
     /// How much of the debt is for a spin, if the thread is in one now.
     spare_ns: u64,
     old_debt_ns: u64,
-    /// What all this has cost.
+    /// What all this has cost, and what counted places and copied steps have saved. A budget would only spend that on more tries.
     own_ns: u64,
 }
 
@@ -157,8 +157,8 @@ impl Laps<'_> {
     }
 
     fn own<T>(&mut self, work: impl FnOnce() -> T) -> T {
-        let (outcome, own_ns) = lap::own(work);
-        self.own_ns += own_ns;
+        let ((outcome, own_ns), saved_ns) = place::with_saving(|| lap::own(work));
+        self.own_ns += own_ns + saved_ns;
         outcome
     }
 
@@ -200,21 +200,31 @@ impl Laps<'_> {
         {
             return Ok(Outcome::Stopped(stop, Some(spin)));
         }
+        Ok(self.run_to_place()?.map_or(Outcome::Long, |stop| Outcome::Stopped(stop, None)))
+    }
+
+    fn run_to_place(&mut self) -> Result<Option<Stop>, Trap> {
+        let (program, used_ns, name_ns) = (self.program, self.used_ns, self.own(place::cost_ns));
         let is_for_task = self.split.is_some_and(|split| split.purse == Purse::Task);
-        let most_bytes = if is_for_task { place::DEAR_BYTES } else { MOST_NAMED_BYTES };
-        if self.own(|| AddressSpace::current().has_written(most_bytes))
+        if name_ns > if is_for_task { place::DEAR_NS } else { DEAREST_NAME_NS }
             && let Some(stop) = self.run_to_counted()?
         {
-            self.own_ns += COUNTED_PRICE_NS;
-            return Ok(Outcome::Stopped(stop, None));
+            // Had each place been named, fewer pages would be unguarded.
+            self.own_ns += (name_ns / 2).min(MOST_SAVED_NS);
+            return Ok(Some(stop));
         }
-        self.own_ns += AddressSpace::current().guard_faults_ns();
-        let used_ns = self.used_ns;
-        let place = self.own(|| place::name_soon(program, used_ns))?;
-        // That was work too, and much of it beside so short a burst.
-        charge::add_unmeasured(place::watched_ns(used_ns));
+        let (space, has_waited) = (AddressSpace::current(), self.used_ns > used_ns);
+        let place = if has_waited && space.choices.most_waits_succeed() {
+            self.own(|| place::name_once(program))?
+        } else {
+            self.own_ns += space.guard_faults_ns();
+            let place = self.own(|| place::name_soon(program, used_ns))?;
+            // That was work too, and much of it beside so short a burst.
+            charge::add_unmeasured(place::watched_ns(used_ns));
+            place
+        };
         charge::sample();
-        Ok(place.map_or(Outcome::Long, |place| Outcome::Stopped(Stop::Place(place.into()), None)))
+        Ok(place.map(|place| Stop::Place(place.into())))
     }
 
     fn run_to_counted(&mut self) -> Result<Option<Stop>, Trap> {

@@ -14,7 +14,6 @@ use super::{
 };
 use crate::{
     cgroup, machine,
-    mm::AddressSpace,
     place::{self, Counted, FirstStore, Passed, Place, Program, Recount, Spin},
     prelude::*,
 };
@@ -378,8 +377,7 @@ impl Recording<'_> {
             self.run_a_tick()?;
         }
         let due_ns = self.leg.used_ns;
-        if place::counts_too_often() || charge::off_the_clock(|| AddressSpace::current().has_written(place::DEAR_BYTES))
-        {
+        if place::counts_too_often() || charge::off_the_clock(place::cost_ns) > place::DEAR_NS {
             let until_ns = due_ns + charge::unthrottled(COUNTED_WAIT_NS);
             let counted = place::count_soon(self.program, || {
                 self.run_a_lap(until_ns.saturating_sub(self.leg.used_ns).max(FINEST_NS))?;
