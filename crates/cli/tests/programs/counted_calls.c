@@ -9,7 +9,7 @@
 #include <unistd.h>
 
 static volatile uint64_t heap[4 << 20];
-volatile uint64_t rounds, stop, is_between_calls;
+volatile uint64_t rounds, counted_rounds, stop, is_between_calls;
 
 // Its registers and its stack repeat. `rax`, `rcx` and the carry flag live through its call.
 #define LOOP(name, delay)                                                                                                    \
@@ -22,7 +22,7 @@ volatile uint64_t rounds, stop, is_between_calls;
 extern const char padding[], leaf[];
 asm(".text; padding: .skip 3 << 20; leaf: ret");
 LOOP(sparse, "movq $1, is_between_calls(%rip); mov $5000, %eax; 2: dec %eax; jnz 2b; movq $0, is_between_calls(%rip);");
-LOOP(dense, "");
+LOOP(dense, "cmpl $leaf - dense_call - 5, dense_call + 1(%rip); je 2f; incq counted_rounds(%rip); 2:");
 
 // It reads no other page, so it is not noticed.
 static int is_counted(const char *call) { return call + 5 + *(volatile int32_t *)(call + 1) != leaf; }
@@ -33,22 +33,20 @@ static void look(void) {
 }
 
 // Places stay dear for as long as the heap keeps changing.
-static void wait_until_counted(const char *call) {
-    while (!is_counted(call)) {
-        for (size_t at = 0; at < sizeof heap / sizeof *heap; at += 512) heap[at]++;
-        look();
-    }
+static void write_and_look(void) {
+    for (size_t at = 0; at < sizeof heap / sizeof *heap; at += 512) heap[at]++;
+    look();
 }
 
 static void *watch_sparse(void *unused) {
-    wait_until_counted(sparse_call);
+    while (!is_counted(sparse_call)) write_and_look();
     for (int seen = 0; seen < 20; seen += is_between_calls) look();
     stop = 1;
     return unused;
 }
 
 static void *watch_dense(void *unused) {
-    wait_until_counted(dense_call);
+    while (!counted_rounds) write_and_look();
     while (is_counted(dense_call)) look();
     stop = 1;
     return unused;

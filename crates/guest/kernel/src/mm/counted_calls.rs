@@ -105,3 +105,18 @@ fn counting_code(stub: usize, target: usize) -> Vec<u8> {
     let counting = [&store(&SAVED_RAX), &load(&COUNT), ADD_ONE, &store(&COUNT), SWAP, TRAP_AT_ZERO, SWAP].concat();
     [counting, load(&SAVED_RAX), patch::jump(stub + INT3_AT - CALL_BYTES, target), vec![0xcc]].concat()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::place::decode;
+    use yaxpeax_x86::long_mode::Opcode::*;
+
+    #[test]
+    fn the_offsets_are_those_of_the_code() {
+        let code = counting_code(PAGE, 2 * PAGE);
+        let offsets = [SAVED_AT, STORED_AT, SWAPPED_AT.start, SWAPPED_AT.end, INT3_AT - CALL_BYTES, INT3_AT];
+        assert_eq!(offsets.map(|at| decode(&code[at..]).unwrap().opcode()), [MOV, XCHG, JRCXZ, MOV, JMP, INT]);
+        assert_eq!(SWAPPED_AT.start + 2 + usize::from(code[SWAPPED_AT.start + 1]), INT3_AT);
+    }
+}
