@@ -1,6 +1,7 @@
 //! The farm's HTTP API: what callers, controllers and agents say to each other, and a client.
 
 mod batch;
+pub mod catalog;
 mod client;
 mod cluster;
 mod error;

@@ -1,0 +1,50 @@
+//! Where temporary farms store their trunks: a folder with a catalog, and a snapshot for each trunk in that.
+//!
+//! Commands share it, under a lock on the folder. Nothing is flushed, since a snapshot is checked before it runs.
+
+use lockstep_api::{
+    ClusterId, Space,
+    catalog::{Caps, Catalog, Request, StoredTrunk},
+};
+use std::{
+    fs::{self, DirBuilder, File},
+    io,
+    os::unix::fs::DirBuilderExt,
+    path::PathBuf,
+    time::SystemTime,
+};
+
+const CATALOG: &str = "catalog.json";
+const CAPS: Caps = Caps { trunks: 256, bytes: 4 << 30, space: None };
+
+#[derive(Clone)]
+pub struct TrunkShelf(pub PathBuf);
+
+impl TrunkShelf {
+    pub fn snapshot(&self, id: ClusterId) -> PathBuf {
+        self.0.join(id.to_string())
+    }
+
+    pub fn answer(&self, request: Request) -> io::Result<Vec<StoredTrunk>> {
+        DirBuilder::new().recursive(true).mode(0o700).create(&self.0)?;
+        let (turn, path) = (File::open(&self.0)?, self.0.join(CATALOG));
+        turn.lock()?;
+        let found = fs::read(&path).ok().and_then(|bytes| serde_json::from_slice(&bytes).ok());
+        let mut catalog: Catalog = found.unwrap_or_default();
+        let now_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        let mut answer = catalog.answer(request, now_s);
+        let dropped = catalog.trim(Caps { space: Space::of(&self.0), ..CAPS }, now_s);
+        answer.retain(|trunk| !dropped.contains(&trunk.label.id));
+        if dropped.is_empty() && matches!(request, Request::List { .. }) {
+            return Ok(answer);
+        }
+        for entry in fs::read_dir(&self.0)?.flatten() {
+            if entry.file_name().to_string_lossy().parse().is_ok_and(|id| !catalog.has(id)) {
+                fs::remove_file(entry.path())?;
+            }
+        }
+        let draft = path.with_extension("draft");
+        fs::write(&draft, serde_json::to_vec(&catalog)?).and_then(|()| fs::rename(draft, path))?;
+        Ok(answer)
+    }
+}
