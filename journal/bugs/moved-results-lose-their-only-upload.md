@@ -6,5 +6,6 @@
 - **Fix:** Each of them has a hard link to the spare in a `.lockstep-uploads` of its own, which takes no room.
 - **Test:** `small_disks::a_result_stands_alone_however_little_room_there_is`.
 - **Cost:** With room for one copy, folders cannot both stand alone and be out of each other's reach. An edit of a folder's `.tar` still spoils no other, but overwriting that hidden, read-only, compressed file does. Moving a folder is the far more common.
-- **Left:** Folders that share a plain copy and are moved away together leave its spare behind. They replay, until one's read-only copy is edited by force. A link to the spare in each would mend that, but would add its size to every copy of a folder.
+- **Second fix:** Folders that shared a plain copy, and were moved away together, still left its spare behind, so a forced edit of one spoilt all. Every folder that shares a copy now has the link.
+  That takes no room, but adds the spare's size to a copy of such a folder. The test is `an_edit_of_one_result_spoils_none_that_were_moved_with_it`.
 - **A second opinion** on `folders_share_no_upload_until_the_copies_would_be_large`: as strict as before. It still asks for exact counts of links, which follow from the bound of 256 MiB with the spare counted, and it now also edits the shared copy.

@@ -109,16 +109,14 @@ impl<'a> Uploads<'a> {
         }
         let shared = shared.get_or_try_init(|| self.share(archive, bytes)).await?.path().join(SHARED);
         if !shared.exists() {
-            let folder = to.ancestors().nth(2).expect("an upload is in a folder of results");
-            spares::give(self.out, folder, &archive.digest).map_err(Failure::writing(folder))?;
             let spare = spares::path(Path::new(".."), &archive.digest);
             let note = format!("The disk had room for only one copy: {}\n", spare.display());
-            return fs::write(to, note).map_err(Failure::writing(to));
+            fs::write(to, note).map_err(Failure::writing(to))?;
+        } else if fs::hard_link(shared, to).is_err() {
+            return copy(&archive.path, to).await;
         }
-        match fs::hard_link(shared, to) {
-            Ok(()) => Ok(()),
-            Err(_) => copy(&archive.path, to).await,
-        }
+        let folder = to.ancestors().nth(2).expect("an upload is in a folder of results");
+        spares::give(self.out, folder, &archive.digest).map_err(Failure::writing(folder))
     }
 
     /// Makes the spare, and then the copy to link to, if that leaves the results to come some room.

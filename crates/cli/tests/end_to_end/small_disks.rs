@@ -45,6 +45,17 @@ fn an_edit_of_one_result_spoils_no_other_however_little_room_there_is() {
 }
 
 #[test]
+fn an_edit_of_one_result_spoils_none_that_were_moved_with_it() {
+    let scratch = Scratch::new();
+    scratch.write("e.toml", shell("cksum /data") + "files = { '/data' = 'data' }");
+    let commands = "head -c 4000000 /dev/zero > data; lockstep run e.toml --repeat 4 -o small
+                    mkdir small/kept; mv small/e-* small/kept
+                    for file in small/kept/e-0/uploads/*; do chmod u+w $file; echo edited > $file; done
+                    rm -r data .cache; lockstep replay small/kept/e-1";
+    on_a_disk(&scratch, "7M", commands).exits(0);
+}
+
+#[test]
 fn a_result_stands_alone_however_little_room_there_is() {
     let scratch = Scratch::new();
     scratch.write("e.toml", shell("cksum /data") + "files = { '/data' = 'data' }").write("other.toml", shell("true"));

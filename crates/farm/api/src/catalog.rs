@@ -46,12 +46,26 @@ pub struct StoredTrunk {
 /// The answer to each is the trunks that it concerns, as they are afterwards. None means no.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Request {
-    List { key: [u8; 32] },
+    List {
+        key: [u8; 32],
+    },
     /// Asks whether a snapshot is worth writing.
-    Offer { label: Label, cost: Duration },
-    Finish { id: ClusterId, bytes: u64, left: u32 },
-    Claim { id: ClusterId, branches: u32 },
-    Forget { id: ClusterId },
+    Offer {
+        label: Label,
+        cost: Duration,
+    },
+    Finish {
+        id: ClusterId,
+        bytes: u64,
+        left: u32,
+    },
+    Claim {
+        id: ClusterId,
+        branches: u32,
+    },
+    Forget {
+        id: ClusterId,
+    },
 }
 
 #[derive(Clone, Copy)]

@@ -1,6 +1,5 @@
-//! Compressed copies of the uploads that folders of results share. They lie beside those folders and belong to none, so
-//! nothing that is done to one result costs another its replay. Only on a disk with no room for an upload itself does
-//! each folder have a link to the spare too, so that it can be moved or copied alone.
+//! Compressed copies of the uploads that folders of results share, so that an edit of one's upload costs no other its replay.
+//! They lie beside those folders, and each folder has a link to its own, so that it can be moved.
 
 use crate::results::upload_path;
 use std::{
