@@ -39,3 +39,8 @@ impl Connection {
 pub fn shelf() -> Shelf {
     dirs::cache_dir().map(|folder| Shelf::at(folder.join("lockstep/uploads-v2"))).unwrap_or_default()
 }
+
+/// Where this user's temporary farms store their trunks.
+pub fn trunk_shelf() -> Option<std::path::PathBuf> {
+    dirs::cache_dir().map(|folder| folder.join("lockstep/trunks-v1"))
+}

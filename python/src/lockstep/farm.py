@@ -54,15 +54,17 @@ class Farm:
         real_limit: float | None = None,
         vars: Mapping[str, object] | None = None,
         keep: bool = False,
+        fresh: bool = False,
     ) -> Cluster:
         """Starts an episode file's cluster, and returns with it paused at ``until``.
 
-        Only with ``keep`` does it outlive this process. The other arguments override the file.
+        Only with ``keep`` does it outlive this process. With ``fresh`` it boots, and uses no stored trunk.
+        The other arguments override the file.
         A file from ``Cluster.save`` takes none of those, and starts at its own clock unless ``until`` is later.
         """
         limit = None if real_limit is None else f"{nanoseconds(real_limit)}ns"
         flags = _flags(vars, seed=seed, date=date, computing=computing, real_limit=limit)
-        return self._start("start", episode, until, spread, keep, *flags)
+        return self._start("start", episode, until, spread, keep, *flags, *["--fresh"] * fresh)
 
     def run(
         self,
@@ -116,10 +118,16 @@ class Farm:
         return Search.model_validate_json(self._connection.run(*args, strict=True))
 
     def replay(
-        self, results: str | os.PathLike[str], *, until: float = 0, spread: int | None = None, keep: bool = False
+        self,
+        results: str | os.PathLike[str],
+        *,
+        until: float = 0,
+        spread: int | None = None,
+        keep: bool = False,
+        fresh: bool = False,
     ) -> Cluster:
         """Starts an exact replay of a folder of results, and returns with it paused at ``until``."""
-        return self._start("replay", results, until, spread, keep)
+        return self._start("replay", results, until, spread, keep, *["--fresh"] * fresh)
 
     def _start(
         self, command: str, path: str | os.PathLike[str], until: float, spread: int | None, keep: bool, *more: str

@@ -41,6 +41,8 @@ class _Prefix:
 def pytest_addoption(parser: pytest.Parser) -> None:
     help = "how many agents the temporary farm has, when LOCKSTEP_SERVER names none (default: 1)"
     parser.getgroup("lockstep").addoption("--lockstep-hosts", type=int, default=1, metavar="N", help=help)
+    help = "boot each episode, and use no stored trunk"
+    parser.getgroup("lockstep").addoption("--lockstep-fresh", action="store_true", help=help)
 
 
 def pytest_configure(config: pytest.Config) -> None:
@@ -61,12 +63,13 @@ def lockstep_farm(pytestconfig: pytest.Config) -> Iterator[Farm]:
 
 
 @pytest.fixture(scope="session")
-def _lockstep_fork(lockstep_farm: Farm) -> Iterator[Callable[[_Prefix], Cluster]]:
+def _lockstep_fork(lockstep_farm: Farm, pytestconfig: pytest.Config) -> Iterator[Callable[[_Prefix], Cluster]]:
     booted: dict[_Prefix, Cluster] = {}
+    fresh = pytestconfig.getoption("--lockstep-fresh")
 
     def boot(prefix: _Prefix) -> Cluster:
         source = lockstep_farm.start(
-            prefix.file, until=prefix.until, spread=prefix.spread, seed=prefix.seed, vars=prefix.vars
+            prefix.file, until=prefix.until, spread=prefix.spread, seed=prefix.seed, vars=prefix.vars, fresh=fresh
         )
         clusters.enter_context(source)
         if prefix.setup:

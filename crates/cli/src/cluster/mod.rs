@@ -53,6 +53,9 @@ pub enum Command {
         /// Return with the cluster paused at this cluster time
         #[arg(long, value_name = "TIME", value_parser = units::parse_duration)]
         until: Option<u64>,
+        /// Boot, even if a stored trunk lies on the way to --until
+        #[arg(long)]
+        fresh: bool,
         #[command(flatten)]
         ownership: Ownership,
         #[command(flatten)]
@@ -146,8 +149,8 @@ pub enum Command {
 impl Command {
     pub async fn run(self, printer: Printer) -> Result<Exit> {
         match self {
-            Self::Start { file, until, ownership: Ownership { owner }, overrides, farm } => {
-                let cluster = start::start(&file, until, owner, &overrides, &farm, printer).await?;
+            Self::Start { file, until, fresh, ownership: Ownership { owner }, overrides, farm } => {
+                let cluster = start::start(&file, until, fresh, owner, &overrides, &farm, printer).await?;
                 printer.value(&cluster, || cluster.id)?;
                 check_reached(&cluster, until)?;
             }

@@ -13,6 +13,7 @@ use std::path::Path;
 pub async fn start(
     file: &Path,
     until_ns: Option<u64>,
+    fresh: bool,
     owner: Option<Owner>,
     overrides: &Overrides,
     farm: &Connection,
@@ -21,7 +22,7 @@ pub async fn start(
     if !is_saved_cluster(file) {
         let (mut episode, client) = (overrides.load(file, Programs::OnTheFarm)?, farm.client()?);
         printer.left_out(&client.upload(std::slice::from_mut(&mut episode)).await?);
-        return Ok(client.start(&StartRequest { episode, snapshots: Vec::new(), until_ns, owner }).await?);
+        return Ok(client.start(&StartRequest { episode, snapshots: Vec::new(), until_ns, owner, fresh }).await?);
     }
     if *overrides != Overrides::default() {
         return Err(Failure::bad_path(file)("it is a saved cluster, whose episode no flag can change"));

@@ -62,6 +62,7 @@ impl Agent {
         // A supervised agent is started as /proc/self/exe, which would be its name in `top`.
         let _ = rustix::thread::set_name(c"lockstep");
         super::allow_many_descriptors()?;
+        let is_temporary = self.supervised && self.uploads.is_none();
         let node = Node::new(Config {
             servers: self.server,
             token: self.token,
@@ -72,7 +73,8 @@ impl Agent {
             cache_bytes: self.cache,
             trunk_bytes: self.trunk_memory,
             shelf: self.temporary.as_ref().map(|_| crate::connection::shelf()).unwrap_or_default(),
-            is_temporary: self.supervised && self.uploads.is_none(),
+            trunk_shelf: crate::connection::trunk_shelf().filter(|_| is_temporary),
+            is_temporary,
             ephemeral: self.ephemeral,
             uploads: self.uploads,
             flush_before_resume: self.flush_before_resume,

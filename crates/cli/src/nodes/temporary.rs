@@ -23,7 +23,7 @@ pub struct LocalFarm {
     _tasks: JoinSet<Result<()>>,
     // Declared before the folder, so that nothing writes in it while it is removed.
     _agents: Agents,
-    _folder: TempDir,
+    folder: TempDir,
 }
 
 impl LocalFarm {
@@ -53,11 +53,24 @@ impl LocalFarm {
         let (agents, mut tasks) = starting.serve(listener, config, &client).await?;
         let saving = TaskTracker::new();
         tasks.spawn(watch_disk(client.clone(), folder.path().to_owned(), saving.clone(), alarm));
-        Ok(Self { client, objects, saving, _tasks: tasks, _agents: agents, _folder: folder })
+        Ok(Self { client, objects, saving, _tasks: tasks, _agents: agents, folder })
     }
 
     pub fn client(&self) -> &Client {
         &self.client
+    }
+
+    /// Waits until the trunks that its agents are saving are on the shelf.
+    pub async fn await_saves(&self) -> Result<()> {
+        let folders = std::fs::read_dir(&self.folder)?.flatten();
+        let (done, waited) = tokio::sync::oneshot::channel::<()>();
+        // The runtime would wait for a blocking task, even after an interrupt.
+        std::thread::Builder::new().spawn(move || {
+            folders.for_each(|data| lockstep_agent::node::await_saves(&data.path()));
+            drop(done);
+        })?;
+        let _ = waited.await;
+        Ok(())
     }
 
     /// Deletes the farm's copy of a verdict's results once they have been saved.

@@ -186,8 +186,7 @@ impl Results {
 impl Run {
     async fn run(&self, printer: Printer, cases: &mut Cases) -> Result<Exit> {
         let files = self.inputs.find(printer)?;
-        // A temporary farm ends before a lone file's trunk could serve again.
-        let fresh = self.fresh || self.repeat.is_some() || (files.len() == 1 && !self.place.stays_up());
+        let fresh = self.fresh || self.repeat.is_some();
         let overrides = self.overrides.keeping_fork(!fresh);
         let destination = &Destination::at(self.results.out.clone());
         let (repeat, numbered) = (self.repeat.unwrap_or(1), self.repeat.is_some());
@@ -222,6 +221,11 @@ impl Run {
         let collection =
             Collection { client, temporary, batch, destination, episodes, numbered, follow: true, brief, cancels };
         let collected = collection.run(printer, cases, interrupt).await;
-        if temporary.is_none() { collected.map_err(|failure| with_help(failure, &id)) } else { collected }
+        let Some(farm) = temporary else { return collected.map_err(|failure| with_help(failure, &id)) };
+        if collected.is_ok() {
+            // The verdicts stand, whatever cuts this short.
+            let _ = interrupt.or(farm.await_saves().err_into()).await;
+        }
+        collected
     }
 }

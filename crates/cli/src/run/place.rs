@@ -30,10 +30,6 @@ pub struct Place {
 }
 
 impl Place {
-    pub fn stays_up(&self) -> bool {
-        self.farm.is_given()
-    }
-
     pub fn programs(&self) -> Programs {
         if self.farm.is_given() { Programs::OnTheFarm } else { Programs::OnThisMachine }
     }

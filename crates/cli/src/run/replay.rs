@@ -37,6 +37,9 @@ pub struct Replay {
     /// Leave the cluster paused on a farm at this cluster time, and print its id
     #[arg(long, value_name = "TIME", value_parser = units::parse_duration, conflicts_with = "out")]
     until: Option<u64>,
+    /// With --until, start from the boot, and not from a snapshot that an earlier replay has left
+    #[arg(long, requires = "until")]
+    fresh: bool,
     /// Place the members on exactly this many hosts
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=1000))]
     spread: Option<u16>,
@@ -140,6 +143,7 @@ impl Replay {
                 snapshots: Vec::new(),
                 until_ns: Some(until_ns),
                 owner: self.ownership.owner.clone(),
+                fresh: self.fresh,
             })
             .await?;
         printer.value(&cluster, || cluster.id)?;

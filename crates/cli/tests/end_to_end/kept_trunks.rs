@@ -7,7 +7,7 @@ use serde_json::Value;
 use std::collections::BTreeSet;
 
 /// The server names its boot, and later draws again. The driver prints its own file, and what the server says.
-fn episode(name: &str, top: &str, server: &str, driver: &str) -> String {
+pub fn episode(name: &str, top: &str, server: &str, driver: &str) -> String {
     format!(
         "name = '{name}'\ndate = '2027-01-05T12:00:00Z'\nfork_at = '10s'\n{top}\n[[member]]\nname = 'server'\nfiles = {{ '/app' = 'app' }}\n{server}\n\
          command = ['sh', '-c', 'draw() {{ od -An -N8 -tx8 /dev/urandom; }}; draw; cat /app/*; cat /usr/src/* /usr/src/.in/*; \
@@ -17,11 +17,11 @@ fn episode(name: &str, top: &str, server: &str, driver: &str) -> String {
     )
 }
 
-fn plain(name: &str) -> String {
+pub fn plain(name: &str) -> String {
     episode(name, "", "", "start = '10s'")
 }
 
-fn write(scratch: &Scratch, name: &str, episode: &str) -> String {
+pub fn write(scratch: &Scratch, name: &str, episode: &str) -> String {
     if !scratch.path("app").exists() {
         scratch.shell("mkdir app; echo first > app/file");
     }
@@ -30,13 +30,13 @@ fn write(scratch: &Scratch, name: &str, episode: &str) -> String {
 }
 
 /// What the server of an episode's branch drew at its boot, and after the fork.
-fn draws(scratch: &Scratch, name: &str) -> (String, String) {
+pub fn draws(scratch: &Scratch, name: &str) -> (String, String) {
     assert_eq!(scratch.stdout(&format!("{name}.b"), "driver"), format!("{name}\nhello\n"));
     let printed = scratch.stdout(&format!("{name}.b"), "server");
     (printed.lines().next().unwrap().to_owned(), printed.lines().last().unwrap().to_owned())
 }
 
-fn boot_of(scratch: &Scratch, name: &str, episode: &str, flags: &[&str]) -> String {
+pub fn boot_of(scratch: &Scratch, name: &str, episode: &str, flags: &[&str]) -> String {
     scratch.lockstep(&[&["run", &write(scratch, name, episode)], flags].concat()).exits(0);
     draws(scratch, name).0
 }
@@ -131,7 +131,7 @@ fn an_agent_keeps_no_trunk_past_its_cap() {
 }
 
 #[test]
-fn a_warm_host_is_chosen_and_its_death_costs_only_a_boot() {
+fn a_warm_host_is_chosen_and_its_death_costs_not_even_a_boot() {
     let nodes = Nodes::new(1);
     let mut controller = nodes.controller(0, &["--data", "data"]);
     let mut warm = nodes.agent("z", 2);
@@ -150,7 +150,7 @@ fn a_warm_host_is_chosen_and_its_death_costs_only_a_boot() {
     kill(&mut warm);
     let reports: Vec<Value> = nodes.collect("slow", 0);
     assert_eq!(reports[0]["hosts"]["server"], "a");
-    assert_ne!(draws(&nodes, "slow").0, boot);
+    assert_eq!(draws(&nodes, "slow").0, boot);
 }
 
 #[test]

@@ -83,6 +83,7 @@ mod small_disks;
 mod snapshots;
 mod socket_memory;
 mod stored;
+mod stored_trunks;
 mod streams;
 mod surroundings;
 mod telltales;

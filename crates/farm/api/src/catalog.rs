@@ -10,6 +10,8 @@ use std::time::Duration;
 pub const MAX_AGE: Duration = Duration::from_secs(12 * 3600);
 /// A snapshot that is not whole by then has lost its writer.
 const MAX_WRITING_S: u64 = 600;
+/// One with no branch left serves only runs that follow a recording, and nothing says when those are over.
+const MAX_IDLE_S: u64 = 3600;
 /// Controllers' dates may differ by this much.
 const MAX_SKEW_S: u64 = 600;
 /// Each host of a large farm boots its own trunk, and mostly uses that up by itself.
@@ -24,47 +26,66 @@ pub struct Label {
     /// A digest of its prefix's key, the build and the kind of CPU.
     pub key: [u8; 32],
     pub at_ns: u64,
-    /// A digest of what else tells it from others with that key.
-    pub past: [u8; 32],
+    /// If it lies along a recording, a digest of its faults and forks.
+    pub past: Option<[u8; 32]>,
+    /// The cluster that booted. All its trunks draw on one count of branches.
+    pub boot: ClusterId,
     /// The date that it booted with.
     pub epoch_ns: u64,
+    pub memory_bytes: u64,
+    /// The real time that it saves.
+    pub cost: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Snapshot {
+    Writing,
+    Whole {
+        bytes: u64,
+    },
+    /// Agents may still keep the trunk, so its count of branches stays.
+    Gone,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoredTrunk {
     pub label: Label,
-    /// How many more branches may grow from it, on all hosts together.
-    pub left: u32,
-    /// The real time that it took to get there.
-    pub cost: Duration,
-    /// Set once it is whole.
-    pub bytes: Option<u64>,
-    listed_s: u64,
+    pub snapshot: Snapshot,
+    /// How many more branches may grow from its boot, on all hosts together. Until it is known, its agent keeps count.
+    pub left: Option<u32>,
+    booted_s: u64,
     used_s: u64,
 }
 
 /// The answer to each is the trunks that it concerns, as they are afterwards. None means no.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Request {
+    /// The last used comes last.
     List {
         key: [u8; 32],
     },
-    /// Asks whether a snapshot is worth writing.
+    /// Asks whether a snapshot is worth writing. `age` is its boot's.
     Offer {
         label: Label,
-        cost: Duration,
+        age: Duration,
     },
+    /// `left` counts only for its boot's first.
     Finish {
         id: ClusterId,
         bytes: u64,
         left: u32,
     },
     Claim {
-        id: ClusterId,
+        boot: ClusterId,
         branches: u32,
     },
-    Forget {
+    /// Drops a snapshot that cannot be used.
+    Discard {
         id: ClusterId,
+    },
+    /// Nothing more may grow from this boot.
+    Distrust {
+        boot: ClusterId,
     },
 }
 
@@ -90,73 +111,97 @@ impl FromIterator<StoredTrunk> for Catalog {
 }
 
 impl StoredTrunk {
+    pub fn bytes(&self) -> Option<u64> {
+        if let Snapshot::Whole { bytes } = self.snapshot { Some(bytes) } else { None }
+    }
+
     fn is_current(&self, now_s: u64) -> bool {
-        let life_s = if self.bytes.is_some() { MAX_AGE.as_secs() } else { MAX_WRITING_S };
-        (self.listed_s.saturating_sub(MAX_SKEW_S)..self.listed_s.saturating_add(life_s)).contains(&now_s)
+        let idle_s = match (self.snapshot, self.left) {
+            (Snapshot::Writing, _) => MAX_WRITING_S,
+            (_, Some(1..)) => u64::MAX,
+            (Snapshot::Whole { .. }, _) => MAX_IDLE_S,
+            (Snapshot::Gone, _) => return false,
+        };
+        let end_s = self.booted_s.saturating_add(MAX_AGE.as_secs()).min(self.used_s.saturating_add(idle_s));
+        (self.booted_s.saturating_sub(MAX_SKEW_S)..end_s).contains(&now_s)
     }
 }
 
 impl Catalog {
-    pub fn has(&self, id: ClusterId) -> bool {
-        self.0.iter().any(|trunk| trunk.label.id == id)
+    pub fn get(&self, id: ClusterId) -> Option<&StoredTrunk> {
+        self.0.iter().rfind(|trunk| trunk.label.id == id)
     }
 
-    /// Its keeper calls [`trim`](Self::trim) afterwards.
+    pub fn wants_snapshot(&self, id: ClusterId) -> bool {
+        self.get(id).is_some_and(|trunk| trunk.snapshot != Snapshot::Gone)
+    }
+
+    /// Its keeper calls [`trim`](Self::trim) afterwards. Only a claim does more when it is repeated.
     pub fn answer(&mut self, request: Request, now_s: u64) -> Vec<StoredTrunk> {
-        let current = self.0.iter().filter(|trunk| trunk.is_current(now_s));
+        let mut current = self.0.iter().filter(|trunk| trunk.is_current(now_s));
         match request {
-            Request::List { key } => current.filter(|trunk| trunk.label.key == key).copied().collect(),
-            Request::Offer { label, cost } => {
-                let is_alike = |other: &&StoredTrunk| (other.label.key, other.label.at_ns) == (label.key, label.at_ns);
-                let mut alike = current.filter(is_alike);
-                let unspent = alike.clone().filter(|trunk| trunk.left > 0 || trunk.bytes.is_none()).count();
-                if unspent >= MAX_ALIKE || alike.any(|trunk| trunk.label.past == label.past && trunk.bytes.is_none()) {
-                    return Vec::new();
-                }
-                let new = StoredTrunk { label, left: 0, cost, bytes: None, listed_s: now_s, used_s: now_s };
-                self.0.push(new);
-                vec![new]
+            Request::List { key } => {
+                current.filter(|trunk| trunk.label.key == key && trunk.snapshot != Snapshot::Gone).copied().collect()
             }
-            Request::Finish { id, bytes, left } => self.change(id, now_s, |trunk| {
-                trunk.bytes.is_none().then_some(StoredTrunk { bytes: Some(bytes), left, ..trunk })
+            Request::Offer { label, age } => {
+                let is_alike = |other: &&StoredTrunk| {
+                    (other.label.key, other.label.at_ns, other.label.past) == (label.key, label.at_ns, label.past)
+                        && other.snapshot != Snapshot::Gone
+                        && (label.past.is_some() || other.left != Some(0) && other.label.epoch_ns >= label.epoch_ns)
+                };
+                let is_wanted = current.filter(is_alike).count() < label.past.map_or(MAX_ALIKE, |_| 1);
+                let booted_s = now_s.saturating_sub(age.as_secs());
+                let new = StoredTrunk { label, snapshot: Snapshot::Writing, left: None, booted_s, used_s: now_s };
+                if is_wanted && self.get(label.id).is_none() {
+                    self.0.push(new);
+                }
+                Vec::from_iter(self.get(label.id).copied())
+            }
+            Request::Finish { id, bytes, left } => {
+                let boot = self.get(id).map(|trunk| trunk.label.boot);
+                let left = current.find_map(|it| it.left.filter(|_| Some(it.label.boot) == boot)).or(Some(left));
+                self.change(now_s, |trunk| {
+                    let whole = StoredTrunk { snapshot: Snapshot::Whole { bytes }, left, ..*trunk };
+                    (trunk.label.id == id && trunk.snapshot != Snapshot::Gone).then_some(whole)
+                })
+            }
+            Request::Claim { boot, branches } => self.change(now_s, |trunk| {
+                let left = trunk.left.filter(|_| trunk.label.boot == boot)?.checked_sub(branches)?;
+                Some(StoredTrunk { left: Some(left), ..*trunk })
             }),
-            Request::Claim { id, branches } => self.change(id, now_s, |trunk| {
-                trunk.bytes.and(trunk.left.checked_sub(branches)).map(|left| StoredTrunk { left, ..trunk })
+            Request::Discard { id } => self.change(now_s, |trunk| {
+                (trunk.label.id == id).then_some(StoredTrunk { snapshot: Snapshot::Gone, ..*trunk })
             }),
-            Request::Forget { id } => self.change(id, now_s, |trunk| Some(StoredTrunk { listed_s: 0, ..trunk })),
+            Request::Distrust { boot } => self.change(now_s, |trunk| {
+                (trunk.label.boot == boot).then_some(StoredTrunk { snapshot: Snapshot::Gone, left: None, ..*trunk })
+            }),
         }
     }
 
-    fn change(
-        &mut self,
-        id: ClusterId,
-        now_s: u64,
-        change: impl FnOnce(StoredTrunk) -> Option<StoredTrunk>,
-    ) -> Vec<StoredTrunk> {
-        let place = self.0.iter().position(|trunk| trunk.label.id == id && trunk.is_current(now_s));
-        let changed = place.and_then(|place| {
-            let changed = StoredTrunk { used_s: now_s, ..change(self.0[place])? };
-            self.0.remove(place);
-            self.0.push(changed);
-            Some(changed)
-        });
-        Vec::from_iter(changed)
+    fn change(&mut self, now_s: u64, change: impl Fn(&StoredTrunk) -> Option<StoredTrunk>) -> Vec<StoredTrunk> {
+        let old = self.0.extract_if(.., |trunk| change(trunk).is_some() && trunk.is_current(now_s));
+        let new = Vec::from_iter(old.filter_map(|trunk| Some(StoredTrunk { used_s: now_s, ..change(&trunk)? })));
+        self.0.extend(&new);
+        new
     }
 
-    /// Drops those that are too old and those that are over the caps, and names them.
+    /// Drops what is too old or over the caps, and names the trunks that have changed or gone.
     pub fn trim(&mut self, caps: Caps, now_s: u64) -> Vec<ClusterId> {
-        let held_bytes = self.0.iter().flat_map(|trunk| trunk.bytes).fold(0, u64::saturating_add);
+        let mut changed = Vec::from_iter(self.0.extract_if(.., |trunk| !trunk.is_current(now_s)));
+        changed.extend(self.0.drain(..self.0.len().saturating_sub(caps.trunks)));
+        let held_bytes = self.0.iter().flat_map(StoredTrunk::bytes).fold(0, u64::saturating_add);
         let share_bytes = caps.space.map(|space| space.free_bytes.saturating_add(held_bytes) / DISK_SHARE);
-        let (mut trunks, mut bytes) = (caps.trunks, caps.bytes.min(share_bytes.unwrap_or(u64::MAX)));
-        let mut stays = |trunk: &StoredTrunk| {
-            (trunks, bytes) = (trunks.checked_sub(1)?, bytes.checked_sub(trunk.bytes.unwrap_or(0))?);
-            Some(())
-        };
-        self.0.reverse();
-        let dropped = self.0.extract_if(.., |trunk| !trunk.is_current(now_s) || stays(trunk).is_none());
-        let dropped = dropped.map(|trunk| trunk.label.id).collect();
-        self.0.reverse();
-        dropped
+        let mut room_bytes = caps.bytes.min(share_bytes.unwrap_or(u64::MAX));
+        for trunk in self.0.iter_mut().rev() {
+            match room_bytes.checked_sub(trunk.bytes().unwrap_or(0)) {
+                Some(rest_bytes) => room_bytes = rest_bytes,
+                None => {
+                    trunk.snapshot = Snapshot::Gone;
+                    changed.push(*trunk);
+                }
+            }
+        }
+        changed.into_iter().map(|trunk| trunk.label.id).collect()
     }
 }
 
@@ -164,34 +209,37 @@ impl Catalog {
 mod tests {
     use super::*;
 
-    const KEY: [u8; 32] = [1; 32];
     const NOON_S: u64 = 1_800_000_000;
     const ROOMY: Caps = Caps { trunks: 100, bytes: 1000, space: None };
 
-    fn offer(catalog: &mut Catalog, id: u8) -> bool {
-        let label = Label { id: ClusterId(id.into()), key: KEY, at_ns: 0, past: [id; 32], epoch_ns: 0 };
-        !catalog.answer(Request::Offer { label, cost: Duration::ZERO }, NOON_S).is_empty()
+    fn offer(catalog: &mut Catalog, id: u64, boot: u64) -> bool {
+        let (key, at_ns, past, epoch_ns, memory_bytes, cost) = Default::default();
+        let label = Label { id: ClusterId(id), key, at_ns, past, boot: ClusterId(boot), epoch_ns, memory_bytes, cost };
+        !catalog.answer(Request::Offer { label, age: Duration::ZERO }, NOON_S).is_empty()
+    }
+
+    fn store(catalog: &mut Catalog, id: u64, boot: u64, bytes: u64) {
+        offer(catalog, id, boot);
+        catalog.answer(Request::Finish { id: ClusterId(id), bytes, left: 30 }, NOON_S);
     }
 
     fn stored(sizes: &[u64]) -> Catalog {
         let mut catalog = Catalog::default();
-        for (id, &bytes) in (0..).zip(sizes) {
-            offer(&mut catalog, id);
-            catalog.answer(Request::Finish { id: ClusterId(id.into()), bytes, left: 30 }, NOON_S);
-        }
+        (0..).zip(sizes).for_each(|(id, bytes)| store(&mut catalog, id, id, *bytes));
         catalog
     }
 
-    fn claim(catalog: &mut Catalog, id: u64, branches: u32, now_s: u64) -> bool {
-        !catalog.answer(Request::Claim { id: ClusterId(id), branches }, now_s).is_empty()
+    fn claim(catalog: &mut Catalog, boot: u64, branches: u32, now_s: u64) -> bool {
+        !catalog.answer(Request::Claim { boot: ClusterId(boot), branches }, now_s).is_empty()
     }
 
     #[test]
-    fn a_trunk_serves_its_branches_once_however_often_it_is_finished() {
+    fn a_boot_serves_its_branches_once_however_many_trunks_it_leaves_and_loses() {
         let catalog = &mut stored(&[1]);
-        assert_eq!([20, 11, 10, 1, 0].map(|n| claim(catalog, 0, n, NOON_S)), [true, false, true, false, true]);
-        catalog.answer(Request::Finish { id: ClusterId(0), bytes: 1, left: 30 }, NOON_S);
-        assert!(!claim(catalog, 0, 1, NOON_S));
+        assert!(claim(catalog, 0, 20, NOON_S));
+        [0, 1].into_iter().for_each(|id| store(catalog, id, 0, 2000));
+        catalog.trim(ROOMY, NOON_S);
+        assert_eq!([11, 10, 1].map(|count| claim(catalog, 0, count, NOON_S)), [false, true, false]);
     }
 
     #[test]
@@ -204,14 +252,14 @@ mod tests {
     #[test]
     fn an_unfinished_snapshot_serves_nobody_and_soon_goes() {
         let catalog = &mut Catalog::default();
-        assert!(offer(catalog, 0) && !offer(catalog, 0) && !claim(catalog, 0, 0, NOON_S));
+        assert!(offer(catalog, 0, 0) && offer(catalog, 0, 0) && !claim(catalog, 0, 0, NOON_S));
         assert_eq!([0, MAX_WRITING_S].map(|later_s| catalog.trim(ROOMY, NOON_S + later_s).len()), [0, 1]);
     }
 
     #[test]
     fn more_boots_of_one_prefix_are_stored_only_as_others_are_used_up() {
         let catalog = &mut stored(&[1; MAX_ALIKE]);
-        assert!(!offer(catalog, 9) && claim(catalog, 0, 30, NOON_S) && offer(catalog, 9));
+        assert!(!offer(catalog, 9, 9) && claim(catalog, 0, 30, NOON_S) && offer(catalog, 9, 9));
     }
 
     #[test]
@@ -221,5 +269,6 @@ mod tests {
         assert_eq!(catalog.trim(ROOMY, NOON_S), [3, 1].map(ClusterId));
         let space = Some(Space { total_bytes: 9000, free_bytes: 800 });
         assert_eq!(catalog.trim(Caps { space, ..ROOMY }, NOON_S), [ClusterId(2)]);
+        assert_eq!([0, 1].map(|id| catalog.wants_snapshot(ClusterId(id))), [true, false]);
     }
 }

@@ -122,6 +122,9 @@ pub struct StartRequest {
     pub until_ns: Option<u64>,
     /// Without one, the cluster stays until it is removed.
     pub owner: Option<Owner>,
+    /// Run from the boot, even if a stored trunk lies on the way to `until_ns`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub fresh: bool,
 }
 
 /// A caller whose clusters are removed when it stops renewing its lease.

@@ -274,6 +274,10 @@ pub struct LaunchSpec {
     pub prefix: Option<Prefix>,
     /// Its seed, or that from which its branches derive theirs, if it may have booted with another.
     pub own_seed: Option<u64>,
+    /// If it follows a trunk's head: that one's prefix, and the cluster that booted for it.
+    pub head: Option<(PrefixKey, ClusterId)>,
+    /// Otherwise nothing need be stored for other hosts.
+    pub has_other_hosts: bool,
 }
 
 /// What a part hands in when it ends, and its copies too.

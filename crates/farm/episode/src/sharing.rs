@@ -32,6 +32,13 @@ impl Episode {
         let at_ns = self.fork_at_ns?;
         Some(SharedPoint { at_ns, key: Past::of(self)?.key(at_ns, trunk), takers: None })
     }
+
+    /// The same for a caller's cluster that is to pause at a time: its `fork_at` if that comes by then, or else that time.
+    pub fn point_until(&self, until_ns: u64) -> Option<SharedPoint> {
+        let at_ns = self.fork_at_ns.filter(|fork_ns| (1..=until_ns).contains(fork_ns)).unwrap_or(until_ns);
+        let fork_at_ns = Some((1..self.limit_ns).contains(&at_ns).then_some(at_ns)?);
+        Self { fork_at_ns, branches: Vec::new(), ..self.outline() }.fork_point(0)
+    }
 }
 
 /// What the first trunk of one of a batch's episodes may share.

@@ -30,13 +30,14 @@ impl Job {
         self.follow.map_or(number, |ancestor| ancestor.boot)
     }
 
-    /// If it follows a recording, the two times at which later jobs are likeliest to have the same past: just before
-    /// the first fork or fault, and just before it leaves the recording.
+    /// The two times at which later jobs are likeliest to have the same past: just before the first fork or fault,
+    /// and just before it leaves its recording. For one that boots, both are just before `fork_at`.
     pub fn stops_ns(&self) -> Option<[u64; 2]> {
         let Episode { faults, branches, as_branch, follow, .. } = &self.episode;
         let first_fault_ns = faults.first().map(|fault| fault.at_ns);
         let first_ns = as_branch.first().map(|fork| fork.at_ns).or(first_fault_ns).unwrap_or(u64::MAX);
-        let leaves_ns = self.follow.map(|ancestor| ancestor.until_ns).or(follow.as_ref().and(first_fault_ns))?;
+        let own_ns = if follow.is_some() { first_fault_ns } else { self.episode.fork_at_ns.filter(|at_ns| *at_ns > 0) };
+        let leaves_ns = self.follow.map(|ancestor| ancestor.until_ns).or(own_ns)?;
         let leaves_ns = branches.iter().map(|branch| self.episode.fork_time_ns(branch)).fold(leaves_ns, u64::min);
         Some([first_ns.min(leaves_ns), leaves_ns].map(|at_ns| at_ns.saturating_sub(1)))
     }

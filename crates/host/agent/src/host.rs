@@ -67,8 +67,14 @@ impl Host {
 
     /// Starts a part's thread and returns at once. A part that cannot boot ends as failed.
     pub fn start(&self, spec: PartSpec) -> Result<Part, Error> {
+        self.start_after(spec, |_| {})
+    }
+
+    /// The same, where the part gets what `first` asks of it before it runs.
+    pub(crate) fn start_after(&self, spec: PartSpec, first: impl FnOnce(&Part)) -> Result<Part, Error> {
         check(&spec).map_err(Error::Refused)?;
         let (handle, endpoint) = Part::new(State::Running)?;
+        first(&handle);
         let host = self.clone();
         part::spawn(endpoint, move |mailbox| PartRunner::boot(host, spec, mailbox))?;
         Ok(handle)

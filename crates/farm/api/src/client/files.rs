@@ -223,4 +223,8 @@ impl Client {
     pub async fn next_transfer(&self, digest: &str, progress: &Progress) -> Result<Option<Transfer>> {
         self.ask(|| self.request(Method::POST, &["link", "files", digest]).json(progress)).await
     }
+
+    pub async fn ask_catalog(&self, request: crate::catalog::Request) -> Result<Vec<crate::catalog::StoredTrunk>> {
+        self.ask(|| self.request(Method::POST, &["link", "trunks"]).json(&request)).await
+    }
 }

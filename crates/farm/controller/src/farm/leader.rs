@@ -54,6 +54,7 @@ pub struct Leader {
     /// Callers that wait for an agent to open a stream, by its number.
     pub streams: Mutex<HashMap<u64, oneshot::Sender<WebSocket>>>,
     pub swarms: Mutex<Swarms>,
+    pub(super) catalog: Mutex<lockstep_api::catalog::Catalog>,
     /// Ends the term's tasks, links and requests.
     pub deposed: CancellationToken,
 }
@@ -86,6 +87,7 @@ impl Leader {
             may_move: Notify::new(),
             streams,
             swarms: Mutex::default(),
+            catalog: Mutex::default(),
             deposed,
         })
     }

@@ -36,6 +36,7 @@ mod orders;
 mod placing;
 mod solitude;
 mod state;
+mod stored_trunks;
 pub mod streams;
 mod swarms;
 mod sweeper;
@@ -70,6 +71,7 @@ impl Leader {
         leader.load_discarded(&mut farm).await?;
         leader.load_uploads(&mut farm).await?;
         leader.load_clusters(&mut farm).await?;
+        leader.load_stored_trunks().await?;
         let orders = Orders::load(leader.store()).await?;
         *leader.orders.lock() = orders;
         *leader.farm() = farm;
@@ -95,6 +97,7 @@ impl Leader {
             never = self.keep_watching_owners() => never,
             never = self.keep_draining() => never,
             never = self.keep_reviving() => never,
+            never = self.keep_trimming_trunks() => never,
             never = Verdicts::of(self).keep_packing() => never,
             never = Searches::of(self).keep_saving() => never,
             never = Searches::of(self).keep_watching() => never,

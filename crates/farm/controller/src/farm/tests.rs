@@ -512,6 +512,7 @@ async fn a_trunks_recording_is_in_use_under_its_own_leader_and_the_next() {
         let mut write = None;
         if let Some(open) = leader.farm().job_of(id) {
             open.recording = Recording::Stored {
+                booted_as: None,
                 upload: Source::Stored(digest.clone()),
                 until_ns: 1,
                 boot: None,

@@ -15,7 +15,7 @@ use axum::{
 };
 use futures_util::{SinkExt, StreamExt};
 use lockstep_api::{
-    ClusterId, ErrorKind,
+    ClusterId, ErrorKind, catalog,
     link::{self, ToAgent, ToController, Upload},
     swarm::{self, Progress, Transfer},
 };
@@ -35,6 +35,7 @@ static INCARNATION: LazyLock<u64> = LazyLock::new(rand::random);
 pub fn routes() -> Router {
     Router::new()
         .route("/v1/link/{version}", get(connect))
+        .route("/v1/link/trunks", axum::routing::post(ask_catalog))
         .route("/v1/link/streams/{stream}", get(dial_back))
         .route("/v1/link/results/{cluster}/{part}/{kind}", put(hand_in))
         .route("/v1/link/files/{digest}", get(size_if_shared).post(next_transfer))
@@ -109,6 +110,13 @@ async fn hand_in(
     body: Body,
 ) -> Reply<()> {
     Ok(leader.hand_in(id, part, kind, body_stream(body)).await?)
+}
+
+async fn ask_catalog(
+    Extension(leader): Leading,
+    Json(request): Json<catalog::Request>,
+) -> Reply<Json<Vec<catalog::StoredTrunk>>> {
+    Ok(Json(leader.ask_catalog(request).await?))
 }
 
 /// The size of an upload, if agents should get it from each other.

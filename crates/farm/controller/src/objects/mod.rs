@@ -166,6 +166,10 @@ impl Objects {
         Some((folder.path.display().to_string(), origin(&folder.path)?))
     }
 
+    pub(crate) fn space(&self) -> Option<lockstep_api::Space> {
+        lockstep_api::Space::of(&self.folder.as_ref()?.path)
+    }
+
     pub(crate) fn is_folder(&self) -> bool {
         self.folder.is_some()
     }

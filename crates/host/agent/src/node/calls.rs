@@ -41,7 +41,10 @@ impl Node {
             Request::HandIn => async move { node.hand_in_on_request(id).await.map(done) }.boxed(),
             Request::Settle => async move {
                 node.await_own_way(id).await;
-                settle(&node.part(id)?.0).await.map(done)
+                let (part, _) = node.part(id)?;
+                settle(&part).await?;
+                node.await_checkpoints(id, &part).await;
+                Ok(Answer::Done)
             }
             .boxed(),
             Request::Command(command) => async move { Ok(node.part(id)?.0.command(command).await?) }.boxed(),

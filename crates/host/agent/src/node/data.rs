@@ -13,6 +13,8 @@ pub const CLUSTERS: &str = "clusters";
 pub const TREES: &str = "trees";
 const CONTENTS: [&str; 3] = [CACHE, CLUSTERS, TREES];
 const MARKER: &str = "made-by-lockstep-agent";
+/// Each trunk that is on its way to the store holds a shared lock on this.
+const SAVING: &str = "lock-of-saves";
 const ELSEWHERE: &str = "choose another folder with --data, or with TMPDIR for a temporary farm";
 
 pub struct DataFolder {
@@ -57,11 +59,22 @@ impl DataFolder {
         Ok(Self { work, _lock: lock })
     }
 
+    pub fn begin_saving(&self) -> io::Result<File> {
+        let lock = File::create(self.work.join(SAVING))?;
+        lock.try_lock_shared()?;
+        Ok(lock)
+    }
+
     /// A cleaner of caches takes the marker once it is old, and the next agent would refuse the folder.
     pub fn keep_marked(&self) -> io::Result<()> {
         let marker = self.work.join(MARKER);
         if marker.exists() { Ok(()) } else { File::create(marker)?.sync_all() }
     }
+}
+
+/// Blocks until the agent that has this data folder has stored the trunks that it has begun to, or has died.
+pub fn await_saves(data: &Path) {
+    let _ = File::open(data.join("work").join(SAVING)).and_then(|lock| lock.lock());
 }
 
 #[cfg(test)]

@@ -25,6 +25,8 @@ mod swarm;
 mod trunks;
 mod uploads;
 
+pub use data::await_saves;
+
 use crate::{
     Host, HostConfig,
     peer::{self, Network},
@@ -72,6 +74,8 @@ pub struct Config {
     pub trunk_bytes: Option<u64>,
     /// For a temporary farm, where its caller leaves large uploads.
     pub shelf: Shelf,
+    /// For a temporary farm, the folder that its trunks are stored in.
+    pub trunk_shelf: Option<PathBuf>,
     /// The folder of the farm's uploads, if that is on its disk.
     pub uploads: Option<PathBuf>,
     /// Its farm ends with one caller, so nobody will make room on its disk.
@@ -89,6 +93,8 @@ pub struct Node {
     disk: Disk,
     cache: Cache,
     trunk_bytes: u64,
+    store: trunks::Store,
+    saves: trunks::Saves,
     state: Mutex<State>,
     /// Told when a part starts, so that it is measured soon.
     started: Notify,
@@ -130,6 +136,7 @@ impl Node {
             cache_bytes,
             trunk_bytes,
             shelf,
+            trunk_shelf,
             uploads,
             is_temporary,
             ephemeral,
@@ -150,6 +157,14 @@ impl Node {
             address.set_ip(own_address(&client)?);
         }
         let agent = load::describe(name, address, cores, &data.work, ephemeral)?;
+        let store = match trunk_shelf {
+            Some(folder) => trunks::Store::Shelf(trunks::TrunkShelf(folder)),
+            None => trunks::Store::Farm {
+                client: client.clone(),
+                token: token.clone(),
+                drafts: data.work.join(data::TREES),
+            },
+        };
         let settings = peer::Settings {
             incarnation: agent.incarnation,
             token,
@@ -168,6 +183,8 @@ impl Node {
         Ok(Arc::new(Self {
             client,
             host,
+            store,
+            saves: Default::default(),
             trunk_bytes: trunk_bytes.unwrap_or(agent.memory_bytes / 2),
             agent,
             disk: Disk::new(data.work.clone(), uploads, is_temporary),

@@ -6,7 +6,7 @@ use super::{
     load::Meter,
     rota::Turn,
     shedding,
-    trunks::{Boot, Passed, Route},
+    trunks::{Launch, Ties},
 };
 use crate::{CopySpec, Part, PartSpec, PeerHost, Replay, files, part::Fence, replay::Unfit};
 use futures_util::future::{BoxFuture, Shared};
@@ -14,7 +14,7 @@ use lockstep_api::{
     Cause, ClusterId, Error, ErrorKind, KeepPasses, Outcome, Record, Result,
     link::{Agent, Keeping, LEAST_DISK_BYTES, LaunchSpec, PartState, Prefix, ToController, Upload, part_of},
 };
-use lockstep_episode::{Branch, Episode, Programs, Source, Warp};
+use lockstep_episode::{Branch, Episode, PrefixKey, Programs, Source, Warp};
 use std::{
     collections::HashMap,
     io,
@@ -42,6 +42,9 @@ pub struct ForkLineage {
     turn: Option<Turn>,
     /// Set for a trunk that other episodes may share.
     pub prefix: Option<Prefix>,
+    /// These two are as in [`LaunchSpec`].
+    pub head: Option<(PrefixKey, ClusterId)>,
+    pub has_other_hosts: bool,
     /// Those on this host.
     pub members: Vec<String>,
     /// Its [`LaunchSpec`], encoded, for a host that it may move to.
@@ -53,8 +56,7 @@ pub struct Held {
     pub state: PartState,
     /// From its preparing until its launch.
     spec: Option<PartSpec>,
-    /// Set if it has a prefix that later episodes may start from.
-    pub passed: Option<Passed>,
+    pub ties: Ties,
     /// Its preparing and its launch, once they have been asked for.
     pub steps: [Option<Shared<BoxFuture<'static, Result<()>>>>; 2],
     /// From its launch on.
@@ -84,12 +86,12 @@ pub struct Held {
 
 impl Held {
     fn new(lineage: Arc<ForkLineage>) -> Self {
-        let (spec, passed, steps, part, meter, readers, streams, fence, _following) = Default::default();
+        let (spec, ties, steps, part, meter, readers, streams, fence, _following) = Default::default();
         let (state, since) = (PartState::Preparing, Instant::now());
         Self {
             state,
             spec,
-            passed,
+            ties,
             steps,
             part,
             lineage,
@@ -153,7 +155,19 @@ impl Node {
         async move {
             let spec = spec.await?;
             let encoded = lockstep_api::link::encode(&spec);
-            let LaunchSpec { mut episode, agents, part, epoch_ns, until_ns, keeping, steered, prefix, own_seed } = spec;
+            let LaunchSpec {
+                mut episode,
+                agents,
+                part,
+                epoch_ns,
+                until_ns,
+                keeping,
+                steered,
+                prefix,
+                own_seed,
+                head,
+                has_other_hosts,
+            } = spec;
             let placement: Vec<_> =
                 (0..episode.members.len()).map(|member| part_of(member, agents.len()) as u16).collect();
             let here: Vec<_> = (0..placement.len()).filter(|member| placement[*member] == part).collect();
@@ -193,6 +207,8 @@ impl Node {
                 turn,
                 prefix,
                 members,
+                head,
+                has_other_hosts,
                 spec: encoded,
                 _files: files,
             });
@@ -260,29 +276,14 @@ impl Node {
     pub(super) async fn launch(self: &Arc<Self>, id: ClusterId) -> Result<()> {
         let lineage = self.state.lock().preparing(id)?.lineage.clone();
         let spec = self.take_spec(id)?;
-        let (copy, source) = match &lineage.prefix {
-            Some(Prefix { points, stops_ns: Some(stops_ns), .. }) => {
-                (self.copy_along_recording(id, points.first().ok_or_else(ended)?.key, *stops_ns, &spec).await, None)
-            }
-            Some(prefix) => self.copy_trunk(prefix, &spec).await.unzip(),
-            None => (None, None),
-        };
+        let launch = Launch::new(self, id, lineage, spec).await;
         let state = &mut *self.state.lock();
         let Ok(held) = state.preparing(id) else {
-            copy.into_iter().for_each(|copy| drop(tokio::spawn(remove_part(copy, spec.folder.clone()))));
+            drop(launch.copy.map(|copy| tokio::spawn(remove_part(copy, launch.spec.folder))));
             return Err(ended());
         };
-        let part = match lineage.prefix.clone() {
-            Some(Prefix { points, branches, stops_ns: None }) => {
-                let (from_ns, boot) = source.unzip();
-                let boot = boot.unwrap_or_else(|| Boot::new(spec.epoch_ns, branches));
-                let route = Route { cluster: id, spec, boot, points, from_ns, turn: held.turn.take() };
-                let part = copy.map_or_else(|| self.host.start(route.first_spec()), Ok)?;
-                (held.is_copy, held.passed) = (from_ns.is_some(), Some(route.follow(self.clone(), part.clone())));
-                part
-            }
-            _ => copy.map_or_else(|| self.host.start(spec), Ok)?,
-        };
+        let (part, ties) = launch.go(&mut held.turn)?;
+        (held.is_copy, held.ties) = (ties.is_copy, ties);
         self.adopt(state, id, part);
         Ok(())
     }
@@ -382,11 +383,13 @@ impl Node {
             record.cause = Some(self.blame_full_disk(id).await);
         }
         let shed = self.state.lock().parts.get(&id).and_then(|held| held.shed);
-        match (shed, &lineage.prefix) {
-            (Some(cause), _) if has_failed => {
+        match shed {
+            Some(cause) if has_failed => {
                 record.end(cause, format_args!("host {} {}", self.agent.name, shedding::why(cause)))
             }
-            (None, Some(prefix)) if has_failed => self.state.lock().distrust(prefix),
+            None if has_failed => {
+                self.distrust(id, lineage.prefix.as_ref(), record.cause == Some(Cause::Aborted)).await
+            }
             _ => {}
         }
         if lineage.keeping.withholds(lineage.parts, &record) {

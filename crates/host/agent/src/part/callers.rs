@@ -259,6 +259,15 @@ impl Callers {
             any = true;
             match request {
                 Request::Command(command, answer) => self.obey(books, turns, command, answer)?,
+                Request::ForkStopAt { at_ns, lease_ms, answer } => {
+                    let forker = Some(Waiter::Forker { lease_ms, answer });
+                    books.stops.ask(
+                        &mut books.barrier,
+                        super::books::When::last_at(at_ns),
+                        StopReason::ForkStop,
+                        forker,
+                    );
+                }
                 Request::Fork(fork) => self.forks.push(fork),
                 Request::Open(open) if books.world.plan.part == 0 => self.knock(books, open),
                 // Part 0 may have told this caller of a resume or a restart that this part has yet to hear of.

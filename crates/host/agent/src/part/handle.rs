@@ -104,6 +104,7 @@ pub(crate) type Responder<T> = oneshot::Sender<Result<T, Error>>;
 /// The queue of these needs no bound of its own: each waits for its answer, or is within a channel's window.
 pub(crate) enum Request {
     Command(Command, Responder<Answer>),
+    ForkStopAt { at_ns: u64, lease_ms: u64, answer: Responder<Answer> },
     Fork(ForkRequest),
     Open(OpenRequest),
     Extract(ExtractRequest),
@@ -244,10 +245,23 @@ impl Part {
         ))
     }
 
-    async fn ask<T>(&self, request: impl FnOnce(Responder<T>) -> Request) -> Result<T, Error> {
+    /// The request is sent at once.
+    fn ask<T, R: FnOnce(Responder<T>) -> Request>(
+        &self,
+        request: R,
+    ) -> impl Future<Output = Result<T, Error>> + use<T, R> {
         let (answer, answered) = oneshot::channel();
         self.owner.0.post(request(answer));
-        answered.await.unwrap_or(Err(Error::Ended))
+        async { answered.await.unwrap_or(Err(Error::Ended)) }
+    }
+
+    /// Books a [`Command::ForkStop`] for a cluster time. If that has passed, it comes at once.
+    pub(crate) fn fork_stop_at(
+        &self,
+        at_ns: u64,
+        lease_ms: u64,
+    ) -> impl Future<Output = Result<Answer, Error>> + use<> {
+        self.ask(move |answer| Request::ForkStopAt { at_ns, lease_ms, answer })
     }
 
     /// Once the part has ended, only [`Command::Record`] still works.

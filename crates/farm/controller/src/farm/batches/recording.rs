@@ -23,7 +23,8 @@ pub fn take_recording(leader: &Arc<Leader>, batch: &str, open: &mut Open, head: 
                 }
                 None => {
                     let (upload, forks) = task.upload_recording(head).await?;
-                    Recording::Stored { upload, until_ns, boot, forks }
+                    let booted_as = record.boot.and_then(|name| name.parse().ok());
+                    Recording::Stored { upload, until_ns, boot, forks, booted_as }
                 }
             })
         };

@@ -12,7 +12,7 @@ use lockstep_api::{
     self as api, ClusterId, Error, ErrorKind, Result,
     link::{self, Answer, Command, Keeping, LaunchSpec, MAX_INLINE_BYTES, PartStatus, Prefix, Request},
 };
-use lockstep_episode::{Episode, Source};
+use lockstep_episode::{Episode, PrefixKey, SharedPoint, Source};
 use std::{collections::BTreeSet, time::Duration};
 use tokio_util::sync::CancellationToken;
 
@@ -23,6 +23,16 @@ const RETRY_GAP: Duration = Duration::from_millis(200);
 pub struct Sharing {
     pub prefix: Option<Prefix>,
     pub own_seed: Option<u64>,
+    pub head: Option<(PrefixKey, ClusterId)>,
+}
+
+/// The stored trunks that may serve a caller's cluster. Its episode must not have been given a seed and date yet.
+pub(super) fn prefix_until(episode: &Episode, until_ns: u64) -> Option<Prefix> {
+    let point = match &episode.follow {
+        Some(follow) => SharedPoint { at_ns: 0, key: episode.boot_key(&follow.recording)?, takers: None },
+        None => episode.point_until(until_ns)?,
+    };
+    Some(Prefix { points: vec![point], branches: 1, stops_ns: episode.follow.as_ref().map(|_| [until_ns; 2]) })
 }
 
 pub fn unexpected() -> Error {
@@ -75,7 +85,7 @@ impl Leader {
         outline: impl Fn() -> Episode,
         until_ns: Option<u64>,
         keeping: Keeping,
-        Sharing { prefix, own_seed }: Sharing,
+        sharing: Sharing,
         start: impl Fn(usize) -> Request + Sync,
     ) -> Result<(), (String, Error)> {
         let (mut episode, mut _room) = (outline(), None);
@@ -92,9 +102,23 @@ impl Leader {
             let agents = cluster.parts.iter().map(|part| farm.hosts[&part.host].record.agent.clone()).collect();
             let epoch_ns = episode.date_ns.unwrap_or_default();
             let steered = matches!(cluster.origin, Origin::Caller { .. });
+            let (Sharing { prefix, own_seed, head }, has_other_hosts) = (sharing, farm.hosts.len() > 1);
+            let (prefix, head) = (prefix.filter(|_| parts == 1), head.filter(|_| parts == 1));
             (
                 cluster.hosts(),
-                LaunchSpec { episode, agents, part: 0, epoch_ns, until_ns, keeping, steered, prefix, own_seed },
+                LaunchSpec {
+                    episode,
+                    agents,
+                    part: 0,
+                    epoch_ns,
+                    until_ns,
+                    keeping,
+                    steered,
+                    prefix,
+                    own_seed,
+                    head,
+                    has_other_hosts,
+                },
             )
         };
         if let [host] = &hosts[..]

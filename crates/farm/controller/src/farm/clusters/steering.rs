@@ -1,6 +1,9 @@
 //! What callers do to clusters.
 
-use super::{inspector::Inspector, launch::unexpected};
+use super::{
+    inspector::Inspector,
+    launch::{Sharing, prefix_until, unexpected},
+};
 use crate::{
     farm::{
         leader::Leader,
@@ -103,7 +106,7 @@ impl<'a> Steering<'a> {
 
     /// A caller's cluster is mostly paused or held, and its caller is waiting, so only memory can keep it out.
     pub async fn start(self, request: StartRequest) -> Result<api::Cluster> {
-        let StartRequest { mut episode, snapshots, until_ns, owner } = request;
+        let StartRequest { mut episode, snapshots, until_ns, owner, fresh } = request;
         check_owner(owner.as_ref())?;
         self.leader.await_links().await;
         let accepting = self.leader.accepting.read().await;
@@ -111,6 +114,7 @@ impl<'a> Steering<'a> {
             self.leader.check_snapshots(&mut episode, &snapshots).await?;
         }
         self.leader.check_episodes(std::slice::from_mut(&mut episode)).await?;
+        let prefix = until_ns.filter(|_| !fresh).and_then(|until_ns| prefix_until(&episode, until_ns));
         episode.settle(derive_seed(rand::random(), "start"), crate::farm::date().as_nanos() as u64);
         let origin = Origin::Caller { episode: self.leader.objects().put_value(&episode).await? };
         let (episode, mut unfit) = (Arc::new(episode), Vec::new());
@@ -120,12 +124,14 @@ impl<'a> Steering<'a> {
         let discard = |id| self.leader.discard(&mut self.leader.farm(), id, Vec::new());
         let mut unclaimed = scopeguard::guard(first, discard);
         if snapshots.is_empty() {
+            let own_seed = episode.seed.filter(|_| prefix.is_some() && episode.follow.is_none());
+            let sharing = Sharing { prefix, own_seed, head: None };
             let launch = self.leader.launch(
                 first,
                 || episode.outline(),
                 until_ns,
                 Keeping::OutputAndWarps(<_>::default()),
-                Default::default(),
+                sharing,
             );
             launch.await.map_err(|(_, error)| error)?;
         } else {

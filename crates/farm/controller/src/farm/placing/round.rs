@@ -352,16 +352,17 @@ impl<'a> Round<'a> {
         let (queued_since, keeping) = (queue.since, queue.source.keeping());
         let open = queue.open_mut(root).expect("it is waiting");
         let Job { ref episode, file, mut seed, mut date_ns, ancestor, .. } = open.job;
-        let (own_seed, kind) = (open.job.points.first().map(|_| seed), open.kind);
+        let (own_seed, kind, mut head) = (open.job.points.first().map(|_| seed), open.kind, None);
         let (episode, mut past) = (episode.clone(), ancestor.map_or(Past::AsSubmitted, Past::Ancestor));
         let until_ns = open.pending.first().map(|(fork_ns, _)| *fork_ns).filter(|_| open.is_trunk(root));
         if let Some(fork_ns) = until_ns {
             let mut replica = Replica::heading_for(cluster, fork_ns);
-            if let Recording::Stored { upload, until_ns, boot, forks } = &open.recording
+            if let Recording::Stored { upload, until_ns, boot, forks, booted_as } = &open.recording
                 && *until_ns >= fork_ns
                 && !hosts.iter().any(|host| open.refused.contains(host))
             {
                 (replica.horizon_ns, prefix) = (Some(*until_ns), None);
+                head = open.job.points.iter().find(|it| it.takers.is_none()).map(|it| it.key).zip(*booted_as);
                 (seed, date_ns) = boot.unwrap_or((seed, date_ns));
                 past = Past::Head(Follow { recording: upload.clone(), until_ns: replica.horizon_ns }, forks.clone());
             }
@@ -392,7 +393,7 @@ impl<'a> Round<'a> {
             past,
             until_ns,
             keeping,
-            sharing: Sharing { prefix, own_seed },
+            sharing: Sharing { prefix, own_seed, head },
             queued_since,
             last_resort,
         };

@@ -114,7 +114,8 @@ fn status(clock_ns: u64) -> Answer {
 }
 
 async fn start(leader: &Arc<Leader>, agent: &mut FakeAgent, clock_ns: u64) -> ClusterId {
-    let request = StartRequest { episode: episode(PLAIN), snapshots: Vec::new(), until_ns: None, owner: None };
+    let request =
+        StartRequest { episode: episode(PLAIN), snapshots: Vec::new(), until_ns: None, owner: None, fresh: false };
     let serve = async {
         let id = agent.launch().await;
         let call = agent.next_call().await;
@@ -402,6 +403,7 @@ async fn leave_replica(stores: &Stores, horizon_ns: Option<u64>) -> ClusterId {
             let open = queue.open_next().and_then(|root| queue.open_mut(root)).unwrap();
             if let Some(until_ns) = horizon_ns {
                 open.recording = Recording::Stored {
+                    booted_as: None,
                     upload: Source::Stored("0".repeat(64)),
                     until_ns,
                     boot: None,

@@ -19,6 +19,9 @@ pub enum Recording {
         /// Where it changed from one episode's seed to the next one's.
         #[serde(default)]
         forks: Vec<ForkPoint>,
+        /// The cluster whose boot the head has.
+        #[serde(default)]
+        booted_as: Option<ClusterId>,
     },
     /// The trunk cannot be replayed, so its branches stay where it ran.
     Impossible,

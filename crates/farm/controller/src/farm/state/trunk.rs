@@ -153,7 +153,13 @@ mod tests {
         assert!(!open.is_spent(&open.replicas[0]) && !open.needs_boot());
         for recording in [
             Recording::Impossible,
-            Recording::Stored { upload: Source::Stored(String::new()), until_ns: 20, boot: None, forks: Vec::new() },
+            Recording::Stored {
+                booted_as: None,
+                upload: Source::Stored(String::new()),
+                until_ns: 20,
+                boot: None,
+                forks: Vec::new(),
+            },
         ] {
             open.recording = recording;
             assert!(open.is_spent(&open.replicas[0]) && open.needs_boot());

@@ -21,7 +21,12 @@ static CREDENTIAL: LazyLock<Regex> = LazyLock::new(|| {
 
 /// The earliest date at which a trunk may have booted, if all that the members that start later are given is to be older than the trunk at `at_ns`.
 /// A trunk with the launch's own date always serves, which is so for every episode that sets `date`.
-pub fn earliest_boot_ns(spec: &PartSpec, at_ns: u64) -> u64 {
+pub async fn earliest_boot_ns(spec: &PartSpec, at_ns: u64) -> u64 {
+    let spec = spec.clone();
+    tokio::task::spawn_blocking(move || by_late_members(&spec, at_ns)).await.unwrap_or(u64::MAX)
+}
+
+fn by_late_members(spec: &PartSpec, at_ns: u64) -> u64 {
     let late = || spec.episode.members.iter().filter(|member| member.start_ns >= at_ns);
     // Text has no time of its own, but was written before its episode was submitted.
     let texts = late().flat_map(|member| member.command.iter().chain(member.env.values()));

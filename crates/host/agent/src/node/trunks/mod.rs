@@ -1,64 +1,51 @@
 //! Trunks that this host keeps paused, so that an episode with the same prefix need not boot.
 //!
-//! They are only a cache, and the farm's store knows nothing of them. A launch that finds none, or cannot copy the one that
-//! it finds, boots as usual.
+//! They are only a cache, as are those in the [store]. A launch that finds none, or cannot copy the one that it finds, boots as usual.
 
+mod boot;
+mod checkpoints;
 mod dated;
+mod launch;
 mod points;
 mod replayed;
+mod shelf;
+mod store;
+mod stored;
+mod storing;
 
-pub use points::{Passed, Route};
+pub use launch::{Launch, Ties};
+pub use shelf::TrunkShelf;
+pub use store::Store;
+pub use storing::Saves;
 
 use super::{
     Node, State,
     parts::{ForkLineage, remove_folder, remove_part},
 };
 use crate::{Answer, Command, CopySpec, Error, Part, PartSpec};
+use boot::Boot;
+use checkpoints::NextCheckpoint;
 use lockstep_api::{
     ClusterId, Result,
+    catalog::Request,
     link::{KeptTrunk, Prefix},
 };
-use lockstep_episode::{PrefixKey, SharedPoint, limits::BRANCHES_PER_TRUNK};
+use lockstep_episode::{PrefixKey, SharedPoint};
+use points::{Passed, Route};
 use replayed::Past;
 use std::{
     path::PathBuf,
-    sync::{
-        Arc,
-        atomic::{AtomicU32, Ordering::Relaxed},
-    },
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
+use stored::{Restored, is_storable};
+use storing::Unstored;
 
-/// A branch has its trunk's date, and programs may hold that against their files, such as certificates.
-const MAX_AGE: Duration = Duration::from_secs(12 * 3600);
 /// A trunk that is only for its batch goes once no cluster here has shared it for this long. Its takers went elsewhere.
 const MAX_UNTAKEN: Duration = Duration::from_secs(15);
 /// Each keeps a thread, and some descriptors for each member.
 const MAX_MEMBERS: usize = 256;
 const LEASE_MS: u64 = 60_000;
-
-/// What the trunks that grew from one boot have in common.
-pub struct Boot {
-    epoch_ns: u64,
-    /// How many more branches may grow from them.
-    left: AtomicU32,
-    expires: Instant,
-}
-
-impl Boot {
-    /// One that has these branches of its own.
-    pub fn new(epoch_ns: u64, branches: u32) -> Arc<Self> {
-        Self::serving(epoch_ns, BRANCHES_PER_TRUNK.saturating_sub(branches))
-    }
-
-    fn serving(epoch_ns: u64, left: u32) -> Arc<Self> {
-        Arc::new(Self { epoch_ns, left: left.into(), expires: Instant::now() + MAX_AGE })
-    }
-
-    fn left(&self) -> u32 {
-        self.left.load(Relaxed)
-    }
-}
 
 pub struct Trunk {
     key: PrefixKey,
@@ -118,35 +105,38 @@ impl State {
         Some(self.trunks.remove(place).paused.part.clone())
     }
 
-    /// A cluster that grew from such a trunk has failed by itself, and the trunk may be why.
-    pub(super) fn distrust(&mut self, prefix: &Prefix) {
-        let dropped = Vec::from_iter(self.trunks.extract_if(.., |trunk| prefix.has(trunk.key)));
-        self.trunks.retain(|trunk| !dropped.iter().any(|dropped| Arc::ptr_eq(&dropped.boot, &trunk.boot)));
+    fn find_trunk(&mut self, key: PrefixKey, (branches, earliest_ns): (u32, u64)) -> Option<(Arc<Paused>, Arc<Boot>)> {
+        let serves = |it: &&Trunk| it.key == key && it.boot.left() >= branches && it.boot.epoch_ns >= earliest_ns;
+        self.trunks.iter().find(serves).map(|trunk| (trunk.paused.clone(), trunk.boot.clone()))
     }
 
-    fn take_trunk(&mut self, key: PrefixKey, branches: u32, earliest_ns: u64) -> Option<(Arc<Paused>, Arc<Boot>)> {
-        let serves = |it: &&mut Trunk| it.key == key && it.boot.left() >= branches && it.boot.epoch_ns >= earliest_ns;
-        let trunk = self.trunks.iter_mut().find(serves)?;
-        trunk.boot.left.fetch_sub(branches, Relaxed);
-        trunk.takers = trunk.takers.map(|takers| takers - 1);
-        let (paused, boot) = (trunk.paused.clone(), trunk.boot.clone());
-        self.trunks.sort_by_key(|trunk| Arc::ptr_eq(&trunk.paused, &paused));
+    fn note_use(&mut self, paused: &Arc<Paused>, is_taken: bool) {
+        for trunk in self.trunks.iter_mut().filter(|trunk| is_taken && Arc::ptr_eq(&trunk.paused, paused)) {
+            trunk.takers = trunk.takers.map(|takers| takers - 1);
+        }
+        self.trunks.sort_by_key(|trunk| Arc::ptr_eq(&trunk.paused, paused));
         self.trunks.retain(|trunk| trunk.boot.left() > 0 && trunk.takers != Some(0));
-        Some((paused, boot))
     }
 }
 
+/// Does something while a part stands still, with the lease of that stop.
+async fn fork_stop<T, F: Future<Output = Result<T, Error>>>(
+    part: &Part,
+    act: impl FnOnce(u64) -> F,
+) -> Result<T, Error> {
+    let Answer::Lease { lease, .. } = part.command(Command::ForkStop { lease_ms: LEASE_MS }).await? else {
+        return Err(Error::LeaseLost);
+    };
+    let done = act(lease).await;
+    part.command(Command::Release { lease }).await.and(done)
+}
+
 /// A paused copy of a part on one host, which goes on as `spec` says.
-async fn sequel(part: &Part, spec: &PartSpec) -> std::result::Result<Part, Error> {
+async fn sequel(part: &Part, spec: &PartSpec) -> Result<Part, Error> {
     let make = async {
-        let Answer::Lease { lease, .. } = part.command(Command::ForkStop { lease_ms: LEASE_MS }).await? else {
-            return Err(Error::LeaseLost);
-        };
         let (cluster, folder) = (spec.cluster.clone(), spec.folder.clone());
         let copies = vec![CopySpec { cluster, branch: None, folder, sequel: Some(Box::new(spec.clone())) }];
-        let copies = part.fork(lease, copies, LEASE_MS).await;
-        part.command(Command::Release { lease }).await?;
-        let copy = copies?.remove(0);
+        let copy = fork_stop(part, |lease| part.fork(lease, copies, LEASE_MS)).await?.remove(0);
         copy.command(Command::Commit { resume: false }).await.map(|_| copy)
     };
     let made = make.await;
@@ -158,21 +148,58 @@ async fn sequel(part: &Part, spec: &PartSpec) -> std::result::Result<Part, Error
 
 impl Node {
     /// The part that a launch asks for, paused at the last of its points that has a trunk, with that time and its boot.
-    pub(super) async fn copy_trunk(&self, prefix: &Prefix, spec: &PartSpec) -> Option<(Part, (u64, Arc<Boot>))> {
-        for &SharedPoint { at_ns, key, .. } in prefix.points.iter().rev() {
-            if !self.state.lock().trunks.iter().any(|trunk| trunk.key == key) {
+    async fn copy_trunk(
+        &self,
+        prefix: &Prefix,
+        spec: &PartSpec,
+        lineage: &Arc<ForkLineage>,
+    ) -> Option<(Part, (u64, Arc<Boot>))> {
+        for &SharedPoint { at_ns, key, takers } in prefix.points.iter().rev() {
+            if takers.is_some() && !self.state.lock().trunks.iter().any(|trunk| trunk.key == key) {
                 continue;
             }
-            let own = spec.clone();
-            let earliest_ns = tokio::task::spawn_blocking(move || dated::earliest_boot_ns(&own, at_ns)).await.ok()?;
-            let Some((paused, boot)) = self.state.lock().take_trunk(key, prefix.branches, earliest_ns) else {
-                continue;
-            };
-            if let Some(copy) = self.copy_or_drop(&paused, spec).await {
+            let wanted = (prefix.branches, dated::earliest_boot_ns(spec, at_ns).await);
+            if let Some((copy, boot)) = self.copy_kept(key, wanted, spec).await {
                 return Some((copy, (at_ns, boot)));
+            }
+            if takers.is_none()
+                && let Some(Restored { part, label, boot }) = self.restore_prefix(key, wanted, spec).await
+            {
+                if boot.left() > 0
+                    && let Ok((paused, _)) = self.copy_to_keep(&part, spec, lineage).await
+                {
+                    let (boot, memory_bytes) = (boot.clone(), label.memory_bytes);
+                    self.keep(Trunk { key, expires: boot.expires(), boot, takers, memory_bytes, past: None, paused });
+                    self.report_load();
+                }
+                return Some((part, (at_ns, boot)));
             }
         }
         None
+    }
+
+    async fn copy_kept(&self, key: PrefixKey, wanted: (u32, u64), spec: &PartSpec) -> Option<(Part, Arc<Boot>)> {
+        loop {
+            let (paused, boot) = self.state.lock().find_trunk(key, wanted)?;
+            let is_taken = boot.claim(&self.store, wanted.0).await;
+            self.state.lock().note_use(&paused, is_taken);
+            if is_taken {
+                return Some((self.copy_or_drop(&paused, spec).await?, boot));
+            }
+        }
+    }
+
+    /// A cluster has failed by itself, and the trunk that it grew from may be why.
+    pub(super) async fn distrust(&self, id: ClusterId, prefix: Option<&Prefix>, was_aborted: bool) {
+        let boot = {
+            let State { trunks, parts, .. } = &mut *self.state.lock();
+            let dropped = Vec::from_iter(trunks.extract_if(.., |trunk| prefix.is_some_and(|it| it.has(trunk.key))));
+            trunks.retain(|trunk| !dropped.iter().any(|dropped| Arc::ptr_eq(&dropped.boot, &trunk.boot)));
+            parts.get(&id).and_then(|held| held.ties.boot.clone()).filter(|_| !was_aborted)
+        };
+        if let Some(boot) = boot {
+            let _ = self.store.ask(Request::Distrust { boot: boot.id }).await;
+        }
     }
 
     async fn copy_or_drop(&self, paused: &Arc<Paused>, spec: &PartSpec) -> Option<Part> {
@@ -184,20 +211,49 @@ impl Node {
         copy.ok()
     }
 
-    /// Keeps a copy of a part that is paused at a point. The error says why not.
-    async fn keep_trunk(&self, id: ClusterId, point: SharedPoint, spec: &PartSpec, boot: &Arc<Boot>) -> Result<()> {
-        let ((part, lineage), SharedPoint { key, takers, .. }) = (self.part(id)?, point);
-        if boot.left() == 0 {
+    /// Keeps a copy of a part that is paused at a point, and stores it if that is a `fork_at`. The error says why not.
+    async fn keep_trunk(
+        self: &Arc<Self>,
+        id: ClusterId,
+        SharedPoint { at_ns, key, takers }: SharedPoint,
+        spec: &PartSpec,
+        (boot, cost): (&Arc<Boot>, Duration),
+    ) -> Result<()> {
+        let (part, lineage) = self.part(id)?;
+        let branches = lineage.prefix.as_ref().map_or(0, |prefix| prefix.branches as usize);
+        let may_be_followed = lineage.has_other_hosts && branches > self.agent.cores;
+        if boot.left() == 0 && !may_be_followed {
             return Ok(());
         }
-        let over_cap = || Error::Refused("it is over the agent's cap on kept trunks".to_owned());
-        let memory_bytes = self.size_to_keep(&part, &lineage).ok_or_else(over_cap)?;
-        let id = ClusterId::random();
-        let spec = PartSpec { cluster: id.to_string(), folder: self.folder(id), ..spec.clone() };
-        let paused = Arc::new(Paused { part: sequel(&part, &spec).await?, folder: spec.folder, lineage });
-        let expires = takers.map_or(boot.expires, |_| Instant::now() + MAX_UNTAKEN);
-        self.keep(Trunk { key, boot: boot.clone(), takers, memory_bytes, expires, past: None, paused });
+        let (paused, memory_bytes) = self.copy_to_keep(&part, spec, &lineage).await?;
+        if takers.is_none() && is_storable(spec) {
+            let (boot, paused) = (boot.clone(), paused.clone());
+            self.store_trunk(Unstored { key, at_ns, past: None, boot, memory_bytes, cost, paused }).await;
+        }
+        if boot.left() > 0 {
+            let expires = takers.map_or(boot.expires(), |_| Instant::now() + MAX_UNTAKEN);
+            self.keep(Trunk { key, boot: boot.clone(), takers, memory_bytes, expires, past: None, paused });
+        }
         Ok(())
+    }
+
+    /// The same for a part of its own, which is no cluster's.
+    fn spec_of_trunk(&self, spec: &PartSpec) -> PartSpec {
+        let id = ClusterId::random();
+        PartSpec { cluster: id.to_string(), folder: self.folder(id), ..spec.clone() }
+    }
+
+    /// A paused copy of a part, with that one's memory.
+    async fn copy_to_keep(
+        &self,
+        part: &Part,
+        spec: &PartSpec,
+        lineage: &Arc<ForkLineage>,
+    ) -> Result<(Arc<Paused>, u64)> {
+        let over_cap = || Error::Refused("it is over the agent's cap on kept trunks".to_owned());
+        let (memory_bytes, spec) = (self.size_to_keep(part, lineage).ok_or_else(over_cap)?, self.spec_of_trunk(spec));
+        let paused = Paused { part: sequel(part, &spec).await?, folder: spec.folder, lineage: lineage.clone() };
+        Ok((Arc::new(paused), memory_bytes))
     }
 
     /// A part's memory, if it is within the caps on kept trunks.

@@ -9,7 +9,7 @@ use crate::{
 };
 use lockstep_api::{ClusterId, Result};
 use lockstep_episode::{PrefixKey, SharedPoint};
-use std::sync::Arc;
+use std::{sync::Arc, time::Instant};
 use tokio::sync::watch;
 
 /// For each point that a part has behind it, whether a trunk is there. It closes once the part goes its own way.
@@ -41,7 +41,7 @@ impl Route {
         let behind = self.points.iter().filter(|point| Some(point.at_ns) <= self.from_ns);
         let (tell, passed) = watch::channel(Vec::from_iter(behind.map(|point| (point.key, Ok(())))));
         tokio::spawn(async move {
-            let mut goal_ns = self.from_ns.or_else(|| self.first_spec().until_ns);
+            let (since, mut goal_ns) = (Instant::now(), self.from_ns.or_else(|| self.first_spec().until_ns));
             let mut head_for = async |until_ns| {
                 if std::mem::replace(&mut goal_ns, until_ns) != until_ns {
                     // If it has ended, its record says why.
@@ -54,7 +54,7 @@ impl Route {
                 if !part.state().wait_for(|state| *state != State::Running).await.is_ok_and(|state| *state == there) {
                     break;
                 }
-                let kept = node.keep_trunk(self.cluster, point, &self.spec, &self.boot).await;
+                let kept = node.keep_trunk(self.cluster, point, &self.spec, (&self.boot, since.elapsed())).await;
                 node.report_load();
                 tell.send_modify(|passed| passed.push((point.key, kept)));
             }
@@ -67,7 +67,7 @@ impl Route {
 
 impl Node {
     fn passed(&self, id: ClusterId) -> Option<Passed> {
-        self.state.lock().parts.get(&id)?.passed.clone()
+        self.state.lock().parts.get(&id)?.ties.passed.clone()
     }
 
     /// The error says why a part has left no trunk at a point.

@@ -3,7 +3,12 @@
 //! Such a run starts as a copy of the latest trunk that has had its past, and follows its recording from there. Only a
 //! run that was itself following is kept so: one that measures may be in the middle of a burst whose end is not yet known.
 
-use super::{Boot, Paused, Trunk};
+use super::{
+    Boot, Paused, Trunk,
+    launch::LEAST_COST,
+    stored::{Restored, is_storable},
+    storing::Unstored,
+};
 use crate::{
     Command, Part, PartSpec, State,
     node::{Node, parts::ForkLineage},
@@ -19,10 +24,12 @@ use std::{
 const MAX_IDLE: Duration = Duration::from_secs(300);
 /// No trunk is made so soon after another.
 const LEAST_GAP_NS: u64 = 500_000_000;
+/// A trunk is stored for other hosts if it took several times as long to reach as it would to save.
+const LEAST_NS_PER_BYTE: u64 = 10;
 const WATCH_GAP: Duration = Duration::from_millis(200);
 
 /// An episode up to a cluster time. What its members measured is for the part to compare.
-#[derive(PartialEq)]
+#[derive(PartialEq, serde::Serialize)]
 pub struct Past {
     at_ns: u64,
     faults: Vec<Fault>,
@@ -30,42 +37,60 @@ pub struct Past {
 }
 
 impl Past {
-    fn of(episode: &Episode, at_ns: u64) -> Self {
+    pub(super) fn digest(&self) -> [u8; 32] {
+        blake3::hash(&serde_json::to_vec(self).expect("it is plain data")).into()
+    }
+
+    pub(super) fn of(episode: &Episode, at_ns: u64) -> Self {
         let faults = episode.faults.iter().filter(|fault| fault.at_ns <= at_ns).cloned().collect();
         Self { at_ns, faults, forks: episode.as_branch.iter().filter(|fork| fork.at_ns <= at_ns).cloned().collect() }
     }
 }
 
+/// Where a launch stops following its recording, or pauses.
+pub(super) fn leaves_ns(spec: &PartSpec) -> Option<u64> {
+    let replay = spec.replay.as_ref()?;
+    Some(replay.until_ns.unwrap_or(replay.recording.clock_ns()).min(spec.until_ns.unwrap_or(u64::MAX)))
+}
+
 impl Node {
     /// The part that a launch asks for, already running and well on its way, unless it is to start from the boot.
-    pub(in crate::node) async fn copy_along_recording(
-        &self,
+    pub(super) async fn copy_along_recording(
+        self: &Arc<Self>,
         id: ClusterId,
         key: PrefixKey,
         stops_ns: [u64; 2],
         spec: &PartSpec,
     ) -> Option<Part> {
-        let (replay, lineage) = (spec.replay.as_ref()?, self.state.lock().preparing(id).ok()?.lineage.clone());
-        let leaves_ns = replay.until_ns.unwrap_or(replay.recording.clock_ns()).min(spec.until_ns.unwrap_or(u64::MAX));
-        let mut latest = self.latest_trunk(key, &spec.episode, leaves_ns);
-        for at_ns in stops_ns.into_iter().filter(|at_ns| *at_ns < leaves_ns) {
-            if at_ns >= latest.as_ref().map_or(0, |(from_ns, _)| *from_ns) + LEAST_GAP_NS {
-                let paused = self.replay_until(id, latest.map(|(_, from)| from), at_ns, spec, lineage.clone()).await?;
-                if let Some(memory_bytes) = self.size_to_keep(&paused.part, &lineage) {
-                    let past = Some(Past::of(&spec.episode, at_ns));
-                    self.state.lock().trunks.retain(|trunk| trunk.key != key || trunk.past != past);
-                    self.keep(Trunk {
-                        key,
-                        boot: Boot::serving(spec.epoch_ns, u32::MAX),
-                        takers: None,
-                        memory_bytes,
-                        expires: Instant::now() + MAX_IDLE,
-                        past,
-                        paused: paused.clone(),
-                    });
-                    self.report_load();
-                }
-                latest = Some((at_ns, paused));
+        let (leaves_ns, lineage) = (leaves_ns(spec)?, self.state.lock().preparing(id).ok()?.lineage.clone());
+        let keep = |at_ns, paused: &Arc<Paused>, memory_bytes| {
+            let (past, boot) = (Some(Past::of(&spec.episode, at_ns)), Boot::serving(id, spec.epoch_ns, u32::MAX));
+            self.state.lock().trunks.retain(|trunk| trunk.key != key || trunk.past != past);
+            let (expires, paused) = (Instant::now() + MAX_IDLE, paused.clone());
+            self.keep(Trunk { key, boot, takers: None, memory_bytes, expires, past, paused });
+            self.report_load();
+        };
+        let next_ns = |latest: &Option<(u64, _)>| latest.as_ref().map_or(0, |(from_ns, _)| *from_ns) + LEAST_GAP_NS;
+        let (mut latest, own) = (self.latest_trunk(key, &spec.episode, leaves_ns), self.spec_of_trunk(spec));
+        if let Some(Restored { part, label, .. }) = self.restore_along(key, next_ns(&latest)..leaves_ns, &own).await {
+            let paused = Arc::new(Paused { part, folder: own.folder, lineage: lineage.clone() });
+            keep(label.at_ns, &paused, label.memory_bytes);
+            latest = Some((label.at_ns, paused));
+        }
+        for at_ns in stops_ns {
+            if !(next_ns(&latest)..leaves_ns).contains(&at_ns) {
+                continue;
+            }
+            let since = Instant::now();
+            let paused = self.replay_until(id, latest.map(|(_, from)| from), at_ns, spec, lineage.clone()).await?;
+            latest = Some((at_ns, paused.clone()));
+            let Some(memory_bytes) = self.size_to_keep(&paused.part, &lineage) else { continue };
+            keep(at_ns, &paused, memory_bytes);
+            let cost = since.elapsed();
+            let is_dear = cost >= LEAST_COST.max(Duration::from_nanos(memory_bytes * LEAST_NS_PER_BYTE));
+            if lineage.has_other_hosts && is_dear && is_storable(spec) {
+                let (past, boot) = (Some(Past::of(&spec.episode, at_ns)), Boot::serving(ClusterId::random(), 0, 0));
+                self.store_trunk(Unstored { key, at_ns, past, boot, memory_bytes, cost, paused }).await;
             }
         }
         self.go_on_from(&latest?.1, spec).await
@@ -100,8 +125,7 @@ impl Node {
         spec: &PartSpec,
         lineage: Arc<ForkLineage>,
     ) -> Option<Arc<Paused>> {
-        let id = ClusterId::random();
-        let spec = PartSpec { cluster: id.to_string(), folder: self.folder(id), until_ns: Some(at_ns), ..spec.clone() };
+        let spec = PartSpec { until_ns: Some(at_ns), ..self.spec_of_trunk(spec) };
         let copy = match from {
             Some(from) => self.go_on_from(&from, &spec).await,
             None => None,

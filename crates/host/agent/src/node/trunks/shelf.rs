@@ -6,6 +6,7 @@ use lockstep_api::{
     ClusterId, Space,
     catalog::{Caps, Catalog, Request, StoredTrunk},
 };
+use rustix::fs::{Mode, OFlags};
 use std::{
     fs::{self, DirBuilder, File},
     io,
@@ -25,6 +26,11 @@ impl TrunkShelf {
         self.0.join(id.to_string())
     }
 
+    /// Opening a pipe would wait for its writer.
+    pub fn open(&self, id: ClusterId) -> io::Result<File> {
+        Ok(rustix::fs::open(self.snapshot(id), OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty())?.into())
+    }
+
     pub fn answer(&self, request: Request) -> io::Result<Vec<StoredTrunk>> {
         DirBuilder::new().recursive(true).mode(0o700).create(&self.0)?;
         let (turn, path) = (File::open(&self.0)?, self.0.join(CATALOG));
@@ -32,14 +38,13 @@ impl TrunkShelf {
         let found = fs::read(&path).ok().and_then(|bytes| serde_json::from_slice(&bytes).ok());
         let mut catalog: Catalog = found.unwrap_or_default();
         let now_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-        let mut answer = catalog.answer(request, now_s);
+        let answer = catalog.answer(request, now_s);
         let dropped = catalog.trim(Caps { space: Space::of(&self.0), ..CAPS }, now_s);
-        answer.retain(|trunk| !dropped.contains(&trunk.label.id));
         if dropped.is_empty() && matches!(request, Request::List { .. }) {
             return Ok(answer);
         }
         for entry in fs::read_dir(&self.0)?.flatten() {
-            if entry.file_name().to_string_lossy().parse().is_ok_and(|id| !catalog.has(id)) {
+            if entry.file_name().to_string_lossy().parse().is_ok_and(|id| !catalog.wants_snapshot(id)) {
                 fs::remove_file(entry.path())?;
             }
         }

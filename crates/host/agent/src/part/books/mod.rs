@@ -64,7 +64,7 @@ fn start_barrier(host: &Host, world: &World, position: Position, asked: Vec<Gues
 
 impl Books {
     pub fn new(host: &Host, mailbox: &Arc<Mailbox>, past: Past, base: BaseView, folder: PathBuf) -> io::Result<Self> {
-        let Past { mut world, position, record, recorded, written, channels: open, stops: asked } = past;
+        let Past { mut world, position, record, recorded, written, channels: open, stops: asked, anew: _ } = past;
         let output = Output::new(folder, written)?;
         let log = WarpLog::create(&output.folder.join(WARPS_FOLDER), position, host.0.flush_before_resume)?;
         let (barrier, stops) = start_barrier(host, &world, position, asked);

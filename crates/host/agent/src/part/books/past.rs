@@ -21,6 +21,9 @@ pub struct Past {
     pub(super) written: Written,
     pub(super) channels: OpenChannels,
     pub(super) stops: Vec<GuestsStop>,
+    /// In a sequel's, the slots of the members that it has replaced.
+    #[serde(skip)]
+    pub anew: Vec<usize>,
 }
 
 impl Past {
@@ -34,6 +37,7 @@ impl Past {
             written: Written::new(&world),
             channels: OpenChannels::default(),
             stops: Vec::new(),
+            anew: Vec::new(),
             world,
         }
     }
@@ -46,7 +50,10 @@ impl Past {
             self.record.shared_ns = self.record.wall_ns;
         }
         self.world = match &spec.sequel {
-            Some(sequel) => self.world.sequel(&sequel.episode, sequel.own_seed, self.position.now_ns),
+            Some(sequel) => {
+                self.anew = self.world.late_slots(self.position.now_ns);
+                self.world.sequel(&sequel.episode, sequel.own_seed, sequel.steered, self.position.now_ns)
+            }
             None => self.world.fork(spec.branch.as_ref(), &spec.cluster, self.position.now_ns),
         };
         self
@@ -116,6 +123,7 @@ impl Books {
             written: output.written()?,
             channels: channels.open_ones(),
             stops: stops.of_guests().collect(),
+            anew: Vec::new(),
         })
     }
 }

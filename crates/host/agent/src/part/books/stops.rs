@@ -24,6 +24,10 @@ pub(super) type GuestsStop = (StopReason, When, Option<(usize, u64)>);
 impl When {
     pub const AT_ONCE: Self = Self(0, Stop::AT_ONCE);
 
+    pub fn last_at(at_ns: u64) -> Self {
+        Self(at_ns, Stop::AT_ONCE - 1)
+    }
+
     /// For what a member did at `at_ns`. It is the same on any placement.
     pub fn after_guest(world: &World, slot: usize, at_ns: u64) -> Self {
         Self(at_ns + world.switch.reach_ns(), 1 + u32::from(world.members[slot].record.index))

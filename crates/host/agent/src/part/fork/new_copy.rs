@@ -23,9 +23,9 @@ pub struct NewCopy {
 
 impl NewCopy {
     /// It has no guests yet.
-    pub fn new(host: &Host, past: Past, base: BaseView, spec: &CopySpec) -> io::Result<Self> {
+    pub fn new(host: &Host, mut past: Past, base: BaseView, spec: &CopySpec) -> io::Result<Self> {
         let now_ns = past.position.now_ns;
-        let anew = if spec.sequel.is_some() { past.world.late_slots(now_ns) } else { Vec::new() };
+        let anew = std::mem::take(&mut past.anew);
         let (part, endpoint) = Part::new(State::Paused { clock_ns: now_ns })?;
         let runner = PartRunner::without_guests(
             host.clone(),

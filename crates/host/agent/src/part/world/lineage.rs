@@ -55,6 +55,11 @@ impl Lineage {
         self.note_fault(Fault { by_caller: true, ..Fault::new(at_ns, action.clone()) });
     }
 
+    /// Those that a replay redoes are its episode's own.
+    pub fn has_callers_fault(&self, episode: &Episode) -> bool {
+        self.faults.iter().any(|fault| fault.by_caller && !episode.faults.contains(fault))
+    }
+
     fn faults_at(&self, at_ns: u64) -> u32 {
         self.faults.iter().rev().take_while(|fault| fault.at_ns == at_ns).count() as u32
     }

@@ -22,8 +22,11 @@ impl World {
         };
         let is_late_boot = |event: &Event| event.kind == EventKind::Boot && event.at_ns + 2 * MOST_SKEW_NS > now_ns;
         let has_asked = episode.fork_at_ns.is_some() || episode.follow.is_some();
-        if self.plan.is_spread() || self.plan.steered || self.events.len() >= MAX_EVENTS {
-            Some("it is spread, or a caller's, or has met more faults than its record holds")
+        if self.plan.is_spread()
+            || self.lineage.has_callers_fault(&self.plan.episode)
+            || self.events.len() >= MAX_EVENTS
+        {
+            Some("it is spread, or has met a caller's fault, or more faults than its record holds")
         } else if self.late_slots(now_ns).iter().any(is_reached) {
             Some("a fault or a packet has reached a member that starts later")
         } else if self.plan.episode.follow.is_none() && self.events.iter().any(is_late_boot) {
@@ -38,7 +41,7 @@ impl World {
     }
 
     /// A paused copy that nothing in a guest can tell from this. It keeps its seed and date, and takes all else from `episode`.
-    pub fn sequel(self, episode: &Episode, own_seed: Option<u64>, now_ns: u64) -> Self {
+    pub fn sequel(self, episode: &Episode, own_seed: Option<u64>, steered: bool, now_ns: u64) -> Self {
         let Episode { seed, date_ns, .. } = self.plan.episode;
         let episode = Episode { seed, date_ns, ..episode.clone() };
         let mut copy = Self { control: Control::of_copy(), is_branch: false, ..self };
@@ -49,7 +52,10 @@ impl World {
         copy.lineage.go_on_as(&episode);
         copy.faults = episode.faults.iter().filter(|fault| fault.at_ns > now_ns).cloned().collect();
         let episode_bytes = super::footprint::episode_bytes(&episode);
-        copy.plan = Arc::new(Plan { episode, episode_bytes, own_seed, ..Plan::clone(&copy.plan) });
+        copy.plan = Arc::new(Plan { episode, episode_bytes, own_seed, steered, ..Plan::clone(&copy.plan) });
+        if steered {
+            copy.take_own_seed(now_ns);
+        }
         copy
     }
 }

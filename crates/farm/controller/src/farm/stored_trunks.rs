@@ -1,0 +1,81 @@
+//! The farm's [catalog](lockstep_api::catalog) of stored trunks. Agents write and read the snapshots, and the leader deletes them.
+
+use super::leader::{Leader, date};
+use crate::store::Write;
+use lockstep_api::{
+    ClusterId, Object, Result,
+    catalog::{Caps, Catalog, Request, StoredTrunk},
+};
+use std::{convert::Infallible, time::Duration};
+
+/// Another format would have another name.
+const FOLDER: &str = "trunks-1/";
+const CAPS: Caps = Caps { trunks: 4096, bytes: 64 << 30, space: None };
+/// A disk that fills up gets the snapshots' room this soon.
+const TRIM_GAP: Duration = Duration::from_secs(1);
+/// A write may end after its snapshot has left the catalog, so the store is listed this often even if nothing has.
+const LISTING_GAP: Duration = Duration::from_secs(600);
+
+impl Leader {
+    pub(super) async fn load_stored_trunks(&self) -> Result<()> {
+        let all = self.store().all::<StoredTrunk>(FOLDER).await?;
+        *self.catalog.lock() = all.into_iter().map(|(_, trunk)| trunk).collect();
+        Ok(())
+    }
+
+    /// A change is answered once it is durable, so that no later leader gives the same branches out again.
+    pub async fn ask_catalog(&self, request: Request) -> Result<Vec<StoredTrunk>> {
+        let answer = {
+            let catalog = &mut *self.catalog.lock();
+            let answer = catalog.answer(request, date().as_secs());
+            if let Request::List { .. } = request {
+                return Ok(answer);
+            }
+            self.write_trunks(catalog, answer.iter().map(|trunk| trunk.label.id));
+            answer
+        };
+        self.journal.durable().await.map(|()| answer)
+    }
+
+    fn write_trunks(&self, catalog: &Catalog, ids: impl Iterator<Item = ClusterId>) {
+        let write = |id| match (format!("{FOLDER}{id}"), catalog.get(id)) {
+            (key, Some(trunk)) => Write::put(key, trunk),
+            (key, None) => Write::Delete(key),
+        };
+        let writes = Vec::from_iter(ids.map(write));
+        if !writes.is_empty() {
+            self.journal.write(writes);
+        }
+    }
+
+    /// Returns whether any snapshot may be garbage.
+    fn trim_trunks(&self) -> bool {
+        let caps = Caps { space: self.objects().space(), ..CAPS };
+        let catalog = &mut *self.catalog.lock();
+        let changed = catalog.trim(caps, date().as_secs());
+        changed.iter().for_each(|id| self.write_trunks(catalog, [*id].into_iter()));
+        !changed.is_empty()
+    }
+
+    pub(super) async fn keep_trimming_trunks(&self) -> Infallible {
+        let mut due = tokio::time::Instant::now();
+        loop {
+            tokio::time::sleep(TRIM_GAP).await;
+            let now = tokio::time::Instant::now();
+            if self.trim_trunks() || now >= due {
+                due = if self.delete_unlisted_trunks().await.is_ok() { now + LISTING_GAP } else { now };
+            }
+        }
+    }
+
+    async fn delete_unlisted_trunks(&self) -> Result<()> {
+        for object in self.objects().snapshots_from(&(0..u64::MAX)).await? {
+            let Object::Snapshot(name) = &object else { continue };
+            if name.parse().is_ok_and(|id| !self.catalog.lock().wants_snapshot(id)) {
+                self.journal.still_leads().await?;
+                self.objects().delete_object(&object).await?;
+            }
+        }
+        Ok(())
+    }
+}

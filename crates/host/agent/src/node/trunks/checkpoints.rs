@@ -1,0 +1,81 @@
+//! Storing trunks on a part's way, where nobody else would stop it. No caller can tell that it has stood still.
+
+use super::{Boot, LEASE_MS, replayed::Past, stored::is_storable, storing::Unstored};
+use crate::{
+    Answer, Command, Part, PartSpec, State,
+    node::{Node, parts::ForkLineage},
+};
+use lockstep_api::ClusterId;
+use lockstep_episode::PrefixKey;
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+use tokio::sync::watch;
+
+/// The cluster time of a part's next one.
+pub type NextCheckpoint = watch::Receiver<u64>;
+
+pub(super) struct Checkpoints {
+    pub key: PrefixKey,
+    pub times_ns: Vec<u64>,
+    /// Set if episodes with the same prefix may start there. Otherwise only runs that follow this one's recording can.
+    pub boot: Option<Arc<Boot>>,
+    /// One that would save less real time than this is left out.
+    pub least_cost: Duration,
+}
+
+/// Times at which a replay has come a third of the rest of its way. Going back by some time then costs at most half as much again.
+pub(super) fn on_the_way(from_ns: u64, to_ns: u64) -> Vec<u64> {
+    const LEAST_NS: u64 = 100_000_000;
+    let rests_ns = std::iter::successors(Some(to_ns.saturating_sub(from_ns)), |rest_ns| Some(rest_ns / 3 * 2));
+    rests_ns.skip(1).take_while(|rest_ns| *rest_ns >= LEAST_NS).map(|rest_ns| to_ns - rest_ns).collect()
+}
+
+impl Checkpoints {
+    /// The part must not be running yet.
+    pub fn book(self, node: Arc<Node>, part: Part, spec: PartSpec, lineage: Arc<ForkLineage>) -> NextCheckpoint {
+        let times_ns = self.times_ns.iter().filter(|_| is_storable(&spec));
+        let stops = Vec::from_iter(times_ns.map(|at_ns| (*at_ns, part.fork_stop_at(*at_ns, LEASE_MS))));
+        let (tell, next) = watch::channel(0);
+        tokio::spawn(async move {
+            let mut since = Instant::now();
+            for (at_ns, stop) in stops {
+                tell.send_replace(at_ns);
+                let Ok(Answer::Lease { lease, clock_ns }) = stop.await else { return };
+                let cost = since.elapsed();
+                let copy = match clock_ns == at_ns && cost >= self.least_cost {
+                    true => Some(node.copy_to_keep(&part, &spec, &lineage).await),
+                    false => None,
+                };
+                let _ = part.command(Command::Release { lease }).await;
+                match copy {
+                    Some(Ok((paused, memory_bytes))) => {
+                        let past = self.boot.is_none().then(|| Past::of(&spec.episode, at_ns));
+                        let boot = self.boot.clone().unwrap_or_else(|| Boot::serving(ClusterId::random(), 0, 0));
+                        node.store_trunk(Unstored { key: self.key, at_ns, past, boot, memory_bytes, cost, paused })
+                            .await;
+                        since = Instant::now();
+                    }
+                    Some(Err(error)) => tracing::info!(%error, "a trunk is not stored"),
+                    None => {}
+                }
+            }
+        });
+        next
+    }
+}
+
+impl Node {
+    /// Waits until those behind a paused part are safe from what its caller does next. A temporary farm may end at once.
+    pub(in crate::node) async fn await_checkpoints(&self, id: ClusterId, part: &Part) {
+        let Some(mut next) = self.state.lock().parts.get(&id).and_then(|held| held.ties.next_checkpoint.clone()) else {
+            return;
+        };
+        let State::Paused { clock_ns } = *part.state().borrow() else { return };
+        let _ = next.wait_for(|next_ns| *next_ns > clock_ns).await;
+        if let super::Store::Shelf(_) = self.store {
+            self.saves.finish().await;
+        }
+    }
+}

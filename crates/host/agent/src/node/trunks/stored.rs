@@ -1,0 +1,125 @@
+//! Starting a part from a trunk in the store. Whatever goes wrong, the launch can still boot.
+
+use super::{Boot, LEASE_MS, replayed::Past};
+use crate::{
+    Command, Part, PartSpec, RestoreAs,
+    node::{Node, parts::remove_folder},
+    replay::{VERSION, host_register_sets},
+    snapshot::Snapshot,
+};
+use lockstep_api::{
+    ClusterId, ErrorKind, Result,
+    catalog::{Label, Request, StoredTrunk},
+};
+use lockstep_device::Cpu;
+use lockstep_episode::{PrefixKey, Source};
+use std::{
+    ops::Range,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+const WATCH_GAP: Duration = Duration::from_millis(50);
+/// However cheap a trunk is, its snapshot gets this long to be written, and again to be fetched.
+const LEAST_PATIENCE: Duration = Duration::from_secs(2);
+/// One more is tried after one that cannot be used.
+const MAX_TRIES: usize = 2;
+
+/// Other builds, and other kinds of CPU, have trunks of their own.
+pub(super) fn key_here(key: PrefixKey) -> [u8; 32] {
+    let named = (key, &*VERSION, Cpu::of_this_host(), host_register_sets());
+    blake3::hash(&postcard::to_stdvec(&named).expect("it is plain data")).into()
+}
+
+/// A temporary farm may read an image in place, and a key then names it only by its path.
+pub(super) fn is_storable(spec: &PartSpec) -> bool {
+    let mut sources = spec.submitted.iter().flat_map(|it| it.files.iter().map(|file| &file.source).chain(&it.image));
+    sources.all(|source| matches!(source, Source::Stored(_)))
+}
+
+/// A paused part, and the trunk that it came from.
+pub(super) struct Restored {
+    pub part: Part,
+    pub label: Label,
+    pub boot: Arc<Boot>,
+}
+
+impl Node {
+    /// From a trunk at a `fork_at` that has room for these branches, and did not boot before this date.
+    pub(super) async fn restore_prefix(
+        &self,
+        key: PrefixKey,
+        (branches, earliest_ns): (u32, u64),
+        spec: &PartSpec,
+    ) -> Option<Restored> {
+        self.restore_latest(key, branches, spec, |label| label.past.is_none() && label.epoch_ns >= earliest_ns).await
+    }
+
+    /// From the trunk of the boot whose recording the launch follows.
+    pub(super) async fn restore_head(&self, key: PrefixKey, boot: ClusterId, spec: &PartSpec) -> Option<Restored> {
+        self.restore_latest(key, 0, spec, |label| label.boot == boot).await
+    }
+
+    /// From a trunk along the launch's recording, between these times.
+    pub(super) async fn restore_along(
+        &self,
+        key: PrefixKey,
+        times_ns: Range<u64>,
+        spec: &PartSpec,
+    ) -> Option<Restored> {
+        let past = |at_ns| times_ns.contains(&at_ns).then(|| Past::of(&spec.episode, at_ns).digest());
+        self.restore_latest(key, 0, spec, |label| label.past.is_some() && label.past == past(label.at_ns)).await
+    }
+
+    async fn restore_latest(
+        &self,
+        key: PrefixKey,
+        branches: u32,
+        spec: &PartSpec,
+        serves: impl Fn(&Label) -> bool,
+    ) -> Option<Restored> {
+        let (key, since, mut tried) = (is_storable(spec).then(|| key_here(key))?, Instant::now(), Vec::new());
+        while tried.len() < MAX_TRIES {
+            let may_serve = |StoredTrunk { label, left, .. }: &StoredTrunk| {
+                let has_room =
+                    left.map_or(since.elapsed() < LEAST_PATIENCE.max(label.cost / 4), |left| left >= branches);
+                has_room && label.memory_bytes <= self.trunk_bytes && !tried.contains(&label.id) && serves(label)
+            };
+            let listed = self.store.ask(Request::List { key }).await.ok()?.into_iter().filter(may_serve);
+            let trunk = listed.max_by_key(|trunk| (trunk.label.at_ns, trunk.bytes().is_some()))?;
+            if trunk.bytes().is_none() {
+                tokio::time::sleep(WATCH_GAP).await;
+                continue;
+            }
+            let (label, boot) = (trunk.label, Boot::stored(&trunk.label));
+            tried.push(label.id);
+            if !boot.claim(&self.store, branches).await {
+                continue;
+            }
+            let error = match self.restore_trunk(&trunk, spec).await {
+                Ok(part) => {
+                    tracing::info!(cluster = spec.cluster, label.at_ns, took = ?since.elapsed(), "a stored trunk is restored");
+                    return Some(Restored { part, label, boot });
+                }
+                Err(error) => error,
+            };
+            tracing::info!(%error, "a stored trunk is not used");
+            remove_folder(&spec.folder).await;
+            if !matches!(error.kind, ErrorKind::Unavailable | ErrorKind::NoRoom | ErrorKind::DiskFull) {
+                self.store.ask(Request::Discard { id: label.id }).await.ok()?;
+            }
+        }
+        None
+    }
+
+    async fn restore_trunk(&self, trunk: &StoredTrunk, spec: &PartSpec) -> Result<Part> {
+        let slow = |_| ErrorKind::Unavailable.because("fetching it takes longer than its boot");
+        let file = tokio::time::timeout(LEAST_PATIENCE.max(trunk.label.cost), self.store.get(trunk)).await;
+        let (file, seal) = (file.map_err(slow)??, self.store.seal(&trunk.label));
+        let (host, spec) = (self.host.clone(), spec.clone());
+        let restore = move || host.restore(spec, &Snapshot::open(file, Some(&seal))?, RestoreAs::Sequel, LEASE_MS);
+        let part = tokio::task::spawn_blocking(restore).await??;
+        part.command(Command::Commit { resume: false }).await?;
+        Ok(part)
+    }
+}
