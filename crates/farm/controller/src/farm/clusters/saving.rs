@@ -110,7 +110,7 @@ fn store_entries(objects: &Objects, file: impl Read) -> Result<StartRequest> {
     if snapshots.len() != usize::from(parts) || snapshots.is_empty() || !uploads.is_empty() {
         return Err(damaged("it has been cut short"));
     }
-    Ok(StartRequest { episode, snapshots, until_ns: None, owner: None })
+    Ok(StartRequest { episode, snapshots, until_ns: None, owner: None, fresh: false })
 }
 
 fn store(objects: &Objects, digest: &str, mut contents: impl Read) -> Result<()> {

@@ -64,9 +64,14 @@ fn start_barrier(host: &Host, world: &World, position: Position, asked: Vec<Gues
 
 impl Books {
     pub fn new(host: &Host, mailbox: &Arc<Mailbox>, past: Past, base: BaseView, folder: PathBuf) -> io::Result<Self> {
-        let Past { mut world, position, record, recorded, written, channels: open, stops: asked, anew: _ } = past;
+        let Past { mut world, position, record, recorded, written, channels: open, stops: asked, warps, anew: _ } =
+            past;
         let output = Output::new(folder, written)?;
-        let log = WarpLog::create(&output.folder.join(WARPS_FOLDER), position, host.0.flush_before_resume)?;
+        let mut log = WarpLog::create(&output.folder.join(WARPS_FOLDER), position, host.0.flush_before_resume)?;
+        if !warps.is_empty() {
+            let warp = |(seq, [from_ns, to_ns]): (_, [_; 2])| lockstep_barrier::Warp { seq, from_ns, to_ns };
+            log.prepend(Position::default(), &Vec::from_iter((1..).zip(warps).map(warp)))?;
+        }
         let (barrier, stops) = start_barrier(host, &world, position, asked);
         let recorder = Recorder::new(base, recorded, &mut world, position.now_ns);
         let mut channels = Channels::new(mailbox);

@@ -21,6 +21,8 @@ pub struct Past {
     pub(super) written: Written,
     pub(super) channels: OpenChannels,
     pub(super) stops: Vec<GuestsStop>,
+    /// Only a trunk has them: where each warp since the boot began and ended.
+    pub(super) warps: Vec<[u64; 2]>,
     /// In a sequel's, the slots of the members that it has replaced.
     #[serde(skip)]
     pub anew: Vec<usize>,
@@ -37,6 +39,7 @@ impl Past {
             written: Written::new(&world),
             channels: OpenChannels::default(),
             stops: Vec::new(),
+            warps: Vec::new(),
             anew: Vec::new(),
             world,
         }
@@ -91,6 +94,13 @@ impl Past {
         written.fits(world).then_some(()).ok_or("output")
     }
 
+    pub(super) fn has_possible_warps(&self) -> bool {
+        let (times_ns, Position { seq, now_ns, offset_ns }) = (self.warps.as_flattened(), self.position);
+        let skipped_ns = || self.warps.iter().map(|[from_ns, to_ns]| to_ns - from_ns).sum::<u64>();
+        let are_in_order = times_ns.is_sorted() && times_ns.last() <= Some(&now_ns);
+        self.warps.is_empty() || are_in_order && (self.warps.len() as u64, skipped_ns()) == (seq, offset_ns)
+    }
+
     pub fn summary(&self) -> Summary {
         let (plan, submitted) = (&self.world.plan, &self.recorded.submitted);
         let episode = Episode { members: submitted.to_vec(), follow: None, ..plan.episode.clone() };
@@ -112,8 +122,14 @@ impl Past {
 }
 
 impl Books {
+    /// None, if the log has dropped its oldest.
+    fn warps_since_boot(&self) -> io::Result<Vec<[u64; 2]>> {
+        let log = crate::warp_log::read(&self.output.folder.join(crate::WARPS_FOLDER))?;
+        Ok(log.warps.iter().filter(|_| log.start.seq == 0).map(|warp| [warp.from_ns, warp.to_ns]).collect())
+    }
+
     /// The part must stand still.
-    pub fn past(&self) -> io::Result<Past> {
+    pub fn past(&self, is_trunk: bool) -> io::Result<Past> {
         let Self { host: _, log: _, world, barrier, report, recorder, output, stops, channels } = self;
         Ok(Past {
             world: world.clone(),
@@ -123,6 +139,7 @@ impl Books {
             written: output.written()?,
             channels: channels.open_ones(),
             stops: stops.of_guests().collect(),
+            warps: if is_trunk { self.warps_since_boot()? } else { Vec::new() },
             anew: Vec::new(),
         })
     }

@@ -48,7 +48,7 @@ impl Fork<'_> {
     pub fn save(&mut self, to: File, key: Option<Key>) -> Flow<Result<Saving, Error>> {
         let unsaved = match self.stand_still()? {
             Err(error) => Err(error.into()),
-            Ok(()) => self.fork_to_save()?,
+            Ok(()) => self.fork_to_save(key.is_some())?,
         };
         Ok(unsaved.and_then(|unsaved| unsaved.write_in_background(to, key)))
     }
@@ -90,7 +90,9 @@ impl Fork<'_> {
 
     fn copy(&self, specs: &[CopySpec]) -> Flow<Result<Vec<NewCopy>, Error>> {
         let new_copy = |spec: &CopySpec| {
-            let (past, base) = (self.books.past()?, self.books.recorder.base());
+            // Nobody reads the log of a search's run.
+            let has_log = spec.sequel.as_ref().is_some_and(|sequel| sequel.steered || sequel.replay.is_none());
+            let (past, base) = (self.books.past(has_log)?, self.books.recorder.base());
             if let Some(sequel) = &spec.sequel {
                 past.check_sequel(sequel, &base, &self.host.0.digests.view()?).map_err(Error::Refused)?;
             }

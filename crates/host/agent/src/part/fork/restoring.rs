@@ -90,7 +90,11 @@ impl Fork<'_> {
     /// The outer error ends the source.
     pub(super) fn copy_through(&self, file: File, specs: &[CopySpec]) -> Flow<Result<Vec<NewCopy>, Error>> {
         let is_new = file.metadata()?.len() == 0;
-        let saved = if is_new { self.fork_to_save()?.and_then(|it| it.write(&file, None)) } else { Ok(()) };
+        let saved = if is_new {
+            self.fork_to_save(specs.iter().all(|spec| spec.sequel.is_some()))?.and_then(|it| it.write(&file, None))
+        } else {
+            Ok(())
+        };
         let own = self.books.world.plan.spec(self.books.recorder.submitted.to_vec());
         let restore = |snapshot: Snapshot| {
             let restore = |copy: &CopySpec| {

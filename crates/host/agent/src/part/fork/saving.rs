@@ -37,7 +37,7 @@ pub(super) struct Unsaved {
 
 impl Fork<'_> {
     /// The part must stand still. The outer error ends it.
-    pub(super) fn fork_to_save(&self) -> Flow<Result<Unsaved, Error>> {
+    pub(super) fn fork_to_save(&self, is_trunk: bool) -> Flow<Result<Unsaved, Error>> {
         // Each guest copies its private pages and its frozen files.
         let copied_bytes = self.turns.slots.iter().enumerate().map(|(place, slot)| {
             let spec = self.books.world.spec(place);
@@ -51,7 +51,9 @@ impl Fork<'_> {
             Ok(slot.guest.fork_to_save(home, page, cancelled)?.map(|fork| (fork, slot.files.clone())))
         })?;
         let (host, base) = (self.host.clone(), self.books.recorder.base());
-        Ok(guests.and_then(|guests| Ok(Unsaved { host, past: self.books.past()?, base, guests })).map_err(Error::from))
+        Ok(guests
+            .and_then(|guests| Ok(Unsaved { host, past: self.books.past(is_trunk)?, base, guests }))
+            .map_err(Error::from))
     }
 }
 
