@@ -3,6 +3,7 @@
 import argparse
 import json
 import os
+import shutil
 import subprocess
 import tempfile
 from collections.abc import Iterator
@@ -69,7 +70,12 @@ class Scratch:
     folder: Path
     env: dict[str, str] = field(default_factory=lambda: os.environ | {"LOCKSTEP_SERVER": ""})
 
+    def __post_init__(self) -> None:
+        self.env = self.env | {"XDG_CACHE_HOME": str(self.folder / "cache")}
+
     def lockstep(self, *args: object) -> str:
+        """No temporary farm starts from an earlier one's trunk."""
+        shutil.rmtree(self.folder / "cache/lockstep/trunks-v1", ignore_errors=True)
         return subprocess.check_output([self.binary, *map(str, args)], cwd=self.folder, env=self.env, text=True)
 
     def write(self, episode: str, name: str = "episode") -> str:

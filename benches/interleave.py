@@ -39,7 +39,7 @@ def race(core: int, builds: list[str], episode: list[str]) -> list[float]:
             for nth in sorted(left):
                 began = time.monotonic()
                 if nth not in runs:
-                    command = [builds[nth], "run", "--out", f"{folder}/{nth}", *episode]
+                    command = [builds[nth], "run", "--fresh", "--out", f"{folder}/{nth}", *episode]
                     process = subprocess.Popen(command, stdout=subprocess.DEVNULL)
                     runs[nth] = process, os.pidfd_open(process.pid)
                 process, handle = runs[nth]

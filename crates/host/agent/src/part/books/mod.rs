@@ -29,7 +29,8 @@ use lockstep_device::QuietAcks;
 use lockstep_episode::Warp;
 use lockstep_record::Record;
 use std::{io, path::PathBuf, sync::Arc};
-use stops::{GuestsStop, Stops, When};
+pub use stops::When;
+use stops::{GuestsStop, Stops};
 
 /// Output waits in memory until there is this much, or a caller asks.
 const WRITE_AFTER_BYTES: usize = 1 << 20;
