@@ -103,7 +103,8 @@ impl Leader {
             let epoch_ns = episode.date_ns.unwrap_or_default();
             let steered = matches!(cluster.origin, Origin::Caller { .. });
             let (Sharing { prefix, own_seed, head }, has_other_hosts) = (sharing, farm.hosts.len() > 1);
-            let (prefix, head) = (prefix.filter(|_| parts == 1), head.filter(|_| parts == 1));
+            let (prefix, head) =
+                (prefix.filter(|_| cluster.parts.len() == 1), head.filter(|_| cluster.parts.len() == 1));
             (
                 cluster.hosts(),
                 LaunchSpec {
