@@ -132,8 +132,12 @@ impl Catalog {
         self.0.iter().rfind(|trunk| trunk.label.id == id)
     }
 
+    pub fn snapshots(&self) -> impl Iterator<Item = ClusterId> {
+        self.0.iter().filter(|trunk| trunk.snapshot != Snapshot::Gone).map(|trunk| trunk.label.id)
+    }
+
     pub fn wants_snapshot(&self, id: ClusterId) -> bool {
-        self.get(id).is_some_and(|trunk| trunk.snapshot != Snapshot::Gone)
+        self.snapshots().any(|own| own == id)
     }
 
     /// Its keeper calls [`trim`](Self::trim) afterwards. Only a claim does more when it is repeated.

@@ -6,7 +6,7 @@ use lockstep_api::{
     ClusterId, Object, Result,
     catalog::{Caps, Catalog, Request, StoredTrunk},
 };
-use std::{convert::Infallible, time::Duration};
+use std::{collections::HashSet, convert::Infallible, time::Duration};
 
 /// Another format would have another name.
 const FOLDER: &str = "trunks-1/";
@@ -48,21 +48,22 @@ impl Leader {
         }
     }
 
-    /// Returns whether any snapshot may be garbage.
-    fn trim_trunks(&self) -> bool {
+    /// Gives the snapshots that are left.
+    fn trim_trunks(&self) -> HashSet<ClusterId> {
         let caps = Caps { space: self.objects().space(), ..CAPS };
         let catalog = &mut *self.catalog.lock();
         let changed = catalog.trim(caps, date().as_secs());
         changed.iter().for_each(|id| self.write_trunks(catalog, [*id].into_iter()));
-        !changed.is_empty()
+        catalog.snapshots().collect()
     }
 
     pub(super) async fn keep_trimming_trunks(&self) -> Infallible {
-        let mut due = tokio::time::Instant::now();
+        let (mut due, mut listed) = (tokio::time::Instant::now(), HashSet::new());
         loop {
             tokio::time::sleep(TRIM_GAP).await;
             let now = tokio::time::Instant::now();
-            if self.trim_trunks() || now >= due {
+            let before = std::mem::replace(&mut listed, self.trim_trunks());
+            if before != listed || now >= due {
                 due = if self.delete_unlisted_trunks().await.is_ok() { now + LISTING_GAP } else { now };
             }
         }

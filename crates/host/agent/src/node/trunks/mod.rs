@@ -184,7 +184,11 @@ impl Node {
             let is_taken = boot.claim(&self.store, wanted.0).await;
             self.state.lock().note_use(&paused, is_taken);
             if is_taken {
-                return Some((self.copy_or_drop(&paused, spec).await?, boot));
+                let copy = self.copy_or_drop(&paused, spec).await;
+                if let Err(Error::Refused(_)) = copy {
+                    let _ = self.store.ask(Request::Distrust { boot: boot.id }).await;
+                }
+                return Some((copy.ok()?, boot));
             }
         }
     }
@@ -202,13 +206,13 @@ impl Node {
         }
     }
 
-    async fn copy_or_drop(&self, paused: &Arc<Paused>, spec: &PartSpec) -> Option<Part> {
+    async fn copy_or_drop(&self, paused: &Arc<Paused>, spec: &PartSpec) -> Result<Part, Error> {
         let copy = sequel(&paused.part, spec).await;
         if let Err(error) = &copy {
             tracing::info!(%error, "a kept trunk is dropped");
             self.state.lock().trunks.retain(|trunk| !Arc::ptr_eq(&trunk.paused, paused));
         }
-        copy.ok()
+        copy
     }
 
     /// Keeps a copy of a part that is paused at a point, and stores it if that is a `fork_at`. The error says why not.

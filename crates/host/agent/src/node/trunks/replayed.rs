@@ -110,7 +110,7 @@ impl Node {
     }
 
     async fn go_on_from(&self, paused: &Arc<Paused>, spec: &PartSpec) -> Option<Part> {
-        let copy = self.copy_or_drop(paused, spec).await?;
+        let copy = self.copy_or_drop(paused, spec).await.ok()?;
         // If it has ended, its record says why.
         let _ = copy.command(Command::Resume { until_ns: spec.until_ns }).await;
         Some(copy)
