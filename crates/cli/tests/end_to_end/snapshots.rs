@@ -14,7 +14,7 @@ const BRANCHES: &str = "\n[[branch]]\nname = 'a'\n[[branch]]\nname = 'b'\n";
 /// Runs an episode as an ordinary user, and gives the digest of each branch and how many snapshots were made.
 fn digests(scratch: &Scratch, episode: &str, flags: &[&str], saves: bool) -> ([String; 2], usize) {
     scratch.write("episode.toml", episode).shell("rm -rf snapshots; mkdir snapshots");
-    let run = ["--map-user=1000", "--map-group=1000", BINARY, "run", "episode.toml", "--out", "out"];
+    let run = ["--map-user=1000", "--map-group=1000", BINARY, "run", "--fresh", "episode.toml", "--out", "out"];
     let mut command = scratch.other_command("unshare", &[&run, flags].concat());
     command.envs(saves.then(|| ("LOCKSTEP_SNAPSHOTS", scratch.path("snapshots"))));
     Finished::of(command).ok();
@@ -98,6 +98,7 @@ held = [(b'x' * (10 << 20), time.sleep(0.01)) for _ in range(30)]";
         "--monotonic=86400",
         BINARY,
         "run",
+        "--fresh",
         "episode.toml",
         "--out",
         "first",
@@ -108,7 +109,7 @@ held = [(b'x' * (10 << 20), time.sleep(0.01)) for _ in range(30)]";
 
     let [snapshot] = &files_in(scratch.path("snapshots"))[..] else { panic!("there was one fork") };
     scratch.set_env("LOCKSTEP_RESTORE", snapshot.to_str().unwrap());
-    scratch.run(&episode("booted"), &[]).ok();
+    scratch.run(&episode("booted"), &["--fresh"]).ok();
     assert_eq!(scratch.stdout("episode.a", "m"), "saved\n");
 
     let mut bytes = fs::read(snapshot).unwrap();

@@ -84,12 +84,15 @@ impl Store {
             Self::Shelf(shelf) => return Ok(shelf.open(trunk.label.id)?),
         };
         self.check_room(trunk.bytes().unwrap_or(0))?;
-        let mut body = client.get_object(&object(trunk.label.id)).await?;
-        let mut file = tokio::fs::File::from_std(tempfile::tempfile_in(drafts)?);
-        while let Some(chunk) = body.try_next().await? {
-            file.write_all(&chunk).await?;
-        }
-        file.flush().await?;
-        Ok(file.into_std().await)
+        let fetch = || async {
+            let mut body = client.get_object(&object(trunk.label.id)).await?;
+            let mut file = tokio::fs::File::from_std(tempfile::tempfile_in(drafts)?);
+            while let Some(chunk) = body.try_next().await? {
+                file.write_all(&chunk).await?;
+            }
+            file.flush().await?;
+            Ok(file.into_std().await)
+        };
+        client.patiently(fetch).await
     }
 }
