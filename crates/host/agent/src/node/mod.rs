@@ -94,7 +94,7 @@ pub struct Node {
     cache: Cache,
     trunk_bytes: u64,
     store: trunks::Store,
-    saves: trunks::Saves,
+    trunk_saves: trunks::Saves,
     state: Mutex<State>,
     /// Told when a part starts, so that it is measured soon.
     started: Notify,
@@ -184,7 +184,7 @@ impl Node {
             client,
             host,
             store,
-            saves: Default::default(),
+            trunk_saves: Default::default(),
             trunk_bytes: trunk_bytes.unwrap_or(agent.memory_bytes / 2),
             agent,
             disk: Disk::new(data.work.clone(), uploads, is_temporary),

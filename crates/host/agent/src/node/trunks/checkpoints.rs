@@ -75,7 +75,7 @@ impl Node {
         let State::Paused { clock_ns } = *part.state().borrow() else { return };
         let _ = next.wait_for(|next_ns| *next_ns > clock_ns).await;
         if let super::Store::Shelf(_) = self.store {
-            self.saves.finish().await;
+            self.trunk_saves.finish().await;
         }
     }
 }

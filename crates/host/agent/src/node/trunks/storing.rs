@@ -62,13 +62,13 @@ impl Node {
         let (id, key, past) = (ClusterId::random(), key_here(key), past.as_ref().map(Past::digest));
         let label = Label { id, key, at_ns, past, boot: boot.id, epoch_ns: boot.epoch_ns, memory_bytes, cost };
         let busy = |_| ErrorKind::NoRoom.because("too many others wait to be saved");
-        let held = (self.saves.waiting.clone().try_acquire_owned().map_err(busy)?, self.data.begin_saving()?);
+        let held = (self.trunk_saves.waiting.clone().try_acquire_owned().map_err(busy)?, self.data.begin_saving()?);
         self.store.check_room(memory_bytes)?;
         if self.store.ask(Request::Offer { label, age: boot.since.elapsed() }).await?.is_empty() {
             return Ok(());
         }
         let (node, over) = (self.clone(), CancellationToken::new());
-        let before = std::mem::replace(&mut *self.saves.last.lock(), over.clone());
+        let before = std::mem::replace(&mut *self.trunk_saves.last.lock(), over.clone());
         tokio::spawn(async move {
             let _held = (over.drop_guard(), held);
             before.cancelled().await;
