@@ -93,7 +93,7 @@ impl Command {
 
 fn parse_deadline(text: &str) -> Result<u32, String> {
     let deadline_ns = units::parse_duration(text).map_err(|error| error.to_string())?;
-    u32::try_from(deadline_ns / 1_000_000).map_err(|_| "a deadline is at most 49 days".to_owned())
+    Ok(u32::try_from(deadline_ns / 1_000_000).unwrap_or(u32::MAX))
 }
 
 async fn await_empty(client: &Client, mut host: Host, printer: Printer) -> Result<()> {

@@ -128,7 +128,7 @@ impl Nodes {
     /// Its moves wait at each step that [`Self::stop_at`] names.
     fn mover(&self, name: &str, flags: &[&str]) -> Running {
         let mut command = self.command(&[&["agent", "--name", name, "--data", name, "--cores", "8"], flags].concat());
-        command.env("LOCKSTEP_MOVE_STEPS", self.path("steps")).env_remove("LOCKSTEP_NOTICE");
+        command.env("LOCKSTEP_MOVE_STEPS", self.path("steps"));
         let running = spawn(command);
         self.await_host(name, "pid", running.0.id());
         running
@@ -286,7 +286,8 @@ fn the_death_of_the_target_fails_the_cluster_only_after_the_decision() {
 #[test]
 fn after_sigterm_no_attempt_is_lost_and_only_an_ephemeral_host_is_forgotten() {
     let nodes = Nodes::new(1);
-    let (_controller, mut spot) = (nodes.controller(0, &["--data", "c0"]), nodes.mover("a", &["--ephemeral"]));
+    let (_controller, mut spot) =
+        (nodes.controller(0, &["--data", "c0"]), nodes.mover("a", &["--ephemeral", "--notice", "60s"]));
     let waiter = verdict_member("m", &["sh", "-c", "echo began; until [ -e /tmp/end ]; do sleep 0.1; done"]);
     nodes.submit("plain", &format!("warp = 'off'\n{waiter}"), &[]);
     nodes.submit(
@@ -299,7 +300,7 @@ fn after_sigterm_no_attempt_is_lost_and_only_an_ephemeral_host_is_forgotten() {
         let is_attempt = |cluster: &Value| cluster["state"] == "running" && cluster["name"] != "forked";
         (clusters.len() == 3 && clusters.iter().all(is_attempt)).then_some(clusters)
     });
-    let (own, mut lasting) = (nodes.start_counters("1"), nodes.mover("b", &[]));
+    let (own, mut lasting) = (nodes.start_counters("1"), nodes.mover("b", &["--notice", "60s"]));
     let before = sameness(&nodes, &own);
 
     spot.signal(Signal::TERM);
@@ -319,4 +320,24 @@ fn after_sigterm_no_attempt_is_lost_and_only_an_ephemeral_host_is_forgotten() {
     for report in ["plain", "forked"].into_iter().flat_map(|batch| nodes.collect(batch, 0)) {
         assert!(report["attempts"] == 1 && report["hosts"]["m"] == "c", "{report}");
     }
+}
+
+#[test]
+fn with_nowhere_to_go_a_cluster_fails_within_the_notice_and_a_trunk_costs_no_attempt() {
+    let nodes = Nodes::new(1);
+    let (_controller, mut agent) = (nodes.controller(0, &["--data", "c0"]), nodes.mover("a", &["--notice", "4s"]));
+    let own = nodes.start_counters("1");
+    let episode = napper("nap", 4.1, 0) + "[[branch]]\nname = 'x'\n[[branch]]\nname = 'y'";
+    nodes.submit("forked", &format!("fork_at = '4s'\n{episode}"), &[]);
+    nodes.await_host("a", "clusters", 2);
+    agent.signal(Signal::TERM);
+    assert!(agent.0.wait().unwrap().success());
+    let reason = nodes.lockstep(&["wait", &own]).exits(3).stdout;
+    assert!(reason.contains("by the deadline: no other host"), "{reason}");
+
+    let mut agent = nodes.mover("a", &["--ephemeral", "--notice", "1h"]);
+    assert!(nodes.collect("forked", 0).iter().all(|report| report["attempts"] == 1));
+    nodes.start_counters("1");
+    agent.signal(Signal::INT);
+    assert!(agent.0.wait().unwrap().success());
 }

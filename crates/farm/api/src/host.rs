@@ -44,5 +44,10 @@ pub struct DrainRequest {
     /// False gives the host work again.
     pub drain: bool,
     /// Clusters that are still on the host after this much real time fail. Without it they wait.
+    #[schema(maximum = 604_800_000)]
     pub deadline_ms: Option<u32>,
+}
+
+impl DrainRequest {
+    pub const MAX_DEADLINE_MS: u32 = 604_800_000;
 }

@@ -52,5 +52,8 @@ async fn drain_host(
     Path(name): Path<String>,
     Json(request): Json<DrainRequest>,
 ) -> Reply<Json<Host>> {
+    if request.deadline_ms > Some(DrainRequest::MAX_DEADLINE_MS) {
+        Err(ErrorKind::BadInput.because("a drain's deadline is at most 7 days"))?;
+    }
     Ok(Json(Hosts::of(&leader).set_drain(&name, request)?))
 }
