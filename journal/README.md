@@ -136,6 +136,7 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [Which faults are in force](faults-in-force.md)
 - [Snapshots: a part and its guests in one file](snapshots.md)
 - [Trunks that outlive their agent](stored-trunks.md)
+- [Saving a cluster, and moving it to another host](moving-clusters.md)
 - [Every step is checked against the host's clock](every-step-is-timed.md)
 - [What the fixes after 4f9a60a0 cost](cost-of-the-losses-mended.md)
 - [The scheduler's policy is a crate with no I/O](policy-crate.md)

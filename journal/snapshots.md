@@ -102,8 +102,4 @@ the kernel's `mm/{snapshot,rebuilding}.rs` and `platform/src/base.rs`. Land `Par
   the host's image archives. Restore once for each host, and fork that.
 - Stored trunks with their rules, the shelf, caps, and `replay --until` from the nearest one.
 
-**3. Saving and moving clusters.** `part/{handle,callers}.rs`, a new `part/moving.rs`, `node/{calls,parts,shedding}.rs`, the link, the controller's clusters and hosts, the commands and the manual.
-
-- `lockstep save` and `start FILE`: a request like `ForkRequest` that ends in `Fork::save`.
-- A move skips `Past::into_copy`, and so keeps the random state and `Control`. It must add what a fork leaves behind: the warp log, holds, callers' stops, core files and the replay that is followed.
-- Fencing, `drain`, SIGTERM and `--ephemeral`.
+**3. Saving and moving clusters** has [an entry of its own](moving-clusters.md).

@@ -327,8 +327,8 @@ fn with_nowhere_to_go_a_cluster_fails_within_the_notice_and_a_trunk_costs_no_att
     let nodes = Nodes::new(1);
     let (_controller, mut agent) = (nodes.controller(0, &["--data", "c0"]), nodes.mover("a", &["--notice", "4s"]));
     let own = nodes.start_counters("1");
-    let episode = napper("nap", 4.1, 0) + "[[branch]]\nname = 'x'\n[[branch]]\nname = 'y'";
-    nodes.submit("forked", &format!("fork_at = '4s'\n{episode}"), &[]);
+    let episode = napper("nap", 600.0, 0) + "[[branch]]\nname = 'x'\n[[branch]]\nname = 'y'";
+    nodes.submit("forked", &format!("fork_at = '500s'\n{episode}"), &[]);
     nodes.await_host("a", "clusters", 2);
     agent.signal(Signal::TERM);
     assert!(agent.0.wait().unwrap().success());
@@ -336,8 +336,8 @@ fn with_nowhere_to_go_a_cluster_fails_within_the_notice_and_a_trunk_costs_no_att
     assert!(reason.contains("by the deadline: no other host"), "{reason}");
 
     let mut agent = nodes.mover("a", &["--ephemeral", "--notice", "1h"]);
-    assert!(nodes.collect("forked", 0).iter().all(|report| report["attempts"] == 1));
-    nodes.start_counters("1");
+    nodes.await_host("a", "clusters", 1);
+    assert_eq!(nodes.metric(0, "lockstep_retries_total"), 0.0);
     agent.signal(Signal::INT);
     assert!(agent.0.wait().unwrap().success());
 }
