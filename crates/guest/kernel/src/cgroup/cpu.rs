@@ -30,7 +30,7 @@ pub struct Counts {
 
 #[derive(Default)]
 pub struct Share {
-    pub rivals: sched::Rivals,
+    pub rivals: sched::Rivals<Task>,
     settings: Cell<Settings>,
     counts: Cell<Counts>,
     /// Of the quota. A thread runs on to the end of its slice, and the excess is owed to the next period.

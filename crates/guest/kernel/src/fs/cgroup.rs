@@ -6,7 +6,7 @@ use crate::{
     machine, ns,
     prelude::*,
     process::{self, State},
-    sched::{CpuSet, all_cpus},
+    sched::{BadList, CpuSet, all_cpus},
     vfs::{
         FileSystem, Options, Storage, Volume,
         generated::{Changes, Generator, Text, name_of},
@@ -136,11 +136,10 @@ static CONTROLS: &[Control] = &[
         Ok(())
     }),
     Control::new("cpuset.cpus", CPUSET, |group| line(group.cpuset.cpus.get()))
-        .set_by(|group, text| CpuSet::parse(text, all_cpus(), Errno::ERANGE).map(|set| group.set_cpus(set))),
+        .set_by(|group, text| parse_list(text, all_cpus(), Errno::ERANGE).map(|set| group.set_cpus(set))),
     Control::new("cpuset.cpus.effective", CPUSET, |group| line(group.effective_cpus())).also_in_root(),
-    Control::new("cpuset.mems", CPUSET, |group| line(group.cpuset.nodes.get())).set_by(|group, text| {
-        CpuSet::parse(text, CpuSet::first(1), Errno::EINVAL).map(|set| group.cpuset.nodes.set(set))
-    }),
+    Control::new("cpuset.mems", CPUSET, |group| line(group.cpuset.nodes.get()))
+        .set_by(|group, text| parse_list(text, CpuSet::first(1), Errno::EINVAL).map(|set| group.cpuset.nodes.set(set))),
     Control::new("cpuset.mems.effective", CPUSET, |_| line(0)).also_in_root(),
     // It has a line for each block device, and a guest has none.
     Control::new("io.stat", Controllers::IO, |_| String::new()).also_in_root(),
@@ -234,6 +233,10 @@ pub(super) fn controller_table() -> String {
 
 fn line(value: impl core::fmt::Display) -> String {
     format!("{value}\n")
+}
+
+fn parse_list(text: &str, present: CpuSet, if_absent: Errno) -> Result<CpuSet> {
+    CpuSet::parse(text, present).map_err(|why| if why == BadList::AbsentCpu { if_absent } else { Errno::EINVAL })
 }
 
 fn limit(value: Option<u64>) -> String {

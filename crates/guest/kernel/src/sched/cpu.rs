@@ -8,16 +8,16 @@ use super::{
     account::{self, Account},
     burst, charge, clock,
     dice::{self, Draw},
-    queue::Queue,
-    shares,
     task::{State, Waker},
     timer,
 };
 use crate::{cgroup, prelude::*};
+use core::cell::LazyCell;
+use lockstep_policy::{
+    queue::{LONGEST_SLICE_NS, Queue, SLICE_NS},
+    shares::Claim,
+};
 
-/// The seed draws each slice's length from between these.
-pub const SLICE_NS: u64 = 1_000_000;
-pub(super) const LONGEST_SLICE_NS: u64 = 3_000_000;
 /// How long a task may keep a CPU from one that a timer or a packet woke.
 const SHORT_SLICE_NS: u64 = lockstep_policy::splitting::SHORT_SLICE.0;
 /// How long the runner may go on while a thread on another CPU is ready to.
@@ -37,7 +37,7 @@ struct Slice {
 struct Cpus {
     all: Cell<CpuSet>,
     services: RefCell<VecDeque<Rc<Task>>>,
-    queue: RefCell<Queue>,
+    queue: LazyCell<RefCell<Queue<Task>>>,
     slices: RefCell<Vec<Slice>>,
     /// If the first slice is the runner's, until when.
     runs_until_ns: Cell<Option<u64>>,
@@ -62,7 +62,7 @@ struct Cpus {
 static CPUS: Global<Cpus> = Global::new(Cpus {
     all: Cell::new(CpuSet::first(1)),
     services: RefCell::new(VecDeque::new()),
-    queue: RefCell::new(Queue::EMPTY),
+    queue: LazyCell::new(RefCell::default),
     slices: RefCell::new(Vec::new()),
     runs_until_ns: Cell::new(None),
     paid_until_ns: Cell::new(0),
@@ -140,13 +140,20 @@ pub fn review_claim(task: &Task) {
     }
 }
 
-/// The same for all threads.
+/// For a thread that is being made.
+pub(super) fn new_claim() -> Claim<Task> {
+    try_current().map_or_else(Claim::default, |maker| CPUS.queue.borrow_mut().claim_for_child(&maker, clock::now()))
+}
+
+pub(super) fn set_nice(task: &Task, nice: i32) {
+    if CPUS.queue.borrow_mut().set_nice(task, nice, clock::now()) {
+        review_claim(task);
+    }
+}
+
+/// As [`review_claim`], for all threads.
 pub fn review_all_claims() {
-    let mut misplaced = Vec::new();
-    CPUS.queue.borrow().all(|task| {
-        misplaced.extend((!shares::is_in_place(task)).then(|| task.clone()));
-        true
-    });
+    let misplaced = CPUS.queue.borrow_mut().misplaced();
     charge::off_the_clock_if_many(misplaced.len(), || misplaced.iter().for_each(|task| review_claim(task)));
 }
 
@@ -234,33 +241,22 @@ pub(super) fn enqueue_woken(task: Rc<Task>, is_new: bool) {
         return CPUS.services.borrow_mut().push_back(task);
     }
     let (mut queue, mut slices, now_ns) = (CPUS.queue.borrow_mut(), CPUS.slices.borrow_mut(), clock::now());
-    let free = (free_cpus(&slices) & task.allowed_cpus()).len() as usize;
-    if CPUS.current.borrow().is_none() && free == 0 {
-        slices.iter().for_each(|slice| slice.task.claim.settle());
-    }
-    shares::join(&task, is_new);
+    let free = free_cpus(&slices);
+    let finds_cpu = free.meets(task.allowed_cpus());
     let Some(waker) = &*CPUS.current.borrow() else {
         if CPUS.blames_timer.take() {
             task.account.borrow().wakeups.update(|count| count + 1);
         }
         task.woken_by.set(Some(if timer::is_firing() { Waker::Timer } else { Waker::Message }));
-        let cpus = task.claim.fair_cpus();
-        let free_for_it = (free_cpus(&slices) & cpus).len() as usize;
-        let mut holders = slices.iter().filter(|slice| cpus.has(slice.cpu));
-        if free_for_it == 0 && holders.all(|slice| task.claim.is_far_ahead(&slice.task.claim, slice.cpu)) {
-            shares::push(task);
-        } else {
-            queue.push_urgent(task, cpus);
-            if queue.urgent_count() > free_for_it {
-                slices.iter_mut().for_each(|slice| cut_short(slice, slice.began_ns + SHORT_SLICE_NS));
-            }
+        if queue.push_urgent((task, is_new), now_ns, free, slices.iter().map(|slice| (&slice.task.claim, slice.cpu))) {
+            slices.iter_mut().for_each(|slice| cut_short(slice, slice.began_ns + SHORT_SLICE_NS));
         }
-        return if free > 0 {
+        return if finds_cpu {
             stop_runner_by(now_ns)
         };
     };
     waker.habits.exposure.note_wake();
-    if free > 0 {
+    if finds_cpu {
         stop_runner_by(now_ns + if dice::preempts() { 0 } else { RUN_ON_NS });
     } else if let Some(slice) = slices.first_mut().filter(|slice| Rc::ptr_eq(&slice.task, waker))
         && !is_new
@@ -271,13 +267,13 @@ pub(super) fn enqueue_woken(task: Rc<Task>, is_new: bool) {
         cut_short(slice, now_ns);
         return queue.push_favoured(task);
     }
-    shares::push(task);
+    queue.push(task, is_new);
 }
 
 /// Ends the running thread's slice, and lets the others go first.
 pub(super) fn make_way() {
     if let Some(slice) = CPUS.slices.borrow_mut().iter_mut().find(|slice| is_current(&slice.task)) {
-        slice.task.claim.put_behind();
+        CPUS.queue.borrow_mut().put_behind(&slice.task);
         cut_short(slice, clock::now());
     }
 }
@@ -302,17 +298,13 @@ fn end_slices_if(is_chosen: impl Fn(&Slice) -> bool) -> bool {
         if was_last {
             CPUS.busy_ns.update(|total| total + clock::now() - CPUS.busy_since_ns.get());
         }
-        task.claim.end_slice();
         add_cpu_time(&task, clock::now() - began_ns);
         CPUS.held_ns.update(|total| total + clock::now() - began_ns);
         task.slice_ended_ns.set(clock::now());
         if task.state.get() == State::Running {
-            requeue(task);
+            requeue(task, 0);
         } else {
-            task.claim.leave(cpu);
-            if was_last && CPUS.queue.borrow().is_empty() {
-                shares::note_idle();
-            }
+            CPUS.queue.borrow_mut().leave(&task, cpu, clock::now(), was_last);
         }
     }
     note_next_end();
@@ -320,10 +312,9 @@ fn end_slices_if(is_chosen: impl Fn(&Slice) -> bool) -> bool {
 }
 
 #[inline]
-fn requeue(task: Rc<Task>) {
+fn requeue(task: Rc<Task>, extra_ns: u64) {
     task.state.set(State::Runnable);
-    shares::join(&task, false);
-    shares::push(task);
+    CPUS.queue.borrow_mut().requeue(task, clock::now(), extra_ns);
 }
 
 pub fn end_slices() {
@@ -366,11 +357,11 @@ pub fn demand() -> Demand {
 fn fill_cpus() {
     let (mut queue, mut slices, now_ns) = (CPUS.queue.borrow_mut(), CPUS.slices.borrow_mut(), clock::now());
     while let free @ CpuSet(1..) = free_cpus(&slices)
-        && let Some((task, choice)) = queue.pop(free, slices.iter().map(|slice| &slice.task))
+        && let Some((task, choice)) = queue.pop(free, now_ns, slices.iter().map(|slice| &*slice.task))
     {
         if task.is_held() {
             task.state.set(State::Held);
-            task.claim.withdraw();
+            queue.withdraw(&task, now_ns);
             continue;
         }
         if slices.is_empty() {
@@ -383,7 +374,6 @@ fn fill_cpus() {
             if is_wanted { SHORT_SLICE_NS } else { SLICE_NS + dice::below(Draw::Slice, LONGEST_SLICE_NS - SLICE_NS) };
         let nth = if choice.0.is_power_of_two() { 0 } else { dice::below(Draw::Cpu, choice.len().into()) };
         let cpu = choice.iter().nth(nth as usize).expect("the thread fits");
-        task.claim.begin_slice();
         slices.push(Slice { task, cpu, began_ns: now_ns, end_ns: now_ns + slice_ns });
     }
 }
@@ -502,12 +492,9 @@ fn run_timelessly(task: Rc<Task>) {
             CPUS.services.borrow_mut().push_back(task);
         }
         (TaskKind::Service, _) => {}
-        (TaskKind::Thread, State::Running) => {
-            // One that has yet to finish must not keep the others from it.
-            task.claim.charge(LONGEST_SLICE_NS);
-            requeue(task);
-        }
-        (TaskKind::Thread, _) => task.claim.withdraw(),
+        // One that has yet to finish must not keep the others from it.
+        (TaskKind::Thread, State::Running) => requeue(task, LONGEST_SLICE_NS),
+        (TaskKind::Thread, _) => CPUS.queue.borrow_mut().withdraw(&task, clock::now()),
     }
 }
 
@@ -526,6 +513,7 @@ pub fn run_services() {
 /// Lets tasks that have been killed unwind. They run none of their program, so that takes no time.
 pub fn run_killed() {
     end_slices();
-    let next_thread = || CPUS.queue.borrow_mut().pop(all_cpus(), core::iter::empty()).map(|(task, _)| task);
+    let next_thread =
+        || CPUS.queue.borrow_mut().pop(all_cpus(), clock::now(), core::iter::empty()).map(|(task, _)| task);
     core::iter::from_fn(|| next_service().or_else(next_thread)).for_each(run_timelessly);
 }

@@ -6,14 +6,11 @@ mod burst;
 mod charge;
 pub mod clock;
 mod cpu;
-mod cpu_set;
 pub mod dice;
 mod exposure;
 mod lap;
 mod measured;
-mod queue;
 pub mod receiving;
-mod shares;
 mod spinning;
 mod splitting;
 mod strides;
@@ -28,14 +25,13 @@ pub use charge::{
     book_laps, note_timer_met, off_the_clock, off_the_clock_if_many, put_off_charge, resume_charge, start_charging,
     throttle, unthrottled,
 };
-pub use cpu::{Demand, LONG_CHARGE_NS, SLICE_NS, busy_ns, cpu_ns, current, demand, end_expired_slices, end_slices};
+pub use cpu::{Demand, LONG_CHARGE_NS, busy_ns, cpu_ns, current, demand, end_expired_slices, end_slices};
 pub use cpu::{all_cpus, cpu_of, leave_forbidden_cpu, review_all_claims, review_claim, set_cpu_count};
 pub use cpu::{note_woken, paid_by_ns, pay, run, run_killed, run_services, try_current, used_ns};
-pub use cpu_set::CpuSet;
 pub use exposure::note_futex_wait;
 pub use lockstep_device::NEVER;
+pub use lockstep_policy::{BadList, CpuSet, queue::SLICE_NS, shares::Rivals};
 pub use measured::{add_to_follow, follow_loosely, measure_afresh, measured, sighted, take_measurements};
-pub use shares::Rivals;
 pub use task::{TIMER_SLACK_NS, Task, TaskKind, Woken, block, block_uninterruptibly, spawn};
 pub use task::{pay_charge, preempt_point, sleep_out_slack, spend, yield_now};
 pub use timer::Timer;

@@ -1,10 +1,17 @@
 //! Green threads, and the ways in which one gives up the CPU.
 
-use super::{CpuSet, Timer, account, account::Account, charge, charge::Tab, clock, cpu, shares::Claim, surcharge};
-use crate::{cgroup::Cgroup, mm::AddressSpace, prelude::*};
+use super::{CpuSet, Timer, account, account::Account, charge, charge::Tab, clock, cpu, surcharge};
+use crate::{
+    cgroup::{self, Cgroup},
+    mm::AddressSpace,
+    prelude::*,
+};
 use core::any::Any;
 use lockstep_platform::fiber::{self, Fiber};
-use lockstep_policy::ClusterNs;
+use lockstep_policy::{
+    ClusterNs,
+    shares::{self, Claim, Rivals},
+};
 
 /// How long Linux lets a thread oversleep by default, and on an idle machine it does.
 pub const TIMER_SLACK_NS: u64 = 50_000;
@@ -66,7 +73,7 @@ pub struct Task {
     pub(super) timer_step: Cell<Option<u64>>,
     /// Until its code goes on.
     pub(super) woken_by: Cell<Option<Waker>>,
-    pub(super) claim: Claim,
+    pub(super) claim: Claim<Self>,
     pub(super) cpu_ns: Cell<u64>,
     pub(super) slice_ended_ns: Cell<u64>,
     /// What is left of a fixed cost, which it pays whatever happens.
@@ -100,7 +107,7 @@ pub fn spawn(kind: TaskKind, body: impl FnOnce() + 'static) -> Rc<Task> {
             set_aside: Cell::default(),
             timer_step: Cell::new(None),
             woken_by: Cell::new(None),
-            claim: cpu::try_current().map_or_else(Claim::default, |it| it.claim.for_child()),
+            claim: cpu::new_claim(),
             cpu_ns: Cell::new(0),
             slice_ended_ns: Cell::new(0),
             cost_ns: Cell::new(0),
@@ -189,9 +196,7 @@ impl Task {
 
     /// Weighs its share of a CPU that others want too.
     pub fn set_nice(&self, nice: i32) {
-        if self.claim.set_nice(nice) {
-            cpu::review_claim(self);
-        }
+        cpu::set_nice(self, nice);
     }
 
     /// The memory that the task sees.
@@ -252,6 +257,40 @@ impl Task {
     /// Makes its CPU time count from now.
     pub fn forget_cpu_time(&self) {
         self.cpu_ns.set(cpu::present_slice_ns(self).wrapping_neg());
+    }
+}
+
+impl shares::Thread for Task {
+    type Group = Cgroup;
+
+    #[inline]
+    fn claim(&self) -> &Claim<Self> {
+        &self.claim
+    }
+
+    #[inline]
+    fn allowed_cpus(&self) -> CpuSet {
+        self.allowed_cpus()
+    }
+
+    #[inline]
+    fn group(&self) -> Option<Rc<Cgroup>> {
+        cgroup::is_divided().then(|| cgroup::cpu::weighed_group(self)).flatten()
+    }
+
+    #[inline]
+    fn has_groups(&self) -> bool {
+        cgroup::is_divided()
+    }
+}
+
+impl shares::Group<Task> for Cgroup {
+    fn rivals(&self) -> &Rivals<Task> {
+        &self.cpu.rivals
+    }
+
+    fn parent(&self) -> Option<&Self> {
+        self.parent.as_deref().filter(|above| !above.is_root())
     }
 }
 

@@ -8,12 +8,15 @@
 //! Nobody starves, because no floor rises past one that waits, every lead over a floor is bounded, and a winner's standing always rises.
 //! No choice or wake looks at more than the first thread of a lane, since the guest's clock is charged for it.
 
-use super::{CpuSet, Task, clock, cpu::LONGEST_SLICE_NS};
-use crate::{
-    cgroup::{self, Cgroup},
-    prelude::*,
+use crate::{CpuSet, queue::LONGEST_SLICE_NS};
+use alloc::{
+    boxed::Box,
+    collections::{BTreeMap, VecDeque},
+    rc::Rc,
+    vec,
+    vec::Vec,
 };
-use core::cell::LazyCell;
+use core::cell::{Cell, RefCell};
 use smallvec::SmallVec;
 
 /// That of niceness 0, and of a `cpu.weight` of 100.
@@ -28,18 +31,33 @@ const MOST_KEPT_LANES: usize = 128;
 /// Nanoseconds of CPU time, as if at the usual weight.
 type Had = i128;
 
-static ROOT: Global<LazyCell<Rivals>> = Global::new(LazyCell::new(Rivals::default));
-/// How often no thread has wanted a CPU.
-static IDLE_SPELLS: Global<Cell<u64>> = Global::new(Cell::new(0));
+/// What the scheduler must know of a thread.
+pub trait Thread: Sized {
+    type Group: Group<Self>;
+
+    fn claim(&self) -> &Claim<Self>;
+    fn allowed_cpus(&self) -> CpuSet;
+    /// The group in which it competes with other threads, unless that is the root.
+    fn group(&self) -> Option<Rc<Self::Group>>;
+    /// Whether its member has any group but the root.
+    fn has_groups(&self) -> bool;
+}
+
+pub trait Group<T> {
+    fn rivals(&self) -> &Rivals<T>;
+    /// Unless that is the root.
+    fn parent(&self) -> Option<&Self>;
+}
 
 #[inline]
 fn weighed(ran_ns: u64, weight: u64) -> Had {
     if weight == USUAL_WEIGHT { ran_ns } else { (ran_ns * USUAL_WEIGHT).div_ceil(weight) }.into()
 }
 
-/// No thread wants a CPU, so nobody is owed anything.
-pub(super) fn note_idle() {
-    IDLE_SPELLS.update(|count| count + 1);
+/// As on Linux, each step of niceness is worth a factor of 1.25.
+fn weight_of(nice: i32) -> u64 {
+    let (up, down) = if nice < 0 { (5_u128, 4_u128) } else { (4, 5) };
+    (u128::from(USUAL_WEIGHT) * up.pow(nice.unsigned_abs()) / down.pow(nice.unsigned_abs())) as u64
 }
 
 /// What a thread or a group's part has had. It holds until the next idle spell.
@@ -51,47 +69,47 @@ struct Standing {
 
 impl Standing {
     #[inline]
-    fn at_least(&self, floor: Had) -> Had {
-        if self.idle_spells.get() == IDLE_SPELLS.get() { self.had.get().max(floor) } else { floor }
+    fn at_least(&self, floor: Had, idle_spells: u64) -> Had {
+        if self.idle_spells.get() == idle_spells { self.had.get().max(floor) } else { floor }
     }
 
     #[inline]
-    fn set(&self, had: Had) {
-        self.had.set(had);
-        self.idle_spells.set(IDLE_SPELLS.get());
+    fn raise(&self, floor: Had, idle_spells: u64) {
+        self.had.set(self.at_least(floor, idle_spells));
+        self.idle_spells.set(idle_spells);
     }
 }
 
 /// Those that compete in one control group.
-pub struct Rivals(Rc<Level>);
+pub struct Rivals<T>(Rc<Level<T>>);
 
-impl Default for Rivals {
+impl<T> Default for Rivals<T> {
     fn default() -> Self {
-        Self(Rc::new(Level { weight: Cell::new(USUAL_WEIGHT), ..Level::default() }))
+        let (load, lanes, waiting, floors) = Default::default();
+        Self(Rc::new(Level { weight: Cell::new(USUAL_WEIGHT), load, lanes, waiting, floors }))
     }
 }
 
-impl Rivals {
+impl<T> Rivals<T> {
     /// Sets the group's own, as a percentage of the usual.
     pub fn set_weight(&self, percent: u64) {
         self.0.weight.set(percent * USUAL_WEIGHT / 100);
     }
 }
 
-impl Drop for Rivals {
+impl<T> Drop for Rivals<T> {
     fn drop(&mut self) {
         self.0.lanes.take();
     }
 }
 
-#[derive(Default)]
-struct Level {
+struct Level<T> {
     weight: Cell<u64>,
     /// That of all its lanes.
     load: Cell<u64>,
-    lanes: RefCell<BTreeMap<u64, Rc<Lane>>>,
+    lanes: RefCell<BTreeMap<u64, Rc<Lane<T>>>>,
     /// The lanes in which any wait.
-    waiting: RefCell<Vec<Rc<Lane>>>,
+    waiting: RefCell<Vec<Rc<Lane<T>>>>,
     /// The lowest rank at the last choice.
     floors: ByCpu,
 }
@@ -113,11 +131,10 @@ impl ByCpu {
 }
 
 /// The threads of a group, and the parts of its children, that may have one set of CPUs. It is itself a part in its parent.
-#[derive(Default)]
-struct Lane {
-    level: Rc<Level>,
+struct Lane<T> {
+    level: Rc<Level<T>>,
     cpus: CpuSet,
-    parent: Option<Rc<Lane>>,
+    parent: Option<Rc<Lane<T>>>,
     standing: Standing,
     /// The threads here and below that have a CPU or want one.
     runnable: Cell<u64>,
@@ -131,17 +148,17 @@ struct Lane {
     /// Makes a standing a rank on a CPU. It moves the whole lane against the others there, and keeps the order within it.
     offsets: ByCpu,
     /// Those that wait: by what they have had, and then by how long they have waited.
-    threads: RefCell<VecDeque<Rc<Task>>>,
-    parts: RefCell<Vec<Rc<Lane>>>,
+    threads: RefCell<VecDeque<Rc<T>>>,
+    parts: RefCell<Vec<Rc<Lane<T>>>>,
 }
 
 /// A thread or a part, as it competes in a lane.
-struct Side<'a> {
-    lane: &'a Lane,
+struct Side<'a, T> {
+    lane: &'a Lane<T>,
     standing: &'a Standing,
     weight: u64,
     /// What a part is a part of.
-    part: Option<&'a Lane>,
+    part: Option<&'a Lane<T>>,
 }
 
 /// What one has had, and how far taking turns may move that.
@@ -159,7 +176,7 @@ impl Place {
     }
 }
 
-impl Side<'_> {
+impl<T: Thread> Side<'_, T> {
     #[inline]
     fn lag(&self) -> Had {
         let at_once = self.part.map_or(1, |part| part.runnable.get().clamp(1, part.cpus.len().into()));
@@ -169,7 +186,7 @@ impl Side<'_> {
     #[inline]
     fn place(&self) -> Place {
         let place = Place { had: self.standing.had.get(), lag: self.lag() };
-        self.standing.set(place.near(self.lane.floor.get()));
+        self.standing.had.set(place.near(self.lane.floor.get()));
         Place { had: self.standing.had.get(), ..place }
     }
 
@@ -180,23 +197,15 @@ impl Side<'_> {
     }
 }
 
-impl Lane {
-    fn of(group: Option<&Cgroup>, cpus: CpuSet) -> Rc<Self> {
-        let level = level_of(group);
-        let mut lanes = level.lanes.borrow_mut();
-        if lanes.len() > MOST_KEPT_LANES && !lanes.contains_key(&cpus.0) {
-            lanes.retain(|_, lane| Rc::strong_count(lane) > 1);
-        }
-        let make = || {
-            let parent = group.map(|it| Self::of(it.parent.as_deref().filter(|above| !above.is_root()), cpus));
-            let standing = parent.as_ref().map(|parent| parent.start.clone()).unwrap_or_default();
-            Rc::new(Self { level: level.clone(), cpus, parent, standing, ..Self::default() })
-        };
-        lanes.entry(cpus.0).or_insert_with(make).clone()
+impl<T: Thread> Lane<T> {
+    fn new(level: Rc<Level<T>>, cpus: CpuSet, parent: Option<Rc<Self>>) -> Self {
+        let standing = parent.as_ref().map(|parent| parent.start.clone()).unwrap_or_default();
+        let (runnable, load, added_load, floor, start, offsets, threads, parts) = Default::default();
+        Self { level, cpus, parent, standing, runnable, load, added_load, floor, start, offsets, threads, parts }
     }
 
     #[inline]
-    fn as_part(&self) -> Option<Side<'_>> {
+    fn as_part(&self) -> Option<Side<'_, T>> {
         let lane = self.parent.as_deref()?;
         let (own, all, whole) = (self.load.get(), self.level.load.get(), self.level.weight.get());
         let weight = if own == all || own == 0 { whole } else { (whole * own / all).max(LEAST_WEIGHT) };
@@ -215,12 +224,12 @@ impl Lane {
 
     /// One of its threads, and then the parts that stand for it in the groups above.
     #[inline]
-    fn sides<'a>(&'a self, claim: &'a Claim) -> impl Iterator<Item = Side<'a>> {
+    fn sides<'a>(&'a self, claim: &'a Claim<T>) -> impl Iterator<Item = Side<'a, T>> {
         core::iter::successors(Some(self.side(claim)), |side| side.lane.as_part())
     }
 
     #[inline]
-    fn side<'a>(&'a self, claim: &'a Claim) -> Side<'a> {
+    fn side<'a>(&'a self, claim: &'a Claim<T>) -> Side<'a, T> {
         Side { lane: self, standing: &claim.standing, weight: claim.weight.get(), part: None }
     }
 
@@ -231,9 +240,9 @@ impl Lane {
 
     /// The least that any that waits has had, apart from one child, and which part that is. With none, it is the first thread.
     #[inline]
-    fn least(&self, except: Option<&Lane>) -> Option<(Place, Option<usize>)> {
+    fn least(&self, except: Option<&Lane<T>>) -> Option<(Place, Option<usize>)> {
         let (threads, parts) = (self.threads.borrow(), self.parts.borrow());
-        let thread = threads.front().map(|task| (self.side(&task.claim).place(), None));
+        let thread = threads.front().map(|task| (self.side(task.claim()).place(), None));
         let others =
             parts.iter().enumerate().filter(|(_, it)| !except.is_some_and(|own| Rc::ptr_eq(&own.level, &it.level)));
         let parts = others.filter_map(|(at, part)| Some((part.as_part()?.place(), Some(at))));
@@ -311,30 +320,25 @@ impl Lane {
         }
     }
 
-    fn all_waiting(&self, holds: &mut impl FnMut(&Rc<Task>) -> bool) -> bool {
+    fn all_waiting(&self, holds: &mut impl FnMut(&Rc<T>) -> bool) -> bool {
         self.threads.borrow().iter().all(&mut *holds) && self.parts.borrow().iter().all(|part| part.all_waiting(holds))
     }
 }
 
-#[inline]
-fn level_of(group: Option<&Cgroup>) -> &Rc<Level> {
-    &group.map_or(&**ROOT, |group| &group.cpu.rivals).0
-}
-
 /// A thread's claim on the CPUs.
-pub(super) struct Claim {
+pub struct Claim<T> {
     weight: Cell<u64>,
     standing: Standing,
     /// Where it last competed.
-    lane: RefCell<Option<Rc<Lane>>>,
+    lane: RefCell<Option<Rc<Lane<T>>>>,
     /// To its lane. It is zero unless the thread has a CPU or wants one.
     added_load: Cell<u64>,
     /// While it has a CPU: the parts that won that, and until when they and it have been charged.
-    payers: RefCell<SmallVec<[Rc<Lane>; 4]>>,
+    payers: RefCell<SmallVec<[Rc<Lane<T>>; 4]>>,
     charged_until_ns: Cell<Option<u64>>,
 }
 
-impl Default for Claim {
+impl<T> Default for Claim<T> {
     fn default() -> Self {
         Self {
             weight: Cell::new(USUAL_WEIGHT),
@@ -347,10 +351,9 @@ impl Default for Claim {
     }
 }
 
-impl Claim {
+impl<T: Thread> Claim<T> {
     /// For a thread that this one's makes. Threads that each start the next then gain nothing by it.
-    pub(super) fn for_child(&self) -> Self {
-        self.settle();
+    pub(crate) fn for_child(&self) -> Self {
         Self {
             weight: self.weight.clone(),
             standing: self.standing.clone(),
@@ -359,58 +362,56 @@ impl Claim {
         }
     }
 
-    /// As on Linux, each step of niceness is worth a factor of 1.25. Returns whether the weight has risen.
-    pub(super) fn set_nice(&self, nice: i32) -> bool {
-        let (up, down) = if nice < 0 { (5_u128, 4_u128) } else { (4, 5) };
-        let weight = (u128::from(USUAL_WEIGHT) * up.pow(nice.unsigned_abs()) / down.pow(nice.unsigned_abs())) as u64;
-        self.settle();
+    /// Returns whether its weight has risen.
+    pub(crate) fn set_nice(&self, nice: i32) -> bool {
+        let weight = weight_of(nice);
         weight > self.weight.replace(weight)
     }
 
-    pub(super) fn is_nicer_than(&self, other: &Self) -> bool {
+    pub fn is_nicer_than(&self, other: &Self) -> bool {
         self.weight.get() < other.weight.get()
     }
 
     #[inline]
-    fn lane(&self) -> Rc<Lane> {
+    fn lane(&self) -> Rc<Lane<T>> {
         self.lane.borrow().clone().expect("it has been runnable")
     }
 
     /// The CPUs for which it competes.
     #[inline]
-    pub(super) fn cpus(&self) -> CpuSet {
+    pub(crate) fn cpus(&self) -> CpuSet {
         self.lane.borrow().as_ref().map_or_else(CpuSet::default, |lane| lane.cpus)
     }
 
     #[inline]
-    pub(super) fn charge(&self, ran_ns: u64) {
+    pub(crate) fn charge(&self, ran_ns: u64) {
         self.lane().side(self).charge(ran_ns);
         self.payers.borrow().iter().filter_map(|part| part.as_part()).for_each(|side| side.charge(ran_ns));
     }
 
     #[inline]
-    pub(super) fn begin_slice(&self) {
-        self.charged_until_ns.set(Some(clock::now()));
+    pub(crate) fn begin_slice(&self, now_ns: u64) {
+        self.charged_until_ns.set(Some(now_ns));
     }
 
     /// Charges its slice so far, if it has one. That rounds, so it must not depend on where a turn ends.
     #[inline]
-    pub(super) fn settle(&self) {
-        if let Some(until_ns) = self.charged_until_ns.get().filter(|until_ns| *until_ns < clock::now()) {
-            self.begin_slice();
-            self.charge(clock::now() - until_ns);
+    pub(crate) fn settle(&self, now_ns: u64) {
+        if let Some(until_ns) = self.charged_until_ns.get().filter(|until_ns| *until_ns < now_ns) {
+            self.begin_slice(now_ns);
+            self.charge(now_ns - until_ns);
         }
     }
 
     #[inline]
-    pub(super) fn end_slice(&self) {
-        self.settle();
+    pub(crate) fn end_slice(&self, now_ns: u64) {
+        self.settle(now_ns);
         self.charged_until_ns.set(None);
     }
 
     /// Its thread no longer competes.
     #[inline]
-    pub(super) fn withdraw(&self) {
+    pub(crate) fn withdraw(&self) {
         if self.added_load.get() > 0 {
             let own = self.lane();
             own.sides(self).for_each(|side| side.lane.runnable.update(|count| count - 1));
@@ -418,26 +419,9 @@ impl Claim {
         }
     }
 
-    /// Its thread has given up a CPU and wants none. Where no rival waits for that one, it and its groups owe nothing.
-    #[inline]
-    pub(super) fn leave(&self, cpu: u32) {
-        for side in self.lane().sides(self) {
-            let (lane, had) = (side.lane, side.place().had);
-            if !lane.level.waiting.borrow().iter().any(|other| other.cpus.has(cpu)) {
-                lane.raise_floor(had);
-                lane.level.floors.on(cpu).update(|floor| floor.max(lane.rank(had, cpu)));
-            }
-            // The next new one need not be as light.
-            let lead = (side.standing.had.get() - lane.floor.get()).clamp(0, side.lag()) as u64;
-            let start = lane.floor.get() + Had::from(lead * side.weight.min(USUAL_WEIGHT) / USUAL_WEIGHT);
-            lane.start.set(lane.start.at_least(start));
-        }
-        self.withdraw();
-    }
-
     /// The CPUs on which it would not go before one that waits and has had far less.
     #[inline]
-    pub(super) fn fair_cpus(&self) -> CpuSet {
+    pub(crate) fn fair_cpus(&self) -> CpuSet {
         let own = self.lane();
         let mut cpus = own.cpus;
         for side in own.sides(self) {
@@ -457,7 +441,7 @@ impl Claim {
     }
 
     /// Whether it has had far more than its share of a CPU beside a rival. They are compared in the group where their paths part.
-    pub(super) fn is_far_ahead(&self, rival: &Self, cpu: u32) -> bool {
+    pub(crate) fn is_far_ahead(&self, rival: &Self, cpu: u32) -> bool {
         let (own, rivals) = (self.lane(), rival.lane());
         own.sides(self)
             .find_map(|side| {
@@ -470,7 +454,7 @@ impl Claim {
     /// It gets one of these CPUs out of turn. The floors rise all the same: one that was asleep would otherwise seem to be
     /// owed all the time that such threads have had.
     #[inline]
-    pub(super) fn note_preferred(&self, cpus: CpuSet) {
+    pub(crate) fn note_preferred(&self, cpus: CpuSet) {
         let own = self.lane();
         own.sides(self).for_each(|side| side.lane.note_chosen(side.place(), cpus));
         let lanes = core::iter::successors(Some(&own), |lane| lane.parent.as_ref());
@@ -478,12 +462,12 @@ impl Claim {
     }
 
     /// Has a thread that yields come behind the others of its group, apart from those that are far nicer.
-    pub(super) fn put_behind(&self) {
+    pub(crate) fn put_behind(&self) {
         let own = self.lane();
         let lanes = own.level.waiting.borrow();
-        let last_of = |lane: &Rc<Lane>| {
+        let last_of = |lane: &Rc<Lane<T>>| {
             let cpu = (lane.cpus & own.cpus).iter().next()?;
-            Some(lane.rank(lane.threads.borrow().back()?.claim.standing.had.get(), cpu) - own.rank(0, cpu))
+            Some(lane.rank(lane.threads.borrow().back()?.claim().standing.had.get(), cpu) - own.rank(0, cpu))
         };
         if let Some(last) = lanes.iter().filter_map(last_of).max() {
             self.standing.had.update(|had| last.clamp(had, had + Had::from(MOST_LAG_NS)));
@@ -491,103 +475,152 @@ impl Claim {
     }
 }
 
-#[inline]
-fn group_of(task: &Task) -> Option<Rc<Cgroup>> {
-    cgroup::is_divided().then(|| cgroup::cpu::weighed_group(task)).flatten()
+/// All that compete in one member.
+pub(crate) struct Shares<T> {
+    root: Rivals<T>,
+    /// How often no thread has wanted a CPU.
+    idle_spells: u64,
 }
 
-/// Whether a thread's lane is the one for its present group and CPUs.
-#[inline]
-pub(super) fn is_in_place(task: &Task) -> bool {
-    let (lane, group) = (task.claim.lane.borrow(), group_of(task));
-    lane.as_ref().is_some_and(|it| it.cpus == task.allowed_cpus() && Rc::ptr_eq(&it.level, level_of(group.as_deref())))
-}
-
-/// Has a thread that is in no lane's queue compete. If it has moved, it takes its lead along.
-#[inline]
-pub(super) fn join(task: &Task, is_new: bool) {
-    let (claim, mut lead) = (&task.claim, 0);
-    if !is_in_place(task) {
-        claim.withdraw();
-        let old = claim.lane.replace(Some(Lane::of(group_of(task).as_deref(), task.allowed_cpus())));
-        lead = old.map_or(0, |old| claim.standing.at_least(old.floor.get()) - old.floor.get());
-        claim.standing.set(0);
+impl<T> Default for Shares<T> {
+    fn default() -> Self {
+        Self { root: Rivals::default(), idle_spells: 0 }
     }
-    let own = claim.lane();
-    if claim.added_load.get() == 0 {
-        for Side { lane, standing, part, .. } in own.sides(claim) {
-            if part.is_none_or(|part| part.runnable.get() == 1) {
-                let floors = lane.cpus.iter().map(|cpu| lane.level.floors.on(cpu).get() - lane.rank(0, cpu));
-                lane.raise_floor(floors.fold(0, Had::max));
-                standing.set(standing.at_least(lane.floor.get() + core::mem::take(&mut lead)));
+}
+
+impl<T: Thread> Shares<T> {
+    /// No thread wants a CPU, so nobody is owed anything.
+    #[inline]
+    pub(crate) fn note_idle(&mut self) {
+        self.idle_spells += 1;
+    }
+
+    #[inline]
+    fn level_of<'a>(&'a self, group: Option<&'a T::Group>) -> &'a Rc<Level<T>> {
+        &group.map_or(&self.root, Group::rivals).0
+    }
+
+    fn lane_of(&self, group: Option<&T::Group>, cpus: CpuSet) -> Rc<Lane<T>> {
+        let level = self.level_of(group);
+        let mut lanes = level.lanes.borrow_mut();
+        if lanes.len() > MOST_KEPT_LANES && !lanes.contains_key(&cpus.0) {
+            lanes.retain(|_, lane| Rc::strong_count(lane) > 1);
+        }
+        let make = || Rc::new(Lane::new(level.clone(), cpus, group.map(|it| self.lane_of(it.parent(), cpus))));
+        lanes.entry(cpus.0).or_insert_with(make).clone()
+    }
+
+    /// A thread has given up a CPU and wants none. Where no rival waits for that one, it and its groups owe nothing.
+    #[inline]
+    pub(crate) fn leave(&self, claim: &Claim<T>, cpu: u32) {
+        for side in claim.lane().sides(claim) {
+            let (lane, had) = (side.lane, side.place().had);
+            if !lane.level.waiting.borrow().iter().any(|other| other.cpus.has(cpu)) {
+                lane.raise_floor(had);
+                lane.level.floors.on(cpu).update(|floor| floor.max(lane.rank(had, cpu)));
             }
-            lane.runnable.update(|count| count + 1);
+            // The next new one need not be as light.
+            let lead = (side.standing.had.get() - lane.floor.get()).clamp(0, side.lag()) as u64;
+            let start = lane.floor.get() + Had::from(lead * side.weight.min(USUAL_WEIGHT) / USUAL_WEIGHT);
+            lane.start.raise(start, self.idle_spells);
+        }
+        claim.withdraw();
+    }
+
+    /// Whether a thread's lane is the one for its present group and CPUs.
+    #[inline]
+    pub(crate) fn is_in_place(&self, task: &T) -> bool {
+        let (lane, group) = (task.claim().lane.borrow(), task.group());
+        lane.as_ref()
+            .is_some_and(|it| it.cpus == task.allowed_cpus() && Rc::ptr_eq(&it.level, self.level_of(group.as_deref())))
+    }
+
+    /// Has a thread that is in no lane's queue compete. If it has moved, it takes its lead along.
+    #[inline]
+    pub(crate) fn join(&self, task: &T, is_new: bool) {
+        let (claim, mut lead) = (task.claim(), 0);
+        if !self.is_in_place(task) {
+            claim.withdraw();
+            let old = claim.lane.replace(Some(self.lane_of(task.group().as_deref(), task.allowed_cpus())));
+            lead = old.map_or(0, |old| claim.standing.at_least(old.floor.get(), self.idle_spells) - old.floor.get());
+            claim.standing.had.set(0);
+        }
+        let own = claim.lane();
+        if claim.added_load.get() == 0 {
+            for Side { lane, standing, part, .. } in own.sides(claim) {
+                if part.is_none_or(|part| part.runnable.get() == 1) {
+                    let floors = lane.cpus.iter().map(|cpu| lane.level.floors.on(cpu).get() - lane.rank(0, cpu));
+                    lane.raise_floor(floors.fold(0, Had::max));
+                    standing.raise(lane.floor.get() + core::mem::take(&mut lead), self.idle_spells);
+                }
+                lane.runnable.update(|count| count + 1);
+            }
+        }
+        own.set_load(&claim.added_load, claim.weight.get());
+        if is_new {
+            claim.standing.had.update(|had| own.start.at_least(had, self.idle_spells));
+        }
+        own.side(claim).place();
+    }
+
+    /// Has a thread that has joined wait for its turn.
+    #[inline]
+    pub(crate) fn push(&self, task: Rc<T>) {
+        let lane = task.claim().lane();
+        lane.list();
+        let mut threads = lane.threads.borrow_mut();
+        let place = threads.partition_point(|other| other.claim().standing.had <= task.claim().standing.had);
+        threads.insert(place, task);
+    }
+
+    /// Takes a thread out, if it waits for its turn.
+    pub(crate) fn remove(&self, task: &T) -> Option<Rc<T>> {
+        let lane = task.claim().lane.borrow().clone()?;
+        let at = lane.threads.borrow().iter().rposition(|other| core::ptr::eq(&**other, task))?;
+        let task = lane.threads.borrow_mut().remove(at);
+        lane.unlist();
+        task
+    }
+
+    /// The thread whose turn it is on one of the free CPUs.
+    ///
+    /// A child that wins chooses afresh among all its lanes, so that its own weights hold across them. The part that won pays.
+    #[inline]
+    pub(crate) fn pop(&self, cpu: u32, free: CpuSet) -> Option<Rc<T>> {
+        let mut payers = SmallVec::<[Rc<Lane<T>>; 4]>::new();
+        loop {
+            let lanes = payers.last().map_or(&self.root.0, |part| &part.level).waiting.borrow();
+            let firsts = lanes.iter().filter(|lane| lane.cpus.has(cpu)).filter_map(|it| Some((it, it.least(None)?)));
+            let (lane, (first, part)) = firsts.min_by_key(|(lane, (first, _))| lane.rank_first(*first, cpu))?;
+            let lane = lane.clone();
+            drop(lanes);
+            lane.note_chosen(first, free & lane.cpus);
+            let Some(at) = part else {
+                let task = lane.threads.borrow_mut().pop_front()?;
+                lane.unlist();
+                task.claim().payers.replace(payers);
+                return Some(task);
+            };
+            payers.push(lane.parts.borrow()[at].clone());
         }
     }
-    own.set_load(&claim.added_load, claim.weight.get());
-    if is_new {
-        claim.standing.had.update(|had| own.start.at_least(had));
+
+    /// The CPUs for which any thread waits its turn.
+    #[inline]
+    pub(crate) fn wanted_cpus(&self) -> CpuSet {
+        CpuSet(self.root.0.waiting.borrow().iter().fold(0, |all, lane| all | lane.cpus.0))
     }
-    own.side(claim).place();
-}
 
-/// Has a thread that has joined wait for its turn.
-#[inline]
-pub(super) fn push(task: Rc<Task>) {
-    let lane = task.claim.lane();
-    lane.list();
-    let mut threads = lane.threads.borrow_mut();
-    let place = threads.partition_point(|other| other.claim.standing.had <= task.claim.standing.had);
-    threads.insert(place, task);
-}
-
-/// Takes a thread out, if it waits for its turn.
-pub(super) fn remove(task: &Task) -> Option<Rc<Task>> {
-    let lane = task.claim.lane.borrow().clone()?;
-    let at = lane.threads.borrow().iter().rposition(|other| core::ptr::eq(&**other, task))?;
-    let task = lane.threads.borrow_mut().remove(at);
-    lane.unlist();
-    task
-}
-
-/// The thread whose turn it is on one of the free CPUs.
-///
-/// A child that wins chooses afresh among all its lanes, so that its own weights hold across them. The part that won pays.
-#[inline]
-pub(super) fn pop(cpu: u32, free: CpuSet) -> Option<Rc<Task>> {
-    let mut payers = SmallVec::<[Rc<Lane>; 4]>::new();
-    loop {
-        let lanes = payers.last().map_or(&ROOT.0, |part| &part.level).waiting.borrow();
-        let firsts = lanes.iter().filter(|lane| lane.cpus.has(cpu)).filter_map(|it| Some((it, it.least(None)?)));
-        let (lane, (first, part)) = firsts.min_by_key(|(lane, (first, _))| lane.rank_first(*first, cpu))?;
-        let lane = lane.clone();
-        drop(lanes);
-        lane.note_chosen(first, free & lane.cpus);
-        let Some(at) = part else {
-            let task = lane.threads.borrow_mut().pop_front()?;
-            lane.unlist();
-            task.claim.payers.replace(payers);
-            return Some(task);
-        };
-        payers.push(lane.parts.borrow()[at].clone());
+    /// Those of these CPUs that no thread waits for, unless it could have any of them.
+    #[inline]
+    pub(crate) fn spare_cpus(&self, cpus: CpuSet) -> CpuSet {
+        let lanes = self.root.0.waiting.borrow();
+        lanes.iter().filter(|lane| lane.cpus & cpus != cpus).fold(cpus, |spare, lane| spare.without(lane.cpus))
     }
-}
 
-/// The CPUs for which any thread waits its turn.
-#[inline]
-pub(super) fn wanted_cpus() -> CpuSet {
-    CpuSet(ROOT.0.waiting.borrow().iter().fold(0, |all, lane| all | lane.cpus.0))
-}
-
-/// Those of these CPUs that no thread waits for, unless it could have any of them.
-#[inline]
-pub(super) fn spare_cpus(cpus: CpuSet) -> CpuSet {
-    let lanes = ROOT.0.waiting.borrow();
-    lanes.iter().filter(|lane| lane.cpus & cpus != cpus).fold(cpus, |spare, lane| spare.without(lane.cpus))
-}
-
-pub(super) fn all_waiting(mut holds: impl FnMut(&Rc<Task>) -> bool) -> bool {
-    ROOT.0.waiting.borrow().iter().all(|lane| lane.all_waiting(&mut holds))
+    pub(crate) fn all_waiting(&self, mut holds: impl FnMut(&Rc<T>) -> bool) -> bool {
+        self.root.0.waiting.borrow().iter().all(|lane| lane.all_waiting(&mut holds))
+    }
 }
 
 #[cfg(test)]
@@ -597,9 +630,7 @@ mod tests {
     #[test]
     fn weights_are_within_a_few_percent_of_linuxs() {
         for (nice, on_linux) in [(-20, 88_761), (-5, 3121), (0, 1024), (1, 820), (10, 110), (19, 15), (25, 3)] {
-            let claim = Claim::default();
-            claim.set_nice(nice);
-            assert!(claim.weight.get().abs_diff(on_linux) <= on_linux / 50 + 1, "{nice}");
+            assert!(weight_of(nice).abs_diff(on_linux) <= on_linux / 50 + 1, "{nice}");
         }
     }
 }

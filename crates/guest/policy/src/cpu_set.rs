@@ -1,11 +1,17 @@
 //! Sets of a member's CPUs, as affinities and control groups name them.
 
-use crate::prelude::*;
+use alloc::{format, string::String};
 use core::{fmt, ops::BitAnd};
 
 /// A bit for each CPU.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct CpuSet(pub u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BadList {
+    Malformed,
+    AbsentCpu,
+}
 
 impl CpuSet {
     /// CPUs 0 to `count - 1`. There are from 1 to 64.
@@ -46,14 +52,14 @@ impl CpuSet {
         if (self & bound).is_empty() { bound } else { self & bound }
     }
 
-    /// Reads a list such as `0-2,5`. It gives `if_absent` for one that is not among `present`.
-    pub fn parse(text: &str, present: Self, if_absent: Errno) -> Result<Self> {
+    /// Reads a list such as `0-2,5`. Each must be among the `present`.
+    pub fn parse(text: &str, present: Self) -> Result<Self, BadList> {
         text.split(',').filter(|part| !part.is_empty()).try_fold(Self::default(), |set, part| {
             let (from, to) = part.split_once('-').unwrap_or((part, part));
             match (from.parse::<u32>(), to.parse::<u32>()) {
-                (Ok(from), Ok(to)) if from <= to && !present.has(to) => Err(if_absent),
+                (Ok(from), Ok(to)) if from <= to && !present.has(to) => Err(BadList::AbsentCpu),
                 (Ok(from), Ok(to)) if from <= to => Ok(Self(set.0 | Self::first(to - from + 1).0 << from)),
-                _ => Err(Errno::EINVAL),
+                _ => Err(BadList::Malformed),
             }
         })
     }
@@ -90,14 +96,18 @@ impl fmt::Display for CpuSet {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use alloc::string::ToString;
 
     #[test]
     fn lists_are_read_as_they_are_written() {
-        let parse = |text| CpuSet::parse(text, CpuSet::first(64), Errno::ERANGE);
+        let parse = |text| CpuSet::parse(text, CpuSet::first(64));
         for (text, bits) in [("", 0), ("0", 1), ("0-2,5,62-63", 0b10_0111 | 3 << 62), ("0-63", u64::MAX)] {
             assert_eq!((parse(text), CpuSet(bits).to_string()), (Ok(CpuSet(bits)), text.into()));
         }
-        assert_eq!(["64", "2-1", "a"].map(parse), [Errno::ERANGE, Errno::EINVAL, Errno::EINVAL].map(Err));
+        assert_eq!(
+            ["64", "2-1", "a"].map(parse),
+            [BadList::AbsentCpu, BadList::Malformed, BadList::Malformed].map(Err)
+        );
     }
 
     #[test]
