@@ -2,6 +2,7 @@
 
 use std::{
     env, fs,
+    os::unix::process::CommandExt,
     path::{Path, PathBuf},
     process::Command,
 };
@@ -15,6 +16,9 @@ const COUNTS: &str = "LOCKSTEP_COUNT_BRANCHES";
 const NO_VALUES: &str = "-Cllvm-args=-disable-vp";
 
 fn main() {
+    if env::args_os().len() > 1 {
+        compile_with_steady_names();
+    }
     let here = PathBuf::from(env::var_os("CARGO_MANIFEST_DIR").expect("Cargo sets it"));
     println!("cargo::rerun-if-changed=link.ld");
     if env::var_os("CARGO_FEATURE_LINK").is_some() {
@@ -62,12 +66,35 @@ fn main() {
         .arg(&target)
         // A user's flags, such as `target-cpu=native`, would let the kernel use registers that it does not save.
         .env("CARGO_ENCODED_RUSTFLAGS", flags.join("\x1f"))
+        .env("RUSTC_WRAPPER", env::current_exe().expect("this script has a path"))
         .env_remove("RUSTC_WORKSPACE_WRAPPER")
         .status()
         .expect("Cargo can be run");
     assert!(status.success(), "the guest kernel did not build");
     let image = target.join(TARGET).join(profile).join("lockstep-guest");
     fs::copy(image, out.join("kernel")).expect("the image can be copied");
+}
+
+/// Stands between the second Cargo and the compiler. The profile knows functions by their symbols, and Cargo would give them all
+/// new ones whenever any dependency or version changed.
+fn compile_with_steady_names() -> ! {
+    let [name, major, minor] =
+        ["NAME", "VERSION_MAJOR", "VERSION_MINOR"].map(|it| env::var(format!("CARGO_PKG_{it}")).unwrap_or_default());
+    let steady = if name.starts_with("lockstep") {
+        format!("metadata={name}")
+    } else {
+        format!("metadata={name}-{major}.{minor}")
+    };
+    let is_for_kernel = env::args_os().any(|argument| argument == "--target");
+    let mut arguments = env::args_os().skip(1).map(|argument| {
+        if is_for_kernel && argument.as_encoded_bytes().starts_with(b"metadata=") {
+            steady.clone().into()
+        } else {
+            argument
+        }
+    });
+    let error = Command::new(arguments.next().expect("Cargo names the compiler")).args(arguments).exec();
+    panic!("the compiler cannot be run: {error}")
 }
 
 fn profile_and_flags(here: &Path) -> (&'static str, Vec<String>) {
