@@ -3,7 +3,11 @@
 //! Their bytes turn up by chance within other instructions, and in tables among code. The first kind is told apart where a whole
 //! function reads as code. A page with any that cannot be explained so is left in doubt.
 
-use crate::{PAGE_BYTES, functions::Function, telltale::whole_function};
+use crate::{
+    PAGE_BYTES,
+    functions::Function,
+    telltale::{length, whole_function},
+};
 use alloc::vec::Vec;
 use core::ops::Range;
 use rangemap::RangeSet;
@@ -18,8 +22,9 @@ const PIECE_BYTES: u64 = 64 << 10;
 /// Offsets in a file, in order.
 #[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Readers {
+    /// The last byte of each.
     pub sites: Vec<u64>,
-    /// The pages in which no reader begins but those sites.
+    /// The pages in which no other begins.
     pub sure_pages: Vec<Range<u64>>,
 }
 
@@ -57,7 +62,7 @@ fn is_suspect(bytes: [u8; 3]) -> bool {
     (bytes[0] == RDTSC[0]) & ((bytes[1] == RDTSC[1]) | (bytes[1] == RDTSCP[1]) & (bytes[2] == RDTSCP[2]))
 }
 
-/// Those of a function's suspects that are readers, if all the others lie within other instructions.
+/// A function's readers, if all its other suspects lie within other instructions.
 fn in_function(
     read: &impl Fn(u64, usize) -> Option<Vec<u8>>,
     function: &Function,
@@ -66,9 +71,8 @@ fn in_function(
     let Range { start, end } = function.offsets;
     let whole = whole_function(function, &read(start, (end - start) as usize)?)?;
     let readers = whole.instructions.iter().filter(|(_, it)| matches!(it.opcode(), Opcode::RDTSC | Opcode::RDTSCP));
-    let sites: Vec<_> = readers.map(|(at, _)| start + *at as u64).collect();
-    // One with a prefix begins before its suspect.
-    (*suspects.last()? < start + whole.end as u64 && sites.iter().all(|at| suspects.contains(at))).then_some(sites)
+    let sites = readers.map(|(at, it)| start + (at + length(it) - 1) as u64);
+    (*suspects.last()? < start + whole.end as u64).then(|| sites.collect())
 }
 
 #[cfg(test)]
@@ -86,18 +90,17 @@ mod tests {
 
     #[test]
     fn readers_are_told_from_bytes_within_other_instructions() {
-        assert_eq!(found(&[&[0x90], &RDTSC, &RDTSCP, &[0xc3]], &[]), (alloc::vec![1, 3], true));
+        assert_eq!(found(&[&[0x90], &RDTSC, &RDTSCP, &[0xc3]], &[]), (alloc::vec![2, 5], true));
         // mov eax, 0x310f
         assert_eq!(found(&[&[0xb8], &RDTSC, &[0, 0, 0xc3]], &[]), (Vec::new(), true));
     }
 
     #[test]
     fn any_other_such_bytes_leave_their_page_in_doubt() {
-        // A table, a jump into an operand, bytes that are no code, and a prefix.
+        // A table, a jump into an operand, and bytes that are no code.
         assert!(!found(&[&[0xc3]], &RDTSC).1);
         assert!(!found(&[&[0xeb, 1, 0xb8], &RDTSC, &[0x90, 0x90, 0xc3]], &[]).1);
         assert!(!found(&[&[0xc3, 0x06], &RDTSC, &[0xc3]], &[]).1);
-        assert!(!found(&[&[0x48], &RDTSC, &[0xc3]], &[]).1);
         // One that ends in the next page.
         assert!(!found(&[&[0xc3]], &[&[0; PAGE_BYTES as usize - 2][..], &RDTSCP].concat()).1);
     }

@@ -167,7 +167,7 @@ pub(crate) fn suspects_where(code: &[u8], is_suspect: impl Fn([u8; 3]) -> bool) 
     found
 }
 
-fn length(instruction: &Instruction) -> usize {
+pub(crate) fn length(instruction: &Instruction) -> usize {
     instruction.len().to_const() as usize
 }
 

@@ -99,8 +99,7 @@ fn serve(thread: &Thread, fault: Fault) -> Option<Fault> {
         false if is_first_store(&fault) => Some(fault),
         false => {
             let rip = with_registers(thread, |registers| registers.rip);
-            let at_mark = note_mark(&fault, rip).or_else(|| counter::note_marked_reader(&fault, rip));
-            at_mark.or_else(|| note_wire(&fault)).or_else(|| serve_fault(fault, rip as usize))
+            note_mark(&fault, rip).or_else(|| note_wire(&fault)).or_else(|| serve_fault(fault, rip as usize))
         }
     }
 }

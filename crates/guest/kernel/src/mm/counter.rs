@@ -9,7 +9,7 @@
 use super::{AddressSpace, Backing, Extent, Region, overlap, page_floor, patch, view};
 use crate::{prelude::*, sched};
 use core::ops::Range;
-use linux_raw_sys::general::{PROT_EXEC, PROT_READ, SI_KERNEL, SIGILL, SIGSEGV};
+use linux_raw_sys::general::{PROT_EXEC, PROT_READ, SI_KERNEL, SIGSEGV};
 use lockstep_elf::{
     counter::{RDTSC, RDTSCP},
     telltale::Findings,
@@ -17,8 +17,9 @@ use lockstep_elf::{
 use lockstep_platform::{Fault, counter, map};
 use rangemap::RangeSet;
 
-/// Takes the place of a reader's first byte.
-const MARK: u8 = 0x3f;
+/// Without this bit of its last byte, a reader is `wrmsr` or `swapgs`. Those fault just as it does under the trap, where an
+/// invalid opcode takes three times as long in a VM.
+const MARK: u8 = 1;
 /// One in so many of a member's calls is counted for its process. It is prime, so that processes which call in turn each have some.
 const CALLS_PER_COUNT: u32 = 61;
 /// New code is left alone for so many counts, since the trap has by then cost about as much as marks do.
@@ -98,6 +99,10 @@ impl Region {
     }
 }
 
+fn unmarked_byte(site: usize) -> Option<u8> {
+    Addr::new(site).read().ok().filter(|byte| byte & MARK != 0)
+}
+
 impl AddressSpace {
     fn code(&self) -> Vec<Region> {
         self.regions_where(|region| region.protection & PROT_EXEC != 0)
@@ -107,9 +112,11 @@ impl AddressSpace {
         // A small mapping may have no page for a wire.
         for region in self.code().iter().filter(|region| !region.is_small()) {
             for site in region.findings().iter().flat_map(|findings| region.readers(findings)) {
-                if Addr::new(site).read() == Ok(RDTSC[0]) && self.hide_mark(region, site, MARK, RDTSC[0]) {
+                if let Some(byte) = unmarked_byte(site)
+                    && self.hide_mark(region, site, byte & !MARK, byte)
+                {
                     self.counter.has_marks.set(true);
-                    patch::overwrite_code(site, &[MARK], region.protection).expect("it has just been read");
+                    patch::overwrite_code(site, &[byte & !MARK], region.protection).expect("it has just been read");
                 }
             }
         }
@@ -125,7 +132,7 @@ impl AddressSpace {
             for Range { start, end } in sure.filter(|run| !run.is_empty()) {
                 pages.remove(page_floor(region.address_of(start))..super::page_ceil(region.address_of(end)));
             }
-            let is_live = |site: &usize| !self.is_wire(*site) && Addr::new(*site).read() != Ok(MARK);
+            let is_live = |site: &usize| !self.is_wire(*site) && unmarked_byte(*site).is_some();
             pages.extend(region.readers(&findings).filter(is_live).map(page_floor).map(|page| page..page + PAGE));
         }
         (pages.len() <= MOST_CLOSED_RUNS).then_some(pages)
@@ -187,21 +194,13 @@ pub fn count_reading() {
     }
 }
 
-/// The length of the reader at an address, if it has one of these for its first byte.
-fn reader_bytes(address: u64, firsts: &[u8]) -> Option<usize> {
-    [&RDTSC[..], &RDTSCP].into_iter().find_map(|reader| {
-        let code = Addr::new(address as usize).read_vec(reader.len()).ok()?;
-        (firsts.contains(&code[0]) && code[1..] == reader[1..]).then_some(reader.len())
-    })
-}
-
-/// Makes a fault at a mark what the host's trap would have been. That must be done at once, since another thread may remove the mark.
-pub fn note_marked_reader(fault: &Fault, rip: u64) -> Option<Fault> {
-    (fault.signal == SIGILL && AddressSpace::current().counter.has_marks.get()).then_some(())?;
-    reader_bytes(rip, &[MARK]).map(|_| Fault { signal: SIGSEGV, code: SI_KERNEL as i32, ..*fault })
-}
-
 /// If a fault stands for `rdtsc` or `rdtscp`, the length of that instruction.
 pub fn trapped_reader_bytes(fault: &Fault, rip: u64) -> Option<usize> {
-    ((fault.signal, fault.code) == (SIGSEGV, SI_KERNEL as i32)).then(|| reader_bytes(rip, &[RDTSC[0], MARK]))?
+    ((fault.signal, fault.code) == (SIGSEGV, SI_KERNEL as i32)).then_some(())?;
+    let mark = if AddressSpace::current().counter.has_marks.get() { MARK } else { 0 };
+    [&RDTSC[..], &RDTSCP].into_iter().find_map(|reader| {
+        let mut code = Addr::new(rip as usize).read_vec(reader.len()).ok()?;
+        *code.last_mut()? |= mark;
+        (code == reader).then_some(reader.len())
+    })
 }
