@@ -383,19 +383,25 @@ impl AddressSpace {
 /// What some spaces hold together: each private page once, and all the shared memory that any of them maps a part of.
 pub fn held_bytes(spaces: impl Iterator<Item = Rc<AddressSpace>>, precision: Precision) -> u64 {
     let spaces: BTreeMap<_, _> = spaces.map(|space| (Rc::as_ptr(&space), space)).collect();
-    let (mut eras, mut shared) = (BTreeMap::<u64, RangeSet<usize>>::new(), BTreeMap::new());
+    let (mut runs, mut shared) = (Vec::new(), BTreeMap::new());
     let mut bytes = 0;
     for space in spaces.values() {
         bytes += space.unlisted_bytes(precision);
         for (run, origin) in space.census.private.borrow().iter() {
-            eras.entry(origin.era).or_default().insert(shifted(run.clone(), origin.moved_by.wrapping_neg()));
+            // No fork has come since, so no other space has such a page.
+            if origin.era == space.census.era.get() {
+                bytes += run.len();
+            } else {
+                runs.push((origin.era, shifted(run.clone(), origin.moved_by.wrapping_neg())));
+            }
         }
-        for region in space.regions.borrow().iter() {
+        for region in space.regions.borrow().iter().take_while(|_| space.has_shared_memory()) {
             if let Backing::Shared(memory) = &region.backing {
                 shared.insert(Rc::as_ptr(memory), memory.clone());
             }
         }
     }
-    bytes += eras.values().flat_map(RangeSet::iter).map(Range::len).sum::<usize>();
+    let names: RangeSet<_> = runs.into_iter().map(|(era, run)| (era, run.start)..(era, run.end)).collect();
+    bytes += names.iter().map(|run| run.end.1 - run.start.1).sum::<usize>();
     bytes as u64 + shared.values().map(|memory| SharedMemory::bytes(memory)).sum::<u64>()
 }
