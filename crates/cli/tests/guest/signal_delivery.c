@@ -2,6 +2,7 @@
 #include "check.h"
 #include <poll.h>
 #include <setjmp.h>
+#include <sys/epoll.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/signalfd.h>
@@ -87,6 +88,16 @@ static void signal_descriptors(void) {
     EQ(read(watch.fd, info, sizeof info), sizeof *info);
     CHECK(info->ssi_signo == SIGCHLD && info->ssi_pid == child && info->ssi_status == 4 && info->ssi_code == CLD_EXITED);
     EQ(poll(&watch, 1, 0), 0);
+}
+
+static void an_epoll_hears_only_of_the_signals_of_the_process_that_added_the_descriptor(void) {
+    sigset_t set = block(SIGUSR1);
+    struct epoll_event event = {EPOLLIN};
+    int epoll = OK(epoll_create1(0));
+    OK(epoll_ctl(epoll, EPOLL_CTL_ADD, OK(signalfd(-1, &set, 0)), &event));
+    EQ(wait_status(CHILD(raise(SIGUSR1); EQ(epoll_wait(epoll, &event, 1, 0), 0))), 0);
+    raise(SIGUSR1);
+    EQ(epoll_wait(epoll, &event, 1, 0), 1);
 }
 
 static __thread char *own_stack;
@@ -226,6 +237,7 @@ int main(void) {
     RUN_APART(signal_descriptors);
     RUN_APART(each_thread_has_a_signal_stack);
     RUN_APART(a_loop_with_no_calls_keeps_its_registers);
+    RUN_APART(an_epoll_hears_only_of_the_signals_of_the_process_that_added_the_descriptor);
     RUN_APART(faults);
     RUN_APART(a_process_signal_finds_a_willing_thread);
     RUN_APART(a_full_queue_takes_only_what_kill_sends);

@@ -84,7 +84,7 @@ pub trait File: Any {
     }
 
     /// Where changes of [`poll`](Self::poll) are announced. A file without one cannot join an epoll.
-    fn wait_queue(&self) -> Option<&WaitQueue> {
+    fn wait_queue(&self) -> Option<WaitQueue> {
         None
     }
 

@@ -182,8 +182,8 @@ impl File for Epoll {
         self.first_ready().map_or(Events::empty(), |_| Events::IN)
     }
 
-    fn wait_queue(&self) -> Option<&WaitQueue> {
-        Some(&self.queue)
+    fn wait_queue(&self) -> Option<WaitQueue> {
+        Some(self.queue.clone())
     }
 
     fn stat(&self) -> Result<Stat> {
@@ -210,7 +210,7 @@ fn control(thread: &Thread, epoll_fd: i32, operation: u32, fd: i32, event: Ptr<E
     let event = if operation == EPOLL_CTL_DEL { Event::new_zeroed() } else { event.read()? };
     let files = thread.files();
     let (outer, open) = (files.get(epoll_fd)?, files.get(fd)?);
-    let queue = open.file.wait_queue().ok_or(Errno::EPERM)?;
+    let queue = &open.file.wait_queue().ok_or(Errno::EPERM)?;
     let epoll = outer.downcast::<Epoll>().filter(|_| !Rc::ptr_eq(&outer, &open)).ok_or(Errno::EINVAL)?;
     let with_exclusive = EPOLLIN | EPOLLOUT | EPOLLERR | EPOLLHUP | MODES & !EPOLLONESHOT;
     if event.events & EPOLLEXCLUSIVE != 0

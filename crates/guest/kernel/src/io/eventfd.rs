@@ -68,8 +68,8 @@ impl File for EventFd {
         }
     }
 
-    fn wait_queue(&self) -> Option<&WaitQueue> {
-        Some(&self.queue)
+    fn wait_queue(&self) -> Option<WaitQueue> {
+        Some(self.queue.clone())
     }
 
     fn stat(&self) -> Result<Stat> {

@@ -371,8 +371,8 @@ impl File for End {
         events
     }
 
-    fn wait_queue(&self) -> Option<&WaitQueue> {
-        Some(&self.pipe.queue)
+    fn wait_queue(&self) -> Option<WaitQueue> {
+        Some(self.pipe.queue.clone())
     }
 
     fn stat(&self) -> Result<Stat> {

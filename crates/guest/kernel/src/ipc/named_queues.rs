@@ -190,8 +190,8 @@ impl File for Descriptor {
         self.queue.events()
     }
 
-    fn wait_queue(&self) -> Option<&WaitQueue> {
-        Some(&self.queue.changed)
+    fn wait_queue(&self) -> Option<WaitQueue> {
+        Some(self.queue.changed.clone())
     }
 
     fn stat(&self) -> Result<Stat> {

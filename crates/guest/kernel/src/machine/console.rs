@@ -70,8 +70,8 @@ impl File for Console {
         Events::OUT
     }
 
-    fn wait_queue(&self) -> Option<&WaitQueue> {
-        Some(&self.never_changes)
+    fn wait_queue(&self) -> Option<WaitQueue> {
+        Some(self.never_changes.clone())
     }
 
     fn stat(&self) -> Result<Stat> {

@@ -399,8 +399,8 @@ impl File for SocketFile {
         self.common.kind.domain == AF_UNIX
     }
 
-    fn wait_queue(&self) -> Option<&WaitQueue> {
-        Some(&self.common.queue)
+    fn wait_queue(&self) -> Option<WaitQueue> {
+        Some(self.common.queue.clone())
     }
 
     fn stat(&self) -> Result<Stat> {

@@ -24,8 +24,8 @@ impl File for PidFile {
         }
     }
 
-    fn wait_queue(&self) -> Option<&WaitQueue> {
-        Some(&self.process.endings)
+    fn wait_queue(&self) -> Option<WaitQueue> {
+        Some(self.process.endings.clone())
     }
 
     fn stat(&self) -> Result<Stat> {

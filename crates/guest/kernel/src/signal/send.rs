@@ -1,6 +1,6 @@
 //! Queueing a signal, choosing the thread that takes it, and job control.
 
-use super::{Info, SignalSet, deliver, signalfd, state::Effect};
+use super::{Info, SignalSet, deliver, state::Effect};
 use crate::{
     prelude::*,
     process::{self, Process, State, Status},
@@ -58,7 +58,7 @@ pub fn send(process: &Process, thread: Option<&Thread>, info: Info) -> Result<()
         }
     }
     pending.push(info);
-    signalfd::ARRIVALS.notify(Events::IN);
+    signals.arrivals.notify(Events::IN);
     thread.map_or_else(|| retarget(process), review);
     Ok(())
 }

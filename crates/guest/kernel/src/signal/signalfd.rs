@@ -7,16 +7,12 @@ use crate::{
     process,
     sched::{Events, WaitQueue},
 };
-use core::cell::LazyCell;
 use linux_raw_sys::general::*;
 
 pub const CALLS: &[Call] = calls![
     __NR_signalfd => |thread: &Thread, fd, mask, set_bytes| signalfd(thread, fd, mask, set_bytes, 0),
     __NR_signalfd4 => signalfd,
 ];
-
-/// Announces every signal in the guest, since a descriptor serves whichever process uses it.
-pub(super) static ARRIVALS: Global<LazyCell<WaitQueue>> = Global::new(LazyCell::new(WaitQueue::default));
 
 struct SignalFile {
     mask: Cell<SignalSet>,
@@ -66,7 +62,8 @@ impl File for SignalFile {
             return Err(Errno::EINVAL);
         }
         let take = || send::take(&thread, self.mask.get());
-        let first = ARRIVALS.retry(Events::IN, open.deadline_ns(), || take().ok_or(Errno::EAGAIN))?;
+        let first =
+            thread.process.signals.arrivals.retry(Events::IN, open.deadline_ns(), || take().ok_or(Errno::EAGAIN))?;
         let taken = [first].into_iter().chain(core::iter::from_fn(take)).take(room);
         taken.map(|info| to.write(Record::from(info).as_bytes())).sum()
     }
@@ -77,8 +74,9 @@ impl File for SignalFile {
         if (pending & self.mask.get()).is_empty() { Events::empty() } else { Events::IN }
     }
 
-    fn wait_queue(&self) -> Option<&WaitQueue> {
-        Some(&ARRIVALS)
+    /// As on Linux, an epoll hears only of the signals of the process that added the descriptor.
+    fn wait_queue(&self) -> Option<WaitQueue> {
+        Some(process::try_current()?.process.signals.arrivals.clone())
     }
 
     fn stat(&self) -> Result<Stat> {
@@ -95,7 +93,7 @@ fn signalfd(thread: &Thread, fd: i32, mask: Ptr<SignalSet>, set_bytes: usize, fl
     let mask = mask.read()? & !SignalSet::UNBLOCKABLE;
     if fd != -1 {
         thread.files().get(fd)?.downcast::<SignalFile>().ok_or(Errno::EINVAL)?.mask.set(mask);
-        ARRIVALS.notify(Events::IN);
+        thread.process.signals.arrivals.notify(Events::IN);
         return Ok(fd);
     }
     install_anonymous(thread, Rc::new(SignalFile { mask: mask.into() }), flags)

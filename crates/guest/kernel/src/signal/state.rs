@@ -80,6 +80,8 @@ impl Pending {
 pub struct ProcessSignals {
     actions: RefCell<Rc<Actions>>,
     pub(super) pending: Pending,
+    /// Announces each signal for it or for one of its threads.
+    pub(super) arrivals: crate::sched::WaitQueue,
     pub(super) timers: Timers,
     /// For some signals, the thread that is to take the next if it can.
     pub(super) first_takers: RefCell<BTreeMap<u32, Weak<Thread>>>,

@@ -96,8 +96,8 @@ impl File for TimerFd {
         if is_due || self.is_cancelled.get() { Events::IN } else { Events::empty() }
     }
 
-    fn wait_queue(&self) -> Option<&WaitQueue> {
-        Some(&self.queue)
+    fn wait_queue(&self) -> Option<WaitQueue> {
+        Some(self.queue.clone())
     }
 
     fn stat(&self) -> Result<Stat> {

@@ -242,10 +242,10 @@ impl File for Handle {
         Events::IN | Events::OUT | if changed { Events::PRI | Events::ERR } else { Events::empty() }
     }
 
-    fn wait_queue(&self) -> Option<&WaitQueue> {
+    fn wait_queue(&self) -> Option<WaitQueue> {
         match self.inode().body {
-            Body::Device(device) => dev::wait_queue(device),
-            _ => self.changes().map(|changes| &changes.pollers),
+            Body::Device(device) => dev::wait_queue(device).cloned(),
+            _ => self.changes().map(|changes| changes.pollers.clone()),
         }
     }
 

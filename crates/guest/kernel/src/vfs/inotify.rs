@@ -123,8 +123,8 @@ impl File for Queue {
         if self.events.borrow().is_empty() { Events::empty() } else { Events::IN }
     }
 
-    fn wait_queue(&self) -> Option<&WaitQueue> {
-        Some(&self.readers)
+    fn wait_queue(&self) -> Option<WaitQueue> {
+        Some(self.readers.clone())
     }
 
     fn stat(&self) -> Result<Stat> {

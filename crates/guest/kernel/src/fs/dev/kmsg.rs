@@ -107,8 +107,8 @@ impl File for Cursor {
         if self.0.get() < LOG.end() { Events::IN } else { Events::empty() }
     }
 
-    fn wait_queue(&self) -> Option<&WaitQueue> {
-        Some(&LOG.readers)
+    fn wait_queue(&self) -> Option<WaitQueue> {
+        Some(LOG.readers.clone())
     }
 
     fn stat(&self) -> Result<Stat> {

@@ -238,8 +238,8 @@ impl File for End {
         events
     }
 
-    fn wait_queue(&self) -> Option<&WaitQueue> {
-        Some(&self.terminal.queue)
+    fn wait_queue(&self) -> Option<WaitQueue> {
+        Some(self.terminal.queue.clone())
     }
 
     fn stat(&self) -> Result<Stat> {
