@@ -85,34 +85,19 @@ fn crowded_until_ns(before_ns: u64, now_ns: u64, lost_ns: u64) -> u64 {
 /// Where a member waits for its turn. Each has a cache line of its own to watch.
 #[repr(C, align(64))]
 pub struct Door {
+    pub bell: Bell,
     has_turn: AtomicU32,
     is_watched: AtomicU32,
-    /// Which bell the process that waits here has.
-    waiter: AtomicU32,
-    /// The member's processes sleep on these, so that one can be left waiting here without being woken for that.
-    pub bells: [Bell; Self::BELLS],
 }
 
 impl Door {
-    pub const BELLS: usize = 61;
     const LOOKS_PER_QUESTION: u32 = 128;
-
-    #[inline]
-    pub fn set_waiter(&self, bell: usize) {
-        self.waiter.store(bell.try_into().unwrap_or(0), SeqCst);
-    }
-
-    /// Wakes the process that waits here.
-    #[inline]
-    pub fn ring(&self) {
-        self.bells.get(self.waiter.load(SeqCst) as usize).into_iter().for_each(Bell::ring);
-    }
 
     /// Gives the member the turn.
     pub fn wake(&self) {
         self.has_turn.store(1, SeqCst);
         if self.is_watched.load(SeqCst) == 0 {
-            self.ring();
+            self.bell.ring();
         }
     }
 

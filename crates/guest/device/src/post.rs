@@ -13,8 +13,6 @@ use core::{
 
 const BAG_BYTES: usize = 128 << 10;
 const MOST_LETTERS: usize = 256;
-/// A route takes two bits.
-const ROUTES_PER_BYTE: usize = 4;
 /// Ends a list of letters.
 const NONE: u64 = u64::MAX;
 
@@ -67,7 +65,7 @@ pub struct Post {
     envelopes: [Envelope; MOST_LETTERS],
     bag: UnsafeCell<[u8; BAG_BYTES]>,
     /// By the sender's slot, and then the receiver's index among all members.
-    routes: [[AtomicU8; MAX_SLOTS / ROUTES_PER_BYTE]; MAX_SLOTS],
+    routes: [[AtomicU8; MAX_SLOTS]; MAX_SLOTS],
 }
 
 // SAFETY: the bag is only ever copied in and out through raw pointers, no reference to it is formed, and any bit
@@ -77,7 +75,7 @@ unsafe impl Sync for Post {}
 /// The agent's side.
 impl Post {
     pub fn set_route(&self, slot: usize, to: u16, route: Route) {
-        let Some((cell, shift)) = self.route_bits(slot, to) else { return };
+        let Some(cell) = self.routes[slot].get(usize::from(to)) else { return };
         let kind = match route {
             Route::Agent => 0,
             Route::Nowhere => 1,
@@ -86,12 +84,7 @@ impl Post {
                 2
             }),
         };
-        cell.store(cell.load(Relaxed) & !(0b11 << shift) | kind << shift, Relaxed);
-    }
-
-    #[inline]
-    fn route_bits(&self, slot: usize, to: u16) -> Option<(&AtomicU8, usize)> {
-        Some((self.routes[slot].get(usize::from(to) / ROUTES_PER_BYTE)?, 2 * (usize::from(to) % ROUTES_PER_BYTE)))
+        cell.store(kind, Relaxed);
     }
 
     /// Empties it for a window with this many members. While it is not open, every route is the agent's.
@@ -106,8 +99,8 @@ impl Post {
 impl Post {
     #[inline]
     pub fn route(&self, slot: usize, to: u16) -> Route {
-        let bits = self.route_bits(slot, to).filter(|_| self.is_open.get() != 0);
-        match bits.map(|(cell, shift)| cell.load(Relaxed) >> shift & 0b11) {
+        let cell = self.routes[slot].get(usize::from(to)).filter(|_| self.is_open.get() != 0);
+        match cell.map(|cell| cell.load(Relaxed)) {
             Some(1) => Route::Nowhere,
             Some(2) => Route::Post(self.slots[usize::from(to)].load(Relaxed).into()),
             _ => Route::Agent,

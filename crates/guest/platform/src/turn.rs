@@ -1,11 +1,8 @@
 //! The guest's end of the device: passing the turn on and waiting for the next.
 
-use crate::{
-    Global, copy, cpu, host, layout, meter,
-    space::{self, Heir},
-};
+use crate::{Global, copy, cpu, host, layout, meter, space};
 use core::{cell::Cell, sync::atomic::Ordering};
-use lockstep_device::{ClusterPage, Device, Door, Phase, Rest};
+use lockstep_device::{ClusterPage, Device, Phase, Rest};
 
 /// A member that has a core to itself waits awake for this long, since waking it would take a good part of a turn.
 const WATCH_NS: u64 = 500_000;
@@ -30,11 +27,6 @@ pub fn slot() -> usize {
     SLOT.get()
 }
 
-#[inline]
-pub(crate) fn door() -> &'static Door {
-    &cluster_page().doors[slot()]
-}
-
 /// Waits for the member's first turn.
 pub fn wait_for_first() {
     SLOT.set(device().slot.load(Ordering::Relaxed) as usize);
@@ -44,27 +36,19 @@ pub fn wait_for_first() {
     space::on_home_stack(wait, 0);
 }
 
-/// Ends the member's turn at this time of the host, and waits for its next, which begins in the `heir`'s process if there is one.
+/// Ends the member's turn at this time of the host, and waits for its next.
 /// After a fork it returns in the source and in each copy.
-pub fn park(rest: Rest, host_ns: u64, heir: Option<Heir>) {
+pub fn park(rest: Rest, host_ns: u64) {
     // From the end of the turn on, the agent may copy the kernel's memory, so that comes only on the private stack.
     extern "C" fn pass_and_wait(ending: usize) {
         // SAFETY: it is the address of `ending` below, which outlives this call.
-        let (rest, host_ns, heir) = unsafe { *(ending as *const (Rest, u64, Option<Heir>)) };
-        let (page, slot, lost_ns) = (cluster_page(), slot(), meter::take_lost_ns());
-        heir.into_iter().for_each(Heir::appoint);
+        let (rest, host_ns) = unsafe { *(ending as *const (Rest, u64)) };
+        let (page, slot) = (cluster_page(), slot());
         let (held, has_lanes) = (page.hold(), page.window.has_lanes());
         let starts = page.window.end_turn(slot, rest, host_ns);
         drop(held);
-        let goes_on = page.wake(slot, &starts);
-        if heir.is_some() {
-            page.may_yield(host_ns, lost_ns);
-            if goes_on {
-                door().wake();
-            }
-            return space::wait_for_baton();
-        }
-        if goes_on {
+        let lost_ns = meter::take_lost_ns();
+        if page.wake(slot, &starts) {
             return;
         }
         if has_lanes {
@@ -75,11 +59,9 @@ pub fn park(rest: Rest, host_ns: u64, heir: Option<Heir>) {
         }
         wait_for_turn();
     }
-    // With several lanes, the process that is awake may watch for the turn.
-    let ending = (rest, host_ns, heir.filter(|_| !cluster_page().window.has_lanes()).inspect(|_| _ = cpu::unload()));
+    let ending = (rest, host_ns);
     space::forget_givers();
     space::on_home_stack(pass_and_wait, &raw const ending as usize);
-    Heir::forget();
 }
 
 /// Follows [`park`], which also returns for the agent to ask for a chore. `serve` gives the phase to answer with.
@@ -116,19 +98,17 @@ pub fn abandon() -> ! {
     host::exit(lockstep_device::layout::BROKEN_EXIT_CODE as usize)
 }
 
-pub(crate) fn wait_for_turn() {
-    let (door, own) = (door(), space::own_bell());
+fn wait_for_turn() {
+    let door = &cluster_page().doors[slot()];
     loop {
-        let rings = door.bells[own].rings();
-        // A copy of the member has a new door.
-        door.set_waiter(own);
+        let rings = door.bell.rings();
         if door.claim() {
             return;
         }
         match device().phase() {
             Ok(phase) if is_chore(phase) => return,
             Ok(Phase::Fork) => copy_member(),
-            Ok(_) => door.bells[own].wait(rings, None),
+            Ok(_) => door.bell.wait(rings, None),
             Err(_) => host::exit(lockstep_device::layout::BROKEN_EXIT_CODE as usize),
         }
     }

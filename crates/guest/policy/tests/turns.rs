@@ -125,8 +125,6 @@ fn is_by_weight(had_ns: impl Iterator<Item = u64>, weights: &[f64]) -> bool {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig { cases: 64, ..Default::default() })]
-
     #[test]
     fn threads_share_a_cpu_by_niceness(nices in vec(-20..20, 2..8), slice_ns in SLICE_NS..LONGEST_SLICE_NS) {
         let mut member = Member::new(1, slice_ns);

@@ -42,7 +42,7 @@ impl Cage {
             ("OUTBOX", offset_of!(Device, outbox)),
             ("WINDOW", offset_of!(ClusterPage, window)),
             ("AGENT", offset_of!(ClusterPage, agent)),
-            ("BELL", offset_of!(ClusterPage, doors) + offset_of!(lockstep_device::Door, bells)),
+            ("BELL", offset_of!(ClusterPage, doors)),
         ];
         gcc.args(offsets.map(|(name, offset)| format!("-D{name}={offset}")));
         assert!(gcc.status().unwrap().success());

@@ -100,9 +100,7 @@ fn take_turn(status: &mut Yield, reported_host_ns: &mut u64) {
         _ => Hearing::All,
     };
     let rest = Rest { due_ns: status.due_ns, busy_until_ns: status.busy_until_ns, hearing };
-    // The next turn would otherwise wake this process only for it to wake that one. The monitor is one of those counted.
-    let next = (Space::count() > 2 && inbox::next_waking_ns() > rest.due_ns).then(sched::likely_next).flatten();
-    park(rest, host_ns, next.and_then(|task| task.space()?.as_heir()));
+    park(rest, host_ns);
     serve_chores(mm::do_chore);
 }
 

@@ -458,14 +458,6 @@ pub(super) fn rival_due_ns() -> u64 {
     paid_ns.fold(clock::next_event_ns().min(queued_ns), u64::min).saturating_sub(now_ns)
 }
 
-/// The thread whose code will probably run next, unless a packet comes first.
-#[inline]
-pub fn likely_next() -> Option<Rc<Task>> {
-    let slices = CPUS.slices.borrow();
-    let first = slices.iter().map(|slice| &slice.task).min_by_key(|task| task.owed_ns());
-    first.filter(|task| clock::now() + task.owed_ns() < timer::earliest()).cloned().or_else(timer::first_sleeper)
-}
-
 /// How often any task's code has gone on.
 pub(super) fn resumes() -> u64 {
     CPUS.resumes.get()

@@ -99,7 +99,7 @@ pub fn spawn(kind: TaskKind, body: impl FnOnce() + 'static) -> Rc<Task> {
             state: Cell::new(State::Blocked),
             interrupted: Cell::new(false),
             held: Cell::new(false),
-            timeout: Timer::waking(task),
+            timeout: Timer::new(move || task.upgrade().iter().for_each(Task::wake)),
             space: RefCell::new(None),
             owner: RefCell::new(None),
             account: RefCell::new(account::named("kernel", "kernel")),
