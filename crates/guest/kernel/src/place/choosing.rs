@@ -46,6 +46,7 @@ pub enum Recount {
 pub struct Choices {
     wanted: RefCell<Vec<Recount>>,
     vain_waits_left: Cell<u8>,
+    pub(super) savings: super::cost::Savings,
 }
 
 impl Choices {

@@ -22,7 +22,7 @@ mod spin;
 mod stepping;
 
 pub use choosing::{Choices, Recount, count_soon, counts_too_often, recount, take_recounts};
-pub use cost::{DEAR_NS, cost_ns, lie_in_wait};
+pub use cost::{DEAR_NS, cost_ns, lie_in_wait, saving_ns};
 pub use counted::{Counted, restart_count};
 pub use first_store::FirstStore;
 pub use go_select::find_select_spin;

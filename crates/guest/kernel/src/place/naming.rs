@@ -3,6 +3,7 @@
 use super::{
     Memory, Onward, Place, Program,
     comparator::{Comparator, Probe},
+    cost::guard,
     operands::spans,
     program::general,
     site::{JUMP_BYTES, Site, code_at, decode, length},
@@ -41,7 +42,7 @@ pub fn name_soon(program: Program, used_ns: u64) -> Result<Option<Place>, Trap> 
         return name(program);
     }
     name_after(program, |program, space| {
-        space.guard();
+        guard(space);
         program.step_and_stand(GLANCE_STEPS).map(|_| Vec::new())
     })
 }
@@ -98,7 +99,7 @@ fn go_onward(program: Program, steps: usize) -> Result<Option<Onward>, Trap> {
 
 /// Runs for long enough to see what a tight loop changes. Faults, and waiting for the host's core, do not count.
 fn watch(program: Program, space: &AddressSpace) -> Result<Vec<PageCopy>, Trap> {
-    space.guard();
+    guard(space);
     for _ in 0..MOST_WATCHES {
         let (faults, began_ns) = (space.guard_faults(), host_now_ns());
         program.run_for(WATCH_NS)?;

@@ -35,8 +35,6 @@ const MOST_KNOWN_INSTRUCTIONS: usize = 2048;
 const DEAREST_NAME_NS: u64 = 2_500_000;
 /// Any other waits this long for a counted call.
 const COUNTED_WAIT_NS: u64 = 100_000;
-/// A counted place is taken to have saved no more than this.
-const MOST_SAVED_NS: u64 = 6_000_000;
 
 /// What a thread's spins have shown. It decides only how soon the next is found, so a replay need not have the same.
 #[derive(Default)]
@@ -205,12 +203,15 @@ impl Laps<'_> {
 
     fn run_to_place(&mut self) -> Result<Option<Stop>, Trap> {
         let (program, used_ns, name_ns) = (self.program, self.used_ns, self.own(place::cost_ns));
-        let is_for_task = self.split.is_some_and(|split| split.purse == Purse::Task);
-        if name_ns > if is_for_task { place::DEAR_NS } else { DEAREST_NAME_NS }
+        let purse = self.split.map(|split| split.purse);
+        if name_ns > if purse == Some(Purse::Task) { place::DEAR_NS } else { DEAREST_NAME_NS }
             && let Some(stop) = self.run_to_counted()?
         {
-            // Had each place been named, fewer pages would be unguarded.
-            self.own_ns += (name_ns / 2).min(MOST_SAVED_NS);
+            let saved_ns = self.own(|| place::saving_ns(name_ns));
+            // Other splits come close together, and only the first name would have been dear.
+            if matches!(purse, Some(Purse::Task | Purse::Steady)) {
+                self.own_ns += saved_ns;
+            }
             return Ok(Some(stop));
         }
         let (space, has_waited) = (AddressSpace::current(), self.used_ns > used_ns);
