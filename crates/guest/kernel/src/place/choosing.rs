@@ -31,6 +31,9 @@ const CLOSEST_CALLS_NS: u64 = 50;
 const SHORTEST_MEAN_NS: u64 = 2_000_000;
 /// Each counted place lets a space wait in vain once, up to this many times in a row.
 const MOST_VAIN_WAITS: u8 = 8;
+/// A wait that is not near is made up for by so many that are, or by so many names.
+const NAMES_PER_FAR_WAIT: i8 = 4;
+const MOST_NEARNESS: i8 = 12;
 
 /// The member's CPU time and its calls, when they were last found not to be too close.
 static LAST_SPARSE: Global<Cell<(u64, u64)>> = Global::new(Cell::new((0, 0)));
@@ -46,10 +49,23 @@ pub enum Recount {
 pub struct Choices {
     wanted: RefCell<Vec<Recount>>,
     vain_waits_left: Cell<u8>,
+    nearness: Cell<i8>,
     pub(super) savings: super::cost::Savings,
 }
 
 impl Choices {
+    /// Whether to count the place of a split for a race. It would miss a window that has no counted call, so it is named instead
+    /// where waits often [carry a thread away](Self::note_distance).
+    pub fn may_count_for_race(&self) -> bool {
+        self.nearness.replace(self.nearness.get() + i8::from(self.nearness.get() < 0)) >= 0
+    }
+
+    /// A wait `is_near` if it was brief, or came back to the same instruction.
+    pub fn note_distance(&self, is_near: bool) {
+        let nearness = self.nearness.get() + if is_near { 1 } else { -NAMES_PER_FAR_WAIT };
+        self.nearness.set(nearness.clamp(-MOST_NEARNESS, MOST_NEARNESS));
+    }
+
     pub fn most_waits_succeed(&self) -> bool {
         self.vain_waits_left.get() > 0
     }

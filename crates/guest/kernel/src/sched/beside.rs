@@ -35,6 +35,8 @@ const MOST_KNOWN_INSTRUCTIONS: usize = 2048;
 const DEAREST_NAME_NS: u64 = 2_500_000;
 /// Any other waits this long for a counted call.
 const COUNTED_WAIT_NS: u64 = 100_000;
+/// Half of this is the call's trap.
+const BRIEF_WAIT_NS: u64 = 10_000;
 
 /// What a thread's spins have shown. It decides only how soon the next is found, so a replay need not have the same.
 #[derive(Default)]
@@ -203,10 +205,12 @@ impl Laps<'_> {
 
     fn run_to_place(&mut self) -> Result<Option<Stop>, Trap> {
         let (program, used_ns, name_ns) = (self.program, self.used_ns, self.own(place::cost_ns));
-        let purse = self.split.map(|split| split.purse);
-        if name_ns > if purse == Some(Purse::Task) { place::DEAR_NS } else { DEAREST_NAME_NS }
-            && let Some(stop) = self.run_to_counted()?
-        {
+        let (space, purse) = (AddressSpace::current(), self.split.map(|split| split.purse));
+        let may_count = match purse {
+            Some(Purse::Task) => name_ns > place::DEAR_NS,
+            _ => name_ns > DEAREST_NAME_NS && space.choices.may_count_for_race(),
+        };
+        if may_count && let Some(stop) = self.run_to_counted()? {
             let saved_ns = self.own(|| place::saving_ns(name_ns));
             // Other splits come close together, and only the first name would have been dear.
             if matches!(purse, Some(Purse::Task | Purse::Steady)) {
@@ -214,7 +218,7 @@ impl Laps<'_> {
             }
             return Ok(Some(stop));
         }
-        let (space, has_waited) = (AddressSpace::current(), self.used_ns > used_ns);
+        let has_waited = self.used_ns > used_ns;
         let place = if has_waited && space.choices.most_waits_succeed() {
             self.own(|| place::name_once(program))?
         } else {
@@ -229,12 +233,17 @@ impl Laps<'_> {
     }
 
     fn run_to_counted(&mut self) -> Result<Option<Stop>, Trap> {
-        let until_ns = self.used_ns + charge::unthrottled(COUNTED_WAIT_NS);
+        let (began_ns, rip) = (self.used_ns, self.program.rip());
+        let until_ns = began_ns + charge::unthrottled(COUNTED_WAIT_NS);
         let counted = place::count_soon(self.program, || {
             self.run_a_lap(until_ns.saturating_sub(self.used_ns).max(FINEST_NS))?;
             Ok(self.used_ns < until_ns)
-        })?;
-        Ok(counted.map(|it| Stop::Counted(it.into())))
+        });
+        if let waited_ns @ 1.. = self.used_ns - began_ns {
+            let is_back = matches!(counted, Ok(Some(_))) && self.program.rip() == rip;
+            AddressSpace::current().choices.note_distance(is_back || waited_ns < BRIEF_WAIT_NS);
+        }
+        Ok(counted?.map(|it| Stop::Counted(it.into())))
     }
 
     fn run_a_lap(&mut self, most_ns: u64) -> Result<(), Trap> {
