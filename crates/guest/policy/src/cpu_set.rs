@@ -36,7 +36,8 @@ impl CpuSet {
     }
 
     pub fn iter(self) -> impl Iterator<Item = u32> {
-        (0..64 - self.0.leading_zeros()).filter(move |cpu| self.has(*cpu))
+        let rests = core::iter::successors(Some(self.0), |bits| Some(bits & bits.wrapping_sub(1)));
+        rests.take_while(|bits| *bits != 0).map(u64::trailing_zeros)
     }
 
     pub fn meets(self, other: Self) -> bool {

@@ -346,6 +346,8 @@ pub fn demand() -> Demand {
     }
     if !CPUS.slices.borrow().is_empty() {
         end_slices_if(|slice| slice.task.is_held());
+    } else if CPUS.queue.borrow().is_empty() {
+        return Demand::None;
     }
     fill_cpus();
     let demand = pick_runner();
