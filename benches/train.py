@@ -22,15 +22,16 @@ from pathlib import Path
 
 from harness import REPOSITORY, Scratch, descendants, scratch_for
 
-# ZooKeeper, RabbitMQ, NATS, Patroni, Galera and Nomad are left out, so that they can show the gain on unseen systems.
+# ZooKeeper, RabbitMQ, NATS, Galera and Nomad are left out, so that they can show the gain on unseen systems.
 MIX = [
-    "etcd/branches",
-    "kubernetes/failover",
-    "kubernetes/helm",
-    "leases/leases",
-    "sentinel/sentinel",
-    "slurm/slurm",
-    "supervisor/supervisor",
+    "benches/guests/busy-database",
+    "examples/etcd/branches",
+    "examples/kubernetes/failover",
+    "examples/kubernetes/helm",
+    "examples/leases/leases",
+    "examples/sentinel/sentinel",
+    "examples/slurm/slurm",
+    "examples/supervisor/supervisor",
 ]
 PROFILE = REPOSITORY / "crates/guest/kernel-image/kernel.profdata"
 KERNEL = REPOSITORY / "target/kernel/x86_64-unknown-linux-gnu/guest/lockstep-guest"
@@ -74,7 +75,7 @@ def open_memory_files(pid: int, files: dict[int, int]) -> None:
 
 def count(scratch: Scratch, episode: str, counters: int) -> list[int]:
     files: dict[int, int] = {}
-    command = [scratch.binary, "run", f"{REPOSITORY}/examples/{episode}.toml", "--out", episode]
+    command = [scratch.binary, "run", f"{REPOSITORY}/{episode}.toml", "--out", episode]
     with subprocess.Popen(command, cwd=scratch.folder, env=scratch.env) as run:
         while run.poll() is None:
             open_memory_files(run.pid, files)
