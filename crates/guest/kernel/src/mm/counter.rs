@@ -17,9 +17,9 @@ use lockstep_elf::{
 use lockstep_platform::{Fault, counter, map};
 use rangemap::RangeSet;
 
-/// Without this bit of its last byte, a reader is `wrmsr` or `swapgs`. Those fault just as it does under the trap, where an
+/// With only these bits of its last byte, a reader is `wrmsr` or `lmsw`. Those fault just as it does under the trap, where an
 /// invalid opcode takes three times as long in a VM.
-const MARK: u8 = 1;
+const MARK: u8 = 0xf0;
 /// One in so many of a member's calls is counted for its process. It is prime, so that processes which call in turn each have some.
 const CALLS_PER_COUNT: u32 = 61;
 /// New code is left alone for so many counts, since the trap has by then cost about as much as marks do.
@@ -100,7 +100,7 @@ impl Region {
 }
 
 fn unmarked_byte(site: usize) -> Option<u8> {
-    Addr::new(site).read().ok().filter(|byte| byte & MARK != 0)
+    Addr::new(site).read().ok().filter(|byte| byte & !MARK != 0)
 }
 
 impl AddressSpace {
@@ -113,10 +113,10 @@ impl AddressSpace {
         for region in self.code().iter().filter(|region| !region.is_small()) {
             for site in region.findings().iter().flat_map(|findings| region.readers(findings)) {
                 if let Some(byte) = unmarked_byte(site)
-                    && self.hide_mark(region, site, byte & !MARK, byte)
+                    && self.hide_mark(region, site, byte & MARK, byte)
                 {
                     self.counter.has_marks.set(true);
-                    patch::overwrite_code(site, &[byte & !MARK], region.protection).expect("it has just been read");
+                    patch::overwrite_code(site, &[byte & MARK], region.protection).expect("it has just been read");
                 }
             }
         }
@@ -197,10 +197,10 @@ pub fn count_reading() {
 /// If a fault stands for `rdtsc` or `rdtscp`, the length of that instruction.
 pub fn trapped_reader_bytes(fault: &Fault, rip: u64) -> Option<usize> {
     ((fault.signal, fault.code) == (SIGSEGV, SI_KERNEL as i32)).then_some(())?;
-    let mark = if AddressSpace::current().counter.has_marks.get() { MARK } else { 0 };
+    let has_marks = AddressSpace::current().counter.has_marks.get();
     [&RDTSC[..], &RDTSCP].into_iter().find_map(|reader| {
-        let mut code = Addr::new(rip as usize).read_vec(reader.len()).ok()?;
-        *code.last_mut()? |= mark;
-        (code == reader).then_some(reader.len())
+        let (code, mut marked) = (Addr::new(rip as usize).read_vec(reader.len()).ok()?, reader.to_vec());
+        *marked.last_mut()? &= MARK;
+        (code == reader || has_marks && code == marked).then_some(reader.len())
     })
 }
