@@ -67,8 +67,6 @@ pub(crate) struct Private {
     pub has_counter: Cell<bool>,
     /// This process's place in the baton table.
     pub slot: Cell<usize>,
-    /// The one that it last gave the baton to, if that gave it straight back.
-    pub partner: Cell<usize>,
     pub readings: Cell<crate::meter::Readings>,
     /// Where the host had no page for a copy, or zero.
     pub missing_page: Cell<usize>,

@@ -35,8 +35,8 @@ static SLOTS: [AtomicU32; MAX_PROCESSES] = {
 static RESUME_AT: AtomicUsize = AtomicUsize::new(0);
 /// A process that is not asleep, and will look at its slot before it is.
 static IN_LINE: AtomicUsize = AtomicUsize::new(NOBODY);
-/// The process that gave the baton up last, in this turn.
-static GIVER: Global<Cell<usize>> = Global::new(Cell::new(NOBODY));
+/// The latest two processes to give the baton up, the latest first.
+static GIVERS: Global<Cell<[usize; 2]>> = Global::new(Cell::new([NOBODY; 2]));
 static COUNT: Global<Cell<u32>> = Global::new(Cell::new(1));
 /// An emptied process, for the next blank space. It saves a host fork and an exit, and has the kernel's pages mapped already.
 static SPARE: Global<Cell<Option<usize>>> = Global::new(Cell::new(None));
@@ -142,21 +142,17 @@ fn move_to(slot: usize) {
 
     cpu::unload();
     let (mine, began_ns) = (private().slot.get(), meter::lap());
-    let is_answer = GIVER.replace(mine) == slot && slot != MONITOR;
-    // One that gave the baton straight back the last time will probably do so again.
-    let is_talk = private().partner.replace(MONITOR) == slot && slot != MONITOR;
+    // Two that have been answering each other will probably go on.
+    let is_talk = GIVERS.replace([mine, GIVERS.get()[0]]) == [slot, mine] && slot != MONITOR && mine != MONITOR;
     let may_yield = is_talk && cluster_page().may_yield(began_ns, meter::take_lost_ns());
     on_home_stack(if may_yield { hand_over_in_line } else { hand_over }, slot);
-    if is_answer {
-        private().partner.set(mine);
-    }
     meter::restart_after(is_talk.then_some(began_ns), false);
 }
 
 /// The member's turn is over, and with it any talk between its processes.
 #[inline]
 pub(crate) fn forget_givers() {
-    GIVER.set(NOBODY);
+    GIVERS.set([NOBODY; 2]);
 }
 
 extern "C" fn fork_into(slot: usize) {
