@@ -6,7 +6,7 @@ SECTIONS {
     /DISCARD/ : { *libprofiler_builtins*:*(*) }
     . = 0x7ef000000000;
     /* Busy code comes first and unlikely code last, so that a turn touches few pages. */
-    .text : { *(.text.vdso) *(.text.hot .text.hot.*) *(.text .text.[!u]*) *(.text.*) . = ALIGN(0x200000); }
+    .text : { *(.text.vdso) *(.text.hot .text.hot.*) *(.text .text.[!u]*) *(.text.*) }
     __text_end = .;
     . = ALIGN(4096);
     .rodata : { *(.rodata .rodata.*) *(.data.rel.ro .data.rel.ro.*) *(.got .got.*) }

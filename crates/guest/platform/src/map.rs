@@ -98,11 +98,3 @@ pub fn usage() -> Usage {
     let [_, _, _, _, peak_kib, _, _, _, minor_faults, major_faults, ..] = usage;
     Usage { peak_bytes: peak_kib << 10, faults: minor_faults + major_faults }
 }
-
-/// Asks for huge pages for the kernel's code and for the start of its heap, in the current space.
-pub fn use_huge_pages() {
-    for (start, bytes) in [(crate::layout::IMAGE, 4 << 20), (crate::layout::HEAP, 4 << 20)] {
-        // SAFETY: the contents stay as they are.
-        let _ = unsafe { host::call(__NR_madvise, [start, bytes, linux_raw_sys::general::MADV_COLLAPSE as usize]) };
-    }
-}

@@ -76,9 +76,6 @@ fn take_turn(status: &mut Yield, reported_host_ns: &mut u64) {
         *reported_host_ns = host_ns;
         power::report_wakeups();
     }
-    if status.turns == 1000 {
-        lockstep_platform::map::use_huge_pages();
-    }
     let has_more = !outbox::post();
     if has_more {
         window.close();
