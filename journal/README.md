@@ -141,4 +141,6 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [What the fixes after 4f9a60a0 cost](cost-of-the-losses-mended.md)
 - [The scheduler's policy is a crate with no I/O](policy-crate.md)
 - [A second opinion on the changed tests of faults, assertions and streams](second-opinion-on-faults-and-streams.md)
+- [The kernel reads the host's counter where no program can](counter-for-the-kernel.md)
+- [What a turn, a call and a packet cost](cost-of-a-turn.md)
 - [The seeds of property tests](seeds-of-property-tests.md)

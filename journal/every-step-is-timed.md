@@ -37,7 +37,7 @@ And these were only argued. The host's own time page changes once a tick, which 
 and on a full farm it would. Performance counters may be missing, and `rdpru` traps whenever `rdtsc` does.
 
 **The way back** is the last row of the first table: lift the trap in a process that provably cannot reach an `rdtsc`, as [b197530 once did](reading-the-clock.md), and keep the host call for all others.
-That has to be proved for stripped programs and for generated code, or a wrong clock is the price.
+That has to be proved for stripped programs and for generated code, or a wrong clock is the price. [It was built](counter-for-the-kernel.md).
 
 ## Leaving the checks off the clock
 

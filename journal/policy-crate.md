@@ -14,6 +14,14 @@ convert by hand.
 **Checks.** Against f95b8635, etcd ran at 1.00 (0.99 to 1.00) and Sentinel at 0.98 (0.97 to 1.01), in three races each. With free computing, Sentinel and leases gave the same digests.
 One thing changed on purpose: waking up is excused only to the thread that woke, where it went to whichever took the next step.
 
+## The run queue followed
+
+`shares.rs` and the queue now know a thread and a group only by two traits, and are given the time. The count of idle spells was a static that every standing read. It is now stamped only as a thread joins or leaves.
+Their tests give CPUs to made-up threads: shares by niceness and by weight, and nobody starved or waiting beside a free CPU.
+
+That made room for a short way. A thread that wakes on an idle member is given a CPU with no reckoning, which is made up for if a rival comes. A test runs drawn wakes both ways, and finds the same turns.
+[It gains](cost-of-a-turn.md) 2 to 5% on etcd. Doing the same while nobody waits, on several CPUs, was not built: all of `shares.rs` is 1.5% of kubeadm.
+
 ## Two tests that passed on the best of eight runs
 
 Both now ask for one. These runs were on two cores beside two busy loops, at a load of about 60.

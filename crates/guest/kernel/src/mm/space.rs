@@ -452,10 +452,6 @@ impl AddressSpace {
     /// Gives a region's private pages back to the host.
     pub(super) fn discard(&self, region: &Region) -> Result<()> {
         self.census.note_discarded(&(region.start..region.end));
-        if region.protection & PROT_EXEC != 0 {
-            // Its marks go.
-            lockstep_platform::counter::trap();
-        }
         Ok(map::advise(region.start, region.bytes(), MADV_DONTNEED)?)
     }
 
