@@ -46,11 +46,7 @@ impl Telltales {
     pub fn new() -> io::Result<Self> {
         let (known, (wanted, files)) = (Arc::<Known>::default(), mpsc::sync_channel::<Wanted>(MOST_WAITING));
         let filled = known.clone();
-        let fill = move || {
-            // Only later clusters gain from it, so it must not slow those that run. On Linux this is for one thread.
-            let _ = rustix::process::setpriority_process(None, 19);
-            files.iter().for_each(|file| _ = search(&filled, &file));
-        };
+        let fill = move || files.iter().for_each(|file| _ = search(&filled, &file));
         std::thread::Builder::new().name("telltales".to_owned()).spawn(fill)?;
         Ok(Self { known, wanted })
     }
