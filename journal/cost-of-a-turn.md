@@ -53,12 +53,22 @@ A new dependency of a small crate changed every symbol of the kernel, and no fun
 | design | commit | result |
 |---|---|---|
 | A turn is left to the process whose timer is next, so that the last one need not wake only to wake it. | 2315bb50 | A kubeadm episode had 1.72 million switches for 2.03 million, and ran at 1.00 in two races. Helm ran at 1.00, and the busy database at 0.96 in one, probably since a packet often comes first. |
-| Huge pages for the kernel's code and the first 4 MB of its heap | HUGE | etcd 1.02 and Sentinel 0.96, for 4 MB a member. Asking again every 250 ms lost 8% on etcd. |
-| A process yields, and does not sleep, if the other gave the baton straight back last time. | TALK | A tenth fewer futex calls in the busy database, which ran at 1.00. pgbench and Helm ran at 0.98. |
+| Huge pages for the kernel's code and the first 4 MB of its heap | b4fd26e5 | etcd 1.02 and Sentinel 0.96, for 4 MB a member. Asking again every 250 ms lost 8% on etcd. |
+| A process yields, and does not sleep, if the other gave the baton straight back last time. | 60081458 | A tenth fewer futex calls in the busy database, which ran at 1.00. pgbench and Helm ran at 0.98. |
 | The agent's own search for telltales runs at the lowest priority. | 9ee7b55d | It took the same 1% of Sentinel. |
 
 ## Where that leaves it
 
-RESULTS
+These are release builds against 4f9a60a0, so they include the counted places that came at the same time. The last two systems were not tuned on.
+
+| | races | gain |
+|---|---|---|
+| etcd | 2 | 1.15 (1.12 to 1.19) |
+| Sentinel | 8 | 1.08 (1.05 to 1.13) |
+| busy database | 1 | 1.43 |
+| pgbench | 3 | 1.20 (1.11 to 1.20) |
+| an episode of the kubeadm suite, importing its images on both sides | 2 | 1.12 (1.11 to 1.12) |
+| ZooKeeper | 1 | 1.00 |
+| RabbitMQ | 1 | 0.95 |
 
 What is left is flat: no function of the guest kernel has 2%. About a tenth of Sentinel is starting and ending a farm. A program that generates its code still makes a host call at each step.
