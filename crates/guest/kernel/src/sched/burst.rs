@@ -151,7 +151,6 @@ pub(super) fn end(thread: &Thread, trap: Trap, is_early: bool) -> End {
     }
     let charge_ns = charge::end_burst(task, is_call.then(|| thread.context.borrow_mut().registers().rax));
     task.habits.exposure.note_used(charge::unthrottled(charge_ns));
-    probe(charge_ns, "short");
     if is_early {
         task.charge_ns.update(|total| total + charge_ns);
     } else if charge_ns == 0 || charge::pay_in_place(task, charge_ns) {
@@ -163,7 +162,6 @@ pub(super) fn end(thread: &Thread, trap: Trap, is_early: bool) -> End {
 /// `trap` ended the burst, unless it was preempted. The thread has yet to pay `owed_ns` of it.
 fn end_long(thread: &Thread, trap: Option<Trap>, owed_ns: u64) -> End {
     thread.task.charge_ns.update(|total| total + owed_ns);
-    probe(owed_ns, "settled");
     let is_early = trap.is_none() || owed_ns > 0 || thread.task.is_interrupted();
     let ended = end(thread, trap.unwrap_or(Trap::Tick), is_early);
     if trap.is_some() { ended } else { End::Preempted }
@@ -279,17 +277,7 @@ fn run_in_strides(program: Program) -> End {
 }
 
 /// Pays for part of a leg.
-fn probe(ns: u64, kind: &str) {
-    if ns > 250_000 {
-        let add = |name: &str, ns: u64| {
-            super::account::named("probe", &format!("probe {kind} {name}")).wakeups.update(|it| it + ns / 1000)
-        };
-        add("over", ns - 250_000);
-        add("free", ns.min(if cpu::has_one_running() { cpu::rival_due_ns() } else { 0 }).saturating_sub(250_000));
-    }
-}
 fn progress(thread: &Thread, charge_ns: u64) {
-    probe(charge_ns, "progress");
     thread.task.charge_ns.update(|total| total + charge_ns);
     measured::set_steps(measured::step() + 1, 0);
     cgroup::enforce_in_burst(thread);
