@@ -17,17 +17,6 @@ const WORTHWHILE_NS: i64 = 3_000_000;
 /// After lanes that saved nothing, or when no core was free, the next try waits for twice as long as the last did.
 const WAITS_NS: (u64, u64) = (20_000_000, 2_560_000_000);
 
-fn knob(nth: usize) -> u64 {
-    static ALL: std::sync::LazyLock<Vec<u64>> = std::sync::LazyLock::new(|| {
-        std::env::var("LANES")
-            .unwrap_or("150,4,60,3,100,9,2560".into())
-            .split(',')
-            .map(|it| it.parse().unwrap())
-            .collect()
-    });
-    ALL[nth]
-}
-
 /// What one member did in a window.
 #[derive(Clone, Copy)]
 pub struct Work {
@@ -90,11 +79,10 @@ impl Lanes {
         if self.are_several() {
             // A gain of less than an eighth is not worth the cores.
             let used_ns: u64 = works.iter().map(|work| work.used_ns).sum();
-            self.saved_ns = (knob(4) as i64 * 1_000_000)
-                .min(self.saved_ns + used_ns.cast_signed() - (took_ns * knob(5) / 8).cast_signed());
+            self.saved_ns = MOST_SAVED_NS.min(self.saved_ns + used_ns.cast_signed() - (took_ns * 9 / 8).cast_signed());
             if self.saved_ns >= WORTHWHILE_NS {
                 self.last_wait_ns = 0;
-            } else if self.saved_ns < -(knob(3) as i64) * 1_000_000 {
+            } else if self.saved_ns < -TRIAL_NS {
                 self.put_off();
                 return Advice::Gather;
             }
@@ -104,9 +92,8 @@ impl Lanes {
         }
         let Period { busy_ns, turns, used_ns, .. } = mem::take(&mut self.period);
         let passed_ns = lived_ns - self.lived_ns.replace(lived_ns).unwrap_or(0);
-        let are_together =
-            busy_ns * 100 > passed_ns * knob(0) && used_ns.iter().sum::<u64>() / turns.max(1) >= knob(2) * 1000;
-        let heavy_ns = used_ns.iter().fold(0, |most_ns, own_ns| most_ns.max(own_ns / knob(1)));
+        let are_together = busy_ns / 3 > passed_ns / 2 && used_ns.iter().sum::<u64>() / turns.max(1) >= LEAST_TURN_NS;
+        let heavy_ns = used_ns.iter().fold(0, |most_ns, own_ns| most_ns.max(own_ns / 4));
         let heavy: Vec<_> = (0..used_ns.len()).filter(|slot| used_ns[*slot] > heavy_ns).collect();
         if are_together && self.wait_ns == 0 && heavy.len() > self.lanes_used_by(&heavy) {
             Advice::Spread(heavy)
@@ -150,7 +137,7 @@ impl Lanes {
     }
 
     pub fn put_off(&mut self) {
-        self.last_wait_ns = (2 * self.last_wait_ns).clamp(WAITS_NS.0, knob(6) * 1_000_000);
+        self.last_wait_ns = (2 * self.last_wait_ns).clamp(WAITS_NS.0, WAITS_NS.1);
         self.wait_ns = self.last_wait_ns;
     }
 }
