@@ -32,6 +32,7 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [Several cores for one cluster](lanes.md)
 - [A profile-guided kernel, huge pages and one host process](cheaper-turns.md)
 - [Long bursts side by side](strides.md)
+- [One boot on eight cores](promises-in-bursts.md)
 - [Waiting in line, and a second look at a turn's cost](waiting-in-line.md)
 - [What Lockstep costs large programs](large-programs.md)
 
@@ -48,6 +49,7 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [Sharing the disk with forks and programs](disk-layers.md)
 - [One sweep on the whole farm](sharing-trunks.md)
 - [Booting once](kept-trunks.md)
+- [Sharing a boot without asking](shared-boots.md)
 - [Keeping a search's prefixes](trunks-along-recordings.md)
 
 ## The guest's kernel
@@ -76,6 +78,7 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [Networks inside a member](pod-networks.md): *partly replaced by [netfilter.md](netfilter.md)*
 - [Netfilter](netfilter.md)
 - [The kubeadm example](kubeadm.md)
+- [The stock cluster's images come unpacked](unpacked-images.md)
 - [Following log files, and signalling processes](following-and-signalling.md)
 
 ## Verdicts, replays and searches
@@ -111,7 +114,8 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [The object store as the only truth](one-truth.md): *decided, and not yet built*
 - [A plan that is kept up to date step by step](placing-step-by-step.md)
 - [A farm of small hosts](small-hosts.md)
-- [Where fifty kubeadm files spend their time](last-wave.md)
+- [Where fifty kubeadm files spend their time](last-wave.md): *partly replaced by [longest-first.md](longest-first.md)*
+- [Keeping the cores busy to a suite's end](longest-first.md)
 
 ## Interfaces
 

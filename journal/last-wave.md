@@ -1,5 +1,7 @@
 # Where fifty kubeadm files spend their time
 
+**Partly replaced:** the longest now [start first, and are not paused](longest-first.md).
+
 **Problem.** Fifty files with one prefix took about 420 s on 8 cores. A boot of 100 s and fifty branches of 20 s should take about 230.
 
 **The guesses were wrong.** We suspected admission, page copies after a fork, write tracking, storing results and tearing down. `/proc/stat` showed all eight cores
