@@ -11,6 +11,7 @@ mod log;
 pub mod moving;
 pub mod object;
 pub mod pipe;
+mod position;
 mod report;
 pub mod results;
 pub mod saved;
@@ -37,6 +38,7 @@ pub use host::{DrainRequest, Host, HostState};
 pub use lockstep_record::{Cause, Declined, Outcome, RealTime, Record};
 pub use log::{LogLine, LogQuery};
 pub use object::Object;
+pub use position::{FarmId, Position};
 pub use report::{AppliedFault, DrawnFaults, Notice, Pauses, Report, Sweeps};
 pub use search::{
     Conclusion, CoreSeconds, Coverage, FailureKind, Finding, Goal, NoVerdict, NoVerdictKind, Outcomes, Rate, Retried,

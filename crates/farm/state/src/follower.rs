@@ -1,0 +1,177 @@
+//! Reading the log, and claiming it.
+
+use crate::{
+    Appender, Bucket, Candidate, LEASE, State, Write, Writer,
+    format::{Listing, entry_name, put_snapshot, read, snapshot_name},
+    lease::Renewal,
+    state::Entry,
+    writer,
+};
+use futures_util::{StreamExt, stream};
+use lockstep_api::{Error, ErrorKind, FarmId, Result};
+use std::{sync::Arc, time::Duration};
+use tokio::time::Instant;
+
+/// How often a follower should look.
+pub const LOOK_GAP: Duration = Duration::from_millis(200);
+const ENTRIES_AT_ONCE: usize = 16;
+/// More entries than a leader makes while another epoch's first snapshot is written.
+const EPOCH_GAP: u64 = 1_000_000;
+
+pub struct Follower {
+    bucket: Arc<dyn Bucket>,
+    state: Option<State>,
+    /// The last entry that it has seen, with its nonce, and since when.
+    silence: Option<((u64, u64), Instant)>,
+    /// The last entry of a log that has no snapshot.
+    stray: Option<u64>,
+}
+
+fn lacks(state: &State, entry: u64) -> Error {
+    ErrorKind::Damaged.because(format!("the state of farm {} has gone back: it lacks entry {entry}", state.farm))
+}
+
+/// Applies the entries up to this one, or as many as it can.
+async fn replay(bucket: &dyn Bucket, state: &mut State, last: u64) -> Result<()> {
+    let entries = stream::iter(state.entry + 1..=last).map(|number| read::<Entry>(bucket, entry_name(number)));
+    let mut entries = entries.buffered(ENTRIES_AT_ONCE);
+    while let Some(entry) = entries.next().await {
+        state.apply(entry?.filter(|entry| state.is_followed_by(entry)).ok_or_else(|| lacks(state, state.entry + 1))?);
+    }
+    Ok(())
+}
+
+impl Follower {
+    pub fn new(bucket: Arc<dyn Bucket>) -> Self {
+        Self { bucket, state: None, silence: None, stray: None }
+    }
+
+    /// The state with all that was confirmed before the call, unless there is no log.
+    pub async fn look(&mut self) -> Result<Option<&State>> {
+        // After an outage the leader gets its whole lease again, since it could not renew either.
+        let silence = self.silence.take();
+        if !self.catch_up().await? {
+            self.state = None;
+            self.state = self.load().await?;
+        }
+        let last = self.state.as_ref().map(|state| (state.entry, state.nonce()));
+        self.silence = silence.filter(|(known, _)| Some(*known) == last).or(last.map(|last| (last, Instant::now())));
+        Ok(self.state.as_ref())
+    }
+
+    /// Gives `false` if what it has read before is of no use.
+    async fn catch_up(&mut self) -> Result<bool> {
+        let (bucket, Some(state)) = (&*self.bucket, &mut self.state) else { return Ok(false) };
+        let mut listing = Listing::from(bucket, state.entry).await?;
+        if listing.last() > state.entry && (state.entry == state.epoch || listing.entries.contains(&state.entry)) {
+            match replay(bucket, state, listing.last()).await {
+                Err(error) if error.kind == ErrorKind::Damaged => return Ok(false),
+                replayed => replayed?,
+            }
+            listing = Listing::from(bucket, state.entry).await?;
+        }
+        Ok(listing.confirms(state))
+    }
+
+    async fn load(&mut self) -> Result<Option<State>> {
+        let bucket = &*self.bucket;
+        let mut listing = Listing::from(bucket, 0).await?;
+        while let Some(&snapshot) = listing.snapshots.last() {
+            let load = async {
+                let gone = || ErrorKind::Unavailable.because("the log's snapshot has gone");
+                let mut state: State = read(bucket, snapshot_name(snapshot)).await?.ok_or_else(gone)?;
+                // A leader may have written it into a store that had just been emptied.
+                if !listing.confirms(&state) && !Listing::from(bucket, state.entry).await?.confirms(&state) {
+                    return Err(lacks(&state, state.entry));
+                }
+                replay(bucket, &mut state, listing.last()).await.map(|()| Some(state))
+            };
+            let loaded = load.await;
+            listing = Listing::from(bucket, snapshot.0).await?;
+            if listing.snapshots.last() == Some(&snapshot) {
+                return loaded;
+            }
+        }
+        self.stray = listing.entries.last().copied();
+        Ok(None)
+    }
+
+    /// Where it has found no log, the farm that has left entries there.
+    pub async fn former_farm(&self) -> Result<Option<FarmId>> {
+        let Some(number) = self.stray else { return Ok(None) };
+        Ok(read::<Entry>(&*self.bucket, entry_name(number)).await?.map(|entry| entry.farm))
+    }
+
+    /// Begins a log where it has found none. Another may be first, so only the next look says which farm it is.
+    pub async fn begin(&self, state: State) -> Result<()> {
+        put_snapshot(&*self.bucket, state.in_epoch(self.stray.map_or(0, |last| last + EPOCH_GAP))).await.map(drop)
+    }
+
+    /// The leader, unless that has been silent for a lease or is known to have stopped.
+    pub fn rival_of(&self, candidate: &Candidate) -> Option<&Candidate> {
+        let (leader, (_, since)) = (self.state.as_ref()?.leader.as_ref()?, self.silence?);
+        (leader.lock != candidate.lock && since.elapsed() < LEASE).then_some(leader)
+    }
+
+    /// Begins a term with these writes, unless the log has moved on since the last look. That is safe at any time.
+    pub async fn claim(&mut self, candidate: Candidate, writes: Vec<Write>) -> Result<Option<(Appender, Writer)>> {
+        let (Some((_, since)), Some(state)) = (self.silence, self.state.take()) else { return Ok(None) };
+        let wait = match &state.leader {
+            None => Duration::ZERO,
+            Some(last) if last.lock == candidate.lock && state.earlier_leases_are_over => Duration::ZERO,
+            Some(last) if last.renews => LEASE.saturating_sub(since.elapsed()),
+            Some(_) => LEASE,
+        };
+        let (renews, began) = (candidate.renews, Renewal::now());
+        let claim = Entry {
+            farm: state.farm,
+            nonce: rand::random(),
+            after: state.nonce(),
+            leader: Some(candidate),
+            earlier_leases_are_over: wait.is_zero(),
+            writes,
+        };
+        let log = writer::Log::new(self.bucket.clone(), state, renews);
+        match log.append(claim, None).await {
+            Ok(()) => Ok(Some(log.into_term(began, wait))),
+            Err(error) => {
+                self.state = Some(log.into_state());
+                if error.kind == ErrorKind::Conflict { Ok(None) } else { Err(error) }
+            }
+        }
+    }
+}
+
+/// Whether nothing has been added to the log since it was in this state.
+pub async fn is_latest(bucket: &dyn Bucket, state: &State) -> Result<bool> {
+    let listing = Listing::from(bucket, state.entry).await?;
+    Ok(listing.confirms(state) && listing.last() <= state.entry)
+}
+
+/// The latest state that a damaged log still gives.
+pub async fn salvage(bucket: &dyn Bucket) -> Result<Option<State>> {
+    let listing = Listing::from(bucket, 0).await?;
+    for snapshot in listing.snapshots.iter().rev() {
+        match read(bucket, snapshot_name(*snapshot)).await {
+            Err(error) if error.kind != ErrorKind::Damaged => return Err(error),
+            Err(_) | Ok(None) => {}
+            Ok(Some(mut state)) => match replay(bucket, &mut state, listing.last()).await {
+                Err(error) if error.kind != ErrorKind::Damaged => return Err(error),
+                _ => return Ok(Some(state)),
+            },
+        }
+    }
+    Ok(None)
+}
+
+/// Replaces whatever log there is, whose leader confirms nothing more. It may answer from its memory for a lease.
+///
+/// The store may have lost later epochs and terms than it shows, so the date numbers this one: no log gains an entry
+/// each microsecond.
+pub async fn begin_epoch(bucket: &dyn Bucket, mut state: State, date: Duration) -> Result<()> {
+    let listing = Listing::from(bucket, 0).await?;
+    let last = listing.snapshots.last().map_or(0, |(entry, _)| *entry).max(listing.last()).max(state.entry);
+    state.began_s = date.as_secs();
+    let written = put_snapshot(bucket, state.in_epoch((last + EPOCH_GAP).max(date.as_micros() as u64))).await?;
+    written.map(drop).ok_or_else(|| ErrorKind::Unavailable.because("the epoch has been begun already; try again"))
+}

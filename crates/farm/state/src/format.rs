@@ -1,0 +1,124 @@
+//! The log's objects: `entry-<number>` and `snapshot-<number>-<nonce>`.
+//!
+//! Each is a line with its format and a digest of its name and contents, and then JSON.
+
+use crate::{Bucket, State};
+use bytes::Bytes;
+use lockstep_api::{ErrorKind, Result};
+use serde::{Serialize, de::DeserializeOwned};
+use std::collections::BTreeSet;
+
+/// The version of the log and of every record in it. Formats 1 to 4 were kept in etcd or in a file.
+pub const FORMAT: u32 = 5;
+/// More than this is read or written on another thread, so that the lease is renewed meanwhile.
+const MOST_INLINE_BYTES: usize = 1 << 20;
+const MOST_INLINE_RECORDS: usize = 1000;
+
+pub fn entry_name(number: u64) -> String {
+    format!("entry-{number:020}")
+}
+
+pub fn snapshot_name((number, nonce): (u64, u64)) -> String {
+    format!("snapshot-{number:020}-{nonce}")
+}
+
+pub fn is_snapshot(name: &str) -> bool {
+    name.starts_with("snapshot-")
+}
+
+/// Also that of what a write left behind when it was cut short.
+pub fn number_in(name: &str) -> Option<u64> {
+    name.split_once('-')?.1.get(..20)?.parse().ok()
+}
+
+fn first_line(format: u32, name: &str, json: &[u8]) -> String {
+    let digest = blake3::Hasher::new().update(format!("{format} {name}\n").as_bytes()).update(json).finalize();
+    format!("{format} {digest}\n")
+}
+
+pub fn seal(name: &str, value: &impl Serialize) -> Bytes {
+    let mut bytes = serde_json::to_vec(value).expect("it is plain data");
+    bytes.splice(..0, first_line(FORMAT, name, &bytes).into_bytes());
+    bytes.into()
+}
+
+pub fn unseal<T: DeserializeOwned>(name: &str, bytes: &[u8]) -> Result<T> {
+    let (line, json) = bytes.split_at(bytes.iter().position(|byte| *byte == b'\n').map_or(0, |end| end + 1));
+    let format = str::from_utf8(line).ok().and_then(|line| line.split_once(' ')?.0.parse().ok());
+    match format.filter(|format| first_line(*format, name, json).as_bytes() == line) {
+        None => Err(ErrorKind::Damaged.because(format!("{name} has been altered"))),
+        Some(..=FORMAT) => Ok(serde_json::from_slice(json)?),
+        Some(later) => {
+            Err(ErrorKind::BadInput.because(format!("the store has format {later}; this build knows up to {FORMAT}")))
+        }
+    }
+}
+
+async fn compute<T: Send + 'static>(is_long: bool, work: impl FnOnce() -> T + Send + 'static) -> Result<T> {
+    Ok(if is_long { tokio::task::spawn_blocking(work).await? } else { work() })
+}
+
+pub async fn read<T: DeserializeOwned + Send + 'static>(bucket: &dyn Bucket, name: String) -> Result<Option<T>> {
+    let Some(bytes) = bucket.get(&name).await? else { return Ok(None) };
+    compute(bytes.len() > MOST_INLINE_BYTES, move || unseal(&name, &bytes).map(Some)).await?
+}
+
+/// Gives its size, unless its name is taken.
+pub async fn put_snapshot(bucket: &dyn Bucket, state: State) -> Result<Option<usize>> {
+    let name = snapshot_name((state.entry, state.nonce()));
+    let (bytes, name) = compute(state.records.len() > MOST_INLINE_RECORDS, move || (seal(&name, &state), name)).await?;
+    Ok(bucket.create(&name, bytes.clone()).await?.then_some(bytes.len()))
+}
+
+#[derive(Default)]
+pub struct Listing {
+    pub entries: BTreeSet<u64>,
+    /// The number and the nonce of each one's last entry.
+    pub snapshots: BTreeSet<(u64, u64)>,
+}
+
+impl Listing {
+    /// The entries from this one on, and every snapshot, since those sort after them.
+    pub async fn from(bucket: &dyn Bucket, entry: u64) -> Result<Self> {
+        let mut listing = Self::default();
+        for name in bucket.list(&entry.checked_sub(1).map(entry_name).unwrap_or_default()).await? {
+            let (Some(number), Some(Ok(nonce))) = (number_in(&name), name.rsplit('-').next().map(str::parse)) else {
+                continue;
+            };
+            if name == entry_name(number) {
+                listing.entries.insert(number);
+            } else if name == snapshot_name((number, nonce)) {
+                listing.snapshots.insert((number, nonce));
+            }
+        }
+        Ok(listing)
+    }
+
+    pub fn last(&self) -> u64 {
+        self.entries.last().copied().unwrap_or(0)
+    }
+
+    /// Whether a state that was reached before this listing is one that the log has been in.
+    pub fn confirms(&self, state: &State) -> bool {
+        self.snapshots.last().is_some_and(|(entry, nonce)| state.has(*entry, *nonce))
+            && (state.entry == state.epoch || self.entries.contains(&state.entry))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_object_that_is_changed_cut_renamed_or_too_new_is_refused() {
+        let whole = seal("a", &"text");
+        let read = |name, bytes: &[u8]| unseal::<String>(name, bytes).map_err(|error| error.kind);
+        assert_eq!((read("a", &whole), read("b", &whole)), (Ok("text".to_owned()), Err(ErrorKind::Damaged)));
+        for place in 0..whole.len() {
+            let mut changed = whole.to_vec();
+            changed[place] ^= 2;
+            assert_eq!([read("a", &changed), read("a", &whole[..place])], [const { Err(ErrorKind::Damaged) }; 2]);
+        }
+        assert_eq!(read("a", (first_line(FORMAT + 1, "a", b"0") + "0").as_bytes()), Err(ErrorKind::BadInput));
+    }
+}

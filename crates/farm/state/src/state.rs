@@ -1,0 +1,105 @@
+//! What the log adds up to. It does no I/O.
+
+use crate::{Records, Write};
+use lockstep_api::{FarmId, Position};
+use serde::{Deserialize, Serialize};
+
+/// A position from before so many terms is taken on trust.
+const TERMS_KEPT: usize = 1000;
+
+/// A controller that would lead.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Candidate {
+    pub url: String,
+    /// Names something that only one process holds at a time, so that its next holder need not wait out the lease.
+    pub lock: u64,
+    /// Whether it writes entries while it is idle. One that expects no rival only looks for claims.
+    pub renews: bool,
+}
+
+/// A claim if it names a leader, and a renewal if it has no writes either.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Entry {
+    pub farm: FarmId,
+    /// Random for each term.
+    pub nonce: u64,
+    /// That of the entry before.
+    pub after: u64,
+    pub leader: Option<Candidate>,
+    pub earlier_leases_are_over: bool,
+    pub writes: Vec<Write>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct State {
+    pub farm: FarmId,
+    /// The number of the snapshot that this history began with, when the farm was made, imported or restored.
+    pub(crate) epoch: u64,
+    /// The date of that.
+    pub began_s: u64,
+    /// The last entry, and the last that had writes.
+    pub(crate) entry: u64,
+    changed: u64,
+    /// The claim and the nonce of the epoch's latest terms.
+    terms: Vec<(u64, u64)>,
+    /// The number of the last term. None is used twice, since objects are named by them.
+    pub term: u64,
+    pub leader: Option<Candidate>,
+    pub(crate) earlier_leases_are_over: bool,
+    pub records: Records,
+}
+
+impl State {
+    pub fn new(farm: FarmId, term: u64, records: Records, began_s: u64) -> Self {
+        let (epoch, entry, changed, terms, leader) = Default::default();
+        Self { farm, epoch, began_s, entry, changed, terms, term, leader, earlier_leases_are_over: true, records }
+    }
+
+    pub(crate) fn in_epoch(self, epoch: u64) -> Self {
+        let anew = Self::new(self.farm, self.term.max(epoch), self.records, self.began_s);
+        Self { epoch, entry: epoch, changed: epoch, ..anew }
+    }
+
+    /// That of the last term.
+    pub fn nonce(&self) -> u64 {
+        self.nonce_at(self.entry)
+    }
+
+    fn nonce_at(&self, entry: u64) -> u64 {
+        self.terms.iter().rfind(|(claim, _)| *claim <= entry).map_or(0, |(_, nonce)| *nonce)
+    }
+
+    pub(crate) fn has(&self, entry: u64, nonce: u64) -> bool {
+        let is_forgotten = self.terms.len() == TERMS_KEPT && entry < self.terms[0].0;
+        (self.epoch..=self.entry).contains(&entry) && (is_forgotten || self.nonce_at(entry) == nonce)
+    }
+
+    /// Where it last changed.
+    pub fn position(&self) -> Position {
+        Position { farm: self.farm, epoch: self.epoch, entry: self.changed, nonce: self.nonce_at(self.changed) }
+    }
+
+    /// Whether it has all that the farm had there, or has been restored since.
+    pub fn follows(&self, seen: Position) -> bool {
+        seen.farm == self.farm
+            && (seen.epoch < self.epoch || seen.epoch == self.epoch && self.has(seen.entry, seen.nonce))
+    }
+
+    pub(crate) fn is_followed_by(&self, entry: &Entry) -> bool {
+        (entry.farm, entry.after) == (self.farm, self.nonce())
+    }
+
+    pub(crate) fn apply(&mut self, entry: Entry) {
+        self.entry += 1;
+        self.earlier_leases_are_over = entry.earlier_leases_are_over;
+        if entry.leader.is_some() {
+            (self.term, self.leader) = (self.term + 1, entry.leader);
+            self.terms.push((self.entry, entry.nonce));
+            self.terms.drain(..self.terms.len().saturating_sub(TERMS_KEPT));
+        }
+        if !entry.writes.is_empty() {
+            self.changed = self.entry;
+            self.records.apply(entry.writes);
+        }
+    }
+}

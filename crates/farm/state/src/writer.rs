@@ -1,0 +1,264 @@
+//! One term: committing in groups, renewing the lease, and replacing old entries with snapshots.
+
+use crate::{
+    Bucket, LEASE, LOOK_GAP, RENEWAL, State, Write,
+    format::{Listing, entry_name, is_snapshot, number_in, put_snapshot, read, seal},
+    lease::Renewal,
+    state::Entry,
+};
+use lockstep_api::{Error, ErrorKind, Result};
+use parking_lot::{Mutex, RwLock, RwLockReadGuard};
+use std::{
+    convert::Infallible,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+use tokio::{
+    sync::{Notify, watch},
+    time::{Instant, sleep, timeout, timeout_at},
+};
+
+const SNAPSHOT_GAP: Duration = Duration::from_secs(8);
+/// A large state gets this many times as long between snapshots as one takes.
+const SNAPSHOT_REST: u32 = 10;
+/// A request costs a reader about as much as this many bytes do.
+const REQUEST_BYTES: usize = 64 << 10;
+/// For followers to read the entries that a snapshot replaces, which spares them reading that.
+const TRIM_DELAY: Duration = Duration::from_secs(2);
+
+fn deposed() -> Error {
+    ErrorKind::Conflict.because("another controller leads, or the object store has been emptied, replaced or restored")
+}
+
+fn ended<T>(_: T) -> Error {
+    ErrorKind::Unavailable.because("the controller no longer leads")
+}
+
+/// The log, as its last writer knows it.
+pub(crate) struct Log {
+    bucket: Arc<dyn Bucket>,
+    /// As of the last entry that was confirmed.
+    state: RwLock<State>,
+    renews: bool,
+    /// What reading the entries since the last snapshot would cost.
+    backlog_bytes: AtomicUsize,
+    /// The writes for the next entry, and how many have ever been queued.
+    queue: Mutex<(Vec<Write>, usize)>,
+    queued: Notify,
+}
+
+#[derive(Clone, Copy)]
+struct Progress {
+    writes: usize,
+    /// There is none while an earlier leader may still answer.
+    renewal: Option<Renewal>,
+}
+
+/// Tries for one lease while the store is out of reach.
+async fn persist<T, F: Future<Output = Result<T>>>(request: impl Fn() -> F) -> Result<T> {
+    let began = Instant::now();
+    loop {
+        match request().await {
+            Err(error) if error.kind == ErrorKind::Unavailable && began.elapsed() < LEASE => sleep(LOOK_GAP).await,
+            answer => return answer,
+        }
+    }
+}
+
+impl Log {
+    pub fn new(bucket: Arc<dyn Bucket>, state: State, renews: bool) -> Self {
+        let (backlog_bytes, queue, queued) = Default::default();
+        Self { bucket, state: state.into(), renews, backlog_bytes, queue, queued }
+    }
+
+    pub fn into_state(self) -> State {
+        self.state.into_inner()
+    }
+
+    /// Takes when its claim was begun, and for how long the last leader may still answer.
+    pub fn into_term(self, claimed: Renewal, wait: Duration) -> (Appender, Writer) {
+        let log = Arc::new(self);
+        let (told, progress) = watch::channel(Progress { writes: 0, renewal: wait.is_zero().then_some(claimed) });
+        (Appender { log: log.clone(), progress }, Writer { log, told, claimed, answers_from: Instant::now() + wait })
+    }
+
+    /// Fails unless the log has been in this state, and ends with one of these entries.
+    async fn check(&self, ends: &[u64]) -> Result<()> {
+        let entry = self.state.read().entry;
+        // A listing can miss both of two snapshots, while one replaces the other.
+        for _ in 0..2 {
+            let listing = persist(|| Listing::from(&*self.bucket, entry)).await?;
+            if listing.confirms(&self.state.read()) && ends.contains(&listing.last().max(entry)) {
+                return Ok(());
+            }
+        }
+        Err(deposed())
+    }
+
+    pub async fn append(&self, entry: Entry, last: Option<Renewal>) -> Result<()> {
+        let (before, epoch) = {
+            let state = self.state.read();
+            (state.entry, state.epoch)
+        };
+        let (bucket, name) = (&*self.bucket, entry_name(before + 1));
+        let bytes = seal(&name, &entry);
+        let write = async {
+            // A try whose answer was lost may have landed.
+            if !persist(|| bucket.create(&name, bytes.clone())).await?
+                && persist(|| bucket.get(&name)).await?.as_ref() != Some(&bytes)
+            {
+                return Err(deposed());
+            }
+            self.check(&[before + 1]).await?;
+            // Meanwhile the store may have gone back, and another history have got just as far.
+            if before > epoch && !last.is_some_and(Renewal::is_fresh) {
+                let found = persist(|| read::<Entry>(bucket, entry_name(before))).await?;
+                found.filter(|found| found.nonce == entry.after).ok_or_else(deposed)?;
+            }
+            Ok(())
+        };
+        tokio::select! {
+            biased;
+            written = write => written?,
+            Err(error) = self.watch_for_rivals(before), if self.renews => return Err(error),
+        }
+        self.backlog_bytes.fetch_add(bytes.len() + REQUEST_BYTES, Relaxed);
+        self.state.write().apply(entry);
+        Ok(())
+    }
+
+    /// A write may take long. But a leader that cannot tell whether it has been replaced must let its agents go.
+    async fn watch_for_rivals(&self, entry: u64) -> Result<Infallible> {
+        loop {
+            sleep(RENEWAL).await;
+            let silent = |_| ErrorKind::Unavailable.because("the object store does not answer");
+            timeout(LEASE, self.check(&[entry, entry + 1])).await.map_err(silent)??;
+        }
+    }
+
+    /// Gives the size of the snapshot, and how long it took to store.
+    async fn trim(&self, is_urgent: bool) -> Result<(usize, Duration)> {
+        let (began, backlog_bytes) = (Instant::now(), self.backlog_bytes.load(Relaxed));
+        let state = self.state.read().clone();
+        let entry = state.entry;
+        let (bytes, took) = (put_snapshot(&*self.bucket, state).await?.unwrap_or(0), began.elapsed());
+        if self.renews && !is_urgent {
+            let _ = timeout(TRIM_DELAY, self.bucket.short_of_room()).await;
+        }
+        let mut names = self.bucket.list("").await?;
+        // What has taken this store's place is left as it is.
+        if !names.contains(&entry_name(entry)) {
+            return Err(deposed());
+        }
+        names.retain(|name| number_in(name).is_some_and(|number| number < entry));
+        // No number is free again while a listing could still show an earlier snapshot as the newest.
+        let (snapshots, entries) = names.into_iter().partition(|name| is_snapshot(name));
+        self.bucket.delete(snapshots).await?;
+        self.bucket.delete(entries).await?;
+        self.backlog_bytes.fetch_sub(backlog_bytes, Relaxed);
+        Ok((bytes, took))
+    }
+
+    async fn keep_trimming(&self) -> Infallible {
+        let (mut snapshot_bytes, mut gap, mut is_urgent) = (0, SNAPSHOT_GAP, false);
+        loop {
+            if self.backlog_bytes.load(Relaxed) > if is_urgent { 0 } else { snapshot_bytes } {
+                match self.trim(is_urgent).await {
+                    Ok((bytes, took)) => (snapshot_bytes, gap) = (bytes, SNAPSHOT_GAP.max(took * SNAPSHOT_REST)),
+                    Err(error) => {
+                        tracing::warn!(%error, "cannot store a snapshot");
+                        sleep(2 * RENEWAL).await;
+                    }
+                }
+            }
+            is_urgent = timeout(gap, self.bucket.short_of_room()).await.is_ok();
+        }
+    }
+}
+
+/// Takes a leader's changes, in order.
+#[derive(Clone)]
+pub struct Appender {
+    log: Arc<Log>,
+    progress: watch::Receiver<Progress>,
+}
+
+impl Appender {
+    /// All that is durable. Commits wait while it is held.
+    pub fn state(&self) -> RwLockReadGuard<'_, State> {
+        self.log.state.read()
+    }
+
+    /// Queues writes, which land after all earlier ones, and together or not at all.
+    pub fn write(&self, writes: Vec<Write>) {
+        let (queue, count) = &mut *self.log.queue.lock();
+        *count += writes.len();
+        queue.extend(writes);
+        self.log.queued.notify_one();
+    }
+
+    /// Ends once all that was queued before the call is durable, however late it is first polled.
+    pub fn durable(&self) -> impl Future<Output = Result<()>> + use<> {
+        let (count, mut progress) = (self.log.queue.lock().1, self.progress.clone());
+        let is_open = progress.has_changed().map_err(ended);
+        async move { is_open.and(progress.wait_for(|done| done.writes >= count).await.map(drop).map_err(ended)) }
+    }
+
+    /// Returns once no other leader can have answered between this term's start and the call.
+    pub async fn still_leads(&self) -> Result<()> {
+        let (asked, mut progress) = (Instant::now(), self.progress.clone());
+        progress.has_changed().map_err(ended)?;
+        let is_proof = |renewal: Renewal| renewal.is_fresh() || renewal.at > asked;
+        progress.wait_for(|done| done.renewal.is_some_and(is_proof)).await.map(drop).map_err(ended)
+    }
+}
+
+/// The work behind an [`Appender`].
+pub struct Writer {
+    log: Arc<Log>,
+    told: watch::Sender<Progress>,
+    claimed: Renewal,
+    answers_from: Instant,
+}
+
+impl Writer {
+    /// Returns when the term is over.
+    pub async fn run(self) -> Result<Infallible> {
+        tokio::select! {
+            biased;
+            ended = self.keep_committing() => ended,
+            never = self.log.keep_trimming() => match never {},
+        }
+    }
+
+    async fn keep_committing(&self) -> Result<Infallible> {
+        let (log, mut last) = (&*self.log, self.claimed);
+        let (farm, nonce) = {
+            let state = log.state.read();
+            (state.farm, state.nonce())
+        };
+        loop {
+            // Nothing may change while an earlier leader could still answer without it.
+            let may_commit = || Instant::now() >= self.answers_from;
+            while (!may_commit() || log.queue.lock().0.is_empty())
+                && timeout_at(last.at + RENEWAL, log.queued.notified()).await.is_ok()
+                && last.at.elapsed() < RENEWAL
+            {}
+            let (earlier_leases_are_over, began) = (may_commit(), Renewal::now());
+            let take = |(queue, count): &mut (Vec<Write>, usize)| (std::mem::take(queue), *count);
+            let (writes, count) = if earlier_leases_are_over { take(&mut log.queue.lock()) } else { (Vec::new(), 0) };
+            if log.renews || !writes.is_empty() {
+                let entry = Entry { farm, nonce, after: nonce, leader: None, earlier_leases_are_over, writes };
+                log.append(entry, Some(last)).await?;
+            } else {
+                let entry = log.state.read().entry;
+                log.check(&[entry]).await?;
+            }
+            last = began;
+            self.told.send_replace(Progress { writes: count, renewal: earlier_leases_are_over.then_some(began) });
+        }
+    }
+}
