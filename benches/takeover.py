@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Fills a default etcd with verdicts, and times how long the farm takes to answer again when its leader is killed.
+"""Fills a farm with verdicts, and times how long the farm takes to answer again when its leader is killed.
 
 The verdicts are real ones: each trunk fails before its fork, which gives its 10,000 branches their verdict. The last
 batch is still running at each takeover, with 990,000 verdicts.
@@ -14,7 +14,6 @@ import sys
 import time
 import urllib.request
 from dataclasses import replace
-from typing import Any
 
 from harness import flags, member, scratch_for
 
@@ -40,7 +39,7 @@ def main() -> None:
     parser.add_argument("--verdicts", type=int, default=10_000_000)
     parser.add_argument("--takeovers", type=int, default=5)
     options = parser.parse_args()
-    etcd, token, addresses = f"http://{free_address()}", secrets.token_hex(16), [free_address(), free_address()]
+    token, addresses = secrets.token_hex(16), [free_address(), free_address()]
     with scratch_for(options.lockstep) as scratch, contextlib.ExitStack() as processes:
         servers = ",".join(f"http://{address}" for address in addresses)
         farm = replace(scratch, env=scratch.env | {"LOCKSTEP_SERVER": servers, "LOCKSTEP_TOKEN": token})
@@ -52,17 +51,11 @@ def main() -> None:
             return process
 
         def controller(address: str) -> subprocess.Popen[bytes]:
-            process = start(farm.binary, "controller", "--listen", address, "--etcd", etcd, "--objects", "objects")
+            process = start(farm.binary, "controller", "--listen", address, "--objects", "objects")
             while not get(address, "/readyz", token):
                 time.sleep(0.1)
             return process
 
-        def etcd_status() -> Any:
-            command = ["etcdctl", "--endpoints", etcd, "endpoint", "status", "-w", "json"]
-            return json.loads(subprocess.check_output(command))[0]["Status"]
-
-        peer = f"http://{free_address()}"
-        start("etcd", "--listen-client-urls", etcd, "--advertise-client-urls", etcd, "--listen-peer-urls", peer)
         controllers = {address: controller(address) for address in addresses}
         start(farm.binary, "agent", "--data", "agent", "--cores", "2")
         branches = "".join(f"[[branch]]\nname = 'b{index}'\n" for index in range(BRANCHES))
@@ -89,13 +82,14 @@ def main() -> None:
             controllers[leader] = controller(leader)
         last = get(other, f"/v1/batches/{batch}/verdicts?from={BRANCHES * REPEATS - 1}", token)
         assert json.loads(last)["report"]["outcome"] == "fail", last
-        status = etcd_status()
+        processes.close()
+        snapshot_bytes = max(path.stat().st_size for path in (farm.folder / "objects/state").glob("snapshot-*"))
         figures = {
             "verdicts": batches * BRANCHES * REPEATS,
             "filling_seconds": round(filling),
             "takeover_seconds": seconds,
         }
-        print(json.dumps(figures | {"etcd_mb": status["dbSize"] >> 20, "etcd_in_use_mb": status["dbSizeInUse"] >> 20}))
+        print(json.dumps(figures | {"snapshot_kb": snapshot_bytes >> 10}))
 
 
 if __name__ == "__main__":

@@ -1,4 +1,4 @@
-"""A small S3 in memory, which answers rightly and as slowly as it is told to."""
+"""A small S3 in memory, which answers rightly and as slowly as it is told to. It ignores `If-None-Match`."""
 
 import re
 import threading
@@ -23,6 +23,10 @@ class SlowS3(ThreadingHTTPServer):
         """Is added to each request."""
         self.rate: float | None = None
         """The bytes a second that it takes in, over all connections."""
+        self.is_full = False
+        self.answers = threading.Event()
+        """While it is clear, requests stall."""
+        self.answers.set()
         self.lock = threading.Lock()
         self.free_at = 0.0
         self.env = {"AWS_ACCESS_KEY_ID": "a", "AWS_SECRET_ACCESS_KEY": "b", "AWS_REGION": "us-east-1"}
@@ -73,12 +77,12 @@ class Handler(BaseHTTPRequestHandler):
         url, objects, body = urlparse(self.path), self.server.objects, self.body()
         key, query = unquote(url.path).removeprefix("/farm/"), dict(parse_qsl(url.query, keep_blank_values=True))
         time.sleep(self.server.delay_seconds)
+        self.server.answers.wait()
         self.server.requests.append((key, query))
         if "uploads" in query or "uploadId" in query:
             self.upload_in_parts(key, query, body)
         elif self.command == "PUT":
-            objects[key] = body
-            self.reply(200)
+            self.put(key, body)
         elif self.command == "DELETE":
             objects.pop(key, None)
             self.reply(204)
@@ -94,6 +98,13 @@ class Handler(BaseHTTPRequestHandler):
             self.download(objects.get(key))
 
     do_GET = do_HEAD = do_PUT = do_POST = do_DELETE = serve
+
+    def put(self, key: str, body: bytes) -> None:
+        if self.server.is_full:
+            self.reply(403, "<Error><Code>QuotaExceeded</Code></Error>")
+        else:
+            self.server.objects[key] = body
+            self.reply(200)
 
     def upload_in_parts(self, key: str, query: dict[str, str], body: bytes) -> None:
         parts, upload = self.server.parts, query.get("uploadId", uuid.uuid4().hex)

@@ -204,7 +204,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [full-conntrack-table-keeps-closed-connections](full-conntrack-table-keeps-closed-connections.md) | A full table of tracked connections kept closed ones | mended |
 | [full-disk-panics-young-cluster](full-disk-panics-young-cluster.md) | A full disk at the first block of warps panicked the agent's thread | mended |
 | [full-disk-refuses-overwrite-of-given-file](full-disk-refuses-overwrite-of-given-file.md) | A full disk refused an overwrite of a file from `files` | mended |
-| [full-etcd-hangs-collect-of-a-running-batch](full-etcd-hangs-collect-of-a-running-batch.md) | On a full etcd, `collect` of a running batch saved nothing and never ended | mended |
+| [full-store-hangs-collect-of-a-running-batch](full-store-hangs-collect-of-a-running-batch.md) | On a full etcd, `collect` of a running batch saved nothing and never ended | mended |
 | [full-etcd-lists-live-clusters-as-starting](full-etcd-lists-live-clusters-as-starting.md) | On a full etcd, `status` listed live clusters as `starting` | mended |
 | [full-etcd-refuses-to-delete-a-batch](full-etcd-refuses-to-delete-a-batch.md) | `cancel --delete` did not work on a full etcd | mended |
 | [full-object-disk-is-never-freed](full-object-disk-is-never-freed.md) | A full object store was never freed | mended |

@@ -1,12 +1,15 @@
 //! `lockstep controller`.
 
-use super::identity::{Forget, notes_of_bucket, notes_of_folder};
+use super::{
+    identity::{Forget, notes_of_folder},
+    place::Place,
+};
 use crate::{
     exit::{Exit, Failure, Result},
     print::Printer,
 };
 use lockstep_api::tls::{self, MIN_TOKEN_BYTES};
-use lockstep_controller::{Compaction, Config, EtcdTls, Identity, Objects, Store};
+use lockstep_controller::{Config, Earlier, EtcdTls, Identity, Lasting, STATE};
 use lockstep_episode::units::parse_duration;
 use rustix::net::{self, AddressFamily, SocketFlags, SocketType};
 use std::{
@@ -18,6 +21,7 @@ use std::{
 
 /// Room for every agent of a large farm to dial a new leader at once.
 const BACKLOG: i32 = 4096;
+/// Where earlier releases kept the records of a farm with one controller.
 pub const STORE_FILE: &str = "store.redb";
 const MOUNT_LOOK_GAP: Duration = Duration::from_millis(250);
 
@@ -32,28 +36,13 @@ pub struct Controller {
     /// The URL at which other controllers reach this one [default: from --listen, or the machine's name]
     #[arg(long, env = "LOCKSTEP_ADVERTISE", value_name = "URL")]
     advertise: Option<String>,
-    /// The folder for the embedded store, and for files and results unless --objects is given
+    /// The controller's own folder. Without --objects the whole farm is in it
     #[arg(long, env = "LOCKSTEP_DATA", value_name = "DIR")]
-    #[arg(required_unless_present_any = ["etcd", "print_ca", "print_openapi"])]
+    #[arg(required_unless_present_any = ["objects", "print_ca", "print_openapi"])]
     data: Option<PathBuf>,
-    /// Keep the queue and verdicts in this etcd, which several controllers can share
-    #[arg(long, env = "LOCKSTEP_ETCD", value_name = "URL,...", value_delimiter = ',', requires = "objects")]
-    etcd: Vec<String>,
-    /// The farm's keys in etcd start with this
-    #[arg(long, env = "LOCKSTEP_ETCD_PREFIX", value_name = "PREFIX", default_value = "/lockstep")]
-    etcd_prefix: String,
-    /// When the leader drops etcd's history, which it can only do for all keys at once
-    #[arg(long, env = "LOCKSTEP_ETCD_COMPACTION", value_name = "WHEN", default_value = "if-alone")]
-    etcd_compaction: WhenToCompact,
-    /// The certificate authority of an etcd that speaks TLS
-    #[arg(long, env = "LOCKSTEP_ETCD_CA", value_name = "PEM")]
-    etcd_ca: Option<PathBuf>,
-    /// One file with a client certificate and its key, for etcd
-    #[arg(long, env = "LOCKSTEP_ETCD_IDENTITY", value_name = "PEM")]
-    etcd_identity: Option<PathBuf>,
-    /// Where files and results go: a folder that every controller sees, or s3://BUCKET/PREFIX
+    /// Where the farm keeps its queue, files and results: s3://BUCKET/PREFIX, or a folder that every controller sees
     #[arg(long, env = "LOCKSTEP_OBJECTS", value_name = "PLACE")]
-    objects: Option<String>,
+    objects: Option<Place>,
     #[command(flatten)]
     retention: Retention,
     #[command(flatten)]
@@ -64,15 +53,40 @@ pub struct Controller {
     /// Print the API's OpenAPI description, and exit
     #[arg(long)]
     print_openapi: bool,
+    #[command(flatten)]
+    etcd: Etcd,
 }
 
-#[derive(Clone, Copy, clap::ValueEnum)]
-enum WhenToCompact {
-    /// While etcd holds no key but this farm's
-    IfAlone,
-    /// Keep five minutes of history, whoever else uses it
-    Always,
-    Never,
+#[derive(clap::Args)]
+#[group(skip)]
+struct Etcd {
+    /// Import the farm that an earlier release has kept in this etcd, unless that has been done
+    #[arg(long, env = "LOCKSTEP_ETCD", value_name = "URL,...", value_delimiter = ',', requires = "objects")]
+    etcd: Vec<String>,
+    /// That farm's keys start with this
+    #[arg(long, env = "LOCKSTEP_ETCD_PREFIX", value_name = "PREFIX", default_value = "/lockstep")]
+    etcd_prefix: String,
+    /// Has no effect
+    #[arg(long, value_name = "WHEN", hide = true)]
+    etcd_compaction: Option<String>,
+    /// The certificate authority of an etcd that speaks TLS
+    #[arg(long, env = "LOCKSTEP_ETCD_CA", value_name = "PEM")]
+    etcd_ca: Option<PathBuf>,
+    /// One file with a client certificate and its key, for etcd
+    #[arg(long, env = "LOCKSTEP_ETCD_IDENTITY", value_name = "PEM")]
+    etcd_identity: Option<PathBuf>,
+}
+
+impl Etcd {
+    fn open(self) -> Result<Option<Earlier>> {
+        if self.etcd.is_empty() {
+            return Ok(None);
+        }
+        let read =
+            |path: Option<PathBuf>| path.map(|path| fs::read(&path).map_err(Failure::bad_path(&path))).transpose();
+        let tls = EtcdTls { authority: read(self.etcd_ca)?, identity: read(self.etcd_identity)? };
+        Ok(Some(Earlier::in_etcd(&self.etcd, &self.etcd_prefix, tls)?))
+    }
 }
 
 #[derive(clap::Args)]
@@ -97,42 +111,25 @@ impl Controller {
         check_token(&token, self.listen)?;
         super::start_logging(printer, "info")?;
         super::allow_many_descriptors()?;
-        let data = self.data.unwrap_or_default();
-        let read =
-            |path: Option<PathBuf>| path.map(|path| fs::read(&path).map_err(Failure::bad_path(&path))).transpose();
-        let place = self.objects.as_deref().map(|place| (place, place.strip_prefix("s3://")));
-        // etcd may be replaced, so such a farm is where its log is.
-        let notes = match place.filter(|_| !self.etcd.is_empty()) {
-            Some((_, Some(bucket))) => notes_of_bucket(bucket),
-            Some((folder, None)) => notes_of_folder(Path::new(folder))?,
-            None => notes_of_folder(&data)?,
-        };
-        let identity = Identity::new(notes, self.forget.farm);
-        let store = match self.etcd.is_empty() {
-            true => {
-                await_mount(&data, &identity)?;
-                embedded_store(&data)?
-            }
-            false => {
-                let tls = EtcdTls { authority: read(self.etcd_ca)?, identity: read(self.etcd_identity)? };
-                let compaction = match self.etcd_compaction {
-                    WhenToCompact::IfAlone => Compaction::IfAlone,
-                    WhenToCompact::Always => Compaction::Always,
-                    WhenToCompact::Never => Compaction::Never,
-                };
-                Store::in_etcd(&self.etcd, &self.etcd_prefix, tls, compaction)?
+        let (etcd, data, is_alone) = (self.etcd.open()?, self.data, self.objects.is_none());
+        // An earlier release on etcd made no use of its folder, so several farms may have been given the same.
+        let own = data.as_deref().filter(|_| etcd.is_none());
+        let notes = own.map(notes_of_folder).into_iter().chain(self.objects.as_ref().map(Place::notes));
+        let identity = Identity::new(notes.collect::<Result<_>>()?, self.forget.farms)?;
+        let objects = match (self.objects, own.unwrap_or("".as_ref())) {
+            (Some(place), _) => place.make()?,
+            (None, data) => {
+                await_mount(data, &identity);
+                Place::within(data).make()?
             }
         };
-        let objects = match place {
-            Some((_, Some(bucket))) => Objects::in_s3(bucket)?,
-            Some((folder, None)) => Objects::in_folder(Path::new(folder), true)?,
-            None => Objects::in_folder(&data.join("objects"), true)?,
-        };
+        let earlier = etcd.or(own.map(|data| Earlier::in_file(data.join(STORE_FILE))));
+        let lasting = Some(Lasting { identity, earlier, data, is_alone, waits: true });
         let (listener, url) = listen(self.listen)?;
         let url = self.advertise.unwrap_or(url);
         tracing::info!(url, "listening");
-        let (retention, identity) = (self.retention.time, Some(identity));
-        let config = Config { store, objects: objects.clone(), token, url, retention, shares_files: false, identity };
+        let retention = self.retention.time;
+        let config = Config { objects: objects.clone(), token, url, retention, shares_files: false, lasting };
         let node = async { Ok(lockstep_controller::serve(listener, config).await?) };
         super::serve_and_tidy(threads(), node, objects.abort_writes())
     }
@@ -155,20 +152,19 @@ pub fn threads() -> tokio::runtime::Builder {
 }
 
 /// Makes nothing in a folder whose store is missing.
-fn await_mount(data: &Path, identity: &Identity) -> Result<()> {
-    let is_missing = || !data.join(STORE_FILE).exists();
-    if let Some(error) = identity.why_not_new()?.filter(|_| is_missing()) {
+fn await_mount(data: &Path, identity: &Identity) {
+    let refusal = || identity.check_may_be_new().err().filter(|_| !has_store(data));
+    if let Some(error) = refusal() {
         tracing::error!(%error, "waiting for the store");
-        while is_missing() {
+        while refusal().is_some() {
             std::thread::sleep(MOUNT_LOOK_GAP);
         }
     }
-    Ok(())
 }
 
-pub fn embedded_store(data: &Path) -> Result<Store> {
-    fs::create_dir_all(data).map_err(Failure::bad_path(data))?;
-    Ok(Store::in_file(&data.join(STORE_FILE))?)
+/// Whether a farm that is all in one folder has been begun there, by this release or an earlier one.
+pub fn has_store(data: &Path) -> bool {
+    data.join("objects").join(STATE).exists() || data.join(STORE_FILE).exists()
 }
 
 /// A controller's listener, and its URL.

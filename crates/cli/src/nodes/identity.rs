@@ -1,14 +1,15 @@
 //! Where `controller` and `up` note their farms, and the flag that gives one up.
 
 use crate::exit::{Failure, Result};
-use lockstep_controller::{FarmId, Notes};
+use lockstep_api::FarmId;
+use lockstep_controller::Notes;
 use std::path::{Path, PathBuf};
 
 #[derive(clap::Args)]
 pub struct Forget {
     /// Give up this farm, whose store is gone for good, so that another can take its place
-    #[arg(long = "forget-farm", env = "LOCKSTEP_FORGET_FARM", value_name = "ID")]
-    pub farm: Option<FarmId>,
+    #[arg(long = "forget-farm", env = "LOCKSTEP_FORGET_FARM", value_name = "ID", value_delimiter = ',')]
+    pub farms: Vec<FarmId>,
 }
 
 /// Its links are kept, since where they lead may depend on what is mounted.

@@ -1,9 +1,11 @@
 //! The farm's own processes.
 
 mod agent;
+mod backup;
 mod controller;
 mod identity;
 mod local;
+mod place;
 mod temporary;
 mod up;
 
@@ -28,6 +30,10 @@ pub enum Node {
     Controller(controller::Controller),
     /// Run one host of a farm
     Agent(agent::Agent),
+    /// Copy a farm's queue, files and results, while it runs or not
+    Backup(backup::Backup),
+    /// Set a farm back to a backup, or have it go on from a store that it refuses
+    Restore(backup::Restore),
 }
 
 impl Node {
@@ -36,6 +42,8 @@ impl Node {
             Self::Up(up) => up.run(printer),
             Self::Controller(controller) => controller.run(printer),
             Self::Agent(agent) => agent.run(printer),
+            Self::Backup(backup) => backup.run(printer),
+            Self::Restore(restore) => restore.run(printer),
         }
     }
 }

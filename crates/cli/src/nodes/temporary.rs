@@ -2,7 +2,7 @@
 
 use super::local::{Agents, Starting};
 use lockstep_api::{Client, ClusterId, Error, ErrorKind, Result, Space, link::LEAST_DISK_BYTES};
-use lockstep_controller::{Config, DiskSharing, Objects, Store};
+use lockstep_controller::{Config, DiskSharing, Objects};
 use std::{fs::Permissions, net::Ipv4Addr, os::unix::fs::PermissionsExt, path::PathBuf, time::Duration};
 use tempfile::TempDir;
 use tokio::{sync::broadcast, task::JoinSet};
@@ -39,16 +39,14 @@ impl LocalFarm {
         let starting =
             Starting::agents(hosts, &url, &token, folder.path(), vec!["--temporary".into(), folder.path().into()])?;
         let client = Client::new(&url, &token)?.with_shelf(crate::connection::shelf()).sharing_files();
-        let (store, objects) =
-            (Store::in_memory(), Objects::beside_agents(&folder.path().join("objects"), DiskSharing::Temporary)?);
+        let objects = Objects::beside_agents(&folder.path().join("objects"), DiskSharing::Temporary)?;
         let config = Config {
-            store,
             objects: objects.clone(),
             token,
             url,
             retention: Duration::MAX,
             shares_files: true,
-            identity: None,
+            lasting: None,
         };
         let (agents, mut tasks) = starting.serve(listener, config, &client).await?;
         let saving = TaskTracker::new();

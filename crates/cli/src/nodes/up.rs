@@ -10,7 +10,7 @@ use crate::{
     print::{Printer, shell_word},
 };
 use lockstep_api::Client;
-use lockstep_controller::{Config, DiskSharing, FILES, Identity, Objects};
+use lockstep_controller::{Config, DiskSharing, Earlier, FILES, Identity, Lasting, Objects};
 use std::{
     fs,
     io::{self, Write},
@@ -42,21 +42,24 @@ pub struct Up {
 
 impl Up {
     /// The folder is the whole farm, token and all, so to delete it is to give that up.
-    fn identity(&self) -> Result<Identity> {
+    fn lasting(&self) -> Result<Lasting> {
         let notes = notes_of_folder(&self.data)?;
-        let forgotten = notes.deleted_farm()?.or(self.forget.farm);
-        let identity = Identity::new(notes, forgotten);
-        match identity.why_not_new()?.filter(|_| !self.data.join(STORE_FILE).exists()) {
-            Some(refusal) => Err(refusal.into()),
-            None => Ok(identity),
+        let forgotten = self.forget.farms.iter().copied().chain(notes.deleted_farm()?).collect();
+        let identity = Identity::new(vec![notes], forgotten)?;
+        if !controller::has_store(&self.data) {
+            identity.check_may_be_new()?;
         }
+        let (earlier, data) = (Some(Earlier::in_file(self.data.join(STORE_FILE))), Some(self.data.clone()));
+        Ok(Lasting { identity, earlier, data, is_alone: true, waits: false })
     }
 
     pub fn run(self, printer: Printer) -> Result<Exit> {
         super::start_logging(printer, "warn")?;
-        let identity = (!self.supervised).then(|| self.identity()).transpose()?;
-        // The store comes first: its lock keeps a second farm out of the folder.
-        let store = controller::embedded_store(&self.data)?;
+        let lasting = (!self.supervised).then(|| self.lasting()).transpose()?;
+        let lock = fs::create_dir_all(&self.data).and_then(|()| fs::File::open(&self.data));
+        let lock = lock.map_err(Failure::bad_path(&self.data))?;
+        let taken = |_| Exit::BAD_INPUT.because(format!("cannot use {}: another farm has it", self.data.display()));
+        lock.try_lock().map_err(taken)?;
         let (env, token_file) = (self.data.join("env"), self.data.join("token"));
         if env.exists() && !fs::read(&env).is_ok_and(|text| text.starts_with(ENV_START.as_bytes())) {
             return Err(Exit::BAD_INPUT.because(format!("{} is not a farm's; choose another --data", env.display())));
@@ -74,19 +77,15 @@ impl Up {
         let (listener, url) = controller::listen(self.listen)?;
         let variables = format!("{ENV_START}{url}\nexport LOCKSTEP_TOKEN={}\n", shell_word(&token));
         let ended = super::serve(controller::threads(), async {
-            if let Some(identity) = &identity {
-                identity.check(&store, &objects).await?;
-            }
             let starting = Starting::agents(self.hosts.into(), &url, &token, &self.data, flags)?;
             let client = Client::new(&url, &token)?;
             let config = Config {
-                store,
                 objects,
                 token: token.clone(),
                 url: url.clone(),
                 retention: self.retention.time,
                 shares_files: false,
-                identity,
+                lasting,
             };
             let (_agents, mut tasks) = starting.serve(listener, config, &client).await?;
             write_secret(&env, &variables).map_err(Failure::writing(&env))?;

@@ -200,7 +200,7 @@ fn a_deletion_is_flushed_before_the_store_forgets_the_results() {
     let flushes = eventually("the store has forgotten it", || {
         let calls = nodes.read("calls");
         let (_, after) = calls.split_once(&format!("{id}\", AT_REMOVEDIR"))?;
-        after.split_once("store.redb>").map(|(between, _)| between.to_owned())
+        after.split_once("/state/entry-").map(|(between, _)| between.to_owned())
     });
     assert!(flushes.lines().any(|call| call.contains("fsync(") && call.contains("/v1/results>")), "{flushes}");
 }
@@ -235,12 +235,10 @@ fn a_host_whose_disk_fills_fails_its_cluster_cleanly_and_the_episode_passes_else
 }
 
 #[test]
-fn on_etcd_and_s3_every_episode_gets_one_right_verdict_whatever_dies() {
+fn on_s3_every_episode_gets_one_right_verdict_whatever_dies() {
     let mut nodes = Nodes::new(3);
-    let _s3 = nodes.s3();
-    let mut etcd = [0, 1, 2].map(|index| nodes.etcd(index));
-    let endpoints = [0, 1, 2].map(|index| nodes.etcd_url(index)).join(",");
-    let controller = |index| nodes.controller(index, &["--etcd", &endpoints, "--objects", "s3://farm/test"]);
+    let s3 = nodes.s3();
+    let controller = |index| nodes.controller(index, &["--objects", "s3://farm/test"]);
     let mut controllers = [0, 1, 2].map(controller);
     let mut agents = ["a", "b", "c"].map(|name| nodes.agent(name, 4));
 
@@ -275,7 +273,10 @@ fn on_etcd_and_s3_every_episode_gets_one_right_verdict_whatever_dies() {
         nodes.await_verdicts("batch", 3);
         controllers[first] = controller(first);
 
-        kill(&mut etcd[0]);
+        s3.0.signal(Signal::STOP);
+        let leads = |index| nodes.get(index, "/readyz").is_some_and(|answer| answer.ends_with("leading\n"));
+        eventually("nobody leads", || (!(0..3).any(leads)).then_some(()));
+        s3.0.signal(Signal::CONT);
         nodes.await_verdicts("batch", 3);
 
         let stalled = nodes.leader(&[0, 1, 2]);
@@ -299,11 +300,11 @@ fn on_etcd_and_s3_every_episode_gets_one_right_verdict_whatever_dies() {
     assert_eq!(nodes.collect("batch", 1).len(), 200);
 }
 
-fn etcd_controller(nodes: &Nodes, index: usize) -> Running {
-    nodes.controller(index, &["--etcd", &nodes.etcd_url(0), "--objects", "objects"])
+fn one_of_several(nodes: &Nodes, index: usize) -> Running {
+    nodes.controller(index, &["--objects", "objects"])
 }
 
-/// A farm on etcd with a leader, a follower and an agent.
+/// A farm with a leader, a follower and an agent.
 struct Followed {
     follower: Running,
     /// For a caller that does not know the leader, and finds only the follower until controller 2 starts.
@@ -313,9 +314,8 @@ struct Followed {
 
 impl Followed {
     fn start(nodes: &Nodes) -> Self {
-        let mut others = Vec::from([0, 1, 2].map(|index| nodes.etcd(index)));
-        others.push(etcd_controller(nodes, 1));
-        let follower = etcd_controller(nodes, 0);
+        let mut others = vec![one_of_several(nodes, 1)];
+        let follower = one_of_several(nodes, 0);
         others.push(nodes.agent("a", 2));
         let servers = [0, 2].map(|index| format!("http://{}", nodes.controller_address(index))).join(",");
         Self { follower, servers, others }
@@ -329,7 +329,7 @@ fn a_stalled_controller_is_passed_over_before_a_request_and_left_during_one() {
     let id = nodes.start("warp = 'off'\n[[member]]\nname = 'm'\nverdict = true\ncommand = ['sleep', '5']");
     let mut waiting = spawn(nodes.command(&["wait", &id, "--server", &servers]));
     std::thread::sleep(Duration::from_secs(1));
-    let _late = etcd_controller(&nodes, 2);
+    let _late = one_of_several(&nodes, 2);
     follower.signal(Signal::STOP);
     // Neither has a time limit of its own.
     nodes.start(&napper("e", 0.0, 0));
@@ -344,7 +344,7 @@ fn a_command_that_runs_through_a_stalled_controller_is_cut() {
     let exec = ["exec", &id, "m", "--server", &servers, "--", "sh", "-c", "touch /in; sleep 9999"];
     let mut inside = spawn(nodes.command(&exec));
     eventually("it runs", || (nodes.lockstep(&["exec", &id, "m", "--", "ls", "/in"]).code == Some(0)).then_some(()));
-    let _late = etcd_controller(&nodes, 2);
+    let _late = one_of_several(&nodes, 2);
     follower.signal(Signal::STOP);
     assert!(!eventually("it is cut", || inside.0.try_wait().unwrap()).success());
 }

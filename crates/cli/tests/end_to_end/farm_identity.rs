@@ -1,24 +1,24 @@
 //! A missing or foreign store is never taken for the farm, nor for a new one.
 
-use crate::support::nodes::{Nodes, kill, napper, spawn};
+use crate::support::nodes::{Nodes, napper, spawn};
 use crate::support::{BINARY, Running, Scratch, eventually, files_in};
 use std::{fs, process::Command};
 
 const DATA: &[&str] = &["--data", "data"];
 
-fn launch(nodes: &Nodes, mut command: Command) -> Running {
+pub fn launch(nodes: &Nodes, mut command: Command) -> Running {
     command.stderr(fs::File::create(nodes.path("log")).unwrap());
     spawn(command)
 }
 
 /// A controller that must not come to lead, and why it says that it does not.
-fn refused(nodes: &Nodes, flags: &[&str]) -> (Running, String) {
+pub fn refused(nodes: &Nodes, flags: &[&str]) -> (Running, String) {
     let listen = nodes.controller_address(0);
     let controller = launch(nodes, nodes.command(&[&["controller", "--listen", &listen], flags].concat()));
     (controller, refusal(nodes))
 }
 
-fn refusal(nodes: &Nodes) -> String {
+pub fn refusal(nodes: &Nodes) -> String {
     let why = eventually("it says why it does not lead", || {
         assert!(nodes.get(0, "/readyz").is_none_or(|answer| !answer.contains("200 OK")), "it leads");
         nodes.read("log").split_inclusive('\n').find(|it| it.contains("ERROR") && it.ends_with('\n')).map(str::to_owned)
@@ -28,16 +28,16 @@ fn refusal(nodes: &Nodes) -> String {
     why
 }
 
-fn to_forget(refusal: &str) -> &str {
+pub fn to_forget(refusal: &str) -> &str {
     &refusal.split_once("--forget-farm ").expect(refusal).1[..16]
 }
 
-fn submit_and_stop(nodes: &Nodes, flags: &[&str], batch: &str) {
+pub fn submit_and_stop(nodes: &Nodes, flags: &[&str], batch: &str) {
     let _controller = nodes.controller(0, flags);
     nodes.submit(batch, &napper("e", 0.0, 0), &[]);
 }
 
-fn batches(nodes: &Nodes) -> Vec<String> {
+pub fn batches(nodes: &Nodes) -> Vec<String> {
     nodes.leader(&[0]);
     nodes.lockstep(&["batches", "--json"]).json_lines().iter().map(|it| it["id"].as_str().unwrap().into()).collect()
 }
@@ -83,10 +83,13 @@ fn the_objects_tell_whose_they_are_though_nothing_was_noted() {
     let nodes = Nodes::new(1);
     submit_and_stop(&nodes, &["--data", "data", "--objects", "ours"], "before");
     submit_and_stop(&nodes, &["--data", "other", "--objects", "theirs"], "theirs");
-    for (data, objects) in [("misspelt", "ours"), ("data", "theirs")] {
-        let why = refused(&nodes, &["--data", data, "--objects", objects]).1;
-        assert!(why.contains("the objects are those of farm"), "{why}");
+    for (objects, sign) in [("misspelt", "is missing or empty"), ("theirs", "is that of farm")] {
+        let why = refused(&nodes, &["--data", "data", "--objects", objects]).1;
+        assert!(why.contains(sign), "{why}");
     }
+    nodes.shell("rm -r .state ours/state");
+    let why = refused(&nodes, &["--objects", "ours"]).1;
+    assert!(why.contains("the objects are those of farm"), "{why}");
 }
 
 #[test]
@@ -103,22 +106,19 @@ fn a_farm_that_was_never_noted_is_guarded_from_its_next_start_and_replaces_one_b
 }
 
 #[test]
-fn a_controller_that_only_followed_begins_no_farm_on_an_empty_etcd_and_a_bare_folder() {
+fn a_controller_that_only_followed_begins_no_farm_on_a_bare_folder() {
     let nodes = Nodes::new(2);
-    let (mut etcd, url) = (nodes.lone_etcd(), nodes.etcd_url(0));
-    let flags = ["--etcd", &url, "--objects", "objects"];
-    let leader = nodes.controller(0, &flags);
+    let flags = ["--objects", "objects"];
+    let mut leader = nodes.command(&[&["controller", "--listen", &nodes.controller_address(0)], &flags[..]].concat());
+    leader.env("XDG_STATE_HOME", nodes.path("elsewhere"));
+    let leader = spawn(leader);
+    nodes.leader(&[0]);
     nodes.submit("before", &napper("e", 0.0, 0), &[]);
-    nodes.shell("rm -r .state");
     let follower = nodes.controller(1, &flags);
     eventually("it has noted", || files_in(nodes.path(".state")).pop().filter(|it| it.extension().is_some()));
     drop((follower, leader));
 
-    let why = refused(&nodes, &[&flags[..], &["--etcd-prefix", "/misspelt"]].concat()).1;
-    assert!(why.contains("is missing or empty"), "{why}");
-    kill(&mut etcd);
-    nodes.shell("rm -r default.etcd; mv objects disk");
-    let _etcd = nodes.lone_etcd();
+    nodes.shell("mv objects disk");
     let (_controller, why) = refused(&nodes, &flags);
     assert!(why.contains("is missing or empty"), "{why}");
     nodes.shell("mv -T disk objects");

@@ -44,10 +44,8 @@ impl Relay {
 fn a_leader_that_reaches_only_the_store_is_replaced_before_it_fences_a_host() {
     // Everybody knows the first controller by the relay's address.
     let nodes = Nodes::new(2);
-    let (_etcd, store) = (nodes.lone_etcd(), nodes.etcd_url(0));
     let relay = Relay::new(&nodes.controller_address(0), nodes.controller_address(2));
-    let (flags, advertise) =
-        (["--etcd", &store, "--objects", "objects"], format!("http://{}", nodes.controller_address(0)));
+    let (flags, advertise) = (["--objects", "objects"], format!("http://{}", nodes.controller_address(0)));
     let _first = nodes.controller(2, &[&flags[..], &["--advertise", &advertise]].concat());
     let (_second, _agent) = (nodes.controller(1, &flags), nodes.agent("a", 2));
     nodes.write("e.toml", "[[member]]\nname = 'm'\ncommand = ['sleep', '1d']");

@@ -2,30 +2,28 @@
 
 use crate::support::nodes::{Nodes, napper, spawn};
 use crate::support::{BINARY, Running, eventually, files_in};
-use serde_json::Value;
-use std::{collections::BTreeSet, fs, process::Stdio};
+use std::{fs, process::Stdio};
 
-/// Runs a test on the embedded store, and on an etcd of one member.
+const SHARED: &str = "--objects objects --data data";
+
+/// Runs a test on a controller that is alone, and on one that shares its objects.
 fn on_each_store(test: impl Fn(&Nodes, &str) + Sync) {
     std::thread::scope(|scope| {
-        scope.spawn(|| test(&Nodes::new(1), "--data data"));
-        let nodes = Nodes::new(1);
-        let _etcd = nodes.lone_etcd();
-        test(&nodes, &format!("--etcd {}", nodes.etcd_url(0)));
+        scope.spawn(|| test(&Nodes::new(1), "--data ."));
+        test(&Nodes::new(1), SHARED);
     });
 }
 
 /// A controller in a mount namespace of its own, in which `mount` has been run.
-fn controller(nodes: &Nodes, mount: &str, store: &str) -> Running {
+pub fn controller(nodes: &Nodes, mount: &str, store: &str) -> Running {
     let listen = nodes.controller_address(0);
-    let script =
-        format!("mkdir -p objects && {mount} && exec \"$0\" controller --listen {listen} --objects objects {store}");
+    let script = format!("mkdir -p objects && {mount} && exec \"$0\" controller --listen {listen} {store}");
     let running = spawn(nodes.other_command("unshare", &["--map-root-user", "--mount", "sh", "-c", &script, BINARY]));
     eventually("it listens", || nodes.get(0, "/healthz"));
     running
 }
 
-fn mount_over_objects(nodes: &Nodes, controller: &Running, folder: &str) {
+pub fn mount_over_objects(nodes: &Nodes, controller: &Running, folder: &str) {
     let mount = format!("mount --bind '{}' '{}'", nodes.path(folder).display(), nodes.path("objects").display());
     nodes.shell(&format!("nsenter --target {} --user --mount --preserve-credentials {mount}", controller.0.id()));
 }
@@ -33,65 +31,38 @@ fn mount_over_objects(nodes: &Nodes, controller: &Running, folder: &str) {
 #[test]
 fn a_leader_that_loses_the_objects_leaves_the_lead_to_one_that_has_them() {
     let nodes = Nodes::new(2);
-    let (_etcd, store) = (nodes.lone_etcd(), nodes.etcd_url(0));
-    let first = controller(&nodes, "mkdir empty", &format!("--etcd {store}"));
+    let first = controller(&nodes, "mkdir empty", SHARED);
     nodes.leader(&[0]);
     nodes.submit("before", &napper("e", 0.0, 0), &[]);
-    let _second = nodes.controller(1, &["--etcd", &store, "--objects", "objects"]);
+    let _second = nodes.controller(1, &["--objects", "objects"]);
     mount_over_objects(&nodes, &first, "empty");
     nodes.leader(&[1]);
     let _agent = nodes.agent("a", 2);
     assert_eq!(nodes.collect("before", 0).len(), 1);
 }
 
-/// Leaves both stores as the last release with no log would have.
-fn undo_upgrade(nodes: &Nodes) {
-    let etcdctl = format!("etcdctl --endpoints {}", nodes.etcd_url(0));
-    nodes.shell(&format!(
-        "edit() {{ {etcdctl} get --print-value-only /lockstep/$1 | jq -cj \"$2\" | {etcdctl} put /lockstep/$1; }}; \
-         edit head '{{format: 3, leader, term: 9, process: 1, commits}}' && \
-         edit mark '{{version, farm: 5, sweeps, sure_since_s}}' && rm -r share/log share/marks .state && \
-         {etcdctl} get --print-value-only /lockstep/mark > share/v1/mark"
-    ));
-}
-
 #[test]
 fn nothing_is_stored_where_a_late_mount_would_hide_it() {
-    on_each_store(|nodes, store| mount_late(nodes, store, |_| ()));
-}
-
-#[test]
-fn nor_is_it_at_the_first_start_after_an_upgrade() {
-    let nodes = Nodes::new(1);
-    let _etcd = nodes.lone_etcd();
-    mount_late(&nodes, &format!("--etcd {}", nodes.etcd_url(0)), undo_upgrade);
-}
-
-fn mount_late(nodes: &Nodes, store: &str, meanwhile: fn(&Nodes)) {
+    let (nodes, store) = (&Nodes::new(1), SHARED);
     const MOUNT: &str = "mkdir -p share && mount --bind share objects";
     let mounted = controller(nodes, MOUNT, store);
     nodes.leader(&[0]);
     nodes.submit("early", &napper("early", 0.0, 0), &[]);
     drop(mounted);
-    meanwhile(nodes);
     // So that it is not merely empty.
     nodes.shell("mkdir objects/v1");
 
     // As systemd's ReadWritePaths does, this makes even the bare folder a mount point.
     let bare = controller(nodes, "mount --bind objects objects", store);
-    if store.contains("--etcd") {
-        let refusal = eventually("it says why it does not vouch for etcd", || {
-            let answer = nodes.get(0, "/v1/batches/early").unwrap();
-            assert!(answer.contains("503 Service Unavailable"), "{answer}");
-            answer.contains("is not mounted").then_some(answer)
-        });
-        assert_eq!(refusal.matches("is not mounted").count(), 1, "{refusal}");
-    } else {
-        assert!(nodes.batch("early")["waiting_for"].as_str().unwrap().contains("is missing"));
-    }
     let upload = format!("/v1/files/{}", blake3::hash(b""));
-    let refusal = nodes.ask(0, "PUT", &upload).unwrap();
-    assert!(refusal.contains("503") && refusal.contains("is not mounted"), "{refusal}");
+    for (method, path) in [("GET", "/v1/batches/early"), ("PUT", &upload)] {
+        eventually("it says why it does not lead", || {
+            let answer = nodes.ask(0, method, path).unwrap();
+            assert!(answer.contains("503 Service Unavailable"), "{answer}");
+            answer.contains("is not mounted").then_some(())
+        });
+    }
+    let farm = crate::farm_identity::to_forget(&nodes.get(0, "/readyz").unwrap()).to_owned();
     nodes.write("late.toml", napper("late", 0.0, 0));
     let mut late = spawn(nodes.command(&["run", "late.toml", "--detach", "--batch", "late"]));
     assert_eq!(files_in(nodes.path("objects")).len(), 0);
@@ -105,7 +76,7 @@ fn mount_late(nodes: &Nodes, store: &str, meanwhile: fn(&Nodes)) {
     drop((bare, agent));
 
     // The way on that the refusal names, for a disk that is gone.
-    let _bare = controller(nodes, "touch objects/v1/mark", store);
+    let _bare = controller(nodes, "true", &format!("{store} --forget-farm {farm}"));
     nodes.submit("anew", &napper("anew", 0.0, 0), &[]);
 }
 
@@ -135,14 +106,18 @@ fn deleting_a_batch_frees_a_full_disk() {
 #[test]
 fn no_number_of_commits_uses_up_the_room_that_a_full_disk_keeps_for_the_log() {
     let nodes = Nodes::new(1);
-    let (_etcd, url) = (nodes.lone_etcd(), nodes.etcd_url(0));
-    let controller = controller(&nodes, "mount -t tmpfs -o size=8m none objects", &format!("--etcd {url}"));
+    let controller = controller(&nodes, "mount -t tmpfs -o size=8m none objects", SHARED);
     nodes.leader(&[0]);
     nodes.submit("old", &napper("old", 0.0, 0), &[]);
-    // As many batches would, this makes a snapshot larger than one piece of the reserve.
-    nodes.shell(&format!("yes | head -c 100000 | etcdctl --endpoints {url} put /lockstep/loss/unused/0"));
     let _agent = nodes.agent("a", 1);
     nodes.collect("old", 0);
+    // These make a snapshot larger than one piece of the reserve.
+    let mut submissions = files_in(format!("/proc/{}/cwd/objects/v1/files", controller.0.id()).into()).into_iter();
+    let submission = submissions.find_map(|file| serde_json::from_slice(&fs::read(file).unwrap()).ok()).unwrap();
+    nodes.lockstep(&["drain", "a"]).ok();
+    for index in 0..200 {
+        assert_eq!(nodes.call("PUT", &format!("/v1/batches/{index:0100}"), &submission)["queued"], 1);
+    }
     nodes.shell(&format!("! cat /dev/zero > /proc/{}/cwd/objects/filler", controller.0.id()));
 
     for _ in 0..300 {
@@ -154,34 +129,12 @@ fn no_number_of_commits_uses_up_the_room_that_a_full_disk_keeps_for_the_log() {
 #[test]
 fn the_log_keeps_more_inodes_than_its_reserve_has_pieces() {
     let nodes = Nodes::new(1);
-    let (_etcd, url) = (nodes.lone_etcd(), nodes.etcd_url(0));
-    let controller = controller(&nodes, "mount -t tmpfs -o nr_inodes=200 none objects", &format!("--etcd {url}"));
+    let controller = controller(&nodes, "mount -t tmpfs -o nr_inodes=200 none objects", SHARED);
     nodes.leader(&[0]);
     nodes.submit("old", &napper("old", 0.0, 0), &[]);
-    // The pieces' inodes go for good, as they do to the claims of many leaders.
     let disk = format!("/proc/{}/cwd/objects", controller.0.id());
-    nodes.shell(&format!("mv {disk}/log/reserve/[0-9]* {disk} && while mktemp -p {disk}; do :; done"));
+    nodes.shell(&format!("mv {disk}/reserve/[0-9]* {disk} && while mktemp -p {disk}; do :; done"));
     nodes.lockstep(&["cancel", "old", "--delete"]).ok();
-}
-
-#[test]
-fn an_upgrade_with_no_room_for_a_log_shows_results_and_leaves_the_store_as_it_was() {
-    let nodes = Nodes::new(1);
-    let (_etcd, url) = (nodes.lone_etcd(), nodes.etcd_url(0));
-    let store = format!("--etcd {url}");
-    let first = controller(&nodes, "mkdir share && mount --bind share objects", &store);
-    nodes.leader(&[0]);
-    let before = (first, nodes.agent("a", 1));
-    nodes.submit("old", &napper("old", 0.0, 0), &[]);
-    nodes.collect("old", 0);
-    drop(before);
-    undo_upgrade(&nodes);
-
-    let fill = "mount -t tmpfs -o size=512k none objects && cp -r share/v1 objects";
-    let _upgraded = controller(&nodes, fill, &store);
-    eventually("it says why it cannot lead", || nodes.get(0, "/readyz").filter(|it| it.contains("No space left")));
-    assert_eq!(nodes.collect("old", 0).len(), 1);
-    assert!(nodes.shell(&format!("etcdctl --endpoints {url} get /lockstep/head")).contains("\"format\":3"));
 }
 
 #[test]
@@ -189,58 +142,36 @@ fn a_folder_with_no_hard_links_holds_a_log() {
     let nodes = Nodes::new(1);
     nodes.write("no.c", "#include <errno.h>\nint linkat() { errno = EPERM; return -1; }");
     nodes.shell("cc -shared -fPIC no.c -o no.so");
-    let (url, listen) = (nodes.etcd_url(0), nodes.controller_address(0));
+    let listen = nodes.controller_address(0);
     let start = || {
-        let mut command = nodes.command(&["controller", "--listen", &listen, "--etcd", &url, "--objects", "objects"]);
+        let mut command = nodes.command(&["controller", "--listen", &listen, "--objects", "objects"]);
         command.env("LD_PRELOAD", nodes.path("no.so"));
-        (spawn(command), nodes.lone_etcd(), nodes.leader(&[0]))
+        (spawn(command), nodes.leader(&[0]))
     };
     let first = start();
     nodes.submit("kept", &napper("e", 0.0, 0), &[]);
     drop(first);
-    nodes.shell("rm -r default.etcd");
     let _second = start();
     assert_eq!(nodes.batch("kept")["queued"], 1);
 }
 
-/// The steps are the manual's.
 #[test]
-fn a_backup_brings_a_farm_back_on_an_empty_machine() {
-    for is_shared in [false, true] {
-        let nodes = Nodes::new(1);
-        let (url, mut etcd) = (nodes.etcd_url(0), is_shared.then(|| nodes.lone_etcd()));
-        let store = if is_shared { ["--etcd", &url] } else { ["--data", "data"] };
-        let start = || nodes.controller(0, &[&store[..], &["--objects", "objects"]].concat());
-        let (mut controller, agent) = (start(), nodes.agent("a", 2));
-        nodes.submit("ended", &napper("ended", 0.0, 0), &["--repeat", "3"]);
-        let verdicts = nodes.collect("ended", 0);
-        drop(agent);
-        nodes.write("given", "");
-        nodes.submit("queued", &(napper("queued", 0.0, 0) + "files = { '/given' = 'given' }"), &[]);
-
-        nodes.shell("mkdir backup");
-        if is_shared {
-            nodes.shell(&format!("etcdctl --endpoints {url} snapshot save backup/etcd.db 2>&1"));
-        } else {
-            drop(controller);
-            nodes.shell("cp -a data/store.redb backup/");
-            controller = start();
-        }
-        // A file that is being written may go before it is copied.
-        eventually("the objects are copied", || {
-            nodes.other_command("cp", &["-a", "objects/v1", "backup/"]).status().unwrap().success().then_some(())
-        });
-        drop((controller, etcd.take()));
-
-        nodes.shell("rm -rf data objects default.etcd out; mkdir data objects; cp -a backup/v1 objects/");
-        if is_shared {
-            nodes.shell("etcdctl snapshot restore backup/etcd.db --data-dir default.etcd 2>&1");
-        } else {
-            nodes.shell("cp -a backup/store.redb data/");
-        }
-        let _running = (is_shared.then(|| nodes.lone_etcd()), start(), nodes.agent("a", 2));
-        let clusters = |reports: Vec<Value>| BTreeSet::from_iter(reports.iter().map(|it| it["cluster"].to_string()));
-        assert_eq!(clusters(nodes.collect("ended", 0)), clusters(verdicts));
-        assert_eq!(nodes.collect("queued", 0).len(), 1);
+fn no_number_of_leaders_uses_up_the_inodes_that_a_full_disk_keeps_for_the_log() {
+    let nodes = Nodes::new(1);
+    let mount = "mkdir objects && mount -t tmpfs -o nr_inodes=200 none objects && touch made && exec sleep 600";
+    let holder = spawn(nodes.other_command("unshare", &["--map-root-user", "--mount", "sh", "-c", mount]));
+    eventually("the disk is mounted", || nodes.path("made").exists().then_some(()));
+    let (pid, listen) = (holder.0.id().to_string(), nodes.controller_address(0));
+    let inside = ["-t", &pid, "-U", "-m", "-w", "--preserve-credentials", BINARY, "controller", "--listen", &listen];
+    let command = Vec::from_iter(inside.into_iter().chain(SHARED.split(' ')));
+    let start = || (spawn(nodes.other_command("nsenter", &command)), nodes.leader(&[0])).0;
+    let mut controller = start();
+    nodes.submit("old", &napper("old", 0.0, 0), &[]);
+    let disk = format!("/proc/{pid}/cwd/objects");
+    nodes.shell(&format!("mv {disk}/reserve/spares {disk}/taken && while mktemp -p {disk}; do :; done"));
+    for _ in 0..40 {
+        crate::support::nodes::kill(&mut controller);
+        controller = start();
     }
+    nodes.lockstep(&["cancel", "old", "--delete"]).ok();
 }

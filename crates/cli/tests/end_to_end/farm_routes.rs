@@ -89,8 +89,7 @@ fn a_signed_url_writes_one_key_once_and_only_a_current_attempt_gets_one() {
 #[test]
 fn with_a_folder_the_other_controllers_carry() {
     let nodes = Nodes::new(2);
-    let (_etcd, url) = (nodes.lone_etcd(), nodes.etcd_url(0));
-    let [_leader, follower] = [0, 1].map(|nth| nodes.controller(nth, &["--etcd", &url, "--objects", "objects"]));
+    let [_leader, follower] = [0, 1].map(|nth| nodes.controller(nth, &["--objects", "objects"]));
     let _agent = nodes.agent("a", 1);
     run_large(&nodes, &[]);
     store_and_fetch_snapshot(&format!("http://{}", nodes.controller_address(1)));

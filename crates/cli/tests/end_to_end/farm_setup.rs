@@ -7,7 +7,7 @@ use crate::support::{
 use std::process::Stdio;
 
 #[test]
-fn a_controller_uses_etcd_over_tls_with_and_without_a_client_certificate() {
+fn a_controller_reads_etcd_over_tls_with_and_without_a_client_certificate() {
     for client_auth in [false, true] {
         let nodes = Nodes::new(1);
         let address = nodes.address;

@@ -1,10 +1,10 @@
 //! What a farm has confirmed stays, whatever happens to its two stores, and what it cannot give back it names.
 
-use crate::support::nodes::{Nodes, TOKEN, leaver, napper, spawn};
-use crate::support::{Running, eventually, files_in};
+use crate::support::nodes::{Nodes, TOKEN, leaver, napper};
+use crate::support::{eventually, files_in};
 use rustix::process::Signal;
 use serde_json::Value;
-use std::{fs, io::Write, net::TcpStream, path::PathBuf, process::Stdio};
+use std::{fs, io::Write, net::TcpStream, path::PathBuf};
 
 const DATA: &[&str] = &["--data", "data"];
 
@@ -22,9 +22,9 @@ fn alter(path: PathBuf, text: &str, with: &str) {
 }
 
 #[test]
-fn a_boot_on_an_older_copy_of_the_store_changes_nothing_that_was_confirmed() {
+fn an_older_backup_changes_no_result_that_was_confirmed() {
     let nodes = Nodes::new(1);
-    let (controller, _agent) = (nodes.controller(0, DATA), nodes.agent("a", 4));
+    let (_controller, _agent) = (nodes.controller(0, DATA), nodes.agent("a", 4));
     let waiter = "warp = 'off'\n[[member]]\nname = 'm'\nverdict = true\n\
                   command = ['sh', '-c', 'echo confirmed; until [ -e /go ]; do sleep 0.05; done']";
     nodes.submit("batch", waiter, &[]);
@@ -34,15 +34,8 @@ fn a_boot_on_an_older_copy_of_the_store_changes_nothing_that_was_confirmed() {
             nodes.lockstep(&["status", "--json"]).json_lines().into_iter().filter(|it| it["state"] == "running");
         Some(running.map(|it| it["id"].as_str().unwrap().to_owned()).collect::<Vec<_>>()).filter(|ids| ids.len() == 2)
     });
-    let swap_store = |controller: Running, from: &str, to: &str| {
-        drop(controller);
-        fs::copy(nodes.path("data/store.redb"), nodes.path(to)).unwrap();
-        fs::copy(nodes.path(from), nodes.path("data/store.redb")).unwrap();
-        let controller = nodes.controller(0, DATA);
-        nodes.await_host("a", "state", "up");
-        controller
-    };
-    let controller = swap_store(controller, "old", "old");
+    let back_up = |name| nodes.lockstep(&["backup", "--data", "data", name]).ok();
+    back_up("old");
     for id in &ids {
         nodes.lockstep(&["exec", id, "m", "--", "touch", "/go"]);
     }
@@ -54,10 +47,13 @@ fn a_boot_on_an_older_copy_of_the_store_changes_nothing_that_was_confirmed() {
     let before = confirmed();
     eventually("the agent has let go", || files_in(nodes.parts_folder("a")).is_empty().then_some(()));
 
-    let controller = swap_store(controller, "old", "right");
-    assert_eq!(confirmed(), before);
-    let _controller = swap_store(controller, "right", "old");
-    assert_eq!(confirmed(), before);
+    back_up("right");
+    for backup in ["old", "right"] {
+        nodes.lockstep(&["restore", "--data", "data", backup]).ok();
+        nodes.leader(&[0]);
+        nodes.await_host("a", "state", "up");
+        assert_eq!(confirmed(), before);
+    }
 }
 
 #[test]
@@ -93,69 +89,6 @@ fn collect_gives_all_that_is_intact_and_names_the_rest() {
     });
     nodes.lockstep(&["cancel", "batch", "--delete"]).ok();
     eventually("the chunk has gone", || files_in(nodes.path("data/objects/v1/batches")).is_empty().then_some(()));
-}
-
-#[test]
-fn a_full_etcd_says_so_and_the_farm_goes_on_once_it_has_room() {
-    let nodes = Nodes::new(1);
-    let (url, peer) = (nodes.etcd_url(0), format!("http://{}:2480", nodes.address));
-    let urls = ["--listen-client-urls", &url, "--advertise-client-urls", &url, "--listen-peer-urls", &peer];
-    let mut etcd = nodes.other_command("etcd", &[&urls[..], &["--quota-backend-bytes", "4000000"]].concat());
-    etcd.stderr(Stdio::null());
-    let _etcd = spawn(etcd);
-    let flags = ["--etcd", &url, "--objects", "objects"];
-    let (controller, _agent) = (nodes.controller(0, &flags), nodes.agent("a", 2));
-    let etcdctl = format!("etcdctl --command-timeout=60s --endpoints={url}");
-    let fill =
-        |key: &str| nodes.shell(&format!("while head -c 400000 /dev/zero | {etcdctl} put {key}; do :; done 2>&1"));
-    nodes.submit("before", &napper("before", 0.0, 0), &[]);
-    let before = nodes.collect("before", 0);
-    let others = ["w", "x", "y", "z"];
-    others.iter().for_each(|batch| nodes.submit(batch, &napper(batch, 0.0, 0), &[]));
-
-    // History that is all the farm's own goes by itself.
-    fill("/lockstep/filler");
-    nodes.write("e.toml", napper("e", 0.0, 0));
-    eventually("the farm works", || (nodes.lockstep(&["run", "e.toml"]).code == Some(0)).then_some(()));
-
-    drop(controller);
-    fill("/theirs");
-    let _controller =
-        spawn(nodes.command(&[&["controller", "--listen", &nodes.controller_address(0)], &flags[..]].concat()));
-    eventually("it knows", || nodes.get(0, "/readyz").filter(|answer| answer.contains("the store is full")));
-    let refusal = nodes.lockstep(&["run", "e.toml"]).exits(3);
-    assert!(refusal.stderr.contains("the store is full"), "{}", refusal.stderr);
-    assert_eq!(nodes.collect("before", 0).len(), 1);
-
-    let _other =
-        spawn(nodes.command(&[&["controller", "--listen", &nodes.controller_address(1)], &flags[..]].concat()));
-    let shows =
-        |controller, status: &str| nodes.get(controller, "/v1/batches/before").is_some_and(|it| it.contains(status));
-    eventually("the other reads for itself", || nodes.get(1, "/readyz").filter(|it| it.contains("the store is full")));
-    assert!(shows(1, "200 OK"));
-    std::thread::scope(|scope| {
-        for (batch, controller) in others.into_iter().zip([0, 1, 0, 1]) {
-            let (nodes, path) = (&nodes, format!("/v1/batches/{batch}"));
-            scope.spawn(move || {
-                let answer = nodes.ask(controller, "DELETE", &path).unwrap();
-                assert!(answer.split(' ').nth(1).unwrap().starts_with('2'), "{answer}");
-                assert!(nodes.get(1 - controller, &path).unwrap().contains("404 Not Found"));
-            });
-        }
-        nodes.lockstep(&["cancel", "before", "--delete"]).ok();
-    });
-    assert!(shows(0, "404 Not Found") && shows(1, "404 Not Found"));
-
-    // As the manual has it. The compaction would fail if the farm had done one.
-    nodes.shell(&format!(
-        "revision=$({etcdctl} endpoint status -w fields | sed -n 's/^\"Revision\" : //p') && \
-         {etcdctl} compact --physical $revision && {etcdctl} defrag && {etcdctl} alarm disarm"
-    ));
-    nodes.leader(&[0, 1]);
-    nodes.lockstep(&["run", "e.toml"]).ok();
-    assert!(shows(0, "404 Not Found"));
-    let is_its = |path: &PathBuf| path.to_string_lossy().contains(before[0]["cluster"].as_str().unwrap());
-    eventually("its results have gone", || (!files_in(nodes.path("objects")).iter().any(is_its)).then_some(()));
 }
 
 #[test]
@@ -201,7 +134,7 @@ fn batches_and_clusters_go_on_by_themselves_once_their_objects_are_back() {
     nodes.lockstep(&["drain", "a"]).ok();
     nodes.submit("batch", &(napper("e", 0.0, 0) + "files = { '/given' = 'given' }"), &["--repeat", "5"]);
     drop(controller);
-    nodes.shell("mv data/objects away");
+    nodes.shell("mkdir away; mv data/objects/v1 away");
     let _controller = nodes.controller(0, DATA);
     nodes.await_host("a", "state", "draining");
     nodes.lockstep(&["drain", "a", "--undo"]).ok();

@@ -148,8 +148,7 @@ fn a_hold_whose_caller_has_gone_runs_no_cluster_that_was_paused_since() {
 #[test]
 fn a_first_try_that_outlasts_its_leader_is_refused_and_no_try_is_stored() {
     let nodes = Nodes::new(1);
-    let (_etcd, url) = (nodes.lone_etcd(), nodes.etcd_url(0));
-    let start = || nodes.controller(0, &["--etcd", &url, "--objects", "objects"]);
+    let start = || nodes.controller(0, &["--objects", "objects"]);
     let (mut controller, _agent) = (start(), nodes.agent("a", 1));
     let ping = format!("curl -sfo /dev/null -H 'Authorization: Bearer {TOKEN}' -w '%header{{lockstep-moment}}'");
     let moment = || nodes.shell(&format!("{ping} http://{}/v1/ping", nodes.controller_address(0)));
@@ -163,10 +162,8 @@ fn a_first_try_that_outlasts_its_leader_is_refused_and_no_try_is_stored() {
     let _controller = start();
     nodes.await_host("a", "state", "up");
     assert_eq!([drain("7.0", &first), drain("7.1", &moment()), drain("7.0", &moment())], ["412", "200", "409"]);
-    let keys = || nodes.shell(&format!("etcdctl --endpoints {url} get --prefix --keys-only /"));
-    let before = keys();
     assert_eq!(drain("8.1", &moment()), "200");
-    assert_eq!(keys(), before);
+    assert_eq!(nodes.shell("grep -rls tries objects/state; true"), "");
     let answers = ["7.2", "7.1", "8.0", "7.3", "9.0"].map(|nth| drain(nth, &moment()));
     assert_eq!(answers, ["200", "409", "409", "200", "200"]);
 }

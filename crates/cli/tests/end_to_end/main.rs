@@ -20,6 +20,7 @@ mod farm_failures;
 mod farm_forgetting;
 mod farm_hosts;
 mod farm_identity;
+mod farm_import;
 mod farm_leading;
 mod farm_memory;
 mod farm_objects;

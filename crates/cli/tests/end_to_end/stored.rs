@@ -3,17 +3,27 @@
 use crate::support::{Running, eventually, files_in, nodes::Nodes, repository};
 use serde_json::Value;
 
-fn unpack(release: &str, into: &str) -> Nodes {
-    let (nodes, archive) = (Nodes::new(1), repository(&format!("crates/cli/tests/stored/farm-{release}.tar.gz")));
+pub fn unpack(release: &str, into: &str) -> Nodes {
+    let (mut nodes, archive) = (Nodes::new(1), repository(&format!("crates/cli/tests/stored/farm-{release}.tar.gz")));
     nodes.shell(&format!("mkdir -p {into} && tar -xzmf '{}' -C {into}", archive.display()));
+    nodes.set_env("LOCKSTEP_RETENTION", "3650d");
     nodes
 }
 
-fn start(nodes: &Nodes) -> [Running; 2] {
-    [nodes.controller(0, &["--data", "data", "--retention", "3650d"]), nodes.agent("host0", 2)]
+/// An etcd with the keys and values that are a file's lines.
+pub fn etcd_with(nodes: &Nodes, file: &str) -> Running {
+    let (etcd, url) = (nodes.lone_etcd(), nodes.etcd_url(0));
+    let put =
+        format!("printf %s \"$value\" | etcdctl --endpoints {url} --command-timeout 60s --dial-timeout 60s put $key");
+    nodes.shell(&format!("while read -r key && read -r value; do {put} || exit; done < {file}"));
+    etcd
 }
 
-fn check_the_ended_batch(nodes: &Nodes) {
+fn start(nodes: &Nodes) -> [Running; 2] {
+    [nodes.controller(0, &["--data", "data"]), nodes.agent("host0", 2)]
+}
+
+pub fn check_the_ended_batch(nodes: &Nodes) {
     let mut ended: Vec<_> =
         nodes.collect("ended", 1).iter().map(|it| format!("{} {}", it["name"], it["outcome"])).collect();
     ended.sort();
@@ -95,18 +105,15 @@ fn the_results_of_596ea74_open_whole() {
 }
 
 /// The archive has a farm on each kind of store, with the same batches but for the running search, which has found nothing yet.
-fn check_the_farm_of_82a61bc(kind: &str) {
-    let nodes = unpack("82a61bc", ".");
+fn check_the_farm_of(release: &str, kind: &str) {
+    let nodes = unpack(release, ".");
     let (url, objects) = (nodes.etcd_url(0), format!("{kind}/objects"));
-    let etcd = (kind == "etcd").then(|| nodes.lone_etcd());
-    if etcd.is_some() {
-        let put = format!(
-            "printf %s \"$value\" | etcdctl --endpoints {url} --command-timeout 60s --dial-timeout 60s put $key"
-        );
-        nodes.shell(&format!("while read -r key && read -r value; do {put} || exit; done < etcd/keys"));
-    }
+    let etcd = (kind == "etcd").then(|| etcd_with(&nodes, "etcd/keys"));
     let store = if etcd.is_some() { ["--etcd", &url] } else { ["--data", kind] };
-    let flags = [&store[..], &["--objects", &objects, "--retention", "3650d"]].concat();
+    let flags = [&store[..], &["--objects", &objects]].concat();
+    // Once it has been imported, the same flags do without it.
+    drop((nodes.controller(0, &flags), nodes.leader(&[0]), etcd));
+    nodes.shell("rm embedded/store.redb");
     let _running = [nodes.controller(0, &flags), nodes.agent("host0", 2)];
     check_the_ended_batch(&nodes);
     assert!(
@@ -126,10 +133,20 @@ fn check_the_farm_of_82a61bc(kind: &str) {
 
 #[test]
 fn the_embedded_store_and_queue_of_82a61bc_open_whole() {
-    check_the_farm_of_82a61bc("embedded");
+    check_the_farm_of("82a61bc", "embedded");
 }
 
 #[test]
 fn the_etcd_store_and_queue_of_82a61bc_open_whole() {
-    check_the_farm_of_82a61bc("etcd");
+    check_the_farm_of("82a61bc", "etcd");
+}
+
+#[test]
+fn the_embedded_store_and_queue_of_4f9a60a0_open_whole() {
+    check_the_farm_of("4f9a60a0", "embedded");
+}
+
+#[test]
+fn the_etcd_store_and_queue_of_4f9a60a0_open_whole() {
+    check_the_farm_of("4f9a60a0", "etcd");
 }

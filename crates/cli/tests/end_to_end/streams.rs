@@ -150,9 +150,7 @@ fn streams_from_a_paused_host_end_in_errors() {
 #[test]
 fn a_command_under_a_stalled_leader_is_cut_and_holds_nothing() {
     let nodes = Nodes::new(2);
-    let _etcd = [0, 1, 2].map(|index| nodes.etcd(index));
-    let endpoints = [0, 1, 2].map(|index| nodes.etcd_url(index)).join(",");
-    let controllers = [0, 1].map(|index| nodes.controller(index, &["--etcd", &endpoints, "--objects", "objects"]));
+    let controllers = [0, 1].map(|index| nodes.controller(index, &["--objects", "objects"]));
     let _agent = nodes.agent("a", 2);
     nodes.write("e.toml", member("m", &["sleep", "9999"]));
     let id = nodes.lockstep(&["start", "e.toml", "--until", "1s"]).ok();

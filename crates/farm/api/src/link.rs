@@ -62,6 +62,8 @@ pub enum ToAgent {
         /// It is to become empty, so it keeps no trunks.
         draining: bool,
     },
+    /// How far the farm's state has got. The agent gives that back, as `seen` in the URL of each later link.
+    Stored(crate::Position),
     /// Answers `Hello`, and ends the link.
     Refused(String),
     Call {

@@ -14,7 +14,7 @@ pub struct Credentials {
     password: blake3::Hash,
     /// What proves to others that this is a node of the farm.
     pub tls: tls::Keys,
-    /// What tells this farm's logs from others of the same name. It is stored, and is no secret.
+    /// What told this farm's logs of format 4 from others of the same name. It is no secret.
     pub log_owner: String,
 }
 

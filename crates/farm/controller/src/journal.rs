@@ -1,75 +1,105 @@
-//! All that a leader knows of where its records are kept. Another kind of store is another [`Backend`].
+//! All that a leader knows of where its records are kept.
 
-use crate::store::{Read, Write};
-use futures_util::future::BoxFuture;
+use crate::store::{Store, Write};
+use futures_util::{
+    FutureExt,
+    future::{self, BoxFuture},
+};
 use lockstep_api::{Error, Result};
+use lockstep_state::{Appender, State};
+use parking_lot::{RwLock, RwLockReadGuard};
+use std::sync::Arc;
 
-/// One term's use of a store. Its reads show at least what [`Self::durable`] has confirmed, or fail.
-pub trait Backend: Read {
-    /// Queues writes, which land after all earlier ones, and together or not at all.
+pub trait Backend: Send + Sync {
+    fn state(&self) -> RwLockReadGuard<'_, State>;
+
     fn append(&self, writes: Vec<Write>);
 
-    /// Ends once all that was queued before the call is durable, however late it is first polled.
-    fn durable(&self) -> BoxFuture<'static, Result<()>>;
+    fn durable(&self) -> BoxFuture<'static, Result<()>> {
+        future::ok(()).boxed()
+    }
 
-    /// Ends once no rival can have taken over yet.
-    fn still_leads(&self) -> BoxFuture<'_, Result<()>>;
+    fn still_leads(&self) -> BoxFuture<'_, Result<()>> {
+        future::ok(()).boxed()
+    }
 }
 
-/// What stays the same while one controller leads.
-pub struct Term {
-    pub number: u64,
-    /// Random, since a store that has gone back gives a number out again.
-    pub nonce: u64,
-    /// Tells apart the stores that have had one log.
-    pub store_id: Option<u64>,
-    /// Whether other controllers may read the store, and take over.
-    pub is_shared: bool,
-    /// Why no change will be kept, if the farm can only be read.
-    pub refusal: Option<Error>,
+impl Backend for Appender {
+    fn state(&self) -> RwLockReadGuard<'_, State> {
+        Appender::state(self)
+    }
+
+    fn append(&self, writes: Vec<Write>) {
+        self.write(writes);
+    }
+
+    fn durable(&self) -> BoxFuture<'static, Result<()>> {
+        Appender::durable(self).boxed()
+    }
+
+    fn still_leads(&self) -> BoxFuture<'_, Result<()>> {
+        Appender::still_leads(self).boxed()
+    }
+}
+
+/// A state that ends with the process.
+impl Backend for Arc<RwLock<State>> {
+    fn state(&self) -> RwLockReadGuard<'_, State> {
+        self.read()
+    }
+
+    fn append(&self, writes: Vec<Write>) {
+        self.write().records.apply(writes);
+    }
 }
 
 pub struct Journal {
-    term: Term,
     backend: Box<dyn Backend>,
+    /// Why no change will be kept, if the farm can only be read.
+    refusal: Option<Error>,
 }
 
 impl Journal {
-    pub fn new(term: Term, backend: impl Backend + 'static) -> Self {
-        Self { term, backend: Box::new(backend) }
+    pub fn new(backend: impl Backend + 'static) -> Self {
+        Self { backend: Box::new(backend), refusal: None }
+    }
+
+    /// It drops every change.
+    pub fn read_only(state: State, why: Error) -> Self {
+        Self { refusal: Some(why), ..Self::new(Arc::new(RwLock::new(state))) }
+    }
+
+    /// All that is durable. Commits wait while it is held.
+    pub fn state(&self) -> RwLockReadGuard<'_, State> {
+        self.backend.state()
     }
 
     pub fn term(&self) -> u64 {
-        self.term.number
+        self.state().term
     }
 
+    /// Random for each term.
     pub fn nonce(&self) -> u64 {
-        self.term.nonce
-    }
-
-    pub fn store_id(&self) -> Option<u64> {
-        self.term.store_id
-    }
-
-    pub fn is_shared(&self) -> bool {
-        self.term.is_shared
+        self.state().nonce()
     }
 
     /// Fails if the farm stands still, so that nobody waits for it.
     pub fn check_writable(&self) -> Result<()> {
-        self.term.refusal.clone().map_or(Ok(()), Err)
+        self.refusal.clone().map_or(Ok(()), Err)
     }
 
-    pub fn store(&self) -> &dyn Read {
-        &*self.backend
+    pub fn store(&self) -> Store<'_> {
+        Store(&*self.backend)
     }
 
-    /// Queues a few writes, which land together or not at all.
+    /// Queues a few writes, which land after all earlier ones, and together or not at all.
     pub fn write(&self, writes: impl Into<Vec<Write>>) {
-        self.backend.append(writes.into());
+        if self.refusal.is_none() {
+            self.backend.append(writes.into());
+        }
     }
 
-    /// Returns once all that was queued before this call is durable.
+    /// Returns once all that was queued before this call is durable, however late it is first polled.
     pub fn durable(&self) -> BoxFuture<'static, Result<()>> {
         self.backend.durable()
     }

@@ -59,6 +59,11 @@ impl Follower {
         Ok(self.state.as_ref())
     }
 
+    /// As of the last look, if that succeeded.
+    pub fn state(&self) -> Option<&State> {
+        self.state.as_ref().filter(|_| self.silence.is_some())
+    }
+
     /// Gives `false` if what it has read before is of no use.
     async fn catch_up(&mut self) -> Result<bool> {
         let (bucket, Some(state)) = (&*self.bucket, &mut self.state) else { return Ok(false) };

@@ -51,7 +51,8 @@ mod tests {
         let mut again = std::process::Command::new("unshare");
         again.args(["--map-root-user", "--fork", "--time", "--boottime", &YEAR_S.to_string()]);
         again.arg(std::env::current_exe().unwrap()).arg("the_clock_is_the_one_that_counts_a_suspend");
-        let output = again.env("BEFORE_THE_SUSPEND_S", Renewal::now().since_boot.as_secs().to_string()).output().unwrap();
+        let output =
+            again.env("BEFORE_THE_SUSPEND_S", Renewal::now().since_boot.as_secs().to_string()).output().unwrap();
         assert!(String::from_utf8_lossy(&output.stdout).contains("ok. 1 passed"), "{output:?}");
     }
 }

@@ -13,6 +13,8 @@ pub struct Candidate {
     pub url: String,
     /// Names something that only one process holds at a time, so that its next holder need not wait out the lease.
     pub lock: u64,
+    /// Names its own folder, over reboots and moves too.
+    pub home: Option<u64>,
     /// Whether it writes entries while it is idle. One that expects no rival only looks for claims.
     pub renews: bool,
 }
@@ -83,6 +85,11 @@ impl State {
     pub fn follows(&self, seen: Position) -> bool {
         seen.farm == self.farm
             && (seen.epoch < self.epoch || seen.epoch == self.epoch && self.has(seen.entry, seen.nonce))
+    }
+
+    /// For a farm that has no log.
+    pub fn begin_term_in_memory(&mut self) {
+        (self.term, self.terms) = (self.term + 1, vec![(self.entry, rand::random())]);
     }
 
     pub(crate) fn is_followed_by(&self, entry: &Entry) -> bool {

@@ -105,7 +105,7 @@ impl Bucket for Store {
 }
 
 fn candidate(lock: u64, renews: bool) -> Candidate {
-    Candidate { url: lock.to_string(), lock, renews }
+    Candidate { url: lock.to_string(), lock, home: None, renews }
 }
 
 fn keys(state: &State) -> Vec<String> {

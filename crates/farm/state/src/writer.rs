@@ -22,8 +22,8 @@ use tokio::{
 };
 
 const SNAPSHOT_GAP: Duration = Duration::from_secs(8);
-/// A large state gets this many times as long between snapshots as one takes.
-const SNAPSHOT_REST: u32 = 10;
+/// A large state gets longer. The time that the last one took would not do, since a pause may have been part of it.
+const SNAPSHOT_BYTES_PER_S: usize = 10 << 20;
 /// A request costs a reader about as much as this many bytes do.
 const REQUEST_BYTES: usize = 64 << 10;
 /// For followers to read the entries that a snapshot replaces, which spares them reading that.
@@ -139,12 +139,12 @@ impl Log {
         }
     }
 
-    /// Gives the size of the snapshot, and how long it took to store.
-    async fn trim(&self, is_urgent: bool) -> Result<(usize, Duration)> {
-        let (began, backlog_bytes) = (Instant::now(), self.backlog_bytes.load(Relaxed));
+    /// Gives the size of the snapshot.
+    async fn trim(&self, is_urgent: bool) -> Result<usize> {
+        let backlog_bytes = self.backlog_bytes.load(Relaxed);
         let state = self.state.read().clone();
         let entry = state.entry;
-        let (bytes, took) = (put_snapshot(&*self.bucket, state).await?.unwrap_or(0), began.elapsed());
+        let bytes = put_snapshot(&*self.bucket, state).await?.unwrap_or(0);
         if self.renews && !is_urgent {
             let _ = timeout(TRIM_DELAY, self.bucket.short_of_room()).await;
         }
@@ -159,21 +159,22 @@ impl Log {
         self.bucket.delete(snapshots).await?;
         self.bucket.delete(entries).await?;
         self.backlog_bytes.fetch_sub(backlog_bytes, Relaxed);
-        Ok((bytes, took))
+        Ok(bytes)
     }
 
     async fn keep_trimming(&self) -> Infallible {
-        let (mut snapshot_bytes, mut gap, mut is_urgent) = (0, SNAPSHOT_GAP, false);
+        let (mut snapshot_bytes, mut is_urgent) = (0, false);
         loop {
             if self.backlog_bytes.load(Relaxed) > if is_urgent { 0 } else { snapshot_bytes } {
                 match self.trim(is_urgent).await {
-                    Ok((bytes, took)) => (snapshot_bytes, gap) = (bytes, SNAPSHOT_GAP.max(took * SNAPSHOT_REST)),
+                    Ok(bytes) => snapshot_bytes = bytes,
                     Err(error) => {
                         tracing::warn!(%error, "cannot store a snapshot");
                         sleep(2 * RENEWAL).await;
                     }
                 }
             }
+            let gap = SNAPSHOT_GAP.max(Duration::from_secs((snapshot_bytes / SNAPSHOT_BYTES_PER_S) as u64));
             is_urgent = timeout(gap, self.bucket.short_of_room()).await.is_ok();
         }
     }

@@ -56,6 +56,10 @@ impl Nodes {
         nodes
     }
 
+    pub fn set_env(&mut self, name: &str, value: &str) {
+        self.scratch.set_env(name, value);
+    }
+
     pub fn controller_address(&self, index: usize) -> String {
         format!("{}:{}", self.address, FIRST_CONTROLLER_PORT + index)
     }
@@ -160,18 +164,6 @@ impl Nodes {
         self.write("started.toml", episode).lockstep(&["start", "started.toml"]).ok()
     }
 
-    /// Starts one member of a real etcd of three.
-    pub fn etcd(&self, index: usize) -> Running {
-        let peer = |index: usize| format!("http://{}:{}", self.address, 2480 + index);
-        let cluster: Vec<_> = (0..3).map(|index| format!("e{index}={}", peer(index))).collect();
-        let mut command = Command::new("etcd");
-        command.args(["--name", &format!("e{index}"), "--initial-cluster", &cluster.join(",")]);
-        command.args(["--listen-peer-urls", &peer(index), "--initial-advertise-peer-urls", &peer(index)]);
-        command.args(["--listen-client-urls", &self.etcd_url(index), "--advertise-client-urls", &self.etcd_url(index)]);
-        command.arg("--data-dir").arg(self.path(&format!("etcd{index}"))).stderr(Stdio::null());
-        spawn(command)
-    }
-
     /// Starts an etcd that has only the member 0.
     pub fn lone_etcd(&self) -> Running {
         let (url, peer) = (self.etcd_url(0), format!("http://{}:2480", self.address));
@@ -193,8 +185,7 @@ impl Nodes {
         let mut command = Command::new("weed");
         command.args(["mini", "-admin.ui=false", "-webdav=false", "-master.telemetry=false"]);
         command.args([format!("-ip={address}"), format!("-ip.bind={address}"), format!("-dir={}", folder.display())]);
-        // It names sockets in /tmp after its ports, so they must differ from those of a test that runs beside this one.
-        let base = 10_000 + std::process::id() % 1000 * 10;
+        let base = s3_port();
         let services = ["s3.port", "filer.port", "master.port", "volume.port", "admin.port"];
         command
             .args(services.iter().zip(base..).map(|(service, port)| format!("-{service}={port}")))
@@ -214,6 +205,17 @@ impl Nodes {
         eventually("S3 answers", || http(&format!("{address}:{base}"), "GET / HTTP/1.0\r\n\r\n", patience));
         server
     }
+
+    /// Deletes all under a prefix of that bucket.
+    pub fn empty_s3(&self, prefix: &str) {
+        let request = format!("DELETE /buckets/farm/{prefix}?recursive=true HTTP/1.0\r\n\r\n");
+        assert!(http(&format!("{}:{}", self.address, s3_port() + 1), &request, None).unwrap().contains("204"));
+    }
+}
+
+/// The server names sockets in /tmp after its ports, so they must differ from those of a test that runs beside this one.
+fn s3_port() -> u32 {
+    10_000 + std::process::id() % 1000 * 10
 }
 
 impl std::ops::Deref for Nodes {

@@ -5,7 +5,7 @@ use super::{
     state::{Batch, Farm, Host, Link, Mail},
     swarms::Swarms,
 };
-use crate::{Controller, Objects, journal::Journal, metrics::Gauges, store::Read};
+use crate::{Controller, Objects, journal::Journal, metrics::Gauges, store::Store};
 use axum::extract::ws::WebSocket;
 use futures_util::FutureExt;
 use lockstep_api::link::HEARTBEAT;
@@ -18,9 +18,6 @@ use std::{
 };
 use tokio::sync::{Notify, RwLock, oneshot, watch};
 use tokio_util::sync::CancellationToken;
-
-/// When the last raise began, and the date that it gave.
-pub type LastRaise = tokio::sync::Mutex<Option<(tokio::time::Instant, u64)>>;
 
 pub struct Leader {
     pub(super) controller: Arc<Controller>,
@@ -45,7 +42,6 @@ pub struct Leader {
     pub(super) discarding: Notify,
     /// Read from when an episode's files are looked for until it counts as using them. Deleting files writes it.
     pub(super) accepting: RwLock<()>,
-    pub(super) last_raise: LastRaise,
     pub(super) is_cut_off: watch::Sender<bool>,
     /// Told when an agent connects.
     pub(super) joined: Notify,
@@ -81,7 +77,6 @@ impl Leader {
             search_over,
             discarding,
             accepting,
-            last_raise: Default::default(),
             is_cut_off: Default::default(),
             joined,
             may_move: Notify::new(),
@@ -96,8 +91,13 @@ impl Leader {
         self.farm.lock()
     }
 
-    pub(crate) fn store(&self) -> &dyn Read {
+    pub(crate) fn store(&self) -> Store<'_> {
         self.journal.store()
+    }
+
+    /// Whether the farm outlives this process.
+    pub fn lasts(&self) -> bool {
+        self.controller.config.lasting.is_some()
     }
 
     pub fn objects(&self) -> &Objects {

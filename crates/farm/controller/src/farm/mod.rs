@@ -20,17 +20,17 @@
 //! | streams from agents | [`streams`] |
 //! | spreading uploads among agents | [`swarms`] |
 //! | refusing orders that come late | [`orders`] |
-//! | telling whose the objects are | [`mark`] |
 //! | noticing that the leader is cut off | [`solitude`] |
 //! | deleting what is old | [`Sweeper`] |
+//! | deleting what lands after that | [`late_writes`] |
 //! | a cluster's life from launch to verdict, which all of those share | [`Leader`] itself, in [`clusters`] |
 
 mod batches;
 mod clusters;
 mod draining;
 mod hosts;
+mod late_writes;
 mod leader;
-mod mark;
 mod obeying;
 mod orders;
 mod placing;
@@ -48,10 +48,10 @@ pub use batches::{Batches, searches::Searches, verdicts::Verdicts};
 pub use clusters::{inspector::Inspector, recording::Keeper, steering::Steering};
 pub use hosts::Hosts;
 pub use leader::{Leader, date};
-pub use mark::expect_mount;
 pub use orders::{Moment, Sent, Try};
 pub use solitude::hears_no_host;
-pub use state::{Link, batch_folder, unknown_cluster, verdict_folders};
+pub use state::{Link, unknown_cluster};
+pub use sweeper::drop_deleted;
 
 use crate::{Controller, journal::Journal};
 use lockstep_api::{ErrorKind, Result};
@@ -65,7 +65,6 @@ const REVIVAL_GAP: Duration = Duration::from_secs(1);
 impl Leader {
     pub(crate) async fn load(controller: Arc<Controller>, journal: Journal) -> Result<Arc<Self>> {
         let leader = Self::new(controller, journal);
-        expect_mount(leader.store(), leader.objects()).await?;
         let (hosts, batches) = (Hosts::of(&leader).load().await?, Batches::of(&leader).load().await?);
         let mut farm = Farm { hosts: hosts.into(), batches: batches.into(), ..Farm::default() };
         leader.load_discarded(&mut farm).await?;
@@ -102,7 +101,7 @@ impl Leader {
             never = Searches::of(self).keep_saving() => never,
             never = Searches::of(self).keep_watching() => never,
             never = self.keep_listening() => never,
-            never = self.keep_marking() => never,
+            never = self.keep_deleting_late_writes() => never,
             never = sweeper.keep_sweeping() => never,
             never = sweeper.keep_deleting_strays() => never,
             never = self.keep_deleting_discarded() => never,

@@ -7,7 +7,7 @@
 
 use crate::{
     objects::check_version,
-    store::{Read, Write},
+    store::{Store, Write},
 };
 use lockstep_api::{ClusterId, ErrorKind, Result};
 use serde::{Deserialize, Serialize};
@@ -68,7 +68,7 @@ pub(super) struct Orders {
 }
 
 impl Orders {
-    pub async fn load(store: &dyn Read) -> Result<Self> {
+    pub async fn load(store: Store<'_>) -> Result<Self> {
         let Some(Stored { version, tries }) = store.get(KEY).await? else { return Ok(Self::default()) };
         check_version("the store's list of tries", version, VERSION)?;
         Ok(Self { retried: tries.clone(), stored: tries, ..Self::default() })

@@ -4,8 +4,9 @@
 //! ends no lease: that would lose every cluster, and free nothing that anybody could use.
 
 use super::leader::Leader;
-use crate::store::{Read, Write};
+use crate::store::Write;
 use lockstep_api::Result;
+use lockstep_state::State;
 use std::{convert::Infallible, pin::pin, sync::atomic::Ordering::Relaxed, time::Duration};
 use tokio::time::Instant;
 
@@ -17,8 +18,8 @@ const FINDING_TIME: Duration = Duration::from_secs(5);
 /// A caller that is waiting already may send nothing, and must hear in the end that all hosts are dead.
 const LONGEST_CUT: Duration = Duration::from_secs(600);
 
-pub async fn hears_no_host(store: &dyn Read, leaders_nonce: u64) -> bool {
-    store.get::<u64>(KEY).await.is_ok_and(|nonce| nonce == Some(leaders_nonce))
+pub fn hears_no_host(state: &State) -> bool {
+    state.records.get(KEY) == Ok(Some(state.nonce()))
 }
 
 /// Whether the leader seems to be cut off. It does no I/O.
@@ -48,7 +49,8 @@ impl Leader {
     }
 
     pub(super) async fn keep_listening(&self) -> Infallible {
-        let nonce = self.journal.is_shared().then(|| self.journal.nonce());
+        let is_shared = self.journal.state().leader.as_ref().is_some_and(|own| own.renews);
+        let nonce = is_shared.then(|| self.journal.nonce());
         let (mut joined, mut has_told, mut cut) = (pin!(self.joined.notified()), false, Cut::default());
         loop {
             tokio::time::sleep(LOOK_GAP).await;

@@ -2,12 +2,16 @@
 
 use super::{
     batches::{Batches, searches::Searches, verdicts::Verdicts},
+    clusters::discard::discard_removed,
     leader::{Leader, date},
-    state::{Batch, by_chunk, host_key},
+    state::{
+        BATCH_FOLDER, Batch, BatchRecord, batch_key, by_chunk, host_key, loss_folder, proven_folder, recording_folder,
+    },
 };
 use crate::store::Write;
 use futures_util::future::try_join_all;
 use lockstep_api::{ErrorKind, Result};
+use lockstep_state::Records;
 use std::{collections::HashSet, convert::Infallible, ops::Range, sync::Arc, time::Duration};
 
 const SWEEP_GAPS: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(600));
@@ -66,13 +70,15 @@ impl<'a> Sweeper<'a> {
         }
     }
 
-    /// The dates before this one in which an object that no key names is surely garbage.
-    async fn sure_dates(&self, before_s: u64) -> Result<Range<u64>> {
-        Ok(self.leader.raise_mark().await?..before_s)
+    /// The dates before this one in which an object that no key names is garbage. One from before the farm was begun,
+    /// imported or restored may be a later copy's, so a person gets some time in which to go back to that.
+    fn sure_dates(&self, before_s: u64) -> Range<u64> {
+        let began_s = self.leader.journal.state().began_s;
+        (if began_s < ago(self.leader.file_life()) { 0 } else { began_s })..before_s
     }
 
     pub async fn delete_strays(&self, before_s: u64) -> Result<()> {
-        let dates_s = self.sure_dates(before_s).await?;
+        let dates_s = self.sure_dates(before_s);
         self.delete_stray_folders(&dates_s).await?;
         self.delete_stray_results(&dates_s).await
     }
@@ -125,9 +131,8 @@ impl<'a> Sweeper<'a> {
 
     /// What a key names goes whatever else fails, since that may be for want of room.
     pub async fn sweep_once(&self) -> Result<()> {
-        let (leader, file_dates_s) = (self.leader, self.sure_dates(ago(self.leader.file_life())).await);
-        let retention = leader.retention().await?;
-        let is_old = |date_s: Option<u64>| date_s.is_some_and(|date_s| date_s < ago(retention));
+        let (leader, file_dates_s) = (self.leader, self.sure_dates(ago(self.leader.file_life())));
+        let is_old = |date_s: Option<u64>| date_s.is_some_and(|date_s| date_s < ago(self.retention));
         let (batches, clusters): (Vec<_>, Vec<_>) = {
             let farm = &mut *leader.farm();
             let mut in_use: HashSet<_> = farm.clusters.values().flat_map(|cluster| cluster.hosts()).collect();
@@ -149,7 +154,6 @@ impl<'a> Sweeper<'a> {
         for id in batches {
             deleted = deleted.and(self.delete_batch(&id).await);
         }
-        let file_dates_s = file_dates_s?;
         leader.objects().delete_unfinished_files(file_dates_s.end).await?;
         deleted.and(self.delete_files(&file_dates_s).await)
     }
@@ -213,4 +217,18 @@ impl<'a> Sweeper<'a> {
         leader.journal.write(Batch::erase(id));
         Ok(())
     }
+}
+
+/// Takes out of some records the batches and clusters that later ones no longer have.
+pub fn drop_deleted(records: &mut Records, later: &Records) -> Result<()> {
+    for (id, record) in records.all::<BatchRecord>(BATCH_FOLDER)? {
+        let same = later.get::<BatchRecord>(&batch_key(&id))?.filter(|it| it.submitted_at_ns == record.submitted_at_ns);
+        if same.is_none_or(|later| later.removed) {
+            let while_running =
+                [loss_folder, recording_folder, proven_folder].map(|folder| Write::delete_under(&folder(&id)));
+            records.apply(Batch::erase(&id).into_iter().chain(while_running));
+        }
+    }
+    records.apply(discard_removed(records, later)?);
+    Ok(())
 }

@@ -13,16 +13,23 @@ use super::{
     state::{Cluster, Loss, Origin, Reached, Recording, Replica, Standing},
     sweeper::Sweeper,
 };
-use crate::{Config, Controller, Objects, Store, store::Write, term};
-use futures_util::TryStreamExt;
+use crate::{
+    Config, Controller, Objects,
+    journal::{Backend, Journal},
+    store::Write,
+};
 use futures_util::{StreamExt, stream};
+use futures_util::{TryStreamExt, future::BoxFuture};
 use lockstep_api::{
     ClusterId, ErrorKind, Goal, Outcome, Owner, Record, SearchSettings, Submission, VerdictLine,
     link::{PartState, Upload},
 };
 use lockstep_episode::{Episode, Programs, Source};
 use lockstep_placing::{Demand, Kind};
+use lockstep_state::{Records, State};
+use parking_lot::{RwLock, RwLockReadGuard};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use tokio::sync::{mpsc, oneshot};
 
 pub const BATCH: &str = "batch";
 const HOST: &str = "host";
@@ -43,30 +50,70 @@ async fn until(leader: &Leader, done: impl Fn(&super::Farm) -> bool) {
 
 pub struct Stores {
     controller: Arc<Controller>,
+    state: Arc<RwLock<State>>,
     folder: tempfile::TempDir,
 }
 
-impl Stores {
-    async fn load(&self, appender: term::Appender) -> lockstep_api::Result<Arc<Leader>> {
-        Leader::load(self.controller.clone(), appender.into_journal(&self.controller.config.store)).await
+enum Change {
+    Writes(Vec<Write>),
+    Barrier(oneshot::Sender<()>),
+}
+
+/// A state whose changes wait for the test.
+struct Queued(Arc<RwLock<State>>, mpsc::UnboundedSender<Change>);
+
+impl Backend for Queued {
+    fn state(&self) -> RwLockReadGuard<'_, State> {
+        self.0.read()
     }
 
+    fn append(&self, writes: Vec<Write>) {
+        let _ = self.1.send(Change::Writes(writes));
+    }
+
+    fn durable(&self) -> BoxFuture<'static, lockstep_api::Result<()>> {
+        let (done, landed) = oneshot::channel();
+        let _ = self.1.send(Change::Barrier(done));
+        Box::pin(async { landed.await.map_err(|error| ErrorKind::Unavailable.because(error)) })
+    }
+}
+
+impl Stores {
     pub fn new() -> Self {
         let folder = tempfile::tempdir().unwrap();
-        let (store, objects) = (Store::in_memory(), Objects::in_folder(folder.path(), false).unwrap());
+        let objects = Objects::in_folder(folder.path(), false).unwrap();
         let (token, url, retention) = ("token".to_owned(), "http://127.0.0.1:1".to_owned(), Duration::MAX);
-        let config = Config { store, objects, token, url, retention, shares_files: false, identity: None };
-        Self { controller: Controller::new(config).unwrap(), folder }
+        let config = Config { objects, token, url, retention, shares_files: false, lasting: None };
+        let state = Arc::new(State::new(lockstep_api::FarmId(1), 0, Records::default(), 0).into());
+        Self { controller: Controller::new(config).unwrap(), state, folder }
+    }
+
+    /// A new leader, and what commits this many of its changes, one at a time, and returns when there is another.
+    async fn load(&self, mut commits: usize) -> (Arc<Leader>, impl Future<Output = ()>) {
+        let (queue, mut changes) = mpsc::unbounded_channel();
+        self.state.write().begin_term_in_memory();
+        let journal = Journal::new(Queued(self.state.clone(), queue));
+        let commit = async move {
+            loop {
+                match changes.recv().await.unwrap() {
+                    Change::Barrier(done) => drop(done.send(())),
+                    Change::Writes(_) if commits == 0 => return,
+                    Change::Writes(writes) => {
+                        commits -= 1;
+                        self.state.append(writes);
+                    }
+                }
+            }
+        };
+        (Leader::load(self.controller.clone(), journal).await.unwrap(), commit)
     }
 
     /// Does the work in a new term, which ends early if it has more than this many writes to make.
     pub async fn term<T>(&self, writes: usize, work: impl AsyncFnOnce(&Arc<Leader>) -> T) -> Option<T> {
-        let store = &self.controller.config.store;
-        let (journal, writer) = term::campaign(store, "leader", rand::random(), |_| {}).await.unwrap();
-        let leader = self.load(journal).await.unwrap();
+        let (leader, commit) = self.load(writes).await;
         let _deposed = leader.deposed.clone().drop_guard();
         tokio::select! {
-            () = writer.run_for(store, writes) => None,
+            () = commit => None,
             never = leader.keep_deleting_discarded() => match never {},
             done = work(&leader) => Some(done),
         }
@@ -74,9 +121,7 @@ impl Stores {
 
     /// Does the work in a new term whose writes the store never answers.
     pub async fn stalled_term(&self, work: impl AsyncFnOnce(&Arc<Leader>)) {
-        let store = &self.controller.config.store;
-        let (journal, _writer) = term::campaign(store, "leader", rand::random(), |_| {}).await.unwrap();
-        let leader = self.load(journal).await.unwrap();
+        let (leader, _commit) = self.load(0).await;
         let _deposed = leader.deposed.clone().drop_guard();
         work(&leader).await;
     }
@@ -321,34 +366,6 @@ async fn packing_loses_no_verdict() {
 }
 
 #[tokio::test]
-async fn a_store_that_is_new_or_older_takes_no_result_for_a_stray() {
-    let sweep = async |leader: &Arc<Leader>| Sweeper::of(leader).delete_strays(u64::MAX).await.unwrap();
-    for is_copy in [false, true] {
-        let (right, mut wrong) = (Stores::new(), Stores::new());
-        right.term(usize::MAX, sweep).await.unwrap();
-        let objects = right.controller.config.objects.clone();
-        Arc::get_mut(&mut wrong.controller).unwrap().config.objects = objects;
-        if is_copy {
-            let mark: serde_json::Value = right.controller.config.store.get("mark").await.unwrap().unwrap();
-            let copy = async |leader: &Arc<Leader>| {
-                leader.journal.write([Write::put("mark".to_owned(), &mark)]);
-                leader.journal.durable().await.unwrap();
-            };
-            wrong.term(usize::MAX, copy).await.unwrap();
-        }
-        let confirm = async |leader: &Arc<Leader>| {
-            sweep(leader).await;
-            end(leader, add_trunk(leader).await).await;
-        };
-        right.term(usize::MAX, confirm).await.unwrap();
-        for _ in 0..2 {
-            wrong.term(usize::MAX, sweep).await.unwrap();
-        }
-        assert_eq!(right.results().len(), 1);
-    }
-}
-
-#[tokio::test]
 async fn a_removed_batch_leaves_no_output_of_its_running_clusters() {
     let work = async |leader: &Arc<Leader>| {
         add_trunk(leader).await;
@@ -536,10 +553,9 @@ async fn what_a_later_build_stored_is_refused_and_keeps_nobody_from_leading() {
         Verdicts::of(leader).pack(BATCH).await.unwrap();
         let folder = leader.farm().batches[BATCH].folder(BATCH);
         let chunk = leader.objects().put_in_batch(&folder, br#"{"version":99,"verdicts":[]}"#.into()).await.unwrap();
-        let mark = serde_json::json!({"version": 99, "farm": 0, "sweeps": 0, "sure_since_s": 0});
         let episode = leader.objects().put_value(&Episode { version: 99, ..episode() }).await.unwrap();
         add(leader, ClusterId(1), Origin::Caller { episode }).await;
-        leader.journal.write([Write::put(format!("chunk/{BATCH}/0"), &chunk), Write::put("mark".to_owned(), &mark)]);
+        leader.journal.write([Write::put(format!("chunk/{BATCH}/0"), &chunk)]);
         leader.journal.durable().await.unwrap();
     };
     stores.term(usize::MAX, spoil).await.unwrap();
@@ -568,15 +584,13 @@ async fn no_host_is_blamed_while_the_store_stalls() {
     };
     stores.term(usize::MAX, join).await.unwrap();
 
-    let store = &stores.controller.config.store;
-    let (journal, writer) = term::campaign(store, "leader", 2, |_| {}).await.unwrap();
-    let leader = stores.load(journal).await.unwrap();
+    let (leader, commit) = stores.load(usize::MAX).await;
     let is_lost = |farm: &super::Farm| farm.hosts[HOST].record.lost_at_s.is_some();
     let watch = || super::Hosts::of(&leader).keep_watching_leases();
     tokio::time::timeout(super::hosts::LEASE + Duration::from_secs(1), watch()).await.unwrap_err();
     assert!(!is_lost(&leader.farm()));
     tokio::select! {
-        Err(error) = writer.run(store) => panic!("{error}"),
+        () = commit => unreachable!(),
         never = watch() => match never {},
         () = until(&leader, is_lost) => {}
     }

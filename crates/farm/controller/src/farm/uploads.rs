@@ -12,7 +12,7 @@ use std::collections::HashSet;
 const FOLDER: &str = "uploads/";
 const MOST_LISTED: usize = 5000;
 
-fn key(id: ClusterId) -> String {
+pub fn key(id: ClusterId) -> String {
     format!("{FOLDER}{id}")
 }
 

@@ -1,12 +1,15 @@
 //! The paths that only agents use.
 
 use super::{Leading, Reply, body_stream, files::FilePath, parcels::Desk};
-use crate::farm::{Hosts, Leader, Link};
+use crate::{
+    farm::{Hosts, Leader, Link},
+    identity,
+};
 use axum::{
     Extension, Json, Router,
     body::Body,
     extract::{
-        Path, WebSocketUpgrade,
+        Path, Query, WebSocketUpgrade,
         ws::{Message, WebSocket},
     },
     http::Uri,
@@ -15,7 +18,7 @@ use axum::{
 };
 use futures_util::{SinkExt, StreamExt};
 use lockstep_api::{
-    ClusterId, ErrorKind, catalog,
+    ClusterId, ErrorKind, Position, catalog,
     link::{self, ToAgent, ToController, Upload},
     swarm::{self, Progress, Transfer},
 };
@@ -51,15 +54,27 @@ pub fn lean(upgrade: WebSocketUpgrade) -> WebSocketUpgrade {
     upgrade.read_buffer_size(16 << 10).max_frame_size(64 << 20)
 }
 
-async fn connect(Extension(leader): Leading, Path(version): Path<u32>, upgrade: WebSocketUpgrade) -> Reply<Response> {
+#[derive(serde::Deserialize)]
+struct Witness {
+    /// The last [`Position`] that the agent was told of, in JSON.
+    seen: Option<String>,
+}
+
+async fn connect(
+    Extension(leader): Leading,
+    Path(version): Path<u32>,
+    Query(witness): Query<Witness>,
+    upgrade: WebSocketUpgrade,
+) -> Reply<Response> {
     if version != link::VERSION {
         let ours = link::VERSION;
         Err(ErrorKind::BadInput.because(format!("the agent speaks version {version}, and the controller {ours}")))?;
     }
-    Ok(lean(upgrade).on_upgrade(|socket| serve_link(leader, socket)))
+    let seen = serde_json::from_str(witness.seen.as_deref().unwrap_or("null"))?;
+    Ok(lean(upgrade).on_upgrade(move |socket| serve_link(leader, socket, seen)))
 }
 
-async fn serve_link(leader: Arc<Leader>, socket: WebSocket) {
+async fn serve_link(leader: Arc<Leader>, socket: WebSocket, seen: Option<Position>) {
     let (mut sink, mut stream) = socket.split();
     let mut next = async || loop {
         if let Message::Binary(bytes) =
@@ -73,6 +88,11 @@ async fn serve_link(leader: Arc<Leader>, socket: WebSocket) {
     let Ok(Some(ToController::Hello { agent, load, parts })) = tokio::time::timeout(link::SILENCE, next()).await else {
         return;
     };
+    if let Some(seen) = seen.filter(|_| leader.lasts())
+        && identity::hear_agent(&leader.journal, &agent.name, seen).await.is_err()
+    {
+        return leader.deposed.cancel();
+    }
     let (link, mut outbox) = Link::new(agent.name.clone(), leader.deposed.child_token());
     let desk = Desk::open(link.clone());
     link.send(ToAgent::Welcome { controller: *INCARNATION, link: desk.number });
@@ -93,9 +113,21 @@ async fn serve_link(leader: Arc<Leader>, socket: WebSocket) {
     tokio::select! {
         _ = send => {}
         () = receive => {}
+        () = keep_telling(&leader, &link), if leader.lasts() => {}
         () = link.closed.cancelled() => {}
     }
     Hosts::of(&leader).post_hang_up(&link);
+}
+
+async fn keep_telling(leader: &Leader, link: &Link) {
+    let mut told = None;
+    loop {
+        let position = leader.journal.state().position();
+        if told.replace(position) != Some(position) {
+            link.send(ToAgent::Stored(position));
+        }
+        tokio::time::sleep(link::HEARTBEAT).await;
+    }
 }
 
 async fn dial_back(Extension(leader): Leading, Path(stream): Path<u64>, upgrade: WebSocketUpgrade) -> Reply<Response> {

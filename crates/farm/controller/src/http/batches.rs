@@ -30,10 +30,6 @@ pub fn routes() -> OpenApiRouter {
         .routes(routes!(list_batches))
 }
 
-pub fn is_removal(request: &Request) -> bool {
-    request.method() == Method::DELETE && request.uri().path().starts_with("/v1/batches/")
-}
-
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Path)]
 struct BatchPath {

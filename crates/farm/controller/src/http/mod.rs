@@ -172,21 +172,12 @@ async fn lead_or_follow(
     match role {
         Role::Waiting => Err(ErrorKind::Unavailable.because("no controller leads yet; is the store up?"))?,
         Role::Following { url } => Ok(proxy::forward(&controller.peers, &url, caller, request, roles).await?),
-        Role::Reading { why, .. } if agents::is_theirs(request.uri()) => Err(ErrorKind::Unavailable.because(why))?,
-        Role::Reading { why, .. } if why.kind == ErrorKind::StoreFull && batches::is_removal(&request) => {
-            let (parts, _) = request.into_parts();
-            let remove = |farm| {
-                let mut request = Request::from_parts(parts.clone(), axum::body::Body::empty());
-                request.extensions_mut().insert(farm);
-                next.clone().run(request)
-            };
-            Ok(controller.change_unled(why, remove).await?)
-        }
-        Role::Reading { why, .. } if request.method() != Method::GET => Err(why)?,
-        Role::Reading { why, farm } => {
-            request.extensions_mut().insert(controller.read_farm(why, &farm).await?);
+        Role::Refusing { why, .. } if agents::is_theirs(request.uri()) => Err(ErrorKind::Unavailable.because(why))?,
+        Role::Refusing { why, farm: Some(farm) } if request.method() == Method::GET => {
+            request.extensions_mut().insert(farm.read(&controller, why).await?);
             Ok(next.run(request).await)
         }
+        Role::Refusing { why, .. } => Err(why)?,
         Role::Leading(leader) => {
             leader.journal.still_leads().await?;
             request.extensions_mut().insert(leader.clone());
@@ -260,7 +251,7 @@ async fn alive(State(controller): State<Arc<Controller>>, headers: HeaderMap) ->
 async fn ready(State(controller): State<Arc<Controller>>) -> (StatusCode, String) {
     match &*controller.role.borrow() {
         Role::Waiting => (StatusCode::SERVICE_UNAVAILABLE, "no leader\n".to_owned()),
-        Role::Reading { why, .. } => (StatusCode::SERVICE_UNAVAILABLE, format!("{why}\n")),
+        Role::Refusing { why, .. } => (StatusCode::SERVICE_UNAVAILABLE, format!("{why}\n")),
         Role::Following { url } => (StatusCode::OK, format!("following {url}\n")),
         Role::Leading(_) => (StatusCode::OK, "leading\n".to_owned()),
     }

@@ -1,9 +1,9 @@
 //! What a controller remembers of its farm, away from the disks that the farm is on.
 
-use super::FarmId;
+use super::mounts;
 use crate::objects::{check_version, origin};
 use itertools::Itertools;
-use lockstep_api::{ErrorKind, Result};
+use lockstep_api::{ErrorKind, FarmId, Position, Result};
 use serde::{Deserialize, Serialize};
 use std::{
     fs::{self, DirBuilder, File},
@@ -19,6 +19,7 @@ struct Note {
     version: u32,
     place: String,
     farm: FarmId,
+    seen: Option<Position>,
     /// Where a folder was in its file system.
     origin: Option<String>,
 }
@@ -73,9 +74,17 @@ impl Notes {
         Ok(None)
     }
 
-    /// The farm that was last served from the place.
-    pub fn farm(&self) -> Result<Option<FarmId>> {
-        Ok(self.read()?.map(|note| note.farm))
+    /// What was last served from the place.
+    pub(super) fn seen(&self) -> Result<Option<Position>> {
+        Ok(self.read()?.map(|Note { farm, seen, .. }| seen.unwrap_or(Position { farm, epoch: 0, entry: 0, nonce: 0 })))
+    }
+
+    pub(super) fn check_mounted(&self) -> Result<()> {
+        let Some(point) = self.resolved().and_then(|path| mounts::awaited_above(&path)) else { return Ok(()) };
+        let (place, point) = (&self.place, point.display());
+        Err(ErrorKind::Unavailable.because(format!(
+            "no farm is begun in {place}, since {point} is not mounted, though /etc/fstab or a mount unit names it"
+        )))
     }
 
     /// The folder's path with no links in it, as far as it exists.
@@ -96,23 +105,26 @@ impl Notes {
         Ok(note.map(|note| note.farm))
     }
 
-    pub(super) fn can_be_written(&self) -> bool {
-        self.folders.iter().any(|folder| make(folder).is_ok())
+    pub(super) fn check_writable(&self) -> Result<()> {
+        self.folders.iter().find_map(|folder| make(folder).map(drop).ok()).ok_or_else(|| self.unwritable())
     }
 
-    pub(super) fn write(&self, farm: FarmId) -> Result<()> {
-        let note = Note { version: VERSION, place: self.place.clone(), farm, origin: self.origin() };
+    pub(super) fn write(&self, seen: Position) -> Result<()> {
+        let note = Note {
+            version: VERSION,
+            place: self.place.clone(),
+            farm: seen.farm,
+            seen: Some(seen),
+            origin: self.origin(),
+        };
         let json = serde_json::to_vec(&note)?;
         let write = |folder: &Path, file: &PathBuf| -> io::Result<()> {
-            if is_own(folder) && fs::read(file).is_ok_and(|old| old == json) {
-                return Ok(());
-            }
-            let mut draft = make(folder)?;
+            let (is_new, mut draft) = (!file.exists(), make(folder)?);
             draft.write_all(&json)?;
             draft.as_file().sync_all()?;
             draft.persist(file)?;
-            // Any of them may be new.
-            folder.ancestors().filter_map(|folder| File::open(folder).ok()).for_each(|folder| drop(folder.sync_all()));
+            let changed = folder.ancestors().take(if is_new { usize::MAX } else { 1 });
+            changed.filter_map(|folder| File::open(folder).ok()).for_each(|folder| drop(folder.sync_all()));
             Ok(())
         };
         let is_written = |folder: &&PathBuf| self.files(folder).iter().all(|file| write(folder, file).is_ok());
@@ -120,7 +132,7 @@ impl Notes {
         (copies > 0).then_some(()).ok_or_else(|| self.unwritable())
     }
 
-    pub(super) fn unwritable(&self) -> lockstep_api::Error {
+    fn unwritable(&self) -> lockstep_api::Error {
         ErrorKind::BadInput.because(format!(
             "cannot note which farm is in {}, and so cannot tell a new farm from a disk that is not mounted. Set \
              XDG_STATE_HOME to a lasting folder elsewhere, which this user can write to",

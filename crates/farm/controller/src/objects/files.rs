@@ -191,6 +191,10 @@ impl Objects {
         Ok(names.filter(|name| upload::is_digest(name)).collect())
     }
 
+    pub(crate) async fn has_files(&self) -> Result<bool> {
+        Ok(!self.list(&FILES.into()).await?.is_empty())
+    }
+
     /// Deletes what a controller was still writing when it was killed, before a date. It is named `<digest>#<n>`.
     pub(crate) async fn delete_unfinished_files(&self, before_s: u64) -> Result<()> {
         let Some(folder) = self.folder.as_ref().map(|folder| folder.path.join(FILES)) else { return Ok(()) };
@@ -249,10 +253,6 @@ impl Objects {
         let objects = self.list(&folder_of(batch)).await?;
         let names = objects.iter().filter_map(|object| object.location.filename()).map(str::to_owned);
         Ok(names.partition(|name| !name.starts_with(SPARE)))
-    }
-
-    pub(crate) async fn has_batch(&self, batch: &str) -> Result<bool> {
-        Ok(!self.list(&folder_of(batch)).await?.is_empty())
     }
 
     /// The batches' folders whose objects are all from between two dates.

@@ -1,7 +1,7 @@
 //! What only a folder of objects needs: that it is the one that was meant, and that its log has room.
 
 use super::{
-    LAST_MARK, MARK,
+    STATE,
     draft::{Draft, make_folders},
     room::Room,
 };
@@ -10,43 +10,35 @@ use lockstep_api::{ErrorKind, Result};
 use parking_lot::Mutex;
 use std::{
     fs, io,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
-    sync::{
-        Arc,
-        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
-    },
+    sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
 };
 use tokio::sync::Notify;
 
-const OBJECTS: &str = "v1";
-const RESERVE: &str = "log/reserve";
+pub const OBJECTS: &str = "v1";
+const RESERVE: &str = "reserve";
 /// For entries. Room for two snapshots comes on top.
 const LEAST_PIECES: usize = 16;
 const PIECE_BYTES: usize = 64 << 10;
-/// Empty files, which hold inodes. Each term's claim takes one for good.
-const SPARES: &str = "log/reserve/spares";
-/// About as many claims as the pieces have blocks for.
+/// Empty files, which hold inodes.
+const SPARES: &str = "reserve/spares";
+/// About as many entries as the pieces have blocks for.
 const MOST_SPARES: u64 = 256;
 
-/// A mark that the farm's own folder has long replaced.
-pub struct Outdated {
-    /// It is from the farm's present mount, and its leader kept a last mark beside it, which earlier releases did not.
-    pub is_recent: bool,
-}
+/// The device and inode of the folder that holds a farm's state, if there is one.
+pub type StateFolder = Option<(u64, u64)>;
 
-pub type ReadMark = Arc<dyn Fn(&[u8]) -> Option<Outdated> + Send + Sync>;
-
-/// What shows that a folder with no mark is the farm's.
-#[derive(Clone, Default)]
+/// Which folder may be written to.
+#[derive(Clone, Copy, Default)]
 pub enum Expected {
-    /// The farm has stored nothing yet.
+    /// No state has to be in it.
     #[default]
     Anything,
-    /// It has some objects, and is at the origin that it had when it was last marked, if that is known.
-    /// Elsewhere, a mark will not do either if it is outdated.
-    Objects(Option<String>, ReadMark),
-    /// Nothing does.
-    Mark,
+    /// No state has been accepted yet.
+    Nothing,
+    /// The one that the state was read from.
+    Same(StateFolder),
 }
 
 pub struct Folder {
@@ -56,6 +48,7 @@ pub struct Folder {
     pub room: Room,
     expected: Mutex<Expected>,
     lacks_reserve: AtomicBool,
+    filling: tokio::sync::Mutex<()>,
     reserve_pieces: AtomicUsize,
     /// Told when the reserve is drawn on.
     pub spent: Notify,
@@ -70,6 +63,7 @@ impl Folder {
             room: Room::of(path.canonicalize()?),
             expected: Mutex::default(),
             lacks_reserve: AtomicBool::new(false),
+            filling: Default::default(),
             reserve_pieces: AtomicUsize::new(LEAST_PIECES),
             spent: Notify::new(),
         })
@@ -79,57 +73,53 @@ impl Folder {
         *self.expected.lock() = expected;
     }
 
-    /// Makes it one that has been used, before a store says so.
-    pub async fn begin(&self) -> io::Result<()> {
-        tokio::fs::create_dir_all(self.path.join(OBJECTS)).await?;
-        if self.flush { tokio::fs::File::open(&self.path).await?.sync_all().await } else { Ok(()) }
+    /// Makes the folders and the reserve for a first state. If the disk has no room, it is left with what it had.
+    pub async fn begin(&self, state_bytes: usize) -> io::Result<()> {
+        let (path, flush) = (self.path.clone(), self.flush);
+        let make =
+            move || [OBJECTS, STATE].iter().try_for_each(|name| make_folders("".as_ref(), &path.join(name), flush));
+        let made = tokio::task::spawn_blocking(make).await?;
+        self.expect(Expected::Same(self.state_folder().await));
+        made?;
+        self.size_reserve(state_bytes);
+        let filled = self.fill_reserve().await;
+        if filled.is_err() {
+            let _ = tokio::fs::remove_dir_all(self.path.join(RESERVE)).await;
+        }
+        filled
+    }
+
+    pub async fn state_folder(&self) -> StateFolder {
+        tokio::fs::metadata(self.path.join(STATE)).await.ok().map(|found| (found.dev(), found.ino()))
+    }
+
+    pub async fn check_same(&self) -> Result<()> {
+        let Expected::Same(expected) = *self.expected.lock() else { return Ok(()) };
+        let why =
+            || format!("the objects' folder {} has been moved, replaced or hidden by a mount", self.path.display());
+        if self.state_folder().await == expected { Ok(()) } else { Err(ErrorKind::Unavailable.because(why())) }
     }
 
     /// Fails if this only stands in for the farm's, which would hide whatever is written once it is mounted or moved back.
     pub async fn check_mounted(&self) -> Result<()> {
-        let (expected, mark) = (self.expected.lock().clone(), self.path.join(MARK));
-        let exists = async |path: &Path| tokio::fs::try_exists(path).await.unwrap_or(true);
-        let is_at = |then: String| origin(&self.path).is_none_or(|now| now == then);
-        if let Expected::Objects(Some(then), read) = &expected
-            && self.may_be_old_copy(read).await
-            && !is_at(then.clone())
-        {
-            return Err(ErrorKind::Unavailable.because(format!(
-                "the objects' folder {} is not mounted, and holds an old copy of them. To go on from that copy, or from a backup, empty the file {}",
-                self.path.display(),
-                mark.display()
-            )));
+        let (expected, objects) = (*self.expected.lock(), self.path.join(OBJECTS));
+        match expected {
+            Expected::Anything => Ok(()),
+            Expected::Nothing => Err(ErrorKind::Unavailable.because("the controller has not found its farm's store")),
+            Expected::Same(_) if tokio::fs::try_exists(&objects).await.unwrap_or(true) => self.check_same().await,
+            Expected::Same(_) => Err(ErrorKind::Unavailable.because(format!(
+                "{} is not mounted, or has been moved. If it is gone for good, make that folder",
+                objects.display()
+            ))),
         }
-        let is_own = match expected {
-            Expected::Anything => true,
-            _ if exists(&mark).await => true,
-            Expected::Objects(origin, _) => exists(&self.path.join(OBJECTS)).await && origin.is_none_or(is_at),
-            Expected::Mark => false,
-        };
-        if is_own {
-            return Ok(());
-        }
-        Err(ErrorKind::Unavailable.because(format!(
-            "the objects' folder {} is not mounted, or has been moved or emptied. If they are gone for good, make the empty file {}",
-            self.path.display(),
-            mark.display()
-        )))
     }
 
-    /// A restored backup's mark is outdated too, but it has no last mark. Nor has a folder that an earlier release left,
-    /// or a backup that was restored beneath the mount. Only dates could tell those from a restore, so there a person must.
-    async fn may_be_old_copy(&self, read: &ReadMark) -> bool {
-        let outdated = async |name| tokio::fs::read(self.path.join(name)).await.map(|found| read(&found));
-        let Ok(Some(mark)) = outdated(MARK).await else { return false };
-        outdated(LAST_MARK).await.map_or(!mark.is_recent, |last| last.is_some())
-    }
-
-    /// Once the farm has stored anything, no write makes the folder or its `v1/`, which are what show that it is there.
+    /// Once it has a farm's state, no write makes the folders that show that it is there.
     fn top(&self, name: &str) -> PathBuf {
-        match *self.expected.lock() {
-            Expected::Anything => PathBuf::new(),
-            _ if Path::new(name).starts_with(OBJECTS) => self.path.join(OBJECTS),
-            _ => self.path.clone(),
+        match (*self.expected.lock(), [OBJECTS, STATE].into_iter().find(|top| Path::new(name).starts_with(top))) {
+            (Expected::Anything, _) => PathBuf::new(),
+            (_, Some(top)) => self.path.join(top),
+            (_, None) => self.path.clone(),
         }
     }
 
@@ -143,7 +133,7 @@ impl Folder {
     }
 
     /// Has room set aside from now on. Deleting results takes a commit, so a log with none could never be given any.
-    pub fn want_reserve(&self) {
+    fn want_reserve(&self) {
         self.lacks_reserve.store(true, Relaxed);
     }
 
@@ -153,21 +143,9 @@ impl Folder {
         self.want_reserve();
     }
 
-    pub async fn has_had_reserve(&self) -> bool {
-        tokio::fs::try_exists(self.path.join(RESERVE)).await.unwrap_or(true)
-    }
-
-    /// Makes all of a first reserve, or leaves the disk as it was.
-    pub async fn make_reserve(&self) -> io::Result<()> {
-        let made = self.fill_reserve().await;
-        if made.is_err() {
-            let _ = tokio::fs::remove_dir_all(self.path.join(RESERVE)).await;
-        }
-        made
-    }
-
     /// Fails unless the reserve is whole, so that nothing else takes the room that it has given up.
     pub async fn fill_reserve(&self) -> io::Result<()> {
+        let _alone = if self.lacks_reserve.load(Relaxed) { self.filling.lock().await } else { return Ok(()) };
         if !self.lacks_reserve.load(Relaxed) {
             return Ok(());
         }
@@ -177,7 +155,9 @@ impl Folder {
         {
             if !tokio::fs::metadata(&piece).await.is_ok_and(|found| found.len() == PIECE_BYTES as u64) {
                 // Zeros would take no room in a file system that compresses.
-                tokio::fs::write(piece, rand::random_iter().take(PIECE_BYTES).collect::<Vec<u8>>()).await?;
+                let mut noise = vec![0u8; PIECE_BYTES];
+                rand::fill(&mut noise[..]);
+                tokio::fs::write(piece, noise).await?;
             }
         }
         let spares = self.path.join(SPARES);
@@ -221,7 +201,7 @@ fn make_spares(folder: &Path) -> io::Result<()> {
     (held..wanted).try_for_each(|_| fs::File::create(folder.join(rand::random::<u64>().to_string())).map(drop))
 }
 
-/// As `mountinfo` writes paths.
-fn unescape(path: &str) -> String {
+/// As `mountinfo` and `fstab` write paths.
+pub fn unescape(path: &str) -> String {
     path.replace(r"\040", " ").replace(r"\011", "\t").replace(r"\012", "\n").replace(r"\134", r"\")
 }

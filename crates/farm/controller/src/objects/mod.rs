@@ -8,40 +8,41 @@
 //! | `results/<cluster>/{output,warps}-<part>.sealed` | what a part handed in |
 //! | `results/<cluster>/ending-<term>.sealed` | how the cluster ended, as the leader of that term saw it, and a small output |
 //! | `snapshots/<name>.sealed` | a saved part |
-//! | `mark` | which store the objects belong to |
+//! | `mark` | which farm the objects belong to |
 //!
-//! Beside `v1/`, `log/<etcd prefix>/<log>/{entry,snapshot}-<number>.sealed` is the second copy of a store in etcd.
-//! `label.sealed` beside those says whose it is. In a folder, `log/reserve/` holds room for it.
-//! `marks/last` is the mark once more.
+//! Beside `v1/`, `state/` has the farm's log. In a folder, `reserve/` holds room for that.
 //!
 //! A deposed leader may still write here, so nothing that it could write has the name of what its successor writes.
 //! Every object is checked as it is read, against the digest that is its name or that ends it.
 
+mod copying;
 mod damage;
 mod draft;
 mod ending;
 mod files;
 mod folder;
-mod label;
-mod log;
+mod mark;
+mod old_log;
 mod results;
 mod room;
 mod s3;
 mod seal;
+mod state;
 mod streaming;
 mod transfers;
 
 pub(crate) use ending::Files;
 pub use files::FILES;
-pub(crate) use folder::{Outdated, origin};
-pub(crate) use label::Beginning;
-pub(crate) use log::{Changes, Lineage, Listing, LogObjects};
+pub(crate) use folder::{origin, unescape};
+pub(crate) use mark::Mark;
+pub(crate) use old_log::{Gap, OldListing, OldLog};
 pub(crate) use results::{Contents, Ending};
 pub use room::Sharing as DiskSharing;
+pub use state::STATE;
 
 use bytes::Bytes;
 use damage::is_refusal;
-use folder::{Expected, Folder, ReadMark};
+use folder::{Expected, Folder, StateFolder};
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use lockstep_api::{ByteStream, ClusterId, Error, ErrorKind, Result};
 use object_store::{
@@ -51,21 +52,21 @@ use object_store::{
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{HashMap, VecDeque},
     io,
     ops::Range,
     sync::Arc,
     time::Duration,
 };
 use tokio::{
-    sync::{Notify, OnceCell, Semaphore},
+    sync::{OnceCell, Semaphore},
     time::Instant,
 };
 use tokio_util::{io::ReaderStream, sync::CancellationToken, task::TaskTracker};
 
 const MARK: &str = "v1/mark";
-/// The same, where a backup that is copied over the objects does not set it back, and giving up `log/` does not lose it.
-const LAST_MARK: &str = "marks/last";
+/// Of more deletions than this in a few seconds, late writes are left to the sweep of all objects.
+const MOST_DELETIONS_NOTED: usize = 1000;
 /// How long a stopping controller waits for the object store to drop its unfinished uploads.
 const ABORT_PATIENCE: Duration = Duration::from_secs(3);
 /// Enough for 5,000 a second, at 50 ms each.
@@ -87,13 +88,12 @@ pub struct Objects {
     checked_files: Arc<Mutex<HashMap<String, files::Check>>>,
     /// The terms whose endings the store names, for callers' clusters, and for those of batches that have several.
     named_endings: Arc<Mutex<HashMap<ClusterId, u64>>>,
-    /// What tells this farm's logs from others of the same name.
-    owner: String,
-    /// Set once racing writers have been seen to have one winner.
-    has_raced: Arc<OnceCell<()>>,
+    /// The folders that were deleted last.
+    deleted: Arc<Mutex<VecDeque<String>>>,
+    /// What the probe of conditional writes has found.
+    flaw: Arc<OnceCell<Option<Error>>>,
     /// Whether an object that keeps giving 500 is waited for.
     is_patient: bool,
-    written: Arc<Notify>,
     writes: TaskTracker,
     stopping: CancellationToken,
 }
@@ -135,7 +135,7 @@ impl Objects {
     }
 
     fn new(store: impl ObjectStore, folder: Option<Folder>) -> Self {
-        let (damaged, checked_files, named_endings, owner, has_raced, written, writes, stopping) = Default::default();
+        let (damaged, checked_files, named_endings, deleted, flaw, writes, stopping) = Default::default();
         let (store, folder) = (Arc::new(store), folder.map(Arc::new));
         Self {
             store,
@@ -147,17 +147,12 @@ impl Objects {
             damaged,
             checked_files,
             named_endings,
-            owner,
-            has_raced,
+            deleted,
+            flaw,
             is_patient: false,
-            written,
             writes,
             stopping,
         }
-    }
-
-    pub(crate) fn set_log_owner(&mut self, owner: &str) {
-        self.owner = owner.to_owned();
     }
 
     /// Its folder, if it is one, and where that is in its file system.
@@ -170,33 +165,22 @@ impl Objects {
         lockstep_api::Space::of(&self.folder.as_ref()?.path)
     }
 
-    pub(crate) fn is_folder(&self) -> bool {
-        self.folder.is_some()
+    /// What tells the folder that is there now from any that takes its place.
+    pub(crate) async fn folder_now(&self) -> StateFolder {
+        self.folder.as_ref()?.state_folder().await
     }
 
-    /// Takes what [`Self::origin`] has given before, to this controller and to others.
-    pub(crate) fn expect_origin(&self, origins: &BTreeMap<String, String>, read: ReadMark) {
-        let Some(folder) = &self.folder else { return };
-        folder.expect(Expected::Objects(origins.get(&folder.path.display().to_string()).cloned(), read));
+    pub(crate) fn expect_folder(&self, found: StateFolder) {
+        self.folder.iter().for_each(|folder| folder.expect(Expected::Same(found)));
     }
 
-    /// Takes a folder that has no mark for one that is not mounted, wherever it is.
-    pub(crate) fn expect_mark(&self) {
-        self.folder.iter().for_each(|folder| folder.expect(Expected::Mark));
+    pub(crate) fn expect_no_folder(&self) {
+        self.folder.iter().for_each(|folder| folder.expect(Expected::Nothing));
     }
 
-    /// Takes any folder for the farm's.
-    pub(crate) fn expect_nothing(&self) {
-        self.folder.iter().for_each(|folder| folder.expect(Expected::Anything));
-    }
-
-    /// Comes before a store's first mark, after which an empty folder or bucket is not the farm's.
-    pub(crate) async fn begin(&self) -> Result<()> {
-        match &self.folder {
-            Some(folder) => folder.begin().await.map_err(not_stored),
-            None if self.mark().await?.is_none() => self.put(&MARK.into(), Bytes::new()).await,
-            None => Ok(()),
-        }
+    pub(crate) async fn check_same_folder(&self) -> Result<()> {
+        let Some(folder) = &self.folder else { return Ok(()) };
+        folder.check_same().await
     }
 
     /// Nothing is written or deleted while this fails.
@@ -209,11 +193,6 @@ impl Objects {
         let Some(folder) = &self.folder else { return Ok(()) };
         folder.check_mounted().await?;
         folder.fill_reserve().await.map_err(not_stored)
-    }
-
-    /// Returns once a file or a result has been stored since it last did.
-    pub(crate) async fn written(&self) {
-        self.written.notified().await;
     }
 
     /// Ends the writes that are under way. S3 would keep their parts, and charge for them, for ever.
@@ -247,9 +226,7 @@ impl Objects {
 
     async fn write_bytes(&self, path: &Path, bytes: Vec<u8>) -> Result<()> {
         self.check_writable().await?;
-        self.put(path, bytes.into()).await?;
-        self.written.notify_one();
-        Ok(())
+        self.put(path, bytes.into()).await
     }
 
     async fn put(&self, path: &Path, bytes: Bytes) -> Result<()> {
@@ -286,6 +263,23 @@ impl Objects {
     }
 
     async fn delete_folder(&self, path: &Path) -> Result<()> {
+        self.empty_folder(path).await?;
+        let mut deleted = self.deleted.lock();
+        deleted.push_front(path.to_string());
+        deleted.truncate(MOST_DELETIONS_NOTED);
+        Ok(())
+    }
+
+    /// The folders that were deleted since the last call. None of their names is ever used again.
+    pub(crate) fn take_deleted(&self) -> Vec<String> {
+        self.deleted.lock().drain(..).collect()
+    }
+
+    pub(crate) async fn delete_again(&self, folder: &str) -> Result<()> {
+        self.empty_folder(&Path::parse(folder).map_err(not_stored)?).await
+    }
+
+    async fn empty_folder(&self, path: &Path) -> Result<()> {
         if let Some(folder) = &self.folder {
             self.check_mounted().await?;
             return unless_gone(tokio::fs::remove_dir_all(folder.path.join(path.as_ref())).await);
@@ -305,21 +299,6 @@ impl Objects {
     async fn flush_deletions(&self, path: &str) -> Result<()> {
         let Some(folder) = self.folder.as_ref().filter(|folder| folder.flush) else { return Ok(()) };
         unless_gone(async { tokio::fs::File::open(folder.path.join(path)).await?.sync_all().await }.await)
-    }
-
-    pub(crate) async fn mark(&self) -> Result<Option<Vec<u8>>> {
-        found(self.read_bytes(&MARK.into(), |_| false).await)
-    }
-
-    pub(crate) async fn last_mark(&self) -> Result<Option<Vec<u8>>> {
-        found(self.read_bytes(&LAST_MARK.into(), |_| false).await)
-    }
-
-    pub(crate) async fn put_mark(&self, mark: Vec<u8>) -> Result<()> {
-        self.check_mounted().await?;
-        let put = async |name: &str| self.put(&name.into(), mark.clone().into()).await;
-        let (first, second) = tokio::join!(put(MARK), put(LAST_MARK));
-        first.and(second)
     }
 }
 

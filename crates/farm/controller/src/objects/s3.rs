@@ -165,13 +165,16 @@ mod tests {
     async fn a_claim_that_only_clashed_is_not_taken_for_somebody_elses() {
         let server = axum::Router::new()
             .fallback(axum::routing::put(async || StatusCode::CONFLICT).get(async || StatusCode::NOT_FOUND));
-        assert_eq!(serve(server).await.log("farm", 1).claim(1).await.unwrap_err().kind, ErrorKind::Unavailable);
+        assert_eq!(
+            serve(server).await.state().create("entry", "claim".into()).await.unwrap_err().kind,
+            ErrorKind::Unavailable
+        );
     }
 
     #[tokio::test]
     async fn a_server_that_cannot_hold_a_log_is_found_out() {
         let objects = serve(axum::Router::new().fallback(async || [("etag", "1")])).await;
-        assert_eq!(objects.probe_log().await.unwrap_err().kind, ErrorKind::BadInput);
+        assert_eq!(objects.probe().await.unwrap().unwrap().kind, ErrorKind::BadInput);
     }
 
     /// One that is not atomic looks for the name, and writes it once a second writer has looked too.
@@ -201,11 +204,11 @@ mod tests {
 
     #[tokio::test]
     async fn a_server_that_lets_racing_writers_both_win_is_found_out() {
-        let error = conditional_server(false).await.0.probe_log().await.unwrap_err();
+        let error = conditional_server(false).await.0.probe().await.unwrap().unwrap();
         assert_eq!((error.kind, error.message.contains("several writers")), (ErrorKind::BadInput, true), "{error}");
         let (sound, names) = conditional_server(true).await;
-        assert_eq!(sound.probe_log().await, Ok(()));
-        assert_eq!(Vec::from_iter(names.lock().iter().map(Uri::path)), ["/b/log/probe"]);
+        assert_eq!(sound.probe().await, Ok(None));
+        assert_eq!(Vec::from_iter(names.lock().iter().map(Uri::path)), ["/b/state/probe"]);
     }
 
     #[tokio::test]
@@ -216,7 +219,7 @@ mod tests {
                 tokio::task::yield_now().await;
             }
         };
-        tokio::select! { biased; () = until_count(|count| count > 1) => {}, ended = objects.probe_log() => panic!("{ended:?}") }
+        tokio::select! { biased; () = until_count(|count| count > 1) => {}, ended = objects.probe() => panic!("{ended:?}") }
         tokio::time::timeout(std::time::Duration::from_secs(20), until_count(|count| count == 1)).await.unwrap();
     }
 
@@ -234,34 +237,17 @@ mod tests {
             let mark = axum::routing::get(async || StatusCode::NOT_FOUND);
             let server = axum::Router::new().route("/b", list).route("/b/v1/mark", mark);
             let objects = serve(server.fallback(async move || broken)).await;
-            let log = objects.log("farm", 1);
+            let log = objects.old_log("farm", 1);
             let reads = [
                 objects.ending(cluster).await.map(drop),
-                log.is_foreign().await.map(drop),
+                log.owner().await.map(drop),
+                objects.state().get("entry").await.map(drop),
                 log.entry(1).await.map(drop),
             ];
-            assert_eq!(reads.map(|read| read.map_err(|error| error.kind)), [Err(ErrorKind::Unavailable); 3]);
+            assert_eq!(reads.map(|read| read.map_err(|error| error.kind)), [Err(ErrorKind::Unavailable); 4]);
             assert_eq!(objects.lacking_results(vec![cluster]).await.ok(), lists.then(Vec::new));
             assert_eq!(objects.parts_with_output(cluster).await.is_ok(), lists);
         }
-    }
-
-    #[tokio::test]
-    async fn an_empty_bucket_is_taken_only_for_a_new_farms() {
-        let mark = Arc::new(Mutex::new(None::<bytes::Bytes>));
-        let (stored, headers) = (mark.clone(), [("etag", "1"), ("last-modified", "Thu, 01 Jan 2026 00:00:00 GMT")]);
-        let get = move || async move { stored.lock().clone().map(|mark| (headers, mark)).ok_or(StatusCode::NOT_FOUND) };
-        let put = move |body| async move { (headers, *mark.lock() = Some(body)) };
-        let objects = serve(axum::Router::new().route("/b/v1/mark", axum::routing::get(get).put(put))).await;
-        let (store, folder) = (crate::Store::in_memory(), tempfile::tempdir().unwrap());
-        let identity = crate::Identity::new(crate::Notes::new("place".to_owned(), vec![folder.path().into()], 1), None);
-        assert_eq!(identity.check(&store, &objects).await, Ok(()));
-        let named = crate::store::Write::put(crate::store::MARK.to_owned(), &serde_json::json!({ "farm": 5 }));
-        store.swap(None, b"{}", &[named]).await.unwrap();
-        assert!(identity.check(&store, &objects).await.unwrap_err().message.contains("the bucket has no `v1/mark`"));
-        // A new farm may stop after this, and before its first true mark.
-        objects.begin().await.unwrap();
-        assert_eq!(identity.check(&store, &objects).await, Ok(()));
     }
 
     #[tokio::test(start_paused = true)]

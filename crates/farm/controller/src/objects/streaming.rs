@@ -89,11 +89,9 @@ impl Objects {
             let pieces =
                 |piece_bytes| Pieces { objects: &objects, body, piece_bytes, rest: Bytes::new(), has_ended: false };
             match &objects.folder {
-                Some(folder) => objects.write_draft(folder, &path, pieces(FILE_PIECE_BYTES), can_be_remade).await?,
-                None => objects.write_parts(&path, pieces(PART_BYTES)).await?,
+                Some(folder) => objects.write_draft(folder, &path, pieces(FILE_PIECE_BYTES), can_be_remade).await,
+                None => objects.write_parts(&path, pieces(PART_BYTES)).await,
             }
-            objects.written.notify_one();
-            Ok(())
         };
         self.writes.spawn(write).await?
     }

@@ -40,6 +40,7 @@ impl Node {
             never = self.stop_copies_while_short() => Ok(never),
             never = self.shed_while_exhausted() => Ok(never),
             never = self.keep_disk_free() => Ok(never),
+            never = self.seen.keep_noting() => Ok(never),
             never = self.keep_rota() => Ok(never),
         }
     }
@@ -67,7 +68,8 @@ impl Node {
     }
 
     async fn serve_link(self: &Arc<Self>, joined: &AtomicBool) -> Result<Infallible> {
-        let Ok(socket) = timeout(SILENCE, self.client.socket(&["link", &link::VERSION.to_string()], &[])).await else {
+        let (version, seen) = (link::VERSION.to_string(), self.seen.as_json());
+        let Ok(socket) = timeout(SILENCE, self.client.socket(&["link", &version], &[("seen", &seen)])).await else {
             self.client.fail_over();
             return Err(broken("the controller does not answer"));
         };
@@ -155,6 +157,7 @@ impl Node {
                 held.into_iter().for_each(|id| drop(tokio::spawn(self.remove(id))));
                 return Err(ErrorKind::Conflict.because(why));
             }
+            ToAgent::Stored(position) => self.seen.set(position),
             ToAgent::Abort(id) => self.abort(id),
             ToAgent::Remove(id) => drop(tokio::spawn(self.remove(id))),
             ToAgent::Call { call, cluster, request } => self.answer(line, call, cluster, self.call(cluster, request)),

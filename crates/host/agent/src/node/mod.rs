@@ -18,6 +18,7 @@ mod parcels;
 mod parts;
 mod rota;
 mod saving;
+mod seen;
 mod shedding;
 mod shortage;
 mod streams;
@@ -90,6 +91,7 @@ pub struct Node {
     host: Host,
     agent: Agent,
     data: DataFolder,
+    seen: seen::Seen,
     disk: Disk,
     cache: Cache,
     trunk_bytes: u64,
@@ -146,6 +148,7 @@ impl Node {
             return Err(ErrorKind::BadInput.because(format!("a host's name must be {}", lockstep_api::NAME_RULE)));
         }
         let client = Client::new(&servers, &token)?;
+        let seen = seen::Seen::load(&data, &servers, &token);
         let unusable = |why| ErrorKind::BadInput.because(format!("cannot use {}: {why}", data.display()));
         let data = DataFolder::open(&data).map_err(unusable)?;
 
@@ -189,6 +192,7 @@ impl Node {
             agent,
             disk: Disk::new(data.work.clone(), uploads, is_temporary),
             data,
+            seen,
             cache,
             state: Mutex::default(),
             started: Notify::new(),

@@ -189,7 +189,7 @@ impl<'a> Searches<'a> {
 
     /// Stores a snapshot, deletes what only earlier ones needed, and ends a search that is over.
     pub(in crate::farm) async fn save(self, id: &str) -> Result<()> {
-        let (folder, json, place, status, end, has_new_runs, _storing) = {
+        let (folder, json, place, status, end, _storing) = {
             let farm = &mut *self.leader.farm();
             farm.watch(id);
             let awaits_runs = farm.awaits_runs(id);
@@ -199,15 +199,11 @@ impl<'a> Searches<'a> {
             let snapshot = batch.queue.as_mut().map(|queue| queue.source.snapshot(end)).transpose()?;
             let Some(Snapshot { json, rank, line, status, end, released }) = snapshot.flatten() else { return Ok(()) };
             batch.stored.released.extend(released);
-            let has_new_runs = !status.runs().eq(batch.stored.status.iter().flat_map(SearchStatus::runs));
-            (folder, json, (line, rank), status, end, has_new_runs, batch.storing.token())
+            (folder, json, (line, rank), status, end, batch.storing.token())
         };
         // Nothing would ever delete the folder of a batch that the store does not get to know of.
         self.leader.journal.durable().await?;
         let digest = self.leader.objects().put_snapshot(&folder, self.leader.journal.term(), json).await?;
-        if has_new_runs {
-            self.leader.outdate_copies().await;
-        }
         let (earlier, uploads) = self.commit(&mut self.leader.farm(), id, (digest, place, status), end);
         self.leader.journal.durable().await?;
         if let Some(earlier) = earlier {

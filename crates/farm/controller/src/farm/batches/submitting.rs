@@ -64,7 +64,6 @@ impl Batches<'_> {
         self.leader.obey(Subject::Batch(id.to_owned()), || self.add(id, batch, &digest))??;
         drop(accepting);
         self.leader.replan.notify_one();
-        self.leader.outdate_copies().await;
         self.complete(id).await?;
         self.describe(id)
     }

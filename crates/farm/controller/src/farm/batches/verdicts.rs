@@ -74,13 +74,11 @@ impl<'a> Verdicts<'a> {
 
     /// Some of the durable verdicts from number `from` on, or none if there are no more yet.
     pub async fn read(self, id: &str, from: u64) -> Result<Vec<VerdictLine>> {
-        let extent = |batch: &Batch| (batch.record.files, batch.kept(), batch.last_verdict);
-        let (files, kept, last_verdict) = self.leader.farm().batch(id).map(extent)?;
+        let (files, kept) = self.leader.farm().batch(id).map(|batch| (batch.record.files, batch.kept()))?;
         let Some(seqs) = by_chunk(from..kept).next() else {
             // One who follows takes this for the batch's end, which must then show.
             return self.leader.journal.durable().await.map(|()| Vec::new());
         };
-        self.leader.outdate_copies_before(last_verdict.unwrap_or(self.leader.since)).await;
         let lost = |seq, what: String, error: &Error| {
             VerdictLine::Lost(LostVerdict { seq, error: error.kind.because(format!("{what}: {error}")) })
         };

@@ -8,11 +8,13 @@ use crate::{
     farm::{
         batches::verdicts::Verdicts,
         leader::Leader,
-        state::{Batch, Farm, ended_key, ending_key, owner_key, unknown_cluster},
+        state::{Batch, ENDED_FOLDER, Farm, ended_key, ending_key, owner_key, unknown_cluster},
+        uploads,
     },
     store::Write,
 };
 use lockstep_api::{ClusterId, ErrorKind, Result};
+use lockstep_state::Records;
 use std::{collections::hash_map::Entry, convert::Infallible, sync::Arc, time::Duration};
 use tokio_util::task::TaskTracker;
 
@@ -25,6 +27,19 @@ fn key(id: ClusterId) -> String {
 
 fn void_key(batch: &str, id: ClusterId) -> String {
     format!("{}{id}", Batch::void_folder(batch))
+}
+
+/// Discards the ended clusters that later records no longer have.
+pub fn discard_removed(records: &Records, later: &Records) -> Result<Vec<Write>> {
+    let mut writes = Vec::new();
+    for (id, _) in records.all::<u64>(ENDED_FOLDER)? {
+        let id = id.parse()?;
+        if later.get::<u64>(&ended_key(id))?.is_none() {
+            writes.extend([ended_key(id), ending_key(id), owner_key(id), uploads::key(id)].map(Write::Delete));
+            writes.push(Write::put(key(id), &()));
+        }
+    }
+    Ok(writes)
 }
 
 impl Leader {

@@ -226,9 +226,6 @@ impl Leader {
             || self.objects().put_ending(&status, stamp, &record, &files, term).map(|put| self.note_storing(id, put));
         if until_stored(id, &gone, put).await.is_some() {
             tracing::debug!(cluster = %id, name = status.name, outcome = ?record.outcome, "cluster ended");
-            if status.batch.is_none() {
-                self.outdate_copies().await;
-            }
             self.keep_ending(&mut self.farm(), id, &Ending { term, record });
         }
         Ok(())

@@ -4,13 +4,10 @@ use super::{
     inspector::Inspector,
     launch::{Sharing, prefix_until, unexpected},
 };
-use crate::{
-    farm::{
-        leader::Leader,
-        orders::Subject,
-        state::{Cluster, Farm, Origin, Part, STATUS_RETRY_GAP},
-    },
-    store::Write,
+use crate::farm::{
+    leader::Leader,
+    orders::Subject,
+    state::{Cluster, Farm, Origin, Part, STATUS_RETRY_GAP},
 };
 use futures_util::future::join_all;
 use itertools::Itertools;
@@ -288,7 +285,7 @@ impl<'a> Steering<'a> {
             let farm = &mut *self.leader.farm();
             // Its hosts are asked below, and not merely told, so that the reply can wait for its guests to go.
             let parts = farm.clusters.take_parts(id);
-            self.leader.discard(farm, id, vec![Write::asked_for()]);
+            self.leader.discard(farm, id, Vec::new());
             parts
         };
         if parts.is_empty() {

@@ -10,7 +10,6 @@ use super::{
     orders::Subject,
     state::{Cluster, Drain, Farm, HOST_FOLDER, Heard, Host, HostRecord, Link, Loss, Mail, Part, Standing},
 };
-use crate::store::Write;
 use lockstep_api::{
     self as api, Cause, ClusterId, ErrorKind, HostState, Result,
     link::{Agent, Load, PartState, ToAgent, ToController},
@@ -277,7 +276,7 @@ impl<'a> Hosts<'a> {
             if let Some(host) = self.leader.farm().hosts.get_mut(name) {
                 host.record.draining = drain;
                 host.record.drain = Drain::within(deadline_ms.filter(|_| drain).map(u64::from));
-                self.leader.journal.write([host.save(), [Write::asked_for()]].concat());
+                self.leader.journal.write(host.save());
             }
         })?;
         self.leader.begin_drain(&mut self.leader.farm(), name);

@@ -77,17 +77,11 @@ pub struct Batch {
     pub damage: Option<Error>,
     /// An upload that has gone from the object store. Nothing is started until it is back.
     pub lacks: Option<String>,
-    /// When this leader last kept one.
-    pub last_verdict: Option<tokio::time::Instant>,
     /// Told of each verdict, and of the end.
     pub progress: watch::Sender<()>,
     pub uncommitted: Uncommitted,
     /// The writes to its folder that are under way.
     pub storing: TaskTracker,
-}
-
-pub fn batch_folder(id: &str, submitted_at_ns: u64) -> String {
-    format!("{id}-{submitted_at_ns}")
 }
 
 pub fn batch_key(id: &str) -> String {
@@ -135,7 +129,6 @@ impl Batch {
             damage: None,
             lacks: None,
             uncommitted: Uncommitted::default(),
-            last_verdict: None,
             progress: watch::Sender::default(),
             storing: TaskTracker::new(),
         }
@@ -183,7 +176,7 @@ impl Batch {
 
     /// Its place in the object store. A later batch may have the same id.
     pub fn folder(&self, id: &str) -> String {
-        batch_folder(id, self.record.submitted_at_ns)
+        format!("{id}-{}", self.record.submitted_at_ns)
     }
 
     pub fn save(&mut self, id: &str) -> Write {
@@ -249,7 +242,6 @@ impl Batch {
         let write = Write::put(verdict_key(id, self.kept()), verdict);
         self.count(verdict);
         self.uncommitted.stage(Change::Verdict(verdict.outcome));
-        self.last_verdict = Some(tokio::time::Instant::now());
         self.progress.send_replace(());
         write
     }

@@ -30,9 +30,7 @@ mod verdict;
 mod warmth;
 
 pub use backoff::Backoff;
-pub use batch::{
-    BATCH_FOLDER, Batch, BatchRecord, CANCELLED, batch_folder, batch_key, missing_upload, unknown_batch, uploads_of,
-};
+pub use batch::{BATCH_FOLDER, Batch, BatchRecord, CANCELLED, batch_key, missing_upload, unknown_batch, uploads_of};
 pub use cluster::{Cluster, Life, Origin, Part, Standing, unknown_cluster};
 pub use farm::Farm;
 pub use fitness::Fitness;
@@ -54,5 +52,5 @@ pub use shared_read::STATUS_RETRY_GAP;
 #[cfg(test)]
 pub use tracked::USES;
 pub use uncommitted::{Change, has_landed};
-pub use verdict::{CHUNK_VERDICTS, VerdictRecord, by_chunk, chunk_key, verdict_folders, verdict_keys};
+pub use verdict::{CHUNK_VERDICTS, VerdictRecord, by_chunk, chunk_key, verdict_keys};
 pub use warmth::kin;

@@ -24,7 +24,7 @@ impl Stores {
     }
 
     /// Begins a search, and has it find a failure in a later term. It gives the store from between the two.
-    async fn search_and_find(&self, ends: bool) -> (Vec<Write>, ClusterId) {
+    async fn search_and_find(&self, ends: bool) -> (Records, ClusterId) {
         let begin = async |leader: &Arc<Leader>| {
             // So that there is something to shrink.
             let faults = vec![Fault::new(5_000_000_000, Action::Heal)];
@@ -134,13 +134,13 @@ async fn a_finding_whose_results_a_copy_lacks_is_run_again() {
 }
 
 #[tokio::test]
-async fn a_copy_of_the_store_is_noticed_once_a_caller_has_read_a_result_that_it_lacks() {
+async fn a_restore_deletes_no_result_that_its_backup_lacks() {
     for kind in ["verdict", "finding", "cluster"] {
         let stores = Stores::new();
         let work = async |leader: &Arc<Leader>| {
             let first = add_first_job(leader, SEARCH.filter(|_| kind == "finding")).await;
             let mut backup = stores.backup().await;
-            backup.retain(|put| !matches!(put, Write::Put(key, _) if key.starts_with("cluster/")));
+            backup.apply([Write::delete_under("cluster/")]);
             end(leader, first).await;
             match kind {
                 "verdict" => drop(clusters_of_verdicts(leader).await),
@@ -162,7 +162,7 @@ async fn a_copy_of_the_store_is_noticed_once_a_caller_has_read_a_result_that_it_
 #[tokio::test]
 async fn a_copy_of_the_store_from_within_a_fork_keeps_its_copies_only_if_one_has_ended() {
     for (has_ended, is_mounted_late) in [(true, false), (false, false), (true, true), (false, true)] {
-        let stores = Stores::new();
+        let stores = Stores::new().begun().await;
         let fork = async |leader: &Arc<Leader>| {
             storage::delete_strays(leader).await;
             let copies = [add_callers(leader).await, add_callers(leader).await];
@@ -228,22 +228,6 @@ async fn an_ending_that_an_earlier_backup_added_does_not_replace_a_confirmed_one
 }
 
 #[tokio::test]
-async fn a_callers_removal_is_work_that_no_late_log_may_undo_and_the_farms_own_is_not() {
-    for is_asked in [false, true] {
-        let stores = Stores::new();
-        let id = stores.lead(async |leader| add_callers(leader).await).await;
-        stores.lead(async |leader| end(leader, id).await).await;
-        let (journal, mut take) = term::Appender::draft(ErrorKind::StoreFull.because("it only takes notes"));
-        let leader = stores.load(journal).await.unwrap();
-        match is_asked {
-            true => Steering::of(&leader).remove(id).await.unwrap(),
-            false => leader.discard(&mut leader.farm(), id, Vec::new()),
-        }
-        assert_eq!(take().iter().flatten().any(Write::is_work), is_asked);
-    }
-}
-
-#[tokio::test]
 async fn a_failure_does_not_hide_an_ending_that_an_earlier_release_did_not_name() {
     for (is_outlived, outcome) in [(false, Outcome::Fail), (true, Outcome::ClusterFailed)] {
         let stores = Stores::new();
@@ -251,7 +235,7 @@ async fn a_failure_does_not_hide_an_ending_that_an_earlier_release_did_not_name(
         let earlier = stores.backup().await;
         stores.lead(async |leader| end(leader, id).await).await;
         let mut later = stores.backup().await;
-        later.retain(|put| !matches!(put, Write::Put(key, _) if key.starts_with("ending/")));
+        later.apply([Write::delete_under("ending/")]);
 
         let (results, away) = (stores.path(&format!("v1/results/{id}")), stores.path("away"));
         fs::rename(&results, &away).unwrap();
@@ -275,22 +259,9 @@ async fn a_failure_does_not_hide_an_ending_that_an_earlier_release_did_not_name(
 }
 
 #[tokio::test]
-async fn a_drain_is_work_that_no_late_log_may_undo() {
-    let stores = Stores::new();
-    let (journal, mut take) = term::Appender::draft(ErrorKind::StoreFull.because("it only takes notes"));
-    let leader = stores.load(journal).await.unwrap();
-    let _agent = crate::farm::hosts::fake::FakeAgent::join(&leader, HOST);
-    assert!(!take().iter().flatten().any(Write::is_work));
-    for drain in [true, false] {
-        crate::farm::Hosts::of(&leader).drain(HOST, drain).unwrap();
-        assert!(take().iter().flatten().any(Write::is_work));
-    }
-}
-
-#[tokio::test]
 async fn a_copy_of_the_store_keeps_later_verdicts_though_the_objects_come_late() {
     for (has_ended, is_cancelled) in itertools::iproduct!([true, false], [false, true]) {
-        let stores = Stores::new();
+        let stores = Stores::new().begun().await;
         let id = stores.lead(add_trunk).await;
         let backup = stores.backup().await;
         let finish = async |leader: &Arc<Leader>| {

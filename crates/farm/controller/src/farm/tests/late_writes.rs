@@ -72,8 +72,8 @@ async fn a_lost_attempt_does_not_come_back_with_the_ending_that_an_earlier_leade
     stores.term(usize::MAX, delete).await.unwrap();
 }
 
-#[tokio::test(start_paused = true)]
-async fn results_that_are_put_back_after_their_deletion_stay_for_a_store_that_names_them() {
+#[tokio::test]
+async fn results_that_land_after_their_deletion_go_under_any_leader_unless_a_restore_names_them() {
     let stores = Stores::new();
     let work = async |leader: &Arc<Leader>| {
         let of_batch = add_trunk(leader).await;
@@ -84,15 +84,18 @@ async fn results_that_are_put_back_after_their_deletion_stay_for_a_store_that_na
         Steering::of(leader).remove(of_caller).await.unwrap();
         until(leader, |farm| farm.discarded.is_empty()).await;
         Sweeper::of(leader).delete_batch(BATCH).await.unwrap();
-        leader.journal.durable().await.unwrap();
+        leader.repeat_deletions(0).await.unwrap();
         assert_eq!(stores.results(), [].into());
         (backup, results, [of_batch, of_caller])
     };
     let (backup, results, ids) = stores.lead(work).await;
-    results.iter().for_each(Results::land);
-    let run = async |leader: &Arc<Leader>| tokio::time::timeout(Duration::from_secs(600), leader.run()).await;
-    stores.lead(run).await.unwrap_err();
-    assert_eq!(stores.results(), ids.into());
+    let left_at = async |date_s| {
+        results.iter().for_each(Results::land);
+        stores.lead(async |leader| leader.repeat_deletions(date_s).await.unwrap()).await;
+        stores.results()
+    };
+    assert_eq!([left_at(10).await, left_at(100).await], [[].into(), [].into()]);
     stores.restore(&backup).await;
+    assert_eq!(left_at(1000).await, ids.into());
     assert_eq!(stores.lead(clusters_of_verdicts).await, [ids[0]; 3]);
 }

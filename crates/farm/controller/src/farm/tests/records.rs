@@ -26,7 +26,7 @@ fn submission(episodes: usize) -> Submission {
 async fn a_batchs_record_does_not_grow_with_episodes_of_one_name() {
     let stores = Stores::new();
     stores.lead(async |leader| Batches::of(leader).submit(BATCH, submission(2000)).await.unwrap()).await;
-    assert!(stores.backup().await.iter().all(|put| put.bytes() < 1000));
+    assert!(stores.backup().await.values::<serde_json::Value>().unwrap().iter().all(|it| it.to_string().len() < 980));
     let batch = stores.lead(async |leader| Batches::of(leader).describe(BATCH).unwrap()).await;
     assert_eq!(batch.namesakes, Vec::from_iter(1..2000));
 }

@@ -7,23 +7,31 @@ pub(super) const SEARCH: Option<SearchSettings> = Some(SearchSettings { goal: Go
 
 impl Stores {
     pub(super) async fn lead<T>(&self, work: impl AsyncFnOnce(&Arc<Leader>) -> T) -> T {
-        self.term(usize::MAX, work).await.unwrap()
+        let confirmed = async |leader: &Arc<Leader>| (work(leader).await, leader.journal.durable().await.unwrap()).0;
+        self.term(usize::MAX, confirmed).await.unwrap()
     }
 
     pub(super) fn path(&self, name: &str) -> PathBuf {
         self.folder.path().join(name)
     }
 
-    pub(super) async fn backup(&self) -> Vec<Write> {
-        self.controller.config.store.contents().await.unwrap()
+    pub(super) async fn backup(&self) -> Records {
+        // The term's writer gets to commit what is queued.
+        tokio::task::yield_now().await;
+        tokio::task::yield_now().await;
+        self.state.read().records.clone()
     }
 
-    pub(super) async fn restore(&self, backup: &[Write]) {
-        let store = &self.controller.config.store;
-        // The last term may have ended with a write on its way. It lands before this or never, as if its process had stopped.
-        term::campaign(store, "leader", rand::random(), |_| {}).await.unwrap();
-        let (head, writes) = (store.head().await.unwrap().unwrap(), [&Write::delete_all()[..], backup].concat());
-        assert!(store.swap(Some(&head), &head, &writes).await.unwrap());
+    pub(super) async fn restore(&self, backup: &Records) {
+        let mut state = self.state.write();
+        (state.records, state.began_s) = (backup.clone(), crate::farm::date().as_secs() + 1);
+    }
+
+    /// Those of a farm that lasts, and so knows its folder.
+    pub(super) async fn begun(self) -> Self {
+        self.controller.config.objects.begin(0).await.unwrap();
+        self.controller.config.objects.put_mark(lockstep_api::FarmId(1)).await.unwrap();
+        self
     }
 
     /// Has every result look as if it was stored this much later.
@@ -46,7 +54,7 @@ pub(super) async fn delete_strays(leader: &Arc<Leader>) {
 
 #[tokio::test]
 async fn verdicts_are_not_packed_while_their_batchs_objects_are_away() {
-    let stores = Stores::new();
+    let stores = Stores::new().begun().await;
     let id = stores.lead(add_trunk).await;
     stores.lead(async |leader| end(leader, id).await).await;
     fs::rename(stores.path("v1"), stores.path("away")).unwrap();
@@ -57,76 +65,18 @@ async fn verdicts_are_not_packed_while_their_batchs_objects_are_away() {
 }
 
 #[tokio::test]
-async fn what_another_farm_stores_between_its_marks_is_no_stray() {
-    let (first, mut second) = (Stores::new(), Stores::new());
-    Arc::get_mut(&mut second.controller).unwrap().config.objects = first.controller.config.objects.clone();
-    first.lead(async |leader| end(leader, add_trunk(leader).await).await).await;
-    first.lead(delete_strays).await;
-    first.postdate_results(Duration::from_secs(600));
-    for _ in 0..2 {
-        second.lead(delete_strays).await;
-    }
-    assert_eq!(first.results().len(), 1);
-}
-
-#[tokio::test]
-async fn a_copy_of_the_store_from_just_before_a_batch_is_noticed() {
-    let stores = Stores::new();
-    let work = async |leader: &Arc<Leader>| {
-        delete_strays(leader).await;
-        let backup = stores.backup().await;
-        end(leader, add_trunk(leader).await).await;
-        backup
-    };
-    stores.restore(&stores.lead(work).await).await;
-    stores.lead(delete_strays).await;
-    assert_eq!(stores.results().len(), 1);
-}
-
-#[tokio::test]
-async fn a_copy_of_the_store_is_noticed_though_its_mark_is_put_back_too() {
-    let stores = Stores::new();
-    stores.lead(delete_strays).await;
-    let (backup, mark) = (stores.backup().await, fs::read(stores.path("v1/mark")).unwrap());
+async fn what_a_restored_state_does_not_name_stays_for_one_retention() {
+    let mut stores = Stores::new();
+    let week = Duration::from_secs(7 * 86_400);
+    Arc::get_mut(&mut stores.controller).unwrap().config.retention = week;
+    let backup = stores.backup().await;
     stores.lead(async |leader| end(leader, add_trunk(leader).await).await).await;
     stores.restore(&backup).await;
-    fs::write(stores.path("v1/mark"), mark).unwrap();
-    stores.lead(delete_strays).await;
-    assert_eq!(stores.results().len(), 1);
-}
-
-#[tokio::test]
-async fn an_earlier_releases_store_waits_for_the_folder_that_it_has_marked() {
-    let stores = Stores::new();
-    let mark = serde_json::json!({"version": 1, "farm": 5, "sweeps": 3, "sure_since_s": 0});
-    stores.lead(async |_| ()).await;
-    stores.restore(&[Write::put("mark".to_owned(), &mark)]).await;
-    let work = async |leader: &Arc<Leader>| {
-        assert!(leader.objects().put_value(&"early").await.unwrap_err().message.contains("is not mounted"));
-        fs::create_dir_all(stores.path("v1")).unwrap();
-        fs::write(stores.path("v1/mark"), mark.to_string()).unwrap();
-        leader.objects().put_value(&"late").await.unwrap();
-    };
-    stores.lead(work).await;
-}
-
-#[tokio::test]
-async fn a_copy_of_the_store_from_just_before_a_result_is_noticed() {
-    let stores = Stores::new();
-    let work = async |leader: &Arc<Leader>| {
-        delete_strays(leader).await;
-        let (backup, mark) = (stores.backup().await, leader.objects().mark().await.unwrap());
-        let confirm = async {
-            end(leader, add_callers(leader).await).await;
-            while leader.objects().mark().await.unwrap() == mark {
-                tokio::time::sleep(Duration::from_millis(1)).await;
-            }
-        };
-        tokio::select! { never = leader.keep_marking() => match never {}, () = confirm => backup }
-    };
-    stores.restore(&stores.lead(work).await).await;
-    stores.lead(delete_strays).await;
-    assert_eq!(stores.results().len(), 1);
+    for (later_s, results) in [(0, 1), (week.as_secs() + 10, 0)] {
+        stores.state.write().began_s -= later_s;
+        stores.lead(delete_strays).await;
+        assert_eq!(stores.results().len(), results);
+    }
 }
 
 #[tokio::test]
@@ -148,7 +98,7 @@ async fn an_unreadable_submission_strands_only_its_batch_and_only_for_so_long() 
 
 #[tokio::test]
 async fn an_unreadable_result_is_named_unless_nothing_can_be_read() {
-    let stores = Stores::new();
+    let stores = Stores::new().begun().await;
     let work = async |leader: &Arc<Leader>| {
         let id = add_trunk(leader).await;
         end(leader, id).await;
@@ -237,26 +187,25 @@ async fn a_task_that_panics_ends_the_term() {
 async fn a_farm_that_can_only_be_read_does_not_guess_the_state_of_a_live_cluster() {
     let stores = Stores::new();
     stores.lead(async |leader| add_callers(leader).await).await;
-    let journal = term::Appender::read_only(ErrorKind::StoreFull.because("it is full"));
-    let reader = stores.load(journal).await.unwrap();
+    let journal = Journal::read_only(stores.state.read().clone(), ErrorKind::StoreFull.because("it is full"));
+    let reader = Leader::load(stores.controller.clone(), journal).await.unwrap();
     let states: Vec<_> = Inspector::of(&reader).list().map(|cluster| cluster.unwrap().state).collect().await;
     assert_eq!(states, [lockstep_api::ClusterState::Unreadable]);
 }
 
 #[tokio::test]
 async fn nothing_is_stored_in_an_empty_folder_that_stands_in_for_the_farms() {
-    let (stores, mut elsewhere) = (Stores::new(), Stores::new());
-    stores.lead(add_trunk).await;
-    Arc::get_mut(&mut elsewhere.controller).unwrap().config.store = stores.controller.config.store.as_of(None);
+    let stores = Stores::new().begun().await;
     let is_refused = async |leader: &Arc<Leader>| {
-        leader.outdate_copies().await;
-        leader.objects().put_value(&"new").await.is_err_and(|error| error.message.contains("make the empty file"))
+        leader.objects().put_value(&"new").await.is_err_and(|error| error.message.contains("has been moved"))
     };
-    assert!(elsewhere.lead(is_refused).await);
-    fs::rename(stores.path("v1"), stores.path("away")).unwrap();
-    assert!(stores.lead(is_refused).await && !stores.path("v1").exists());
-    fs::rename(stores.path("away"), stores.path("v1")).unwrap();
-    assert!(!stores.lead(is_refused).await);
+    for (name, has_stand_in) in [("v1", false), ("state", false), ("state", true)] {
+        fs::rename(stores.path(name), stores.path("away")).unwrap();
+        has_stand_in.then(|| fs::create_dir(stores.path(name)).unwrap());
+        assert!(stores.lead(is_refused).await && stores.path(name).exists() == has_stand_in);
+        fs::rename(stores.path("away"), stores.path(name)).unwrap();
+        assert!(!stores.lead(is_refused).await);
+    }
 }
 
 #[tokio::test]
@@ -267,7 +216,7 @@ async fn a_write_that_is_under_way_makes_no_stand_in_for_a_folder_that_is_moved(
         let objects = Objects::in_folder(&stores.path("objects"), false).unwrap();
         Arc::get_mut(&mut stores.controller).unwrap().config.objects = objects;
         let work = async |leader: &Arc<Leader>| {
-            leader.outdate_copies().await;
+            leader.objects().begin(0).await.unwrap();
             let (from, to) = (folder.clone(), away.clone());
             let moving = stream::once(async { fs::rename(from, to).map(|()| vec![2].into()) });
             let body = stream::iter([Ok(vec![1; bytes].into())]).chain(moving).boxed();
@@ -302,95 +251,4 @@ async fn a_large_submission_is_read_while_the_leader_does_other_work() {
     let objects = &stores.controller.config.objects;
     objects.value::<Witness>(&objects.put_value(&()).await.unwrap()).await.unwrap();
     assert_ne!(READER.get().unwrap(), &std::thread::current().id());
-}
-
-impl Stores {
-    async fn edit_mark(&self, edit: impl FnOnce(&mut serde_json::Value)) {
-        let mut mark = self.controller.config.store.get("mark").await.unwrap().unwrap();
-        edit(&mut mark);
-        self.restore(&[Write::put("mark".to_owned(), &mark)]).await;
-    }
-
-    /// As if the last leader had had the folder on another mount.
-    async fn move_folder(&self) {
-        self.edit_mark(|mark| {
-            mark["origins"].as_object_mut().unwrap().values_mut().for_each(|origin| *origin = "/elsewhere".into());
-        })
-        .await;
-    }
-
-    async fn store_something(&self) -> lockstep_api::Result<String> {
-        self.lead(async |leader| leader.raise_mark().await.and(leader.objects().put_value(&1).await)).await
-    }
-}
-
-#[tokio::test]
-async fn a_folder_on_another_mount_is_the_farms_unless_it_is_an_old_copy() {
-    let stores = Stores::new();
-    let read_marks = || ["v1/mark", "marks/last"].map(|name| (stores.path(name), fs::read(stores.path(name)).unwrap()));
-    let put_back = |marks: &[(PathBuf, Vec<u8>)]| marks.iter().for_each(|(path, it)| fs::write(path, it).unwrap());
-
-    // A full disk has missed some raises before it is copied.
-    stores.store_something().await.unwrap();
-    let old = read_marks();
-    for _ in 0..2 {
-        stores.store_something().await.unwrap();
-        put_back(&old);
-    }
-    stores.move_folder().await;
-    stores.store_something().await.unwrap();
-
-    put_back(&old);
-    stores.move_folder().await;
-    let refusal = stores.store_something().await.unwrap_err().message;
-    assert!(refusal.contains("holds an old copy") && refusal.ends_with("v1/mark"), "{refusal}");
-    assert_eq!(read_marks(), old);
-    fs::write(stores.path("v1/mark"), "").unwrap();
-    stores.store_something().await.unwrap();
-}
-
-#[tokio::test]
-async fn a_folder_with_no_last_mark_is_a_restored_backup_unless_it_is_of_an_earlier_release_or_mount() {
-    for (is_earlier_release, is_earlier_mount, arrived_at_ms) in
-        itertools::iproduct!([false, true], [false, true], [1, u64::MAX])
-    {
-        let stores = Stores::new();
-        stores.store_something().await.unwrap();
-        stores.move_folder().await;
-        stores.store_something().await.unwrap();
-        let mut old: serde_json::Value = serde_json::from_slice(&fs::read(stores.path("v1/mark")).unwrap()).unwrap();
-        if is_earlier_release {
-            old = serde_json::json!({"version": 1, "farm": old["farm"], "sweeps": old["sweeps"], "sure_since_s": 0});
-        }
-        if is_earlier_mount {
-            stores.move_folder().await;
-        }
-        stores.store_something().await.unwrap();
-        stores.store_something().await.unwrap();
-        fs::write(stores.path("v1/mark"), old.to_string()).unwrap();
-        fs::remove_dir_all(stores.path("marks")).unwrap();
-        stores.move_folder().await;
-        // An earlier build went by this date, which may be wrong either way.
-        stores.edit_mark(|mark| mark["arrived_at_ms"] = arrived_at_ms.into()).await;
-        if is_earlier_release || is_earlier_mount {
-            assert!(stores.store_something().await.unwrap_err().message.contains("holds an old copy"));
-            assert_eq!(fs::read_to_string(stores.path("v1/mark")).unwrap(), old.to_string());
-            fs::write(stores.path("v1/mark"), "").unwrap();
-        }
-        stores.store_something().await.unwrap();
-    }
-}
-
-#[tokio::test]
-async fn a_backup_that_filled_a_new_disk_is_an_old_copy_beneath_it() {
-    let stores = Stores::new();
-    stores.store_something().await.unwrap();
-    let backup = fs::read(stores.path("v1/mark")).unwrap();
-    let restore = || fs::remove_dir_all(stores.path("marks")).and(fs::write(stores.path("v1/mark"), &backup)).unwrap();
-    restore();
-    stores.store_something().await.unwrap();
-    stores.store_something().await.unwrap();
-    restore();
-    stores.move_folder().await;
-    assert!(stores.store_something().await.unwrap_err().message.contains("holds an old copy"));
 }

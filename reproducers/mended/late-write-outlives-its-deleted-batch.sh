@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: Results that the object store takes in after their batch was deleted are never shown, but stay there until the daily sweep after `--retention`.
 # Expects: a deleted batch leaves no results. A copy of its results is put back after the deletion, as a write that S3 had delayed would be. CONTROL=1 puts nothing back.
 case $LOCKSTEP_BIN in */*) LOCKSTEP_BIN=$(realpath "$LOCKSTEP_BIN");; esac
 unset LOCKSTEP_SERVER; work=$(mktemp -d); cd "$work" || exit 2; trap 'kill $farm; wait; cd /; rm -rf "$work"' EXIT

@@ -5,5 +5,5 @@
 - **Cause:** The stream failed in the poll that gave its verdicts, so the server dropped them unsent, and the client asked again for ever.
 - **Fix:** A failing body waits a moment, so that what came before is sent. After a break the client catches up without following, and then follows
   again, which gets the 507.
-- **Test:** `reproducers/mended/full-etcd-hangs-collect-of-a-running-batch.sh`.
+- **Test:** `reproducers/mended/full-store-hangs-collect-of-a-running-batch.sh`.
 - **Cost:** One more request after each break.

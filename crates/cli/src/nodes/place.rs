@@ -1,0 +1,50 @@
+//! An object store, as a command line names it.
+
+use super::identity::{notes_of_bucket, notes_of_folder};
+use crate::exit::{Failure, Result};
+use lockstep_controller::{Notes, Objects};
+use std::path::{Path, PathBuf};
+
+#[derive(Clone)]
+pub enum Place {
+    Folder(PathBuf),
+    Bucket(String),
+}
+
+impl From<&str> for Place {
+    fn from(text: &str) -> Self {
+        text.strip_prefix("s3://").map_or_else(|| Self::Folder(text.into()), |bucket| Self::Bucket(bucket.to_owned()))
+    }
+}
+
+impl Place {
+    /// That of a farm that is all in one folder.
+    pub fn within(data: &Path) -> Self {
+        Self::Folder(data.join("objects"))
+    }
+
+    pub fn notes(&self) -> Result<Notes> {
+        match self {
+            Self::Folder(folder) => notes_of_folder(folder),
+            Self::Bucket(bucket) => Ok(notes_of_bucket(bucket)),
+        }
+    }
+
+    /// A folder is made if need be.
+    pub fn make(&self) -> Result<Objects> {
+        Ok(match self {
+            Self::Folder(folder) => {
+                std::fs::create_dir_all(folder).map_err(Failure::bad_path(folder))?;
+                Objects::in_folder(folder, true)?
+            }
+            Self::Bucket(bucket) => Objects::in_s3(bucket)?,
+        })
+    }
+
+    pub fn open(&self) -> Result<Objects> {
+        if let Self::Folder(folder) = self {
+            folder.read_dir().map_err(Failure::bad_path(folder))?;
+        }
+        self.make()
+    }
+}

@@ -1,0 +1,246 @@
+//! Following the log, leading whenever nobody else does, and saying why neither is possible.
+
+use crate::{
+    Controller, Lasting, Role,
+    farm::{self, Leader},
+    identity::GONE_BACK,
+    import::{Earlier, Import, Outlook},
+    journal::Journal,
+    lock::Lock,
+    unled::Unled,
+};
+use lockstep_api::{Error, ErrorKind, FarmId, Result};
+use lockstep_state::{Appender, Candidate, Follower, LEASE, LOOK_GAP, RENEWAL, Records, State, Writer};
+use std::{convert::Infallible, sync::Arc, time::Duration};
+use tokio::time::{Instant, sleep};
+
+/// An agent that has no link tries each controller in turn, well within this.
+const DIAL_MEMORY: Duration = Duration::from_secs(5);
+const PROBE_PATIENCE: Duration = Duration::from_secs(1);
+
+pub fn new_farm() -> State {
+    State::new(FarmId(rand::random()), 0, Records::default(), farm::date().as_secs())
+}
+
+/// Returns when the term is over.
+pub async fn lead(controller: &Arc<Controller>, journal: Journal) -> Result<Infallible> {
+    journal.still_leads().await?;
+    let (farm, term) = (journal.state().farm, journal.term());
+    tracing::info!(%farm, term, "leading");
+    let leader = Leader::load(controller.clone(), journal).await?;
+    let _deposed = leader.deposed.clone().drop_guard();
+    controller.role.send_replace(Role::Leading(leader.clone()));
+    leader.run().await
+}
+
+/// What came of one look at the store.
+enum Step {
+    Lead(Appender, Writer),
+    Follow(String),
+    LookAgain,
+    /// Nobody leads, and the store takes no writes.
+    Read(Error, Unled),
+}
+
+pub struct Election<'a> {
+    controller: &'a Arc<Controller>,
+    lasting: &'a Lasting,
+    follower: Follower,
+    import: Import<'a>,
+    lock: Lock,
+    /// Since when the leader has had this controller's URL. For one lease that may be its own last run.
+    clash: Option<Instant>,
+}
+
+impl<'a> Election<'a> {
+    pub fn new(controller: &'a Arc<Controller>, lasting: &'a Lasting) -> Self {
+        let objects = &controller.config.objects;
+        objects.expect_no_folder();
+        let import = Import::new(lasting, objects, &controller.credentials.log_owner);
+        Self { controller, lasting, follower: Follower::new(objects.state()), import, lock: Lock::new(), clash: None }
+    }
+
+    /// Returns only if the controller cannot use the store at all, or is not to wait for the right one.
+    pub async fn take_terms(mut self) -> Result<Infallible> {
+        let mut waits = self.lasting.waits;
+        loop {
+            match self.step().await {
+                Ok(Step::Lead(appender, writer)) => {
+                    (waits, self.clash) = (true, None);
+                    self.take_term(appender, writer).await?;
+                }
+                Ok(Step::LookAgain) => {}
+                Ok(Step::Follow(url)) => {
+                    self.follow(url);
+                    sleep(LOOK_GAP).await;
+                }
+                Ok(Step::Read(why, _)) | Err(why) if why.kind == ErrorKind::BadInput || !waits => return Err(why),
+                Ok(Step::Read(why, farm)) => self.refuse(why, Some(farm)).await,
+                Err(why) => self.refuse(ErrorKind::Unavailable.because(why), None).await,
+            }
+        }
+    }
+
+    fn follow(&mut self, url: String) {
+        let is_own = url == self.controller.config.url;
+        self.clash = is_own.then(|| self.clash.unwrap_or_else(Instant::now));
+        if self.clash.take_if(|since| since.elapsed() > 2 * LEASE).is_some() {
+            tracing::warn!(url, "the leader advertises this controller's URL, so requests cannot be passed on to it");
+        }
+        let role = if is_own { Role::Waiting } else { Role::Following { url } };
+        self.controller.role.send_if_modified(|known| match (std::mem::replace(known, role), &*known) {
+            (Role::Following { url: before }, Role::Following { url }) => before != *url,
+            (Role::Waiting, Role::Waiting) => false,
+            _ => true,
+        });
+    }
+
+    async fn refuse(&self, why: Error, farm: Option<Unled>) {
+        let (known_why, known_farm) = match &*self.controller.role.borrow() {
+            Role::Refusing { why, farm } => (Some(why.clone()), farm.clone()),
+            _ => (None, None),
+        };
+        if known_why.as_ref() != Some(&why) {
+            tracing::error!(error = %why, "cannot lead");
+        }
+        let farm = farm.map(|farm| known_farm.filter(|known| known.is_like(&farm)).unwrap_or_else(|| farm.into()));
+        self.controller.role.send_replace(Role::Refusing { why, farm });
+        sleep(RENEWAL).await;
+    }
+
+    async fn step(&mut self) -> Result<Step> {
+        let (crate::Config { objects, url, .. }, identity) = (&self.controller.config, &self.lasting.identity);
+        let folder = objects.folder_now().await;
+        let state = match self.follower.look().await {
+            Ok(Some(state)) => state,
+            Ok(None) => return self.begin().await,
+            Err(error) => return self.controller.keep_following(error),
+        };
+        identity.check(state)?;
+        self.import.check_nothing_is_left(state).await?;
+        identity.remember(state);
+        objects.expect_folder(folder);
+
+        let (opening, hears_no_host) = (identity.opening(state), farm::hears_no_host(state));
+        let (lock, last) = (self.lock.hold(self.lasting)?, state.leader.clone());
+        let candidate = Candidate { url: url.clone(), lock, home: self.lock.home, renews: !self.lasting.is_alone };
+        if let Some(Candidate { url: leader, .. }) = self.follower.rival_of(&candidate) {
+            if !(hears_no_host && self.controller.should_replace(leader).await) {
+                return Ok(Step::Follow(leader.clone()));
+            }
+            tracing::warn!(url = leader, "neither agents nor this controller can reach the leader");
+        }
+        let claimed = async {
+            let is_sound = self.check_fit(last.as_ref()).await?;
+            let term = self.follower.claim(candidate, opening).await?;
+            if is_sound || last.is_some() {
+                return Ok(term);
+            }
+            // Of two first claims on such a store the later stays, and so names the only controller.
+            sleep(2 * RENEWAL).await;
+            self.follower = Follower::new(objects.state());
+            Ok(None)
+        };
+        Ok(match (claimed.await, self.follower.state()) {
+            (Ok(Some((appender, writer))), _) => Step::Lead(appender, writer),
+            (Err(why), Some(state)) => Step::Read(why, Unled::of_log(state.clone())),
+            _ => Step::LookAgain,
+        })
+    }
+
+    /// Says whether the store can fence a leader. One that cannot is tied to the folder of its first controller.
+    async fn check_fit(&self, last: Option<&Candidate>) -> Result<bool> {
+        let Some(flaw) = self.controller.config.objects.probe().await? else { return Ok(true) };
+        let may_be_sole = self.lasting.earlier.as_ref().is_some_and(Earlier::is_one_controllers);
+        if may_be_sole && last.is_none_or(|last| last.home.is_some() && last.home == self.lock.home) {
+            return Ok(false);
+        }
+        Err(flaw.kind.because(format!(
+            "{flaw}. Only one can use it, with no --etcd and always the same --data. To change that folder, stop the \
+             controller and run `lockstep restore --as-it-is`"
+        )))
+    }
+
+    /// Makes a farm where there is none, or imports one.
+    async fn begin(&mut self) -> Result<Step> {
+        let (objects, identity) = (&self.controller.config.objects, &self.lasting.identity);
+        let mark = objects.mark().await?;
+        identity.check_absent(mark.flatten(), self.follower.former_farm().await?)?;
+        let earlier = match self.import.read(mark).await? {
+            Outlook::Led(url) => return Ok(Step::Follow(url)),
+            Outlook::Ready(earlier) => earlier,
+        };
+        let fenced = async {
+            self.check_fit(None).await?;
+            objects.begin(serde_json::to_vec(&earlier.state)?.len()).await?;
+            self.import.fence(&earlier).await
+        };
+        let state = match fenced.await {
+            Ok(state) => state,
+            Err(why) if earlier.state.records.is_empty() => return Err(why),
+            Err(why) => return Ok(Step::Read(why, earlier.into_unled())),
+        };
+        identity.note_beginning(&state);
+        self.follower.begin(state).await?;
+        if let Some(state) = self.follower.look().await? {
+            self.import.finish(*earlier, state.farm).await;
+        }
+        Ok(Step::LookAgain)
+    }
+
+    async fn take_term(&self, appender: Appender, writer: Writer) -> Result<()> {
+        let (controller, identity) = (self.controller, &self.lasting.identity);
+        controller.role.send_replace(Role::Waiting);
+        let watch = async {
+            loop {
+                controller.config.objects.check_same_folder().await?;
+                identity.remember(&appender.state());
+                sleep(RENEWAL).await;
+            }
+        };
+        let serve = async {
+            // Nothing is confirmed before a note says that there is a farm here.
+            identity.remember(&appender.state());
+            identity.write_notes().await;
+            let farm = appender.state().farm;
+            // Deleting may be what makes room for it.
+            let marked = controller.config.objects.put_mark(farm).await;
+            marked.unwrap_or_else(|error| tracing::warn!(%error, "cannot mark the object store"));
+            lead(controller, Journal::new(appender.clone())).await
+        };
+        let Err(error) =
+            tokio::select! { ended = writer.run() => ended, ended = watch => ended, ended = serve => ended };
+        controller.role.send_replace(Role::Waiting);
+        identity.remember(&appender.state());
+        let error = identity.check(&appender.state()).err().unwrap_or(error);
+        tracing::warn!(%error, "no longer leading");
+        match error.kind {
+            ErrorKind::BadInput => return Err(error),
+            // The next term would meet the same, unless it is another controller's.
+            ErrorKind::Damaged => sleep(LEASE + 2 * RENEWAL).await,
+            _ => sleep(LOOK_GAP).await,
+        }
+        Ok(())
+    }
+}
+
+impl Controller {
+    /// A controller that is cut off from the store can still pass requests on.
+    fn keep_following(&self, error: Error) -> Result<Step> {
+        match &*self.role.borrow() {
+            Role::Following { url } if error.kind == ErrorKind::Unavailable => {
+                tracing::warn!(%error, "cannot read the store");
+                Ok(Step::Follow(url.clone()))
+            }
+            _ if error.kind == ErrorKind::Damaged => Err(error.kind.because(format!("{error}. {GONE_BACK}"))),
+            _ => Err(error),
+        }
+    }
+
+    /// A leader that reaches only the store would go on renewing its lease, and fence hosts that are healthy.
+    async fn should_replace(&self, leader: &str) -> bool {
+        let is_dialled = self.last_request.lock().is_some_and(|then| then.elapsed() < DIAL_MEMORY);
+        let probe = self.peers.http().get(format!("{}/healthz", leader.trim_end_matches('/')));
+        is_dialled && !probe.timeout(PROBE_PATIENCE).send().await.is_ok_and(|answer| answer.status().is_success())
+    }
+}

@@ -1,0 +1,43 @@
+//! A farm that nobody can lead, since its store takes no writes. What has ended can still be read.
+
+use crate::{Controller, farm::Leader, import::OldStore, journal::Journal};
+use lockstep_api::{Error, Result};
+use lockstep_state::{State, is_latest};
+use std::sync::Arc;
+use tokio::sync::OnceCell;
+
+pub struct Unled {
+    state: State,
+    /// The store that it is yet to be imported from, and that one's head.
+    earlier: Option<(Arc<OldStore>, Option<Vec<u8>>)>,
+    /// It is loaded when a caller first asks.
+    farm: OnceCell<Arc<Leader>>,
+}
+
+impl Unled {
+    pub fn of_log(state: State) -> Self {
+        Self { state, earlier: None, farm: OnceCell::new() }
+    }
+
+    pub fn of_earlier(state: State, store: Arc<OldStore>, head: Option<Vec<u8>>) -> Self {
+        Self { earlier: Some((store, head)), ..Self::of_log(state) }
+    }
+
+    /// Fails if anybody has led since.
+    pub async fn read(&self, controller: &Arc<Controller>, why: Error) -> Result<Arc<Leader>> {
+        let is_current = match &self.earlier {
+            Some((store, head)) => store.head().await? == *head,
+            None => is_latest(&*controller.config.objects.state(), &self.state).await?,
+        };
+        if !is_current {
+            return Err(why);
+        }
+        let load = || Leader::load(controller.clone(), Journal::read_only(self.state.clone(), why));
+        self.farm.get_or_try_init(load).await.cloned()
+    }
+
+    pub fn is_like(&self, other: &Self) -> bool {
+        let head = |it: &Self| it.earlier.as_ref().map(|(_, head)| head.clone());
+        head(self) == head(other) && (self.earlier.is_some() || self.state == other.state)
+    }
+}
