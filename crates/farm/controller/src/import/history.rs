@@ -71,9 +71,7 @@ impl History<'_> {
     pub async fn read(&self, stored: Records, logged: Option<&Logged>) -> Result<Whole> {
         if let Some(logged) = logged {
             // etcd began empty, so any other log may be its true past.
-            if logged.gaps.iter().any(|gap| gap.entries.is_none())
-                && self.whole_logs(Some(logged.log)).await?.iter().any(|other| holds_work(&other.records))
-            {
+            if logged.gaps.iter().any(|gap| gap.entries.is_none()) && self.has_work_beside(logged.log).await? {
                 return Err(two_histories("another log has work that etcd lacks"));
             }
             return self.catch_up(stored, logged).await;
@@ -83,7 +81,7 @@ impl History<'_> {
         // A release with no log has left it. Its first log would have been named by its mark.
         let log = stored.get::<StoresMark>(MARK)?.map_or(0, |mark| mark.farm.0);
         let listing = self.log(log).list().await?;
-        if !listing.snapshots.is_empty() {
+        if !listing.snapshots.is_empty() || self.has_work_beside(log).await? {
             return Err(two_histories(
                 "etcd is from before the log began, and each may have work that the other lacks",
             ));
@@ -100,6 +98,10 @@ impl History<'_> {
             }
         }
         Ok(all)
+    }
+
+    async fn has_work_beside(&self, log: u64) -> Result<bool> {
+        Ok(self.whole_logs(Some(log)).await?.iter().any(|other| holds_work(&other.records)))
     }
 
     /// An empty etcd gets the only log that has work.

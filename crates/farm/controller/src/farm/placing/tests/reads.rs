@@ -8,6 +8,7 @@ async fn a_batch_reads_as_the_store_has_it_before_and_after_each_commit() {
     let work = async |leader: &Arc<Leader>| {
         let (_agent, batches) = (FakeAgent::join(leader, "a"), Batches::of(leader));
         submit(leader, BATCH, &[PLAIN; 6], None).await;
+        leader.journal.durable().await.unwrap();
         let place = || _ = crate::farm::placing::turns::hold_round(leader, &mut leader.farm());
         let end_one = || {
             let farm = &mut *leader.farm();
