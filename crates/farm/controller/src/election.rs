@@ -13,6 +13,7 @@ use lockstep_api::{Error, ErrorKind, FarmId, Result};
 use lockstep_state::{Appender, Candidate, Follower, LEASE, LOOK_GAP, RENEWAL, Records, State, Writer};
 use std::{convert::Infallible, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep};
+use tokio_util::task::AbortOnDropHandle;
 
 /// An agent that has no link tries each controller in turn, well within this.
 const DIAL_MEMORY: Duration = Duration::from_secs(5);
@@ -25,9 +26,10 @@ pub fn new_farm() -> State {
 /// Returns when the term is over.
 pub async fn lead(controller: &Arc<Controller>, journal: Journal) -> Result<Infallible> {
     journal.still_leads().await?;
-    let (farm, term) = (journal.state().farm, journal.term());
-    tracing::info!(%farm, term, "leading");
-    let leader = Leader::load(controller.clone(), journal).await?;
+    let farm = journal.state().farm;
+    tracing::info!(%farm, term = journal.term(), "leading");
+    // A large farm takes seconds to load, in which the caller's task must renew the lease.
+    let leader = AbortOnDropHandle::new(tokio::spawn(Leader::load(controller.clone(), journal))).await??;
     let _deposed = leader.deposed.clone().drop_guard();
     controller.role.send_replace(Role::Leading(leader.clone()));
     leader.run().await
