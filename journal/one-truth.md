@@ -1,7 +1,5 @@
 # The object store as the only truth
 
-**Decided, and not yet built.** A farm still runs on etcd or an embedded file. What exists is the seam, `controller/src/journal.rs`.
-
 ## The problem
 
 Since [etcd was seen to forget](forgetful-etcd.md), every commit goes to a log in the object store first, and claims in that log fence leaders. That leaves etcd as a lease and a cache.
@@ -51,61 +49,77 @@ And it would replace only the easy part. The lease, the identity, the witnesses,
 
 Weigh it again if the state outgrows a leader's memory. Packing leaves about 10,000 keys for ten million verdicts, so that is far off.
 
-Wrong guesses: that it would need another `object_store`, that it would be much slower, and that either would notice a rollback. Two of its mended bugs are rules below:
+Wrong guesses: that it would need another `object_store`, that it would be much slower, and that either would notice a rollback. Two of its mended bugs shaped the rule below:
 a fence that was collected let a paused writer confirm lost writes (its issues 352 and 1622), and a fence could land on a number that had been trimmed (its pull request 1682).
 
-## The design to build
+## The log
 
-None of this has run. The object store must give an atomic create-if-absent, reads and listings that show every confirmed write, and a flush before it confirms.
+`crates/farm/state` has it, over four requests: create-if-absent, get, list and delete. A term begins by claiming the next number. The danger is trimming: a number that a snapshot has replaced is free again,
+so a paused leader can create it, and a paused follower can read that.
 
-**Objects.** `state/farm` has the format and the farm's id, and is made last when a farm is created or imported. `state/<epoch>/` has numbered entries and snapshots, sealed as today.
+| way to close that | verdict |
+|---|---|
+| Never delete a claim, as format 4 did and as was first planned. | An object for each term for ever, which [uses up a full disk's inodes](bugs/changes-of-leader-spend-the-reserve-of-inodes.md). It shows no rollback. |
+| After each write, see that the entry before is still there. | It needs deletions in order, and a late copy of the leader's own write brings that entry back. |
+| **After each write or read, list, and see that the newest snapshot lies on the same history.** | Chosen. A snapshot's name has its last entry's number and nonce, and sorts after all entries, so one listing shows it, the entry before and any later claim. |
 
-**Commits.** An entry is a claim, a renewal or a group of changes, and has its term's nonce and the number of the last entry with changes.
-- A term begins with a claim on the next number, which stands only if a listing then shows it last. Claims are never deleted.
-- A writer that finds its number taken reads the entry. If the nonce is its own, only the answer was lost.
-- Beside each write it checks that its last entry is still there, and confirms only after both. That closes the hole that the trial showed.
-- The leader applies confirmed entries to a map, which serves `read`. A snapshot of a million keys took 1 to 2 s, so it is made from a copy, off the path of commits.
+The one rule also stops a leader whose store is emptied, swapped or set back, and lets a restore fence it with nothing but a snapshot. So epochs need no folders, and there is no `state/farm`: the first snapshot is the farm's creation.
+It costs a second round trip for each commit.
 
-**The lease.** A leader that has written nothing for 0.5 s writes a renewal. It answers for 3.5 s from when it began its last confirmed write, on `CLOCK_BOOTTIME`. A follower that sees no new entry for 4 s claims.
-Nothing links to a renewal, so old ones are deleted with no snapshot, and a follower lists before it believes a silence. That is 172,800 PUTs a day. A lone controller on a folder holds a file lock instead.
-To replace a leader that is cut off but still renews, a follower must win a number from it and then wait out its lease. Against a busy one that may take many tries, so measure it first.
+**The lease.** A leader writes an entry at least every 0.5 s, and answers for 3.5 s from the start of the last one. A claim is safe at any time, and only decides how long its maker must wait before it answers.
+So a lone controller writes nothing while idle: it lists, and whoever replaces it waits a whole lease. The holder of the same file lock waits for nothing, unless the last term was itself still waiting.
+A slow write ends no term, but 4 s without a listing does, or a leader that is cut off from the store would keep its agents from its successor. A plain time limit on writes was rejected by reasoning: uploads that slow a link would end the term, and begin again.
 
-**Witnesses.** With no second copy, only others' memory shows a rollback. Each controller's note and each agent keep the farm, the epoch, and the nonce and number of the latest entry that they have heard of.
-A snapshot lists its epoch's terms, so the leader can tell whether that entry is in its history. If not, or if the store is missing or another farm's, it serves nothing and says which.
-**This is weaker than today:** a bucket that goes back while nobody who knew better is there goes unnoticed until one of them returns.
+**The simulation** runs three controllers in virtual time, with kills, pauses at any await, claims on living leaders, slow and failed requests, lost answers, requests repeated up to 30 s late, and listings that miss what changes under them.
+Seed 359 found that the rest between snapshots, ten times what the last one took, let the log grow for minutes after a pause. It now goes by size.
+MUTANTS
 
-**Backup and restore.** `backup` holds off the sweeper, copies one snapshot and the objects that it names, and writes a list of them last. `restore` claims the old epoch if it is there, waits a lease, checks and copies
-the objects, and then creates a later epoch from the snapshot. A witness accepts any later epoch. The bucket may be lost with its numbers, so an epoch is the greater of the date and the last plus one,
-and its terms begin above any in the objects' names. Objects that no key names are deleted one retention after a restore, which replaces the mark.
+## Witnesses
 
-**The import,** of formats 1 to 4, when today's flags name a store and there is no `state/farm`. Each step can be repeated after a crash.
-1. Probe the object store and its room. Until that passes, an earlier release can go on.
-2. Take the lead as today, with format 5 in the head, which every earlier release refuses. Open the old log, so that etcd has all that it lacked. Two histories are refused as today.
-3. End the old log with an entry of a later version. Otherwise 4f9a60a0, on an empty etcd, would rebuild the farm from it and lead beside us.
-4. Write the first snapshot, read it back and compare, and create `state/farm` with the mark's id. From then on etcd can go.
+Each controller and agent keeps the last position with changes that it has heard of. An agent's doubt is committed to the log as a halt, or the next controller would serve until that agent had found it too.
+The commit also proves that the doubter is not merely ahead of a deposed leader. An agent's memory is tied to its `--server` and token, so that moving it to another farm needs no step.
+**This is weaker than etcd beside the log:** a store that goes back while nobody who knew better is there is served until one of them returns, and notes are a second behind.
+It is also less forgiving: nothing catches up by itself, as there is no second copy.
 
-**What goes.** The `Writer` and its limits, the election on the head, compaction and making room in etcd, `preview.rs` with `change_unled`, the old log's appending, watching and trimming,
-most of `mark.rs`, and the manual's "Two histories" and "A late mount". The review hoped for `recovery.rs` and `upgrade.rs` too, but step 2 needs both to know which history a format 4 farm is in.
-They move into the import and stay, so expect less than its 1,500 lines. A full store stops renewals too, so the folder's reserve stays, and so does a farm that can only be read.
+**The first start after the upgrade has no note.** With etcd or `--objects`, the other store shows that something is missing. With all in one bare folder, nothing inside can. A command that formats a store was ruled out, as a first start must need no step.
+So no farm is begun beneath a mount that `fstab` or a mount unit names and that is not there. For a mount that is in neither, the controller begins a farm and may confirm work. When the real one turns up it names both and serves neither, so the work is hidden and not denied. The two cannot be merged.
 
-**The order of work.**
-1. The seam. Done.
-2. A `Backend` on the new log, and one in memory for temporary farms, under a seeded simulation of pauses, lost answers, late writes, trimming and rollbacks.
-3. The lease and the election, which replace `term::stand`.
-4. Witnesses, which change the agents' link.
-5. The import, tested on stores that each release has really written.
-6. `backup` and `restore`.
-7. The outside check, with faults of the object store as harsh as etcd's. Only then the switch, the deletions and the manual, together.
+## Backups
 
-## The seam
+`backup` reads the state, copies the objects, and reads the state again. What was removed meanwhile is taken out of the first. Holding off the sweeper, as planned, would have needed a lease and a leader's help.
+`restore` writes an empty, halted epoch, waits a lease, copies, and writes the real one, so a restore that is killed leaves nothing that could be served. The list of objects is one object, held in memory: about 150 bytes each.
 
-A leader has a `Journal` over a `Backend` with `append`, `durable`, `read` and `still_leads`. Three were planned, but a paused leader must not answer from memory even when it has nothing to commit.
-`Term`'s `store_id` and `read`'s hint of sizes serve only etcd, and go with it. `identity` and `candidate.rs` still use the `Store` itself, before there is a term.
+## The import
 
-The review named three pieces as serving only unreleased builds. 3e5d2b2, 596ea74 and 82a61bc kept no log and no last mark.
+It only reads etcd and the old log, and writes two fences. The plan was to open them as format 4 did, which would have kept its writer, `recovery.rs` and `upgrade.rs`.
+Where those mended two histories by themselves if one was idle, the import refuses and says how to choose. Those states last only until a leader of 4f9a60a0 has seen them. It no longer compacts a full etcd either.
 
-| piece | at 4f9a60a0 | so |
-|---|---|---|
-| `last-mark` | never written; the name lived from a2fa934c to 9ce9e878 | deleted |
-| foreign keys in snapshots | never written | deleted |
-| a log's object with no `gaps` | every entry is one | kept |
+A single controller has always worked on an S3 server that ignores `If-None-Match`, and has to go on working. Such a store is tied to the `--data` folder of its first controller, whose lock does the fencing.
+
+## What the outside check found
+
+Another model rewrote `checks/` for this design, and broke two promises within minutes. Both now have tests.
+
+- For up to half a second before a leader noticed another store, it answered from it, with 404 for a confirmed result. Commits were guarded, and absences were not. Now a check of the log comes before any such answer.
+- A leader that reached only the store was never replaced if connections to it hung. The probe took a second, by when the number to claim was taken. The project's own test had them refused at once.
+
+FIGURES
+
+## Tests that went, and what is as strict
+
+| it showed | now |
+|---|---|
+| `term`: a deposed leader writes nothing; writes land in order and share commits; the lease counts a suspend | `state`: the simulation, `a_leader_that_wakes_after…`, `writes_share_an_entry…`, and both tests of `lease.rs` |
+| `term::log`: a store may go back between or under terms; a forgotten successor; a lapsed lease; lost, emptied and copied-over entries | the same, and `a_leader_whose_store_is_emptied_or_set_back…`, `another_history…`, `a_lost_or_altered_object…` |
+| `term::log`, `later_copies`: gaps, two histories, undone upgrades, an empty etcd joining its log | `farm_import`: `an_etcd_that_has_gone_back…`, `so_is_an_empty_one`, `a_log_that_is_damaged_or_of_another_history…`, `what_an_earlier_release_has_done…`, `an_empty_etcd_gets_no_log…`. Cases that were mended by themselves are now refused. |
+| `farm_forgetting`: three ways for etcd to forget, after which nothing confirmed is undone | The same assertions, after the object store is emptied or set back, refused, and put back. |
+| `embedded`: only the file at the path is the store | `nothing_is_stored_in_an_empty_folder…`, `farm_identity`, `work_that_an_unplanned_mount_hides…` |
+| The mark: a new or older store takes no result for a stray (five tests) | `what_a_restored_state_does_not_name_stays_for_one_retention`, `a_restore_deletes_no_result…`. **Weaker on purpose:** they stayed for ever, which was a bug. |
+| The mark: an old copy, or a folder of an earlier release, beneath a mount (four tests); an empty bucket | `the_store_goes_back…`, `nothing_is_imported_into_a_bare_mount_point_or_an_old_copy`, `…in_an_emptied_bucket…` |
+| Results that are put back by hand stay | `results_that_land_after_their_deletion_go…unless_a_restore_names_them`, and the end of `a_restore_changes_nothing…` |
+| A backup by the manual's steps; a boot on an older `store.redb` | The same assertions with the commands: `a_backup_brings_a_farm_back…`, `an_older_backup_changes_no_result…` |
+| A full etcd says so, shows what has ended, and deletes | `a_full_etcd_says_so_and_is_imported…`, `full-store-hangs-collect-of-a-running-batch.sh` at a bucket's quota, and `deleting_a_batch_frees_a_full_disk` |
+| A member of etcd dies under load; etcd stalls under `exec` | S3 is paused until nobody leads; S3 stalls for the same 8 s. |
+| No try is stored, by etcd's keys | No object of the log has that key. |
+| A later build's mark is refused | `an_object_that_is_changed_cut_renamed_or_too_new_is_refused` |
+| etcd's limits on a commit, its compaction, retentions by etcd, which writes count as work | Nothing: those rules are gone. |

@@ -7,3 +7,5 @@
   again, which gets the 507.
 - **Test:** `reproducers/mended/full-store-hangs-collect-of-a-running-batch.sh`.
 - **Cost:** One more request after each break.
+
+Since [etcd has gone](../one-truth.md), the script has a bucket at its quota.

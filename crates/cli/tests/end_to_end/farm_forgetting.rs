@@ -45,8 +45,11 @@ fn nothing_confirmed_is_undone(forget: &str, sign: &str, leader_lives: bool) {
         copy("right");
         nodes.shell(&format!("{empty}; {forget}"));
         controller.signal(Signal::CONT);
-        let answer = nodes.ask(0, "DELETE", "/v1/batches/cancelled").unwrap();
-        assert!(answer.contains("503 Service Unavailable"), "{answer}");
+        let result = format!("/v1/clusters/{}", verdicts.iter().next().unwrap()["cluster"].as_str().unwrap());
+        for (method, path) in [("GET", &*result), ("DELETE", "/v1/batches/cancelled")] {
+            let answer = nodes.ask(0, method, path).unwrap();
+            assert!(answer.contains("503 Service Unavailable"), "{answer}");
+        }
     } else {
         drop(controller);
         copy("right");
@@ -78,6 +81,26 @@ fn the_store_goes_back_under_a_living_leader() {
 #[test]
 fn the_store_goes_back_while_no_controller_runs() {
     nothing_confirmed_is_undone("cp -a old/. objects", "has gone back", false);
+}
+
+#[test]
+fn an_idle_leader_neither_denies_a_result_nor_confirms_a_file_before_it_has_noticed() {
+    let nodes = Nodes::new(1);
+    let _running = (nodes.controller(0, &["--data", "."]), nodes.agent("a", 1));
+    submit(&nodes, "b");
+    let result = format!("/v1/clusters/{}", nodes.collect("b", 0)[0]["cluster"].as_str().unwrap());
+    let file = format!("/v1/files/{}", blake3::hash(b""));
+    nodes.shell("mkdir -p away/state away/v1");
+    for (method, path) in [("GET", &*result), ("GET", "/v1/batches/b/verdicts"), ("PUT", &file)] {
+        nodes.await_host("a", "state", "up");
+        nodes.shell("mv objects/state/* away/state; mv objects/v1/results away/v1");
+        let answer = nodes.ask(0, method, path).unwrap_or_default();
+        assert!(
+            answer.contains("503 Service") || path.ends_with("verdicts") && !answer.contains("missing"),
+            "{answer}"
+        );
+        nodes.shell("mv away/v1/results objects/v1; mv away/state/* objects/state");
+    }
 }
 
 #[test]

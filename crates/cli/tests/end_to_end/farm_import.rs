@@ -56,6 +56,23 @@ fn so_is_an_empty_one() {
 }
 
 #[test]
+fn an_empty_etcd_gets_no_log_of_another_token_nor_one_of_two_with_work() {
+    let (nodes, _etcd, flags) = on_etcd("/dev/null");
+    let line = format!("controller --listen {} --token another {flags}", nodes.controller_address(0));
+    assert!(nodes.lockstep(&Vec::from_iter(line.split(' '))).exits(2).stderr.contains("with another token"));
+    let (name, changes) = ("log/%2Flockstep%2F/7/snapshot-1.sealed", r#"{"changes":[[{"Put":["ended/1","0"]}]]}"#);
+    nodes.shell("mkdir objects/log/%2Flockstep%2F/7");
+    nodes.write(
+        &format!("objects/{name}"),
+        format!("{changes}{}", blake3::hash((name.to_owned() + changes).as_bytes())),
+    );
+    let _controller = controller(&nodes, "true", &flags);
+    await_refusal(&nodes, "both have work");
+    nodes.shell("mv objects/log/*/7 .");
+    assert_eq!(batches(&nodes), ALL);
+}
+
+#[test]
 fn an_import_that_was_cut_short_after_its_fences_is_done_again_by_several_at_once() {
     let (nodes, _etcd, flags) = on_etcd("etcd/keys-early");
     drop((controller(&nodes, "cp objects/v1/mark mark", &flags), nodes.leader(&[0])));
@@ -99,11 +116,13 @@ fn a_log_that_is_damaged_or_of_another_history_leaves_etcd_to_its_release() {
 }
 
 #[test]
-fn nothing_is_imported_into_a_bare_mount_point() {
+fn nothing_is_imported_into_a_bare_mount_point_or_an_old_copy() {
     let (nodes, _etcd, flags) = on_etcd("etcd/keys");
     let bare = controller(&nodes, "mv objects share && mkdir -p objects/v1", &flags);
     await_refusal(&nodes, "is not mounted");
     assert_eq!((files_in(nodes.path("objects")).len(), format_of(&nodes)), (0, "4".into()));
+    nodes.shell(r#"sed 's/"sweeps":[0-9]*/"sweeps":1/' share/v1/mark > mark; mv mark objects/v1"#);
+    await_refusal(&nodes, "holds an old copy");
     mount_over_objects(&nodes, &bare, "share");
     assert_eq!(batches(&nodes), ALL);
 }

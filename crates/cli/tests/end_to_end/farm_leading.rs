@@ -42,10 +42,20 @@ impl Relay {
 
 #[test]
 fn a_leader_that_reaches_only_the_store_is_replaced_before_it_fences_a_host() {
+    replace_a_leader(0);
+}
+
+#[test]
+fn so_is_one_that_other_controllers_wait_for_in_vain() {
+    replace_a_leader(3);
+}
+
+fn replace_a_leader(advertised: usize) {
     // Everybody knows the first controller by the relay's address.
     let nodes = Nodes::new(2);
     let relay = Relay::new(&nodes.controller_address(0), nodes.controller_address(2));
-    let (flags, advertise) = (["--objects", "objects"], format!("http://{}", nodes.controller_address(0)));
+    let (flags, advertise) = (["--objects", "objects"], format!("http://{}", nodes.controller_address(advertised)));
+    let _silent = TcpListener::bind(nodes.controller_address(3)).unwrap();
     let _first = nodes.controller(2, &[&flags[..], &["--advertise", &advertise]].concat());
     let (_second, _agent) = (nodes.controller(1, &flags), nodes.agent("a", 2));
     nodes.write("e.toml", "[[member]]\nname = 'm'\ncommand = ['sleep', '1d']");

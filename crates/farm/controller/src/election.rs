@@ -52,6 +52,8 @@ pub struct Election<'a> {
     lock: Lock,
     /// Since when the leader has had this controller's URL. For one lease that may be its own last run.
     clash: Option<Instant>,
+    /// The nonce of a term to cut short.
+    replacing: Option<u64>,
 }
 
 impl<'a> Election<'a> {
@@ -59,7 +61,15 @@ impl<'a> Election<'a> {
         let objects = &controller.config.objects;
         objects.expect_no_folder();
         let import = Import::new(lasting, objects, &controller.credentials.log_owner);
-        Self { controller, lasting, follower: Follower::new(objects.state()), import, lock: Lock::new(), clash: None }
+        Self {
+            controller,
+            lasting,
+            follower: Follower::new(objects.state()),
+            import,
+            lock: Lock::new(),
+            clash: None,
+            replacing: None,
+        }
     }
 
     /// Returns only if the controller cannot use the store at all, or is not to wait for the right one.
@@ -124,13 +134,20 @@ impl<'a> Election<'a> {
         objects.expect_folder(folder);
 
         let (opening, hears_no_host) = (identity.opening(state), farm::hears_no_host(state));
+        let nonce = state.nonce();
+        self.replacing.take_if(|term| *term != nonce || !hears_no_host);
         let (lock, last) = (self.lock.hold(self.lasting)?, state.leader.clone());
         let candidate = Candidate { url: url.clone(), lock, home: self.lock.home, renews: !self.lasting.is_alone };
-        if let Some(Candidate { url: leader, .. }) = self.follower.rival_of(&candidate) {
+        if let Some(Candidate { url: leader, .. }) =
+            self.follower.rival_of(&candidate).filter(|_| self.replacing.is_none())
+        {
             if !(hears_no_host && self.controller.should_replace(leader).await) {
                 return Ok(Step::Follow(leader.clone()));
             }
             tracing::warn!(url = leader, "neither agents nor this controller can reach the leader");
+            // Finding that out has taken so long that the log has moved on.
+            self.replacing = Some(nonce);
+            return Ok(Step::LookAgain);
         }
         let claimed = async {
             let is_sound = self.check_fit(last.as_ref()).await?;

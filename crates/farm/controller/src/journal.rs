@@ -22,6 +22,10 @@ pub trait Backend: Send + Sync {
     fn still_leads(&self) -> BoxFuture<'_, Result<()>> {
         future::ok(()).boxed()
     }
+
+    fn check_store(&self) -> BoxFuture<'_, Result<()>> {
+        future::ok(()).boxed()
+    }
 }
 
 impl Backend for Appender {
@@ -39,6 +43,10 @@ impl Backend for Appender {
 
     fn still_leads(&self) -> BoxFuture<'_, Result<()>> {
         Appender::still_leads(self).boxed()
+    }
+
+    fn check_store(&self) -> BoxFuture<'_, Result<()>> {
+        Appender::check_store(self).boxed()
     }
 }
 
@@ -107,6 +115,12 @@ impl Journal {
     /// Returns once no rival can have taken over yet. A leader that was paused must not answer before that.
     pub async fn still_leads(&self) -> Result<()> {
         self.backend.still_leads().await
+    }
+
+    /// Fails if the object store has been emptied, replaced or set back. That comes before saying that an object is
+    /// missing or stored, unless a commit does.
+    pub async fn check_store(&self) -> Result<()> {
+        self.backend.check_store().await
     }
 
     /// Returns once the leader can answer. Nobody is to blame for a silence that lasts until then.

@@ -148,6 +148,9 @@ async fn serve(store: &Store, appender: &Appender, told: &Mutex<Told>) -> Result
             appender.durable().await?;
             assert_eq!(told.lock().line.insert(place, term), None, "two commits are confirmed in one place");
         }
+        if term % 3 == 0 {
+            appender.check_store().await?;
+        }
         sleep(store.up_to(400)).await;
     }
 }
@@ -225,14 +228,15 @@ async fn a_leader_that_wakes_after_its_next_number_was_trimmed_confirms_nothing(
 
 #[tokio::test(start_paused = true)]
 async fn a_leader_whose_store_is_emptied_or_set_back_confirms_nothing_and_stops_answering() {
-    for (case, renews) in (0..4).flat_map(|case| [(case, false), (case, true)]) {
-        let (store, is_emptied, is_idle) = (Store::with_farm(0).await, case % 2 == 0, case < 2);
+    for (case, renews) in (0..6).flat_map(|case| [(case, false), (case, true)]) {
+        let (store, is_emptied, is_idle) = (Store::with_farm(0).await, case % 2 == 0, case / 2 != 1);
         let (leader, _) = store.lead(1, renews).await;
         sleep(LEASE).await;
         let copy = store.objects.lock().clone();
         put(&leader, "confirmed").await.unwrap();
         *store.objects.lock() = if is_emptied { Objects::new() } else { copy };
         assert!(is_idle || put(&leader, "later").await.is_err());
+        assert!(case < 4 || leader.check_store().await.is_err());
         sleep(2 * RENEWAL).await;
         assert!(leader.still_leads().await.is_err());
         let seen = leader.state().position();

@@ -45,7 +45,7 @@ pub(crate) struct Log {
     renews: bool,
     /// What reading the entries since the last snapshot would cost.
     backlog_bytes: AtomicUsize,
-    /// The writes for the next entry, and how many have ever been queued.
+    /// The writes for the next entry, and how many writes and checks have ever been asked for.
     queue: Mutex<(Vec<Write>, usize)>,
     queued: Notify,
 }
@@ -208,6 +208,13 @@ impl Appender {
         async move { is_open.and(progress.wait_for(|done| done.writes >= count).await.map(drop).map_err(ended)) }
     }
 
+    /// Returns once the store has been seen to hold this log, after the call.
+    pub async fn check_store(&self) -> Result<()> {
+        self.log.queue.lock().1 += 1;
+        self.log.queued.notify_one();
+        self.durable().await
+    }
+
     /// Returns once no other leader can have answered between this term's start and the call.
     pub async fn still_leads(&self) -> Result<()> {
         let (asked, mut progress) = (Instant::now(), self.progress.clone());
@@ -244,22 +251,24 @@ impl Writer {
         loop {
             // Nothing may change while an earlier leader could still answer without it.
             let may_commit = || Instant::now() >= self.answers_from;
-            while (!may_commit() || log.queue.lock().0.is_empty())
+            while (!may_commit() || log.queue.lock().1 == self.told.borrow().writes)
                 && timeout_at(last.at + RENEWAL, log.queued.notified()).await.is_ok()
                 && last.at.elapsed() < RENEWAL
             {}
             let (earlier_leases_are_over, began) = (may_commit(), Renewal::now());
             let take = |(queue, count): &mut (Vec<Write>, usize)| (std::mem::take(queue), *count);
             let (writes, count) = if earlier_leases_are_over { take(&mut log.queue.lock()) } else { (Vec::new(), 0) };
-            if log.renews || !writes.is_empty() {
+            if !writes.is_empty() || log.renews && last.at.elapsed() >= RENEWAL {
                 let entry = Entry { farm, nonce, after: nonce, leader: None, earlier_leases_are_over, writes };
                 log.append(entry, Some(last)).await?;
+                last = began;
             } else {
                 let entry = log.state.read().entry;
                 log.check(&[entry]).await?;
+                // Rivals count the lease of a leader that renews from its last entry.
+                last = if log.renews { last } else { began };
             }
-            last = began;
-            self.told.send_replace(Progress { writes: count, renewal: earlier_leases_are_over.then_some(began) });
+            self.told.send_replace(Progress { writes: count, renewal: earlier_leases_are_over.then_some(last) });
         }
     }
 }

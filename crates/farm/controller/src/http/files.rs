@@ -32,7 +32,8 @@ impl FilePath {
 #[utoipa::path(put, path = "/v1/files/{digest}", params(FilePath),
     request_body(content_type = "application/x-tar"), responses((status = 200, description = "It is stored"), Failure))]
 async fn put_file(Extension(leader): Leading, Path(path): Path<FilePath>, body: Body) -> Reply<()> {
-    Ok(leader.objects().put_file(path.digest()?, body_stream(body)).await?)
+    leader.objects().put_file(path.digest()?, body_stream(body)).await?;
+    Ok(leader.journal.check_store().await?)
 }
 
 /// Fetch a stored file

@@ -181,7 +181,12 @@ async fn lead_or_follow(
         Role::Leading(leader) => {
             leader.journal.still_leads().await?;
             request.extensions_mut().insert(leader.clone());
-            Ok(leader.deposed.run_until_cancelled(next.run(request)).await.ok_or_else(leader_changed)?)
+            let response = leader.deposed.run_until_cancelled(next.run(request)).await.ok_or_else(leader_changed)?;
+            // A submission whose file is missing is bad input.
+            if matches!(response.status(), StatusCode::BAD_REQUEST | StatusCode::NOT_FOUND | StatusCode::GONE) {
+                leader.journal.check_store().await?;
+            }
+            Ok(response)
         }
     }
 }

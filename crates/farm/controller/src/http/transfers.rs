@@ -85,6 +85,8 @@ async fn written(Extension(leader): Leading, Query(writing): Query<Writing>) -> 
         && is_written != Ok(false)
     {
         leader.note_storing(cluster, is_written.clone().map(drop))?;
+    } else {
+        leader.journal.check_store().await?;
     }
     Ok(([UNCACHED], Json(is_written?)))
 }

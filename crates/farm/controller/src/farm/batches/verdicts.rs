@@ -84,6 +84,7 @@ impl<'a> Verdicts<'a> {
         };
         let records = match self.records(id, seqs.clone()).await {
             Err(error) if error.kind == ErrorKind::Damaged => {
+                self.leader.journal.check_store().await?;
                 return Ok(seqs.map(|seq| lost(seq, format!("verdict {seq}"), &error)).collect());
             }
             records => records?,
@@ -93,6 +94,7 @@ impl<'a> Verdicts<'a> {
             let (episode, repeat) = (job % files, job / files);
             let status = match self.leader.objects().status_in_term(cluster, term, most_bytes).await {
                 Err(error) if error.kind == ErrorKind::Damaged => {
+                    self.leader.journal.check_store().await?;
                     let name = name.unwrap_or_else(|| format!("cluster {cluster}"));
                     let what = format!("{name}, repeat {repeat}, whose outcome was {}", word(outcome));
                     return Ok(Some((lost(seq, what, &error), 0)));

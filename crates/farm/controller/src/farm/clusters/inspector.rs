@@ -207,7 +207,9 @@ impl<'a> Inspector<'a> {
         let read = move |id| async move {
             match self.leader.objects().status(id).await {
                 Err(_) if !self.leader.farm().ended.contains_key(&id) => Ok(None),
-                Err(error) if error.kind != ErrorKind::Unavailable => Ok(Some(unreadable(id))),
+                Err(error) if error.kind != ErrorKind::Unavailable => {
+                    self.leader.journal.check_store().await.map(|()| Some(unreadable(id)))
+                }
                 status => status.map(Some),
             }
         };
