@@ -114,7 +114,9 @@ impl Controller {
         let (etcd, data, is_alone) = (self.etcd.open()?, self.data, self.objects.is_none());
         // An earlier release on etcd made no use of its folder, so several farms may have been given the same.
         let own = data.as_deref().filter(|_| etcd.is_none());
-        let notes = own.map(notes_of_folder).into_iter().chain(self.objects.as_ref().map(Place::notes));
+        // A folder may be mounted late, so it always has a note of its own.
+        let noted = self.objects.as_ref().filter(|place| own.is_none() || matches!(place, Place::Folder(_)));
+        let notes = own.map(notes_of_folder).into_iter().chain(noted.map(Place::notes));
         let identity = Identity::new(notes.collect::<Result<_>>()?, self.forget.farms)?;
         let objects = match (self.objects, own.unwrap_or("".as_ref())) {
             (Some(place), _) => place.make()?,

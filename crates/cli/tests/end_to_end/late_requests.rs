@@ -163,7 +163,7 @@ fn a_first_try_that_outlasts_its_leader_is_refused_and_no_try_is_stored() {
     nodes.await_host("a", "state", "up");
     assert_eq!([drain("7.0", &first), drain("7.1", &moment()), drain("7.0", &moment())], ["412", "200", "409"]);
     assert_eq!(drain("8.1", &moment()), "200");
-    assert_eq!(nodes.shell("grep -rls tries objects/state; true"), "");
+    assert_eq!(nodes.shell("grep -rls tries objects/state || true"), "");
     let answers = ["7.2", "7.1", "8.0", "7.3", "9.0"].map(|nth| drain(nth, &moment()));
     assert_eq!(answers, ["200", "409", "409", "200", "200"]);
 }

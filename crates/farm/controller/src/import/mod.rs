@@ -32,7 +32,6 @@ use lockstep_state::{FORMAT, LEASE, Records, State, Write};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use std::{
-    collections::BTreeMap,
     path::PathBuf,
     sync::{Arc, Weak},
     time::Duration,
@@ -85,9 +84,6 @@ impl Head {
 #[derive(Deserialize)]
 struct StoresMark {
     farm: FarmId,
-    /// For each folder that the objects have been in, where that was in its file system.
-    #[serde(default)]
-    origins: BTreeMap<String, String>,
     /// Objects whose mark has a lower count are a copy.
     #[serde(default)]
     least_count: u64,
@@ -210,16 +206,13 @@ impl<'a> Import<'a> {
         own: Option<&StoresMark>,
         mark: Option<Option<Mark>>,
     ) -> Result<()> {
-        let (held, origin) = (own.map(|own| own.farm), self.objects.origin());
-        let has_moved = |own: &StoresMark| {
-            origin.as_ref().is_some_and(|(at, now)| own.origins.get(at).is_some_and(|then| then != now))
-        };
+        let held = own.map(|own| own.farm);
         let flaw = match (mark, own) {
             (Some(Some(mark)), _) if Some(mark.farm) != held && !self.lasting.identity.has_given_up(mark.farm) => {
                 let help = "If an earlier release has kept that farm, give the --etcd or --data that it had";
                 return Err(ErrorKind::Unavailable.because(format!("{}. {help}", foreign_objects(mark.farm, held))));
             }
-            (Some(Some(mark)), Some(own)) if mark.count < own.least_count && has_moved(own) => "holds an old copy",
+            (Some(Some(mark)), Some(own)) if mark.count < own.least_count => "holds an old copy",
             (None, Some(_)) => "has been moved or emptied",
             // Format 1 had no mark.
             (None, None) if holds_work(records) && !self.objects.has_files().await? => "has been moved or emptied",

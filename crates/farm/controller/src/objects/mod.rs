@@ -155,12 +155,6 @@ impl Objects {
         }
     }
 
-    /// Its folder, if it is one, and where that is in its file system.
-    pub(crate) fn origin(&self) -> Option<(String, String)> {
-        let folder = self.folder.as_ref()?;
-        Some((folder.path.display().to_string(), origin(&folder.path)?))
-    }
-
     pub(crate) fn space(&self) -> Option<lockstep_api::Space> {
         lockstep_api::Space::of(&self.folder.as_ref()?.path)
     }
