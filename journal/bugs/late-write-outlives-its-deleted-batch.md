@@ -12,5 +12,6 @@
 - **Test:** `reproducers/mended/late-write-outlives-its-deleted-batch.sh`.
 
 **Mended** once the object store was [the only truth](../one-truth.md). No other copy of the store can name a deleted folder, and a restore stops the leader and replaces the list before it copies. So the failed attempt is now sound:
-the state lists deleted folders, and any leader deletes them again after about 10 s, one minute and ten. That is bounded at 1,000 folders in 5 s. Past that, and for a leader that dies within 5 s of a deletion, the daily sweep still takes them.
+the state lists deleted folders, and any leader deletes them again after about 10 s, one minute and ten. That covers every discarded cluster, and the last thousand verdicts or more of a batch that ended within the hour. The daily sweep takes any other.
+A first form kept the list in memory for up to 5 s, and the outside check caught a leader that stopped in those.
 A sweep of all objects with no least age was not tried: it lists millions, and one missed name would lose a result.

@@ -199,9 +199,12 @@ impl<'a> Election<'a> {
             Err(why) if earlier.state.records.is_empty() => return Err(why),
             Err(why) => return Ok(Step::Read(why, earlier.into_unled())),
         };
-        identity.note_beginning(&state);
+        let own = state.farm;
         self.follower.begin(state).await?;
         if let Some(state) = self.follower.look().await? {
+            if state.farm == own {
+                identity.note_beginning(state);
+            }
             self.import.finish(*earlier, state.farm).await;
         }
         Ok(Step::LookAgain)

@@ -1,25 +1,28 @@
 //! A write that a paused leader or a slow object store has begun can land after its folder was deleted.
-//! So the state lists the folders that were lately deleted, and whoever leads deletes them again.
+//! So the state lists what was lately deleted, and whoever leads deletes it again. None of those names is used twice.
 
-use super::Leader;
+use super::leader::{Leader, date};
 use crate::store::Write;
-use futures_util::{StreamExt, TryStreamExt, stream};
-use lockstep_api::Result;
+use itertools::Itertools;
+use lockstep_api::{ClusterId, Result};
 use serde::{Deserialize, Serialize};
 use std::{convert::Infallible, time::Duration};
 
 const FOLDER: &str = "deleted/";
 const LOOK_GAP: Duration = Duration::from_secs(5);
-/// Before each time that they are deleted again.
+/// Before each time that it is deleted again.
 const WAITS_S: [u64; 3] = [5, 60, 600];
-const FOLDERS_AT_ONCE: usize = 8;
+/// No write is expected this long after a batch has ended.
+pub const LATEST_WRITE: Duration = Duration::from_secs(3600);
+const CLUSTERS_AT_ONCE: usize = 64;
 
-#[derive(Serialize, Deserialize)]
-struct Deleted {
-    due_s: u64,
-    nonce: u64,
+#[derive(Default, Serialize, Deserialize)]
+pub struct Deleted {
+    pub clusters: Vec<ClusterId>,
+    /// Their folders.
+    pub batches: Vec<String>,
     repeats: usize,
-    folders: Vec<String>,
+    key: String,
 }
 
 fn due_at(date_s: u64) -> String {
@@ -27,40 +30,48 @@ fn due_at(date_s: u64) -> String {
 }
 
 impl Deleted {
-    fn key(&self) -> String {
-        format!("{}-{}", due_at(self.due_s), self.nonce)
+    /// It must be committed no later than the keys that named these are erased.
+    pub fn plan(self) -> Vec<Write> {
+        self.plan_from(date().as_secs())
     }
 
-    fn plan(folders: Vec<String>, repeats: usize, now_s: u64) -> Option<Write> {
-        let due_s = now_s + WAITS_S.get(repeats).filter(|_| !folders.is_empty())?;
-        let deleted = Self { due_s, nonce: rand::random(), repeats, folders };
-        Some(Write::put(deleted.key(), &deleted))
+    fn plan_from(mut self, now_s: u64) -> Vec<Write> {
+        let is_empty = self.clusters.is_empty() && self.batches.is_empty();
+        let Some(wait_s) = WAITS_S.get(self.repeats).filter(|_| !is_empty) else { return Vec::new() };
+        self.key = format!("{}-{}", due_at(now_s + wait_s), rand::random::<u64>());
+        vec![Write::put(self.key.clone(), &self)]
     }
 }
 
 impl Leader {
     pub(super) async fn keep_deleting_late_writes(&self) -> Infallible {
-        // What this controller deleted in an earlier term may have been restored since.
-        self.objects().take_deleted();
         loop {
             tokio::time::sleep(LOOK_GAP).await;
-            if let Err(error) = self.repeat_deletions(super::date().as_secs()).await {
+            if let Err(error) = self.repeat_deletions(date().as_secs()).await {
                 tracing::warn!(%error, "cannot delete late writes");
             }
         }
     }
 
     pub(super) async fn repeat_deletions(&self, now_s: u64) -> Result<()> {
-        self.journal.write(Vec::from_iter(Deleted::plan(self.objects().take_deleted(), 0, now_s)));
-        for deleted in self.store().values::<Deleted>(due_at(0)..due_at(now_s + 1)).await? {
-            let delete = |folder: String| async move {
+        let due = self.store().values::<Deleted>(due_at(0)..due_at(now_s + 1)).await?;
+        for (repeats, lists) in due.into_iter().into_group_map_by(|list| list.repeats) {
+            let (mut all, mut writes) = (Deleted { repeats: repeats + 1, ..Deleted::default() }, Vec::new());
+            for list in lists {
+                all.clusters.extend(list.clusters);
+                all.batches.extend(list.batches);
+                writes.push(Write::Delete(list.key));
+            }
+            // A restore may bring them back once this leader's lease is over.
+            for clusters in all.clusters.chunks(CLUSTERS_AT_ONCE) {
                 self.journal.still_leads().await?;
-                self.objects().delete_again(&folder).await
-            };
-            stream::iter(deleted.folders.clone()).map(Ok).try_for_each_concurrent(FOLDERS_AT_ONCE, delete).await?;
-            let done = Write::Delete(deleted.key());
-            let next = Deleted::plan(deleted.folders, deleted.repeats + 1, now_s);
-            self.journal.write(Vec::from_iter([done].into_iter().chain(next)));
+                self.objects().delete_results(clusters.to_vec()).await?;
+            }
+            for folder in &all.batches {
+                self.journal.still_leads().await?;
+                self.objects().delete_batch(folder).await?;
+            }
+            self.journal.write([writes, all.plan_from(now_s)].concat());
         }
         self.journal.durable().await
     }

@@ -3,6 +3,7 @@
 use super::{
     batches::{Batches, searches::Searches, verdicts::Verdicts},
     clusters::discard::discard_removed,
+    late_writes::{Deleted, LATEST_WRITE},
     leader::{Leader, date},
     state::{
         BATCH_FOLDER, Batch, BatchRecord, batch_key, by_chunk, host_key, loss_folder, proven_folder, recording_folder,
@@ -196,6 +197,7 @@ impl<'a> Sweeper<'a> {
         let Some((kept, folder, storing)) = found else { return Ok(()) };
         storing.close();
         storing.wait().await;
+        let (mut deleted, mut clusters) = (Deleted::default(), Vec::new());
         for seqs in by_chunk(0..kept) {
             let verdicts = match Verdicts::of(leader).records(id, seqs).await {
                 // Their results are strays from now on.
@@ -204,17 +206,22 @@ impl<'a> Sweeper<'a> {
             };
             // A later leader may have given the name to a new batch.
             self.prove_lead().await?;
-            leader.objects().delete_results(verdicts.into_iter().map(|verdict| verdict.cluster).collect()).await?;
+            // Only the last two chunks are likely to have writes under way.
+            deleted.clusters =
+                std::mem::replace(&mut clusters, verdicts.iter().map(|verdict| verdict.cluster).collect());
+            leader.objects().delete_results(clusters.clone()).await?;
         }
         let runs = Searches::of(leader).kept_runs(id).await?;
         if !runs.is_empty() {
             self.prove_lead().await?;
-            leader.objects().delete_results(runs).await?;
+            leader.objects().delete_results(runs.clone()).await?;
         }
         leader.objects().delete_batch(&folder).await?;
         let mut farm = leader.farm();
-        farm.batches.remove(id);
-        leader.journal.write(Batch::erase(id));
+        let is_recent = farm.batches.remove(id).is_some_and(|batch| batch.record.ended_at_s > Some(ago(LATEST_WRITE)));
+        deleted.clusters.extend([clusters, runs].concat());
+        deleted.batches.push(folder);
+        leader.journal.write([Batch::erase(id), if is_recent { deleted.plan() } else { Vec::new() }].concat());
         Ok(())
     }
 }

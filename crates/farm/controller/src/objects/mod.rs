@@ -51,13 +51,7 @@ use object_store::{
 };
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
-use std::{
-    collections::{HashMap, VecDeque},
-    io,
-    ops::Range,
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::HashMap, io, ops::Range, sync::Arc, time::Duration};
 use tokio::{
     sync::{OnceCell, Semaphore},
     time::Instant,
@@ -65,8 +59,6 @@ use tokio::{
 use tokio_util::{io::ReaderStream, sync::CancellationToken, task::TaskTracker};
 
 const MARK: &str = "v1/mark";
-/// Of more deletions than this in a few seconds, late writes are left to the sweep of all objects.
-const MOST_DELETIONS_NOTED: usize = 1000;
 /// How long a stopping controller waits for the object store to drop its unfinished uploads.
 const ABORT_PATIENCE: Duration = Duration::from_secs(3);
 /// Enough for 5,000 a second, at 50 ms each.
@@ -88,8 +80,6 @@ pub struct Objects {
     checked_files: Arc<Mutex<HashMap<String, files::Check>>>,
     /// The terms whose endings the store names, for callers' clusters, and for those of batches that have several.
     named_endings: Arc<Mutex<HashMap<ClusterId, u64>>>,
-    /// The folders that were deleted last.
-    deleted: Arc<Mutex<VecDeque<String>>>,
     /// What the probe of conditional writes has found.
     flaw: Arc<OnceCell<Option<Error>>>,
     /// Whether an object that keeps giving 500 is waited for.
@@ -135,7 +125,7 @@ impl Objects {
     }
 
     fn new(store: impl ObjectStore, folder: Option<Folder>) -> Self {
-        let (damaged, checked_files, named_endings, deleted, flaw, writes, stopping) = Default::default();
+        let (damaged, checked_files, named_endings, flaw, writes, stopping) = Default::default();
         let (store, folder) = (Arc::new(store), folder.map(Arc::new));
         Self {
             store,
@@ -147,7 +137,6 @@ impl Objects {
             damaged,
             checked_files,
             named_endings,
-            deleted,
             flaw,
             is_patient: false,
             writes,
@@ -257,23 +246,6 @@ impl Objects {
     }
 
     async fn delete_folder(&self, path: &Path) -> Result<()> {
-        self.empty_folder(path).await?;
-        let mut deleted = self.deleted.lock();
-        deleted.push_front(path.to_string());
-        deleted.truncate(MOST_DELETIONS_NOTED);
-        Ok(())
-    }
-
-    /// The folders that were deleted since the last call. None of their names is ever used again.
-    pub(crate) fn take_deleted(&self) -> Vec<String> {
-        self.deleted.lock().drain(..).collect()
-    }
-
-    pub(crate) async fn delete_again(&self, folder: &str) -> Result<()> {
-        self.empty_folder(&Path::parse(folder).map_err(not_stored)?).await
-    }
-
-    async fn empty_folder(&self, path: &Path) -> Result<()> {
         if let Some(folder) = &self.folder {
             self.check_mounted().await?;
             return unless_gone(tokio::fs::remove_dir_all(folder.path.join(path.as_ref())).await);

@@ -7,6 +7,7 @@
 use crate::{
     farm::{
         batches::verdicts::Verdicts,
+        late_writes::Deleted,
         leader::Leader,
         state::{Batch, ENDED_FOLDER, Farm, ended_key, ending_key, owner_key, unknown_cluster},
         uploads,
@@ -134,6 +135,11 @@ impl Leader {
             storing.wait().await;
         }
         self.objects().delete_results(discarded.keys().copied().collect()).await?;
+        let mut deleted = Deleted::default();
+        deleted.clusters.extend(discarded.keys());
+        if !discarded.is_empty() {
+            self.journal.write(deleted.plan());
+        }
         let mut farm = self.farm();
         for id in discarded.into_keys() {
             farm.discarded.remove(&id);

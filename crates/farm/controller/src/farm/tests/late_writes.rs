@@ -84,12 +84,12 @@ async fn results_that_land_after_their_deletion_go_under_any_leader_unless_a_res
         Steering::of(leader).remove(of_caller).await.unwrap();
         until(leader, |farm| farm.discarded.is_empty()).await;
         Sweeper::of(leader).delete_batch(BATCH).await.unwrap();
-        leader.repeat_deletions(0).await.unwrap();
         assert_eq!(stores.results(), [].into());
         (backup, results, [of_batch, of_caller])
     };
     let (backup, results, ids) = stores.lead(work).await;
-    let left_at = async |date_s| {
+    let left_at = async |later_s: u64| {
+        let date_s = crate::farm::date().as_secs() + later_s;
         results.iter().for_each(Results::land);
         stores.lead(async |leader| leader.repeat_deletions(date_s).await.unwrap()).await;
         stores.results()
