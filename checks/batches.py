@@ -81,7 +81,14 @@ class Submission:
     """Once the farm has accepted it, it must never say that it lacks the batch or a verdict's output."""
 
     def __init__(
-        self, client: Client, name: str, episodes: list[Episode], repeat: int, every: int = 1, fresh: bool = False
+        self,
+        client: Client,
+        name: str,
+        episodes: list[Episode],
+        repeat: int,
+        every: int = 1,
+        fresh: bool = False,
+        jobs: int | None = None,
     ) -> None:
         """It reads the output of one verdict in `every`."""
         self.client = client
@@ -89,6 +96,7 @@ class Submission:
         self.files = [str(episode.path) for episode in episodes]
         self.every = every
         self.fresh = fresh
+        self.jobs = jobs
         self.path = f"/batches/{name}"
         expected = {name: outcome for episode in episodes for name, outcome in episode.outcomes.items()}
         self.entry = Batch(
@@ -107,7 +115,10 @@ class Submission:
         self.submit()
 
     def submit(self) -> None:
-        flags = ["--batch", self.entry["id"], "--detach", "--keep-warps"]
+        flags = ["--batch", self.entry["id"], "--detach"]
+        # Only probes' warps are judged, and without them a small output is stored in another way.
+        flags += ["--keep-warps"] if any(episode.setup for episode in self.episodes) else []
+        flags += [f"--jobs={self.jobs}"] if self.jobs else []
         flags += ["--fresh"] if self.fresh else []
         # Even a repeat of 1 would keep it from kept trunks.
         flags += ["--repeat", str(self.entry["repeat"])] if self.entry["repeat"] > 1 else []

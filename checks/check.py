@@ -135,6 +135,17 @@ class Checker:
         elif entry["kind"] == "reread":
             self.seen["questions to a controller as it woke"] += 1
             self._apply(farm_rules.no_old_answer, entry["node"], entry)
+        elif entry["kind"] == "wrong-store":
+            self._apply(farm_rules.wrong_store_is_refused, entry["store"], entry)
+            self._apply(farm_rules.empty_place_stays_empty, entry["store"], entry)
+        elif entry["kind"] == "takeover":
+            self._note_worst(f"ms at most for a takeover after a {entry['action']}", round(entry["seconds"] * 1000))
+            self._apply(farm_rules.another_takes_over, entry["node"], entry)
+            self._apply(farm_rules.empty_place_stays_empty, entry["node"], entry)
+        elif entry["kind"] == "traffic":
+            self.seen["requests by signed URLs"] += sum(count for _, _, life, _, count in entry["requests"] if life)
+            self._apply(farm_rules.urls_are_narrow, "S3", entry)
+            self._apply(farm_rules.results_go_by_url, "S3", entry)
         elif entry["kind"] == "reference":
             self.references |= entry["outcomes"]
         else:

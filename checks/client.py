@@ -1,6 +1,7 @@
 """Reaches a farm through its HTTP API and its command line, with nothing but the standard library."""
 
 import contextlib
+import copy
 import http.client
 import json
 import os
@@ -52,6 +53,11 @@ class Client:
         self.headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
         self.tls = ssl.create_default_context(cadata=self.command("controller", "--print-ca"))
 
+    def only(self, *servers: str) -> "Client":
+        other = copy.copy(self)
+        other.servers = list(servers)
+        return other
+
     def spawn(self, *arguments: str) -> subprocess.Popen[str]:
         servers = ",".join(random.sample(self.servers, len(self.servers)))
         return subprocess.Popen(
@@ -97,6 +103,23 @@ class Client:
 
     def get(self, path: str) -> bytes:
         return self._request("GET", path, None)
+
+    def status(self, method: str, path: str, body: Json = None) -> str:
+        try:
+            self.call(method, path, body)
+        except Failed as error:
+            return str(error).partition(":")[0]
+        return "200"
+
+    def readiness(self) -> str:
+        """What `/readyz` says, if it answers at once."""
+        try:
+            with contextlib.closing(self.connect()) as connection:
+                connection.sock.settimeout(CONNECT_SECONDS)
+                connection.request("GET", "/readyz")
+                return connection.getresponse().read().decode().strip()
+        except (Failed, OSError, http.client.HTTPException):
+            return "no answer"
 
     def lines(self, path: str, connection: http.client.HTTPConnection | None = None) -> list[Json]:
         return [json.loads(line) for line in self._request("GET", path, None, connection).splitlines() if line]

@@ -15,10 +15,10 @@ from history import Json, Reread
 def ask_deposed_leader(farm: Farm, client: Client, name: str, episode: Episode) -> Iterator[Reread]:
     """Each controller is paused in turn, so one of them leads at the time."""
     for node, server in zip(farm.controllers, farm.servers, strict=True):
-        others = Client(client.binary, [other for other in farm.servers if other != server], client.token)
+        others = client.only(*(other for other in farm.servers if other != server))
         batch = f"{name}-{node.name}"
         paths = [f"/batches/{batch}", f"/batches/{batch}/verdicts", "/batches"]
-        sleeper = Client(client.binary, [server], client.token)
+        sleeper = client.only(server)
         connections = [persist(sleeper.connect) for _ in paths]
         node.signal([node.process.pid], signal.SIGSTOP)
         with ThreadPoolExecutor(len(paths)) as pool:

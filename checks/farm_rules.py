@@ -4,14 +4,18 @@ from collections import Counter
 from collections.abc import Iterator
 from itertools import dropwhile, pairwise
 
-from history import Batch, Crash, Removal, Reread, Resources
+from history import Batch, Crash, Removal, Reread, Resources, Takeover, Traffic, WrongStore
 from run_rules import last_verdicts, was_cancelled
 
 MIB = 1 << 20
 ALLOWED_GROWTH = {"descriptors": 24, "threads": 64, "mounts": 0, "memory": 64 * MIB, "disk": 16 * MIB, "keys": 0}
+ALLOWED_GROWTH["log"] = 40
 """Over the idle farm's first measurement. It is for pools and caches, so it does not grow with the length of a run."""
 CANCEL_SECONDS = 4.9
 """A cancellation waits 5 s for its episodes to stop. If its reply came sooner, none may still be running."""
+REFUSALS = {"emptied": "is missing or empty", "rolled-back": "has gone back", "foreign": "is that of farm"}
+TAKEOVER_SECONDS = 30
+URL_SECONDS = 60
 
 
 def one_verdict_each(batch: Batch) -> Iterator[str]:
@@ -87,11 +91,46 @@ def no_old_answer(reread: Reread) -> Iterator[str]:
         yield f"on waking it answered {reread['path']} with {after}"
 
 
+def wrong_store_is_refused(wrong: WrongStore) -> Iterator[str]:
+    """A leader may still answer rightly from its memory."""
+    if answers := set(wrong["answers"]) - {"read 200", "read 503", "write 503"}:
+        yield f"the controllers answered {sorted(answers)}"
+    yield from (f"a controller said: {reason}" for reason in wrong["reasons"] if REFUSALS[wrong["store"]] not in reason)
+    if wrong["afterwards"] not in ("running", "finished"):
+        yield f"with the right store back, a confirmed batch got {wrong['afterwards']}"
+
+
+def empty_place_stays_empty(entry: WrongStore | Takeover) -> Iterator[str]:
+    """A write to S3 cannot know that its bucket has been emptied, so one that was under way may land."""
+    if begun := [name for name in entry["written"] if entry["kind"] == "takeover" or "snapshot-" in name]:
+        yield f"it now has {begun[:5]}"
+
+
+def another_takes_over(takeover: Takeover) -> Iterator[str]:
+    if takeover["seconds"] >= TAKEOVER_SECONDS:
+        yield f"no other controller led within {takeover['seconds']:.0f} s of a {takeover['action']}"
+
+
+def urls_are_narrow(traffic: Traffic) -> Iterator[str]:
+    for method, kind, seconds, is_once, _ in traffic["requests"]:
+        is_allowed = kind in ("output", "warps", "v1/files", "v1/snapshots") and (is_once or method == "GET")
+        if seconds and (seconds > URL_SECONDS or not is_allowed):
+            yield f"a URL to {method} {kind} lasts {seconds} s, and writes {'once' if is_once else 'freely'}"
+
+
+def results_go_by_url(traffic: Traffic) -> Iterator[str]:
+    """Without faults every output is written so, and `collect` reads it so."""
+    ways = {(method, bool(seconds)) for method, kind, seconds, _, _ in traffic["requests"] if kind == "output"}
+    if traffic["calm"] and (("PUT", False) in ways or not {("PUT", True), ("GET", True)} <= ways):
+        yield f"outputs went by {sorted(ways)}"
+
+
 def no_leak(now: Resources, first: Resources) -> Iterator[str]:
     yield from now["strays"]
     for resource, holders in now["amounts"].items():
         for holder, amount in holders.items():
-            before = first["amounts"][resource].get(holder, 0)
+            # The log is long after any work, so its bound counts from nothing.
+            before = first["amounts"][resource].get(holder, 0) if resource != "log" else 0
             if amount > before + ALLOWED_GROWTH[resource]:
                 yield f"{resource} of {holder} grew from {before} to {amount}"
 

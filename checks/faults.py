@@ -1,49 +1,86 @@
-"""Kills, pauses, cuts off and restarts the nodes of a farm on this machine."""
+"""Kills, pauses, cuts off and restarts the nodes of a farm on this machine, and makes its object store fail."""
 
+import contextlib
 import random
+import re
 import signal
 import threading
 import time
 from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import NamedTuple
 
-from farm import Farm, Node
-from history import Crash, Entry, Fault
+import backups
+from client import Client, Failed, persist
+from farm import Farm
+from farm_rules import REFUSALS, TAKEOVER_SECONDS
+from history import Crash, Entry, Fault, Takeover
+from nodes import Node
+from stores import INJECTIONS
+from wrong_stores import swap_in
 
 LONG_SECONDS = (11, 16)
 """Longer than the 10 s after which a silent host is lost."""
-FORGETFUL_SECONDS = 5
-"""How long an etcd member that has lost data is left to answer, and how much a backup of etcd lacks."""
+LEASE_SECONDS = 5
+"""Longer than the 4 s after which a silent leader is replaced."""
+STORE = "store0"
 
 
-def possible_faults(farm: Farm) -> list[tuple[list[Node], str]]:
-    """The first agent and the first of several controllers are never killed, so that their leaks add up.
+class Kind(NamedTuple):
+    action: str
+    targets: list[str]
+    """It strikes one of these."""
+    spared: list[str] = []
+    """No other fault strikes these meanwhile."""
 
-    The embedded store's disk is left alone, since it is the only copy.
-    """
-    faults = [(nodes, action) for nodes in (farm.agents, farm.controllers, farm.etcds) for action in ("pause", "cut")]
-    faults += [(farm.agents, "freeze"), (farm.etcds, "every-backed-up-disk"), (farm.etcds, "every-empty-disk")]
-    for action in "kill", "empty-disk", "old-disk":
-        faults += [(farm.agents[1:], action), (farm.controllers[1:], action), (farm.etcds, action)]
-    if not farm.etcds:
-        faults.append((farm.controllers, "kill"))
-    return [(nodes, action) for nodes, action in faults if nodes]
+
+def possible_faults(farm: Farm) -> list[Kind]:
+    """The first agent and the first of several controllers are never killed, so that their leaks add up."""
+    agents, controllers, buckets = ([it.name for it in of] for of in (farm.agents, farm.controllers, farm.store.nodes))
+    kinds = [Kind(action, names) for names in (agents, controllers, buckets) for action in ("pause", "cut")]
+    kinds += [Kind("freeze", agents), Kind("backup", [STORE]), Kind("restore-as-it-is", [STORE])]
+    kinds += [
+        Kind(action, names[1:]) for names in (agents, controllers) for action in ("kill", "empty-disk", "old-disk")
+    ]
+    # strace must outlive what it traces.
+    kinds += [Kind(mode, [STORE], controllers[:1] if mode in INJECTIONS else []) for mode in farm.store.modes]
+    kinds += [Kind(action, [STORE], controllers) for action in (*REFUSALS, "restore")]
+    kinds += [Kind("cut-from-store", names, [STORE]) for names in (controllers, agents if buckets else [])]
+    if len(controllers) == 1:
+        kinds.append(Kind("kill", controllers))
+    else:
+        kinds += [Kind(action, ["leader"], [STORE, *controllers]) for action in ("kill", "cut", "cut-from-store")]
+        kinds.append(Kind("pause", ["controllers"], controllers))
+    return [kind for kind in kinds if kind.targets]
 
 
 class Faults:
     """Goes through every kind of fault in a random order, again and again. Two may be in force at once."""
 
-    def __init__(self, farm: Farm, long_share: float, draw: random.Random, emit: Callable[[Entry], None]) -> None:
+    def __init__(
+        self,
+        farm: Farm,
+        client: Client,
+        trivial: Path,
+        only: str,
+        long_share: float,
+        draw: random.Random,
+        emit: Callable[[Entry], None],
+    ) -> None:
         self.farm = farm
+        self.client = client
+        self.trivial = trivial
         self.long_share = long_share
         self.draw = draw
         self.emit = emit
+        self.nodes = {node.name: node for node in farm.nodes}
         self.lock = threading.Lock()
         self.busy: set[str] = set()
-        self.kinds = possible_faults(farm)
+        self.kinds = [kind for kind in possible_faults(farm) if re.search(only, f"{kind.action} {kind.targets[0]}")]
         self.order = self._order()
         self.begun = 0
 
-    def _order(self) -> Iterator[tuple[list[Node], str]]:
+    def _order(self) -> Iterator[Kind]:
         while True:
             yield from self.draw.sample(self.kinds, len(self.kinds))
 
@@ -53,19 +90,30 @@ class Faults:
     def strike(self, mean_gap_seconds: float) -> None:
         time.sleep(self.draw.uniform(0, 2 * mean_gap_seconds))
         with self.lock:
-            nodes, action = next(self.order)
+            kind = next(self.order)
             self.begun += 1
-        # Raft allows for no loss of data, so the other members are left alone until etcd is whole again.
-        taken = self._take(nodes, every=nodes is self.farm.etcds and action.endswith("disk"))
-        node = taken[0]
-        try:
-            for each in taken:
-                self.revive(each)
+        with self._taking(kind) as target:
+            for name in self.nodes.keys() & {target, *kind.spared}:
+                self.revive(self.nodes[name])
             seconds = self.draw.uniform(*(LONG_SECONDS if self.draw.random() < self.long_share else (0.1, 2)))
-            self._inflict(node, action, seconds)
-        finally:
-            with self.lock:
-                self.busy -= {node.name for node in taken}
+            fault = Fault(kind="fault", node=target, action=kind.action, date=time.time(), seconds=seconds)
+            if target != STORE:
+                self.emit(fault)
+            if target == "leader":
+                self._depose(kind.action)
+            elif target == "controllers":
+                # Each wakes to a lease that has run out, so they race.
+                with contextlib.ExitStack() as stack:
+                    for node in self.farm.controllers:
+                        stack.enter_context(self._inflicting(node, kind.action))
+                    time.sleep(LEASE_SECONDS)
+            elif target == STORE and kind.action not in ("pause", "cut"):
+                self._strike_store(kind.action, seconds)
+            else:
+                with self._inflicting(self.nodes[target], kind.action):
+                    time.sleep(seconds)
+            if target == STORE:
+                self.emit(fault | {"seconds": time.time() - fault["date"]})
 
     def revive(self, node: Node) -> None:
         """No fault is a reason for a node to end by itself."""
@@ -73,45 +121,76 @@ class Faults:
             self.emit(Crash(kind="crash", node=node.name, text=f"exit {code}: {node.log.read_text()[-500:]}"))
             node.start()
 
-    def _take(self, nodes: list[Node], every: bool) -> list[Node]:
+    @contextlib.contextmanager
+    def _taking(self, kind: Kind) -> Iterator[str]:
         while True:
             with self.lock:
-                free = [node for node in nodes if node.name not in self.busy]
-                if len(free) >= (count := len(nodes) if every else 1):
-                    taken = self.draw.sample(free, count)
-                    self.busy |= {node.name for node in taken}
-                    return taken
+                free = [name for name in kind.targets if name not in self.busy]
+                if free and self.busy.isdisjoint(kind.spared):
+                    taken = {target := self.draw.choice(free), *kind.spared}
+                    self.busy |= taken
+                    break
             time.sleep(0.1)
+        try:
+            yield target
+        finally:
+            with self.lock:
+                self.busy -= taken
 
-    def _inflict(self, node: Node, action: str, seconds: float) -> None:
-        self.emit(Fault(kind="fault", node=node.name, action=action, date=time.time(), seconds=seconds))
+    def _leaders(self, but: Node | None = None) -> list[Node]:
+        controllers = zip(self.farm.controllers, self.farm.servers, strict=True)
+        return [node for node, url in controllers if node is not but and self.client.only(url).readiness() == "leading"]
+
+    def _leader(self) -> Node:
+        if len(leaders := self._leaders()) != 1:
+            raise Failed(f"{len(leaders)} controllers lead")
+        return leaders[0]
+
+    def _depose(self, action: str) -> None:
+        """The fault lasts until another controller leads."""
+        while (node := persist(self._leader)) is self.farm.controllers[0] and action == "kill":
+            self._depose("pause")
+        with self._inflicting(node, action) as written:
+            began = time.monotonic()
+            while (seconds := time.monotonic() - began) < TAKEOVER_SECONDS and not self._leaders(but=node):
+                time.sleep(0.1)
+        self.emit(Takeover(kind="takeover", node=node.name, action=action, seconds=seconds, written=written))
+
+    def _strike_store(self, action: str, seconds: float) -> None:
+        if action in REFUSALS:
+            self.emit(swap_in(self.farm, self.client, action, self.trivial))
+        elif action == "backup":
+            backups.check_backup(self.farm)
+        elif action == "restore":
+            backups.replace_store(self.farm)
+        elif action == "restore-as-it-is":
+            self.farm.administer("restore", "--as-it-is")
+        else:
+            with self.farm.store.failing(action, self.farm.controllers):
+                time.sleep(seconds + (LEASE_SECONDS if action in ("late", "full") else 1))
+
+    @contextlib.contextmanager
+    def _inflicting(self, node: Node, action: str) -> Iterator[list[str]]:
         if action in ("pause", "freeze"):
             pids = node.family() if action == "freeze" else [node.process.pid]
             node.signal(pids, signal.SIGSTOP)
-            time.sleep(seconds)
+            yield []
             node.signal(pids, signal.SIGCONT)
         elif action == "cut":
             node.plug(False)
-            time.sleep(seconds)
+            yield []
             node.plug(True)
-        elif action == "every-backed-up-disk":
-            self.farm.back_up_etcd()
-            time.sleep(FORGETFUL_SECONDS + seconds)
-            self.farm.renew_etcd(old=True)
-        elif action == "every-empty-disk":
-            self.farm.renew_etcd(old=False)
+        elif action == "cut-from-store":
+            with self.farm.store.hidden_from(node) as written:
+                yield written
         else:
             if action == "old-disk" and not node.old_data.exists():
                 node.copy_disk()
                 time.sleep(1)
-            elif action == "kill" and node.role != "etcd":
+            elif action == "kill":
                 node.copy_disk()
             node.kill()
-            time.sleep(seconds)
+            yield []
             if action != "kill":
                 node.replace_disk(old=action == "old-disk")
             node.start()
-            if action != "kill" and node.role == "etcd":
-                time.sleep(FORGETFUL_SECONDS)
-                if not self.farm.rejoin(node):
-                    self._inflict(node, "every-empty-disk", 0)

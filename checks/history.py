@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, Literal, NotRequired, TypedDict
 
-VERSION = 4
+VERSION = 5
 
 Json = Any
 """A reply of the product, as it came."""
@@ -205,6 +205,41 @@ class Reread(TypedDict):
     """The reply, or the text of an error."""
 
 
+class WrongStore(TypedDict):
+    """What the controllers said while another store stood in the place of theirs."""
+
+    kind: Literal["wrong-store"]
+    store: str
+    answers: list[str]
+    """The statuses for a `read` of a batch or an output that it lacks, and for a `write` of a new one."""
+    reasons: list[str]
+    """Each one's last word at `/readyz`."""
+    written: list[str]
+    """What they left in a place that was empty."""
+    afterwards: str
+    """That batch's state once the right store was back, or an error."""
+
+
+class Takeover(TypedDict):
+    """The leader was kept from its work until another led."""
+
+    kind: Literal["takeover"]
+    node: str
+    action: str
+    seconds: float
+    written: list[str]
+    """What it left on a bare mount point."""
+
+
+class Traffic(TypedDict):
+    """The requests that S3 served in one round."""
+
+    kind: Literal["traffic"]
+    calm: bool
+    requests: list[tuple[str, str, int, bool, int]]
+    """The method, the kind of object, a signed URL's seconds or 0, whether that writes only once, and how many."""
+
+
 class Resources(TypedDict):
     """What the farm holds once all work has been removed."""
 
@@ -214,7 +249,8 @@ class Resources(TypedDict):
     strays: list[str]
 
 
-Entry = Cluster | Batch | Replay | Search | Retry | Edited | Removal | Reference | Fault | Crash | Reread | Resources
+Work = Cluster | Batch | Replay | Search | Retry | Edited | Removal | Reference
+Entry = Work | Fault | Crash | Reread | WrongStore | Takeover | Traffic | Resources
 
 
 class Writer:

@@ -17,18 +17,21 @@ from functools import partial
 from pathlib import Path
 
 import resources
+from backups import go_back
 from batches import Submission, run_reference
 from check import Checker
 from client import Client, Failed, persist
 from deposed import ask_deposed_leader
 from episodes import Episode, Episodes
-from farm import HOST_FOLDER, Farm, enter_namespaces
+from farm import HOST_FOLDER, Farm
 from faults import Faults
-from history import Crash, Entry, Writer
+from history import Crash, Entry, Traffic, Writer
+from nodes import enter_namespaces
 from removals import Removals
 from replays import replay
 from searches import retry, search
 from sessions import Handle, Session
+from stores import Bucket
 from trunks import Scenario
 
 KEEP_SECONDS = 20
@@ -50,8 +53,9 @@ def parse_arguments() -> argparse.Namespace:
     add("--agents", type=int, default=4, help="how many to start, or with --server to wait for")
     add("--cores", type=int, help="of each agent. With few, a trunk's branches reach other hosts")
     add("--server", help="use this farm, with LOCKSTEP_TOKEN, and leave faults to whoever runs it: URL,URL,...")
-    add("--controllers", type=int, default=2)
-    add("--etcd", type=int, default=3, help="members of the store; with 0, one controller uses the embedded store")
+    add("--controllers", type=int, default=3)
+    add("--store", choices=["folder", "s3"], default="folder")
+    add("--only", metavar="REGEX", default="", help="inflict only the faults whose names match")
     add("--gap", type=float, default=3, help="the mean seconds before each of the two sources of faults strikes")
     add("--long-share", type=float, default=0.1, help="the share of faults that outlast a host's lease")
     return parser.parse_args()
@@ -213,6 +217,12 @@ class Recorder:
         for entry in ask_deposed_leader(farm, self.client, name, source.with_verdicts()[0]):
             self.emit(entry)
 
+    def restore(self, farm: Farm) -> None:
+        """It undoes work and leaves objects behind, so it comes after all the rest."""
+        for is_lost in False, True:
+            for entry in go_back(farm, self.client, *self.new_work(), is_lost=is_lost):
+                self.emit(entry)
+
     def round(self, seconds: float, faults: Faults | None, calm: bool = False) -> None:
         end = time.monotonic() + seconds
 
@@ -259,7 +269,10 @@ class Recorder:
         if self.extras:
             references.append(self.thread(lambda: self.reference(extras=True)))
         draw = random.Random(self.options.seed)
-        faults = Faults(farm, self.options.long_share, draw, self.emit) if farm else None
+        trivial = Episodes(self.options.out / "work/faults", 1, 0, draw).trivial().path
+        faults = None
+        if farm:
+            faults = Faults(farm, self.client, trivial, self.options.only, self.options.long_share, draw, self.emit)
         for number in range(self.options.rounds + 1):
             if number == 0:
                 self.round(0, None, calm=True)
@@ -268,13 +281,17 @@ class Recorder:
             if farm and faults:
                 for node in farm.nodes:
                     faults.revive(node)
+                if isinstance(farm.store, Bucket):
+                    self.emit(Traffic(kind="traffic", calm=number == 0, requests=farm.store.control("traffic")))
                 self.thread(lambda: self.measure(farm)).join()
             print(time.strftime("%T"), f"round {number} of {self.options.rounds} is over", flush=True)
         if farm and len(farm.controllers) > 1:
             self.thread(lambda: self.depose(farm)).join()
+        if farm:
+            self.thread(lambda: self.restore(farm)).join()
         for thread in references:
             thread.join()
-        for crash in resources.panics(farm) if farm else []:
+        for crash in resources.panics(farm, self.checker.faults) if farm else []:
             self.emit(crash)
         self.writer.close()
 
@@ -292,15 +309,14 @@ def main() -> int:
         enter_namespaces()
         options.out.mkdir(parents=True)
         token = secrets.token_hex(16)
-        controllers = options.controllers if options.etcd else 1
         farm = Farm(
             binary,
             options.out,
             token,
             agents=options.agents,
             cores=options.cores,
-            controllers=controllers,
-            etcds=options.etcd,
+            controllers=options.controllers,
+            store=options.store,
         )
         client = Client(binary, farm.servers, token)
     os.environ.pop("LOCKSTEP_SERVER", None)

@@ -20,6 +20,9 @@ class Removals:
     def remove(self, path: str, *parts: str) -> None:
         """`parts` are other paths that go with it."""
         self.client.delete(path)
+        self.expect_gone(path, *parts)
+
+    def expect_gone(self, path: str, *parts: str) -> None:
         removal = Removal(kind="removal", path=path, answers={asked: [] for asked in (path, *parts)})
         self.removed[path] = time.monotonic(), removal
         self.ask(removal)

@@ -1,29 +1,26 @@
 """Measures what a farm on this machine holds when it has no work."""
 
-import contextlib
 import os
 import re
 import subprocess
 import time
 from collections.abc import Iterator
+from datetime import datetime
 from pathlib import Path
 
 from client import Client, persist
-from farm import Farm, processes
+from farm import Farm
 from farm_rules import no_leak
-from history import Crash, Resources
+from history import Crash, Fault, Resources
+from nodes import processes
+from stores import files_in, keys_in
 
 SETTLE_SECONDS = 90
 """An agent offers an upload to its peers for a minute, and holds it open meanwhile."""
-
-
-def disk_bytes(folder: Path) -> int:
-    total = 0
-    for parent, folders, files in os.walk(folder):
-        for name in folders + files:
-            with contextlib.suppress(FileNotFoundError):
-                total += os.lstat(f"{parent}/{name}").st_blocks * 512
-    return total
+REPEAT_SECONDS = 600
+"""How long the manual says that deletions are repeated."""
+NEWS_SECONDS = 2
+"""For a failure to reach the leader's log."""
 
 
 def strays(farm: Farm, client: Client) -> list[str]:
@@ -51,9 +48,14 @@ def strays(farm: Farm, client: Client) -> list[str]:
 
 def stray_results(farm: Farm) -> list[str]:
     """Only uploads and submitted episodes may stay in the object store."""
-    folders = sorted(path for path in farm.objects.glob("v1/*/*") if path.parent.name != "files")
-    names = [str(folder.relative_to(farm.objects)) for folder in folders]
-    return [f"{len(names)} folders of results are left, such as {names[:5]}"] if names else []
+    names = sorted(name for name in farm.store.sizes() if re.match("v1/(?!files/).*/", name))
+    return [f"{len(names)} results are left, such as {names[:5]}"] if names else []
+
+
+def is_pending_deletion(key: str) -> bool:
+    """Such a key has the date until which its deletion is repeated."""
+    found = re.match(r"deleted/(\d+)-", key)
+    return found is not None and 0 <= int(found[1]) - time.time() <= REPEAT_SECONDS
 
 
 def drain(client: Client, on: bool) -> None:
@@ -88,7 +90,7 @@ def measure(farm: Farm, client: Client) -> Resources:
     found = strays(farm, client)
     amounts: dict[str, dict[str, int]] = {"descriptors": {}, "threads": {}, "mounts": {}, "memory": {}, "disk": {}}
     for node in farm.controllers + farm.agents:
-        amounts["disk"][node.name] = disk_bytes(node.data)
+        amounts["disk"][node.name] = sum(files_in(node.data).values())
         for holder, pid in zip((node.name, f"{node.name}'s warden"), node.family(), strict=False):
             process = Path(f"/proc/{pid}")
             status = dict(line.split(":", 1) for line in (process / "status").read_text().splitlines())
@@ -97,16 +99,19 @@ def measure(farm: Farm, client: Client) -> Resources:
             amounts["mounts"][holder] = len((process / "mountinfo").read_text().splitlines())
             amounts["memory"][holder] = sum(int(status[key].split()[0]) * 1024 for key in ("RssAnon", "RssShmem"))
     # Uploads, and the episodes of each submission, are kept for at least a day.
-    amounts["disk"]["objects"] = disk_bytes(farm.objects) - disk_bytes(farm.objects / "v1/files")
-    if farm.etcds:
-        command = ["etcdctl", f"--endpoints={farm.store}", "get", "", "--prefix", "--keys-only"]
-        keys = subprocess.check_output(command, text=True).split()
-        amounts["keys"] = dict.fromkeys(keys, 1)
+    sizes = farm.store.sizes()
+    amounts["disk"]["objects"] = sum(size for name, size in sizes.items() if not name.startswith("v1/files"))
+    amounts["log"] = {"objects": sum(name.startswith("state/") for name in sizes)}
+    amounts["keys"] = {key: 1 for key in persist(lambda: keys_in(farm.store)) if not is_pending_deletion(key)}
     return Resources(kind="resources", amounts=amounts, strays=found)
 
 
-def panics(farm: Farm) -> Iterator[Crash]:
-    """No fault touches the object store, so an attempt that it fails has lost an object that was still in use."""
+def panics(farm: Farm, faults: list[Fault]) -> Iterator[Crash]:
+    """An attempt that a sound object store fails has lost an object that was still in use."""
+    outages = [(it["date"], it["date"] + it["seconds"] + NEWS_SECONDS) for it in faults if "store" in it["node"]]
     for node in farm.controllers + farm.agents:
-        for found in re.finditer(r"panicked at|attempt lost.*object store failed", log := node.log.read_text("latin1")):
-            yield Crash(kind="crash", node=node.name, text=log[found.start() :][:400])
+        log = node.log.read_text("latin1")
+        for found in re.finditer(r"panicked at|^(\S+) .*attempt lost.*object store failed", log, re.MULTILINE):
+            date = datetime.fromisoformat(found[1]).timestamp() if found[1] else 0
+            if not any(began < date < ended for began, ended in outages):
+                yield Crash(kind="crash", node=node.name, text=log[found.start() :][:400])

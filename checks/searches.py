@@ -15,6 +15,8 @@ def conclusion(client: Client, *command: str) -> tuple[int, Json]:
     code, printed, errors = client.outlasting_run(*command, "--json", codes=(0, 1, 3))
     if not printed:
         raise Failed(f"exit {code}: {errors}")
+    if code == 3:
+        print(f"{command[0]} exited with 3: {errors.strip()[:500]}", flush=True)
     return code, json.loads(printed)
 
 

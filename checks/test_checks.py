@@ -1,9 +1,11 @@
 """The short form of the check, and proof that it can fail: each test plants one fault in a real record."""
 
 import copy
+import os
 import subprocess
 import sys
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from itertools import pairwise
 from pathlib import Path
 
@@ -16,27 +18,32 @@ from history import Batch, Cluster, EditedRun, Entry, Evidence, Fault, Json, Rep
 from run_rules import CANCELLED, FORCED
 
 SHORT = ["--agents=3", "--batches=1", "--sessions=1", "--seconds=12", "--gap=0.5", "--long-share=0", "--bulk=0"]
+FARMS = {"s3": ["--store=s3"], "folder": ["--store=folder"], "lone": ["--store=folder", "--controllers=1"]}
 SECOND = 10**9
 
 
 @pytest.fixture(scope="module")
-def runs(tmp_path_factory: pytest.TempPathFactory) -> Callable[[int], tuple[int, Path]]:
-    """Records a farm once for each size of etcd, and gives the exit code and the record."""
-    done: dict[int, tuple[int, Path]] = {}
+def runs(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Callable[[str], tuple[int, Path]]]:
+    """Records each kind of farm once, side by side if there are cores. Gives the exit code and the record."""
+    folder = tmp_path_factory.mktemp("check")
 
-    def run(etcd: int) -> tuple[int, Path]:
-        if etcd not in done:
-            out = tmp_path_factory.mktemp("check") / "out"
-            command = [sys.executable, str(Path(__file__).with_name("record.py")), str(out), f"--etcd={etcd}", *SHORT]
-            done[etcd] = subprocess.run(command, check=False).returncode, out / "record.jsonl.gz"
-        return done[etcd]
+    def run(farm: str) -> tuple[int, Path]:
+        command = [sys.executable, str(Path(__file__).with_name("record.py")), str(folder / farm), *FARMS[farm], *SHORT]
+        with (folder / f"{farm}.txt").open("w") as printed:
+            code = subprocess.run(command, stdout=printed, stderr=printed, check=False).returncode
+        return code, folder / farm / "record.jsonl.gz"
 
-    return run
+    with ThreadPoolExecutor(max(1, len(os.sched_getaffinity(0)) // 8)) as pool:
+        started = {farm: pool.submit(run, farm) for farm in FARMS}
+        yield lambda farm: started[farm].result()
+        pool.shutdown(cancel_futures=True)
 
 
-@pytest.mark.parametrize("etcd", [3, 0], ids=["etcd", "embedded"])
-def test_every_promise_holds_under_faults(runs: Callable[[int], tuple[int, Path]], etcd: int) -> None:
-    assert runs(etcd)[0] == 0
+@pytest.mark.parametrize("farm", FARMS)
+def test_every_promise_holds_under_faults(runs: Callable[[str], tuple[int, Path]], farm: str) -> None:
+    code, record = runs(farm)
+    print(record.parent.with_suffix(".txt").read_text())
+    assert code == 0
 
 
 class Record:
@@ -58,6 +65,9 @@ class Record:
 
     def sweep(self) -> Batch:
         return next(e for e in self.entries if e["kind"] == "batch" and len(e["boots"]) > 48)
+
+    def first(self, kind: str) -> Json:
+        return next(entry for entry in self.entries if entry["kind"] == kind)
 
     def replay(self) -> Replay:
         return next(entry for entry in self.entries if entry["kind"] == "replay")
@@ -131,10 +141,12 @@ class Record:
 
 
 @pytest.fixture(scope="module")
-def calm(runs: Callable[[int], tuple[int, Path]]) -> list[Entry]:
-    entries = list(history.read(runs(3)[1]))
+def calm(runs: Callable[[str], tuple[int, Path]]) -> list[Entry]:
+    entries = list(history.read(runs("s3")[1]))
     end = next(index for index, entry in enumerate(entries) if entry["kind"] == "resources") + 1
-    return entries[:end] + [entry for entry in entries[end:] if entry["kind"] == "reference"]
+    return entries[:end] + [
+        entry for entry in entries[end:] if entry["kind"] in ("reference", "wrong-store", "takeover")
+    ]
 
 
 def split_cluster(record: Record) -> None:
@@ -275,8 +287,56 @@ def return_of_the_removed(record: Record) -> None:
     removal["answers"][removal["path"]][-1] = '{"state": "failed"}'
 
 
+def write_to_a_wrong_store(record: Record) -> None:
+    record.first("wrong-store")["answers"].append("write 200")
+
+
+def answer_from_a_wrong_store(record: Record) -> None:
+    record.first("wrong-store")["answers"].append("read 404")
+
+
+def refusal_that_names_no_cause(record: Record) -> None:
+    record.first("wrong-store")["reasons"][-1] = "no leader"
+
+
+def loss_once_the_right_store_is_back(record: Record) -> None:
+    record.first("wrong-store")["afterwards"] = "404: no batch has the id"
+
+
+def new_farm_in_an_emptied_bucket(record: Record) -> None:
+    record.first("wrong-store")["written"].append("state/snapshot-1-1")
+
+
+def write_to_a_bare_mount_point(record: Record) -> None:
+    record.first("takeover")["written"].append("v1")
+
+
+def leader_that_is_never_replaced(record: Record) -> None:
+    record.first("takeover")["seconds"] = 30
+
+
+def url_that_writes_twice(record: Record) -> None:
+    record.first("traffic")["requests"].append(("PUT", "output", 60, False, 1))
+
+
+def url_that_lasts_an_hour(record: Record) -> None:
+    record.first("traffic")["requests"].append(("GET", "output", 3600, False, 1))
+
+
+def url_for_the_farms_state(record: Record) -> None:
+    record.first("traffic")["requests"].append(("PUT", "state", 60, True, 1))
+
+
+def output_through_a_controller(record: Record) -> None:
+    record.first("traffic")["requests"].append(("PUT", "output", 0, False, 1))
+
+
+def log_that_is_never_trimmed(record: Record) -> None:
+    record.resources()["amounts"]["log"]["objects"] = 41
+
+
 def leaked_key(record: Record) -> None:
-    record.resources()["amounts"]["keys"]["/lockstep/left"] = 1
+    record.resources()["amounts"]["keys"]["left"] = 1
 
 
 def leaked_descriptors(record: Record) -> None:
@@ -399,7 +459,7 @@ def force_after_a_fault_that_was_over(record: Record) -> None:
 
 
 def force_after_a_fault_of_another_node(record: Record) -> None:
-    excused_force(record)["node"] = "etcd0"
+    excused_force(record)["node"] = "store0"
 
 
 def force_without_a_cancellation(record: Record) -> None:
@@ -640,6 +700,18 @@ PLANTS = [
     (replay_that_sees_its_own_hosts_files, "replays_are_exact"),
     (replay_with_another_race, "replays_are_exact"),
     (lock_that_lets_two_cpus_in, "verdicts_are_right"),
+    (write_to_a_wrong_store, "wrong_store_is_refused"),
+    (answer_from_a_wrong_store, "wrong_store_is_refused"),
+    (refusal_that_names_no_cause, "wrong_store_is_refused"),
+    (loss_once_the_right_store_is_back, "wrong_store_is_refused"),
+    (new_farm_in_an_emptied_bucket, "empty_place_stays_empty"),
+    (write_to_a_bare_mount_point, "empty_place_stays_empty"),
+    (leader_that_is_never_replaced, "another_takes_over"),
+    (url_that_writes_twice, "urls_are_narrow"),
+    (url_that_lasts_an_hour, "urls_are_narrow"),
+    (url_for_the_farms_state, "urls_are_narrow"),
+    (output_through_a_controller, "results_go_by_url"),
+    (log_that_is_never_trimmed, "no_leak"),
     (no_load, "coverage"),
 ]
 

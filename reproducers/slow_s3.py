@@ -5,6 +5,7 @@ import threading
 import time
 import uuid
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from socketserver import TCPServer
 from urllib.parse import parse_qsl, unquote, urlparse
 
 OBJECTS = "s3://farm/p"
@@ -13,8 +14,8 @@ OBJECTS = "s3://farm/p"
 class SlowS3(ThreadingHTTPServer):
     request_queue_size = 512
 
-    def __init__(self) -> None:
-        super().__init__(("127.0.0.1", 0), Handler)
+    def __init__(self, address: tuple[str, int] = ("127.0.0.1", 0), handler: "type[Handler] | None" = None) -> None:
+        super().__init__(address, handler or Handler)
         self.objects: dict[str, bytes] = {}
         self.parts: dict[str, dict[int, bytes]] = {}
         self.requests: list[tuple[str, dict[str, str]]] = []
@@ -32,6 +33,11 @@ class SlowS3(ThreadingHTTPServer):
         self.env = {"AWS_ACCESS_KEY_ID": "a", "AWS_SECRET_ACCESS_KEY": "b", "AWS_REGION": "us-east-1"}
         self.env |= {"AWS_ENDPOINT": f"http://127.0.0.1:{self.server_port}", "AWS_ALLOW_HTTP": "true"}
         threading.Thread(target=self.serve_forever, daemon=True).start()
+
+    def server_bind(self) -> None:
+        """The library's would ask DNS for its own name."""
+        TCPServer.server_bind(self)
+        self.server_port = self.server_address[1]
 
     def handle_error(self, *_: object) -> None:
         """Callers hang up on a slow server."""
@@ -93,7 +99,7 @@ class Handler(BaseHTTPRequestHandler):
             deleted = "".join(f"<Deleted><Key>{each}</Key></Deleted>" for each in keys)
             self.reply(200, f"<DeleteResult>{deleted}</DeleteResult>")
         elif "list-type" in query:
-            self.list_keys(query.get("prefix", ""))
+            self.list_keys(query.get("prefix", ""), query.get("start-after", ""))
         else:
             self.download(objects.get(key))
 
@@ -123,10 +129,12 @@ class Handler(BaseHTTPRequestHandler):
             del parts[upload]
             self.reply(204)
 
-    def list_keys(self, prefix: str) -> None:
+    def list_keys(self, prefix: str, after: str) -> None:
         date = time.strftime("<LastModified>%Y-%m-%dT%H:%M:%SZ</LastModified>", time.gmtime())
         found = sorted((key, len(data)) for key, data in self.server.objects.copy().items() if key.startswith(prefix))
-        rows = "".join(f"<Contents><Key>{key}</Key><Size>{size}</Size>{date}</Contents>" for key, size in found)
+        rows = "".join(
+            f"<Contents><Key>{key}</Key><Size>{size}</Size>{date}</Contents>" for key, size in found if key > after
+        )
         self.reply(200, f"<ListBucketResult>{rows}</ListBucketResult>")
 
     def download(self, data: bytes | None) -> None:
