@@ -6,7 +6,7 @@ import time
 from pathlib import Path
 
 from client import REPLY_SECONDS, Client, Failed
-from nodes import SUBNET, Node, run
+from nodes import COVER_SPARE_NOTES, SPARE_NOTES, SUBNET, Node, run
 from stores import Bucket, Folder, Store
 
 HOST_FOLDER = Path("/usr/src")
@@ -27,6 +27,8 @@ class Farm:
             run(f"ip {step}")
         (folder / "host").mkdir()
         subprocess.run(["mount", "--bind", folder / "host", HOST_FOLDER], check=True)
+        SPARE_NOTES.mkdir(mode=0o700, exist_ok=True)
+        run(COVER_SPARE_NOTES)
         self.binary = binary
         self.folder = folder
         self.store: Store = Bucket(folder) if store == "s3" else Folder(folder)
@@ -59,10 +61,13 @@ class Farm:
         env = os.environ | self.store.env | {"XDG_STATE_HOME": str(self.folder.resolve() / "foreign")}
         deadline = time.monotonic() + REPLY_SECONDS
         with subprocess.Popen([*command, "--listen=127.0.0.1:7480"], env=env) as controller:
-            while Client(self.binary, ["http://127.0.0.1:7480"], token).readiness() != "leading":
-                assert controller.poll() is None and time.monotonic() < deadline, "the other farm does not start"
+            client = Client(self.binary, ["http://127.0.0.1:7480"], token)
+            while (
+                (said := client.readiness()) != "leading" and controller.poll() is None and time.monotonic() < deadline
+            ):
                 time.sleep(0.1)
             controller.kill()
+        assert said == "leading", f"the other farm does not start: {said}"
         self.store.swap("foreign")
 
     def administer(self, *arguments: str, objects: str | None = None) -> None:

@@ -13,6 +13,9 @@ import sys
 from pathlib import Path
 
 SUBNET = "192.0.2"
+SPARE_NOTES = Path("/var/tmp/lockstep-farms-0")
+"""Where a controller notes its farm if its own folder fails. No two nodes may share it."""
+COVER_SPARE_NOTES = f"mount -t tmpfs -o mode=700 none {SPARE_NOTES}"
 INSIDE = "LOCKSTEP_CHECK_INSIDE"
 
 
@@ -63,6 +66,7 @@ class Node:
         os.write(self.anchor.stdin.fileno(), b"\n")
         self.anchor.stdout.readline()
         self.inside = ["nsenter", f"--target={self.anchor.pid}", "--net", "--mount", "--wd"]
+        run(COVER_SPARE_NOTES, *self.inside)
         run(f"ip link add {self.name} up master switch type veth peer name eth0 netns {self.anchor.pid}")
         for step in "link set lo up", f"address add {self.address}/24 dev eth0", "link set eth0 up":
             run(f"ip {step}", *self.inside)
