@@ -72,7 +72,6 @@ A slow write ends no term, but 4 s without a listing does, or a leader that is c
 
 **The simulation** runs three controllers in virtual time, with kills, pauses at any await, claims on living leaders, slow and failed requests, lost answers, requests repeated up to 30 s late, and listings that miss what changes under them.
 Seed 359 found that the rest between snapshots, ten times what the last one took, let the log grow for minutes after a pause. It now goes by size.
-MUTANTS
 
 ## Witnesses
 
@@ -101,9 +100,8 @@ A single controller has always worked on an S3 server that ignores `If-None-Matc
 Another model rewrote `checks/` for this design, and broke two promises within minutes. Both now have tests.
 
 - For up to half a second before a leader noticed another store, it answered from it, with 404 for a confirmed result. Commits were guarded, and absences were not. Now a check of the log comes before any such answer.
+- Its rule on leaks then found three keys or objects that were left behind, among them [a late write](bugs/late-write-outlives-its-deleted-batch.md).
 - A leader that reached only the store was never replaced if connections to it hung. The probe took a second, by when the number to claim was taken. The project's own test had them refused at once.
-
-FIGURES
 
 ## Tests that went, and what is as strict
 

@@ -51,7 +51,7 @@ impl Leader {
     pub(super) async fn keep_listening(&self) -> Infallible {
         let is_shared = self.journal.state().leader.as_ref().is_some_and(|own| own.renews);
         let nonce = is_shared.then(|| self.journal.nonce());
-        let (mut joined, mut has_told, mut cut) = (pin!(self.joined.notified()), false, Cut::default());
+        let (mut joined, mut has_told, mut cut) = (pin!(self.joined.notified()), None, Cut::default());
         loop {
             tokio::time::sleep(LOOK_GAP).await;
             let hears = self.farm().hosts.values().any(|host| host.is_heard());
@@ -62,7 +62,7 @@ impl Leader {
             self.is_cut_off.send_replace(cut.is_on(now, !hears, if is_awaited { Some(now) } else { last_request }));
 
             let is_alone = !hears && (joined.as_mut().enable() || self.since.elapsed() > FINDING_TIME);
-            if let Some(nonce) = nonce.filter(|_| std::mem::replace(&mut has_told, is_alone) != is_alone) {
+            if let Some(nonce) = nonce.filter(|_| has_told.replace(is_alone) != Some(is_alone)) {
                 let key = KEY.to_owned();
                 self.journal.write([if is_alone { Write::put(key, &nonce) } else { Write::Delete(key) }]);
             }

@@ -9,7 +9,7 @@ use lockstep_api::{
 use std::{collections::HashSet, convert::Infallible, time::Duration};
 
 /// Another format would have another name.
-const FOLDER: &str = "trunks-1/";
+pub const FOLDER: &str = "trunks-1/";
 const CAPS: Caps = Caps { trunks: 4096, bytes: 64 << 30, space: None };
 /// A disk that fills up gets the snapshots' room this soon.
 const TRIM_GAP: Duration = Duration::from_secs(1);

@@ -226,7 +226,7 @@ impl<'a> Sweeper<'a> {
     }
 }
 
-/// Takes out of some records the batches and clusters that later ones no longer have.
+/// Takes out of some records the batches and clusters that later ones no longer have, and the stored trunks.
 pub fn drop_deleted(records: &mut Records, later: &Records) -> Result<()> {
     for (id, record) in records.all::<BatchRecord>(BATCH_FOLDER)? {
         let same = later.get::<BatchRecord>(&batch_key(&id))?.filter(|it| it.submitted_at_ns == record.submitted_at_ns);
@@ -236,6 +236,7 @@ pub fn drop_deleted(records: &mut Records, later: &Records) -> Result<()> {
             records.apply(Batch::erase(&id).into_iter().chain(while_running));
         }
     }
+    records.apply([Write::delete_under(super::stored_trunks::FOLDER)]);
     records.apply(discard_removed(records, later)?);
     Ok(())
 }

@@ -13,10 +13,10 @@ fn path_of(name: &str) -> Result<Path> {
 }
 
 impl Objects {
-    /// The names of all but the mark, which each leader makes.
+    /// The names of all but the mark, which each leader makes, and trunks' snapshots, which are a cache.
     pub(crate) async fn names(&self) -> Result<Vec<String>> {
         let names = self.list(&OBJECTS.into()).await?.into_iter().map(|object| object.location.to_string());
-        Ok(names.filter(|name| name != MARK).collect())
+        Ok(names.filter(|name| name != MARK && !name.starts_with("v1/snapshots/")).collect())
     }
 
     /// Reads an object to its end, and copies it if there is a place for that. Gives its digest, unless it is not there.
