@@ -112,6 +112,7 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [When etcd forgets](forgetful-etcd.md): *replaced by [one-truth.md](one-truth.md)*
 - [Telling a new farm from a missing store](farm-identity.md): *extended by [one-truth.md](one-truth.md)*
 - [The object store as the only truth](one-truth.md)
+- [Checking a farm whose only state is its object store](checking-one-truth.md)
 - [A plan that is kept up to date step by step](placing-step-by-step.md)
 - [A farm of small hosts](small-hosts.md)
 - [Where fifty kubeadm files spend their time](last-wave.md): *partly replaced by [longest-first.md](longest-first.md)*

@@ -150,6 +150,8 @@ pub fn check_token(token: &str, listen: SocketAddr) -> Result<()> {
 pub fn threads() -> tokio::runtime::Builder {
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     builder.worker_threads(std::thread::available_parallelism().map_or(1, usize::from).min(8));
+    // Looking at the log uses spare threads in turn, so after a burst none would be idle for long enough to end.
+    builder.thread_keep_alive(Duration::from_millis(500));
     builder
 }
 
