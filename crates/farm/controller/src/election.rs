@@ -184,7 +184,7 @@ impl<'a> Election<'a> {
     async fn begin(&mut self) -> Result<Step> {
         let (objects, identity) = (&self.controller.config.objects, &self.lasting.identity);
         let mark = objects.mark().await?;
-        identity.check_absent(mark.flatten(), self.follower.former_farm().await?)?;
+        identity.check_absent(mark.flatten(), self.follower.former_farm())?;
         let earlier = match self.import.read(mark).await? {
             Outlook::Led(url) => return Ok(Step::Follow(url)),
             Outlook::Ready(earlier) => earlier,

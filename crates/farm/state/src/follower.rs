@@ -23,17 +23,18 @@ pub struct Follower {
     state: Option<State>,
     /// The last entry that it has seen, with its nonce, and since when.
     silence: Option<((u64, u64), Instant)>,
-    /// The last entry of a log that has no snapshot.
-    stray: Option<u64>,
+    /// The last entry of a log that has no snapshot, and its farm.
+    stray: Option<(u64, u64)>,
 }
 
 fn lacks(state: &State, entry: u64) -> Error {
     ErrorKind::Damaged.because(format!("the state of farm {} has gone back: it lacks entry {entry}", state.farm))
 }
 
-/// Applies the entries up to this one, or as many as it can.
-async fn replay(bucket: &dyn Bucket, state: &mut State, last: u64) -> Result<()> {
-    let entries = stream::iter(state.entry + 1..=last).map(|number| read::<Entry>(bucket, entry_name(number)));
+/// Applies the entries that are listed, or as many as it can.
+async fn replay(bucket: &dyn Bucket, state: &mut State, listing: &Listing) -> Result<()> {
+    let (farm, last) = (state.farm, listing.last(state.farm));
+    let entries = stream::iter(state.entry + 1..=last).map(|number| read::<Entry>(bucket, entry_name(farm, number)));
     let mut entries = entries.buffered(ENTRIES_AT_ONCE);
     while let Some(entry) = entries.next().await {
         state.apply(entry?.filter(|entry| state.is_followed_by(entry)).ok_or_else(|| lacks(state, state.entry + 1))?);
@@ -68,8 +69,8 @@ impl Follower {
     async fn catch_up(&mut self) -> Result<bool> {
         let (bucket, Some(state)) = (&*self.bucket, &mut self.state) else { return Ok(false) };
         let mut listing = Listing::from(bucket, state.entry).await?;
-        if listing.last() > state.entry && (state.entry == state.epoch || listing.entries.contains(&state.entry)) {
-            match replay(bucket, state, listing.last()).await {
+        if listing.last(state.farm) > state.entry && (state.entry == state.epoch || listing.has_last_of(state)) {
+            match replay(bucket, state, &listing).await {
                 Err(error) if error.kind == ErrorKind::Damaged => return Ok(false),
                 replayed => replayed?,
             }
@@ -89,7 +90,7 @@ impl Follower {
                 if !listing.confirms(&state) && !Listing::from(bucket, state.entry).await?.confirms(&state) {
                     return Err(lacks(&state, state.entry));
                 }
-                replay(bucket, &mut state, listing.last()).await.map(|()| Some(state))
+                replay(bucket, &mut state, &listing).await.map(|()| Some(state))
             };
             let loaded = load.await;
             listing = Listing::from(bucket, snapshot.0).await?;
@@ -102,14 +103,13 @@ impl Follower {
     }
 
     /// Where it has found no log, the farm that has left entries there.
-    pub async fn former_farm(&self) -> Result<Option<FarmId>> {
-        let Some(number) = self.stray else { return Ok(None) };
-        Ok(read::<Entry>(&*self.bucket, entry_name(number)).await?.map(|entry| entry.farm))
+    pub fn former_farm(&self) -> Option<FarmId> {
+        self.stray.map(|(_, farm)| FarmId(farm))
     }
 
     /// Begins a log where it has found none. Another may be first, so only the next look says which farm it is.
     pub async fn begin(&self, state: State) -> Result<()> {
-        put_snapshot(&*self.bucket, state.in_epoch(self.stray.map_or(0, |last| last + EPOCH_GAP))).await.map(drop)
+        put_snapshot(&*self.bucket, state.in_epoch(self.stray.map_or(0, |(last, _)| last + EPOCH_GAP))).await.map(drop)
     }
 
     /// The leader, unless that has been silent for a lease or is known to have stopped.
@@ -150,7 +150,7 @@ impl Follower {
 /// Whether nothing has been added to the log since it was in this state.
 pub async fn is_latest(bucket: &dyn Bucket, state: &State) -> Result<bool> {
     let listing = Listing::from(bucket, state.entry).await?;
-    Ok(listing.confirms(state) && listing.last() <= state.entry)
+    Ok(listing.confirms(state) && listing.last(state.farm) <= state.entry)
 }
 
 /// The latest state that a damaged log still gives.
@@ -160,7 +160,7 @@ pub async fn salvage(bucket: &dyn Bucket) -> Result<Option<State>> {
         match read(bucket, snapshot_name(*snapshot)).await {
             Err(error) if error.kind != ErrorKind::Damaged => return Err(error),
             Err(_) | Ok(None) => {}
-            Ok(Some(mut state)) => match replay(bucket, &mut state, listing.last()).await {
+            Ok(Some(mut state)) => match replay(bucket, &mut state, &listing).await {
                 Err(error) if error.kind != ErrorKind::Damaged => return Err(error),
                 _ => return Ok(Some(state)),
             },
@@ -175,7 +175,7 @@ pub async fn salvage(bucket: &dyn Bucket) -> Result<Option<State>> {
 /// each microsecond.
 pub async fn begin_epoch(bucket: &dyn Bucket, mut state: State, date: Duration) -> Result<()> {
     let listing = Listing::from(bucket, 0).await?;
-    let last = listing.snapshots.last().map_or(0, |(entry, _)| *entry).max(listing.last()).max(state.entry);
+    let last = listing.snapshots.last().map_or(0, |(entry, _)| *entry).max(listing.last(state.farm)).max(state.entry);
     state.began_s = date.as_secs();
     let written = put_snapshot(bucket, state.in_epoch((last + EPOCH_GAP).max(date.as_micros() as u64))).await?;
     written.map(drop).ok_or_else(|| ErrorKind::Unavailable.because("the epoch has been begun already; try again"))

@@ -1,10 +1,10 @@
-//! The log's objects: `entry-<number>` and `snapshot-<number>-<nonce>`.
+//! The log's objects: `entry-<number>-<farm>` and `snapshot-<number>-<nonce>`.
 //!
 //! Each is a line with its format and a digest of its name and contents, and then JSON.
 
 use crate::{Bucket, State};
 use bytes::Bytes;
-use lockstep_api::{ErrorKind, Result};
+use lockstep_api::{ErrorKind, FarmId, Result};
 use serde::{Serialize, de::DeserializeOwned};
 use std::collections::BTreeSet;
 
@@ -14,8 +14,9 @@ pub const FORMAT: u32 = 5;
 const MOST_INLINE_BYTES: usize = 1 << 20;
 const MOST_INLINE_RECORDS: usize = 1000;
 
-pub fn entry_name(number: u64) -> String {
-    format!("entry-{number:020}")
+/// A leader whose store is swapped for another farm's may leave an entry there, which must be no part of that log.
+pub fn entry_name(farm: FarmId, number: u64) -> String {
+    format!("entry-{number:020}-{farm}")
 }
 
 pub fn snapshot_name((number, nonce): (u64, u64)) -> String {
@@ -72,7 +73,8 @@ pub async fn put_snapshot(bucket: &dyn Bucket, state: State) -> Result<Option<us
 
 #[derive(Default)]
 pub struct Listing {
-    pub entries: BTreeSet<u64>,
+    /// The number and the farm of each.
+    pub entries: BTreeSet<(u64, u64)>,
     /// The number and the nonce of each one's last entry.
     pub snapshots: BTreeSet<(u64, u64)>,
 }
@@ -81,27 +83,29 @@ impl Listing {
     /// The entries from this one on, and every snapshot, since those sort after them.
     pub async fn from(bucket: &dyn Bucket, entry: u64) -> Result<Self> {
         let mut listing = Self::default();
-        for name in bucket.list(&entry.checked_sub(1).map(entry_name).unwrap_or_default()).await? {
-            let (Some(number), Some(Ok(nonce))) = (number_in(&name), name.rsplit('-').next().map(str::parse)) else {
-                continue;
-            };
-            if name == entry_name(number) {
-                listing.entries.insert(number);
-            } else if name == snapshot_name((number, nonce)) {
-                listing.snapshots.insert((number, nonce));
-            }
+        for name in bucket.list(&format!("entry-{entry:020}")).await? {
+            let (Some(number), Some((_, end))) = (number_in(&name), name.rsplit_once('-')) else { continue };
+            let farm = end.parse().ok().filter(|farm| name == entry_name(*farm, number));
+            listing.entries.extend(farm.map(|FarmId(farm)| (number, farm)));
+            listing
+                .snapshots
+                .extend(end.parse().ok().map(|nonce| (number, nonce)).filter(|it| name == snapshot_name(*it)));
         }
         Ok(listing)
     }
 
-    pub fn last(&self) -> u64 {
-        self.entries.last().copied().unwrap_or(0)
+    pub fn last(&self, farm: FarmId) -> u64 {
+        self.entries.iter().rfind(|(_, its)| *its == farm.0).map_or(0, |(number, _)| *number)
     }
 
     /// Whether a state that was reached before this listing is one that the log has been in.
     pub fn confirms(&self, state: &State) -> bool {
         self.snapshots.last().is_some_and(|(entry, nonce)| state.has(*entry, *nonce))
-            && (state.entry == state.epoch || self.entries.contains(&state.entry))
+            && (state.entry == state.epoch || self.has_last_of(state))
+    }
+
+    pub fn has_last_of(&self, state: &State) -> bool {
+        self.entries.contains(&(state.entry, state.farm.0))
     }
 }
 

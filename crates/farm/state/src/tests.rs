@@ -245,6 +245,21 @@ async fn a_leader_whose_store_is_emptied_or_set_back_confirms_nothing_and_stops_
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_leader_whose_store_is_swapped_does_the_other_farm_no_harm() {
+    let store = Store::with_farm(0).await;
+    let (leader, _) = store.lead(1, true).await;
+    sleep(LEASE).await;
+    let other = State::new(FarmId(8), 0, Records::default(), 0);
+    let name = format::snapshot_name((0, 0));
+    *store.objects.lock() = Objects::from([(name.clone(), seal(&name, &other))]);
+    assert!(put(&leader, "ours").await.is_err());
+    let (theirs, _) = store.lead(2, true).await;
+    sleep(2 * LEASE).await;
+    put(&theirs, "theirs").await.unwrap();
+    assert_eq!(store.keys().await.unwrap(), ["theirs"]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn another_history_that_has_got_just_as_far_is_told_apart() {
     let store = Store::with_farm(0).await;
     let copy = store.objects.lock().clone();
@@ -268,11 +283,11 @@ async fn a_lost_or_altered_object_is_named_and_a_new_epoch_goes_on_from_what_is_
             put(&leader, name).await.unwrap();
         }
         writing.abort();
-        let (name, seen) = (format::entry_name(3), leader.state().position());
+        let (name, seen) = (format::entry_name(FarmId(7), 3), leader.state().position());
         store.objects.lock().insert(name.clone(), Bytes::new());
         store.objects.lock().retain(|other, _| !is_lost || *other != name);
         let error = store.keys().await.unwrap_err();
-        assert!(error.message.ends_with(if is_lost { "lacks entry 3" } else { "3 has been altered" }), "{error}");
+        assert!(error.message.ends_with(if is_lost { "lacks entry 3" } else { "has been altered" }), "{error}");
 
         begin_epoch(&store, salvage(&store).await.unwrap().unwrap(), Duration::ZERO).await.unwrap();
         let (next, _) = store.lead(2, true).await;

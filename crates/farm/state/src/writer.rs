@@ -6,7 +6,7 @@ use crate::{
     lease::Renewal,
     state::Entry,
 };
-use lockstep_api::{Error, ErrorKind, Result};
+use lockstep_api::{Error, ErrorKind, FarmId, Result};
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use std::{
     convert::Infallible,
@@ -42,6 +42,7 @@ pub(crate) struct Log {
     bucket: Arc<dyn Bucket>,
     /// As of the last entry that was confirmed.
     state: RwLock<State>,
+    farm: FarmId,
     renews: bool,
     /// What reading the entries since the last snapshot would cost.
     backlog_bytes: AtomicUsize,
@@ -71,7 +72,7 @@ async fn persist<T, F: Future<Output = Result<T>>>(request: impl Fn() -> F) -> R
 impl Log {
     pub fn new(bucket: Arc<dyn Bucket>, state: State, renews: bool) -> Self {
         let (backlog_bytes, queue, queued) = Default::default();
-        Self { bucket, state: state.into(), renews, backlog_bytes, queue, queued }
+        Self { bucket, farm: state.farm, state: state.into(), renews, backlog_bytes, queue, queued }
     }
 
     pub fn into_state(self) -> State {
@@ -91,7 +92,7 @@ impl Log {
         // A listing can miss both of two snapshots, while one replaces the other.
         for _ in 0..2 {
             let listing = persist(|| Listing::from(&*self.bucket, entry)).await?;
-            if listing.confirms(&self.state.read()) && ends.contains(&listing.last().max(entry)) {
+            if listing.confirms(&self.state.read()) && ends.contains(&listing.last(self.farm).max(entry)) {
                 return Ok(());
             }
         }
@@ -103,7 +104,7 @@ impl Log {
             let state = self.state.read();
             (state.entry, state.epoch)
         };
-        let (bucket, name) = (&*self.bucket, entry_name(before + 1));
+        let (bucket, name) = (&*self.bucket, entry_name(self.farm, before + 1));
         let bytes = seal(&name, &entry);
         let write = async {
             // A try whose answer was lost may have landed.
@@ -115,7 +116,7 @@ impl Log {
             self.check(&[before + 1]).await?;
             // Meanwhile the store may have gone back, and another history have got just as far.
             if before > epoch && !last.is_some_and(Renewal::is_fresh) {
-                let found = persist(|| read::<Entry>(bucket, entry_name(before))).await?;
+                let found = persist(|| read::<Entry>(bucket, entry_name(self.farm, before))).await?;
                 found.filter(|found| found.nonce == entry.after).ok_or_else(deposed)?;
             }
             Ok(())
@@ -150,7 +151,7 @@ impl Log {
         }
         let mut names = self.bucket.list("").await?;
         // What has taken this store's place is left as it is.
-        if !names.contains(&entry_name(entry)) {
+        if !names.contains(&entry_name(self.farm, entry)) {
             return Err(deposed());
         }
         names.retain(|name| number_in(name).is_some_and(|number| number < entry));
@@ -244,10 +245,7 @@ impl Writer {
 
     async fn keep_committing(&self) -> Result<Infallible> {
         let (log, mut last) = (&*self.log, self.claimed);
-        let (farm, nonce) = {
-            let state = log.state.read();
-            (state.farm, state.nonce())
-        };
+        let (farm, nonce) = (log.farm, log.state.read().nonce());
         loop {
             // Nothing may change while an earlier leader could still answer without it.
             let may_commit = || Instant::now() >= self.answers_from;
