@@ -17,6 +17,7 @@ from stores import files_in, keys_in
 
 SETTLE_SECONDS = 90
 """An agent offers an upload to its peers for a minute, and holds it open meanwhile."""
+TRUNKS, TRUNK_KEYS, MOST_TRUNKS = "v1/snapshots/", "trunks-1/", 4096
 REPEAT_SECONDS = 600
 """How long the manual says that deletions are repeated."""
 NEWS_SECONDS = 2
@@ -47,9 +48,16 @@ def strays(farm: Farm, client: Client) -> list[str]:
 
 
 def stray_results(farm: Farm) -> list[str]:
-    """Only uploads and submitted episodes may stay in the object store."""
-    names = sorted(name for name in farm.store.sizes() if re.match("v1/(?!files/).*/", name))
-    return [f"{len(names)} results are left, such as {names[:5]}"] if names else []
+    """Only uploads, submitted episodes, and the stored trunks that the farm lists may stay in the object store."""
+    stored = farm.store.sizes().keys()
+    trunks = {
+        key.replace(TRUNK_KEYS, TRUNKS) + ".sealed"
+        for key in persist(lambda: keys_in(farm.store))
+        if key.startswith(TRUNK_KEYS)
+    }
+    names = sorted(name for name in stored - trunks if re.match("v1/(?!files/).*/", name))
+    found = [f"{len(names)} results are left, such as {names[:5]}"] if names else []
+    return found + ([f"{len(trunks)} trunks are stored"] if len(trunks) > MOST_TRUNKS else [])
 
 
 def is_pending_deletion(key: str) -> bool:
@@ -100,9 +108,10 @@ def measure(farm: Farm, client: Client) -> Resources:
             amounts["memory"][holder] = sum(int(status[key].split()[0]) * 1024 for key in ("RssAnon", "RssShmem"))
     # Uploads, and the episodes of each submission, are kept for at least a day.
     sizes = farm.store.sizes()
-    amounts["disk"]["objects"] = sum(size for name, size in sizes.items() if not name.startswith("v1/files"))
+    amounts["disk"]["objects"] = sum(size for name, size in sizes.items() if not name.startswith(("v1/files", TRUNKS)))
     amounts["log"] = {"objects": sum(name.startswith("state/") for name in sizes)}
-    amounts["keys"] = {key: 1 for key in persist(lambda: keys_in(farm.store)) if not is_pending_deletion(key)}
+    keys = persist(lambda: keys_in(farm.store))
+    amounts["keys"] = {key: 1 for key in keys if not key.startswith(TRUNK_KEYS) and not is_pending_deletion(key)}
     return Resources(kind="resources", amounts=amounts, strays=found)
 
 

@@ -14,7 +14,7 @@ Every rule about verdicts, clusters, removals and leaks still judges the whole r
 | a member is on an old or empty disk, and may answer for 5 s | An old copy, an empty store or another farm's answers every request until each controller has refused it by name. No read may say 404 or 410 meanwhile, and no write be confirmed. |
 | all of etcd is emptied under load, and nothing may be lost | The controllers are paused, the store is backed up, emptied and restored, and they wake. Nothing may be lost. |
 | all of etcd goes back to a backup under load, and nothing may be lost | The same for the old copy above, and for `restore --as-it-is`. A true restore of an older backup undoes work by design, so it comes last: what was read before the backup is back, the queue ends with one verdict each, and later work is unknown. |
-| no key is left in etcd | No key is left in the log, which must also be trimmed to 40 objects. **One exception is new:** a `deleted/` key may stay until its own date, at most ten minutes ahead. |
+| no key is left in etcd | No key is left in the log, which must also be trimmed to 40 objects. **Two exceptions are new,** for what the manual now says is kept. A `deleted/` key may stay until its own date, at most ten minutes ahead. Up to 4,096 stored trunks may stay, but no snapshot without its key. |
 | no attempt is lost to the object store | The same, except during a fault of the store and for 2 s after it. |
 | two controllers, whose notes no fault touched | Three, with notes on the disks that go back or are emptied. All wake at once after 5 s. The leader is killed, cut off and cut from the store, and another must lead within 30 s. |
 | one controller on the embedded store | One with only `--data`, under all the folder's faults. |
@@ -37,5 +37,6 @@ Batches without probes no longer keep warp logs, which no rule read, so that sma
 | A confirmed verdict's output got 404, and `collect` called it lost. | For up to 0.5 s a leader read from a store that had been swapped, before its next renewal noticed. |
 | A leader that was cut off, but still reached the folder, was not replaced in 30 s. | It went on renewing. |
 | Late writes of a deleted batch stayed. | The list of deletions to repeat was only in memory for 5 s, and the leader changed. |
-| Each restore left a key for good. | |
+| Each restore, and a leader that had been alone, left a key for good. | Nothing deleted them. |
+| An idle controller on a folder kept 109 threads. | Its polling woke each spare thread in turn, so none was idle for long enough to end. |
 | `retry` exited with 3 for a fixed bug, with no fault at all. | The stream of verdicts ended before the batch's end was committed, and reads no longer waited for that. |
