@@ -213,6 +213,7 @@ impl<'a> Election<'a> {
     async fn take_term(&self, appender: Appender, writer: Writer) -> Result<()> {
         let (controller, identity) = (self.controller, &self.lasting.identity);
         controller.role.send_replace(Role::Waiting);
+        scopeguard::defer!(identity.remember(&appender.state()));
         let watch = async {
             loop {
                 controller.config.objects.check_same_folder().await?;
@@ -233,7 +234,6 @@ impl<'a> Election<'a> {
         let Err(error) =
             tokio::select! { ended = writer.run() => ended, ended = watch => ended, ended = serve => ended };
         controller.role.send_replace(Role::Waiting);
-        identity.remember(&appender.state());
         let error = identity.check(&appender.state()).err().unwrap_or(error);
         tracing::warn!(%error, "no longer leading");
         match error.kind {

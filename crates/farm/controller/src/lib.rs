@@ -141,6 +141,7 @@ async fn take_terms(controller: &Arc<Controller>) -> Result<Infallible> {
             tokio::time::sleep(lockstep_state::RENEWAL).await;
         }
     };
+    scopeguard::defer!(lasting.identity.write_last_notes());
     tokio::select! {
         ended = Election::new(controller, lasting).take_terms() => ended,
         never = lasting.identity.keep_noting() => Ok(never),

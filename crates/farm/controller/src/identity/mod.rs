@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 const HALT: &str = "halt";
-const NOTE_GAP: Duration = Duration::from_secs(1);
+const NOTE_GAP: Duration = Duration::from_millis(500);
 pub const GONE_BACK: &str = "Put the right store back, or see `lockstep restore --help`";
 
 /// Why no controller may serve a state. It is kept there, since only one may have heard the reason.
@@ -196,13 +196,17 @@ impl Identity {
         self.witnesses.iter().for_each(|witness| *witness.seen.lock() = Some(state.position()));
     }
 
+    /// It blocks.
+    pub(crate) fn write_last_notes(&self) {
+        self.witnesses.iter().for_each(Witness::write);
+    }
+
     pub(crate) async fn write_notes(&self) {
         let witnesses = self.witnesses.clone();
         let _ = tokio::task::spawn_blocking(move || witnesses.iter().for_each(Witness::write)).await;
     }
 
     pub(crate) async fn keep_noting(&self) -> Infallible {
-        scopeguard::defer!(self.witnesses.iter().for_each(Witness::write));
         loop {
             self.write_notes().await;
             tokio::time::sleep(NOTE_GAP).await;
