@@ -51,6 +51,7 @@ pub struct Leader {
     pub streams: Mutex<HashMap<u64, oneshot::Sender<WebSocket>>>,
     pub swarms: Mutex<Swarms>,
     pub(super) catalog: Mutex<lockstep_api::catalog::Catalog>,
+    pub(super) has_catalog_changed: std::sync::atomic::AtomicBool,
     /// Ends the term's tasks, links and requests.
     pub deposed: CancellationToken,
 }
@@ -83,6 +84,7 @@ impl Leader {
             streams,
             swarms: Mutex::default(),
             catalog: Mutex::default(),
+            has_catalog_changed: false.into(),
             deposed,
         })
     }

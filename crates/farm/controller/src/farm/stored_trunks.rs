@@ -6,7 +6,7 @@ use lockstep_api::{
     ClusterId, Object, Result,
     catalog::{Caps, Catalog, Request, StoredTrunk},
 };
-use std::{collections::HashSet, convert::Infallible, time::Duration};
+use std::{collections::HashSet, convert::Infallible, sync::atomic::Ordering::Relaxed, time::Duration};
 
 /// Another format would have another name.
 pub const FOLDER: &str = "trunks-1/";
@@ -32,6 +32,7 @@ impl Leader {
                 return Ok(answer);
             }
             self.write_trunks(catalog, answer.iter().map(|trunk| trunk.label.id));
+            self.has_catalog_changed.fetch_or(!answer.is_empty(), Relaxed);
             answer
         };
         self.journal.durable().await.map(|()| answer)
@@ -63,7 +64,8 @@ impl Leader {
             tokio::time::sleep(TRIM_GAP).await;
             let now = tokio::time::Instant::now();
             let before = std::mem::replace(&mut listed, self.trim_trunks());
-            if before != listed || now >= due {
+            // A snapshot may have come and gone since the last look.
+            if self.has_catalog_changed.swap(false, Relaxed) || before != listed || now >= due {
                 due = if self.delete_unlisted_trunks().await.is_ok() { now + LISTING_GAP } else { now };
             }
         }
