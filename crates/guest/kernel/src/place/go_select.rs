@@ -6,7 +6,7 @@
 
 use super::{Program, Spin, spin::follow_loop};
 use crate::{
-    mm::AddressSpace,
+    mm::{AddressSpace, counted_calls::COUNT},
     prelude::*,
     sched::dice::{self, Draw},
 };
@@ -37,6 +37,7 @@ fn draws(from: u64, to: u64) -> u64 {
 pub fn find_select_spin(program: Program) -> Result<Option<Spin>, Trap> {
     let Some(word) = find_generator(program)? else { return Ok(None) };
     let (space, before) = (AddressSpace::current(), program.thread.context.borrow_mut().duplicate());
+    let calls = COUNT.get();
     if !space.begin_undo() {
         return Ok(None);
     }
@@ -44,6 +45,7 @@ pub fn find_select_spin(program: Program) -> Result<Option<Spin>, Trap> {
     let spin = Generator { program, word, held: dice::below(Draw::Generator, u64::MAX) }.prove(&space).ok().flatten();
     if space.end_undo(spin.is_none()) {
         *program.thread.context.borrow_mut() = before;
+        COUNT.set(calls);
     }
     Ok(spin)
 }

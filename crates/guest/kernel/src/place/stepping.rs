@@ -55,6 +55,8 @@ fn run_copy(program: Program, instruction: &Instruction, bytes: &[u8]) -> Option
             let stand_in = |target| (taken.set(target), step_page::ADDRESS + TAKEN_AT).1;
             (relocated(instruction, bytes, end, step_page::ADDRESS, stand_in)?, end)
         }
+        // It may count from `eip`.
+        _ if instruction.prefixes.address_size() => return None,
         _ if is_common(instruction.opcode()) => (relocated(instruction, bytes, end, step_page::ADDRESS, |it| it)?, end),
         _ => return None,
     };
