@@ -40,3 +40,10 @@ Batches without probes no longer keep warp logs, which no rule read, so that sma
 | Each restore, and a leader that had been alone, left a key for good. | Nothing deleted them. |
 | An idle controller on a folder kept 109 threads. | Its polling woke each spare thread in turn, so none was idle for long enough to end. |
 | `retry` exited with 3 for a fixed bug, with no fault at all. | The stream of verdicts ended before the batch's end was committed, and reads no longer waited for that. |
+
+## Its cost, and what else ran
+
+On three cores and a debug build, the short form takes 146 s for one controller, 196 s on S3, and about 280 s for S3 and a folder together. With eight cores for each, the three farms run side by side, where the two used to take turns.
+The old check was not timed beside it. No run has lasted long enough to see the `deleted/` keys go.
+
+A run on S3 with another seed, long faults and a batch of 2,100 passed. So did the separate load script, by other models, on SeaweedFS and on a folder, but for `retry`'s bug above, which `shrink` had too, and for an agent's new lock file, which it takes for a leak.

@@ -43,3 +43,13 @@ Hard links to one pack would solve both in a folder, but any backup would then c
 
 93% of a passing kubeadm result is its recording, and 8.7 of the 9.6 KB that `echo done` leaves. `--keep-passes output` drops that, and `report` drops all files.
 It is not the default, since the manual promises that any run replays. The agent decides, so the bytes never leave it. That is also why a spread cluster keeps all: one part cannot know that the others passed.
+
+## Figures
+
+Single runs with one real agent, on a model of S3 in memory. They are counts, so the crowded machine does not matter. Verdicts a second were not measured for this change by itself.
+
+| | 4f9a60a0 | after | from |
+|---|---|---|---|
+| 30 results of 2.6 MB, stored and collected: bytes between the leader and its agent and caller | 157 MB | 0.16 MB | signed URLs |
+| 150 uploads at once to a store that does not answer: the controller's peak | 1,641 MiB | 316 MiB | the budget |
+| `echo done` in a folder | 3 files, 28 KiB | 1 file, 16 KiB | one object |
