@@ -70,11 +70,6 @@ pub fn advise(address: usize, len: usize, advice: u32) -> Result<()> {
     on_range(__NR_madvise, address, len, [advice as usize, 0, 0, 0])
 }
 
-pub fn collapse(address: usize) {
-    // SAFETY: it changes no byte.
-    let _ = unsafe { host::call(__NR_madvise, [address, 2 << 20, 25]) };
-}
-
 /// Moves private pages, with their contents, over whatever is at `to`.
 pub fn relocate(from: usize, len: usize, to: usize, new_len: usize) -> Result<()> {
     check_range(to, new_len)?;

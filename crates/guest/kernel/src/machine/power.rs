@@ -43,7 +43,6 @@ pub(super) fn switch_on(boot: Boot) {
     entropy::seed(boot.entropy);
     sched::dice::reseed();
     clock::boot(boot.epoch_ns);
-    crate::probe::P[0].set((boot.epoch_ns / 1_000_000_000 / 86_400).wrapping_sub(20823));
     sched::start_charging(boot.free_computing, boot.is_spread);
     sched::set_cpu_count(boot.cpus.into());
     set_branch(&boot.branch);

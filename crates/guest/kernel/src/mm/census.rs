@@ -239,14 +239,6 @@ impl Census {
     }
 
     fn list(&self) {
-        let t = lockstep_platform::meter::host_now_ns();
-        self.list2();
-        crate::probe::add(40, 1);
-        crate::probe::add(41, (lockstep_platform::meter::host_now_ns() - t) / 1000);
-        crate::probe::add(42, self.private.borrow().len() as u64);
-        crate::probe::add(43, self.opened.borrow().iter().map(|r| r.len() as u64 >> 20).sum());
-    }
-    fn list2(&self) {
         let (old, mut new) = (self.private.take(), RangeMap::new());
         let own = Origin { era: self.era.get(), moved_by: 0 };
         let add = |new: &mut RangeMap<_, _>, run: Range<usize>, state| {

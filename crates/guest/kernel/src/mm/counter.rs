@@ -149,9 +149,7 @@ impl AddressSpace {
         state.waited.set(0);
         sched::off_the_clock(|| {
             let Some(pages) = self.pages_in_doubt() else { return state.note_failure() };
-            crate::probe::add(45, 1);
             for run in pages {
-                crate::probe::add(46, 1);
                 map::protect(run.start, run.len(), PROT_READ).expect("it is mapped");
                 self.lay_wires_again(&run);
             }

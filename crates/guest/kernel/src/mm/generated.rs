@@ -80,7 +80,6 @@ impl AddressSpace {
     pub(super) fn protect_on_host(&self, range: &Range<usize>, protection: u32) {
         let protect =
             |run: Range<usize>, protection| map::protect(run.start, run.len(), protection).expect("it is mapped");
-        crate::probe::add(47, 1);
         self.unfold_views(range);
         if protection & PROT_EXEC == 0 {
             return protect(range.clone(), protection);

@@ -122,7 +122,6 @@ pub struct AddressSpace {
     pub(super) traps: super::patch::TrapCounts,
     pub(super) counter: super::counter::Counter,
     pub(super) counted_calls: RefCell<CountedCalls>,
-    pub(super) ticks: Cell<u32>,
     pub choices: crate::place::Choices,
 }
 
@@ -221,7 +220,6 @@ impl AddressSpace {
             traps: Default::default(),
             counter: Default::default(),
             counted_calls: RefCell::default(),
-            ticks: Cell::new(0),
             choices: Default::default(),
         });
         let mut spaces = SPACES.borrow_mut();
@@ -396,12 +394,7 @@ impl AddressSpace {
         self.note_unfolded(&(region.start..region.end));
         let map = |pages| map::map(region.start, region.bytes(), region.protection, pages);
         match &region.backing {
-            Backing::Zero => {
-                map(Pages::Zero)?;
-                if crate::probe::on(4) && region.bytes() >= 2 << 20 && !region.wishes.grows_down {
-                    map::advise(region.start, region.bytes(), 14)?;
-                }
-            }
+            Backing::Zero => map(Pages::Zero)?,
             Backing::File(extent) => view::present(extent, region)?,
             Backing::Shared(memory) => {
                 map(Pages::Shared(memory.window.locate(region.offset, region.bytes())?))?;

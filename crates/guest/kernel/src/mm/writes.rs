@@ -223,7 +223,6 @@ impl AddressSpace {
 
     fn guard_run(&self, run: Range<usize>, protection: u32) {
         self.protect_on_host(&run, protection & !PROT_WRITE | PROT_READ);
-        crate::probe::add(48, 1);
         self.writes.guarded.borrow_mut().insert(run);
     }
 
@@ -354,7 +353,6 @@ impl AddressSpace {
         }
         let now_ns = meter::lap();
         writes.faults.update(|count| count + 1);
-        crate::probe::add(30, 1);
         let chunk = match &mut *writes.copies.borrow_mut() {
             Some(copies) if copies.len() < MOST_COPIES => {
                 copies.extend(Ptr::new(page).read_vec(PAGE / size_of::<u32>()).map(|words| (page, words)));

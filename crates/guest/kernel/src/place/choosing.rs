@@ -75,24 +75,12 @@ impl Choices {
 pub fn count_soon(program: Program, run: impl FnMut() -> Result<bool, Trap>) -> Result<Option<Counted>, Trap> {
     let space = AddressSpace::current();
     let (choices, has_counted) = (&space.choices, COUNT.get() > 0);
-    if crate::probe::on(1) {
-        return Ok(None);
-    }
     // Generated code would be stopped only where it calls other code.
     if !space.region_at(program.rip()).is_some_and(|region| region.is_plain_code()) {
         return Ok(None);
     }
     let (stack, waits_left) = (read_stack(program), choices.vain_waits_left.get());
     let found = if has_counted || waits_left > 0 { Counted::run_to_next(program, run) } else { Ok(None) };
-    crate::probe::add(
-        match &found {
-            Ok(Some(_)) => 22,
-            Err(_) => 23,
-            _ if has_counted || waits_left > 0 => 24,
-            _ => 25,
-        },
-        1,
-    );
     if let Ok(Some((_, call_end))) = found {
         choices.vain_waits_left.set((waits_left + 1).min(MOST_VAIN_WAITS));
         if counts_too_often() {
@@ -103,12 +91,7 @@ pub fn count_soon(program: Program, run: impl FnMut() -> Result<bool, Trap>) -> 
         choices.vain_waits_left.set(waits_left.saturating_sub(1));
         let sites = stack.into_iter().map(|word| word.wrapping_sub(CALL_BYTES));
         let calls = sites.filter(|&site| space.could_count(site) && begins_an_instruction(site));
-        sched::off_the_clock(|| {
-            choices
-                .wanted
-                .borrow_mut()
-                .extend(calls.take(if crate::probe::on(128) { 10 } else { NEW_SITES }).map(Recount::Start))
-        });
+        sched::off_the_clock(|| choices.wanted.borrow_mut().extend(calls.take(NEW_SITES).map(Recount::Start)));
     }
     Ok(found?.map(|(place, _)| place))
 }
@@ -137,7 +120,6 @@ pub fn take_recounts() -> Vec<Recount> {
 pub fn recount(changes: &[Recount]) {
     restart_count();
     for change in changes {
-        crate::probe::add(26 + matches!(change, Recount::Stop(_)) as usize, 1);
         sched::off_the_clock(|| match *change {
             Recount::Start(site) => AddressSpace::current().start_counting(site),
             Recount::Stop(site) => AddressSpace::current().stop_counting(site),
@@ -147,8 +129,7 @@ pub fn recount(changes: &[Recount]) {
 
 /// The word below its top may be left from the last call that has returned.
 fn read_stack(program: Program) -> Vec<usize> {
-    let top =
-        Ptr::<usize>::new((program.registers().rsp as usize).wrapping_sub(if crate::probe::on(128) { 512 } else { 8 }));
+    let top = Ptr::<usize>::new((program.registers().rsp as usize).wrapping_sub(size_of::<usize>()));
     (0..STACK_WORDS).map_while(|nth| top.at(nth).read().ok()).collect()
 }
 

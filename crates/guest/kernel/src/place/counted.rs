@@ -46,7 +46,6 @@ impl Counted {
         let (onward_calls, mut is_at_call) = ((COUNT.get() / ONWARD_CALLS.0).min(ONWARD_CALLS.1), true);
         let is_back = onward_calls > 0
             && program.run_to_breakpoint(found_at, || run_calls(onward_calls, run).map(|it| is_at_call = it))?;
-        crate::probe::add(32, is_back as u64);
         let has_stopped = (is_back || is_at_call) && program.step_and_stand(0)?;
         Ok(has_stopped.then(|| (Self { calls: COUNT.get(), arrival: Arrival::of(program) }, call_end)))
     }

@@ -75,15 +75,7 @@ fn name_after(
     };
     let Some((site, steps)) = site else { return give_up(written) };
     program.stand_at(site.address, program.registers().rflags);
-    if crate::probe::P[50].get() == 1 {
-        // A light name: the pages that registers point at, and the stack.
-        let registers = program.registers();
-        let stack = (0..10).map(|nth| registers.rsp + nth * PAGE as u64 - PAGE as u64);
-        let pages = general(&registers).into_iter().chain(stack).map(|it| it as usize & !(PAGE - 1));
-        written = pages.filter(|page| written.contains(page)).map(|page| page..page + PAGE).collect();
-    } else {
-        written.extend(space.written());
-    }
+    written.extend(space.written());
 
     let (registers, mut probes) = (program.snapshot(), changed_words(copies, &site));
     let lanes = (0..).zip(program.lanes()).zip(old_lanes).filter(|((_, new), old)| new != old);
@@ -91,8 +83,6 @@ fn name_after(
     let mut order: Vec<usize> = (0..16).collect();
     order.sort_by_key(|&nth| rank(old_registers[nth], registers.general[nth]));
     probes.extend(order.into_iter().map(|nth| Probe::Register(nth as u8)));
-    crate::probe::add(28, 1);
-    crate::probe::add(29, written.iter().map(|it| it.len() as u64 >> 10).sum());
     let memory = Memory::of(written.iter().cloned());
     let Some(onward) = go_onward(program, steps)? else { return give_up(written) };
     Ok(Some(Place { site, registers, probes, memory, onward }))

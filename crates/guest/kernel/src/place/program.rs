@@ -126,7 +126,6 @@ impl Program<'_> {
 
     /// A repeated instruction traps after each round.
     pub(super) fn trap_after_one(self) -> Result<(), Trap> {
-        crate::probe::add(31, 1);
         self.thread.context.borrow_mut().registers().rflags |= TRAP_FLAG;
         let trap = self.run_past_ticks();
         let mut context = self.thread.context.borrow_mut();

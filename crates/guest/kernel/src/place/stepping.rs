@@ -27,8 +27,7 @@ pub fn with_saving<T>(work: impl FnOnce() -> T) -> (T, u64) {
 /// Runs the instruction at which a thread stands, and which has these bytes.
 pub(super) fn run_one(program: Program, instruction: &Instruction, bytes: &[u8]) -> Result<(), Trap> {
     let (space, at) = (AddressSpace::current(), program.rip());
-    crate::probe::add(39, 1);
-    let can_run = !crate::probe::on(2) && at % PAGE + bytes.len() <= PAGE && space.can_fetch(at);
+    let can_run = at % PAGE + bytes.len() <= PAGE && space.can_fetch(at);
     let next = can_run.then(|| run_copy(program, instruction, bytes)).flatten();
     program.go_to(next.unwrap_or(at));
     if next.is_some() {

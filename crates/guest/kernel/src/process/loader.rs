@@ -108,8 +108,7 @@ pub(super) fn load(
     stack_limits: StackLimits,
 ) -> Result<(Program, UserContext)> {
     let elf = &executable.elf;
-    let bias =
-        executable.bias(MOVABLE_BASE.next_multiple_of(if crate::probe::on(16) { 2 << 20 } else { elf.alignment }));
+    let bias = executable.bias(MOVABLE_BASE.next_multiple_of(elf.alignment));
     let heap_start = elf.span.end.wrapping_add(bias) as usize;
     space.heap.replace(heap_start..heap_start);
     executable.map(space, bias)?;

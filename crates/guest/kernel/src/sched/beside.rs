@@ -94,7 +94,6 @@ pub(super) fn run(program: Program) -> Option<End> {
     }
     charge::sample();
     let laps = Laps { program, is_timed, split, used_ns: 0, spare_ns: 0, old_debt_ns: charge::debt_ns(), own_ns: 0 };
-    crate::probe::dump();
     Some(laps.run())
 }
 
@@ -147,15 +146,6 @@ impl Laps<'_> {
         let (outcome, thread) = (self.run_laps(), self.program.thread);
         spinning::note_stores(charge::debt_ns().saturating_sub(self.old_debt_ns));
         if let Some(split) = self.split {
-            let p = split.purse as usize;
-            crate::probe::add(2 + p, 1);
-            crate::probe::add(
-                8 + p,
-                matches!(outcome, Ok(Outcome::Stopped(Stop::Place(_) | Stop::Counted(_), None))) as u64,
-            );
-            crate::probe::add(14 + p, self.own_ns / 1000);
-            crate::probe::add(20, matches!(outcome, Ok(Outcome::Stopped(Stop::Steps(_), None))) as u64);
-            crate::probe::add(21, matches!(outcome, Ok(Outcome::Stopped(Stop::Counted(_), None))) as u64);
             splitting::pay(split, self.own_ns, matches!(outcome, Ok(Outcome::Stopped(_, Some(_)))));
         }
         match outcome {
@@ -220,13 +210,6 @@ impl Laps<'_> {
             Some(Purse::Task) => name_ns > place::DEAR_NS,
             _ => name_ns > DEAREST_NAME_NS && space.choices.may_count_for_race(),
         };
-        if crate::probe::on(64) && name_ns > if purse == Some(Purse::Task) { place::DEAR_NS } else { DEAREST_NAME_NS } {
-            self.own_ns += (name_ns / 2).min(6_000_000);
-            crate::probe::P[50].set(1);
-            let place = self.own(|| place::name_once(program));
-            crate::probe::P[50].set(0);
-            return Ok(place?.map(|place| Stop::Place(place.into())));
-        }
         if may_count && let Some(stop) = self.run_to_counted()? {
             let saved_ns = self.own(|| place::saving_ns(name_ns));
             // Other splits come close together, and only the first name would have been dear.
@@ -258,7 +241,6 @@ impl Laps<'_> {
         });
         if let waited_ns @ 1.. = self.used_ns - began_ns {
             let is_back = matches!(counted, Ok(Some(_))) && self.program.rip() == rip;
-            crate::probe::add(49 + if is_back { 0 } else { (waited_ns / 5000 + 1).min(7) as usize }, 1);
             AddressSpace::current().choices.note_distance(is_back || waited_ns < BRIEF_WAIT_NS);
         }
         Ok(counted?.map(|it| Stop::Counted(it.into())))

@@ -223,7 +223,6 @@ pub(super) fn run_long(program: Program) -> End {
     let (mut used_ns, mut spin_check_ns) = (0, if habits.has_spun.get() { 0 } else { FIRST_SPIN_CHECK_NS });
     loop {
         let lap_ns = charge::sample();
-        crate::mm::AddressSpace::current().note_tick();
         used_ns += lap_ns;
         if charge::is_free() && used_ns >= spin_check_ns {
             spin_check_ns = 4 * used_ns;
@@ -305,15 +304,6 @@ impl Recording<'_> {
             settled.err()
         });
         self.leg.percent = charge::present_throttle().percent;
-        crate::probe::add(
-            match self.leg.stop {
-                None => 33,
-                Some(Stop::Counted(_)) => 34,
-                Some(Stop::Store(_)) => 35,
-                _ => 36,
-            },
-            1,
-        );
         self.leg.recount();
         measured::end_leg(&self.leg);
         thread.task.habits.long_bursts.note_leg(self.leg.used_ns);

@@ -96,7 +96,5 @@ pub(super) fn afford_look(burst_ns: u64) -> Option<Look> {
 }
 
 pub(super) fn note_vain_look(look: Look, cost_ns: u64) {
-    crate::probe::add(37, 1);
-    crate::probe::add(38, cost_ns / 1000);
     LOOKING.borrow_mut().note_vain(used(), look, HostNs(cost_ns));
 }
