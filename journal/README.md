@@ -35,6 +35,7 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [One boot on eight cores](promises-in-bursts.md)
 - [Waiting in line, and a second look at a turn's cost](waiting-in-line.md)
 - [What Lockstep costs large programs](large-programs.md)
+- [Places as counts of calls, steps from a copy, and huge pages again](counted-places.md)
 
 ## Several hosts
 
