@@ -21,6 +21,8 @@ use tokio::{
     time::{Instant, sleep, timeout, timeout_at},
 };
 
+/// Between commits, while writes keep coming. A fast disk would otherwise get thousands of entries a second.
+const LEAST_GAP: Duration = Duration::from_millis(4);
 const SNAPSHOT_GAP: Duration = Duration::from_secs(8);
 /// A large state gets longer. The time that the last one took would not do, since a pause may have been part of it.
 const SNAPSHOT_BYTES_PER_S: usize = 10 << 20;
@@ -267,6 +269,9 @@ impl Writer {
                 last = if log.renews { last } else { began };
             }
             self.told.send_replace(Progress { writes: count, renewal: earlier_leases_are_over.then_some(last) });
+            if !log.queue.lock().0.is_empty() {
+                tokio::time::sleep_until(began.at + LEAST_GAP).await;
+            }
         }
     }
 }

@@ -52,25 +52,26 @@ impl Draft {
     }
 
     /// Gives `false` if it may not replace another, and its name is taken.
-    pub async fn finish(mut self, last: Bytes, replaces: bool) -> io::Result<bool> {
-        let finish = move || {
-            let file = self.write(&last)?;
-            if self.flush {
-                file.as_file().sync_all()?;
+    pub async fn finish(self, last: Bytes, replaces: bool) -> io::Result<bool> {
+        spawn_blocking(move || self.finish_blocking(&last, replaces)).await?
+    }
+
+    pub fn finish_blocking(mut self, last: &[u8], replaces: bool) -> io::Result<bool> {
+        let file = self.write(last)?;
+        if self.flush {
+            file.as_file().sync_all()?;
+        }
+        let draft = file.into_temp_path();
+        match if replaces { draft.persist(&self.path) } else { draft.persist_noclobber(&self.path) } {
+            Ok(()) if self.flush => fs::File::open(self.folder())?.sync_all().map(|()| true),
+            Ok(()) => Ok(true),
+            Err(failed) if !replaces && failed.error.kind() == io::ErrorKind::AlreadyExists => Ok(false),
+            Err(failed) => {
+                let needs = if replaces { "" } else { ", which needs hard links or RENAME_NOREPLACE" };
+                let why = format!("cannot make {}{needs}: {}", self.path.display(), failed.error);
+                Err(io::Error::new(failed.error.kind(), why))
             }
-            let draft = file.into_temp_path();
-            match if replaces { draft.persist(&self.path) } else { draft.persist_noclobber(&self.path) } {
-                Ok(()) if self.flush => fs::File::open(self.folder())?.sync_all().map(|()| true),
-                Ok(()) => Ok(true),
-                Err(failed) if !replaces && failed.error.kind() == io::ErrorKind::AlreadyExists => Ok(false),
-                Err(failed) => {
-                    let needs = if replaces { "" } else { ", which needs hard links or RENAME_NOREPLACE" };
-                    let why = format!("cannot make {}{needs}: {}", self.path.display(), failed.error);
-                    Err(io::Error::new(failed.error.kind(), why))
-                }
-            }
-        };
-        spawn_blocking(finish).await?
+        }
     }
 }
 

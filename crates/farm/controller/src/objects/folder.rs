@@ -3,6 +3,7 @@
 use super::{
     STATE,
     draft::{Draft, make_folders},
+    not_stored,
     room::Room,
 };
 use bytes::Bytes;
@@ -12,7 +13,10 @@ use std::{
     fs, io,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
-    sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    },
 };
 use tokio::sync::Notify;
 
@@ -54,6 +58,10 @@ pub struct Folder {
     pub spent: Notify,
 }
 
+fn identify(folder: io::Result<fs::Metadata>) -> StateFolder {
+    folder.ok().map(|found| (found.dev(), found.ino()))
+}
+
 impl Folder {
     pub fn make(path: &Path, flush: bool) -> io::Result<Self> {
         fs::create_dir_all(path)?;
@@ -90,23 +98,57 @@ impl Folder {
     }
 
     pub async fn state_folder(&self) -> StateFolder {
-        tokio::fs::metadata(self.path.join(STATE)).await.ok().map(|found| (found.dev(), found.ino()))
+        identify(tokio::fs::metadata(self.path.join(STATE)).await)
     }
 
-    pub async fn check_same(&self) -> Result<()> {
+    pub async fn check_same(self: &Arc<Self>) -> Result<()> {
+        self.on_thread(Self::check_same_blocking).await
+    }
+
+    async fn on_thread(self: &Arc<Self>, work: impl FnOnce(&Self) -> Result<()> + Send + 'static) -> Result<()> {
+        let folder = self.clone();
+        tokio::task::spawn_blocking(move || work(&folder)).await?
+    }
+
+    fn check_same_blocking(&self) -> Result<()> {
         let Expected::Same(expected) = *self.expected.lock() else { return Ok(()) };
         let why =
             || format!("the objects' folder {} has been moved, replaced or hidden by a mount", self.path.display());
-        if self.state_folder().await == expected { Ok(()) } else { Err(ErrorKind::Unavailable.because(why())) }
+        if identify(self.path.join(STATE).metadata()) == expected {
+            Ok(())
+        } else {
+            Err(ErrorKind::Unavailable.because(why()))
+        }
     }
 
     /// Fails if this only stands in for the farm's, which would hide whatever is written once it is mounted or moved back.
-    pub async fn check_mounted(&self) -> Result<()> {
+    pub async fn check_mounted(self: &Arc<Self>) -> Result<()> {
+        if let Expected::Anything = *self.expected.lock() {
+            return Ok(());
+        }
+        self.on_thread(Self::check_mounted_blocking).await
+    }
+
+    /// Writes an object between two such checks. Going to another thread and back costs more than all three.
+    pub async fn put_if_mounted(self: &Arc<Self>, name: String, bytes: Vec<u8>) -> Result<()> {
+        if self.lacks_reserve.load(Relaxed) {
+            self.check_mounted().await?;
+            self.fill_reserve().await.map_err(not_stored)?;
+        }
+        let put = move |folder: &Self| {
+            folder.check_mounted_blocking()?;
+            let written = folder.draft(&name).finish_blocking(&bytes, true);
+            folder.check_mounted_blocking().and(written.map(drop).map_err(not_stored))
+        };
+        self.on_thread(put).await
+    }
+
+    fn check_mounted_blocking(&self) -> Result<()> {
         let (expected, objects) = (*self.expected.lock(), self.path.join(OBJECTS));
         match expected {
             Expected::Anything => Ok(()),
             Expected::Nothing => Err(ErrorKind::Unavailable.because("the controller has not found its farm's store")),
-            Expected::Same(_) if tokio::fs::try_exists(&objects).await.unwrap_or(true) => self.check_same().await,
+            Expected::Same(_) if objects.try_exists().unwrap_or(true) => self.check_same_blocking(),
             Expected::Same(_) => Err(ErrorKind::Unavailable.because(format!(
                 "{} is not mounted, or has been moved. If it is gone for good, make that folder",
                 objects.display()

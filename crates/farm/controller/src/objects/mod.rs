@@ -30,6 +30,7 @@ mod seal;
 mod state;
 mod streaming;
 mod transfers;
+mod unwritten;
 
 pub(crate) use ending::Files;
 pub use files::FILES;
@@ -84,6 +85,8 @@ pub struct Objects {
     flaw: Arc<OnceCell<Option<Error>>>,
     /// Whether an object that keeps giving 500 is waited for.
     is_patient: bool,
+    is_temporary: bool,
+    unwritten: Arc<unwritten::Unwritten>,
     writes: TaskTracker,
     stopping: CancellationToken,
 }
@@ -115,7 +118,7 @@ impl Objects {
     pub fn beside_agents(folder: &std::path::Path, sharing: DiskSharing) -> Result<Self> {
         let objects = Self::in_folder(folder, sharing == DiskSharing::Lasting)?;
         objects.folder.iter().for_each(|folder| folder.room.share(sharing));
-        Ok(objects)
+        Ok(Self { is_temporary: sharing == DiskSharing::Temporary, ..objects })
     }
 
     /// `bucket` or `bucket/prefix`, with the endpoint and credentials from the usual `AWS_*` variables.
@@ -139,6 +142,8 @@ impl Objects {
             named_endings,
             flaw,
             is_patient: false,
+            is_temporary: false,
+            unwritten: Arc::default(),
             writes,
             stopping,
         }
@@ -208,8 +213,10 @@ impl Objects {
     }
 
     async fn write_bytes(&self, path: &Path, bytes: Vec<u8>) -> Result<()> {
-        self.check_writable().await?;
-        self.put(path, bytes.into()).await
+        match &self.folder {
+            Some(folder) => folder.put_if_mounted(path.to_string(), bytes).await,
+            None => self.put(path, bytes.into()).await,
+        }
     }
 
     async fn put(&self, path: &Path, bytes: Bytes) -> Result<()> {
@@ -226,6 +233,9 @@ impl Objects {
     }
 
     async fn list(&self, folder: &Path) -> Result<Vec<ObjectMeta>> {
+        if let Some(object) = self.unwritten.list(folder) {
+            return Ok(vec![object]);
+        }
         self.patient().reading(folder, is_refusal, || self.store.list(Some(folder)).try_collect()).await
     }
 
@@ -246,6 +256,9 @@ impl Objects {
     }
 
     async fn delete_folder(&self, path: &Path) -> Result<()> {
+        if self.unwritten.delete(path) {
+            return Ok(());
+        }
         if let Some(folder) = &self.folder {
             self.check_mounted().await?;
             return unless_gone(tokio::fs::remove_dir_all(folder.path.join(path.as_ref())).await);

@@ -177,7 +177,11 @@ impl Objects {
         let _turn = self.ending_turns.acquire().await;
         let ending = ending::encode(&Stamped { status, batch_stamp }, record, files)?;
         self.carried.inc_by(ending.len() as u64);
-        self.write_sealed_bytes(&sealed(status.id, ENDING, term), ending).await
+        let path = sealed(status.id, ENDING, term);
+        if self.is_temporary && files.inline.is_some() && self.unwritten.keep(&path, &ending) {
+            return Ok(());
+        }
+        self.write_sealed_bytes(&path, ending).await
     }
 
     /// The last ending that a leader stored whole.

@@ -29,6 +29,9 @@ impl Objects {
 
     /// An object's contents. The stream ends in an error if they are not as they were written.
     pub(super) async fn read_checked(&self, path: Path) -> Result<ByteStream> {
+        if let Some(bytes) = self.unwritten.read(&path) {
+            return Ok(Box::pin(futures_util::stream::iter([Ok(bytes)])));
+        }
         let body = self.body(&path, self.get(&path).await?);
         if path.extension() != Some(EXTENSION) {
             return Ok(body);
