@@ -1,0 +1,41 @@
+#!/usr/bin/env python3
+"""Times one command that runs many tiny episode files on a temporary farm, and one that runs a single file.
+
+The files are named on the command line, as earlier releases need. Their names are short, so that 100,000 fit.
+"""
+
+import json
+import shutil
+import statistics
+import time
+
+from harness import Scratch, flags, member, scratch_for
+
+STARTS = 40
+
+
+def seconds_for(scratch: Scratch, files: int) -> float:
+    began = time.monotonic()
+    reports = scratch.lockstep("run", "--json", *range(files)).splitlines()
+    seconds = time.monotonic() - began
+    assert [json.loads(report)["outcome"] for report in reports] == ["pass"] * files
+    assert all((scratch.folder / f"out/e{nth}/m.stdout").read_text() == f"{nth}\n" for nth in range(files))
+    shutil.rmtree(scratch.folder / "out")
+    return seconds
+
+
+def main() -> None:
+    parser = flags(__doc__)
+    parser.add_argument("--files", type=int, default=100_000)
+    options = parser.parse_args()
+    with scratch_for(options.lockstep) as scratch:
+        for nth in range(options.files):
+            text = f'name = "e{nth}"\n' + member("m", ["echo", str(nth)], verdict=True)
+            (scratch.folder / str(nth)).write_text(text)
+        start = statistics.median(seconds_for(scratch, 1) for _ in range(STARTS))
+        rate = options.files / seconds_for(scratch, options.files)
+        print(f"one file: {1e3 * start:.1f} ms; {options.files} files: {rate:.0f} a second")
+
+
+if __name__ == "__main__":
+    main()
