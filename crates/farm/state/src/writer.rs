@@ -21,8 +21,9 @@ use tokio::{
     time::{Instant, sleep, timeout, timeout_at},
 };
 
-/// Between commits, while writes keep coming. A fast disk would otherwise get thousands of entries a second.
-const LEAST_GAP: Duration = Duration::from_millis(4);
+/// The next commit begins no sooner than the first for each write of the last, up to the second. A busy farm on a fast
+/// disk would otherwise make a thousand entries a second, and list them all for each.
+const GAPS: [Duration; 2] = [Duration::from_micros(400), Duration::from_millis(10)];
 const SNAPSHOT_GAP: Duration = Duration::from_secs(8);
 /// A large state gets longer. The time that the last one took would not do, since a pause may have been part of it.
 const SNAPSHOT_BYTES_PER_S: usize = 10 << 20;
@@ -258,6 +259,7 @@ impl Writer {
             let (earlier_leases_are_over, began) = (may_commit(), Renewal::now());
             let take = |(queue, count): &mut (Vec<Write>, usize)| (std::mem::take(queue), *count);
             let (writes, count) = if earlier_leases_are_over { take(&mut log.queue.lock()) } else { (Vec::new(), 0) };
+            let next = began.at + GAPS[1].min(GAPS[0] * writes.len() as u32);
             if !writes.is_empty() || log.renews && last.at.elapsed() >= RENEWAL {
                 let entry = Entry { farm, nonce, after: nonce, leader: None, earlier_leases_are_over, writes };
                 log.append(entry, Some(last)).await?;
@@ -269,8 +271,8 @@ impl Writer {
                 last = if log.renews { last } else { began };
             }
             self.told.send_replace(Progress { writes: count, renewal: earlier_leases_are_over.then_some(last) });
-            if !log.queue.lock().0.is_empty() {
-                tokio::time::sleep_until(began.at + LEAST_GAP).await;
+            if Instant::now() < next {
+                tokio::time::sleep_until(next).await;
             }
         }
     }
