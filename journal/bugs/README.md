@@ -334,6 +334,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [memory-budget-passes-as-peak-reads-zero](memory-budget-passes-as-peak-reads-zero.md) | A memory budget passed, since a child's peak read zero | mended |
 | [memory-caps-spread-a-small-cluster](memory-caps-spread-a-small-cluster.md) | Memory caps alone spread a small cluster | mended |
 | [mended-link-spoils-replay](mended-link-spoils-replay.md) | A link that was faulted, mended and faulted again spoiled replays | mended |
+| [missing-program-is-tried-for-every-file](missing-program-is-tried-for-every-file.md) | A missing program was tried on every host, for every file | mended |
 | [missing-upload-at-takeover-fails-batch](missing-upload-at-takeover-fails-batch.md) | One upload that was restored late failed every episode of its batch | mended |
 | [mount-on-the-assertions-path-fails](mount-on-the-assertions-path-fails.md) | A mount on `/run/lockstep/assertions` failed | mended |
 | [moved-results-lose-their-only-upload](moved-results-lose-their-only-upload.md) | Results that were moved lost their only upload | mended |
@@ -639,6 +640,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [variable-1-10-becomes-1-1](variable-1-10-becomes-1-1.md) | `version = 1.10` ran version 1.1 | mended |
 | [verdict-ignores-exit-just-before-limit-or-kill](verdict-ignores-exit-just-before-limit-or-kill.md) | An exit just before `limit` or a fault got the wrong outcome | mended |
 | [verdict-near-limit-depends-on-placement](verdict-near-limit-depends-on-placement.md) | A verdict just before `limit` depended on the placement | mended |
+| [verdicts-end-before-their-batch-does](verdicts-end-before-their-batch-does.md) | A stream of verdicts ended while its batch still read as running | mended |
 | [vfork-child-enlarges-its-parents-stack](vfork-child-enlarges-its-parents-stack.md) | A `vfork` child's raised stack limit stayed with its parent | mended |
 | [voidstar-placeholder-installed-later-swallows-assertions](voidstar-placeholder-installed-later-swallows-assertions.md) | A placeholder library that came after the boot swallowed assertions | mended |
 | [vsyscall-fails-the-cluster](vsyscall-fails-the-cluster.md) | A call into the vsyscall page failed the cluster | mended |
