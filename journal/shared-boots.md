@@ -25,6 +25,8 @@ same random bytes as the copy that had no fault. The first test found that. Now 
 
 **That the change could name the new seed.** A retry varies the boot's seed, and would have been put back on the old chance at the first change. So it holds the XOR of the two seeds.
 
+**That a trunk's reported seed is its boot's.** Another host began its replay with that one, differed, and was given up. No verdict was wrong, but the branches stayed on one host.
+
 **That faults are all in the file.** Two equal drivers may each ask for one before the first that is written down. Such a trunk is refused unless the file has a `fork_at`.
 
 ## What it gains, and costs

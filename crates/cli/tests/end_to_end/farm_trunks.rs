@@ -120,3 +120,21 @@ fn a_trunks_branches_go_on_elsewhere_when_its_host_and_then_the_leader_die() {
     let reports = nodes.collect("e", 0);
     assert_eq!((hosts(&reports).len(), boots(&nodes, 40).len()), (2, 1));
 }
+
+#[test]
+fn another_host_follows_a_trunk_that_began_as_another_episode() {
+    let nodes = Nodes::new(1);
+    let (_controller, _first) = (nodes.controller(0, &["--data", "controller"]), machine(&nodes, 0));
+    // Its draw comes after it has taken its own seed. With a `fork_at`, a stored trunk would serve instead.
+    let late = |episode: String| episode.replace("sum(range(2_000_000))", "time.sleep(7)");
+    let earlier = format!("name = 'a'\n{MEMBERS}[[fault]]\nat = '5s'\nfreeze = 'victim'").replace("SPIN", "20000000");
+    nodes.write("a.toml", late(earlier));
+    nodes.submit("b", &late(sweep("", 20_000_000, "count = 16\ngap = ['10s', '10s']")), &["a.toml"]);
+    nodes.await_verdicts("b", 2);
+    let _second = machine(&nodes, 1);
+    eventually("a branch runs beside its trunk there", || {
+        (nodes.host("h1")?["clusters"].as_u64() >= Some(2)).then_some(())
+    });
+    nodes.collect("b", 0);
+    assert_eq!(boots(&nodes, 16).len(), 1);
+}

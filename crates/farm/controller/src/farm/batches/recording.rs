@@ -15,16 +15,17 @@ pub fn take_recording(leader: &Arc<Leader>, batch: &str, open: &mut Open, head: 
     leader.spawn(async move {
         let take = async || -> Result<_> {
             let record = Inspector::of(&task).record(head).await?;
-            let boot = record.seed.map(|seed| (seed, record.epoch_ns));
             Ok(match record.not_replayable {
                 Some(reason) => {
                     tracing::info!(batch, reason, "a trunk cannot be replayed, so its branches stay on its hosts");
                     Recording::Impossible
                 }
                 None => {
-                    let (upload, forks) = task.upload_recording(head).await?;
+                    let (upload, ran) = task.upload_recording(head).await?;
                     let booted_as = record.boot.and_then(|name| name.parse().ok());
-                    Recording::Stored { upload, until_ns, boot, forks, booted_as }
+                    // The record has its own seed, which may not be the one that it booted with.
+                    let boot = ran.seed.map(|seed| (seed, record.epoch_ns));
+                    Recording::Stored { upload, until_ns, boot, forks: ran.as_branch, booted_as }
                 }
             })
         };

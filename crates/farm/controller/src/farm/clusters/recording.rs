@@ -7,7 +7,7 @@ use crate::farm::{
 };
 use futures_util::{StreamExt, stream};
 use lockstep_api::{ClusterId, ErrorKind, Result, link::Target, results, upload};
-use lockstep_episode::{Episode, Follow, ForkPoint, Source};
+use lockstep_episode::{Episode, Follow, Source};
 use lockstep_record::recording::FOLDER;
 use std::sync::Arc;
 
@@ -20,10 +20,10 @@ pub enum Keeper {
 }
 
 impl Leader {
-    /// Stores the recording of a cluster that is paused or has a verdict, and gives it with the forks on its way.
-    pub(in crate::farm) async fn upload_recording(self: &Arc<Self>, id: ClusterId) -> Result<(Source, Vec<ForkPoint>)> {
-        let Episode { follow, as_branch, .. } = self.keep_recording(id, Keeper::Farm).await?;
-        Ok((follow.ok_or_else(unexpected)?.recording, as_branch))
+    /// Stores the recording of a cluster that is paused or has a verdict, and gives it with the episode as it ran.
+    pub(in crate::farm) async fn upload_recording(self: &Arc<Self>, id: ClusterId) -> Result<(Source, Episode)> {
+        let mut ran = self.keep_recording(id, Keeper::Farm).await?;
+        Ok((ran.follow.take().ok_or_else(unexpected)?.recording, ran))
     }
 
     /// Stores the recording of a cluster that is paused or has a verdict, and gives the episode that replays it.
