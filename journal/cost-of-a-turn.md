@@ -59,16 +59,20 @@ A new dependency of a small crate changed every symbol of the kernel, and no fun
 
 ## Where that leaves it
 
-These are release builds against 4f9a60a0, so they include the counted places that came at the same time. The last two systems were not tuned on.
+These are release builds against 4f9a60a0, so they include the counted places that came at the same time. Each cell has the number of races, and their median and range. The last four systems were not tuned on.
 
-| | races | gain |
+| | fd7ca5d4 | efeb48b4, with the profile made again |
 |---|---|---|
-| etcd | 2 | 1.15 (1.12 to 1.19) |
-| Sentinel | 8 | 1.08 (1.05 to 1.13) |
-| busy database | 1 | 1.43 |
-| pgbench | 3 | 1.20 (1.11 to 1.20) |
-| an episode of the kubeadm suite, importing its images on both sides | 2 | 1.12 (1.11 to 1.12) |
-| ZooKeeper | 1 | 1.00 |
-| RabbitMQ | 1 | 0.95 |
+| etcd | 2: 1.15 (1.12 to 1.19) | 4: 1.19 (1.13 to 1.28) |
+| Sentinel | 8: 1.08 (1.05 to 1.13) | 8: 1.13 (1.06 to 1.18) |
+| busy database | 1: 1.43 | 3: 1.39 (1.38 to 1.42) |
+| pgbench | 3: 1.20 (1.11 to 1.20) | 3: 1.15 (1.12 to 1.20) |
+| an episode of the kubeadm suite, importing its images on both sides | 2: 1.12 (1.11 to 1.12) | 1: 1.12 |
+| Nomad | | 3: 1.12 (1.07 to 1.16) |
+| ZooKeeper | 1: 1.00 | 3: 1.02 (0.99 to 1.03) |
+| Galera | | 3: 0.93 (0.92 to 0.94) |
+| RabbitMQ | 1: 0.95 | 3: 0.93 (0.93 to 0.95) |
+
+**Two examples are still slower than at 4f9a60a0.** Neither was profiled, so that they stay unseen. RabbitMQ had 0.93 at 83765b94 too, and Erlang generates its code.
 
 What is left is flat: no function of the guest kernel has 2%. About a tenth of Sentinel is starting and ending a farm. A program that generates its code still makes a host call at each step.
