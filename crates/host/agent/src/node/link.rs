@@ -42,6 +42,7 @@ impl Node {
             never = self.keep_disk_free() => Ok(never),
             never = self.seen.keep_noting() => Ok(never),
             never = self.keep_rota() => Ok(never),
+            never = self.keep_handing_in_groups() => Ok(never),
         }
     }
 
@@ -158,6 +159,8 @@ impl Node {
                 return Err(ErrorKind::Conflict.because(why));
             }
             ToAgent::Stored(position) => self.seen.set(position),
+            ToAgent::Lease(runs) => runs.into_iter().for_each(|(id, spec)| self.lease(id, spec)),
+            ToAgent::Recall => drop(line.outbox.send(self.recall())),
             ToAgent::Abort(id) => self.abort(id),
             ToAgent::Remove(id) => drop(tokio::spawn(self.remove(id))),
             ToAgent::Call { call, cluster, request } => self.answer(line, call, cluster, self.call(cluster, request)),
