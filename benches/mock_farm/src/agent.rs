@@ -47,9 +47,6 @@ pub struct Mock {
     early_reports: u32,
     parts: HashMap<ClusterId, PartState>,
     runs: JoinSet<ClusterId>,
-    /// Leased, and not begun. Each says whether it is a probe.
-    waiting: std::collections::VecDeque<(ClusterId, bool)>,
-    group: Vec<(ClusterId, PartState)>,
 }
 
 impl Mock {
@@ -66,16 +63,7 @@ impl Mock {
             memory_bytes: MEMORY_BYTES,
             descriptors: 500_000,
         };
-        Self {
-            fleet,
-            client,
-            agent,
-            early_reports: 0,
-            parts: HashMap::new(),
-            runs: JoinSet::new(),
-            waiting: Default::default(),
-            group: Vec::new(),
-        }
+        Self { fleet, client, agent, early_reports: 0, parts: HashMap::new(), runs: JoinSet::new() }
     }
 
     pub async fn run(mut self) {
@@ -94,7 +82,6 @@ impl Mock {
         let parts = Vec::from_iter(self.parts.clone());
         let mut news = vec![ToController::Hello { agent: self.agent.clone(), load: self.load(), parts }];
         let (mut beats, [mut silence, mut unreported]) = (interval(EARLY_REPORTS.0), [Duration::ZERO; 2]);
-        let mut grouping = tokio::time::Instant::now();
         beats.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             if self.agent.machine < self.fleet.silent.load(Relaxed) {
@@ -118,23 +105,8 @@ impl Mock {
                     }
                     (silence <= SILENCE).then(|| Vec::from_iter(is_due.then(|| ToController::Load(self.load()))))?
                 }
-                Some(Ok(cluster)) = self.runs.join_next() => {
-                    let ended = self.end(cluster).map(|_| (cluster, passed()));
-                    self.group.extend(ended);
-                    Vec::new()
-                }
+                Some(Ok(cluster)) = self.runs.join_next() => Vec::from_iter(self.end(cluster)),
             };
-            while self.runs.len() < self.fleet.cores
-                && let Some((cluster, is_probe)) = self.waiting.pop_front()
-            {
-                self.start(cluster, is_probe);
-                self.early_reports = 0;
-            }
-            if self.group.is_empty() {
-                grouping = tokio::time::Instant::now();
-            } else if self.group.len() >= link::BLOCK || grouping.elapsed() >= link::GROUP_GAP {
-                news.push(ToController::Verdicts(std::mem::take(&mut self.group)));
-            }
         }
     }
 
@@ -162,17 +134,6 @@ impl Mock {
                     news.push(ToController::Changed { cluster, state: PartState::Running });
                 }
                 news.push(ToController::Answer { call, cluster, answer: Ok(Answer::Done) });
-            }
-            ToAgent::Lease(runs) => {
-                for (cluster, spec) in runs {
-                    self.parts.insert(cluster, PartState::Preparing);
-                    self.waiting.push_back((cluster, spec.episode.name == PROBE));
-                }
-            }
-            ToAgent::Recall => {
-                let ids = Vec::from_iter(self.waiting.drain(..).map(|(id, _)| id));
-                ids.iter().for_each(|id| drop(self.parts.remove(id)));
-                news.push(ToController::Returned(ids));
             }
             ToAgent::Abort(cluster) => news.extend(self.end(cluster)),
             ToAgent::Remove(cluster) => drop(self.parts.remove(&cluster)),

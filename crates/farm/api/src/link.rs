@@ -21,10 +21,6 @@ pub const VERSION: u32 = 8;
 pub const MAX_INLINE_BYTES: usize = 256 << 10;
 /// An output up to this size travels with its record, and is stored in one object with it.
 pub const MAX_INLINE_OUTPUT_BYTES: usize = 64 << 10;
-/// The most episodes in a lease, and in a group of verdicts.
-pub const BLOCK: usize = 8;
-/// How long a verdict waits for others.
-pub const GROUP_GAP: Duration = Duration::from_millis(200);
 /// A host with less free disk would only fail what it was given.
 pub const LEAST_DISK_BYTES: u64 = 32 << 20;
 /// An agent reports its load at least this often, and the controller answers each report.
@@ -41,10 +37,6 @@ pub enum ToController {
         parts: Vec<(ClusterId, PartState)>,
     },
     Load(Load),
-    /// Leased episodes that have ended.
-    Verdicts(Vec<(ClusterId, PartState)>),
-    /// Answers [`ToAgent::Recall`].
-    Returned(Vec<ClusterId>),
     Changed {
         cluster: ClusterId,
         state: PartState,
@@ -86,10 +78,6 @@ pub enum ToAgent {
         /// It is a [`Request::Prepare`], so the part counts as held from now on.
         prepares: bool,
     },
-    /// Episodes of one part, which the agent starts when it has room. It tells of their ends alone.
-    Lease(Vec<(ClusterId, LaunchSpec)>),
-    /// Asks for the leased episodes that have not begun.
-    Recall,
     /// Ends a part as failed. It still hands in its output.
     Abort(ClusterId),
     /// Ends a part if need be, and forgets it.

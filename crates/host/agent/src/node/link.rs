@@ -42,7 +42,6 @@ impl Node {
             never = self.keep_disk_free() => Ok(never),
             never = self.seen.keep_noting() => Ok(never),
             never = self.keep_rota() => Ok(never),
-            never = self.keep_handing_in_groups() => Ok(never),
         }
     }
 
@@ -159,8 +158,6 @@ impl Node {
                 return Err(ErrorKind::Conflict.because(why));
             }
             ToAgent::Stored(position) => self.seen.set(position),
-            ToAgent::Lease(runs) => runs.into_iter().for_each(|(id, spec)| self.lease(id, spec)),
-            ToAgent::Recall => drop(line.outbox.send(self.recall())),
             ToAgent::Abort(id) => self.abort(id),
             ToAgent::Remove(id) => drop(tokio::spawn(self.remove(id))),
             ToAgent::Call { call, cluster, request } => self.answer(line, call, cluster, self.call(cluster, request)),

@@ -9,7 +9,6 @@ mod calls;
 mod data;
 mod disk;
 mod isolation;
-mod leases;
 mod leaving;
 mod linger;
 mod link;
@@ -103,7 +102,6 @@ pub struct Node {
     started: Notify,
     /// Told when a link is lost.
     unlinked: Notify,
-    places: Arc<Semaphore>,
     uploads: Semaphore,
     saves: Semaphore,
     inline_budget: Arc<Semaphore>,
@@ -113,9 +111,6 @@ pub struct Node {
 #[derive(Default)]
 struct State {
     parts: HashMap<ClusterId, Held>,
-    /// Each with its core, once it has begun.
-    leased: HashMap<ClusterId, Option<tokio::sync::OwnedSemaphorePermit>>,
-    group: Vec<(ClusterId, lockstep_api::link::PartState)>,
     /// The one that was used longest ago comes first.
     trunks: Vec<trunks::Trunk>,
     /// It cannot grow for long: a link that the controller does not read is dropped.
@@ -193,7 +188,6 @@ impl Node {
             host,
             store,
             trunk_saves: Default::default(),
-            places: Arc::new(Semaphore::new(agent.cores)),
             trunk_bytes: trunk_bytes.unwrap_or(agent.memory_bytes / 2),
             agent,
             disk: Disk::new(data.work.clone(), uploads, is_temporary),

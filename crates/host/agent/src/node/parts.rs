@@ -129,19 +129,11 @@ fn localize(fetched: &HashMap<String, Arc<Entry>>, source: &mut Source) -> Optio
 }
 
 impl State {
-    pub(super) fn report(&mut self, cluster: ClusterId, state: PartState) {
+    fn report(&mut self, cluster: ClusterId, state: PartState) {
         if let Some(held) = self.parts.get_mut(&cluster) {
             held.state = state.clone();
         }
-        if self.leased.contains_key(&cluster) {
-            if let PartState::Ended(..) = state {
-                self.leased.remove(&cluster);
-                self.group.push((cluster, state));
-                if self.group.len() >= lockstep_api::link::BLOCK || self.leased.is_empty() {
-                    self.hand_in_group();
-                }
-            }
-        } else if let Some(outbox) = &self.outbox {
+        if let Some(outbox) = &self.outbox {
             let _ = outbox.send(ToController::Changed { cluster, state });
         }
     }
@@ -350,9 +342,7 @@ impl Node {
         (held.meter, held.part, held._following) =
             (Meter::start(part.gauges()), Some(part), Some(removed.drop_guard()));
         state.report(id, now);
-        if !state.leased.contains_key(&id) {
-            self.started.notify_one();
-        }
+        self.started.notify_one();
     }
 
     /// Reports a part's states. It counts as ended only once its output is in the object store, or comes with the record.
@@ -471,7 +461,6 @@ impl Node {
 
     /// Forgets a part at once. The future ends its guests and deletes its folder once nobody is reading it.
     pub(super) fn remove(&self, id: ClusterId) -> impl Future<Output = ()> + use<> {
-        self.state.lock().leased.remove(&id);
         let (held, folder) = (self.state.lock().parts.remove(&id), self.folder(id));
         let launched = held.and_then(|held| Some((held.part?, held.lineage, held.readers)));
         async move {

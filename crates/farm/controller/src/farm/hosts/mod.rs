@@ -146,19 +146,6 @@ impl<'a> Hosts<'a> {
         match message {
             ToController::Hello { .. } => link.closed.cancel(),
             ToController::Load(load) => self.take_load(farm, name, load),
-            ToController::Verdicts(all) => {
-                all.into_iter().for_each(|(id, state)| self.leader.part_changed(farm, name, id, state))
-            }
-            ToController::Returned(ids) => {
-                for id in ids {
-                    if let Some(super::state::Origin::Batch { batch, slot }) =
-                        farm.clusters.get(&id).map(|it| it.origin.clone())
-                    {
-                        farm.queue_mut(&batch).into_iter().for_each(|queue| queue.put_back(slot));
-                        self.leader.retire(farm, id, Vec::new());
-                    }
-                }
-            }
             ToController::Changed { cluster, state } => self.leader.part_changed(farm, name, cluster, state),
             ToController::Answer { call, cluster: id, answer } => {
                 if let (Some(cluster), Ok(answer)) = (farm.clusters.get_mut(&id), &answer) {

@@ -13,7 +13,6 @@ use crate::{
     },
     source::{Job, Slot},
 };
-use lockstep_api::link::{BLOCK, LaunchSpec, PartState, ToAgent};
 use lockstep_api::{ClusterId, link::Prefix};
 use lockstep_episode::{Follow, PrefixKey};
 use lockstep_placing::{Demand, Passed, Refusal, Served, Size, Urgency};
@@ -187,9 +186,6 @@ impl<'a> Round<'a> {
 
     /// Boots a plain episode or a trunk, or else gives a trunk that has more branches than room another replica.
     fn boot_next(&mut self, batch: &str) -> Result<(), Passed> {
-        if let Some(leased) = self.lease(batch) {
-            return leased;
-        }
         loop {
             let (last, count) = self.awaiting.get(batch).copied().unzip();
             let queue = self.queue(batch);
@@ -214,60 +210,6 @@ impl<'a> Round<'a> {
             }
             self.awaiting.insert(batch.to_owned(), (root, count.unwrap_or(0) + 1));
         }
-    }
-
-    /// The next job, if it is a first attempt at a plain episode.
-    fn next_to_lease(&mut self, batch: &str) -> Option<Slot> {
-        let queue = Some(self.queue(batch)).filter(|queue| queue.source.resumes() && queue.jobs == usize::MAX)?;
-        let waiting = queue.waiting().next().map(|open| open.job.root);
-        let root = waiting.or_else(|| queue.open_next())?;
-        let Job { episode, branches, points, .. } = &queue.open(root)?.job;
-        (branches.is_empty() && points.is_empty() && episode.spread.is_none() && !queue.losses.contains_key(&root))
-            .then_some(root)
-    }
-
-    /// Gives a host a block of episodes. For a small batch, the host first gives back what waits there.
-    fn lease(&mut self, batch: &str) -> Option<Result<(), Passed>> {
-        let first = self.next_to_lease(batch)?;
-        let open = queue_of(self.farm, batch).open(first)?;
-        let (demand, size) = self.farm.needs_of(open);
-        let (demand, block) = (Demand { cores: 1.0, ..demand }, Demand { cores: BLOCK as f64, ..demand });
-        let hosts = match self.plan.place_or_keep(&open.job.episode, block, size, None) {
-            Ok(hosts) => hosts,
-            Err(refusal) => return (refusal == Refusal::Full).then_some(Err(Passed::KeepsRoom)),
-        };
-        if self.farm.batches[batch].record.slots < BLOCK as u64 {
-            self.farm.tell(&hosts[0], ToAgent::Recall);
-        }
-        let (agents, mut runs) = (vec![self.farm.hosts[&hosts[0]].record.agent.clone()], Vec::new());
-        while runs.len() < BLOCK
-            && let Some(root) = self.next_to_lease(batch)
-        {
-            let (id, queue) = (ClusterId::random(), self.queue(batch));
-            queue.claim(root);
-            let (Open { job, kind, .. }, keeping) = (queue.open(root)?, queue.source.keeping());
-            let episode =
-                lockstep_episode::Episode { seed: Some(job.seed), date_ns: Some(job.date_ns), ..job.episode.outline() };
-            runs.push((
-                id,
-                LaunchSpec {
-                    episode,
-                    agents: agents.clone(),
-                    part: 0,
-                    epoch_ns: job.date_ns,
-                    until_ns: None,
-                    keeping,
-                    steered: false,
-                    prefix: None,
-                    own_seed: None,
-                },
-            ));
-            let mut cluster = Cluster::new(origin(batch, root), job.episode.clone(), *kind, hosts.clone(), demand);
-            cluster.parts[0].standing = crate::farm::state::Standing::Held(PartState::Running);
-            self.leader.add_cluster(self.farm, id, cluster);
-        }
-        self.farm.tell(&hosts[0], ToAgent::Lease(runs));
-        Some(Ok(()))
     }
 
     /// Gives `None` for a job that is to wait for another's boot.

@@ -76,7 +76,7 @@ impl Host {
         let (most_parts, open, expected) = (self.crowding.most_parts(), self.is_open(), self.is_expected());
         Offer {
             machine,
-            cores: cores + 2 * lockstep_api::link::BLOCK,
+            cores,
             memory_bytes,
             available_bytes,
             descriptors,

@@ -267,7 +267,7 @@ impl Queue {
     }
 
     /// Has a slot run again. A trunk needs nothing, since it boots again for the branches that still wait.
-    pub fn put_back(&mut self, slot: Slot) {
+    fn put_back(&mut self, slot: Slot) {
         if let Some(open) = self.open.get_mut(&slot.root()).filter(|open| !open.is_trunk(slot)) {
             open.pending.insert(place_of(&open.job, slot.branch));
             self.waiting.insert((open.job.rank, slot.root()));
