@@ -71,7 +71,8 @@ So a lone controller writes nothing while idle: it lists, and whoever replaces i
 A slow write ends no term, but 4 s without a listing does, or a leader that is cut off from the store would keep its agents from its successor. A plain time limit on writes was rejected by reasoning: uploads that slow a link would end the term, and begin again.
 
 **The simulation** runs three controllers in virtual time, with kills, pauses at any await, claims on living leaders, slow and failed requests, lost answers, requests repeated up to 30 s late, and listings that miss what changes under them.
-Seed 359 found that the rest between snapshots, ten times what the last one took, let the log grow for minutes after a pause. It now goes by size.
+Seed 359 found that the rest between snapshots, ten times what the last one took, let the log grow for minutes after a pause. It now goes by size, and 1,500 seeds pass.
+Six guards were then taken out, one at a time. The simulation caught the three on leases, and fixed cases the two halves of the listing's rule. Nothing caught a restart that skips an unfinished wait, which now has a case too.
 
 ## Witnesses
 
@@ -103,6 +104,21 @@ Another model rewrote `checks/` for this design, and it found these.
 - Its rule on leaks then found three keys or objects that were left behind, among them [a late write](bugs/late-write-outlives-its-deleted-batch.md).
 - A leader whose bucket was swapped left its last entry in the other farm's log, where that looked like a hole. An entry's name now has its farm. A snapshot that is being written just then can still land there, and must be deleted by hand.
 - A leader that reached only the store was never replaced if connections to it hung. The probe took a second, by when the number to claim was taken. The project's own test had them refused at once.
+
+## Figures
+
+One run each, of the tests' optimized build on three cores of a crowded machine. S3 is SeaweedFS on those cores, which does not flush.
+
+| | folder | S3 |
+|---|---|---|
+| a commit of one writer, p50 | 2.2 ms | 4.6 ms |
+| 500 writers with no leader above the log, at two commits a verdict, for 20 s with snapshots | 19,000 verdicts a second | 17,000 |
+| their commits, p50 and p99 | 11 and 38 ms | 13 and 36 ms |
+| opening its 200,000 keys just after, which a follower is spared | 0.3 s | 3.6 s |
+| a killed leader, by `takeover.py` with 990,000 verdicts, four times | 3.97 to 4.23 s | |
+
+A temporary farm ran one tiny episode in 88 ms, against 96 ms for a build from just before, as medians of 30 turns. That is within the noise.
+A live farm of 4f9a60a0 was upgraded by hand too. The new controller followed its leader, and imported when that was paused. The old one exited on waking, and could not lead on an empty or a restored etcd.
 
 ## Tests that went, and what is as strict
 

@@ -326,6 +326,15 @@ async fn a_dead_leader_costs_one_lease_or_nothing_to_the_next_holder_of_its_lock
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_restart_does_not_spare_the_wait_for_a_leader_that_was_cut_short() {
+    let store = Store::with_farm(0).await;
+    let (first, _paused) = store.claim(1, true).await;
+    drop(store.claim(2, true).await);
+    put(&store.lead(2, true).await.0, "a").await.unwrap();
+    assert!(timeout(Duration::ZERO, first.still_leads()).await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
 async fn writes_share_an_entry_in_order_and_a_lone_idle_leader_writes_nothing() {
     let store = Store::with_farm(0).await;
     let (leader, _) = store.lead(1, false).await;
