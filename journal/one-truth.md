@@ -86,7 +86,7 @@ So no farm is begun beneath a mount that `fstab` or a mount unit names and that 
 
 ## Backups
 
-`backup` reads the state, copies the objects, and reads the state again. What was removed meanwhile is taken out of the first. Holding off the sweeper, as planned, would have needed a lease and a leader's help.
+`backup` reads the state, copies the objects, and reads the state again. What was removed meanwhile is marked so in the first. Erasing it left its copied objects with no key, as the outside check found. Holding off the sweeper, as planned, would have needed a lease and a leader's help.
 `restore` writes an empty, halted epoch, waits a lease, copies, and writes the real one, so a restore that is killed leaves nothing that could be served. The list of objects is one object, held in memory: about 150 bytes each.
 
 ## The import

@@ -226,14 +226,17 @@ impl<'a> Sweeper<'a> {
     }
 }
 
-/// Takes out of some records the batches and clusters that later ones no longer have, and the stored trunks.
+/// Removes from some records the batches and clusters that later ones no longer have, and the stored trunks.
 pub fn drop_deleted(records: &mut Records, later: &Records) -> Result<()> {
-    for (id, record) in records.all::<BatchRecord>(BATCH_FOLDER)? {
+    for (id, mut record) in records.all::<BatchRecord>(BATCH_FOLDER)? {
         let same = later.get::<BatchRecord>(&batch_key(&id))?.filter(|it| it.submitted_at_ns == record.submitted_at_ns);
         if same.is_none_or(|later| later.removed) {
             let while_running =
                 [loss_folder, recording_folder, proven_folder].map(|folder| Write::delete_under(&folder(&id)));
-            records.apply(Batch::erase(&id).into_iter().chain(while_running));
+            // The sweeper still has to delete what is left of its objects.
+            (record.removed, record.ended_at_s) = (true, record.ended_at_s.or(Some(ago(Duration::ZERO))));
+            record.state = lockstep_api::BatchState::Cancelled;
+            records.apply([Write::put(batch_key(&id), &record)].into_iter().chain(while_running));
         }
     }
     records.apply([Write::delete_under(super::stored_trunks::FOLDER)]);

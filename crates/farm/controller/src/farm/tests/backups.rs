@@ -458,3 +458,20 @@ async fn output_that_a_backup_lacks_is_handed_in_again_or_its_episode_runs_again
         stores.lead(hear).await;
     }
 }
+
+#[tokio::test]
+async fn what_was_removed_during_a_backup_is_not_restored_and_leaves_no_results() {
+    let stores = Stores::new();
+    stores.lead(async |leader| end(leader, add_trunk(leader).await).await).await;
+    stores.lead(async |leader| end(leader, add_callers(leader).await).await).await;
+    let mut backup = stores.backup().await;
+    crate::farm::drop_deleted(&mut backup, &Records::default()).unwrap();
+    stores.restore(&backup).await;
+    let sweep = async |leader: &Arc<Leader>| {
+        assert_eq!(Batches::of(leader).describe(BATCH).unwrap_err().kind, ErrorKind::NotFound);
+        Sweeper::of(leader).sweep_once().await.unwrap();
+        until(leader, |farm| farm.discarded.is_empty()).await;
+    };
+    stores.lead(sweep).await;
+    assert_eq!(stores.results(), [].into());
+}
