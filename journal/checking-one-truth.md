@@ -36,7 +36,7 @@ Batches without probes no longer keep warp logs, which no rule read, so that sma
 |---|---|
 | A confirmed verdict's output got 404, and `collect` called it lost. | For up to 0.5 s a leader read from a store that had been swapped, before its next renewal noticed. |
 | A leader that was cut off, but still reached the folder, was not replaced in 30 s. | It went on renewing. |
-| Late writes of a deleted batch stayed. | The list of deletions to repeat was only in memory for 5 s, and the leader changed. |
+| A deleted batch's objects stayed after a restore, in two of five runs on S3. | First guess: late writes, whose list was only in memory. It came again once that was mended. By reading, a backup drops the keys of a batch that is removed but not yet swept, and copies its objects. |
 | Each restore, and a leader that had been alone, left a key for good. | Nothing deleted them. |
 | An idle controller on a folder kept 109 threads. | Its polling woke each spare thread in turn, so none was idle for long enough to end. |
 | `retry` exited with 3 for a fixed bug, with no fault at all. | The stream of verdicts ended before the batch's end was committed, and reads no longer waited for that. |
