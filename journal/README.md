@@ -115,6 +115,7 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [The object store as the only truth](one-truth.md)
 - [Checking a farm whose only state is its object store](checking-one-truth.md)
 - [A plan that is kept up to date step by step](placing-step-by-step.md)
+- [A leader's cost for each verdict, and leases of blocks](a-leaders-cost-for-each-verdict.md)
 - [A farm of small hosts](small-hosts.md)
 - [Where fifty kubeadm files spend their time](last-wave.md): *partly replaced by [longest-first.md](longest-first.md)*
 - [Keeping the cores busy to a suite's end](longest-first.md)

@@ -77,8 +77,4 @@ Shares among teams would be one more `Turns` above this one. A lease of a block 
   - the tree skips little if neighbouring hosts are full of different things;
   - `Warmth::coming` walks all boots, `use_replica` and `share` a batch's waiting trunks, and a cancelled batch its clusters at each verdict. The mocks have no trunks, so none of these was measured.
 - Batches and clusters still name each other and their hosts by strings. Only the room goes by numbers.
-- A starved leader still loses some attempts, since agents hang up on it. It could answer heartbeats without the lock, and go on with a part that was being prepared.
-- A full farm costs the leader a core even at 200 verdicts a second. What has most of that now was not profiled.
-- A verdict's own cost is now the limit: in one profile, switches between threads came first. So 5,000 a second is not reached, and reads wait for the journal when it is saturated.
-- Agents that lease blocks of episodes have not been built. They would save the two calls of each launch, and the report of every part each second.
-- Only room, demands and turns have left `controller/src/farm`. The rest is still one cycle, and a cluster's life is still flags.
+- Heartbeats, a verdict's cost, reads and leases of blocks have [an entry of their own](a-leaders-cost-for-each-verdict.md). Since ceb57ec7 the files of `controller/src/farm` are layers, with the state at the bottom.
