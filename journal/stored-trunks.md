@@ -31,6 +31,24 @@ We first dropped a trunk from the catalog with its snapshot. But then a filling 
 - **A measuring run's trunk can be followed.** [We had thought](trunks-along-recordings.md) that a kernel could not turn from measuring to following. But a fork settles its bursts, and the log then simply goes on. So a sweep's followers and a search's later jobs start from the snapshot of the boot itself.
 - **Plain `replay` still starts from the boot,** since it is the proof that a result stands alone.
 
+## What it gave
+
+`kubernetes/pods.toml` at 68fced2e, one run each, on eight cores of a machine whose load was 65 to 100.
+
+| | first | second |
+|---|---|---|
+| `run` of both branches on a temporary farm; the snapshot took 90 MiB | 124 s | 68 s |
+| `replay --until 400s`, and then `395s` | 69 s | 6.2 s, of which 3.4 were the fetch and the restore |
+
+A third, to 380 s, took 5.4 s. The three left eight snapshots of 102 MiB. What they cost the first replay was not measured, and neither was a search on several agents.
+By its code, a search on many cores begins with a boot on each, so snapshots should gain it little in its first minutes. To gain there, its jobs must share fewer boots.
+
+## What failed
+
+- The catalog's keys had a new folder, which the old log on etcd asserted against. The outside check's controllers panicked, and no test that I had run uses etcd. [The new store](one-truth.md) takes any key.
+- A discarded snapshot stayed in the store for ten minutes, since only a trim led to a listing. And a damaged one was never discarded, since the store ends such a download as if the link had broken.
+- A kept trunk that was found stale came back from its snapshot, if the file had been put back meanwhile. That answer was right, but the rule was not the same in both places. Now both go.
+
 ## What is left
 
 - A copied shelf has a count of its own. Nothing could tell it from the first.

@@ -9,7 +9,7 @@ would show as a replay that differs.
 Two other designs were only argued.
 
 - **Keep the run that first booted.** It may be paused in the middle of a long burst, whose end its copies then measure differently. A run that follows a recording has no such burst. So each boot
-  is paid twice on its first host, and once on each other.
+  is paid twice on its first host, and once on each other. [That guess was wrong](stored-trunks.md).
 - **Keep each state's cluster.** A state is known to be one only after it has ended.
 
 ## What it gained
