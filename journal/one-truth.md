@@ -118,6 +118,7 @@ One run each, of the tests' optimized build on three cores of a crowded machine.
 | a killed leader, by `takeover.py` with 990,000 verdicts, four times | 3.97 to 4.23 s | |
 
 A temporary farm ran one tiny episode in 88 ms, against 96 ms for a build from just before, as medians of 30 turns. That is within the noise.
+On a SeaweedFS that had just started, a first term took 7 to 22 s to begin. The probe of racing writes is the likely cause, so a follower now probes at once, and not as it takes over.
 A live farm of 4f9a60a0 was upgraded by hand too. The new controller followed its leader, and imported when that was paused. The old one exited on waking, and could not lead on an empty or a restored etcd.
 
 ## Tests that went, and what is as strict

@@ -54,6 +54,8 @@ pub struct Election<'a> {
     clash: Option<Instant>,
     /// The nonce of a term to cut short.
     replacing: Option<u64>,
+    /// Some servers take many seconds over the probe, for which no takeover should wait.
+    probing: Option<AbortOnDropHandle<()>>,
 }
 
 impl<'a> Election<'a> {
@@ -69,6 +71,7 @@ impl<'a> Election<'a> {
             lock: Lock::new(),
             clash: None,
             replacing: None,
+            probing: None,
         }
     }
 
@@ -132,6 +135,10 @@ impl<'a> Election<'a> {
         self.import.check_nothing_is_left(state).await?;
         identity.remember(state);
         objects.expect_folder(folder);
+        self.probing.get_or_insert_with(|| {
+            let objects = objects.clone();
+            AbortOnDropHandle::new(tokio::spawn(async move { drop(objects.probe().await) }))
+        });
 
         let (opening, hears_no_host) = (identity.opening(state), farm::hears_no_host(state));
         let nonce = state.nonce();
