@@ -7,7 +7,7 @@ use super::{
 };
 use crate::exit::{Failure, Result};
 use itertools::Itertools;
-use lockstep_api::{Record, Report};
+use lockstep_api::{Record, Report, lock_or_give_up};
 use rustix::{
     fs::{Access, AtFlags, CWD, RenameFlags, StatxFlags, accessat, renameat_with, statx},
     io::Errno,
@@ -17,13 +17,10 @@ use std::{
     io::{self, ErrorKind},
     os::unix::{ffi::OsStrExt, fs::MetadataExt},
     path::{Path, PathBuf},
-    time::{Duration, Instant},
 };
 use tempfile::TempDir;
 
 const PREFIX: &str = ".lockstep-draft-";
-/// A command that keeps a folder for longer may be suspended.
-const TURN_WAIT: Duration = Duration::from_secs(5);
 
 /// A hidden folder that goes with this value. Its lock tells other commands that it is in use.
 pub struct Draft {
@@ -57,13 +54,10 @@ pub fn sweep(out: &Path) -> io::Result<()> {
 
 /// Keeps other commands from changing or moving a folder. It gives nothing if one goes on doing so, or has moved it.
 pub fn take_turn(folder: &Path) -> io::Result<Option<File>> {
-    let (lock, deadline) = (File::open(folder)?, Instant::now() + TURN_WAIT);
+    let lock = File::open(folder)?;
     // Any other error says that the file system has no locks.
-    while matches!(lock.try_lock(), Err(TryLockError::WouldBlock)) {
-        if Instant::now() > deadline {
-            return Ok(None);
-        }
-        std::thread::sleep(Duration::from_millis(5));
+    if let Err(TryLockError::WouldBlock) = lock_or_give_up(&lock) {
+        return Ok(None);
     }
     let identity = |found: fs::Metadata| (found.dev(), found.ino());
     Ok((folder.metadata().ok().map(identity) == Some(identity(lock.metadata()?))).then_some(lock))

@@ -7,6 +7,7 @@ mod cluster;
 mod error;
 mod host;
 pub mod link;
+mod lock;
 mod log;
 pub mod moving;
 pub mod object;
@@ -35,6 +36,7 @@ pub use cluster::{
 };
 pub use error::{Error, ErrorKind, Result};
 pub use host::{DrainRequest, Host, HostState};
+pub use lock::lock_or_give_up;
 pub use lockstep_record::{Cause, Declined, Outcome, RealTime, Record};
 pub use log::{LogLine, LogQuery};
 pub use object::Object;

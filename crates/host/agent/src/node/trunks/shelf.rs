@@ -5,6 +5,7 @@
 use lockstep_api::{
     ClusterId, Space,
     catalog::{Caps, Catalog, Request, StoredTrunk},
+    lock_or_give_up,
 };
 use rustix::fs::{Mode, OFlags};
 use std::{
@@ -34,7 +35,7 @@ impl TrunkShelf {
     pub fn answer(&self, request: Request) -> io::Result<Vec<StoredTrunk>> {
         DirBuilder::new().recursive(true).mode(0o700).create(&self.0)?;
         let (turn, path) = (File::open(&self.0)?, self.0.join(CATALOG));
-        turn.lock()?;
+        lock_or_give_up(&turn)?;
         let found = fs::read(&path).ok().and_then(|bytes| serde_json::from_slice(&bytes).ok());
         let mut catalog: Catalog = found.unwrap_or_default();
         let now_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
