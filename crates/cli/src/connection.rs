@@ -40,7 +40,11 @@ pub fn shelf() -> Shelf {
     dirs::cache_dir().map(|folder| Shelf::at(folder.join("lockstep/uploads-v2"))).unwrap_or_default()
 }
 
+/// Gives a temporary farm another folder for its trunks.
+pub const TRUNK_SHELF_VARIABLE: &str = "LOCKSTEP_TRUNK_SHELF";
+
 /// Where this user's temporary farms store their trunks.
 pub fn trunk_shelf() -> Option<std::path::PathBuf> {
-    dirs::cache_dir().map(|folder| folder.join("lockstep/trunks-v1"))
+    let usual = || dirs::cache_dir().map(|folder| folder.join("lockstep/trunks-v1"));
+    std::env::var_os(TRUNK_SHELF_VARIABLE).map(Into::into).or_else(usual)
 }

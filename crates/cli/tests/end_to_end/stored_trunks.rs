@@ -2,7 +2,7 @@
 
 use crate::kept_trunks::{boot_of, draws, episode, plain, write};
 use crate::support::nodes::{Nodes, kill, spawn};
-use crate::support::{Farm, Running, Scratch, eventually};
+use crate::support::{BINARY, Farm, Running, Scratch, eventually};
 use std::{collections::BTreeSet, fs::File, path::PathBuf};
 
 const SHELF: &str = ".cache/lockstep/trunks-v1";
@@ -64,6 +64,28 @@ fn whatever_is_done_to_the_shelf_costs_only_a_boot() {
         scratch.shell(&format!("file={file:?}; {damage}"));
         assert!(boots.insert(boot_of(&scratch, "e", &plain("e"), &[])), "{damage}");
     }
+}
+
+#[test]
+fn a_command_that_is_stopped_with_the_shelfs_lock_costs_another_only_a_boot() {
+    let scratch = Scratch::new();
+    let boot = boot_of(&scratch, "e", &plain("e"), &[]);
+    let turn = File::open(scratch.path(SHELF)).unwrap();
+    turn.lock().unwrap();
+    assert_ne!(boot_of(&scratch, "e", &plain("e"), &[]), boot);
+    turn.unlock().unwrap();
+    assert_eq!(boot_of(&scratch, "e", &plain("e"), &[]), boot);
+}
+
+#[test]
+fn every_round_of_bench_boots() {
+    let scratch = Scratch::new();
+    boot_of(&scratch, "e", &plain("e"), &[]);
+    scratch.write("script", format!("#!/bin/sh\n{BINARY:?} \"$@\" | tee -a reports\n")).shell("install script other");
+    scratch.lockstep(&["bench", "e.toml", "--rounds", "2", "--against", "./other"]).ok();
+    let reports = Vec::from_iter(scratch.read("reports").lines().map(|line| serde_json::from_str(line).unwrap()));
+    let boots = reports.into_iter().chain([scratch.report("e.b")]).map(|report| report["boot"].to_string());
+    assert_eq!(BTreeSet::from_iter(boots).len(), 3);
 }
 
 #[test]
