@@ -3,6 +3,7 @@
 use super::inputs::Input;
 use crate::exit::{Exit, Failure, Result};
 use itertools::Itertools;
+use lockstep_api::saved::is_saved_cluster;
 use lockstep_episode::{Computing, Episode, Loader, Programs, Warp, limits, units};
 use std::{collections::HashMap, path::Path};
 
@@ -90,7 +91,10 @@ impl Overrides {
     pub fn loader(&self, programs: Programs) -> impl FnMut(&Input) -> Result<Episode> {
         let mut loader = Loader::new(programs, &self.set);
         move |Input { path, prefix }| {
-            let episode = loader.load(path)?;
+            let episode = loader.load(path).map_err(|error| match is_saved_cluster(path) {
+                true => Failure::bad_path(path)("it is a saved cluster\n help: give it to `lockstep start`"),
+                false => error.into(),
+            })?;
             let name = format!("{prefix}{}", episode.name);
             self.apply(episode.named(&name)).map_err(Failure::bad_path(path))
         }

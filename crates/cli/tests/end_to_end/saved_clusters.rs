@@ -43,6 +43,10 @@ fn start_says_why_a_file_cannot_run_and_its_output_and_episode_can_still_be_read
     let id = farm.start(&format!("{FREE}\n{teller}"), &["--until", "1s"]);
     farm.lockstep(&["save", &id, "saved"]).ok();
     assert!(farm.lockstep(&["start", "saved", "--seed", "2"]).exits(2).stderr.contains("no flag"));
+    for command in ["run", "check", "search"] {
+        let refusal = farm.lockstep(&[command, "saved"]).exits(2).stderr;
+        assert!(refusal.contains("it is a saved cluster"), "{refusal}");
+    }
 
     let whole = fs::read(farm.path("saved")).unwrap();
     let find = |what: &[u8]| whole.windows(what.len()).position(|bytes| bytes == what).unwrap();
