@@ -49,6 +49,26 @@ By its code, a search on many cores begins with a boot on each, so snapshots sho
 - A discarded snapshot stayed in the store for ten minutes, since only a trim led to a listing. And a damaged one was never discarded, since the store ends such a download as if the link had broken.
 - A kept trunk that was found stale came back from its snapshot, if the file had been put back meanwhile. That answer was right, but the rule was not the same in both places. Now both go.
 
+## Checked by a model that did not write it
+
+| tried | result |
+|---|---|
+| 16 drawn batches of up to 14 files with free computing, each run with `--fresh`, shared, and from the shelf, and then replayed | the same verdicts, seeds, faults, digests, output, traces and captures. Only the count of warps differed, by a few |
+| 20 of those files under `start --until` with a caller's fault: fresh, stored, and moved before or after the fault | all the same |
+| 18 kinds of change to `files` and to the host's files between two temporary farms | the output of a fresh boot each time |
+| 120 runs and starts on three agents, 70 temporary farms on one shelf, and 130 runs across four kills of the leader, several at once | no boot served more than 50 |
+| `exec` or `fault` before a start's `--until`; a read-only or full shelf; `real_limit`; the pytest plugin | right |
+| `replay --until` with `--strace`, `fork`, `save` and drains | exact |
+
+It found that [`bench` timed restores](bugs/bench-times-restores-for-boots.md), that [a held lock hung runs](bugs/stopped-command-keeps-the-shelf-locked.md),
+that [drains can chase a trunk](bugs/rolling-drains-keep-a-trunk-booting.md), and that [cheap trunks lose time](bugs/cheap-trunk-restores-slower-than-it-boots.md). The 12 hours and images were not tried.
+
+Two tests were changed with stored trunks:
+
+- `kept_trunks::a_warm_host_is_chosen_and_its_death_costs_not_even_a_boot` rightly expects the same boot. But its first half had become weaker: the same boot no longer shows that the warm host
+  was chosen, since the cold one can restore it. And it killed the controller with no wait for the save that its last line needs. It now checks the host, and waits.
+- `--fresh` in `snapshots.rs` is right, and loosens nothing. Without it the second run of each pair would start from the first one's stored trunk, and a snapshot would be compared with its own source. Those that compare digests still count the snapshots that were made.
+
 ## What is left
 
 - A copied shelf has a count of its own. Nothing could tell it from the first.

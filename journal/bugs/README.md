@@ -30,6 +30,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [batch-on-a-bare-mount-point-is-lost](batch-on-a-bare-mount-point-is-lost.md) | A batch that was accepted on a bare mount point was lost | mended |
 | [batch-that-cannot-fit-starves-the-rest](batch-that-cannot-fit-starves-the-rest.md) | A batch that did not fit beside a paused cluster stopped all later ones | mended |
 | [batch-with-a-later-date-discards-the-log](batch-with-a-later-date-discards-the-log.md) | One stored date that was ahead made a restore discard the log | mended |
+| [bench-times-restores-for-boots](bench-times-restores-for-boots.md) | `bench` timed a restore where the other build booted | mended |
 | [bind-mounted-file-loses-its-data](bind-mounted-file-loses-its-data.md) | A bind-mounted file lost its data when its source was replaced | mended |
 | [block-undoes-a-pause-that-cut-an-advance](block-undoes-a-pause-that-cut-an-advance.md) | A Python block undid a `pause()` that cut an `advance` short | mended |
 | [bound-threads-make-up-for-their-past](bound-threads-make-up-for-their-past.md) | Threads that were bound to a CPU made up for their past | mended |
@@ -54,6 +55,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [cgroup-misses-pages-copied-after-fork](cgroup-misses-pages-copied-after-fork.md) | A control group missed pages that were copied after a fork | mended |
 | [cgroup-misses-private-file-pages](cgroup-misses-private-file-pages.md) | A control group missed the private pages of files | mended |
 | [changes-of-leader-spend-the-reserve-of-inodes](changes-of-leader-spend-the-reserve-of-inodes.md) | Changes of leader spend the log's reserve on a disk with no free inodes | mended |
+| [cheap-trunk-restores-slower-than-it-boots](cheap-trunk-restores-slower-than-it-boots.md) | A cheap trunk is restored more slowly than it boots | open |
 | [check-blames-the-service-for-a-name-that-is-not-utf-8](check-blames-the-service-for-a-name-that-is-not-utf-8.md) | `check --json` blamed the service for a name that is not UTF-8 | mended |
 | [check-fails-correct-register-while-threads-run](check-fails-correct-register-while-threads-run.md) | `History.check()` failed a right history while threads still ran | mended |
 | [checker-orders-overlapping-calls](checker-orders-overlapping-calls.md) | The record's checker ordered overlapping calls by their start | mended |
@@ -494,8 +496,10 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [retry-moves-a-fault-and-hides-the-failure](retry-moves-a-fault-and-hides-the-failure.md) | `retry` moved a fault to before a failure, and said `fixed` | mended |
 | [reuseport-sends-all-peers-to-one-socket](reuseport-sends-all-peers-to-one-socket.md) | `SO_REUSEPORT` sent all peers with one source port to one socket | mended |
 | [rewriting-a-scattered-private-mapping-kills-forked-workers](rewriting-a-scattered-private-mapping-kills-forked-workers.md) | Rewriting the file under a scattered private mapping gets forked workers killed for memory | open |
+| [rolling-drains-keep-a-trunk-booting](rolling-drains-keep-a-trunk-booting.md) | Drains that follow a trunk keep it booting | open |
 | [root-folder-loses-its-fifos](root-folder-loses-its-fifos.md) | A root folder lost its FIFOs | mended |
 | [rules-differ-on-loopback](rules-differ-on-loopback.md) | Rules differed from Linux on loopback | mended |
+| [run-advises-saving-a-snapshot-as-utf-8](run-advises-saving-a-snapshot-as-utf-8.md) | `run` advised saving a saved cluster as UTF-8 | mended |
 | [run-deletes-folders-that-it-did-not-write](run-deletes-folders-that-it-did-not-write.md) | `run -o .` deleted the user's `uploads` and `results` | mended |
 | [run-does-not-pick-up-a-batch-after-the-upgrade](run-does-not-pick-up-a-batch-after-the-upgrade.md) | `run --batch` did not pick up a batch that 82a61bc had accepted | mended |
 | [run-swallows-users-capture-files](run-swallows-users-capture-files.md) | `run` merged a user's `capture-*.pcap` into its own capture | mended |
@@ -585,6 +589,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [statuses-starve-spread-cluster](statuses-starve-spread-cluster.md) | Eight callers who polled a spread cluster's status stopped it | mended |
 | [stepping-slows-every-warp](stepping-slows-every-warp.md) | Each `resume --until` left a stop on the schedule | mended |
 | [stopped-and-continued-hold-never-ends](stopped-and-continued-hold-never-ends.md) | A `hold` that was stopped and continued as it began never ended | mended |
+| [stopped-command-keeps-the-shelf-locked](stopped-command-keeps-the-shelf-locked.md) | A held lock on the shelf hung every run with a `fork_at` | mended |
 | [stopped-splice-keeps-its-pipe](stopped-splice-keeps-its-pipe.md) | A stopped `splice` kept its pipe from everyone | mended |
 | [stopped-thread-stays-in-its-call](stopped-thread-stays-in-its-call.md) | A stopped thread stayed inside its call | mended |
 | [stopped-worker-swallows-connection](stopped-worker-swallows-connection.md) | A stopped worker took the only `EPOLLEXCLUSIVE` wake-up | mended |

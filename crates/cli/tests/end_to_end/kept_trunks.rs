@@ -136,11 +136,13 @@ fn a_warm_host_is_chosen_and_its_death_costs_not_even_a_boot() {
     let mut controller = nodes.controller(0, &["--data", "data"]);
     let mut warm = nodes.agent("z", 2);
     let boot = boot_of(&nodes, "e", &plain("e"), &[]);
+    nodes.shell("flock z/work/lock-of-saves true");
     let _cold = nodes.agent("a", 2);
     kill(&mut controller);
     let _controller = nodes.controller(0, &["--data", "data"]);
     ["a", "z"].into_iter().for_each(|host| nodes.await_host(host, "state", "up"));
     assert_eq!(boot_of(&nodes, "e", &plain("e"), &[]), boot);
+    assert_eq!(nodes.report("e.b")["hosts"]["server"], "z");
 
     let slow = episode("slow", "", "", "start = '10s'");
     write(&nodes, "slow", &slow);
