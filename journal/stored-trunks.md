@@ -57,11 +57,11 @@ By its code, a search on many cores begins with a boot on each, so snapshots sho
 | 20 of those files under `start --until` with a caller's fault: fresh, stored, and moved before or after the fault | all the same |
 | 18 kinds of change to `files` and to the host's files between two temporary farms | the output of a fresh boot each time |
 | 120 runs and starts on three agents, 70 temporary farms on one shelf, and 130 runs across four kills of the leader, several at once | no boot served more than 50 |
-| `exec` or `fault` before a start's `--until`; a read-only or full shelf; `real_limit`; the pytest plugin | right |
+| `exec` or `fault` before a start's `--until`; a read-only or full shelf; SIGINT or SIGKILL during a save; an edited root folder; a catalog aged by 12 hours; `real_limit`; the pytest plugin | right |
 | `replay --until` with `--strace`, `fork`, `save` and drains | exact |
 
 It found that [`bench` timed restores](bugs/bench-times-restores-for-boots.md), that [a held lock hung runs](bugs/stopped-command-keeps-the-shelf-locked.md),
-that [drains can chase a trunk](bugs/rolling-drains-keep-a-trunk-booting.md), and that [cheap trunks lose time](bugs/cheap-trunk-restores-slower-than-it-boots.md). The 12 hours and images were not tried.
+that [drains can chase a trunk](bugs/rolling-drains-keep-a-trunk-booting.md), and that [cheap trunks lose time](bugs/cheap-trunk-restores-slower-than-it-boots.md). OCI images and Kubernetes were not tried.
 
 Two tests were changed with stored trunks:
 
