@@ -81,6 +81,7 @@ mod shared_pasts;
 mod short_work;
 mod signal_faults;
 mod small_disks;
+mod snapshot_examples;
 mod snapshots;
 mod socket_memory;
 mod stored;

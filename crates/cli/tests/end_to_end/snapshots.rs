@@ -1,21 +1,24 @@
 //! A fork that goes through a snapshot is like any other, and needs no privilege.
 
 use crate::{
+    host_files::farm_with_own_host_files,
     replay::chatter,
     support::{
-        BINARY, Farm, Finished, Scratch, TWO_HOSTS, files_in, members::verdict_member, programs::program_episode,
+        BINARY, Farm, Finished, Scratch, TWO_HOSTS, files_in, members::verdict_member, nodes::Nodes,
+        programs::program_episode,
     },
 };
-use std::fs;
+use std::{fs, path::Path};
 
 const FREE: &str = "computing = 'free'\ndate = '2030-01-01T00:00:00Z'";
-const BRANCHES: &str = "\n[[branch]]\nname = 'a'\n[[branch]]\nname = 'b'\n";
+pub const BRANCHES: &str = "\n[[branch]]\nname = 'a'\n[[branch]]\nname = 'b'\n";
 
 /// Runs an episode as an ordinary user, and gives the digest of each branch and how many snapshots were made.
-fn digests(scratch: &Scratch, episode: &str, flags: &[&str], saves: bool) -> ([String; 2], usize) {
+pub fn digests(scratch: &Scratch, episode: &str, flags: &[&str], saves: bool) -> ([String; 2], usize) {
     scratch.write("episode.toml", episode).shell("rm -rf snapshots; mkdir snapshots");
     let run = ["--map-user=1000", "--map-group=1000", BINARY, "run", "--fresh", "episode.toml", "--out", "out"];
-    let mut command = scratch.other_command("unshare", &[&run, flags].concat());
+    // A fork that fails is tried for ever.
+    let mut command = scratch.other_command("timeout", &[&["20m", "unshare"], &run[..], flags].concat());
     command.envs(saves.then(|| ("LOCKSTEP_SNAPSHOTS", scratch.path("snapshots"))));
     Finished::of(command).ok();
     let digest = |branch| {
@@ -29,7 +32,7 @@ fn digests(scratch: &Scratch, episode: &str, flags: &[&str], saves: bool) -> ([S
 }
 
 #[track_caller]
-fn check_like_a_plain_fork(scratch: &Scratch, episode: &str, flags: &[&str]) {
+pub fn check_like_a_plain_fork(scratch: &Scratch, episode: &str, flags: &[&str]) {
     let ((plain, _), (saved, count)) =
         (digests(scratch, episode, flags, false), digests(scratch, episode, flags, true));
     assert!(plain == saved && count > 0, "{plain:?} {saved:?} {count}\n{episode}");
@@ -120,4 +123,48 @@ held = [(b'x' * (10 << 20), time.sleep(0.01)) for _ in range(30)]";
     let fork = farm.lockstep(&["fork", &source]);
     assert!(fork.stderr.contains("the snapshot is damaged"), "{fork:?}");
     assert_eq!(farm.clock_ns(&source), 1_000_000_000);
+}
+
+#[test]
+fn another_host_may_have_other_times_inodes_and_accounts_but_no_other_contents() {
+    let script = "exec 3< /usr/src/read; read word <&3; ls /usr/src; test -e /usr/src/looked; id -u bin; cat /links/a
+        sleep 2; cat - /usr/src/looked <&3; ls /usr/src; wc -l /etc/passwd; echo more >> /links/a; cat /links/b";
+    let episode = verdict_member("m", &["sh", "-ec", script]) + "files = { '/links' = 'links' }";
+    // What a copy printed, or why there was none.
+    let fork_on_host = |variable: &str, path: &Path, difference: &str| {
+        let mut nodes = Nodes::new(1);
+        nodes.set_env(variable, path.to_str().unwrap());
+        nodes.write("src/read", "one\ntwo\n").write("src/looked", "three\n").write("links/a", "four\n");
+        nodes.shell("ln links/a links/b; touch -d 2024-01-01 links/a links");
+        let _farm = farm_with_own_host_files(&nodes);
+        nodes.shell(difference);
+        let source = nodes.write("e.toml", &episode).lockstep(&["start", "e.toml", "--until", "1s"]).ok();
+        let fork = nodes.lockstep(&["fork", &source]);
+        if fork.code != Some(0) {
+            return Err(fork.stderr);
+        }
+        let copy = fork.ok();
+        assert!(nodes.lockstep(&["wait", &copy, "--json"]).json()["not_replayable"].is_null());
+        Ok(nodes.lockstep(&["logs", &copy, "m"]).ok())
+    };
+    let folder = tempfile::tempdir().unwrap();
+    let printed = fork_on_host("LOCKSTEP_SNAPSHOTS", folder.path(), "true").unwrap();
+    let snapshot = files_in(folder.path().to_owned()).remove(0);
+    let alike = "touch -d 2001-01-01 src/* src/new; echo new:x:42:42::/:/bin/sh >> etc/passwd";
+    assert!(printed.ends_with("four\nmore"), "{printed}");
+    assert_eq!(fork_on_host("LOCKSTEP_RESTORE", &snapshot, alike), Ok(printed));
+    for (name, difference) in [("read", "sed -i s/two/TWO/ src/read"), ("looked", "echo >> src/looked")] {
+        let why = fork_on_host("LOCKSTEP_RESTORE", &snapshot, difference).unwrap_err();
+        assert!(why.contains(&format!("changed or missing: /usr/src/{name}")), "{why}");
+    }
+}
+
+#[test]
+fn relatives_with_more_mappings_than_the_host_allows_or_thousands_of_moved_pages_are_saved_too() {
+    let scratch = Scratch::new();
+    scratch.compile("programs/scattered.c", &[]);
+    for way in ["views", "zeroes", "moved"] {
+        let episode = format!("{FREE}\nseed = 1\nfork_at = '5s'\n{}{BRANCHES}", program_episode("1m", &[way]));
+        check_like_a_plain_fork(&scratch, &episode, &[]);
+    }
 }

@@ -10,8 +10,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
-// Whether a child inherits the pages of a shorter area that were only read is up to the host: journal/snapshots.md.
-enum { PAGE = 4096, PAGES = 256, BYTES = PAGES * PAGE, AREAS = 8, STEPS = 60, OPEN = PROT_READ | PROT_WRITE };
+enum { PAGE = 4096, PAGES = 64, BYTES = PAGES * PAGE, AREAS = 8, STEPS = 60, OPEN = PROT_READ | PROT_WRITE };
 
 static unsigned char *areas[AREAS];
 static int file;

@@ -25,6 +25,10 @@ fn top_of(bucket: usize) -> u64 {
 }
 
 impl Histogram {
+    pub(crate) fn is_possible(&self) -> bool {
+        self.counts.len() <= bucket_of(u64::MAX) + 1 && crate::are_countable(&self.counts)
+    }
+
     pub fn record(&mut self, ns: u64) {
         let bucket = bucket_of(ns);
         if bucket >= self.counts.len() {

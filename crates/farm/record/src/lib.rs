@@ -47,3 +47,8 @@ fn add_each(sums: &mut Vec<u64>, more: &[u64]) {
     sums.resize(sums.len().max(more.len()), 0);
     sums.iter_mut().zip(more).for_each(|(sum, more)| *sum = sum.saturating_add(*more));
 }
+
+/// Whether figures from outside leave room to go on counting, alone or together.
+pub fn are_countable<'a>(figures: impl IntoIterator<Item = &'a u64>) -> bool {
+    figures.into_iter().copied().fold(0, u64::saturating_add) < 1 << 62
+}

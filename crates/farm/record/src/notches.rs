@@ -1,6 +1,7 @@
 //! A few bytes for each entry of a trail, so that a replay is compared at every one, wherever it is paused.
 
 use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
 use std::sync::Arc;
 
 /// A fork's copies share each chunk that has reached this size.
@@ -26,7 +27,8 @@ pub struct Notches {
     /// The time and the place of the last.
     pub last_ns: u64,
     pub last: Place,
-    full: Vec<Arc<[u8]>>,
+    full: Vec<Arc<ByteBuf>>,
+    #[serde(with = "serde_bytes")]
     open: Vec<u8>,
 }
 
@@ -40,7 +42,7 @@ impl Notches {
         (self.count, self.last_ns, self.last) = (self.count + 1, at_ns, self.next());
         self.open = postcard::to_extend(&notch, std::mem::take(&mut self.open)).expect("a notch is plain data");
         if self.open.len() >= CHUNK_BYTES {
-            self.full.push(self.open[..].into());
+            self.full.push(Arc::new(self.open.clone().into()));
             self.open.clear();
         }
     }

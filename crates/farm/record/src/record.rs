@@ -289,6 +289,18 @@ impl Declined {
 }
 
 impl Record {
+    /// Whether the figures of one from outside can be added to.
+    pub fn has_possible_figures(&self, members: usize) -> bool {
+        let Declined { busy, message, disk, hold, short, log } = self.declined;
+        let RealTime { hosts, guests_ns, hand_offs_ns, waiting_ns } = self.real_time;
+        crate::are_countable(&[busy, message, disk, hold, short, log, hosts, guests_ns, hand_offs_ns, waiting_ns])
+            && crate::are_countable(&[self.wall_ns, self.transit_ns, self.short_gap_ns, self.paced_ns])
+            && self.busy_ns <= self.clock_ns
+            && self.shared_ns <= self.wall_ns
+            && [&self.pauses, &self.cross_host_pauses, &self.gaps].into_iter().all(Histogram::is_possible)
+            && self.timeline.is_possible(members)
+    }
+
     /// Joins the records of a cluster's parts, in any order.
     pub fn merge(parts: impl IntoIterator<Item = Self>) -> Self {
         let mut parts = Vec::from_iter(parts);

@@ -54,6 +54,7 @@ pub struct MemberRecording {
     /// The sets of registers that its host had, as leaf 13 of `cpuid` gives them.
     pub register_sets: u32,
     /// What its kernel measured on the host, in a form that only that kernel reads.
+    #[serde(with = "serde_bytes")]
     pub measured: Vec<u8>,
     /// When it was told that it was over its memory cap.
     pub memory_kills_ns: Vec<u64>,

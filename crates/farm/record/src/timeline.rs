@@ -24,6 +24,14 @@ impl Default for Timeline {
 impl Timeline {
     const MAX_BUCKETS: u64 = 1024;
 
+    pub(crate) fn is_possible(&self, members: usize) -> bool {
+        let fits = |series: &Vec<u64>| series.len() as u64 <= Self::MAX_BUCKETS && crate::are_countable(series);
+        self.bucket_ns.is_power_of_two()
+            && self.bucket_ns <= u64::MAX / Self::MAX_BUCKETS
+            && self.busy_ns.len() <= members
+            && self.busy_ns.iter().chain([&self.skipped_ns]).all(fits)
+    }
+
     pub fn add_skipped(&mut self, from_ns: u64, to_ns: u64) {
         self.cover(to_ns);
         spread(&mut self.skipped_ns, self.bucket_ns, from_ns..to_ns, to_ns - from_ns);

@@ -32,6 +32,13 @@ pub struct Difference {
 }
 
 impl Trail {
+    /// Whether one from outside can be added to.
+    pub fn is_possible(&self) -> bool {
+        crate::are_countable(&[self.count, self.notches.count])
+            && self.stride_log < 64
+            && self.checkpoints.len() < MAX_CHECKPOINTS
+    }
+
     /// `kind` tells apart the streams, the packets' receivers and the like.
     pub fn add(&mut self, at_ns: u64, kind: u32, bytes: &[u8]) {
         let head = [self.digest, at_ns, kind.into()].map(u64::to_le_bytes);

@@ -81,6 +81,12 @@ impl<Note> InForce<Note> {
         })
     }
 
+    /// Whether one from outside holds only faults of such a cluster, each in its place.
+    pub fn is_possible(&self, members: usize) -> bool {
+        let mut all = self.0.iter().flat_map(|(target, held)| held.iter().map(move |(action, _)| (target, action)));
+        all.all(|(target, action)| action.validate(members).is_ok() && action.target().as_ref() == Some(target))
+    }
+
     /// About how much memory it takes.
     pub fn heap_bytes(&self) -> usize {
         self.0.values().map(|held| held.capacity() * size_of::<(Action, Note)>()).sum()

@@ -14,7 +14,7 @@ use crate::{
     vfs::{self, Storage},
 };
 use core::ops::Range;
-use linux_raw_sys::general::PROT_READ;
+use linux_raw_sys::general::{PROT_READ, PROT_WRITE};
 use lockstep_platform::{
     layout::GUEST_END,
     map,
@@ -66,6 +66,8 @@ pub(super) struct Census {
     /// Where it may have private pages: all that has been writable.
     opened: RefCell<RangeSet<usize>>,
     private: RefCell<RangeMap<usize, Origin>>,
+    /// Its private pages that have no name. As a rule they were only read, and are the page of zeroes.
+    unnamed: RefCell<RangeSet<usize>>,
     /// The pages of shared memory that it has been seen to use.
     used: RefCell<RangeSet<usize>>,
     /// The pages that it has stored to in shared mappings of files, whether or not they have been written back since.
@@ -108,6 +110,7 @@ impl Default for Census {
         Self {
             opened: RefCell::default(),
             private: RefCell::default(),
+            unnamed: RefCell::default(),
             used: RefCell::default(),
             stored: RefCell::default(),
             era: Cell::new(new_era()),
@@ -181,6 +184,7 @@ impl Census {
         let mut private = self.private.borrow_mut();
         if !range.is_empty() {
             private.remove(range.clone());
+            self.unnamed.borrow_mut().remove(range.clone());
         }
         if private.contains_key(&UNLISTED) {
             self.faults.set(None);
@@ -206,7 +210,7 @@ impl Census {
         };
         let runs: Vec<_> = private.overlapping(from).map(moved).collect();
         private.extend(runs);
-        [&self.opened, &self.used, &self.stored].into_iter().for_each(|set| copy_within(set, from, to));
+        [&self.opened, &self.unnamed, &self.used, &self.stored].into_iter().for_each(|set| copy_within(set, from, to));
         self.era.set(new_era());
     }
 
@@ -241,6 +245,7 @@ impl Census {
     fn list(&self) {
         let (old, mut new) = (self.private.take(), RangeMap::new());
         let own = Origin { era: self.era.get(), moved_by: 0 };
+        self.unnamed.take();
         let add = |new: &mut RangeMap<_, _>, run: Range<usize>, state| {
             if matches!(state, State::Exclusive | State::Swapped) {
                 new.insert(run.clone(), own);
@@ -248,6 +253,7 @@ impl Census {
             // A common page with no name is the page of zeroes.
             if matches!(state, State::Common | State::Swapped) {
                 new.extend(old.overlapping(&run).map(|(named, origin)| (common(named, &run), *origin)));
+                self.unnamed.borrow_mut().extend(new.gaps(&run));
             }
         };
         let mut is_whole = true;
@@ -293,6 +299,28 @@ impl AddressSpace {
             }
         }
         Ok(own)
+    }
+
+    /// Gives a new child the pages that were only read. The host hands them down only where its mapping has ever had
+    /// a written page, which depends on guards and snapshots. `mincore` and the depth of a stack would show that.
+    pub(super) fn hand_down_zeroes(&self, child: &Self) {
+        let runs = self.census.unnamed.borrow().iter().flat_map(|run| self.within(run)).collect::<Vec<_>>();
+        let hand_down = |part: &Region| {
+            if matches!(part.backing, Backing::Zero) && part.measure_resident_bytes() < part.bytes() {
+                let is_closed = part.protection & (PROT_READ | PROT_WRITE) == 0;
+                if is_closed {
+                    map::protect(part.start, part.bytes(), PROT_READ).expect("it is mapped");
+                }
+                // One in a fold cannot be read, and is lost at the next folding anyway.
+                (part.start..part.end).step_by(PAGE).for_each(|page| _ = Addr::new(page).read_slice(&mut [0_u8]));
+                if is_closed {
+                    child.protect_anew(part);
+                }
+            }
+        };
+        if !runs.is_empty() {
+            crate::sched::off_the_clock(|| child.visit(|| runs.iter().for_each(hand_down)));
+        }
     }
 
     /// Whether a private page in view is more than the page of zeroes that a read gives.

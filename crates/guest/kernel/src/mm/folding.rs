@@ -3,7 +3,7 @@
 //! A space that has nearly that many is *folded* now and then: neighbours become one host mapping with no access, which
 //! keeps their private pages. A fault unfolds one region again. No program can tell.
 
-use super::{AddressSpace, Backing, Region, view};
+use super::{AddressSpace, Backing, Region, region::Regions, view};
 use crate::{prelude::*, sched};
 use core::ops::Range;
 use linux_raw_sys::general::{PROT_EXEC, PROT_NONE, PROT_READ, PROT_WRITE};
@@ -58,7 +58,7 @@ impl AddressSpace {
 
     /// The most host mappings that it has beyond one for each region, but for those of guards.
     pub(super) fn extra_pieces(&self) -> usize {
-        2 * (self.cuts.borrow().len() + self.openings.get() as usize + self.generated.cuts())
+        2 * (self.cuts.borrow().len() + self.openings.get() as usize + self.generated.cuts() + self.moved_runs.get())
     }
 
     /// How many changes the host surely has room for.
@@ -84,6 +84,27 @@ impl AddressSpace {
 
     #[cold]
     fn fold_all(&self) {
+        self.fold_each(|regions, span| self.fold(regions, span).expect("what was mapped can be mapped again"));
+        self.guard_watched();
+    }
+
+    /// What its host process is to map when it is rebuilt from a snapshot. A fold is one region with no access.
+    /// Afterwards the record no longer agrees with the present process.
+    pub(super) fn regions_for_rebuilding(&self) -> Regions {
+        let mut regions = self.regions.borrow().clone();
+        if self.folds.get().is_some() {
+            self.unguard(&(0..usize::MAX));
+            self.folded_views.take();
+            self.fold_each(|_, span| {
+                let _folded = regions.remove(&span);
+                regions.insert(Region::anonymous(span, PROT_NONE));
+            });
+        }
+        regions
+    }
+
+    /// Chooses the folds, and records them.
+    fn fold_each(&self, mut fold: impl FnMut(&[Region], Range<usize>)) {
         self.unguard(&(0..usize::MAX));
         let (regions, spared) = (self.regions(), self.spared.borrow().clone());
         let folds_of = |may_fold: &dyn Fn(&Region) -> bool| -> Vec<_> {
@@ -101,11 +122,13 @@ impl AddressSpace {
         }
         for neighbours in &folds {
             if let [first, .., last] = neighbours {
-                self.fold(neighbours, first.start..last.end).expect("what was mapped can be mapped again");
+                fold(neighbours, first.start..last.end);
+                let views = neighbours.iter().filter(|it| !matches!(it.backing, Backing::Zero));
+                self.folded_views.borrow_mut().extend(views.map(|it| it.start..it.end));
+                self.cuts.borrow_mut().remove(first.start..last.end);
             }
         }
         let pieces = folds.len() + self.extra_pieces();
-        self.guard_watched();
         let changes_left = (MOST_HOST_PIECES.saturating_sub(pieces) / 2).max(LEAST_CHANGES_BETWEEN_FOLDS);
         self.folds.set(Some(Folds { pieces, changes_left }));
     }
@@ -115,9 +138,6 @@ impl AddressSpace {
         let opened = regions.iter().filter(|it| it.borrows || self.census.has_opened(&(it.start..it.end)));
         let copies = opened.map(|it| self.copy_own_pages(it.start..it.end)).collect::<Result<Vec<_>>>()?;
         let copies: Vec<_> = copies.into_iter().flatten().collect();
-        let views = regions.iter().filter(|it| !matches!(it.backing, Backing::Zero));
-        self.folded_views.borrow_mut().extend(views.map(|it| it.start..it.end));
-        self.cuts.borrow_mut().remove(span.clone());
         map::map(
             span.start,
             span.len(),
@@ -145,7 +165,7 @@ impl AddressSpace {
         had_views || !regions.is_empty()
     }
 
-    fn is_folded_view(&self, region: &Region) -> bool {
+    pub(super) fn is_folded_view(&self, region: &Region) -> bool {
         self.folded_views.borrow().overlaps(&(region.start..region.end))
     }
 

@@ -10,15 +10,13 @@
 use super::{
     AddressSpace, Backing, Region,
     census::{common, shifted},
+    region::Regions,
 };
 use crate::prelude::*;
 use alloc::collections::BTreeSet;
 use core::ops::Range;
 use lockstep_platform::layout::GUEST_END;
 use rangemap::{RangeMap, RangeSet};
-
-/// Each run that a process moves becomes a host mapping of its own.
-const MOST_MOVED_RUNS: usize = 1000;
 
 /// All but `Fork` apply to the process last entered.
 pub(super) enum Step {
@@ -39,7 +37,7 @@ pub(super) enum Step {
     Fill(Range<usize>, usize),
     Read(Range<usize>),
     /// It has all of the space's private pages, and no others.
-    Finish(Rc<AddressSpace>),
+    Finish(Rc<AddressSpace>, Regions),
 }
 
 /// For each page, its offset among the saved ones less its address.
@@ -48,6 +46,7 @@ type Shifts = RangeMap<usize, usize>;
 /// A space's private pages.
 pub(super) struct Contents {
     space: Rc<AddressSpace>,
+    regions: Regions,
     pub pages: Shifts,
     /// Of those that have a name.
     pub eras: RangeMap<usize, u64>,
@@ -57,7 +56,13 @@ pub(super) struct Contents {
 
 impl Contents {
     pub fn new(space: Rc<AddressSpace>) -> Self {
-        Self { space, pages: Shifts::new(), eras: RangeMap::new(), only_read: RangeSet::new() }
+        Self {
+            regions: space.regions_for_rebuilding(),
+            space,
+            pages: Shifts::new(),
+            eras: RangeMap::new(),
+            only_read: RangeSet::new(),
+        }
     }
 }
 
@@ -117,15 +122,21 @@ fn grow_trees(spaces: &[Contents], shared: &RangeSet<usize>) -> (Vec<Node>, Vec<
 /// `shared` has the offsets of the saved pages that several spaces have. It gives no plan that would part one,
 /// since programs could see that in the memory that is left.
 pub(super) fn plan(spaces: &[Contents], shared: &RangeSet<usize>) -> Option<Vec<Step>> {
+    spaces.iter().for_each(|contents| contents.space.moved_runs.set(0));
     let steps = plan_with(spaces, shared, &Staged::default());
     let offsets = filled_twice(&steps);
     let Some(end) = offsets.last().map(|last| last.end) else { return Some(steps) };
-    let taken = RangeSet::from_iter(spaces.iter().flat_map(|it| it.space.regions()).map(|it| it.start..it.end));
+    let taken = RangeSet::from_iter(spaces.iter().flat_map(|it| it.regions.iter()).map(|it| it.start..it.end));
     let start = taken.gaps(&(1 << 32..GUEST_END)).find(|gap| gap.len() >= end)?.start;
     let staged = Staged { offsets, start };
     let moves =
         |it: &Contents| it.pages.iter().flat_map(|(run, shift)| parts_among(run, *shift, &staged.offsets)).count();
-    let steps = spaces.iter().all(|it| moves(it) <= MOST_MOVED_RUNS).then(|| plan_with(spaces, shared, &staged))?;
+    for contents in spaces {
+        (moves(contents) <= contents.space.changes_left()).then_some(())?;
+        contents.space.moved_runs.set(moves(contents));
+        contents.space.note_changes(moves(contents));
+    }
+    let steps = plan_with(spaces, shared, &staged);
     filled_twice(&steps).is_empty().then_some(steps)
 }
 
@@ -149,8 +160,7 @@ fn plan_with(spaces: &[Contents], shared: &RangeSet<usize>, staged: &Staged) -> 
     while let Some((node, mut process)) = pending.pop() {
         steps.push(Step::Enter(carrier(node)));
         for (space, run, shift) in &nodes[node].pages {
-            let (space, aside) =
-                (&spaces[*space].space, RangeSet::from_iter(parts_among(run, *shift, &staged.offsets)));
+            let (space, aside) = (&spaces[*space], RangeSet::from_iter(parts_among(run, *shift, &staged.offsets)));
             aside.gaps(run).for_each(|part| process.add_shared(space, &part, *shift, &mut steps));
             aside.iter().for_each(|part| process.add_staged(space, part, *shift, staged, &mut steps));
         }
@@ -189,11 +199,11 @@ struct Process {
 }
 
 impl Process {
-    fn map(&mut self, space: &AddressSpace, region: Region, steps: &mut Vec<Step>) {
+    fn map(&mut self, contents: &Contents, region: Region, steps: &mut Vec<Step>) {
         let range = region.start..region.end;
         self.views.insert(range.clone(), view_of(&region));
         self.pages.remove(range.clone());
-        steps.push(Step::Map { region, is_writable: space.census.has_opened(&range) });
+        steps.push(Step::Map { region, is_writable: contents.space.census.has_opened(&range) });
     }
 
     fn fill(&mut self, run: &Range<usize>, shift: usize, steps: &mut Vec<Step>) {
@@ -204,12 +214,12 @@ impl Process {
 
     /// Regions are mapped whole, since the host never joins the pieces that a process was born with. But the pages of
     /// earlier eras stay, as others may need them.
-    fn add_shared(&mut self, space: &AddressSpace, run: &Range<usize>, shift: usize, steps: &mut Vec<Step>) {
+    fn add_shared(&mut self, contents: &Contents, run: &Range<usize>, shift: usize, steps: &mut Vec<Step>) {
         parts_without(&self.pages, run, &shift).into_iter().for_each(|part| self.pages.remove(part));
-        for region in space.within(run).iter().filter_map(|part| space.region_at(part.start)) {
+        for region in contents.regions.within(run).iter().filter_map(|part| contents.regions.at(part.start).cloned()) {
             let unlike = parts_without(&self.views, &(region.start..region.end), &view_of(&region));
             for part in Vec::from_iter(unlike.iter().flat_map(|part| self.pages.gaps(part))) {
-                self.map(space, region.clipped(&part), steps);
+                self.map(contents, region.clipped(&part), steps);
             }
         }
         self.fill(run, shift, steps);
@@ -217,33 +227,35 @@ impl Process {
 
     fn add_staged(
         &mut self,
-        space: &AddressSpace,
+        contents: &Contents,
         run: &Range<usize>,
         shift: usize,
         staged: &Staged,
         steps: &mut Vec<Step>,
     ) {
         let by = shift.wrapping_add(staged.start);
-        for there in Vec::from_iter(self.pages.gaps(&shifted(run.clone(), by))) {
-            for part in space.within(&shifted(there.clone(), by.wrapping_neg())) {
-                let Range { start, end } = shifted(part.start..part.end, by);
-                self.map(space, Region { start, end, ..part }, steps);
+        for part in contents.regions.within(run) {
+            let there @ Range { start, end } = &shifted(part.start..part.end, by);
+            // A page that relatives have in different views is thus filled in twice.
+            let moved = Region { start: *start, end: *end, ..part };
+            for unlike in parts_without(&self.views, there, &view_of(&moved)) {
+                self.map(contents, moved.clipped(&unlike), steps);
             }
-            self.fill(&there, staged.start.wrapping_neg(), steps);
+            self.fill(there, staged.start.wrapping_neg(), steps);
         }
     }
 
     fn finish_as(
         mut self,
-        Contents { space, pages, only_read, .. }: &Contents,
+        contents @ Contents { pages, only_read, .. }: &Contents,
         staged: &Staged,
         steps: &mut Vec<Step>,
     ) {
-        let regions = space.regions_where(has_private_pages);
+        let regions = Vec::from_iter(contents.regions.iter().filter(|region| has_private_pages(region)).cloned());
         let kept = RangeSet::from_iter(regions.iter().map(|region| region.start..region.end));
         for region in regions {
             for part in parts_without(&self.views, &(region.start..region.end), &view_of(&region)) {
-                self.map(space, region.clipped(&part), steps);
+                self.map(contents, region.clipped(&part), steps);
             }
         }
         for (run, &shift) in pages.iter() {
@@ -259,6 +271,6 @@ impl Process {
         steps.extend(self.pages.iter().flat_map(|(run, _)| pages.gaps(run)).map(Step::Discard));
         pages.iter().for_each(|(run, shift)| self.fill(run, *shift, steps));
         steps.extend(only_read.iter().cloned().map(Step::Read));
-        steps.push(Step::Finish(space.clone()));
+        steps.push(Step::Finish(contents.space.clone(), contents.regions.clone()));
     }
 }

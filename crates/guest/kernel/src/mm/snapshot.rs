@@ -99,9 +99,6 @@ pub(super) fn save(in_view: Option<Rc<AddressSpace>>) -> Result<()> {
 }
 
 fn save_space(space: Rc<AddressSpace>, saved: &mut SavedPages) -> Result<Contents> {
-    if space.folds.get().is_some() {
-        return Err(Errno::EOPNOTSUPP);
-    }
     space.enter();
     let mut contents = Contents::new(space.clone());
     for region in space.regions_where(has_private_pages) {
@@ -128,6 +125,10 @@ fn save_space(space: Rc<AddressSpace>, saved: &mut SavedPages) -> Result<Content
                     contents.only_read.insert(page);
                 }
             }
+        }
+        if space.folds.get().is_some() {
+            // Opening it has cut a fold, and the host has no room for more pieces.
+            map::unmap(0, range.end)?;
         }
     }
     Ok(contents)
@@ -158,7 +159,12 @@ fn take_step(step: Step) -> Result<()> {
             snapshot::read_pages(offset, Sink::User { address: run.start, len: run.len() })?;
         }
         Step::Read(run) => run.step_by(PAGE).try_for_each(|page| Addr::new(page).read_vec(1).map(drop))?,
-        Step::Finish(space) => space.regions().iter().try_for_each(|region| finish(&space, region))?,
+        Step::Finish(space, regions) => {
+            regions.iter().try_for_each(|region| finish(&space, region))?;
+            if space.folds.get().is_some() {
+                space.guard_watched();
+            }
+        }
     }
     Ok(())
 }
@@ -177,6 +183,9 @@ fn map_plainly(region: &Region, is_writable: bool) -> Result<()> {
 fn finish(space: &AddressSpace, region: &Region) -> Result<()> {
     if !has_private_pages(region) {
         return space.map_on_host(region);
+    }
+    if space.is_folded_view(region) {
+        return Ok(map::protect(region.start, region.bytes(), region.protection)?);
     }
     if matches!(&region.backing, Backing::File(extent) if extent.pristine().is_some()) {
         // Its mapping goes on past the file's end.

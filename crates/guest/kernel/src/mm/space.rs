@@ -112,6 +112,8 @@ pub struct AddressSpace {
     pub(super) cuts: RefCell<RangeSet<usize>>,
     /// The pages of its shared mappings of files to which it may store with no effect on the file's state.
     pub(super) stored: RefCell<RangeSet<usize>>,
+    /// How many runs were moved into place when it was rebuilt from a snapshot. Each is a host mapping.
+    pub(super) moved_runs: Cell<usize>,
     pub(super) folds: Cell<Option<Folds>>,
     /// The regions in folds, other than private anonymous ones.
     pub(super) folded_views: RefCell<RangeSet<usize>>,
@@ -159,10 +161,12 @@ impl AddressSpace {
         }
         child.unused_stack.replace(self.unused_stack.borrow().clone());
         child.stack_limits.set(self.stack_limits.get());
+        child.moved_runs.set(self.moved_runs.get());
         child.folds.set(self.folds.get());
         child.cuts.replace(self.cuts.borrow().clone());
         child.openings.set(self.openings.get());
         child.stub_rooms.replace(self.stub_rooms.borrow().clone());
+        self.hand_down_zeroes(&child);
         // These two are done here, since on the host they would also apply to a fork of the whole member.
         let special = |region: &&Region| region.wishes.omit_on_fork || region.wishes.wipe_on_fork;
         for region in self.regions.borrow().iter().filter(special) {
@@ -185,6 +189,7 @@ impl AddressSpace {
         self.unmap(LOWEST_ADDRESS..GUEST_END)?;
         self.generated.start_afresh();
         self.counter.become_like(&Default::default());
+        self.moved_runs.set(0);
         self.folds.set(None);
         Ok(())
     }
@@ -212,6 +217,7 @@ impl AddressSpace {
             openings: Cell::new(0),
             cuts: RefCell::default(),
             stored: RefCell::default(),
+            moved_runs: Cell::new(0),
             folds: Cell::new(None),
             folded_views: RefCell::default(),
             spared: RefCell::default(),
@@ -559,7 +565,10 @@ pub(super) fn remap_shared() {
     };
     for space in spaces() {
         let moved: Vec<_> = space.regions.borrow().iter().filter(is_moved).cloned().collect();
-        for region in moved {
+        // What is folded is presented when it is next used. To unfold it would lead to a folding, which parts shared pages.
+        let is_on_host =
+            |region: &Region| space.folded_views.borrow().gaps(&(region.start..region.end)).next().is_some();
+        for region in moved.into_iter().filter(is_on_host) {
             space.enter();
             space.make_room_on_host();
             space.map_on_host(&region).expect("what was mapped can be mapped again");

@@ -44,6 +44,16 @@ impl Cap {
         }
     }
 
+    /// Whether it can have begun as `new`.
+    pub fn may_follow(&self, new: &Self) -> bool {
+        let Tail { writes, bytes, dropped_bytes, .. } = &*self.tail;
+        self.head_left_bytes <= new.head_left_bytes
+            && self.head_left_writes <= new.head_left_writes
+            && self.tail_bytes == new.tail_bytes
+            && writes.iter().map(|write| usize::from(write.len)).sum::<usize>() == bytes.len()
+            && lockstep_record::are_countable(dropped_bytes)
+    }
+
     /// Takes one write. Returns the part to store now, and keeps the rest for [`Self::take_tail`].
     pub fn add<'a>(&mut self, at_ns: u64, stream: Stream, bytes: &'a [u8]) -> (&'a [u8], Result<(), LimitReached>) {
         let room = if self.head_left_writes == 0 { 0 } else { self.head_left_bytes };

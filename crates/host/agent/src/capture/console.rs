@@ -19,6 +19,7 @@ pub struct Console {
     output: Cap,
     trace: Cap,
     history_room_bytes: u64,
+    #[serde(skip)]
     growth_bytes: usize,
     /// The last write to each stream left a line unfinished.
     is_mid_line: [bool; 2],
@@ -46,6 +47,14 @@ impl Console {
             growth_bytes: 0,
             is_mid_line: [false; 2],
         }
+    }
+
+    /// Whether it can have begun as `new`.
+    pub fn may_follow(&self, new: &Self) -> bool {
+        self.spools.iter().map(Spool::name).eq(new.spools.iter().map(Spool::name))
+            && self.output.may_follow(&new.output)
+            && self.trace.may_follow(&new.trace)
+            && self.history_room_bytes <= new.history_room_bytes
     }
 
     pub fn fork(&self) -> io::Result<Self> {
@@ -97,7 +106,9 @@ impl Console {
     /// Adds the ends that were kept back. Nothing more may come.
     pub fn finish(&mut self) {
         self.output.take_tail(|at_ns, stream, bytes| store_output(&mut self.spools, at_ns, stream, bytes));
-        self.trace.take_tail(|_, _, bytes| self.spools[4].pending.extend_from_slice(bytes));
+        if let Some(trace) = self.spools.get_mut(4) {
+            self.trace.take_tail(|_, _, bytes| trace.pending.extend_from_slice(bytes));
+        }
     }
 
     /// How many bytes it has taken since the last call.

@@ -12,6 +12,8 @@
 //! Every later build reads the [`Summary`] and the output. The rest is for the build that wrote it.
 //! Nothing in it is trusted, with a key or without.
 
+#[cfg(test)]
+mod damage_tests;
 mod frames;
 mod pages;
 #[cfg(test)]

@@ -45,6 +45,12 @@ pub(super) struct OpenChannels {
     slots: Vec<(u64, usize)>,
 }
 
+impl OpenChannels {
+    pub fn are_possible(&self, slots: usize) -> bool {
+        lockstep_record::are_countable([&self.last_id]) && self.slots.iter().all(|(_, slot)| *slot < slots)
+    }
+}
+
 impl Channels {
     pub fn new(mailbox: &Arc<Mailbox>) -> Self {
         let mailbox = mailbox.clone();

@@ -47,13 +47,12 @@ impl Written {
         Self { consoles, pcap: world.plan.episode.pcap.then(|| Pcap::new(Path::new(""), world.plan.part)) }
     }
 
-    /// Whether it has just the files that this world's members write.
+    /// Whether it has just the files and the caps of this world's members.
     pub fn fits(&self, world: &World) -> bool {
-        let names = |all: &Self| {
-            let consoles = all.consoles.iter().map(|console| Vec::from_iter(console.spools.iter().map(Spool::name)));
-            (Vec::from_iter(consoles), all.pcap.as_ref().map(|pcap| pcap.spool.name()))
-        };
-        names(self) == names(&Self::new(world))
+        let (new, name) = (Self::new(world), |pcap: &Pcap| pcap.spool.name());
+        self.consoles.len() == new.consoles.len()
+            && self.consoles.iter().zip(&new.consoles).all(|(own, new)| own.may_follow(new))
+            && self.pcap.as_ref().map(name) == new.pcap.as_ref().map(name)
     }
 
     /// Its files as they would be if the part ended now.

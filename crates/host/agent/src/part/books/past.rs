@@ -85,16 +85,26 @@ impl Past {
 
     /// Whether one that came from a file can be run. The error names what is wrong.
     pub(super) fn check(&self) -> Result<(), &'static str> {
-        let Self { world, recorded, written, .. } = self;
-        let here = (0..).zip(&world.plan.names).filter(|(index, _)| world.slot_of(*index).is_some());
-        let are_its_members = here.eq(world.members.iter().map(|it| (it.record.index, &it.record.name)))
-            && world.members.iter().map(|it| it.record.index).eq(recorded.members.iter().map(|it| it.index))
-            && recorded.submitted.len() == world.plan.names.len();
-        are_its_members.then_some(()).ok_or("members")?;
-        written.fits(world).then_some(()).ok_or("output")
+        let Self { world, position, record, recorded, written, channels, stops, warps: _, anew: _ } = self;
+        world.check_possible(position.now_ns)?;
+        let (members, slots) = (world.plan.names.len(), world.members.len());
+        let is_valid = |(reason, _, waiter): &GuestsStop| {
+            reason.is_valid(members) && reason.may_be_a_guests() && waiter.is_none_or(|it| it.0 < slots)
+        };
+        let has_ended = record.outcome.is_some() || record.pending.is_some() || record.forced;
+        let checks = [
+            ("clock", position.seq <= position.offset_ns && position.offset_ns <= position.now_ns),
+            ("figures", record.clock_ns == position.now_ns && record.has_possible_figures(members) && !has_ended),
+            ("warps", self.has_possible_warps()),
+            ("recording", recorded.fits(world)),
+            ("output", written.fits(world)),
+            ("connections", channels.are_possible(slots)),
+            ("requests", stops.iter().all(is_valid)),
+        ];
+        checks.into_iter().try_for_each(|(what, holds)| holds.then_some(()).ok_or(what))
     }
 
-    pub(super) fn has_possible_warps(&self) -> bool {
+    fn has_possible_warps(&self) -> bool {
         let (times_ns, Position { seq, now_ns, offset_ns }) = (self.warps.as_flattened(), self.position);
         let skipped_ns = || self.warps.iter().map(|[from_ns, to_ns]| to_ns - from_ns).sum::<u64>();
         let are_in_order = times_ns.is_sorted() && times_ns.last() <= Some(&now_ns);

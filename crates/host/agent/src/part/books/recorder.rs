@@ -81,6 +81,16 @@ impl Recorded {
         }
     }
 
+    pub fn fits(&self, world: &World) -> bool {
+        world.members.iter().map(|member| member.record.index).eq(self.members.iter().map(|own| own.index))
+            && self
+                .members
+                .iter()
+                .all(|own| own.trail.is_possible() && own.cpu == world.plan.cpus[usize::from(own.index)])
+            && *self.submitted == world.plan.episode.members
+            && lockstep_record::are_countable(&[self.submitted_bytes as u64, self.kept_bytes as u64])
+    }
+
     /// Whether all that it has recorded is how a replay's recording begins.
     pub fn leads_to(&self, replay: &Replay, now_ns: u64) -> bool {
         replay.own_stand_ins.is_empty()

@@ -51,9 +51,7 @@ impl Saved {
         let Self { mut past, host_files, why_stale, register_sets } = self;
         let now_ns = past.position.now_ns;
         past.world.plan = Arc::new(past.world.plan.placed_as(spec).map_err(unfit)?);
-        past.check()
-            .and(past.has_possible_warps().then_some(()).ok_or("warps"))
-            .map_err(|what| unfit(format_args!("no run could have left its {what}")))?;
+        past.check().map_err(|what| unfit(format_args!("no run could have left its {what}")))?;
 
         let anew = if is_sequel { past.world.late_slots(now_ns) } else { Vec::new() };
         for (_, member) in past.world.members.iter().enumerate().filter(|(slot, _)| !anew.contains(slot)) {

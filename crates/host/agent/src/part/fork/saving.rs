@@ -79,7 +79,11 @@ impl Unsaved {
             let saved = Saved::new(past, &base, &host.0.digests.view()?)?;
             trees.add_host(base.root(), saved.used_host_paths());
             let output = output.iter().map(|spool| (spool.name(), spool.reader()));
-            Ok(snapshot::write((to, key), &summary, output, &saved, &guests?, &trees)?)
+            let guests = guests?;
+            snapshot::write((to, key), &summary, output, &saved, &guests, &trees)?;
+            // The host takes a fifth of a second to free each gigabyte.
+            rayon::spawn(move || drop(guests));
+            Ok(())
         })
     }
 }

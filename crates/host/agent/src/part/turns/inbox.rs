@@ -55,6 +55,13 @@ fn encoded(value: &impl serde::Serialize, message: &ToGuest) -> Vec<u8> {
 }
 
 impl Inbox {
+    pub fn is_possible(&self) -> bool {
+        let adds_up =
+            |link: &Withheld| link.bytes == link.packets.iter().map(|it| it.1.len() + OVERHEAD_BYTES).sum::<usize>();
+        self.withheld.values().all(adds_up)
+            && self.outside.iter().all(|bytes| decode::<ToGuest>(&mut &bytes[..]).is_ok())
+    }
+
     pub fn bytes(&self) -> usize {
         self.queue.iter().chain(&self.outside).map(Vec::len).chain(self.withheld.values().map(|it| it.bytes)).sum()
     }

@@ -157,6 +157,10 @@ fn first_unended(lines: &Lines, gone_ns: u64) -> Option<(u64, String)> {
 }
 
 impl AssertionLines {
+    pub fn are_possible(&self) -> bool {
+        self.lines.are_possible()
+    }
+
     pub fn unfinished_bytes(&self) -> usize {
         self.lines.unfinished_bytes()
     }

@@ -55,6 +55,13 @@ pub enum StopReason {
 }
 
 impl StopReason {
+    pub fn may_be_a_guests(&self) -> bool {
+        matches!(
+            self,
+            Self::Fault(..) | Self::Succeeded { .. } | Self::Killed { .. } | Self::Failed(_) | Self::CutOff(..)
+        )
+    }
+
     /// Whether it makes sense in a cluster of this many members.
     pub fn is_valid(&self, members: usize) -> bool {
         match self {
@@ -109,6 +116,11 @@ impl Control {
     /// since others come and go during a fork, and the parts may have seen different numbers of them.
     pub(super) fn of_copy() -> Self {
         Self { paused: true, committed: false, ..Self::new(None) }
+    }
+
+    pub(super) fn is_possible(&self, members: usize) -> bool {
+        (FORK_STOPS_FROM..2 * FORK_STOPS_FROM).contains(&self.last_fork_stop)
+            && self.requests.iter().all(|asked| asked.reason.is_valid(members))
     }
 
     /// Where it will pause.

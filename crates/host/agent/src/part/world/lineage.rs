@@ -24,6 +24,10 @@ impl Lineage {
         Self { seed: episode.seed.unwrap_or(0), forks: Vec::new(), forks_to_come, faults: Vec::new() }
     }
 
+    pub fn is_possible(&self, members: usize) -> bool {
+        super::possible::are_valid(&self.faults, members)
+    }
+
     /// Random bytes for the purpose that `label` names. They do not depend on what else was drawn, or on which part.
     pub fn entropy(&self, label: &str) -> [u8; 32] {
         blake3::Hasher::new().update(&self.seed.to_le_bytes()).update(label.as_bytes()).finalize().into()

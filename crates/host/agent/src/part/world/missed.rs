@@ -17,7 +17,7 @@ impl UnfinishedFaults {
         if self.count == 0 {
             self.since_ns = at_ns;
         }
-        self.count += 1;
+        self.count = self.count.saturating_add(1);
     }
 
     pub fn remove(&mut self) {

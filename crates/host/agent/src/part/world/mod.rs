@@ -15,6 +15,7 @@ mod members;
 mod missed;
 mod outages;
 mod plan;
+mod possible;
 mod sequel;
 mod signals;
 mod switch;

@@ -11,6 +11,12 @@ pub struct Outages {
     requested: InForce<()>,
 }
 
+impl Outages {
+    pub fn are_possible(&self, members: usize) -> bool {
+        self.planned.is_possible(members) && self.requested.is_possible(members)
+    }
+}
+
 impl World {
     /// Takes in the next fault, and says whether it is left out.
     pub fn leaves_stopped(&mut self, fault: &Fault, source: FaultSource) -> bool {

@@ -1,8 +1,9 @@
 //! The conditions between members, and the packets that their delays hold. It does no I/O and reads no clock.
 
-use lockstep_device::{BASE_LATENCY_NS, NEVER};
-use lockstep_episode::Partition;
+use lockstep_device::{BASE_LATENCY_NS, NEVER, layout::MAX_PACKET_BYTES};
+use lockstep_episode::{Action, Partition};
 use lockstep_netstack::Frames;
+use lockstep_record::are_countable;
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use serde::{Deserialize, Serialize};
@@ -196,6 +197,29 @@ impl Switch {
             seed,
             changes: 0,
         }
+    }
+
+    pub fn is_possible(&self, members: usize, latency_ns: u64) -> bool {
+        let is_possible_link = |(&(from, to), link): (&(u16, u16), &Link)| {
+            let Conditions { latency_ns, loss, jitter_ns, duplicate, bits_per_second } = link.conditions;
+            let fault = lockstep_episode::Link { from, to, latency_ns, loss, jitter_ns, duplicate, bits_per_second };
+            Action::Link(fault).validate(members).is_ok() && latency_ns >= BASE_LATENCY_NS
+        };
+        let adds_up = |backlog: &Backlog| {
+            let bytes = backlog.packets.iter().map(|Reverse((_, bytes))| *bytes).fold(0, usize::saturating_add);
+            bytes == backlog.bytes && bytes <= DELAYED_BYTES_PER_MEMBER
+        };
+        let is_possible_packet = |((arrival_ns, _), packet): (&(u64, u64), &Delayed)| {
+            usize::from(packet.from.max(packet.to)) < members
+                && packet.bytes.len() <= MAX_PACKET_BYTES
+                && are_countable([arrival_ns])
+        };
+        (self.members, self.latency_ns) == (members, latency_ns.max(BASE_LATENCY_NS))
+            && are_countable(&[self.delayed_count, self.changes])
+            && self.links.iter().all(is_possible_link)
+            && self.partitions.iter().all(|cut| cut.sides.len() == members)
+            && self.delayed.iter().all(is_possible_packet)
+            && self.backlogs.values().all(adds_up)
     }
 
     /// From here on it loses other packets than it would have.

@@ -109,6 +109,11 @@ impl Findings {
         }
     }
 
+    pub fn are_possible(&self, members: usize) -> bool {
+        let mut failures = self.failure.iter().chain(&self.own_failure);
+        self.fates.len() == members && failures.all(|failure| usize::from(failure.member) < members)
+    }
+
     pub fn restarts(&self, member: u16) -> u32 {
         self.fates[usize::from(member)].restarts()
     }

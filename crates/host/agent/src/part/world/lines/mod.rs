@@ -29,6 +29,10 @@ pub struct Lines {
 }
 
 impl Lines {
+    pub fn are_possible(&self) -> bool {
+        lockstep_record::are_countable([&self.pieces]) && self.processes.values().all(ProcessLines::are_possible)
+    }
+
     /// The memory that they take.
     pub fn unfinished_bytes(&self) -> usize {
         self.processes.values().flat_map(ProcessLines::lines).map(|line| size_of::<Line>() + line.bytes.len()).sum()

@@ -56,6 +56,11 @@ struct Joint {
 }
 
 impl ProcessLines {
+    pub fn are_possible(&self) -> bool {
+        self.lines().all(|line| !line.bytes.is_empty() && line.depth() <= line.bytes.len())
+            && self.joint.iter().all(|joint| joint.inner.is_none_or(|(start, _)| start < joint.line.bytes.len()))
+    }
+
     /// Takes a thread's next bytes, and adds the lines that they finish.
     pub fn add(&mut self, thread: u32, stamp: Stamp, piece: &[u8], lines: &mut Vec<Line>) {
         let is_joint = self.join(thread, piece);
