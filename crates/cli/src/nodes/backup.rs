@@ -14,13 +14,17 @@ struct Farm {
     #[arg(long, env = "LOCKSTEP_OBJECTS", value_name = "PLACE", required_unless_present = "data")]
     objects: Option<Place>,
     /// The folder of `up`, or of a controller that has no --objects
-    #[arg(long, env = "LOCKSTEP_DATA", value_name = "DIR")]
+    #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
 }
 
 impl Farm {
-    fn place(self) -> Place {
-        self.objects.unwrap_or_else(|| Place::within(&self.data.unwrap_or_default()))
+    fn place(self) -> Result<Place> {
+        if self.objects.is_some() && self.data.is_some() {
+            return Err(Exit::BAD_INPUT
+                .because("--data names one store, and --objects or LOCKSTEP_OBJECTS another; give only one"));
+        }
+        Ok(self.objects.unwrap_or_else(|| Place::within(&self.data.unwrap_or_default())))
     }
 }
 
@@ -47,7 +51,7 @@ pub struct Restore {
 
 impl Backup {
     pub fn run(self, printer: Printer) -> Result<Exit> {
-        let (objects, to) = (self.farm.place().open()?, self.to.make()?);
+        let (objects, to) = (self.farm.place()?.open()?, self.to.make()?);
         report(printer, "Backed up", backup::back_up(&objects, &to))
     }
 }
@@ -55,8 +59,8 @@ impl Backup {
 impl Restore {
     pub fn run(self, printer: Printer) -> Result<Exit> {
         match self.from.map(|from| from.open()).transpose()? {
-            Some(from) => report(printer, "Restored", backup::restore(&self.farm.place().make()?, &from)),
-            None => report(printer, "Restored", backup::restore_as_it_is(&self.farm.place().open()?)),
+            Some(from) => report(printer, "Restored", backup::restore(&self.farm.place()?.make()?, &from)),
+            None => report(printer, "Restored", backup::restore_as_it_is(&self.farm.place()?.open()?)),
         }
     }
 }

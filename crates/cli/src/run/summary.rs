@@ -174,6 +174,8 @@ pub struct Summary {
     counts: BTreeMap<Outcome, u64>,
     cluster_seconds: f64,
     boots: BTreeSet<String>,
+    /// Reports up to 4f9a60a0 name none.
+    lacks_boots: bool,
     started: Instant,
     /// Why the first episode that no host would start was refused.
     refusal: Option<String>,
@@ -196,6 +198,7 @@ impl Summary {
             counts: BTreeMap::new(),
             cluster_seconds: 0.0,
             boots: BTreeSet::new(),
+            lacks_boots: false,
             started: Instant::now(),
             refusal: None,
             with_notices: 0,
@@ -216,6 +219,8 @@ impl Summary {
         }
         self.cluster_seconds += finished.report.cluster_seconds;
         self.boots.extend(finished.report.boot.clone());
+        self.lacks_boots |=
+            finished.report.boot.is_none() && matches!(outcome, Outcome::Pass | Outcome::Fail | Outcome::Timeout);
         let (passed, is_large) = (outcome == Outcome::Pass, self.expected > PASSES_LISTED);
         let (noticed, retried) = (passed && !finished.report.notices.is_empty(), !finished.report.retries.is_empty());
         self.with_notices += u64::from(noticed);
@@ -258,8 +263,11 @@ impl Summary {
             let mut counts = counts.chain(attempts.map(|(count, what)| format!("{count} {what}")));
             let (covered, took) = (seconds(self.cluster_seconds), seconds(self.started.elapsed().as_secs_f64()));
             let (counts, out) = (counts.join(", "), out.display());
-            let boots =
-                if done > 1 { format!(", from {}", counted(self.boots.len() as u64, "boot")) } else { "".into() };
+            let boots = if done > 1 && !self.lacks_boots {
+                format!(", from {}", counted(self.boots.len() as u64, "boot"))
+            } else {
+                "".into()
+            };
             writeln!(io::stdout(), "{counts}: {covered} of cluster time in {took}{boots}. Results are in {out}")?;
         }
         if self.damaged > 0 {

@@ -204,3 +204,16 @@ fn a_restore_changes_nothing_unless_its_backup_is_whole_and_the_farms_own() {
     nodes.lockstep(&restore).ok();
     assert_eq!((batches(&nodes), nodes.collect("deleted", 0).len()), (vec!["deleted".to_owned()], 1));
 }
+
+#[test]
+fn a_restore_into_a_folder_does_not_set_back_the_farm_that_a_variable_names() {
+    let mut nodes = Nodes::new(1);
+    nodes.set_env("LOCKSTEP_OBJECTS", "objects");
+    nodes.set_env("LOCKSTEP_DATA", "data");
+    let _controller = nodes.controller(0, &[]);
+    nodes.lockstep(&["backup", "backup"]).ok();
+    submit(&nodes, "later");
+    let trial = nodes.lockstep(&["restore", "--data", "trial", "backup"]);
+    assert_eq!(batches(&nodes), ["later"]);
+    assert!(trial.exits(2).stderr.contains("LOCKSTEP_OBJECTS"));
+}

@@ -88,6 +88,23 @@ fn the_store_and_queue_of_596ea74_open_whole() {
 }
 
 #[test]
+fn boots_that_an_earlier_release_did_not_note_are_not_counted() {
+    let nodes = unpack("3e5d2b2", "data");
+    let _controller = nodes.controller(0, &["--data", "data"]);
+    let printed = nodes.lockstep(&["collect", "ended"]).exits(1).stdout;
+    let summary = printed.lines().last().unwrap();
+    assert!(summary.contains("Results are in") && !summary.contains("boot"), "{summary}");
+}
+
+#[test]
+fn results_of_a_later_release_are_refused_by_their_version_whatever_else_is_new() {
+    let nodes = unpack("596ea74", ".");
+    nodes.write("results/good/episode.json", r#"{"version": 999, "novelty": 1}"#);
+    let refused = nodes.lockstep(&["replay", "results/good"]).exits(2).stderr;
+    assert!(refused.contains("format version 999"), "{refused}");
+}
+
+#[test]
 fn the_results_of_596ea74_open_whole() {
     let nodes = unpack("596ea74", ".");
     for (folder, line) in [("results/good", "from a file"), ("findings/hunt.failure-1", "booted twice")] {

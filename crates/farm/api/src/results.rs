@@ -50,7 +50,7 @@ pub fn read_episode(folder: &Path) -> Result<Episode> {
         io::ErrorKind::NotFound => ErrorKind::BadInput.because(format!("{} has no recording", folder.display())),
         _ => bad(&error),
     })?;
-    serde_json::from_slice(&text).map_err(|error| bad(&format_args!("it is damaged: {error}")))
+    serde_json::from_slice(&text).map_err(|error| bad(&format_args!("it is damaged or too new: {error}")))
 }
 
 /// The episode that replays a folder of results exactly. Its recording has yet to be uploaded.

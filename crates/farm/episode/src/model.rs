@@ -19,6 +19,7 @@ pub const DEFAULT_PATH: &str = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bi
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(remote = "Self", deny_unknown_fields)]
 pub struct Episode {
+    #[serde(deserialize_with = "crate::upgrade::known_version")]
     pub version: u32,
     pub name: String,
     /// Reaching this cluster time ends the episode as a timeout.

@@ -12,12 +12,6 @@ impl Serialize for Episode {
 impl<'de> Deserialize<'de> for Episode {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let mut episode = Self::deserialize(deserializer)?;
-        if episode.version > FORMAT_VERSION {
-            return Err(D::Error::custom(format_args!(
-                "the episode has format version {}, and this build reads versions up to {FORMAT_VERSION}",
-                episode.version
-            )));
-        }
         if episode.version == 1 {
             episode.upgrade_from_version_1();
         }
@@ -26,6 +20,16 @@ impl<'de> Deserialize<'de> for Episode {
         }
         guess_tables(&mut episode.members);
         Ok(episode)
+    }
+}
+
+/// The version comes first, so a later one is refused before any field that it has added.
+pub fn known_version<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u32, D::Error> {
+    match u32::deserialize(deserializer)? {
+        version @ ..=FORMAT_VERSION => Ok(version),
+        version => Err(D::Error::custom(format_args!(
+            "the episode has format version {version}, and this build reads versions up to {FORMAT_VERSION}"
+        ))),
     }
 }
 
