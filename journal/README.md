@@ -114,6 +114,7 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [Telling a new farm from a missing store](farm-identity.md): *extended by [one-truth.md](one-truth.md)*
 - [The object store as the only truth](one-truth.md)
 - [Checking a farm whose only state is its object store](checking-one-truth.md)
+- [An operator's test of the new store, and a second opinion on its tests](testing-one-truth.md)
 - [A plan that is kept up to date step by step](placing-step-by-step.md)
 - [A leader's cost for each verdict, and leases of blocks](a-leaders-cost-for-each-verdict.md)
 - [A farm of small hosts](small-hosts.md)

@@ -1,0 +1,39 @@
+# An operator's test of the new store, and a second opinion on its tests
+
+A model that wrote none of [the store](one-truth.md) or [its check](checking-one-truth.md) tried it on e4bbbaf0, once for each case.
+
+| tried | result |
+|---|---|
+| Upgrades of real farms of 4f9a60a0: `up`, embedded on a folder and on SeaweedFS, and etcd with two controllers. Each had finished, cancelled, deleted and queued batches, a search and callers' clusters. | All opened whole. A batch that was submitted again under its name ran nothing twice. |
+| 14 kills during and just after the import on a folder, and 9 on S3; an import on a full disk | Nothing was lost. |
+| An old leader that was restarted, paused and woken beside a new controller, under submissions | All 39 confirmed batches were imported, and the old one exited. |
+| The old Python client, curl, and the old `start` and `fork` | Their clusters outlived the 8 s for a claim, and all 1,201 batches were listed. |
+| Submit, list, follow, read and delete through two controllers, with a pause and a kill | In 411 rounds no read missed a confirmed change, and no verdict was taken back. |
+| Backups under load, restored on a folder and on S3; both commands on full disks; a mount taken away | No confirmed work was lost, and nothing was written beneath the mount. |
+
+It found [a restore of the wrong farm](bugs/restore-into-a-folder-sets-back-the-live-farm.md), [a silent backup](bugs/backup-says-nothing-of-missing-results.md), [a wrong count](bugs/earlier-batches-come-from-no-boots.md) and [a wrong refusal](bugs/later-episode-is-called-damaged.md).
+Three things were left. A backup may be put inside the farm's own `v1/` or `state/`, and may be restored onto itself. Once `store.redb` is deleted, the old `up` begins an empty farm on the same objects; after 4 s of that with no work, the new one was whole.
+
+## Are the replacements as strict?
+
+This is by reading. Every test that the table names exists. The rows on `term`, `term::log`, `embedded`, the mark, a full etcd and tries were compared only by their tests' names, so they are **not confirmed** case by case.
+
+| test or rule | opinion |
+|---|---|
+| `farm_forgetting` | It asserts verdicts, a cancellation, a removal and an acceptance. The promise is weaker: the farm refuses, where it mended itself. |
+| A boot on an older `store.redb` | The same assertions, but now after a `restore`. A silent set-back is in `farm_forgetting`. |
+| A member of etcd dies under load | Harsher, since the whole store stops. |
+| The lease counts a suspend | The clock's test is the same. `a_lease_runs_out_in_a_suspend` asks only the lease, and no leader. |
+| A host that has not refused an episode | As strict. Its second episode needs another program, now that a refusal covers all with the same. |
+| Heartbeats under the lock | As strict: the same states after 100 ticks. |
+| `Stores::lead` and `reads.rs` wait for the commit | Sound, as a reply does so too. Those tests would not notice a handler that skipped the wait. |
+| `wrong_store_is_refused` | Stricter, but it takes any 200 without reading it, and sets the store back only 2 s after the last confirmed batch. |
+| etcd emptied or set back under load, with nothing lost | **Weaker, by design.** The backup is made with the controllers paused, so nothing can be lost. There is no second copy to test. |
+| No key is left | **Weaker** until a run lasts ten minutes: none has seen a `deleted/` key go. The exception for trunks is tight. |
+| No attempt is lost to the store | As strict outside the store's faults. Inside them it excuses what the manual says never counts, so that promise is not checked by this rule. |
+
+## A reset in the test of 82a61bc's etcd
+
+Before the switch it once failed under load, as `collect` got "Connection reset by peer; no controller has answered yet". Today's form passed 20 of 20 runs, five at a time on two cores beside two busy loops.
+It waits for the first controller's exit, and then for the second's readiness and its agent, so no race shows in the test. What reset the connection is not known.
+The client's half remains: against a server that resets it, a command with one URL does not repeat its first request.
