@@ -154,7 +154,7 @@ fn a_start_that_was_dear_is_stored_with_no_fork_at() {
     let farm = Farm::up(1);
     let is_shared = |until| {
         let [one, two] = [(); 2].map(|()| {
-            let id = farm.start(DEAR, &["--until", until]);
+            let id = farm.write("e.toml", DEAR).lockstep(&["start", "e.toml", "--until", until]).ok();
             farm.lockstep(&["logs", &id]).ok()
         });
         one.split_whitespace().last() == two.split_whitespace().last()

@@ -238,8 +238,9 @@ impl Farm {
 
     /// Starts a cluster from the episode, and gives its id.
     #[track_caller]
+    /// It is fresh, or a slow start would have a copy beside it for a while, which is being stored.
     pub fn start(&self, episode: &str, flags: &[&str]) -> String {
-        self.write("episode.toml", episode).lockstep(&[&["start", "episode.toml"], flags].concat()).ok()
+        self.write("episode.toml", episode).lockstep(&[&["start", "--fresh", "episode.toml"], flags].concat()).ok()
     }
 
     /// Forks a cluster, and gives the copies' ids.
