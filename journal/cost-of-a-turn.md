@@ -73,6 +73,17 @@ These are release builds against 4f9a60a0, so they include the counted places th
 | Galera | | 3: 0.93 (0.92 to 0.94) |
 | RabbitMQ | 1: 0.95 | 3: 0.93 (0.93 to 0.95) |
 
-**Two examples are still slower than at 4f9a60a0.** Neither was profiled, so that they stay unseen. RabbitMQ had 0.93 at 83765b94 too, and Erlang generates its code.
+**Two examples are still slower than at 4f9a60a0.** Each was then profiled once on each side, and nothing was tuned. The runs were at different moments on a crowded machine, so only their shares compare.
+
+| percent of samples, at 4f9a60a0 and now | RabbitMQ | Galera |
+|---|---|---|
+| (samples) | 13,535 and 11,591 | 2,904 and 2,871 |
+| the host's `clock_gettime` | 1.9 and 3.3 | 1.1 and 1.9 |
+| the host's entry and seccomp filter, for all calls | 3.1 and 5.2 | 1.7 and 2.5 |
+| the host's `pagemap` | 0.3 and 0.7 | 0.5 and 1.1 |
+
+**The largest cause found is the host call for the time** that [each step](every-step-is-timed.md) makes while the counter traps. Erlang generates its code, so it keeps the trap, and RabbitMQ had 0.93 at 83765b94 too.
+These rows explain 4 of RabbitMQ's 7 points, without the guest kernel's side of the call. They explain only 2 of Galera's, on 15 to 73 samples a cell, and **the rest of its loss was not found.**
+Over half of Galera's samples are in the host's kernel on both sides, and under a fifth in its programs.
 
 What is left is flat: no function of the guest kernel has 2%. About a tenth of Sentinel is starting and ending a farm. A program that generates its code still makes a host call at each step.
