@@ -422,6 +422,14 @@ def test_off_loopback_only_the_farms_own_certificate_is_trusted(tmp_path: Path) 
             subprocess.run(["lockstep", "hosts", "--server", server, "--token", token], check=True)
             with Farm(server, token) as farm:
                 assert farm.hosts() == []
+                new, share = farm.create_token("storage"), farm.set_share("storage", weight=2)
+                with Farm(server, new.token) as team:
+                    assert team.teams() == [share]
+                    with pytest.raises(LockstepError, match="the farm's own token"):
+                        team.tokens()
+                    farm.revoke_token(farm.tokens()[0].id)
+                    with pytest.raises(LockstepError, match="revoked"):
+                        team.teams()
             with Farm(server, token[::-1]) as stranger, pytest.raises(LockstepError, match="CERTIFICATE_VERIFY_FAILED"):
                 stranger.hosts()
         finally:

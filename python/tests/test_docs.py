@@ -36,6 +36,12 @@ def test_the_walk_through_one_cluster(lockstep_farm: Farm) -> None:
     assert "paused at 50.0s" in subprocess.check_output(["sh", "-ec", script], cwd=ROOT, env=env, text=True)
 
 
+def test_the_walk_through_a_teams_token(lockstep_farm: Farm) -> None:
+    (script,) = blocks("docs/teams.md", "sh", "token revoke")
+    env = os.environ | {"LOCKSTEP_SERVER": lockstep_farm.server, "LOCKSTEP_TOKEN": lockstep_farm.token}
+    assert "storage  submit,read" in subprocess.check_output(["sh", "-ec", script], env=env, text=True)
+
+
 def test_the_pytest_example(pytester: pytest.Pytester) -> None:
     shutil.copy(ROOT / "python/tests/counter.toml", pytester.path)
     pytester.makepyfile(*blocks("docs/python.md", "python", "import pytest"))

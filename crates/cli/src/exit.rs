@@ -94,7 +94,9 @@ impl Failure {
 impl From<lockstep_api::Error> for Failure {
     fn from(error: lockstep_api::Error) -> Self {
         let exit = match error.kind {
-            ErrorKind::BadInput | ErrorKind::Unauthorized | ErrorKind::NotFound => Exit::BAD_INPUT,
+            ErrorKind::BadInput | ErrorKind::Unauthorized | ErrorKind::Forbidden | ErrorKind::NotFound => {
+                Exit::BAD_INPUT
+            }
             ErrorKind::Conflict
             | ErrorKind::NoRoom
             | ErrorKind::Unavailable

@@ -11,6 +11,7 @@ mod print;
 mod queue;
 mod run;
 mod setup;
+mod teams;
 
 use clap::{Parser, Subcommand};
 use exit::{Exit, Result};
@@ -51,6 +52,8 @@ enum ClientCommand {
     #[command(flatten)]
     Queue(queue::Command),
     #[command(flatten)]
+    Teams(teams::Command),
+    #[command(flatten)]
     Setup(setup::Command),
 }
 
@@ -66,6 +69,7 @@ impl ClientCommand {
                 Self::Inspect(command) => command.run(printer).await,
                 Self::Cluster(command) => command.run(printer).await,
                 Self::Queue(command) => command.run(printer).await,
+                Self::Teams(command) => command.run(printer).await,
                 Self::Setup(command) => command.run(printer).await,
             }
         });

@@ -120,14 +120,14 @@ async fn await_empty(client: &Client, mut host: Host, printer: Printer) -> Resul
 }
 
 fn print_batches(printer: Printer, batches: &[Batch]) -> Result<()> {
-    let header = "BATCH\tSTATE\tEPISODES\tQUEUED\tRUNNING\tPASSED\tFAILED\tTIMED OUT\tCLUSTER FAILED\tINCOMPLETE";
+    let header = "BATCH\tSTATE\tEPISODES\tQUEUED\tRUNNING\tPASSED\tFAILED\tTIMED OUT\tCLUSTER FAILED\tINCOMPLETE\tTEAM";
     printer.rows(batches, header, |batch| {
-        let Batch { id, queued, running, passed, failed, timed_out, cluster_failed, incomplete, .. } = batch;
+        let Batch { id, team, queued, running, passed, failed, timed_out, cluster_failed, incomplete, .. } = batch;
         let remark = batch.waiting_for.as_ref().or(batch.untested.first()).map_or("", String::as_str);
         let (state, remark) = (word(batch.state), crate::print::harmless(remark));
         let episodes = batch.search.map_or(batch.episodes.to_string(), |_| "a search".to_owned());
         let verdicts = format!("{passed}\t{failed}\t{timed_out}\t{cluster_failed}\t{incomplete}");
-        format!("{id}\t{state}\t{episodes}\t{queued}\t{running}\t{verdicts}\t{remark}")
+        format!("{id}\t{state}\t{episodes}\t{queued}\t{running}\t{verdicts}\t{team}\t{remark}")
     })
 }
 

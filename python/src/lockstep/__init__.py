@@ -6,7 +6,7 @@ Arguments and attributes in cluster time are seconds, unless their name ends in 
 from .cluster import Address, Cluster
 from .errors import ClusterEnded, LockstepError, LogTimeout
 from .farm import Farm
-from .models import Fault, Finding, Host, LogLine, MemberStatus, Report, Retry, Search, Status, Warp
+from .models import Fault, Finding, Host, LogLine, MemberStatus, Report, Retry, Search, Status, Team, Token, Warp
 
 __all__ = [
     "Address",
@@ -24,5 +24,7 @@ __all__ = [
     "Retry",
     "Search",
     "Status",
+    "Team",
+    "Token",
     "Warp",
 ]

@@ -5,14 +5,15 @@ import json
 import os
 import shutil
 import tempfile
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import Literal, Self
+from urllib.parse import quote
 
 from .cluster import Cluster, nanoseconds
 from .connection import Connection, background, ending_with, program
 from .errors import ClusterEnded, LockstepError
-from .models import Host, Report, Retry, Search, Status
+from .models import Host, Report, Retry, Right, Search, Status, Team, Token
 
 
 class Farm:
@@ -157,6 +158,22 @@ class Farm:
         limit = None if deadline is None else f"{nanoseconds(deadline)}ns"
         flags = _flags(None, deadline=limit) + ["--wait"] * wait + ["--undo"] * undo
         return Host.model_validate_json(self._connection.run("drain", "--json", *flags, "--", host, strict=True))
+
+    def create_token(self, team: str, can: Iterable[Right] = ("submit", "read")) -> Token:
+        return Token.model_validate(self._connection.call("POST", "tokens", {"team": team, "can": list(can)}))
+
+    def tokens(self) -> list[Token]:
+        return [Token.model_validate(token) for token in self._connection.call("GET", "tokens")]
+
+    def revoke_token(self, id: str) -> None:
+        self._connection.call("DELETE", f"tokens/{quote(id, safe='')}")
+
+    def teams(self) -> list[Team]:
+        return [Team.model_validate(team) for team in self._connection.call("GET", "teams")]
+
+    def set_share(self, team: str, *, weight: int = 1, max_cores: int | None = None) -> Team:
+        share = {"weight": weight, "max_cores": max_cores}
+        return Team.model_validate(self._connection.call("PUT", f"teams/{quote(team, safe='')}", share))
 
 
 def _remove(folder: str) -> None:

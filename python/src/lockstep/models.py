@@ -3,7 +3,7 @@
 from pathlib import Path
 from typing import Literal
 
-from pydantic import BaseModel
+from pydantic import BaseModel, Field
 
 
 class Pauses(BaseModel, frozen=True):
@@ -113,6 +113,7 @@ class Status(BaseModel, frozen=True):
     checked_only_to_ns: int | None = None
     source: str | None = None
     batch: str | None = None
+    team: str = "operator"
     report: Report | None = None
 
 
@@ -143,6 +144,27 @@ class Host(BaseModel, frozen=True):
     clusters: int
     waiting_for: str | None = None
     unmoved: int = 0
+
+
+Right = Literal["submit", "read", "exec", "read-all"]
+
+
+class Token(BaseModel, frozen=True):
+    """A team's token. Only a new one has ``token``, which is the secret."""
+
+    id: str
+    team: str
+    can: list[Right]
+    created_at_s: int
+    token: str | None = Field(default=None, repr=False)
+
+
+class Team(BaseModel, frozen=True):
+    name: str
+    weight: int
+    max_cores: int | None
+    clusters: int
+    queued: int
 
 
 class Failure(BaseModel, frozen=True):

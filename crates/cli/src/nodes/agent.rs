@@ -58,6 +58,7 @@ pub struct Agent {
 
 impl Agent {
     pub fn run(self, printer: Printer) -> Result<Exit> {
+        super::controller::refuse_teams_token(&self.token)?;
         super::start_logging(printer, if self.supervised { "error" } else { "info" })?;
         // A supervised agent is started as /proc/self/exe, which would be its name in `top`.
         let _ = rustix::thread::set_name(c"lockstep");

@@ -101,11 +101,7 @@ impl Controller {
     pub fn run(self, printer: Printer) -> Result<Exit> {
         let token = self.token.unwrap_or_default();
         if self.print_openapi || self.print_ca {
-            let text = if self.print_ca {
-                tls::authority_pem(&tls::Keys::from_token(&token))
-            } else {
-                lockstep_controller::openapi()
-            };
+            let text = if self.print_ca { tls::authority_pem(&token) } else { lockstep_controller::openapi() };
             return Printer { json: false }.value(&(), || text.trim_end()).map(|()| Exit::PASSED);
         }
         check_token(&token, self.listen)?;
@@ -137,8 +133,14 @@ impl Controller {
     }
 }
 
+pub fn refuse_teams_token(token: &str) -> Result<()> {
+    let refusal = |_| Err(Exit::BAD_INPUT.because("a node needs the farm's own token, and this is a team's"));
+    lockstep_api::team::authority_in(token).map_or(Ok(()), refusal)
+}
+
 /// Off loopback, anybody can test guesses against the certificate.
 pub fn check_token(token: &str, listen: SocketAddr) -> Result<()> {
+    refuse_teams_token(token)?;
     if token.len() < MIN_TOKEN_BYTES && !listen.ip().is_loopback() || token.is_empty() {
         let why = format!("the token needs {MIN_TOKEN_BYTES} characters or more; try `openssl rand -hex 16`");
         return Err(Exit::BAD_INPUT.because(why));

@@ -230,11 +230,16 @@ fn off_loopback_both_ends_prove_that_they_have_the_token() {
     }
     scratch.lockstep(&["hosts", "--server", &format!("http://127.0.0.1:{port}")]).exits(3);
 
-    // Another TLS implementation accepts the derived authority.
-    scratch.write("ca.pem", scratch.lockstep(&["controller", "--print-ca"]).ok());
-    let mut curl = std::process::Command::new("curl");
-    curl.args(["-sS", "--noproxy", "*", "--resolve", &format!("lockstep.invalid:{port}:127.0.0.1"), "--cacert"]);
-    let curl =
-        curl.arg(scratch.path("ca.pem")).arg(format!("https://lockstep.invalid:{port}/v1/hosts")).output().unwrap();
-    assert!(String::from_utf8_lossy(&curl.stdout).contains("unauthorized"), "{curl:?}");
+    let team = crate::teams::new_token(&scratch, "a", "read");
+    scratch.lockstep(&["hosts", "--token", &team]).ok();
+
+    // Another TLS implementation accepts the authority that either token gives.
+    for token in [&[][..], &["--token", &team]] {
+        scratch.write("ca.pem", scratch.lockstep(&[&["controller", "--print-ca"], token].concat()).ok());
+        let mut curl = std::process::Command::new("curl");
+        curl.args(["-sS", "--noproxy", "*", "--resolve", &format!("lockstep.invalid:{port}:127.0.0.1"), "--cacert"]);
+        let curl =
+            curl.arg(scratch.path("ca.pem")).arg(format!("https://lockstep.invalid:{port}/v1/hosts")).output().unwrap();
+        assert!(String::from_utf8_lossy(&curl.stdout).contains("unauthorized"), "{curl:?}");
+    }
 }

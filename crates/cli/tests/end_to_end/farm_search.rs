@@ -5,7 +5,7 @@ use crate::support::nodes::{Nodes, kill, napper};
 use serde_json::Value;
 
 /// The victim fails when it boots again. The watcher's lines give the search states to keep.
-const EPISODE: &str = r#"
+pub const EPISODE: &str = r#"
 [[member]]
 name = 'victim'
 command = ['sh', '-c', 'mkdir /booted || { echo booted twice; exit 1; }; sync; sleep 1h']

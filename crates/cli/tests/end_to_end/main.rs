@@ -88,6 +88,8 @@ mod stored;
 mod stored_trunks;
 mod streams;
 mod surroundings;
+mod team_rights;
+mod teams;
 mod telltales;
 mod time;
 mod timers;

@@ -1,6 +1,6 @@
 //! Batches: episodes that the farm queues, runs and keeps a verdict for.
 
-use crate::{ClusterId, Error, Report, RetrySettings, SearchSettings};
+use crate::{ClusterId, Error, Report, RetrySettings, SearchSettings, Team};
 use lockstep_episode::Episode;
 use serde::{Deserialize, Serialize};
 use std::collections::HashMap;
@@ -74,7 +74,10 @@ impl Submission {
 /// A batch's progress. Each branch of each repeat counts as one episode.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Batch {
+    /// Its name if it is the caller's team's, and otherwise `NAME@TEAM`.
     pub id: String,
+    #[serde(default)]
+    pub team: Team,
     pub state: BatchState,
     /// How often each submitted episode runs.
     pub repeat: u32,

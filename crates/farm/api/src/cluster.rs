@@ -1,6 +1,6 @@
 //! Clusters, and what callers ask of one.
 
-use crate::{Error, ErrorKind, Report};
+use crate::{Error, ErrorKind, Report, Team};
 use lockstep_episode::Episode;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, fmt, str::FromStr};
@@ -65,6 +65,8 @@ pub struct Cluster {
     /// The cluster that it was forked from.
     pub source: Option<ClusterId>,
     pub batch: Option<String>,
+    #[serde(default)]
+    pub team: Team,
     /// Set once it has ended or failed.
     pub report: Option<Report>,
 }

@@ -36,6 +36,8 @@ pub enum ErrorKind {
     Overtaken,
     /// It does not fit on a host's disk, or on that of the objects.
     DiskFull,
+    /// The token lacks the right.
+    Forbidden,
 }
 
 impl ErrorKind {
@@ -47,6 +49,7 @@ impl ErrorKind {
         match self {
             Self::BadInput => 400,
             Self::Unauthorized => 401,
+            Self::Forbidden => 403,
             Self::NotFound => 404,
             Self::Conflict | Self::NoRoom => 409,
             Self::Damaged => 410,

@@ -22,6 +22,7 @@ pub mod socket;
 mod space;
 pub mod spares;
 pub mod swarm;
+pub mod team;
 pub mod tls;
 pub mod upload;
 
@@ -47,11 +48,12 @@ pub use search::{
     RetrySettings, SearchSettings, SearchStatus, SignCount,
 };
 pub use space::Space;
+pub use team::Team;
 
 /// What [`is_name`] allows, in words.
 pub const NAME_RULE: &str = "1 to 100 letters, digits, dots, dashes and underscores, starting with a letter or digit";
 
-/// Whether this may name a batch or a host.
+/// Whether this may name a batch, a host or a team.
 pub fn is_name(text: &str) -> bool {
     let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b".-_".contains(&byte);
     text.len() <= 100 && text.starts_with(|first: char| first.is_ascii_alphanumeric()) && text.bytes().all(is_allowed)

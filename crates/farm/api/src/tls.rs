@@ -2,13 +2,17 @@
 //!
 //! Every holder of those computes the same certificate authority, so both ends of a connection can prove that
 //! they belong to the farm and nobody has to hand out certificates. Certificates are valid at any date, since hosts'
-//! dates may differ.
+//! dates may differ. A team's token has only the authority's public key, so its holder knows the farm and cannot pose as it.
 
-use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair, KeyUsagePurpose};
+use crate::team::authority_in;
+use rcgen::{
+    BasicConstraints, Certificate, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair, KeyUsagePurpose,
+    PublicKeyData, SignatureAlgorithm, SigningKey,
+};
 use rustls::{
-    ClientConfig, DigitallySignedStruct, RootCertStore, ServerConfig, SignatureScheme,
+    ClientConfig, ConfigBuilder, DigitallySignedStruct, RootCertStore, ServerConfig, SignatureScheme,
     client::{
-        WebPkiServerVerifier,
+        WantsClientCert, WebPkiServerVerifier,
         danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
     },
     crypto::CryptoProvider,
@@ -43,6 +47,31 @@ impl Keys {
         let derive = |purpose| blake3::derive_key(purpose, token.as_bytes());
         Self { authority: derive("lockstep farm authority v1"), node: derive("lockstep farm node v1") }
     }
+
+    pub fn authority(&self) -> Authority {
+        Authority(key_pair(&self.authority).der_bytes().try_into().expect(WELL_FORMED))
+    }
+}
+
+/// The public key of a farm's authority.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Authority(pub [u8; 32]);
+
+impl PublicKeyData for Authority {
+    fn der_bytes(&self) -> &[u8] {
+        &self.0
+    }
+
+    fn algorithm(&self) -> &'static SignatureAlgorithm {
+        &rcgen::PKCS_ED25519
+    }
+}
+
+/// A trust anchor's own signature is no part of a chain (RFC 5280, section 6.1), so a blank one serves.
+impl SigningKey for Authority {
+    fn sign(&self, _: &[u8]) -> Result<Vec<u8>, rcgen::Error> {
+        Ok(vec![0; 64])
+    }
 }
 
 fn key_pair(seed: &[u8; 32]) -> KeyPair {
@@ -50,17 +79,32 @@ fn key_pair(seed: &[u8; 32]) -> KeyPair {
     KeyPair::from_pkcs8_der_and_sign_algo(&der, &rcgen::PKCS_ED25519).expect(WELL_FORMED)
 }
 
-fn authority(keys: &Keys) -> CertifiedIssuer<'static, KeyPair> {
+fn authority_params() -> CertificateParams {
     let mut params = CertificateParams::default();
     params.distinguished_name.push(DnType::CommonName, "Lockstep farm");
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-    CertifiedIssuer::self_signed(params, key_pair(&keys.authority)).expect(WELL_FORMED)
+    params
+}
+
+/// From the farm's token or a team's.
+fn authority_certificate(token: &str) -> Certificate {
+    match authority_in(token) {
+        Some(public) => authority_params().self_signed(&public),
+        None => authority_params().self_signed(&key_pair(&Keys::from_token(token).authority)),
+    }
+    .expect(WELL_FORMED)
+}
+
+fn roots(authority: &Certificate) -> Arc<RootCertStore> {
+    let mut roots = RootCertStore::empty();
+    roots.add(authority.der().clone()).expect(WELL_FORMED);
+    Arc::new(roots)
 }
 
 /// The authority's certificate, for clients such as `curl` that cannot derive it.
-pub fn authority_pem(keys: &Keys) -> String {
-    authority(keys).pem()
+pub fn authority_pem(token: &str) -> String {
+    authority_certificate(token).pem()
 }
 
 struct Identity {
@@ -71,14 +115,13 @@ struct Identity {
 }
 
 fn identity(keys: &Keys) -> Identity {
-    let (authority, key) = (authority(keys), key_pair(&keys.node));
+    let authority = CertifiedIssuer::self_signed(authority_params(), key_pair(&keys.authority)).expect(WELL_FORMED);
+    let key = key_pair(&keys.node);
     let mut params = CertificateParams::new([SERVER_NAME.to_owned()]).expect(WELL_FORMED);
     params.use_authority_key_identifier_extension = true;
-    let mut roots = RootCertStore::empty();
-    roots.add(authority.der().clone()).expect(WELL_FORMED);
     Identity {
         provider: Arc::new(provider()),
-        roots: Arc::new(roots),
+        roots: roots(authority.as_ref()),
         chain: vec![params.signed_by(&key, &authority).expect(WELL_FORMED).der().clone()],
         key: PrivatePkcs8KeyDer::from(key.serialize_der()).into(),
     }
@@ -106,12 +149,22 @@ fn server(keys: &Keys, needs_certificate: bool) -> Arc<ServerConfig> {
 }
 
 /// Trusts the farm's nodes, at any address, and nobody else.
-pub fn client_config(keys: &Keys) -> Arc<ClientConfig> {
-    let Identity { provider, roots, chain, key } = identity(keys);
+fn trusting(roots: Arc<RootCertStore>) -> ConfigBuilder<ClientConfig, WantsClientCert> {
+    let provider = Arc::new(provider());
     let verifier = WebPkiServerVerifier::builder_with_provider(roots, provider.clone()).build().expect(WELL_FORMED);
     let builder = ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
-    let builder = builder.expect(WELL_FORMED).dangerous().with_custom_certificate_verifier(Arc::new(AnyNode(verifier)));
-    Arc::new(builder.with_client_auth_cert(chain, key).expect(WELL_FORMED))
+    builder.expect(WELL_FORMED).dangerous().with_custom_certificate_verifier(Arc::new(AnyNode(verifier)))
+}
+
+/// For streams between agents.
+pub fn client_config(keys: &Keys) -> Arc<ClientConfig> {
+    let Identity { roots, chain, key, .. } = identity(keys);
+    Arc::new(trusting(roots).with_client_auth_cert(chain, key).expect(WELL_FORMED))
+}
+
+/// For the HTTP API, from the farm's token or a team's.
+pub fn api_client_config(token: &str) -> ClientConfig {
+    trusting(roots(&authority_certificate(token))).with_no_client_auth()
 }
 
 /// The usual checks, against [`SERVER_NAME`] in place of the address that was dialled.

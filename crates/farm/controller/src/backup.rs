@@ -114,6 +114,9 @@ pub async fn restore(objects: &Objects, from: &Objects) -> Result<Summary> {
     let mut stand_in = State::new(farm, 0, Records::default(), 0);
     if let Some(found) = found {
         state.term = state.term.max(found.term);
+        if found.farm == farm {
+            farm::drop_revoked(&mut state.records, &found.records)?;
+        }
         state.records.apply(Some(found.farm).filter(|other| *other != farm).map(crate::identity::forget));
     }
     stand_in.records.apply([restoring(true).begin()]);

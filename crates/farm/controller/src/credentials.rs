@@ -1,37 +1,46 @@
 //! The three jobs of the farm's token. Nothing else in a controller reads it, except to call other controllers.
 
-use lockstep_api::{ErrorKind, Result, tls};
+use lockstep_api::{
+    Error, ErrorKind, Result,
+    team::authority_in,
+    tls::{self, Authority},
+};
 
-/// Who has made a request.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Principal {
-    /// Whoever holds the farm's token, which may be a caller or a node.
-    Operator,
+/// What any controller can tell of a token. Only the leader knows whether a team's holds.
+#[derive(Clone)]
+pub enum Shown {
+    Operators,
+    Teams(String),
 }
 
 pub struct Credentials {
-    /// What a request must show. Hashes are compared in constant time.
+    /// What the operator and the nodes show. Hashes are compared in constant time.
     password: blake3::Hash,
     /// What proves to others that this is a node of the farm.
     pub tls: tls::Keys,
+    pub authority: Authority,
     /// What told this farm's logs of format 4 from others of the same name. It is no secret.
     pub log_owner: String,
+}
+
+pub fn wrong_token() -> Error {
+    ErrorKind::Unauthorized.because("the token is not this farm's, or has been revoked; check LOCKSTEP_TOKEN")
 }
 
 impl Credentials {
     pub fn from_token(token: &str) -> Self {
         let log_owner = blake3::Hash::from(blake3::derive_key("lockstep log owner v1", token.as_bytes())).to_string();
-        Self { password: blake3::hash(token.as_bytes()), tls: tls::Keys::from_token(token), log_owner }
+        let tls = tls::Keys::from_token(token);
+        Self { password: blake3::hash(token.as_bytes()), authority: tls.authority(), tls, log_owner }
     }
 
-    /// Takes a request's `Authorization` header.
-    pub fn authenticate(&self, header: Option<&[u8]>) -> Result<Principal> {
-        match header.and_then(|value| value.strip_prefix(b"Bearer ")).map(blake3::hash) {
-            Some(shown) if shown == self.password => Ok(Principal::Operator),
-            Some(_) => Err(ErrorKind::Unauthorized.because("the token is not this farm's; check LOCKSTEP_TOKEN")),
-            None => {
-                Err(ErrorKind::Unauthorized.because("the request needs the header `Authorization: Bearer <token>`"))
-            }
+    pub fn recognize(&self, token: &str) -> Result<Shown> {
+        if blake3::hash(token.as_bytes()) == self.password {
+            Ok(Shown::Operators)
+        } else if authority_in(token) == Some(self.authority) {
+            Ok(Shown::Teams(token.to_owned()))
+        } else {
+            Err(wrong_token())
         }
     }
 }

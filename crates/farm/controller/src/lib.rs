@@ -18,6 +18,7 @@ mod journal;
 mod lock;
 mod metrics;
 mod objects;
+mod principal;
 mod source;
 mod store;
 mod unled;

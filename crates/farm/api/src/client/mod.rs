@@ -6,6 +6,7 @@ mod lifeline;
 mod moving;
 mod objects;
 mod operations;
+mod teams;
 mod verdicts;
 
 pub use lifeline::LIFELINE_HEADER;
@@ -102,10 +103,10 @@ impl Client {
     /// `servers` is one controller's URL, or several with commas between them. Nothing is sent yet.
     pub fn new(servers: &str, token: &str) -> Result<Self> {
         let servers = servers.split(',').map(parse_server).collect::<Result<_>>()?;
-        let tls = tls::client_config(&tls::Keys::from_token(token));
+        let tls = tls::api_client_config(token);
         let builder = || {
             reqwest::Client::builder()
-                .tls_backend_preconfigured(rustls::ClientConfig::clone(&tls))
+                .tls_backend_preconfigured(tls.clone())
                 .no_proxy()
                 .pool_idle_timeout(IDLE_CONNECTION_LIFE)
                 .connect_timeout(CONNECT_TIMEOUT)
@@ -132,6 +133,11 @@ impl Client {
     /// The same connection pools, for this controller alone.
     pub fn with_server(&self, server: &str) -> Result<Self> {
         Ok(Self { servers: [parse_server(server)?].into(), ..self.clone() })
+    }
+
+    /// The same, with another token of the same farm.
+    pub fn with_token(self, token: &str) -> Self {
+        Self { token: token.into(), ..self }
     }
 
     /// Keeps large uploads here, for later commands.

@@ -73,6 +73,10 @@ fn checked_if_file(object: &Object, body: ByteStream) -> ByteStream {
 impl Client {
     /// Tries each route once. `body` gives the same `bytes` each time. It succeeds only if the leader has seen the object.
     pub async fn put_object(&self, object: &Object, bytes: u64, body: impl Fn() -> ByteStream) -> Result<()> {
+        // A team holds only the files whose bytes the leader has had from it.
+        if crate::team::authority_in(&self.token).is_some() {
+            return self.put_by_leader(object, body()).await;
+        }
         let writing = Writing { object: object.clone(), bytes };
         let Location { url, by_follower, .. } = match self.begin_writing(&writing, self.open_routes()).await {
             // A farm of an earlier version has no other routes.

@@ -4,6 +4,7 @@ use super::{
     orders::Orders,
     state::{Batch, Farm, Host, Link, Mail},
     swarms::Swarms,
+    teams::tokens::Tokens,
 };
 use crate::{Controller, Objects, journal::Journal, metrics::Gauges, store::Store};
 use axum::extract::ws::WebSocket;
@@ -50,6 +51,7 @@ pub struct Leader {
     /// Callers that wait for an agent to open a stream, by its number.
     pub streams: Mutex<HashMap<u64, oneshot::Sender<WebSocket>>>,
     pub swarms: Mutex<Swarms>,
+    pub(super) tokens: Mutex<Tokens>,
     pub(super) catalog: Mutex<lockstep_api::catalog::Catalog>,
     pub(super) has_catalog_changed: std::sync::atomic::AtomicBool,
     /// Ends the term's tasks, links and requests.
@@ -83,6 +85,7 @@ impl Leader {
             may_move: Notify::new(),
             streams,
             swarms: Mutex::default(),
+            tokens: Mutex::default(),
             catalog: Mutex::default(),
             has_catalog_changed: false.into(),
             deposed,

@@ -21,6 +21,7 @@
 //! | spreading uploads among agents | [`swarms`] |
 //! | refusing orders that come late | [`orders`] |
 //! | noticing that the leader is cut off | [`solitude`] |
+//! | tokens, shares and whose each thing is | [`teams`] |
 //! | deleting what is old | [`Sweeper`] |
 //! | deleting what lands after that | [`late_writes`] |
 //! | a cluster's life from launch to verdict, which all of those share | [`Leader`] itself, in [`clusters`] |
@@ -40,6 +41,7 @@ mod stored_trunks;
 pub mod streams;
 mod swarms;
 mod sweeper;
+mod teams;
 #[cfg(test)]
 mod tests;
 mod uploads;
@@ -50,8 +52,9 @@ pub use hosts::Hosts;
 pub use leader::{Leader, date};
 pub use orders::{Moment, Sent, Try};
 pub use solitude::hears_no_host;
-pub use state::{Link, unknown_cluster};
+pub use state::{Link, missing_upload, unknown_batch, unknown_cluster, uploads_of};
 pub use sweeper::drop_deleted;
+pub use teams::tokens::drop_revoked;
 
 use crate::{Controller, journal::Journal};
 use lockstep_api::{ErrorKind, Result};
@@ -68,6 +71,7 @@ impl Leader {
         let (hosts, batches) = (Hosts::of(&leader).load().await?, Batches::of(&leader).load().await?);
         let mut farm = Farm { hosts: hosts.into(), batches: batches.into(), ..Farm::default() };
         leader.load_discarded(&mut farm).await?;
+        leader.load_teams(&mut farm).await?;
         leader.load_uploads(&mut farm).await?;
         leader.load_clusters(&mut farm).await?;
         leader.load_stored_trunks().await?;

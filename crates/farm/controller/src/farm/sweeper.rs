@@ -177,6 +177,7 @@ impl<'a> Sweeper<'a> {
                     Some(date_s) if dates_s.contains(&date_s) => {
                         // A later leader's caller may have stored it again while this one was paused.
                         leader.journal.still_leads().await?;
+                        leader.forget_holders(digest);
                         leader.objects().delete_file(digest).await
                     }
                     _ => Ok(()),

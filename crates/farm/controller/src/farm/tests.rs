@@ -13,6 +13,7 @@ use super::{
     state::{Cluster, Loss, Origin, Reached, Recording, Replica, Standing},
     sweeper::Sweeper,
 };
+use crate::principal::Principal;
 use crate::{
     Config, Controller, Objects,
     journal::{Backend, Journal},
@@ -192,7 +193,12 @@ async fn add_job_of(leader: &Arc<Leader>, episode: Episode, search: Option<Searc
 
 async fn add_callers(leader: &Leader) -> ClusterId {
     let id = ClusterId::random();
-    add(leader, id, Origin::Caller { episode: leader.objects().put_value(&episode()).await.unwrap() }).await;
+    add(
+        leader,
+        id,
+        Origin::Caller { episode: leader.objects().put_value(&episode()).await.unwrap(), team: <_>::default() },
+    )
+    .await;
     id
 }
 
@@ -212,8 +218,14 @@ async fn clusters_of_verdicts(leader: &Arc<Leader>) -> Vec<ClusterId> {
 
 /// Every verdict and every ended cluster has its report, and no other results are left.
 async fn results_are_just_those_named(stores: &Stores, leader: &Arc<Leader>) {
-    let mut named: BTreeSet<_> =
-        Inspector::of(leader).list().try_collect::<Vec<_>>().await.unwrap().iter().map(|cluster| cluster.id).collect();
+    let mut named: BTreeSet<_> = Inspector::of(leader)
+        .list(&Principal::operator())
+        .try_collect::<Vec<_>>()
+        .await
+        .unwrap()
+        .iter()
+        .map(|cluster| cluster.id)
+        .collect();
     assert_eq!(named, leader.farm().ended.keys().copied().collect());
     if Batches::of(leader).describe(BATCH).is_ok() {
         named.extend(clusters_of_verdicts(leader).await);
@@ -429,7 +441,7 @@ async fn a_cluster_that_fails_under_a_later_leader_reads_no_lower_than_it_was_li
     let list = async |leader: &Arc<Leader>| {
         let id = add_callers(leader).await;
         leader.farm().clusters.get_mut(&id).unwrap().reached.raise(Reached { clock_ns, warps: 7, offset_ns: 9 });
-        Inspector::of(leader).list().try_collect::<Vec<_>>().await.unwrap();
+        Inspector::of(leader).list(&Principal::operator()).try_collect::<Vec<_>>().await.unwrap();
         leader.journal.durable().await.unwrap();
         id
     };
@@ -453,7 +465,9 @@ async fn a_placement_that_has_no_reading_still_loads() {
     };
     stores.term(usize::MAX, store).await.unwrap();
     let listed = stores
-        .term(usize::MAX, async |leader| Inspector::of(leader).list().try_collect::<Vec<_>>().await.unwrap())
+        .term(usize::MAX, async |leader| {
+            Inspector::of(leader).list(&Principal::operator()).try_collect::<Vec<_>>().await.unwrap()
+        })
         .await
         .unwrap();
     assert_eq!((listed[0].id, listed[0].members["m"].host.as_str()), (id, HOST));
@@ -501,7 +515,8 @@ async fn a_late_write_does_not_bring_a_removed_cluster_back() {
 async fn a_cluster_that_has_ended_goes_with_its_owner_even_under_a_later_leader() {
     let (stores, id) = (Stores::new(), ClusterId::random());
     let run = async |leader: &Arc<Leader>| {
-        let origin = Origin::Caller { episode: leader.objects().put_value(&episode()).await.unwrap() };
+        let origin =
+            Origin::Caller { episode: leader.objects().put_value(&episode()).await.unwrap(), team: <_>::default() };
         let mut cluster =
             Cluster::new(origin, Arc::new(episode()), Kind::of(&episode()), vec![HOST.to_owned()], Demand::default());
         cluster.owner = Some(Owner { name: "me".to_owned(), lease_ms: 1 });
@@ -554,7 +569,7 @@ async fn what_a_later_build_stored_is_refused_and_keeps_nobody_from_leading() {
         let folder = leader.farm().batches[BATCH].folder(BATCH);
         let chunk = leader.objects().put_in_batch(&folder, br#"{"version":99,"verdicts":[]}"#.into()).await.unwrap();
         let episode = leader.objects().put_value(&Episode { version: 99, ..episode() }).await.unwrap();
-        add(leader, ClusterId(1), Origin::Caller { episode }).await;
+        add(leader, ClusterId(1), Origin::Caller { episode, team: <_>::default() }).await;
         leader.journal.write([Write::put(format!("chunk/{BATCH}/0"), &chunk)]);
         leader.journal.durable().await.unwrap();
     };
@@ -601,7 +616,7 @@ async fn the_only_host_is_not_fenced_if_an_owner_has_fallen_silent_with_it() {
     for owner_is_cut_off in [true, false] {
         let work = async |leader: &Arc<Leader>| {
             let _agent = super::hosts::fake::FakeAgent::join(leader, HOST);
-            let origin = Origin::Caller { episode: String::new() };
+            let origin = Origin::Caller { episode: String::new(), team: <_>::default() };
             let (hosts, kind) = (vec![HOST.to_owned()], Kind::of(&episode()));
             let mut cluster = Cluster::new(origin, Arc::new(episode()), kind, hosts, Demand::default());
             cluster.owner = Some(Owner { name: "me".to_owned(), lease_ms: 30_000 });
@@ -611,7 +626,7 @@ async fn the_only_host_is_not_fenced_if_an_owner_has_fallen_silent_with_it() {
                     tokio::time::sleep(Duration::from_secs(3)).await;
                     if nth == 0 || !owner_is_cut_off {
                         leader.controller.note_request();
-                        leader.renew_owner("me");
+                        leader.renew_owner("me", &<_>::default());
                     }
                 }
             };

@@ -75,7 +75,7 @@ impl Farm {
             digests.extend(batch.stored.uploads().chain(batch.queue.iter().flat_map(Queue::uploads)).cloned());
         }
         for cluster in self.clusters.values() {
-            if let Origin::Caller { episode } = &cluster.origin
+            if let Origin::Caller { episode, .. } = &cluster.origin
                 && digests.insert(episode.clone())
             {
                 digests.extend(uploads_of(&mut [Episode::clone(&cluster.episode)]));

@@ -1,18 +1,23 @@
 //! Batches and their verdicts.
 
-use super::{Committed, Failure, JSON_LINES, Leading, Reply, leader_changed, spool::spooled, streamed};
-use crate::farm::{Batches, Leader, Searches, Verdicts};
+use super::{
+    Committed, Failure, JSON_LINES, Leading, Reply, leader_changed,
+    rights::{Asking, asking},
+    spool::spooled,
+    streamed,
+};
+use crate::farm::{Batches, Leader, Searches, Verdicts, unknown_batch, uploads_of};
 use axum::{
     Extension, Json,
-    extract::{Path, Query, Request},
-    http::Method,
+    extract::{FromRequestParts, Query, Request},
+    http::{Method, request::Parts},
     middleware::{self, Next},
     response::Response,
 };
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use lockstep_api::{
-    BATCH_STAMP, Batch, ErrorKind, Result, SearchStatus, Submission, VerdictLine, pipe, socket::with_beats,
+    BATCH_STAMP, Batch, ErrorKind, Result, SearchStatus, Submission, Team, VerdictLine, pipe, socket::with_beats,
 };
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -30,12 +35,24 @@ pub fn routes() -> OpenApiRouter {
         .routes(routes!(list_batches))
 }
 
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Path)]
-struct BatchPath {
-    /// Chosen by the caller.
-    #[param(pattern = "^[A-Za-z0-9][A-Za-z0-9._-]{0,99}$")]
-    id: String,
+/// The farm's key for the batch in a request's path, if that is the caller's to use.
+#[derive(IntoParams)]
+#[into_params(names("id"), parameter_in = Path)]
+pub struct BatchKey(
+    /// Chosen by the caller. Another team's is `NAME@TEAM`.
+    #[param(pattern = "^[A-Za-z0-9][A-Za-z0-9._-]{0,99}(@[A-Za-z0-9][A-Za-z0-9._-]{0,99})?$")]
+    pub String,
+);
+
+impl<S: Send + Sync> FromRequestParts<S> for BatchKey {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Reply<Self> {
+        let (id, (who, need)) = (super::id_in_path(parts).await?, asking(parts)?);
+        let key = who.team().batch_key(&id);
+        who.check_for(need, &Team::of_batch(&key), || unknown_batch(&id))?;
+        Ok(Self(key))
+    }
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -52,63 +69,73 @@ struct Page {
 #[utoipa::path(get, path = "/v1/batches", params(Page), responses((status = 200, body = Vec<Batch>), Failure))]
 async fn list_batches(
     Extension(leader): Leading,
+    Extension(who): Asking,
     Query(page): Query<Page>,
 ) -> Reply<(Extension<Committed>, Json<Vec<Batch>>)> {
-    Ok((
-        Extension(Committed),
-        Json(Batches::of(&leader).list(page.after.as_deref(), page.limit.unwrap_or(usize::MAX))?),
-    ))
+    let after = page.after.map(|id| who.team().batch_key(&id));
+    let batches = Batches::of(&leader).list(&who, after.as_deref(), page.limit.unwrap_or(usize::MAX))?;
+    Ok((Extension(Committed), Json(batches.into_iter().map(|batch| who.name_batch(batch)).collect())))
 }
 
 /// Queue a batch
 ///
 /// It is durable once this answers. The same submission under the same id is not run again.
-#[utoipa::path(put, path = "/v1/batches/{id}", params(BatchPath), request_body = Submission,
+#[utoipa::path(put, path = "/v1/batches/{id}", params(BatchKey), request_body = Submission,
     responses((status = 200, body = Batch), Failure))]
 async fn submit_batch(
     Extension(leader): Leading,
-    Path(path): Path<BatchPath>,
+    BatchKey(key): BatchKey,
+    Extension(who): Asking,
     Json(text): Json<Box<RawValue>>,
 ) -> Reply<Json<Batch>> {
     // A large one takes seconds, in which the leader must renew its lease and hear its hosts.
     let parsed = tokio::task::spawn_blocking(move || Json::from_bytes(text.get().as_bytes())).await?;
-    let Json(submission) = parsed.map_err(|rejection| ErrorKind::BadInput.because(rejection.body_text()))?;
-    Ok(Json(Batches::of(&leader).submit(&path.id, submission).await?))
+    let Json::<Submission>(mut submission) =
+        parsed.map_err(|rejection| ErrorKind::BadInput.because(rejection.body_text()))?;
+    if !who.is_operator() {
+        leader.take_files(&who, &Vec::from_iter(uploads_of(&mut submission.episodes))).await?;
+    }
+    Ok(Json(who.name_batch(Batches::of(&leader).submit(&key, submission).await?)))
 }
 
 /// A batch's progress
-#[utoipa::path(get, path = "/v1/batches/{id}", params(BatchPath), responses((status = 200, body = Batch), Failure))]
+#[utoipa::path(get, path = "/v1/batches/{id}", params(BatchKey), responses((status = 200, body = Batch), Failure))]
 async fn get_batch(
+    Extension(who): Asking,
     Extension(leader): Leading,
-    Path(path): Path<BatchPath>,
+    BatchKey(key): BatchKey,
 ) -> Reply<(Extension<Committed>, Json<Batch>)> {
-    Batches::of(&leader).complete(&path.id).await?;
-    Ok((Extension(Committed), Json(Batches::of(&leader).describe_committed(&path.id)?)))
+    Batches::of(&leader).complete(&key).await?;
+    Ok((Extension(Committed), Json(who.name_batch(Batches::of(&leader).describe_committed(&key)?))))
 }
 
 /// Cancel a batch and delete its results
-#[utoipa::path(delete, path = "/v1/batches/{id}", params(BatchPath),
+#[utoipa::path(delete, path = "/v1/batches/{id}", params(BatchKey),
     responses((status = 200, description = "It is gone"), Failure))]
-async fn remove_batch(Extension(leader): Leading, Path(path): Path<BatchPath>) -> Reply<()> {
-    Ok(Batches::of(&leader).remove(&path.id)?)
+async fn remove_batch(Extension(leader): Leading, BatchKey(key): BatchKey) -> Reply<()> {
+    Ok(Batches::of(&leader).remove(&key)?)
 }
 
 /// Stop a batch, and keep its verdicts so far
 ///
 /// Each episode that is running gets the verdict `incomplete`, with its output so far.
-#[utoipa::path(post, path = "/v1/batches/{id}/cancel", params(BatchPath),
+#[utoipa::path(post, path = "/v1/batches/{id}/cancel", params(BatchKey),
     responses((status = 200, body = Batch), Failure))]
-async fn cancel_batch(Extension(leader): Leading, Path(path): Path<BatchPath>) -> Reply<Json<Batch>> {
-    Ok(Json(Batches::of(&leader).cancel(&path.id).await?))
+async fn cancel_batch(
+    Extension(leader): Leading,
+    Extension(who): Asking,
+    BatchKey(key): BatchKey,
+) -> Reply<Json<Batch>> {
+    Ok(Json(who.name_batch(Batches::of(&leader).cancel(&key).await?)))
 }
 
 /// What a search has found
 ///
 /// It is as last stored, about a second ago. A finding's cluster can be read until a smaller one takes its place.
-#[utoipa::path(get, path = "/v1/batches/{id}/search", params(BatchPath),
+#[utoipa::path(get, path = "/v1/batches/{id}/search", params(BatchKey),
     responses((status = 200, body = SearchStatus), Failure))]
-async fn get_search(Extension(leader): Leading, Path(path): Path<BatchPath>) -> Reply<Json<SearchStatus>> {
-    Ok(Json(Searches::of(&leader).status(&path.id).await?))
+async fn get_search(Extension(leader): Leading, BatchKey(key): BatchKey) -> Reply<Json<SearchStatus>> {
+    Ok(Json(Searches::of(&leader).status(&key).await?))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -124,14 +151,14 @@ struct VerdictQuery {
 }
 
 /// A batch's verdicts, one on each line
-#[utoipa::path(get, path = "/v1/batches/{id}/verdicts", params(BatchPath, VerdictQuery),
+#[utoipa::path(get, path = "/v1/batches/{id}/verdicts", params(BatchKey, VerdictQuery),
     responses((status = 200, body = VerdictLine, content_type = "application/x-ndjson"), Failure))]
 async fn list_verdicts(
     Extension(leader): Leading,
-    Path(path): Path<BatchPath>,
+    BatchKey(key): BatchKey,
     Query(query): Query<VerdictQuery>,
 ) -> Reply<Response> {
-    let (id, stamp) = (path.id.clone(), Verdicts::of(&leader).stamp(&path.id)?);
+    let (id, stamp) = (key.clone(), Verdicts::of(&leader).stamp(&key)?);
     // A stream that has begun can no longer say why it fails.
     if query.follow && leader.journal.check_writable().is_err() {
         Verdicts::of(&leader).await_one(&id, query.from).await?;
@@ -177,7 +204,7 @@ fn check_stamp(leader: &Arc<Leader>, id: &str, stamp: u64) -> Result<()> {
 /// Tells callers which batch of its name they have reached, and refuses those that ask for an earlier one.
 async fn tell_apart(
     Extension(leader): Leading,
-    Path(path): Path<BatchPath>,
+    BatchKey(key): BatchKey,
     request: Request,
     next: Next,
 ) -> Reply<Response> {
@@ -186,14 +213,14 @@ async fn tell_apart(
     let asked =
         asked.map(|stamp| stamp.ok_or_else(|| ErrorKind::BadInput.because(format!("{BATCH_STAMP} is no number"))));
     if let Some(stamp) = asked.transpose()? {
-        check_stamp(&leader, &path.id, stamp)?;
+        check_stamp(&leader, &key, stamp)?;
     }
-    let before = Verdicts::of(&leader).stamp(&path.id).ok();
+    let before = Verdicts::of(&leader).stamp(&key).ok();
     let (is_read, mut response) = (request.method() == Method::GET, next.run(request).await);
     if let Some(stamp) = before.filter(|_| is_read) {
-        check_stamp(&leader, &path.id, stamp)?;
+        check_stamp(&leader, &key, stamp)?;
     }
-    if let Ok(stamp) = Verdicts::of(&leader).stamp(&path.id) {
+    if let Ok(stamp) = Verdicts::of(&leader).stamp(&key) {
         response.headers_mut().insert(BATCH_STAMP, stamp.into());
     }
     Ok(response)

@@ -4,6 +4,7 @@ use super::{
     Failure, Reply,
     listener::{MOST_PROBES, PROBE_GAP, Peer},
 };
+use crate::principal::Principal;
 use axum::{
     body::Body,
     extract::{ConnectInfo, FromRequestParts, Path},
@@ -21,6 +22,7 @@ use std::{
     time::Instant,
 };
 use tokio::sync::Mutex;
+use tokio_util::sync::CancellationToken;
 
 /// Linux's gaps double from a fifth of a second, so a peer that misses this many tries has been gone for over 12 s.
 const MOST_RETRANSMISSIONS: u32 = 6;
@@ -77,6 +79,7 @@ pub async fn keep_lifeline(Path(id): Path<u64>, ConnectInfo(peer): ConnectInfo<P
 pub struct Caller {
     peer: SocketAddr,
     lifeline: Option<Arc<Lifeline>>,
+    pub revoked: CancellationToken,
 }
 
 impl<S: Send + Sync> FromRequestParts<S> for Caller {
@@ -89,7 +92,8 @@ impl<S: Send + Sync> FromRequestParts<S> for Caller {
             .headers
             .get(LIFELINE_HEADER)
             .map(|id| id.to_str().ok().and_then(|id| id.parse().ok()).ok_or_else(bad));
-        Ok(Self { peer: peer.address, lifeline: id.transpose()?.map(Lifeline::of) })
+        let revoked = parts.extensions.get().map(|who: &Principal| who.revoked.clone()).unwrap_or_default();
+        Ok(Self { peer: peer.address, lifeline: id.transpose()?.map(Lifeline::of), revoked })
     }
 }
 

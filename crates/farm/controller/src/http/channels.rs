@@ -125,7 +125,7 @@ impl Kind {
     }
 }
 
-/// Joins a caller's WebSocket to a member's, until the caller has gone.
+/// Joins a caller's WebSocket to a member's, until the caller has gone or its token is revoked.
 async fn splice(caller: WebSocket, peer: Caller, agent: WebSocket, kind: Kind) {
     let ((mut to_caller, mut from_caller), (mut to_agent, from_agent)) = (caller.split(), agent.split());
     let is_backed_up = AtomicBool::new(false);
@@ -171,16 +171,16 @@ async fn splice(caller: WebSocket, peer: Caller, agent: WebSocket, kind: Kind) {
             is_backed_up.store(false, Relaxed);
         }
     };
-    let mut vanished = pin!(peer.vanished());
+    let mut vanished = pin!(peer.revoked.run_until_cancelled(peer.vanished()));
     tokio::select! {
         sent = output => if sent.is_err() { return },
         () = input => return,
-        () = &mut vanished => return,
+        _ = &mut vanished => return,
     }
     drop(to_agent);
     // Closing while the caller still sends would reset the connection, and lose the output that it has yet to read.
     tokio::select! {
         () = async { while let Some(Ok(_)) = from_caller.next().await {} } => {}
-        () = vanished => {}
+        _ = vanished => {}
     }
 }

@@ -2,9 +2,10 @@
 
 use super::{
     Committed, Failure, Leading, Reply,
+    rights::Asking,
     spool::{large_json, spool, spooled_json},
 };
-use crate::farm::{Inspector, Steering};
+use crate::farm::{Inspector, Steering, unknown_cluster, uploads_of};
 use axum::{
     Extension, Json,
     extract::{FromRequestParts, Path},
@@ -40,7 +41,7 @@ pub fn routes() -> OpenApiRouter {
         .routes(routes!(claim_clusters))
 }
 
-/// The cluster in a request's path, unless it has been removed.
+/// The cluster in a request's path, unless it has been removed or is not the caller's to use.
 #[derive(IntoParams)]
 #[into_params(names("id"), parameter_in = Path)]
 pub struct Id(#[param(value_type = String, pattern = "^[0-9a-f]{16}$")] pub ClusterId);
@@ -49,14 +50,13 @@ impl<S: Send + Sync> FromRequestParts<S> for Id {
     type Rejection = Failure;
 
     async fn from_request_parts(parts: &mut Parts, state: &S) -> Reply<Self> {
-        #[derive(Deserialize)]
-        struct Named {
-            id: String,
-        }
-        let path = Path::<Named>::from_request_parts(parts, state).await;
-        let id = path.map_err(|rejection| ErrorKind::BadInput.because(rejection))?.id.parse()?;
+        let id = super::id_in_path(parts).await?.parse()?;
         let leading = Leading::from_request_parts(parts, state).await;
         let leader = leading.map_err(|rejection| ErrorKind::Internal.because(rejection))?;
+        let (who, need) = super::rights::asking(parts)?;
+        if !who.is_operator() {
+            who.check_for(need, &Inspector::of(&leader).team(id).await?, || unknown_cluster(id))?;
+        }
         if parts.method != Method::DELETE {
             leader.check_not_stranded(id)?;
         }
@@ -71,6 +71,10 @@ struct HoldPath {
     hold: u64,
 }
 
+pub fn files_of(request: &mut StartRequest) -> Vec<String> {
+    uploads_of(std::slice::from_mut(&mut request.episode)).into_iter().chain(request.snapshots.clone()).collect()
+}
+
 /// Start a cluster to work with
 ///
 /// It is not run again if it loses a host.
@@ -79,19 +83,21 @@ struct HoldPath {
 async fn start_cluster(
     Extension(leader): Leading,
     headers: HeaderMap,
-    Json(request): Json<StartRequest>,
+    Extension(who): Asking,
+    Json(mut request): Json<StartRequest>,
 ) -> Reply<Json<Cluster>> {
-    let cluster = Steering::of(&leader).start(request).await?;
+    leader.take_files(&who, &files_of(&mut request)).await?;
+    let cluster = Steering::of(&leader).start(request, who.team().clone()).await?;
     leader.await_claim(headers.contains_key(CLAIM_HEADER).then_some(cluster.id));
     Ok(Json(cluster))
 }
 
 /// List the clusters on hosts, and callers' clusters that have ended
 #[utoipa::path(get, path = "/v1/clusters", responses((status = 200, body = Vec<Cluster>), Failure))]
-async fn list_clusters(Extension(leader): Leading) -> Reply<Response> {
+async fn list_clusters(Extension(leader): Leading, Extension(who): Asking) -> Reply<Response> {
     // Their reports may not fit in memory together, so they are sorted in a file.
     let (mut unsorted, mut places) = (spool(), Vec::new());
-    let mut clusters = pin!(Inspector::of(&leader).list());
+    let mut clusters = pin!(Inspector::of(&leader).list(&who).map_ok(|cluster| who.name_batch_of(cluster)));
     while let Some(cluster) = clusters.try_next().await? {
         let (start, bytes) = (unsorted.stream_position()?, serde_json::to_vec(&cluster)?);
         places.push((cluster.name, cluster.id, start, bytes.len() as u64));
@@ -112,8 +118,8 @@ async fn list_clusters(Extension(leader): Leading) -> Reply<Response> {
 
 /// A cluster's status, with all its members at one reading
 #[utoipa::path(get, path = "/v1/clusters/{id}", params(Id), responses((status = 200, body = Cluster), Failure))]
-async fn get_cluster(Extension(leader): Leading, Id(id): Id) -> Reply<Response> {
-    let status = Inspector::of(&leader).status(id).await?;
+async fn get_cluster(Extension(leader): Leading, Extension(who): Asking, Id(id): Id) -> Reply<Response> {
+    let status = who.name_batch_of(Inspector::of(&leader).status(id).await?);
     let committed = Inspector::of(&leader).is_committed(id).then_some(Extension(Committed));
     Ok((committed, large_json(status).await?).into_response())
 }
@@ -129,8 +135,8 @@ async fn remove_cluster(Extension(leader): Leading, Id(id): Id) -> Reply<()> {
 
 /// Wait until a cluster has a report
 #[utoipa::path(get, path = "/v1/clusters/{id}/wait", params(Id), responses((status = 200, body = Cluster), Failure))]
-async fn wait_for_cluster(Extension(leader): Leading, Id(id): Id) -> Reply<Response> {
-    large_json(Inspector::of(&leader).wait(id).await?).await
+async fn wait_for_cluster(Extension(leader): Leading, Extension(who): Asking, Id(id): Id) -> Reply<Response> {
+    large_json(who.name_batch_of(Inspector::of(&leader).wait(id).await?)).await
 }
 
 /// All that the report sums up, and the timeline
@@ -218,8 +224,8 @@ async fn release_hold(Extension(leader): Leading, Id(id): Id, Path(path): Path<H
 /// Start the lease again for each cluster that has this owner
 #[utoipa::path(put, path = "/v1/owners/{name}", params(("name" = String, Path)),
     responses((status = 200, description = "It is renewed"), Failure))]
-async fn renew_owner(Extension(leader): Leading, Path(name): Path<String>) {
-    leader.renew_owner(&name);
+async fn renew_owner(Extension(leader): Leading, Extension(who): Asking, Path(name): Path<String>) {
+    leader.renew_owner(&name, who.team());
 }
 
 /// Keep new clusters
@@ -227,6 +233,10 @@ async fn renew_owner(Extension(leader): Leading, Path(name): Path<String>) {
 /// Those of a start or a fork that had the header `lockstep-claim` are removed unless this follows within 8 s.
 #[utoipa::path(post, path = "/v1/claims", request_body = Vec<ClusterId>,
     responses((status = 200, description = "They stay"), Failure))]
-async fn claim_clusters(Extension(leader): Leading, Json(clusters): Json<Vec<ClusterId>>) -> Reply<()> {
-    Ok(leader.claim(&clusters)?)
+async fn claim_clusters(
+    Extension(leader): Leading,
+    Extension(who): Asking,
+    Json(clusters): Json<Vec<ClusterId>>,
+) -> Reply<()> {
+    Ok(leader.claim(&clusters, who.team())?)
 }

@@ -13,17 +13,19 @@ mod output;
 mod parcels;
 mod proxy;
 mod replay;
+mod rights;
 mod snapshots;
 mod spool;
 mod strictness;
+mod teams;
 mod transfers;
 
-use crate::{Controller, Role, credentials::Principal, farm::Leader, metrics::Gauges};
+use crate::{Controller, Role, farm::Leader, metrics::Gauges};
 use axum::{
     Extension, Json, Router,
     body::{Body, HttpBody},
-    extract::{ConnectInfo, DefaultBodyLimit, Request, State},
-    http::{HeaderMap, Method, StatusCode, Version, header},
+    extract::{ConnectInfo, DefaultBodyLimit, FromRequestParts, Path, Request, State},
+    http::{HeaderMap, Method, StatusCode, Version, header, request::Parts},
     middleware::{self, Next},
     response::{IntoResponse, Response},
     routing::get,
@@ -70,6 +72,7 @@ impl IntoResponses for Failure {
         let meanings = [
             (400, "The request is wrong"),
             (401, "The token is missing or wrong"),
+            (403, "The token lacks the right"),
             (404, "No such thing exists"),
             (409, "It does not suit the present state, or there is no room"),
             (410, "What was stored is missing from the object store, or has been altered"),
@@ -104,6 +107,7 @@ fn api() -> OpenApiRouter {
         .merge(channels::routes())
         .merge(replay::routes())
         .merge(snapshots::routes())
+        .merge(teams::routes())
 }
 
 /// The API's OpenAPI description, in JSON.
@@ -112,6 +116,10 @@ pub fn openapi() -> String {
 }
 
 pub async fn serve(listener: TcpListener, controller: Arc<Controller>) -> Result<()> {
+    let own_routes = transfers::own_routes(controller.clone())
+        .route("/v1/lifelines/{id}", get(callers::keep_lifeline))
+        .route("/metrics", get(metrics).with_state(controller.clone()))
+        .route_layer(middleware::from_fn_with_state(controller.clone(), rights::authorize_anywhere));
     let router = Router::from(api())
         .route_layer(middleware::from_fn(once_durable))
         .route_layer(middleware::from_fn(strictness::refuse_undescribed))
@@ -120,11 +128,10 @@ pub async fn serve(listener: TcpListener, controller: Arc<Controller>) -> Result
         .merge(parcels::routes())
         .merge(transfers::routes())
         .merge(snapshots::agents_routes())
+        .route_layer(middleware::from_fn(rights::authorize))
         .route_layer(middleware::from_fn_with_state(controller.clone(), lead_or_follow))
-        .merge(transfers::own_routes(controller.clone()))
-        .route("/v1/lifelines/{id}", get(callers::keep_lifeline))
-        .route("/metrics", get(metrics).with_state(controller.clone()))
-        .route_layer(middleware::from_fn_with_state(controller.clone(), authorize))
+        .merge(own_routes)
+        .route_layer(middleware::from_fn_with_state(controller.clone(), rights::recognize))
         .route("/healthz", get(alive).with_state(controller.clone()))
         .route("/readyz", get(ready).with_state(controller.clone()))
         .route("/openapi.json", get(async || ([(header::CONTENT_TYPE, "application/json")], openapi())))
@@ -144,15 +151,13 @@ pub async fn serve(listener: TcpListener, controller: Arc<Controller>) -> Result
     }
 }
 
-fn authenticate(controller: &Controller, headers: &HeaderMap) -> Result<Principal> {
-    controller.credentials.authenticate(headers.get(header::AUTHORIZATION).map(|value| value.as_bytes()))
-}
-
-/// Handlers get who has asked as an `Extension<Principal>`.
-async fn authorize(State(controller): State<Arc<Controller>>, mut request: Request, next: Next) -> Reply<Response> {
-    let principal = authenticate(&controller, request.headers())?;
-    request.extensions_mut().insert(principal);
-    Ok(next.run(request).await)
+async fn id_in_path(request: &mut Parts) -> Result<String> {
+    #[derive(serde::Deserialize)]
+    struct Named {
+        id: String,
+    }
+    let path = Path::<Named>::from_request_parts(request, &()).await;
+    Ok(path.map_err(|rejection| ErrorKind::BadInput.because(rejection))?.0.id)
 }
 
 fn leader_changed() -> Error {
@@ -247,7 +252,7 @@ async fn write_before_failing(ConnectInfo(peer): ConnectInfo<listener::Peer>, re
 
 /// Callers that wait for an answer ask this with the token, and so are heard. A monitor on the controller's side is not.
 async fn alive(State(controller): State<Arc<Controller>>, headers: HeaderMap) -> &'static str {
-    if authenticate(&controller, &headers).is_ok() {
+    if rights::shown(&controller, &headers).is_ok() {
         controller.note_request();
     }
     "ok\n"

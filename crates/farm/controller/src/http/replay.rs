@@ -1,9 +1,10 @@
 //! Recordings, core files and copies of files: the ways from a failure back to its cause.
 
-use super::{Failure, Leading, Reply, clusters::Id, streamed};
+use super::{Failure, Leading, Reply, clusters::Id, rights::Asking, streamed};
 use crate::farm::{
     Keeper,
     streams::{bytes_of, open_in_member},
+    uploads_of,
 };
 use axum::{
     Extension, Json,
@@ -25,8 +26,10 @@ pub fn routes() -> OpenApiRouter {
 /// The cluster must be paused or have a verdict. Start or submit the episode as it is for an exact replay.
 #[utoipa::path(post, path = "/v1/clusters/{id}/recording", params(Id),
     responses((status = 200, body = Episode), Failure))]
-async fn keep_recording(Extension(leader): Leading, Id(id): Id) -> Reply<Json<Episode>> {
-    Ok(Json(leader.keep_recording(id, Keeper::Caller).await?))
+async fn keep_recording(Extension(leader): Leading, Extension(who): Asking, Id(id): Id) -> Reply<Json<Episode>> {
+    let mut episode = leader.keep_recording(id, Keeper::Caller).await?;
+    leader.give_files(&who, &uploads_of(std::slice::from_mut(&mut episode))).await?;
+    Ok(Json(episode))
 }
 
 #[derive(Deserialize, IntoParams)]

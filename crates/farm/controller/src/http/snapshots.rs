@@ -1,6 +1,11 @@
 //! Saved clusters, and what agents ask while clusters move.
 
-use super::{Failure, Leading, Reply, body_stream, clusters::Id, streamed};
+use super::{
+    Failure, Leading, Reply, body_stream,
+    clusters::{Id, files_of},
+    rights::Asking,
+    streamed,
+};
 use axum::{
     Extension, Json, Router,
     body::Body,
@@ -37,8 +42,14 @@ async fn save_cluster(Extension(leader): Leading, Id(id): Id) -> Reply<Response>
 /// Store a saved cluster, and get the request that starts it
 #[utoipa::path(put, path = "/v1/snapshots", request_body(content_type = "application/x-tar"),
     responses((status = 200, body = StartRequest), Failure))]
-async fn upload_saved_cluster(Extension(leader): Leading, body: Body) -> Reply<Json<StartRequest>> {
-    Ok(Json(leader.take_saved(body_stream(body)).await?))
+async fn upload_saved_cluster(
+    Extension(leader): Leading,
+    Extension(who): Asking,
+    body: Body,
+) -> Reply<Json<StartRequest>> {
+    let mut request = leader.take_saved(body_stream(body)).await?;
+    leader.give_files(&who, &files_of(&mut request)).await?;
+    Ok(Json(request))
 }
 
 async fn placement_after(

@@ -1,7 +1,7 @@
 //! The routes by which objects travel past the leader: signed URLs, and the other controllers.
 
 use super::{Leading, Reply, body_stream, proxy::FORWARDED, streamed};
-use crate::{Controller, Role, farm::Leader};
+use crate::{Controller, Role, farm::Leader, principal::Principal};
 use axum::{
     Extension, Json, Router,
     body::Body,
@@ -48,7 +48,9 @@ impl<S: Sync> FromRequestParts<S> for Routes {
         let open: Vec<Route> = open.unwrap_or_default();
         let by_follower = open.contains(&Route::OtherController)
             || open.contains(&Route::SameController) && request.headers.contains_key(FORWARDED);
-        Ok(Self { by_url: open.contains(&Route::SignedUrl), by_follower })
+        // A follower does not know whose each object is.
+        let is_operator = request.extensions.get().is_some_and(Principal::is_operator);
+        Ok(Self { by_url: open.contains(&Route::SignedUrl), by_follower: by_follower && is_operator })
     }
 }
 

@@ -20,9 +20,9 @@ use super::{
         unknown_batch,
     },
 };
-use crate::{source::Slot, store::Write};
+use crate::{principal::Principal, source::Slot, store::Write};
 use futures_util::FutureExt;
-use lockstep_api::{self as api, BatchState, ClusterId, Result};
+use lockstep_api::{self as api, BatchState, ClusterId, Result, Team};
 use std::{cmp::Reverse, collections::BinaryHeap, sync::Arc, time::Duration};
 
 /// How long the reply to a cancellation waits for the output so far. A host that is silent takes longer.
@@ -54,13 +54,17 @@ impl<'a> Batches<'a> {
     }
 
     /// The oldest of those that were submitted after one, as they are committed.
-    pub fn list(self, after: Option<&str>, limit: usize) -> Result<Vec<api::Batch>> {
+    pub fn list(self, who: &Principal, after: Option<&str>, limit: usize) -> Result<Vec<api::Batch>> {
         let farm = self.leader.farm();
-        let place =
-            |id| farm.batches.get(id).map(|batch| (batch.record.submitted_at_ns, id)).ok_or_else(|| unknown_batch(id));
+        let is_seen = |id: &str| who.sees_all() || who.sees(&Team::of_batch(id));
+        let place = |id| {
+            let batch = farm.batches.get(id).filter(|_| is_seen(id)).ok_or_else(|| unknown_batch(id));
+            batch.map(|batch| (batch.record.submitted_at_ns, id))
+        };
         let after = after.map(place).transpose()?;
         let places = farm.batches.iter().map(|(id, batch)| (batch.record.submitted_at_ns, id.as_str()));
-        let mut later = BinaryHeap::from_iter(places.filter(|place| Some(*place) > after).map(Reverse));
+        let mut later =
+            BinaryHeap::from_iter(places.filter(|place| Some(*place) > after && is_seen(place.1)).map(Reverse));
         let batches =
             std::iter::from_fn(|| later.pop()).filter_map(|Reverse((_, id))| farm.batches[id].describe_committed(id));
         Ok(batches.take(limit).collect())

@@ -19,7 +19,7 @@ const MAX_SLOTS: u64 = 1_000_000;
 impl Batches<'_> {
     pub async fn submit(self, id: &str, mut submission: Submission) -> Result<api::Batch> {
         let refuse = |why: String| Err(ErrorKind::BadInput.because(why));
-        if !api::is_name(id) {
+        if !id.splitn(2, '@').all(api::is_name) {
             return refuse(format!("a batch's id must be {}", api::NAME_RULE));
         }
         let per_repeat: u64 = submission.episodes.iter().map(|episode| episode.branches.len().max(1) as u64).sum();

@@ -10,6 +10,7 @@ use crate::{
         late_writes::Deleted,
         leader::Leader,
         state::{Batch, ENDED_FOLDER, Farm, ended_key, ending_key, owner_key, unknown_cluster},
+        teams::ended_team_key,
         uploads,
     },
     store::Write,
@@ -36,7 +37,9 @@ pub fn discard_removed(records: &Records, later: &Records) -> Result<Vec<Write>>
     for (id, _) in records.all::<u64>(ENDED_FOLDER)? {
         let id = id.parse()?;
         if later.get::<u64>(&ended_key(id))?.is_none() {
-            writes.extend([ended_key(id), ending_key(id), owner_key(id), uploads::key(id)].map(Write::Delete));
+            writes.extend(
+                [ended_key(id), ending_key(id), owner_key(id), uploads::key(id), ended_team_key(id)].map(Write::Delete),
+            );
             writes.push(Write::put(key(id), &()));
         }
     }
@@ -68,6 +71,7 @@ impl Leader {
             writes.extend([ended_key(id), ending_key(id)].map(Write::Delete));
         }
         writes.extend(farm.release_uploads(id));
+        writes.extend(farm.release_team(id));
         writes.extend(farm.leases.remove(&id).map(|_| Write::Delete(owner_key(id))));
         self.retire(farm, id, writes);
         self.discarding.notify_one();

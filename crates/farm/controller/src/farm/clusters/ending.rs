@@ -239,7 +239,12 @@ impl Leader {
             Some(Origin::Caller { .. }) => {
                 let ended_at_s = crate::farm::date().as_secs();
                 farm.ended.insert(id, ended_at_s);
-                let writes = [Some(Write::put(ended_key(id), &ended_at_s)), farm.keep_uploads(id), farm.save_owner(id)];
+                let writes = [
+                    Some(Write::put(ended_key(id), &ended_at_s)),
+                    farm.keep_uploads(id),
+                    farm.keep_team(id),
+                    farm.save_owner(id),
+                ];
                 let writes = writes.into_iter().flatten().chain([Write::put(ending_key(id), &ending.term)]).collect();
                 self.objects().name_ending(id, ending.term);
                 self.retire(farm, id, writes);

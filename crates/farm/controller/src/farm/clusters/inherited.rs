@@ -49,10 +49,10 @@ impl Leader {
             let id = id.parse()?;
             farm.lease(id, record.owner.clone());
             match &record.origin {
-                Origin::Caller { episode: digest } if episodes.contains_key(digest) => {
+                Origin::Caller { episode: digest, .. } if episodes.contains_key(digest) => {
                     farm.inherit(id, episodes[digest].clone(), record);
                 }
-                Origin::Caller { episode: digest } => match self.objects().value(digest).await {
+                Origin::Caller { episode: digest, .. } => match self.objects().value(digest).await {
                     Err(error) if error.kind == ErrorKind::Damaged => drop(farm.stranded.insert(id, (record, error))),
                     episode => farm.inherit(id, episodes.entry(digest.clone()).or_insert(episode?).clone(), record),
                 },
@@ -110,7 +110,7 @@ impl Leader {
     pub(in crate::farm) async fn revive_clusters(self: &Arc<Self>) {
         self.settle_doubted_forks().await;
         let digest_of = |(id, (record, _)): (&ClusterId, &(ClusterRecord, Error))| match &record.origin {
-            Origin::Caller { episode } => Some((*id, episode.clone())),
+            Origin::Caller { episode, .. } => Some((*id, episode.clone())),
             Origin::Batch { .. } => None,
         };
         let stranded: Vec<_> = self.farm().stranded.iter().filter_map(digest_of).collect();

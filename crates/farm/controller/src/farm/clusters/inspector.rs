@@ -5,13 +5,14 @@ use crate::farm::{
     leader::Leader,
     state::{STATUS_RETRY_GAP, has_landed},
 };
+use crate::principal::Principal;
 use futures_util::{
     Stream, StreamExt, TryStreamExt,
     future::{self, try_join_all},
     stream,
 };
 use lockstep_api::{
-    self as api, ClusterId, ClusterState, ErrorKind, Record, Result,
+    self as api, ClusterId, ClusterState, ErrorKind, Record, Result, Team,
     link::{Answer, Command},
 };
 use lockstep_episode::Episode;
@@ -43,6 +44,17 @@ impl<'a> Inspector<'a> {
         let reason = self.leader.objects().status(id).await?.report.and_then(|report| report.reason);
         let reason = reason.map(|reason| format!(": {reason}")).unwrap_or_default();
         Err(ErrorKind::Conflict.because(format!("cluster {id} has ended{reason}")))
+    }
+
+    /// If it is a batch's and what says so is damaged, it counts as the operator's.
+    pub async fn team(self, id: ClusterId) -> Result<Team> {
+        if let Some(team) = self.leader.farm().team_of(id) {
+            return Ok(team);
+        }
+        match self.leader.objects().belonging(id).await {
+            Err(error) if error.kind == ErrorKind::Damaged => Ok(Team::OPERATOR),
+            its => Ok(its?.batch.as_deref().map(Team::of_batch).unwrap_or_default()),
+        }
     }
 
     /// How many parts a cluster has, if it is on hosts.
@@ -186,29 +198,31 @@ impl<'a> Inspector<'a> {
         Ok(Record::merge(answers.into_iter().map(record).collect::<Result<Vec<_>>>()?))
     }
 
-    /// It leaves out none. One whose objects are lost or unreadable has only its id.
+    /// It leaves out none that the caller may see. One whose objects are lost or unreadable has only its id.
     /// In no order, and one at a time, since those that have ended may have large reports.
-    pub fn list(self) -> impl Stream<Item = Result<api::Cluster>> + use<'a> {
+    pub fn list(self, who: &Principal) -> impl Stream<Item = Result<api::Cluster>> + use<'a> {
         let (clusters, ended): (Vec<_>, Vec<_>) = {
             let farm = &mut *self.leader.farm();
             let callers = farm.clusters.iter().filter(|(_, cluster)| cluster.batch().is_none()).map(|(id, _)| *id);
             for id in Vec::from_iter(callers) {
                 farm.clusters.modify(id, |cluster| self.leader.note_reading(id, cluster, cluster.reached));
             }
-            let live = farm.clusters.iter().map(|(id, cluster)| {
+            let seen = |id: &ClusterId| Some(*id).zip(farm.team_of(*id).filter(|team| who.sees(team)));
+            let live = farm.clusters.keys().filter_map(seen).map(|(id, team)| {
                 // A farm that can only be read has no link to any host.
                 if self.leader.journal.check_writable().is_err() {
-                    return unreadable(*id);
+                    return unreadable((id, team));
                 }
-                cluster.describe(*id, &[])
+                farm.clusters[&id].describe(id, &[])
             });
-            (live.chain(farm.stranded.keys().copied().map(unreadable)).collect(), farm.ended.keys().copied().collect())
+            let stranded = farm.stranded.keys().filter_map(seen).map(unreadable);
+            (live.chain(stranded).collect(), farm.ended.keys().filter_map(seen).collect())
         };
-        let read = move |id| async move {
+        let read = move |(id, team)| async move {
             match self.leader.objects().status(id).await {
                 Err(_) if !self.leader.farm().ended.contains_key(&id) => Ok(None),
                 Err(error) if error.kind != ErrorKind::Unavailable => {
-                    self.leader.journal.check_store().await.map(|()| Some(unreadable(id)))
+                    self.leader.journal.check_store().await.map(|()| Some(unreadable((id, team))))
                 }
                 status => status.map(Some),
             }
@@ -222,7 +236,7 @@ fn may_lack_part(error: &api::Error) -> bool {
     matches!(error.kind, ErrorKind::Conflict | ErrorKind::NotFound)
 }
 
-fn unreadable(id: ClusterId) -> api::Cluster {
+fn unreadable((id, team): (ClusterId, Team)) -> api::Cluster {
     let (name, clock_ns, limit_ns, warps, members, source, batch, report) = Default::default();
     api::Cluster {
         id,
@@ -235,6 +249,7 @@ fn unreadable(id: ClusterId) -> api::Cluster {
         members,
         source,
         batch,
+        team,
         report,
     }
 }

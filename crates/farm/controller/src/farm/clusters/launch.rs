@@ -5,6 +5,7 @@ use crate::{
     farm::{
         leader::Leader,
         state::{Cluster, Farm, Origin, out_of_reach},
+        teams::uploads::not_uploaded,
     },
 };
 use futures_util::future::{join_all, try_join_all};
@@ -60,9 +61,7 @@ impl Leader {
             }
         }
         let missing = self.objects().missing_file(Vec::from_iter(digests)).await?;
-        missing.map_or(Ok(()), |digest| {
-            Err(ErrorKind::BadInput.because(format!("the file {digest} has not been uploaded")))
-        })
+        missing.map_or(Ok(()), |digest| Err(not_uploaded(&digest)))
     }
 
     /// Prepares every part, and only then starts them, so that none waits for a peer's download.

@@ -7,7 +7,7 @@ use crate::{
     },
     store::Write,
 };
-use lockstep_api::{ClusterId, ErrorKind, Result};
+use lockstep_api::{ClusterId, ErrorKind, Result, Team};
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 const TICK: Duration = Duration::from_millis(500);
@@ -28,12 +28,12 @@ impl Leader {
         Ok(())
     }
 
-    pub fn renew_owner(&self, name: &str) {
+    pub fn renew_owner(&self, name: &str, team: &Team) {
         let mut farm = self.farm();
-        farm.leases
-            .values_mut()
-            .filter(|lease| lease.owner.name == name)
-            .for_each(|own| own.unrenewed = Duration::ZERO);
+        let named = farm.leases.iter().filter(|(_, lease)| lease.owner.name == name).map(|(id, _)| *id);
+        for id in Vec::from_iter(named.filter(|id| farm.team_of(*id).as_ref() == Some(team))) {
+            farm.leases.entry(id).and_modify(|lease| lease.unrenewed = Duration::ZERO);
+        }
     }
 
     /// Has new clusters removed unless they are claimed soon. A later leader leaves them.
@@ -41,13 +41,12 @@ impl Leader {
         self.farm().unclaimed.extend(clusters.into_iter().map(|id| (id, Duration::ZERO)));
     }
 
-    pub fn claim(&self, clusters: &[ClusterId]) -> Result<()> {
+    pub fn claim(&self, clusters: &[ClusterId], team: &Team) -> Result<()> {
         let mut farm = self.farm();
-        clusters.iter().for_each(|id| _ = farm.unclaimed.remove(id));
-        let exists =
-            |id| farm.clusters.contains_key(id) || farm.ended.contains_key(id) || farm.stranded.contains_key(id);
+        let own = Vec::from_iter(clusters.iter().filter(|id| farm.team_of(**id).as_ref() == Some(team)));
+        own.iter().for_each(|id| _ = farm.unclaimed.remove(id));
         // A fork's copies run out together. If only some have gone, another caller has removed those.
-        let gone = clusters.first().filter(|_| !clusters.iter().any(exists));
+        let gone = clusters.first().filter(|_| own.is_empty());
         let why = |id| {
             format!("cluster {id} has been removed, as a new one is unless it is claimed within {CLAIM_PATIENCE:?}")
         };

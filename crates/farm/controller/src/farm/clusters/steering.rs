@@ -13,6 +13,7 @@ use futures_util::future::join_all;
 use itertools::Itertools;
 use lockstep_api::{
     self as api, ClusterId, ClusterState, Error, ErrorKind, ForkRequest, Hold, Owner, Reading, Result, StartRequest,
+    Team,
     link::{Answer, Command, Keeping, Request, part_of},
 };
 use lockstep_episode::{Action, Episode, derive_seed};
@@ -102,7 +103,7 @@ impl<'a> Steering<'a> {
     }
 
     /// A caller's cluster is mostly paused or held, and its caller is waiting, so only memory can keep it out.
-    pub async fn start(self, request: StartRequest) -> Result<api::Cluster> {
+    pub async fn start(self, request: StartRequest, team: Team) -> Result<api::Cluster> {
         let StartRequest { mut episode, snapshots, until_ns, owner, fresh } = request;
         check_owner(owner.as_ref())?;
         self.leader.await_links().await;
@@ -111,9 +112,10 @@ impl<'a> Steering<'a> {
             self.leader.check_snapshots(&mut episode, &snapshots).await?;
         }
         self.leader.check_episodes(std::slice::from_mut(&mut episode)).await?;
-        let prefix = until_ns.filter(|_| !fresh).and_then(|until_ns| prefix_until(&episode, until_ns));
+        let mut prefix = until_ns.filter(|_| !fresh).and_then(|until_ns| prefix_until(&episode, until_ns));
+        prefix.iter_mut().flat_map(|it| &mut it.points).for_each(|point| team.claim(&mut point.key));
         episode.settle(derive_seed(rand::random(), "start"), crate::farm::date().as_nanos() as u64);
-        let origin = Origin::Caller { episode: self.leader.objects().put_value(&episode).await? };
+        let origin = Origin::Caller { episode: self.leader.objects().put_value(&episode).await?, team };
         let (episode, mut unfit) = (Arc::new(episode), Vec::new());
         let first = self.place(&episode, &origin, &owner, &unfit)?;
         drop(accepting);

@@ -5,6 +5,7 @@ mod reads;
 mod retries;
 mod scale;
 
+use crate::principal::Principal;
 use crate::{
     farm::{
         batches::{Batches, verdicts::Verdicts},
@@ -122,7 +123,7 @@ async fn start(leader: &Arc<Leader>, agent: &mut FakeAgent, clock_ns: u64) -> Cl
         agent.answer(&call, Ok(status(clock_ns)));
         agent.report(id, PartState::Paused);
     };
-    tokio::join!(Steering::of(leader).start(request), serve).0.unwrap().id
+    tokio::join!(Steering::of(leader).start(request, <_>::default()), serve).0.unwrap().id
 }
 
 /// Boots a trunk, and has it pause at its first fork.
@@ -517,7 +518,7 @@ async fn a_list_has_a_cluster_whose_results_are_lost() {
         agent.end(id, passed(1));
         Inspector::of(leader).wait(id).await.unwrap();
         leader.objects().delete_results(vec![id]).await.unwrap();
-        let listed = Inspector::of(leader).list().try_collect::<Vec<_>>().await.unwrap();
+        let listed = Inspector::of(leader).list(&Principal::operator()).try_collect::<Vec<_>>().await.unwrap();
         assert!(listed.iter().map(|cluster| (cluster.id, cluster.state)).eq([(id, ClusterState::Unreadable)]));
     };
     placing(&Stores::new(), work).await;

@@ -12,7 +12,7 @@ use crate::{
     store::Write,
 };
 use base64::{Engine, prelude::BASE64_STANDARD};
-use lockstep_api::{self as api, BatchState, Error, ErrorKind, Outcome, SearchSettings, Submission};
+use lockstep_api::{self as api, BatchState, Error, ErrorKind, Outcome, SearchSettings, Submission, Team};
 use lockstep_episode::{Episode, Source, derive_seed};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
@@ -144,7 +144,7 @@ impl Batch {
         let (jobs, fitness) =
             (submission.jobs, Fitnesses::new(if submission.search.is_some() { &[] } else { &submission.episodes }));
         let queue = self.queue.insert(Queue::new(source::open(submission, seed, date_ns), jobs));
-        queue.fitness = fitness;
+        (queue.fitness, queue.team) = (fitness, Team::of_batch(id));
         queue
     }
 
@@ -212,6 +212,7 @@ impl Batch {
         let damage = damage.map(|error| format!("it cannot go on: {error}"));
         api::Batch {
             id: id.to_owned(),
+            team: Team::of_batch(id),
             state: if self.owes_snapshot() { BatchState::Running } else { self.record.state },
             episodes: self.record.slots,
             repeat: self.record.repeat,

@@ -3,7 +3,7 @@
 use super::{loss::Loss, moves::Moves, reached::Reached, shared_read::SharedRead, uncommitted::Commit};
 use crate::source::Slot;
 use lockstep_api::{
-    ClusterId, Error, ErrorKind, Owner,
+    ClusterId, Error, ErrorKind, Owner, Team,
     link::{PartLoad, PartState},
 };
 use lockstep_episode::Episode;
@@ -21,11 +21,22 @@ pub enum Origin {
     /// Started or forked by a caller, from the episode with this digest.
     Caller {
         episode: String,
+        #[serde(default, skip_serializing_if = "Team::is_operator")]
+        team: Team,
     },
     Batch {
         batch: String,
         slot: Slot,
     },
+}
+
+impl Origin {
+    pub fn team(&self) -> Team {
+        match self {
+            Self::Caller { team, .. } => team.clone(),
+            Self::Batch { batch, .. } => Team::of_batch(batch),
+        }
+    }
 }
 
 #[derive(Debug, PartialEq)]

@@ -17,8 +17,9 @@ use super::{
     warmth::Warmth,
 };
 use lockstep_api::{
-    ClusterId, Error, ErrorKind, Owner, Result,
+    ClusterId, Error, ErrorKind, Owner, Result, Team,
     link::{Request, ToAgent},
+    team::Share,
 };
 use std::{
     collections::{HashMap, HashSet},
@@ -34,6 +35,10 @@ pub struct Farm {
     pub clusters: Clusters,
     /// Callers' clusters that have ended, with the date, until they are removed.
     pub ended: HashMap<ClusterId, u64>,
+    /// It leaves out the operator.
+    pub ended_teams: HashMap<ClusterId, Team>,
+    /// Of the teams that have been given one.
+    pub shares: HashMap<Team, Share>,
     pub ended_uploads: HashMap<ClusterId, HashSet<String>>,
     /// Callers' clusters whose episodes cannot be read from the object store. Their hosts keep them meanwhile.
     pub stranded: HashMap<ClusterId, (ClusterRecord, Error)>,

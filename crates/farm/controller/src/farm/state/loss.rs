@@ -103,7 +103,7 @@ impl From<Error> for Loss {
             ErrorKind::Unavailable | ErrorKind::StoreFull => Cause::Outage,
             ErrorKind::NoRoom => Cause::NoRoom,
             ErrorKind::DiskFull => Cause::DiskFull,
-            ErrorKind::Internal | ErrorKind::Unauthorized => Cause::HostFault,
+            ErrorKind::Internal | ErrorKind::Unauthorized | ErrorKind::Forbidden => Cause::HostFault,
             // Its source or one of its parts has ended, and that says why.
             ErrorKind::Conflict | ErrorKind::Overtaken => Cause::Aborted,
             ErrorKind::NotFound | ErrorKind::Damaged => Cause::Broken,

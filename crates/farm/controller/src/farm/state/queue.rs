@@ -11,7 +11,7 @@ use crate::{
     source::{Job, Slot, Source},
     store::Write,
 };
-use lockstep_api::{BatchState, Cause, ClusterId, link::Prefix};
+use lockstep_api::{BatchState, Cause, ClusterId, Team, link::Prefix};
 use lockstep_episode::Episode;
 use lockstep_placing::Served;
 use std::{
@@ -36,6 +36,7 @@ const STARVED_WAIT: Duration = Duration::from_secs(5);
 
 pub struct Queue {
     pub source: Box<dyn Source>,
+    pub team: Team,
     /// The most clusters at once.
     pub jobs: usize,
     pub since: Instant,
@@ -82,6 +83,7 @@ impl Queue {
         let (jobs, since) = (jobs.map_or(usize::MAX, |jobs| jobs as usize), Instant::now());
         Self {
             source,
+            team: Team::OPERATOR,
             jobs,
             since,
             served: Served::default(),
@@ -164,7 +166,8 @@ impl Queue {
         self.open.get_mut(&slot.root())
     }
 
-    fn add(&mut self, job: Job) -> Slot {
+    fn add(&mut self, mut job: Job) -> Slot {
+        job.points.iter_mut().for_each(|point| self.team.claim(&mut point.key));
         let root = job.root;
         let recording = self.recordings.remove(&root).unwrap_or(Recording::None);
         self.waiting.insert((job.rank, root));

@@ -49,6 +49,7 @@ impl Cluster {
             members: members.collect(),
             source,
             batch,
+            team: self.origin.team(),
             report: None,
         }
     }

@@ -1,6 +1,7 @@
 //! Objects that are away, damaged, late or somebody else's.
 
 use super::*;
+use crate::principal::Principal;
 use std::{fs, path::PathBuf};
 
 pub(super) const SEARCH: Option<SearchSettings> = Some(SearchSettings { goal: Goal::Shrink, for_ns: u64::MAX / 4 });
@@ -189,7 +190,8 @@ async fn a_farm_that_can_only_be_read_does_not_guess_the_state_of_a_live_cluster
     stores.lead(async |leader| add_callers(leader).await).await;
     let journal = Journal::read_only(stores.state.read().clone(), ErrorKind::StoreFull.because("it is full"));
     let reader = Leader::load(stores.controller.clone(), journal).await.unwrap();
-    let states: Vec<_> = Inspector::of(&reader).list().map(|cluster| cluster.unwrap().state).collect().await;
+    let states: Vec<_> =
+        Inspector::of(&reader).list(&Principal::operator()).map(|cluster| cluster.unwrap().state).collect().await;
     assert_eq!(states, [lockstep_api::ClusterState::Unreadable]);
 }
 

@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::objects::Ending;
+use crate::principal::Principal;
 
 #[tokio::test]
 async fn a_batch_reads_as_the_store_has_it_before_and_after_each_commit() {
@@ -26,7 +27,7 @@ async fn a_batch_reads_as_the_store_has_it_before_and_after_each_commit() {
             changes.iter().for_each(|change| change());
             let after = batches.describe(BATCH);
             assert_ne!(after.as_ref(), Ok(&before));
-            assert_eq!(batches.list(None, 9), Ok(vec![before]));
+            assert_eq!(batches.list(&Principal::operator(), None, 9), Ok(vec![before]));
             match after {
                 // This is how a stream of verdicts ends.
                 Ok(_) => assert_eq!(Verdicts::of(leader).read(BATCH, 6).await, Ok(Vec::new())),
@@ -47,7 +48,9 @@ async fn pages_of_batches_go_from_the_oldest_on() {
         Batches::of(leader).remove("b").unwrap();
         leader.journal.durable().await.unwrap();
         let page = |after, limit| {
-            Batches::of(leader).list(after, limit).map(|page| String::from_iter(page.into_iter().map(|batch| batch.id)))
+            Batches::of(leader)
+                .list(&Principal::operator(), after, limit)
+                .map(|page| String::from_iter(page.into_iter().map(|batch| batch.id)))
         };
         assert_eq!([page(None, 2), page(Some("c"), 2), page(Some("a"), 2)].map(Result::unwrap), ["dc", "a", ""]);
         assert_eq!(page(Some("e"), 2).unwrap_err().kind, ErrorKind::NotFound);

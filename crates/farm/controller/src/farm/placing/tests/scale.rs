@@ -72,7 +72,8 @@ async fn nothing_starts_while_too_many_clusters_are_starting_or_ending_and_batch
         let episode = Arc::new(episode(PLAIN));
         let kind = lockstep_placing::Kind::of(&episode);
         for nth in 0..lockstep_placing::MOST_IN_TRANSIT as u64 {
-            let (origin, host) = (Origin::Caller { episode: String::new() }, format!("h{}", nth % 128));
+            let (origin, host) =
+                (Origin::Caller { episode: String::new(), team: <_>::default() }, format!("h{}", nth % 128));
             let mut cluster = Cluster::new(origin, episode.clone(), kind, vec![host], kind.first_guess);
             cluster.parts[0].standing =
                 Standing::Held(if nth % 2 == 0 { PartState::Uploading } else { PartState::Preparing });

@@ -1,0 +1,172 @@
+//! Teams that share a farm each have their own batches, clusters, uploads and trunks.
+
+use crate::support::nodes::{Nodes, kill, napper};
+use crate::support::{Farm, Finished, Running, Scratch};
+use crate::{farm_search, kept_trunks};
+use serde_json::{Value, json};
+use std::{
+    io::{BufRead, BufReader},
+    process::{Command, Stdio},
+};
+
+const ALL: &str = "submit,read,exec";
+const SLEEPER: &str = "warp = 'off'\n[[member]]\nname = 'm'\ncommand = ['sh', '-c', 'echo up; sleep 1h']\n";
+
+pub fn new_token(farm: &Scratch, team: &str, can: &str) -> String {
+    farm.lockstep(&["token", "create", "--team", team, "--can", can]).ok()
+}
+
+fn command(farm: &Scratch, token: &str, args: &[&str]) -> Command {
+    let mut command = farm.command(args);
+    command.env("LOCKSTEP_TOKEN", token).env("XDG_CACHE_HOME", farm.path(token));
+    command
+}
+
+pub fn as_holder(farm: &Scratch, token: &str, args: &[&str]) -> Finished {
+    Finished::of(command(farm, token, args))
+}
+
+fn listed(finished: Finished, key: &str) -> Value {
+    finished.json_lines().iter().map(|line| line[key].clone()).collect()
+}
+
+fn curl(nodes: &Nodes, token: &str, method: &str, path: &str, body: &Value) -> Value {
+    let (url, bearer) =
+        (format!("http://{}/v1/{path}", nodes.controller_address(0)), format!("Authorization: Bearer {token}"));
+    Finished::of(nodes.other_command("curl", &["-sS", "-X", method, "-H", &bearer, "--json", &body.to_string(), &url]))
+        .json()
+}
+
+#[test]
+fn names_clusters_tokens_and_shares_are_each_teams_own_under_a_later_leader_too() {
+    let nodes = Nodes::new(1);
+    let mut controller = nodes.controller(0, &["--data", "data"]);
+    let _agent = nodes.agent("a", 1);
+    let [a, b, gone] = ["a", "b", "b"].map(|team| new_token(&nodes, team, ALL));
+    let watcher = new_token(&nodes, "c", "read-all");
+    nodes.lockstep(&["teams", "a", "--weight", "3"]).ok();
+    nodes.lockstep(&["teams", "a", "--max-cores", "9"]).ok();
+    nodes.lockstep(&["token", "revoke", &gone]).ok();
+    nodes.write("0.toml", napper("e", 0.0, 0)).write("1.toml", napper("e", 0.0, 1)).write("s.toml", SLEEPER);
+    as_holder(&nodes, &a, &["run", "0.toml", "--batch", "night"]).exits(0);
+    as_holder(&nodes, &b, &["run", "1.toml", "--batch", "night"]).exits(1);
+    nodes.lockstep(&["run", "0.toml", "--batch", "night"]).exits(0);
+    let [ended, live] = ["0.toml", "s.toml"].map(|file| as_holder(&nodes, &a, &["start", file]).ok());
+    as_holder(&nodes, &a, &["wait", &ended]).ok();
+    let copy = as_holder(&nodes, &a, &["fork", &live]).ok();
+
+    for _ in 0..2 {
+        let [batches, clusters] = [["batches", "--json"], ["status", "--json"]];
+        assert_eq!(listed(nodes.lockstep(&batches), "id"), json!(["night@a", "night@b", "night"]));
+        assert_eq!(
+            listed(as_holder(&nodes, &watcher, &batches), "id"),
+            json!(["night@a", "night@b", "night@operator"])
+        );
+        assert_eq!(listed(as_holder(&nodes, &b, &batches), "id"), json!(["night"]));
+        assert_eq!(listed(as_holder(&nodes, &a, &clusters), "team"), json!(["a", "a", "a"]));
+        assert_eq!(listed(as_holder(&nodes, &b, &clusters), "team"), json!([]));
+        as_holder(&nodes, &a, &["collect", "night"]).exits(0);
+        as_holder(&nodes, &watcher, &["collect", "night@b"]).exits(1);
+        for id in [&ended, &live, &copy] {
+            as_holder(&nodes, &a, &["status", id]).ok();
+            assert!(as_holder(&nodes, &b, &["rm", id]).exits(2).stderr.contains("no cluster has the id"));
+        }
+        assert!(as_holder(&nodes, &gone, &batches).exits(2).stderr.contains("revoked"));
+        let share = as_holder(&nodes, &a, &["teams", "--json"]).json();
+        assert_eq!([&share["weight"], &share["max_cores"], &share["clusters"]], [3, 9, 2]);
+        assert_eq!(listed(nodes.lockstep(&["token", "list", "--json"]), "team"), json!(["a", "b", "c"]));
+        kill(&mut controller);
+        controller = nodes.controller(0, &["--data", "data"]);
+    }
+    nodes.shell(&format!("! grep -r -e {} data", &a[a.len() - 20..]));
+    assert!(as_holder(&nodes, &a, &["agent", "--data", "x"]).exits(2).stderr.contains("this is a team's"));
+}
+
+#[test]
+fn a_team_that_knows_the_digest_of_anothers_upload_cannot_use_it() {
+    let nodes = Nodes::new(1);
+    let _nodes = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 1));
+    let [a, b] = ["a", "b"].map(|team| new_token(&nodes, team, ALL));
+    nodes.write("secret", "x").write("e.toml", napper("e", 0.0, 0) + "files = { '/secret' = 'secret' }");
+    let id = as_holder(&nodes, &a, &["start", "e.toml", "--until", "0s"]).ok();
+    let mut episode = curl(&nodes, &a, "POST", &format!("clusters/{id}/recording"), &Value::Null);
+    episode["follow"] = Value::Null;
+    let digest = episode["members"][0]["files"][0]["source"]["stored"].as_str().unwrap();
+    let tries = |token| {
+        let present = curl(&nodes, token, "GET", &format!("files/{digest}/present"), &Value::Null);
+        let started = curl(&nodes, token, "POST", "clusters", &json!({ "episode": episode }));
+        let queued = curl(&nodes, token, "PUT", "batches/b", &json!({ "episodes": [episode], "repeat": 1 }));
+        json!([present, started["message"], queued["message"]])
+    };
+    let refusal = format!("the file {digest} has not been uploaded");
+    assert_eq!([tries(&a), tries(&b)], [json!([true, null, null]), json!([false, refusal, refusal])]);
+    as_holder(&nodes, &b, &["run", "e.toml"]).ok();
+    assert_eq!(tries(&b), json!([true, null, null]));
+}
+
+#[test]
+fn a_trunk_serves_only_the_team_that_booted_it() {
+    let farm = Farm::up(1);
+    let [a, b] = ["a", "b"].map(|team| new_token(&farm, team, "submit,read"));
+    let file = kept_trunks::write(&farm, "e", &kept_trunks::plain("e"));
+    let boots = [&a, &b, &a, &b].map(|token| {
+        as_holder(&farm, token, &["run", &file]).ok();
+        kept_trunks::draws(&farm, "e").0
+    });
+    assert!(boots[0] != boots[1] && boots[..2] == boots[2..], "{boots:?}");
+}
+
+#[test]
+fn a_team_can_search_replay_save_and_enter_with_its_own_token() {
+    let farm = Farm::up(2);
+    let token = new_token(&farm, "a", ALL);
+    let team = |args: &[&str]| as_holder(&farm, &token, args);
+    farm.write("f", "kept")
+        .write("e.toml", farm_search::EPISODE.replace("verdict = true", "verdict = true\nfiles = { '/f' = 'f' }"));
+    team(&["search", "e.toml", "--for", "1h", "--first"]).exits(1);
+    team(&["replay", "out/e.failure-1", "--out", "again"]).exits(1);
+    let id = team(&["replay", "out/e.failure-1", "--until", "500ms"]).ok();
+    team(&["save", &id, "saved"]).ok();
+    let other = new_token(&farm, "b", ALL);
+    let id = as_holder(&farm, &other, &["start", "saved"]).ok();
+    assert_eq!(as_holder(&farm, &other, &["exec", &id, "watcher", "--", "cat", "/f"]).ok(), "kept");
+    let refused = as_holder(&farm, &new_token(&farm, "b", "submit,read"), &["exec", &id, "watcher", "--", "true"]);
+    assert!(refused.stderr.contains("lacks the right `exec`"), "{refused:?}");
+}
+
+#[test]
+fn revoking_a_token_cuts_its_open_streams_through_any_controller() {
+    let nodes = Nodes::new(2);
+    let _controllers = [0, 1].map(|index| nodes.controller(index, &["--objects", "objects"]));
+    let _agent = nodes.agent("a", 1);
+    let [token, spare] = [(); 2].map(|()| new_token(&nodes, "a", ALL));
+    let id = as_holder(nodes.write("s.toml", SLEEPER), &token, &["start", "s.toml"]).ok();
+    let mut open = Vec::new();
+    for server in [0, 1].map(|index| format!("http://{}", nodes.controller_address(index))) {
+        for args in [&["logs", &id, "--follow"][..], &["exec", &id, "m", "--", "sh", "-c", "echo up; sleep 1h"]] {
+            let mut command = command(&nodes, &token, args);
+            let mut running = Running(command.env("LOCKSTEP_SERVER", &server).stdout(Stdio::piped()).spawn().unwrap());
+            let mut lines = BufReader::new(running.0.stdout.take().unwrap()).lines();
+            assert!(lines.next().unwrap().unwrap().ends_with("up"));
+            open.push((running, lines));
+        }
+    }
+    nodes.lockstep(&["token", "revoke", &token]).ok();
+    for (running, _) in &mut open {
+        assert!(!running.0.wait().unwrap().success());
+    }
+    assert_eq!(as_holder(&nodes, &spare, &["status", &id, "--json"]).json()["state"], "running");
+}
+
+#[test]
+fn a_restored_backup_brings_no_revoked_token_back() {
+    let nodes = Nodes::new(1);
+    let controller = nodes.controller(0, &["--objects", "objects"]);
+    let [kept, revoked] = [(); 2].map(|()| new_token(&nodes, "a", ALL));
+    nodes.lockstep(&["backup", "--objects", "objects", "copy"]).ok();
+    nodes.lockstep(&["token", "revoke", &revoked]).ok();
+    drop(controller);
+    nodes.lockstep(&["restore", "--objects", "objects", "copy"]).ok();
+    let _controller = nodes.controller(0, &["--objects", "objects"]);
+    assert_eq!([&kept, &revoked].map(|token| as_holder(&nodes, token, &["batches"]).code), [Some(0), Some(2)]);
+}

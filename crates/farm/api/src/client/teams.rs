@@ -1,0 +1,35 @@
+//! Teams and their tokens.
+
+use super::{Client, json};
+use crate::{
+    Result,
+    team::{Grant, NewToken, Share, Team, TeamStatus, Token},
+};
+use reqwest::Method;
+
+impl Client {
+    /// The team and the rights of this client's token.
+    pub async fn grant(&self) -> Result<Grant> {
+        self.get(&["token"]).await
+    }
+
+    pub async fn create_token(&self, grant: &Grant) -> Result<NewToken> {
+        self.post(&["tokens"], grant).await
+    }
+
+    pub async fn tokens(&self) -> Result<Vec<Token>> {
+        self.get(&["tokens"]).await
+    }
+
+    pub async fn revoke_token(&self, id: &str) -> Result<Token> {
+        json(self.send(|| self.request(Method::DELETE, &["tokens", id])).await?).await
+    }
+
+    pub async fn teams(&self) -> Result<Vec<TeamStatus>> {
+        self.get(&["teams"]).await
+    }
+
+    pub async fn set_share(&self, team: &Team, share: Share) -> Result<TeamStatus> {
+        self.ask(|| self.request(Method::PUT, &["teams", team.as_str()]).json(&share)).await
+    }
+}

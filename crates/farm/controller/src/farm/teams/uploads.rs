@@ -1,0 +1,55 @@
+//! Which teams hold each upload. The store has one copy, but to know a digest is not to hold its file.
+
+use crate::{farm::leader::Leader, principal::Principal, store::Write};
+use lockstep_api::{Error, ErrorKind, Result};
+
+const FOLDER: &str = "holders-1/";
+
+fn key(digest: &str, principal: &Principal) -> String {
+    format!("{FOLDER}{digest}/{}", principal.team())
+}
+
+impl Leader {
+    async fn holds(&self, principal: &Principal, digest: &str) -> Result<bool> {
+        Ok(principal.is_operator() || self.store().get::<()>(&key(digest, principal)).await?.is_some())
+    }
+
+    pub(crate) async fn sees_file(&self, principal: &Principal, digest: &str) -> Result<bool> {
+        Ok(principal.sees_all() || self.holds(principal, digest).await?)
+    }
+
+    /// For files that the caller has sent, or that were made for it.
+    pub(crate) async fn give_files(&self, to: &Principal, digests: impl IntoIterator<Item = &String>) -> Result<()> {
+        for digest in digests {
+            if !self.holds(to, digest).await? {
+                self.journal.write([Write::put(key(digest, to), &())]);
+            }
+        }
+        Ok(())
+    }
+
+    /// For files that a caller names in a request. Its whole team then holds them, since results need them.
+    pub(crate) async fn take_files(&self, by: &Principal, digests: &[String]) -> Result<()> {
+        for digest in digests {
+            if !self.sees_file(by, digest).await? {
+                return Err(not_uploaded(digest));
+            }
+        }
+        // Otherwise it could take a file that another team has yet to send.
+        if !by.is_operator()
+            && by.sees_all()
+            && let Some(digest) = self.objects().missing_file(digests.to_vec()).await?
+        {
+            return Err(not_uploaded(&digest));
+        }
+        self.give_files(by, digests).await
+    }
+
+    pub(in crate::farm) fn forget_holders(&self, digest: &str) {
+        self.journal.write([Write::delete_under(&format!("{FOLDER}{digest}/"))]);
+    }
+}
+
+pub fn not_uploaded(digest: &str) -> Error {
+    ErrorKind::BadInput.because(format!("the file {digest} has not been uploaded"))
+}

@@ -1,0 +1,112 @@
+//! What each route asks of a token. Whose batch or cluster a path names is checked as that is extracted.
+
+use super::{Leading, Reply};
+use crate::{
+    Controller, Role,
+    credentials::{Shown, wrong_token},
+    principal::{Need, Principal},
+};
+use axum::{
+    Extension,
+    body::{Body, HttpBody},
+    extract::{MatchedPath, Request, State},
+    http::{HeaderMap, Method, header, request::Parts},
+    middleware::Next,
+    response::Response,
+};
+use futures_util::{StreamExt, stream};
+use lockstep_api::{Error, ErrorKind, Result, team::Right};
+use std::sync::Arc;
+
+pub type Asking = Extension<Principal>;
+
+/// A route that is not listed is the operator's.
+fn need(method: &Method, route: &str) -> Need {
+    let method = if method == Method::HEAD { "GET" } else { method.as_str() };
+    let route = route.strip_prefix("/v1").unwrap_or(route);
+    match (method, &Vec::from_iter(route.split('/').skip(1))[..]) {
+        ("GET", ["ping" | "token"] | ["lifelines", _] | ["files", _, "present"]) => Need::Token,
+        ("GET", ["metrics"]) => Need::Right(&[Right::ReadAll]),
+        ("GET", ["hosts" | "teams" | "batches" | "clusters"] | ["files" | "batches" | "clusters", _])
+        | ("GET", ["batches", _, "verdicts" | "search"])
+        | ("GET", ["clusters", _, "wait" | "record" | "logs" | "warps" | "output"])
+        | ("POST", ["clusters", _, "recording"]) => Need::READ,
+        ("PUT", ["files" | "batches" | "owners", _] | ["snapshots"])
+        | ("DELETE", ["batches" | "clusters", _])
+        | ("POST", ["clusters" | "claims"] | ["batches", _, "cancel"])
+        | ("POST", ["clusters", _, "pause" | "resume" | "forks" | "faults"]) => Need::Right(&[Right::Submit]),
+        (_, ["clusters", _, "holds", ..]) => Need::Right(&[Right::Submit, Right::Exec]),
+        (
+            "GET",
+            ["clusters", _, "snapshot"] | ["clusters", _, "members", _, "exec" | "files" | "ports" | "cores", ..],
+        ) => Need::Right(&[Right::Exec]),
+        _ => Need::Operator,
+    }
+}
+
+pub fn shown(controller: &Controller, headers: &HeaderMap) -> Result<Shown> {
+    let token = headers.get(header::AUTHORIZATION).and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
+    let lacking = || ErrorKind::Unauthorized.because("the request needs the header `Authorization: Bearer <token>`");
+    controller.credentials.recognize(&String::from_utf8_lossy(token.ok_or_else(lacking)?))
+}
+
+/// Refuses strangers before the request waits for a leader.
+pub async fn recognize(State(controller): State<Arc<Controller>>, mut request: Request, next: Next) -> Reply<Response> {
+    let shown = shown(&controller, request.headers())?;
+    request.extensions_mut().insert(shown);
+    Ok(next.run(request).await)
+}
+
+/// For the leader's routes.
+pub async fn authorize(
+    Extension(leader): Leading,
+    Extension(shown): Extension<Shown>,
+    route: MatchedPath,
+    request: Request,
+    next: Next,
+) -> Reply<Response> {
+    serve(leader.principal(&shown)?, need(request.method(), route.as_str()), request, next).await
+}
+
+/// For those that any controller serves itself. It asks the leader about a team's token.
+pub async fn authorize_anywhere(
+    State(controller): State<Arc<Controller>>,
+    Extension(shown): Extension<Shown>,
+    route: MatchedPath,
+    request: Request,
+    next: Next,
+) -> Reply<Response> {
+    let role = controller.role.borrow().clone();
+    let who = match (&shown, role) {
+        (Shown::Operators, _) => Principal::operator(),
+        (_, Role::Leading(leader)) => leader.principal(&shown)?,
+        (Shown::Teams(token), Role::Following { url }) => {
+            Principal::new(controller.peers.with_server(&url)?.with_token(token).grant().await?)
+        }
+        _ => Err(ErrorKind::Unavailable.because("no controller leads"))?,
+    };
+    serve(who, need(request.method(), route.as_str()), request, next).await
+}
+
+/// Answers for as long as the token holds.
+pub async fn serve(who: Principal, need: Need, mut request: Request, next: Next) -> Reply<Response> {
+    who.check(need)?;
+    let revoked = (!who.is_operator()).then(|| who.revoked.clone());
+    request.extensions_mut().insert(who);
+    request.extensions_mut().insert(need);
+    let Some(revoked) = revoked else { return Ok(next.run(request).await) };
+    let response = revoked.run_until_cancelled(next.run(request)).await.ok_or_else(wrong_token)?;
+    if response.body().size_hint().exact().is_some() {
+        return Ok(response);
+    }
+    let cut = revoked.clone().cancelled_owned();
+    let failure = stream::once(async move { revoked.is_cancelled().then(|| Err(axum::Error::new(wrong_token()))) });
+    let failure = failure.filter_map(std::future::ready);
+    Ok(response.map(|body| Body::from_stream(body.into_data_stream().take_until(cut).chain(failure))))
+}
+
+/// Who has asked, and what the route needs.
+pub fn asking(request: &Parts) -> Result<(Principal, Need), Error> {
+    let both = request.extensions.get().cloned().zip(request.extensions.get().copied());
+    both.ok_or_else(|| ErrorKind::Internal.because("the route is not behind `authorize`"))
+}

@@ -1,0 +1,93 @@
+//! Who has made a request, and what they may do.
+
+use lockstep_api::{
+    self as api, Error, ErrorKind, Result, Team,
+    team::{Grant, Right},
+    word,
+};
+use std::sync::Arc;
+use tokio_util::sync::CancellationToken;
+
+/// What a route asks of a token.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Need {
+    Token,
+    /// One of these.
+    Right(&'static [Right]),
+    Operator,
+}
+
+impl Need {
+    pub const READ: Self = Self::Right(&[Right::Read, Right::ReadAll]);
+}
+
+#[derive(Clone)]
+pub struct Principal {
+    pub grant: Arc<Grant>,
+    /// Ends all that the token has open.
+    pub revoked: CancellationToken,
+}
+
+impl Principal {
+    pub fn new(grant: Grant) -> Self {
+        Self { grant: Arc::new(grant), revoked: CancellationToken::new() }
+    }
+
+    /// Whoever holds the farm's token, which may be a caller or a node.
+    pub fn operator() -> Self {
+        Self::new(Grant { team: Team::OPERATOR, can: [Right::Submit, Right::Read, Right::Exec, Right::ReadAll].into() })
+    }
+
+    pub fn team(&self) -> &Team {
+        &self.grant.team
+    }
+
+    pub fn is_operator(&self) -> bool {
+        self.team().is_operator()
+    }
+
+    pub fn sees_all(&self) -> bool {
+        self.grant.can.contains(&Right::ReadAll)
+    }
+
+    pub fn sees(&self, team: &Team) -> bool {
+        self.sees_all() || self.team() == team
+    }
+
+    pub fn may_change(&self, team: &Team) -> bool {
+        self.is_operator() || self.team() == team
+    }
+
+    pub fn check(&self, need: Need) -> Result<()> {
+        match need {
+            Need::Right(rights) if !rights.iter().any(|right| self.grant.can.contains(right)) => {
+                let (team, right) = (self.team(), word(rights[0]));
+                Err(ErrorKind::Forbidden.because(format!("this token of team {team} lacks the right `{right}`")))
+            }
+            Need::Operator if !self.is_operator() => {
+                Err(ErrorKind::Forbidden.because("this needs the farm's own token, and not a team's"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// The same, for something that belongs to a team. What it cannot see seems not to exist.
+    pub fn check_for(&self, need: Need, team: &Team, unknown: impl FnOnce() -> Error) -> Result<()> {
+        if !self.sees(team) {
+            Err(unknown())
+        } else if need != Need::READ && !self.may_change(team) {
+            Err(ErrorKind::Forbidden.because(format!("it belongs to team {team}, so this token can only read it")))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Gives a batch the id by which this caller knows it.
+    pub fn name_batch(&self, batch: api::Batch) -> api::Batch {
+        api::Batch { id: self.team().batch_id(&batch.id), ..batch }
+    }
+
+    pub fn name_batch_of(&self, cluster: api::Cluster) -> api::Cluster {
+        api::Cluster { batch: cluster.batch.as_ref().map(|key| self.team().batch_id(key)), ..cluster }
+    }
+}
