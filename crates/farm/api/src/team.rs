@@ -105,6 +105,7 @@ pub enum Right {
 #[serde(deny_unknown_fields)]
 pub struct Grant {
     pub team: Team,
+    #[schema(value_type = Vec<Right>, min_items = 1)]
     pub can: BTreeSet<Right>,
 }
 
@@ -129,7 +130,7 @@ pub struct NewToken {
 
 /// A team's part of a full farm.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(default, deny_unknown_fields)]
+#[serde(deny_unknown_fields)]
 pub struct Share {
     /// Teams that have work waiting get cores in proportion to this.
     #[schema(minimum = 1, maximum = 1000)]
