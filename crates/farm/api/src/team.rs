@@ -136,12 +136,13 @@ pub struct Share {
     #[schema(minimum = 1, maximum = 1000)]
     pub weight: u32,
     /// The most that it gets, even on an idle farm.
-    #[schema(minimum = 1)]
+    #[schema(minimum = 1, maximum = 1_000_000)]
     pub max_cores: Option<u32>,
 }
 
 impl Share {
     pub const MAX_WEIGHT: u32 = 1000;
+    pub const MAX_CORES: u32 = 1_000_000;
 }
 
 impl Default for Share {

@@ -55,8 +55,9 @@ impl Leader {
     }
 
     pub fn set_share(&self, team: &Team, share: Share) -> Result<()> {
-        if !(1..=Share::MAX_WEIGHT).contains(&share.weight) || share.max_cores == Some(0) {
-            let why = format!("a team's weight is from 1 to {}, and its cap is at least 1 core", Share::MAX_WEIGHT);
+        let (weights, cores) = (1..=Share::MAX_WEIGHT, 1..=Share::MAX_CORES);
+        if !weights.contains(&share.weight) || share.max_cores.is_some_and(|cap| !cores.contains(&cap)) {
+            let why = format!("a team's weight is from 1 to {}, and its cap from 1 to {}", weights.end(), cores.end());
             return Err(ErrorKind::BadInput.because(why));
         }
         let farm = &mut *self.farm();
