@@ -92,6 +92,7 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [How a search chooses](search.md): *partly replaced by [search-accounts.md](search-accounts.md)*
 - [When a clean search may pass](search-accounts.md)
 - [Naming a failure by its cause](naming-failures.md)
+- [Grouping a night's failures](grouping-failures.md)
 - [Shrinking faults that depend on time](shrinking.md)
 - [Checking a fix](retry.md)
 - [Hunting published faults in real systems](real-hunts.md)

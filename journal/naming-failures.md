@@ -36,7 +36,7 @@ which new runs may not match. The `retry` command reads the folder's output agai
 | an exception in a thread of Python's | a line of `threading.py`, which is the same for all | the exception, and the last line |
 | a Python exception of several lines | its last line, with no place | its first too, if they came in one write |
 
-Left as they are: Other runners, such as Jest, are named by the lines at their end. [A harmless exception of another thread](bugs/harmless-exception-merges-failures.md) within the last second is taken for the cause.
+Left as they are: Other runners, such as Jest, are named by the lines at their end. [Another thread's exception](bugs/harmless-exception-merges-failures.md) was mended later.
 A runner's report hides a later cause if that ends in a bare `FAILED`, since a runner's own totals can come late too.
 
 A search was begun on 4f9a60a0 and went on after an upgrade. It lost nothing and ended on time, but listed its one bug twice, as `FAIL` and as `TestA`. That stays: an old group may hold several bugs, so no new name fits it.

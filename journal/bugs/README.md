@@ -229,7 +229,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [hang-up-gives-a-blocked-reader-eof](hang-up-gives-a-blocked-reader-eof.md) | A terminal's hang-up gave a blocked reader the end of its file | mended |
 | [hang-up-saves-only-the-first-running-episode](hang-up-saves-only-the-first-running-episode.md) | A hang-up, or Ctrl-C on `run | tee`, saved only the first running episode | mended |
 | [hard-links-in-the-base-come-apart](hard-links-in-the-base-come-apart.md) | Hard links in images and `files` came apart | mended |
-| [harmless-exception-merges-failures](harmless-exception-merges-failures.md) | Another thread's harmless exception merges two failures | open |
+| [harmless-exception-merges-failures](harmless-exception-merges-failures.md) | Another thread's harmless exception merges two failures | mended |
 | [heavy-loss-is-kinder-than-on-linux](heavy-loss-is-kinder-than-on-linux.md) | TCP under heavy loss on a short path was kinder than Linux's | mended |
 | [help-for-common-slips-misleads](help-for-common-slips-misleads.md) | The help for slips in an episode file named Rust types, or pointed the wrong way | mended |
 | [history-with-large-integers-passes](history-with-large-integers-passes.md) | A stale read passed if its values were over 64 bits | mended |

@@ -5,7 +5,8 @@ use crate::{
     exit::{Exit, Result},
     print::Printer,
 };
-use lockstep_api::{Batch, BatchState, Client, DrainRequest, ErrorKind, Host, HostState, word};
+use itertools::Itertools;
+use lockstep_api::{Batch, BatchState, Client, DrainRequest, ErrorKind, Host, HostState, text::whole_seconds, word};
 use lockstep_episode::units;
 use std::time::Duration;
 
@@ -120,14 +121,18 @@ async fn await_empty(client: &Client, mut host: Host, printer: Printer) -> Resul
 }
 
 fn print_batches(printer: Printer, batches: &[Batch]) -> Result<()> {
-    let header = "BATCH\tSTATE\tEPISODES\tQUEUED\tRUNNING\tPASSED\tFAILED\tTIMED OUT\tCLUSTER FAILED\tINCOMPLETE\tTEAM";
+    let header = "BATCH\tSTATE\tEPISODES\tQUEUED\tRUNNING\tPASSED\tFAILED\tTIMED OUT\tCLUSTER FAILED\tINCOMPLETE\t\
+                  TEAM\tSUBMITTED\tTOOK\tLABELS";
     printer.rows(batches, header, |batch| {
         let Batch { id, team, queued, running, passed, failed, timed_out, cluster_failed, incomplete, .. } = batch;
         let remark = batch.waiting_for.as_ref().or(batch.untested.first()).map_or("", String::as_str);
         let (state, remark) = (word(batch.state), crate::print::harmless(remark));
         let episodes = batch.search.map_or(batch.episodes.to_string(), |_| "a search".to_owned());
         let verdicts = format!("{passed}\t{failed}\t{timed_out}\t{cluster_failed}\t{incomplete}");
-        format!("{id}\t{state}\t{episodes}\t{queued}\t{running}\t{verdicts}\t{team}\t{remark}")
+        let took = batch.took_s().map_or("-".to_owned(), whole_seconds);
+        let labels = batch.labels.iter().map(|(name, value)| format!("{name}={value}")).join(" ").replace('\t', " ");
+        let notes = format!("{}\t{took}\t{}\t{remark}", batch.submitted_at, crate::print::harmless(&labels));
+        format!("{id}\t{state}\t{episodes}\t{queued}\t{running}\t{verdicts}\t{team}\t{notes}")
     })
 }
 

@@ -6,12 +6,29 @@ Arguments and attributes in cluster time are seconds, unless their name ends in 
 from .cluster import Address, Cluster
 from .errors import ClusterEnded, LockstepError, LogTimeout
 from .farm import Farm
-from .models import Fault, Finding, Host, LogLine, MemberStatus, Report, Retry, Search, Status, Team, Token, Warp
+from .models import (
+    Batch,
+    FailureGroup,
+    Fault,
+    Finding,
+    Host,
+    LogLine,
+    MemberStatus,
+    Report,
+    Retry,
+    Search,
+    Status,
+    Team,
+    Token,
+    Warp,
+)
 
 __all__ = [
     "Address",
+    "Batch",
     "Cluster",
     "ClusterEnded",
+    "FailureGroup",
     "Farm",
     "Fault",
     "Finding",

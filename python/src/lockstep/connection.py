@@ -206,10 +206,10 @@ class Connection:
     def run(self, *args: str, input: bytes = b"", strict: bool = False) -> bytes:
         """Runs the ``lockstep`` program against this farm, and gives its output.
 
-        It raises if there is none, and with ``strict`` also if an error followed it.
+        It raises if it failed with none, and with ``strict`` also if an error followed it.
         """
         done = subprocess.run([program(), *args], env=self.env, input=input, capture_output=True)
-        if not done.stdout or (strict and b'"error":' in done.stderr):
+        if (done.returncode and not done.stdout) or (strict and b'"error":' in done.stderr):
             raise _failure(done.stderr, done.returncode)
         return done.stdout
 

@@ -13,7 +13,7 @@ from urllib.parse import quote
 from .cluster import Cluster, nanoseconds
 from .connection import Connection, background, ending_with, program
 from .errors import ClusterEnded, LockstepError
-from .models import Host, Report, Retry, Right, Search, Status, Team, Token
+from .models import Batch, FailureGroup, Host, Report, Retry, Right, Search, Status, Team, Token
 
 
 class Farm:
@@ -75,12 +75,32 @@ class Farm:
         keep_passes: Literal["all", "output", "report"] = "all",
         seed: int | None = None,
         vars: Mapping[str, object] | None = None,
+        batch: str | None = None,
+        labels: Mapping[str, str] | None = None,
     ) -> dict[Path, Report]:
         """Runs episode files, or folders of them, as one batch. It gives each report by its folder in ``out``."""
-        flags = _flags(vars, out=os.fspath(out), repeat=repeat, keep_passes=keep_passes, seed=seed)
-        paths = [os.fspath(episode) for episode in episodes]
-        printed = self._connection.run("run", "--json", *flags, "--", *paths, strict=True)
+        flags = _flags(vars, out=os.fspath(out), repeat=repeat, keep_passes=keep_passes, seed=seed, batch=batch)
+        flags += [f"--label={name}={value}" for name, value in (labels or {}).items()]
+        return self._reports("run", *flags, "--", *map(os.fspath, episodes))
+
+    def collect(self, batch: str, *, out: str | os.PathLike[str]) -> dict[Path, Report]:
+        """Waits for a batch, or for the one episode with this id, and gives each report by its folder in ``out``."""
+        return self._reports("collect", f"--out={os.fspath(out)}", "--", batch)
+
+    def _reports(self, command: str, *args: str) -> dict[Path, Report]:
+        printed = self._connection.run(command, "--json", *args, strict=True)
         return {Path(said["folder"]): Report.model_validate(said) for said in map(json.loads, printed.splitlines())}
+
+    def batches(self) -> list[Batch]:
+        return [Batch.model_validate(batch) for batch in self._connection.call("GET", "batches")]
+
+    def failures(
+        self, batch: str | os.PathLike[str], *, against: str | os.PathLike[str] | None = None
+    ) -> list[FailureGroup]:
+        """The failures of a batch or of a folder of results by cause, the commonest first."""
+        flags = _flags(None, against=None if against is None else os.fspath(against))
+        printed = self._connection.run("failures", "--json", *flags, "--", os.fspath(batch), strict=True)
+        return [FailureGroup.model_validate_json(line) for line in printed.splitlines()]
 
     def search(
         self,
@@ -127,7 +147,7 @@ class Farm:
         keep: bool = False,
         fresh: bool = False,
     ) -> Cluster:
-        """Starts an exact replay of a folder of results, and returns with it paused at ``until``."""
+        """Starts an exact replay of an id or a folder of results, and returns with it paused at ``until``."""
         return self._start("replay", results, until, spread, keep, *["--fresh"] * fresh)
 
     def _start(

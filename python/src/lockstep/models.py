@@ -1,5 +1,6 @@
 """What the farm answers. Fields that a later farm adds are ignored."""
 
+from datetime import datetime
 from pathlib import Path
 from typing import Literal
 
@@ -50,6 +51,19 @@ class Assertion(BaseModel, frozen=True):
     muted_by: str | None = None
 
 
+class Failure(BaseModel, frozen=True):
+    """How a run failed. ``message`` is the member's last words, if its exit is the failure."""
+
+    outcome: Literal["fail", "timeout", "incomplete", "cluster-failed"]
+    member: str | None
+    status: int | None
+    assertion: str | None
+    reason: str
+    message: str
+    test: str | None = None
+    place: str | None = None
+
+
 class Report(BaseModel, frozen=True):
     """How an episode went, as in ``report.json``."""
 
@@ -57,6 +71,8 @@ class Report(BaseModel, frozen=True):
     outcome: Literal["pass", "fail", "timeout", "incomplete", "cluster-failed"]
     reason: str | None = None
     culprit: str | None = None
+    id: str | None = None
+    failures: list[Failure] = []
     bad_input: bool = False
     attempts: int
     cluster_seconds: float
@@ -167,17 +183,38 @@ class Team(BaseModel, frozen=True):
     queued: int
 
 
-class Failure(BaseModel, frozen=True):
-    """How a run failed. ``message`` is the member's last words, if its exit is the failure."""
+class Batch(BaseModel, frozen=True):
+    """A batch's progress. Each branch of each repeat counts as one episode."""
 
-    outcome: Literal["fail", "timeout"]
-    member: str | None
-    status: int | None
-    assertion: str | None
-    reason: str
+    id: str
+    team: str
+    state: Literal["running", "finished", "cancelled"]
+    episodes: int
+    queued: int
+    running: int
+    passed: int
+    failed: int
+    timed_out: int
+    incomplete: int
+    cluster_failed: int
+    labels: dict[str, str]
+    submitted_at: datetime
+    ended_at: datetime | None = None
+    waiting_for: str | None = None
+
+
+class FailureGroup(BaseModel, frozen=True):
+    """The episodes that failed in one way. ``example`` is the id of the first, and ``episode`` its name."""
+
+    signature: str
+    count: int
+    rate: float
     message: str
-    test: str | None = None
-    place: str | None = None
+    failure: Failure
+    example: str | None
+    episode: str
+    new: bool | None
+    first_batch: str | None
 
 
 class Finding(BaseModel, frozen=True):

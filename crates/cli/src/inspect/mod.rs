@@ -1,10 +1,12 @@
 //! Finding out why an episode failed or was slow, from its folder of results or from the farm.
 
 mod explain;
+mod failures;
 mod logs;
 mod perfetto;
 mod picture;
 
+pub use failures::table_of_failures;
 pub use picture::page_of_findings;
 
 use crate::{
@@ -19,6 +21,8 @@ use std::path::Path;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Group a batch's failures by cause, and say which are new
+    Failures(failures::Failures),
     /// Print what members printed, merged in cluster time
     Logs(logs::Logs),
     /// Say where an episode's real time went, and what slack would gain
@@ -30,6 +34,7 @@ pub enum Command {
 impl Command {
     pub async fn run(self, printer: Printer) -> Result<Exit> {
         match self {
+            Self::Failures(failures) => failures.run(printer).await,
             Self::Logs(logs) => logs.run(printer).await,
             Self::Explain(explain) => explain.run(printer).await,
             Self::Timeline(timeline) => timeline.run(printer).await,
@@ -39,16 +44,23 @@ impl Command {
 }
 
 /// Where one episode's results are.
-enum Results {
+pub enum Results {
     Folder(ResultFolder),
     Farm(Client, ClusterId),
 }
 
 impl Results {
-    /// Reads a cluster's id, an episode's folder, or a folder of such folders.
-    fn find(name: &Path, farm: &Connection) -> Result<Vec<Self>> {
+    /// Reads a cluster's id, an episode's folder, or a folder of such folders. With no farm, an id is looked for where
+    /// `run` writes by default.
+    pub fn find(name: &Path, farm: &Connection) -> Result<Vec<Self>> {
         match name.to_string_lossy().parse() {
             _ if name.exists() => Ok(ResultFolder::find(name)?.into_iter().map(Self::Folder).collect()),
+            Ok(id)
+                if !farm.is_given()
+                    && let Some(folder) = ResultFolder::with_id(id) =>
+            {
+                Ok(vec![Self::Folder(folder)])
+            }
             Ok(id) => Ok(vec![Self::Farm(farm.client()?, id)]),
             Err(_) => Err(Failure::bad_path(name)("no such cluster or folder; an id is 16 hex digits")),
         }

@@ -13,15 +13,16 @@ use crate::{
     nodes::LocalFarm,
     print::Printer,
 };
-use futures_util::{FutureExt, StreamExt, TryStreamExt, future::maybe_done};
+use futures_util::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, future::maybe_done};
 use itertools::Itertools;
-use lockstep_api::{Batch, Client, ErrorKind, Outcome, Verdict, results, word};
+use lockstep_api::{Batch, Client, ClusterId, ErrorKind, FailureGroup, Outcome, Report, Verdict, results, word};
 use lockstep_episode::Episode;
-use std::{collections::HashSet, path::Path, pin::pin};
+use std::{collections::HashSet, path::Path, pin::pin, time::Duration};
 use tokio::sync::Notify;
 
 /// Enough to hide a distant farm's round trips.
 const DOWNLOADS_AT_ONCE: usize = 32;
+const HISTORY_PATIENCE: Duration = Duration::from_secs(10);
 
 pub struct Collection<'a> {
     pub client: &'a Client,
@@ -87,8 +88,18 @@ impl Collection<'_> {
             }
         };
         tally.cases.await_only(self.missing(&tally.heard));
-        let exit = tally.summary.finish(&self.destination.out);
+        let history = if collected.is_ok() { self.history(&tally.summary, interrupt).await } else { None };
+        let exit = tally.summary.finish(&self.destination.out, &history.unwrap_or_default());
         collected.and(exit)
+    }
+
+    /// What the farm knows of the failures. The verdicts stand without that.
+    async fn history(&self, summary: &Summary, interrupt: &mut Interrupt) -> Option<Vec<FailureGroup>> {
+        if self.temporary.is_some() || !summary.has_failures() {
+            return None;
+        }
+        let asked = interrupt.or(self.client.failures(&self.batch.id).err_into());
+        tokio::time::timeout(HISTORY_PATIENCE, asked).await.ok()?.ok()
     }
 
     /// Once it is told to `stop`, it cancels the batch, and saves the episodes that this ends.
@@ -123,10 +134,9 @@ impl Collection<'_> {
             printed = printed.and(progress.count(|| {
                 let mut added = Ok(());
                 if let Some((slot, finished)) = finished {
-                    tally.cases.add(&finished);
                     tally.heard.insert(slot);
                     tally.summary.sweeps.add(slot.0, &finished.report.name, &finished.report.drawn_faults);
-                    added = tally.summary.add(&finished);
+                    added = tally.cases.add(&finished).and(tally.summary.add(&finished));
                 }
                 added.and(damage.map_or(Ok(()), |why| tally.summary.add_damaged(&why)))
             }));
@@ -155,23 +165,71 @@ impl Collection<'_> {
     }
 
     async fn save(&self, verdict: lockstep_api::Result<Verdict>, saver: &Saver<'_>) -> Result<Saved> {
-        let lost = |why| Ok(Saved { finished: None, damage: Some(why) });
-        let Verdict { episode: index, repeat, branch, cluster, mut report, .. } = match verdict {
-            Err(error) if error.kind == ErrorKind::Damaged => return lost(error.message),
+        let Verdict { episode: index, repeat, branch, cluster, report, .. } = match verdict {
+            Err(error) if error.kind == ErrorKind::Damaged => {
+                return Ok(Saved { finished: None, damage: Some(error.message) });
+            }
             verdict => verdict?,
         };
         let name = match self.batch.namesakes.binary_search(&index) {
             Ok(_) => title(&format!("{}.{index}", report.name), repeat, self.numbered),
             Err(_) => title(&report.name, repeat, self.numbered),
         };
-        let (passed, episode) = (report.outcome == Outcome::Pass, self.episodes.get(index as usize));
+        let ended = Ended { name, cluster, report, episode: self.episodes.get(index as usize), branch };
+        let (finished, damage) = ended.save(saver, self.brief).await?;
+        Ok(Saved { finished: finished.map(|finished| ((index, repeat, branch), finished)), damage })
+    }
+}
+
+/// Fetches one episode by its id. Its folder has that in its name, since its repeats have the same name otherwise.
+pub async fn one(
+    client: &Client,
+    cluster: ClusterId,
+    destination: &Destination,
+    follow: bool,
+    printer: Printer,
+    cases: &mut Cases,
+) -> Result<Exit> {
+    let status = if follow { client.wait(cluster).await } else { client.status(cluster).await }?;
+    let report = status.report.ok_or_else(|| Exit::SERVICE.because(format!("cluster {cluster} is still running")))?;
+    destination.prepare()?;
+    let (name, branch) = (format!("{}.{cluster}", report.name), status.source.map(|_| 0));
+    let ended = Ended { name, cluster, report, episode: None, branch };
+    let (finished, damage) = ended.save(&Saver::new(client, destination, 1, false), false).await?;
+    let mut summary = Summary::new(printer, 1);
+    if let Some(finished) = finished {
+        cases.add(&finished)?;
+        summary.add(&finished)?;
+    }
+    damage.map_or(Ok(()), |why| summary.add_damaged(&why))?;
+    summary.finish(&destination.out, &[])
+}
+
+/// An episode whose results are on the farm.
+struct Ended<'a> {
+    name: String,
+    cluster: ClusterId,
+    report: Report,
+    /// As it was submitted, if this command did that.
+    episode: Option<&'a Episode>,
+    /// Its place there, if it is a branch.
+    branch: Option<u32>,
+}
+
+impl Ended<'_> {
+    /// Also says what the farm has lost of it.
+    async fn save(self, saver: &Saver<'_>, brief: bool) -> Result<(Option<Finished>, Option<String>)> {
+        let Self { name, cluster, mut report, episode, branch } = self;
+        let passed = report.outcome == Outcome::Pass;
+        // Earlier releases stored none.
+        report.id = Some(cluster);
         let about = format!("{name}, whose outcome was {}", word(report.outcome));
         let mut lost_members = 0;
-        let (folder, alone, damage) = if passed && self.brief {
+        let (folder, alone, damage) = if passed && brief {
             (saver.place_report_alone(&name, &report)?, None, None)
         } else {
             let fetched = match saver.fetch(cluster, &mut report).await? {
-                Err(error) => return lost(format!("{about}: {error}")),
+                Err(error) => return Ok((None, Some(format!("{about}: {error}")))),
                 Ok(fetched) => fetched,
             };
             let alone = branch.filter(|_| !passed).map(|branch| branch_alone(fetched.draft.path(), episode, branch));
@@ -182,8 +240,7 @@ impl Collection<'_> {
             let damage = fetched.lack.as_ref().map(|lack| format!("{about}: {lack}"));
             (saver.place(&name, fetched, &report)?, alone.map(|alone| alone.map(drop)), damage)
         };
-        let finished = Finished::new(name, report, cluster, folder, episode, alone, lost_members);
-        Ok(Saved { finished: Some(((index, repeat, branch), finished)), damage })
+        Ok((Some(Finished::new(name, report, cluster, folder, episode, alone, lost_members)), damage))
     }
 }
 

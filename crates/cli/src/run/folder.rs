@@ -8,21 +8,26 @@ use crate::exit::{Failure, Result};
 use itertools::Itertools;
 pub use lockstep_api::results::RECORD;
 use lockstep_api::{
-    Record, Report,
+    ClusterId, Record, Report,
     results::{self, RECORD_VERSION},
     saved,
 };
 use lockstep_episode::Episode;
-use lockstep_record::output::{Chunk, INDEX_HEADER, Line, Lines, Stream, index_file_name};
+use lockstep_record::{
+    output::{Line, Lines, Stream, index_file_name},
+    seek::Log,
+};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::VecDeque,
     fs::{self, File},
-    io::{self, BufRead, BufReader, Cursor, Read, Seek, SeekFrom},
+    io::{self, BufRead, BufReader},
     path::{Path, PathBuf},
 };
 use tempfile::TempDir;
 
+/// Where `run` and `collect` write by default.
+pub const OUT: &str = "out";
 pub const REPORT: &str = "report.json";
 pub const BRANCH: &str = "branch.toml";
 pub const WARPS: &str = "warps.jsonl";
@@ -93,6 +98,26 @@ impl ResultFolder {
             (text.trim_end_matches(|c: char| c.is_ascii_digit()).to_owned(), text.len(), text.into_owned())
         });
         Ok(found.into_iter().map(Self::new).collect())
+    }
+
+    /// The same with their reports, those that have nothing else included. A path that is no folder has none.
+    pub fn with_reports(path: &Path) -> impl Iterator<Item = Result<(Self, Report)>> + use<> {
+        let within = || fs::read_dir(path).into_iter().flatten().flatten().map(|entry| entry.path()).sorted().collect();
+        let folders = if path.join(REPORT).exists() { vec![path.to_owned()] } else { within() };
+        folders.into_iter().filter(|folder| !is_draft(folder)).filter_map(|folder| {
+            let path = folder.join(REPORT);
+            let report = match fs::read(&path) {
+                Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) => {
+                    return None;
+                }
+                json => json.and_then(|json| Ok(serde_json::from_slice(&json)?)),
+            };
+            Some(report.map(|report| (Self::new(folder), report)).map_err(Failure::bad_path(&path)))
+        })
+    }
+
+    pub fn with_id(id: ClusterId) -> Option<Self> {
+        Self::with_reports(OUT.as_ref()).flatten().find(|(_, report)| report.id == Some(id)).map(|(folder, _)| folder)
     }
 
     pub fn path(&self) -> &Path {
@@ -170,22 +195,8 @@ impl ResultFolder {
     /// A member's last lines. It reads only the last writes, however much was printed.
     pub fn last_lines(&self, member: &str, count: usize) -> io::Result<VecDeque<Line>> {
         const WRITES_PER_LINE: usize = 32;
-        let mut index = File::open(self.0.join(index_file_name(member)))?;
-        let writes = index.metadata()?.len().saturating_sub(INDEX_HEADER.len() as u64) / Chunk::BYTES as u64;
-        let skipped = writes.saturating_sub((count * WRITES_PER_LINE) as u64);
-        index.seek(SeekFrom::Start(INDEX_HEADER.len() as u64 + skipped * Chunk::BYTES as u64))?;
-        let mut tail = INDEX_HEADER.to_vec();
-        index.read_to_end(&mut tail)?;
-
-        let chunks = tail[INDEX_HEADER.len()..].as_chunks().0.iter().map(|bytes| Chunk::from_bytes(*bytes));
-        let [stdout, stderr] = Stream::BOTH.map(|stream| -> io::Result<Box<dyn BufRead>> {
-            let bytes = chunks.clone().filter(|chunk| chunk.stream == stream).map(|chunk| u64::from(chunk.len)).sum();
-            let mut file = File::open(self.0.join(stream.file_name(member)))?;
-            file.seek(SeekFrom::Start(file.metadata()?.len().saturating_sub(bytes)))?;
-            Ok(Box::new(BufReader::new(file)))
-        });
         let mut last = VecDeque::new();
-        for line in Lines::<Box<dyn BufRead>>::new(Box::new(Cursor::new(tail)), stdout?, stderr?)? {
+        for line in Log::open(&self.0, member)?.tail((count * WRITES_PER_LINE) as u64, u64::MAX)? {
             last.push_back(line?);
             last.drain(..last.len().saturating_sub(count));
         }

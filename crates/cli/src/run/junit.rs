@@ -2,7 +2,12 @@
 
 use super::summary::Finished;
 use crate::exit::{Exit, Failure, Result};
-use lockstep_api::{Outcome, word};
+use itertools::Itertools;
+use lockstep_api::{FailureKind, Outcome, word};
+use lockstep_record::{
+    Complaint, KILLED_CODE,
+    cases::{self, Status},
+};
 use quick_junit::{NonSuccessKind, Report, TestCase, TestCaseStatus, TestRerun, TestSuite};
 use std::{
     error::Error,
@@ -13,6 +18,7 @@ use std::{
 
 /// The name of a case that stands for the whole command.
 const COMMAND: &str = "lockstep";
+const CAUSES_NAMED: usize = 5;
 
 #[derive(clap::Args)]
 pub struct Junit {
@@ -55,6 +61,13 @@ pub fn write_error(path: &Path, why: &str) -> Result<(), Box<dyn Error>> {
     cases.write(path)
 }
 
+/// An episode's reason, and what its member said of each failure.
+fn cause(report: &lockstep_api::Report) -> String {
+    let said =
+        report.failures.iter().map(FailureKind::words).filter(|words| !words.is_empty()).take(CAUSES_NAMED).join("; ");
+    report.reason.iter().chain([&said]).filter(|part| !part.is_empty()).join(": ")
+}
+
 /// By default it keeps nothing.
 #[derive(Default)]
 pub struct Cases {
@@ -72,9 +85,9 @@ impl Cases {
         }
     }
 
-    pub fn add(&mut self, finished: &Finished) {
+    pub fn add(&mut self, finished: &Finished) -> Result<()> {
         if !self.is_wanted {
-            return;
+            return Ok(());
         }
         let report = &finished.report;
         let mut status = match report.outcome {
@@ -85,7 +98,8 @@ impl Cases {
         self.has_errors |= matches!(report.outcome, Outcome::Incomplete | Outcome::ClusterFailed);
         if report.outcome != Outcome::Pass {
             status.set_type(word(report.outcome));
-            status.set_message(report.reason.clone().unwrap_or_default()).set_description(finished.details(usize::MAX));
+            let details = format!("{}\nits id: {}", finished.details(usize::MAX), finished.cluster);
+            status.set_message(cause(report)).set_description(details);
         }
         for reason in &report.retries {
             let mut rerun = TestRerun::new(NonSuccessKind::Error);
@@ -95,11 +109,38 @@ impl Cases {
         let mut case = TestCase::new(finished.title.as_str(), status);
         case.set_classname("lockstep").set_time(Duration::try_from_secs_f64(report.wall_seconds).unwrap_or_default());
         case.add_property(("cluster_seconds".to_owned(), report.cluster_seconds.to_string()));
+        case.add_property(("id".to_owned(), finished.cluster.to_string()));
         case.add_properties(report.seed.map(|seed| ("seed".to_owned(), seed.to_string())));
         if report.outcome == Outcome::Pass {
             case.system_out = Some(finished.details(usize::MAX)).filter(|text| !text.is_empty()).map(Into::into);
         }
         self.all.push(case);
+        self.add_own_tests(finished)
+    }
+
+    /// A case for each test that one of an episode's members ran.
+    fn add_own_tests(&mut self, Finished { report, folder, title, cluster, .. }: &Finished) -> Result<()> {
+        for (member, code) in report.exit_codes.iter().filter(|(_, code)| **code != KILLED_CODE) {
+            let has_failed = *code != 0 && report.outcome != Outcome::Pass;
+            for test in cases::read(folder.path(), member, has_failed).map_err(Failure::writing(folder.path()))? {
+                let status = match test.status {
+                    Status::Passed => TestCaseStatus::success(),
+                    Status::Skipped => TestCaseStatus::skipped(),
+                    Status::Failed(Complaint { message, place, .. }, text) => {
+                        let said = || place.iter().chain([&message]).join(": ");
+                        let text = if text.is_empty() { said() } else { text };
+                        let mut status = TestCaseStatus::non_success(NonSuccessKind::Failure);
+                        status.set_message(message).set_description(format!("{text}\nits episode's id: {cluster}"));
+                        status
+                    }
+                };
+                let mut case = TestCase::new(test.name, status);
+                case.set_classname([title, member].into_iter().chain(&test.class).join("."));
+                case.add_property(("id".to_owned(), cluster.to_string()));
+                self.all.push(case);
+            }
+        }
+        Ok(())
     }
 
     /// A case that stands for many runs, none of which failed.

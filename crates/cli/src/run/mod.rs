@@ -39,7 +39,7 @@ use collect::Collection;
 use destination::Destination;
 use futures_util::TryFutureExt;
 use junit::{Cases, Junit};
-use lockstep_api::{KeepPasses, Submission};
+use lockstep_api::{ErrorKind, KeepPasses, Submission};
 use place::{Place, submit, with_help};
 use std::path::PathBuf;
 
@@ -64,8 +64,10 @@ pub enum Command {
     /// It prints both failure rates. It exits with 1 if the new programs still fail, and with 3 if the old ones failed
     /// too seldom to tell.
     Retry(search::Retry),
-    /// Fetch the results of a batch or a search that was submitted with --detach
+    /// Fetch the results of a batch or a search that was submitted with --detach, or of one episode
     Collect {
+        /// A batch, or an episode's id
+        #[arg(value_name = "BATCH|ID")]
         batch: String,
         /// Take the verdicts so far, and do not wait for the rest
         #[arg(long)]
@@ -75,7 +77,7 @@ pub enum Command {
         #[command(flatten)]
         farm: Connection,
     },
-    /// Run a folder of results again, exactly
+    /// Run an episode again, exactly, from its id or its folder of results
     ///
     /// It exits as the run did, or with 3 and the place where it differed. A process that crashes leaves a core file.
     Replay(replay::Replay),
@@ -117,7 +119,7 @@ pub struct Run {
 #[command(next_help_heading = "Results")]
 pub struct Results {
     /// Write each episode's results to a folder in here
-    #[arg(long, short, value_name = "DIR", default_value = "out")]
+    #[arg(long, short, value_name = "DIR", default_value = folder::OUT)]
     out: PathBuf,
     #[command(flatten)]
     junit: Junit,
@@ -158,8 +160,13 @@ impl Results {
         cases: &mut Cases,
     ) -> Result<Exit> {
         let (client, interrupt) = (&farm.client()?, &mut Interrupt::catch()?);
-        let batch = interrupt.or(client.batch(id).err_into()).await?;
         let destination = &Destination::at(self.out.clone());
+        let batch = match (interrupt.or(client.batch(id).err_into()).await, id.parse()) {
+            (Err(failure), Ok(cluster)) if failure.kind == Some(ErrorKind::NotFound) => {
+                return interrupt.or(collect::one(client, cluster, destination, follow, printer, cases)).await;
+            }
+            (batch, _) => batch?,
+        };
         destination.prepare()?;
         if batch.search.is_some() {
             return search::Findings { client, id, destination, follow, cancels: false }
@@ -210,6 +217,7 @@ impl Run {
             keep_passes: self.keep_passes,
             search: None,
             retry: None,
+            labels: self.place.labels(),
         };
         printer.left_out(&interrupt.or(client.upload(&mut submission.episodes).err_into()).await?);
         let batch = submit(client, self.place.batch.as_deref(), &submission, interrupt).await?;

@@ -10,6 +10,7 @@ use clap::value_parser;
 use futures_util::TryFutureExt;
 use lockstep_api::{Batch, Client, Submission};
 use lockstep_episode::{Episode, Programs};
+use std::collections::BTreeMap;
 
 #[derive(clap::Args)]
 pub struct Place {
@@ -25,11 +26,18 @@ pub struct Place {
     /// Print the batch's name once the farm has accepted it, and leave it running
     #[arg(long)]
     pub detach: bool,
+    /// Note what the batch is of, as in commit=SHA. May be repeated
+    #[arg(long, value_name = "NAME=VALUE", value_parser = super::plan::name_and_value)]
+    label: Vec<(String, String)>,
     #[command(flatten)]
     farm: Connection,
 }
 
 impl Place {
+    pub fn labels(&self) -> BTreeMap<String, String> {
+        self.label.iter().cloned().collect()
+    }
+
     pub fn programs(&self) -> Programs {
         if self.farm.is_given() { Programs::OnTheFarm } else { Programs::OnThisMachine }
     }
@@ -40,6 +48,7 @@ impl Place {
         episodes: &[Episode],
         interrupt: &mut Interrupt,
     ) -> Result<(Client, Option<LocalFarm>)> {
+        lockstep_api::check_labels(&self.labels())?;
         if self.farm.is_given() {
             return Ok((self.farm.client()?, None));
         }

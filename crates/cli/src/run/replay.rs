@@ -1,7 +1,6 @@
-//! Running folders of results again, exactly.
+//! Running episodes again, exactly.
 
 use super::{
-    ResultFolder,
     collect::Collection,
     destination::Destination,
     junit::Cases,
@@ -13,6 +12,7 @@ use crate::{
     cluster::{check_reached, show},
     connection::Connection,
     exit::{Exit, Failure, Result},
+    inspect::Results,
     interrupt::Interrupt,
     nodes::LocalFarm,
     print::Printer,
@@ -20,7 +20,7 @@ use crate::{
 use clap::value_parser;
 use futures_util::TryFutureExt;
 use futures_util::{StreamExt, TryStreamExt, future::OptionFuture, stream};
-use lockstep_api::{StartRequest, Submission};
+use lockstep_api::{Client, StartRequest, Submission};
 use lockstep_episode::{Episode, units};
 use std::{collections::HashSet, path::PathBuf};
 
@@ -28,9 +28,9 @@ const UPLOADS_AT_ONCE: usize = 16;
 
 #[derive(clap::Args)]
 pub struct Replay {
-    /// A folder of results, or a folder of such folders
-    #[arg(value_name = "DIR")]
-    folder: PathBuf,
+    /// An episode's id, a folder of results, or a folder of such folders
+    #[arg(value_name = "ID|DIR")]
+    source: PathBuf,
     /// Write the new results to a folder in here
     #[arg(long, short, value_name = "DIR", default_value = "replays")]
     out: PathBuf,
@@ -54,38 +54,55 @@ pub struct Replay {
     farm: Connection,
 }
 
+/// A farm has all that its own runs need.
+async fn upload(client: &Client, run: &Results, episode: &mut Episode) -> lockstep_api::Result<()> {
+    let Results::Folder(folder) = run else { return Ok(()) };
+    client.upload_replay(folder.path(), episode).await
+}
+
 impl Replay {
     pub async fn run(self, printer: Printer) -> Result<Exit> {
-        let folders = ResultFolder::find(&self.folder)?;
+        let runs = Results::find(&self.source, &self.farm)?;
         let (destination, mut taken) = (&Destination::at(self.out.clone()), HashSet::new());
-        let episodes =
-            folders.iter().map(|folder| self.load(folder, destination, &mut taken)).collect::<Result<Vec<_>>>()?;
-        let mut interrupt = Interrupt::catch()?;
+        let (mut episodes, mut interrupt) = (Vec::new(), Interrupt::catch()?);
+        for run in &runs {
+            episodes.push(interrupt.or(self.load(run, destination, &mut taken)).await?);
+        }
         if let Some(until_ns) = self.until {
-            return interrupt.or(self.start(&folders, episodes, until_ns, printer)).await;
+            return interrupt.or(self.start(&runs, episodes, until_ns, printer)).await;
         }
         if self.farm.is_given() {
-            return self.replay(None, &folders, episodes, destination, printer, &mut interrupt).await;
+            return self.replay(None, &runs, episodes, destination, printer, &mut interrupt).await;
         }
         let farm = temporary_farm(self.hosts.or(self.spread), &episodes, &mut interrupt).await?;
-        self.replay(Some(&farm), &folders, episodes, destination, printer, &mut interrupt).await
+        self.replay(Some(&farm), &runs, episodes, destination, printer, &mut interrupt).await
     }
 
-    fn load(&self, folder: &ResultFolder, destination: &Destination, taken: &mut HashSet<String>) -> Result<Episode> {
-        let mut episode = destination.spare(folder.path(), folder.replay()?, "replay")?;
+    async fn load(&self, run: &Results, destination: &Destination, taken: &mut HashSet<String>) -> Result<Episode> {
+        let mut episode = match run {
+            Results::Folder(folder) => destination.spare(folder.path(), folder.replay()?, "replay")?,
+            Results::Farm(client, id) => {
+                let status = client.status(*id).await?;
+                if let Some(why) = status.report.and_then(|report| report.not_replayable) {
+                    return Err(Exit::SERVICE.because(format!("{id} cannot be replayed: {why}")));
+                }
+                client.keep_recording(*id).await?.named(&status.name)
+            }
+        };
         episode.spread = self.spread;
         // Copies of one folder, or results of separate runs, may have one name.
         let mut names = std::iter::once(episode.name.clone()).chain((2..).map(|nth| format!("{}.{nth}", episode.name)));
         let name = names.find(|name| taken.insert(name.clone())).expect("the names never end");
         let mut episode = episode.named(&name);
-        self.tracing.apply(&mut episode).map_err(Failure::bad_path(folder.path()))?;
+        let path = if let Results::Folder(folder) = run { folder.path() } else { &self.source };
+        self.tracing.apply(&mut episode).map_err(Failure::bad_path(path))?;
         Ok(episode)
     }
 
     async fn replay(
         &self,
         temporary: Option<&LocalFarm>,
-        folders: &[ResultFolder],
+        runs: &[Results],
         mut episodes: Vec<Episode>,
         destination: &Destination,
         printer: Printer,
@@ -93,8 +110,7 @@ impl Replay {
     ) -> Result<Exit> {
         let client = &temporary.map_or_else(|| self.farm.client(), |farm| Ok(farm.client().clone()))?;
         destination.prepare()?;
-        let mut uploads =
-            folders.iter().zip(&mut episodes).map(|(folder, episode)| client.upload_replay(folder.path(), episode));
+        let mut uploads = runs.iter().zip(&mut episodes).map(|(run, episode)| upload(client, run, episode));
         let upload = async {
             // Folders mostly share their files, so the first goes alone and the rest find those there.
             OptionFuture::from(uploads.next()).await.transpose()?;
@@ -110,6 +126,7 @@ impl Replay {
             keep_passes: <_>::default(),
             search: None,
             retry: None,
+            labels: <_>::default(),
         };
         let (batch, episodes) = (submit(client, None, &submission, interrupt).await?, &submission.episodes);
         Collection {
@@ -127,16 +144,10 @@ impl Replay {
         .await
     }
 
-    async fn start(
-        &self,
-        folders: &[ResultFolder],
-        episodes: Vec<Episode>,
-        until_ns: u64,
-        printer: Printer,
-    ) -> Result<Exit> {
-        let several = |_| Failure::bad_path(&self.folder)("it holds several episodes' results, and --until takes one");
+    async fn start(&self, runs: &[Results], episodes: Vec<Episode>, until_ns: u64, printer: Printer) -> Result<Exit> {
+        let several = |_| Failure::bad_path(&self.source)("it holds several episodes' results, and --until takes one");
         let ([mut episode], client) = (episodes.try_into().map_err(several)?, self.farm.client()?);
-        client.upload_replay(folders[0].path(), &mut episode).await?;
+        upload(&client, &runs[0], &mut episode).await?;
         let cluster = client
             .start(&StartRequest {
                 episode,

@@ -3,13 +3,15 @@
 use super::{ResultFolder, folder::BRANCH};
 use crate::{
     exit::{Exit, Result},
+    inspect::table_of_failures,
     print::{Printer, counted, happenings, harmless, retries, seconds, shell_word, stamp},
 };
 use indicatif::HumanCount;
 use itertools::Itertools;
-use lockstep_api::{ClusterId, Outcome, Report, Sweeps, word};
+use lockstep_api::{ClusterId, FailureGroup, Outcome, Report, Sweeps, word};
 use lockstep_episode::Episode;
 use lockstep_record::KILLED_CODE;
+use lockstep_search::failure::Groups;
 use std::{
     collections::{BTreeMap, BTreeSet},
     io::{self, Write},
@@ -19,8 +21,10 @@ use std::{
 
 /// In a larger batch, episodes that pass get no line of their own, but for the first few with a notice or a retry.
 const PASSES_LISTED: u64 = 100;
-/// Later episodes with the same outcome get only a line.
+/// Later episodes with the same outcome get only a line, but for the first of each of the first few causes.
 const DETAILED: u64 = 5;
+const CAUSES_DETAILED: usize = 10;
+const CAUSES_LISTED: usize = 30;
 const LAST_LINES: usize = 15;
 const LINE_CHARS: usize = 300;
 /// Of an episode's faults and notices, this many first and last ones are shown on a terminal.
@@ -32,7 +36,7 @@ const SUSPECTS_SHOWN: usize = 3;
 pub struct Finished {
     #[serde(flatten)]
     pub report: Report,
-    cluster: ClusterId,
+    pub cluster: ClusterId,
     #[serde(serialize_with = "path_of")]
     pub folder: ResultFolder,
     /// How many members' files its folder lacks, since they went with their host.
@@ -95,7 +99,8 @@ impl Finished {
         ];
         let others =
             others.into_iter().filter(|(count, _)| *count > 0).map(|(count, what)| counted(count as u64, what));
-        let counts = std::iter::once(counted(warps, "warp")).chain(others).join(", ");
+        let id = (report.outcome != Outcome::Pass).then(|| format!("id {}", self.cluster));
+        let counts = std::iter::once(counted(warps, "warp")).chain(others).chain(id).join(", ");
         format!("{outcome}  {}  {covered} in {took} ({speed}x), {counts}", self.title)
     }
 
@@ -186,6 +191,7 @@ pub struct Summary {
     flaky: u64,
     /// Passes with a notice or a retry.
     remarkable: u64,
+    groups: Groups,
     pub sweeps: Sweeps,
 }
 
@@ -205,6 +211,7 @@ impl Summary {
             retried: 0,
             flaky: 0,
             remarkable: 0,
+            groups: Groups::default(),
             sweeps: Sweeps::default(),
         }
     }
@@ -228,7 +235,9 @@ impl Summary {
         self.flaky += u64::from(finished.report.flaky);
         let remarkable = passed && (noticed || retried);
         self.remarkable += u64::from(remarkable);
-        let is_detailed = if remarkable { self.remarkable } else { *count } <= DETAILED;
+        let is_first = self.groups.add(&finished.title, Some(finished.cluster), &finished.report.failures, 1);
+        let is_detailed = if remarkable { self.remarkable } else { *count } <= DETAILED
+            || is_first && self.groups.fingerprints().len() <= CAUSES_DETAILED;
         if passed && is_large && !(remarkable && is_detailed) && !self.printer.json {
             return Ok(());
         }
@@ -245,8 +254,23 @@ impl Summary {
         Ok(())
     }
 
-    pub fn finish(self, out: &Path) -> Result<Exit> {
+    pub fn has_failures(&self) -> bool {
+        !self.printer.json && self.groups.fingerprints().len() > 0
+    }
+
+    /// `history` is the farm's list of the same failures, which says which are new.
+    pub fn finish(self, out: &Path, history: &[FailureGroup]) -> Result<Exit> {
         let done: u64 = self.counts.values().sum();
+        if self.has_failures() {
+            let history = BTreeMap::from_iter(history.iter().map(|known| (&known.signature, known)));
+            let mut groups = self.groups.list(done);
+            for group in &mut groups {
+                if let Some(known) = history.get(&group.signature) {
+                    (group.new, group.first_batch) = (known.new, known.first_batch.clone());
+                }
+            }
+            writeln!(io::stdout(), "\n{}\n", table_of_failures(&groups, CAUSES_LISTED))?;
+        }
         if !self.printer.json && done > 0 {
             let counts = self.counts.iter().map(|(outcome, count)| match outcome {
                 Outcome::Pass if self.with_notices > 0 => {

@@ -16,6 +16,7 @@ mod disk;
 mod exact_pauses;
 mod examples;
 mod exec_output;
+mod failures;
 mod farm_failures;
 mod farm_forgetting;
 mod farm_hosts;

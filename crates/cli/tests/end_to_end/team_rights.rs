@@ -33,6 +33,7 @@ y n n n  y y  POST /v1/claims
 n y n y  y y  GET /v1/batches
 n y n y  - y  GET /v1/batches/{id}
 n y n y  - y  GET /v1/batches/{id}/verdicts
+n y n y  - y  GET /v1/batches/{id}/failures
 n y n y  - y  GET /v1/batches/{id}/search
 y n n n  - n  PUT /v1/batches/{id}
 y n n n  - n  POST /v1/batches/{id}/cancel

@@ -3,7 +3,7 @@
 use crate::{ClusterId, Error, Report, RetrySettings, SearchSettings, Team};
 use lockstep_episode::Episode;
 use serde::{Deserialize, Serialize};
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use utoipa::ToSchema;
 
 /// The header that tells a batch from others that have had its name.
@@ -34,6 +34,9 @@ pub struct Submission {
     /// Goes with the goal `retry`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub retry: Option<RetrySettings>,
+    /// What the batch is of, such as its commit. There may be 32, each with a value of up to 500 bytes.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub labels: BTreeMap<String, String>,
 }
 
 /// What is stored of an episode that passes. A cluster that is spread over several hosts keeps all.
@@ -52,6 +55,25 @@ impl KeepPasses {
     pub fn is_all(&self) -> bool {
         *self == Self::All
     }
+}
+
+const MAX_LABELS: usize = 32;
+const MAX_LABEL_BYTES: usize = 500;
+
+/// Says what is wrong with a batch's labels, if anything is.
+pub fn check_labels(labels: &BTreeMap<String, String>) -> Result<(), Error> {
+    let refuse = |why: String| Err(crate::ErrorKind::BadInput.because(why));
+    if labels.len() > MAX_LABELS {
+        return refuse(format!("a batch may have {MAX_LABELS} labels; this has {}", labels.len()));
+    }
+    for (name, value) in labels {
+        if !crate::is_name(&name.replace('/', "-")) {
+            return refuse(format!("a label's name must be {}, and may have slashes", crate::NAME_RULE));
+        } else if value.len() > MAX_LABEL_BYTES {
+            return refuse(format!("the label `{name}` has more than {MAX_LABEL_BYTES} bytes"));
+        }
+    }
+    Ok(())
 }
 
 impl Submission {
@@ -103,6 +125,21 @@ pub struct Batch {
     pub namesakes: Vec<u32>,
     /// Why nothing is starting, if the reason is not just that the farm is busy.
     pub waiting_for: Option<String>,
+    #[serde(default)]
+    pub labels: BTreeMap<String, String>,
+    /// As in `2027-01-05T12:00:00Z`.
+    #[serde(default)]
+    pub submitted_at: String,
+    #[serde(default)]
+    pub ended_at: Option<String>,
+}
+
+impl Batch {
+    /// The seconds from its submission to its end.
+    pub fn took_s(&self) -> Option<u64> {
+        let date_s = |date| Some(lockstep_episode::units::parse_date(date).ok()? / 1_000_000_000);
+        Some(date_s(self.ended_at.as_ref()?)?.saturating_sub(date_s(&self.submitted_at)?))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

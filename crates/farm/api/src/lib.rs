@@ -5,6 +5,7 @@ pub mod catalog;
 mod client;
 mod cluster;
 mod error;
+mod failure;
 mod host;
 pub mod link;
 mod lock;
@@ -23,10 +24,13 @@ mod space;
 pub mod spares;
 pub mod swarm;
 pub mod team;
+pub mod text;
 pub mod tls;
 pub mod upload;
 
-pub use batch::{BATCH_STAMP, Batch, BatchState, KeepPasses, LostVerdict, Submission, Verdict, VerdictLine};
+pub use batch::{
+    BATCH_STAMP, Batch, BatchState, KeepPasses, LostVerdict, Submission, Verdict, VerdictLine, check_labels,
+};
 pub use client::{
     ByteStream, CLAIM_HEADER, Client, IDLE_CONNECTION_LIFE, LIFELINE_HEADER, LOSS_ALLOWED_HEADER, LOST_MEMBERS_HEADER,
     MOMENT_HEADER, Movement, TRY_HEADER, json_lines,
@@ -36,6 +40,7 @@ pub use cluster::{
     Reading, ResumeRequest, StartRequest, WarpRecord,
 };
 pub use error::{Error, ErrorKind, Result};
+pub use failure::FailureGroup;
 pub use host::{DrainRequest, Host, HostState};
 pub use lock::lock_or_give_up;
 pub use lockstep_record::{Cause, Declined, Outcome, RealTime, Record};

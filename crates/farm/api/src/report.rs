@@ -1,5 +1,6 @@
 //! `report.json`: how one episode went.
 
+use crate::{ClusterId, FailureKind};
 use lockstep_episode::units::format_date;
 use lockstep_record::{Assertion, Declined, EventKind, FaultSource, Histogram, MissingFile, Outcome, Record};
 use serde::{Deserialize, Serialize};
@@ -9,11 +10,17 @@ use utoipa::ToSchema;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Report {
     pub name: String,
+    /// Its cluster's, which `logs`, `explain`, `replay` and `collect` take.
+    #[serde(default)]
+    pub id: Option<ClusterId>,
     pub outcome: Outcome,
     /// Why it did not pass.
     pub reason: Option<String>,
     /// The member that made it fail, if one did.
     pub culprit: Option<String>,
+    /// The causes by which it is grouped with others: each test that failed, or else what ended it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub failures: Vec<FailureKind>,
     /// It never started, since no host could use its image or had its program.
     pub bad_input: bool,
     /// How often it was started, the attempt that gave this report included.
@@ -180,6 +187,8 @@ impl Report {
             outcome: record.outcome.unwrap_or(Outcome::ClusterFailed),
             reason: record.reason.clone(),
             culprit: record.culprit.clone(),
+            id: None,
+            failures: Vec::new(),
             bad_input: false,
             attempts: retries.len() as u32 + 1,
             cluster_seconds: seconds(record.clock_ns),

@@ -266,4 +266,15 @@ pub struct FailureKind {
     /// Where the message was raised, as `FILE:LINE`.
     #[serde(default)]
     pub place: Option<String>,
+    /// The member's table in the episode file. A search's findings leave it out.
+    #[serde(default)]
+    pub table: Option<String>,
+}
+
+impl FailureKind {
+    /// One of which only the reason is known.
+    pub fn new(outcome: Outcome, reason: &str) -> Self {
+        let (member, status, assertion, message, test, place, table) = Default::default();
+        Self { outcome, member, status, assertion, reason: reason.to_owned(), message, test, place, table }
+    }
 }

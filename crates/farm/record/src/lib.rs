@@ -15,6 +15,7 @@
 //! | `episode.json` | the episode as it ran, from part 0 |
 
 mod assertion;
+pub mod cases;
 mod cause;
 mod histogram;
 pub mod history;
@@ -24,6 +25,7 @@ pub mod output;
 pub mod pending;
 mod record;
 pub mod recording;
+pub mod seek;
 pub mod signs;
 mod timeline;
 mod trail;

@@ -2,6 +2,7 @@
 //!
 //! An index is [`INDEX_HEADER`] and then one [`Chunk`] for each write, in order.
 
+use crate::seek::Log;
 use serde::{Deserialize, Serialize};
 use std::{
     cmp::Reverse,
@@ -14,7 +15,7 @@ use std::{
 /// The format's name and version.
 pub const INDEX_HEADER: [u8; 8] = *b"LSINDEX1";
 /// A longer line is given in pieces.
-const MAX_LINE_BYTES: usize = 64 << 10;
+pub(crate) const MAX_LINE_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
@@ -86,6 +87,7 @@ impl Line {
 pub struct Lines<R> {
     index: R,
     streams: [R; 2],
+    bytes_read: u64,
     /// The start of an entry that was still being written.
     entry: Vec<u8>,
     chunk: Chunk,
@@ -101,22 +103,31 @@ pub struct Lines<R> {
 
 impl Lines<BufReader<File>> {
     pub fn open(folder: &Path, member: &str) -> io::Result<Self> {
-        let open = |name: String| File::open(folder.join(name)).map(BufReader::new);
-        let [stdout, stderr] = Stream::BOTH.map(|stream| open(stream.file_name(member)));
-        Self::new(open(index_file_name(member))?, stdout?, stderr?)
+        let Log { index, streams: [stdout, stderr], .. } = Log::open(folder, member)?;
+        Self::new(index, stdout, stderr)
+    }
+}
+
+pub(crate) fn check_header(index: &mut impl Read) -> io::Result<()> {
+    match read_whole(index, &mut Vec::new())?.is_some_and(|header| header != INDEX_HEADER) {
+        true => Err(io::Error::new(ErrorKind::InvalidData, "the output index has an unknown format or version")),
+        false => Ok(()),
     }
 }
 
 impl<R: BufRead> Lines<R> {
     pub fn new(mut index: R, stdout: R, stderr: R) -> io::Result<Self> {
-        if read_whole(&mut index, &mut Vec::new())?.is_some_and(|header| header != INDEX_HEADER) {
-            return Err(io::Error::new(ErrorKind::InvalidData, "the output index has an unknown format or version"));
-        }
+        check_header(&mut index).map(|()| Self::resume(index, [stdout, stderr]))
+    }
+
+    /// Each reader is at the start of the same write.
+    pub(crate) fn resume(index: R, streams: [R; 2]) -> Self {
         let chunk = Chunk { at_ns: 0, stream: Stream::Stdout, len: 0 };
         let (entry, unfinished, written_ns, killed_ns, since_ns, is_by_write, is_whole) = Default::default();
-        Ok(Self {
+        Self {
             index,
-            streams: [stdout, stderr],
+            streams,
+            bytes_read: 0,
             entry,
             chunk,
             unfinished,
@@ -125,7 +136,12 @@ impl<R: BufRead> Lines<R> {
             since_ns,
             is_by_write,
             is_whole,
-        })
+        }
+    }
+
+    /// Of both streams.
+    pub(crate) fn bytes_read(&self) -> u64 {
+        self.bytes_read
     }
 
     /// Leaves out the lines that are stamped before this time.
@@ -169,6 +185,7 @@ impl<R: BufRead> Lines<R> {
             let text = &mut self.unfinished[stream as usize];
             let room = usize::from(self.chunk.len).min(MAX_LINE_BYTES - text.len());
             let read = self.streams[stream as usize].by_ref().take(room as u64).read_until(b'\n', text)?;
+            self.bytes_read += read as u64;
             self.chunk.len = if read == 0 { 0 } else { self.chunk.len - read as u16 };
             if (text.pop_if(|last| *last == b'\n').is_some() || text.len() == MAX_LINE_BYTES)
                 && let Some(line) = self.finish(stream)

@@ -3,8 +3,8 @@
 //! A line's shape is its words without its numbers and ids, so the lines of one print statement share a shape.
 
 use crate::{
-    EventKind, Record,
-    last_words::{Complaint, LastWords},
+    Complaint, EventKind, Record, cases,
+    last_words::LastWords,
     output::{Line, Lines},
 };
 use serde::{Deserialize, Serialize};
@@ -64,13 +64,25 @@ pub fn read_all(folder: &Path, record: &mut Record) -> io::Result<()> {
             let lines = opened.into_iter().flatten().map_while(|line| line.map_err(|it| trouble.set(Some(it))).ok());
             lines.map(Line::untagged)
         };
-        let signs = Signs::read(lines, &faults_ns, record.clock_ns);
+        let lines = noted(lines, &faults_ns, record.clock_ns);
         if let Some(error) = trouble.take().filter(|error| error.kind() != io::ErrorKind::NotFound) {
-            return Err(io::Error::new(error.kind(), format!("the output of {} cannot be read: {error}", member.name)));
+            return Err(unreadable(&member.name, &error));
         }
-        member.signs = Some(signs);
+        member.signs = Some(Signs { lines, ..Signs::of_complaints(folder, &member.name)? });
     }
     Ok(())
+}
+
+/// Gives each member whose command has failed signs that have its complaints, and no lines.
+pub fn read_complaints(folder: &Path, record: &mut Record) -> io::Result<()> {
+    for member in record.members.iter_mut().filter(|member| member.exit_code.is_some_and(|code| code != 0)) {
+        member.signs = Some(Signs::of_complaints(folder, &member.name)?);
+    }
+    Ok(())
+}
+
+fn unreadable(member: &str, error: &io::Error) -> io::Error {
+    io::Error::new(error.kind(), format!("the output of {member} cannot be read: {error}"))
 }
 
 /// FNV-1a. Stored searches hold such hashes, so it must not change with the compiler.
@@ -156,34 +168,43 @@ impl Seen {
     }
 }
 
-impl Signs {
-    /// Reads a member's lines, twice. `faults_ns` has the times of the cluster's faults, in order.
-    pub fn read<Lines: Iterator<Item = Line>>(lines: impl Fn() -> Lines, faults_ns: &[u64], end_ns: u64) -> Self {
-        let (shapes, mut seen) = (without_random_words(lines()), HashMap::<u32, Seen>::new());
-        let (mut signs, mut last_words) = (Vec::new(), LastWords::default());
-        let faults_by = |at_ns| faults_ns.partition_point(|fault_ns| *fault_ns <= at_ns);
-        let mut lines = lines().filter(|line| !line.text.trim_ascii().is_empty()).peekable();
-        while let Some(line) = lines.next() {
-            let (at_ns, next_ns) = (line.at_ns, lines.peek().map_or(end_ns, |next| next.at_ns));
-            let (words, numbers) = split(&line.text);
-            let whole = join(words.iter());
-            let shape = shapes.get(&whole).copied().unwrap_or(whole);
-            if seen.len() < MAX_REMEMBERED {
-                let (seen, faults) = (seen.entry(shape).or_default(), faults_by(at_ns));
-                // The last line before a fault tells what the fault interrupted.
-                let wanted = seen.add(faults, &numbers) || faults != faults_by(next_ns);
-                if wanted && signs.len() < MAX_SIGNS * if seen.lines == 1 { 2 } else { 1 } {
-                    signs.push(Sign { at_ns, quiet_ns: next_ns.saturating_sub(at_ns), shape, numbers });
-                }
+/// Reads a member's lines, twice. `faults_ns` has the times of the cluster's faults, in order.
+fn noted<Lines: Iterator<Item = Line>>(lines: impl Fn() -> Lines, faults_ns: &[u64], end_ns: u64) -> Vec<Sign> {
+    let (shapes, mut seen) = (without_random_words(lines()), HashMap::<u32, Seen>::new());
+    let mut signs = Vec::new();
+    let faults_by = |at_ns| faults_ns.partition_point(|fault_ns| *fault_ns <= at_ns);
+    let mut lines = lines().filter(|line| !line.text.trim_ascii().is_empty()).peekable();
+    while let Some(line) = lines.next() {
+        let (at_ns, next_ns) = (line.at_ns, lines.peek().map_or(end_ns, |next| next.at_ns));
+        let (words, numbers) = split(&line.text);
+        let whole = join(words.iter());
+        let shape = shapes.get(&whole).copied().unwrap_or(whole);
+        if seen.len() < MAX_REMEMBERED {
+            let (seen, faults) = (seen.entry(shape).or_default(), faults_by(at_ns));
+            // The last line before a fault tells what the fault interrupted.
+            let wanted = seen.add(faults, &numbers) || faults != faults_by(next_ns);
+            if wanted && signs.len() < MAX_SIGNS * if seen.lines == 1 { 2 } else { 1 } {
+                signs.push(Sign { at_ns, quiet_ns: next_ns.saturating_sub(at_ns), shape, numbers });
             }
-            last_words.add(&line);
         }
-        let complaints = last_words.complaints();
-        Self {
-            lines: signs,
-            last_words: complaints.last().map(|it| it.message.clone()).unwrap_or_default(),
-            complaints,
-        }
+    }
+    signs
+}
+
+impl Signs {
+    /// Those of a member that left only these lines.
+    pub fn read<Lines: Iterator<Item = Line>>(lines: impl Fn() -> Lines, faults_ns: &[u64], end_ns: u64) -> Self {
+        let mut last_words = LastWords::default();
+        lines().for_each(|line| last_words.add(&line));
+        Self::new(noted(lines, faults_ns, end_ns), last_words.complaints())
+    }
+
+    fn of_complaints(folder: &Path, member: &str) -> io::Result<Self> {
+        Ok(Self::new(Vec::new(), cases::complaints(folder, member).map_err(|error| unreadable(member, &error))?))
+    }
+
+    fn new(lines: Vec<Sign>, complaints: Vec<Complaint>) -> Self {
+        Self { lines, last_words: complaints.last().map(|it| it.message.clone()).unwrap_or_default(), complaints }
     }
 
     /// At least one, though it may say nothing.

@@ -144,7 +144,7 @@ impl Findings<'_> {
             if !run.is_failure
                 || summary::conclude(&status, state).is_ok_and(|exit| exit != Exit::PASSED || status.retry.is_none())
             {
-                cases.add(&finished);
+                cases.add(&finished)?;
             }
             folders.push(Some(finished.folder.path().to_string_lossy().into_owned()));
             drawn.push((finished.folder, run.notes));
@@ -183,7 +183,7 @@ impl Findings<'_> {
             cluster: finding.cluster,
             finding: json!(finding),
             is_failure: true,
-            notes: [harmless(&summary::words(&finding.failure)).into_owned(), summary::note(finding, status)],
+            notes: [harmless(&finding.failure.words()).into_owned(), summary::note(finding, status)],
             report: Err(String::new()),
         });
         let others = (1..).zip(&status.no_verdict).map(|(nth, kind)| Kept {

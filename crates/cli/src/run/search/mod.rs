@@ -151,9 +151,9 @@ struct Plan {
     retry: Option<RetrySettings>,
 }
 
-/// A plain run has no signs, and an earlier version read them by other rules.
+/// A plain run has no lines among its signs, and an earlier version read them by other rules.
 fn with_signs(folder: &ResultFolder, mut record: Record) -> Result<Record> {
-    let is_current = |signs: &signs::Signs| !signs.complaints.is_empty() || signs.last_words.is_empty();
+    let is_current = |signs: &signs::Signs| signs.complaints.is_empty() == signs.lines.is_empty();
     if !record.members.iter().all(|member| member.signs.as_ref().is_some_and(is_current)) {
         signs::read_all(folder.path(), &mut record).map_err(Failure::bad_path(folder.path()))?;
     }
@@ -215,6 +215,7 @@ impl Shared {
             keep_passes: <_>::default(),
             search: Some(search),
             retry,
+            labels: self.place.labels(),
         };
         let batch = submit(client, self.place.batch.as_deref(), &submission, interrupt).await?;
         if self.place.detach {

@@ -1,6 +1,6 @@
 //! Tells how a search is going: on one line of a terminal, or else with a line now and then.
 
-use super::summary::{counts, headline, outcomes};
+use super::summary::{counts, outcomes};
 use crate::{
     exit::Result,
     print::{Printer, counted, harmless, seconds},
@@ -32,7 +32,7 @@ pub async fn show(client: &Client, id: &str, printer: Printer) -> Result<Infalli
         let status = client.search(id).await?;
         let new = status.findings.iter().skip(announced).filter(|_| matches!(status.goal, Goal::All | Goal::First));
         for finding in new {
-            let failure = headline(&finding.failure);
+            let failure = finding.failure.headline();
             bar.suspend(|| printer.waiting(format_args!("shrinking a new failure: {}", harmless(&failure))));
         }
         announced = status.findings.len();

@@ -6,8 +6,7 @@ use crate::{
 };
 use itertools::Itertools;
 use lockstep_api::{
-    BatchState, Conclusion, CoreSeconds, FailureKind, Finding, Goal, NoVerdict, NoVerdictKind, Rate, Retried,
-    SearchStatus,
+    BatchState, Conclusion, CoreSeconds, Finding, Goal, NoVerdict, NoVerdictKind, Rate, Retried, SearchStatus,
 };
 
 /// If a sign was new after this share of the branches, more are likely to come.
@@ -45,15 +44,6 @@ pub fn conclude(status: &SearchStatus, state: BatchState) -> Result<Exit> {
         }
         _ => status.drawn_faults.flaw().map_or(Ok(Exit::PASSED), |flaw| Err(Exit::FAILED.because(harmless(&flaw)))),
     }
-}
-
-pub fn headline(failure: &FailureKind) -> String {
-    [&failure.reason, &words(failure)].into_iter().filter(|text| !text.is_empty()).join(": ")
-}
-
-/// What the member said, and where.
-pub fn words(FailureKind { message, place, .. }: &FailureKind) -> String {
-    place.as_ref().map_or_else(|| message.clone(), |place| format!("{message} ({place})"))
 }
 
 pub fn counts(status: &SearchStatus) -> String {
@@ -142,7 +132,7 @@ pub fn remarks(status: &SearchStatus) -> Vec<String> {
     lines.extend((status.other_failed_tries > 0).then_some(tries));
     lines.extend(status.muted.iter().map(|(pattern, count)| format!("muted in {}: {pattern}", counted(*count, "run"))));
     if let Some(retried) = &status.retry {
-        lines.push(format!("the failure: {}", headline(&retried.failure)));
+        lines.push(format!("the failure: {}", retried.failure.headline()));
         lines.extend([("before", &retried.before), ("after", &retried.after)].map(|(when, of)| rate(when, of)));
         lines.push(conclusion(retried));
     } else if status.goal != Goal::Shrink {

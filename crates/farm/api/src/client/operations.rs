@@ -55,6 +55,11 @@ impl Client {
         self.get(&["batches", id, "search"]).await
     }
 
+    /// A batch's failures so far, grouped by cause, the commonest first.
+    pub async fn failures(&self, id: &str) -> Result<Vec<FailureGroup>> {
+        self.ask_at_length(|| self.request(Method::GET, &["batches", id, "failures"])).await
+    }
+
     /// Stops what is running and drops what is queued. Verdicts so far are kept, and each episode that was
     /// stopped gets the verdict `incomplete`, with its output.
     pub async fn cancel(&self, id: &str) -> Result<Batch> {

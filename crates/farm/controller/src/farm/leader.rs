@@ -2,7 +2,7 @@
 
 use super::{
     orders::Orders,
-    state::{Batch, Farm, Host, Link, Mail},
+    state::{Batch, Farm, Host, Link, Mail, Totals},
     swarms::Swarms,
     teams::tokens::Tokens,
 };
@@ -10,15 +10,19 @@ use crate::{Controller, Objects, journal::Journal, metrics::Gauges, store::Store
 use axum::extract::ws::WebSocket;
 use futures_util::FutureExt;
 use lockstep_api::link::HEARTBEAT;
+use lru::LruCache;
 use parking_lot::{Mutex, MutexGuard};
 use std::{
     collections::{HashMap, VecDeque},
+    num::NonZeroUsize,
     panic::AssertUnwindSafe,
     sync::Arc,
     time::{Duration, SystemTime},
 };
 use tokio::sync::{Notify, RwLock, oneshot, watch};
 use tokio_util::sync::CancellationToken;
+
+const TOTALS_KEPT: NonZeroUsize = NonZeroUsize::new(128).unwrap();
 
 pub struct Leader {
     pub(super) controller: Arc<Controller>,
@@ -54,6 +58,8 @@ pub struct Leader {
     pub(super) tokens: Mutex<Tokens>,
     pub(super) catalog: Mutex<lockstep_api::catalog::Catalog>,
     pub(super) has_catalog_changed: std::sync::atomic::AtomicBool,
+    /// Of the batches that were last asked about, by their folders.
+    pub(super) totals: Mutex<LruCache<String, Arc<tokio::sync::Mutex<Totals>>>>,
     /// Ends the term's tasks, links and requests.
     pub deposed: CancellationToken,
 }
@@ -88,6 +94,7 @@ impl Leader {
             tokens: Mutex::default(),
             catalog: Mutex::default(),
             has_catalog_changed: false.into(),
+            totals: Mutex::new(LruCache::new(TOTALS_KEPT)),
             deposed,
         })
     }

@@ -12,6 +12,7 @@
 //! | agents' links and leases | [`Hosts`] |
 //! | accepting and ending batches | [`Batches`] |
 //! | reading and packing verdicts | [`Verdicts`] |
+//! | adding them up | [`Failures`] |
 //! | storing searches | [`Searches`] |
 //! | moving episodes from the queue to hosts | [`placing`] |
 //! | callers' own clusters | [`Steering`] |
@@ -46,7 +47,7 @@ mod teams;
 mod tests;
 mod uploads;
 
-pub use batches::{Batches, searches::Searches, verdicts::Verdicts};
+pub use batches::{Batches, failures::Failures, searches::Searches, verdicts::Verdicts};
 pub use clusters::{inspector::Inspector, recording::Keeper, steering::Steering};
 pub use hosts::Hosts;
 pub use leader::{Leader, date};

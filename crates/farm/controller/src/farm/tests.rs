@@ -1,6 +1,7 @@
 //! Stops a leader after each of its writes in turn, and has its successor finish.
 
 mod backups;
+mod failures;
 mod late_writes;
 mod records;
 mod starting;
@@ -183,6 +184,7 @@ async fn add_job_of(leader: &Arc<Leader>, episode: Episode, search: Option<Searc
         keep_passes: <_>::default(),
         search,
         retry: None,
+        labels: <_>::default(),
     };
     Batches::of(leader).submit(BATCH, submission).await.unwrap();
     let (id, slot) = (ClusterId::random(), leader.farm().queue_mut(BATCH).unwrap().open_next().unwrap());

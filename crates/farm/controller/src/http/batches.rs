@@ -6,7 +6,10 @@ use super::{
     spool::spooled,
     streamed,
 };
-use crate::farm::{Batches, Leader, Searches, Verdicts, unknown_batch, uploads_of};
+use crate::{
+    farm::{Batches, Leader, Searches, Verdicts, unknown_batch, uploads_of},
+    principal::{Need, Principal},
+};
 use axum::{
     Extension, Json,
     extract::{FromRequestParts, Query, Request},
@@ -44,14 +47,19 @@ pub struct BatchKey(
     pub String,
 );
 
+impl BatchKey {
+    pub fn of(who: &Principal, need: Need, id: &str) -> Result<Self> {
+        let key = who.team().batch_key(id);
+        who.check_for(need, &Team::of_batch(&key), || unknown_batch(id)).map(|()| Self(key))
+    }
+}
+
 impl<S: Send + Sync> FromRequestParts<S> for BatchKey {
     type Rejection = Failure;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Reply<Self> {
         let (id, (who, need)) = (super::id_in_path(parts).await?, asking(parts)?);
-        let key = who.team().batch_key(&id);
-        who.check_for(need, &Team::of_batch(&key), || unknown_batch(&id))?;
-        Ok(Self(key))
+        Ok(Self::of(&who, need, &id)?)
     }
 }
 

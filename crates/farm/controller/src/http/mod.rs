@@ -5,6 +5,7 @@ mod batches;
 mod callers;
 mod channels;
 mod clusters;
+mod failures;
 mod files;
 mod hosts;
 mod listener;
@@ -101,6 +102,7 @@ fn api() -> OpenApiRouter {
     OpenApiRouter::with_openapi(description)
         .merge(files::routes())
         .merge(batches::routes())
+        .merge(failures::routes())
         .merge(hosts::routes())
         .merge(clusters::routes())
         .merge(output::routes())

@@ -1,11 +1,16 @@
 //! Picks what says most from the end of some output.
 
 use super::{Complaint, LAST_BURST_NS, traces};
+use itertools::Itertools;
 use std::collections::VecDeque;
 
 /// A cause is among this many lines before a farewell, not counting the frames of stack traces.
 const LINES_KEPT: usize = 8;
 const PANICS: [&str; 5] = ["# Problematic frame:", "panic: ", "fatal error: ", "thread '", "Exception in thread \""];
+/// How Rust and Java begin to say that a thread has ended. Only with the main one does the program.
+const THREADS: [(&str, &str); 2] = [("thread '", "main'"), ("Exception in thread \"", "main\"")];
+/// The lines of a panic's report that are not indented.
+const TRACE_LINES: [&str; 3] = ["Caused by: ", "note: ", "stack backtrace:"];
 const FAREWELLS: &str = "exit,shutting down,shutdown,shut down,abort,terminat,stopping,stopped,bye,clean,tear";
 const ALARMS: &str = "fatal,panic,critical,error,exception,assert,fail,corrupt";
 /// A line with only these words, and numbers, says that something failed and not what.
@@ -21,8 +26,12 @@ const FAREWELL_WORDS: &str = "exiting shutting shut shutdown down abort aborted 
 pub struct Ending {
     /// The last lines that are not frames.
     said: VecDeque<Said>,
-    /// The first panic of the last burst.
+    /// The first panic of the last burst that the program did not outlive.
     panic: Option<Said>,
+    /// That panic ends only its thread.
+    may_be_outlived: bool,
+    /// The first and the last that it did. Each may be the cause of what followed, or harmless, so all count.
+    outlived: Vec<Said>,
     last_thrown: Option<Said>,
     /// When a thread of Python's last raised. That may be the cause of the end, or harmless.
     raised_ns: Option<u64>,
@@ -66,6 +75,10 @@ impl Said {
         Self { at_ns, text, is_thrown: place.is_some(), is_placed: place.is_some(), place }
     }
 
+    fn complaint(self) -> Complaint {
+        Complaint { test: None, message: self.text.trim().to_owned(), place: self.place }
+    }
+
     fn mentions(&self, words: &str) -> bool {
         mentions(&self.text, words)
     }
@@ -84,11 +97,18 @@ impl Ending {
     pub fn add(&mut self, at_ns: u64, text: String) {
         let is_old = |earlier: &Said| at_ns.saturating_sub(earlier.at_ns) > LAST_BURST_NS;
         self.panic.take_if(|panic| is_old(panic));
+        self.outlived.retain(|panic| !is_old(panic));
+        let is_indented = text.starts_with(char::is_whitespace);
+        let goes_on = self.may_be_outlived && !is_indented && !TRACE_LINES.iter().any(|it| text.starts_with(it));
+        if let Some(panic) = self.panic.take_if(|panic| goes_on && !panic.text.ends_with(':')) {
+            self.outlived.truncate(1);
+            self.outlived.push(panic);
+            (self.said, self.last_thrown) = Default::default();
+        }
         self.follow_panic(at_ns, &text);
         if text.starts_with("Exception in thread ") {
             self.raised_ns = Some(at_ns);
         }
-        let is_indented = text.starts_with(char::is_whitespace);
         if let Some(place) = traces::place_of_python_frame(&text) {
             self.traceback = Some(place);
         }
@@ -116,6 +136,9 @@ impl Ending {
             let is_panic = PANICS.iter().any(|opening| text.starts_with(opening));
             let place = || traces::place(text.split_once(" panicked at ")?.1);
             self.panic = is_panic.then(|| Said::new(at_ns, text.to_owned(), place()));
+            self.may_be_outlived = THREADS
+                .iter()
+                .any(|(opening, main)| text.strip_prefix(opening).is_some_and(|it| !it.starts_with(main)));
             return;
         };
         if panic.text.ends_with(':') {
@@ -136,14 +159,27 @@ impl Ending {
 
     /// For the report of one test, whose exception is followed by details and not by a better cause.
     pub fn of_test(mut self) -> Option<Complaint> {
-        self.panic = self.panic.or(self.last_thrown.take());
+        self.panic = self.panic.or_else(|| self.outlived.pop()).or(self.last_thrown.take());
         self.complaint()
     }
 
     pub fn complaint(mut self) -> Option<Complaint> {
+        let outlived = std::mem::take(&mut self.outlived);
+        let says_more = |it: &Complaint| it.place.is_some() || !has_only(&it.message, &[SUMMARY_WORDS, FAREWELL_WORDS]);
+        let last = self.last_complaint().filter(|last| outlived.is_empty() || says_more(last));
+        // Any number of threads may meet one bug.
+        let all = outlived.into_iter().map(Said::complaint).chain(last);
+        all.dedup_by(|one, other| one.place.is_some() && one.place == other.place).reduce(|first, then| Complaint {
+            test: None,
+            message: format!("{} ... {}", first.message, then.message),
+            place: first.place.into_iter().chain(then.place).reduce(|first, then| format!("{first}, {then}")),
+        })
+    }
+
+    fn last_complaint(mut self) -> Option<Complaint> {
         let last = self.said.back()?.clone();
-        if let Some(Said { text, place, .. }) = self.panic {
-            return Some(Complaint { test: None, message: text.trim().to_owned(), place });
+        if let Some(panic) = self.panic {
+            return Some(panic.complaint());
         }
         while self.said.len() > 1 && self.said.back().is_some_and(|said| !said.is_thrown && is_summary(&said.text)) {
             self.said.pop_back();

@@ -7,14 +7,15 @@ mod ending;
 mod runners;
 mod traces;
 
-use crate::output::Line;
+use crate::{cases::Status, output::Line};
 use ending::Ending;
 use runners::Runners;
 use serde::{Deserialize, Serialize, de::IgnoredAny};
 
 /// A crash's message and its stack trace come within this time.
 const LAST_BURST_NS: u64 = 1_000_000_000;
-const BYTES_KEPT: usize = 1000;
+pub(crate) const BYTES_KEPT: usize = 1000;
+pub(crate) const MAX_FAILED: usize = 100;
 
 /// One thing that a member says went wrong.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,12 +60,37 @@ fn plain(text: &[u8]) -> String {
     first.into_iter().chain(pieces.map(|piece| piece.split_once(char::is_alphabetic).map_or("", |it| it.1))).collect()
 }
 
+fn go_event(line: &[u8]) -> Option<GoEvent> {
+    let may_be_event = line.starts_with(br#"{"Time":"#) || line.starts_with(br#"{"Action":"#);
+    may_be_event.then(|| serde_json::from_slice(line).ok())?
+}
+
+/// The test that a line of `go test` says has passed, or was skipped.
+pub(crate) fn go_result(line: &[u8]) -> Option<(String, Status)> {
+    let event = go_event(line);
+    let text = event.as_ref().map_or(line, |event| event.output.as_bytes()).trim_ascii_start();
+    let text = text.starts_with(b"--- ").then(|| plain(text))?;
+    let named = |(opening, status)| Some((runners::between(&text, opening, " (")?.to_owned(), status));
+    [("--- PASS: ", Status::Passed), ("--- SKIP: ", Status::Skipped)].into_iter().find_map(named)
+}
+
+/// Why a test failed, by the message and the text that a JUnit file has for it.
+pub(crate) fn of_case(message: &str, text: &str) -> Complaint {
+    // The text is what its runner would have printed after one of these lines.
+    let read = |opening: &str| {
+        let mut words = LastWords::default();
+        opening.lines().chain(text.lines()).for_each(|line| words.add_text(0, line.as_bytes()));
+        words.complaints().into_iter().max_by_key(|complaint| complaint.place.is_some()).unwrap_or_default()
+    };
+    let openings = ["--- FAIL: test (0s)", "= FAILURES =\n_ test _"];
+    let found = openings.into_iter().map(read).find(|found| found.place.is_some()).unwrap_or_else(|| read(""));
+    let message = message.lines().map(|line| plain(line.trim().as_bytes())).find(|line| !ending::is_summary(line));
+    Complaint { test: None, message: message.unwrap_or(found.message), place: found.place }
+}
+
 impl LastWords {
     pub fn add(&mut self, line: &Line) {
-        let may_be_event = line.text.starts_with(br#"{"Time":"#) || line.text.starts_with(br#"{"Action":"#);
-        let Some(GoEvent { test, output, .. }) =
-            may_be_event.then(|| serde_json::from_slice(&line.text).ok()).flatten()
-        else {
+        let Some(GoEvent { test, output, .. }) = go_event(&line.text) else {
             return self.add_text(line.at_ns, &line.text);
         };
         if let Some(test) = test.filter(|test| !output.is_empty() && Some(test) != self.test_of_event.as_ref()) {

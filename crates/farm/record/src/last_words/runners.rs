@@ -2,13 +2,12 @@
 //! itself or under Maven or Gradle, Node.js's own, Ginkgo, GoogleTest, and TAP.
 
 use super::{
-    Complaint,
+    Complaint, MAX_FAILED,
     ending::{Ending, is_farewell, is_summary},
     traces::place,
 };
 use std::collections::{BTreeMap, BTreeSet};
 
-const MAX_FAILED: usize = 100;
 const MAX_NOTES: usize = 1000;
 /// What Go's panics outside any test go by.
 const NO_TEST: &str = "";
@@ -53,7 +52,7 @@ fn first_word(text: &str) -> &str {
     text.split_whitespace().next().unwrap_or_default()
 }
 
-fn between<'a>(text: &'a str, opening: &str, closing: &str) -> Option<&'a str> {
+pub fn between<'a>(text: &'a str, opening: &str, closing: &str) -> Option<&'a str> {
     Some(text.strip_prefix(opening)?.split_once(closing)?.0)
 }
 

@@ -124,6 +124,22 @@ fn a_python_threads_exception_counts_beside_the_last_line() {
 }
 
 #[test]
+fn a_panic_that_its_program_outlives_counts_beside_the_last_words() {
+    let java = "Exception in thread \"metrics\" Oops\n\tat Metrics.run(Metrics.java:7)";
+    let rust = "thread 'metrics' panicked at a.rs:7:5:\nOops\nnote: run with `RUST_BACKTRACE=1`";
+    for (panic, said, place) in
+        [(java, "Exception in thread \"metrics\" Oops", "Metrics.java:7"), (rust, "Oops", "a.rs:7")]
+    {
+        let then = |lines: &str| read(panic.lines().chain(lines.lines()));
+        assert_eq!(then("lost a write"), [format!("{said} ... lost a write | {place}")]);
+        assert_eq!(then("thread 'main' panicked at b.rs:2:1:\nstale"), [format!("{said} ... stale | {place}, b.rs:2")]);
+        for nothing_more in ["", "shutting down", panic] {
+            assert_eq!(then(nothing_more), [format!("{said} | {place}")]);
+        }
+    }
+}
+
+#[test]
 fn nextest_and_nodes_own_runner_name_each_test_that_failed() {
     let tests = |found: Vec<String>| Vec::from_iter(found.iter().map(|it| it.split(" | ").next().unwrap().to_owned()));
     assert_eq!(tests(sample!("nextest")), ["lost", "stale"]);

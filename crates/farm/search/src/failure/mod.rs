@@ -1,12 +1,17 @@
 //! The ways in which a run failed, and when two are the same. Whatever groups failures goes by [`Signature`].
 
+mod groups;
 mod wording;
+
+pub use groups::{Fingerprint, Groups, compare};
 
 use lockstep_api::FailureKind;
 use lockstep_episode::Episode;
 use lockstep_record::{Cause, Complaint, Outcome, Record};
 use std::collections::BTreeSet;
 use wording::wording;
+
+const REASON_BYTES: usize = 1000;
 
 /// The ways in which a run failed: the one that ended it, or each test that failed in it, and then any other assertion
 /// that broke before it had stopped.
@@ -30,6 +35,7 @@ pub fn all(record: &Record) -> Vec<FailureKind> {
             .join(": "),
         test,
         place,
+        table: None,
     };
     let other = |message: &String| FailureKind {
         member: None,
@@ -40,6 +46,18 @@ pub fn all(record: &Record) -> Vec<FailureKind> {
     };
     let complaints = signs.map_or_else(|| vec![Complaint::default()], |signs| signs.complaints());
     complaints.into_iter().map(own).chain(others.into_iter().map(other)).collect()
+}
+
+/// The same for a report, which also says why a run got no verdict, unless somebody stopped it.
+pub fn named(episode: Option<&Episode>, record: &Record) -> Vec<FailureKind> {
+    let table = |member: &Option<String>| Some(episode?.table_of(member.as_ref()?).to_owned());
+    match record.outcome {
+        Some(outcome @ (Outcome::Incomplete | Outcome::ClusterFailed)) if record.cause() != Some(Cause::Cancelled) => {
+            let reason = record.reason.as_deref().unwrap_or_default();
+            vec![FailureKind::new(outcome, &reason[..reason.floor_char_boundary(REASON_BYTES)])]
+        }
+        _ => all(record).into_iter().map(|it| FailureKind { table: table(&it.member), ..it }).collect(),
+    }
 }
 
 /// Failures with equal signatures have one cause, as far as their words show.
@@ -59,10 +77,17 @@ pub struct Signature {
 impl Signature {
     /// Members of one table count as one.
     pub fn of(episode: &Episode, failure: &FailureKind) -> Self {
+        let table = failure.member.as_deref().map(|member| episode.table_of(member).to_owned());
+        Self { table, ..Self::of_named(failure) }
+    }
+
+    /// Without its episode. A table that is not noted is taken to be its member's name without the number.
+    fn of_named(failure: &FailureKind) -> Self {
+        let unnumbered = || Some(failure.member.as_ref()?.trim_end_matches(char::is_numeric).to_owned());
         let (file, line) = failure.place.as_ref().and_then(|place| place.split_once(':')).unzip();
         Self {
             outcome: failure.outcome,
-            table: failure.member.as_deref().map(|member| episode.table_of(member).to_owned()),
+            table: failure.table.clone().or_else(unnumbered),
             status: failure.status,
             assertion: failure.assertion.clone(),
             test: failure.test.as_ref().and_then(|test| test.split(['/', '[', ' ']).next()).map(str::to_owned),
@@ -70,6 +95,16 @@ impl Signature {
             line: line.map(str::to_owned),
             words: [wording(&failure.reason, false), wording(&failure.message, file.is_some())],
         }
+    }
+
+    /// Batches store these, so a change here makes every known failure new once.
+    fn fingerprint(self) -> Fingerprint {
+        let Self { outcome, table, status, assertion, test, file, line, words } = self;
+        let hash = blake3::hash(
+            serde_json::json!([outcome, table, status, assertion, test, file, words]).to_string().as_bytes(),
+        );
+        let line = lockstep_record::signs::hash(line.unwrap_or_default().bytes());
+        Fingerprint(u64::from_le_bytes(std::array::from_fn(|nth| hash.as_bytes()[nth])), line)
     }
 
     /// To compare failures of different builds, since an edit moves lines.
@@ -115,11 +150,38 @@ mod tests {
     use std::collections::HashSet;
 
     fn signature(output: &str) -> Signature {
+        Signature::of_named(&failures(output)[0])
+    }
+
+    fn failures(output: &str) -> Vec<FailureKind> {
         let lines = || output.lines().map(|text| Line { at_ns: 0, stream: Stream::Stdout, text: text.into() });
         let signs = Some(Signs::read(lines, &[], 0));
         let members = vec![MemberRecord { name: "m".into(), exit_code: Some(1), signs, ..MemberRecord::default() }];
         let record = Record { members, culprit: Some("m".into()), ..Record::failed(Cause::Exited, "m exited with 1") };
-        Signature::of(&Episode::new("e", vec![Member::new("m", ["true"])]), &all(&record)[0])
+        named(Some(&Episode::new("e", vec![Member::new("m", ["true"])])), &record)
+    }
+
+    #[test]
+    fn a_moved_line_is_not_new_unless_the_old_one_still_fails() {
+        let groups = |lines: &[u64]| {
+            let mut groups = Groups::default();
+            for line in lines {
+                groups.add("e", None, &failures(&format!("thread 'main' panicked at a.rs:{line}:5:\nlost")), *line);
+            }
+            groups.list(100)
+        };
+        for (lines, new) in [(&[4][..], &[false][..]), (&[4, 3], &[true, false])] {
+            let mut now = groups(lines);
+            compare(&mut now, &groups(&[3]));
+            assert!(now.iter().map(|group| group.new.unwrap()).eq(new.iter().copied()));
+        }
+    }
+
+    #[test]
+    fn a_run_counts_once_in_a_group() {
+        let mut groups = Groups::default();
+        groups.add("e", None, &failures("--- FAIL: TestA/1 (0.00s)\n--- FAIL: TestA/2 (0.00s)"), 1);
+        assert!(groups.list(2).iter().map(|group| (group.count, group.rate)).eq([(1, 0.5)]));
     }
 
     #[test]

@@ -42,8 +42,14 @@ impl PartRunner {
         }
         let _ = upkeep.set_running(books, turns, false);
         let mut record = Box::new(books.snapshot());
-        if books.world.plan.episode.signs
-            && let Err(error) = signs::read_all(&books.output.folder, &mut record)
+        let read = match ending.outcome {
+            _ if books.world.plan.episode.signs => signs::read_all(&books.output.folder, &mut record),
+            Outcome::Pass if pending.as_ref().is_none_or(|it| it.claims.iter().all(|it| it.culprit.is_none())) => {
+                Ok(())
+            }
+            _ => signs::read_complaints(&books.output.folder, &mut record),
+        };
+        if let Err(error) = read
             && ending.outcome != Outcome::ClusterFailed
         {
             ending = error.into();

@@ -159,7 +159,8 @@ impl Batches<'_> {
                 Keep::Verdict => {
                     let (outcome, name) = (record.outcome.unwrap_or(Outcome::ClusterFailed), Some(slot.name(&episode)));
                     let drawn = lockstep_search::drawn_faults(&episode, slot.branch, record);
-                    let verdict = VerdictRecord { slot, outcome, cluster, term, name, losses, drawn };
+                    let failures = lockstep_search::failure::named(Some(&episode), record);
+                    let verdict = VerdictRecord { slot, outcome, cluster, term, name, losses, drawn, failures };
                     heard.kept.push(batch.append(id, &verdict));
                 }
             }

@@ -5,6 +5,7 @@
 
 mod attempts;
 mod earlier;
+pub mod failures;
 mod loading;
 pub mod recording;
 pub mod searches;

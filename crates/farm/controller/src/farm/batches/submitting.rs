@@ -22,6 +22,7 @@ impl Batches<'_> {
         if !id.splitn(2, '@').all(api::is_name) {
             return refuse(format!("a batch's id must be {}", api::NAME_RULE));
         }
+        api::check_labels(&submission.labels)?;
         let per_repeat: u64 = submission.episodes.iter().map(|episode| episode.branches.len().max(1) as u64).sum();
         let slots = per_repeat.saturating_mul(submission.repeat.into());
         if !(1..=MAX_SLOTS).contains(&slots) || submission.jobs == Some(0) {
@@ -49,6 +50,8 @@ impl Batches<'_> {
             state: BatchState::Running,
             outcomes: BTreeMap::new(),
             sweeps: api::Sweeps::default(),
+            fingerprints: <_>::default(),
+            labels: submission.labels.clone(),
             progress: None,
             snapshot: None,
             snapshot_rank: Rank::default(),

@@ -172,6 +172,8 @@ impl Leader {
         let hosts = status.members.iter().map(|(name, member)| (name.clone(), member.host.clone())).collect();
         let mut report =
             Report { bad_input, drawn_faults, ..Report::new(status.name.clone(), &record, hosts, Vec::new()) };
+        report.id = Some(id);
+        report.failures = lockstep_search::failure::named(Some(&farm.clusters[&id].episode), &record);
         Loss::add_to(&mut report, retries);
         status.report = Some(report);
         if let Origin::Batch { batch, slot } = farm.clusters[&id].origin.clone()

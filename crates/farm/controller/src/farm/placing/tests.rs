@@ -58,6 +58,7 @@ async fn submit(leader: &Arc<Leader>, batch: &str, texts: &[&str], jobs: Option<
         keep_passes: <_>::default(),
         search: None,
         retry: None,
+        labels: <_>::default(),
     };
     Batches::of(leader).submit(batch, submission).await.unwrap();
 }

@@ -13,12 +13,14 @@ use crate::{
 };
 use base64::{Engine, prelude::BASE64_STANDARD};
 use lockstep_api::{self as api, BatchState, Error, ErrorKind, Outcome, SearchSettings, Submission, Team};
-use lockstep_episode::{Episode, Source, derive_seed};
+use lockstep_episode::{Episode, Source, derive_seed, units::format_date};
+use lockstep_search::failure::Fingerprint;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 use std::{
-    collections::{BTreeMap, HashSet},
+    collections::{BTreeMap, BTreeSet, HashSet},
     ops::Range,
+    sync::Arc,
 };
 use tokio::sync::watch;
 use tokio_util::task::TaskTracker;
@@ -27,6 +29,8 @@ pub const CANCELLED: &str = "its batch was cancelled";
 pub const BATCH_FOLDER: &str = "batch/";
 /// A batch's record adds up the sweeps of only so many of its episodes, since it must fit under one key.
 pub const EPISODES_WITH_SWEEPS: u32 = 1000;
+/// For the same reason, one with this many kinds of failure may have more in its verdicts.
+pub const MAX_FINGERPRINTS: usize = 500;
 
 #[derive(Serialize, Deserialize)]
 pub struct BatchRecord {
@@ -49,6 +53,11 @@ pub struct BatchRecord {
     /// Of the same verdicts.
     #[serde(default)]
     pub sweeps: api::Sweeps,
+    /// The kinds of their failures, by which later batches tell what is new.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub fingerprints: Arc<BTreeSet<Fingerprint>>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub labels: BTreeMap<String, String>,
     pub search: Option<SearchSettings>,
     /// Its source's note of how far it had got by then.
     pub progress: Option<String>,
@@ -210,6 +219,7 @@ impl Batch {
         let lack = self.running_queue().and(self.lacks.as_deref()).map(missing_upload);
         let damage = self.damage.as_ref().filter(|_| self.is_stranded()).or(lack.as_ref());
         let damage = damage.map(|error| format!("it cannot go on: {error}"));
+        let date = |date_s: u64| format_date(date_s * 1_000_000_000);
         api::Batch {
             id: id.to_owned(),
             team: Team::of_batch(id),
@@ -227,6 +237,9 @@ impl Batch {
             search: self.record.search,
             keep_warps: self.record.keep_warps,
             namesakes: self.record.namesakes(),
+            labels: self.record.labels.clone(),
+            submitted_at: date(self.record.submitted_at_ns / 1_000_000_000),
+            ended_at: self.record.ended_at_s.map(date),
             waiting_for: damage
                 .or_else(|| self.queue.as_ref()?.unstored.clone())
                 .or_else(|| self.running_queue()?.waiting_for.clone()),
@@ -249,6 +262,11 @@ impl Batch {
 
     pub fn count(&mut self, verdict: &VerdictRecord) {
         *self.record.outcomes.entry(verdict.outcome).or_default() += 1;
+        for failure in &verdict.failures {
+            if self.record.fingerprints.len() < MAX_FINGERPRINTS {
+                Arc::make_mut(&mut self.record.fingerprints).insert(Fingerprint::of(failure));
+            }
+        }
         if let (episode @ ..EPISODES_WITH_SWEEPS, Some(name)) = (verdict.slot.job % self.record.files, &verdict.name) {
             self.record.sweeps.add(episode, name, &verdict.drawn);
         }

@@ -23,6 +23,7 @@ mod shared_read;
 mod shortage;
 mod status;
 mod table;
+mod totals;
 mod tracked;
 mod trunk;
 mod uncommitted;
@@ -30,7 +31,9 @@ mod verdict;
 mod warmth;
 
 pub use backoff::Backoff;
-pub use batch::{BATCH_FOLDER, Batch, BatchRecord, CANCELLED, batch_key, missing_upload, unknown_batch, uploads_of};
+pub use batch::{
+    BATCH_FOLDER, Batch, BatchRecord, CANCELLED, MAX_FINGERPRINTS, batch_key, missing_upload, unknown_batch, uploads_of,
+};
 pub use cluster::{Cluster, Life, Origin, Part, Standing, unknown_cluster};
 pub use farm::Farm;
 pub use fitness::Fitness;
@@ -49,6 +52,7 @@ pub use record::{
 };
 pub use replica::{Activity, Recording, Replica};
 pub use shared_read::STATUS_RETRY_GAP;
+pub use totals::Totals;
 #[cfg(test)]
 pub use tracked::USES;
 pub use uncommitted::{Change, has_landed};

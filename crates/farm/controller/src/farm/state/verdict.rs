@@ -2,7 +2,7 @@
 
 use super::loss::Loss;
 use crate::source::Slot;
-use lockstep_api::{ClusterId, DrawnFaults, Outcome};
+use lockstep_api::{ClusterId, DrawnFaults, FailureKind, Outcome};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
@@ -23,6 +23,8 @@ pub struct VerdictRecord {
     pub losses: Vec<Loss>,
     #[serde(default, skip_serializing_if = "DrawnFaults::is_empty")]
     pub drawn: DrawnFaults,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub failures: Vec<FailureKind>,
 }
 
 /// The keys of a batch's verdicts and chunks are in these.

@@ -19,6 +19,7 @@ fn submission(episodes: usize) -> Submission {
         keep_passes: <_>::default(),
         search: None,
         retry: None,
+        labels: <_>::default(),
     }
 }
 

@@ -1,0 +1,117 @@
+//! Failures by cause, their ids, batches' labels, and drivers' own tests.
+
+use crate::support::{Farm, Scratch};
+use serde_json::{Value, json};
+
+const GO: &str = r"--- FAIL: TestWebhook (0.%ss)\n    hook_test.go:9: admission was refused\nFAIL";
+const PYTHON: &str = r#"Traceback (most recent call last):\n  File "/a.py", line 3, in f\nKeyError: %s"#;
+const JAVA: &str = r#"Exception in thread "main" a.Stale: term %s\n\tat a.B.c(B.java:7)"#;
+const RUST: &str = r"thread 'main' panicked at src/a.rs:2:5:\nlost %s writes";
+
+/// Writes a folder of episodes: one that passes, and one that fails with each output, in which `%s` is its number.
+fn write_suite(scratch: &Scratch, folder: &str, outputs: &[&str]) {
+    for (nth, output) in outputs.iter().chain(&[""]).enumerate() {
+        let command = json!(["sh", "-c", format!("printf -- \"$0\\n\" {nth}; [ -z \"$0\" ]"), output]);
+        scratch.write(
+            &format!("{folder}/e{nth}.toml"),
+            format!("[[member]]\nname = 'driver'\nverdict = true\ncommand = {command}"),
+        );
+    }
+}
+
+fn column(scratch: &Scratch, args: &[&str], key: &str) -> Value {
+    let groups = scratch.lockstep(&[&["failures", "--json"], args].concat()).json_lines();
+    groups.iter().map(|group| group[key].clone()).collect()
+}
+
+#[test]
+fn a_run_ends_with_every_cause_and_its_folder_gives_the_same() {
+    let scratch = Scratch::new();
+    write_suite(&scratch, "suite", &[GO, GO, GO, GO, GO, GO, PYTHON, JAVA, RUST]);
+    let run = scratch.lockstep(&["run", "suite", "--brief", "--jobs=1", "--junit", "junit.xml"]).exits(1).stdout;
+    let groups = scratch.lockstep(&["failures", "out", "--json"]).json_lines();
+    assert!(groups.iter().map(|group| group["rate"].as_f64().unwrap()).eq([0.6, 0.1, 0.1, 0.1]), "{groups:?}");
+    assert_eq!(groups[0]["message"], "driver exited with 1: TestWebhook: admission was refused (hook_test.go:9)");
+    let ((details, table), junit) = (run.split_once("\nCOUNT").unwrap(), scratch.read("junit.xml"));
+    for group in &groups[1..] {
+        let [message, id, episode] = ["message", "example", "episode"].map(|key| group[key].as_str().unwrap());
+        assert!(table.contains(message) && details.contains(&format!("lockstep logs out/{episode}")), "{run}");
+        assert!(
+            details.contains(id) && junit.contains(id) && junit.contains(&message.replace('"', "&quot;")),
+            "{junit}"
+        );
+        assert_eq!(scratch.report(episode)["id"], id);
+        assert_eq!(scratch.lockstep(&["logs", id, "driver"]).stdout, scratch.stdout(episode, "driver"));
+    }
+    // Earlier releases wrote no causes.
+    let mut report = scratch.report("e0");
+    report.as_object_mut().unwrap().retain(|key, _| key != "failures" && key != "id");
+    scratch.write("out/e0/report.json", report.to_string());
+    assert_eq!(column(&scratch, &["out"], "count"), json!([6, 1, 1, 1]));
+    assert!(scratch.lockstep(&["failures", "suite"]).exits(2).stderr.contains("holds no results"));
+}
+
+#[test]
+fn a_farm_tells_what_is_new_and_an_id_leads_to_its_episode() {
+    let farm = Farm::up(1);
+    for (night, outputs) in [("mon", &[GO, JAVA][..]), ("tue", &[GO]), ("wed", &[GO, GO, GO, JAVA, JAVA, RUST])] {
+        write_suite(&farm, night, outputs);
+        let run =
+            farm.lockstep(&["run", night, "--batch", night, "--label", "commit=4f9a", "-o", &format!("{night}.out")]);
+        assert_eq!(run.exits(1).stdout.contains("  new  "), night != "tue");
+    }
+    let batch = farm.lockstep(&["batches", "wed", "--json"]).json();
+    assert_eq!(batch["labels"], json!({ "commit": "4f9a" }));
+    assert!(batch["submitted_at"].as_str().unwrap() <= batch["ended_at"].as_str().unwrap());
+    assert!(farm.lockstep(&["batches"]).ok().contains("commit=4f9a"));
+    assert!(farm.lockstep(&["run", "wed", "--label", "a b=c"]).exits(2).stderr.contains("a label's name"));
+
+    assert_eq!(column(&farm, &["wed"], "first_batch"), json!(["mon", "mon", "wed"]));
+    assert_eq!(column(&farm, &["wed"], "new"), json!([false, false, true]));
+    for [own, other] in [["wed", "tue"], ["wed", "tue.out"], ["wed.out", "tue"]] {
+        assert_eq!(column(&farm, &[own, "--against", other], "new"), json!([false, true, true]));
+    }
+    farm.lockstep(&["failures", "wed", "--against", "sun"]).exits(2);
+
+    let examples = column(&farm, &["wed"], "example");
+    let id = examples[2].as_str().unwrap();
+    assert!(farm.lockstep(&["logs", id]).ok().contains("lost 5 writes"));
+    assert!(farm.lockstep(&["explain", id]).ok().starts_with("e5 covered"));
+    let [collected, replayed]: [Value; 2] = ["collect", "replay"]
+        .map(|command| serde_json::from_str(&farm.lockstep(&[command, id, "--json"]).exits(1).stdout).unwrap());
+    assert_eq!(collected["folder"], format!("out/e5.{id}"));
+    assert!(collected["digest"].is_string() && collected["digest"] == replayed["digest"]);
+}
+
+#[test]
+fn a_threads_harmless_panic_does_not_merge_failures() {
+    let scratch = Scratch::new();
+    let panics = [JAVA, RUST].map(|panic| panic.replace("main", "metrics"));
+    let outputs =
+        panics.map(|panic| ["lost a write", "two leaders"].map(|cause| format!("{panic}\\n{cause}"))).concat();
+    write_suite(&scratch, "suite", &Vec::from_iter(outputs.iter().map(String::as_str)));
+    scratch.lockstep(&["run", "suite"]).exits(1);
+    assert_eq!(column(&scratch, &["out"], "count"), json!([1, 1, 1, 1]));
+}
+
+#[test]
+fn a_drivers_own_tests_count_one_by_one() {
+    let scratch = Scratch::new();
+    let verbose = "=== RUN   TestPut\n--- PASS: TestPut (0.00s)\n=== RUN   TestGet\n    kv_test.go:9: stale read\n\
+                   --- FAIL: TestGet (0.00s)\n=== RUN   TestLater\n--- SKIP: TestLater (0.00s)\nFAIL\n";
+    let file = "<testsuite><testcase name='TestPut'/><testcase name='TestLater'><skipped/></testcase>\
+                <testcase name='TestGet'><failure message='stale read'/></testcase></testsuite>";
+    for (script, text) in [("printf %s \"$0\"; exit 1", verbose), ("printf %s \"$0\" > /junit.xml; exit 1", file)] {
+        let command = json!(["sh", "-c", script, text]);
+        let episode =
+            format!("[[member]]\nname = 'driver'\nverdict = true\nresults = ['/junit.xml']\ncommand = {command}");
+        scratch.run(&episode, &["--junit", "junit.xml"]).exits(1);
+        assert_eq!(scratch.report("episode")["failures"][0]["message"], "TestGet: stale read");
+        let junit = scratch.read("junit.xml");
+        for part in
+            [r#"tests="4""#, r#"name="TestPut" classname="episode.driver""#, "<skipped", r#"message="stale read""#]
+        {
+            assert!(junit.contains(part), "{part}: {junit}");
+        }
+    }
+}

@@ -1,0 +1,42 @@
+//! A batch's failures, grouped by their causes.
+
+use crate::{ClusterId, FailureKind};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// The episodes of a batch that failed in one way. An episode may be in several groups.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct FailureGroup {
+    /// The same in every batch of the same programs.
+    pub signature: String,
+    pub count: u64,
+    /// Its share of all verdicts, from 0 to 1.
+    pub rate: f64,
+    /// The example's cause in one line.
+    pub message: String,
+    pub failure: FailureKind,
+    /// The id of the first episode that failed this way. Folders of earlier releases have none.
+    pub example: Option<ClusterId>,
+    /// That episode's name.
+    pub episode: String,
+    /// What it was compared with did not fail this way. By default that is every earlier batch of its team that the farm
+    /// still has. It is null if there was no comparison.
+    pub new: Option<bool>,
+    /// The earliest of those batches that failed this way, or else its own.
+    pub first_batch: Option<String>,
+}
+
+impl FailureKind {
+    /// What the member said, and where.
+    pub fn words(&self) -> String {
+        self.place.as_ref().map_or_else(|| self.message.clone(), |place| format!("{} ({place})", self.message))
+    }
+
+    /// The reason, and then those words.
+    pub fn headline(&self) -> String {
+        match (&self.reason, self.words()) {
+            (reason, words) if reason.is_empty() || words.is_empty() => format!("{reason}{words}"),
+            (reason, words) => format!("{reason}: {words}"),
+        }
+    }
+}

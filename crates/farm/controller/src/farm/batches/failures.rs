@@ -1,0 +1,98 @@
+//! What a batch's verdicts add up to: its failures by cause, and each episode's outcomes.
+//!
+//! Only the verdicts are stored. They are added up when somebody asks, and the sums are kept for the next time.
+
+use super::{searches::Searches, verdicts::Verdicts};
+use crate::farm::{
+    leader::Leader,
+    state::{Batch, MAX_FINGERPRINTS, Totals, VerdictRecord, by_chunk},
+};
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
+use lockstep_api::{ErrorKind, FailureGroup, Result, Team};
+use lockstep_search::failure::{self, Fingerprint, Groups};
+use std::{collections::BTreeSet, ops::Range, sync::Arc};
+use tokio::sync::OwnedMutexGuard;
+
+const CHUNKS_AT_ONCE: usize = 32;
+
+#[derive(Clone, Copy)]
+pub struct Failures<'a> {
+    leader: &'a Arc<Leader>,
+}
+
+impl<'a> Failures<'a> {
+    pub fn of(leader: &'a Arc<Leader>) -> Self {
+        Self { leader }
+    }
+
+    /// The largest first. They are new if `against` lacks them, or without that if every earlier batch does.
+    pub async fn groups(self, id: &str, against: Option<&str>) -> Result<Vec<FailureGroup>> {
+        let mut groups = self.own_groups(id).await?;
+        self.trace(id, &mut groups).await?;
+        if let Some(other) = against {
+            failure::compare(&mut groups, &self.own_groups(other).await?);
+        }
+        Ok(groups)
+    }
+
+    async fn own_groups(self, id: &str) -> Result<Vec<FailureGroup>> {
+        if self.leader.farm().batch(id)?.record.search.is_none() {
+            let totals = self.totals(id).await?;
+            return Ok(totals.groups.list(totals.verdicts));
+        }
+        let (status, mut groups) = (Searches::of(self.leader).status(id).await?, Groups::default());
+        for finding in status.findings {
+            groups.add(&status.name, Some(finding.cluster), &[finding.failure], finding.count);
+        }
+        Ok(groups.list(status.branches))
+    }
+
+    /// Finds the first batch that had each.
+    async fn trace(self, id: &str, groups: &mut [FailureGroup]) -> Result<()> {
+        let fingerprints = Vec::from_iter(groups.iter().map(|group| Fingerprint::of(&group.failure)));
+        let now = BTreeSet::from_iter(fingerprints.iter().copied());
+        let earlier = {
+            let farm = self.leader.farm();
+            let (own_ns, team) = (farm.batch(id)?.record.submitted_at_ns, Team::of_batch(id));
+            let had_failures = |(other, Batch { record, .. }): (&String, &Batch)| {
+                let counts = record.submitted_at_ns < own_ns && !record.removed && !record.fingerprints.is_empty();
+                (counts && Team::of_batch(other) == team)
+                    .then(|| (record.submitted_at_ns, other.clone(), record.fingerprints.clone()))
+            };
+            farm.batches.iter().filter_map(had_failures).collect_vec()
+        };
+        let mut open = Vec::from_iter(groups.iter_mut().zip(fingerprints));
+        for (_, other, mut known) in earlier.into_iter().sorted_by_key(|(at_ns, ..)| *at_ns) {
+            if known.len() == MAX_FINGERPRINTS && !open.is_empty() {
+                match self.totals(&other).await {
+                    Err(error) if matches!(error.kind, ErrorKind::NotFound | ErrorKind::Damaged) => {}
+                    totals => known = Arc::new(totals?.groups.fingerprints().collect()),
+                }
+            }
+            for (group, _) in open.extract_if(.., |(_, fingerprint)| fingerprint.is_in(&known, &now)) {
+                (group.new, group.first_batch) = (Some(false), Some(other.clone()));
+            }
+        }
+        open.into_iter().for_each(|(group, _)| (group.new, group.first_batch) = (Some(true), Some(id.to_owned())));
+        Ok(())
+    }
+
+    /// Of all verdicts that had been kept when this was called.
+    pub async fn totals(self, id: &str) -> Result<OwnedMutexGuard<Totals>> {
+        let (folder, kept) = self.leader.farm().batch(id).map(|batch| (batch.folder(id), batch.kept()))?;
+        let totals = self.leader.totals.lock().get_or_insert(folder, Arc::default).clone();
+        let mut totals = totals.lock_owned().await;
+        let mut chunks = self.chunks(id, totals.verdicts..kept);
+        while let Some(verdicts) = chunks.try_next().await? {
+            verdicts.iter().for_each(|verdict| totals.add(verdict));
+            tokio::task::yield_now().await;
+        }
+        Ok(totals)
+    }
+
+    fn chunks(self, id: &str, seqs: Range<u64>) -> impl Stream<Item = Result<Vec<VerdictRecord>>> + Unpin {
+        let read = move |seqs| Verdicts::of(self.leader).records(id, seqs);
+        stream::iter(by_chunk(seqs).collect_vec()).map(read).buffered(CHUNKS_AT_ONCE)
+    }
+}

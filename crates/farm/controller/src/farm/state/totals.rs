@@ -1,0 +1,24 @@
+//! The sums of a batch's first so many verdicts.
+
+use super::VerdictRecord;
+use lockstep_api::{FailureKind, Outcome};
+use lockstep_search::failure::Groups;
+
+#[derive(Default)]
+pub struct Totals {
+    pub verdicts: u64,
+    pub groups: Groups,
+}
+
+impl Totals {
+    pub fn add(&mut self, verdict: &VerdictRecord) {
+        self.verdicts += 1;
+        let (name, id) = (verdict.name.as_deref().unwrap_or_default(), Some(verdict.cluster));
+        if verdict.failures.is_empty() && matches!(verdict.outcome, Outcome::Fail | Outcome::Timeout) {
+            let why = "an earlier release kept no cause; collect the batch, and give `failures` its folder";
+            self.groups.add(name, id, &[FailureKind::new(verdict.outcome, why)], 1);
+        } else if !verdict.failures.is_empty() {
+            self.groups.add(name, id, &verdict.failures, 1);
+        }
+    }
+}

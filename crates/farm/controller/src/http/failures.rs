@@ -1,0 +1,50 @@
+//! A batch's failures by cause.
+
+use super::{Failure, Leading, Reply, batches::BatchKey, rights::Asking};
+use crate::{
+    farm::{Failures, Leader},
+    principal::{Need, Principal},
+};
+use axum::{Extension, Json, extract::Query};
+use lockstep_api::{FailureGroup, Result};
+use serde::Deserialize;
+use std::sync::Arc;
+use utoipa::IntoParams;
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+pub fn routes() -> OpenApiRouter {
+    OpenApiRouter::new().routes(routes!(list_failures))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+struct Comparison {
+    /// A failure is new if this batch lacks it. By default, every earlier batch of the same team must.
+    against: Option<String>,
+}
+
+/// A batch's failures so far, grouped by cause, the commonest first
+#[utoipa::path(get, path = "/v1/batches/{id}/failures", params(BatchKey, Comparison),
+    responses((status = 200, body = Vec<FailureGroup>), Failure))]
+async fn list_failures(
+    Extension(leader): Leading,
+    Extension(who): Asking,
+    BatchKey(key): BatchKey,
+    Query(Comparison { against }): Query<Comparison>,
+) -> Reply<Json<Vec<FailureGroup>>> {
+    Ok(Json(groups(&leader, &who, &key, against.as_deref()).await?))
+}
+
+/// Other batches go by the ids that the caller knows them by.
+pub async fn groups(
+    leader: &Arc<Leader>,
+    who: &Principal,
+    key: &str,
+    against: Option<&str>,
+) -> Result<Vec<FailureGroup>> {
+    let other = against.map(|id| BatchKey::of(who, Need::READ, id)).transpose()?;
+    let mut groups = Failures::of(leader).groups(key, other.as_ref().map(|other| &*other.0)).await?;
+    groups.iter_mut().flat_map(|group| &mut group.first_batch).for_each(|key| *key = who.team().batch_id(key));
+    Ok(groups)
+}

@@ -1,0 +1,76 @@
+//! Counts many runs' failures by their signatures, and tells which are new.
+
+use super::Signature;
+use lockstep_api::{ClusterId, FailureGroup, FailureKind};
+use serde::{Deserialize, Serialize};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+};
+
+/// A [`Signature`], short enough to store for every batch: the hash of all but its line, and that of its line.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Fingerprint(pub(super) u64, pub(super) u32);
+
+impl Fingerprint {
+    pub fn of(failure: &FailureKind) -> Self {
+        Signature::of_named(failure).fingerprint()
+    }
+
+    /// Whether a failure that is among `now` was among `earlier` too. An edit may have moved its line, but not from a line
+    /// that still fails.
+    pub fn is_in(self, earlier: &BTreeSet<Self>, now: &BTreeSet<Self>) -> bool {
+        earlier.range(Self(self.0, 0)..=Self(self.0, u32::MAX)).any(|old| *old == self || !now.contains(old))
+    }
+}
+
+impl fmt::Display for Fingerprint {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        write!(out, "{:016x}{:08x}", self.0, self.1)
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct Groups(BTreeMap<Fingerprint, FailureGroup>);
+
+impl Groups {
+    /// Counts so many runs with these failures, and says whether one is the first of its kind.
+    pub fn add(&mut self, episode: &str, id: Option<ClusterId>, failures: &[FailureKind], runs: u64) -> bool {
+        let known = self.0.len();
+        // Subtests may differ only in their values.
+        for (fingerprint, failure) in BTreeMap::from_iter(failures.iter().rev().map(|it| (Fingerprint::of(it), it))) {
+            let first = || FailureGroup {
+                signature: fingerprint.to_string(),
+                count: 0,
+                rate: 0.0,
+                message: failure.headline(),
+                failure: failure.clone(),
+                example: id,
+                episode: episode.to_owned(),
+                new: None,
+                first_batch: None,
+            };
+            self.0.entry(fingerprint).or_insert_with(first).count += runs;
+        }
+        self.0.len() > known
+    }
+
+    pub fn fingerprints(&self) -> impl ExactSizeIterator<Item = Fingerprint> {
+        self.0.keys().copied()
+    }
+
+    /// The largest first, with their shares of so many runs.
+    pub fn list(&self, runs: u64) -> Vec<FailureGroup> {
+        let rated = |it: &FailureGroup| FailureGroup { rate: it.count as f64 / runs.max(1) as f64, ..it.clone() };
+        let mut groups = Vec::from_iter(self.0.values().map(rated));
+        groups.sort_by_key(|group| Reverse(group.count));
+        groups
+    }
+}
+
+/// Marks each group as new or not, by whether the others have it.
+pub fn compare(groups: &mut [FailureGroup], others: &[FailureGroup]) {
+    let [now, earlier] = [&*groups, others].map(|all| all.iter().map(|it| Fingerprint::of(&it.failure)).collect());
+    groups.iter_mut().for_each(|group| group.new = Some(!Fingerprint::of(&group.failure).is_in(&earlier, &now)));
+}
