@@ -81,7 +81,7 @@ class Farm:
         """Runs episode files, or folders of them, as one batch. It gives each report by its folder in ``out``."""
         flags = _flags(vars, out=os.fspath(out), repeat=repeat, keep_passes=keep_passes, seed=seed, batch=batch)
         flags += [f"--label={name}={value}" for name, value in (labels or {}).items()]
-        return self._reports("run", *flags, "--", *map(os.fspath, episodes))
+        return self._reports("run", *flags, "--", *[os.fspath(episode) for episode in episodes])
 
     def collect(self, batch: str, *, out: str | os.PathLike[str]) -> dict[Path, Report]:
         """Waits for a batch, or for the one episode with this id, and gives each report by its folder in ``out``."""
