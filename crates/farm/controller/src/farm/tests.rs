@@ -513,6 +513,25 @@ async fn a_late_write_does_not_bring_a_removed_cluster_back() {
     Stores::new().term(usize::MAX, work).await.unwrap();
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_later_leader_removes_a_cluster_that_was_never_claimed() {
+    let stores = Stores::new();
+    let start = async |leader: &Arc<Leader>| {
+        let ids = [add_callers(leader).await, add_callers(leader).await, add_callers(leader).await];
+        leader.await_claim(ids);
+        leader.claim(&ids[..1], &<_>::default()).unwrap();
+        leader.journal.durable().await.unwrap();
+        ids
+    };
+    let [early, late, never] = stores.term(usize::MAX, start).await.unwrap();
+    let wait = async |leader: &Arc<Leader>| {
+        leader.claim(&[late], &<_>::default()).unwrap();
+        tokio::time::timeout(Duration::from_secs(10), leader.keep_watching_owners()).await.unwrap_err();
+        [early, late, never].map(|id| leader.farm().clusters.contains_key(&id))
+    };
+    assert_eq!(stores.term(usize::MAX, wait).await.unwrap(), [true, true, false]);
+}
+
 #[tokio::test]
 async fn a_cluster_that_has_ended_goes_with_its_owner_even_under_a_later_leader() {
     let (stores, id) = (Stores::new(), ClusterId::random());

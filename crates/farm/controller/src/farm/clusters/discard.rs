@@ -33,7 +33,8 @@ fn void_key(batch: &str, id: ClusterId) -> String {
 
 /// Discards the ended clusters that later records no longer have.
 pub fn discard_removed(records: &Records, later: &Records) -> Result<Vec<Write>> {
-    let mut writes = Vec::new();
+    // A claim that has come since would not come again.
+    let mut writes = vec![Write::delete_under(super::owners::UNCLAIMED_FOLDER)];
     for (id, _) in records.all::<u64>(ENDED_FOLDER)? {
         let id = id.parse()?;
         if later.get::<u64>(&ended_key(id))?.is_none() {
@@ -72,6 +73,7 @@ impl Leader {
         }
         writes.extend(farm.release_uploads(id));
         writes.extend(farm.release_team(id));
+        writes.extend(farm.end_wait_for_claim(id));
         writes.extend(farm.leases.remove(&id).map(|_| Write::Delete(owner_key(id))));
         self.retire(farm, id, writes);
         self.discarding.notify_one();

@@ -10,10 +10,15 @@ use crate::{
 use lockstep_api::{ClusterId, ErrorKind, Result, Team};
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
+pub const UNCLAIMED_FOLDER: &str = "unclaimed-1/";
 const TICK: Duration = Duration::from_millis(500);
 const CLAIM_PATIENCE: Duration = Duration::from_secs(8);
 
 impl Farm {
+    pub(super) fn end_wait_for_claim(&mut self, id: ClusterId) -> Option<Write> {
+        self.unclaimed.remove(&id).map(|_| Write::Delete(format!("{UNCLAIMED_FOLDER}{id}")))
+    }
+
     /// Gives the write that keeps a cluster's owner once it has ended.
     pub(super) fn save_owner(&self, id: ClusterId) -> Option<Write> {
         self.leases.get(&id).map(|lease| Write::put(owner_key(id), &lease.owner))
@@ -24,6 +29,9 @@ impl Leader {
     pub(super) async fn load_owners(&self, farm: &mut Farm) -> Result<()> {
         for (id, owner) in self.store().all(OWNER_FOLDER).await? {
             farm.lease(id.parse()?, owner);
+        }
+        for (id, ()) in self.store().all(UNCLAIMED_FOLDER).await? {
+            farm.unclaimed.insert(id.parse()?, Duration::ZERO);
         }
         Ok(())
     }
@@ -36,15 +44,19 @@ impl Leader {
         }
     }
 
-    /// Has new clusters removed unless they are claimed soon. A later leader leaves them.
+    /// Has new clusters removed unless they are claimed soon.
     pub fn await_claim(&self, clusters: impl IntoIterator<Item = ClusterId>) {
-        self.farm().unclaimed.extend(clusters.into_iter().map(|id| (id, Duration::ZERO)));
+        let mut farm = self.farm();
+        for id in clusters {
+            farm.unclaimed.insert(id, Duration::ZERO);
+            self.journal.write([Write::put(format!("{UNCLAIMED_FOLDER}{id}"), &())]);
+        }
     }
 
     pub fn claim(&self, clusters: &[ClusterId], team: &Team) -> Result<()> {
         let mut farm = self.farm();
         let own = Vec::from_iter(clusters.iter().filter(|id| farm.team_of(**id).as_ref() == Some(team)));
-        own.iter().for_each(|id| _ = farm.unclaimed.remove(id));
+        own.iter().filter_map(|id| farm.end_wait_for_claim(**id)).for_each(|write| self.journal.write([write]));
         // A fork's copies run out together. If only some have gone, another caller has removed those.
         let gone = clusters.first().filter(|_| own.is_empty());
         let why = |id| {
@@ -66,7 +78,7 @@ impl Leader {
                 *unrenewed += TICK;
             }
             farm.unclaimed.values_mut().for_each(|waited| *waited += TICK);
-            expired.extend(farm.unclaimed.extract_if(|_, waited| *waited > CLAIM_PATIENCE).map(|(id, _)| id));
+            expired.extend(farm.unclaimed.iter().filter(|(_, waited)| **waited > CLAIM_PATIENCE).map(|(id, _)| *id));
             expired.into_iter().for_each(|id| self.discard(farm, id, Vec::new()));
         }
     }
