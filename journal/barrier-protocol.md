@@ -14,7 +14,7 @@ Both protocols were built on one core, so that they shared the clock, the counts
 plain one differed in three rules: the token stayed on host 0, a host voted only when asked, and everyone was released after
 each warp. It is the default at caf5ad6, and was last in the tree at b7f6742.
 
-The one that stayed has standing votes, a travelling token and loans, as [docs/warps.md](../docs/warps.md) describes.
+The one that stayed has standing votes, a travelling token and loans, as [docs/warps.md](../docs/internals/warps.md) describes.
 
 These are single runs at b7f6742, with four agents in one process over loopback TCP, on a shared 32-vCPU Xeon VM at a load of 45
 to 65. The etcd runs were side by side. Neither protocol flushed before resuming here; [warp-log.md](warp-log.md) has that cost.

@@ -31,7 +31,7 @@ Each member's shell command was the same on both sides. Lockstep was at 824cb9c 
 The manual had listed the missing limit on ICMP errors as a mere difference. It changes verdicts, so it was built. The dropping rule had met a whole window as one batch;
 such a rule now has batches cut. Other rules do not, since kube-proxy draws with `statistic` too, and would pay for every segment.
 
-The last two come from preempting only bursts of 2 ms or more, at the host's tick. [The time page](../docs/time.md#several-cpus) now states both. A way to try, only argued:
+The last two come from preempting only bursts of 2 ms or more, at the host's tick. [The time page](../docs/internals/time.md#several-cpus) now states both. A way to try, only argued:
 when a tick meets a short burst whose sibling could run, name a place at a seeded rate. That would show such a race about as often as one CPU does.
 
 ## What agreed

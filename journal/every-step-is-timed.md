@@ -1,6 +1,6 @@
 # Every step is checked against the host's clock
 
-This replaces the sampling of [short work](short-work.md#which-steps-to-sample). [The manual](../docs/time.md#computing-is-charged) has the rules.
+This replaces the sampling of [short work](short-work.md#which-steps-to-sample). [The manual](../docs/internals/time.md#computing-is-charged) has the rules.
 
 ## The problem
 

@@ -73,7 +73,7 @@ core of the EPYC, and each figure is one run. Every run served all its requests 
 | 7 | 44.5 s, all of it CPU | 37.4 s; 36.7 s of CPU | 30.8 s, all of it CPU |
 
 Seven members need more than one core. Plain Linux then lets them wait, and etcd answers with larger batches. Jump mode keeps their timers on
-time by [holding the clock](../docs/architecture.md), so they do the work of seven separate machines, and it is slower than `off`.
+time by [holding the clock](../docs/internals/architecture.md), so they do the work of seven separate machines, and it is slower than `off`.
 
 ## The sandbox
 
@@ -104,7 +104,7 @@ Waits under 1 ms get Linux's default timer slack of 50 µs in a guest too.
 `benches/disk.py`, with a release build on a shared 32-vCPU Intel Xeon VM under other load. Each figure is the calling
 thread's mean CPU time over 16,384 calls, so a guest's flush leaves out the agent's share. Linux's goes to a real ext4 disk.
 
-| | Linux | guest | guest that [tracks unflushed writes](../docs/disk.md#flushes-and-power-loss) |
+| | Linux | guest | guest that [tracks unflushed writes](../docs/internals/disk.md#flushes-and-power-loss) |
 |---|---|---|---|
 | `stat` of a file in the base | 0.41 µs | 0.34 µs | 0.34 µs |
 | open and close | 0.74 µs | 0.29 µs | 0.28 µs |

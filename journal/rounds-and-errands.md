@@ -5,7 +5,7 @@
 ## The problem
 
 A spread cluster waits for its messages. Each step of the profile moved the token three times: for the job, for its bare acknowledgement, and back.
-And while several hosts were due, each window cost a grant and a vote. [The manual](../docs/warps.md#across-hosts) describes what we built.
+And while several hosts were due, each window cost a grant and a vote. [The manual](../docs/internals/warps.md#across-hosts) describes what we built.
 
 ## Quiet acknowledgements, and why errands
 

@@ -7,7 +7,7 @@ in every 5 s, a million branches of eight faults failed 34,860 times at depth 1,
 Programs are unmodified, so there is no coverage to go by.
 
 **The choice** (039c919). Each shape of log line belongs to the run that showed it with the fewest faults. A job replays such a run and forks
-branches with a fault just after the line. [The manual](../docs/search.md#how-it-chooses) has the rules. Agents reduce output to a few signs when
+branches with a fault just after the line. [The manual](../docs/internals/search.md#how-it-chooses) has the rules. Agents reduce output to a few signs when
 a run ends, so the controller reads no logs, and other episodes pay nothing.
 
 ## The weights

@@ -31,7 +31,7 @@ TLB entries have gone cold. [Exact timers and packets need those turns](twice-as
 11 µs with 100 and 24 µs with 250, as the median of three runs of 200,000 turns.
 
 **Slow cases.** Busy members on one host take turns, so four that only spin take four times their cluster time or more. Busy members on several hosts meet
-once for each [lookahead](../docs/time.md#lookahead): four of them took 20 s at `--spread 4`, and 5.9 s with `latency = "5ms"`.
+once for each [lookahead](../docs/internals/time.md#lookahead): four of them took 20 s at `--spread 4`, and 5.9 s with `latency = "5ms"`.
 
 ## Against Shadow
 

@@ -1,6 +1,6 @@
 # Short work takes time, and seeds vary the order
 
-This replaces the 2 ms threshold and the fixed order of [the time model](time-model.md). [The manual](../docs/time.md) has the rules.
+This replaces the 2 ms threshold and the fixed order of [the time model](time-model.md). [The manual](../docs/internals/time.md) has the rules.
 
 [A later entry](splits-and-spins.md) finds why lone jobs read short, and makes the test of timers strict again.
 

@@ -1,6 +1,6 @@
 # Splitting short bursts, and ending spins at their stores
 
-This mends the two differences that [the comparison with Linux](comparison-with-linux.md) left open. [The manual](../docs/time.md#several-cpus) has the rules.
+This mends the two differences that [the comparison with Linux](comparison-with-linux.md) left open. [The manual](../docs/internals/time.md#several-cpus) has the rules.
 
 ## The problem
 

@@ -44,8 +44,8 @@ Sentinel and 1.85 on requests in a row. [Cheaper hand-offs](waiting-in-line.md) 
 about 12% on etcd and Sentinel. Each new farm, such as that of a plain `lockstep run`, [searches the programs](telltales.md) once, which is 2 to 3% of a short episode.
 At 596ea74, `--slack 1ms` gained 9% on etcd, and a turn among sleepers took 7 µs with 8 members and 24 µs with 250.
 
-[Preemption](../docs/time.md#long-bursts) costs a program that computes alone up to 1% of its CPU time in C or Python, 5% in Node and 4 to 8% in Java. One that is interrupted every 2 ms
-loses 9 to 17% (`computing.py`). [Splits](../docs/time.md#short-bursts) cost kubeadm 3% and ZooKeeper 2% with `cpus = 2`.
+[Preemption](../docs/internals/time.md#long-bursts) costs a program that computes alone up to 1% of its CPU time in C or Python, 5% in Node and 4 to 8% in Java. One that is interrupted every 2 ms
+loses 9 to 17% (`computing.py`). [Splits](../docs/internals/time.md#short-bursts) cost kubeadm 3% and ZooKeeper 2% with `cpus = 2`.
 
 ## Booting once
 
@@ -144,7 +144,7 @@ on their own cores, with a round trip of at least 1 ms. The builds took turns. E
 On the large VM, that release took 4.5 and 4.8 s from the death of a trunk's host to its running branches' verdicts, of which 3 s is detection (`sweep.py --kill-after 4`).
 
 The rest of this section is of the present design, on the large VM under load. A takeover with 10.9 million verdicts takes 4.06 to 4.35 s, with a development build
-and an etcd of 146 MB, before [the log](../docs/farm.md#the-log) (`takeover.py`). With the log it takes 4.08 to 4.17 s at 2 million, as without. A stalled controller costs a command 3.8 to 4.0 s if it leads, and under 0.05 s if it does not.
+and an etcd of 146 MB, before [the log](../docs/internals/farm.md#the-log) (`takeover.py`). With the log it takes 4.08 to 4.17 s at 2 million, as without. A stalled controller costs a command 3.8 to 4.0 s if it leads, and under 0.05 s if it does not.
 
 `cold_hosts.py` gives each agent a link of limited rate. These are the seconds that a first wave loses to one whose hosts have its files, in single runs.
 

@@ -10,7 +10,7 @@ At 3e5d2b2 a busy member's clock was the host's plus an offset. Five reproducers
 computed for 1.1 s read 8.4 s, a 0.7 s system call read under 1 ms, and an echo across two hosts missed a 3 ms deadline in 19 runs of 30.
 Lag, grace, creep and patience had each patched one symptom. No run could be repeated either.
 
-911f6f1 replaced all of that with [readings, lookahead and charges](../docs/time.md). The five reproducers passed on its first release build.
+911f6f1 replaced all of that with [readings, lookahead and charges](../docs/internals/time.md). The five reproducers passed on its first release build.
 
 Times below are from shared EPYC VMs, where single runs vary by 10% and more. Counts of turns are steadier.
 

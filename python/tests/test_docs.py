@@ -53,11 +53,29 @@ def test_the_plain_python_example() -> None:
     assert subprocess.check_output([sys.executable, "-c", script], cwd=ROOT) == b"pass\n"
 
 
+def test_the_tutorial(tmp_path: Path) -> None:
+    (episode,), (client,) = blocks("docs/tutorial.md", "toml", "sweep"), blocks("docs/tutorial.md", "sh", "redis-cli")
+    (tmp_path / "episode.toml").write_text(episode)
+    (tmp_path / "client.sh").write_text(client)
+    commands = "".join(blocks("docs/tutorial.md", "sh", "lockstep ")).splitlines()
+    assert [subprocess.call(["sh", "-c", command], cwd=tmp_path) for command in commands] == [1, 1, 0, 1, 0]
+    assert "fdatasync" in (tmp_path / "replays/episode.failure-1/server.strace").read_text()
+
+
+def leads_somewhere(page: Path, link: str) -> bool:
+    path, _, anchor = link.partition("#")
+    target = page.parent / path if path else page
+    if not (anchor and target.is_file()):
+        return target.exists()
+    headings = re.findall(r"^#+ (.+)", target.read_text().lower(), re.MULTILINE)
+    return anchor in [re.sub(r"[^\w -]", "", heading).replace(" ", "-") for heading in headings]
+
+
 def test_links_between_pages_lead_somewhere() -> None:
-    pages = [ROOT / "README.md", *ROOT.glob("docs/*.md"), *ROOT.glob("journal/*.md"), *ROOT.glob("examples/*.md")]
-    links = [(page, link) for page in pages for link in re.findall(r"\]\(([^):#]+)[)#]", page.read_text())]
+    pages = [*ROOT.glob("*.md"), *ROOT.glob("[a-z]*/*.md"), *ROOT.glob("docs/*/*.md")]
+    links = [(page, link) for page in pages for link in re.findall(r"\]\(([^):]+)\)", page.read_text())]
     assert links
-    assert [f"{page.name}: {link}" for page, link in links if not (page.parent / link).exists()] == []
+    assert [f"{page.name}: {link}" for page, link in links if not leads_somewhere(page, link)] == []
 
 
 @pytest.mark.parametrize("folder", ["journal", "journal/bugs"])

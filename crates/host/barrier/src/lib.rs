@@ -11,7 +11,7 @@
 //!    [`wake_at_real_ns`](Barrier::wake_at_real_ns).
 //!
 //! Times are cluster time unless their name says "real", which is the host's `CLOCK_MONOTONIC`.
-//! `docs/warps.md` explains the protocol.
+//! `docs/internals/warps.md` explains the protocol.
 
 mod barrier;
 mod message;
