@@ -319,7 +319,13 @@ def test_overrides_and_every_kind_of_fault_reach_the_report(lockstep_farm: Farm,
         cluster.disk("n0", full=True, fail=0.25)
         cluster.clock("n0", ahead=30)
         cluster.throttle("n0", by=10)
+        cluster.clock("n0", behind=60, drift=-0.5)
+        cluster.disk("n0", flush=1, read=2, write=3, fail_reads=0.5, stall=True)
         cluster.kill("n0")
+        cluster.corrupt("n0", "/etc/host*", cut=3)
+        cluster.wipe("n0")
+        cluster.shutdown("n1", grace=5)
+        cluster.reboot("n1")
         report = cluster.wait()
         assert [line.text for line in cluster.logs()] == ["2031-yes"]
     assert (report.outcome, report.seed) == ("pass", 7)
@@ -333,7 +339,13 @@ def test_overrides_and_every_kind_of_fault_reach_the_report(lockstep_farm: Farm,
         "disk = { member = n0, full = true, fail = 0.25 }",
         "clock = { member = n0, ahead = 30s }",
         "throttle = { member = n0, by = 10.0 }",
+        "clock = { member = n0, behind = 1m, drift = -0.5 }",
+        "disk = { member = n0, flush = 1s, read = 2s, write = 3s, fail_reads = 0.5, stall = true }",
         "kill = n0",
+        "corrupt = { member = n0, path = /etc/host*, cut = 3B }",
+        "wipe = n0",
+        "shutdown = n1, grace = 5s",
+        "reboot = n1",
     ]
 
 

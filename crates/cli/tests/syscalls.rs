@@ -49,6 +49,9 @@ fn under_qemu(scratch: &Scratch, name: &str) -> String {
     if name.starts_with("netfilter_") {
         let script = repository("crates/cli/tests/guest/root/pack-netfilter.sh");
         stdout_of(Command::new("sh").arg(script).arg(LINUX).current_dir(scratch.path("")));
+    } else if name == "disk_faults" {
+        let make = "mkdir -p root/etc && /sbin/mkfs.ext4 -qb 4096 -E lazy_itable_init=0 root/etc/ext4 16M && gzip root/etc/ext4";
+        stdout_of(Command::new("sh").args(["-c", make]).current_dir(scratch.path("")));
     }
     let pack = format!(
         "mkdir -p root/bin root/tests && cp {name} root/tests && cp /bin/busybox root/bin && cp $0 root/init && \

@@ -244,6 +244,14 @@ class Cluster:
     def restart(self, member: str, *, lose_unsynced: bool | None = None) -> float:
         return self.fault(_keys(restart=member, lose_unsynced=lose_unsynced))
 
+    def shutdown(self, member: str, *, grace: float = 90) -> float:
+        """Begins a graceful stop. Processes get ``TERM``, and are killed after ``grace`` seconds."""
+        return self.fault(_keys(shutdown=member, grace=_duration(grace)))
+
+    def reboot(self, member: str, *, grace: float = 90) -> float:
+        """A ``shutdown`` if the member is on, and a boot once it is off."""
+        return self.fault(_keys(reboot=member, grace=_duration(grace)))
+
     def crash(self, member: str) -> float:
         """Kills the member's processes. Its kernel stays up, so peers get resets and no write is lost."""
         return self.fault(_keys(crash=member))
@@ -284,16 +292,42 @@ class Cluster:
         ends, delays = {"from": source, "to": to}, {"latency": _duration(latency), "jitter": _duration(jitter)}
         return self._table("link", **ends, **delays, loss=loss, duplicate=duplicate, bandwidth=bandwidth)
 
-    def disk(self, member: str, *, flush: float = 0, full: bool = False, fail: float = 0) -> float:
+    def disk(
+        self,
+        member: str,
+        *,
+        flush: float = 0,
+        full: bool = False,
+        fail: float = 0,
+        read: float = 0,
+        write: float = 0,
+        fail_reads: float = 0,
+        stall: bool = False,
+    ) -> float:
         """Replaces the conditions of a disk, so with none it is sound again."""
-        return self._table("disk", member=member, flush=_duration(flush), full=full, fail=fail)
+        delays = {"flush": _duration(flush), "read": _duration(read), "write": _duration(write)}
+        return self._table("disk", member=member, **delays, full=full, fail=fail, fail_reads=fail_reads, stall=stall)
+
+    def wipe(self, member: str) -> float:
+        """Gives the member a blank disk. If it is on, it loses power and boots again."""
+        return self.fault(_keys(wipe=member))
+
+    def corrupt(
+        self, member: str, path: str, *, bits: int | None = None, offset: int | None = None, cut: int | None = None
+    ) -> float:
+        """Flips bits in the files at a path with ``*``, or cuts bytes off one of them. It raises if there is none."""
+        size = None if cut is None else f"{cut}B"
+        return self._table("corrupt", member=member, path=path, bits=bits, offset=offset, cut=size)
 
     def slow_disk(self, member: str, *, flush: float) -> float:
         return self.disk(member, flush=flush)
 
-    def clock(self, member: str, *, ahead: float) -> float:
-        """Steps the member's date forward."""
-        return self._table("clock", member=member, ahead=_duration(ahead))
+    def clock(
+        self, member: str, *, ahead: float | None = None, behind: float | None = None, drift: float | None = None
+    ) -> float:
+        """Steps the member's date, or has it gain ``drift`` seconds each second from now on."""
+        steps = {key: _duration(step) for key, step in {"ahead": ahead, "behind": behind}.items() if step is not None}
+        return self._table("clock", member=member, **steps, drift=drift)
 
     def throttle(self, member: str, *, by: float) -> float:
         """Makes the member's CPU this many times slower than usual."""

@@ -6,11 +6,27 @@ use serde_json::Value;
 use std::ops::Range;
 
 /// Keys that mean `true` when they stand alone.
-const SWITCHES: [&str; 4] = ["heal", "lose_unsynced", "one_way", "full"];
-const NUMBERS: [&str; 5] = ["port", "loss", "duplicate", "fail", "by"];
+const SWITCHES: [&str; 5] = ["heal", "lose_unsynced", "one_way", "full", "stall"];
+const NUMBERS: [&str; 10] =
+    ["port", "loss", "duplicate", "fail", "fail_reads", "by", "drift", "bits", "offset", "seed"];
 /// The keys of tables whose values are text.
-const TEXTS: [&str; 10] =
-    ["member", "process", "signal", "from", "to", "latency", "jitter", "bandwidth", "flush", "ahead"];
+const TEXTS: [&str; 15] = [
+    "member",
+    "process",
+    "signal",
+    "from",
+    "to",
+    "latency",
+    "jitter",
+    "bandwidth",
+    "flush",
+    "read",
+    "write",
+    "ahead",
+    "behind",
+    "path",
+    "cut",
+];
 
 pub const EXAMPLES: &str = "Examples:
   lockstep fault ID kill etcd0
@@ -22,7 +38,12 @@ pub const EXAMPLES: &str = "Examples:
   lockstep fault ID link from=etcd0 to=etcd1 latency=80ms loss=0.05
   lockstep fault ID disk member=etcd0 flush=50ms
   lockstep fault ID disk etcd0 full
+  lockstep fault ID disk etcd0 stall
+  lockstep fault ID wipe etcd0
+  lockstep fault ID corrupt etcd0 '/var/lib/etcd/member/wal/*' bits=1
+  lockstep fault ID shutdown etcd0 grace=30s
   lockstep fault ID clock etcd0 ahead=30s
+  lockstep fault ID clock etcd0 behind=10m drift=0.01
   lockstep fault ID throttle etcd0 by=10
   lockstep fault ID signal node0 kubelet KILL
   lockstep fault ID 'kill = \"etcd0\"'";
@@ -36,22 +57,27 @@ pub fn to_line(arguments: &[String]) -> String {
     if let Some((_, [fault, key])) = layered.captures(&typed).map(|found| found.extract()) {
         return format!("{}, {key}", words_to_line(fault).trim_end_matches([',', ' ']));
     }
-    let Some((place, name)) = process_name(arguments, &typed) else { return words_to_line(&typed) };
+    let Some((place, name)) = free_text(arguments, &typed) else { return words_to_line(&typed) };
     let line = words_to_line(&format!("{} {STAND_IN} {}", &typed[..place.start], &typed[place.end..]));
     line.replace(&Value::from(STAND_IN).to_string(), &name)
 }
 
-/// The place of a `signal`'s process in what was typed, and its name in quotes. That may be any text, so it is taken whole if it is
-/// in quotes, or is an argument of its own.
-fn process_name(arguments: &[String], typed: &str) -> Option<(Range<usize>, String)> {
-    let quoted = Regex::new(r#"^\s*signal\b.*?\bprocess\s*=\s*("(?:[^"\\]|\\.)*"|'[^']*')"#).expect("it is valid");
+/// The place in what was typed of a `signal`'s process or a `corrupt`'s path, and the same in quotes. That may be any text, so it is
+/// taken whole if it is in quotes, or is an argument of its own.
+fn free_text(arguments: &[String], typed: &str) -> Option<(Range<usize>, String)> {
+    let quoted = Regex::new(r#"^\s*(?:signal\b.*?\bprocess|corrupt\b.*?\bpath)\s*=\s*("(?:[^"\\]|\\.)*"|'[^']*')"#)
+        .expect("it is valid");
     if let Some(name) = quoted.captures(typed).and_then(|found| found.get(1)) {
         return Some((name.range(), name.as_str().to_owned()));
     }
     let (index, name) = match arguments {
-        [action, ..] if action != "signal" => return None,
+        [action, ..] if action != "signal" && action != "corrupt" => return None,
+        [_, _, path, ..] if path.starts_with('/') => (2, path.as_str()),
         [_, _, name, _] if !typed.contains('=') => (2, name.as_str()),
-        _ => arguments.iter().enumerate().find_map(|(index, it)| Some((index, it.strip_prefix("process=")?)))?,
+        _ => arguments
+            .iter()
+            .enumerate()
+            .find_map(|(index, it)| Some((index, it.strip_prefix("process=").or(it.strip_prefix("path="))?)))?,
     };
     let end = arguments[..=index].join(" ").len();
     let bare = name.trim_matches(['"', '\'', ',', '}']);
@@ -78,6 +104,7 @@ fn words_to_line(typed: &str) -> String {
         "link" => (words(rest), &["from", "to", "latency"]),
         "disk" => (words(rest), &["member", "flush"]),
         "clock" => (words(rest), &["member", "ahead"]),
+        "corrupt" => (words(rest), &["member", "path", "bits"]),
         "throttle" => (words(rest), &["member", "by"]),
         "signal" => (words(rest), &["member", "process", "signal"]),
         _ if rest.is_empty() => return format!("{action} = \"\""),
@@ -161,6 +188,12 @@ mod tests {
             ("throttle member=a by=10", "throttle = { member = 'a', by = 10 }"),
             ("signal a kube-proxy STOP", "signal = { member = 'a', process = 'kube-proxy', signal = 'STOP' }"),
             ("signal a signal=9 process=x", "signal = { member = 'a', process = 'x', signal = 'KILL' }"),
+            ("clock a behind=1m drift=-0.5", "clock = { member = 'a', behind = '1m', drift = -0.5 }"),
+            ("disk a stall read=1s fail_reads=1", "disk = { member = 'a', stall = true, read = '1s', fail_reads = 1 }"),
+            ("corrupt a /d,[1]/* bits=2", "corrupt = { member = 'a', path = '/d,[1]/*', bits = 2 }"),
+            ("corrupt member=a path=/d cut=1KiB", "corrupt = { member = 'a', path = '/d', cut = '1KiB' }"),
+            ("corrupt = { member = 'a', path = '/my data' }", "corrupt = { member = 'a', path = '/my data' }"),
+            ("reboot a grace=1s", "reboot = 'a', grace = '1s'"),
             ("heal", "heal = true"),
             ("heal = true", "heal = true"),
             ("partition a, b c", "partition = [['a', 'b'], ['c']]"),

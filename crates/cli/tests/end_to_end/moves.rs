@@ -84,12 +84,16 @@ fn under_every_kind_of_fault_it_has_the_digest_of_an_unmoved_run_and_replays_fro
         (1, "clock = { member = 'm2', ahead = '30s' }"),
         (1, "throttle = { member = 'judge', by = 2 }"),
         (1, "signal = { member = 'm1', process = 'python3', signal = 'STOP' }"),
+        (1, "clock = { member = 'm0', behind = '1h', drift = 0.25 }"),
         (2, "freeze = 'm2'"),
         (2, "crash = 'm0'"),
         (3, "kill = 'm1'"),
         (3, "relaunch = 'm0'"),
         (4, "thaw = 'm2'"),
         (4, "heal = true"),
+        (4, "corrupt = { member = 'm1', path = '/etc/hostname' }"),
+        (4, "wipe = 'm1'"),
+        (4, "reboot = 'm0'"),
     ]);
     farm.write("free.toml", chatter(FREE) + &planned).write("charged.toml", chatter("") + &planned);
     for spread in ["1", "2"] {

@@ -19,7 +19,9 @@ pub mod units;
 mod upgrade;
 mod validate;
 
-pub use fault::{Action, Clock, Condition, Disk, Fault, InForce, Link, Partition, Signalling, Throttle};
+pub use fault::{
+    Action, Clock, Condition, Corrupt, Disk, Fault, InForce, Link, Partition, Shutdown, Signalling, Throttle, Wipe,
+};
 pub use file::{FaultError, FileError, Loader, Programs, is_other_toml, json_schema, load, parse};
 pub use model::{
     Branch, Computing, DEFAULT_PATH, Episode, FORMAT_VERSION, Follow, ForkPoint, GuestFile, Member, Source, Warp,

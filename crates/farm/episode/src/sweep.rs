@@ -1,6 +1,6 @@
 //! Drawing faults by a sweep's rules, for its own branches and for a search.
 
-use crate::{Action, Episode, Fault, InForce, Invalid, Signal, Signalling, fault, limits, units};
+use crate::{Action, Corrupt, Episode, Fault, InForce, Invalid, Signal, Signalling, Wipe, fault, limits, units};
 use oorandom::Rand64;
 use serde::{Deserialize, Serialize};
 
@@ -40,6 +40,9 @@ pub struct Sweep {
     pub processes: Vec<String>,
     #[serde(default)]
     pub ports: Vec<u16>,
+    /// What `corrupt` and `cut` are drawn from.
+    #[serde(default)]
+    pub paths: Vec<String>,
 }
 
 /// A kind of fault to draw. Those that last are undone later.
@@ -85,6 +88,28 @@ pub enum SweepAction {
     Signal,
     /// Split the members in two, for one of `ports` alone.
     Port,
+    /// Give a member a blank disk, and boot it at once.
+    Wipe,
+    /// Flip bits in the files of one of `paths`.
+    Corrupt,
+    /// Cut the end off a file of one of `paths`.
+    Cut,
+    /// Slow a member's reads from its disk.
+    Read,
+    /// Slow a member's direct writes and flushes.
+    Write,
+    /// Fail some of a member's reads from its disk.
+    FailReads,
+    /// Hold up all that needs a member's disk.
+    Stall,
+    /// Step a member's date back, by as much as a fault may last.
+    Behind,
+    /// Make a member's date run fast or slow.
+    Drift,
+    /// Stop a member gracefully, and boot it later.
+    Shutdown,
+    /// Stop a member gracefully, and boot it as soon as it is off.
+    Reboot,
 }
 
 /// A fault together with its undoing.
@@ -201,6 +226,7 @@ impl Sweep {
             mute: Vec::new(),
             processes: Vec::new(),
             ports: Vec::new(),
+            paths: Vec::new(),
         }
     }
 
@@ -242,6 +268,8 @@ impl Sweep {
         let lists = [
             ("signal", SweepAction::Signal, "processes", self.processes.len()),
             ("port", SweepAction::Port, "ports", self.ports.len()),
+            ("corrupt", SweepAction::Corrupt, "paths", self.paths.len()),
+            ("cut", SweepAction::Cut, "paths", self.paths.len()),
         ];
         for (name, action, key, count) in lists {
             if self.actions.contains(&action) && count == 0 {
@@ -250,7 +278,7 @@ impl Sweep {
                     &format!("`{name}` has nothing to draw from"),
                     &format!("list some in `{key}`"),
                 );
-            } else if count > 0 && !self.actions.contains(&action) {
+            } else if count > 0 && !lists.iter().any(|(_, user, its, _)| *its == key && self.actions.contains(user)) {
                 return refuse(key, &format!("`{key}` is not used"), &format!("add \"{name}\" to `actions`"));
             }
         }
@@ -261,6 +289,10 @@ impl Sweep {
             let action =
                 Action::Signal(Signalling { member: self.members[0], process: process.clone(), signal: Signal::KILL });
             action.validate(episode.members.len()).or_else(|why| refuse("processes", &why.message, &why.help))?;
+        }
+        for path in &self.paths {
+            let action = Action::Corrupt(Corrupt::one_bit(self.members[0], path));
+            action.validate(episode.members.len()).or_else(|why| refuse("paths", &why.message, &why.help))?;
         }
         crate::mute::check(&self.mute, crate::mute::MAX_OF_SWEEP)?;
         let ranges = [("gap", self.gap_ns()), ("lasting", self.lasting_ns), ("delay", [0, self.delay_ns])];
@@ -313,8 +345,11 @@ impl Sweep {
             Kill | Restart | Crash | Relaunch | Freeze => fault::outage::draw(draw),
             Partition | OneWay | Bridge | Port => fault::partition::draw(draw),
             Link | Jitter | Duplicate | Bandwidth => fault::link::draw(draw),
-            Disk | Full | Fail => fault::disk::draw(draw),
-            Clock => fault::clock::draw(draw),
+            Disk | Full | Fail | Read | Write | FailReads | Stall => fault::disk::draw(draw),
+            Wipe => Action::Wipe(self::Wipe { member }),
+            Corrupt | Cut => fault::corrupt::draw(draw),
+            Shutdown | Reboot => fault::shutdown::draw(draw),
+            Clock | Behind | Drift => fault::clock::draw(draw),
             Throttle => fault::throttle::draw(draw),
             Signal => fault::signalling::draw(draw),
         };
@@ -328,10 +363,11 @@ impl Sweep {
         action
     }
 
-    /// Whether the action is of one of its `actions`, and for one of its `processes` if it is a signal.
+    /// Whether the action is of one of its `actions`, and for one of its `processes` or `paths` if it names any.
     pub fn could_draw(&self, action: &Action, latency_ns: u64) -> bool {
         SweepAction::of(action, latency_ns).is_some_and(|(kind, _)| self.actions.contains(&kind))
             && !matches!(action, Action::Signal(signalling) if !self.processes.contains(&signalling.process))
+            && !matches!(action, Action::Corrupt(corrupt) if !self.paths.contains(&corrupt.path))
     }
 }
 

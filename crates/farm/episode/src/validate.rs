@@ -279,7 +279,7 @@ pub(crate) fn check_duration(key: &'static str, ns: u64) -> Result<(), Invalid> 
     Ok(())
 }
 
-fn check_path(key: &'static str, path: &str) -> Result<(), Invalid> {
+pub(crate) fn check_path(key: &'static str, path: &str) -> Result<(), Invalid> {
     let plain = |part: &str| !matches!(part, "" | "." | "..") && part.len() <= 255 && !part.contains('\0');
     require!(
         path.len() < 4096 && path.strip_prefix('/').is_some_and(|rest| rest.split('/').all(plain)),

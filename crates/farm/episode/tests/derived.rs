@@ -1,8 +1,8 @@
 //! Whatever is accepted is still accepted, and means the same, once Lockstep has spelled it out.
 
 use lockstep_episode::{
-    Action, Branch, Clock, Condition, Disk, Episode, Fault, GuestFile, Link, Member, Partition, Programs, Signal,
-    Signalling, Source, Throttle, Warp, folder_name, limits, load,
+    Action, Branch, Clock, Condition, Corrupt, Disk, Episode, Fault, GuestFile, Link, Member, Partition, Programs,
+    Shutdown, Signal, Signalling, Source, Throttle, Warp, Wipe, folder_name, limits, load,
 };
 use proptest::{
     collection::{btree_map, vec},
@@ -36,13 +36,28 @@ fn action() -> impl Strategy<Value = Action> {
         link.prop_map(|(latency_ns, loss, jitter_ns, duplicate, bits_per_second)| {
             Action::Link(Link { from: 1, to: 0, latency_ns, loss, jitter_ns, duplicate, bits_per_second })
         }),
-        (member(), ns(), any::<bool>(), share()).prop_map(|(member, flush_ns, full, fail)| Action::Disk(Disk {
+        (member(), [ns(), ns(), ns()], any::<[bool; 2]>(), [share(), share()]).prop_map(
+            |(member, [flush_ns, read_ns, write_ns], [full, stall], [fail, fail_reads])| {
+                Action::Disk(Disk { member, flush_ns, full, fail, read_ns, write_ns, fail_reads, stall })
+            }
+        ),
+        (member(), ns()).prop_map(|(member, ahead_ns)| Action::Clock(Clock { member, ahead_ns, ..Clock::default() })),
+        (member(), ns(), option::of(-0.9..9.0)).prop_map(|(member, behind_ns, drift)| Action::Clock(Clock {
             member,
-            flush_ns,
-            full,
-            fail
+            ahead_ns: 0,
+            behind_ns,
+            drift
         })),
-        (member(), ns()).prop_map(|(member, ahead_ns)| Action::Clock(Clock { member, ahead_ns })),
+        member().prop_map(|member| Action::Wipe(Wipe { member })),
+        (member(), ns(), any::<bool>()).prop_map(|(member, grace_ns, reboots)| Action::Shutdown(Shutdown {
+            member,
+            grace_ns,
+            reboots
+        })),
+        ("/[a*{}\"']{1,4}", 0..3u32, 1..1u64 << 40, any::<Option<u32>>()).prop_map(|(path, bits, bytes, seed)| {
+            let (cut_bytes, offset) = (if bits == 0 { bytes } else { 0 }, (bits == 1).then_some(bytes));
+            Action::Corrupt(Corrupt { member: 1, path, bits, cut_bytes, offset, seed })
+        }),
         (member(), 1.0..=1000.0).prop_map(|(member, by)| Action::Throttle(Throttle { member, by })),
         (member(), "[a{}\"']{1,4}").prop_map(|(member, process)| Action::Signal(Signalling {
             member,

@@ -180,7 +180,7 @@ fn one_line_faults_are_checked_like_a_files() {
     );
     assert_eq!(
         read("disk = { member = 'a', flush = '1s' }"),
-        Ok(vec![Action::Disk(Disk { member: 0, flush_ns: SECOND, full: false, fail: 0.0 })])
+        Ok(vec![Action::Disk(Disk { flush_ns: SECOND, ..Disk::default() })])
     );
     assert_eq!(read("kil = 'a'").unwrap_err(), "unknown key `kil`; did you mean `kill`?");
     for bad in ["", "kill = 'c'", "kill = 'a', at = '1s'", "kill = 'a'}, {", "freeze = 'a', lose_unsynced = true"] {

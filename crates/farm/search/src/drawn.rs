@@ -1,17 +1,18 @@
-//! Whether drawn faults acted. One may rightly find its target absent, but a kind, process or port that never acts was not tested.
+//! Whether drawn faults acted. One may rightly find its target absent, but a kind, process, path or port that never acts was not tested.
 
 use crate::run::met;
 use lockstep_api::{DrawnFaults, word};
 use lockstep_episode::{Action, Episode, Fault, Partition, SweepAction};
 use lockstep_record::Record;
 
-/// Adds a run's drawn faults, by their kind and their process or port.
+/// Adds a run's drawn faults, by their kind and their process, path or port.
 pub fn note<'a>(drawn: &mut DrawnFaults, faults: impl Iterator<Item = &'a Fault>, episode: &Episode, record: &Record) {
     let met = met(episode, record);
     for fault in faults {
         let Some((kind, _)) = SweepAction::of(&fault.action, episode.latency_ns) else { continue };
         let (name, is_used) = match fault.action.plain() {
             Action::Signal(signalling) => (format!("{} {}", word(kind), signalling.process), true),
+            Action::Corrupt(corrupt) => (format!("{} {}", word(kind), corrupt.path), true),
             Action::Partition(Partition { port: Some(port), .. }) => {
                 (format!("{} {port}", word(kind)), record.cut_ports.contains(&port))
             }

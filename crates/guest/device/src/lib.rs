@@ -8,6 +8,7 @@
 extern crate alloc;
 
 mod cpu;
+mod date;
 pub mod layout;
 #[cfg(feature = "agent")]
 mod mapping;
@@ -21,6 +22,7 @@ mod window;
 mod word;
 
 pub use cpu::Cpu;
+pub use date::{DRIFT_SHIFT, Date, LAST_DATE_NS};
 #[cfg(feature = "agent")]
 pub use mapping::{Mapped, SharedLayout};
 pub use message::*;

@@ -1,6 +1,6 @@
 //! The messages in the mailboxes.
 
-use crate::Cpu;
+use crate::{Cpu, Date};
 use alloc::{boxed::Box, string::String, vec::Vec};
 use lockstep_elf::telltale::Findings;
 use serde::{Deserialize, Serialize, Serializer};
@@ -27,18 +27,22 @@ pub enum ToGuest<'a> {
     PowerOff { lose_unsynced: Option<bool> },
     /// The same at the episode's end, where every file and mount stays as programs last saw it.
     Halt,
-    /// From now on the disk has no room, or fails this many in a million writes and flushes. It outlasts a power-off.
-    DiskFault { full: bool, fail_ppm: u32 },
-    /// From now on each flush takes this long. It outlasts a power-off.
-    SlowDisk { flush_ns: u64 },
+    /// The disk's conditions from now on. They outlast a power-off.
+    DiskFault(DiskFault),
+    /// Gives a member that is off a blank disk.
+    Wipe,
+    /// Damages the files at or under a path with `*`, and answers with [`FromGuest::Found`].
+    Corrupt { path: &'a str, damage: Damage, entropy: [u8; 32] },
+    /// Ends every process gracefully, flushes the disk, and says [`FromGuest::WentOff`].
+    ShutDown { grace_ns: u64 },
     /// From now on computing takes this share of its usual time. It outlasts a power-off.
     Throttle { percent: u64 },
     /// Kills every process, and says nothing of the command's end. Once they are gone, it may be started again.
     Crash { relaunch: bool },
-    /// Signals each process of this name, and answers with [`FromGuest::Signalled`].
+    /// Signals each process of this name, and answers with [`FromGuest::Found`].
     Signal { process: &'a str, signal: u8 },
-    /// Moves `CLOCK_REALTIME` forward.
-    StepDate { ahead_ns: u64 },
+    /// As [`Date::changed`].
+    ChangeDate { step_ns: i64, drift: Option<i64> },
     /// Whether the member stands still, with no timers and no packets.
     Freeze(bool),
     /// An IPv4 or IPv6 packet. Those that arrive at one instant come in the order of their senders.
@@ -176,9 +180,16 @@ pub enum FromGuest<'a> {
     Buffers {
         bytes: u64,
     },
-    /// Whether a [`ToGuest::Signal`] found any process.
-    Signalled {
-        any: bool,
+    /// Whether a fault found the process or the file that it names. If not, why it did nothing.
+    Found(Result<(), &'a str>),
+    /// The first read from the disk since a [`ToGuest::DiskFault`], or the first write to it.
+    DiskUsed {
+        is_read: bool,
+    },
+    /// The kernel has switched itself off: at the end of a shutdown, or to fence the member.
+    WentOff {
+        at_ns: u64,
+        resets: bool,
     },
     /// A process of this name made a call that the kernel lacks.
     Unsupported {
@@ -281,6 +292,28 @@ pub enum FromGuest<'a> {
     },
 }
 
+/// What is wrong with a disk. Shares are in parts per million.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskFault {
+    pub flush_ns: u64,
+    pub read_ns: u64,
+    pub write_ns: u64,
+    pub is_full: bool,
+    pub is_stalled: bool,
+    pub failing_writes: u32,
+    pub failing_reads: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Damage {
+    /// Flips different bits, anywhere in the files.
+    Scattered { bits: u32 },
+    /// Flips bits in a row, in one of them.
+    Burst { bits: u32, offset: u64 },
+    /// Takes the end off one of them.
+    Cut { bytes: u64 },
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Stream {
     Stdout,
@@ -358,9 +391,9 @@ pub struct Boot {
     pub working_dir: String,
     /// Paths, with `*`, of the files whose new lines go to its standard error.
     pub follow: Vec<String>,
-    /// `CLOCK_REALTIME` at cluster time zero.
-    pub epoch_ns: u64,
-    /// The same, for a member whose date was never stepped.
+    /// `CLOCK_REALTIME`.
+    pub date: Date,
+    /// Its reading at cluster time zero, for a member whose date was never changed.
     pub true_epoch_ns: u64,
     pub entropy: [u8; 32],
     pub cpu: Cpu,

@@ -38,3 +38,8 @@ pub fn write_to(to: &mut Writer) -> Result {
 pub fn below(bound: u64) -> u64 {
     random::<u64>() % bound
 }
+
+/// Draws whether something happens that does so this often in a million times.
+pub fn happens(share_ppm: u32) -> bool {
+    share_ppm > 0 && below(1_000_000) < share_ppm.into()
+}

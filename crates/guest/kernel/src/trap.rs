@@ -46,7 +46,7 @@ pub fn run(thread: &Thread) -> Event {
         BurstEnd::Trap(Trap::Reading) => {
             counter::count_reading();
             sched::spend(clock::reading_ns());
-            with_registers(thread, |registers| registers.rax = clock::now());
+            with_registers(thread, |registers| lockstep_platform::CLOCK.finish_reading(registers));
             return Event::Reading;
         }
         BurstEnd::Trap(Trap::Fault(fault)) => return on_fault(thread, fault, false),

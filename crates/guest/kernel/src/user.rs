@@ -282,6 +282,10 @@ impl<'a> Reader<'a> {
         self.cursor.is_aligned(bytes)
     }
 
+    pub fn is_user(&self) -> bool {
+        self.kernel.is_none()
+    }
+
     /// How many bytes are left in the present buffer.
     pub fn contiguous(&self) -> usize {
         self.cursor.rest.iter().rev().map(Range::len).find(|&len| len > 0).unwrap_or(0)

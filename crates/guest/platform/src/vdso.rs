@@ -18,6 +18,7 @@ use linux_raw_sys::general::{
     CLOCK_BOOTTIME_ALARM, CLOCK_MONOTONIC, CLOCK_MONOTONIC_COARSE, CLOCK_MONOTONIC_RAW, CLOCK_REALTIME,
     CLOCK_REALTIME_ALARM, CLOCK_REALTIME_COARSE, CLOCK_TAI,
 };
+use lockstep_device::{DRIFT_SHIFT, Date};
 
 /// A bit for the id of each clock that counts from the Unix epoch.
 pub const REAL_CLOCKS: u32 =
@@ -39,8 +40,8 @@ pub struct Clock {
     pub steps_left: Cell<u64>,
     /// The least that a reading costs.
     pub reading_ns: Cell<u64>,
-    /// `CLOCK_REALTIME` at cluster time zero.
-    pub epoch_ns: Cell<u64>,
+    /// `CLOCK_REALTIME`.
+    pub date: Cell<Date>,
     /// `CLOCK_MONOTONIC` at cluster time zero, wrapped.
     pub uptime_ns: Cell<u64>,
 }
@@ -56,6 +57,15 @@ impl Clock {
         let mixed = (self.now_ns.get() as u32).wrapping_mul(MIXER).swap_bytes().wrapping_mul(MIXER);
         self.reading_ns.get() + u64::from(mixed >> JITTER_SHIFT)
     }
+
+    /// Gives a reading that trapped the registers of one that did not. The date may have changed meanwhile.
+    #[inline]
+    pub fn finish_reading(&self, registers: &mut crate::Registers) {
+        registers.rax = self.now_ns.get();
+        if registers.rdx as usize == self.date.as_ptr().addr() + offset_of!(Date, offset_ns) {
+            registers.r8 = self.date.get().at(registers.rax).wrapping_sub(registers.rax);
+        }
+    }
 }
 
 pub static CLOCK: Global<Clock> = Global::new(Clock {
@@ -63,7 +73,7 @@ pub static CLOCK: Global<Clock> = Global::new(Clock {
     attention_ns: Cell::new(0),
     steps_left: Cell::new(0),
     reading_ns: Cell::new(0),
-    epoch_ns: Cell::new(0),
+    date: Cell::new(Date { offset_ns: 0, since_ns: 0, drift: 0 }),
     uptime_ns: Cell::new(0),
 });
 
@@ -123,6 +133,8 @@ lockstep_vdso:
     # A two-byte jump, where the kernel expects the `syscall` that it goes back to in order to repeat a call.
     .macro again start
     .byte 0xeb, \start - . - 1
+    # This fails to assemble if that is out of the jump's reach.
+7:  .org 7b + ((\start - 7b + 128) & -256)
     .endm
     # Leaves in rax the time plus `Clock::next_reading_ns`.
     .macro after_reading
@@ -141,7 +153,7 @@ lockstep_vdso:
     cmp qword ptr [rip + {deadline} + {host}], -1; jne .Lcheck
 .Lpay:
     dec qword ptr [rip + {clock} + {steps}]; mov [rip + {clock} + {now}], rax
-    jmp lockstep_vdso_paid
+    jmp .Ldrift
 .Ltrap:
 2:  xor eax, eax; lea rcx, [rip + lockstep_vdso_paid]; jmp {entry}
     again .Lread
@@ -150,6 +162,13 @@ lockstep_vdso:
 lockstep_vdso_paid:
     add rax, r8; xor ecx, ecx; xor r11d, r11d
     ret
+    # As `Date::at`.
+.Ldrift:
+    cmp qword ptr [rip + {clock} + {drift}], 0; je lockstep_vdso_paid
+    lea rcx, [rip + {clock} + {epoch}]; cmp rdx, rcx; jne lockstep_vdso_paid
+    mov r11, rax; sub rax, [rip + {clock} + {since}]; imul qword ptr [rip + {clock} + {drift}]
+    shrd rax, rdx, {drift_shift}; add r8, rax; mov rax, r11; mov rdx, rcx
+    jmp lockstep_vdso_paid
     # As `deadline::is_met`.
 .Lcheck:
     movabs rax, {has_counter}; cmp byte ptr [rax], 0; je .Lask
@@ -251,7 +270,10 @@ lockstep_vsyscalls:
     reading = const offset_of!(Clock, reading_ns),
     mixer = const MIXER,
     jitter_shift = const JITTER_SHIFT,
-    epoch = const offset_of!(Clock, epoch_ns),
+    epoch = const offset_of!(Clock, date) + offset_of!(Date, offset_ns),
+    since = const offset_of!(Clock, date) + offset_of!(Date, since_ns),
+    drift = const offset_of!(Clock, date) + offset_of!(Date, drift),
+    drift_shift = const DRIFT_SHIFT,
     uptime = const offset_of!(Clock, uptime_ns),
     trap_flag = const crate::cpu::TRAP_FLAG,
     real = const REAL_CLOCKS,

@@ -55,6 +55,13 @@ impl Scratch {
         serde_json::from_value(file["record"].take()).unwrap()
     }
 
+    /// The texts of a report's notices, one to a line.
+    #[track_caller]
+    pub fn notice_lines(&self, episode: &str) -> String {
+        let report = self.report(episode);
+        Vec::from_iter(report["notices"].as_array().unwrap().iter().map(|it| it["text"].as_str().unwrap())).join("\n")
+    }
+
     /// [`rows`] of a member's output, with every date turned into cluster time.
     #[track_caller]
     pub fn rows(&self, episode: &str, member: &str, word: &str) -> Vec<Vec<u64>> {

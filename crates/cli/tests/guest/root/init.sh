@@ -29,6 +29,15 @@ if [ -e /lib/modules ]; then
     depmod
     insmod "/lib/modules/$(uname -r)/br_netfilter.ko"
 fi
+if [ -e /tests/disk_faults ]; then
+    insmod /modules/brd.ko rd_nr=1 rd_size=16384
+    insmod /modules/dm-mod.ko
+    insmod /modules/dm-delay.ko
+    gunzip < /etc/ext4.gz > /dev/ram0
+elif [ -e /tests/system_watchdog ]; then
+    insmod /modules/watchdog.ko
+    insmod /modules/softdog.ko
+fi
 ip link set lo up
 cd /work
 status=0

@@ -13,7 +13,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 /// The conditions of a member's disk.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(deny_unknown_fields)]
 pub struct Disk {
@@ -26,6 +26,18 @@ pub struct Disk {
     /// The share of writes and flushes that get `EIO`, from 0 to 1.
     #[serde(default)]
     pub fail: f64,
+    /// Each read that the cache does not serve takes this much longer.
+    #[serde(default)]
+    pub read_ns: u64,
+    /// So does each write that waits for the disk, and each flush.
+    #[serde(default)]
+    pub write_ns: u64,
+    /// The share of those reads that get `EIO`, from 0 to 1.
+    #[serde(default)]
+    pub fail_reads: f64,
+    /// The disk takes no request, and writes nothing back.
+    #[serde(default)]
+    pub stall: bool,
 }
 
 #[derive(Deserialize, JsonSchema)]
@@ -41,12 +53,25 @@ pub struct DiskTable {
     #[serde(default)]
     #[schemars(range(min = 0, max = 1))]
     fail: f64,
+    /// How long each read takes that the cache does not serve. Default: no time.
+    read: Option<Duration>,
+    /// How long each direct write, waiting `sync_file_range` and flush takes. Default: no time.
+    write: Option<Duration>,
+    /// The share of the reads that the cache does not serve that get EIO, from 0 to 1.
+    #[serde(default)]
+    #[schemars(range(min = 0, max = 1))]
+    fail_reads: f64,
+    /// Whatever needs the disk waits, until another `disk` fault ends this one.
+    #[serde(default)]
+    stall: bool,
 }
 
 impl DiskTable {
     pub fn read(&self, names: &Names) -> Result<Vec<Action>, Problem> {
-        let (flush_ns, full, fail) = (self.flush.map_or(0, |time| time.0), self.full, self.fail);
-        names.each(&self.member, |member| Action::Disk(Disk { member, flush_ns, full, fail }))
+        let Self { flush, full, fail, read, write, fail_reads, stall, .. } = *self;
+        let [flush_ns, read_ns, write_ns] = [flush, read, write].map(|time| time.map_or(0, |time| time.0));
+        let disk = Disk { member: 0, flush_ns, full, fail, read_ns, write_ns, fail_reads, stall };
+        names.each(&self.member, |member| Action::Disk(Disk { member, ..disk }))
     }
 }
 
@@ -55,23 +80,48 @@ pub fn draw(mut draw: Draw) -> Action {
     Action::Disk(match draw.kind {
         SweepAction::Full => Disk { full: true, ..sound },
         SweepAction::Fail => Disk { fail: draw.percent(1, 100), ..sound },
+        SweepAction::FailReads => Disk { fail_reads: draw.percent(1, 100), ..sound },
+        SweepAction::Read => Disk { read_ns: draw.delay_ns().max(1000), ..sound },
+        SweepAction::Write => Disk { write_ns: draw.delay_ns().max(1000), ..sound },
+        SweepAction::Stall => Disk { stall: true, ..sound },
         _ => Disk { flush_ns: draw.delay_ns(), ..sound },
     })
 }
 
 impl Disk {
     fn sound(member: u16) -> Self {
-        Self { member, flush_ns: 0, full: false, fail: 0.0 }
+        Self { member, ..Self::default() }
     }
 
     /// Which of its conditions are worse than a sound disk's.
-    pub(super) fn flaws(&self) -> [bool; 3] {
-        [self.flush_ns > 0, self.full, self.fail > 0.0]
+    pub(super) fn flaws(&self) -> [bool; 7] {
+        let Self { flush_ns, full, fail, read_ns, write_ns, fail_reads, stall, .. } = *self;
+        [flush_ns > 0, full, fail > 0.0, read_ns > 0, write_ns > 0, fail_reads > 0.0, stall]
+    }
+
+    /// Whether it has done nothing until a request [meets](Self::is_met_by) it. Files from before there was such a rule
+    /// have only the first three flaws, and keep their verdicts.
+    pub fn awaits_request(&self) -> bool {
+        matches!(self.flaws(), [false, false, false, rest @ ..] if rest.contains(&true))
+    }
+
+    /// Whether a read from the disk meets it, or else a write to it.
+    pub fn is_met_by(&self, is_read: bool) -> bool {
+        self.stall || if is_read { self.read_ns > 0 || self.fail_reads > 0.0 } else { self.write_ns > 0 }
     }
 
     pub(super) fn plus(self, added: &Self) -> Self {
-        let flush_ns = (self.flush_ns + added.flush_ns).min(MAX_DURATION_NS);
-        Self { flush_ns, full: self.full || added.full, fail: either_share(self.fail, added.fail), ..self }
+        let sum = |time: fn(&Self) -> u64| (time(&self) + time(added)).min(MAX_DURATION_NS);
+        Self {
+            member: self.member,
+            flush_ns: sum(|disk| disk.flush_ns),
+            full: self.full || added.full,
+            fail: either_share(self.fail, added.fail),
+            read_ns: sum(|disk| disk.read_ns),
+            write_ns: sum(|disk| disk.write_ns),
+            fail_reads: either_share(self.fail_reads, added.fail_reads),
+            stall: self.stall || added.stall,
+        }
     }
 }
 
@@ -81,18 +131,23 @@ impl Kind for Disk {
     }
 
     fn write(&self, keys: &mut Keys, members: &[String]) {
-        let Self { member, flush_ns, full, fail } = *self;
+        let Self { member, flush_ns, full, fail, read_ns, write_ns, fail_reads, stall } = *self;
         keys.set_table("disk", |disk| {
             disk.set_member("member", member, members);
-            disk.set_if(flush_ns > 0 || (!full && fail == 0.0), "flush", format_duration(flush_ns));
+            disk.set_if(flush_ns > 0 || !self.flaws().contains(&true), "flush", format_duration(flush_ns));
             disk.set_if(full, "full", true);
             disk.set_if(fail > 0.0, "fail", fail);
+            disk.set_if(read_ns > 0, "read", format_duration(read_ns));
+            disk.set_if(write_ns > 0, "write", format_duration(write_ns));
+            disk.set_if(fail_reads > 0.0, "fail_reads", fail_reads);
+            disk.set_if(stall, "stall", true);
         });
     }
 
     fn check(&self) -> Result<(), Invalid> {
         check_share("disk", "fail", self.fail)?;
-        check_duration("disk", self.flush_ns)
+        check_share("disk", "fail_reads", self.fail_reads)?;
+        check_duration("disk", self.flush_ns.max(self.read_ns).max(self.write_ns))
     }
 
     fn target(&self) -> Option<Target> {
@@ -105,8 +160,12 @@ impl Kind for Disk {
 
     fn drawn_as(&self) -> Option<SweepAction> {
         Some(match self.flaws() {
-            [_, true, _] => SweepAction::Full,
-            [_, _, true] => SweepAction::Fail,
+            [_, true, ..] => SweepAction::Full,
+            [_, _, true, ..] => SweepAction::Fail,
+            [.., true] => SweepAction::Stall,
+            [.., true, _] => SweepAction::FailReads,
+            [.., true, _, _] => SweepAction::Write,
+            [.., true, _, _, _] => SweepAction::Read,
             _ => SweepAction::Disk,
         })
     }

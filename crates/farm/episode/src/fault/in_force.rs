@@ -19,8 +19,8 @@ impl<Note> InForce<Note> {
     pub fn apply(&mut self, action: &Action, note: Note) -> Vec<(Action, Note)> {
         let Some(target) = action.target() else { return Vec::new() };
         let held = self.0.entry(target).or_default();
-        let is_off = held.iter().any(|(earlier, _)| matches!(earlier, Action::Kill { .. }));
-        if is_off && !matches!(action, Action::Restart { .. }) {
+        let is_off = held.iter().any(|(earlier, _)| earlier.leaves_off());
+        if is_off && !action.powers_on() {
             return Vec::new();
         }
         let may_repeat = matches!(action, Action::Add(_) | Action::Partition(Partition { replace: true, .. }));
@@ -46,10 +46,7 @@ impl<Note> InForce<Note> {
     /// Takes out the stops that an action ends, and does not take that in.
     pub fn end_by(&mut self, action: &Action) {
         if let Some(held) = action.target().and_then(|target| self.0.get_mut(&target)) {
-            held.retain(|(earlier, _)| {
-                matches!((action, earlier), (Action::Kill { .. }, Action::Kill { .. }))
-                    || !outage::ends(action, earlier)
-            });
+            held.retain(|(earlier, _)| action.leaves_off() && earlier.leaves_off() || !outage::ends(action, earlier));
         }
     }
 

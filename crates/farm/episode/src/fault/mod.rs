@@ -1,21 +1,27 @@
 //! Resolved faults. Each kind has a module here, with its syntax, its checks, and how it is drawn and undone.
 
 pub(crate) mod clock;
+pub(crate) mod corrupt;
 pub(crate) mod disk;
 mod in_force;
 pub(crate) mod link;
 pub(crate) mod outage;
 pub(crate) mod partition;
+pub(crate) mod shutdown;
 pub(crate) mod signalling;
 pub(crate) mod throttle;
+mod wipe;
 
 pub use clock::Clock;
+pub use corrupt::Corrupt;
 pub use disk::Disk;
 pub use in_force::InForce;
 pub use link::Link;
 pub use partition::Partition;
+pub use shutdown::Shutdown;
 pub use signalling::Signalling;
 pub use throttle::Throttle;
+pub use wipe::Wipe;
 
 use crate::{Invalid, SweepAction, file::Keys, validate::require};
 use serde::{Deserialize, Serialize};
@@ -80,6 +86,9 @@ pub enum Action {
     Add(Condition),
     /// Takes away a condition that was added, and leaves the others.
     Remove(Condition),
+    Wipe(Wipe),
+    Corrupt(Corrupt),
+    Shutdown(Shutdown),
 }
 
 /// A fault of which several can be in force in one place.
@@ -124,6 +133,7 @@ pub(crate) enum Target {
     Cpu(u16),
     /// Whether a member and its processes run.
     Running(u16),
+    Drift(u16),
 }
 
 impl Fault {
@@ -132,9 +142,11 @@ impl Fault {
         Self { at_ns, action, optional: false, by_caller: false }
     }
 
-    /// One that a sweep or a search drew. Neither can know whether a process of some name runs on a member by then.
+    /// One that a sweep or a search drew. Neither can know whether a member has some process or file by then, or uses its disk.
     pub fn drawn(at_ns: u64, action: Action) -> Self {
-        Self { optional: matches!(action, Action::Signal(_)), ..Self::new(at_ns, action) }
+        let optional =
+            action.names_what_it_needs() || matches!(action.plain(), Action::Disk(disk) if disk.awaits_request());
+        Self { optional, ..Self::new(at_ns, action) }
     }
 
     /// Whether a verdict that comes before it is no pass.
@@ -170,6 +182,9 @@ impl Action {
             Self::Clock(it) => question(it),
             Self::Throttle(it) => question(it),
             Self::Signal(it) => question(it),
+            Self::Wipe(it) => question(it),
+            Self::Corrupt(it) => question(it),
+            Self::Shutdown(it) => question(it),
             Self::Add(_) | Self::Remove(_) => self.plain().ask(question),
         }
     }
@@ -185,6 +200,9 @@ impl Action {
             | Self::Disk(Disk { member, .. })
             | Self::Clock(Clock { member, .. })
             | Self::Throttle(Throttle { member, .. })
+            | Self::Wipe(Wipe { member })
+            | Self::Corrupt(Corrupt { member, .. })
+            | Self::Shutdown(Shutdown { member, .. })
             | Self::Signal(Signalling { member, .. }) => vec![member],
             Self::Partition(it) => it.sides.iter_mut().flatten().collect(),
             Self::Link(it) => vec![&mut it.from, &mut it.to],
@@ -253,7 +271,9 @@ impl Action {
     pub fn member(&self) -> Option<u16> {
         match self.target() {
             Some(Target::Network | Target::Link(..)) => None,
-            Some(Target::Disk(member) | Target::Cpu(member) | Target::Running(member)) => Some(member),
+            Some(Target::Disk(member) | Target::Cpu(member) | Target::Running(member) | Target::Drift(member)) => {
+                Some(member)
+            }
             None => self.members().pop(),
         }
     }
@@ -261,6 +281,20 @@ impl Action {
     /// Whether it is about the running of a member or of its processes.
     pub fn stops_or_starts(&self) -> bool {
         matches!(self.target(), Some(Target::Running(_)))
+    }
+
+    /// Whether it names a process or a file, so that only the member's kernel can say if there is any.
+    pub fn names_what_it_needs(&self) -> bool {
+        matches!(self, Self::Signal(_) | Self::Corrupt(_))
+    }
+
+    /// Whether it boots a member that is off.
+    pub fn powers_on(&self) -> bool {
+        matches!(self, Self::Restart { .. } | Self::Shutdown(Shutdown { reboots: true, .. }))
+    }
+
+    fn leaves_off(&self) -> bool {
+        matches!(self, Self::Kill { .. } | Self::Shutdown(Shutdown { reboots: false, .. }))
     }
 
     /// Every member that it names.
@@ -300,17 +334,15 @@ impl Action {
 
     /// Whether this action is the undoing of an earlier one. `latency_ns` is the episode's.
     pub fn undoes(&self, earlier: &Self, latency_ns: u64) -> bool {
-        match (self, earlier) {
-            (Self::Restart { member, .. }, Self::Kill { member: other, .. } | Self::Crash { member: other }) => {
-                member == other
-            }
-            _ => earlier.undoing(latency_ns).as_ref() == Some(self),
+        match self.powers_on() && (earlier.leaves_off() || matches!(earlier, Self::Crash { .. })) {
+            true => self.member() == earlier.member(),
+            false => earlier.undoing(latency_ns).as_ref() == Some(self),
         }
     }
 
     /// Whether it would have done nothing at all, if it were ended at once.
     pub fn needs_time(&self, latency_ns: u64) -> bool {
-        let is_state = matches!(self, Self::Freeze { .. }) || self.plain().condition().is_some();
+        let is_state = matches!(self, Self::Freeze { .. } | Self::Clock(_)) || self.plain().condition().is_some();
         is_state && self.undoing(latency_ns).is_some()
     }
 

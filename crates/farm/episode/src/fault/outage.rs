@@ -35,13 +35,14 @@ pub fn draw(Draw { kind, member, sweep, .. }: Draw) -> Action {
     }
 }
 
-/// Whether an action ends an outage or a `STOP` of the same member.
+/// Whether an action ends an outage, a `STOP` or a drift of the same member.
 pub fn ends(action: &Action, earlier: &Action) -> bool {
     match (action, earlier) {
         (Action::Signal(later), Action::Signal(stop)) => {
             later.process == stop.process && [Signal::CONT, Signal::KILL].contains(&later.signal)
         }
-        (Action::Kill { .. } | Action::Restart { .. }, _)
+        (Action::Wipe(_), _) => !earlier.leaves_off(),
+        (Action::Kill { .. } | Action::Restart { .. } | Action::Shutdown(_) | Action::Clock(_), _)
         | (Action::Crash { .. } | Action::Relaunch { .. }, Action::Signal(_))
         | (Action::Relaunch { .. }, Action::Crash { .. })
         | (Action::Thaw { .. }, Action::Freeze { .. }) => true,

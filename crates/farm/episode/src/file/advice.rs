@@ -106,29 +106,30 @@ fn in_plain_words(wanted: &str) -> &str {
 /// How a key's value is written.
 fn form(key: &str) -> Option<String> {
     let (value, remark) = match key {
-        "loss" | "duplicate" | "fail" => ("0.05", ", from 0 to 1: 0.05 is 5%"),
-        "at" | "start" | "limit" | "real_limit" | "fork_at" | "ahead" => (r#""90s""#, ""),
-        "latency" | "jitter" | "flush" | "delay" | "slack" => (r#""80ms""#, ""),
+        "loss" | "duplicate" | "fail" | "fail_reads" => ("0.05", ", from 0 to 1: 0.05 is 5%"),
+        "at" | "start" | "limit" | "real_limit" | "fork_at" | "ahead" | "behind" | "grace" => (r#""90s""#, ""),
+        "latency" | "jitter" | "flush" | "read" | "write" | "delay" | "slack" => (r#""80ms""#, ""),
         "memory" | "output" => (r#""512MiB""#, ""),
         "bandwidth" => (r#""10Mbit/s""#, ""),
         "gap" | "lasting" => (r#"["1s", "30s"]"#, ", the least and the most"),
-        "kill" | "restart" | "crash" | "relaunch" | "freeze" | "thaw" | "from" | "to" => {
-            (r#""a""#, ", with the name of one member or one table")
-        }
+        "kill" | "restart" | "crash" | "relaunch" | "freeze" | "thaw" | "shutdown" | "reboot" | "wipe" | "from"
+        | "to" => (r#""a""#, ", with the name of one member or one table"),
         "partition" => (r#"[["a", "b"], ["c"]]"#, ", with each side in brackets of its own"),
-        "heal" | "one_way" | "replace" | "add" | "remove" | "full" | "verdict" | "may_crash" | "optional"
+        "heal" | "one_way" | "replace" | "add" | "remove" | "full" | "stall" | "verdict" | "may_crash" | "optional"
         | "lose_unsynced" | "guest_faults" => ("true", ", with no quotes"),
         "link" => (r#"{ from = "a", to = "b", latency = "80ms" }"#, ""),
         "disk" => (r#"{ member = "a", flush = "50ms" }"#, r#" in a fault, and disk = "4GiB" in a member"#),
         "clock" => (r#"{ member = "a", ahead = "30s" }"#, ""),
         "throttle" => (r#"{ member = "a", by = 10 }"#, ""),
         "signal" => (r#"{ member = "a", process = "kubelet", signal = "KILL" }"#, ""),
+        "corrupt" => (r#"{ member = "a", path = "/var/lib/app/*", bits = 1 }"#, ""),
+        "drift" => ("0.01", ", which is 1% fast; -0.01 is 1% slow"),
         "by" => ("10", ", a number from 1 to 1000"),
         "cpus" => ("2", ", a whole number from 1 to 64"),
         "port" => ("2379", ", one number from 1 to 65535"),
         "ports" => ("[2379, 2380]", ""),
         "command" => (r#"["sh", "-c", "a | b"]"#, ", in brackets, with each word in quotes"),
-        "results" | "follow" => (r#"["/var/log/app.log"]"#, ""),
+        "results" | "follow" | "paths" => (r#"["/var/log/app.log"]"#, ""),
         "actions" => (r#"["kill", "partition"]"#, ""),
         "members" | "processes" | "mute" => (r#"["a", "b"]"#, ""),
         "env" | "vars" => (r#"{ NAME = "value" }"#, ", with each value in quotes"),

@@ -6,14 +6,14 @@ use super::{
     values::At,
 };
 use crate::{
-    Action, Episode, Fault, InForce, Invalid, Member,
-    fault::{outage, partition},
+    Action, Episode, Fault, InForce, Invalid, Member, Wipe,
+    fault::{outage, partition, shutdown},
     suggest,
 };
 use serde::Deserialize;
 
-const ACTIONS: &str =
-    "kill, restart, crash, relaunch, freeze, thaw, partition, heal, link, disk, clock, throttle or signal";
+const ACTIONS: &str = "kill, restart, shutdown, reboot, crash, relaunch, freeze, thaw, partition, heal, link, disk, wipe, \
+    corrupt, clock, throttle or signal";
 
 /// A one-line fault that cannot be read.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -94,14 +94,23 @@ impl Names {
             let help = "use it with `partition`, and without `add` or `remove`";
             return refuse("replace", "`replace` has no meaning here", help.into());
         }
+        if table.grace.is_some() && table.shutdown.is_none() && table.reboot.is_none() {
+            return refuse("grace", "nothing shuts down here", "use it with `shutdown` or `reboot`".into());
+        }
         let tables = [
+            table.wipe.as_ref().map(|name| self.each(name, |member| Action::Wipe(Wipe { member }))),
+            table.corrupt.as_ref().map(|it| it.read(self)),
             table.link.as_ref().map(|it| it.read(self)),
             table.disk.as_ref().map(|it| it.read(self)),
             table.clock.as_ref().map(|it| it.read(self)),
             table.throttle.as_ref().map(|it| it.read(self)),
             table.signal.as_ref().map(|it| it.read(self)),
         ];
-        let written = outage::read(table, self).into_iter().chain(partition::read(table, self)).chain(tables);
+        let written = outage::read(table, self)
+            .into_iter()
+            .chain(partition::read(table, self))
+            .chain(shutdown::read(table, self))
+            .chain(tables);
         match <[Vec<Action>; 1]>::try_from(written.flatten().collect::<Result<Vec<_>, _>>()?) {
             Ok([actions]) => {
                 actions.iter().try_for_each(|action| action.validate(self.members.len())).within(table)?;

@@ -17,7 +17,7 @@ pub(crate) use {
     error::Problem,
     faults::Names,
     syntax::FaultTable,
-    values::{At, Duration, Rate, Word},
+    values::{At, Duration, Rate, Size, Word},
     write::Keys,
 };
 

@@ -15,7 +15,12 @@ pub fn rules(table: &At<SweepTable>, episode: &Episode, names: &Names) -> Result
     members.sort_unstable();
     members.dedup();
     let range = |range: [Duration; 2]| range.map(|end| end.0);
-    let lists = [(SweepAction::Signal, table.processes.len()), (SweepAction::Port, table.ports.len())];
+    let lists = [
+        (SweepAction::Signal, table.processes.len()),
+        (SweepAction::Port, table.ports.len()),
+        (SweepAction::Corrupt, table.paths.len()),
+        (SweepAction::Cut, table.paths.len()),
+    ];
     let listed = lists.into_iter().filter(|(_, count)| *count > 0).map(|(action, _)| action);
     let sweep = Sweep {
         actions: table.actions.clone().unwrap_or(default.actions.into_iter().chain(listed).collect()),
@@ -30,6 +35,7 @@ pub fn rules(table: &At<SweepTable>, episode: &Episode, names: &Names) -> Result
         mute: table.mute.clone(),
         processes: table.processes.clone(),
         ports: table.ports.clone(),
+        paths: table.paths.iter().map(|path| path.trim_end_matches('/').to_owned()).collect(),
     };
     if table.count == 0 {
         return Err(Invalid::new("count", "`count` is zero", "use 1 or more, or remove the table")).within(table);

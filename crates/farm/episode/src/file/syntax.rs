@@ -3,7 +3,10 @@
 use super::values::{At, Date, Duration, Size, Word};
 use crate::{
     Computing, SweepAction,
-    fault::{clock::ClockTable, disk::DiskTable, link::LinkTable, signalling::SignalTable, throttle::ThrottleTable},
+    fault::{
+        clock::ClockTable, corrupt::CorruptTable, disk::DiskTable, link::LinkTable, signalling::SignalTable,
+        throttle::ThrottleTable,
+    },
 };
 use schemars::JsonSchema;
 use serde::Deserialize;
@@ -185,7 +188,17 @@ pub struct FaultTable {
     pub link: Option<LinkTable>,
     /// Replace the conditions of a member's disk.
     pub disk: Option<DiskTable>,
-    /// Step a member's date forward.
+    /// Give this member a blank disk. If it is on, it loses power and boots again.
+    pub wipe: Option<At<String>>,
+    /// Flip bits in a member's files, or cut one short.
+    pub corrupt: Option<CorruptTable>,
+    /// Send this member's processes TERM, wait for their end, flush its disk and power it off.
+    pub shutdown: Option<At<String>>,
+    /// Shut this member down if it is on, and then boot it.
+    pub reboot: Option<At<String>>,
+    /// With `shutdown` or `reboot`, how long processes have before they are killed. Default: 90s.
+    pub grace: Option<Duration>,
+    /// Step a member's date, or make it drift.
     pub clock: Option<ClockTable>,
     /// Slow a member's CPU.
     pub throttle: Option<ThrottleTable>,
@@ -235,7 +248,7 @@ pub struct SweepTable {
     pub overlap: Option<u16>,
     /// How many separate boots the branches grow from. Default: one for every 50.
     pub trunks: Option<u16>,
-    /// What to draw from. Default: kill, freeze and partition, with signal and port if they have something to draw from.
+    /// What to draw from. Default: kill, freeze and partition, with signal, port, corrupt and cut if they have something to draw from.
     pub actions: Option<Vec<SweepAction>>,
     /// Whom to draw from: members, or the name of a table with a `count`. Default: all without a verdict.
     pub members: Option<Vec<At<String>>>,
@@ -243,7 +256,7 @@ pub struct SweepTable {
     pub gap: Option<[Duration; 2]>,
     /// The least and most time until each fault is undone. Default: 1s to 30s.
     pub lasting: Option<[Duration; 2]>,
-    /// The most delay that `link` and `disk` faults add. Default: 500ms.
+    /// The most delay that faults of links and disks add. Default: 500ms.
     pub delay: Option<Duration>,
     /// As in a fault, for kills and restarts.
     pub lose_unsynced: Option<bool>,
@@ -256,6 +269,9 @@ pub struct SweepTable {
     /// The ports that the action `port` cuts, one at a time.
     #[serde(default)]
     pub ports: Vec<u16>,
+    /// The guest paths, with `*`, that the actions `corrupt` and `cut` are drawn for.
+    #[serde(default)]
+    pub paths: Vec<String>,
 }
 
 fn default_count() -> u16 {

@@ -290,7 +290,9 @@ fn keep_undoings(base: &Episode, spans: &mut [Span], first: usize, dropped: &[Sp
         let clashes = |fault: &Fault| start.action.clashes_with(&fault.action) && !is_layer(fault);
         if end.is_none() && lasts(&start.action) && !spans[nth + 1..].iter().any(|later| clashes(&later.start)) {
             let mut ends = dropped.iter().map(|span| span.end.as_ref().unwrap_or(&span.start));
-            spans[nth].end = ends.find(|fault| clashes(fault) && !lasts(&fault.action)).cloned();
+            spans[nth].end = ends
+                .find(|fault| clashes(fault) && !lasts(&fault.action) && !matches!(fault.action, Action::Wipe(_)))
+                .cloned();
         }
     }
 }

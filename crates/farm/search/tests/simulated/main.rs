@@ -277,7 +277,8 @@ fn a_failure_that_only_a_try_shows_is_a_finding() {
 
 #[test]
 fn the_state_of_a_shrink_grows_only_in_proportion_to_its_faults() {
-    let step = |nth| Fault::new(nth * SECOND, Action::Clock(lockstep_episode::Clock { member: 0, ahead_ns: 1 }));
+    let step =
+        |nth| Fault::new(nth * SECOND, Action::Clock(lockstep_episode::Clock { ahead_ns: 1, ..Default::default() }));
     let episode = Episode { faults: (1..=200).map(step).collect(), ..episode("") };
     let (mut farm, mut most_bytes) = (Farm::new(episode, Goal::Shrink, 500, 1), 0);
     while farm.step(|episode| {

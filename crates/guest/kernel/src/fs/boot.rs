@@ -28,6 +28,8 @@ static NAMESPACE: Global<RefCell<Option<Rc<MountNamespace>>>> = Global::new(RefC
 /// The member's `files` that lie in volumes that a power-off empties.
 static VOLATILE_FILES: Global<RefCell<Vec<Graft>>> = Global::new(RefCell::new(Vec::new()));
 
+static IS_FORMATTED: Global<Cell<bool>> = Global::new(Cell::new(false));
+
 /// A folder's path, a name in it, and where its contents come from.
 type Graft = (Vec<u8>, Name, Lower);
 
@@ -50,7 +52,7 @@ pub fn power_on() {
     Quota::disk().cap_bytes.set(boot.disk_bytes);
     Quota::memory().cap_bytes.set(boot.memory_bytes);
     proc::BOOT_ID.set(entropy::random());
-    let is_first = NAMESPACE.borrow().is_none();
+    let is_first = !IS_FORMATTED.replace(true);
     mount_disk_alone();
     for (source, path, kind, options) in MOUNTS {
         let mount = Mount::of(kind, source.as_bytes(), MS_NOATIME, options).expect("the boot's options are valid");
@@ -85,6 +87,15 @@ pub fn power_off(lose_unsynced: Option<bool>) {
     mount_disk_alone();
     Dentry::forget_recent();
     durability::power_off(lose_unsynced);
+}
+
+/// Replaces the disk of a member that is off, so that its next boot is like its first.
+pub fn wipe() {
+    IS_FORMATTED.set(false);
+    VOLATILE_FILES.take();
+    disk::discard();
+    mount_disk_alone();
+    Dentry::forget_recent();
 }
 
 /// Images keep folders for their sockets and locks in `/run`, which container runtimes leave in place.

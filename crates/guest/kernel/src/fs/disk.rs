@@ -9,17 +9,16 @@ use crate::{
         tree::{Attributes, Body, Directory, Inode, Lower, Regular, now_ns},
     },
 };
-use core::cell::LazyCell;
 use linux_raw_sys::general::{EXT4_SUPER_MAGIC, S_IFDIR, S_IFLNK, S_IFREG};
 use lockstep_device::Boot;
 use lockstep_platform::base::Layer;
 use lockstep_routing::cluster::{NAME_SERVER, member_v4};
 
 pub static DISK: FileSystem =
-    FileSystem { name: "ext4", magic: EXT4_SUPER_MAGIC, storage: Storage::Disk, mount: |_| Ok(ROOT.clone()) };
+    FileSystem { name: "ext4", magic: EXT4_SUPER_MAGIC, storage: Storage::Disk, mount: |_| Ok(root()) };
 
 /// It is held here so that the files outlive every mount.
-static ROOT: Global<LazyCell<Rc<Dentry>>> = Global::new(LazyCell::new(load_root));
+static ROOT: Global<RefCell<Option<Rc<Dentry>>>> = Global::new(RefCell::new(None));
 
 /// These start empty, whatever the base has there.
 const MOUNT_POINTS: &[&str] = &["proc", "sys", "dev", "run"];
@@ -47,6 +46,16 @@ const ETC_DEFAULTS: &[(&str, &str)] = &[
 const PAM_RULES: &str = "auth required pam_rootok.so\naccount required pam_permit.so\nsession required pam_permit.so\n";
 const NAME_SERVICES: &str =
     "passwd: files\ngroup: files\nshadow: files\nhosts: files dns\nservices: files\nprotocols: files\n";
+
+fn root() -> Rc<Dentry> {
+    ROOT.borrow_mut().get_or_insert_with(load_root).clone()
+}
+
+/// The next mount finds a blank disk.
+pub(super) fn discard() {
+    ROOT.take();
+    crate::vfs::tree::unload_hard_links();
+}
 
 fn load_root() -> Rc<Dentry> {
     let root = Volume::new(&DISK).root(0o755, Directory::over(Lower::root(Layer::Base)));

@@ -17,7 +17,7 @@ mod proc;
 mod sys;
 mod tmp;
 
-pub use boot::{initial_namespace, power_off, power_on, working_folder};
+pub use boot::{initial_namespace, power_off, power_on, wipe, working_folder};
 pub use cgroup::cgroup_of;
 pub use devpts::TerminalName;
 pub use proc::machine_files::free_memory_bytes;

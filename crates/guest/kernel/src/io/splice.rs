@@ -6,6 +6,7 @@ use crate::{
     prelude::*,
     sched::{self, NEVER},
     user::{IoVec, MAX_TRANSFER},
+    vfs,
 };
 use linux_raw_sys::general::{O_APPEND, O_NONBLOCK, S_IFDIR, S_IFMT, S_IFREG, SEEK_CUR, SEEK_SET, SPLICE_F_NONBLOCK};
 
@@ -54,10 +55,13 @@ fn copy(from: &Side, to: &Side, len: usize) -> Result {
     let mut done = 0;
     while done < len {
         let room = &mut buffer[..(len - done).min(BUFFER_BYTES)];
-        let step = from.open.read(Some(start + done as u64), &mut Writer::kernel(room)).and_then(|read| match read {
-            0 => Ok(0),
-            _ => to.open.write(to.offset.map(|offset| offset + done as u64), &mut Reader::kernel(&room[..read])),
-        });
+        let offset = Some(start + done as u64);
+        let fetched = vfs::await_faulty_disk(&from.open, offset, room.len());
+        let step =
+            fetched.and_then(|()| from.open.read(offset, &mut Writer::kernel(room))).and_then(|read| match read {
+                0 => Ok(0),
+                _ => to.open.write(to.offset.map(|offset| offset + done as u64), &mut Reader::kernel(&room[..read])),
+            });
         let moved = if done == 0 { step? } else { step.unwrap_or(0) };
         done += moved;
         sched::preempt_point();
@@ -125,6 +129,7 @@ fn fill(from: &Side, pipe: &pipe::Pipe, len: usize, deadline_ns: u64) -> Result 
         true => OpenFile::new(from.open.file.clone(), from.open.flags.get() | O_NONBLOCK),
         false => from.open.clone(),
     };
+    vfs::await_faulty_disk(&open, from.offset, len)?;
     let read = pipe.fill(deadline_ns, |room| {
         let mut buffer = vec![0; len.min(room)];
         let read = open.read(from.offset, &mut Writer::kernel(&mut buffer))?;

@@ -1,14 +1,17 @@
 //! The member's command. When it ends, so do the processes that it started, and the machine stays on.
 
-use super::{channel, console, outbox, power, signal_faults};
+use super::{channel, console, outbox, power, shutdown, signal_faults};
 use crate::{
     entropy,
     prelude::*,
     process::{self, Launch, Status},
     sched::{self, Task, TaskKind, clock},
 };
-use linux_raw_sys::general::SIGKILL;
+use linux_raw_sys::general::{SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGKILL, SIGSEGV, SIGTERM};
 use lockstep_device::{FromGuest, Stream};
+
+/// Even in a shutdown, a death by one of these is the command's own.
+const CRASHES: [u32; 5] = [SIGILL, SIGABRT, SIGBUS, SIGFPE, SIGSEGV];
 
 /// Counts the command's starts and kills. An exit is the command's own only if this has not moved since its start.
 static RUN: Global<Cell<u64>> = Global::new(Cell::new(0));
@@ -20,7 +23,14 @@ pub(super) fn start() {
     let run = next_run();
     signal_faults::forget();
     let on_exit = Box::new(move |code| {
-        if RUN.get() == run {
+        if RUN.get() != run {
+            return;
+        }
+        if shutdown::has_begun() && !CRASHES.map(|signal| 128 + signal as i32).contains(&code) {
+            if code != 0 && code != 128 + SIGTERM as i32 {
+                outbox::notice(&format!("its command exited with {code} as the member shut down"));
+            }
+        } else {
             outbox::send_in_flight(&FromGuest::Exited {
                 code,
                 at_ns: clock::now(),
@@ -65,7 +75,7 @@ pub(super) fn crash(relaunch: bool) {
     if relaunch {
         sched::spawn(TaskKind::Service, move || {
             dying.iter().for_each(|process| process.wait_for_end());
-            if RUN.get() == run {
+            if RUN.get() == run && !shutdown::has_begun() {
                 start();
             }
         });

@@ -1,15 +1,15 @@
 //! The agent's messages, each of which takes effect at its own time.
 
-use super::{channel, command, copy, jitter::Jitter, power, requests};
+use super::{channel, command, copy, jitter::Jitter, outbox, power, requests};
 use crate::{
     entropy, mm, net,
     prelude::*,
     process,
     sched::{self, NEVER, clock},
     time,
-    vfs::tree::{add_hard_link, add_stand_in, durability},
+    vfs::tree::{add_hard_link, add_stand_in, corrupt, durability},
 };
-use lockstep_device::{Delivery, Letter, ToGuest, decode};
+use lockstep_device::{Delivery, FromGuest, Letter, ToGuest, decode, encode};
 use lockstep_platform::turn::{cluster_page, device, slot};
 
 struct Entry {
@@ -136,6 +136,14 @@ fn add_packet(Letter { from, arrival_ns, bytes }: Letter) {
     insert(&INBOX.packets, Entry { at_ns: arrival_ns, rank: from, is_ack, bytes });
 }
 
+/// Has the kernel do what the agent could order, outside any task, and before the clock moves on.
+pub(super) fn order_now(message: ToGuest) {
+    let (at_ns, mut bytes) = (clock::now(), Vec::new());
+    encode(&Delivery { at_ns, message }, &mut bytes);
+    insert(&INBOX.orders, Entry { at_ns, rank: 0, is_ack: false, bytes });
+    note_next();
+}
+
 /// Returns whether any of them did more than look.
 pub(super) fn obey_due_orders() -> bool {
     let mut has_acted = false;
@@ -193,13 +201,15 @@ fn obey(message: ToGuest) {
         }
         ToGuest::Crash { relaunch } => command::crash(relaunch),
         ToGuest::Signal { process, signal } => super::signal_faults::send(process, signal.into()),
-        ToGuest::StepDate { ahead_ns } => time::step_date(ahead_ns),
+        ToGuest::ShutDown { grace_ns } => super::shutdown::begin(grace_ns),
+        ToGuest::ChangeDate { step_ns, drift } => time::change_date(step_ns, drift),
         ToGuest::Throttle { percent } => {
             super::signal_faults::count_time();
             sched::throttle(percent);
         }
-        ToGuest::SlowDisk { flush_ns } => requests::set_flush_ns(flush_ns),
-        ToGuest::DiskFault { full, fail_ppm } => durability::set_fault(full, fail_ppm),
+        ToGuest::DiskFault(fault) => requests::set_fault(fault),
+        ToGuest::Wipe => crate::fs::wipe(),
+        ToGuest::Corrupt { path, damage, entropy } => outbox::send(&FromGuest::Found(corrupt(path, damage, entropy))),
         ToGuest::Packet { .. } => unreachable!("packets have a queue of their own"),
         ToGuest::FaultAnswered { id, accepted } => requests::answer(id, accepted),
         ToGuest::Branched { entropy, name } => {

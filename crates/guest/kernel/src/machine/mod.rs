@@ -10,6 +10,7 @@ mod jitter;
 mod outbox;
 mod power;
 mod requests;
+mod shutdown;
 mod signal_faults;
 mod turn;
 
@@ -20,6 +21,7 @@ pub use outbox::{
     send_core, send_packet, trace, unsupported,
 };
 pub use power::{boot, branch, is_on};
-pub use requests::{await_disk, read_disk, start_flush};
+pub use requests::{are_reads_sound, await_flush, await_turn, note_disk_use, read_disk, start_flush, write_disk};
+pub use shutdown::{CALLS, fence, sysrq_trigger};
 pub use signal_faults::{Sender, note_end};
 pub use turn::run;

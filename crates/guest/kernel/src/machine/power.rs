@@ -1,6 +1,6 @@
 //! Switching the member on and off.
 
-use super::{channel, command, outbox, requests};
+use super::{channel, command, outbox, requests, shutdown};
 use crate::{
     cgroup, entropy, fs, net, ns,
     prelude::*,
@@ -42,12 +42,13 @@ pub(super) fn switch_on(boot: Boot) {
     switch_off(Some(false));
     entropy::seed(boot.entropy);
     sched::dice::reseed();
-    clock::boot(boot.epoch_ns);
+    clock::boot(boot.date);
     sched::start_charging(boot.free_computing, boot.is_spread);
     sched::set_cpu_count(boot.cpus.into());
     set_branch(&boot.branch);
     BOOT.replace(Some(Rc::new(boot)));
     IS_ON.set(true);
+    shutdown::note_power(true);
     fs::power_on();
     ns::power_on();
     vfs::follow::power_on();
@@ -64,9 +65,11 @@ pub(super) fn switch_off(lose_unsynced: Option<bool>) {
 /// Ends all that runs, and leaves the files and mounts as they are.
 pub(super) fn halt() {
     if IS_ON.replace(false) {
+        shutdown::note_power(false);
         // The network goes first, so that closing sockets tells the peers nothing.
         net::power_off();
         end_all_processes();
+        fs::dev::watchdog::power_off();
         vfs::follow::power_off();
         ns::power_off();
         cgroup::power_off();

@@ -2,11 +2,12 @@
 
 use super::{outbox, power};
 use crate::{
+    entropy,
     prelude::*,
     sched::{self, NEVER, Task, clock},
-    vfs::tree::end_flushes_by,
+    vfs::tree::{durability, end_flushes_by},
 };
-use lockstep_device::FromGuest;
+use lockstep_device::{DiskFault, FromGuest};
 
 /// With the timer slack of a short wait, a flush takes 200 µs, as on a quick SSD. Programs pace themselves by that time.
 const LEAST_FLUSH_NS: u64 = 150_000;
@@ -17,9 +18,21 @@ const QUICK_NS: u64 = 200_000;
 /// 4 GB/s, as on a quick SSD.
 const BYTES_PER_NS: u64 = 4;
 
+/// What a task waits for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Awaited {
+    Flush,
+    Read,
+    Write,
+    /// The end of a stall. The disk has not taken the request, so it is not in flight.
+    Turn,
+    Agent,
+}
+
 struct Waiter {
     task: Rc<Task>,
-    /// When the disk is done, or [`NEVER`] if it waits for the agent.
+    awaited: Awaited,
+    /// When the disk is done, or [`NEVER`].
     until_ns: u64,
     answer: Option<bool>,
 }
@@ -27,9 +40,12 @@ struct Waiter {
 struct Requests {
     waiting: RefCell<BTreeMap<u64, Waiter>>,
     last_id: Cell<u64>,
-    /// How long each flush takes, and when the disk's last request ends.
-    flush_ns: Cell<u64>,
+    fault: Cell<Option<DiskFault>>,
+    /// Whether the agent has yet to hear of a write since that came, and of a read.
+    is_unused: [Cell<bool>; 2],
+    /// When the last flush ends, and the last request of any kind.
     flushed_ns: Cell<u64>,
+    busy_until_ns: Cell<u64>,
     /// When the bytes of all reads and flushes have been moved. They share the disk's rate.
     moved_ns: Cell<u64>,
     slow_until_ns: Cell<u64>,
@@ -39,26 +55,84 @@ struct Requests {
 static REQUESTS: Global<Requests> = Global::new(Requests {
     waiting: RefCell::new(BTreeMap::new()),
     last_id: Cell::new(0),
-    flush_ns: Cell::new(0),
+    fault: Cell::new(None),
+    is_unused: [const { Cell::new(false) }; 2],
     flushed_ns: Cell::new(0),
+    busy_until_ns: Cell::new(0),
     moved_ns: Cell::new(0),
     slow_until_ns: Cell::new(0),
     flushes: Cell::new(0),
 });
 
-/// Gives the disk a flush, and says when it ends. Flushes end in the order asked for.
+fn fault() -> DiskFault {
+    REQUESTS.fault.get().unwrap_or_default()
+}
+
+impl Awaited {
+    /// How long it takes beside its bytes.
+    fn takes_ns(self) -> u64 {
+        match self {
+            Self::Flush => (fault().flush_ns + fault().write_ns).max(LEAST_FLUSH_NS),
+            Self::Read => fault().read_ns.max(LEAST_READ_NS),
+            Self::Write => fault().write_ns,
+            Self::Turn if !fault().is_stalled => 0,
+            Self::Turn | Self::Agent => NEVER,
+        }
+    }
+}
+
+/// Tells the agent, if this is the first such request that a fault has had to act on.
+pub fn note_disk_use(is_read: bool) {
+    if REQUESTS.is_unused[usize::from(is_read)].take() {
+        outbox::send(&FromGuest::DiskUsed { is_read });
+    }
+}
+
+/// Waits until the disk takes a request.
+pub fn await_turn(is_read: bool) -> Result<()> {
+    note_disk_use(is_read);
+    while fault().is_stalled {
+        wait(Awaited::Turn, NEVER, drop)?;
+        note_disk_use(is_read);
+    }
+    Ok(())
+}
+
+/// Gives the disk a flush whose turn it is, and says when it ends. Flushes end in the order asked for.
 pub fn start_flush(bytes: u64) -> u64 {
     REQUESTS.flushes.update(|count| count + 1);
-    let end_ns = REQUESTS.flushed_ns.get().max(move_bytes(bytes) + REQUESTS.flush_ns.get().max(LEAST_FLUSH_NS));
+    let end_ns = REQUESTS.flushed_ns.get().max(move_bytes(bytes) + Awaited::Flush.takes_ns());
+    REQUESTS.flushed_ns.set(end_ns);
     keep_busy_until(end_ns);
     end_ns
 }
 
+pub fn await_flush(end_ns: u64) -> Result<()> {
+    wait(Awaited::Flush, end_ns, drop).map(drop)
+}
+
+pub fn are_reads_sound() -> bool {
+    matches!(fault(), DiskFault { read_ns: 0, failing_reads: 0, is_stalled: false, .. })
+}
+
 /// Waits for bytes that are not in the cache.
 pub fn read_disk(bytes: u64) -> Result<()> {
-    let end_ns = move_bytes(bytes) + LEAST_READ_NS;
+    await_turn(true)?;
+    let fails = entropy::happens(fault().failing_reads);
+    transfer(Awaited::Read, bytes)?;
+    if fails { Err(Errno::EIO) } else { Ok(()) }
+}
+
+/// Waits for a write that no flush follows. A sound disk takes that into its own cache at once.
+pub fn write_disk() -> Result<()> {
+    await_turn(false)?;
+    if fault().write_ns > 0 { transfer(Awaited::Write, 0) } else { Ok(()) }
+}
+
+fn transfer(awaited: Awaited, bytes: u64) -> Result<()> {
+    let end_ns = move_bytes(bytes) + awaited.takes_ns();
     keep_busy_until(end_ns);
-    await_disk(end_ns)
+    wait(awaited, end_ns, drop).map(drop)
 }
 
 /// Says when they have been moved, after all that were asked for before.
@@ -68,7 +142,7 @@ fn move_bytes(bytes: u64) -> u64 {
 }
 
 fn keep_busy_until(end_ns: u64) {
-    REQUESTS.flushed_ns.update(|flushed_ns| flushed_ns.max(end_ns));
+    REQUESTS.busy_until_ns.update(|until_ns| until_ns.max(end_ns));
     if end_ns > clock::now() + QUICK_NS {
         super::signal_faults::count_time();
         REQUESTS.slow_until_ns.update(|until_ns| until_ns.max(end_ns));
@@ -76,24 +150,26 @@ fn keep_busy_until(end_ns: u64) {
     }
 }
 
-pub fn await_disk(end_ns: u64) -> Result<()> {
-    if !power::is_on() {
-        return Err(Errno::EIO);
+/// It outlasts a power-off. A request in flight ends no later than one that began now.
+pub(super) fn set_fault(fault: DiskFault) {
+    REQUESTS.fault.set(Some(fault));
+    REQUESTS.is_unused.iter().for_each(|is_unused| is_unused.set(true));
+    let end_ns = |awaited: Awaited| REQUESTS.moved_ns.get().max(clock::now()).saturating_add(awaited.takes_ns());
+    REQUESTS.flushed_ns.update(|flushed_ns| flushed_ns.min(end_ns(Awaited::Flush)));
+    end_flushes_by(end_ns(Awaited::Flush));
+    let mut last_ns = REQUESTS.flushed_ns.get().max(clock::now());
+    for waiter in REQUESTS.waiting.borrow_mut().values_mut() {
+        // One that waits for its turn looks again, and so meets the new fault too.
+        let soonest_ns = if waiter.awaited == Awaited::Turn { clock::now() } else { end_ns(waiter.awaited) };
+        if soonest_ns < waiter.until_ns {
+            waiter.until_ns = soonest_ns;
+            waiter.task.wake();
+        }
+        last_ns = if waiter.until_ns == NEVER { last_ns } else { last_ns.max(waiter.until_ns) };
     }
-    wait(end_ns, drop).map(drop)
-}
-
-/// It outlasts a power-off. A flush in flight ends no later than one that began now.
-pub(super) fn set_flush_ns(flush_ns: u64) {
-    REQUESTS.flush_ns.set(flush_ns);
-    let end_ns = REQUESTS.moved_ns.get().max(clock::now()) + flush_ns.max(LEAST_FLUSH_NS);
-    REQUESTS.flushed_ns.update(|flushed_ns| flushed_ns.min(end_ns));
-    REQUESTS.slow_until_ns.update(|until_ns| until_ns.min(end_ns));
-    end_flushes_by(end_ns);
-    for waiter in REQUESTS.waiting.borrow_mut().values_mut().filter(|it| (end_ns + 1..NEVER).contains(&it.until_ns)) {
-        waiter.until_ns = end_ns;
-        waiter.task.wake();
-    }
+    REQUESTS.busy_until_ns.update(|until_ns| until_ns.min(last_ns));
+    REQUESTS.slow_until_ns.update(|until_ns| until_ns.min(last_ns));
+    durability::set_fault(fault);
 }
 
 /// How many flushes there have been, and whether a slow one is in flight.
@@ -114,21 +190,26 @@ pub(super) fn slow_until_ns() -> u64 {
 
 #[inline]
 pub(super) fn is_flushing() -> bool {
-    clock::now() < REQUESTS.flushed_ns.get()
+    clock::now() < REQUESTS.busy_until_ns.get()
 }
 
 /// Asks for a fault, and waits until it is in force.
 pub(super) fn request_fault(line: &str) -> Result<()> {
+    let ask = |id| outbox::send_in_flight(&FromGuest::Fault { id, at_ns: clock::now(), line });
+    if await_agent(ask)? { Ok(()) } else { Err(Errno::EINVAL) }
+}
+
+/// `ask` gets the id of the answer to wait for.
+pub(super) fn await_agent(ask: impl FnOnce(u64)) -> Result<bool> {
+    wait(Awaited::Agent, NEVER, ask)
+}
+
+fn wait(awaited: Awaited, mut until_ns: u64, ask: impl FnOnce(u64)) -> Result<bool> {
     if !power::is_on() {
         return Err(Errno::EIO);
     }
-    let ask = |id| outbox::send_in_flight(&FromGuest::Fault { id, at_ns: clock::now(), line });
-    if wait(NEVER, ask)? { Ok(()) } else { Err(Errno::EINVAL) }
-}
-
-fn wait(mut until_ns: u64, ask: impl FnOnce(u64)) -> Result<bool> {
     let id = REQUESTS.last_id.replace(REQUESTS.last_id.get() + 1);
-    REQUESTS.waiting.borrow_mut().insert(id, Waiter { task: sched::current(), until_ns, answer: None });
+    REQUESTS.waiting.borrow_mut().insert(id, Waiter { task: sched::current(), awaited, until_ns, answer: None });
     ask(id);
     loop {
         sched::block_uninterruptibly(until_ns);
@@ -150,6 +231,7 @@ pub(super) fn answer(id: u64, accepted: bool) {
 
 pub(super) fn abandon_all() {
     REQUESTS.flushed_ns.set(0);
+    REQUESTS.busy_until_ns.set(0);
     REQUESTS.moved_ns.set(0);
     REQUESTS.slow_until_ns.set(0);
     REQUESTS.waiting.take().values().for_each(|waiter| waiter.task.wake());

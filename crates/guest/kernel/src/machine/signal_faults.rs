@@ -61,7 +61,7 @@ pub(super) fn send(name: &str, signal: u32) {
     count_time();
     let mut targets = process::all();
     targets.retain(|process| process.is_alive() && process.is_named(name.as_bytes()));
-    outbox::send(&FromGuest::Signalled { any: !targets.is_empty() });
+    outbox::send(&FromGuest::Found(targets.first().map(drop).ok_or("no such process was running")));
     let mut info = Info::of_kernel(signal);
     info.code = SI_USER as i32;
     HITS.borrow_mut().retain(|hit| hit.process.strong_count() > 0);

@@ -13,7 +13,7 @@ use crate::{
     process,
     sched::{self, Events, NEVER, WaitQueue, clock},
     signal,
-    time::{Clock, Timespec, Timeval, deadline_after},
+    time::{Timespec, Timeval, deadline_after},
 };
 use core::any::Any;
 use linux_raw_sys::{
@@ -368,7 +368,7 @@ impl SocketFile {
 
 /// A cluster time as a date, in a `timespec` or a `timeval`.
 fn stamp(ns: u64, is_fine: bool) -> Vec<u8> {
-    let date_ns = Clock::Real.now_ns() - clock::now().saturating_sub(ns);
+    let date_ns = clock::date().at(ns).cast_signed().max(0).cast_unsigned();
     if is_fine { Timespec::from_ns(date_ns).as_bytes().into() } else { Timeval::from_ns(date_ns).as_bytes().into() }
 }
 

@@ -207,10 +207,14 @@ impl Process {
         }
     }
 
-    /// Waits until its last thread has ended.
-    pub fn wait_for_end(&self) {
+    /// Waits until its last thread has ended, and says whether that was by the deadline.
+    pub fn ends_by(&self, deadline_ns: u64) -> bool {
         let has_ended = || self.threads.borrow().is_empty().then_some(()).ok_or(Errno::EAGAIN);
-        let _ = self.endings.retry(Events::IN, NEVER, has_ended);
+        self.endings.retry(Events::IN, deadline_ns, has_ended).is_ok()
+    }
+
+    pub fn wait_for_end(&self) {
+        self.ends_by(NEVER);
     }
 
     pub(super) fn adopt(self: &Rc<Self>, child: &Rc<Self>) {

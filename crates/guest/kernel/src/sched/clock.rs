@@ -5,6 +5,7 @@
 
 use super::{NEVER, timer};
 use crate::prelude::*;
+use lockstep_device::Date;
 use lockstep_platform::CLOCK;
 
 /// What a system call and a clock reading cost. Neither is above Linux's, so that measured time makes up the rest.
@@ -40,18 +41,19 @@ pub fn boot_ns() -> u64 {
     CLOCK.uptime_ns.get().wrapping_neg()
 }
 
-/// `CLOCK_REALTIME` at cluster time zero.
-pub fn epoch_ns() -> u64 {
-    CLOCK.epoch_ns.get()
+/// `CLOCK_REALTIME`.
+#[inline]
+pub fn date() -> Date {
+    CLOCK.date.get()
 }
 
-pub fn set_epoch(epoch_ns: u64) {
-    CLOCK.epoch_ns.set(epoch_ns);
+pub fn set_date(date: Date) {
+    CLOCK.date.set(date);
 }
 
-pub fn boot(epoch_ns: u64) {
+pub fn boot(date: Date) {
     CLOCK.uptime_ns.set(now().wrapping_neg());
-    CLOCK.epoch_ns.set(epoch_ns);
+    set_date(date);
 }
 
 #[inline]

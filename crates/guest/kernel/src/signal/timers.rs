@@ -49,7 +49,7 @@ impl Timers {
 }
 
 enum Base {
-    /// Counts in cluster time.
+    /// Counts in cluster time, unless it is set for a date.
     Elapsed(Clock),
     Cpu(CpuClock),
 }
@@ -70,9 +70,9 @@ pub(super) struct SignalTimer {
 }
 
 impl FollowsDate for SignalTimer {
-    fn date_stepped(&self, ahead_ns: u64) {
-        if self.is_absolute.get() {
-            self.expire_sooner(ahead_ns);
+    fn date_changed(&self, _: u64) {
+        if self.is_for_a_date() {
+            self.check();
         }
     }
 }
@@ -96,8 +96,13 @@ impl SignalTimer {
         })
     }
 
+    fn is_for_a_date(&self) -> bool {
+        matches!(self.base, Base::Elapsed(Clock::Real)) && self.is_absolute.get()
+    }
+
     fn now_ns(&self) -> Option<u64> {
         match &self.base {
+            _ if self.is_for_a_date() => Some(Clock::Real.now_ns()),
             Base::Elapsed(_) => Some(clock::now()),
             Base::Cpu(clock) => clock.read_ns(),
         }
@@ -114,26 +119,11 @@ impl SignalTimer {
 
     /// Signals if it is due, and arms the next check. A CPU clock runs no faster than cluster time on each CPU.
     fn check(&self) {
-        self.expire(0);
-    }
-
-    /// As [`Self::check`], after bringing the deadline this much nearer. Cluster time has no readings before zero, so the periods
-    /// that would fall there are taken out, and the timer keeps its phase.
-    fn expire_sooner(&self, by_ns: u64) {
-        let (due_ns, interval_ns) = (self.due_ns.get(), self.interval_ns.get());
-        let skipped = if interval_ns == 0 { 0 } else { by_ns.saturating_sub(due_ns).div_ceil(interval_ns) };
-        if due_ns != NEVER {
-            self.due_ns.set(due_ns.saturating_add(skipped.saturating_mul(interval_ns)).saturating_sub(by_ns));
-        }
-        self.expire(skipped);
-    }
-
-    /// As [`Self::check`], with this many expiries more.
-    fn expire(&self, earlier: u64) {
         let (Some(now_ns), Some(info), Some(process)) = (self.now_ns(), self.info, self.process.upgrade()) else {
             return;
         };
-        let expiries = earlier + self.advance(now_ns);
+        let expiries = self.advance(now_ns);
+        let in_cluster_time = |due_ns| if self.is_for_a_date() { Clock::Real.deadline_ns(due_ns) } else { due_ns };
         self.timer.set(match (&self.base, self.due_ns.get()) {
             (_, NEVER) => NEVER,
             (Base::Cpu(_), due_ns) => {
@@ -141,9 +131,9 @@ impl SignalTimer {
                 clock::now().saturating_add(least_ns.max(CPU_CHECK_NS))
             }
             (_, due_ns) if expiries > 0 && self.interval_ns.get() < LEAST_PERIOD_NS => {
-                due_ns.max(now_ns + LEAST_PERIOD_NS)
+                in_cluster_time(due_ns).max(clock::now() + LEAST_PERIOD_NS)
             }
-            (_, due_ns) => due_ns,
+            (_, due_ns) => in_cluster_time(due_ns),
         });
         let thread = self.thread.as_ref().and_then(Weak::upgrade);
         if expiries == 0 || thread.is_some() != self.thread.is_some() {
@@ -177,16 +167,14 @@ impl SignalTimer {
     fn set(&self, [interval_ns, value_ns]: [u64; 2], is_absolute: bool) -> [u64; 2] {
         let old = self.get();
         self.is_absolute.set(is_absolute);
-        let (due_ns, sooner_ns) = match &self.base {
-            _ if value_ns == 0 => (NEVER, 0),
-            _ if !is_absolute => (value_ns.saturating_add(self.now_ns().unwrap_or(0)), 0),
-            Base::Elapsed(Clock::Real) => (value_ns, clock::epoch_ns()),
-            Base::Elapsed(clock) => (clock.deadline_ns(value_ns), 0),
-            Base::Cpu(_) => (value_ns, 0),
-        };
-        self.due_ns.set(due_ns);
+        self.due_ns.set(match &self.base {
+            _ if value_ns == 0 => NEVER,
+            _ if !is_absolute => value_ns.saturating_add(self.now_ns().unwrap_or(0)),
+            Base::Elapsed(Clock::Monotonic) => Clock::Monotonic.deadline_ns(value_ns),
+            Base::Elapsed(Clock::Real) | Base::Cpu(_) => value_ns,
+        });
         self.interval_ns.set(if value_ns == 0 { 0 } else { interval_ns });
-        self.expire_sooner(sooner_ns);
+        self.check();
         old
     }
 }

@@ -20,5 +20,12 @@ pub use tuning::{DEFAULT_MAX_MAP_COUNT, Tuning, tuned};
 
 use crate::prelude::*;
 
-pub const CALLS: &[&[Call]] =
-    &[identity::CALLS, keys::CALLS, options::CALLS, scheduling::CALLS, sdk::CALLS, seccomp::CALLS];
+pub const CALLS: &[&[Call]] = &[
+    identity::CALLS,
+    keys::CALLS,
+    crate::machine::CALLS,
+    options::CALLS,
+    scheduling::CALLS,
+    sdk::CALLS,
+    seccomp::CALLS,
+];

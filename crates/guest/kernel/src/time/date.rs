@@ -1,21 +1,23 @@
-//! Steps of the date. As on Linux, what waits for a date comes due that much sooner, and what waits for a duration does not.
+//! Steps and drifts of the date. As on Linux, what waits for a date follows them, and what waits for a duration does not.
 
 use super::Clock;
 use crate::{
     prelude::*,
     sched::{self, NEVER, Task, Woken, clock},
 };
+use lockstep_device::Date;
 
 /// A timer that may be set for a date.
 pub trait FollowsDate {
-    fn date_stepped(&self, ahead_ns: u64);
+    /// `was_ns` is the date just before. It is the present one if only the drift has changed.
+    fn date_changed(&self, was_ns: u64);
 }
 
 static TIMERS: Global<RefCell<Vec<Weak<dyn FollowsDate>>>> = Global::new(RefCell::new(Vec::new()));
 /// The threads that wait for a date, by id.
 static SLEEPERS: Global<RefCell<BTreeMap<u32, Rc<Task>>>> = Global::new(RefCell::new(BTreeMap::new()));
 
-/// Tells the timer of every step, for as long as it lives.
+/// Tells the timer of every change, for as long as it lives.
 pub fn follow_date(timer: Weak<dyn FollowsDate>) {
     let mut timers = TIMERS.borrow_mut();
     if timers.len() == timers.capacity() {
@@ -24,10 +26,15 @@ pub fn follow_date(timer: Weak<dyn FollowsDate>) {
     timers.push(timer);
 }
 
-pub fn step_date(ahead_ns: u64) {
-    clock::set_epoch(clock::epoch_ns() + ahead_ns);
+pub fn change_date(step_ns: i64, drift: Option<i64>) {
+    replace(clock::date().changed(clock::now(), step_ns, drift));
+}
+
+pub(super) fn replace(date: Date) {
+    let was_ns = Clock::Real.now_ns();
+    clock::set_date(date);
     let timers = TIMERS.borrow().clone();
-    timers.iter().filter_map(Weak::upgrade).for_each(|timer| timer.date_stepped(ahead_ns));
+    timers.iter().filter_map(Weak::upgrade).for_each(|timer| timer.date_changed(was_ns));
     SLEEPERS.borrow().values().for_each(|task| task.wake());
 }
 
@@ -47,7 +54,7 @@ impl Deadline {
         if clock == Clock::Real { Self::Date(reading_ns) } else { Self::At(clock.deadline_ns(reading_ns)) }
     }
 
-    /// The cluster time, unless the date steps before then.
+    /// The cluster time, unless the date changes before then.
     #[inline]
     pub fn ns(self) -> u64 {
         match self {

@@ -17,9 +17,12 @@ pub const CALLS: &[Call] =
 /// Expirations are worked out when they are read. A periodic timer that nobody reads is not armed, and costs no warps.
 struct TimerFd {
     clock: Clock,
-    /// The cluster time of the first expiration that has not been read. It is signed since
-    /// a periodic timer on the real clock may start before the cluster did.
-    first_ns: Cell<Option<i128>>,
+    /// The first expiration that has not been read: a date if it was set for one, and else a cluster time.
+    first_ns: Cell<Option<u64>>,
+    /// The latest that it had. As on Linux, a spent timer shows time left once the date has stepped back before that.
+    last_ns: Cell<u64>,
+    /// The first has come, though the date has stepped back since.
+    has_expired: Cell<bool>,
     interval_ns: Cell<u64>,
     /// The flags that it was last set with.
     flags: Cell<u32>,
@@ -30,45 +33,65 @@ struct TimerFd {
 }
 
 impl TimerFd {
+    fn is_for_a_date(&self) -> bool {
+        self.clock == Clock::Real && self.flags.get() & TFD_TIMER_ABSTIME != 0
+    }
+
+    fn now_ns(&self) -> u64 {
+        if self.is_for_a_date() { Clock::Real.now_ns() } else { clock::now() }
+    }
+
+    fn is_due_at(&self, now_ns: u64) -> bool {
+        self.has_expired.get() || self.first_ns.get().is_some_and(|first_ns| first_ns <= now_ns)
+    }
+
     /// How many expirations are unread, and when the one after them is.
-    fn expirations(&self, now_ns: u64) -> (u64, Option<i128>) {
+    fn expirations(&self) -> (u64, Option<u64>) {
         let Some(first_ns) = self.first_ns.get() else { return (0, None) };
-        match (i128::from(now_ns) - first_ns, i128::from(self.interval_ns.get())) {
-            (..0, _) => (0, Some(first_ns)),
-            (_, 0) => (1, None),
-            (late_ns, interval_ns) => {
+        match (self.now_ns().checked_sub(first_ns), self.interval_ns.get()) {
+            (None, 0) if self.has_expired.get() => (1, None),
+            (None, _) => (0, Some(first_ns)),
+            (Some(_), 0) => (1, None),
+            (Some(late_ns), interval_ns) => {
                 let count = late_ns / interval_ns + 1;
-                (count as u64, Some(first_ns + count * interval_ns))
+                (count, Some(first_ns.saturating_add(count.saturating_mul(interval_ns))))
             }
         }
     }
 
-    fn arm(&self, first_ns: Option<i128>) {
+    fn arm(&self, first_ns: Option<u64>) {
         self.first_ns.set(first_ns);
-        let deadline_ns = first_ns.map_or(NEVER, |ns| ns.clamp(0, NEVER.into()) as u64);
-        if deadline_ns > clock::now() {
-            self.timer.set(deadline_ns);
-        } else {
-            self.timer.cancel();
-            self.queue.notify(Events::IN);
+        self.last_ns.update(|last_ns| first_ns.unwrap_or(last_ns));
+        self.has_expired.set(false);
+        match first_ns.unwrap_or(NEVER) {
+            first_ns if first_ns <= self.now_ns() => {
+                self.timer.cancel();
+                self.queue.notify(Events::IN);
+            }
+            date_ns if self.is_for_a_date() => self.timer.set(Clock::Real.deadline_ns(date_ns)),
+            deadline_ns => self.timer.set(deadline_ns),
         }
     }
 
     fn setting(&self) -> Itimerspec {
-        let now_ns = clock::now();
-        let left_ns = self.expirations(now_ns).1.map_or(0, |next_ns| next_ns - i128::from(now_ns));
-        Itimerspec { interval: Timespec::from_ns(self.interval_ns.get()), value: Timespec::from_ns(left_ns as u64) }
+        let left_ns = self.expirations().1.unwrap_or(self.last_ns.get()).saturating_sub(self.now_ns());
+        Itimerspec { interval: Timespec::from_ns(self.interval_ns.get()), value: Timespec::from_ns(left_ns) }
     }
 }
 
 impl FollowsDate for TimerFd {
-    fn date_stepped(&self, ahead_ns: u64) {
-        if self.flags.get() & TFD_TIMER_ABSTIME != 0 {
-            self.arm(self.first_ns.get().map(|first_ns| first_ns - i128::from(ahead_ns)));
-            if self.flags.get() & TFD_TIMER_CANCEL_ON_SET != 0 {
-                self.is_cancelled.set(true);
-                self.queue.notify(Events::IN);
-            }
+    fn date_changed(&self, was_ns: u64) {
+        if !self.is_for_a_date() {
+            return;
+        }
+        if self.is_due_at(was_ns) {
+            self.has_expired.set(true)
+        } else {
+            self.arm(self.first_ns.get())
+        }
+        if self.flags.get() & TFD_TIMER_CANCEL_ON_SET != 0 && was_ns != self.now_ns() {
+            self.is_cancelled.set(true);
+            self.queue.notify(Events::IN);
         }
     }
 }
@@ -82,18 +105,25 @@ impl File for TimerFd {
         self.queue.retry(Events::IN, open.deadline_ns(), || {
             if self.is_cancelled.take() {
                 // Linux also forgets an expiry, and does not restart a periodic timer that had one.
-                self.arm(self.first_ns.get().filter(|first_ns| *first_ns > clock::now().into()));
+                self.arm(self.first_ns.get().filter(|_| !self.is_due_at(self.now_ns())));
                 return Err(Errno::ECANCELED);
             }
-            let (count @ 1.., next_ns) = self.expirations(clock::now()) else { return Err(Errno::EAGAIN) };
+            if !self.is_due_at(self.now_ns()) {
+                return Err(Errno::EAGAIN);
+            }
+            let (count, next_ns) = self.expirations();
             self.arm(next_ns);
-            to.write(count.as_bytes())
+            // As on Linux, a step back takes a periodic timer's expiry away, and the read then gives nothing.
+            match count {
+                0 if open.deadline_ns() == 0 => Err(Errno::EAGAIN),
+                0 => Ok(0),
+                _ => to.write(count.as_bytes()),
+            }
         })
     }
 
     fn poll(&self) -> Events {
-        let is_due = self.first_ns.get().is_some_and(|first_ns| first_ns <= clock::now().into());
-        if is_due || self.is_cancelled.get() { Events::IN } else { Events::empty() }
+        if self.is_due_at(self.now_ns()) || self.is_cancelled.get() { Events::IN } else { Events::empty() }
     }
 
     fn wait_queue(&self) -> Option<WaitQueue> {
@@ -121,6 +151,8 @@ fn create(thread: &Thread, id: u32, flags: u32) -> Result<i32> {
     let file = Rc::new(TimerFd {
         clock,
         first_ns: None.into(),
+        last_ns: 0.into(),
+        has_expired: false.into(),
         interval_ns: 0.into(),
         flags: 0.into(),
         is_cancelled: false.into(),
@@ -147,10 +179,11 @@ fn set_time(thread: &Thread, fd: i32, flags: u32, new: Ptr<Itimerspec>, old: Ptr
     let before = timer.setting();
     timer.interval_ns.set(interval_ns);
     timer.flags.set(flags);
+    timer.last_ns.set(0);
     timer.arm((value_ns != 0).then(|| match timer.clock {
-        _ if flags & TFD_TIMER_ABSTIME == 0 => deadline_after(value_ns).into(),
-        Clock::Real if value_ns < clock::epoch_ns() => i128::from(value_ns) - i128::from(clock::epoch_ns()),
-        clock => clock.deadline_ns(value_ns).into(),
+        _ if flags & TFD_TIMER_ABSTIME == 0 => deadline_after(value_ns),
+        Clock::Real => value_ns,
+        clock => clock.deadline_ns(value_ns),
     }));
     // The new setting holds all the same.
     if timer.is_cancelled.take() && value_ns != 0 && flags == TFD_TIMER_ABSTIME | TFD_TIMER_CANCEL_ON_SET {

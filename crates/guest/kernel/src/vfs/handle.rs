@@ -60,6 +60,17 @@ pub fn note_modified(path: &Path) {
     inotify::event(&path.dentry, IN_MODIFY);
 }
 
+/// Comes before the kernel reads from any kind of file for a program, so that a disk's faults meet that too.
+pub fn await_faulty_disk(open: &OpenFile, offset: Option<u64>, len: usize) -> Result<()> {
+    if machine::are_reads_sound() {
+        return Ok(());
+    }
+    let Some(handle) = open.downcast::<Handle>().filter(|it| it.inode().volume.is_disk()) else { return Ok(()) };
+    let start = offset.unwrap_or(handle.position.get());
+    let file = handle.inode().regular().filter(|file| start < file.size() && len > 0);
+    file.map_or(Ok(()), |file| file.fetch(&(start..start.saturating_add(len as u64).min(file.size()))))
+}
+
 impl Handle {
     pub fn new(path: Path) -> Rc<Self> {
         path.dentry.count_open(1);
@@ -96,13 +107,15 @@ impl Handle {
         if range.is_empty() || !self.inode().volume.is_disk() {
             return Ok(());
         }
-        let bytes = if self.is_direct(open, start, |bytes| to.is_aligned(bytes))? {
+        if self.is_direct(open, start, |bytes| to.is_aligned(bytes))? {
             file.evict(self.inode(), &pages_around(&range))?;
-            range.end - range.start
-        } else {
+            if to.is_user() { machine::read_disk(range.end - range.start) } else { Ok(()) }
+        } else if to.is_user() {
             file.fetch(&range)
-        };
-        if bytes > 0 && to.is_user() { machine::read_disk(bytes) } else { Ok(()) }
+        } else {
+            file.read_ahead(&range);
+            Ok(())
+        }
     }
 
     fn changes(&self) -> Option<&Rc<Changes>> {
@@ -146,6 +159,10 @@ impl Handle {
         if from.remaining() == 0 {
             return Ok(0);
         }
+        let may_wait = from.is_user() && self.inode().volume.is_disk();
+        if may_wait {
+            durability::await_room(from.remaining())?;
+        }
         let start = if open.has_flag(O_APPEND) { file.size() } else { offset.unwrap_or(self.position.get()) };
         let room = size_limit(start.saturating_add(1))? - start;
         let is_direct = self.is_direct(open, start, |bytes| from.is_aligned(bytes))?;
@@ -160,6 +177,9 @@ impl Handle {
             self.flush(&(start..start + written as u64), metadata)?;
         } else if is_direct {
             durability::start_write_back(self.inode());
+            if may_wait {
+                machine::write_disk()?;
+            }
         }
         Ok(written)
     }

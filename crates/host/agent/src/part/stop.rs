@@ -48,6 +48,12 @@ impl Stop<'_> {
                         miss = miss.or(self.apply(&Fault::new(at_ns, action), source)?);
                     }
                 }
+                StopReason::WentOff { member, at_ns: off_ns, resets } => {
+                    self.books
+                        .world
+                        .went_off(member, off_ns, resets, at_ns)
+                        .map_or(Ok(()), |loss| self.see_to(loss))?;
+                }
                 StopReason::CheckFiles => self.turns.check_files()?,
                 StopReason::Commit { .. } => self.upkeep.commit_by_real_ns = NEVER,
                 StopReason::Pause | StopReason::Resume { .. } => was_steered = true,
@@ -106,29 +112,33 @@ impl Stop<'_> {
         Ok(())
     }
 
-    /// Says what is wrong if the fault was a signal that found no process on this part.
-    fn apply(&mut self, fault @ &Fault { at_ns, ref action, .. }: &Fault, source: FaultSource) -> Flow<Option<String>> {
+    /// Says what is wrong if the fault found nothing to act on in one of this part's members.
+    fn apply(&mut self, fault @ Fault { action, .. }: &Fault, source: FaultSource) -> Flow<Option<String>> {
         if self.books.world.leaves_stopped(fault, source) {
             return Ok(None);
         }
-        if let Some(PowerLoss { slot, reboots }) = self.books.world.apply(action, source, at_ns) {
-            self.turns.await_power_off(self.books, slot)?;
-            if reboots {
-                self.books.world.power_on(slot, at_ns);
+        let loss = self.books.world.apply(fault, source);
+        loss.map_or(Ok(()), |loss| self.see_to(loss))?;
+        let Some(slot) = action.member().and_then(|member| self.books.world.slot_of(member)) else { return Ok(None) };
+        let member = &self.books.world.members[slot];
+        match action {
+            Action::Crash { .. } | Action::Relaunch { .. } => {
+                self.books.output.members[slot].console.end_lines(self.at_ns)
             }
+            Action::Signal(_) if member.power == Power::On => self.turns.still_turn(self.books, slot)?,
+            Action::Corrupt(_) if member.has_booted => self.turns.still_turn(self.books, slot)?,
+            _ => {}
         }
-        if let Action::Kill { member, .. }
-        | Action::Restart { member, .. }
-        | Action::Crash { member }
-        | Action::Relaunch { member } = *action
-            && let Some(slot) = self.books.world.slot_of(member)
-        {
-            self.books.output.members[slot].console.end_lines(at_ns);
+        let world = &mut self.books.world;
+        Ok(world.members[slot].judge(fault, &world.plan.names))
+    }
+
+    fn see_to(&mut self, PowerLoss { slot, reboots }: PowerLoss) -> Flow {
+        self.turns.await_power_off(self.books, slot)?;
+        if reboots {
+            self.books.world.power_on(slot, self.at_ns);
         }
-        let Some(slot) = self.books.world.signalled_slot(action) else { return Ok(None) };
-        if self.books.world.members[slot].power == Power::On {
-            self.turns.still_turn(self.books, slot)?;
-        }
-        Ok(self.books.world.judge_signal(slot, fault))
+        self.books.output.members[slot].console.end_lines(self.at_ns);
+        Ok(())
     }
 }

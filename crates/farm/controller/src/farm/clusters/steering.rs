@@ -324,9 +324,11 @@ impl<'a> Steering<'a> {
         let episode = self.check_steerable(id).await?;
         let actions = episode.parse_fault(line).map_err(|error| ErrorKind::BadInput.because(error))?;
         let parts = self.leader.farm().cluster(id)?.parts.len();
-        // Only a member's own part can say whether a signal found a process.
-        let by_part = actions.into_iter().into_group_map_by(|action| match *action {
-            Action::Signal(ref signalling) => part_of(signalling.member.into(), parts),
+        // Only a member's own part can say whether a fault found anything to act on.
+        let by_part = actions.into_iter().into_group_map_by(|action| match action {
+            Action::Signal(_) | Action::Corrupt(_) | Action::Wipe(_) | Action::Shutdown(_) => {
+                action.member().map_or(0, |member| part_of(member.into(), parts))
+            }
             _ => 0,
         });
         let calls = by_part.into_iter().map(|(part, actions)| self.leader.call(id, part, Command::Fault(actions)));

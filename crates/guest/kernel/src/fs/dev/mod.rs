@@ -1,6 +1,7 @@
 //! `/dev`.
 
 mod kmsg;
+pub mod watchdog;
 
 pub(super) use kmsg::clear as clear_log;
 
@@ -33,12 +34,13 @@ const RANDOM: u64 = device(1, 8);
 const URANDOM: u64 = device(1, 9);
 const KMSG: u64 = device(1, 11);
 const TTY: u64 = device(5, 0);
+const WATCHDOG: u64 = device(10, 130);
+const FIRST_WATCHDOG: u64 = device(248, 0);
 pub(super) const PTMX: u64 = device(5, 2);
 pub(super) const TERMINALS_MAJOR: u32 = 136;
 
 /// `/proc/devices`: the major numbers above, with Linux's names for them.
-pub(super) const DRIVERS: &str =
-    "Character devices:\n  1 mem\n  5 /dev/tty\n  5 /dev/ptmx\n128 ptm\n136 pts\n\nBlock devices:\n";
+pub(super) const DRIVERS: &str = "Character devices:\n  1 mem\n  5 /dev/tty\n  5 /dev/ptmx\n 10 misc\n128 ptm\n136 pts\n248 watchdog\n\nBlock devices:\n";
 
 const DEVICES: &[(&str, u64)] = &[
     ("null", NULL),
@@ -59,8 +61,9 @@ const LINKS: &[(&str, &str)] = &[
 /// The name, mode and body of all that `/dev` starts with, apart from its folders.
 pub fn nodes() -> impl Iterator<Item = (&'static str, (u32, Body))> {
     let devices = DEVICES.iter().map(|&(name, device)| (name, (S_IFCHR | 0o666, Body::Device(device))));
-    let log = ("kmsg", (S_IFCHR | 0o644, Body::Device(KMSG)));
-    devices.chain([log]).chain(LINKS.iter().map(|&(name, target)| (name, link(target))))
+    let roots = [("kmsg", 0o644, KMSG), ("watchdog", 0o600, WATCHDOG), ("watchdog0", 0o600, FIRST_WATCHDOG)];
+    let roots = roots.map(|(name, permissions, device)| (name, (S_IFCHR | permissions, Body::Device(device))));
+    devices.chain(roots).chain(LINKS.iter().map(|&(name, target)| (name, link(target))))
 }
 
 /// Whether a device has no state, so that [`read`] and [`write()`] serve it.
@@ -101,6 +104,7 @@ pub fn open(device: u64, node: &Path, flags: u32) -> Result<Rc<dyn File>> {
             crate::process::current().credentials().require(CAP_SYSLOG).map(|()| kmsg::open())
         }
         KMSG => Ok(kmsg::open()),
+        WATCHDOG | FIRST_WATCHDOG => watchdog::open(),
         TTY => pty::open_controlling(),
         PTMX => devpts::open_master(node),
         _ if major_and_minor(device)[0] == TERMINALS_MAJOR => pty::open_slave(node.inode().number, flags),

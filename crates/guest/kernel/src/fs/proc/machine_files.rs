@@ -5,13 +5,12 @@ use crate::{
     ipc, mm,
     prelude::*,
     process::{self, TICK_NS},
-    sched::clock,
     system,
     time::{Clock, SECOND_NS},
     vfs::{
         self, FileSystem, Storage,
         generated::{
-            Node::{Binary, Fixed, Folder, Link, Made},
+            Node::{Binary, Entry, Fixed, Folder, Link, Made},
             Table,
         },
         tree::Quota,
@@ -34,6 +33,7 @@ pub const PROC: Table = Table(&[
     ("stat", Made(statistics)),
     ("swaps", Fixed("Filename\tType\tSize\tUsed\tPriority\n")),
     ("sys", Folder(super::settings::SYS)),
+    ("sysrq-trigger", Entry(crate::machine::sysrq_trigger)),
     ("sysvipc", Folder(ipc::PROC_FILES)),
     ("uptime", Made(uptime)),
     ("version", Made(|| format!("Linux version {} (lockstep)\n", system::RELEASE))),
@@ -75,7 +75,7 @@ fn uptime() -> String {
 
 fn statistics() -> String {
     let (up, idle) = ticks();
-    let (count, booted) = (cpu_count(), (clock::epoch_ns() + clock::boot_ns()) / SECOND_NS);
+    let (count, booted) = (cpu_count(), Clock::Real.now_ns().saturating_sub(Clock::Monotonic.now_ns()) / SECOND_NS);
     let share = |parts| format!("{} 0 0 {} 0 0 0 0 0 0", (up * count - idle) / parts, idle / parts);
     let (all, each) = (share(1), (0..count).map(|cpu| format!("cpu{cpu} {}\n", share(count))).collect::<String>());
     format!(

@@ -144,7 +144,12 @@ fn sync_file_range(thread: &Thread, fd: i32, offset: i64, len: i64, flags: u32) 
         return Err(Errno::EINVAL);
     }
     match inode.regular() {
-        Some(file) if flags & SYNC_FILE_RANGE_WRITE != 0 => file.begin_write_back(&inode, &advised(offset, len)),
+        Some(file) if flags & SYNC_FILE_RANGE_WRITE != 0 => {
+            let range = advised(offset, len);
+            file.begin_write_back(&inode, &range)?;
+            let waits = flags & SYNC_FILE_RANGE_WAIT_AFTER != 0 && file.is_dirty_in(&inode, &range);
+            if waits { machine::write_disk() } else { Ok(()) }
+        }
         _ if matches!(inode.kind(), S_IFREG | S_IFDIR) => Ok(()),
         _ => Err(Errno::ESPIPE),
     }
@@ -158,7 +163,7 @@ fn fadvise(thread: &Thread, fd: i32, offset: i64, len: i64, advice: u32) -> Resu
         _ if len < 0 || advice > POSIX_FADV_NOREUSE => Err(Errno::EINVAL),
         Some(file) if advice == POSIX_FADV_DONTNEED => file.evict(&inode, &advised(offset, len)),
         Some(file) if advice == POSIX_FADV_WILLNEED => {
-            file.fetch(&advised(offset, len));
+            file.read_ahead(&advised(offset, len));
             Ok(())
         }
         _ => Ok(()),
@@ -172,7 +177,7 @@ fn advised(offset: i64, len: i64) -> Range<u64> {
 
 fn readahead(thread: &Thread, fd: i32, offset: i64, len: i64) -> Result<()> {
     let open = Some(thread.files().get(fd)?).filter(|open| open.is_readable()).ok_or(Errno::EBADF)?;
-    inode_of(&open).regular().map(|file| _ = file.fetch(&advised(offset, len))).ok_or(Errno::EINVAL)
+    inode_of(&open).regular().map(|file| file.read_ahead(&advised(offset, len))).ok_or(Errno::EINVAL)
 }
 
 /// `F_GET_SEALS` and `F_ADD_SEALS`.

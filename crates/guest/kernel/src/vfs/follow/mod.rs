@@ -37,6 +37,13 @@ struct Follower {
 static FOLLOWER: Global<RefCell<Option<Follower>>> = Global::new(RefCell::new(None));
 static MUST_SEARCH: Global<Cell<bool>> = Global::new(Cell::new(false));
 
+/// The files that some paths with `*` name, each once, in the order of their paths. There may be too many to find.
+pub fn matching(patterns: &[String]) -> Option<Vec<(Vec<u8>, Rc<Inode>)>> {
+    let search = Search::new(&fs::initial_namespace().root(), patterns);
+    let by_number = BTreeMap::from_iter(search.found.into_iter().rev().map(|found| (found.1.number, found)));
+    (search.steps <= MAX_STEPS).then(|| BTreeMap::from_iter(by_number.into_values()).into_iter().collect())
+}
+
 /// What files hold at boot is old.
 pub fn power_on() {
     if !machine::boot().follow.is_empty() {

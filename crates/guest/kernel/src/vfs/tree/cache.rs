@@ -62,17 +62,16 @@ impl Cache {
         }
     }
 
-    /// Brings a range in, with what follows if the reader seems to go in order. It says how many bytes that took.
-    pub fn fetch(&self, extent: &Extent, range: &Range<u64>) -> u64 {
-        let (mut uncached, mut pages) = (self.uncached(extent), pages_around(range));
+    /// The pages that a read must fetch, with what follows if the reader seems to go in order, and how many bytes that takes.
+    pub fn missing(&self, extent: &Extent, range: &Range<u64>) -> Option<(Range<u64>, u64)> {
+        let (uncached, mut pages) = (self.uncached(extent), pages_around(range));
         if !uncached.overlaps(&pages) {
-            return 0;
+            return None;
         }
         if pages.start == 0 || !uncached.contains(&(pages.start - 1)) {
             pages.end += READ_AHEAD_BYTES;
         }
         let bytes = parts(&uncached, &pages).iter().map(|part| part.end - part.start).sum();
-        uncached.remove(pages);
-        bytes
+        Some((pages, bytes))
     }
 }

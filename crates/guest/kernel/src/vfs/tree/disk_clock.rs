@@ -1,4 +1,4 @@
-//! The time by which changes age. It stands still while the member is frozen, since nothing then writes back.
+//! The time by which changes age. It stands still while the member is frozen or its disk is stalled, since nothing then writes back.
 
 use crate::{prelude::*, sched::clock};
 

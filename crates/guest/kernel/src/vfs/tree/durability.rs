@@ -20,6 +20,7 @@ use crate::{
     time::SECOND_NS,
 };
 use core::ops::Range;
+use lockstep_device::DiskFault;
 
 /// In the last part of [`expire_ns`], a file's write-back may have begun.
 const WRITING_NS: u64 = 10 * SECOND_NS;
@@ -36,6 +37,8 @@ struct Disk {
     losses: Cell<u32>,
     is_full: Cell<bool>,
     fail_ppm: Cell<u32>,
+    is_stalled: Cell<bool>,
+    is_frozen: Cell<bool>,
     /// The files that differ from the disk, by when they are written back and by their number.
     files: RefCell<BTreeMap<(u64, u64), Weak<Inode>>>,
     /// Each with the cluster time at which it came up.
@@ -52,6 +55,8 @@ static DISK: Global<Disk> = Global::new(Disk {
     losses: Cell::new(0),
     is_full: Cell::new(false),
     fail_ppm: Cell::new(0),
+    is_stalled: Cell::new(false),
+    is_frozen: Cell::new(false),
     files: RefCell::new(BTreeMap::new()),
     chores: RefCell::new(VecDeque::new()),
     next_work_ns: Cell::new(NEVER),
@@ -149,6 +154,19 @@ impl Regular {
         self.send(inode, &WHOLE_FILE, fails).is_some_and(|sent| sent.reshapes)
     }
 
+    pub fn is_dirty_in(&self, inode: &Rc<Inode>, range: &Range<u64>) -> bool {
+        prepare(inode) && self.track(inode, |changes| changes.is_dirty_in(range))
+    }
+
+    /// Makes the file and its name durable, so that what programs read is what the disk has.
+    pub(super) fn settle(&self, inode: &Rc<Inode>) -> Result<()> {
+        self.watch_stores(&WHOLE_FILE);
+        flushes::finish_for(inode);
+        self.send(inode, &WHOLE_FILE, || false);
+        journal::commit();
+        self.evict(inode, &WHOLE_FILE)
+    }
+
     /// Comes before a change that leaves the fate of the dirty pages to the journal. If that would commit later than
     /// they are due, they are written now, as Linux would have by then.
     pub(super) fn keep_deadline(&self, inode: &Rc<Inode>) {
@@ -161,17 +179,33 @@ impl Regular {
     }
 }
 
-pub fn set_fault(full: bool, fail_ppm: u32) {
+pub fn set_fault(fault: DiskFault) {
     catch_up();
-    DISK.is_full.set(full);
-    DISK.fail_ppm.set(fail_ppm);
-    Quota::disk().is_filled.set(full && DISK.is_on.get());
+    DISK.is_full.set(fault.is_full);
+    DISK.fail_ppm.set(fault.failing_writes);
+    Quota::disk().is_filled.set(fault.is_full && DISK.is_on.get());
+    if DISK.is_stalled.replace(fault.is_stalled) != fault.is_stalled {
+        // The disk has taken these, so those who wait for them are answered.
+        flushes::finish(flushes::count());
+        set_frozen(DISK.is_frozen.get());
+    }
 }
 
 pub fn set_frozen(is_frozen: bool) {
     catch_up();
-    disk_clock::set_frozen(is_frozen);
+    DISK.is_frozen.set(is_frozen);
+    disk_clock::set_frozen(is_frozen || DISK.is_stalled.get());
     expect_work_at(clock::now());
+}
+
+/// Comes before a program's write. With the disk stalled, one that would make too much dirty waits, as on Linux.
+#[inline]
+pub fn await_room(bytes: usize) -> Result<()> {
+    if !DISK.is_stalled.get() {
+        return Ok(());
+    }
+    machine::note_disk_use(false);
+    if DISK.dirty_bytes.get() + bytes as u64 > most_dirty_bytes() { machine::await_turn(false) } else { Ok(()) }
 }
 
 /// What a power loss drops is not closed or unmounted, so it leaves no chore.
@@ -189,7 +223,7 @@ pub(super) fn require_power() -> Result<()> {
 
 /// Draws whether the disk fails one request.
 pub(super) fn fails() -> bool {
-    DISK.fail_ppm.get() > 0 && entropy::below(1_000_000) < DISK.fail_ppm.get().into()
+    entropy::happens(DISK.fail_ppm.get())
 }
 
 /// Called before an inode changes. It says whether a power loss could take the change away.
@@ -336,6 +370,7 @@ pub fn flush_all() -> Result<()> {
 /// `gather` is told whether the disk fails the flush. It adds the pages, and says whether the journal is committed.
 fn flush_with(only: Option<&Rc<Inode>>, gather: impl FnOnce(&mut Flush, bool) -> bool) -> Result<()> {
     require_power()?;
+    machine::await_turn(false)?;
     catch_up();
     let (mut flush, fails) = (Flush::default(), fails());
     if gather(&mut flush, fails) {
@@ -344,7 +379,7 @@ fn flush_with(only: Option<&Rc<Inode>>, gather: impl FnOnce(&mut Flush, bool) ->
     }
     let end_ns = machine::start_flush(flush.bytes());
     flush.begin(end_ns);
-    machine::await_disk(end_ns)?;
+    machine::await_flush(end_ns)?;
     if fails { Err(Errno::EIO) } else { Ok(()) }
 }
 
@@ -421,6 +456,7 @@ pub fn power_off(lose_unsynced: Option<bool>) {
     DISK.is_on.set(false);
     DISK.losses.update(|count| count + 1);
     Quota::disk().is_filled.set(false);
+    let lose_unsynced = lose_unsynced.or(DISK.is_stalled.get().then_some(true));
     // With many files, chance for each would hardly ever give the two extremes.
     let loses_all = lose_unsynced.or_else(|| [Some(true), Some(false), None, None, None][entropy::below(5) as usize]);
     flushes::finish(match loses_all {
@@ -441,5 +477,6 @@ pub fn power_off(lose_unsynced: Option<bool>) {
     };
     let lost = listed_files().iter().filter_map(|inode| inode.regular()).try_for_each(|file| file.lose(fate(), kept));
     lost.and_then(|()| journal::roll_back(kept, lose_unsynced.is_none())).expect("the store takes back what it held");
-    disk_clock::set_frozen(false);
+    DISK.is_frozen.set(false);
+    disk_clock::set_frozen(DISK.is_stalled.get());
 }

@@ -27,6 +27,15 @@ pub fn add_hard_link(is_in_base: bool, path: &[u8], first: &[u8]) {
     all.insert((is_in_base, path), file);
 }
 
+/// The disk is new, so no folder has any of their names.
+pub fn unload_hard_links() {
+    for file in BY_PATH.borrow().values() {
+        file.unloaded_names.set(0);
+        file.loaded.take();
+    }
+    BY_PATH.borrow().values().for_each(|file| file.unloaded_names.update(|count| count + 1));
+}
+
 /// Takes the numbers that a restored member's files have on this host.
 pub(super) fn find_again() {
     for ((is_in_base, path), file) in BY_PATH.borrow().iter().filter(|((_, path), file)| *path == file.first) {

@@ -1,7 +1,7 @@
 //! Reads inodes from the read-only layers.
 
 use super::{Attributes, Body, Directory, Inode, Name, Regular, Volume, directory::hash_name, hard_links::Linked};
-use crate::{machine, mm::Extent, prelude::*, sched::clock};
+use crate::{machine, mm::Extent, prelude::*};
 use alloc::ffi::CString;
 use core::ffi::CStr;
 use linux_raw_sys::general::S_IFMT;
@@ -149,7 +149,8 @@ impl Lower {
 
     /// A time that is the same on every host. An upload keeps its regular files' times, to the second.
     fn modified_ns(&self, stat: &Stat) -> i128 {
-        let (own_ns, epoch_ns) = (i128::from(stat.st_mtime.max(1)) * 1_000_000_000, clock::epoch_ns().into());
+        let (own_ns, epoch_ns) =
+            (i128::from(stat.st_mtime.max(1)) * 1_000_000_000, machine::boot().true_epoch_ns.into());
         match FileType::from_raw_mode(stat.st_mode) {
             FileType::RegularFile if keeps_its_time(self.path.as_bytes()) || !is_hosts(self.layer) => own_ns,
             _ => INSTALLED_NS.min(epoch_ns),

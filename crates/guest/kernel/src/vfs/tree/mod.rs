@@ -4,6 +4,7 @@
 //! [extents](crate::mm::Extent). Both outlive a power-off and pass to a fork with no work here.
 
 mod cache;
+mod corruption;
 mod directory;
 mod disk_clock;
 pub mod durability;
@@ -21,10 +22,11 @@ mod unflushed;
 
 use super::Volume;
 pub use cache::drop_caches;
+pub use corruption::corrupt;
 pub use directory::{Directory, Listed, hash_name};
 pub use errors::Errors;
 pub use flushes::end_flushes_by;
-pub use hard_links::add_hard_link;
+pub use hard_links::{add_hard_link, unload_hard_links};
 pub use held::Held;
 pub use inode::{Attributes, Body, Inode, Name, now_ns};
 pub use lower::{Lower, add_stand_in, carried_files, find_files_again};

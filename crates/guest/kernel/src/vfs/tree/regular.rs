@@ -11,6 +11,7 @@ use super::{
 };
 use crate::{
     cgroup::memory::FileCharge,
+    machine,
     mm::{Backing, Extent, overlap, pages_around, pages_inside},
     prelude::*,
     vfs::Storage,
@@ -232,9 +233,17 @@ impl Regular {
         Ok(())
     }
 
-    /// Brings a range into the cache, and says how many bytes the disk had to give.
-    pub fn fetch(&self, range: &Range<u64>) -> u64 {
-        self.cache.fetch(&self.extent, range)
+    /// Brings a range into the cache, with no wait. Nothing is read ahead from a disk that could fail or delay that.
+    pub fn read_ahead(&self, range: &Range<u64>) {
+        if let Some((pages, _)) = self.cache.missing(&self.extent, range).filter(|_| machine::are_reads_sound()) {
+            self.cache.fill(&self.extent, &pages);
+        }
+    }
+
+    /// Waits until the cache has a range.
+    pub fn fetch(&self, range: &Range<u64>) -> Result<()> {
+        let Some((pages, bytes)) = self.cache.missing(&self.extent, range) else { return Ok(()) };
+        machine::read_disk(bytes).map(|()| self.cache.fill(&self.extent, &pages))
     }
 
     /// Does what a program could see of a write-back that no flush follows.
@@ -312,7 +321,7 @@ impl Regular {
     }
 
     /// Gives back the pages that lie wholly inside a range.
-    fn release(&self, range: Range<u64>) {
+    pub(super) fn release(&self, range: Range<u64>) {
         let pages = pages_inside(&range);
         if !pages.is_empty() {
             self.preallocated_to.update(|end| end.min(pages.start));

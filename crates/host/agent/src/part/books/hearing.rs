@@ -107,7 +107,13 @@ impl Books {
             }
             FromGuest::AsserterEnded { process, at_ns } => self.world.hear_writer_end(slot, process, at_ns),
             FromGuest::Buffers { bytes } => member.activity.buffered_bytes = bytes,
-            FromGuest::Signalled { any } => member.signals.found_process = any,
+            FromGuest::Found(found) => member.misses.latest = found.err().map(str::to_owned),
+            FromGuest::DiskUsed { is_read } => member.note_disk_use(is_read),
+            // An honest kernel says so once for each boot.
+            FromGuest::WentOff { .. } if std::mem::replace(&mut member.is_going_off, true) => {}
+            FromGuest::WentOff { at_ns, resets } => {
+                self.ask_for_guest(slot, at_ns, StopReason::WentOff { member: index, at_ns, resets }, None);
+            }
             FromGuest::Unsupported { call, process } => validate::count_unsupported(&mut member.record, call, process),
             FromGuest::MissingFile { at_ns, path, process } => {
                 validate::note_missing(

@@ -124,7 +124,13 @@ impl Stops {
     pub(super) fn of_guests(&self) -> impl Iterator<Item = GuestsStop> {
         self.unanswered.values().filter_map(|(reason, when, waiter)| match (reason, waiter) {
             (_, &Some(Waiter::Guest { slot, id })) => Some((reason.clone(), *when, Some((slot, id)))),
-            (StopReason::Succeeded { .. } | StopReason::Killed { .. } | StopReason::Failed(_), _)
+            (
+                StopReason::Succeeded { .. }
+                | StopReason::Killed { .. }
+                | StopReason::Failed(_)
+                | StopReason::WentOff { .. },
+                _,
+            )
             | (StopReason::CutOff(..), None) => Some((reason.clone(), *when, None)),
             _ => None,
         })

@@ -31,6 +31,7 @@ pub fn next_message<'a>(outbox: &mut &'a [u8], turn_ns: &RangeInclusive<u64>) ->
         | FromGuest::Astray { why: text }
         | FromGuest::Trace { line: text, .. }
         | FromGuest::Closed { result: Err(text), .. }
+        | FromGuest::Found(Err(text))
         | FromGuest::Panic { text } => (text.len(), MAX_TEXT_BYTES),
         FromGuest::Unsupported { call: text, process }
         | FromGuest::MissingFile { path: text, process, .. }
@@ -46,6 +47,7 @@ pub fn next_message<'a>(outbox: &mut &'a [u8], turn_ns: &RangeInclusive<u64>) ->
     | FromGuest::Fault { at_ns, .. }
     | FromGuest::FaultBegun { at_ns }
     | FromGuest::Exited { at_ns, .. }
+    | FromGuest::WentOff { at_ns, .. }
     | FromGuest::Assertions { at_ns, .. }
     | FromGuest::AsserterEnded { at_ns, .. }
     | FromGuest::Trace { at_ns, .. } = &mut message

@@ -31,6 +31,12 @@ pub enum StopReason {
         restarts: u32,
     },
     Failed(Failure),
+    /// A member's kernel has switched itself off.
+    WentOff {
+        member: u16,
+        at_ns: u64,
+        resets: bool,
+    },
     /// Ends the episode for this reason, with no verdict unless it has one.
     CutOff(Cause, String),
     /// A caller is about to reach into a replay, which is a new run from here.
@@ -58,7 +64,12 @@ impl StopReason {
     pub fn may_be_a_guests(&self) -> bool {
         matches!(
             self,
-            Self::Fault(..) | Self::Succeeded { .. } | Self::Killed { .. } | Self::Failed(_) | Self::CutOff(..)
+            Self::Fault(..)
+                | Self::Succeeded { .. }
+                | Self::Killed { .. }
+                | Self::Failed(_)
+                | Self::WentOff { .. }
+                | Self::CutOff(..)
         )
     }
 
@@ -66,9 +77,10 @@ impl StopReason {
     pub fn is_valid(&self, members: usize) -> bool {
         match self {
             Self::Fault(actions, _) => actions.iter().all(|action| action.validate(members).is_ok()),
-            Self::Succeeded { member, .. } | Self::Killed { member, .. } | Self::Failed(Failure { member, .. }) => {
-                usize::from(*member) < members
-            }
+            Self::Succeeded { member, .. }
+            | Self::Killed { member, .. }
+            | Self::WentOff { member, .. }
+            | Self::Failed(Failure { member, .. }) => usize::from(*member) < members,
             _ => true,
         }
     }
@@ -197,6 +209,7 @@ impl Control {
             | StopReason::Succeeded { .. }
             | StopReason::Killed { .. }
             | StopReason::Failed(_)
+            | StopReason::WentOff { .. }
             | StopReason::StopFollowing
             | StopReason::CheckFiles
             | StopReason::CutOff(..) => {}

@@ -1,19 +1,12 @@
 //! What each fault does to the world.
 
-use super::{Member, Power, World, switch::Conditions};
+use super::{Member, Power, PowerLoss, World, switch::Conditions};
 use crate::Error;
-use lockstep_device::ToGuest;
-use lockstep_episode::{Action, Clock, Computing, Disk, Fault, Link, Signalling, Throttle, units::format_duration};
+use lockstep_device::{DRIFT_SHIFT, Damage, DiskFault, ToGuest};
+use lockstep_episode::{
+    Action, Clock, Computing, Corrupt, Disk, Fault, Link, Shutdown, Signalling, Throttle, units::format_duration,
+};
 use lockstep_record::{Event, EventKind, FaultSource, KILLED_CODE};
-
-/// Linux's clocks end in 2262. Steps stop 30 years short of that, as they do there.
-const LAST_DATE_NS: u64 = i64::MAX as u64 - 30 * 365 * 86_400 * 1_000_000_000;
-
-/// A member has lost power. Its kernel must see to that before the cluster goes on, and before it is powered on again.
-pub struct PowerLoss {
-    pub slot: usize,
-    pub reboots: bool,
-}
 
 /// When a fault came, and who asked for it.
 pub(super) type Origin = (u64, FaultSource);
@@ -33,8 +26,13 @@ impl World {
     }
 
     /// Every part applies every fault, as far as it concerns that part.
-    pub fn apply(&mut self, action: &Action, source: FaultSource, at_ns: u64) -> Option<PowerLoss> {
+    pub fn apply(
+        &mut self,
+        fault @ &Fault { at_ns, ref action, .. }: &Fault,
+        source: FaultSource,
+    ) -> Option<PowerLoss> {
         let member = action.member();
+        let was_to_boot = member.and_then(|member| self.boots_once_off(member));
         self.note_fault(action, source != FaultSource::Episode, at_ns);
         if self.plan.part == 0 {
             let text = action.to_line(&self.plan.names);
@@ -53,7 +51,11 @@ impl World {
             Action::Link(Link { from, to, latency_ns, loss, jitter_ns, duplicate, bits_per_second }) => {
                 self.switch.set_link(from, to, Conditions { latency_ns, loss, jitter_ns, duplicate, bits_per_second });
             }
-            total => return self.apply_to_member(self.slot_of(member?)?, &total, at_ns),
+            total => {
+                let slot = self.slot_of(member?)?;
+                self.members[slot].await_request(fault, &self.plan.names);
+                return self.apply_to_member(slot, &total, was_to_boot, at_ns);
+            }
         }
         None
     }
@@ -70,6 +72,7 @@ impl World {
             _ => {}
         }
         for (earlier, (since_ns, asker)) in ended {
+            member.note_ended(earlier, at_ns);
             let is_anothers = *asker != source && earlier.undoing(latency_ns).is_some();
             if *since_ns == at_ns && earlier.needs_time(latency_ns) {
                 member.note_idle_fault(at_ns, earlier, names, &format!("`{}` ended it at once", action.to_line(names)));
@@ -82,8 +85,17 @@ impl World {
         }
     }
 
-    fn apply_to_member(&mut self, slot: usize, action: &Action, at_ns: u64) -> Option<PowerLoss> {
-        if matches!(action, Action::Crash { .. } | Action::Relaunch { .. } | Action::Signal(_)) {
+    /// `was_to_boot` is set if the member was shutting down.
+    fn apply_to_member(
+        &mut self,
+        slot: usize,
+        action: &Action,
+        was_to_boot: Option<bool>,
+        at_ns: u64,
+    ) -> Option<PowerLoss> {
+        if matches!(action, Action::Crash { .. } | Action::Relaunch { .. } | Action::Shutdown(_) | Action::Wipe(_))
+            || action.names_what_it_needs()
+        {
             self.boot_if_due(slot, at_ns);
         }
         let member = &mut self.members[slot];
@@ -94,9 +106,10 @@ impl World {
         match *action {
             Action::Kill { .. } if member.power == Power::Off => did_nothing(member, "the member was off"),
             Action::Kill { lose_unsynced, .. } | Action::Restart { lose_unsynced, .. } => {
-                member.record.exit_code.get_or_insert(KILLED_CODE);
-                member.power_off(lose_unsynced, at_ns);
-                return Some(PowerLoss { slot, reboots: matches!(action, Action::Restart { .. }) });
+                if was_to_boot.is_some() {
+                    member.add_notice(at_ns, "it lost power before its shutdown had ended");
+                }
+                return Some(self.cut_power(slot, lose_unsynced, action.powers_on(), at_ns));
             }
             Action::Crash { .. } | Action::Relaunch { .. } if member.power != Power::On => {
                 did_nothing(member, "the member was off");
@@ -118,25 +131,45 @@ impl World {
                 (member.record.exit_code, member.is_crashed) = (None, false);
                 member.inbox.push(at_ns, &ToGuest::Crash { relaunch: true });
             }
+            Action::Signal(_) if member.power != Power::On => {
+                member.misses.latest = Some("no such process was running".into());
+            }
             Action::Signal(Signalling { ref process, signal, .. }) => {
-                member.signals.found_process = false;
-                if member.power == Power::On {
-                    member.inbox.push(at_ns, &ToGuest::Signal { process, signal: signal.number() });
-                }
+                member.inbox.push(at_ns, &ToGuest::Signal { process, signal: signal.number() });
             }
             Action::Freeze { .. } => member.set_frozen(true, at_ns),
             Action::Thaw { .. } => member.set_frozen(false, at_ns),
-            Action::Disk(Disk { flush_ns, full, fail, .. }) => {
-                member.inbox.push(at_ns, &ToGuest::SlowDisk { flush_ns });
-                member.inbox.push(at_ns, &ToGuest::DiskFault { full, fail_ppm: (fail * 1e6).ceil() as u32 });
+            Action::Disk(Disk { flush_ns, full, fail, read_ns, write_ns, fail_reads, stall, .. }) => {
+                let [failing_writes, failing_reads] = [fail, fail_reads].map(|share| (share * 1e6).ceil() as u32);
+                let (is_full, is_stalled) = (full, stall);
+                let fault =
+                    DiskFault { flush_ns, read_ns, write_ns, is_full, is_stalled, failing_writes, failing_reads };
+                member.inbox.push(at_ns, &ToGuest::DiskFault(fault));
             }
-            Action::Clock(Clock { ahead_ns, .. }) => {
-                let ahead_ns = ahead_ns.min(LAST_DATE_NS.saturating_sub(self.plan.epoch_ns + member.date_ahead_ns));
-                member.date_ahead_ns += ahead_ns;
-                if member.power == Power::On {
-                    member.inbox.push(at_ns, &ToGuest::StepDate { ahead_ns });
-                }
+            Action::Wipe(_) | Action::Corrupt(_) if member.is_blank => {
+                member.misses.latest = Some("the member's disk was still blank".into());
             }
+            Action::Wipe(ref wipe) => {
+                let loss = self.cut_power(slot, Some(false), self.is_powered(wipe.member, at_ns), at_ns);
+                self.members[slot].is_blank = true;
+                self.members[slot].inbox.push(at_ns, &ToGuest::Wipe);
+                return Some(loss);
+            }
+            Action::Corrupt(ref corrupt) => self.corrupt(slot, corrupt, at_ns),
+            Action::Shutdown(Shutdown { reboots: true, .. }) if member.power != Power::On => {
+                return Some(self.cut_power(slot, Some(false), true, at_ns));
+            }
+            Action::Shutdown(_) if member.power != Power::On => {
+                member.misses.latest = Some("the member was off".into())
+            }
+            Action::Shutdown(Shutdown { reboots, .. }) if was_to_boot == Some(reboots) => {
+                did_nothing(member, "the member was shutting down");
+            }
+            Action::Shutdown(Shutdown { grace_ns, .. }) => {
+                member.set_frozen(false, at_ns);
+                member.inbox.push(at_ns, &ToGuest::ShutDown { grace_ns });
+            }
+            Action::Clock(ref clock) => self.change_date(slot, clock, at_ns),
             Action::Throttle(Throttle { by, .. }) => {
                 member.inbox.push(at_ns, &ToGuest::Throttle { percent: (by * 100.0) as u64 })
             }
@@ -145,5 +178,39 @@ impl World {
             }
         }
         None
+    }
+
+    fn corrupt(&mut self, slot: usize, corrupt: &Corrupt, at_ns: u64) {
+        let Corrupt { member, ref path, bits, cut_bytes, offset, seed } = *corrupt;
+        let damage = match offset {
+            _ if cut_bytes > 0 => Damage::Cut { bytes: cut_bytes },
+            Some(offset) => Damage::Burst { bits, offset },
+            None => Damage::Scattered { bits },
+        };
+        // Each is drawn anew, or a second would flip the first one's bits back.
+        self.members[slot].corruptions = self.members[slot].corruptions.wrapping_add(1);
+        let entropy = match seed {
+            Some(seed) => blake3::hash(&seed.to_le_bytes()).into(),
+            None => self.lineage.entropy(&format!("corruption {} of {member}", self.members[slot].corruptions)),
+        };
+        self.members[slot].inbox.push(at_ns, &ToGuest::Corrupt { path, damage, entropy });
+    }
+
+    fn change_date(&mut self, slot: usize, clock: &Clock, at_ns: u64) {
+        let member = &mut self.members[slot];
+        let step_ns = clock.ahead_ns as i64 - clock.behind_ns as i64;
+        let drift = clock.drift.map(|drift| (drift * (1_u64 << DRIFT_SHIFT) as f64).round() as i64);
+        let before = member.date.unwrap_or(self.plan.date());
+        let after = *member.date.insert(before.changed(at_ns, step_ns, drift));
+        if before.at(at_ns).saturating_sub(after.at(at_ns)) < clock.behind_ns {
+            let why = "no date goes back to where the cluster began before 1970";
+            match before.at(at_ns) == after.at(at_ns) {
+                true => member.misses.latest = Some(why.into()),
+                false => member.add_notice(at_ns, &format!("its date stepped back by less, since {why}")),
+            }
+        }
+        if member.power == Power::On {
+            member.inbox.push(at_ns, &ToGuest::ChangeDate { step_ns, drift });
+        }
     }
 }

@@ -1,7 +1,9 @@
 //! This part's members: their power, and what waits for them.
 
 use super::{
-    Ending, MAX_EVENTS, StopReason, World, assertions::AssertionLines, missed::UnfinishedFaults, signals::Signals,
+    Ending, MAX_EVENTS, StopReason, World,
+    assertions::AssertionLines,
+    missed::{Misses, UnfinishedFaults},
     verdict::Failure,
 };
 use crate::guest::Trouble;
@@ -9,7 +11,7 @@ use crate::{
     MemberState,
     part::turns::{Activity, Inbox},
 };
-use lockstep_device::{BASE_LATENCY_NS, Boot, NEVER, Route, ToGuest};
+use lockstep_device::{BASE_LATENCY_NS, Boot, Date, NEVER, Route, ToGuest};
 use lockstep_episode::{Action, Computing, DEFAULT_PATH, Warp};
 use lockstep_record::{Cause, EventKind, IdleFault, MemberRecord, Notice};
 use serde::{Deserialize, Serialize};
@@ -32,15 +34,21 @@ pub struct Member {
     pub frozen: bool,
     /// A `crash` has killed its processes, and nothing has been started in it since.
     pub is_crashed: bool,
+    /// Its kernel has switched itself off since it last booted.
+    pub is_going_off: bool,
     /// Until then it has no disk.
     pub has_booted: bool,
-    /// The sum of its date's steps. Like a hardware clock, it outlasts a power loss.
-    pub(super) date_ahead_ns: u64,
+    /// It has not booted on its present disk.
+    pub(super) is_blank: bool,
+    /// How many `corrupt` faults it has had.
+    pub(super) corruptions: u32,
+    /// Its date, once a fault has changed that. Like a hardware clock, it outlasts a power loss.
+    pub(super) date: Option<Date>,
     /// That of the packets that it has been given, or would have been if it were on.
     pub(super) last_arrival_ns: u64,
     pub inbox: Inbox,
     pub activity: Activity,
-    pub signals: Signals,
+    pub misses: Misses,
     pub unfinished_faults: UnfinishedFaults,
     pub(super) assertion_lines: AssertionLines,
 }
@@ -52,12 +60,15 @@ impl Member {
             power: Power::Waiting { start_ns: spec.start_ns },
             frozen: false,
             is_crashed: false,
+            is_going_off: false,
             has_booted: false,
-            date_ahead_ns: 0,
+            is_blank: true,
+            corruptions: 0,
+            date: None,
             last_arrival_ns: 0,
             inbox: Inbox::default(),
             activity: Activity::default(),
-            signals: Signals::default(),
+            misses: Misses::default(),
             unfinished_faults: UnfinishedFaults::default(),
             assertion_lines: AssertionLines::default(),
         }
@@ -114,6 +125,10 @@ impl Member {
 
     pub(super) fn note_idle_fault(&mut self, at_ns: u64, action: &Action, names: &[String], why: &str) {
         self.add_notice(at_ns, &format!("`{}` did nothing, since {why}", action.to_line(names)));
+        self.count_idle_fault(at_ns, action);
+    }
+
+    pub(super) fn count_idle_fault(&mut self, at_ns: u64, action: &Action) {
         if self.record.idle_faults.len() < MAX_EVENTS {
             self.record.idle_faults.push(IdleFault { at_ns, action: action.name().to_owned() });
         }
@@ -242,7 +257,7 @@ impl World {
             env: env.iter().map(|(name, value)| format!("{name}={value}")).collect(),
             working_dir: spec.working_dir.clone().unwrap_or_else(|| "/".to_owned()),
             follow: spec.follow.clone(),
-            epoch_ns: self.plan.epoch_ns + member.date_ahead_ns,
+            date: member.date.unwrap_or(self.plan.date()),
             true_epoch_ns: self.plan.epoch_ns,
             entropy: self.lineage.entropy(&format!("boot {} of {index}", self.findings.restarts(index))),
             cpu: self.plan.cpus[usize::from(index)],
@@ -261,6 +276,7 @@ impl World {
         };
         member.inbox.push(at_ns, &ToGuest::PowerOn(Box::new(boot)));
         (member.power, member.has_booted, member.record.exit_code) = (Power::On, true, None);
+        (member.is_blank, member.is_going_off) = (false, false);
         let text = format!("{} booted", spec.name);
         self.add_event(at_ns, EventKind::Boot, Some(index), text);
     }

@@ -16,18 +16,18 @@ mod missed;
 mod outages;
 mod plan;
 mod possible;
+mod power;
 mod sequel;
-mod signals;
 mod switch;
 #[cfg(test)]
 mod tests;
 mod verdict;
 
 pub use control::{Asked, StopReason};
-pub use faults::PowerLoss;
 pub use lines::Writer;
 pub use members::{Member, Power};
 pub use plan::{Home, Plan};
+pub use power::PowerLoss;
 pub use verdict::Ending;
 
 use control::Control;

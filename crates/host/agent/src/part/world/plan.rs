@@ -2,7 +2,7 @@
 
 use super::footprint;
 use crate::{PartSpec, PeerHost};
-use lockstep_device::Cpu;
+use lockstep_device::{Cpu, Date};
 use lockstep_episode::{Episode, Member, Source};
 use serde::{Deserialize, Serialize};
 
@@ -94,6 +94,11 @@ impl Plan {
             own_seed,
             folder,
         }
+    }
+
+    /// That of a member whose clock is right.
+    pub fn date(&self) -> Date {
+        Date::default().set(0, self.epoch_ns)
     }
 
     pub fn is_spread(&self) -> bool {

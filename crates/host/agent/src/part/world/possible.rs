@@ -55,7 +55,7 @@ impl World {
         let member @ Member { record, power, inbox, activity, .. } = &self.members[slot];
         let start_ns = self.spec(slot).start_ns;
         (!matches!(power, Power::Waiting { .. }) || *power == Power::Waiting { start_ns })
-            && self.plan.epoch_ns.saturating_add(member.date_ahead_ns) <= i64::MAX as u64
+            && member.date.is_none_or(|date| date.since_ns <= now_ns && date.drift > -1 << lockstep_device::DRIFT_SHIFT)
             && member.last_arrival_ns <= now_ns.saturating_add(self.switch.reach_ns())
             && activity.now_ns <= now_ns
             && are_countable(record.unsupported.values().chain([

@@ -17,7 +17,7 @@ fn episode(faults: &[(u64, Action)]) -> Episode {
 }
 
 fn apply(world: &mut World, action: &Action, source: FaultSource, now_ns: u64) {
-    if let Some(PowerLoss { slot, reboots: true }) = world.apply(action, source, now_ns) {
+    if let Some(PowerLoss { slot, reboots: true }) = world.apply(&Fault::new(now_ns, action.clone()), source) {
         world.power_on(slot, now_ns);
     }
 }

@@ -66,6 +66,10 @@ struct Fate {
     command: Command,
     /// Whether it is on, once a fault has decided that.
     powered: Option<bool>,
+    /// When that last happened.
+    switched_ns: u64,
+    /// While it shuts down, whether it is to boot again.
+    boots_once_off: Option<bool>,
     /// The file did not plan its kill, so the guest or caller that asked for it may yet ask for a restart.
     killed_on_request: bool,
     /// When faults have started its command again.
@@ -77,6 +81,21 @@ struct Fate {
 }
 
 impl Fate {
+    /// It loses power if it is on, and then `boots` or stays off.
+    fn switch(&mut self, boots: bool, now_ns: u64) {
+        (self.powered, self.switched_ns, self.boots_once_off) = (Some(boots), now_ns, None);
+        self.end_command(boots, now_ns);
+    }
+
+    fn end_command(&mut self, starts_again: bool, now_ns: u64) {
+        if starts_again {
+            self.command = Command::Open;
+            self.restarts_ns.push(now_ns);
+        } else if self.command == Command::Open {
+            self.command = Command::Killed;
+        }
+    }
+
     fn restarts(&self) -> u32 {
         self.restarts_ns.len() as u32
     }
@@ -173,34 +192,50 @@ impl World {
     pub(super) fn note_fault(&mut self, action: &Action, requested: bool, now_ns: u64) {
         let Some(member) = action.member() else { return };
         let is_powered = self.is_powered(member, now_ns);
-        let (powered, starts) = match action {
-            Action::Kill { .. } => (false, false),
-            Action::Restart { .. } => (true, true),
-            Action::Crash { .. } if is_powered => (true, false),
-            Action::Relaunch { .. } if is_powered => (true, true),
-            Action::Signal(_) => return self.findings.fates[usize::from(member)].killed_on_request |= requested,
-            _ => return,
-        };
         let fate = &mut self.findings.fates[usize::from(member)];
-        (fate.powered, fate.killed_on_request) = (Some(powered), requested);
-        if starts {
-            fate.command = Command::Open;
-            fate.restarts_ns.push(now_ns);
-        } else if fate.command == Command::Open {
-            fate.command = Command::Killed;
+        match action {
+            Action::Kill { .. } => fate.switch(false, now_ns),
+            Action::Shutdown(shutdown) if is_powered => fate.boots_once_off = Some(shutdown.reboots),
+            Action::Wipe(_) if is_powered => fate.switch(fate.boots_once_off != Some(false), now_ns),
+            _ if action.powers_on() => fate.switch(true, now_ns),
+            Action::Crash { .. } if is_powered => fate.end_command(false, now_ns),
+            Action::Relaunch { .. } if is_powered => fate.end_command(true, now_ns),
+            Action::Signal(_) => return fate.killed_on_request |= requested,
+            _ => return,
         }
+        fate.killed_on_request = requested;
+    }
+
+    /// Whether a member has been on, with no new boot, ever since a time.
+    pub(super) fn is_on_since(&self, member: u16, since_ns: u64) -> bool {
+        self.is_powered(member, since_ns) && self.fate(member).switched_ns <= since_ns
+    }
+
+    /// If it is shutting down, whether it is to boot again.
+    pub(super) fn boots_once_off(&self, member: u16) -> Option<bool> {
+        self.fate(member).boots_once_off
+    }
+
+    /// Says whether it boots again, unless a fault has overtaken the news.
+    pub(super) fn note_went_off(&mut self, member: u16, off_ns: u64, resets: bool, now_ns: u64) -> Option<bool> {
+        let reboots = self.is_on_since(member, off_ns).then(|| self.boots_once_off(member).unwrap_or(resets))?;
+        let fate = &mut self.findings.fates[usize::from(member)];
+        fate.killed_on_request |= fate.boots_once_off.is_none();
+        fate.switch(reboots, now_ns);
+        Some(reboots)
     }
 
     fn may_restart(&self, index: u16) -> bool {
-        let episode = &self.plan.episode;
+        let (episode, fate) = (&self.plan.episode, self.fate(index));
         // Until the fork, any branch may still restart it.
         let branches = episode.branches.iter().filter(|_| !self.is_branch).flat_map(|branch| &branch.faults);
         let mut actions = self.faults.iter().chain(branches).map(|fault| &fault.action);
         let may_ask = episode.guest_faults || self.control.awaits_caller();
-        (may_ask && self.findings.fates[usize::from(index)].killed_on_request)
-            || actions.any(|action| {
-                matches!(*action, Action::Restart { member, .. } | Action::Relaunch { member } if member == index)
-            })
+        let starts =
+            |action: &Action| action.powers_on() || matches!(action, Action::Relaunch { .. } | Action::Wipe(_));
+        (may_ask && fate.killed_on_request)
+            || fate.boots_once_off == Some(true)
+            || actions.any(|action| starts(action) && action.member() == Some(index))
     }
 
     /// The verdict members, and what has become of their commands.

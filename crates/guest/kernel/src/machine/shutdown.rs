@@ -1,0 +1,131 @@
+//! The member switches itself off: at the end of a graceful shutdown, or at once, to fence itself.
+
+use super::{command, inbox, notice, outbox, power, requests, unsupported};
+use crate::{
+    prelude::*,
+    process::{self, Process, Status},
+    sched::{self, NEVER, TaskKind, clock},
+    signal::{self, Info},
+    time::deadline_after,
+    vfs::{
+        generated::Text,
+        tree::{Body, durability},
+    },
+};
+use linux_raw_sys::general::{CAP_SYS_BOOT, S_IFREG, SI_USER, SIGCONT, SIGHUP, SIGINT, SIGTERM};
+use lockstep_device::{FromGuest, ToGuest};
+
+pub const CALLS: &[Call] = calls![__NR_reboot => reboot];
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Running,
+    ShuttingDown,
+    Off,
+}
+
+static STAGE: Global<Cell<Stage>> = Global::new(Cell::new(Stage::Off));
+
+pub(super) fn note_power(is_on: bool) {
+    STAGE.set(if is_on { Stage::Running } else { Stage::Off });
+}
+
+/// Whether the member is on its way down, or off.
+pub(super) fn has_begun() -> bool {
+    STAGE.get() != Stage::Running
+}
+
+/// Does as the last stage of an init system's shutdown does.
+pub(super) fn begin(grace_ns: u64) {
+    if has_begun() {
+        return;
+    }
+    STAGE.set(Stage::ShuttingDown);
+    for (process, signal) in process::all().iter().flat_map(|process| [(process, SIGTERM), (process, SIGCONT)]) {
+        let mut info = Info::of_kernel(signal);
+        info.code = SI_USER as i32;
+        // Only a real-time signal can be refused.
+        let _ = signal::send(process, None, info);
+    }
+    let deadline_ns = deadline_after(grace_ns);
+    sched::spawn(TaskKind::Service, move || {
+        if let Some(left) = first_left_at(deadline_ns).filter(|_| power::is_on()) {
+            let name = left.leader().map(|leader| String::from_utf8_lossy(&leader.name()).into_owned());
+            notice(&format!("its shutdown killed `{}`, which had outlasted the `grace`", name.unwrap_or_default()));
+            command::crash(false);
+            first_left_at(NEVER);
+        }
+        // What the disk refuses is lost, as after a failed `sync`.
+        let _ = durability::flush_all();
+        go_off(false);
+    });
+}
+
+/// Waits until every process has ended, or gives one that has not by the deadline.
+fn first_left_at(deadline_ns: u64) -> Option<Rc<Process>> {
+    while let Some(process) = process::all().into_iter().find(|process| !process.ends_by(0)) {
+        if !process.ends_by(deadline_ns) {
+            return Some(process);
+        }
+    }
+    None
+}
+
+/// Nothing runs from here on. The agent hears of it within one latency, and boots the member again if it `resets`.
+fn go_off(resets: bool) {
+    if STAGE.replace(Stage::Off) != Stage::Off {
+        outbox::send_in_flight(&FromGuest::WentOff { at_ns: clock::now(), resets });
+        inbox::order_now(ToGuest::PowerOff { lose_unsynced: None });
+    }
+}
+
+/// A power loss of the member's own making.
+pub fn fence(resets: bool, by: &str) {
+    notice(&format!("it was {} by {by}", if resets { "reset" } else { "powered off" }));
+    go_off(resets);
+}
+
+/// The same for a call, which never returns.
+fn fence_for_good(resets: bool, by: &str) -> Result<()> {
+    requests::await_agent(|_| fence(resets, by)).map(drop)
+}
+
+fn reboot(thread: &Thread, magic: u32, second_magic: u32, command: u32) -> Result<()> {
+    const MAGIC: u32 = 0xfee1_dead;
+    const SECOND_MAGICS: [u32; 4] = [0x2812_1969, 0x0512_1996, 0x1604_1998, 0x2011_2000];
+    const RESTART: u32 = 0x0123_4567;
+    const RESTART2: u32 = 0xa1b2_c3d4;
+    const HALT: u32 = 0xcdef_0123;
+    const POWER_OFF: u32 = 0x4321_fedc;
+    const CAD_ON: u32 = 0x89ab_cdef;
+    const CAD_OFF: u32 = 0;
+    thread.credentials().require(CAP_SYS_BOOT)?;
+    let namespace = thread.process.pid_namespace();
+    let resets = match command {
+        _ if magic != MAGIC || !SECOND_MAGICS.contains(&second_magic) => return Err(Errno::EINVAL),
+        RESTART | RESTART2 => true,
+        HALT | POWER_OFF => false,
+        CAD_ON | CAD_OFF if namespace.is_initial() => return Ok(()),
+        _ => return Err(Errno::EINVAL),
+    };
+    if namespace.is_initial() {
+        return fence_for_good(resets, "a call of reboot(2)");
+    }
+    // A container only ends, and the signal tells its runtime why.
+    namespace.init().inspect(|init| process::kill(init, Status::Killed(if resets { SIGHUP } else { SIGINT })));
+    process::kill(&thread.process, Status::Exited(0));
+    Ok(())
+}
+
+/// `/proc/sysrq-trigger`. A kernel that is made to panic boots again, as with `kernel.panic` set.
+pub fn sysrq_trigger() -> (u32, Body) {
+    let file = Text::new(|| Err(Errno::EIO)).writable(|keys| match keys.bytes().next() {
+        Some(key @ (b'b' | b'c' | b'o')) => fence_for_good(key != b'o', "a write to /proc/sysrq-trigger"),
+        Some(b's') => durability::flush_all().or(Ok(())),
+        _ => {
+            unsupported("this key of /proc/sysrq-trigger", Errno::EINVAL);
+            Ok(())
+        }
+    });
+    (S_IFREG | 0o200, Body::Text(file))
+}
