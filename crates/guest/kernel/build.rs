@@ -16,19 +16,26 @@ fn main() -> io::Result<()> {
         println!("cargo::rustc-link-arg=-Wl,--defsym={symbol}=main");
     }
     let folder = PathBuf::from(env::var_os("OUT_DIR").expect("Cargo names a folder"));
-    build_voidstar(&folder)?;
+    let library =
+        ["--crate-type=cdylib", "--crate-name=voidstar", "--cfg=shared", "-Clink-arg=-Wl,-soname,libvoidstar.so"];
+    build_voidstar(&folder, library)?;
+    build_voidstar(
+        &folder,
+        ["--crate-name=stop_faults", "--cfg=program", "-Crelocation-model=static", "-Clink-arg=-static"],
+    )?;
     let mut packed = GzEncoder::new(File::create(folder.join("config.gz"))?, Compression::best());
     io::copy(&mut File::open("config")?, &mut packed)?;
     packed.finish().map(drop)
 }
 
-fn build_voidstar(folder: &Path) -> io::Result<()> {
+fn build_voidstar(folder: &Path, flags: [&str; 4]) -> io::Result<()> {
     let source = "../voidstar/src/lib.rs";
-    println!("cargo::rerun-if-changed={source}");
+    println!("cargo::rerun-if-changed=../voidstar/src");
     let status = Command::new(env::var_os("RUSTC").expect("Cargo names its compiler"))
-        .args([source, "--edition=2024", "--crate-type=cdylib", "--crate-name=voidstar", "--cfg=shared"])
+        .args([source, "--edition=2024"])
+        .args(flags)
         .args(["-Copt-level=s", "-Cpanic=abort", "-Cstrip=symbols", "-Clink-arg=-nostdlib"])
-        .args(["-Clink-arg=-Wl,-soname,libvoidstar.so", "--out-dir"])
+        .arg("--out-dir")
         .arg(folder)
         .status()?;
     status.success().then_some(()).ok_or_else(|| io::Error::other("libvoidstar.so did not build"))

@@ -20,7 +20,7 @@ pub async fn start(
     printer: Printer,
 ) -> Result<Cluster> {
     if !is_saved_cluster(file) {
-        let (mut episode, client) = (overrides.load(file, Programs::OnTheFarm)?, farm.client()?);
+        let (mut episode, client) = (overrides.load(file, Programs::OnTheFarm).await?, farm.client()?);
         printer.left_out(&client.upload(std::slice::from_mut(&mut episode)).await?);
         return Ok(client.start(&StartRequest { episode, snapshots: Vec::new(), until_ns, owner, fresh }).await?);
     }

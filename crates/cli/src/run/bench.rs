@@ -100,7 +100,7 @@ struct Measured {
 impl Bench {
     pub async fn run(self, printer: Printer) -> Result<Exit> {
         let files = Vec::from_iter(self.files.iter().cloned().map(Into::into));
-        plan::load_all(&files, &Overrides::default(), Programs::OnTheFarm)?;
+        plan::read_all(&files, &Overrides::default(), Programs::OnTheFarm)?;
         let binaries: Vec<_> = [std::env::current_exe()?].into_iter().chain(self.against.clone()).collect();
         let mut interrupt = Interrupt::catch()?;
         let mut exit = Exit::PASSED;

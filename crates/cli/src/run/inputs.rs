@@ -18,7 +18,7 @@ const MAX_LIST_BYTES: u64 = 256 << 20;
 
 #[derive(clap::Args)]
 pub struct Inputs {
-    /// Episode files, or folders to search for them
+    /// Episode files or Compose files, or folders to search for episode files
     #[arg(required_unless_present = "files_from", value_name = "PATH")]
     paths: Vec<PathBuf>,
     /// Read more paths from this file, or from standard input if it is `-`. Newlines or NULs end them

@@ -7,6 +7,7 @@ mod destination;
 mod draft;
 mod folder;
 mod gaps;
+mod images;
 mod inputs;
 mod junit;
 mod listing;
@@ -197,7 +198,7 @@ impl Run {
         let overrides = self.overrides.keeping_fork(!fresh);
         let destination = &Destination::at(self.results.out.clone());
         let (repeat, numbered) = (self.repeat.unwrap_or(1), self.repeat.is_some());
-        let episodes = files.iter().zip(plan::load_all(&files, &overrides, self.place.programs())?);
+        let episodes = files.iter().zip(plan::load_all(&files, &overrides, self.place.programs()).await?);
         let episodes = &episodes
             .map(|(file, episode)| destination.spare_file(&file.path, episode, numbered))
             .collect::<Result<Vec<_>>>()?;

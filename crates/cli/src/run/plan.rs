@@ -4,8 +4,11 @@ use super::inputs::Input;
 use crate::exit::{Exit, Failure, Result};
 use itertools::Itertools;
 use lockstep_api::saved::is_saved_cluster;
-use lockstep_episode::{Computing, Episode, Loader, Programs, Warp, limits, units};
-use std::{collections::HashMap, path::Path};
+use lockstep_episode::{ComposeProject, Computing, Episode, Loader, Programs, Warp, limits, units};
+use std::{
+    collections::HashMap,
+    path::{Path, PathBuf},
+};
 
 /// Flags that change what an episode file says.
 #[derive(Clone, Default, PartialEq, clap::Args)]
@@ -26,6 +29,17 @@ pub struct Overrides {
     /// Give one of the file's variables this value. May be repeated
     #[arg(long, value_name = "NAME=VALUE", value_parser = name_and_value)]
     set: Vec<(String, String)>,
+    /// How long test templates run, or Compose services that have none, once set-up is complete
+    #[arg(long, value_name = "TIME", value_parser = units::parse_duration)]
+    duration: Option<u64>,
+    /// Turn this profile of a Compose file on. May be repeated
+    #[arg(long, value_name = "NAME")]
+    profile: Vec<String>,
+    /// Take a Compose file's variables from this file, in place of .env. May be repeated
+    #[arg(long, value_name = "FILE")]
+    env_file: Vec<PathBuf>,
+    #[command(flatten)]
+    pub images: super::images::Images,
     /// Place the members on exactly this many hosts
     #[arg(long, value_name = "N")]
     spread: Option<u16>,
@@ -83,13 +97,18 @@ impl Overrides {
         Self { keeps_fork, ..self.clone() }
     }
 
-    pub fn load(&self, path: &Path, programs: Programs) -> Result<Episode> {
-        self.loader(programs)(&path.to_owned().into())
+    pub async fn load(&self, path: &Path, programs: Programs) -> Result<Episode> {
+        let mut episode = self.loader(programs)(&path.to_owned().into())?;
+        self.images.resolve(std::slice::from_mut(&mut episode)).await.map(|()| episode)
     }
 
     /// For many files, which may all name one large folder.
     pub fn loader(&self, programs: Programs) -> impl FnMut(&Input) -> Result<Episode> {
-        let mut loader = Loader::new(programs, &self.set);
+        let variables =
+            std::env::vars_os().filter_map(|(name, value)| name.into_string().ok().zip(value.into_string().ok()));
+        let (profiles, env_files) = (self.profile.clone(), self.env_file.clone());
+        let project = ComposeProject { files: Vec::new(), profiles, env_files, variables: variables.collect() };
+        let mut loader = Loader::new(programs, &self.set).with_compose(lockstep_compose::read, project);
         move |Input { path, prefix }| {
             let episode = loader.load(path).map_err(|error| match is_saved_cluster(path) {
                 true => Failure::bad_path(path)("it is a saved cluster\n help: give it to `lockstep start`"),
@@ -104,6 +123,7 @@ impl Overrides {
         episode.seed = self.seed.or(episode.seed);
         episode.date_ns = self.date.or(episode.date_ns);
         episode.real_limit_ns = self.real_limit.or(episode.real_limit_ns);
+        episode.duration_ns = self.duration.or(episode.duration_ns);
         episode.computing = match self.computing {
             None => episode.computing,
             Some(Cost::Charged) => Computing::Charged,
@@ -144,8 +164,14 @@ impl Tracing {
     }
 }
 
-/// Loads a batch's files. Each episode must be able to end, and have a folder of results to itself.
-pub fn load_all(files: &[Input], overrides: &Overrides, programs: Programs) -> Result<Vec<Episode>> {
+/// Loads a batch's files, and finds the images that they name.
+pub async fn load_all(files: &[Input], overrides: &Overrides, programs: Programs) -> Result<Vec<Episode>> {
+    let mut episodes = read_all(files, overrides, programs)?;
+    overrides.images.resolve(&mut episodes).await.map(|()| episodes)
+}
+
+/// Each episode must be able to end, and have a folder of results to itself.
+pub fn read_all(files: &[Input], overrides: &Overrides, programs: Programs) -> Result<Vec<Episode>> {
     let (mut owners, mut load, mut episodes) = (HashMap::new(), overrides.loader(programs), Vec::new());
     for file in files {
         let (episode, path) = (load(file)?, file.path.as_path());

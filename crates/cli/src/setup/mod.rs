@@ -1,6 +1,7 @@
 //! Commands for getting started: checking the machine, writing an episode, and help for shells and editors.
 
 mod doctor;
+mod services;
 
 use crate::{
     Cli,
@@ -60,6 +61,9 @@ impl Command {
                 let mut load = overrides.loader(if remote { Programs::OnTheFarm } else { Programs::OnThisMachine });
                 for file in inputs.find(printer)? {
                     let mut episode = load(&file)?;
+                    if overrides.images.folder.is_some() {
+                        overrides.images.resolve(std::slice::from_mut(&mut episode)).await?;
+                    }
                     for source in episode.sources_mut().filter(|_| printer.json) {
                         // With its bytes replaced it would name another file.
                         if let Source::Local(path) = source
@@ -104,6 +108,9 @@ fn describe(episode: &Episode) -> String {
     let names = episode.member_names();
     let mut lines =
         vec![format!("{}: {}, for at most {}", episode.name, names.join(", "), nanoseconds(episode.limit_ns))];
+    lines.extend(episode.members.iter().filter_map(|member| services::describe(episode, member)));
+    lines.extend(episode.after_setup.then(|| "faults and forks count their time from setup_complete".to_owned()));
+    lines.extend(episode.duration_ns.map(|ns| format!("it is tested for {} once set-up is complete", nanoseconds(ns))));
     let show =
         |fault: &lockstep_episode::Fault| format!("at {}: {}", nanoseconds(fault.at_ns), fault.action.to_line(&names));
     lines.extend(episode.faults.iter().map(show));

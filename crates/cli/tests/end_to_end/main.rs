@@ -7,6 +7,7 @@ mod assertions;
 mod bad_input;
 mod callers;
 mod commands;
+mod compose;
 mod containers;
 mod copies;
 mod cores;

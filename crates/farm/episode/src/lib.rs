@@ -11,9 +11,11 @@ mod mute;
 mod outline;
 mod prefix;
 mod seed;
+mod service;
+mod setup;
 mod sharing;
 mod signal;
-mod suggest;
+pub mod suggest;
 mod sweep;
 pub mod units;
 mod upgrade;
@@ -22,7 +24,7 @@ mod validate;
 pub use fault::{
     Action, Clock, Condition, Corrupt, Disk, Fault, InForce, Link, Partition, Shutdown, Signalling, Throttle, Wipe,
 };
-pub use file::{FaultError, FileError, Loader, Programs, is_other_toml, json_schema, load, parse};
+pub use file::{ComposeProject, ComposeReader, is_compose_file, FaultError, FileError, Loader, Programs, is_other_toml, json_schema, load, parse};
 pub use model::{
     Branch, Computing, DEFAULT_PATH, Episode, FORMAT_VERSION, Follow, ForkPoint, GuestFile, Member, Source, Warp,
     folder_name, member_address,
@@ -30,6 +32,10 @@ pub use model::{
 pub use mute::{MAX_MUTES, mutes};
 pub use prefix::PrefixKey;
 pub use seed::{branch_seed, derive_seed, repeat_seed, trunk_seed};
+pub use service::{
+    Attachment, FaultClass, HealthCheck, Hook, Mount, Readiness, ResourceLimit, Restart, Service, VOLUMES_FOLDER,
+    plain_path, plain_user,
+};
 pub use sharing::{Share, SharedPoint, plan_sharing};
 pub use signal::Signal;
 pub use sweep::{Span, Sweep, SweepAction, time_within};

@@ -33,6 +33,10 @@ pub const MAX_CAP_BYTES: u64 = 1 << 40;
 
 /// The default `limit`.
 pub const DEFAULT_LIMIT_NS: u64 = 3600 * 1_000_000_000;
+/// The default `duration` of Compose services.
+pub const DEFAULT_DURATION_NS: u64 = 120 * 1_000_000_000;
+/// How long Compose services with no `fork_at` and no test template have to send `setup_complete`.
+pub const DEFAULT_SETUP_WAIT_NS: u64 = 300 * 1_000_000_000;
 /// The default `slack`, in slack mode.
 pub const DEFAULT_SLACK_NS: u64 = 1_000_000;
 /// The default `memory`.

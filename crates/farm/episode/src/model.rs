@@ -1,6 +1,6 @@
 //! The resolved episode. It uses only plain serde shapes, so that JSON and binary formats can both carry it.
 
-use crate::{Action, Fault, FaultError, Sweep, branch_seed, limits, trunk_seed};
+use crate::{Action, Fault, FaultError, Service, Sweep, branch_seed, limits, trunk_seed};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::BTreeMap,
@@ -57,6 +57,15 @@ pub struct Episode {
     pub faults: Vec<Fault>,
     /// When the branches are forked, and how far other episodes may share the run. Without it, each branch is forked just before its first fault.
     pub fork_at_ns: Option<u64>,
+    /// The times of faults and forks count from the moment at which set-up is complete.
+    #[serde(default)]
+    pub after_setup: bool,
+    /// With it, set-up counts as complete this long after all members have started, unless they have test templates.
+    #[serde(default)]
+    pub setup_wait_ns: Option<u64>,
+    /// With it, the members' test templates run for this long once set-up is complete, and the verdict waits for their end.
+    #[serde(default)]
+    pub duration_ns: Option<u64>,
     pub branches: Vec<Branch>,
     /// The rules by which branches were drawn, for a search to go by.
     #[serde(default)]
@@ -176,6 +185,9 @@ pub struct Member {
     pub user: Option<String>,
     /// A root folder or an image archive. Without it, the host's system folders.
     pub image: Option<Source>,
+    /// The name that the image was asked for by. The client finds it, fills in `image`, and adds `@` and its digest here.
+    #[serde(default)]
+    pub image_name: Option<String>,
     pub files: Vec<GuestFile>,
     /// Guest paths of files or folders to collect when the episode ends.
     pub results: Vec<String>,
@@ -200,6 +212,9 @@ pub struct Member {
     // replay of a failure, which it does not change: journal/recording.md.
     /// Trace its system calls.
     pub strace: bool,
+    /// Set if it comes from a Compose file.
+    #[serde(default)]
+    pub service: Option<Box<Service>>,
 }
 
 fn one_cpu() -> u16 {
@@ -289,6 +304,7 @@ impl Member {
             working_dir: None,
             user: None,
             image: None,
+            image_name: None,
             files: Vec::new(),
             results: Vec::new(),
             cpus: one_cpu(),
@@ -300,6 +316,7 @@ impl Member {
             verdict: false,
             may_crash: false,
             strace: false,
+            service: None,
         }
     }
 }
@@ -324,6 +341,9 @@ impl Episode {
             members,
             faults: Vec::new(),
             fork_at_ns: None,
+            after_setup: false,
+            setup_wait_ns: None,
+            duration_ns: None,
             branches: Vec::new(),
             sweeps: Vec::new(),
             signs: false,
@@ -367,7 +387,7 @@ impl Episode {
 
     /// Whether anything but the limit can end the episode.
     pub fn has_verdict(&self) -> bool {
-        self.members.iter().any(|member| member.verdict)
+        self.duration_ns.is_some() || self.members.iter().any(|member| member.verdict)
     }
 
     /// Reads a one-line fault such as `kill = "etcd3"`. A table's name gives an action for each of its members.

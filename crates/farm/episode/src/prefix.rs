@@ -33,7 +33,8 @@ impl Past {
         let mut hit = faults.clone().filter_map(|fault| episode.members.get(usize::from(fault.action.member()?)));
         // With free computing the reported seed must name the whole run, and a borrowed boot would have another.
         let is_named = episode.computing == Computing::Free && episode.seed.is_none();
-        if is_named || episode.is_derived() || !episode.is_on_one_host() || hit.any(|member| episode.is_late(member)) {
+        let is_own = is_named || episode.after_setup || episode.is_derived();
+        if is_own || !episode.is_on_one_host() || hit.any(|member| episode.is_late(member)) {
             return None;
         }
         let early = episode.members.iter().filter(|member| member.start_ns + 1 < own_ns);
@@ -90,7 +91,7 @@ impl Past {
 impl Episode {
     /// Whether a member starts too late to be part of the prefix.
     pub fn is_late(&self, member: &Member) -> bool {
-        self.fork_at_ns.is_some_and(|fork_ns| member.start_ns >= fork_ns)
+        !self.after_setup && self.fork_at_ns.is_some_and(|fork_ns| member.start_ns >= fork_ns)
     }
 
     /// Only a cluster on one host is kept, so one that asks to be spread has no key.
@@ -102,7 +103,8 @@ impl Episode {
     /// date. Which of them have the same past is for their recordings to show.
     pub fn boot_key(&self, boot: impl Serialize) -> Option<PrefixKey> {
         let (name, faults, fork_at_ns, branches, sweeps, as_branch, follow) = Default::default();
-        let booted = Self { name, faults, fork_at_ns, branches, sweeps, as_branch, follow, ..self.clone() };
+        let booted =
+            Self { after_setup: false, name, faults, fork_at_ns, branches, sweeps, as_branch, follow, ..self.clone() };
         self.is_on_one_host().then(|| PrefixKey(digest(&("boot", booted, boot))))
     }
 }

@@ -1,7 +1,7 @@
 //! Guesses at what a mistyped word should have been.
 
 /// The candidate nearest to `word`, if it is near enough to be a slip.
-pub(crate) fn nearest<'a>(word: &str, candidates: impl IntoIterator<Item = &'a str>) -> Option<&'a str> {
+pub fn nearest<'a>(word: &str, candidates: impl IntoIterator<Item = &'a str>) -> Option<&'a str> {
     let word = word.to_lowercase();
     let slips = (word.len() / 3).clamp(1, 4);
     candidates
@@ -14,7 +14,7 @@ pub(crate) fn nearest<'a>(word: &str, candidates: impl IntoIterator<Item = &'a s
 }
 
 /// Advice for an unknown `word`: the nearest candidate, or else the first few.
-pub(crate) fn choose_from<'a>(word: &str, candidates: impl IntoIterator<Item = &'a str> + Clone) -> String {
+pub fn choose_from<'a>(word: &str, candidates: impl IntoIterator<Item = &'a str> + Clone) -> String {
     const SHOWN: usize = 20;
     if let Some(nearest) = nearest(word, candidates.clone()) {
         return format!("did you mean `{nearest}`?");

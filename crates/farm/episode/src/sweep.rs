@@ -162,7 +162,7 @@ impl SweepAction {
         (!is_sound).then_some((kind, hit))
     }
 
-    fn members_needed(self) -> usize {
+    pub(crate) fn members_needed(self) -> usize {
         match self {
             Self::Bridge => 3,
             Self::Partition
@@ -186,7 +186,9 @@ impl Span {
     /// Whether it and the episode's own faults leave each other as they are.
     pub fn spares(&self, episode: &Episode) -> bool {
         let Fault { at_ns, action, .. } = &self.start;
-        if matches!(action, Action::Add(_)) {
+        if episode.hits_spared(action) {
+            return false;
+        } else if matches!(action, Action::Add(_)) {
             return true;
         }
         let mut in_force = InForce::default();
@@ -231,8 +233,15 @@ impl Sweep {
     }
 
     /// Leaves out the actions that need more members than there are.
-    pub fn keep_possible_actions(&mut self) {
-        self.actions.retain(|action| action.members_needed() <= self.members.len());
+    pub fn keep_possible_actions(&mut self, episode: &Episode) {
+        let is_possible = |kind: &SweepAction| kind.members_needed() <= self.members_for(*kind, episode).len();
+        self.actions = self.actions.iter().copied().filter(is_possible).collect();
+    }
+
+    /// Those of its members that are not spared a kind of fault.
+    pub fn members_for(&self, kind: SweepAction, episode: &Episode) -> Vec<u16> {
+        let is_open = |index: &u16| episode.members.get(usize::from(*index)).is_none_or(|it| !it.is_spared(kind));
+        self.members.iter().copied().filter(is_open).collect()
     }
 
     pub fn gap_ns(&self) -> [u64; 2] {
@@ -254,10 +263,10 @@ impl Sweep {
         if self.trunks == Some(0) {
             return refuse("trunks", "`trunks` is zero", "use 1 or more, or remove it");
         }
-        let Some(needed) = self.actions.iter().map(|action| action.members_needed()).max() else {
+        if self.actions.is_empty() {
             return refuse("actions", "there is no action to draw", "list some, or remove `actions`");
-        };
-        if self.members.len() < needed {
+        }
+        if self.actions.iter().any(|kind| self.members_for(*kind, episode).len() < kind.members_needed()) {
             let help = "list more in `members`, or leave the network's faults out of `actions`";
             return refuse("members", "there are too few members to draw from", help);
         }
@@ -317,7 +326,7 @@ impl Sweep {
             let at_ns = self.room_from_ns(earlier, &action).max(from_ns) + time_within(random, self.gap_ns());
             let undoing =
                 |action| Fault { optional: true, ..Fault::new(at_ns + time_within(random, self.lasting_ns), action) };
-            Span { end: action.undoing(episode.latency_ns).map(undoing), start: Fault::drawn(at_ns, action) }
+            Span { end: action.undoing(episode.latency_ns).map(undoing), start: Fault::drawn(at_ns, action, episode) }
         };
         std::iter::repeat_with(draw).take(MAX_DRAWS).find(|span| span.spares(episode))
     }
@@ -340,7 +349,10 @@ impl Sweep {
     pub fn action(&self, random: &mut Rand64, member: u16, episode: &Episode) -> Action {
         use SweepAction::*;
         let kind = self.actions[below(random, self.actions.len())];
-        let draw = Draw { kind, member, sweep: self, random };
+        let members = self.members_for(kind, episode);
+        let member = if members.contains(&member) { member } else { members[below(random, members.len())] };
+        let narrowed = (members != self.members).then(|| Self { members, ..self.clone() });
+        let draw = Draw { kind, member, sweep: narrowed.as_ref().unwrap_or(self), random };
         let mut action = match kind {
             Kill | Restart | Crash | Relaunch | Freeze => fault::outage::draw(draw),
             Partition | OneWay | Bridge | Port => fault::partition::draw(draw),

@@ -56,6 +56,7 @@ impl Episode {
         for member in &self.members {
             self.check_member(member, &mut names)?;
         }
+        self.check_services()?;
         self.check_faults(&self.faults, 0)?;
         check_branch_count(self.branches.len())?;
         self.sweeps.iter().try_for_each(|sweep| sweep.check(self))?;
@@ -93,6 +94,8 @@ impl Episode {
             check_name(&fork.name, MAX_NAME_BYTES)?;
             self.check_within_limit("as_branch", fork.at_ns)?;
         }
+        self.duration_ns.map_or(Ok(()), |duration_ns| self.check_within_limit("duration", duration_ns))?;
+        check_duration("setup_wait", self.setup_wait_ns.unwrap_or(0))?;
         check_duration("latency", self.latency_ns)?;
         crate::mute::check(&self.mute, crate::MAX_MUTES)?;
         if let Warp::Slack { slack_ns } = self.warp {
@@ -111,10 +114,11 @@ impl Episode {
 
     pub(crate) fn check_member(&self, member: &Member, taken: &mut HashSet<String>) -> Result<(), Invalid> {
         let name = &member.name;
+        let is_service = member.service.is_some();
         require!(
             name.len() <= MAX_MEMBER_NAME_BYTES
-                && name.starts_with(|c: char| c.is_ascii_alphabetic())
-                && name.chars().all(|c| c.is_ascii_alphanumeric() || "-_".contains(c))
+                && name.starts_with(|c: char| c.is_ascii_alphabetic() || is_service && !"-.".contains(c))
+                && name.chars().all(|c| c.is_ascii_alphanumeric() || "-_".contains(c) || is_service && c == '.')
                 && !name.eq_ignore_ascii_case("localhost"),
             "name",
             "{name:?} cannot be a member's host name",
@@ -156,11 +160,15 @@ impl Episode {
 }
 
 impl Member {
+    pub fn has_image(&self) -> bool {
+        self.image.is_some() || self.image_name.is_some()
+    }
+
     /// Checks what does not depend on its episode. An image's settings must keep these rules too.
     pub fn check_rules(&self) -> Result<(), Invalid> {
         let name = &self.name;
         require!(
-            self.command.first().map_or(self.image.is_some(), |program| !program.is_empty()),
+            self.command.first().map_or(self.has_image(), |program| !program.is_empty()),
             "command",
             "`{name}` has no command",
             "give the program and its arguments, such as command = [\"sleep\", \"60\"]"

@@ -29,9 +29,30 @@ pub struct Assertion {
     /// The pattern of the episode's `mute` that kept it from doing so.
     #[serde(default)]
     pub muted_by: Option<String>,
+    /// How often it was reached with its condition true, and how often with it false.
+    #[serde(default)]
+    pub times_true: u64,
+    #[serde(default)]
+    pub times_false: u64,
 }
 
 impl Assertion {
+    /// `hit` is when it was reached and whether its condition was true, unless it is only declared.
+    pub fn new(kind: AssertionKind, message: String, hit: Option<(u64, bool)>) -> Self {
+        let [true_ns, false_ns] = [true, false].map(|wanted| hit.filter(|it| it.1 == wanted).map(|(at_ns, _)| at_ns));
+        Self {
+            kind,
+            message,
+            location: None,
+            first_reached_ns: true_ns.or(false_ns),
+            first_true_ns: true_ns,
+            broken: false,
+            muted_by: None,
+            times_true: true_ns.is_some().into(),
+            times_false: false_ns.is_some().into(),
+        }
+    }
+
     pub fn key(&self) -> (AssertionKind, &str) {
         (self.kind, &self.message)
     }
@@ -50,6 +71,8 @@ impl Assertion {
                 known.first_true_ns = least(known.first_true_ns, self.first_true_ns);
                 known.muted_by = least(known.muted_by.take(), self.muted_by);
                 known.broken |= self.broken;
+                known.times_true = known.times_true.saturating_add(self.times_true);
+                known.times_false = known.times_false.saturating_add(self.times_false);
             }
         }
     }

@@ -49,6 +49,9 @@ pub struct Record {
     /// The member that made it fail, if one did.
     pub culprit: Option<String>,
     pub clock_ns: u64,
+    /// When set-up was complete, in an episode that waits for that.
+    #[serde(default)]
+    pub setup_ns: Option<u64>,
     /// The date at cluster time zero, from the Unix epoch.
     pub epoch_ns: u64,
     /// The one that it booted with, or from the fork on its own, if it grew from another episode's trunk.
@@ -275,6 +278,8 @@ pub enum EventKind {
     Exit,
     Fault,
     Fork,
+    /// A service has started or its health has changed, or set-up is complete.
+    Service,
 }
 
 impl Declined {
@@ -341,6 +346,7 @@ impl Record {
         }
         // A part that could not boot knows neither.
         (self.seed, self.epoch_ns) = (self.seed.or(other.seed), self.epoch_ns.max(other.epoch_ns));
+        self.setup_ns = self.setup_ns.or(other.setup_ns);
         self.differed |= other.differed;
         self.first_failure = self.first_failure.into_iter().chain(other.first_failure).min();
         self.last_crash = self.last_crash.max(other.last_crash);

@@ -26,7 +26,13 @@ impl Search {
         record: &Record,
     ) -> bool {
         let Some(Entry { purpose, ancestor, boot, plan }) = self.under_way.remove(job, branch) else { return false };
-        let (run, watched) = (Run::new(cluster, boot, plan.clone(), record), self.watch.forget(cluster));
+        let setup_ns = record.setup_ns.filter(|_| self.base.after_setup);
+        let counted = setup_ns.map(|setup_ns| crate::setup::counted_from(setup_ns, record.clone()));
+        let (record, watched) = (counted.as_ref().unwrap_or(record), self.watch.forget(cluster));
+        let mut run = Run { setup_ns, ..Run::new(cluster, boot, plan.clone(), record) };
+        if self.base.after_setup && setup_ns.is_none() {
+            (run.plan.spans, run.plan.forks) = Default::default();
+        }
         let lack = run::lack_of_verdict(&self.base, record);
         let could_not_follow = ancestor.is_some() && run::could_not_follow(record);
         if lack.is_none() {

@@ -20,6 +20,8 @@ struct UnderWay {
     #[serde(default)]
     follows_until_ns: u64,
     #[serde(default)]
+    setup_ns: Option<u64>,
+    #[serde(default)]
     boot: u32,
     /// The runs still to be heard of, by branch. A job with no branches has one.
     plans: BTreeMap<u32, Plan>,
@@ -78,6 +80,7 @@ impl Ledger {
             ancestor: job.follow.map(|ancestor| ancestor.cluster),
             follows_until_ns: job.follow.map_or(0, |ancestor| ancestor.until_ns),
             boot: job.boot(number),
+            setup_ns: job.follow.and_then(|ancestor| ancestor.setup_ns),
             plans: (0..).zip(plans).collect(),
             progress: Progress { has_trunk, begun: again.then_some(0).into_iter().collect(), ..Progress::default() },
         };
@@ -141,8 +144,9 @@ impl Ledger {
                 job.plans.into_iter().partition(|(branch, _)| job.progress.begun.contains(branch));
             for (_, plan) in begun.into_iter().chain(waiting.into_iter().take(job.progress.is_booting().into())) {
                 let until_ns = plan.forks.last().map_or(u64::MAX, |fork| fork.at_ns).min(job.follows_until_ns);
-                let follow = job.ancestor.map(|cluster| Ancestor { cluster, until_ns, boot: job.boot });
-                orphans.push(Orphan { sweep, plan, follow: follow.filter(|_| until_ns > 0) });
+                let follow =
+                    job.ancestor.map(|cluster| Ancestor { cluster, until_ns, boot: job.boot, setup_ns: job.setup_ns });
+                orphans.push(Orphan { sweep, plan, follow: follow.filter(|_| until_ns > 0 || job.setup_ns.is_some()) });
             }
         }
         orphans

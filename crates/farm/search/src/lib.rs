@@ -12,6 +12,7 @@ mod lost;
 mod pace;
 mod retry;
 mod run;
+mod setup;
 mod shrink;
 mod tally;
 mod watch;
@@ -195,7 +196,7 @@ impl Search {
         let number = self.jobs_given;
         self.under_way.add(number, purpose, &job, plans, is_again);
         self.jobs_given += 1;
-        Some((number, job))
+        Some((number, job.in_cluster_time()))
     }
 
     /// Takes in that a run has begun, or that a trunk was lost on its way to a fork.

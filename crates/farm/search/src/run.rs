@@ -22,6 +22,8 @@ pub struct Ancestor {
     /// As in its [`Run`].
     #[serde(default)]
     pub boot: u32,
+    #[serde(default)]
+    pub setup_ns: Option<u64>,
 }
 
 impl Job {
@@ -62,6 +64,9 @@ pub struct Run {
     /// The number of the job that booted, and from whose runs it descends.
     #[serde(default)]
     pub boot: u32,
+    /// The cluster time from which its times count, if they count from set-up.
+    #[serde(default)]
+    pub setup_ns: Option<u64>,
 }
 
 impl Plan {
@@ -89,7 +94,14 @@ impl Plan {
 impl Run {
     pub fn new(cluster: ClusterId, boot: u32, mut plan: Plan, record: &Record) -> Self {
         plan.forks.retain(|fork| fork.at_ns <= record.clock_ns);
-        Self { cluster, plan, end_ns: record.clock_ns, replayable: record.not_replayable.is_none(), boot }
+        Self {
+            cluster,
+            plan,
+            end_ns: record.clock_ns,
+            replayable: record.not_replayable.is_none(),
+            boot,
+            setup_ns: None,
+        }
     }
 
     /// A fault and its undoing count as one.
@@ -131,7 +143,13 @@ impl Run {
 
     /// With no recording to follow, the same seed and faults still come close.
     pub fn follow_until(&self, until_ns: u64) -> Option<Ancestor> {
-        (self.replayable && until_ns > 0).then_some(Ancestor { cluster: self.cluster, until_ns, boot: self.boot })
+        let Self { cluster, boot, setup_ns, .. } = *self;
+        (self.replayable && (until_ns > 0 || setup_ns.is_some())).then_some(Ancestor {
+            cluster,
+            until_ns,
+            boot,
+            setup_ns,
+        })
     }
 }
 

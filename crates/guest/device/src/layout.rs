@@ -56,6 +56,8 @@ pub const MAX_PACKET_BYTES: usize = 65_535;
 pub const MAX_CHUNK_BYTES: usize = 32 * 1024;
 /// The longest fault that a guest may ask for. A partition that names all members once takes under 17 KiB.
 pub const MAX_FAULT_BYTES: usize = 256 * 1024;
+/// The most in one message about a shared volume.
+pub const MAX_RELAY_BYTES: usize = MAILBOX_BYTES / 2;
 /// The longest path of a result. The rest of Linux's 4,096 bytes is for the folders that it is stored in.
 pub const MAX_RESULT_PATH_BYTES: usize = 3072;
 /// How many bytes either side may send on a channel before it is given more credit.

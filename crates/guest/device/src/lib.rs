@@ -15,6 +15,7 @@ mod mapping;
 mod message;
 mod page;
 mod post;
+pub mod service;
 mod shared;
 mod turn;
 mod warp_page;

@@ -4,6 +4,7 @@ use crate::{
     Error, IpFamily, Options, Protocol, Ready, SocketId, State, Summary, Sysctls,
     frames::Frames,
     link::Link,
+    names::Host,
     pool::Pool,
     socket::{Claim, Role, Socket},
     tcp::{Tables, grow_receive_buffer},
@@ -19,7 +20,7 @@ use core::{
     cell::{Cell, RefCell},
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
 };
-use lockstep_routing::{Destination, Fate, INITIAL, NamespaceId, Packet, Reach, Refusal, Topology};
+use lockstep_routing::{Destination, Fate, INITIAL, NamespaceId, Packet, Reach, Refusal, Topology, cluster};
 use slab::Slab;
 use smoltcp::wire::IpProtocol;
 
@@ -34,7 +35,7 @@ pub struct Stack {
     pub(crate) tcp: Tables,
     pub(crate) link: Link,
     pub(crate) events: VecDeque<(SocketId, Ready)>,
-    pub(crate) names: Rc<[String]>,
+    pub(crate) names: Rc<[Host]>,
     pub(crate) random: fastrand::Rng,
     pub(crate) buffered_bytes: usize,
     pub(crate) tcp_pool: Pool,
@@ -45,7 +46,15 @@ impl Stack {
     /// The stack of the member at this index of `names`. Ports and sequence numbers are drawn from `seed`.
     pub fn new(index: u16, names: Vec<String>, seed: u64) -> Self {
         let topology = Topology::new(index, names.len() as u16, seed);
-        Self::on(Link::new(Rc::new(topology.into()), INITIAL), names.into(), seed)
+        let hosts = (0..).zip(names).map(|(index, name)| (cluster::member_v4(index), String::new(), [name].into()));
+        Self::on(Link::new(Rc::new(topology.into()), INITIAL), hosts.collect(), seed)
+    }
+
+    /// The same in a cluster whose members have these addresses. It reaches only the `hosts`.
+    pub fn with_addresses(index: u16, members: cluster::Given, hosts: Vec<Host>, seed: u64) -> Self {
+        let topology = Topology::new(index, members.len() as u16, seed);
+        let topology = topology.with_addresses(members, hosts.iter().map(|(address, ..)| *address));
+        Self::on(Link::new(Rc::new(topology.into()), INITIAL), hosts.into(), seed)
     }
 
     /// Gives a new member's buffers and tracked connections the limits that Linux derives from this much memory.
@@ -62,7 +71,7 @@ impl Stack {
         Ok(Self { sysctls: self.sysctls.inherited(), tcp_pool, udp_pool, ..Self::on(link, self.names.clone(), seed) })
     }
 
-    fn on(link: Link, names: Rc<[String]>, seed: u64) -> Self {
+    fn on(link: Link, names: Rc<[Host]>, seed: u64) -> Self {
         let (sysctls, sockets, ports, tcp, events) = Default::default();
         Self {
             sysctls,

@@ -1,11 +1,11 @@
 //! The cluster's own addresses, and the network that a member boots with.
 
 use crate::{Address, ETHERNET, IpNet, Kind, LOOPBACK, Link, Namespace, Route};
+use alloc::vec::Vec;
 use core::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 const NETWORK_V4: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 0);
 const PREFIX_V4: u8 = 16;
-const BROADCAST_V4: Ipv4Addr = Ipv4Addr::new(10, 0, 255, 255);
 const NETWORK_V6: Ipv6Addr = Ipv6Addr::new(0xfd00, 0, 0, 0, 0, 0, 0, 0);
 const PREFIX_V6: u8 = 64;
 /// The default routes lead nowhere. They exist since programs use them to find their own address.
@@ -33,11 +33,20 @@ pub(crate) fn member_at(address: IpAddr) -> Option<u16> {
     number.wrapping_sub(1).try_into().ok()
 }
 
-pub(crate) fn initial_namespace(member: u16) -> Namespace {
+/// Each member's IPv4 addresses, with the lengths of their prefixes.
+pub type Given = Vec<Vec<(Ipv4Addr, u8)>>;
+
+pub(crate) fn usual(member: u16) -> (Ipv4Addr, u8) {
+    (member_v4(member), PREFIX_V4)
+}
+
+pub(crate) fn initial_namespace(member: u16, own: &[(Ipv4Addr, u8)]) -> Namespace {
     let (mut namespace, [a, b, c, d]) = (Namespace::new(), member_v4(member).octets());
     namespace.insert_link(Link::new(ETHERNET, b"eth0", Kind::Cluster, [2, 0, a, b, c, d]));
-    let v4 = Address::new(ETHERNET, IpNet::new_assert(member_v4(member).into(), PREFIX_V4));
-    namespace.addresses.push(Address { broadcast: Some(BROADCAST_V4.into()), is_fixed: true, ..v4 });
+    for net in own.iter().map(|&(address, prefix)| IpNet::new_assert(address.into(), prefix)) {
+        let v4 = Address::new(ETHERNET, net);
+        namespace.addresses.push(Address { broadcast: Some(net.broadcast()), is_fixed: true, ..v4 });
+    }
     let v6 = Address::new(ETHERNET, IpNet::new_assert(member_v6(member).into(), PREFIX_V6));
     namespace.addresses.push(Address { is_fixed: true, ..v6 });
     namespace.set_up(LOOPBACK, true);

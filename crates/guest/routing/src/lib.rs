@@ -52,6 +52,8 @@ pub struct Topology {
     /// This member's index, and how many there are.
     member: u16,
     members: u16,
+    /// Empty if members have the usual addresses.
+    given: cluster::Given,
     /// The default of `nf_conntrack_max`.
     most_connections: u32,
     random: fastrand::Rng,
@@ -70,11 +72,24 @@ impl Topology {
             neighbours,
             member,
             members,
+            given: cluster::Given::new(),
             most_connections: MOST_CONNECTIONS,
             random: fastrand::Rng::with_seed(seed),
         };
-        topology.namespaces.insert(cluster::initial_namespace(member));
+        topology.namespaces.insert(cluster::initial_namespace(member, &[cluster::usual(member)]));
         topology
+    }
+
+    /// Gives a new member the IPv4 addresses that it has in `given`, and a way to each of those `reached`.
+    pub fn with_addresses(mut self, given: cluster::Given, reached: impl Iterator<Item = core::net::Ipv4Addr>) -> Self {
+        let mut namespace = cluster::initial_namespace(self.member, &given[usize::from(self.member)]);
+        for address in reached.map(core::net::IpAddr::V4) {
+            if !namespace.addresses().iter().any(|own| own.net.contains(&address)) {
+                namespace.insert_route(Route { link: ETHERNET, ..Route::new(address.into()) }, false);
+            }
+        }
+        self[INITIAL] = namespace;
+        Self { given, ..self }
     }
 
     /// It has only a loopback link, which is down.

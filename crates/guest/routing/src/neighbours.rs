@@ -83,6 +83,9 @@ impl Topology {
 
     /// The member whose own address this is.
     pub(crate) fn member_with(&self, address: IpAddr) -> Option<u16> {
+        if address.is_ipv4() && !self.given.is_empty() {
+            return self.given.iter().position(|all| all.iter().any(|(own, _)| *own == address)).map(|it| it as u16);
+        }
         cluster::member_at(address).filter(|&index| index < self.members)
     }
 
@@ -97,7 +100,9 @@ impl Topology {
             IpAddr::V4(address) => [&[kind], &address.octets()[..]].concat(),
             IpAddr::V6(address) => [&[kind], &address.octets()[..]].concat(),
         };
-        let [src_addr, dst_addr] = [self.member, member].map(cluster::member_v4);
+        let [src_addr, dst_addr] = [self.member, member].map(|index| {
+            self.given.get(usize::from(index)).and_then(|all| all.first()).map_or(cluster::member_v4(index), |it| it.0)
+        });
         let next_header = IpProtocol::from(PROTOCOL);
         let header = Ipv4Repr { src_addr, dst_addr, next_header, payload_len: payload.len(), hop_limit: 1 };
         let mut packet = vec![0; header.buffer_len()];

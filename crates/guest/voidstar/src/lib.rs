@@ -4,9 +4,16 @@
 //! the library with `--cfg shared`. It needs no C library, so it loads into a program of any image.
 
 #![no_std]
+#![cfg_attr(program, no_main)]
 
 /// The kernel takes `tuxcall`, which Linux never had, as a line of JSON if this is its first argument.
 pub const REPORT_KEY: u64 = u64::from_le_bytes(*b"voidstar");
+
+/// With this one, its second is text: how many seconds the cluster is to go without faults.
+pub const QUIET_KEY: u64 = u64::from_le_bytes(*b"nofaults");
+
+#[cfg(program)]
+mod stop_faults;
 
 #[cfg(any(shared, clippy))]
 mod exports {
@@ -81,7 +88,7 @@ mod exports {
     give_zero!(fuzz_bytes fuzz_png fuzz_kv32_pairs fuzz_putchar);
 }
 
-#[cfg(shared)]
+#[cfg(any(shared, program))]
 #[panic_handler]
 fn never(_: &core::panic::PanicInfo) -> ! {
     loop {}

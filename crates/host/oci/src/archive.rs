@@ -1,12 +1,13 @@
 //! Finds an image's configuration and layers in an archive, and checks them against their digests.
 
 use crate::{about, blame, invalid, plain_path, tree::Tree};
+use lockstep_episode::limits::MAX_DURATION_NS;
 use lockstep_stamps::Seal;
 use oci_spec::image::{
     ANNOTATION_REF_NAME, Arch, Config, Descriptor, ImageConfiguration, ImageIndex, ImageManifest, MediaType, Os,
     Platform,
 };
-use serde::{Deserialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use sha2::{Digest, Sha256};
 use std::{
     collections::BTreeSet,
@@ -24,9 +25,50 @@ const MAX_INDEXES_TRIED: usize = 8;
 /// Paths inside the archive. This is also an entry of the `manifest.json` that `docker save` writes.
 #[derive(Deserialize)]
 #[serde(rename_all = "PascalCase")]
-struct Parts {
-    config: String,
-    layers: Vec<String>,
+pub struct Parts {
+    pub config: String,
+    pub layers: Vec<String>,
+    pub repo_tags: Option<Vec<String>>,
+}
+
+/// What an image says of how it is run.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Settings {
+    pub config: Config,
+    /// Only Docker's format has it.
+    pub health_check: Option<HealthCheck>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default, rename_all = "PascalCase")]
+pub struct HealthCheck {
+    test: Option<Vec<String>>,
+    interval: u64,
+    timeout: u64,
+    start_period: u64,
+    start_interval: u64,
+    retries: u64,
+}
+
+impl From<HealthCheck> for lockstep_episode::HealthCheck {
+    fn from(check: HealthCheck) -> Self {
+        let [interval_ns, timeout_ns, start_period_ns, start_interval_ns] =
+            [check.interval, check.timeout, check.start_period, check.start_interval].map(|ns| ns.min(MAX_DURATION_NS));
+        let (test, retries) = (check.test.unwrap_or_default(), check.retries);
+        Self { test, interval_ns, timeout_ns, start_period_ns, start_interval_ns, retries }
+    }
+}
+
+/// An archive's files.
+pub trait Contents {
+    fn read(&self, path: &str) -> io::Result<io::Take<File>>;
+}
+
+impl Contents for Tree {
+    fn read(&self, path: &str) -> io::Result<io::Take<File>> {
+        let file = open(self, path)?;
+        file.metadata().map(|found| file.take(found.len()))
+    }
 }
 
 /// Takes an archive's files out into the new folder `scratch`.
@@ -38,7 +80,7 @@ pub fn extract(archive: File, scratch: &Path) -> io::Result<Tree> {
 }
 
 /// Builds the image in the new folder `root`, from an archive's files.
-pub fn unpack(contents: &Tree, root: &Path) -> io::Result<(Config, Seal)> {
+pub fn unpack(contents: &Tree, root: &Path) -> io::Result<(Settings, Seal)> {
     fs::create_dir(root)?;
     let mut image = Tree::new(root);
     let parts = parts(contents)?;
@@ -61,7 +103,9 @@ pub fn unpack(contents: &Tree, root: &Path) -> io::Result<(Config, Seal)> {
             _ => {}
         }
     }
-    Ok((settings, Seal::with(root, &image.files)?))
+    let whole: serde_json::Value = json(contents, &parts.config)?;
+    let health_check = Deserialize::deserialize(&whole["config"]["Healthcheck"])?;
+    Ok((Settings { config: settings, health_check }, Seal::with(root, &image.files)?))
 }
 
 fn lay_checked(image: &mut Tree, contents: &Tree, path: &str, digest: &str) -> io::Result<()> {
@@ -92,7 +136,34 @@ fn parts(contents: &Tree) -> io::Result<Parts> {
         return Err(not_one_image(tagged.len()));
     }
     let manifest = first_manifest(contents, &top, 1)?.ok_or_else(|| not_one_image(0))?;
-    Ok(Parts { config: blob(manifest.config()), layers: manifest.layers().iter().map(blob).collect() })
+    Ok(parts_of(&manifest))
+}
+
+fn parts_of(manifest: &ImageManifest) -> Parts {
+    Parts { config: blob(manifest.config()), layers: manifest.layers().iter().map(blob).collect(), repo_tags: None }
+}
+
+/// Every image of an archive. The names of one in an index include its digest.
+pub fn all_parts(contents: &dyn Contents) -> io::Result<Vec<Parts>> {
+    let [has_list, has_index] = ["manifest.json", "index.json"].map(|path| contents.read(path).is_ok());
+    let mut all: Vec<Parts> = if has_list { json(contents, "manifest.json")? } else { Vec::new() };
+    if has_list && !has_index {
+        return Ok(all);
+    }
+    let top: ImageIndex = json(contents, "index.json")?;
+    for entry in runnable(&top) {
+        let names = [ANNOTATION_REF_NAME, "io.containerd.image.name"].map(|key| entry.annotations().as_ref()?.get(key));
+        let repo_tags = Some(names.into_iter().flatten().cloned().chain([entry.digest().to_string()]).collect());
+        all.extend(manifest_of(contents, entry, 1)?.map(|manifest| Parts { repo_tags, ..parts_of(&manifest) }));
+    }
+    Ok(all)
+}
+
+fn manifest_of(contents: &dyn Contents, entry: &Descriptor, depth: usize) -> io::Result<Option<ImageManifest>> {
+    match is_index(entry) {
+        Some(true) => first_manifest(contents, &json(contents, &blob(entry))?, depth + 1),
+        _ => json(contents, &blob(entry)).map(Some),
+    }
 }
 
 fn blob(of: &Descriptor) -> String {
@@ -124,15 +195,12 @@ fn runnable(index: &ImageIndex) -> Vec<&Descriptor> {
     entries
 }
 
-fn first_manifest(contents: &Tree, index: &ImageIndex, depth: usize) -> io::Result<Option<ImageManifest>> {
+fn first_manifest(contents: &dyn Contents, index: &ImageIndex, depth: usize) -> io::Result<Option<ImageManifest>> {
     if depth > MAX_INDEX_DEPTH {
         return Err(invalid("its indexes are nested too deeply".to_owned()));
     }
     for entry in runnable(index).into_iter().take(MAX_INDEXES_TRIED) {
-        let found = match is_index(entry) {
-            Some(true) => first_manifest(contents, &json(contents, &blob(entry))?, depth + 1)?,
-            _ => Some(json(contents, &blob(entry))?),
-        };
+        let found = manifest_of(contents, entry, depth)?;
         if found.is_some() {
             return Ok(found);
         }
@@ -153,18 +221,22 @@ pub fn open(contents: &Tree, path: &str) -> io::Result<File> {
 }
 
 /// Reads a file, which must match its name if that is a digest.
-fn json<T: DeserializeOwned>(contents: &Tree, path: &str) -> io::Result<T> {
+pub fn small_file(contents: &dyn Contents, path: &str) -> io::Result<Vec<u8>> {
     let mut bytes = Vec::new();
-    open(contents, path)?.take(MAX_JSON_BYTES).read_to_end(&mut bytes)?;
+    contents.read(path)?.take(MAX_JSON_BYTES).read_to_end(&mut bytes)?;
     let name = Path::new(path).file_stem().unwrap_or_default();
     if name.len() == 64 && name != format!("{:x}", Sha256::digest(&bytes)).as_str() {
         return Err(invalid(format!("{path} is damaged: its contents do not match its digest")));
     }
-    serde_json::from_slice(&bytes).map_err(|error| invalid(format!("{path}: {error}")))
+    Ok(bytes)
+}
+
+fn json<T: DeserializeOwned>(contents: &dyn Contents, path: &str) -> io::Result<T> {
+    serde_json::from_slice(&small_file(contents, path)?).map_err(|error| invalid(format!("{path}: {error}")))
 }
 
 /// `docker save` does not say how a layer is compressed, so the first bytes decide.
-fn decompressed(file: File) -> io::Result<Box<dyn Read>> {
+pub fn decompressed(file: impl Read + 'static) -> io::Result<Box<dyn Read>> {
     let mut reader = BufReader::with_capacity(1 << 16, file);
     Ok(match reader.fill_buf()? {
         [0x1f, 0x8b, ..] => Box::new(flate2::bufread::MultiGzDecoder::new(reader)),

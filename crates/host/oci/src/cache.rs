@@ -1,8 +1,10 @@
 //! The folder in which a host keeps unpacked images.
 
-use crate::{archive, tree::Tree};
+use crate::{
+    archive::{self, Settings},
+    tree::Tree,
+};
 use lockstep_stamps::Seal;
-use oci_spec::image::Config;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use std::{
@@ -21,7 +23,7 @@ struct Receipt {
     boot_id: String,
     /// A cleaner of caches takes the image's old files, and leaves this new one.
     entries: usize,
-    settings: Config,
+    settings: Settings,
 }
 
 /// Keeps the seal of a root folder whose entries have been counted, which takes too long to do for each member.
@@ -42,7 +44,7 @@ fn count_entries(root: &Path) -> usize {
 }
 
 /// The root folder and settings of an archive or an OCI layout, which is unpacked if this is the first time.
-pub fn unpacked(image: &Path, cache: &Path) -> io::Result<(PathBuf, Config)> {
+pub fn unpacked(image: &Path, cache: &Path) -> io::Result<(PathBuf, Settings)> {
     let layout = image.is_dir().then(|| Tree::new(image));
     // A layout's index names all the rest by digest.
     let file = match &layout {
@@ -53,7 +55,7 @@ pub fn unpacked(image: &Path, cache: &Path) -> io::Result<(PathBuf, Config)> {
     let stat = file.metadata()?;
     // Reproducible builds give every archive the same time of modification, but nobody can set the time of change.
     let identity = (stat.dev(), stat.ino(), stat.len(), stat.ctime(), stat.ctime_nsec());
-    let entry = cache.join(format!("v6-{:.32x}", Sha256::digest(format!("{identity:?}"))));
+    let entry = cache.join(format!("v7-{:.32x}", Sha256::digest(format!("{identity:?}"))));
     DirBuilder::new().recursive(true).mode(0o700).create(&entry)?;
     let lock = File::open(&entry)?;
     lock.lock()?;

@@ -3,9 +3,12 @@
 mod archive;
 mod cache;
 mod layer;
+mod named;
 mod tree;
 
-use lockstep_episode::{DEFAULT_PATH, Member, Source};
+pub use named::Images;
+
+use lockstep_episode::{DEFAULT_PATH, Member, Source, plain_path, plain_user};
 use std::{io, path::Path};
 use tree::Tree;
 
@@ -21,11 +24,18 @@ pub const MAX_IMAGE_ENTRIES: u64 = 2_000_000;
 pub fn prepare(member: &mut Member, cache: &Path) -> io::Result<()> {
     let Some(Source::Local(mut root)) = member.image.clone() else { return Ok(()) };
     if !root.is_dir() || root.join("oci-layout").is_file() {
-        let (unpacked, settings) = cache::unpacked(&root, cache).map_err(|error| {
-            io::Error::new(blame(&error), format!("the image of {} cannot be used: {error}", member.name))
-        })?;
+        let (unpacked, archive::Settings { config: settings, health_check }) =
+            cache::unpacked(&root, cache).map_err(|error| {
+                io::Error::new(blame(&error), format!("the image of {} cannot be used: {error}", member.name))
+            })?;
         root = unpacked;
-        if member.command.is_empty() {
+        if let Some(service) = &mut member.service {
+            service.health_check = service.health_check.or(&health_check.unwrap_or_default().into());
+            let entrypoint =
+                settings.entrypoint().clone().filter(|_| !std::mem::replace(&mut service.replaces_entrypoint, true));
+            let arguments = Some(member.command.clone()).filter(|own| !own.is_empty()).or(settings.cmd().clone());
+            member.command = [entrypoint, arguments].into_iter().flatten().flatten().collect();
+        } else if member.command.is_empty() {
             member.command = [settings.entrypoint(), settings.cmd()].into_iter().flatten().flatten().cloned().collect();
         }
         for (name, value) in settings.env().iter().flatten().rev().filter_map(|entry| entry.split_once('=')) {
@@ -40,29 +50,6 @@ pub fn prepare(member: &mut Member, cache: &Path) -> io::Result<()> {
     check_program(member, &Tree::new(&root))?;
     member.image = Some(Source::Local(root));
     Ok(())
-}
-
-/// A path of an image's settings as container runtimes read it: from the root, and with no look at its links.
-fn plain_path(path: &str) -> String {
-    let mut parts = Vec::new();
-    for part in path.split('/') {
-        match part {
-            "" | "." => {}
-            ".." => drop(parts.pop()),
-            name => parts.push(name),
-        }
-    }
-    format!("/{}", parts.join("/"))
-}
-
-/// Either half of an image's `USER:GROUP` may be left out.
-fn plain_user(user: &str) -> Option<String> {
-    match user.split_once(':').unwrap_or((user, "")) {
-        ("", "") => None,
-        ("", group) => Some(format!("0:{group}")),
-        (user, "") => Some(user.to_owned()),
-        _ => Some(user.to_owned()),
-    }
 }
 
 /// An error is the image's unless it says that the host ran out of something, or failed.
@@ -87,7 +74,8 @@ fn check_program(member: &Member, image: &Tree) -> io::Result<()> {
     let working_dir = Path::new(member.working_dir.as_deref().unwrap_or("/"));
     let found = |folder: &str| {
         let path = working_dir.join(folder).join(program);
-        member.files.iter().any(|file| path.starts_with(&file.path)) || image.find(&path).is_ok()
+        let mut given = member.files.iter().map(|file| &file.path).chain(member.mounts().iter().map(|it| &it.path));
+        given.any(|given| path.starts_with(given)) || image.find(&path).is_ok()
     };
     if if program.contains('/') { found("") } else { search_path.split(':').any(found) } {
         return Ok(());

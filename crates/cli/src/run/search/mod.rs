@@ -27,7 +27,7 @@ use std::path::{Path, PathBuf};
 
 #[derive(clap::Args)]
 pub struct Search {
-    /// An episode file. Its sweeps say which faults may be tried
+    /// An episode file or a Compose file. Its sweeps say which faults may be tried
     file: PathBuf,
     /// The real time to look for. Shrinking what was found may take as long again
     #[arg(long = "for", value_name = "TIME", default_value = "10m", value_parser = units::parse_duration)]
@@ -93,8 +93,8 @@ struct Shared {
 impl Search {
     pub async fn run(self, printer: Printer) -> Result<Exit> {
         let Self { file, for_ns, first, out, shared, overrides } = self;
-        let plan = |_: &Destination| {
-            let mut episode = plan::load_all(&[file.into()], &overrides, shared.place.programs())?.remove(0);
+        let plan = async |_: &Destination| {
+            let mut episode = plan::load_all(&[file.into()], &overrides, shared.place.programs()).await?.remove(0);
             episode.branches.retain(|_| episode.sweeps.is_empty());
             let search = SearchSettings { goal: if first { Goal::First } else { Goal::All }, for_ns };
             Ok(Plan { episodes: vec![episode], results: None, search, retry: None })
@@ -105,7 +105,7 @@ impl Search {
 
 impl Shrink {
     pub async fn run(self, printer: Printer) -> Result<Exit> {
-        let plan = |destination: &Destination| {
+        let plan = async |destination: &Destination| {
             let (folder, record) = failed_run(&self.folder)?;
             let mut episode = Episode { spread: None, ..folder.replay()? };
             episode.follow.take_if(|_| record.not_replayable.is_some());
@@ -128,12 +128,12 @@ impl Shrink {
 impl Retry {
     pub async fn run(self, printer: Printer) -> Result<Exit> {
         let Self { folder, file, runs, for_ns, out, shared, overrides } = self;
-        let plan = |_: &Destination| {
+        let plan = async |_: &Destination| {
             let (folder, record) = failed_run(&folder)?;
             let record = with_signs(&folder, record)?;
             let old = folder.replay()?;
             let old = Episode { spread: None, follow: None, ..old.clone() }.named(&old.name);
-            let mut new = plan::load_all(&[file.into()], &overrides, shared.place.programs())?.remove(0);
+            let mut new = plan::load_all(&[file.into()], &overrides, shared.place.programs()).await?.remove(0);
             new.branches.retain(|_| new.sweeps.is_empty());
             let (search, retry) = (SearchSettings { goal: Goal::Retry, for_ns }, Some(RetrySettings { record, runs }));
             Ok(Plan { episodes: vec![old, new], results: Some(folder), search, retry })
@@ -181,12 +181,14 @@ fn failed_run(path: &Path) -> Result<(ResultFolder, Record)> {
 impl Shared {
     async fn run(
         &self,
-        plan: impl FnOnce(&Destination) -> Result<Plan>,
+        plan: impl AsyncFnOnce(&Destination) -> Result<Plan>,
         out: PathBuf,
         printer: Printer,
     ) -> Result<Exit> {
         let destination = &Destination::at(out);
-        self.junit.around(async |cases| self.carry_out(plan(destination)?, destination, printer, cases).await).await
+        self.junit
+            .around(async |cases| self.carry_out(plan(destination).await?, destination, printer, cases).await)
+            .await
     }
 
     async fn carry_out(

@@ -55,6 +55,10 @@ impl<Note> InForce<Note> {
         action.target().and_then(|target| self.0.get(&target)).into_iter().flatten().map(|(held, _)| held)
     }
 
+    pub fn all(&self) -> impl Iterator<Item = &Action> {
+        self.0.values().flatten().map(|(held, _)| held)
+    }
+
     pub fn partitions(&self) -> impl Iterator<Item = Partition> {
         self.beside(&Action::Heal).filter_map(|held| match held.plain() {
             Action::Partition(partition) => Some(partition),

@@ -143,10 +143,11 @@ impl Fault {
     }
 
     /// One that a sweep or a search drew. Neither can know whether a member has some process or file by then, or uses its disk.
-    pub fn drawn(at_ns: u64, action: Action) -> Self {
+    /// Where test templates run, any drawn fault may meet a quiet spell, or come after their end.
+    pub fn drawn(at_ns: u64, action: Action, episode: &crate::Episode) -> Self {
         let optional =
             action.names_what_it_needs() || matches!(action.plain(), Action::Disk(disk) if disk.awaits_request());
-        Self { optional, ..Self::new(at_ns, action) }
+        Self { optional: optional || episode.duration_ns.is_some(), ..Self::new(at_ns, action) }
     }
 
     /// Whether a verdict that comes before it is no pass.

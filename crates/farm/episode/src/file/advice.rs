@@ -5,7 +5,10 @@ use crate::suggest;
 use regex::Regex;
 
 /// Keys that end up inside the last table when they are added at the end of a file.
-pub const TOP_LEVEL_KEYS: [&str; 13] = [
+pub const TOP_LEVEL_KEYS: [&str; 16] = [
+    "compose",
+    "profiles",
+    "duration",
     "limit",
     "real_limit",
     "seed",

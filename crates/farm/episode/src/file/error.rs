@@ -21,6 +21,13 @@ pub struct FileError {
     pub help: String,
 }
 
+impl FileError {
+    pub fn excerpt_of(line: &str) -> String {
+        const EXCERPT_CHARS: usize = 160;
+        line.chars().take(EXCERPT_CHARS).map(|c| if c.is_control() { ' ' } else { c }).collect()
+    }
+}
+
 impl std::error::Error for FileError {}
 
 impl fmt::Display for FileError {
@@ -66,12 +73,11 @@ impl Problem {
     }
 
     pub fn in_file(self, path: &Path, text: &str) -> FileError {
-        const EXCERPT_CHARS: usize = 160;
         let offset = self.key_offset(text).or(self.span.map(|span| span.start));
         let line = offset.map(|offset| text.bytes().take(offset).filter(|&byte| byte == b'\n').count() + 1);
         let excerpt = line.and_then(|line| text.lines().nth(line - 1)).unwrap_or_default();
         let help = if excerpt.starts_with("```") { "remove the Markdown fence".to_owned() } else { self.help };
-        let excerpt = excerpt.chars().take(EXCERPT_CHARS).map(|c| if c.is_control() { ' ' } else { c }).collect();
+        let excerpt = FileError::excerpt_of(excerpt);
         FileError { path: path.to_owned(), line, excerpt, message: self.message, help }
     }
 

@@ -20,15 +20,15 @@ pub struct Group<'a> {
     pub members: Vec<Member>,
 }
 
-/// The paths in `measured` are known not to be too large.
+/// `total` members come before these. The paths in `measured` are known not to be too large.
 pub fn expand<'a>(
     file: &'a EpisodeFile,
     vars: &Vars,
+    mut total: u16,
     folder: &Path,
     measured: &mut HashSet<PathBuf>,
 ) -> Result<Vec<Group<'a>>, Problem> {
     let mut groups = Vec::new();
-    let mut total = 0;
     for table in &file.member {
         let count = table.count.unwrap_or(1);
         if count == 0 {
@@ -68,7 +68,11 @@ fn shared_settings(
         }
         Ok(GuestFile { path: tidy(&vars.fill(path)), source: Source::Local(source) })
     });
-    let image = table.image.as_ref().or(default_image).map(|image| existing(image, vars, folder)).transpose()?;
+    let image = table.image.as_ref().or(default_image);
+    // A name needs its tag or digest, so that no registry is asked for a misspelt path.
+    let is_name = |text: &String| text.contains(':') && !text.starts_with(['.', '/']) && !folder.join(text).exists();
+    let image_name = image.map(|image| vars.fill(&image.to_string_lossy())).filter(is_name);
+    let image = image.filter(|_| image_name.is_none()).map(|image| existing(image, vars, folder)).transpose()?;
     Ok(Member {
         name: String::new(),
         table: String::new(),
@@ -77,6 +81,8 @@ fn shared_settings(
         working_dir: table.working_dir.as_ref().map(tidy),
         user: table.user.as_ref().map(|user| user.0.clone()),
         image: image.map(Source::Local),
+        image_name: image_name.or(table.image_name.clone()),
+        service: table.service.clone(),
         files: files.collect::<Result<_, Problem>>()?,
         results: table.results.iter().map(tidy).collect(),
         cpus: table.cpus.unwrap_or(1),
@@ -167,7 +173,7 @@ impl Programs {
     /// Looks for a member's program, if it is to be found on this machine.
     pub fn check(self, member: &Member, episode_folder: Option<&Path>) -> Result<(), Invalid> {
         // An image is searched by the agent that unpacks it.
-        let (Self::OnThisMachine, None, Some(program)) = (self, &member.image, member.command.first()) else {
+        let (Self::OnThisMachine, false, Some(program)) = (self, member.has_image(), member.command.first()) else {
             return Ok(());
         };
         if member.files.iter().any(|file| file.source.packed_digest().is_some()) {

@@ -1,6 +1,7 @@
 //! Episode files: reading them, saying what is wrong with them, and writing them.
 
 mod advice;
+mod compose;
 mod error;
 mod faults;
 mod members;
@@ -10,6 +11,7 @@ mod values;
 mod vars;
 mod write;
 
+pub use compose::{ComposeProject, ComposeReader, is_compose_file};
 pub use error::FileError;
 pub use faults::{FaultError, parse_fault};
 pub use members::Programs;
@@ -21,7 +23,8 @@ pub(crate) use {
     write::Keys,
 };
 
-use crate::{Branch, Episode, ForkPoint, Warp, limits, suggest, units, upgrade, validate};
+use crate::{Branch, Episode, ForkPoint, Member, Warp, limits, suggest, units, upgrade, validate};
+use compose::ForkAt;
 use error::Locate;
 use std::{
     collections::HashSet,
@@ -42,15 +45,33 @@ pub struct Loader<'a> {
     programs: Programs,
     set: &'a [(String, String)],
     measured: HashSet<PathBuf>,
+    compose: Option<(ComposeReader, ComposeProject)>,
 }
 
 impl<'a> Loader<'a> {
     /// The names and values in `set` are laid over each file's `[vars]`.
     pub fn new(programs: Programs, set: &'a [(String, String)]) -> Self {
-        Self { programs, set, measured: HashSet::new() }
+        Self { programs, set, measured: HashSet::new(), compose: None }
+    }
+
+    /// Lets it take Compose files, and episode files that name some. What those say is added to `given`.
+    pub fn with_compose(self, reader: ComposeReader, given: ComposeProject) -> Self {
+        Self { compose: Some((reader, given)), ..self }
+    }
+
+    fn services(&self, file: &EpisodeFile, vars: &Vars, path: &Path) -> Result<Vec<Member>, FileError> {
+        let Some((read, given)) = &self.compose else {
+            let problem = Problem::new(None, "Compose files cannot be read here", "use the `lockstep` command");
+            return file.compose.as_ref().map_or(Ok(Vec::new()), |_| Err(problem.in_file(path, "")));
+        };
+        given.of(file, path.parent().unwrap_or(path), &vars.0).map_or(Ok(Vec::new()), |project| read(&project))
     }
 
     pub fn load(&mut self, path: &Path) -> Result<Episode, FileError> {
+        if is_compose_file(path) {
+            let name = toml::Value::from(&*path.file_name().unwrap_or_default().to_string_lossy());
+            return self.parse(&format!("compose = {name}"), path);
+        }
         let refuse = |message: String, help: &str| Problem::new(None, message, help).in_file(path, "");
         let (bytes, most_bytes) = read(path).map_err(|error| {
             refuse(format!("cannot read it: {error}"), "name a .toml file, or make one with `lockstep init`")
@@ -71,10 +92,11 @@ impl<'a> Loader<'a> {
         // A script in a multi-line string must not get a carriage return because of the editor that saved it.
         let text = text.trim_start_matches('\u{feff}').replace("\r\n", "\n").replace('\r', "\n");
         let is_typed = !text.starts_with(write::HEADING);
-        let mut episode = toml::from_str(&text)
-            .map_err(|error| advice::explain(&error, &text))
-            .and_then(|file| resolve(&file, &Vars::of(&file, self.set, &text)?, path, self, is_typed))
-            .map_err(|problem| problem.in_file(path, &text))?;
+        let in_file = |problem: Problem| problem.in_file(path, &text);
+        let file = toml::from_str(&text).map_err(|error| in_file(advice::explain(&error, &text)))?;
+        let vars = Vars::of(&file, self.set, &text).map_err(in_file)?;
+        let services = self.services(&file, &vars, path)?;
+        let mut episode = resolve(&file, &vars, services, path, self, is_typed).map_err(in_file)?;
         // Before version 3 the heading named none.
         if text.strip_prefix(write::HEADING).is_some_and(|rest| rest.starts_with('.')) {
             episode.upgrade_from_version_2();
@@ -121,6 +143,7 @@ pub fn json_schema() -> schemars::Schema {
 fn resolve(
     file: &EpisodeFile,
     vars: &Vars,
+    mut services: Vec<Member>,
     path: &Path,
     Loader { programs, measured, .. }: &mut Loader,
     is_typed: bool,
@@ -128,10 +151,12 @@ fn resolve(
     let path = std::path::absolute(path).map_err(|error| Problem::new(None, error.to_string(), "check the path"))?;
     let folder = path.parent().unwrap_or(&path);
     let stem = path.file_stem().unwrap_or_default().to_string_lossy();
-    let groups = members::expand(file, vars, folder, measured)?;
+    compose::adjust(file, &mut services)?;
+    validate::check_member_count(services.len()).map_err(Problem::at_top)?;
+    let groups = members::expand(file, vars, services.len() as u16, folder, measured)?;
 
     let mut episode = Episode::new(file.name.as_deref().unwrap_or(&stem), Vec::new());
-    episode.members = groups.iter().flat_map(|group| group.members.clone()).collect();
+    episode.members = services.iter().chain(groups.iter().flat_map(|group| &group.members)).cloned().collect();
     upgrade::guess_tables(&mut episode.members);
     episode.limit_ns = file.limit.map_or(limits::DEFAULT_LIMIT_NS, |limit| limit.0);
     episode.real_limit_ns = file.real_limit.map(|limit| limit.0);
@@ -154,10 +179,23 @@ fn resolve(
     episode.guest_faults = file.guest_faults;
     episode.mute.clone_from(&file.mute);
     episode.pcap = file.pcap;
-    episode.fork_at_ns = file.fork_at.map(|at| at.0);
+    (episode.fork_at_ns, episode.after_setup, episode.setup_wait_ns) = match (file.fork_at, &file.compose) {
+        (Some(ForkAt::Time(at_ns)), _) => (Some(at_ns), false, Some(0)),
+        (None, None) => (None, false, Some(0)),
+        (Some(ForkAt::SetupComplete), _) => (Some(0), true, None),
+        (None, Some(_)) => (Some(0), true, Some(limits::DEFAULT_SETUP_WAIT_NS.min(episode.limit_ns / 4))),
+    };
+    // Its length follows from the faults, and drawing those needs only to know that there is one.
+    let has_default_duration = file.compose.is_some() && file.duration.is_none() && !episode.has_verdict();
+    episode.duration_ns = file.duration.map(|duration| duration.0).or(has_default_duration.then_some(0));
+    // A file that was spelled out has no `fork_at` to go by.
+    let usual_wait_ns =
+        episode.setup_wait_ns.filter(|_| is_typed && (episode.after_setup || episode.duration_ns.is_some()));
+    episode.setup_wait_ns = file.setup_wait.map(|wait| wait.0).or(usual_wait_ns);
     episode.check_name().and_then(|()| episode.check_settings()).map_err(Problem::at_top)?;
 
     let mut taken = HashSet::new();
+    services.iter().try_for_each(|member| episode.check_member(member, &mut taken)).map_err(Problem::at_top)?;
     for group in &groups {
         for member in &group.members {
             episode.check_member(member, &mut taken).within(group.table)?;
@@ -168,6 +206,9 @@ fn resolve(
     episode.faults = names.faults(&episode, &file.fault, 0, is_typed)?;
     episode.sweeps = file.sweep.iter().map(|table| sweep::rules(table, &episode, &names)).collect::<Result<_, _>>()?;
     episode.branches = branches(file, &episode, &names, is_typed)?;
+    if has_default_duration {
+        episode.duration_ns = Some(compose::default_duration_ns(&episode));
+    }
     episode.validate().map_err(Problem::at_top)?;
     Ok(episode)
 }

@@ -10,7 +10,10 @@ use crate::{Branch, Episode, Invalid, Span, Sweep, SweepAction, limits::BRANCHES
 use oorandom::Rand64;
 
 pub fn rules(table: &At<SweepTable>, episode: &Episode, names: &Names) -> Result<Sweep, Problem> {
-    let default = Sweep::new(episode);
+    let mut default = Sweep::new(episode);
+    if episode.members.iter().any(|member| member.service.is_some()) {
+        default.keep_possible_actions(episode);
+    }
     let mut members = table.members.as_ref().map_or(Ok(default.members), |members| names.many(members))?;
     members.sort_unstable();
     members.dedup();

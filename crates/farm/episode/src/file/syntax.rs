@@ -1,8 +1,9 @@
 //! An episode file as written. The comments here are the descriptions in its JSON Schema.
 
-use super::values::{At, Date, Duration, Size, Word};
+use super::compose::ForkAt;
+use super::values::{At, Date, Duration, OneOrMany, Size, Word};
 use crate::{
-    Computing, SweepAction,
+    Computing, Service, SweepAction,
     fault::{
         clock::ClockTable, corrupt::CorruptTable, disk::DiskTable, link::LinkTable, signalling::SignalTable,
         throttle::ThrottleTable,
@@ -55,7 +56,20 @@ pub struct EpisodeFile {
     pub mute: Vec<String>,
     /// Run once to this cluster time, then fork the cluster for each branch. Other episodes may share the run so far, with its faults.
     /// Default: each branch at its first fault.
-    pub fork_at: Option<Duration>,
+    /// With "setup_complete", the default for Compose, faults count their time from that event.
+    pub fork_at: Option<ForkAt>,
+    /// How long members with no test template have to send setup_complete, once all have started. Default: 5m for Compose with no `fork_at`.
+    pub setup_wait: Option<Duration>,
+    /// How long test templates run once set-up is complete. Default: 2m for Compose services with no verdict member.
+    pub duration: Option<Duration>,
+    /// A Compose file, or several that are laid over each other. Each service is a member.
+    pub compose: Option<OneOrMany<PathBuf>>,
+    /// The profiles of the Compose file that are on.
+    #[serde(default)]
+    pub profiles: Vec<String>,
+    /// What a Compose file cannot say of its services.
+    #[serde(default)]
+    pub service: BTreeMap<String, At<ServiceTable>>,
     /// Become these branches at these times, with no copy made. Lockstep writes it when it spells out a branch.
     #[serde(default)]
     pub as_branch: Vec<ForkPointTable>,
@@ -120,7 +134,7 @@ pub struct MemberTable {
     pub working_dir: Option<String>,
     /// Who runs the command: USER or USER:GROUP, as names or numbers. Default: the image's user, or root.
     pub user: Option<Word>,
-    /// A root folder, or an OCI or `docker save` archive. Default: the host's system folders.
+    /// A root folder, or an OCI or `docker save` archive, or a name such as "redis:7". Default: the host's system folders.
     pub image: Option<At<PathBuf>>,
     /// Guest path = a file or folder, relative to this file or absolute.
     #[serde(default)]
@@ -151,6 +165,23 @@ pub struct MemberTable {
     /// Trace its system calls.
     #[serde(default)]
     pub strace: bool,
+    /// The name and digest that its image had. Lockstep writes it when it spells out a run.
+    pub image_name: Option<String>,
+    /// What a Compose file said of it. Lockstep writes it when it spells out a run.
+    pub service: Option<Box<Service>>,
+}
+
+/// These keys mean what they do for any member.
+#[derive(Default, Deserialize, JsonSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct ServiceTable {
+    pub verdict: bool,
+    pub may_crash: bool,
+    pub cpus: Option<u16>,
+    pub memory: Option<Size>,
+    pub disk: Option<Size>,
+    pub results: Vec<String>,
+    pub follow: Vec<String>,
 }
 
 /// A time and exactly one action. A table's name stands for all its members.

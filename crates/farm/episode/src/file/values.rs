@@ -112,3 +112,24 @@ impl<'de> Deserialize<'de> for Date {
         units::parse_date(&Word::deserialize(deserializer)?.0).map(Self).map_err(de::Error::custom)
     }
 }
+
+/// A list, or one item by itself.
+#[derive(Deserialize, JsonSchema)]
+#[serde(from = "Listed<T>")]
+pub struct OneOrMany<T>(pub Vec<T>);
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(untagged, expecting = "expected text in quotes, or a list of such")]
+enum Listed<T> {
+    One(T),
+    Many(Vec<T>),
+}
+
+impl<T> From<Listed<T>> for OneOrMany<T> {
+    fn from(listed: Listed<T>) -> Self {
+        match listed {
+            Listed::One(item) => Self(vec![item]),
+            Listed::Many(items) => Self(items),
+        }
+    }
+}

@@ -18,7 +18,7 @@ pub fn escape(text: &str) -> String {
 
 /// What names in braces stand for.
 #[derive(Clone)]
-pub struct Vars(BTreeMap<String, String>);
+pub struct Vars(pub BTreeMap<String, String>);
 
 impl Vars {
     /// The file's `[vars]`, with `set` laid over them. `text` is the whole file.
@@ -30,7 +30,7 @@ impl Vars {
         }
         for (name, value) in set {
             check_name(name).map_err(|(message, help)| Problem::new(None, message, help))?;
-            if !vars.contains_key(name) && !text.contains(&format!("{{{name}}}")) {
+            if file.compose.is_none() && !vars.contains_key(name) && !text.contains(&format!("{{{name}}}")) {
                 let help = match vars.is_empty() {
                     true => format!("add it to [vars], and write {{{name}}} where its value goes"),
                     false => suggest::choose_from(name, vars.keys().map(String::as_str)),

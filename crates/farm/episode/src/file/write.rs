@@ -56,7 +56,7 @@ impl Keys {
         self.set_if(!env.is_empty(), "env", env);
         self.set_some("working_dir", member.working_dir.clone());
         self.set_some("user", member.user.clone());
-        self.set_some("image", member.image.as_ref().map(location));
+        self.set_some("image", member.image.as_ref().map(location).or(member.image_name.clone().map(Value::from)));
         let mut files = toml::Table::new();
         for file in &member.files {
             let mut path = escape(&file.path);
@@ -77,6 +77,8 @@ impl Keys {
         self.set_if(member.verdict, "verdict", true);
         self.set_if(member.may_crash, "may_crash", true);
         self.set_if(member.strace, "strace", true);
+        self.set_some("image_name", member.image_name.clone());
+        self.set_some("service", member.service.as_ref().map(|it| Value::try_from(it).expect("it is plain data")));
     }
 
     fn faults(&mut self, table: &str, faults: &[Fault], members: &[String]) {
@@ -129,7 +131,10 @@ impl Episode {
         keys.set_if(self.guest_faults, "guest_faults", true);
         keys.set_if(self.pcap, "pcap", true);
         keys.set_if(!self.mute.is_empty(), "mute", self.mute.clone());
-        keys.set_some("fork_at", self.fork_at_ns.map(format_duration));
+        let setup = self.after_setup.then(|| "setup_complete".to_owned());
+        keys.set_some("fork_at", setup.or(self.fork_at_ns.map(format_duration)));
+        keys.set_some("setup_wait", self.setup_wait_ns.map(format_duration));
+        keys.set_some("duration", self.duration_ns.map(format_duration));
         let mut members = Keys::default();
         self.members.iter().for_each(|member| members.member(member));
         if members.0.iter().any(|line| line.contains(&format!("{{{BRACE}}}"))) {

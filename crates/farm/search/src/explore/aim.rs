@@ -195,7 +195,7 @@ impl Aim<'_> {
                 ..Fault::new(at_ns + skewed(random, [least_ns, most_ns.min(left_ns)]), action)
             }),
         };
-        spans.push(Some(Span { start: Fault::drawn(at_ns, action), end }).filter(|span| span.spares(base))?);
+        spans.push(Some(Span { start: Fault::drawn(at_ns, action, base), end }).filter(|span| span.spares(base))?);
         // A step may show nothing until the one after it has been taken too.
         let more = std::iter::repeat_with(|| random.rand_float()).take_while(|chance| *chance < 0.3).count();
         rules.add_blindly(&mut spans, more, base, random);

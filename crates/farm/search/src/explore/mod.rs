@@ -96,7 +96,7 @@ struct State {
 /// The sweeps that a search goes by: the episode's, or else one with every default that its members allow.
 pub fn sweeps(episode: &Episode) -> Vec<Sweep> {
     let mut default = Sweep::new(episode);
-    default.keep_possible_actions();
+    default.keep_possible_actions(episode);
     let default = (episode.sweeps.is_empty() && !default.actions.is_empty()).then_some(default);
     episode.sweeps.iter().cloned().chain(default).collect()
 }
@@ -235,7 +235,8 @@ impl Explorer {
         if self.states.contains_key(&run.cluster) {
             return true;
         }
-        let is_whole = run.replayable && self.rules[sweep].start_ns() > 0 && run.end_ns > self.rules[sweep].start_ns();
+        let is_whole =
+            run.follow_until(self.rules[sweep].start_ns()).is_some() && run.end_ns > self.rules[sweep].start_ns();
         if let Some(boot) = self.last_boots.get_mut(&sweep).filter(|boot| boot.job == run.boot && is_whole) {
             boot.run.get_or_insert_with(|| run.clone());
         }

@@ -95,6 +95,7 @@ impl Retry {
                 sweeps,
                 follow,
                 fork_at_ns,
+                after_setup: old.after_setup,
                 mute,
                 signs: true,
                 ..episode.clone()

@@ -216,6 +216,8 @@ fn a_branch_is_muted_only_if_all_that_broke_in_it_is() {
                 location: None,
                 first_reached_ns,
                 first_true_ns: None,
+                times_true: 0,
+                times_false: 1,
                 broken: true,
                 muted_by: None,
             };

@@ -74,6 +74,7 @@ pub fn power_on() {
         disk::format(&boot);
         graft(&root(), &Lower::root(Layer::Files));
         lockstep::install_voidstar(&boot);
+        super::volumes::format(&boot.service.mounts);
     } else {
         for (path, name, source) in VOLATILE_FILES.take() {
             graft_entry(&make_folders(&path, 0o755), name, source);
@@ -123,7 +124,10 @@ fn mount_disk_alone() {
 /// Gives a name to a new inode that root owns, in place of whatever had it.
 pub(super) fn place(folder: &Path, name: &[u8], mode: u32, body: Body) -> Rc<Inode> {
     let inode = Inode::new(&folder.inode().volume, Attributes::new(mode, now_ns()), body);
-    folder.inode().set_entry(&name.into(), Some(&inode));
+    match folder.inode().volume.is_shared() {
+        true => drop(crate::vfs::shared::add(&folder.dentry, name, &inode)),
+        false => drop(folder.inode().set_entry(&name.into(), Some(&inode))),
+    }
     inode
 }
 

@@ -73,11 +73,12 @@ pub(super) fn lacks(folder: &Path, name: &str) -> bool {
     matches!(folder.inode().find(name.as_bytes()), Ok(None))
 }
 
-pub(super) fn write_file(folder: &Path, name: &str, contents: impl AsRef<[u8]>) {
+pub(super) fn write_file(folder: &Path, name: &str, contents: impl AsRef<[u8]>) -> Rc<Inode> {
     let bytes = contents.as_ref();
     let inode = place(folder, name.as_bytes(), S_IFREG | 0o644, Body::Regular(Regular::empty(&folder.inode().volume)));
     // A disk too small even for this has been reported as full.
     let _ = inode.regular().map(|file| file.write(&inode, 0, bytes.len(), &mut Reader::kernel(bytes)));
+    inode
 }
 
 /// Fills in a new disk.
@@ -99,7 +100,7 @@ pub fn format(boot: &Boot) {
         write_file(&make_folders(b"etc/pam.d", 0o755), "other", PAM_RULES);
     }
     write_file(&etc, "hosts", hosts(boot));
-    write_file(&etc, "hostname", format!("{}\n", boot.members[usize::from(boot.index)]));
+    write_file(&etc, "hostname", format!("{}\n", boot.hostname()));
     write_file(&etc, "machine-id", format!("{:032x}\n", entropy::random::<u128>()));
     write_file(&etc, "nsswitch.conf", NAME_SERVICES);
     write_file(&etc, "resolv.conf", format!("nameserver {NAME_SERVER}\n"));
@@ -107,5 +108,6 @@ pub fn format(boot: &Boot) {
 
 fn hosts(boot: &Boot) -> String {
     let members = (0..).zip(&boot.members).map(|(index, name)| format!("{}\t{name}\n", member_v4(index)));
-    "127.0.0.1\tlocalhost\n::1\tlocalhost ip6-localhost ip6-loopback\n".to_owned() + &members.collect::<String>()
+    let others = boot.service.addressing.as_ref().map_or_else(|| members.collect(), |own| own.hosts.clone());
+    "127.0.0.1\tlocalhost\n::1\tlocalhost ip6-localhost ip6-loopback\n".to_owned() + &others
 }

@@ -27,6 +27,8 @@ pub const ASSERTIONS_PATH: &[u8] = b"/run/lockstep/assertions";
 
 pub const VOIDSTAR: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/libvoidstar.so"));
 
+const STOP_FAULTS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/stop_faults"));
+
 /// Whether the member sends the SDKs' lines to Lockstep.
 pub fn wants_voidstar(boot: &Boot) -> bool {
     boot.env.iter().any(|variable| variable == "ANTITHESIS_SDK_LOCAL_OUTPUT=/run/lockstep/assertions")
@@ -56,6 +58,10 @@ const FALLBACK_FILES: [&[u8]; 2] = [b"sdk.jsonl", b"sdk.json"];
 
 /// Makes the folder that `ANTITHESIS_OUTPUT_DIR` names by default. Anyone may keep other files there too.
 pub fn make_output_folder(boot: &Boot) {
+    if boot.service.sends_news {
+        let folder = make_folders(SDK_FOLDER.as_bytes(), 0o1777);
+        disk::write_file(&folder, "stop_faults", STOP_FAULTS).edit(|file| file.mode |= 0o111);
+    }
     if wants_voidstar(boot) {
         let folder = make_folders(SDK_FOLDER.as_bytes(), 0o1777);
         for name in FALLBACK_FILES {

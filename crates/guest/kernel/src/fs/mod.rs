@@ -16,6 +16,7 @@ mod overlay;
 mod proc;
 mod sys;
 mod tmp;
+mod volumes;
 
 pub use boot::{initial_namespace, power_off, power_on, wipe, working_folder};
 pub use cgroup::cgroup_of;
@@ -23,6 +24,7 @@ pub use devpts::TerminalName;
 pub use proc::machine_files::free_memory_bytes;
 pub use proc::{has_core_pattern, place_of_namespace, process_of_folder};
 pub use tmp::open_memory_file;
+pub use volumes::mount_volumes;
 
 use crate::vfs::FileSystem;
 

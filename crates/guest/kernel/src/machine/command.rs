@@ -1,6 +1,6 @@
 //! The member's command. When it ends, so do the processes that it started, and the machine stays on.
 
-use super::{channel, console, outbox, power, shutdown, signal_faults};
+use super::{channel, console, outbox, power, service, shutdown, signal_faults};
 use crate::{
     entropy,
     prelude::*,
@@ -13,19 +13,52 @@ use lockstep_device::{FromGuest, Stream};
 /// Even in a shutdown, a death by one of these is the command's own.
 const CRASHES: [u32; 5] = [SIGILL, SIGABRT, SIGBUS, SIGFPE, SIGSEGV];
 
-/// Counts the command's starts and kills. An exit is the command's own only if this has not moved since its start.
+/// Counts the command's starts and ends. An exit is the command's own only if this has not moved since its start.
 static RUN: Global<Cell<u64>> = Global::new(Cell::new(0));
 
 /// The command's thread, until its skew has passed.
 static STARTING: Global<RefCell<Option<Rc<Task>>>> = Global::new(RefCell::new(None));
 
+/// The task that runs its hooks and health checks.
+static ATTENDANT: Global<RefCell<Option<Rc<Task>>>> = Global::new(RefCell::new(None));
+
 pub(super) fn start() {
     let run = next_run();
+    service::once_mounted(move || {
+        if is_running(run) {
+            launch(run);
+            service::attend(run);
+        }
+    });
+}
+
+/// Ends it before it has begun, as if it could not be run.
+pub(super) fn refuse(why: &str) {
+    console::print_line(why.as_bytes());
+    outbox::send_in_flight(&FromGuest::Exited { code: 127, at_ns: clock::now(), by_fault: false });
+}
+
+pub(super) fn run() -> u64 {
+    RUN.get()
+}
+
+pub(super) fn is_running(run: u64) -> bool {
+    RUN.get() == run
+}
+
+pub(super) fn wake_at_end(task: Rc<Task>) {
+    ATTENDANT.replace(Some(task));
+}
+
+fn launch(run: u64) {
+    let (stdin, its_writer) = power::boot().service.stdin_open.then(|| crate::io::pipe::pair(0).into()).unzip();
     signal_faults::forget();
     let on_exit = Box::new(move |code| {
+        drop::<Option<Rc<_>>>(its_writer);
         if RUN.get() != run {
             return;
         }
+        next_run();
         if shutdown::has_begun() && !CRASHES.map(|signal| 128 + signal as i32).contains(&code) {
             if code != 0 && code != 128 + SIGTERM as i32 {
                 outbox::notice(&format!("its command exited with {code} as the member shut down"));
@@ -41,9 +74,8 @@ pub(super) fn start() {
             leftovers.for_each(|process| process::kill(&process, Status::Killed(SIGKILL)));
         }
     });
-    let (stdout, stderr) = (console::open(Stream::Stdout), console::open(Stream::Stderr));
-    let command = power::boot().command.clone();
-    process::launch(Launch { command, stdin: None, stdout, stderr, on_exit, prelude: wait_out_skew });
+    let (command, outputs) = (power::boot().command.clone(), [Stream::Stdout, Stream::Stderr].map(console::open));
+    process::launch(Launch { stdin, prelude: wait_out_skew, ..Launch::new(command, outputs, on_exit) });
 }
 
 /// Machines that are switched on together do not start together, so the seed says who is first.
@@ -87,6 +119,7 @@ pub(super) fn power_off() {
 }
 
 fn next_run() -> u64 {
+    ATTENDANT.take().iter().for_each(|task| task.wake());
     RUN.update(|run| run + 1);
     RUN.get()
 }

@@ -67,7 +67,7 @@ fn note_next() {
 
 /// A frozen member hears only the agent.
 #[inline]
-pub(super) fn is_frozen() -> bool {
+pub fn is_frozen() -> bool {
     INBOX.is_frozen.get()
 }
 
@@ -198,8 +198,14 @@ fn obey(message: ToGuest) {
             super::signal_faults::count_time();
             INBOX.is_frozen.set(is_frozen);
             durability::set_frozen(is_frozen);
+            crate::vfs::shared::give_up_all();
         }
         ToGuest::Crash { relaunch } => command::crash(relaunch),
+        ToGuest::Start => command::start(),
+        ToGuest::ListTests => super::service::list_tests(),
+        ToGuest::RunTest { id, name } => super::service::run_test(id, name.to_owned()),
+        ToGuest::KillTests => super::service::kill_tests(),
+        ToGuest::Relayed { volume, from, bytes } => crate::vfs::shared::hear(volume, from, bytes),
         ToGuest::Signal { process, signal } => super::signal_faults::send(process, signal.into()),
         ToGuest::ShutDown { grace_ns } => super::shutdown::begin(grace_ns),
         ToGuest::ChangeDate { step_ns, drift } => time::change_date(step_ns, drift),

@@ -11,17 +11,20 @@ mod outbox;
 mod power;
 mod requests;
 mod shutdown;
+mod service;
 mod signal_faults;
 mod turn;
 
 pub use console::{end_assertions, open as open_console, print_line, report_assertions};
 pub use fault_lines::FaultLines;
+pub use inbox::is_frozen;
 pub use outbox::{
-    astray, base_opened, base_seen, base_used, missing_file, not_replayable, notice, panicked, report_buffers, scanned,
-    send_core, send_packet, trace, unsupported,
+    astray, base_opened, base_seen, base_used, missing_file, not_replayable, notice, panicked, relay, report_buffers,
+    scanned, send_core, send_packet, trace, unsupported,
 };
 pub use power::{boot, branch, is_on};
 pub use requests::{are_reads_sound, await_flush, await_turn, note_disk_use, read_disk, start_flush, write_disk};
+pub use service::tell;
 pub use shutdown::{CALLS, fence, sysrq_trigger};
 pub use signal_faults::{Sender, note_end};
 pub use turn::run;

@@ -110,6 +110,11 @@ pub fn send_packet(to: u16, bytes: &[u8]) {
     send(&FromGuest::Packet { to, sent_ns, letter, bytes });
 }
 
+/// Sends a message to every member that shares a volume, and to this one too.
+pub fn relay(volume: u32, bytes: &[u8]) {
+    send_in_flight(&FromGuest::Relay { at_ns: clock::now(), volume, bytes });
+}
+
 pub(super) fn clipped(text: &str) -> &str {
     &text[..text.floor_char_boundary(MAX_TEXT_BYTES)]
 }

@@ -52,7 +52,10 @@ pub(super) fn switch_on(boot: Boot) {
     fs::power_on();
     ns::power_on();
     vfs::follow::power_on();
-    command::start();
+    super::service::power_on();
+    if !self::boot().service.is_held {
+        command::start();
+    }
 }
 
 pub(super) fn switch_off(lose_unsynced: Option<bool>) {
@@ -83,6 +86,7 @@ fn end_all_processes() {
     channel::power_off();
     process::kill_all();
     requests::abandon_all();
+    vfs::shared::give_up_all();
     sched::run_killed();
 }
 

@@ -41,8 +41,10 @@ pub fn connect_local(port: u16) -> Result<Rc<OpenFile>> {
         socket.connect(&open, &address::encode(to, domain))?;
         Ok(open)
     };
+    let boot = crate::machine::boot();
+    let given = boot.service.addressing.as_ref().and_then(|all| all.members[usize::from(boot.index)].first());
     // The server may listen on only one of the member's addresses.
-    connect((member_v4(crate::machine::boot().index), port).into())
+    connect((given.map_or(member_v4(boot.index), |own| own.0), port).into())
         .or_else(|_: Errno| connect((core::net::Ipv4Addr::LOCALHOST, port).into()))
         .or_else(|_| connect((core::net::Ipv6Addr::LOCALHOST, port).into()))
         .or_else(|error| {

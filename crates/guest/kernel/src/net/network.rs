@@ -100,7 +100,12 @@ impl Network {
     /// An empty stack on the member's link.
     pub fn of_machine() -> Rc<Self> {
         let boot = machine::boot();
-        let stack = Stack::new(boot.index, boot.members.clone(), entropy::random());
+        let stack = match boot.service.addressing.clone() {
+            Some(addressing) => {
+                Stack::with_addresses(boot.index, addressing.members, addressing.names, entropy::random())
+            }
+            None => Stack::new(boot.index, boot.members.clone(), entropy::random()),
+        };
         let network = Self::new(stack.with_memory(boot.memory_bytes as usize));
         OF_MACHINE.replace(Rc::downgrade(&network));
         network

@@ -61,7 +61,7 @@ pub fn current() -> Rc<Namespaces> {
 
 pub fn power_on() {
     let boot = machine::boot();
-    let uts = UtsNamespace::new(boot.members[usize::from(boot.index)].as_bytes(), b"(none)");
+    let uts = UtsNamespace::new(boot.hostname().as_bytes(), b"(none)");
     let net = Rc::new(NetNamespace::of_machine());
     if LAST_ID.get() > 0 && crate::entropy::below(BOOTS_PER_FRESH_COUNT) == 0 {
         LAST_ID.set(0);

@@ -16,6 +16,7 @@ use crate::{
     vfs,
 };
 use linux_raw_sys::general::{AT_FDCWD, RLIMIT_NOFILE, SIGKILL};
+use lockstep_device::service::Overrides;
 use lockstep_platform::UserContext;
 
 /// A command that the machine starts, in a session of its own, with the boot's environment and working folder.
@@ -31,16 +32,24 @@ pub struct Launch {
     /// Gets the exit code once the process's files are closed: 128 plus the signal if
     /// it was killed, or 127 after a line on `stderr` if it could not start.
     pub on_exit: ExitHook,
+    pub overrides: Overrides,
+}
+
+impl Launch {
+    pub fn new(command: Vec<String>, [stdout, stderr]: [Rc<OpenFile>; 2], on_exit: ExitHook) -> Self {
+        Self { prelude: || {}, command, stdin: None, stdout, stderr, on_exit, overrides: Overrides::default() }
+    }
 }
 
 /// Starts a command and returns its process id. It may be called outside any task.
 pub fn launch(launch: Launch) -> u32 {
-    let Launch { command, stdin, stdout, stderr, on_exit, prelude } = launch;
+    let Launch { command, stdin, stdout, stderr, on_exit, prelude, overrides } = launch;
     let namespaces = ns::initial();
     let pid = namespaces.pid.new_pid().expect("the kernel is the first process here, and never ends");
     let process =
         Rc::new(Process { on_exit: RefCell::new(Some(on_exit)), launch: pid.id(), ..Process::new(pid.clone()) });
     cgroup::root().admit(&process);
+    machine::boot().service.limits.iter().for_each(|(resource, limits)| process.begin_with_limit(*resource, *limits));
     let inheritance = Inheritance {
         context: UserContext::new(0, 0),
         space: None,
@@ -54,7 +63,7 @@ pub fn launch(launch: Launch) -> u32 {
         if thread.is_ending() {
             return;
         }
-        if let Err(why) = start(thread, &command, stdin, [stdout, stderr.clone()]) {
+        if let Err(why) = start(thread, &command, overrides, stdin, [stdout, stderr.clone()]) {
             let text = format!("cannot start `{}`: {why}", command.first().map_or("", String::as_str));
             let _ = stderr.write(None, &mut Reader::kernel(format!("{text}\n").as_bytes()));
             machine::notice(&text);
@@ -68,6 +77,7 @@ pub fn launch(launch: Launch) -> u32 {
 fn start(
     thread: &Thread,
     command: &[String],
+    overrides: Overrides,
     stdin: Option<Rc<OpenFile>>,
     outputs: [Rc<OpenFile>; 2],
 ) -> core::result::Result<(), String> {
@@ -78,8 +88,14 @@ fn start(
     }
     let no_folder = |_| format!("its `working_dir` {} is not there, and cannot be made", boot.working_dir);
     thread.fs().set_working(fs::working_folder().map_err(no_folder)?);
-    let home = boot.user.as_deref().map_or(Ok("/root".to_owned()), |user| become_user(thread, user))?;
+    if let Some(folder) = overrides.working_dir {
+        thread.fs().set_working(vfs::find(format!("{folder}/").as_bytes()).map_err(other)?);
+    }
+    let user = overrides.user.or(boot.user.clone()).or(boot.service.groups.first().map(|_| "0".to_owned()));
+    let home = user.as_deref().map_or(Ok("/root".to_owned()), |user| become_user(thread, user))?;
     let mut env = boot.env.clone();
+    env.retain(|entry| overrides.env.iter().all(|other| other.split('=').next() != entry.split('=').next()));
+    env.extend(overrides.env);
     if !env.iter().any(|entry| entry.starts_with("HOME=")) {
         env.push(format!("HOME={home}"));
     }
@@ -108,7 +124,8 @@ fn become_user(thread: &Thread, name: &str) -> core::result::Result<String, Stri
         Ok(String::from_utf8_lossy(&bytes).into_owned())
     };
     let [passwd, group] = [&b"/etc/passwd"[..], b"/etc/group"].map(|path| read(path).unwrap_or_default());
-    let User { uid, gid, groups, home } = User::resolve(name, &passwd, &group)?;
+    let User { uid, gid, groups, home } =
+        User::resolve(name, &passwd, &group)?.join(&machine::boot().service.groups, &group)?;
     let only = |id| Ids { real: id, effective: id, saved: id, fs: id };
     let mut credentials = Credentials { gid: only(gid), groups, ..Credentials::root() };
     credentials.set_uid(only(uid));

@@ -44,6 +44,12 @@ impl Process {
         self.limits.0[resource as usize].get()
     }
 
+    /// For one that has no thread yet. It gets no more descriptors than the kernel has.
+    pub(super) fn begin_with_limit(&self, resource: u32, [soft, hard]: [u64; 2]) {
+        let most = if resource == RLIMIT_NOFILE { self.limit(resource).hard } else { u64::MAX };
+        self.limits.0[resource as usize].set(Limit { soft: soft.min(most), hard: hard.min(most) });
+    }
+
     /// The soft limit of CPU time names the second of the next `SIGXCPU`.
     pub fn raise_cpu_limit(&self, seconds: u64) {
         self.limits.0[RLIMIT_CPU as usize].update(|limit| Limit { soft: seconds.min(limit.hard), ..limit });

@@ -27,7 +27,20 @@ fn look_up<'a>(name: &str, text: &'a str) -> Option<(u32, Vec<&'a str>)> {
     }
 }
 
+fn group_id(name: &str, group: &str) -> core::result::Result<u32, String> {
+    Ok(look_up(name, group).ok_or_else(|| format!("its group `{name}` is not in /etc/group"))?.0)
+}
+
 impl User {
+    pub fn join(mut self, names: &[String], group: &str) -> core::result::Result<Self, String> {
+        for name in names {
+            self.groups.push(group_id(name, group)?);
+        }
+        self.groups.sort_unstable();
+        self.groups.dedup();
+        Ok(self)
+    }
+
     /// Reads `USER` or `USER:GROUP`. A user who is given no group gets its own, and those that list it.
     pub fn resolve(name: &str, passwd: &str, group: &str) -> core::result::Result<Self, String> {
         let (user_name, group_name) = name.split_once(':').unwrap_or((name, ""));
@@ -40,8 +53,7 @@ impl User {
             let others = entries(group).filter(|(_, fields)| lists_user(fields)).map(|(gid, _)| gid);
             (account.get(3).and_then(|gid| gid.parse().ok()).unwrap_or(0), others.collect())
         } else {
-            let found = look_up(group_name, group);
-            (found.ok_or_else(|| format!("its group `{group_name}` is not in /etc/group"))?.0, Vec::new())
+            (group_id(group_name, group)?, Vec::new())
         };
         groups.push(gid);
         groups.sort_unstable();

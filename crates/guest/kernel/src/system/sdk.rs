@@ -6,6 +6,7 @@ use crate::{
     machine,
     mm::AddressSpace,
     prelude::*,
+    sched,
     syscall::Arguments,
     vfs::{self, Flags},
 };
@@ -58,13 +59,27 @@ fn is_loading(thread: &Thread) -> bool {
 
 /// No filter was written with this call in mind, and a container's would refuse it.
 pub(super) fn is_report(number: u32, arguments: &Arguments) -> bool {
-    number == __NR_tuxcall && arguments[0] == lockstep_voidstar::REPORT_KEY
+    number == __NR_tuxcall && [lockstep_voidstar::REPORT_KEY, lockstep_voidstar::QUIET_KEY].contains(&arguments[0])
 }
 
 fn report(_: &Thread, key: u64, line: Addr, len: usize) -> Result<()> {
-    if key != lockstep_voidstar::REPORT_KEY {
+    if key == lockstep_voidstar::QUIET_KEY && machine::boot().service.sends_news {
+        return ask_for_quiet(line);
+    } else if key != lockstep_voidstar::REPORT_KEY {
         return Err(Errno::ENOSYS);
     }
     machine::report_assertions(&mut Reader::user(line, len))?;
     machine::report_assertions(&mut Reader::kernel(b"\n")).map(drop)
+}
+
+/// Returns once the faults have been undone.
+fn ask_for_quiet(seconds: Addr) -> Result<()> {
+    /// What a guest asks for takes effect within this time.
+    const REACH_NS: u64 = 11_000_000;
+    let seconds = String::from_utf8(seconds.read_string(32)?.to_vec()).ok().and_then(|text| text.parse::<f64>().ok());
+    let seconds = seconds.filter(|seconds| *seconds >= 0.0).ok_or(Errno::EINVAL)?;
+    machine::tell(lockstep_device::service::News::Quiet((seconds * 1e9) as u64));
+    let until_ns = sched::clock::now() + REACH_NS;
+    while sched::block(until_ns) == sched::Woken::Notified {}
+    Ok(())
 }

@@ -74,6 +74,9 @@ impl Anchor {
 impl Drop for Anchor {
     fn drop(&mut self) {
         self.count_writer(-1);
+        if self.close_event == IN_CLOSE_WRITE {
+            super::shared::note_closed(&self.inode);
+        }
         locks::release(&self.inode, Owner::Description(self.id));
         self.inode.extras_if_any().inspect(|extras| extras.leases.note_close());
         self.path.iter().for_each(|path| inotify::event(&path.dentry, self.close_event));

@@ -27,6 +27,12 @@ pub struct Dentry {
 #[derive(Default)]
 pub struct Aliases(RefCell<SmallVec<[Weak<Dentry>; 1]>>);
 
+impl Aliases {
+    pub(super) fn in_use(&self) -> Vec<Rc<Dentry>> {
+        self.0.borrow().iter().filter_map(Weak::upgrade).collect()
+    }
+}
+
 impl Dentry {
     fn new(inode: Rc<Inode>, place: Option<(Rc<Self>, Name)>) -> Rc<Self> {
         LAST_KEY.update(|key| key + 1);
@@ -138,8 +144,9 @@ impl Dentry {
         self.removed.get()
     }
 
-    pub fn note_removed(&self) {
+    pub fn note_removed(self: &Rc<Self>) {
         self.removed.set(true);
+        super::shared::note_entry(self);
         self.slot().take();
         super::mount::unmount_everywhere(self);
     }

@@ -7,6 +7,7 @@ use super::{
     generated::{Changes, Text},
     inotify,
     listing::Listing,
+    shared,
     tree::{
         Body, Inode, Listed, Regular, SECTOR_BYTES,
         durability::{self, Metadata},
@@ -103,6 +104,9 @@ impl Handle {
 
     /// Waits for what a read needs from the disk. The kernel's own reads do not, since their callers may not block.
     fn await_pages(&self, file: &Regular, open: &OpenFile, start: u64, to: &Writer) -> Result<()> {
+        if to.is_user() {
+            shared::sync(self.inode())?;
+        }
         let range = start..start.saturating_add(to.remaining() as u64).min(file.size());
         if range.is_empty() || !self.inode().volume.is_disk() {
             return Ok(());
@@ -132,6 +136,7 @@ impl Handle {
     /// Offers entries, each with the position after it, until `take` declines one.
     pub fn list(&self, take: impl FnMut(&Listed, u64) -> Result<bool>) -> Result<()> {
         self.inode().directory()?;
+        shared::sync(self.inode())?;
         if self.path.dentry.is_nameless() {
             return Err(Errno::ENOENT);
         }
@@ -163,6 +168,7 @@ impl Handle {
         if may_wait {
             durability::await_room(from.remaining())?;
         }
+        shared::sync(self.inode())?;
         let start = if open.has_flag(O_APPEND) { file.size() } else { offset.unwrap_or(self.position.get()) };
         let room = size_limit(start.saturating_add(1))? - start;
         let is_direct = self.is_direct(open, start, |bytes| from.is_aligned(bytes))?;
@@ -237,6 +243,9 @@ impl File for Handle {
     fn seek(&self, offset: i64, whence: u32) -> Result<u64> {
         let from =
             |origin: u64| (origin as i64).checked_add(offset).and_then(|to| to.try_into().ok()).ok_or(Errno::EINVAL);
+        if whence > SEEK_CUR {
+            shared::sync(self.inode())?;
+        }
         let position = match (whence, &self.inode().body) {
             (..=SEEK_MAX, Body::Device(_)) => 0,
             (SEEK_SET, _) => from(0)?,
@@ -291,6 +300,10 @@ impl File for Handle {
 
     fn backing(&self, shared_write: bool) -> Result<(Backing, bool)> {
         match &self.inode().body {
+            Body::Regular(_) if shared_write && self.inode().volume.is_shared() => {
+                Err(machine::unsupported("a writable shared mapping of a file on a shared volume", Errno::ENODEV))
+            }
+            Body::Regular(file) if self.inode().volume.is_shared() => Ok((file.backing(false)?.0, false)),
             Body::Regular(file) => file.backing(shared_write),
             Body::Device(dev::ZERO) => Ok((Backing::Zero, true)),
             _ => Err(Errno::ENODEV),

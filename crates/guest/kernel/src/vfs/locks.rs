@@ -21,6 +21,8 @@ pub enum Owner {
     /// POSIX locks belong to a descriptor table.
     Table(u64),
     Description(u64),
+    /// All the owners in another member, which shares the volume.
+    Member(u16),
 }
 
 impl Owner {
@@ -78,10 +80,35 @@ impl Table {
     }
 }
 
+/// Whether it is of `flock`, its range, and whether it is exclusive.
+pub type HeldLock = (bool, Range<u64>, bool);
+
+/// This member's locks on an inode.
+pub fn own(inode: &Inode) -> Vec<HeldLock> {
+    let (locks, mut own) = (&inode.extras().locks, Vec::new());
+    for (is_whole, table) in [(false, &locks.records), (true, &locks.whole_file)] {
+        let owners = table.0.borrow();
+        let held = owners.iter().filter(|(owner, _)| !matches!(owner, Owner::Member(_))).flat_map(|(_, it)| it.iter());
+        own.extend(held.map(|(range, lock)| (is_whole, range.clone(), lock.exclusive)));
+    }
+    own
+}
+
+/// Replaces another member's locks on an inode.
+pub fn set_remote(inode: &Inode, member: u16, held: Vec<HeldLock>) {
+    let (locks, owner) = (&inode.extras().locks, Owner::Member(member));
+    release(inode, owner);
+    for (is_whole, range, exclusive) in held {
+        let table = if is_whole { &locks.whole_file } else { &locks.records };
+        locks.set(inode, table, owner, range, Some(Lock { exclusive, pid: 0 }));
+    }
+}
+
 impl Locks {
-    fn set(&self, table: &Table, owner: Owner, range: Range<u64>, lock: Option<Lock>) {
+    fn set(&self, inode: &Inode, table: &Table, owner: Owner, range: Range<u64>, lock: Option<Lock>) {
         let mut owners = table.0.borrow_mut();
         let held = owners.entry(owner).or_default();
+        let is_news = !matches!(owner, Owner::Member(_)) && (lock.is_some() || held.overlaps(&range));
         match lock {
             Some(lock) => held.insert(range, lock),
             None => held.remove(range),
@@ -89,14 +116,27 @@ impl Locks {
         if held.is_empty() {
             owners.remove(&owner);
         }
+        drop(owners);
         self.changed.notify(Events::IN);
+        if is_news {
+            super::shared::note_locks(inode);
+        }
     }
 
-    fn acquire(&self, table: &Table, owner: Owner, range: Range<u64>, lock: Lock, wait: bool) -> Result<()> {
+    fn acquire(
+        &self,
+        inode: &Inode,
+        table: &Table,
+        owner: Owner,
+        range: Range<u64>,
+        lock: Lock,
+        wait: bool,
+    ) -> Result<()> {
         let thread = process::current();
         let forget_wait = || WAITS.borrow_mut().retain(|wait| !Rc::ptr_eq(&wait.thread, &thread));
         let outcome = self.changed.retry(Events::IN, if wait { NEVER } else { 0 }, || {
             forget_wait();
+            super::shared::sync(inode)?;
             let Some((holder, ..)) = table.conflict(owner, &range, lock) else { return Ok(()) };
             if wait && matches!(owner, Owner::Table(_)) {
                 if waits_for(holder, owner) {
@@ -107,7 +147,7 @@ impl Locks {
             Err(Errno::EAGAIN)
         });
         forget_wait();
-        outcome.map(|()| self.set(table, owner, range, Some(lock)))
+        outcome.map(|()| self.set(inode, table, owner, range, Some(lock)))
     }
 }
 
@@ -123,7 +163,7 @@ fn waits_for(from: Owner, to: Owner) -> bool {
 pub fn release(inode: &Inode, owner: Owner) {
     if let Some(extras) = inode.extras_if_any() {
         for table in [&extras.locks.records, &extras.locks.whole_file] {
-            extras.locks.set(table, owner, 0..END, None);
+            extras.locks.set(inode, table, owner, 0..END, None);
         }
     }
 }
@@ -139,9 +179,9 @@ fn lock_whole_file(thread: &Thread, fd: i32, operation: u32) -> Result<()> {
     let anchor = Anchor::for_locks(&open);
     let (locks, owner) = (&anchor.inode.extras().locks, Owner::Description(anchor.id));
     // As on Linux, changing a lock first gives up the old one.
-    locks.set(&locks.whole_file, owner, 0..END, None);
+    locks.set(&anchor.inode, &locks.whole_file, owner, 0..END, None);
     let (Some(exclusive), pid) = (exclusive, thread.process.pid as i32) else { return Ok(()) };
-    locks.acquire(&locks.whole_file, owner, 0..END, Lock { exclusive, pid }, operation & LOCK_NB == 0)
+    locks.acquire(&anchor.inode, &locks.whole_file, owner, 0..END, Lock { exclusive, pid }, operation & LOCK_NB == 0)
 }
 
 /// `/proc/locks`, for the files that some process has open.
@@ -202,6 +242,7 @@ pub fn lock_command(open: &Rc<OpenFile>, fd: i32, command: u32, argument: usize)
     }
     let (anchor, pointer) = (Anchor::for_locks(open), Ptr::<Request>::new(argument));
     let (locks, request) = (&anchor.inode.extras().locks, pointer.read()?);
+    super::shared::sync(&anchor.inode)?;
     let range = request.range(open)?;
     let (owner, pid) = match command {
         F_GETLK | F_SETLK | F_SETLKW => {
@@ -231,15 +272,22 @@ pub fn lock_command(open: &Rc<OpenFile>, fd: i32, command: u32, argument: usize)
                 },
             })?;
         }
-        (_, None) => locks.set(&locks.records, owner, range, None),
+        (_, None) => locks.set(&anchor.inode, &locks.records, owner, range, None),
         (_, Some(lock)) if !(if lock.exclusive { open.is_writable() } else { open.is_readable() }) => {
             return Err(Errno::EBADF);
         }
         (_, Some(lock)) => {
-            locks.acquire(&locks.records, owner, range.clone(), lock, matches!(command, F_SETLKW | F_OFD_SETLKW))?;
+            locks.acquire(
+                &anchor.inode,
+                &locks.records,
+                owner,
+                range.clone(),
+                lock,
+                matches!(command, F_SETLKW | F_OFD_SETLKW),
+            )?;
             // Only a close would end the lock, and another thread may have closed the descriptor during the wait.
             if command == F_SETLKW && !process::current().files().get(fd).is_ok_and(|now| Rc::ptr_eq(&now, open)) {
-                locks.set(&locks.records, owner, range, None);
+                locks.set(&anchor.inode, &locks.records, owner, range, None);
                 return Err(Errno::EBADF);
             }
         }

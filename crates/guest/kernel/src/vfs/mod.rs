@@ -24,6 +24,7 @@ mod number;
 mod open;
 mod path;
 mod protection;
+pub mod shared;
 pub mod tree;
 mod volume;
 mod walk;
@@ -66,7 +67,7 @@ pub fn find(path: &[u8]) -> Result<Path> {
 }
 
 /// Resolves an absolute path as the kernel, from the member's own root. It needs no thread.
-fn find_as_kernel(path: &[u8]) -> Result<Path> {
+pub fn find_as_kernel(path: &[u8]) -> Result<Path> {
     let root = fs::initial_namespace().root();
     Walk::new(root.clone(), Credentials::KERNEL).resolve(&root, path, true)
 }
@@ -94,7 +95,10 @@ pub fn bind_socket(path: &[u8]) -> Result<Path> {
 pub fn find_socket(path: &[u8]) -> Result<Rc<Inode>> {
     let inode = at::find(AT_FDCWD, path, 0)?.inode().clone();
     access::Credentials::effective().require(&inode, access::WRITE)?;
-    if matches!(inode.body, Body::Socket) { Ok(inode) } else { Err(Errno::ECONNREFUSED) }
+    if !matches!(inode.body, Body::Socket) {
+        return Err(Errno::ECONNREFUSED);
+    }
+    shared::require_own(&inode, "socket", Errno::ECONNREFUSED).map(|()| inode)
 }
 
 /// All that is at or under an absolute path, with each folder before its entries, but nothing that the kernel makes up.

@@ -17,7 +17,7 @@ use linux_raw_sys::general::*;
 
 impl Last {
     /// The entry itself, and not what is mounted on it.
-    fn find(&self) -> Result<Option<Path>> {
+    pub(super) fn find(&self) -> Result<Option<Path>> {
         self.folder.child(&self.name)
     }
 
@@ -34,7 +34,7 @@ impl Last {
         if self.slash && !for_directory { Err(Errno::ENOENT) } else { self.folder.require_changeable() }
     }
 
-    fn add(&self, inode: &Rc<Inode>) -> Result<Path> {
+    pub(super) fn add(&self, inode: &Rc<Inode>) -> Result<Path> {
         assign([(self, Some(inode))]);
         self.announce()
     }
@@ -42,6 +42,7 @@ impl Last {
     /// Tells watchers that the name has been made.
     fn announce(&self) -> Result<Path> {
         let entry = self.find()?.ok_or(Errno::ENOENT)?;
+        super::shared::note_entry(&entry.dentry);
         inotify::entry_event(self, &entry.dentry, IN_CREATE, 0);
         Ok(entry)
     }
@@ -50,6 +51,7 @@ impl Last {
 /// Points names at inodes or at nothing, as one change. What has layers must have been copied up.
 fn assign<const COUNT: usize>(changes: [(&Last, Option<&Rc<Inode>>); COUNT]) {
     changes.iter().filter(|(_, inode)| inode.is_none()).for_each(|(last, _)| listing::note_removed(&last.name));
+    super::shared::note_names(&changes);
     let stored = changes.map(|(last, inode)| match last.folder.dentry.layers() {
         Some(layers) => (last, layers.assign(last.folder.dentry.volume(), &last.name, inode)),
         None => (last, inode.cloned()),
@@ -126,16 +128,25 @@ pub fn remove(walk: &Walk, last: &Last, directory: bool) -> Result<()> {
         inode.directory()?;
         walk.who.require(folder, access::WRITE)?;
         generator.remove_folder(&last.name)?;
+        announce_removal(last, &entry);
     } else {
         last.require_removable(walk, &entry)?;
         require_replaceable(&entry, directory)?;
         last.folder.inode_to_change()?;
-        assign([(last, None)]);
+        take_out(last, &entry);
     }
+    Ok(())
+}
+
+pub(super) fn take_out(last: &Last, entry: &Path) {
+    assign([(last, None)]);
+    announce_removal(last, entry);
+}
+
+fn announce_removal(last: &Last, entry: &Path) {
     entry.dentry.note_removed();
     inotify::unlinked(&entry.dentry);
     inotify::entry_event(last, &entry.dentry, IN_DELETE, 0);
-    Ok(())
 }
 
 /// Only an empty folder gives way to a call about folders, and only something else to any other.
@@ -194,7 +205,13 @@ pub fn rename(walk: &Walk, from: &Last, to: &Last, flags: u32) -> Result<()> {
     for path in swapped.into_iter().chain([&moved, &to.folder]) {
         path.inode_to_change()?;
     }
+    shift(from, to, &moved, displaced.as_ref(), exchange);
+    Ok(())
+}
 
+/// Carries out a rename that has passed every check.
+pub(super) fn shift(from: &Last, to: &Last, moved: &Path, displaced: Option<&Path>, exchange: bool) {
+    let (swapped, replaced) = (displaced.filter(|_| exchange), displaced.filter(|_| !exchange));
     assign([(from, swapped.map(|swapped| swapped.dentry.own_inode())), (to, Some(moved.dentry.own_inode()))]);
     moved.dentry.note_moved(&to.folder.dentry, &to.name);
     replaced.inspect(|replaced| replaced.dentry.note_removed());
@@ -203,5 +220,4 @@ pub fn rename(walk: &Walk, from: &Last, to: &Last, flags: u32) -> Result<()> {
         swapped.dentry.note_moved(&from.folder.dentry, &from.name);
         inotify::moved(to, from, &swapped.dentry, None);
     }
-    Ok(())
 }

@@ -149,6 +149,7 @@ pub fn open_path(path: Path, flags: u32) -> Result<Rc<OpenFile>> {
     let file: Rc<dyn File> = match &inode.body {
         _ if flags & O_PATH != 0 => Handle::new(path.clone()),
         Body::Fifo(fifo) => {
+            super::shared::require_own(inode, "FIFO", Errno::ENXIO)?;
             path.dentry.layers().map_or(fifo, |it| it.fifo.get_or_init(Default::default)).open(flags)?
         }
         Body::Text(Text { open: Some(open), .. }) => open()?,

@@ -53,10 +53,12 @@ impl Path {
     /// The inode, for a change of its contents or attributes.
     pub fn inode_to_change(&self) -> Result<&Rc<Inode>> {
         self.require_changeable()?;
+        super::shared::sync(self.inode())?;
         layers::copy_up(&self.dentry, true).map(|()| self.inode())
     }
 
     pub fn stat(&self) -> Result<Stat> {
+        super::shared::sync(self.inode())?;
         self.dentry.own_inode().stat()
     }
 

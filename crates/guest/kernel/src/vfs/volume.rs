@@ -20,6 +20,8 @@ use linux_raw_sys::general::{ANON_INODE_FS_MAGIC, S_IFDIR};
 pub enum Storage {
     Disk,
     Memory,
+    /// With each of the members that share it.
+    Shared,
     /// In other volumes.
     Layers,
     /// Nowhere: the kernel makes them up.
@@ -169,6 +171,10 @@ impl Volume {
 
     pub fn is_disk(&self) -> bool {
         self.kind.storage == Storage::Disk
+    }
+
+    pub fn is_shared(&self) -> bool {
+        self.kind.storage == Storage::Shared
     }
 
     pub fn is_generated(&self) -> bool {

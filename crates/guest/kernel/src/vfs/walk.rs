@@ -99,6 +99,7 @@ impl Walk {
     /// Resolves all but the last component.
     pub fn last(&mut self, start: &Path, path: &[u8]) -> Result<Last> {
         let (folder, name, slash) = self.approach(start, path)?;
+        super::shared::sync(folder.inode())?;
         folder.inode().directory()?;
         if !name.is_empty() {
             self.who.require(folder.inode(), access::EXECUTE)?;
@@ -125,6 +126,7 @@ impl Walk {
 
     /// Looks up one component, without following it.
     pub fn step(&self, folder: &Path, name: &[u8]) -> Result<Option<Path>> {
+        super::shared::sync(folder.inode())?;
         folder.inode().directory()?;
         if name.is_empty() {
             return Ok(Some(folder.clone()));
@@ -140,7 +142,8 @@ impl Walk {
             Some(found) if self.limits & RESOLVE_NO_XDEV != 0 && !Rc::ptr_eq(&found.mount, &folder.mount) => {
                 Err(Errno::EXDEV)
             }
-            found => Ok(found),
+            Some(found) => super::shared::sync(found.inode()).map(|()| Some(found)),
+            None => Ok(None),
         }
     }
 

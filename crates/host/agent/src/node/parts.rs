@@ -227,6 +227,10 @@ impl Node {
                 localize(&fetched, &mut file.source);
             }
             let Some(image) = &mut member.image else {
+                if let Some(name) = &member.image_name {
+                    let why = format!("the image `{name}` of {} is only named; upload it as its `image`", member.name);
+                    return Err(ErrorKind::BadInput.because(why));
+                }
                 let missing = |invalid| ErrorKind::BadInput.because(invalid);
                 Programs::OnThisMachine.check(member, None).map_err(missing)?;
                 continue;

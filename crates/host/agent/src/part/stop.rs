@@ -26,10 +26,7 @@ impl Stop<'_> {
         let at_ns = self.at_ns;
         let members = self.books.world.plan.names.len();
         let asked = postcard::from_bytes::<Asked>(payload).ok().filter(|asked| asked.reason.is_valid(members));
-        self.books
-            .world
-            .control
-            .submit(asked.ok_or_else(|| Ending::failure(Cause::Broken, "a peer sent a garbled request"))?);
+        self.books.world.submit(asked.ok_or_else(|| Ending::failure(Cause::Broken, "a peer sent a garbled request"))?);
         self.books.recorder.follow_to(&mut self.books.world, at_ns)?;
         while let Some(fault) = self.books.world.due_fault(at_ns) {
             self.apply(&Fault { at_ns, ..fault }, FaultSource::Episode)?;
@@ -64,6 +61,7 @@ impl Stop<'_> {
                 (waiter, _) => done.extend(waiter),
             }
         }
+        self.tend_services()?;
         self.callers.note_pause(self.books, at_ns, was_steered);
         self.books.ask_next_tick();
         let ending = self.books.recorder.ending_as_recorded(self.books.world.ending(at_ns), at_ns);
@@ -73,6 +71,16 @@ impl Stop<'_> {
         }
         done.into_iter().try_for_each(|waiter| self.answer(waiter, at_ns))?;
         ending.map_or(Ok(()), Err)
+    }
+
+    /// A member that a quiet spell has started again may be the one that a test command waits for.
+    fn tend_services(&mut self) -> Flow {
+        self.books.world.tend_services(self.at_ns);
+        for action in self.books.world.take_undoings() {
+            self.apply(&Fault::new(self.at_ns, action), FaultSource::Guest)?;
+        }
+        self.books.world.tend_services(self.at_ns);
+        Ok(())
     }
 
     fn publish(&mut self, endpoint: &PartEndpoint, clock_ns: u64) -> Flow {
@@ -114,7 +122,7 @@ impl Stop<'_> {
 
     /// Says what is wrong if the fault found nothing to act on in one of this part's members.
     fn apply(&mut self, fault @ Fault { action, .. }: &Fault, source: FaultSource) -> Flow<Option<String>> {
-        if self.books.world.leaves_stopped(fault, source) {
+        if self.books.world.leaves_stopped(fault, source) || source == FaultSource::Episode && self.books.world.is_hushed(fault) {
             return Ok(None);
         }
         let loss = self.books.world.apply(fault, source);

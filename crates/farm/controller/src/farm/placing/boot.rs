@@ -76,6 +76,10 @@ impl Boot {
     async fn launch(&self, leader: &Arc<Leader>) -> Result<(), (String, Error)> {
         let follow = match &self.past {
             Past::AsSubmitted => self.episode.follow.clone(),
+            // Its time counts from set-up, and is where the recording ends.
+            Past::Head(follow, _) if self.episode.after_setup => {
+                Some(Follow { until_ns: Some(u64::MAX), ..follow.clone() })
+            }
             Past::Head(follow, _) => Some(follow.clone()),
             Past::Ancestor(Ancestor { cluster, until_ns, .. }) => {
                 let recording = Searches::of(leader).recording(&self.batch, *cluster).await;
@@ -84,7 +88,13 @@ impl Boot {
             }
         };
         let (seed, date_ns) = (Some(self.seed), Some(self.date_ns));
-        let forks = if let Past::Head(_, forks) = &self.past { forks } else { &self.episode.as_branch };
+        let forks = if let Past::Head(_, forks) = &self.past
+            && !self.episode.after_setup
+        {
+            forks
+        } else {
+            &self.episode.as_branch
+        };
         let episode =
             || Episode { seed, date_ns, follow: follow.clone(), as_branch: forks.clone(), ..self.episode.outline() };
         leader.launch(self.cluster, episode, self.until_ns, self.keeping, self.sharing.clone()).await

@@ -34,7 +34,7 @@ impl Cluster {
             let PartMember { state, offset_ns, exit_code, .. } =
                 members.iter().find(|member| member.index == index).copied().unwrap_or(unknown);
             let host = self.parts[part_of(index.into(), self.parts.len())].host.clone();
-            let address = member_address(index).to_string();
+            let address = member.networks().first().map_or(member_address(index), |own| own.address).to_string();
             (member.name.clone(), MemberStatus { index, host, address, state, offset_ns, exit_code })
         });
         let (clock_ns, warps, limit_ns, source) = (reached.clock_ns, reached.warps, episode.limit_ns, self.source);

@@ -55,7 +55,7 @@ impl Channel {
         });
         let channel = self.clone();
         let on_exit = Box::new(move |code| channel.note_exit(code));
-        let launch = Launch { command, stdin: Some(stdin), stdout, stderr, on_exit, prelude: || {} };
+        let launch = Launch { stdin: Some(stdin), ..Launch::new(command, [stdout, stderr], on_exit) };
         self.command.pid.set(Some(process::launch(launch)));
     }
 

@@ -44,6 +44,7 @@ fn resize(target: &Path, size: u64) -> Result<()> {
         return Ok(());
     }
     let file = inode.regular().ok_or(Errno::EINVAL)?;
+    crate::vfs::shared::sync(inode)?;
     if size > file.size() {
         size_limit(size)?;
     }
@@ -85,6 +86,7 @@ fn fallocate(thread: &Thread, fd: i32, mode: u32, offset: i64, len: i64) -> Resu
     }
     let inode = inode_of(&open);
     let file = inode.regular().ok_or(if inode.kind() == S_IFIFO { Errno::ESPIPE } else { Errno::ENODEV })?;
+    crate::vfs::shared::sync(&inode)?;
     if !keep_size && range.end > file.size() {
         size_limit(range.end)?;
     }

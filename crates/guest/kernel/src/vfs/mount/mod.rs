@@ -78,6 +78,11 @@ impl Mount {
         Ok(Self::new(root, source.into(), flags))
     }
 
+    /// Mounts a part of a volume, at no place yet.
+    pub fn part(root: Rc<Dentry>, bits: u32) -> Rc<Self> {
+        Self::new(root, b"/dev/root"[..].into(), Flags::requested(bits))
+    }
+
     /// A mount of an empty folder.
     fn blank() -> Rc<Self> {
         Self::new(Volume::anonymous().root(0o755, Directory::empty()), b"none"[..].into(), Flags::requested(MS_NOATIME))

@@ -21,7 +21,7 @@ pub fn now_ns() -> i128 {
     Clock::Real.now_ns().into()
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
 pub struct Attributes {
     /// The type and the permissions.
     pub mode: u32,
@@ -141,6 +141,7 @@ impl Inode {
             attributes.changed_ns = now_ns();
             edit(attributes);
         });
+        crate::vfs::shared::note_attributes(self);
     }
 
     /// Notes that the contents changed now.

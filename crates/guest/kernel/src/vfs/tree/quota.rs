@@ -32,7 +32,7 @@ static MEMORY: Shared =
     Global::new(LazyCell::new(|| Quota::reported("the space for /dev/shm, /run and memory files", "memory")));
 
 impl Quota {
-    fn reported(what: &'static str, key: &'static str) -> Rc<Self> {
+    pub fn reported(what: &'static str, key: &'static str) -> Rc<Self> {
         Rc::new(Self { words: Some((what, key)).into(), ..Self::default() })
     }
 

@@ -14,7 +14,7 @@ use crate::{
     machine,
     mm::{Backing, Extent, overlap, pages_around, pages_inside},
     prelude::*,
-    vfs::Storage,
+    vfs::{Storage, shared},
 };
 use core::ops::Range;
 use linux_raw_sys::general::{F_SEAL_FUTURE_WRITE, F_SEAL_GROW, F_SEAL_SEAL, F_SEAL_SHRINK, F_SEAL_WRITE};
@@ -113,7 +113,7 @@ impl Regular {
     pub fn write(&self, inode: &Rc<Inode>, offset: u64, most: usize, from: &mut Reader) -> Result {
         let end = offset.saturating_add(most.min(from.remaining()) as u64).min(Extent::BYTES.max(offset + 1));
         self.refuse_if_sealed(WRITE_SEALS, end)?;
-        durability::require_power()?;
+        require_power(inode)?;
         if durability::prepare(inode) && durability::fails() {
             return Err(Errno::EIO);
         }
@@ -128,6 +128,7 @@ impl Regular {
                 break;
             }
         }
+        shared::note_written(inode, offset..next);
         Ok((next - offset) as usize)
     }
 
@@ -150,7 +151,7 @@ impl Regular {
 
     /// Serves a mapping's first store to a page, and gives the pages that may now be stored to.
     pub fn admit_stores(&self, inode: &Rc<Inode>, page: u64) -> Result<Range<u64>> {
-        durability::require_power()?;
+        require_power(inode)?;
         let wanted = self.extent.pages_to_open(page);
         let is_reserved = self.unreserved_bytes(&wanted) <= self.quota.free_bytes();
         let pages = if is_reserved { wanted } else { page..page + PAGE as u64 };
@@ -206,8 +207,9 @@ impl Regular {
     /// Makes a range a hole and perhaps changes the size, as one change in the journal.
     fn reshape(&self, inode: &Rc<Inode>, cut: Range<u64>, new_size: Option<u64>) -> Result<()> {
         let apply = || new_size.map_or_else(|| self.extent.discard(cut.clone()), |size| self.extent.resize(size));
-        durability::require_power()?;
+        require_power(inode)?;
         if !durability::prepare(inode) {
+            shared::note_cut(inode, &cut);
             return apply();
         }
         self.keep_deadline(inode);
@@ -371,6 +373,11 @@ impl Regular {
         self.recount();
         Ok(())
     }
+}
+
+/// Other members change a shared volume while this one is off.
+fn require_power(inode: &Inode) -> Result<()> {
+    if inode.volume.is_shared() { Ok(()) } else { durability::require_power() }
 }
 
 impl Drop for Regular {

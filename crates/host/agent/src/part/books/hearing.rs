@@ -12,7 +12,7 @@ use crate::{
     },
 };
 use lockstep_barrier::Packet;
-use lockstep_device::{BASE_LATENCY_NS, FromGuest, ToGuest};
+use lockstep_device::{BASE_LATENCY_NS, FromGuest, ToGuest, service::News};
 use lockstep_episode::units::format_size;
 use lockstep_record::{Cause, FaultSource, MissingFile, output::Stream};
 use std::ops::RangeInclusive;
@@ -91,6 +91,12 @@ impl Books {
                 if let Some(reason) = self.world.exited(slot, code, at_ns, by_fault) {
                     self.ask_for_guest(slot, at_ns, reason, None);
                 }
+                self.spread_news(slot, at_ns, News::Exited(code));
+            }
+            FromGuest::News { at_ns, news } => self.spread_news(slot, at_ns, news),
+            FromGuest::Relay { at_ns, volume, bytes } => {
+                let relay = StopReason::Relay { member: index, volume, bytes: bytes.to_vec().into() };
+                self.ask_for_guest(slot, at_ns, relay, None);
             }
             FromGuest::Assertions { process, thread, at_ns, bytes } => {
                 let heard = self.world.hear_assertions(slot, Writer { process, thread }, at_ns, bytes);
@@ -162,6 +168,12 @@ impl Books {
 
     fn ask_for_guest(&mut self, slot: usize, at_ns: u64, reason: StopReason, waiter: Option<Waiter>) {
         self.stops.ask(&mut self.barrier, When::after_guest(&self.world, slot, at_ns), reason, waiter);
+    }
+
+    fn spread_news(&mut self, slot: usize, at_ns: u64, news: News) {
+        for reason in self.world.spread_news(slot, at_ns, news) {
+            self.ask_for_guest(slot, at_ns, reason, None);
+        }
     }
 
     fn ask_guest_fault(&mut self, slot: usize, id: u64, at_ns: u64, line: &str) {

@@ -168,6 +168,7 @@ impl Books {
     pub fn snapshot(&self) -> Record {
         let mut record = Record {
             assertions: self.world.assertions.clone(),
+            setup_ns: self.world.setup_ns(),
             last_crash: self.world.last_crash(),
             cut_ports: self.world.switch.cut_ports.clone(),
             events: self.world.events.clone(),

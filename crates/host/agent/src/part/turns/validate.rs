@@ -2,7 +2,8 @@
 
 use lockstep_device::{
     FromGuest, decode,
-    layout::{MAX_CHUNK_BYTES, MAX_FAULT_BYTES, MAX_PACKET_BYTES, MAX_RESULT_PATH_BYTES},
+    layout::{MAX_CHUNK_BYTES, MAX_FAULT_BYTES, MAX_PACKET_BYTES, MAX_RELAY_BYTES, MAX_RESULT_PATH_BYTES},
+    service::News,
 };
 use lockstep_record::{MemberRecord, MissingFile};
 use std::{collections::BTreeMap, ops::RangeInclusive};
@@ -23,6 +24,10 @@ pub fn next_message<'a>(outbox: &mut &'a [u8], turn_ns: &RangeInclusive<u64>) ->
         FromGuest::Packet { bytes, .. } => (bytes.len(), MAX_PACKET_BYTES),
         FromGuest::Output { bytes, .. } | FromGuest::Line { bytes, .. } | FromGuest::ChannelOutput { bytes, .. } => {
             (bytes.len(), MAX_CHUNK_BYTES)
+        }
+        FromGuest::Relay { bytes, .. } => (bytes.len(), MAX_RELAY_BYTES),
+        FromGuest::News { news: News::Tests(ref names), .. } => {
+            (names.iter().map(|it| it.len() + 1).sum(), MAX_CHUNK_BYTES)
         }
         FromGuest::Fault { line, .. } => (line.len(), MAX_FAULT_BYTES),
         FromGuest::ChannelFile { path, .. } => (path.len(), MAX_RESULT_PATH_BYTES),
@@ -46,6 +51,8 @@ pub fn next_message<'a>(outbox: &mut &'a [u8], turn_ns: &RangeInclusive<u64>) ->
     | FromGuest::Notice { at_ns, .. }
     | FromGuest::Fault { at_ns, .. }
     | FromGuest::FaultBegun { at_ns }
+    | FromGuest::News { at_ns, .. }
+    | FromGuest::Relay { at_ns, .. }
     | FromGuest::Exited { at_ns, .. }
     | FromGuest::WentOff { at_ns, .. }
     | FromGuest::Assertions { at_ns, .. }

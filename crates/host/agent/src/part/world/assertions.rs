@@ -54,6 +54,7 @@ pub struct Heard {
 struct Line {
     antithesis_assert: Option<Report>,
     lockstep_history: Option<History>,
+    antithesis_setup: Option<serde_json::Value>,
     antithesis_sdk: Option<IgnoredAny>,
     antithesis_guidance: Option<IgnoredAny>,
 }
@@ -132,13 +133,9 @@ impl Report {
         let place =
             |Location { file, begin_line }: &Location| Some(format!("{}:{}", clipped(file.as_ref()?), (*begin_line)?));
         Assertion {
-            kind,
-            message: clipped(&self.message).to_owned(),
             location: self.location.as_ref().and_then(place),
-            first_reached_ns: self.hit.then_some(at_ns),
-            first_true_ns: (self.hit && self.condition).then_some(at_ns),
             broken: self.hit && is_wrong,
-            muted_by: None,
+            ..Assertion::new(kind, clipped(&self.message).to_owned(), self.hit.then_some((at_ns, self.condition)))
         }
     }
 }
@@ -190,7 +187,17 @@ impl World {
             // Outside its strings, JSON's line ends are only space.
             let flat = || Vec::from_iter(line.trim_ascii().iter().copied().filter(|byte| !b"\r\n".contains(byte)));
             match parse(line).and_then(|read| read.unless_spoiled(&whole)) {
-                Ok(Line { antithesis_assert: None, lockstep_history: None, antithesis_sdk, antithesis_guidance }) => {
+                Ok(Line {
+                    antithesis_assert: None,
+                    lockstep_history: None,
+                    antithesis_setup,
+                    antithesis_sdk,
+                    antithesis_guidance,
+                }) => {
+                    if antithesis_setup.is_some_and(|setup| setup["status"] == "complete") && self.setup_ns().is_none()
+                    {
+                        heard.news.extend(self.spread_news(slot, at_ns, lockstep_device::service::News::SetupComplete));
+                    }
                     heard.events.extend(antithesis_sdk.or(antithesis_guidance).is_none().then(flat));
                 }
                 Ok(Line { antithesis_assert: report, lockstep_history: history, .. }) => {

@@ -1,6 +1,7 @@
 //! Whether the cluster runs, is paused or stands still for a fork, and the requests that change that.
 
 use super::verdict::Failure;
+use lockstep_device::service::News;
 use lockstep_episode::Action;
 use lockstep_record::{Cause, FaultSource};
 use serde::{Deserialize, Serialize};
@@ -58,6 +59,18 @@ pub enum StopReason {
     },
     /// Each part fails here if its members may have missed a file. No part reaches a later stop before all have passed this one.
     CheckFiles,
+    /// A member said this after that many restarts and relaunches.
+    News {
+        member: u16,
+        restarts: u32,
+        news: News,
+    },
+    /// A message about a shared volume.
+    Relay {
+        member: u16,
+        volume: u32,
+        bytes: bytes::Bytes,
+    },
 }
 
 impl StopReason {
@@ -68,7 +81,7 @@ impl StopReason {
                 | Self::Succeeded { .. }
                 | Self::Killed { .. }
                 | Self::Failed(_)
-                | Self::WentOff { .. }
+                | Self::WentOff { .. } | Self::News { .. } | Self::Relay { .. }
                 | Self::CutOff(..)
         )
     }
@@ -77,7 +90,8 @@ impl StopReason {
     pub fn is_valid(&self, members: usize) -> bool {
         match self {
             Self::Fault(actions, _) => actions.iter().all(|action| action.validate(members).is_ok()),
-            Self::Succeeded { member, .. }
+            Self::Relay { bytes, .. } => bytes.len() <= lockstep_device::layout::MAX_RELAY_BYTES,
+            Self::Succeeded { member, .. } | Self::News { member, .. }
             | Self::Killed { member, .. }
             | Self::WentOff { member, .. }
             | Self::Failed(Failure { member, .. }) => usize::from(*member) < members,
@@ -138,6 +152,10 @@ impl Control {
     /// Where it will pause.
     pub fn until_ns(&self) -> Option<u64> {
         self.until_ns
+    }
+
+    pub(super) fn pause_at(&mut self, at_ns: u64) {
+        self.until_ns = Some(at_ns);
     }
 
     pub(super) fn pause_if_due(&mut self, now_ns: u64) {
@@ -212,6 +230,8 @@ impl Control {
             | StopReason::WentOff { .. }
             | StopReason::StopFollowing
             | StopReason::CheckFiles
+            | StopReason::News { .. }
+            | StopReason::Relay { .. }
             | StopReason::CutOff(..) => {}
             StopReason::Visit { channel } => {
                 if self.runs_only_for_visitors() {

@@ -98,6 +98,7 @@ impl World {
         {
             self.boot_if_due(slot, at_ns);
         }
+        let is_held = self.is_held(self.members[slot].record.index);
         let member = &mut self.members[slot];
         let did_nothing = |member: &mut Member, why: &str| member.note_idle_fault(at_ns, action, &self.plan.names, why);
         if matches!((action, member.power), (Action::Kill { .. }, Power::Waiting { start_ns }) if start_ns >= at_ns) {
@@ -120,6 +121,7 @@ impl World {
             Action::Throttle(Throttle { by, .. }) if by > 1.0 && self.plan.episode.computing == Computing::Free => {
                 did_nothing(member, "computing is free");
             }
+            Action::Relaunch { .. } if is_held => did_nothing(member, "the service had yet to start, or had completed"),
             Action::Crash { .. } => {
                 if std::mem::replace(&mut member.is_crashed, true) {
                     did_nothing(member, "the member had crashed");

@@ -20,7 +20,7 @@ pub(super) struct Lineage {
 
 impl Lineage {
     pub fn new(episode: &Episode) -> Self {
-        let forks_to_come = episode.as_branch.iter().cloned().collect();
+        let forks_to_come = episode.as_branch.iter().filter(|_| !episode.after_setup).cloned().collect();
         Self { seed: episode.seed.unwrap_or(0), forks: Vec::new(), forks_to_come, faults: Vec::new() }
     }
 
@@ -30,12 +30,16 @@ impl Lineage {
 
     /// Random bytes for the purpose that `label` names. They do not depend on what else was drawn, or on which part.
     pub fn entropy(&self, label: &str) -> [u8; 32] {
-        blake3::Hasher::new().update(&self.seed.to_le_bytes()).update(label.as_bytes()).finalize().into()
+        entropy(self.seed, label)
     }
 
     /// Takes its later forks from an episode that has had the same ones so far.
     pub fn go_on_as(&mut self, episode: &Episode) {
         self.forks_to_come = episode.as_branch.iter().skip(self.forks.len()).cloned().collect();
+    }
+
+    pub fn expect_forks(&mut self, forks: Vec<ForkPoint>) {
+        self.forks_to_come = forks.into();
     }
 
     pub fn next_fork_ns(&self) -> Option<u64> {
@@ -69,7 +73,17 @@ impl Lineage {
     }
 }
 
+fn entropy(seed: u64, label: &str) -> [u8; 32] {
+    blake3::Hasher::new().update(&seed.to_le_bytes()).update(label.as_bytes()).finalize().into()
+}
+
 impl World {
+    /// Random bytes that a fork at this very time does not change, since a replay may make it at an earlier stop of that time.
+    pub(super) fn entropy_before(&self, now_ns: u64, label: &str) -> [u8; 32] {
+        let forks = self.lineage.forks.iter().filter(|fork| fork.at_ns < now_ns);
+        entropy(forks.fold(self.plan.episode.seed.unwrap_or(0), |seed, fork| fork.next_seed(seed)), label)
+    }
+
     /// Makes this copy its own run: a branch, or else a caller's copy, whose chance comes from the name of its cluster.
     pub(super) fn become_copy(&mut self, branch: Option<&Branch>, cluster: &str, at_ns: u64) {
         let name = branch.map_or(cluster, |branch| &branch.name).to_owned();
@@ -131,7 +145,8 @@ impl World {
         let submitted = &self.plan.episode;
         let Lineage { forks, forks_to_come, faults, .. } = &self.lineage;
         let branch = submitted.branches.iter().find(|branch| Some(&branch.name) == self.branch.as_ref());
-        Episode {
+        let ran = Episode {
+            after_setup: false,
             name: branch.map_or_else(|| submitted.name.clone(), |branch| submitted.branch_name(branch)),
             mute: submitted.mute.clone(),
             members: members.to_vec(),
@@ -142,6 +157,10 @@ impl World {
             as_branch: forks.iter().chain(forks_to_come).cloned().collect(),
             follow: None,
             ..*submitted
+        };
+        if !self.awaits_setup() || !faults.is_empty() || !forks.is_empty() {
+            return ran;
         }
+        Episode { after_setup: true, faults: submitted.faults.clone(), as_branch: submitted.as_branch.clone(), ..ran }
     }
 }

@@ -218,7 +218,7 @@ impl World {
             self.members[slot].add_notice(at_ns, &format!("a fault's signal ended its command, with {code}"));
             return spec.verdict.then(|| StopReason::Killed { member, restarts: self.findings.restarts(member) });
         }
-        if spec.may_crash && !spec.verdict {
+        if (spec.may_crash || self.will_restart(member, code)) && !spec.verdict {
             self.members[slot].add_notice(at_ns, &format!("its command exited with {code}"));
             return None;
         }
@@ -239,17 +239,26 @@ impl World {
     }
 
     pub fn power_on(&mut self, slot: usize, at_ns: u64) {
+        let service = self.service_boot(self.members[slot].record.index);
         let (episode, member) = (&self.plan.episode, &mut self.members[slot]);
         let index = member.record.index;
         let spec = &episode.members[usize::from(index)];
         let mut env = spec.env.clone();
         env.entry("PATH".to_owned()).or_insert_with(|| DEFAULT_PATH.to_owned());
         super::assertions::point_sdks_here(&mut env);
+        if spec.service.is_some() {
+            env.entry("HOSTNAME".to_owned()).or_insert_with(|| spec.hostname().to_owned());
+        }
+        if episode.duration_ns.is_some() || spec.service.is_some() {
+            env.insert("ANTITHESIS_STOP_FAULTS".to_owned(), format!("{}/stop_faults", lockstep_device::SDK_FOLDER));
+        }
+        let exit_code = member.record.exit_code.filter(|code| *code == 0 && service.is_held);
         // A member with a later `start` is meant to come later.
         let later_ns = episode.members.iter().map(|other| other.start_ns).filter(|start_ns| *start_ns > at_ns);
         let skew_ns = later_ns.map(|start_ns| (start_ns - at_ns) / 2).fold(MOST_SKEW_NS, u64::min);
         let boot = Boot {
             skew_ns,
+            service,
             index,
             members: self.plan.names.clone(),
             command: spec.command.clone(),
@@ -275,7 +284,7 @@ impl World {
             dumps_cores: episode.follow.as_ref().is_some_and(|follow| follow.until_ns.is_none()),
         };
         member.inbox.push(at_ns, &ToGuest::PowerOn(Box::new(boot)));
-        (member.power, member.has_booted, member.record.exit_code) = (Power::On, true, None);
+        (member.power, member.has_booted, member.record.exit_code) = (Power::On, true, exit_code);
         (member.is_blank, member.is_going_off) = (false, false);
         let text = format!("{} booted", spec.name);
         self.add_event(at_ns, EventKind::Boot, Some(index), text);

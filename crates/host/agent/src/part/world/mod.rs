@@ -18,6 +18,7 @@ mod plan;
 mod possible;
 mod power;
 mod sequel;
+mod services;
 mod switch;
 #[cfg(test)]
 mod tests;
@@ -62,6 +63,7 @@ pub struct World {
     outages: outages::Outages,
     findings: Findings,
     lineage: Lineage,
+    services: services::Services,
 }
 
 impl World {
@@ -70,21 +72,24 @@ impl World {
         let (episode, lineage) = (&plan.episode, Lineage::new(&plan.episode));
         let members = (0..).zip(&episode.members).zip(&plan.homes);
         let here = members.filter(|(_, home)| matches!(home, Home::Here { .. }));
-        Self {
+        let mut new = Self {
             branch: None,
             is_branch: false,
             members: here.map(|((index, spec), _)| Member::new(index, spec)).collect(),
             switch: Switch::new(episode.members.len(), episode.latency_ns, lineage.entropy("links")),
-            control: Control::new(until_ns),
+            control: Control::new(None),
             events: Vec::new(),
             assertions: Vec::new(),
-            faults: episode.faults.iter().cloned().collect(),
+            faults: episode.faults.iter().filter(|_| !episode.after_setup).cloned().collect(),
+            services: services::Services::new(episode),
             in_force: InForce::default(),
             outages: Default::default(),
             findings: Findings::new(episode.members.len()),
             lineage,
             plan: Arc::new(plan),
-        }
+        };
+        new.control = Control::new(new.place_pause(until_ns));
+        new
     }
 
     /// Gives each member a message that [takes no time](ToGuest::is_timeless).
@@ -98,7 +103,8 @@ impl World {
         copy.become_copy(branch, cluster, now_ns);
         if let Some(branch) = branch {
             copy.is_branch = true;
-            copy.faults.extend(branch.faults.iter().cloned());
+            let origin_ns = copy.origin_ns();
+            copy.faults.extend(branch.faults.iter().map(|it| Fault { at_ns: origin_ns + it.at_ns, ..it.clone() }));
             copy.faults.make_contiguous().sort_by_key(|fault| fault.at_ns);
         }
         copy
@@ -132,7 +138,14 @@ impl World {
         [next_fault_ns, self.lineage.next_fork_ns(), self.control.until_ns()]
             .into_iter()
             .flatten()
-            .fold(self.plan.episode.limit_ns, u64::min)
+            .fold(self.plan.episode.limit_ns.min(self.services.next_tick_ns()), u64::min)
+    }
+
+    pub fn submit(&mut self, mut asked: Asked) {
+        if let StopReason::Resume { until_ns } = &mut asked.reason {
+            *until_ns = self.place_pause(*until_ns);
+        }
+        self.control.submit(asked);
     }
 
     /// The next request that takes effect at this stop. If it is a fault, the caller applies it.
@@ -145,6 +158,8 @@ impl World {
             StopReason::Resume { .. } => self.take_own_seed(now_ns),
             StopReason::Succeeded { member, restarts, at_ns } => self.findings.succeeded(member, restarts, at_ns),
             StopReason::Killed { member, restarts } => self.findings.killed(member, restarts),
+            StopReason::News { member, restarts, ref news } => self.hear_news(member, restarts, news, now_ns),
+            StopReason::Relay { member, volume, ref bytes } => self.relay(member, volume, bytes, now_ns),
             StopReason::Failed(ref failure) => self.findings.failed(failure),
             StopReason::CutOff(cause, ref reason) => {
                 _ = self.findings.cut_off.get_or_insert_with(|| (cause, reason.clone()))

@@ -28,6 +28,7 @@ impl World {
             outages,
             findings,
             lineage,
+            services,
             branch: _,
             is_branch: _,
             assertions: _,
@@ -46,6 +47,7 @@ impl World {
             ("events", events.len() <= MAX_EVENTS && events.iter().all(|event| is_member(event.member))),
             ("faults", are_valid(faults, count) && in_force.is_possible(count) && outages.are_possible(count)),
             ("findings", findings.are_possible(count)),
+            ("services", services.are_possible(&plan.episode, now_ns)),
             ("forks", lineage.is_possible(count)),
         ];
         checks.into_iter().try_for_each(|(what, holds)| holds.then_some(()).ok_or(what))

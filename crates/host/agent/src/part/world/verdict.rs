@@ -58,6 +58,8 @@ pub(super) struct Findings {
     last_crash: Option<(u64, String)>,
     /// Why the episode ends with no verdict, as when a caller cancels it.
     pub cut_off: Option<(Cause, String)>,
+    /// In an episode with a `duration`, the verdict waits for this as for one more verdict member.
+    pub tests_ended_ns: Option<u64>,
 }
 
 /// What all parts agree has become of a member.
@@ -125,6 +127,7 @@ impl Findings {
             own_failure: None,
             last_crash: None,
             cut_off: None,
+            tests_ended_ns: None,
         }
     }
 
@@ -191,7 +194,7 @@ impl World {
 
     pub(super) fn note_fault(&mut self, action: &Action, requested: bool, now_ns: u64) {
         let Some(member) = action.member() else { return };
-        let is_powered = self.is_powered(member, now_ns);
+        let (is_powered, restarts) = (self.is_powered(member, now_ns), self.findings.restarts(member));
         let fate = &mut self.findings.fates[usize::from(member)];
         match action {
             Action::Kill { .. } => fate.switch(false, now_ns),
@@ -204,6 +207,7 @@ impl World {
             _ => return,
         }
         fate.killed_on_request = requested;
+        self.note_outage(member, self.findings.restarts(member) > restarts, now_ns);
     }
 
     /// Whether a member has been on, with no new boot, ever since a time.
@@ -222,6 +226,7 @@ impl World {
         let fate = &mut self.findings.fates[usize::from(member)];
         fate.killed_on_request |= fate.boots_once_off.is_none();
         fate.switch(reboots, now_ns);
+        self.note_outage(member, reboots, now_ns);
         Some(reboots)
     }
 
@@ -268,7 +273,13 @@ impl World {
 
     /// When every verdict member first stood exited with 0, by all news and by this part's own exits before a time.
     fn done_ns(&self, unheard_before_ns: u64) -> Option<u64> {
-        pending::done_ns(&Vec::from_iter(self.judges().map(|(index, _)| self.fate(index).successes(unheard_before_ns))))
+        let judges = self.judges().map(|(index, _)| self.fate(index).successes(unheard_before_ns));
+        pending::done_ns(&Vec::from_iter(judges.chain(self.successes_of_tests())))
+    }
+
+    fn successes_of_tests(&self) -> Option<Vec<Success>> {
+        let end = self.findings.tests_ended_ns.map(|at_ns| Success { at_ns, undone_ns: None });
+        self.plan.episode.duration_ns.map(|_| Vec::from_iter(end))
     }
 
     pub(super) fn awaits_restart(&self) -> bool {
@@ -283,7 +294,8 @@ impl World {
         });
         // A cluster with no verdict member is there to be looked at, so even a failure leaves it running.
         let done_ns = self.done_ns(0);
-        let decided = episode.has_verdict() && (open.is_none() || done_ns.is_some() || failure.is_some());
+        let is_stuck = open.is_none() && (episode.duration_ns.is_none() || self.awaits_restart());
+        let decided = episode.has_verdict() && (is_stuck || done_ns.is_some() || failure.is_some());
         let at_limit = now_ns >= episode.limit_ns;
         if let Some(failure) = failure.as_ref().filter(|_| decided || at_limit || cut_off.is_some()) {
             return Some(failure.clone().into());
@@ -304,6 +316,10 @@ impl World {
     }
 
     fn timed_out(&self, judge: Option<u16>) -> Ending {
+        if let Some((member, what)) = self.awaited().filter(|_| judge.is_none()) {
+            let reason = format!("{what} at the limit of {}", format_duration(self.plan.episode.limit_ns));
+            return Ending::new(Cause::Limit, reason, member);
+        }
         let who = judge.map_or("the cluster", |index| &self.plan.names[usize::from(index)]);
         let reason = format!("{who} was still running at the limit of {}", format_duration(self.plan.episode.limit_ns));
         Ending::new(Cause::Limit, reason, judge)
@@ -311,13 +327,29 @@ impl World {
 
     /// The last verdict member was done at this time, and a pass needs the forks and faults to have happened by then.
     fn passed(&self, done_ns: u64) -> Ending {
-        let early = |missed: &str| Ending::new(Cause::Early, format!("the verdict came before {missed}"), None);
+        let why = if self.awaits_setup() {
+            ": no member had sent setup_complete, so give a `fork_at` such as \"0s\""
+        } else {
+            ""
+        };
+        let early = |missed: &str| Ending::new(Cause::Early, format!("the verdict came before {missed}{why}"), None);
         // A caller that starts a cluster forks it itself.
         let is_trunk = !self.plan.episode.branches.is_empty() && !self.is_branch && !self.plan.steered;
-        if is_trunk || self.lineage.next_fork_ns().is_some() || self.lineage.has_branched_after(done_ns) {
+        if is_trunk
+            || self.awaits_setup() && !self.plan.episode.as_branch.is_empty()
+            || self.lineage.next_fork_ns().is_some()
+            || self.lineage.has_branched_after(done_ns)
+        {
             return early("the fork, so none of the branch's faults happened");
         }
-        let missed = self.lineage.faults_after(done_ns).iter().chain(&self.faults).find(|fault| fault.is_awaited());
+        let unplaced = self.plan.episode.faults.iter().filter(|_| self.awaits_setup());
+        let missed = self
+            .lineage
+            .faults_after(done_ns)
+            .iter()
+            .chain(&self.faults)
+            .chain(unplaced)
+            .find(|fault| fault.is_awaited());
         missed.map_or(Ending::PASS, |Fault { action, at_ns, .. }| {
             early(&format!("the fault `{}` at {}", action.to_line(&self.plan.names), format_duration(*at_ns)))
         })
@@ -348,6 +380,7 @@ impl World {
             match undone.min_by_key(|(_, command)| *command != Command::Killed) {
                 Some((index, Command::Killed)) => claim([u64::MAX; 2], self.killed(index)),
                 Some((index, _)) => claim([u64::MAX; 2], self.timed_out(Some(index))),
+                None if self.successes_of_tests() == Some(Vec::new()) => claim([u64::MAX; 2], ending.clone()),
                 None => {}
             }
         } else if ending.cause != Some(Cause::Early) {
@@ -365,7 +398,7 @@ impl World {
         } else if ending.cause == Some(Cause::Early) {
             claim([0, u64::MAX], ending.clone());
         }
-        Some(Pending { successes, claims })
+        Some(Pending { successes: successes.into_iter().chain(self.successes_of_tests()).collect(), claims })
     }
 
     /// How the episode ends by all that this part knows. Joining the parts' records has the last word.

@@ -1,0 +1,50 @@
+//! Compose files. `crates/farm/compose/tests` has their syntax.
+
+mod named_images;
+mod services;
+mod templates;
+mod volumes;
+
+use crate::support::{Finished, Scratch};
+use serde_json::{Value, json};
+
+const SETUP: &str = r#"echo '{"antithesis_setup": {"status": "complete"}}' > $ANTITHESIS_OUTPUT_DIR/sdk.jsonl"#;
+
+/// A service that runs a script, with these further keys.
+fn service(script: &str, mut keys: Value) -> Value {
+    (keys["image"], keys["command"]) = (json!("box"), json!(["sh", "-ec", script.replace('$', "$$")]));
+    keys
+}
+
+impl Scratch {
+    /// Writes `c.yaml`, and the image `box` into `images/`.
+    fn compose(&self, project: Value) -> &Self {
+        self.shell("mkdir -p images/box/bin; cd images/box/bin; cp /bin/busybox .; /bin/busybox --install -s .; ln -sfn . ../usr");
+        self.write("c.yaml", format!("{project:#}"))
+    }
+
+    /// `lockstep ARGS`, which asks no registry.
+    fn with_images(&self, args: &[&str]) -> Finished {
+        self.lockstep(&[args, &["--images", "images"]].concat())
+    }
+
+    /// Runs a file on two hosts and on one, and replays each run.
+    #[track_caller]
+    fn passes_anywhere(&self, file: &str) {
+        for flags in [crate::support::TWO_HOSTS, &[]] {
+            self.with_images(&[&["run", file], flags].concat()).exits(0);
+            self.lockstep(&["replay", &format!("out/{}", file.split('.').next().unwrap())]).exits(0);
+        }
+    }
+
+    /// When the record of `out/EPISODE` has this event, in seconds.
+    fn times_of(&self, episode: &str, text: &str) -> Vec<f64> {
+        let record: Value = serde_json::from_str(&self.read(&format!("out/{episode}/record.json"))).unwrap();
+        let events = record.pointer("/record/events").unwrap_or(&record["events"]).as_array().unwrap();
+        events
+            .iter()
+            .filter(|event| event["text"] == text)
+            .map(|event| event["at_ns"].as_f64().unwrap() / 1e9)
+            .collect()
+    }
+}

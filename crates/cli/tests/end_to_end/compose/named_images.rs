@@ -1,0 +1,67 @@
+//! Images by name, from a folder and from a registry on this machine.
+
+use crate::support::{Running, Scratch, eventually};
+use serde_json::json;
+use std::{
+    net::{TcpListener, TcpStream},
+    process::Stdio,
+};
+
+/// The layout `layout`, whose tags `1` and `2` print those numbers and then their arguments.
+fn with_layout() -> Scratch {
+    let scratch = Scratch::new();
+    scratch.compose(json!({})).shell(
+        "umoci init --layout layout; umoci new --image layout:1; umoci insert --rootless --image layout:1 images/box /; rm -r images/box
+         for n in 2 1; do umoci config --image layout:1 --tag $n --config.entrypoint echo --config.entrypoint $n --config.cmd usual; done",
+    );
+    scratch
+}
+
+#[test]
+fn a_folder_gives_images_by_their_own_names_or_by_their_files() {
+    let scratch = with_layout();
+    scratch.shell("skopeo copy oci:layout:1 docker-archive:images/any.tar:team/app:v1; gzip images/any.tar; mv layout images/tool");
+    let services = "a: {image: 'docker.io/team/app:v1', command: own}, b: {image: 'tool:2'}, c: {image: 'tool:1', entrypoint: echo 3}";
+    scratch.write("c.yaml", format!("services: {{{services}}}")).passes_anywhere("c.yaml");
+    assert_eq!(["a", "b", "c"].map(|member| scratch.stdout("c", member)), ["1 own\n", "2 usual\n", "3\n"]);
+    let said = scratch
+        .write("c.yaml", "services: {a: {image: 'tool:3', build: .}}")
+        .with_images(&["run", "c.yaml"])
+        .exits(2)
+        .stderr;
+    assert!(said.contains("`tool:3` of a: it is not in images") && said.contains("docker compose build"), "{said}");
+}
+
+#[test]
+fn a_registry_gives_an_image_to_those_who_have_logged_in_and_the_results_pin_it() {
+    let mut scratch = with_layout();
+    let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let auth = json!({"htpasswd": {"realm": "test", "path": "users"}});
+    let settings = json!({"version": 0.1, "storage": {"inmemory": {}}, "http": {"addr": address}, "auth": auth});
+    scratch
+        .write("registry.yml", settings.to_string())
+        .write("users", "me:$2b$04$OOU18wAmJeTjlsHheZ0PTO1J6UftEnDfHGeU9WbgGW0u2U7K2cM1S");
+    let mut registry = scratch.other_command("docker-registry", &["serve", "registry.yml"]);
+    let registry = Running(registry.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
+    eventually("the registry listens", || TcpStream::connect(address).ok());
+    scratch.set_env("DOCKER_CONFIG", "docker");
+    scratch.set_env("REGISTRY_AUTH_FILE", "none");
+    let push = |tag| {
+        let flags = "--dest-tls-verify=false --dest-creds me:secret --digestfile digest";
+        scratch.shell(&format!("skopeo copy -q {flags} oci:layout:{tag} docker://{address}/app:new; cat digest"))
+    };
+    let run =
+        |name: &str| scratch.run(&format!("[[member]]\nname = 'm'\nimage = '{address}/{name}'\nverdict = true"), &[]);
+    let first = push(1);
+    assert!(run("app:new").exits(2).stderr.contains(&format!("docker login {address}")));
+    scratch.write("docker/config.json", json!({"auths": {address.to_string(): {"auth": "bWU6c2VjcmV0"}}}).to_string());
+    run("app:new").exits(0);
+    assert!(scratch.read("out/episode/episode.json").contains(&format!("app:new@{first}")));
+    push(2);
+    for (name, said) in [("app:new", "2 usual\n"), (&format!("app@{first}"), "1 usual\n")] {
+        run(name).exits(0);
+        assert_eq!(scratch.stdout("episode", "m"), said);
+    }
+    drop(registry);
+    scratch.lockstep(&["replay", "out/episode"]).exits(0);
+}

@@ -1,0 +1,89 @@
+//! Start conditions, restarts, networks and the end of set-up.
+
+use super::{SETUP, service};
+use crate::support::{Farm, Scratch};
+use serde_json::json;
+
+#[test]
+fn services_start_in_order_and_restart_by_their_policies() {
+    let scratch = Scratch::new();
+    let conditions =
+        json!({"db": {"condition": "service_healthy"}, "job": {"condition": "service_completed_successfully"}});
+    scratch.compose(json!({"services": {
+        "db": service("sleep 7; touch /up; sleep 1d", json!({
+            "healthcheck": {"test": "test -e /up && test -e /tmp/hooked", "interval": "2s", "retries": 4},
+            "post_start": [{"command": "sh -c 'test $$(id -u) = 9 && touch $$F'", "user": "9", "working_dir": "/tmp", "environment": ["F=hooked"]}],
+        })),
+        "job": service("echo >> /tries; [ $(wc -l < /tries) = 3 ]", json!({"restart": "on-failure:2"})),
+        "app": service("id -G; ulimit -n", json!({"depends_on": conditions, "group_add": [44], "ulimits": {"nofile": 77}})),
+        "shell": {"image": "box", "command": "sh", "stdin_open": true},
+    }}));
+    scratch.passes_anywhere("c.yaml");
+    let tenths = |text| Vec::from_iter(scratch.times_of("c", text).iter().map(|at| (at * 10.0) as u64));
+    assert_eq!((tenths("app started")[0] / 10, tenths("job started").len()), (8, 2));
+    assert_eq!((scratch.stdout("c", "app").as_str(), tenths("shell exited with 0").len()), ("0 44\n77\n", 0));
+}
+
+#[test]
+fn a_condition_that_can_never_hold_fails_the_episode() {
+    let check = |test| json!({"healthcheck": {"test": test, "interval": "1s", "timeout": "1s"}});
+    for (db, reason) in [
+        (service("sleep 1d", check("false")), "db is unhealthy, so app never started"),
+        (service("sleep 1d", check("sleep 1d")), "db is unhealthy, so app never started"),
+        (service("sleep 1d", json!({})), "db has no health check, so app never started"),
+        (service("true", check("true")), "db exited with 0, so app never started"),
+        (service("false", json!({"restart": "on-failure:2", "healthcheck": {"test": "true"}})), "db exited with 1"),
+    ] {
+        let (scratch, app) =
+            (Scratch::new(), service("true", json!({"depends_on": {"db": {"condition": "service_healthy"}}})));
+        scratch.compose(json!({"services": {"db": db, "app": app}})).with_images(&["run", "c.yaml"]).exits(1);
+        assert_eq!(scratch.report("c")["reason"], reason);
+    }
+}
+
+#[test]
+fn services_have_their_names_and_addresses_on_their_own_networks() {
+    let scratch = Scratch::new();
+    let ask = "sleep 1; for name in db p1.example the-db the-db.back 10.0.0.9; do nc $name 80 < /dev/null; done";
+    let back = json!({"back": {"ipv4_address": "10.0.0.9", "aliases": ["p1.example"]}});
+    scratch.compose(json!({
+        "services": {
+            "app": service(ask, json!({"networks": {"back": {"ipv4_address": "10.0.0.2"}, "default": null}})),
+            "db": service("nc -ll -p 80 -e hostname", json!({"networks": back, "container_name": "the-db", "hostname": "h"})),
+            "web.1": service("sleep 1; ping -c 1 app; ! nc db 80 && ! nc 10.0.0.9 80", json!({})),
+        },
+        "networks": {"back": {"name": "back", "ipam": {"config": [{"subnet": "10.0.0.0/24"}]}}},
+    }));
+    let plain = "[[member]]\nname = 'plain'\nimage = 'box:latest'\ncommand = ['sh', '-c', 'sleep 1; nc db 80 && ping -c 1 web.1']";
+    scratch.write("e.toml", format!("compose = 'c.yaml'\n{plain}")).passes_anywhere("e.toml");
+    assert_eq!(scratch.stdout("e", "app"), "h\n".repeat(5));
+}
+
+#[test]
+fn faults_and_forks_count_from_set_up() {
+    let farm = Farm::up(2);
+    farm.compose(json!({"services": {"a": service(&format!("sleep 100; {SETUP}; sleep 1d"), json!({})), "b": service("sleep 1d", json!({}))}}));
+    let faults = "[[fault]]\nat = '5s'\nrestart = 'b'\n[[branch]]\nname = 'x'\nfault = [{ at = '9s', restart = 'b' }]";
+    farm.write(
+        "e.toml",
+        format!("compose = 'c.yaml'\n{faults}\n[[sweep]]\ncount = 12\nmembers = ['a']\nactions = ['freeze']"),
+    );
+    farm.with_images(&["run", "e.toml"]).exits(0);
+    let seconds = |episode, text| Vec::from_iter(farm.times_of(episode, text).iter().map(|at| *at as u64));
+    assert_eq!((seconds("e.x", "forked for x"), seconds("e.x", "b booted")), (vec![100], vec![0, 105, 109]));
+    farm.lockstep(&["replay", "out/e.sweep-11"]).exits(0);
+    farm.with_images(&["run", "e.toml", "--branch", "x", "--fresh"]).exits(0);
+    assert_eq!(seconds("e.x", "b booted"), [0, 105, 109]);
+}
+
+#[test]
+fn only_services_with_no_templates_may_do_without_the_event() {
+    let scratch = Scratch::new();
+    scratch.compose(json!({"services": {"a": service("sleep 1d", json!({})), "b": service("true", json!({}))}}));
+    scratch.write("e.toml", "compose = 'c.yaml'\n[[fault]]\nat = '5s'\nrestart = 'a'").passes_anywhere("e.toml");
+    assert_eq!(scratch.times_of("e", "a booted")[1] as u64, 305);
+    scratch
+        .run("fork_at = 'setup_complete'\nduration = '1s'\n[[member]]\nname = 'a'\ncommand = ['sleep', '1d']", &[])
+        .exits(1);
+    assert_eq!(scratch.report("episode")["reason"], "no member had sent setup_complete at the limit of 1h");
+}

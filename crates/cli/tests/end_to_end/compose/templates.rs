@@ -1,0 +1,110 @@
+//! Test templates and quiet spells.
+
+use super::{SETUP, service};
+use crate::support::{Scratch, repository};
+use serde_json::json;
+use std::collections::BTreeSet;
+
+/// A `db`, and a `client` with these commands, which is spared all faults.
+fn with_commands(commands: &[(&str, &str)]) -> Scratch {
+    let scratch = Scratch::new();
+    commands
+        .iter()
+        .for_each(|(name, script)| _ = scratch.write(&format!("t/{name}"), format!("#!/bin/sh -e\n{script}")));
+    scratch.shell("chmod -R +x t");
+    let keys = json!({"volumes": ["./t:/opt/antithesis/test/v1"], "labels": ["com.antithesis.exclude_from_faults=network,kill,pause,stop"]});
+    let client = service(&format!("sleep 3; {SETUP}; sleep 1d"), keys);
+    scratch.compose(json!({"services": {"client": client, "db": service("sleep 1d", json!({}))}}));
+    scratch
+}
+
+#[test]
+fn each_kind_of_command_runs_when_it_may() {
+    let kinds =
+        ["first", "parallel_driver", "serial_driver", "singleton_driver", "anytime", "eventually", "finally", "helper"];
+    let commands = kinds.map(|kind| (format!("main/{kind}_x"), format!("echo + {kind}; sleep 1; echo - {kind}")));
+    let mut commands = Vec::from_iter(commands.iter().map(|(name, script)| (name.as_str(), script.as_str())));
+    commands.push(("other/singleton_driver_y", "echo other"));
+    let scratch = with_commands(&commands);
+    scratch
+        .with_images(&["run", "c.yaml", "--duration", "8s", "--repeat", "40", "--seed", "1", "--computing", "free"])
+        .exits(0);
+    let mut seen = BTreeSet::new();
+    for said in (0..40).map(|nth| scratch.stdout(&format!("c-{nth}"), "client")).filter(|said| said != "other\n") {
+        assert!(said.starts_with("+ first\n- first\n") && said.matches("first").count() == 2, "{said}");
+        assert!(said.ends_with("+ finally\n- finally\n") || said.ends_with("+ eventually\n- eventually\n"), "{said}");
+        assert!(!said.contains("singleton") || said.matches("driver").count() == 2, "{said}");
+        let mut running = Vec::<&str>::new();
+        for (sign, kind) in said.lines().map(|line| line.split_once(' ').unwrap()) {
+            if sign == "-" {
+                running.remove(running.iter().position(|other| *other == kind).unwrap());
+                continue;
+            }
+            seen.extend(
+                running.iter().filter(|other| other.ends_with("driver")).map(|other| format!("{kind} in {other}")),
+            );
+            seen.insert(kind.to_owned());
+            running.push(kind);
+        }
+    }
+    let (overlaps, ran): (Vec<_>, Vec<_>) = seen.iter().map(String::as_str).partition(|it| it.contains(" in "));
+    assert_eq!(BTreeSet::from_iter(ran), BTreeSet::from_iter(kinds[..7].iter().copied()));
+    let overlaps = BTreeSet::from_iter(
+        overlaps.iter().map(|it| it.split_once(" in ").filter(|it| !it.0.ends_with("driver")).map_or(*it, |it| it.0)),
+    );
+    assert_eq!(overlaps, ["anytime", "eventually", "parallel_driver in parallel_driver"].into());
+}
+
+#[test]
+fn a_command_that_fails_or_hangs_is_named() {
+    for (script, reason) in [
+        ("exit 3", "the test command t/singleton_driver_x of client exited with 3"),
+        ("sleep 1d", "the test command t/singleton_driver_x had not ended at the limit of 1h"),
+    ] {
+        let scratch = with_commands(&[("t/singleton_driver_x", script)]);
+        scratch.with_images(&["run", "c.yaml"]).exits(1);
+        assert_eq!(scratch.report("c")["reason"], reason);
+    }
+}
+
+#[test]
+fn a_quiet_spell_undoes_faults_and_holds_off_new_ones() {
+    let scratch =
+        with_commands(&[("t/singleton_driver_x", "sleep 2; $ANTITHESIS_STOP_FAULTS 10; ping -c 1 db; sleep 30")]);
+    let episode = |optional| {
+        let faults = "{at = '1s', kill = 'db'}, {at = '1s', partition = [['db'], ['client']]}, {at = '20s', restart = 'db'}, {at = '25s', restart = 'db'}";
+        scratch.write(
+            "e.toml",
+            format!("compose = 'c.yaml'\nfault = [{faults}, {{at = '5s', freeze = 'db', optional = {optional}}}]"),
+        )
+    };
+    episode(true).passes_anywhere("e.toml");
+    assert_eq!(Vec::from_iter(scratch.times_of("e", "db booted").iter().map(|at| *at as u64)), [0, 5, 28]);
+    episode(false).with_images(&["run", "e.toml"]);
+    assert_eq!(scratch.report("e")["outcome"], "incomplete");
+}
+
+#[test]
+fn the_example_passes_and_a_search_finds_what_it_loses_without_flushes() {
+    let (scratch, folder) = (Scratch::new(), repository("examples/compose"));
+    scratch.shell(&format!("'{}/images.sh' images", folder.display()));
+    let file = &format!("{}/docker-compose.yaml", folder.display());
+    scratch.with_images(&["run", file, "--duration", "10s"]).exits(0);
+    let flags = [
+        "--set",
+        "FSYNC=everysec",
+        "--duration",
+        "20s",
+        "--first",
+        "--seed",
+        "1",
+        "--computing",
+        "free",
+        "--jobs",
+        "4",
+    ];
+    let said = scratch.with_images(&[&["search", file], &flags[..]].concat()).exits(1).stdout;
+    assert!(said.contains("every acknowledged increment is counted"), "{said}");
+    scratch.lockstep(&["replay", "out/docker-compose.failure-1"]).exits(1);
+    scratch.lockstep(&["run", "out/docker-compose.failure-1/branch.toml", "--out", "again"]).exits(1);
+}

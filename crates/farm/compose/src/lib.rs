@@ -1,0 +1,91 @@
+//! Reads Compose files, and makes a member of each service.
+//!
+//! A key is carried over, or is known to change nothing inside a cluster, or is refused by name.
+
+mod files;
+mod merge;
+mod networks;
+mod node;
+mod service;
+mod variables;
+mod volumes;
+mod yaml;
+
+use lockstep_episode::{ComposeProject, FaultClass, FileError, Member, Readiness};
+use networks::Networks;
+use node::{Map, Node, Value, whole_file};
+use variables::Variables;
+use volumes::Volumes;
+
+type Result<T, E = FileError> = std::result::Result<T, E>;
+
+/// What the services have in common.
+struct Project {
+    name: String,
+    variables: Variables,
+    /// Those whose profiles are on.
+    services: Map,
+    networks: Networks,
+    volumes: Volumes,
+}
+
+/// The members of a project, in the order of their services' names. Their images are only named.
+pub fn read(asked: &ComposeProject) -> Result<Vec<Member>> {
+    let first = asked.files.first().cloned().unwrap_or_default();
+    let folder = files::folder_of(&first);
+    let mut variables = files::variables(folder, &asked.env_files, &asked.variables)?;
+    let empty = || whole_file(&first, "it has no services that are on", "add `services:`, or give a --profile");
+    let load = |variables: &Variables| {
+        let top = files::load(&asked.files, folder, variables, 0)?;
+        top.get("services").ok_or_else(empty)?.with(Value::Map(top.clone())).keys()
+    };
+    // The files may use the name that they give.
+    let name = project_name(load(&variables)?, &variables)?;
+    variables.insert("COMPOSE_PROJECT_NAME".to_owned(), name.clone());
+    let mut top = load(&variables)?;
+    let services = Some(enabled(top.or_default("services", Node::map)?, asked, &variables)?);
+    let services = services.filter(|services| !services.is_empty()).ok_or_else(empty)?;
+    let (networks, volumes) = (Networks::new(&name, &mut top)?, Volumes::new(&mut top)?);
+    top.ignore(&["name", "version"]);
+    top.finish()?;
+
+    let mut project = Project { name, variables, services: services.clone(), networks, volumes };
+    let mut members = Vec::new();
+    for (name, node) in &services {
+        members.extend(project.members(name, node)?);
+    }
+    project.networks.attach(&mut members)?;
+    project.volumes.bind(&mut members);
+    spare_jobs(&mut members);
+    Ok(members)
+}
+
+fn project_name(mut top: node::Keys, variables: &Variables) -> Result<String> {
+    let folder = top.require("services")?.with_text(".").path()?;
+    let given = variables.get("COMPOSE_PROJECT_NAME").cloned().filter(|name| !name.is_empty()).or(top.text("name")?);
+    let name = given.unwrap_or_else(|| folder.file_name().unwrap_or_default().to_string_lossy().into()).to_lowercase();
+    let name = name.replace(|c: char| !c.is_ascii_alphanumeric() && !"-_".contains(c), "");
+    Ok(name.trim_start_matches(['-', '_']).to_owned())
+}
+
+fn enabled(services: Map, asked: &ComposeProject, variables: &Variables) -> Result<Map> {
+    let usual = variables.get("COMPOSE_PROFILES").filter(|_| asked.profiles.is_empty());
+    let on = Vec::from_iter(asked.profiles.iter().chain(usual).flat_map(|names| names.split(',')).map(str::trim));
+    let mut enabled = Map::new();
+    for (name, service) in services {
+        let profiles = service.keys()?.or_default("profiles", Node::strings)?;
+        if profiles.is_empty() || on.contains(&"*") || profiles.iter().any(|profile| on.contains(&profile.as_str())) {
+            enabled.insert(name, service);
+        }
+    }
+    Ok(enabled)
+}
+
+/// A service whose end others wait for is gone before faults begin.
+fn spare_jobs(members: &mut [Member]) {
+    let awaited = members.iter().flat_map(Member::dependencies).filter(|(_, until)| **until == Readiness::Completed);
+    let jobs = Vec::from_iter(awaited.map(|(name, _)| name.clone()));
+    for service in members.iter_mut().filter(|it| jobs.contains(&it.name)).flat_map(|member| &mut member.service) {
+        service.spared.extend([FaultClass::Network, FaultClass::Kill, FaultClass::Pause, FaultClass::Stop]);
+    }
+}

@@ -1,0 +1,131 @@
+//! `${NAME}` in values, and the files of variables.
+
+use crate::{
+    Result,
+    node::{Node, Source, Value},
+};
+use std::{collections::BTreeMap, path::Path};
+
+pub type Variables = BTreeMap<String, String>;
+type Lookup<'a> = &'a dyn Fn(&str) -> Option<String>;
+
+const MAX_DEPTH: usize = 64;
+const MAX_VALUE_BYTES: usize = 1 << 20;
+const HELP: &str = "set it in the environment or in .env, or write `$$` for a dollar sign that is to stay";
+
+/// Fills in every value. Keys stay as they are.
+pub fn interpolate(node: &mut Node, variables: &Variables) -> Result<()> {
+    match &mut node.value {
+        Value::Null => Ok(()),
+        Value::Text(text) => {
+            let filled = fill(text, &|name| variables.get(name).cloned());
+            filled.map(|filled| *text = filled).map_err(|why| node.error(why, HELP))
+        }
+        Value::List(items) => items.iter_mut().try_for_each(|item| interpolate(item, variables)),
+        Value::Map(map) => map.values_mut().try_for_each(|value| interpolate(value, variables)),
+    }
+}
+
+fn split_name(text: &str) -> (&str, &str) {
+    let is_end = |(at, c): &(usize, char)| !(c.is_ascii_alphabetic() || *c == '_' || *at > 0 && c.is_ascii_digit());
+    text.split_at(text.char_indices().find(is_end).map_or(text.len(), |(at, _)| at))
+}
+
+fn fill(mut text: &str, lookup: Lookup) -> Result<String, String> {
+    let mut filled = String::new();
+    while let Some((before, after)) = text.split_once('$') {
+        let value;
+        (value, text) = match (after.strip_prefix('{'), split_name(after)) {
+            (Some(inside), _) => {
+                let end = closing_brace(inside).ok_or("a `${` is never closed")?;
+                (expand(&inside[..end], lookup)?, &inside[end + 1..])
+            }
+            (None, ("", _)) => ("$".to_owned(), after.strip_prefix('$').unwrap_or(after)),
+            (None, (name, rest)) => (lookup(name).unwrap_or_default(), rest),
+        };
+        filled.extend([before, &value]);
+        if filled.len() > MAX_VALUE_BYTES {
+            return Err("its variables make this value longer than 1 MiB".to_owned());
+        }
+    }
+    Ok(filled + text)
+}
+
+fn closing_brace(text: &str) -> Option<usize> {
+    let mut depth = 1;
+    for (at, brace) in text.match_indices(['{', '}']) {
+        depth = if brace == "{" { Some(depth + 1).filter(|depth| *depth < MAX_DEPTH)? } else { depth - 1 };
+        if depth == 0 {
+            return Some(at);
+        }
+    }
+    text.rfind('}')
+}
+
+/// What stands between `${` and `}`.
+fn expand(inside: &str, lookup: Lookup) -> Result<String, String> {
+    let (name, rest) = split_name(inside);
+    let value = lookup(name).filter(|value| !(rest.starts_with(':') && value.is_empty()));
+    match (rest.strip_prefix(':').unwrap_or(rest).split_at_checked(1).filter(|_| !name.is_empty()), value) {
+        (None, value) if rest.is_empty() && !name.is_empty() => Ok(value.unwrap_or_default()),
+        (Some(("-" | "?", _)), Some(value)) => Ok(value),
+        (Some(("-", other)), None) | (Some(("+", other)), Some(_)) => fill(other, lookup),
+        (Some(("+", _)), None) => Ok(String::new()),
+        (Some(("?", why)), None) => Err(format!("the variable {name} needs a value: {}", fill(why, lookup)?)),
+        _ => Err(format!("`${{{inside}}}` is no form of variable that Compose has")),
+    }
+}
+
+/// Adds what a file such as `.env` sets to `own`. Its values may name those, and the `outer` ones, which win.
+pub fn read_file(path: &Path, is_raw: bool, outer: &Variables, own: &mut Variables) -> Result<()> {
+    let source = Source::read(path, path)?;
+    let mut rest = source.text.trim_start();
+    while !rest.is_empty() {
+        let before = &source.text[..source.text.len() - rest.len()];
+        let refuse = |why: String, help| source.node(before.matches('\n').count() + 1).error(why, help);
+        let lookup = |name: &str| outer.get(name).or(own.get(name)).cloned();
+        let (line, next) = rest.split_once('\n').unwrap_or((rest, ""));
+        let (name, value, next) = match line.split_once(['=', ':']) {
+            _ if line.starts_with('#') => ("", None, next),
+            None => (line, lookup(line.trim()), next),
+            Some((name, value)) if is_raw => (name, Some(value.to_owned()), next),
+            Some((name, _)) => {
+                let (value, next) = value(&rest[name.len() + 1..], &lookup).map_err(|why| refuse(why, HELP))?;
+                (name, Some(value), next)
+            }
+        };
+        let name = name.strip_prefix("export ").unwrap_or(name).trim();
+        if name.contains(|c: char| !c.is_alphanumeric() && !"_.-[]".contains(c)) {
+            return Err(refuse(format!("{name:?} cannot be the name of a variable"), "write NAME=VALUE"));
+        }
+        own.extend(value.map(|value| (name.to_owned(), value)));
+        rest = next.trim_start();
+    }
+    Ok(())
+}
+
+/// The value at the start of some text, and what follows it.
+fn value<'a>(text: &'a str, lookup: Lookup) -> Result<(String, &'a str), String> {
+    let text = text.trim_start_matches([' ', '\t']);
+    let mut chars = text.chars();
+    let Some(quote @ ('"' | '\'')) = chars.next() else {
+        let (line, rest) = text.split_once('\n').unwrap_or((text, ""));
+        return Ok((fill(line.split(" #").next().unwrap_or(line).trim_end(), lookup)?, rest));
+    };
+    let (mut value, mut next) = (String::new(), || chars.next().ok_or("a quote never ends"));
+    loop {
+        match next()? {
+            '\\' => match (quote, next()?) {
+                (_, escaped) if escaped == quote => value.push(quote),
+                ('"', '$') => value.push_str("$$"),
+                ('"', escaped) if let Some(nth) = "abfnrtv\\".find(escaped) => {
+                    value.push(b"\x07\x08\x0c\n\r\t\x0b\\"[nth].into());
+                }
+                (_, other) => value.extend(['\\', other]),
+            },
+            last if last == quote => break,
+            other => value.push(other),
+        }
+    }
+    Ok((if quote == '"' { fill(&value, lookup)? } else { value }, chars.as_str()))
+}

@@ -1,0 +1,117 @@
+//! From YAML text to nodes, with anchors, merge keys and numbers as Compose's own parser takes them.
+
+use crate::{
+    Result,
+    node::{Map, Node, Source, Tag, Value},
+};
+use saphyr_parser::{Event, Parser, ScalarStyle, StrInput};
+use std::{collections::HashMap, rc::Rc};
+
+const MAX_DEPTH: usize = 64;
+/// Aliases of aliases can make a small file stand for a huge one.
+const MAX_BYTES: usize = 64 << 20;
+
+struct Reader<'a> {
+    parser: Parser<'a, StrInput<'a>>,
+    source: &'a Rc<Source>,
+    /// Each with its size.
+    anchors: HashMap<usize, (Node, usize)>,
+    bytes: usize,
+}
+
+/// A file's documents.
+pub fn parse(source: &Rc<Source>) -> Result<Vec<Node>> {
+    let mut reader = Reader { parser: Parser::new_from_str(&source.text), source, anchors: HashMap::new(), bytes: 0 };
+    std::iter::from_fn(|| reader.next(0).transpose()).collect()
+}
+
+impl Reader<'_> {
+    /// The next node, unless its list, its mapping or the file ends here.
+    fn next(&mut self, depth: usize) -> Result<Option<Node>> {
+        let is_frame =
+            |event: &Event| matches!(event, Event::StreamStart | Event::DocumentStart(_) | Event::DocumentEnd);
+        let Some(next) = self.parser.find(|next| !next.as_ref().is_ok_and(|(event, _)| is_frame(event))) else {
+            return Ok(None);
+        };
+        let (event, span) = next.map_err(|error| {
+            let help = "indent with spaces, and quote text that has `: ` or ` #`, or that starts with one of *&!%@{[";
+            self.source.node(error.marker().line()).error(format!("it is not YAML: {}", error.info()), help)
+        })?;
+        let (mut node, bytes_before) = (self.source.node(span.start.line()), self.bytes);
+        self.bytes += size_of::<Node>();
+        if depth > MAX_DEPTH || self.bytes > MAX_BYTES {
+            return Err(node.error("it is nested too deeply, or its aliases make it too large", "simplify it"));
+        }
+        let (anchor, tag);
+        (node.value, anchor, tag) = match event {
+            Event::Alias(anchor) => {
+                let inside = || node.error("this alias is inside its own anchor", "remove it");
+                let (named, bytes) = self.anchors.get(&anchor).ok_or_else(inside)?;
+                self.bytes += bytes;
+                return Ok(Some(named.clone()));
+            }
+            Event::Scalar(text, style, anchor, tag) => {
+                self.bytes += text.len();
+                let is_plain = style == ScalarStyle::Plain && tag.as_ref().is_none_or(|tag| tag.suffix != "str");
+                (if is_plain { plain(&text) } else { Value::Text(text.into()) }, anchor, tag)
+            }
+            Event::SequenceStart(anchor, tag) => {
+                let items = std::iter::from_fn(|| self.next(depth + 1).transpose());
+                (Value::List(items.collect::<Result<_>>()?), anchor, tag)
+            }
+            Event::MappingStart(anchor, tag) => (Value::Map(self.mapping(depth + 1)?), anchor, tag),
+            _ => return Ok(None),
+        };
+        node.tag = match tag.as_ref().map(|tag| tag.suffix.as_str()) {
+            Some("reset") => Some(Tag::Reset),
+            Some("override") => Some(Tag::Override),
+            _ => None,
+        };
+        if anchor > 0 {
+            self.anchors.insert(anchor, (node.clone(), self.bytes - bytes_before));
+        }
+        Ok(Some(node))
+    }
+
+    fn mapping(&mut self, depth: usize) -> Result<Map> {
+        let (mut own, mut merged) = (Map::new(), Vec::new());
+        while let Some(key) = self.next(depth)? {
+            let (name, value) = (key.text()?, self.next(depth)?.unwrap_or_else(|| key.with(Value::Null)));
+            if name == "<<" {
+                merged.extend(value.items());
+            } else if own.insert(name.to_owned(), Node { line: key.line, ..value }).is_some() {
+                return Err(key.error(format!("`{name}` comes twice"), "remove one"));
+            }
+        }
+        for other in merged {
+            other.map()?.into_iter().for_each(|(name, value)| _ = own.entry(name).or_insert(value));
+        }
+        Ok(own)
+    }
+}
+
+/// What has no quotes may be a number, which Compose then spells in its own way: `1.10` reaches a program as `1.1`.
+fn plain(text: &str) -> Value {
+    match text {
+        "" | "~" | "null" | "Null" | "NULL" => Value::Null,
+        "True" | "TRUE" | "False" | "FALSE" => Value::Text(text.to_lowercase()),
+        _ => Value::Text(number(text).unwrap_or_else(|| text.to_owned())),
+    }
+}
+
+fn number(text: &str) -> Option<String> {
+    let sign = if text.starts_with('-') { "-" } else { "" };
+    let digits = Some(text.strip_prefix(['-', '+']).unwrap_or(text));
+    let digits = digits.filter(|it| it.starts_with(|c: char| c.is_ascii_digit() || c == '.'))?.replace('_', "");
+    let in_base = |(prefix, base)| u64::from_str_radix(digits.strip_prefix(prefix)?, base).ok();
+    if let Some(whole) = [("0x", 16), ("0o", 8), ("0b", 2), ("0", 8), ("", 10)].into_iter().find_map(in_base) {
+        return Some(format!("{sign}{whole}"));
+    }
+    let real = digits.parse::<f64>().ok()?;
+    let scientific = format!("{real:e}");
+    let (mantissa, exponent) = scientific.split_once('e')?;
+    Some(match exponent.parse::<i32>().ok()? {
+        -4..21 => format!("{sign}{real}"),
+        exponent => format!("{sign}{mantissa}e{exponent:+03}"),
+    })
+}

@@ -1,0 +1,4 @@
+services:
+  included:
+    image: ${COMPOSE_PROJECT_NAME}/included
+    volumes: [./service.env:/env]

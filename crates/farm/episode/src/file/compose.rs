@@ -1,0 +1,99 @@
+//! The part of an episode file that names Compose files. Reading those is another crate's job.
+
+use super::{
+    FileError,
+    error::{Locate, Problem},
+    syntax::{EpisodeFile, ServiceTable},
+    values::{Duration, OneOrMany},
+};
+use crate::{Episode, Invalid, Member, limits::DEFAULT_DURATION_NS, suggest};
+use schemars::JsonSchema;
+use serde::{Deserialize, Deserializer, de::Error};
+use std::{
+    collections::BTreeMap,
+    path::{Path, PathBuf},
+};
+
+/// What to make members of.
+#[derive(Clone, Debug, Default)]
+pub struct ComposeProject {
+    /// Each is laid over those before it.
+    pub files: Vec<PathBuf>,
+    pub profiles: Vec<String>,
+    /// In place of the `.env` beside the first file.
+    pub env_files: Vec<PathBuf>,
+    /// These win over those files.
+    pub variables: BTreeMap<String, String>,
+}
+
+pub type ComposeReader = fn(&ComposeProject) -> Result<Vec<Member>, FileError>;
+
+pub fn is_compose_file(path: &Path) -> bool {
+    path.extension().is_some_and(|extension| extension == "yaml" || extension == "yml")
+}
+
+/// A cluster time, or "setup_complete".
+#[derive(Clone, Copy, JsonSchema)]
+#[schemars(with = "String")]
+pub enum ForkAt {
+    Time(u64),
+    SetupComplete,
+}
+
+impl<'de> Deserialize<'de> for ForkAt {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        match toml::Value::deserialize(deserializer)? {
+            toml::Value::String(word) if word == "setup_complete" => Ok(Self::SetupComplete),
+            toml::Value::String(word) if word.starts_with(char::is_alphabetic) => {
+                Err(D::Error::custom("expected a time such as \"60s\", or \"setup_complete\""))
+            }
+            time => Duration::deserialize(time).map(|it| Self::Time(it.0)).map_err(|it| D::Error::custom(it.message())),
+        }
+    }
+}
+
+impl ComposeProject {
+    /// With what an episode file in this folder adds, if that names a Compose file.
+    pub(super) fn of(&self, file: &EpisodeFile, folder: &Path, vars: &BTreeMap<String, String>) -> Option<Self> {
+        let OneOrMany(files) = file.compose.as_ref()?;
+        Some(Self {
+            files: files.iter().map(|path| folder.join(path)).collect(),
+            profiles: [&self.profiles[..], &file.profiles].concat(),
+            env_files: self.env_files.clone(),
+            variables: self.variables.clone().into_iter().chain(vars.clone()).collect(),
+        })
+    }
+}
+
+/// Lays the file's `[service.NAME]` tables over the services.
+pub fn adjust(file: &EpisodeFile, services: &mut [Member]) -> Result<(), Problem> {
+    if file.compose.is_none() && !file.profiles.is_empty() {
+        return Err(Problem::at_top(Invalid::new("profiles", "there is no Compose file", "name one with `compose`")));
+    }
+    for (name, table) in &file.service {
+        if services.iter().all(|member| member.table != *name) {
+            let help = suggest::choose_from(name, services.iter().map(|member| member.table.as_str()));
+            return Err(Invalid::new("service", format!("there is no service `{name}`"), help)).within(table);
+        }
+        let ServiceTable { verdict, may_crash, cpus, memory, disk, results, follow } = &**table;
+        for member in services.iter_mut().filter(|member| member.table == *name) {
+            (member.verdict, member.may_crash) = (*verdict, *may_crash);
+            (member.results, member.follow) = (results.clone(), follow.clone());
+            member.cpus = cpus.unwrap_or(member.cpus);
+            member.memory_bytes = memory.map_or(member.memory_bytes, |size| size.0);
+            member.disk_bytes = disk.map_or(member.disk_bytes, |size| size.0);
+        }
+    }
+    Ok(())
+}
+
+/// How long services run that have no verdict member: the usual time, or until a while after the last fault.
+pub fn default_duration_ns(episode: &Episode) -> u64 {
+    let faults = episode.faults.iter().chain(episode.branches.iter().flat_map(|branch| &branch.faults));
+    let drawn = episode.sweeps.iter().map(|sweep| episode.fork_at_ns.unwrap_or(0) + sweep.reach_ns());
+    faults
+        .map(|fault| fault.at_ns)
+        .chain(drawn)
+        .map(|at_ns| at_ns + at_ns / 3)
+        .fold(DEFAULT_DURATION_NS.min(episode.limit_ns / 4), u64::max)
+}

@@ -1,0 +1,316 @@
+//! What a Compose service has beyond any other member: names and addresses, start conditions, a health check and mounts.
+
+use crate::{Action, Episode, Invalid, Member, SweepAction, validate::*};
+use serde::{Deserialize, Serialize};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::Ipv4Addr,
+};
+
+/// A volume begins with what a member's `files` have under its name in this folder.
+pub const VOLUMES_FOLDER: &str = "/var/lib/lockstep/volumes";
+/// All that a service has, as JSON. Every member is told of every other's names as it boots.
+const MAX_BYTES: usize = 128 << 10;
+const MAX_NAMES_BYTES: usize = 2 << 10;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, schemars::JsonSchema)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(default, deny_unknown_fields)]
+pub struct Service {
+    /// Without it, the member's name.
+    pub hostname: Option<String>,
+    /// It reaches the members that are on one of these too.
+    pub networks: Vec<Attachment>,
+    /// Further lines of its `/etc/hosts`.
+    pub extra_hosts: Vec<String>,
+    /// Its command waits for these members.
+    pub depends_on: BTreeMap<String, Readiness>,
+    pub health_check: HealthCheck,
+    pub restart: Restart,
+    /// Its image is the user's to build, so no registry is asked for it.
+    pub is_built: bool,
+    /// Otherwise the member's command takes the place of only the image's `Cmd`.
+    pub replaces_entrypoint: bool,
+    /// Its user's further groups, as names or numbers.
+    pub groups: Vec<String>,
+    pub limits: Vec<ResourceLimit>,
+    /// Its standard input never ends.
+    pub stdin_open: bool,
+    /// Outer ones come first.
+    pub mounts: Vec<Mount>,
+    /// These run one after the other, each time that its command has started.
+    pub post_start: Vec<Hook>,
+    /// No such fault is drawn for it.
+    pub spared: BTreeSet<FaultClass>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, schemars::JsonSchema)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(deny_unknown_fields)]
+pub struct Attachment {
+    pub network: String,
+    #[cfg_attr(feature = "openapi", schema(value_type = String))]
+    pub address: Ipv4Addr,
+    /// The length of the subnet's prefix.
+    pub prefix: u8,
+    /// What it is called on this network. Several members may share a name.
+    pub names: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, schemars::JsonSchema)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum Readiness {
+    Started,
+    Healthy,
+    /// Its command has exited with 0.
+    Completed,
+}
+
+/// As in Docker, what is empty or zero is left to the image, and then to a default.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, schemars::JsonSchema)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(default, deny_unknown_fields)]
+pub struct HealthCheck {
+    /// `CMD` and a command, `CMD-SHELL` and a script, or `NONE`.
+    pub test: Vec<String>,
+    pub interval_ns: u64,
+    pub timeout_ns: u64,
+    pub start_period_ns: u64,
+    pub start_interval_ns: u64,
+    pub retries: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, schemars::JsonSchema)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum Restart {
+    #[default]
+    No,
+    Always,
+    /// At most this many times.
+    OnFailure(u32),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, schemars::JsonSchema)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(deny_unknown_fields)]
+pub struct ResourceLimit {
+    /// Its number for `setrlimit`.
+    pub resource: u32,
+    /// -1 is no limit.
+    pub soft: i64,
+    pub hard: i64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, schemars::JsonSchema)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(default, deny_unknown_fields)]
+pub struct Mount {
+    pub path: String,
+    /// Members that name the same one share it. Without it, the mount is a tmpfs.
+    pub volume: Option<String>,
+    /// The file or folder of the volume that is mounted, if that is not all of it.
+    pub subpath: String,
+    /// Those of a tmpfs.
+    pub options: String,
+    pub read_only: bool,
+    /// An empty volume first gets what the image has at `path`.
+    pub copies_image: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, schemars::JsonSchema)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(default, deny_unknown_fields)]
+pub struct Hook {
+    pub command: Vec<String>,
+    pub user: Option<String>,
+    pub working_dir: Option<String>,
+    pub env: BTreeMap<String, String>,
+}
+
+/// The kinds of fault that a service can be spared.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, schemars::JsonSchema)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum FaultClass {
+    Network,
+    /// Whatever ends its processes without warning, or harms its disk.
+    Kill,
+    /// Whatever stalls it, or changes its pace or its date.
+    Pause,
+    /// Signals.
+    Stop,
+}
+
+impl SweepAction {
+    pub(crate) fn class(self) -> FaultClass {
+        match self {
+            _ if self.members_needed() > 1 => FaultClass::Network,
+            Self::Freeze | Self::Throttle | Self::Disk | Self::Clock => FaultClass::Pause,
+            Self::Signal => FaultClass::Stop,
+            _ => FaultClass::Kill,
+        }
+    }
+}
+
+impl HealthCheck {
+    const SECOND_NS: u64 = 1_000_000_000;
+    pub const DEFAULT: Self = Self {
+        test: Vec::new(),
+        interval_ns: 30 * Self::SECOND_NS,
+        timeout_ns: 30 * Self::SECOND_NS,
+        start_period_ns: 0,
+        start_interval_ns: 5 * Self::SECOND_NS,
+        retries: 3,
+    };
+
+    /// With what it leaves open taken from another.
+    pub fn or(&self, other: &Self) -> Self {
+        let pick = |of: fn(&Self) -> u64| if of(self) == 0 { of(other) } else { of(self) };
+        Self {
+            test: if self.test.is_empty() { &other.test } else { &self.test }.clone(),
+            interval_ns: pick(|it| it.interval_ns),
+            timeout_ns: pick(|it| it.timeout_ns),
+            start_period_ns: pick(|it| it.start_period_ns),
+            start_interval_ns: pick(|it| it.start_interval_ns),
+            retries: pick(|it| it.retries),
+        }
+    }
+
+    pub fn command(&self) -> Option<Vec<String>> {
+        let (form, words) = self.test.split_first()?;
+        match form.as_str() {
+            "CMD" => Some(words.to_vec()),
+            "CMD-SHELL" => Some([&["/bin/sh".to_owned(), "-c".to_owned()], words].concat()),
+            _ => None,
+        }
+    }
+}
+
+impl Member {
+    pub(crate) fn is_spared(&self, kind: SweepAction) -> bool {
+        self.service.as_ref().is_some_and(|service| service.spared.contains(&kind.class()))
+    }
+
+    pub fn hostname(&self) -> &str {
+        self.service.as_ref().and_then(|service| service.hostname.as_ref()).unwrap_or(&self.name)
+    }
+
+    pub fn mounts(&self) -> &[Mount] {
+        self.service.as_ref().map_or(&[], |service| &service.mounts)
+    }
+
+    pub fn networks(&self) -> &[Attachment] {
+        self.service.as_ref().map_or(&[], |service| &service.networks)
+    }
+
+    pub fn dependencies(&self) -> impl Iterator<Item = (&String, &Readiness)> {
+        self.service.iter().flat_map(|service| &service.depends_on)
+    }
+}
+
+impl Episode {
+    /// The members that mount a volume, if there are several and one of them can change it. Otherwise each has its own copy.
+    pub fn sharers(&self, volume: &str) -> Vec<u16> {
+        let is_of = |mount: &&Mount| mount.volume.as_deref() == Some(volume);
+        let mounting = (0..).zip(&self.members).filter(|(_, member)| member.mounts().iter().any(|it| is_of(&it)));
+        let mounting = Vec::from_iter(mounting.map(|(index, _)| index));
+        let is_written = self.members.iter().flat_map(Member::mounts).filter(is_of).any(|mount| !mount.read_only);
+        if mounting.len() > 1 && is_written { mounting } else { Vec::new() }
+    }
+
+    /// Whether an action would hit a member that is to be spared it.
+    pub(crate) fn hits_spared(&self, action: &Action) -> bool {
+        let is_spared = |kind, member: &u16| self.members[usize::from(*member)].is_spared(kind);
+        action.drawn_as().is_some_and(|kind| action.members().iter().any(|member| is_spared(kind, member)))
+    }
+
+    pub(crate) fn check_services(&self) -> Result<(), Invalid> {
+        let plain = (0..).zip(&self.members).filter(|(_, member)| member.service.is_none());
+        let mut addresses = BTreeSet::from_iter(plain.map(|(index, _)| crate::member_address(index)));
+        for (member, service) in self.members.iter().filter_map(|it| Some((it, it.service.as_ref()?))) {
+            let name = &member.name;
+            service.check(name)?;
+            require!(member.start_ns == 0, "start", "the service `{name}` has a `start`", "use `depends_on`");
+            for Attachment { address, prefix, .. } in &service.networks {
+                let is_free = addresses.insert(*address) && (1..=30).contains(prefix) && !address.is_loopback();
+                require!(is_free, "service", "`{name}` cannot have the address {address}/{prefix}", "give it its own");
+            }
+            for other in service.depends_on.keys() {
+                let is_known = self.member_index(other).is_some();
+                require!(is_known, "service", "`{name}` depends on `{other}`, which is no member", "add that");
+            }
+        }
+        let mut waiting = Vec::from_iter(self.members.iter().filter(|member| member.dependencies().next().is_some()));
+        while let Some(Member { name, .. }) = waiting.first() {
+            let names = BTreeSet::from_iter(waiting.iter().map(|member| &member.name));
+            waiting.retain(|member| member.dependencies().any(|(other, _)| names.contains(other)));
+            require!(
+                waiting.len() < names.len(),
+                "service",
+                "`{name}` would never start, since its dependencies form a cycle",
+                "remove one from `depends_on`"
+            );
+        }
+        Ok(())
+    }
+}
+
+impl Service {
+    fn check(&self, name: &str) -> Result<(), Invalid> {
+        let names = self.networks.iter().flat_map(|it| it.names.iter().chain([&it.network]));
+        require!(
+            serde_json::to_vec(self).is_ok_and(|json| json.len() <= MAX_BYTES)
+                && names.map(|name| name.len() + 8).sum::<usize>() <= MAX_NAMES_BYTES,
+            "service",
+            "`{name}` has too many settings",
+            "keep them within {MAX_BYTES} bytes, and its names on all networks within {MAX_NAMES_BYTES}"
+        );
+        let fits = self.hostname.as_ref().is_none_or(|hostname| (1..=64).contains(&hostname.len()));
+        require!(fits, "service", "the `hostname` of `{name}` is empty or too long", "use 1 to 64 bytes");
+        let is_limit = |it: &ResourceLimit| it.resource < 16 && it.soft.cast_unsigned() <= it.hard.cast_unsigned();
+        let are_limits = self.limits.iter().all(is_limit);
+        require!(
+            are_limits,
+            "service",
+            "one of the `ulimits` of `{name}` is unknown or above its hard limit",
+            "mend it"
+        );
+        let HealthCheck { interval_ns, timeout_ns, start_period_ns, start_interval_ns, .. } = self.health_check;
+        for ns in [interval_ns, timeout_ns, start_period_ns, start_interval_ns] {
+            check_duration("healthcheck", ns)?;
+        }
+        for Mount { path, volume, subpath, .. } in &self.mounts {
+            check_path("volumes", path)?;
+            if let Some(volume) = volume {
+                require!(!volume.contains('/'), "service", "{volume:?} cannot name a volume", "leave out `/`");
+                check_path("volumes", format!("/{volume}/{subpath}").trim_end_matches('/'))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// A guest path as container runtimes read it: from the root, and with no look at its links.
+pub fn plain_path(path: &str) -> String {
+    let mut parts = Vec::new();
+    for part in path.split('/') {
+        match part {
+            "" | "." => {}
+            ".." => drop(parts.pop()),
+            name => parts.push(name),
+        }
+    }
+    format!("/{}", parts.join("/"))
+}
+
+/// Either half of a container's `USER:GROUP` may be left out.
+pub fn plain_user(user: &str) -> Option<String> {
+    match user.split_once(':').unwrap_or((user, "")) {
+        ("", "") => None,
+        ("", group) => Some(format!("0:{group}")),
+        (user, "") => Some(user.to_owned()),
+        _ => Some(user.to_owned()),
+    }
+}

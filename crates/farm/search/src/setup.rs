@@ -1,0 +1,37 @@
+//! Searching an episode whose times count from set-up, which each boot completes at a time of its own.
+//!
+//! The search thinks in the episode's times throughout. Records are brought into those as they come in. A job that follows a
+//! recording has that run's set-up, so it goes out in cluster time, and can start from kept trunks like any other.
+
+use crate::run::Job;
+use lockstep_record::Record;
+
+/// What came before set-up was complete then reads as time 0.
+pub fn counted_from(setup_ns: u64, mut record: Record) -> Record {
+    let Record { clock_ns, events, assertions, members, .. } = &mut record;
+    let of_members = members.iter_mut().flat_map(|member| {
+        let lines = member.signs.iter_mut().flat_map(|signs| &mut signs.lines).map(|line| &mut line.at_ns);
+        let notices = member.notices.iter_mut().map(|notice| &mut notice.at_ns);
+        lines.chain(notices).chain(member.idle_faults.iter_mut().map(|fault| &mut fault.at_ns))
+    });
+    let of_assertions =
+        assertions.iter_mut().flat_map(|it| it.first_reached_ns.iter_mut().chain(&mut it.first_true_ns));
+    for at_ns in
+        events.iter_mut().map(|event| &mut event.at_ns).chain(of_members).chain(of_assertions).chain([clock_ns])
+    {
+        *at_ns = at_ns.saturating_sub(setup_ns);
+    }
+    record
+}
+
+impl Job {
+    pub(crate) fn in_cluster_time(mut self) -> Self {
+        if let Some(ancestor) = &mut self.follow
+            && let Some(setup_ns) = ancestor.setup_ns
+        {
+            ancestor.until_ns = ancestor.until_ns.saturating_add(setup_ns);
+            self.episode = self.episode.with_setup_at(setup_ns);
+        }
+        self
+    }
+}

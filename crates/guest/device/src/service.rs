@@ -1,0 +1,87 @@
+//! What a member needs to play a Compose service, and what it tells the others.
+
+use alloc::{string::String, vec::Vec};
+use core::net::Ipv4Addr;
+use serde::{Deserialize, Serialize};
+
+/// A plain member has the default.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Service {
+    pub hostname: Option<String>,
+    /// Set in a cluster that has any service.
+    pub addressing: Option<Addressing>,
+    pub mounts: Vec<Mount>,
+    pub groups: Vec<String>,
+    /// A resource's number, and its soft and hard limits.
+    pub limits: Vec<(u32, [u64; 2])>,
+    pub stdin_open: bool,
+    pub health_check: Option<HealthCheck>,
+    pub post_start: Vec<(Vec<String>, Overrides)>,
+    /// Its command waits for a [`Start`](crate::ToGuest::Start).
+    pub is_held: bool,
+    pub sends_news: bool,
+}
+
+/// The cluster's network as one member sees it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Addressing {
+    /// Each member's addresses, with the lengths of their prefixes.
+    pub members: Vec<Vec<(Ipv4Addr, u8)>>,
+    /// Those that this one reaches, each with its domain and its names.
+    pub names: Vec<(Ipv4Addr, String, Vec<String>)>,
+    /// Lines for its `/etc/hosts`.
+    pub hosts: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mount {
+    pub path: String,
+    /// Where the volume is on the member's disk, or what a shared one begins with. Without it, the mount is a tmpfs.
+    pub folder: Option<String>,
+    /// The volume's number, if members share it.
+    pub shared: Option<u32>,
+    pub subpath: String,
+    pub options: String,
+    pub read_only: bool,
+    pub copies_image: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HealthCheck {
+    pub command: Vec<String>,
+    pub interval_ns: u64,
+    pub timeout_ns: u64,
+    pub start_period_ns: u64,
+    pub start_interval_ns: u64,
+    pub retries: u64,
+}
+
+/// How a further command's surroundings differ from those of the member's own.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Overrides {
+    pub user: Option<String>,
+    pub working_dir: Option<String>,
+    pub env: Vec<String>,
+}
+
+/// What every part of the cluster must hear of a member.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum News {
+    /// Its command has started, and its hooks have run.
+    Started {
+        is_checked: bool,
+    },
+    HookFailed(i32),
+    Healthy(bool),
+    Exited(i32),
+    SetupComplete,
+    /// It asks for this long without faults.
+    Quiet(u64),
+    /// It has these test commands, each as `TEMPLATE/NAME`.
+    Tests(Vec<String>),
+    /// It has no code if the member's own end took it along.
+    TestEnded {
+        id: u32,
+        code: Option<i32>,
+    },
+}

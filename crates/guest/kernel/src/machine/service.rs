@@ -1,0 +1,148 @@
+//! What runs beside the member's command, as a container runtime would see to: hooks, health checks and test commands.
+
+use super::{command, console, outbox, power};
+use crate::{
+    fs,
+    prelude::*,
+    process::{self, Launch, Status},
+    sched::{self, NEVER, TaskKind, clock},
+    vfs,
+};
+use linux_raw_sys::general::SIGKILL;
+use lockstep_device::{
+    FromGuest, Stream,
+    service::{HealthCheck, News, Overrides},
+};
+
+const TEMPLATES: &str = "/opt/antithesis/test/v1";
+const TESTS_PER_MESSAGE: usize = 32;
+
+type Deferred = Vec<Box<dyn FnOnce()>>;
+
+/// Set from a boot until its volumes are mounted.
+static DEFERRED: Global<RefCell<Option<Deferred>>> = Global::new(RefCell::new(None));
+/// The first process of each test command that runs, by its id.
+static TESTS: Global<RefCell<BTreeMap<u32, u32>>> = Global::new(RefCell::new(BTreeMap::new()));
+
+pub(super) fn power_on() {
+    let has_mounts = !power::boot().service.mounts.is_empty();
+    DEFERRED.replace(has_mounts.then(Vec::new));
+    if has_mounts {
+        sched::spawn(TaskKind::Service, || match fs::mount_volumes() {
+            _ if !power::is_on() => {}
+            Ok(()) => DEFERRED.take().into_iter().flatten().for_each(|step| step()),
+            Err(why) => command::refuse(&why),
+        });
+    }
+    list_tests();
+}
+
+pub(super) fn once_mounted(step: impl FnOnce() + 'static) {
+    if let Some(deferred) = &mut *DEFERRED.borrow_mut() {
+        return deferred.push(Box::new(step));
+    }
+    step();
+}
+
+pub fn tell(news: News) {
+    outbox::send_in_flight(&FromGuest::News { at_ns: clock::now(), news });
+}
+
+/// Sees to one run of the command, which has just started.
+pub(super) fn attend(run: u64) {
+    let boot = power::boot();
+    if !boot.service.sends_news {
+        return;
+    }
+    let attendant = sched::spawn(TaskKind::Service, move || {
+        for (command, overrides) in &boot.service.post_start {
+            match run_unseen(run, command, overrides.clone(), NEVER) {
+                Some(0) => {}
+                failure => return failure.map(News::HookFailed).into_iter().for_each(tell),
+            }
+        }
+        if command::is_running(run) {
+            tell(News::Started { is_checked: boot.service.health_check.is_some() });
+            boot.service.health_check.as_ref().and_then(|check| check_health(run, check));
+        }
+    });
+    command::wake_at_end(attendant);
+}
+
+/// Waits until a time, or until `is_done`. It gives nothing once that run of the member's command is over.
+fn wait(run: u64, until_ns: u64, is_done: impl Fn() -> bool) -> Option<()> {
+    while command::is_running(run) && clock::now() < until_ns && !is_done() {
+        sched::block_uninterruptibly(until_ns);
+    }
+    command::is_running(run).then_some(())
+}
+
+/// Gives a command's exit code, and drops its output. It is killed at the deadline.
+fn run_unseen(run: u64, command: &[String], overrides: Overrides, deadline_ns: u64) -> Option<i32> {
+    let (exit, task, null) =
+        command::is_running(run).then(|| (Rc::new(Cell::new(None)), sched::current(), vfs::open_null()))?;
+    let noted = exit.clone();
+    let on_exit = Box::new(move |code| {
+        noted.set(Some(code));
+        task.wake();
+    });
+    let pid = process::launch(Launch { overrides, ..Launch::new(command.to_vec(), [null.clone(), null], on_exit) });
+    wait(run, deadline_ns, || exit.get().is_some())?;
+    if exit.get().is_none() {
+        kill_launch(pid);
+    }
+    exit.get().or(Some(128 + SIGKILL as i32))
+}
+
+fn kill_launch(pid: u32) {
+    let launched = process::all().into_iter().filter(|process| process.launch == pid);
+    launched.for_each(|process| process::kill(&process, Status::Killed(SIGKILL)));
+}
+
+/// By Docker's rules: failures in the start period do not count, until one check has passed.
+fn check_health(run: u64, check: &HealthCheck) -> Option<()> {
+    let (lenient_until_ns, mut health, mut failures) = (clock::now() + check.start_period_ns, None, 0);
+    loop {
+        let is_starting = || health.is_none() && clock::now() < lenient_until_ns;
+        wait(run, clock::now() + if is_starting() { check.start_interval_ns } else { check.interval_ns }, || false)?;
+        let counts = !is_starting();
+        let has_passed = run_unseen(run, &check.command, Overrides::default(), clock::now() + check.timeout_ns)? == 0;
+        failures = if has_passed { 0 } else { failures + u64::from(counts) };
+        if (has_passed || failures >= check.retries) && health.replace(has_passed) != Some(has_passed) {
+            tell(News::Healthy(has_passed));
+        }
+    }
+}
+
+pub(super) fn list_tests() {
+    if !power::boot().service.sends_news {
+        return;
+    }
+    once_mounted(|| {
+        let find = |below: &str| vfs::find_as_kernel(format!("{TEMPLATES}/{below}").as_bytes());
+        let list = |below: String| {
+            let entries = find(&below).and_then(|folder| folder.inode().list()).unwrap_or_default();
+            entries.into_iter().filter_map(move |entry| Some(format!("{below}{}", str::from_utf8(&entry.name).ok()?)))
+        };
+        let names = list(String::new()).flat_map(|template| list(template + "/"));
+        let names = Vec::from_iter(names.filter(|name| !find(name).is_ok_and(|found| found.inode().is_directory())));
+        names.chunks(TESTS_PER_MESSAGE).for_each(|some| tell(News::Tests(some.to_vec())));
+    });
+}
+
+pub(super) fn run_test(id: u32, name: String) {
+    once_mounted(move || {
+        console::print_line(format!("test command {name} starts").as_bytes());
+        let (run, command) = (command::run(), vec![format!("{TEMPLATES}/{name}")]);
+        let on_exit = Box::new(move |code| {
+            let is_its_own = TESTS.borrow_mut().remove(&id).is_some() && command::run() == run && !super::shutdown::has_begun();
+            tell(News::TestEnded { id, code: is_its_own.then_some(code) });
+        });
+        let pid = process::launch(Launch::new(command, [Stream::Stdout, Stream::Stderr].map(console::open), on_exit));
+        TESTS.borrow_mut().insert(id, pid);
+    });
+}
+
+pub(super) fn kill_tests() {
+    once_mounted(|| TESTS.take().into_values().for_each(kill_launch));
+}

@@ -1,0 +1,190 @@
+//! What the holder of a volume has changed. Names are sent in the order of their changes, and contents as they then are.
+
+use super::{Id, Replica, lease::Message, pieces};
+use crate::{
+    machine,
+    prelude::*,
+    vfs::{
+        Last, Volume,
+        locks::{self, HeldLock},
+        tree::{Attributes, Body, Directory, Inode, Regular},
+    },
+};
+use core::ops::Range;
+use rangemap::RangeSet;
+use serde::{Deserialize, Serialize};
+
+/// A folder, and a name in it.
+pub(super) type Entry = (Id, Vec<u8>);
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Change<'a> {
+    /// With a shape, the inode is new.
+    Add(Entry, Id, Option<(u32, Shape)>),
+    Remove(Entry),
+    Move {
+        from: Entry,
+        to: Entry,
+        exchange: bool,
+    },
+    /// It reads as zeroes, unless it has been written since.
+    Cut(Id, Range<u64>),
+    Write(Id, u64, #[serde(serialize_with = "lockstep_device::whole")] &'a [u8]),
+    Status {
+        id: Id,
+        attributes: Attributes,
+        size: u64,
+        xattrs: BTreeMap<Vec<u8>, Vec<u8>>,
+    },
+    /// A writer has closed it, which watchers wait for.
+    Closed(Id),
+    /// All that the sender has on it.
+    Locks(Id, Vec<HeldLock>),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Shape {
+    Folder,
+    File,
+    Link(Vec<u8>),
+    Device(u64),
+    Fifo,
+    Socket,
+}
+
+impl Shape {
+    pub(super) fn of(inode: &Inode) -> Self {
+        match &inode.body {
+            Body::Directory(_) => Self::Folder,
+            Body::Regular(_) => Self::File,
+            Body::Symlink(target) => Self::Link(target.to_vec()),
+            Body::Device(device) => Self::Device(*device),
+            Body::Fifo(_) => Self::Fifo,
+            _ => Self::Socket,
+        }
+    }
+
+    pub(super) fn body(self, volume: &Volume) -> Body {
+        match self {
+            Self::Folder => Body::Directory(Directory::empty()),
+            Self::File => Body::Regular(Regular::empty(volume)),
+            Self::Link(target) => Body::Symlink(target.into()),
+            Self::Device(device) => Body::Device(device),
+            Self::Fifo => Body::Fifo(Default::default()),
+            Self::Socket => Body::Socket,
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Unsent {
+    in_order: Vec<Change<'static>>,
+    /// Those whose status has changed, with what was written to them. Another member may have one open that has no name left.
+    inodes: BTreeMap<Id, (Rc<Inode>, RangeSet<u64>)>,
+    closed: alloc::collections::BTreeSet<Id>,
+}
+
+impl Replica {
+    #[cold]
+    fn note(&self, inode: &Inode, written: Range<u64>) -> Option<Id> {
+        let (id, inodes) = (self.id(inode).filter(|_| !self.is_mirroring.get())?, &mut self.unsent.borrow_mut().inodes);
+        let (_, ranges) = inodes.entry(id).or_insert((self.inode(id)?, RangeSet::new()));
+        ranges.extend(Some(written).filter(|range| !range.is_empty()));
+        self.lease.send_soon();
+        Some(id)
+    }
+
+    #[cold]
+    fn note_names(&self, names: &[(&Last, Option<&Rc<Inode>>)]) -> Option<()> {
+        let entry = |last: &Last| Some((self.note(last.folder.inode(), 0..0)?, last.name.to_vec()));
+        let change = match *names {
+            [(from, swapped), (to, _)] => {
+                Change::Move { from: entry(from)?, to: entry(to)?, exchange: swapped.is_some() }
+            }
+            [(last, Some(inode))] => {
+                let (entry, known) = (entry(last)?, self.id(inode));
+                let id = known.unwrap_or((machine::boot().index, inode.number));
+                if known.is_none() {
+                    self.known.borrow_mut().add(id, inode);
+                    // It may have been written before it had a name.
+                    self.note(inode, 0..inode.regular().map_or(0, Regular::size));
+                }
+                Change::Add(entry, id, known.is_none().then(|| (inode.attributes().mode, Shape::of(inode))))
+            }
+            _ => Change::Remove(entry(names[0].0)?),
+        };
+        self.unsent.borrow_mut().in_order.push(change);
+        Some(())
+    }
+
+    pub(super) fn send_changes(&self) {
+        let (Unsent { in_order, inodes, closed }, send) =
+            (self.unsent.take(), |change: Change| self.send(&Message::Change(change)));
+        in_order.into_iter().for_each(send);
+        for (id, (inode, written)) in inodes {
+            for (file, range) in inode.regular().into_iter().cycle().zip(written) {
+                pieces(file, range).for_each(|(offset, bytes)| send(Change::Write(id, offset, &bytes)));
+            }
+            let xattrs = inode.extras_if_any().map(|extras| extras.xattrs.borrow().clone()).unwrap_or_default();
+            let (attributes, size) = (inode.attributes(), inode.regular().map_or(0, Regular::size));
+            send(Change::Status { id, attributes, size, xattrs });
+        }
+        closed.into_iter().map(Change::Closed).for_each(send);
+    }
+}
+
+#[inline]
+pub fn note_attributes(inode: &Inode) {
+    note_written(inode, 0..0);
+}
+
+#[inline]
+pub fn note_written(inode: &Inode, range: Range<u64>) {
+    Replica::of(inode).and_then(|replica| replica.note(inode, range));
+}
+
+pub fn note_cut(inode: &Inode, range: &Range<u64>) {
+    if let Some(replica) = Replica::of(inode)
+        && let Some(id) = replica.note(inode, 0..0).filter(|_| !range.is_empty())
+    {
+        replica.unsent.borrow_mut().in_order.push(Change::Cut(id, range.clone()));
+    }
+}
+
+/// Called just before names are pointed at inodes or at nothing. Two are a rename's.
+#[inline]
+pub fn note_names(names: &[(&Last, Option<&Rc<Inode>>)]) {
+    Replica::of(names[0].0.folder.inode()).and_then(|replica| replica.note_names(names));
+}
+
+pub fn note_closed(inode: &Inode) {
+    if let Some(replica) = Replica::of(inode) {
+        replica.unsent.borrow_mut().closed.extend(replica.id(inode));
+        replica.lease.send_soon();
+    }
+}
+
+/// Called once a new name has its entry, and once that is removed.
+pub fn note_entry(entry: &Rc<crate::vfs::Dentry>) {
+    if let Some(replica) = Replica::of(entry.inode())
+        && let Some(id) = replica.id(entry.inode())
+    {
+        let entries = &mut replica.known.borrow_mut().entries;
+        if !entry.is_removed() {
+            entries.insert(id, entry.clone());
+        } else if entries.get(&id).is_some_and(|kept| kept.is(entry)) {
+            entries.remove(&id);
+        }
+    }
+}
+
+/// A lock is taken under the lease, and may end at any time. Those who wait for it must hear of that at once.
+pub fn note_locks(inode: &Inode) {
+    if let Some(replica) = Replica::of(inode)
+        && let Some(id) = replica.id(inode)
+    {
+        replica.send_changes();
+        replica.send(&Message::Change(Change::Locks(id, locks::own(inode))));
+        replica.post();
+    }
+}

@@ -1,0 +1,189 @@
+//! Volumes that members share.
+//!
+//! Each member has a whole copy, and only the one that holds the volume's [`lease`] looks at it or changes it. The holder
+//! sends its [`changes`] to all the others, at the latest as it gives the lease up. The agents relay these messages in one
+//! order to every kernel, whether its member is on, frozen or cut off. `journal/shared-volumes.md` has the reasons.
+
+mod changes;
+mod lease;
+mod mirror;
+
+pub use changes::{note_attributes, note_closed, note_cut, note_entry, note_locks, note_names, note_written};
+pub use lease::{give_up_all, hear};
+
+use super::{
+    Dentry, FileSystem, Options, Settings, Storage, Volume,
+    tree::{Attributes, Body, Directory, Inode, Quota, Regular},
+};
+use crate::{machine, prelude::*};
+use linux_raw_sys::general::EXT4_SUPER_MAGIC;
+
+static SHARED: FileSystem =
+    FileSystem { name: "ext4", magic: EXT4_SUPER_MAGIC, storage: Storage::Shared, mount: |_| Err(Errno::ENODEV) };
+
+/// By their volumes' numbers. They outlast a power loss.
+static REPLICAS: Global<RefCell<BTreeMap<u32, Rc<Replica>>>> = Global::new(RefCell::new(BTreeMap::new()));
+
+/// Names an inode on every member: the index of the one that made it, and its number there.
+type Id = (u16, u64);
+const ROOT: Id = (u16::MAX, 0);
+
+/// This member's copy of a volume.
+struct Replica {
+    number: u32,
+    root: Rc<Dentry>,
+    lease: lease::Lease,
+    unsent: RefCell<changes::Unsent>,
+    known: RefCell<Known>,
+    /// The changes that are being made are another member's.
+    is_mirroring: Cell<bool>,
+}
+
+/// The inodes that the other members have heard of.
+#[derive(Default)]
+struct Known {
+    /// By their numbers here.
+    ids: BTreeMap<u64, Id>,
+    inodes: BTreeMap<Id, Weak<Inode>>,
+    /// An inode does not know its place, which changing a folder needs, and telling watchers too.
+    entries: BTreeMap<Id, Rc<Dentry>>,
+    /// How many there were when those that are gone were last forgotten.
+    swept: usize,
+}
+
+impl Known {
+    fn add(&mut self, id: Id, inode: &Rc<Inode>) {
+        if self.inodes.len() > 2 * self.swept {
+            self.inodes.retain(|_, inode| inode.strong_count() > 0);
+            self.ids.retain(|_, id| self.inodes.contains_key(id));
+            self.swept = self.inodes.len();
+        }
+        self.ids.insert(inode.number, id);
+        self.inodes.insert(id, Rc::downgrade(inode));
+    }
+}
+
+struct Number(u32);
+
+impl Settings for Number {
+    fn spell(&self) -> String {
+        String::new()
+    }
+
+    fn change(&self, _: &mut Options) -> Result<()> {
+        Err(Errno::EPERM)
+    }
+}
+
+impl Replica {
+    fn numbered(number: u32) -> Rc<Self> {
+        let new = || {
+            let volume =
+                Volume::with_quota(&SHARED, Quota::reported("a shared volume", "disk"), Rc::new(Number(number)));
+            let (root, mut known) = (volume.root(0o755, Directory::empty()), Known::default());
+            known.add(ROOT, root.inode());
+            known.entries.insert(ROOT, root.clone());
+            Rc::new(Self {
+                number,
+                root,
+                lease: lease::Lease::new(number),
+                unsent: RefCell::default(),
+                known: known.into(),
+                is_mirroring: false.into(),
+            })
+        };
+        REPLICAS.borrow_mut().entry(number).or_insert_with(new).clone()
+    }
+
+    #[inline]
+    fn of(inode: &Inode) -> Option<Rc<Self>> {
+        inode.volume.is_shared().then(|| Self::numbered(inode.volume.settings::<Number>().expect("it was made so").0))
+    }
+
+    fn id(&self, inode: &Inode) -> Option<Id> {
+        self.known.borrow().ids.get(&inode.number).copied()
+    }
+
+    fn inode(&self, id: Id) -> Option<Rc<Inode>> {
+        self.known.borrow().inodes.get(&id)?.upgrade()
+    }
+}
+
+/// Waits until an inode is up to date, if it is on a shared volume. It stays so until the task next gives way.
+#[inline]
+pub fn sync(inode: &Inode) -> Result<()> {
+    Replica::of(inode).map_or(Ok(()), |replica| replica.acquire())
+}
+
+/// Refuses to use a socket or a FIFO that another member has made, since its other end is in that one's kernel.
+pub fn require_own(inode: &Inode, what: &str, error: Errno) -> Result<()> {
+    match Replica::of(inode).and_then(|replica| replica.id(inode)) {
+        Some((maker, _)) if maker != machine::boot().index => {
+            Err(machine::unsupported(&format!("another member's {what} on a shared volume"), error))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Gives the part of a volume that is to be mounted. One that is empty first gets a copy of the `original`.
+pub fn open(number: u32, original: Option<&Rc<Inode>>, subpath: &str) -> Result<Rc<Dentry>> {
+    let replica = Replica::numbered(number);
+    replica.root.volume().quota.cap_bytes.set(machine::boot().disk_bytes);
+    replica.acquire()?;
+    if let Some(original) = original.filter(|_| replica.root.inode().is_empty_folder() == Ok(true)) {
+        copy_tree(original, &replica.root)?;
+    }
+    subpath.split('/').filter(|name| !name.is_empty()).try_fold(replica.root.clone(), |folder, name| {
+        let attributes = replica.root.inode().attributes();
+        let make = || create(&folder, name.as_bytes(), attributes, Body::Directory(Directory::empty()));
+        folder.child(name.as_bytes())?.map_or_else(make, Ok)
+    })
+}
+
+/// Gives an inode a name that is free, with no other checks.
+pub fn add(folder: &Rc<Dentry>, name: &[u8], inode: &Rc<Inode>) -> Result<Rc<Dentry>> {
+    sync(folder.inode())?;
+    let last = mirror::last(folder.clone(), name);
+    if last.find()?.is_some() || !machine::is_on() { Err(Errno::EEXIST) } else { Ok(last.add(inode)?.dentry) }
+}
+
+fn create(folder: &Rc<Dentry>, name: &[u8], attributes: Attributes, body: Body) -> Result<Rc<Dentry>> {
+    let inode = Inode::charged(folder.volume(), Attributes { links: 0, ..attributes }, body)?;
+    add(folder, name, &inode)
+}
+
+fn copy_tree(original: &Rc<Inode>, root: &Rc<Dentry>) -> Result<()> {
+    // A folder that was only made to be mounted says nothing of who is to own the volume.
+    let Attributes { mode, uid, gid, .. } = original.attributes();
+    if (mode & 0o7777, uid, gid) != (0o755, 0, 0) {
+        root.inode().change(|own| *own = Attributes { mode, uid, gid, ..*own });
+    }
+    let mut pending = vec![(original.clone(), root.clone())];
+    while let Some((from, to)) = pending.pop() {
+        for entry in from.list()? {
+            let Some(inode) = from.find(&entry.name)? else { continue };
+            let copy = create(&to, &entry.name, inode.attributes(), changes::Shape::of(&inode).body(to.volume()))?;
+            copy.inode().extras().xattrs.replace(inode.extras().xattrs.borrow().clone());
+            if let Some((file, its_copy)) = inode.regular().zip(copy.inode().regular()) {
+                for (offset, bytes) in pieces(file, 0..file.size()) {
+                    its_copy.write(copy.inode(), offset, bytes.len(), &mut Reader::kernel(&bytes))?;
+                }
+                (its_copy.size() == file.size()).then_some(()).ok_or(Errno::ENOSPC)?;
+            } else if inode.is_directory() {
+                pending.push((inode, copy));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// What a file has of a range, in pieces that fit a message.
+fn pieces(file: &Regular, range: core::ops::Range<u64>) -> impl Iterator<Item = (u64, Vec<u8>)> {
+    const PIECE_BYTES: usize = 64 << 10;
+    (range.start..range.end.min(file.size())).step_by(PIECE_BYTES).map(move |offset| {
+        let mut bytes = vec![0; PIECE_BYTES.min((range.end - offset) as usize)];
+        let count = file.read(offset, &mut Writer::kernel(&mut bytes)).expect("the kernel can read its own files");
+        bytes.truncate(count);
+        (offset, bytes)
+    })
+}

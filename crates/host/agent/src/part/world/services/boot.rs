@@ -1,0 +1,79 @@
+//! What a member's kernel is told of its service as it boots.
+
+use super::World;
+use lockstep_device::service::{self as device, Addressing, Overrides};
+use lockstep_episode::{Attachment, Episode, HealthCheck, Hook, Member, Mount, VOLUMES_FOLDER, member_address};
+
+/// `RLIMIT_NOFILE` as Docker leaves it.
+const OPEN_FILES: (u32, [u64; 2]) = (7, [1 << 20; 2]);
+
+impl World {
+    pub(in super::super) fn service_boot(&self, index: u16) -> device::Service {
+        let episode = &self.plan.episode;
+        let plain = device::Service {
+            addressing: episode.members.iter().any(|it| it.service.is_some()).then(|| addressing(episode, index)),
+            sends_news: self.services.are_used(),
+            ..Default::default()
+        };
+        let Some(service) = &episode.members[usize::from(index)].service else { return plain };
+        let mount = |Mount { path, volume, subpath, options, read_only, copies_image }| {
+            let shared = self.services.volumes.iter().position(|(name, _)| Some(name) == volume.as_ref());
+            let (folder, shared) = (volume.map(|name| format!("{VOLUMES_FOLDER}/{name}")), shared.map(|it| it as u32));
+            device::Mount { path, folder, shared, subpath, options, read_only, copies_image }
+        };
+        let hook = |Hook { command, user, working_dir, env }| {
+            let env = env.iter().map(|(name, value)| format!("{name}={value}")).collect();
+            (command, Overrides { user, working_dir, env })
+        };
+        let limits = service.limits.iter().map(|it| (it.resource, [it.soft, it.hard].map(i64::cast_unsigned)));
+        let check @ HealthCheck { interval_ns, timeout_ns, start_period_ns, start_interval_ns, retries, .. } =
+            service.health_check.or(&HealthCheck::DEFAULT);
+        let health_check = |command| device::HealthCheck {
+            command,
+            interval_ns,
+            timeout_ns,
+            start_period_ns,
+            start_interval_ns,
+            retries,
+        };
+        device::Service {
+            hostname: service.hostname.clone(),
+            mounts: service.mounts.iter().cloned().map(mount).collect(),
+            groups: service.groups.clone(),
+            limits: [OPEN_FILES].into_iter().chain(limits).collect(),
+            stdin_open: service.stdin_open,
+            health_check: check.command().map(health_check),
+            post_start: service.post_start.iter().cloned().map(hook).collect(),
+            is_held: self.is_held(index),
+            ..plain
+        }
+    }
+}
+
+/// Services reach each other on the networks that they share. A plain member reaches all, and all reach it.
+fn addressing(episode: &Episode, index: u16) -> Addressing {
+    let own = &episode.members[usize::from(index)];
+    let attachments = |(index, member): (u16, &Member)| match &member.service {
+        Some(service) => service.networks.clone(),
+        None => {
+            let (address, names) = (member_address(index), vec![member.name.clone()]);
+            vec![Attachment { network: String::new(), address, prefix: 16, names }]
+        }
+    };
+    let all = Vec::from_iter((0..).zip(&episode.members).map(attachments));
+    let is_reached = |it: &&Attachment| {
+        own.service.is_none() || own.networks().iter().any(|own| it.network.is_empty() || own.network == it.network)
+    };
+    let own_lines = all[usize::from(index)].iter().map(|it| format!("{}\t{}", it.address, own.hostname()));
+    let lines = own.service.iter().flat_map(|service| service.extra_hosts.clone()).chain(own_lines);
+    Addressing {
+        members: all.iter().map(|its| its.iter().map(|it| (it.address, it.prefix)).collect()).collect(),
+        names: all
+            .iter()
+            .flatten()
+            .filter(is_reached)
+            .map(|it| (it.address, it.network.clone(), it.names.clone()))
+            .collect(),
+        hosts: lines.map(|line| line + "\n").collect(),
+    }
+}

@@ -1,0 +1,114 @@
+//! What Compose and a test composer would do: start services in order, restart them, wait for set-up, and run test templates.
+//!
+//! Members' [`News`] reaches all parts at one stop, so each part keeps the same state here, and tells only its own members.
+
+mod boot;
+mod quiet;
+mod setup;
+mod starting;
+mod templates;
+
+use super::{Power, StopReason, World};
+use lockstep_device::{NEVER, ToGuest, service::News};
+use lockstep_episode::Episode;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Services {
+    /// Of every member. It is empty in an episode that needs none of this.
+    states: Vec<starting::State>,
+    /// Each shared volume's name and members. Its place is its number.
+    volumes: Vec<(String, Vec<u16>)>,
+    setup: setup::Setup,
+    tests: templates::Tests,
+    quiet: quiet::Quiet,
+}
+
+impl Services {
+    pub fn new(episode: &Episode) -> Self {
+        let has_services = episode.members.iter().any(|member| member.service.is_some());
+        if !has_services && !episode.after_setup && episode.duration_ns.is_none() {
+            return Self::default();
+        }
+        let names = episode.members.iter().flat_map(|member| member.mounts()).flat_map(|mount| &mount.volume);
+        let volumes = BTreeSet::from_iter(names).into_iter().map(|name| (name.clone(), episode.sharers(name)));
+        Self {
+            states: episode.members.iter().map(starting::State::new).collect(),
+            volumes: volumes.filter(|(_, members)| !members.is_empty()).collect(),
+            ..Self::default()
+        }
+    }
+
+    pub fn are_used(&self) -> bool {
+        !self.states.is_empty()
+    }
+
+    pub fn are_possible(&self, episode: &Episode, now_ns: u64) -> bool {
+        let (new, members) = (Self::new(episode), episode.members.len());
+        (self.states.len(), &self.volumes) == (new.states.len(), &new.volumes)
+            && self.setup.is_possible(now_ns)
+            && self.tests.are_possible(self.states.len())
+            && self.quiet.is_possible(members)
+    }
+
+    pub fn next_tick_ns(&self) -> u64 {
+        self.states
+            .iter()
+            .map(starting::State::due_ns)
+            .chain([self.setup.due_ns(), self.tests.due_ns()])
+            .fold(NEVER, u64::min)
+    }
+}
+
+impl World {
+    /// What the cluster must stop for, now that one of this part's members has this to tell.
+    pub fn spread_news(&mut self, slot: usize, at_ns: u64, news: News) -> Vec<StopReason> {
+        if !self.services.are_used() {
+            return Vec::new();
+        }
+        let (member, failure) = (self.members[slot].record.index, self.judge_test(slot, at_ns, &news));
+        failure
+            .into_iter()
+            .chain([StopReason::News { member, restarts: self.findings.restarts(member), news }])
+            .collect()
+    }
+
+    /// A fault may have started the member again since it spoke.
+    pub(super) fn hear_news(&mut self, member: u16, restarts: u32, news: &News, now_ns: u64) {
+        match *news {
+            _ if !self.services.are_used() => {}
+            News::SetupComplete => self.complete_setup(now_ns),
+            News::Quiet(lasting_ns) => self.services.quiet.extend_to(now_ns.saturating_add(lasting_ns)),
+            News::Tests(ref names) => self.services.tests.add(member, names),
+            News::TestEnded { id, code } => self.services.tests.note_end(id, code.is_some()),
+            _ if restarts == self.findings.restarts(member) => self.note_progress(member, news, now_ns),
+            _ => {}
+        }
+    }
+
+    /// Does whatever has come due. Calling it at further stops changes nothing.
+    pub fn tend_services(&mut self, now_ns: u64) {
+        if self.services.are_used() && !self.control.is_stopped_for_fork() {
+            self.start_services(now_ns);
+            self.await_setup(now_ns);
+            self.run_tests(now_ns);
+        }
+    }
+
+    pub(super) fn relay(&mut self, from: u16, volume: u32, bytes: &[u8], now_ns: u64) {
+        let sharers = self.services.volumes.get(volume as usize).map(|(_, members)| members);
+        let Some(sharers) = sharers.filter(|sharers| sharers.contains(&from)) else { return };
+        for member in self.members.iter_mut().filter(|member| sharers.contains(&member.record.index)) {
+            let from = Some(from).filter(|from| *from != member.record.index);
+            member.inbox.push(now_ns, &ToGuest::Relayed { volume, from, bytes });
+        }
+    }
+
+    /// Tells a member, if it is this part's and is on.
+    fn order(&mut self, member: u16, at_ns: u64, message: &ToGuest) {
+        if let Some(slot) = self.slot_of(member).filter(|slot| self.members[*slot].power == Power::On) {
+            self.members[slot].inbox.push(at_ns, message);
+        }
+    }
+}

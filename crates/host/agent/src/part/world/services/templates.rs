@@ -1,0 +1,286 @@
+//! Choosing and timing the commands of a test template. Every choice comes from the run's present seed, so each fork has its own.
+
+use super::{super::verdict::Failure, StopReason, World};
+use lockstep_device::{NEVER, ToGuest, service::News};
+use lockstep_episode::mutes;
+use lockstep_record::{Assertion, AssertionKind, Cause};
+use rand::{Rng, SeedableRng, seq::IteratorRandom};
+use rand_xoshiro::Xoshiro256PlusPlus;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+
+const MAX_COMMANDS: usize = 10_000;
+/// A run draws its mean time between starts from this range, and how many drivers may run at once.
+const PACE_NS: [u64; 2] = [62_500_000, 2_000_000_000];
+const MAX_WIDTH: usize = 8;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Kind {
+    First,
+    Parallel,
+    Serial,
+    Singleton,
+    Anytime,
+    Eventually,
+    Finally,
+}
+
+const PREFIXES: [(&str, Kind); 7] = [
+    ("first_", Kind::First),
+    ("parallel_driver_", Kind::Parallel),
+    ("serial_driver_", Kind::Serial),
+    ("singleton_driver_", Kind::Singleton),
+    ("anytime_", Kind::Anytime),
+    ("eventually_", Kind::Eventually),
+    ("finally_", Kind::Finally),
+];
+const DRIVERS: &[Kind] = &[Kind::Parallel, Kind::Serial, Kind::Singleton];
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Command {
+    /// As `TEMPLATE/FILE`.
+    name: String,
+    member: u16,
+    kind: Kind,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+enum Phase {
+    #[default]
+    Setup,
+    Choosing,
+    First,
+    Driving {
+        until_ns: u64,
+    },
+    /// No command starts, and the drivers are waited for.
+    Draining,
+    Last,
+    Done,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Tests {
+    /// Once a template has been chosen, only its own.
+    commands: BTreeSet<Command>,
+    phase: Phase,
+    next_ns: Option<u64>,
+    /// It starts as soon as it may.
+    queued: Option<Command>,
+    running: BTreeMap<u32, Command>,
+    /// Counts both commands and draws.
+    count: u32,
+    pace_ns: u64,
+    width: usize,
+    has_singleton: bool,
+    /// An `eventually_` was drawn, or a driver went down with its member and left its work undone.
+    forgoes_finally: bool,
+}
+
+impl Command {
+    fn template(&self) -> &str {
+        self.name.split('/').next().unwrap_or_default()
+    }
+}
+
+impl Tests {
+    pub fn exist(&self) -> bool {
+        !self.commands.is_empty()
+    }
+
+    pub fn due_ns(&self) -> u64 {
+        self.next_ns.unwrap_or(NEVER)
+    }
+
+    pub fn are_possible(&self, members: usize) -> bool {
+        let mut all = self.commands.iter().chain(&self.queued).chain(self.running.values());
+        all.all(|command| usize::from(command.member) < members) && self.pace_ns <= PACE_NS[1]
+    }
+
+    pub fn forbid_faults(&self) -> bool {
+        self.phase == Phase::First
+    }
+
+    pub fn add(&mut self, member: u16, names: &[String]) {
+        let command = |name: &String| {
+            let (_, file) = name.split_once('/')?;
+            let (_, kind) = PREFIXES.into_iter().find(|(prefix, _)| file.starts_with(prefix))?;
+            Some(Command { name: name.clone(), member, kind })
+        };
+        if matches!(self.phase, Phase::Setup | Phase::Choosing) && self.commands.len() < MAX_COMMANDS {
+            self.commands.extend(names.iter().filter_map(command));
+        }
+    }
+
+    pub fn begin_at(&mut self, at_ns: u64) {
+        if self.phase == Phase::Setup {
+            (self.phase, self.next_ns) = (Phase::Choosing, Some(at_ns));
+        }
+    }
+
+    pub fn note_end(&mut self, id: u32, is_its_own: bool) {
+        self.forgoes_finally |= self.running.remove(&id).is_some_and(|it| DRIVERS.contains(&it.kind) && !is_its_own);
+    }
+
+    pub fn note_loss_of(&mut self, member: u16) {
+        let lost = Vec::from_iter(self.running.iter().filter(|(_, it)| it.member == member).map(|(id, _)| *id));
+        lost.into_iter().for_each(|id| self.note_end(id, false));
+    }
+
+    fn count_running(&self, kinds: &[Kind]) -> usize {
+        self.running.values().chain(&self.queued).filter(|command| kinds.contains(&command.kind)).count()
+    }
+
+    fn choose(&self, kinds: &[Kind], dice: &mut impl Rng) -> Option<Command> {
+        self.commands.iter().filter(|command| kinds.contains(&command.kind)).choose(dice).cloned()
+    }
+
+    fn may_add(&self, command: &Command) -> bool {
+        match command.kind {
+            Kind::Anytime => !self.running.values().any(|running| running == command),
+            Kind::Parallel | Kind::Serial if self.has_singleton || self.count_running(&[Kind::Serial]) > 0 => false,
+            Kind::Parallel => self.count_running(DRIVERS) < self.width,
+            kind => kind == Kind::Serial,
+        }
+    }
+}
+
+impl World {
+    /// What the verdict waits for, if that is no verdict member.
+    pub(in super::super) fn awaited(&self) -> Option<(Option<u16>, String)> {
+        let tests = &self.services.tests;
+        let command = tests.running.values().filter(|it| it.kind != Kind::Anytime).chain(&tests.queued).next();
+        match command {
+            Some(Command { name, member, .. }) => {
+                Some((Some(*member), format!("the test command {name} had not ended")))
+            }
+            None => (self.services.are_used() && self.setup_ns().is_none())
+                .then(|| (None, "no member had sent setup_complete".to_owned())),
+        }
+    }
+
+    /// That a test command exits with 0 is an assertion like any other.
+    pub(super) fn judge_test(&mut self, slot: usize, at_ns: u64, news: &News) -> Option<StopReason> {
+        let News::TestEnded { id, code: Some(code) } = *news else { return None };
+        let Command { name, member, .. } = self.services.tests.running.get(&id)?.clone();
+        let reason = format!("the test command {name} of {} exited with {code}", self.members[slot].record.name);
+        let muted_by = self.plan.episode.mute.iter().find(|pattern| code != 0 && mutes(pattern, &reason)).cloned();
+        let (broken, message) = (code != 0 && muted_by.is_none(), format!("{name} exits with 0"));
+        let assertion = Assertion::new(AssertionKind::Always, message, Some((at_ns, code == 0)));
+        Assertion { broken, muted_by, ..assertion }.add_to(&mut self.assertions);
+        broken.then(|| self.fail(Failure { at_ns, member, reason, cause: Cause::Assertion }))?
+    }
+
+    pub(super) fn run_tests(&mut self, now_ns: u64) {
+        let Some(duration_ns) = self.plan.episode.duration_ns else { return };
+        if !self.services.tests.exist() && self.services.states.iter().all(|state| state.has_exited()) {
+            self.end_tests(now_ns);
+        }
+        loop {
+            self.start_queued(now_ns);
+            let (tests, phase) = (&self.services.tests, self.services.tests.phase);
+            let (is_due, is_idle) = (tests.due_ns() <= now_ns, tests.running.is_empty() && tests.queued.is_none());
+            let has_drivers = tests.count_running(DRIVERS) > 0;
+            match phase {
+                Phase::Choosing if is_due => self.choose_template(now_ns),
+                Phase::First if is_idle => self.begin_driving(now_ns.saturating_add(duration_ns), now_ns),
+                Phase::Driving { until_ns } if until_ns <= now_ns || tests.has_singleton && !has_drivers => {
+                    self.stop_driving(now_ns)
+                }
+                Phase::Driving { until_ns } if is_due => self.drive(until_ns, now_ns),
+                Phase::Draining if !has_drivers => self.begin_last(now_ns),
+                Phase::Last if is_idle => self.end_tests(now_ns),
+                _ => return,
+            }
+        }
+    }
+
+    fn dice(&mut self, now_ns: u64) -> Xoshiro256PlusPlus {
+        let tests = &mut self.services.tests;
+        tests.count = tests.count.wrapping_add(1);
+        Xoshiro256PlusPlus::from_seed(self.entropy_before(now_ns, &format!("test {}", self.services.tests.count)))
+    }
+
+    fn can_run(&self, command: &Command, now_ns: u64) -> bool {
+        let state = &self.services.states[usize::from(command.member)];
+        state.has_started() && (state.is_running() || state.has_exited()) && self.is_powered(command.member, now_ns)
+    }
+
+    fn start_test(&mut self, command: Command, now_ns: u64) {
+        self.services.tests.count = self.services.tests.count.wrapping_add(1);
+        let id = self.services.tests.count;
+        self.order(command.member, now_ns, &ToGuest::RunTest { id, name: &command.name });
+        self.services.tests.running.insert(id, command);
+    }
+
+    fn start_queued(&mut self, now_ns: u64) {
+        let tests = &self.services.tests;
+        let is_alone = tests.running.values().all(|running| running.kind == Kind::Anytime);
+        if let Some(command) = tests.queued.clone().filter(|command| is_alone && self.can_run(command, now_ns)) {
+            self.services.tests.queued = None;
+            self.start_test(command, now_ns);
+        }
+    }
+
+    fn choose_template(&mut self, now_ns: u64) {
+        let (dice, tests) = (&mut self.dice(now_ns), &mut self.services.tests);
+        let driving = tests.commands.iter().filter(|it| DRIVERS.contains(&it.kind) || it.kind == Kind::Anytime);
+        let chosen = BTreeSet::from_iter(driving.map(Command::template)).into_iter().choose(dice).map(str::to_owned);
+        if chosen.is_none() && tests.exist() {
+            let why = "no test template has a driver or an `anytime_` command, so none ran";
+            self.findings.cut_off.get_or_insert((Cause::Unchecked, why.to_owned()));
+        }
+        tests.commands.retain(|command| Some(command.template()) == chosen.as_deref());
+        (tests.phase, tests.next_ns, tests.queued) = (Phase::First, None, tests.choose(&[Kind::First], dice));
+        if tests.queued.is_some() {
+            self.services.quiet.extend_to(0);
+        }
+    }
+
+    fn begin_driving(&mut self, until_ns: u64, now_ns: u64) {
+        let (dice, tests) = (&mut self.dice(now_ns), &mut self.services.tests);
+        tests.pace_ns = PACE_NS[0] << dice.random_range(0..=(PACE_NS[1] / PACE_NS[0]).ilog2());
+        (tests.width, tests.queued) = (dice.random_range(1..=MAX_WIDTH), tests.choose(DRIVERS, dice));
+        tests.has_singleton = tests.count_running(&[Kind::Singleton]) > 0;
+        (tests.phase, tests.next_ns) = (Phase::Driving { until_ns }, Some(now_ns));
+    }
+
+    fn drive(&mut self, until_ns: u64, now_ns: u64) {
+        let (dice, tests) = (&mut self.dice(now_ns), &self.services.tests);
+        let chosen =
+            tests.commands.iter().filter(|it| tests.may_add(it) && self.can_run(it, now_ns)).choose(dice).cloned();
+        self.services.tests.next_ns = Some(until_ns.min(now_ns + 1 + dice.random_range(0..=2 * tests.pace_ns)));
+        match chosen {
+            Some(command) if command.kind == Kind::Serial => _ = self.services.tests.queued.get_or_insert(command),
+            Some(command) => self.start_test(command, now_ns),
+            None => {}
+        }
+    }
+
+    /// An `eventually_` may cut drivers short, but for a singleton, which is a whole test.
+    fn stop_driving(&mut self, now_ns: u64) {
+        let (dice, tests) = (&mut self.dice(now_ns), &mut self.services.tests);
+        (tests.phase, tests.next_ns) = (Phase::Draining, None);
+        if tests.exist() {
+            self.services.quiet.extend_to(NEVER);
+        }
+        let last = tests.choose(&[Kind::Eventually, Kind::Finally], dice);
+        tests.forgoes_finally |= last.as_ref().is_some_and(|last| last.kind == Kind::Eventually);
+        if last.is_some_and(|last| last.kind == Kind::Eventually) && !tests.has_singleton {
+            self.begin_last(now_ns);
+        }
+    }
+
+    fn begin_last(&mut self, now_ns: u64) {
+        let (dice, tests) = (&mut self.dice(now_ns), &mut self.services.tests);
+        let kind = if tests.forgoes_finally { Kind::Eventually } else { Kind::Finally };
+        (tests.phase, tests.queued) = (Phase::Last, tests.choose(&[kind], dice));
+        let members = BTreeSet::from_iter(std::mem::take(&mut tests.running).into_values().map(|it| it.member));
+        members.into_iter().for_each(|member| self.order(member, now_ns, &ToGuest::KillTests));
+    }
+
+    fn end_tests(&mut self, now_ns: u64) {
+        (self.services.tests.phase, self.services.tests.next_ns) = (Phase::Done, None);
+        self.findings.tests_ended_ns.get_or_insert(now_ns);
+    }
+}

@@ -1,0 +1,158 @@
+//! The images in a folder: archives of one or many, OCI layouts and root folders.
+
+use super::{Cache, Found, digest, parse};
+use crate::{
+    about,
+    archive::{self, Contents, Parts},
+    invalid,
+    tree::Tree,
+};
+use lockstep_episode::plain_path;
+use oci_client::Reference;
+use std::{
+    collections::HashMap,
+    fs::{self, File},
+    io::{self, Read, Seek, SeekFrom, Take},
+    os::{
+        fd::AsRawFd,
+        unix::fs::{FileExt, MetadataExt},
+    },
+    path::{Path, PathBuf},
+    rc::Rc,
+};
+
+const ENDINGS: [&str; 5] = [".tar", ".tar.gz", ".tgz", ".tar.zst", ".oci"];
+
+pub(super) struct Image {
+    path: PathBuf,
+    /// Its file's name, without the ending.
+    stem: String,
+    /// A root folder has none.
+    packed: Option<(Rc<dyn Contents>, Parts)>,
+}
+
+/// A plain tar archive, with the place and the size of each file.
+struct Indexed(File, HashMap<String, (u64, u64)>);
+
+impl Indexed {
+    fn new(mut file: File, cache: &Cache) -> io::Result<Self> {
+        let mut magic = [0; 5];
+        if file.read_exact_at(&mut magic, 257).is_err() || magic != *b"ustar" {
+            let mut plain = archive::decompressed(std::mem::replace(&mut file, cache.scratch()?))?;
+            io::copy(&mut plain.by_ref().take(crate::MAX_IMAGE_BYTES), &mut file).and(file.rewind())?;
+        }
+        let (mut places, mut links) = (HashMap::new(), Vec::new());
+        for entry in tar::Archive::new(&file).entries_with_seek()? {
+            let entry =
+                entry.map_err(|_| invalid("it is damaged, or not a tar archive (plain, gzip or zstd)".into()))?;
+            let path = plain_path(&entry.path()?.to_string_lossy());
+            match entry.link_name()? {
+                Some(target) => links.push((plain_path(&format!("{path}/../{}", target.display())), path)),
+                None => _ = places.insert(path, (entry.raw_file_position(), entry.size())),
+            }
+        }
+        links.into_iter().for_each(|(target, path)| places.extend(places.get(&target).map(|place| (path, *place))));
+        Ok(Self(file, places))
+    }
+}
+
+impl Contents for Indexed {
+    fn read(&self, path: &str) -> io::Result<Take<File>> {
+        let (start, bytes) = self.1.get(&plain_path(path)).ok_or_else(|| invalid(format!("it lacks {path}")))?;
+        // Each reader needs a position of its own.
+        let mut file = File::open(format!("/proc/self/fd/{}", self.0.as_raw_fd()))?;
+        file.seek(SeekFrom::Start(*start)).map(|_| file.take(*bytes))
+    }
+}
+
+/// It may also be one archive or layout itself.
+pub(super) fn list(folder: &Path, cache: &Cache) -> io::Result<Vec<Image>> {
+    let is_layout = |path: &Path| path.join("oci-layout").is_file();
+    let mut paths = vec![folder.to_owned()];
+    if !folder.is_file() && !is_layout(folder) {
+        let entries = fs::read_dir(folder).map_err(about(folder.display()))?;
+        paths = entries.map(|entry| Ok(entry?.path())).collect::<io::Result<_>>()?;
+    }
+    paths.sort();
+    let mut images = Vec::new();
+    for path in paths {
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        let stem = ENDINGS.iter().find_map(|ending| name.strip_suffix(ending));
+        let image = |packed| Image { path: path.clone(), stem: stem.unwrap_or(&name).to_owned(), packed };
+        let contents: Rc<dyn Contents> = if is_layout(&path) {
+            Rc::new(Tree::new(&path))
+        } else if path.is_file() && stem.is_some() {
+            Rc::new(File::open(&path).and_then(|file| Indexed::new(file, cache)).map_err(about(path.display()))?)
+        } else {
+            images.extend(path.is_dir().then(|| image(None)));
+            continue;
+        };
+        let all = archive::all_parts(&*contents).map_err(about(path.display()))?;
+        images.extend(all.into_iter().map(|parts| image(Some((contents.clone(), parts)))));
+    }
+    Ok(images)
+}
+
+/// By the names that archives give their images, or else by their files' names.
+pub(super) fn choose<'a>(images: &'a [Image], typed: &str, wanted: &Reference) -> io::Result<Option<&'a Image>> {
+    let mut found =
+        Vec::from_iter(images.iter().filter(|image| image.names().iter().any(|name| is_name_of(name, wanted))));
+    if found.is_empty() {
+        found.extend(images.iter().filter(|image| image.has_file_name_of(typed, wanted)));
+    }
+    found.dedup_by_key(|image| image.packed.as_ref().map(|(_, parts)| Path::new(&parts.config).file_stem()));
+    match found[..] {
+        [one, other, ..] => Err(invalid(format!(
+            "{} and {} differ on what it is; remove one",
+            one.path.display(),
+            other.path.display()
+        ))),
+        _ => Ok(found.pop()),
+    }
+}
+
+fn is_name_of(name: &str, wanted: &Reference) -> bool {
+    // Podman puts this before the names of what it builds.
+    let mut own = [Some(name), name.strip_prefix("localhost/")].into_iter().flatten().flat_map(parse);
+    let is_same = |own: Reference| {
+        (own.registry(), own.repository()) == (wanted.registry(), wanted.repository())
+            && (own.tag().is_some() && own.tag() == wanted.tag()
+                || own.digest().is_some() && own.digest() == wanted.digest())
+    };
+    Some(name) == wanted.digest() || own.any(is_same)
+}
+
+impl Image {
+    fn names(&self) -> &[String] {
+        self.packed.as_ref().and_then(|(_, parts)| parts.repo_tags.as_deref()).unwrap_or_default()
+    }
+
+    /// As in `redis_7.tar`, or in `redis.tar` if that gives its image no name but the tag.
+    fn has_file_name_of(&self, typed: &str, wanted: &Reference) -> bool {
+        let plain = |name: &str| name.replace(|c: char| !c.is_ascii_alphanumeric(), "_");
+        let (tag, last) =
+            (wanted.tag().unwrap_or_default(), wanted.repository().rsplit('/').next().unwrap_or_default());
+        let is_unnamed = self.names().iter().all(|name| name == tag || name.starts_with("sha256:"));
+        let untagged = typed.split('@').next().unwrap_or(typed).trim_end_matches(&format!(":{tag}"));
+        let is_file = |name: &str| plain(&self.stem) == plain(name);
+        [untagged, last].into_iter().any(|name| is_file(&format!("{name}:{tag}")) || is_unnamed && is_file(name))
+    }
+
+    pub(super) fn take(&self, cache: &Cache) -> io::Result<Found> {
+        let Some((contents, Parts { config, layers, .. })) = &self.packed else {
+            return Ok(Found { path: self.path.canonicalize()?, digest: None });
+        };
+        let config = archive::small_file(&**contents, config)?;
+        let layers = layers.iter().map(|layer| contents.read(layer)).collect::<io::Result<Vec<_>>>()?;
+        // Only an agent checks the layers, so a damaged one that has been mended must not be found here again.
+        let stamps = layers
+            .iter()
+            .flat_map(|it| it.get_ref().metadata())
+            .map(|it| (it.len(), it.nlink().min(1) as i64 * it.ctime()));
+        let path = cache.place(&format!("{} {:?}", digest(&config), Vec::from_iter(stamps)))?;
+        if !path.exists() {
+            cache.assemble(&path, &config, layers)?;
+        }
+        Ok(Found { path, digest: Some(digest(&config)) })
+    }
+}

@@ -1,0 +1,140 @@
+//! Finding images by name, in a folder of archives or in a registry.
+//!
+//! Either way the image becomes an archive of its own, whose bytes depend only on its configuration and its layers.
+
+mod folder;
+mod registry;
+
+use crate::{about, invalid};
+use lockstep_episode::{Episode, Source};
+use oci_client::Reference;
+use serde_json::json;
+use sha2::{Digest, Sha256};
+use std::{
+    collections::HashMap,
+    fs::{self, File},
+    io::{self, Read, Take},
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+/// An archive that nobody has asked for in this time is deleted.
+const MAX_IDLE: Duration = Duration::from_secs(7 * 86_400);
+
+#[derive(Clone)]
+struct Found {
+    path: PathBuf,
+    /// A root folder has none.
+    digest: Option<String>,
+}
+
+/// Each name is looked up once, so that all members of a batch get the same image for it.
+pub struct Images {
+    /// With this, no registry is asked.
+    folder: Option<PathBuf>,
+    listed: Option<Vec<folder::Image>>,
+    cache: Cache,
+    found: HashMap<String, Found>,
+}
+
+struct Cache(PathBuf);
+
+impl Images {
+    pub fn new(folder: Option<PathBuf>, cache: PathBuf) -> Self {
+        Self { folder, listed: None, cache: Cache(cache), found: HashMap::new() }
+    }
+
+    /// Gives each member that only names its image the image itself, and adds the digest to that name.
+    pub async fn resolve(&mut self, episode: &mut Episode, note_pull: impl Fn(&str)) -> io::Result<()> {
+        let built = episode.members.iter().filter(|it| it.service.as_ref().is_some_and(|service| service.is_built));
+        let built = Vec::from_iter(built.filter_map(|member| member.image_name.clone()));
+        for member in episode.members.iter_mut().filter(|member| member.image.is_none()) {
+            let Some(name) = &mut member.image_name else { continue };
+            if !self.found.contains_key(name) {
+                let found = self.find(name, built.contains(name), &note_pull).await;
+                let found = found.map_err(about(format_args!("the image `{name}` of {}", member.name)))?;
+                self.found.insert(name.clone(), found);
+            }
+            let Found { path, digest } = self.found[name].clone();
+            name.extend(digest.filter(|_| !name.contains('@')).map(|digest| format!("@{digest}")));
+            member.image = Some(Source::Local(path));
+        }
+        Ok(())
+    }
+
+    async fn find(&mut self, name: &str, is_built: bool, note_pull: impl Fn(&str)) -> io::Result<Found> {
+        let reference = parse(name)?;
+        let build = if is_built { "run `docker compose build`, and then " } else { "run " };
+        let help = |folder: &Path| format!("{build}`docker save -o {}/NAME.tar {name}`", folder.display());
+        let Some(folder) = &self.folder else {
+            if is_built {
+                let help = help("images".as_ref());
+                return Err(invalid(format!(
+                    "Lockstep does not `build` images\n help: {help}, and give --images images"
+                )));
+            }
+            return registry::pull(&reference, &self.cache, || note_pull(name)).await;
+        };
+        if self.listed.is_none() {
+            self.listed = Some(folder::list(folder, &self.cache)?);
+        }
+        let lacking = || invalid(format!("it is not in {}\n help: {}", folder.display(), help(folder)));
+        folder::choose(self.listed.as_deref().unwrap_or_default(), name, &reference)?
+            .ok_or_else(lacking)?
+            .take(&self.cache)
+    }
+}
+
+/// Fills in what a short name leaves out, as in `docker.io/library/redis:latest`.
+fn parse(name: &str) -> io::Result<Reference> {
+    name.parse()
+        .map_err(|error| invalid(format!("that is no name of an image ({error}); is a variable in it not set?")))
+}
+
+fn digest(bytes: &[u8]) -> String {
+    format!("sha256:{:x}", Sha256::digest(bytes))
+}
+
+impl Cache {
+    fn scratch(&self) -> io::Result<File> {
+        fs::create_dir_all(&self.0).and_then(|()| tempfile::tempfile_in(&self.0)).map_err(about(self.0.display()))
+    }
+
+    /// Where the archive of an image is, or will be. The time of its folder says when it was last asked for.
+    fn place(&self, key: &str) -> io::Result<PathBuf> {
+        let folder = std::path::absolute(self.0.join(format!("v1-{:.32x}", Sha256::digest(key))))?;
+        fs::create_dir_all(&folder).map_err(about(folder.display()))?;
+        File::open(&folder)?.set_modified(std::time::SystemTime::now())?;
+        Ok(folder.join("image.tar"))
+    }
+
+    fn assemble(&self, path: &Path, config: &[u8], layers: Vec<Take<File>>) -> io::Result<()> {
+        for entry in fs::read_dir(&self.0)?.flatten() {
+            if entry
+                .metadata()
+                .and_then(|it| it.modified())
+                .is_ok_and(|at| at.elapsed().is_ok_and(|idle| idle > MAX_IDLE))
+            {
+                // Another command may be deleting it too.
+                let _ = fs::remove_dir_all(entry.path());
+            }
+        }
+        let mut archive = tar::Builder::new(tempfile::NamedTempFile::new_in(path.parent().unwrap_or(path))?);
+        let mut add = |name: &str, bytes: u64, contents: &mut dyn Read| {
+            let mut header = tar::Header::new_gnu();
+            header.set_size(bytes);
+            header.set_mode(0o644);
+            header.set_uid(0);
+            header.set_gid(0);
+            archive.append_data(&mut header, name, contents)
+        };
+        let names = Vec::from_iter((0..layers.len()).map(|nth| format!("layer-{nth}")));
+        let manifest = json!([{ "Config": "config.json", "Layers": names }]).to_string();
+        add("manifest.json", manifest.len() as u64, &mut manifest.as_bytes())?;
+        add("config.json", config.len() as u64, &mut &*config)?;
+        names.iter().zip(layers).try_for_each(|(name, mut layer)| add(name, layer.limit(), &mut layer))?;
+        let whole = archive.into_inner()?;
+        whole.as_file().sync_all()?;
+        Ok(whole.persist(path).map(drop)?)
+    }
+}
