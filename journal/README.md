@@ -88,6 +88,8 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [When a killed verdict member fails its episode](killed-verdict-member.md)
 - [Where a history is checked](history-checker.md)
 - [Serving Antithesis's SDKs](antithesis-sdks.md)
+- [Running Compose files](compose.md)
+- [Volumes that members share](shared-volumes.md)
 - [What a recording holds](recording.md): *partly replaced by [places.md](places.md)*
 - [How a search chooses](search.md): *partly replaced by [search-accounts.md](search-accounts.md)*
 - [When a clean search may pass](search-accounts.md)

@@ -111,7 +111,7 @@ fn number(text: &str) -> Option<String> {
     let scientific = format!("{real:e}");
     let (mantissa, exponent) = scientific.split_once('e')?;
     Some(match exponent.parse::<i32>().ok()? {
-        -4..21 => format!("{sign}{real}"),
+        -4..6 => format!("{sign}{real}"),
         exponent => format!("{sign}{mantissa}e{exponent:+03}"),
     })
 }

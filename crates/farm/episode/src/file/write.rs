@@ -56,7 +56,7 @@ impl Keys {
         self.set_if(!env.is_empty(), "env", env);
         self.set_some("working_dir", member.working_dir.clone());
         self.set_some("user", member.user.clone());
-        self.set_some("image", member.image.as_ref().map(location).or(member.image_name.clone().map(Value::from)));
+        self.set_some("image", member.image.as_ref().map(location));
         let mut files = toml::Table::new();
         for file in &member.files {
             let mut path = escape(&file.path);
