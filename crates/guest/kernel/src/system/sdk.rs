@@ -76,9 +76,10 @@ fn report(_: &Thread, key: u64, line: Addr, len: usize) -> Result<()> {
 fn ask_for_quiet(seconds: Addr) -> Result<()> {
     /// What a guest asks for takes effect within this time.
     const REACH_NS: u64 = 11_000_000;
-    let seconds = String::from_utf8(seconds.read_string(32)?.to_vec()).ok().and_then(|text| text.parse::<f64>().ok());
-    let seconds = seconds.filter(|seconds| *seconds >= 0.0).ok_or(Errno::EINVAL)?;
-    machine::tell(lockstep_device::service::News::Quiet((seconds * 1e9) as u64));
+    let seconds = String::from_utf8_lossy(&seconds.read_string(32)?).into_owned();
+    let (whole, fraction) = seconds.split_once('.').unwrap_or((&seconds, ""));
+    let lasting_ns = format!("{whole}{fraction:0<9.9}").parse().map_err(|_| Errno::EINVAL)?;
+    machine::tell(lockstep_device::service::News::Quiet(lasting_ns));
     let until_ns = sched::clock::now() + REACH_NS;
     while sched::block(until_ns) == sched::Woken::Notified {}
     Ok(())

@@ -83,15 +83,14 @@ impl World {
             self.services.setup.given_up_ns = None;
         } else if let Some(wait_ns) = episode.setup_wait_ns.filter(|_| self.setup_ns().is_none())
             && states.iter().all(|state| state.has_started())
+            && *self.services.setup.given_up_ns.get_or_insert(now_ns + wait_ns) <= now_ns
         {
-            if *self.services.setup.given_up_ns.get_or_insert(now_ns + wait_ns) <= now_ns {
-                if let Some(slot) = self.slot_of(0).filter(|_| episode.after_setup) {
-                    let text = "no member has sent setup_complete, so faults count \
+            if let Some(slot) = self.slot_of(0).filter(|_| episode.after_setup) {
+                let text = "no member has sent setup_complete, so faults count \
                                 from now; an episode file with `fork_at` or `setup_wait` can choose an earlier time";
-                    self.members[slot].add_notice(now_ns, text);
-                }
-                self.complete_setup(now_ns);
+                self.members[slot].add_notice(now_ns, text);
             }
+            self.complete_setup(now_ns);
         }
     }
 }
