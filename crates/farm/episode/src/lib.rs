@@ -24,7 +24,10 @@ mod validate;
 pub use fault::{
     Action, Clock, Condition, Corrupt, Disk, Fault, InForce, Link, Partition, Shutdown, Signalling, Throttle, Wipe,
 };
-pub use file::{ComposeProject, ComposeReader, is_compose_file, FaultError, FileError, Loader, Programs, is_other_toml, json_schema, load, parse};
+pub use file::{
+    ComposeProject, ComposeReader, FaultError, FileError, Loader, Programs, is_compose_file, is_other_toml,
+    json_schema, load, parse,
+};
 pub use model::{
     Branch, Computing, DEFAULT_PATH, Episode, FORMAT_VERSION, Follow, ForkPoint, GuestFile, Member, Source, Warp,
     folder_name, member_address,

@@ -139,7 +139,7 @@ pub enum FaultClass {
     Kill,
     /// Whatever stalls it, or changes its pace or its date.
     Pause,
-    /// Signals.
+    /// Signals and graceful stops.
     Stop,
 }
 
@@ -147,8 +147,16 @@ impl SweepAction {
     pub(crate) fn class(self) -> FaultClass {
         match self {
             _ if self.members_needed() > 1 => FaultClass::Network,
-            Self::Freeze | Self::Throttle | Self::Disk | Self::Clock => FaultClass::Pause,
-            Self::Signal => FaultClass::Stop,
+            Self::Freeze
+            | Self::Throttle
+            | Self::Disk
+            | Self::Read
+            | Self::Write
+            | Self::Stall
+            | Self::Clock
+            | Self::Behind
+            | Self::Drift => FaultClass::Pause,
+            Self::Signal | Self::Shutdown | Self::Reboot => FaultClass::Stop,
             _ => FaultClass::Kill,
         }
     }

@@ -1,6 +1,9 @@
 //! The messages in the mailboxes.
 
-use crate::{Cpu, Date, service::{News, Service}};
+use crate::{
+    Cpu, Date,
+    service::{News, Service},
+};
 use alloc::{boxed::Box, string::String, vec::Vec};
 use lockstep_elf::telltale::Findings;
 use serde::{Deserialize, Serialize, Serializer};
@@ -24,9 +27,7 @@ pub enum ToGuest<'a> {
     /// Ends every process and connection in silence, within this turn and whatever its limit.
     /// The disk stays, and [`Channel::ReadFiles`] still works.
     /// The disk loses all that it could, none of it, or with `None` what chance chooses.
-    PowerOff {
-        lose_unsynced: Option<bool>,
-    },
+    PowerOff { lose_unsynced: Option<bool> },
     /// The same at the episode's end, where every file and mount stays as programs last saw it.
     Halt,
     /// The disk's conditions from now on. They outlast a power-off.
@@ -38,9 +39,7 @@ pub enum ToGuest<'a> {
     /// Ends every process gracefully, flushes the disk, and says [`FromGuest::WentOff`].
     ShutDown { grace_ns: u64 },
     /// From now on computing takes this share of its usual time. It outlasts a power-off.
-    Throttle {
-        percent: u64,
-    },
+    Throttle { percent: u64 },
     /// Kills every process, and says nothing of the command's end. Once they are gone, it may be started again.
     Crash { relaunch: bool },
     /// Signals each process of this name, and answers with [`FromGuest::Found`].
@@ -64,11 +63,7 @@ pub enum ToGuest<'a> {
     /// What the kernel would find if it searched these files for telltales.
     Telltales(Vec<(FileId, Findings)>),
     /// One of several names of a file in the image, or else in `files`. Both paths are relative to that tree's root.
-    HardLink {
-        is_in_base: bool,
-        path: &'a [u8],
-        first: &'a [u8],
-    },
+    HardLink { is_in_base: bool, path: &'a [u8], first: &'a [u8] },
     /// What to find at an absolute path in the host's own system folders, whatever is there.
     StandIn {
         path: &'a [u8],
@@ -76,30 +71,17 @@ pub enum ToGuest<'a> {
         part: StandIn<'a>,
     },
     /// Answers [`FromGuest::Fault`]: the fault is in force, or was refused.
-    FaultAnswered {
-        id: u64,
-        accepted: bool,
-    },
+    FaultAnswered { id: u64, accepted: bool },
     /// The run goes its own way from here, as the branch of this name if it has one. A replay gets it too, with no copy.
-    Branched {
-        entropy: [u8; 32],
-        name: Option<&'a str>,
-    },
+    Branched { entropy: [u8; 32], name: Option<&'a str> },
     /// The member is over its memory cap: its largest process is killed.
     OutOfMemory,
     /// Asks for a process as [`FromGuest::Core`]s.
-    DumpCore {
-        pid: u32,
-    },
+    DumpCore { pid: u32 },
     /// Asks for the next [`FromGuest::Copied`]s of a file or folder. It comes again until they have ended.
-    CopyOut {
-        path: &'a str,
-    },
+    CopyOut { path: &'a str },
     /// Opens a byte stream for an outside caller.
-    Open {
-        channel: u64,
-        to: Channel,
-    },
+    Open { channel: u64, to: Channel },
     /// Input for a channel, within the credit given.
     Input {
         channel: u64,
@@ -107,27 +89,17 @@ pub enum ToGuest<'a> {
         bytes: &'a [u8],
     },
     /// No more input will come.
-    InputEnd {
-        channel: u64,
-    },
+    InputEnd { channel: u64 },
     /// The guest may send this many more bytes.
-    Credit {
-        channel: u64,
-        bytes: u32,
-    },
+    Credit { channel: u64, bytes: u32 },
     /// The caller is gone: the command is killed, or the connection closed.
-    Close {
-        channel: u64,
-    },
+    Close { channel: u64 },
     /// Starts the command, which was held back or has ended.
     Start,
     /// Asks for [`News::Tests`].
     ListTests,
     /// Runs a test command, and answers with [`News::TestEnded`].
-    RunTest {
-        id: u32,
-        name: &'a str,
-    },
+    RunTest { id: u32, name: &'a str },
     /// Kills the test commands that run.
     KillTests,
     /// A [`FromGuest::Relay`] of another member's, or else of its own.

@@ -10,8 +10,8 @@ mod jitter;
 mod outbox;
 mod power;
 mod requests;
-mod shutdown;
 mod service;
+mod shutdown;
 mod signal_faults;
 mod turn;
 

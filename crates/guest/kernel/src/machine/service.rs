@@ -135,7 +135,8 @@ pub(super) fn run_test(id: u32, name: String) {
         console::print_line(format!("test command {name} starts").as_bytes());
         let (run, command) = (command::run(), vec![format!("{TEMPLATES}/{name}")]);
         let on_exit = Box::new(move |code| {
-            let is_its_own = TESTS.borrow_mut().remove(&id).is_some() && command::run() == run && !super::shutdown::has_begun();
+            let is_its_own =
+                TESTS.borrow_mut().remove(&id).is_some() && command::run() == run && !super::shutdown::has_begun();
             tell(News::TestEnded { id, code: is_its_own.then_some(code) });
         });
         let pid = process::launch(Launch::new(command, [Stream::Stdout, Stream::Stderr].map(console::open), on_exit));

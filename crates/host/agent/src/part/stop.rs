@@ -122,7 +122,9 @@ impl Stop<'_> {
 
     /// Says what is wrong if the fault found nothing to act on in one of this part's members.
     fn apply(&mut self, fault @ Fault { action, .. }: &Fault, source: FaultSource) -> Flow<Option<String>> {
-        if self.books.world.leaves_stopped(fault, source) || source == FaultSource::Episode && self.books.world.is_hushed(fault) {
+        if self.books.world.leaves_stopped(fault, source)
+            || source == FaultSource::Episode && self.books.world.is_hushed(fault)
+        {
             return Ok(None);
         }
         let loss = self.books.world.apply(fault, source);

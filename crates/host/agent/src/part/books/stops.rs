@@ -128,7 +128,9 @@ impl Stops {
                 StopReason::Succeeded { .. }
                 | StopReason::Killed { .. }
                 | StopReason::Failed(_)
-                | StopReason::WentOff { .. } | StopReason::News { .. } | StopReason::Relay { .. },
+                | StopReason::WentOff { .. }
+                | StopReason::News { .. }
+                | StopReason::Relay { .. },
                 _,
             )
             | (StopReason::CutOff(..), None) => Some((reason.clone(), *when, None)),

@@ -81,7 +81,9 @@ impl StopReason {
                 | Self::Succeeded { .. }
                 | Self::Killed { .. }
                 | Self::Failed(_)
-                | Self::WentOff { .. } | Self::News { .. } | Self::Relay { .. }
+                | Self::WentOff { .. }
+                | Self::News { .. }
+                | Self::Relay { .. }
                 | Self::CutOff(..)
         )
     }
@@ -91,7 +93,8 @@ impl StopReason {
         match self {
             Self::Fault(actions, _) => actions.iter().all(|action| action.validate(members).is_ok()),
             Self::Relay { bytes, .. } => bytes.len() <= lockstep_device::layout::MAX_RELAY_BYTES,
-            Self::Succeeded { member, .. } | Self::News { member, .. }
+            Self::Succeeded { member, .. }
+            | Self::News { member, .. }
             | Self::Killed { member, .. }
             | Self::WentOff { member, .. }
             | Self::Failed(Failure { member, .. }) => usize::from(*member) < members,

@@ -31,7 +31,7 @@ pub struct Misses {
     /// Why the latest did not, until that is judged.
     pub latest: Option<String>,
     /// The first that a pass needs and that did not, with its time.
-    first: Option<(u64, String)>,
+    pub(super) first: Option<(u64, String)>,
     /// The faults of its disk that are in force and that no request has met yet, each with its line.
     pub(super) unmet: Vec<(Fault, String)>,
 }

@@ -60,7 +60,7 @@ impl World {
                     action.to_line(names),
                     format_duration(*at_ns)
                 );
-                member.signals.missed.get_or_insert((*at_ns, why));
+                member.misses.first.get_or_insert((*at_ns, why));
             }
         }
         true
