@@ -59,7 +59,7 @@ pub enum Command {
         #[command(flatten)]
         ownership: Ownership,
         #[command(flatten)]
-        overrides: Overrides,
+        overrides: Box<Overrides>,
         #[command(flatten)]
         farm: Connection,
     },

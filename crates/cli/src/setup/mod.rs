@@ -37,7 +37,7 @@ pub enum Command {
         #[arg(long)]
         remote: bool,
         #[command(flatten)]
-        overrides: Overrides,
+        overrides: Box<Overrides>,
     },
     /// Check that this machine can run guests, and say how to fix what it lacks
     Doctor,
