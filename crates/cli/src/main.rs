@@ -44,7 +44,7 @@ enum Command {
 #[derive(Subcommand)]
 enum ClientCommand {
     #[command(flatten)]
-    Run(run::Command),
+    Run(Box<run::Command>),
     #[command(flatten)]
     Inspect(inspect::Command),
     #[command(flatten)]
