@@ -3,7 +3,7 @@
 **Problem.** On 32 cores, 64 files of the suite kept them [73% busy](cost-of-the-losses-mended.md). In a timeline of twelve files on five cores, which had other work too, the first boot took 57 s and the cores were full from about 60 s on.
 So set-up and admission are not the cause there. That leaves the boots, and the end.
 
-**The gains below are a model's, and were not measured on the suite.** We tried 96 files on a 32-vCPU VM, once with each build. It was a slow one, and both runs were cut off at 620 s. Until then the cores had been 90% busy
+**The gains below are a model's, and were not measured apart on the suite.** We tried 96 files on a 32-vCPU VM, once with each build. It was a slow one, and both runs were cut off at 620 s. Until then the cores had been 90% busy
 with 83765b94, which also lost 5% to the VM's host, and 94% with these changes. That says nothing about the end.
 
 ## The model
@@ -30,6 +30,19 @@ Cores do not slow each other in it, so it is too hopeful where they are hardware
 - 64 files are bound by their longest episode, which no order shortens.
 
 An agent does not know when an episode will end. Its `limit` is mostly far off, and equal episodes would then never change places. So it takes the cluster that is furthest on to be halfway.
+
+## On 32 cores
+
+77d190f5 and 4f9a60a0 took turns on an EPYC VM that ran nothing else, by `suite.py --seed 11 --files 64`, with the same programs. All 384 verdicts were right.
+This has every change between the two, and not only the order.
+
+| | 4f9a60a0 | 77d190f5 | gain of the medians |
+|---|---|---|---|
+| episodes an hour | 578, 568, 648 | 778, 714, 597 | **1.24** |
+| etcd alone, seconds | 15.9, 13.2, 13.1 | 10.9, 10.7, 11.3 | 1.21 |
+| Sentinel alone | 2.34, 2.15, 2.12 | 1.84, 1.90, 1.87 | 1.15 |
+
+Each side's worst suite had waited for the VM's host, and the ranges overlap. The cores were still only 71% busy: about 60% in the first minute, and 10% in the last 50 s.
 
 ## A small trial
 
