@@ -27,7 +27,7 @@ pub use date::{DRIFT_SHIFT, Date, LAST_DATE_NS};
 #[cfg(feature = "agent")]
 pub use mapping::{Mapped, SharedLayout};
 pub use message::*;
-pub use page::{ClusterPage, Door, Held};
+pub use page::{ClusterPage, Door, Held, Watch};
 pub use post::{Letter, Post, Route};
 pub use shared::{Device, Mailbox, Phase};
 pub use turn::{BASE_LATENCY_NS, NEVER, QuietAcks, TurnKind, Yield};

@@ -1,7 +1,7 @@
 //! The file that all of a cluster's members on one host share with their agent.
 
 use crate::{
-    Bell, MAX_SLOTS, Post, Starts, WarpPage, Window,
+    Bell, MAX_LANES, MAX_SLOTS, Post, Starts, WarpPage, Window,
     word::{Lock, Word},
 };
 use core::sync::atomic::{AtomicU32, Ordering::*};
@@ -17,8 +17,16 @@ pub struct ClusterPage {
     pub post: Post,
     /// Until this time of the host, other work is taken to want the cluster's core.
     crowded_until_host_ns: Word,
+    lanes: [LaneWakes; MAX_LANES],
 }
 
+/// How often anybody has been woken in a lane. Whoever waits there awake watches it, so each has a cache line.
+#[repr(C, align(64))]
+struct LaneWakes(AtomicU32);
+
+/// Whoever waits awake yields its core after so many looks, which take 20 to 50 µs, and sleeps after so many yields.
+const LOOKS_PER_YIELD: u32 = 1024;
+const MOST_YIELDS: u32 = 4096;
 /// A member waits in line if so few others are due before it.
 const LONGEST_LINE: usize = 3;
 /// It does not while more than one part in so many of the time has lately been lost, and "lately" is this long.
@@ -46,11 +54,37 @@ impl ClusterPage {
     /// Wakes those whom the member in `slot` has given the turn, and returns whether it has it itself.
     #[inline]
     pub fn wake(&self, slot: usize, starts: &Starts) -> bool {
-        starts.slots().filter(|next| *next != slot).for_each(|next| self.doors[next].wake());
+        starts.slots().filter(|next| *next != slot).for_each(|next| self.give_turn(next));
         if starts.ends_window {
+            // The agent shares the first lane's core.
+            self.note_wake(0);
             self.agent.ring();
         }
         starts.slots().any(|next| next == slot)
+    }
+
+    #[inline]
+    pub fn give_turn(&self, slot: usize) {
+        let door = &self.doors[slot];
+        door.has_turn.store(1, SeqCst);
+        self.note_wake(self.window.lane(slot));
+        if door.is_watched.load(SeqCst) == 0 {
+            door.bell.ring();
+        }
+    }
+
+    #[inline]
+    fn note_wake(&self, lane: usize) {
+        if self.window.has_lanes() {
+            self.lanes[lane].0.fetch_add(1, Release);
+        }
+    }
+
+    /// Begins to watch a lane, if there are several. Call it before anybody can be woken there.
+    #[inline]
+    pub fn watch(&self, lane: usize) -> Option<Watch<'_>> {
+        let LaneWakes(wakes) = &self.lanes[lane];
+        self.window.has_lanes().then(|| Watch { window: &self.window, wakes, before: wakes.load(Acquire) })
     }
 
     /// Lets a member whose turn will soon come stay in the host's queue. The caller must then [`claim`](Door::claim) its
@@ -75,6 +109,36 @@ impl ClusterPage {
     }
 }
 
+/// Keeps a lane's core awake until somebody is woken there, since waking a core takes a good part of a turn.
+pub struct Watch<'a> {
+    window: &'a Window,
+    wakes: &'a AtomicU32,
+    before: u32,
+}
+
+impl Watch<'_> {
+    /// It also ends once `is_over`, or may give up before.
+    pub fn wait(self, is_over: impl Fn() -> bool) {
+        let look = |_| {
+            core::hint::spin_loop();
+            self.wakes.load(Acquire) != self.before || is_over()
+        };
+        for _ in 0..MOST_YIELDS {
+            if (0..LOOKS_PER_YIELD).any(look) || !self.window.has_lanes() {
+                return;
+            }
+            rustix::thread::sched_yield();
+        }
+    }
+
+    /// The same for a member whose bell has rung `rings` times. It must then [`claim`](Door::claim) its turn, or sleep.
+    pub fn wait_at(self, door: &Door, rings: u32) {
+        door.is_watched.store(1, SeqCst);
+        self.wait(|| door.has_turn.load(Relaxed) != 0 || door.bell.rings() != rings);
+        door.is_watched.store(0, SeqCst);
+    }
+}
+
 /// A leaky bucket, as the time at which it will have room again.
 #[inline]
 fn crowded_until_ns(before_ns: u64, now_ns: u64, lost_ns: u64) -> u64 {
@@ -91,16 +155,6 @@ pub struct Door {
 }
 
 impl Door {
-    const LOOKS_PER_QUESTION: u32 = 128;
-
-    /// Gives the member the turn.
-    pub fn wake(&self) {
-        self.has_turn.store(1, SeqCst);
-        if self.is_watched.load(SeqCst) == 0 {
-            self.bell.ring();
-        }
-    }
-
     /// Whether the member has been given the turn. It is said once.
     pub fn claim(&self) -> bool {
         self.has_turn.swap(0, SeqCst) != 0
@@ -116,17 +170,6 @@ impl Door {
         });
         self.is_watched.store(0, SeqCst);
         has_come
-    }
-
-    /// Waits for the turn without sleeping, for as long as `is_worth_it`. The caller must then [`claim`](Self::claim) it.
-    pub fn watch(&self, is_worth_it: impl Fn() -> bool) {
-        let has_come = |_| {
-            core::hint::spin_loop();
-            self.has_turn.load(Relaxed) != 0
-        };
-        self.is_watched.store(1, SeqCst);
-        while is_worth_it() && !(0..Self::LOOKS_PER_QUESTION).any(has_come) {}
-        self.is_watched.store(0, SeqCst);
     }
 }
 

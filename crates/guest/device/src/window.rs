@@ -19,6 +19,8 @@ const _: () = assert!(MAX_SLOTS <= 1 << u8::BITS);
 pub const MAX_LANES: usize = 32;
 /// After this many turns the agent has its say, though no host tick has come.
 const MAX_TURNS: u64 = 2048;
+/// How often a member that holds up another lane moves its promise.
+const PROMISES_PER_LOOKAHEAD: u64 = 4;
 
 /// What the barrier allows in a window.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -292,10 +294,9 @@ impl<const SLOTS: usize, const BASE_NS: u64> Window<SLOTS, BASE_NS> {
         !self.lanes.get().is_power_of_two()
     }
 
-    /// Whether a member that waits has been given the turn, or has its core to itself while another runs.
-    pub fn may_spin(&self, slot: usize) -> bool {
-        let (seat, busy_lanes) = (&self.seats[slot], self.busy_lanes.get());
-        seat.is_running.get() != 0 || (busy_lanes != 0 && busy_lanes & seat.lane.get() == 0)
+    #[inline]
+    pub fn lane(&self, slot: usize) -> usize {
+        self.seats[slot].lane.get().trailing_zeros() as usize % MAX_LANES
     }
 
     pub fn limit_ns(&self) -> u64 {
@@ -306,6 +307,18 @@ impl<const SLOTS: usize, const BASE_NS: u64> Window<SLOTS, BASE_NS> {
     #[inline]
     pub fn horizon_ns(&self, slot: usize) -> u64 {
         self.limit_ns().min(self.seats[slot].others_due_ns.get().saturating_add(self.lookahead_ns.get()))
+    }
+
+    /// Where a member that has just begun its turn should end it, so that its promise moves. That is soon after it holds up
+    /// another lane. Members that ran on to their horizons would each stop just where the other could not start.
+    #[inline]
+    pub fn turn_end_ns(&self, slot: usize) -> u64 {
+        if !self.has_lanes() {
+            return self.horizon_ns(slot);
+        }
+        let (seat, lookahead_ns) = (&self.seats[slot], self.lookahead_ns.get());
+        let awaited_ns = seat.others_due_ns.get().saturating_sub(lookahead_ns);
+        self.horizon_ns(slot).min(awaited_ns.max(seat.due_ns.get()).saturating_add(lookahead_ns.div_ceil(PROMISES_PER_LOOKAHEAD)))
     }
 
     /// A member has sent something that only the agent can pass on. No warp may pass it, and the window ends before it arrives.

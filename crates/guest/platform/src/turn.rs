@@ -1,11 +1,8 @@
 //! The guest's end of the device: passing the turn on and waiting for the next.
 
-use crate::{Global, copy, cpu, host, layout, meter, space};
+use crate::{Global, copy, cpu, host, layout, meter, space, timer};
 use core::{cell::Cell, sync::atomic::Ordering};
 use lockstep_device::{ClusterPage, Device, Phase, Rest};
-
-/// A member that has a core to itself waits awake for this long, since waking it would take a good part of a turn.
-const WATCH_NS: u64 = 500_000;
 
 static SLOT: Global<Cell<usize>> = Global::new(Cell::new(0));
 
@@ -44,15 +41,16 @@ pub fn park(rest: Rest, host_ns: u64) {
         // SAFETY: it is the address of `ending` below, which outlives this call.
         let (rest, host_ns) = unsafe { *(ending as *const (Rest, u64)) };
         let (page, slot) = (cluster_page(), slot());
-        let (held, has_lanes) = (page.hold(), page.window.has_lanes());
+        let held = page.hold();
+        let watch = page.watch(page.window.lane(slot)).map(|watch| (watch, page.doors[slot].bell.rings()));
         let starts = page.window.end_turn(slot, rest, host_ns);
         drop(held);
         let lost_ns = meter::take_lost_ns();
         if page.wake(slot, &starts) {
             return;
         }
-        if has_lanes {
-            page.doors[slot].watch(|| page.window.may_spin(slot) && meter::host_now_ns() < host_ns + WATCH_NS);
+        if let Some((watch, rings)) = watch {
+            watch.wait_at(&page.doors[slot], rings);
             meter::note_spun();
         } else if !starts.ends_window {
             page.wait_in_line(slot, host_ns, lost_ns);
@@ -61,7 +59,12 @@ pub fn park(rest: Rest, host_ns: u64) {
     }
     let ending = (rest, host_ns);
     space::forget_givers();
+    let had_ticked = timer::has_ticked();
     space::on_home_stack(pass_and_wait, &raw const ending as usize);
+    // A tick that met the member waiting awake is none of its programs'.
+    if !had_ticked && timer::has_ticked() && cluster_page().window.has_lanes() {
+        timer::take_tick();
+    }
 }
 
 /// Follows [`park`], which also returns for the agent to ask for a chore. `serve` gives the phase to answer with.

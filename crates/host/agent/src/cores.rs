@@ -13,6 +13,7 @@ use rustix::{
 };
 use std::{
     io,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -82,6 +83,21 @@ impl BorrowedCore {
     /// Whether a part has claimed it since, so that it must be given back.
     pub fn is_wanted(&self) -> bool {
         is_claimed(self.core)
+    }
+}
+
+/// Counts the waits of other episodes for a part, or for any part of a host.
+#[derive(Default)]
+pub struct Awaited(Arc<()>);
+
+impl Awaited {
+    /// The wait lasts until this is dropped.
+    pub fn begin(&self) -> impl Send + use<> {
+        self.0.clone()
+    }
+
+    pub fn is_any(&self) -> bool {
+        Arc::strong_count(&self.0) > 1
     }
 }
 

@@ -286,10 +286,18 @@ impl Guest {
 }
 
 /// Gives a member the turn, and waits until that comes back from any. `woken` is told how often the agent's bell had rung.
-pub fn run(page: &ClusterPage, slot: usize, woken: impl Fn(u32), cancelled: impl Fn() -> bool) -> Result<(), Trouble> {
-    let rings = page.agent.rings();
-    page.doors[slot].wake();
+/// A caller that `may_spin` keeps the first of several lanes awake until a member runs there.
+pub fn run(
+    page: &ClusterPage,
+    slot: usize,
+    may_spin: bool,
+    woken: impl Fn(u32),
+    cancelled: impl Fn() -> bool,
+) -> Result<(), Trouble> {
+    let (rings, watch) = (page.agent.rings(), page.watch(0).filter(|_| may_spin));
+    page.give_turn(slot);
     woken(rings);
+    watch.into_iter().for_each(|watch| watch.wait(|| page.agent.rings() != rings));
     let has_rung = || {
         page.agent.wait(rings, Some(CHECK_EVERY));
         page.agent.rings() != rings

@@ -37,6 +37,7 @@ pub(crate) struct Shared {
     pub cores: Vec<usize>,
     /// Under a quota of CPU time or of cores, a core that is idle is not free.
     pub lends_cores: bool,
+    pub awaited: cores::Awaited,
     pub network: Option<Network>,
     pub flush_before_resume: bool,
 }
@@ -59,6 +60,7 @@ impl Host {
             sandbox,
             telltales: Telltales::new()?,
             lends_cores: cores.len() > 1 && quota >= cores.len(),
+            awaited: cores::Awaited::default(),
             cores,
             network: config.network,
             flush_before_resume: config.flush_before_resume,
@@ -78,6 +80,11 @@ impl Host {
         let host = self.clone();
         part::spawn(endpoint, move |mailbox| PartRunner::boot(host, spec, mailbox))?;
         Ok(handle)
+    }
+
+    /// Until the result is dropped, idle cores are lent only to this part and others like it.
+    pub(crate) fn favour(&self, part: &Part) -> impl Send + use<> {
+        (self.0.awaited.begin(), part.awaited().begin())
     }
 
     /// Makes a paused part from a snapshot, and blocks meanwhile. Like a fork's copy, it ends as failed unless it gets

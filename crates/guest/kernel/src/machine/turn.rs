@@ -154,7 +154,7 @@ impl<'a> Turn<'a> {
     }
 
     fn run(mut self) {
-        clock::set_limit(self.horizon_ns());
+        clock::set_limit(cluster_page().window.turn_end_ns(slot()));
         self.status.quiet_acks = QuietAcks::AWAITED;
         (self.status.due_ns, self.status.busy_until_ns) = loop {
             if let Some(times_ns) = self.advance() {

@@ -3,7 +3,7 @@
 use super::deadline::{Deadline, Due};
 use super::moving::{Fence, FenceRequest, Role};
 use super::world::Ending;
-use crate::{
+use crate::{cores::Awaited, 
     Answer, ChannelInput, ChannelOutput, ChannelTarget, Command, Error, Replay, Saving, State, bell::Bell,
     snapshot::Key,
 };
@@ -170,6 +170,7 @@ pub(crate) struct Mailbox {
     bell: Bell,
     pub removed: AtomicBool,
     pub gauges: Gauges,
+    pub awaited: Awaited,
     pub(super) deadline: Deadline,
 }
 
@@ -235,8 +236,8 @@ pub struct Part {
 impl Part {
     pub(crate) fn new(state: State) -> io::Result<(Self, PartEndpoint)> {
         let (sender, requests) = mpsc::channel();
-        let (bell, (gauges, deadline)) = (Bell::new()?, Default::default());
-        let mailbox = Arc::new(Mailbox { requests: sender, bell, removed: false.into(), gauges, deadline });
+        let (bell, (gauges, awaited, deadline)) = (Bell::new()?, Default::default());
+        let mailbox = Arc::new(Mailbox { requests: sender, bell, removed: false.into(), gauges, awaited, deadline });
         let (state, watcher) = watch::channel(state);
         let (tells_rest, rests) = watch::channel(false);
         Ok((
@@ -296,6 +297,10 @@ impl Part {
 
     pub fn gauges(&self) -> &Gauges {
         &self.owner.0.gauges
+    }
+
+    pub(crate) fn awaited(&self) -> &Awaited {
+        &self.owner.0.awaited
     }
 
     /// Makes all these copies of this part, or none. Call it on every part, with the lease that

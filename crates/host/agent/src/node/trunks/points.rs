@@ -49,6 +49,7 @@ impl Route {
                 }
             };
             for point in Vec::from_iter(self.ahead()) {
+                let _favoured = node.host.favour(&part);
                 head_for(Some(point.at_ns)).await;
                 let there = State::Paused { clock_ns: point.at_ns };
                 if !part.state().wait_for(|state| *state != State::Running).await.is_ok_and(|state| *state == there) {

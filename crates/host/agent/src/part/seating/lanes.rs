@@ -1,21 +1,22 @@
 //! When members should run side by side, and in which lanes. It does no I/O and reads no clock.
 //!
-//! Passing the turn to another core costs many times more than passing it on one. So lanes are tried only while members
-//! are charged together in long turns, and are kept only while they save time.
+//! Lanes keep other cores busy, and moving members there takes time. So a part tries them while its members are charged
+//! together in long turns, or once it has worked without a rest for seconds. It keeps them only while they save time.
 
-use std::mem;
+use std::{cmp::Reverse, mem};
 
-/// What members did is judged after this much real time in windows.
-const PERIOD_NS: u64 = 8_000_000;
+/// What members did is judged after an eighth of the real time in windows since the part last rested, within these limits.
+const PERIODS_NS: (u64, u64) = (8_000_000, 256_000_000);
+const LONG_WORK_NS: u64 = 2_000_000_000;
 const LEAST_TURN_NS: u64 = 60_000;
-/// Lanes may lose this much real time before they end, and at most this much more of what they have saved. Members that
-/// compute together still have spells of many milliseconds in which one runs alone.
-const TRIAL_NS: i64 = 3_000_000;
-const MOST_SAVED_NS: i64 = 100_000_000;
-/// Those that have saved this much were worth trying.
-const WORTHWHILE_NS: i64 = 3_000_000;
+/// Lanes may lose this much real time before they end, or an eighth of a period, and at most this much more of what they have
+/// saved. Members that compute together still have long spells in which one runs alone.
+const LEAST_TRIAL_NS: u64 = 3_000_000;
+const MOST_SAVED_NS: i64 = 250_000_000;
 /// After lanes that saved nothing, or when no core was free, the next try waits for twice as long as the last did.
-const WAITS_NS: (u64, u64) = (20_000_000, 2_560_000_000);
+const WAITS_NS: (u64, u64) = (20_000_000, 5_120_000_000);
+/// Hand-offs in one lane count as adding at most this share to the members' own time, since they include waits for the core.
+const MOST_HAND_OFFS: f64 = 0.15;
 
 /// What one member did in a window.
 #[derive(Clone, Copy)]
@@ -30,8 +31,8 @@ pub struct Work {
 #[derive(Debug, PartialEq, Eq)]
 pub enum Advice {
     Stay,
-    /// These members could use a lane each.
-    Spread(Vec<usize>),
+    /// The members could use this many lanes.
+    Spread(usize),
     Gather,
 }
 
@@ -41,6 +42,7 @@ struct Period {
     busy_ns: u64,
     turns: u64,
     used_ns: Vec<u64>,
+    had_lanes: bool,
 }
 
 #[derive(Default)]
@@ -48,6 +50,11 @@ pub struct Lanes {
     /// By slot. Those past its end are in the first lane.
     lanes: Vec<usize>,
     period: Period,
+    /// What each member used in the last period.
+    used_ns: Vec<u64>,
+    worked_ns: u64,
+    /// What hand-offs added to the members' own time in the last period with one lane, as a share of that.
+    hand_offs: f64,
     /// The cluster time that had passed without warps when the period began.
     lived_ns: Option<u64>,
     saved_ns: i64,
@@ -65,6 +72,14 @@ impl Lanes {
         !self.lanes.is_empty()
     }
 
+    fn period_ns(&self) -> u64 {
+        (self.worked_ns / 8).clamp(PERIODS_NS.0, PERIODS_NS.1)
+    }
+
+    fn trial_ns(&self) -> i64 {
+        LEAST_TRIAL_NS.max(self.period_ns() / 8).cast_signed()
+    }
+
     /// A window has taken `took_ns` of real time, and by now `lived_ns` of cluster time has passed without warps.
     pub fn judge(&mut self, works: &[Work], took_ns: u64, lived_ns: u64) -> Advice {
         let period = &mut self.period;
@@ -75,46 +90,61 @@ impl Lanes {
             period.turns = period.turns.saturating_add(work.turns);
         }
         period.took_ns += took_ns;
+        self.worked_ns += took_ns;
         self.wait_ns = self.wait_ns.saturating_sub(took_ns);
-        if self.are_several() {
-            // A gain of less than an eighth is not worth the cores.
-            let used_ns: u64 = works.iter().map(|work| work.used_ns).sum();
-            self.saved_ns = MOST_SAVED_NS.min(self.saved_ns + used_ns.cast_signed() - (took_ns * 9 / 8).cast_signed());
-            if self.saved_ns >= WORTHWHILE_NS {
-                self.last_wait_ns = 0;
-            } else if self.saved_ns < -TRIAL_NS {
-                self.put_off();
-                return Advice::Gather;
-            }
+        if self.are_several() && !self.save_time(works.iter().map(|work| work.used_ns).sum(), took_ns) {
+            self.put_off();
+            return Advice::Gather;
         }
-        if self.period.took_ns < PERIOD_NS {
-            return Advice::Stay;
+        if self.period.took_ns < self.period_ns() { Advice::Stay } else { self.end_period(lived_ns) }
+    }
+
+    /// Books a window with several lanes, and says whether they are still worth their cores.
+    fn save_time(&mut self, used_ns: u64, took_ns: u64) -> bool {
+        self.period.had_lanes = true;
+        let in_one_lane_ns = (used_ns as f64 * (1.0 + self.hand_offs)) as i64;
+        // A gain of less than a sixteenth counts as none.
+        self.saved_ns = MOST_SAVED_NS.min(self.saved_ns + in_one_lane_ns - (took_ns * 17 / 16).cast_signed());
+        if self.saved_ns >= self.trial_ns() {
+            self.last_wait_ns = 0;
         }
-        let Period { busy_ns, turns, used_ns, .. } = mem::take(&mut self.period);
+        self.saved_ns >= -self.trial_ns()
+    }
+
+    fn end_period(&mut self, lived_ns: u64) -> Advice {
+        let Period { took_ns, busy_ns, turns, used_ns, had_lanes } = mem::take(&mut self.period);
+        let (all_ns, most_ns) = (used_ns.iter().sum::<u64>().max(1), used_ns.iter().copied().fold(1, u64::max));
+        self.used_ns = used_ns;
+        if !had_lanes {
+            self.hand_offs = (took_ns.saturating_sub(all_ns) as f64 / all_ns as f64).min(MOST_HAND_OFFS);
+        }
         let passed_ns = lived_ns - self.lived_ns.replace(lived_ns).unwrap_or(0);
-        let are_together = busy_ns / 3 > passed_ns / 2 && used_ns.iter().sum::<u64>() / turns.max(1) >= LEAST_TURN_NS;
-        let heavy_ns = used_ns.iter().fold(0, |most_ns, own_ns| most_ns.max(own_ns / 4));
-        let heavy: Vec<_> = (0..used_ns.len()).filter(|slot| used_ns[*slot] > heavy_ns).collect();
-        if are_together && self.wait_ns == 0 && heavy.len() > self.lanes_used_by(&heavy) {
-            Advice::Spread(heavy)
+        let are_together = busy_ns / 3 > passed_ns / 2 && all_ns / turns.max(1) >= LEAST_TURN_NS;
+        // The busiest has a lane, and the others fill theirs to two thirds of that.
+        let others = (3 * (all_ns - most_ns)).saturating_sub(most_ns / 2).div_ceil(2 * most_ns) as usize;
+        let count = self.used_ns.iter().filter(|own_ns| **own_ns > most_ns / 16).count().min(1 + others);
+        if self.are_several() && count <= 1 {
+            // One lane would have had hardly a hand-off.
+            self.saved_ns -= (all_ns as f64 * self.hand_offs) as i64;
+        }
+        if (are_together || self.worked_ns >= LONG_WORK_NS) && self.wait_ns == 0 && count > 1 {
+            Advice::Spread(count)
         } else {
             Advice::Stay
         }
     }
 
-    /// How many lanes these members are in.
-    fn lanes_used_by(&self, slots: &[usize]) -> usize {
-        slots.iter().fold(0_u64, |lanes, slot| lanes | 1 << self.of(*slot)).count_ones() as usize
-    }
-
-    /// Evens these members out over `count` lanes with the fewest moves, and returns those that moved.
-    pub fn spread(&mut self, heavy: &[usize], count: usize) -> Vec<usize> {
-        let (mut crowds, mut moved) = (vec![0; count], Vec::new());
-        heavy.iter().for_each(|slot| crowds[self.of(*slot)] += 1);
-        for &slot in heavy.iter().rev() {
-            let (own, best) = (self.of(slot), (0..count).min_by_key(|lane| crowds[*lane]).unwrap_or(0));
-            if crowds[own] > crowds[best] + 1 {
-                (crowds[own], crowds[best]) = (crowds[own] - 1, crowds[best] + 1);
+    /// Evens the last period's work out over `count` lanes, by moves that clearly help. Returns the members that moved.
+    pub fn spread(&mut self, count: usize) -> Vec<usize> {
+        let (mut loads_ns, mut moved) = (vec![0; count], Vec::new());
+        let mut members = Vec::from_iter(self.used_ns.iter().copied().enumerate());
+        members.iter().for_each(|(slot, own_ns)| loads_ns[self.of(*slot)] += own_ns);
+        members.sort_by_key(|(_, own_ns)| Reverse(*own_ns));
+        let margin_ns = members.first().map_or(0, |(_, most_ns)| most_ns / 8);
+        for (slot, own_ns) in members.into_iter().filter(|(_, own_ns)| *own_ns > margin_ns / 2) {
+            let (own, best) = (self.of(slot), (0..count).min_by_key(|lane| loads_ns[*lane]).unwrap_or(0));
+            if loads_ns[own] - own_ns > loads_ns[best] + margin_ns {
+                (loads_ns[own], loads_ns[best]) = (loads_ns[own] - own_ns, loads_ns[best] + own_ns);
                 self.lanes.resize(self.lanes.len().max(slot + 1), 0);
                 self.lanes[slot] = best;
                 moved.push(slot);
@@ -132,8 +162,14 @@ impl Lanes {
 
     /// Moving members has taken this much real time.
     pub fn note_cost(&mut self, cost_ns: u64) {
-        self.saved_ns = self.saved_ns.saturating_sub_unsigned(cost_ns).max(-TRIAL_NS / 2);
+        let least_ns = self.saved_ns.min(-self.trial_ns() / 2);
+        self.saved_ns = self.saved_ns.saturating_sub_unsigned(cost_ns).max(least_ns);
         self.wait_ns = self.wait_ns.max(20 * cost_ns);
+    }
+
+    /// The part has had time to spare. Returns whether its lanes may have been for long work alone.
+    pub fn note_rest(&mut self) -> bool {
+        mem::take(&mut self.worked_ns) >= LONG_WORK_NS
     }
 
     pub fn put_off(&mut self) {
@@ -149,25 +185,38 @@ mod tests {
     const MS: u64 = 1_000_000;
 
     /// Three members use 4 ms each, and a fourth next to nothing.
-    fn works(turns: u64) -> Vec<Work> {
-        let work = |(slot, used_ns)| Work { slot, used_ns, busy_ns: used_ns, turns };
-        [1000, 4 * MS, 4 * MS, 4 * MS].into_iter().enumerate().map(work).collect()
+    const EVEN: [u64; 4] = [1000, 4 * MS, 4 * MS, 4 * MS];
+
+    fn works(used_ns: &[u64], turns: u64) -> Vec<Work> {
+        let work = |(slot, &used_ns)| Work { slot, used_ns, busy_ns: used_ns, turns };
+        used_ns.iter().enumerate().map(work).collect()
     }
 
     #[test]
-    fn only_long_turns_that_are_charged_together_are_spread() {
-        let judge = |turns, lived_ns| Lanes::default().judge(&works(turns), 12 * MS, lived_ns);
-        assert_eq!(judge(16, 4 * MS), Advice::Spread(vec![1, 2, 3]));
+    fn a_part_at_first_spreads_only_long_turns_that_are_charged_together() {
+        let judge = |turns, lived_ns| Lanes::default().judge(&works(&EVEN, turns), 12 * MS, lived_ns);
+        assert_eq!(judge(16, 4 * MS), Advice::Spread(3));
         assert_eq!([judge(16, 12 * MS), judge(400, 4 * MS)], [Advice::Stay, Advice::Stay]);
     }
 
     #[test]
-    fn members_are_evened_out_over_the_lanes_that_there_are() {
-        let mut lanes = Lanes::default();
-        assert!(lanes.spread(&[1, 2, 3, 4], 1).is_empty() && !lanes.are_several());
-        assert_eq!((lanes.spread(&[1, 2, 3, 4], 2), lanes.spread(&[1, 2, 3, 4], 4)), (vec![4, 3], vec![4, 2]));
-        assert_eq!([0, 1, 2, 3, 4].map(|slot| lanes.of(slot)), [0, 0, 3, 1, 2]);
-        assert_eq!((lanes.gather(), lanes.are_several()), (vec![2, 3, 4], false));
+    fn after_long_work_a_part_asks_for_as_many_lanes_as_its_work_can_fill() {
+        let judge = |used_ms: &[u64]| {
+            let works = works(&Vec::from_iter(used_ms.iter().map(|ms| ms * MS)), 100_000);
+            Lanes::default().judge(&works, LONG_WORK_NS, 10 * LONG_WORK_NS)
+        };
+        assert_eq!(judge(&[800, 200, 200, 200, 200, 200, 200]), Advice::Spread(3));
+        assert_eq!(judge(&[280; 7]), Advice::Spread(7));
+        assert_eq!([judge(&[1700, 200]), judge(&[])], [Advice::Stay, Advice::Stay]);
+    }
+
+    #[test]
+    fn work_is_evened_out_over_the_lanes_that_there_are() {
+        let mut lanes = Lanes { used_ns: vec![1, 100, 400, 100, 100, 100], ..Lanes::default() };
+        assert!(lanes.spread(1).is_empty() && !lanes.are_several());
+        assert_eq!([2, 3, 3].map(|count| lanes.spread(count)), [vec![2], vec![1, 3], vec![]]);
+        assert_eq!([0, 1, 2, 3, 4, 5].map(|slot| lanes.of(slot)), [0, 2, 1, 2, 0, 0]);
+        assert_eq!((lanes.gather(), lanes.are_several()), (vec![1, 2, 3], false));
     }
 
     #[test]
@@ -177,8 +226,8 @@ mod tests {
             for window in 1..=10_000 {
                 let took_ns = (12e6 / if lanes.are_several() { speed_up } else { 1.0 }) as u64;
                 total_ns += took_ns;
-                match lanes.judge(&works(16), took_ns, window * 4 * MS) {
-                    Advice::Spread(heavy) => drop(lanes.spread(&heavy, 3)),
+                match lanes.judge(&works(&EVEN, 16), took_ns, window * 4 * MS) {
+                    Advice::Spread(count) => drop(lanes.spread(count)),
                     Advice::Gather => drop(lanes.gather()),
                     Advice::Stay => {}
                 }

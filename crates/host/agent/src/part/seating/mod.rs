@@ -5,7 +5,7 @@ mod urgency;
 
 pub(super) use lanes::Work;
 
-use super::{real_ns, turns::Slot};
+use super::{Mailbox, real_ns, turns::Slot};
 use crate::{
     Host,
     cores::{self, BorrowedCore, CoreClaim, Survey},
@@ -13,7 +13,7 @@ use crate::{
 };
 use lanes::{Advice, Lanes};
 use lockstep_device::MAX_LANES;
-use std::{io, mem};
+use std::{io, mem, sync::Arc, time::Duration};
 use urgency::Urgency;
 
 /// A hand-off takes less than this. Hand-offs that took this much more waited for the core.
@@ -26,6 +26,7 @@ const ASK_EVERY_NS: u64 = 2_000_000;
 
 pub struct Seating {
     host: Host,
+    mailbox: Arc<Mailbox>,
     /// The core of the part's thread, and of its first lane.
     pub home: usize,
     pub urgency: Urgency,
@@ -35,6 +36,8 @@ pub struct Seating {
     is_light: bool,
     is_afloat: bool,
     waited_ns: u64,
+    /// How long the part had been idle at the last review.
+    idle: Duration,
     lanes: Lanes,
     /// The cores of the other lanes.
     borrowed: Vec<BorrowedCore>,
@@ -43,16 +46,18 @@ pub struct Seating {
 }
 
 impl Seating {
-    pub fn new(host: &Host) -> Self {
+    pub fn new(host: &Host, mailbox: &Arc<Mailbox>) -> Self {
         let claim = CoreClaim::take(&host.0.cores);
         Self {
             host: host.clone(),
+            mailbox: mailbox.clone(),
             home: claim.core,
             urgency: Urgency::default(),
             claim: Some(claim),
             is_light: true,
             is_afloat: false,
             waited_ns: 0,
+            idle: Duration::ZERO,
             lanes: Lanes::default(),
             borrowed: Vec::new(),
             asked_real_ns: 0,
@@ -62,6 +67,10 @@ impl Seating {
 
     pub fn lane(&self, slot: usize) -> usize {
         hooks::lane(slot).unwrap_or_else(|| self.lanes.of(slot))
+    }
+
+    pub fn has_lanes(&self) -> bool {
+        self.lanes.are_several()
     }
 
     /// Moves the calling thread to the part's core.
@@ -102,7 +111,9 @@ impl Seating {
     /// Comes once in each `period_ns` of real time.
     pub fn review(&mut self, slots: &[Slot], is_paused: bool, period_ns: u64) -> io::Result<()> {
         let contended = mem::take(&mut self.waited_ns) > period_ns / 10;
-        if is_paused || real_ns() > self.asked_real_ns + period_ns {
+        let idle = self.mailbox.gauges.idle();
+        let has_rested = idle > mem::replace(&mut self.idle, idle) + Duration::from_nanos(period_ns / 20);
+        if has_rested && self.lanes.note_rest() || is_paused || real_ns() > self.asked_real_ns + period_ns {
             self.give_back(slots)?;
         }
         self.urgency.review()?;
@@ -133,9 +144,14 @@ impl Seating {
         match self.lanes.judge(works, took_ns, lived_ns) {
             Advice::Gather if hooks::own_cores().is_none() => self.give_back(slots),
             _ if self.is_borrowed_core_wanted() => self.give_back(slots),
-            Advice::Spread(heavy) if self.host.0.lends_cores => self.spread(slots, &heavy),
+            Advice::Spread(count) if self.may_borrow() => self.spread(slots, count),
             _ => Ok(()),
         }
+    }
+
+    /// Idle cores go to the parts that other episodes wait for, if there are any.
+    fn may_borrow(&self) -> bool {
+        self.host.0.lends_cores && (self.mailbox.awaited.is_any() || !self.host.0.awaited.is_any())
     }
 
     fn is_borrowed_core_wanted(&mut self) -> bool {
@@ -143,11 +159,11 @@ impl Seating {
             return false;
         }
         self.asked_real_ns = real_ns();
-        self.borrowed.iter().any(BorrowedCore::is_wanted)
+        !self.may_borrow() || self.borrowed.iter().any(BorrowedCore::is_wanted)
     }
 
-    fn spread(&mut self, slots: &[Slot], heavy: &[usize]) -> io::Result<()> {
-        let (began_ns, wanted) = (real_ns(), heavy.len().min(MAX_LANES).min(self.host.0.cores.len()) - 1);
+    fn spread(&mut self, slots: &[Slot], count: usize) -> io::Result<()> {
+        let (began_ns, wanted) = (real_ns(), count.min(MAX_LANES).min(self.host.0.cores.len()) - 1);
         if self.borrowed.len() < wanted {
             let Some(idle) = self.survey.idle_cores(&self.host.0.cores) else { return Ok(()) };
             let others = idle.into_iter().filter(|core| *core != self.home);
@@ -155,7 +171,7 @@ impl Seating {
             self.borrowed.extend(others.filter_map(BorrowedCore::take).take(more));
             self.asked_real_ns = began_ns;
         }
-        let moved = self.lanes.spread(heavy, self.borrowed.len() + 1);
+        let moved = self.lanes.spread(self.borrowed.len() + 1);
         if moved.is_empty() {
             self.lanes.put_off();
         }

@@ -72,7 +72,7 @@ impl Turns {
     pub fn new(host: &Host, mailbox: &Arc<Mailbox>, books: &Books) -> io::Result<Self> {
         Ok(Self {
             slots: Vec::new(),
-            seating: Seating::new(host),
+            seating: Seating::new(host, mailbox),
             page: Mapped::new(books.log.page_file())?,
             mailbox: mailbox.clone(),
             shortcuts: Shortcuts::default(),

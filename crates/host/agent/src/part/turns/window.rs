@@ -185,7 +185,9 @@ impl Turns {
                 self.seating.urgency.nudge(&self.page, rings);
             }
         };
-        let ran = guest::run(&self.page, first, woken, || interruption().is_some());
+        // The thread of a spread cluster may have a priority that would keep all others from its core.
+        let may_spin = self.seating.has_lanes() && !world.plan.is_spread();
+        let ran = guest::run(&self.page, first, may_spin, woken, || interruption().is_some());
         ran.map_err(|why| interruption().unwrap_or_else(|| world.members[first].lost(why)))
     }
 

@@ -129,7 +129,7 @@ impl World {
             Phase::Woken => {
                 window.begin_turn(slot, 0);
                 member.packets.iter_mut().filter(|it| it.place == Place::Post).for_each(|it| it.place = Place::Kernel);
-                (member.phase, member.horizon_ns) = (Phase::Idle, window.horizon_ns(slot));
+                (member.phase, member.horizon_ns) = (Phase::Idle, window.turn_end_ns(slot));
                 self.start_others(slot);
             }
             Phase::Idle if rest.due_ns < member.horizon_ns => self.pass_to(slot, rest.due_ns),
