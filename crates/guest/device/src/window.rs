@@ -318,7 +318,8 @@ impl<const SLOTS: usize, const BASE_NS: u64> Window<SLOTS, BASE_NS> {
         }
         let (seat, lookahead_ns) = (&self.seats[slot], self.lookahead_ns.get());
         let awaited_ns = seat.others_due_ns.get().saturating_sub(lookahead_ns);
-        self.horizon_ns(slot).min(awaited_ns.max(seat.due_ns.get()).saturating_add(lookahead_ns.div_ceil(PROMISES_PER_LOOKAHEAD)))
+        self.horizon_ns(slot)
+            .min(awaited_ns.max(seat.due_ns.get()).saturating_add(lookahead_ns.div_ceil(PROMISES_PER_LOOKAHEAD)))
     }
 
     /// A member has sent something that only the agent can pass on. No warp may pass it, and the window ends before it arrives.

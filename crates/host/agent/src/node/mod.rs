@@ -119,6 +119,8 @@ struct State {
     controller: (Option<u64>, CancellationToken),
     /// Some agents on other machines, as the controller last named them.
     witnesses: Vec<SocketAddr>,
+    /// The latest cluster time at which a part has passed, since the rota was last empty.
+    passed_ns: u64,
     /// Copies take turns, so they look idler than they are.
     is_short: bool,
     /// Something has failed, and the disk has not taken a write since.

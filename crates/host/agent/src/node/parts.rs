@@ -379,6 +379,10 @@ impl Node {
                 break Box::new(Record::failed(Cause::Broken, reason));
             }
         };
+        if record.outcome == Some(Outcome::Pass) {
+            let state = &mut *self.state.lock();
+            state.passed_ns = state.passed_ns.max(record.clock_ns);
+        }
         let has_failed = record.outcome == Some(Outcome::ClusterFailed);
         if let Some((cause, reason)) = overdue.filter(|_| has_failed) {
             record.force(cause, reason);

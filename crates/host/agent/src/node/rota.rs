@@ -47,11 +47,17 @@ impl Turn {
     }
 }
 
+/// When clusters are likely to end, if others have lately passed at `passed_ns`.
+fn likely_end_ns(turns: &[&mut Turn], passed_ns: u64) -> u64 {
+    let (furthest_ns, usual_ns) =
+        (turns.iter().filter_map(|turn| turn.clock_ns).max().unwrap_or(0), passed_ns.saturating_add(passed_ns / 64));
+    // Limits are mostly generous, so with no other guide the furthest is taken to be halfway.
+    if furthest_ns < usual_ns { usual_ns } else { furthest_ns.saturating_mul(2) }
+}
+
 /// Gives this many cores to the highest in rank, and says for each whether that changes anything.
-fn deal(turns: &mut [&mut Turn], cores: usize) -> Vec<bool> {
-    let mut order = Vec::from_iter(0..turns.len());
-    // Limits are mostly generous, so the furthest is taken to be halfway.
-    let end_ns = turns.iter().filter_map(|turn| turn.clock_ns).max().unwrap_or(0).saturating_mul(2);
+fn deal(turns: &mut [&mut Turn], cores: usize, passed_ns: u64) -> Vec<bool> {
+    let (mut order, end_ns) = (Vec::from_iter(0..turns.len()), likely_end_ns(turns, passed_ns));
     order.sort_by(|first, second| turns[*first].rank(end_ns).total_cmp(&turns[*second].rank(end_ns)));
     let waiting = &order[..turns.len().saturating_sub(cores)];
     let changes = |(nth, turn): (usize, &mut &mut Turn)| {
@@ -77,7 +83,10 @@ impl State {
                 _ => {}
             }
         }
-        let changes = deal(&mut turns, (cores as f64 - other_cores).round().max(1.0) as usize);
+        if turns.is_empty() {
+            self.passed_ns = 0;
+        }
+        let changes = deal(&mut turns, (cores as f64 - other_cores).round().max(1.0) as usize, self.passed_ns);
         let changed = |to_wait: bool| {
             let chosen = (0..parts.len()).filter(|nth| changes[*nth] && turns[*nth].is_waiting == to_wait);
             chosen.map(|nth| parts[nth].clone()).collect()
@@ -125,9 +134,10 @@ mod tests {
         let mut left = Vec::from_iter(clusters.iter().map(|cluster| (*cluster, 0, Turn::new(u64::MAX))));
         let (mut took, mut changes) = (Duration::ZERO, 0);
         while !left.is_empty() {
+            let passed_ns = if left.len() < clusters.len() { END_NS } else { 0 };
             let mut started = Vec::from_iter(left.iter_mut().filter(|((start, _), ..)| *start <= took.as_secs()));
             let mut turns = Vec::from_iter(started.iter_mut().map(|(.., turn)| turn));
-            changes += deal(&mut turns, 8).into_iter().filter(|changed| *changed).count();
+            changes += deal(&mut turns, 8, passed_ns).into_iter().filter(|changed| *changed).count();
             assert_eq!(turns.iter().filter(|turn| !turn.is_waiting).count(), turns.len().min(8));
             for ((_, seconds), clock_ns, turn) in started {
                 *clock_ns += if turn.is_waiting { 0 } else { END_NS.div_ceil(*seconds * 10) };
@@ -143,6 +153,12 @@ mod tests {
     fn ten_equal_clusters_keep_eight_cores_busy_almost_to_the_end() {
         let (seconds, changes) = simulate(&[(0, 80); 10]);
         assert!((100..106).contains(&seconds) && changes < 200, "{seconds}, {changes}");
+    }
+
+    #[test]
+    fn unequal_clusters_end_together_once_one_has_shown_when() {
+        let (seconds, _) = simulate(&[[(0, 5)].as_slice(), &[(4, 100); 6], &[(10, 60); 6]].concat());
+        assert!((125..130).contains(&seconds), "{seconds}");
     }
 
     #[test]

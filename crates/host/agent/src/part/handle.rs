@@ -3,9 +3,9 @@
 use super::deadline::{Deadline, Due};
 use super::moving::{Fence, FenceRequest, Role};
 use super::world::Ending;
-use crate::{cores::Awaited, 
+use crate::{
     Answer, ChannelInput, ChannelOutput, ChannelTarget, Command, Error, Replay, Saving, State, bell::Bell,
-    snapshot::Key,
+    cores::Awaited, snapshot::Key,
 };
 use lockstep_api::moving::Fenced;
 use lockstep_episode::{Branch, Episode, Member};
