@@ -79,6 +79,23 @@ fn the_last_of_a_batch_start_early_and_all_take_turns() {
 }
 
 #[test]
+fn large_episodes_whose_trunk_comes_late_do_not_wait_for_small_ones() {
+    let nodes = Nodes::new(1);
+    let (_controller, _agent) = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 2));
+    for (name, cpus) in [("a", 2), ("b", 2), ("c", 2), ("d", 1), ("e", 1), ("f", 1)] {
+        let episode = format!("fork_at = '{cpus}00ms'\n{}\ncpus = {cpus}", SPINNER.replace("1s", "1h"));
+        nodes.write(&format!("mixed/{name}.toml"), &episode);
+    }
+    nodes.lockstep(&["run", "mixed", "--batch", "mixed", "--detach"]).ok();
+    eventually("the large ones have joined the small one that took the free core", || {
+        let clusters = nodes.lockstep(&["status", "--json"]).json_lines();
+        let names = BTreeSet::from_iter(clusters.iter().map(|cluster| cluster["name"].as_str().unwrap()));
+        (names == ["a", "b", "c", "d"].into()).then_some(())
+    });
+    nodes.lockstep(&["cancel", "mixed"]).ok();
+}
+
+#[test]
 fn jobs_caps_a_batch_however_idle_its_clusters_are() {
     let nodes = Nodes::new(1);
     let (_controller, _agent) = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 8));

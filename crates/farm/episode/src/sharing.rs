@@ -27,6 +27,11 @@ impl SharedPoint {
 }
 
 impl Episode {
+    /// Those of all its members. More tell of more work.
+    pub fn cpus(&self) -> u32 {
+        self.members.iter().map(|member| u32::from(member.cpus)).sum()
+    }
+
     /// The `fork_at` of one of its trunks, if another episode's run may stand in for that.
     pub fn fork_point(&self, trunk: u16) -> Option<SharedPoint> {
         let at_ns = self.fork_at_ns?;
@@ -108,9 +113,8 @@ fn in_order(mut families: Vec<Vec<Share>>, episodes: &[Episode]) -> Vec<Share> {
         family.splice(..0, leaders);
     }
     families.sort_by_cached_key(|family| {
-        let Episode { members, fork_at_ns, .. } = &episodes[family[0].file];
-        let cpus: u32 = members.iter().map(|member| u32::from(member.cpus)).sum();
-        (family.len() > 1, Reverse((cpus, *fork_at_ns)), family.iter().map(|share| share.file).min())
+        let first = &episodes[family[0].file];
+        (family.len() > 1, Reverse((first.cpus(), first.fork_at_ns)), family.iter().map(|share| share.file).min())
     });
     let shared = families.iter_mut().filter(|family| family.len() > 1);
     let mut order = Vec::from_iter(shared.take(EARLY_BOOTS).map(|family| family.remove(0)));

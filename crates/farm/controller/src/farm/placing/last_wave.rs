@@ -1,7 +1,7 @@
-//! The last few episodes of a batch would leave most cores idle while they run. So they start early, and their agent has
-//! all take turns.
+//! The last few episodes of a batch would leave most cores idle while they run, and so would a long one that had waited
+//! for a place. So they start early, and their agent has all take turns.
 
-use crate::farm::state::Farm;
+use crate::farm::state::{Farm, Open};
 use lockstep_episode::Warp;
 use std::time::Duration;
 
@@ -12,15 +12,23 @@ impl Farm {
     /// How many clusters may start beyond the cores, while only this batch waits. Only a farm of one host has any: on
     /// others, the host that is first to have room may be twice as fast.
     pub(super) fn last_wave(&self, batch: &str) -> Option<usize> {
-        let host = self.hosts.values().next().filter(|_| self.hosts.len() == 1)?;
+        let (name, host) = self.hosts.iter().next().filter(|_| self.hosts.len() == 1)?;
         let queue = self.batches[batch].running_queue()?;
         let (cores, queued) = (host.record.agent.cores, queue.queued() as usize);
-        if queue.source.left().is_none() || queued > cores / 2 {
+        if queue.source.left().is_none() || queued > 2 * cores {
             return None;
         }
         let own = self.clusters.of(batch).filter(|(id, _)| self.replica(*id).is_none());
-        let warped = own.map(|(_, cluster)| cluster).filter(|cluster| cluster.episode.warp != Warp::Off);
-        let ages = Vec::from_iter(warped.map(|cluster| cluster.placed.elapsed()));
-        (ages.len() >= cores && ages.iter().any(|age| *age >= LEAST_AGE)).then_some(cores / 2)
+        let own = Vec::from_iter(own.map(|(_, cluster)| cluster).filter(|cluster| cluster.episode.warp != Warp::Off));
+        let beyond = own.len().checked_sub(cores).filter(|_| own.iter().any(|it| it.placed.elapsed() >= LEAST_AGE))?;
+        // Those that take turns end together, so few may before the batch has its first verdict.
+        let wave = if queue.last_end_ns.is_some() { cores } else { cores / 2 };
+        // One whose trunk came late need not wait for the smaller ones that started meanwhile.
+        let least_cpus = own.iter().map(|cluster| cluster.episode.cpus()).min()?;
+        let has_trunk = |prefix| self.warmth.is_warm(name, &prefix) && self.warmth.booting(&prefix).is_empty();
+        let is_overtaken =
+            |open: &Open| open.job.episode.cpus() > least_cpus && queue.prefix(open.job.root).is_some_and(has_trunk);
+        let catches_up = beyond < cores && queue.waiting().any(is_overtaken);
+        (queued <= wave).then_some(wave).max(catches_up.then_some(beyond + 1))
     }
 }
