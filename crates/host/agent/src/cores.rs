@@ -96,8 +96,8 @@ impl Awaited {
         self.0.clone()
     }
 
-    pub fn is_any(&self) -> bool {
-        Arc::strong_count(&self.0) > 1
+    pub fn count(&self) -> usize {
+        Arc::strong_count(&self.0) - 1
     }
 }
 

@@ -151,7 +151,7 @@ impl Seating {
 
     /// Idle cores go to the parts that other episodes wait for, if there are any.
     fn may_borrow(&self) -> bool {
-        self.host.0.lends_cores && (self.mailbox.awaited.is_any() || !self.host.0.awaited.is_any())
+        self.host.0.lends_cores && (self.mailbox.awaited.count() > 0 || self.host.0.awaited.count() == 0)
     }
 
     fn is_borrowed_core_wanted(&mut self) -> bool {
@@ -166,8 +166,9 @@ impl Seating {
         let (began_ns, wanted) = (real_ns(), count.min(MAX_LANES).min(self.host.0.cores.len()) - 1);
         if self.borrowed.len() < wanted {
             let Some(idle) = self.survey.idle_cores(&self.host.0.cores) else { return Ok(()) };
+            // Awaited parts start together, and the first to look must leave some for the rest.
+            let more = (wanted - self.borrowed.len()).min(idle.len().div_ceil(self.host.0.awaited.count().max(1)));
             let others = idle.into_iter().filter(|core| *core != self.home);
-            let more = wanted - self.borrowed.len();
             self.borrowed.extend(others.filter_map(BorrowedCore::take).take(more));
             self.asked_real_ns = began_ns;
         }
