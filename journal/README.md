@@ -97,6 +97,7 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [Grouping a night's failures](grouping-failures.md)
 - [Shrinking faults that depend on time](shrinking.md)
 - [Checking a fix](retry.md)
+- [Finding the moment at which a failure became likely](why.md)
 - [Hunting published faults in real systems](real-hunts.md)
 - [Instructions that show the host and do not trap](telltales.md)
 - [Replaying on a host that is installed otherwise](stand-ins.md)

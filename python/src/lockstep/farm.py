@@ -13,7 +13,7 @@ from urllib.parse import quote
 from .cluster import Cluster, nanoseconds
 from .connection import Connection, background, ending_with, program
 from .errors import ClusterEnded, LockstepError
-from .models import Batch, FailureGroup, Host, Report, Retry, Right, Search, Status, Team, Token
+from .models import Batch, FailureGroup, Host, Moment, Report, Retry, Right, Search, Status, Team, Token
 
 
 class Farm:
@@ -119,6 +119,11 @@ class Farm:
     def shrink(self, results: str | os.PathLike[str], *, out: str | os.PathLike[str]) -> Path:
         """Writes the smallest run that fails as a folder of results did, and gives its folder in ``out``."""
         return self._search("shrink", results, out).folders[0]
+
+    def why(self, results: str | os.PathLike[str]) -> list[Moment]:
+        """Forks a failure at earlier times, and gives the moments at which it became likelier."""
+        said = json.loads(self._connection.run("why", "--json", "--", os.fspath(results), strict=True))
+        return [Moment.model_validate(moment) for moment in said["moments"]]
 
     def retry(
         self,

@@ -147,6 +147,26 @@ class LogLine(BaseModel, frozen=True):
         return f"{self.at:12.6f} {self.member} | {self.text}"
 
 
+class Forks(BaseModel, frozen=True):
+    """How many of a failure's forks at one time failed the same way."""
+
+    at_ns: int
+    runs: int
+    failed: int
+
+
+class Moment(BaseModel, frozen=True):
+    """Where a failure became likelier. ``luck`` is the chance of such a difference if it did not."""
+
+    at_ns: int
+    later_faults: Literal["kept", "dropped"]
+    before: Forks
+    after: Forks
+    luck: float
+    faults: list[Fault]
+    lines: list[LogLine]
+
+
 class Warp(BaseModel, frozen=True):
     seq: int
     from_ns: int

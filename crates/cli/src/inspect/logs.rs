@@ -48,6 +48,12 @@ pub struct Window {
     until: Option<u64>,
 }
 
+impl From<Range<u64>> for Window {
+    fn from(range_ns: Range<u64>) -> Self {
+        Self { since: Some(range_ns.start), until: Some(range_ns.end) }
+    }
+}
+
 impl Window {
     fn range_ns(self) -> Range<u64> {
         self.since.unwrap_or(0)..self.until.unwrap_or(u64::MAX)

@@ -3,6 +3,7 @@
 mod explain;
 mod failures;
 mod logs;
+pub mod moments;
 mod perfetto;
 mod picture;
 
@@ -66,7 +67,7 @@ impl Results {
         }
     }
 
-    fn find_one(name: &Path, farm: &Connection) -> Result<Self> {
+    pub fn find_one(name: &Path, farm: &Connection) -> Result<Self> {
         let mut found = Self::find(name, farm)?;
         match found.as_slice() {
             [Self::Folder(first), _, ..] => {
@@ -85,7 +86,20 @@ impl Results {
         Ok(Report { retries: whole.map(|whole| whole.retries).unwrap_or_default(), ..so_far })
     }
 
-    async fn final_report(&self) -> Result<Option<Report>> {
+    /// The episode that replays it.
+    pub async fn replay(&self) -> Result<lockstep_episode::Episode> {
+        let (client, id) = match self {
+            Self::Folder(folder) => return folder.replay(),
+            Self::Farm(client, id) => (client, *id),
+        };
+        let status = client.status(id).await?;
+        if let Some(why) = status.report.and_then(|report| report.not_replayable) {
+            return Err(Exit::SERVICE.because(format!("{id} cannot be replayed: {why}")));
+        }
+        Ok(client.keep_recording(id).await?.named(&status.name))
+    }
+
+    pub async fn final_report(&self) -> Result<Option<Report>> {
         Ok(match self {
             Self::Folder(folder) => folder.report(),
             Self::Farm(client, id) => client.status(*id).await?.report,
@@ -105,7 +119,7 @@ impl Results {
     }
 
     /// The episode's name and record.
-    async fn record(&self) -> Result<(String, Record)> {
+    pub async fn record(&self) -> Result<(String, Record)> {
         match self {
             Self::Folder(folder) => folder.record(),
             Self::Farm(client, id) => Ok((client.status(*id).await?.name, client.record(*id).await?)),

@@ -19,6 +19,7 @@ mod save;
 mod search;
 mod summary;
 mod uploads;
+mod why;
 
 pub use draft::rename_if_free;
 pub use folder::ResultFolder;
@@ -65,6 +66,8 @@ pub enum Command {
     /// It prints both failure rates. It exits with 1 if the new programs still fail, and with 3 if the old ones failed
     /// too seldom to tell.
     Retry(search::Retry),
+    /// Find the moments at which a failure became likely, by forking its run at earlier times
+    Why(why::Why),
     /// Fetch the results of a batch or a search that was submitted with --detach, or of one episode
     Collect {
         /// A batch, or an episode's id
@@ -142,6 +145,7 @@ impl Command {
             Self::Search(search) => search.run(printer).await,
             Self::Shrink(shrink) => shrink.run(printer).await,
             Self::Retry(retry) => retry.run(printer).await,
+            Self::Why(why) => why.run(printer).await,
             Self::Collect { batch, no_wait, results, farm } => {
                 results.junit.around(async |cases| results.collect(&farm, &batch, !no_wait, printer, cases).await).await
             }

@@ -55,7 +55,7 @@ pub struct Replay {
 }
 
 /// A farm has all that its own runs need.
-async fn upload(client: &Client, run: &Results, episode: &mut Episode) -> lockstep_api::Result<()> {
+pub async fn upload(client: &Client, run: &Results, episode: &mut Episode) -> lockstep_api::Result<()> {
     let Results::Folder(folder) = run else { return Ok(()) };
     client.upload_replay(folder.path(), episode).await
 }
@@ -79,16 +79,10 @@ impl Replay {
     }
 
     async fn load(&self, run: &Results, destination: &Destination, taken: &mut HashSet<String>) -> Result<Episode> {
-        let mut episode = match run {
-            Results::Folder(folder) => destination.spare(folder.path(), folder.replay()?, "replay")?,
-            Results::Farm(client, id) => {
-                let status = client.status(*id).await?;
-                if let Some(why) = status.report.and_then(|report| report.not_replayable) {
-                    return Err(Exit::SERVICE.because(format!("{id} cannot be replayed: {why}")));
-                }
-                client.keep_recording(*id).await?.named(&status.name)
-            }
-        };
+        let mut episode = run.replay().await?;
+        if let Results::Folder(folder) = run {
+            episode = destination.spare(folder.path(), episode, "replay")?;
+        }
         episode.spread = self.spread;
         // Copies of one folder, or results of separate runs, may have one name.
         let mut names = std::iter::once(episode.name.clone()).chain((2..).map(|nth| format!("{}.{nth}", episode.name)));
@@ -117,17 +111,7 @@ impl Replay {
             stream::iter(uploads).buffer_unordered(UPLOADS_AT_ONCE).try_collect::<()>().await
         };
         interrupt.or(upload.err_into()).await?;
-        let submission = Submission {
-            episodes,
-            repeat: 1,
-            jobs: None,
-            fresh: false,
-            keep_warps: false,
-            keep_passes: <_>::default(),
-            search: None,
-            retry: None,
-            labels: <_>::default(),
-        };
+        let submission = Submission::of(episodes);
         let (batch, episodes) = (submit(client, None, &submission, interrupt).await?, &submission.episodes);
         Collection {
             client,

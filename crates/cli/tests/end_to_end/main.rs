@@ -101,4 +101,5 @@ mod timers;
 mod uploads;
 mod verdicts;
 mod warps;
+mod why;
 mod write_back;

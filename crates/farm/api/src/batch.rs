@@ -9,7 +9,7 @@ use utoipa::ToSchema;
 /// The header that tells a batch from others that have had its name.
 pub const BATCH_STAMP: &str = "lockstep-batch";
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Submission {
     /// Their files and images must have been uploaded.
@@ -77,6 +77,11 @@ pub fn check_labels(labels: &BTreeMap<String, String>) -> Result<(), Error> {
 }
 
 impl Submission {
+    /// Runs each once, and keeps all but their warp logs.
+    pub fn of(episodes: Vec<Episode>) -> Self {
+        Self { episodes, repeat: 1, ..Self::default() }
+    }
+
     /// See [`Batch::namesakes`].
     pub fn namesakes(&self) -> Vec<u32> {
         let mut owners = HashMap::new();

@@ -16,6 +16,7 @@ mod setup;
 mod shrink;
 mod tally;
 mod watch;
+pub mod why;
 
 pub use drawn::drawn_faults;
 pub use run::{Ancestor, Job};

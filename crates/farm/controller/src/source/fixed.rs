@@ -3,7 +3,7 @@
 use super::{Job, Keep, Saved, Slot, Source};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use lockstep_api::{ClusterId, ErrorKind, Record, Result, link::Keeping};
-use lockstep_episode::{Episode, Share, derive_seed, plan_sharing, repeat_seed, trunk_seed};
+use lockstep_episode::{Episode, Share, SharedPoint, derive_seed, plan_sharing, repeat_seed, trunk_seed};
 use roaring::RoaringBitmap;
 use std::{
     collections::{BTreeMap, HashSet},
@@ -97,7 +97,12 @@ impl Fixed {
         let (seed, date_ns) =
             (trunk_seed(repeat_seed(seed, repeat), root.trunk), episode.date_ns.unwrap_or(self.date_ns));
         self.under_way += branches.len().max(1) as u64;
+        // Those that leave one recording part way share their runs along it, as a search's do.
+        let follow = episode.follow.as_ref().filter(|_| !self.fresh && episode.branches.is_empty());
+        let stops_ns = follow.and_then(|follow| follow.until_ns).map(|until_ns| [until_ns.saturating_sub(1); 2]);
+        let along = stops_ns.and(follow).and_then(|follow| episode.boot_key(&follow.recording));
         let points = match root.trunk {
+            _ if let Some(key) = along => vec![SharedPoint { at_ns: 0, key, takers: None }],
             0 => self.shares[self.ranks[file] as usize].points.clone(),
             trunk => Vec::from_iter(episode.fork_point(trunk).filter(|_| !self.fresh)),
         };
@@ -110,7 +115,7 @@ impl Fixed {
             branches,
             rank: root.job - file as u32 + self.ranks[file],
             points,
-            stops_ns: None,
+            stops_ns: along.and(stops_ns),
             ancestor: None,
         })
     }

@@ -265,7 +265,7 @@ impl Retry {
 }
 
 /// Fisher's exact test, one-sided. Runs that failed otherwise or got no verdict say nothing, and are left out.
-fn chance_of_so_few(before: &Rate, after: &Rate) -> f64 {
+pub fn chance_of_so_few(before: &Rate, after: &Rate) -> f64 {
     let ln_choose = |n: u32, k: u32| (0..k).map(|nth| (f64::from(n - nth) / f64::from(k - nth)).ln()).sum::<f64>();
     let ([old, new], failed) = ([before, after].map(|rate| rate.failed + rate.passed), before.failed + after.failed);
     let chance =
