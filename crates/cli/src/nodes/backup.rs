@@ -51,7 +51,12 @@ pub struct Restore {
 
 impl Backup {
     pub fn run(self, printer: Printer) -> Result<Exit> {
-        let (objects, to) = (self.farm.place()?.open()?, self.to.make()?);
+        let store = self.farm.place()?;
+        if store.overlaps(&self.to)? {
+            let why = "a backup cannot be inside the farm's object store, or around it; choose a place apart from that";
+            return Err(Exit::BAD_INPUT.because(why));
+        }
+        let (objects, to) = (store.open()?, self.to.make()?);
         report(printer, "Backed up", backup::back_up(&objects, &to))
     }
 }

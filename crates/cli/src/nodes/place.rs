@@ -3,7 +3,7 @@
 use super::identity::{notes_of_bucket, notes_of_folder};
 use crate::exit::{Failure, Result};
 use lockstep_controller::{Notes, Objects};
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 
 #[derive(Clone)]
 pub enum Place {
@@ -17,10 +17,33 @@ impl From<&str> for Place {
     }
 }
 
+/// Where a folder is, or would be made, through any links.
+fn resolved(folder: &Path) -> Result<PathBuf> {
+    let mut path = PathBuf::new();
+    for step in std::path::absolute(folder).map_err(Failure::bad_path(folder))?.components() {
+        match step {
+            Component::ParentDir => _ = path.pop(),
+            step => path.push(step),
+        }
+        path = path.canonicalize().unwrap_or(path);
+    }
+    Ok(path)
+}
+
 impl Place {
     /// That of a farm that is all in one folder.
     pub fn within(data: &Path) -> Self {
         Self::Folder(data.join("objects"))
+    }
+
+    /// Whether either is inside the other. A folder need not exist yet.
+    pub fn overlaps(&self, other: &Self) -> Result<bool> {
+        let [one, other] = match (self, other) {
+            (Self::Folder(one), Self::Folder(other)) => [resolved(one)?, resolved(other)?],
+            (Self::Bucket(one), Self::Bucket(other)) => [one, other].map(PathBuf::from),
+            _ => return Ok(false),
+        };
+        Ok(one.starts_with(&other) || other.starts_with(&one))
     }
 
     pub fn notes(&self) -> Result<Notes> {

@@ -4,6 +4,7 @@
 mod support;
 
 mod assertions;
+mod backups;
 mod bad_input;
 mod callers;
 mod commands;

@@ -28,7 +28,7 @@ pub struct Summary {
     pub batches: usize,
     /// How many were copied.
     pub objects: usize,
-    /// Why each that could not be read was left out.
+    /// What the farm names and the backup lacks, and why.
     pub unreadable: Vec<String>,
 }
 
@@ -90,6 +90,7 @@ pub async fn back_up(objects: &Objects, to: &Objects) -> Result<Summary> {
     // Objects are deleted only once the state says so, and the copy may lack those.
     farm::drop_deleted(&mut contents.state.records, &later.records)?;
     to.put_whole(CONTENTS, seal(CONTENTS, &contents)).await?;
+    unreadable.extend(farm::lacking(&contents.state.records, to, &contents.objects).await?);
     Ok(contents.summary(unreadable))
 }
 

@@ -32,7 +32,11 @@ const SNAPSHOT_SHARE: u32 = 10;
 
 impl BatchRecord {
     /// A search's, with its digest. Only one that has grown from it can stand in for the one that this names, whose findings callers have seen.
-    async fn latest_snapshot(&self, folder: &str, objects: &Objects) -> Result<Option<(String, Box<RawValue>)>> {
+    pub(in crate::farm) async fn latest_snapshot(
+        &self,
+        folder: &str,
+        objects: &Objects,
+    ) -> Result<Option<(String, Box<RawValue>)>> {
         let named = self.snapshot.as_ref();
         let (mut latest, mut highest, mut damage) = (None, None, None);
         let mut base = named.map(|_| (self.snapshot_line, self.snapshot_rank));

@@ -4,6 +4,7 @@
 //! A thousand at a time are then packed into a chunk in the object store, and one key with its digest takes their place.
 
 use crate::{
+    Objects,
     farm::{
         leader::Leader,
         state::{
@@ -40,6 +41,11 @@ const RETRY_GAP: Duration = Duration::from_secs(1);
 struct Chunk {
     version: u32,
     verdicts: Vec<VerdictRecord>,
+}
+
+pub(in crate::farm) async fn read_chunk(objects: &Objects, folder: &str, digest: &str) -> Result<Vec<VerdictRecord>> {
+    let Chunk { version, verdicts } = objects.in_batch(folder, digest).await?;
+    check_version("its chunk", version, CHUNK_VERSION).map(|()| verdicts)
 }
 
 /// Reads and packs batches' verdicts.
@@ -140,8 +146,7 @@ impl<'a> Verdicts<'a> {
         }
         let digest: Option<String> = leader.store().get(&chunk_key(id, seqs.start)).await?;
         let digest = digest.ok_or_else(|| ErrorKind::Damaged.because("it is missing from the store"))?;
-        let Chunk { version, verdicts } = leader.objects().in_batch(&folder, &digest).await?;
-        check_version("its chunk", version, CHUNK_VERSION)?;
+        let verdicts = read_chunk(leader.objects(), &folder, &digest).await?;
         Ok(verdicts.into_iter().skip((seqs.start % CHUNK_VERDICTS) as usize).take(count).collect())
     }
 

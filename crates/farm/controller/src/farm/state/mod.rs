@@ -56,5 +56,5 @@ pub use totals::Totals;
 #[cfg(test)]
 pub use tracked::USES;
 pub use uncommitted::{Change, has_landed};
-pub use verdict::{CHUNK_VERDICTS, VerdictRecord, by_chunk, chunk_key, verdict_keys};
+pub use verdict::{CHUNK_VERDICTS, VerdictRecord, by_chunk, chunk_key, verdict_folders, verdict_keys};
 pub use warmth::kin;

@@ -1,0 +1,96 @@
+//! Checking a backup's objects against what its state names.
+//!
+//! Recordings, and the runs of a search that goes on, are left out: the farm makes those again.
+
+use super::{
+    batches::verdicts::read_chunk,
+    state::{
+        BATCH_FOLDER, Batch, BatchRecord, CLUSTER_FOLDER, ClusterRecord, ENDED_FOLDER, Origin, VerdictRecord,
+        missing_upload, uploads_of, verdict_folders,
+    },
+    uploads,
+};
+use crate::{FILES, Objects, source::status_in};
+use lockstep_api::{ClusterId, ErrorKind, Result, Submission};
+use lockstep_episode::Episode;
+use lockstep_state::{Records, under};
+use std::collections::{BTreeMap, BTreeSet};
+
+struct Inventory<'a> {
+    records: &'a Records,
+    objects: &'a Objects,
+    digests: &'a BTreeMap<String, String>,
+    lacking: BTreeSet<String>,
+}
+
+/// A line for each thing that is missing or damaged. `digests` has that of each object, by its name.
+pub async fn lacking(records: &Records, objects: &Objects, digests: &BTreeMap<String, String>) -> Result<Vec<String>> {
+    let mut inventory = Inventory { records, objects, digests, lacking: BTreeSet::new() };
+    for (id, record) in records.all::<BatchRecord>(BATCH_FOLDER)?.into_iter().filter(|(_, record)| !record.removed) {
+        inventory.check_batch(&id, &Batch::new(record)).await?;
+    }
+    inventory.check_callers_clusters().await?;
+    Ok(Vec::from_iter(inventory.lacking))
+}
+
+impl Inventory<'_> {
+    async fn check_batch(&mut self, id: &str, batch: &Batch) -> Result<()> {
+        let (owner, folder, objects) = (&format!("batch {id}"), batch.folder(id), self.objects);
+        if let Some(mut submission) = self.intact(owner, objects.value::<Submission>(&batch.record.submission).await)? {
+            self.check_files(owner, uploads_of(&mut submission.episodes));
+        }
+        let [loose, chunks] = verdict_folders(id).map(|folder| self.records.part(&under(&folder)));
+        let clusters = |verdicts: Vec<VerdictRecord>| verdicts.into_iter().map(|verdict| verdict.cluster);
+        self.check_results(owner, clusters(loose.values()?)).await?;
+        for digest in chunks.values::<String>()? {
+            let verdicts = self.intact(owner, read_chunk(objects, &folder, &digest).await)?;
+            self.check_results(owner, clusters(verdicts.unwrap_or_default())).await?;
+        }
+        if batch.record.search.is_some()
+            && let Some((_, search)) =
+                self.intact(owner, batch.record.latest_snapshot(&folder, objects).await)?.flatten()
+            && batch.record.ended_at_s.is_some()
+        {
+            self.check_results(owner, status_in(&search)?.findings.into_iter().map(|finding| finding.cluster)).await?;
+        }
+        Ok(())
+    }
+
+    async fn check_callers_clusters(&mut self) -> Result<()> {
+        for (id, ClusterRecord { origin, .. }) in self.records.all(CLUSTER_FOLDER)? {
+            let (Origin::Caller { episode, .. }, owner) = (origin, &format!("cluster {id}")) else { continue };
+            if let Some(episode) = self.intact(owner, self.objects.value::<Episode>(&episode).await)? {
+                self.check_files(owner, uploads_of(&mut [episode]));
+            }
+        }
+        let mut ended = Vec::new();
+        for (id, _) in self.records.all::<u64>(ENDED_FOLDER)? {
+            let cluster = id.parse()?;
+            let files: Option<Vec<String>> = self.records.get(&uploads::key(cluster))?;
+            self.check_files(&format!("cluster {id}"), files.unwrap_or_default());
+            ended.push(cluster);
+        }
+        self.check_results("ended clusters", ended.into_iter()).await
+    }
+
+    fn intact<T>(&mut self, owner: &str, read: Result<T>) -> Result<Option<T>> {
+        match read {
+            Err(error) if error.kind == ErrorKind::Damaged => {
+                self.lacking.insert(format!("{owner}: {error}"));
+                Ok(None)
+            }
+            read => read.map(Some),
+        }
+    }
+
+    fn check_files(&mut self, owner: &str, files: impl IntoIterator<Item = String>) {
+        let lacking = files.into_iter().filter(|digest| self.digests.get(&format!("{FILES}/{digest}")) != Some(digest));
+        self.lacking.extend(lacking.map(|digest| format!("{owner}: {}", missing_upload(&digest))));
+    }
+
+    async fn check_results(&mut self, owner: &str, clusters: impl Iterator<Item = ClusterId>) -> Result<()> {
+        let describe = |cluster| format!("{owner}: the results of cluster {cluster} are missing or damaged");
+        self.lacking.extend(self.objects.lacking_results(clusters.collect()).await?.into_iter().map(describe));
+        Ok(())
+    }
+}
