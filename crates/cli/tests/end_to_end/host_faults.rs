@@ -1,7 +1,7 @@
 //! A host that runs short, or loses a file, fails its cluster. No program hears of it, so it cannot become a verdict.
 
 use crate::support::{
-    BINARY, Farm, Running, Scratch, eventually,
+    BINARY, Farm, Finished, Running, Scratch, eventually,
     members::verdict_member,
     nodes::{Nodes, spawn},
     processes::guests_under,
@@ -210,4 +210,25 @@ fn a_warp_log_whose_download_is_cut_is_fetched_again() {
     nodes.run(&ticker, &["--keep-warps", "--server", &server]).exits(0);
     assert!(HAS_CUT.load(Ordering::Relaxed));
     assert_eq!(nodes.report("episode")["warps"], nodes.read("out/episode/warps.jsonl").lines().count());
+}
+
+#[test]
+fn a_run_ends_at_once_where_no_sandbox_can_be_made() {
+    let scratch = Scratch::new();
+    scratch.write("e.toml", verdict_member("m", &["true"]));
+    // The limit is this new namespace's own.
+    let script = "echo 0 > /proc/sys/user/max_pid_namespaces; exec timeout 100 \"$0\" run e.toml";
+    let failed = Finished::of(scratch.other_command("unshare", &["--map-root-user", "sh", "-c", script, BINARY]));
+    assert!(failed.exits(3).stderr.contains("cannot set up the sandbox"));
+}
+
+#[test]
+fn branches_whose_fork_is_always_refused_fail_and_say_why() {
+    let mut scratch = Scratch::new();
+    let garbage = scratch.write("garbage", "no snapshot").path("garbage");
+    scratch.set_env("LOCKSTEP_RESTORE", garbage.to_str().unwrap());
+    let member = verdict_member("m", &["sleep", "2"]);
+    scratch.write("e.toml", format!("fork_at = '1s'\n{member}[[branch]]\nname = 'x'\n[[branch]]\nname = 'y'"));
+    let failed = Finished::of(scratch.other_command("timeout", &["100", BINARY, "run", "e.toml"])).exits(3);
+    assert!(failed.stdout.contains("its trunk cannot be forked: "), "{failed:?}");
 }

@@ -17,8 +17,7 @@ pub const BRANCHES: &str = "\n[[branch]]\nname = 'a'\n[[branch]]\nname = 'b'\n";
 pub fn digests(scratch: &Scratch, episode: &str, flags: &[&str], saves: bool) -> ([String; 2], usize) {
     scratch.write("episode.toml", episode).shell("rm -rf snapshots; mkdir snapshots");
     let run = ["--map-user=1000", "--map-group=1000", BINARY, "run", "--fresh", "episode.toml", "--out", "out"];
-    // A fork that fails is tried for ever.
-    let mut command = scratch.other_command("timeout", &[&["20m", "unshare"], &run[..], flags].concat());
+    let mut command = scratch.other_command("unshare", &[&run[..], flags].concat());
     command.envs(saves.then(|| ("LOCKSTEP_SNAPSHOTS", scratch.path("snapshots"))));
     Finished::of(command).ok();
     let digest = |branch| {

@@ -52,13 +52,15 @@ impl Host {
         std::fs::create_dir_all(&config.scratch)?;
         let cores = cores::allowed()?;
         let quota = std::thread::available_parallelism()?.get().min(config.cores.unwrap_or(usize::MAX));
-        let sandbox = Sandbox::start(kernel)?;
+        let (sandbox, telltales) = (Sandbox::start(kernel)?, Telltales::new()?);
+        // A host on which every attempt would fail must not join a farm.
+        sandbox.sandbox_group()?;
         Ok(Self(Arc::new(Shared {
             file_trees: FileTrees::new(config.scratch),
             image_links: ImageLinks::default(),
             digests: Digests::new(sandbox.clone())?,
             sandbox,
-            telltales: Telltales::new()?,
+            telltales,
             lends_cores: cores.len() > 1 && quota >= cores.len(),
             awaited: cores::Awaited::default(),
             cores,

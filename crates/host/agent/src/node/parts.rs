@@ -65,7 +65,7 @@ pub struct Held {
     /// A fork made it.
     pub is_copy: bool,
     /// It was launched to pause and be forked. If it ends first, that is no pass.
-    is_trunk: bool,
+    pub is_trunk: bool,
     /// How much of its output it hands in.
     pub kept: KeepPasses,
     pub since: Instant,
@@ -314,7 +314,13 @@ impl Node {
                 Err(crate::Error::NoRoom { .. }) if self.make_room().await || self.shed_for_fork(source).await => {}
                 Err(error) => {
                     futures_util::future::join_all(ids.iter().map(|id| remove_folder(self.folder(*id)))).await;
-                    return Err(error.into());
+                    return Err(match error {
+                        // A batch takes a conflict to mean that the source has ended, and would try again for ever.
+                        crate::Error::Refused(why) if !lineage.steered => {
+                            ErrorKind::Damaged.because(format!("its trunk cannot be forked: {why}"))
+                        }
+                        error => error.into(),
+                    });
                 }
             }
         };
