@@ -42,7 +42,7 @@ A fenced part's thread simply waits. So it runs no guest, ends no hold, and does
 
 ## What moves, and where
 
-- **Trunks do not.** Their batch already replays or boots them elsewhere. A booting one is given up only at its fork or the deadline, which can waste the whole notice.
+- **Trunks did not at first,** since their batch replays or boots them elsewhere. [That was wrong](bugs/rolling-drains-keep-a-trunk-booting.md). One that is on its way to a `fork_at` still waits until it is there, which can waste the whole notice.
 - **A batch's episode waits until it is 2 s old.** That figure is a guess.
 - **A move takes a host with no free core,** since a farm with a queue never has one. It does wait for memory. At first the queue could take all that came free,
   so each round now begins by keeping room for the first part that has found none.

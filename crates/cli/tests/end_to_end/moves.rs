@@ -345,3 +345,32 @@ fn with_nowhere_to_go_a_cluster_fails_within_the_notice_and_a_trunk_costs_no_att
     agent.signal(Signal::INT);
     assert!(agent.0.wait().unwrap().success());
 }
+
+#[test]
+fn a_trunk_moves_both_on_its_way_and_at_its_fork() {
+    let farm = Farm::up(2);
+    let waiter = "od -An -N8 -tx8 /dev/urandom; sleep 3; until [ -e /tmp/end ]; do sleep 0.1; done";
+    let branches =
+        ["x", "y"].map(|name| format!("[[branch]]\nname = '{name}'\nfault = [{{ at = '2s', heal = true }}]\n"));
+    farm.write("e.toml", format!("warp = 'off'\n{}{}", verdict_member("m", &["sh", "-c", waiter]), branches.concat()));
+    farm.lockstep(&["run", "e.toml", "--batch", "e", "--jobs", "1", "--detach"]).ok();
+    let await_cluster = |name: &str| {
+        let is_live = |cluster: &Value| cluster["state"] == "running" || cluster["state"] == "paused";
+        let all = || farm.lockstep(&["status", "--json"]).json_lines().into_iter();
+        eventually(name, || all().find(|it| it["name"] == name && is_live(it)))["id"].as_str().unwrap().to_owned()
+    };
+    let trunk = await_cluster("e");
+    for reached in ["e", "e.x"] {
+        await_cluster(reached);
+        let host = farm.host_of(&trunk, 0);
+        farm.lockstep(&["drain", &host, "--wait"]).ok();
+        farm.lockstep(&["drain", &host, "--undo"]).ok();
+        assert_ne!(farm.host_of(&trunk, 0), host);
+    }
+    for branch in ["e.x", "e.y"] {
+        farm.lockstep(&["exec", &await_cluster(branch), "m", "--", "touch", "/tmp/end"]);
+    }
+    let reports = farm.lockstep(&["collect", "e", "--json"]).json_lines();
+    assert!(reports.len() == 2 && reports.iter().all(|report| report["attempts"] == 1), "{reports:?}");
+    assert_eq!(farm.stdout("e.x", "m"), farm.stdout("e.y", "m"));
+}

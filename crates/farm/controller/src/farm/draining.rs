@@ -160,13 +160,11 @@ fn demand_of(cluster: &Cluster, Part { load, .. }: &Part) -> Demand {
     }
 }
 
-/// A trunk is not moved: its batch boots or replays it elsewhere.
 fn is_due(cluster: &Cluster) -> bool {
     cluster.can_move()
-        && !cluster.is_trunk()
         && cluster.moves.targets.is_empty()
         && cluster.moves.setback.as_ref().is_none_or(|(_, until)| *until <= Instant::now())
-        && (cluster.batch().is_none() || cluster.placed.elapsed() >= LEAST_AGE)
+        && (cluster.batch().is_none() || cluster.is_trunk() || cluster.placed.elapsed() >= LEAST_AGE)
 }
 
 impl Farm {

@@ -74,12 +74,17 @@ impl Node {
     }
 
     fn spec_of(&self, id: ClusterId) -> Result<LaunchSpec> {
-        let is_copy = self.state.lock().parts.get(&id).is_some_and(|held| held.is_copy);
         let mut spec: LaunchSpec = link::decode(&self.part(id)?.1.spec)?;
-        if is_copy {
+        let state = self.state.lock();
+        let held = state.parts.get(&id).ok_or_else(ended)?;
+        // Its new host would take the next of those points for its fork.
+        if held.is_trunk && held.ties.has_points_ahead() {
+            return Err(ErrorKind::Conflict.because("it is on its way to a trunk that this host will keep"));
+        }
+        if held.is_copy {
             spec.episode.stop_following();
         }
-        Ok(LaunchSpec { prefix: None, ..spec })
+        Ok(LaunchSpec { prefix: None, until_ns: spec.until_ns.filter(|_| held.is_trunk), ..spec })
     }
 
     async fn fence(self: &Arc<Self>, id: ClusterId, fork_stop: u64, from: Placement, attempt: Move) -> Result<Answer> {
@@ -134,13 +139,14 @@ impl Node {
         let archive = self.client.departure(id, attempt.to, spec.part).await?;
         upload::unpack_output(archive, folder.path().to_owned()).await?;
         let remainder: Remainder = link::decode(&tokio::fs::read(folder.path().join(REMAINDER_FILE)).await?)?;
-        let (role, is_batchs) = (Role::New { remainder, replay: spec.replay.take() }, !spec.steered);
+        let role = Role::New { remainder, replay: spec.replay.take() };
+        let runs_to_its_end = !spec.steered && spec.until_ns.is_none();
         let snapshot = File::open(folder.path().join(SNAPSHOT_FILE))?;
         let fence = self.restore(id, spec, snapshot, RestoreAs::Same, u64::MAX, async |part| {
             link_core_files(folder.path(), &self.folder(id))?;
             let (fence, _) = part.fence(role).await?;
             // Only its old host's rota can have paused it.
-            if is_batchs {
+            if runs_to_its_end {
                 tokio::spawn(async move { part.command(Command::Resume { until_ns: None }).await });
             }
             Ok(fence)

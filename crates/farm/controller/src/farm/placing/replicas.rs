@@ -5,7 +5,7 @@ use crate::{
         batches::recording::take_recording,
         clusters::inspector::Inspector,
         leader::Leader,
-        state::{Activity, Farm, Loss},
+        state::{Activity, Cluster, Farm, Loss, Open, Queue},
     },
     source::Slot,
 };
@@ -61,7 +61,18 @@ pub fn tend(leader: &Arc<Leader>, farm: &mut Farm, batch: &str, root: Slot) {
     Vec::from_iter(spent).into_iter().for_each(|replica| leader.discard(farm, replica, Vec::new()));
 }
 
-/// Gives up the idle replicas on hosts that are being drained or have no disk, if other hosts can take their branches.
+fn has_open_hosts(farm: &Farm, queue: &Queue, open: &Open, count: usize) -> bool {
+    farm.hosts.iter().filter(|(name, host)| host.is_open() && queue.is_fit(&open.job, name)).take(count).count()
+        == count
+}
+
+/// Whether a replica is to be left alone until a drain has moved it.
+pub fn is_leaving(farm: &Farm, queue: &Queue, open: &Open, Cluster { parts, moves, .. }: &Cluster) -> bool {
+    let is_drained = parts.iter().any(|part| farm.hosts[&part.host].record.draining);
+    !moves.targets.is_empty() || is_drained && has_open_hosts(farm, queue, open, parts.len())
+}
+
+/// Gives up the idle replicas that a drain cannot move or whose hosts have no disk, if other hosts can take their branches.
 ///
 /// A trunk may be what fills its disk. So it leaves a cramped host only once, and is otherwise forked there. It always
 /// leaves a disk that is quite full.
@@ -70,20 +81,19 @@ fn leave_closed_hosts(leader: &Arc<Leader>, farm: &mut Farm, batch: &str, root: 
     let Some(open) = queue.waiting_job(root) else { return };
     let (mut drained, mut diskless) = (Vec::new(), Vec::new());
     for replica in open.replicas.iter().filter(|replica| replica.activity == Activity::Idle) {
-        let parts = &farm.clusters[&replica.cluster].parts;
+        let Cluster { parts, moves, .. } = &farm.clusters[&replica.cluster];
         let hosts = parts.iter().map(|part| (&part.host, &farm.hosts[&part.host]));
         let closed = hosts.filter(|(_, host)| host.is_heard() && !host.is_open());
         let worst = closed.min_by_key(|(_, host)| (host.can_work(), host.is_cramped()));
         let Some((name, host)) = worst else { continue };
-        let others = farm.hosts.iter().filter(|(name, host)| host.is_open() && queue.is_fit(&open.job, name));
-        let can_move = others.take(parts.len()).count() == parts.len();
+        let can_move = has_open_hosts(farm, queue, open, parts.len());
         // A follower's loss is not recorded while there are other replicas.
         let has_moved = || {
             replica.horizon_ns.is_some()
                 || queue.retries(open.job.root).iter().any(|loss| loss.cause == Cause::HostFault)
         };
         if host.can_work() {
-            drained.extend(can_move.then_some(replica.cluster));
+            drained.extend((can_move && moves.is_stuck()).then_some(replica.cluster));
         } else if (!host.is_cramped() || can_move && !has_moved())
             && farm.clusters[&replica.cluster].loss.is_none()
             && farm.is_at_rest(name)

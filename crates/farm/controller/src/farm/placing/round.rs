@@ -125,6 +125,9 @@ impl<'a> Round<'a> {
         let (farm, plan, forks, now) = (&*self.farm, &mut self.plan, &self.forks, Instant::now());
         let mut take = |open: &Open, replica: &Replica| {
             let cluster = farm.clusters.get(&replica.cluster).filter(|cluster| cluster.is_paused())?;
+            if replicas::is_leaving(farm, queue_of(farm, batch), open, cluster) {
+                return None;
+            }
             let (hosts, demand) = (cluster.hosts(), farm.demands.of_copy(cluster.kind));
             let is_fed =
                 |(_, branch)| !hosts.iter().any(|host| plan.would_starve(host, open.starved_bytes(branch, now)));

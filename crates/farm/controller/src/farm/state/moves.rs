@@ -29,6 +29,13 @@ pub struct Moves {
     pub failures: u32,
 }
 
+impl Moves {
+    /// Whether the last try has failed, and no other is under way.
+    pub fn is_stuck(&self) -> bool {
+        self.setback.is_some() && self.targets.is_empty()
+    }
+}
+
 /// Keeps calls from a cluster's parts while it moves, so that each reaches the host that has it afterwards, in order.
 pub struct Gate {
     pub to: Placement,

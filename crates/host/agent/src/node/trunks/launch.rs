@@ -42,6 +42,12 @@ pub struct Ties {
     pub is_copy: bool,
 }
 
+impl Ties {
+    pub fn has_points_ahead(&self) -> bool {
+        self.passed.as_ref().is_some_and(|passed| passed.has_changed().is_ok())
+    }
+}
+
 impl Launch {
     pub async fn new(node: &Arc<Node>, id: ClusterId, lineage: Arc<ForkLineage>, spec: PartSpec) -> Self {
         let (copy, points, checkpoints, ties) = Default::default();
