@@ -23,7 +23,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [assertions-are-lost-where-run-is-read-only](assertions-are-lost-where-run-is-read-only.md) | Assertions were lost where `/run` was read-only or closed | mended |
 | [backup-during-a-fork-deletes-its-copies-results](backup-during-a-fork-deletes-its-copies-results.md) | A backup from the middle of a fork deletes its copies' results | mended |
 | [backup-from-before-upgrade-discards-the-log](backup-from-before-upgrade-discards-the-log.md) | Restoring a backup from before the upgrade discarded the log | mended |
-| [backup-says-nothing-of-missing-results](backup-says-nothing-of-missing-results.md) | A backup says nothing of missing results | open |
+| [backup-says-nothing-of-missing-results](backup-says-nothing-of-missing-results.md) | A backup says nothing of missing results | mended |
 | [backup-under-a-late-mount-takes-results](backup-under-a-late-mount-takes-results.md) | A backup beneath a late mount took results | mended |
 | [backup-under-a-replaced-whole-disk-takes-results](backup-under-a-replaced-whole-disk-takes-results.md) | A backup beneath a replaced whole disk took results | mended |
 | [bare-mount-point-with-the-home-on-it-is-a-new-farm](bare-mount-point-with-the-home-on-it-is-a-new-farm.md) | A bare mount point was a new farm if the home was on it, or by another name | mended |
@@ -56,7 +56,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [cgroup-misses-pages-copied-after-fork](cgroup-misses-pages-copied-after-fork.md) | A control group missed pages that were copied after a fork | mended |
 | [cgroup-misses-private-file-pages](cgroup-misses-private-file-pages.md) | A control group missed the private pages of files | mended |
 | [changes-of-leader-spend-the-reserve-of-inodes](changes-of-leader-spend-the-reserve-of-inodes.md) | Changes of leader spend the log's reserve on a disk with no free inodes | mended |
-| [cheap-trunk-restores-slower-than-it-boots](cheap-trunk-restores-slower-than-it-boots.md) | A cheap trunk is restored more slowly than it boots | open |
+| [cheap-trunk-restores-slower-than-it-boots](cheap-trunk-restores-slower-than-it-boots.md) | A cheap trunk is restored more slowly than it boots | mended |
 | [check-blames-the-service-for-a-name-that-is-not-utf-8](check-blames-the-service-for-a-name-that-is-not-utf-8.md) | `check --json` blamed the service for a name that is not UTF-8 | mended |
 | [check-fails-correct-register-while-threads-run](check-fails-correct-register-while-threads-run.md) | `History.check()` failed a right history while threads still ran | mended |
 | [checker-orders-overlapping-calls](checker-orders-overlapping-calls.md) | The record's checker ordered overlapping calls by their start | mended |
@@ -190,6 +190,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [fork-charges-copied-pages](fork-charges-copied-pages.md) | After a fork, the host's page copies were charged | mended |
 | [fork-ignores-the-agents-own-memory](fork-ignores-the-agents-own-memory.md) | A fork's estimate left out the agent's own memory | mended |
 | [fork-refused-after-child-was-reaped](fork-refused-after-child-was-reaped.md) | Near the process limit, `EAGAIN` depended on the host | mended |
+| [fork-that-is-always-refused-is-tried-for-ever](fork-that-is-always-refused-is-tried-for-ever.md) | A fork that is always refused is tried for ever | mended |
 | [forked-child-hangs-as-it-leaves-a-forward-block](forked-child-hangs-as-it-leaves-a-forward-block.md) | A forked child hung as it left a `forward` block | mended |
 | [forked-workers-stall-a-member-in-real-time](forked-workers-stall-a-member-in-real-time.md) | A member with forked workers nearly hung in real time | mended |
 | [forward-block-ends-well-on-a-cleaned-member](forward-block-ends-well-on-a-cleaned-member.md) | A `forward` block ended well on a cleaned member | mended |
@@ -500,7 +501,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [retry-moves-a-fault-and-hides-the-failure](retry-moves-a-fault-and-hides-the-failure.md) | `retry` moved a fault to before a failure, and said `fixed` | mended |
 | [reuseport-sends-all-peers-to-one-socket](reuseport-sends-all-peers-to-one-socket.md) | `SO_REUSEPORT` sent all peers with one source port to one socket | mended |
 | [rewriting-a-scattered-private-mapping-kills-forked-workers](rewriting-a-scattered-private-mapping-kills-forked-workers.md) | Rewriting the file under a scattered private mapping gets forked workers killed for memory | open |
-| [rolling-drains-keep-a-trunk-booting](rolling-drains-keep-a-trunk-booting.md) | Drains that follow a trunk keep it booting | open |
+| [rolling-drains-keep-a-trunk-booting](rolling-drains-keep-a-trunk-booting.md) | Drains that follow a trunk keep it booting | mended |
 | [root-folder-loses-its-fifos](root-folder-loses-its-fifos.md) | A root folder lost its FIFOs | mended |
 | [rules-differ-on-loopback](rules-differ-on-loopback.md) | Rules differed from Linux on loopback | mended |
 | [run-advises-saving-a-snapshot-as-utf-8](run-advises-saving-a-snapshot-as-utf-8.md) | `run` advised saving a saved cluster as UTF-8 | mended |

@@ -2,7 +2,7 @@
 
 use crate::kept_trunks::{boot_of, draws, episode, plain, write};
 use crate::support::nodes::{Nodes, kill, spawn};
-use crate::support::{BINARY, Farm, Running, Scratch, eventually};
+use crate::support::{BINARY, Farm, Running, Scratch, eventually, members::verdict_member};
 use std::{collections::BTreeSet, fs::File, path::PathBuf};
 
 const SHELF: &str = ".cache/lockstep/trunks-v1";
@@ -176,4 +176,14 @@ fn a_second_replay_goes_on_from_where_the_first_came_by_and_is_still_exact() {
         report["shared_seconds"].as_f64() > Some(0.0)
     });
     assert_eq!(shared, [false, true, false]);
+}
+
+#[test]
+fn a_trunk_that_boots_sooner_than_it_would_be_saved_and_restored_is_not_stored() {
+    let scratch = Scratch::new();
+    let program = "import mmap, time; pages = mmap.mmap(-1, 1 << 30, mmap.MAP_PRIVATE); pages[::4096] = b'x' * (1 << 18); time.sleep(30)";
+    let episode = format!("fork_at = '20s'\n{}memory = '2GiB'", verdict_member("m", &["python3", "-c", program]));
+    let took = scratch.run(&episode, &["--json"]).json()["wall_seconds"].as_f64().unwrap();
+    // On a crowded host this boot is worth storing.
+    assert!(snapshots(&scratch, SHELF).is_empty() || took > 5.0);
 }

@@ -97,6 +97,7 @@ pub struct Node {
     trunk_bytes: u64,
     store: trunks::Store,
     trunk_saves: trunks::Saves,
+    sharing_costs: trunks::SharingCosts,
     state: Mutex<State>,
     /// Told when a part starts, so that it is measured soon.
     started: Notify,
@@ -190,6 +191,7 @@ impl Node {
             host,
             store,
             trunk_saves: Default::default(),
+            sharing_costs: Default::default(),
             trunk_bytes: trunk_bytes.unwrap_or(agent.memory_bytes / 2),
             agent,
             disk: Disk::new(data.work.clone(), uploads, is_temporary),

@@ -1,6 +1,6 @@
 //! Storing trunks on a part's way, where nobody else would stop it. No caller can tell that it has stood still.
 
-use super::{Boot, LEASE_MS, replayed::Past, stored::is_storable, storing::Unstored};
+use super::{Boot, LEASE_MS, replayed::Past, stored::is_storable, storing::Unstored, worth::is_worth_storing};
 use crate::{
     Answer, Command, Part, PartSpec, State,
     node::{Node, parts::ForkLineage},
@@ -44,7 +44,7 @@ impl Checkpoints {
                 tell.send_replace(at_ns);
                 let Ok(Answer::Lease { lease, clock_ns }) = stop.await else { return };
                 let cost = since.elapsed();
-                let copy = match clock_ns == at_ns && cost >= self.least_cost {
+                let copy = match clock_ns == at_ns && cost >= self.least_cost && is_worth_storing(&part, cost) {
                     true => Some(node.copy_to_keep(&part, &spec, &lineage).await),
                     false => None,
                 };

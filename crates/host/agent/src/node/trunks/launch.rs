@@ -26,8 +26,8 @@ pub struct Launch {
     pub spec: PartSpec,
     /// Set if it need not boot.
     pub copy: Option<Part>,
-    /// Those that it is to be led past, and the time of its copy.
-    points: Option<(Vec<SharedPoint>, Option<u64>)>,
+    /// Those that it is to be led past, and the time and cost of its copy.
+    points: Option<(Vec<SharedPoint>, Option<(u64, Duration)>)>,
     checkpoints: Option<Checkpoints>,
     ties: Ties,
 }
@@ -67,10 +67,10 @@ impl Launch {
 
     async fn share_prefix(&mut self, prefix: &Prefix) {
         let (copy, source) = self.node.copy_trunk(prefix, &self.spec, &self.lineage).await.unzip();
-        let (from_ns, boot) = source.unzip();
-        (self.copy, self.points) = (copy, Some((prefix.points.clone(), from_ns)));
+        let (from, boot) = source.unzip();
+        (self.copy, self.points) = (copy, Some((prefix.points.clone(), from)));
         self.ties.boot = boot.or_else(|| Some(Boot::new(self.id, self.spec.epoch_ns, prefix.branches)));
-        self.ties.is_copy = from_ns.is_some();
+        self.ties.is_copy = from.is_some();
     }
 
     /// A caller's cluster leaves nothing in memory, so removing it frees all that it took.
@@ -121,8 +121,10 @@ impl Launch {
     pub fn go(mut self, turn: &mut Option<Turn>) -> Result<(Part, Ties)> {
         let host = self.node.host.clone();
         let part = match (self.points.take().zip(self.ties.boot.clone()), self.copy.take()) {
-            (Some(((points, from_ns), boot)), copy) => {
-                let route = Route { cluster: self.id, spec: self.spec, boot, points, from_ns, turn: turn.take() };
+            (Some(((points, from), boot)), copy) => {
+                let (from_ns, saved) = (from.map(|(at_ns, _)| at_ns), from.unwrap_or_default().1);
+                let route =
+                    Route { cluster: self.id, spec: self.spec, boot, points, from_ns, saved, turn: turn.take() };
                 let part = copy.map_or_else(|| host.start(route.first_spec()), Ok)?;
                 self.ties.passed = Some(route.follow(self.node, part.clone()));
                 part

@@ -12,11 +12,13 @@ mod shelf;
 mod store;
 mod stored;
 mod storing;
+mod worth;
 
 pub use launch::{Launch, Ties};
 pub use shelf::TrunkShelf;
 pub use store::Store;
 pub use storing::Saves;
+pub use worth::SharingCosts;
 
 use super::{
     Node, State,
@@ -27,7 +29,7 @@ use boot::Boot;
 use checkpoints::NextCheckpoint;
 use lockstep_api::{
     ClusterId, Result,
-    catalog::Request,
+    catalog::{Label, Request},
     link::{KeptTrunk, Prefix},
 };
 use lockstep_episode::{PrefixKey, SharedPoint};
@@ -54,6 +56,8 @@ pub struct Trunk {
     takers: Option<u32>,
     /// As measured before its first copy, after which its files no longer count as its own.
     memory_bytes: u64,
+    /// The real time that it saves.
+    cost: Duration,
     expires: Instant,
     /// Set if it followed a recording to where it is.
     past: Option<Past>,
@@ -105,9 +109,13 @@ impl State {
         Some(self.trunks.remove(place).paused.part.clone())
     }
 
-    fn find_trunk(&mut self, key: PrefixKey, (branches, earliest_ns): (u32, u64)) -> Option<(Arc<Paused>, Arc<Boot>)> {
+    fn find_trunk(
+        &mut self,
+        key: PrefixKey,
+        (branches, earliest_ns): (u32, u64),
+    ) -> Option<(Arc<Paused>, Arc<Boot>, Duration)> {
         let serves = |it: &&Trunk| it.key == key && it.boot.left() >= branches && it.boot.epoch_ns >= earliest_ns;
-        self.trunks.iter().find(serves).map(|trunk| (trunk.paused.clone(), trunk.boot.clone()))
+        self.trunks.iter().find(serves).map(|trunk| (trunk.paused.clone(), trunk.boot.clone(), trunk.cost))
     }
 
     fn note_use(&mut self, paused: &Arc<Paused>, is_taken: bool) {
@@ -147,20 +155,20 @@ async fn sequel(part: &Part, spec: &PartSpec) -> Result<Part, Error> {
 }
 
 impl Node {
-    /// The part that a launch asks for, paused at the last of its points that has a trunk, with that time and its boot.
+    /// The part that a launch asks for, paused at the last of its points that has a trunk, with that time, its cost and its boot.
     async fn copy_trunk(
         &self,
         prefix: &Prefix,
         spec: &PartSpec,
         lineage: &Arc<ForkLineage>,
-    ) -> Option<(Part, (u64, Arc<Boot>))> {
+    ) -> Option<(Part, ((u64, Duration), Arc<Boot>))> {
         for &SharedPoint { at_ns, key, takers } in prefix.points.iter().rev() {
             if takers.is_some() && !self.state.lock().trunks.iter().any(|trunk| trunk.key == key) {
                 continue;
             }
             let wanted = (prefix.branches, dated::earliest_boot_ns(spec, at_ns).await);
-            if let Some((copy, boot)) = self.copy_kept(key, wanted, spec).await {
-                return Some((copy, (at_ns, boot)));
+            if let Some((copy, boot, cost)) = self.copy_kept(key, wanted, spec).await {
+                return Some((copy, ((at_ns, cost), boot)));
             }
             if takers.is_none()
                 && let Some(Restored { part, label, boot }) = self.restore_prefix(key, wanted, spec).await
@@ -168,19 +176,33 @@ impl Node {
                 if boot.left() > 0
                     && let Ok((paused, _)) = self.copy_to_keep(&part, spec, lineage).await
                 {
-                    let (boot, memory_bytes) = (boot.clone(), label.memory_bytes);
-                    self.keep(Trunk { key, expires: boot.expires(), boot, takers, memory_bytes, past: None, paused });
+                    let (boot, Label { memory_bytes, cost, .. }) = (boot.clone(), label);
+                    self.keep(Trunk {
+                        key,
+                        expires: boot.expires(),
+                        boot,
+                        takers,
+                        memory_bytes,
+                        cost,
+                        past: None,
+                        paused,
+                    });
                     self.report_load();
                 }
-                return Some((part, (at_ns, boot)));
+                return Some((part, ((at_ns, label.cost), boot)));
             }
         }
         None
     }
 
-    async fn copy_kept(&self, key: PrefixKey, wanted: (u32, u64), spec: &PartSpec) -> Option<(Part, Arc<Boot>)> {
+    async fn copy_kept(
+        &self,
+        key: PrefixKey,
+        wanted: (u32, u64),
+        spec: &PartSpec,
+    ) -> Option<(Part, Arc<Boot>, Duration)> {
         loop {
-            let (paused, boot) = self.state.lock().find_trunk(key, wanted)?;
+            let (paused, boot, cost) = self.state.lock().find_trunk(key, wanted)?;
             let is_taken = boot.claim(&self.store, wanted.0).await;
             self.state.lock().note_use(&paused, is_taken);
             if is_taken {
@@ -188,7 +210,7 @@ impl Node {
                 if let Err(Error::Refused(_)) = copy {
                     let _ = self.store.ask(Request::Distrust { boot: boot.id }).await;
                 }
-                return Some((copy.ok()?, boot));
+                return Some((copy.ok()?, boot, cost));
             }
         }
     }
@@ -229,14 +251,20 @@ impl Node {
         if boot.left() == 0 && !may_be_followed {
             return Ok(());
         }
+        if takers.is_some() && !self.sharing_costs.is_worth_sharing(&part, cost) {
+            return Err(Error::Refused("it boots in less time than its forks would take".to_owned()).into());
+        }
+        let (is_to_be_stored, since) = (is_storable(spec) && worth::is_worth_storing(&part, cost), Instant::now());
         let (paused, memory_bytes) = self.copy_to_keep(&part, spec, &lineage).await?;
-        if takers.is_none() && is_storable(spec) {
+        if takers.is_some() {
+            self.sharing_costs.note_fork(&part, since.elapsed());
+        } else if is_to_be_stored {
             let (boot, paused) = (boot.clone(), paused.clone());
             self.store_trunk(Unstored { key, at_ns, past: None, boot, memory_bytes, cost, paused }).await;
         }
         if boot.left() > 0 {
             let expires = takers.map_or(boot.expires(), |_| Instant::now() + MAX_UNTAKEN);
-            self.keep(Trunk { key, boot: boot.clone(), takers, memory_bytes, expires, past: None, paused });
+            self.keep(Trunk { key, boot: boot.clone(), takers, memory_bytes, cost, expires, past: None, paused });
         }
         Ok(())
     }

@@ -9,7 +9,10 @@ use crate::{
 };
 use lockstep_api::{ClusterId, Result};
 use lockstep_episode::{PrefixKey, SharedPoint};
-use std::{sync::Arc, time::Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 use tokio::sync::watch;
 
 /// For each point that a part has behind it, whether a trunk is there. It closes once the part goes its own way.
@@ -23,6 +26,8 @@ pub struct Route {
     pub points: Vec<SharedPoint>,
     /// Where it starts, if it is a copy of a trunk.
     pub from_ns: Option<u64>,
+    /// The real time that this trunk has saved it.
+    pub saved: Duration,
     /// Others wait for it, so it joins the rota only at the end.
     pub turn: Option<Turn>,
 }
@@ -55,7 +60,8 @@ impl Route {
                 if !part.state().wait_for(|state| *state != State::Running).await.is_ok_and(|state| *state == there) {
                     break;
                 }
-                let kept = node.keep_trunk(self.cluster, point, &self.spec, (&self.boot, since.elapsed())).await;
+                let kept =
+                    node.keep_trunk(self.cluster, point, &self.spec, (&self.boot, self.saved + since.elapsed())).await;
                 node.report_load();
                 tell.send_modify(|passed| passed.push((point.key, kept)));
             }

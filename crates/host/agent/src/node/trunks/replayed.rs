@@ -8,6 +8,7 @@ use super::{
     launch::LEAST_COST,
     stored::{Restored, is_storable},
     storing::Unstored,
+    worth::is_worth_storing,
 };
 use crate::{
     Command, Part, PartSpec, State,
@@ -24,8 +25,6 @@ use std::{
 const MAX_IDLE: Duration = Duration::from_secs(300);
 /// No trunk is made so soon after another.
 const LEAST_GAP_NS: u64 = 500_000_000;
-/// A trunk is stored for other hosts if it took several times as long to reach as it would to save.
-const LEAST_NS_PER_BYTE: u64 = 10;
 const WATCH_GAP: Duration = Duration::from_millis(200);
 
 /// An episode up to a cluster time. What its members measured is for the part to compare.
@@ -63,18 +62,18 @@ impl Node {
         spec: &PartSpec,
     ) -> Option<Part> {
         let (leaves_ns, lineage) = (leaves_ns(spec)?, self.state.lock().preparing(id).ok()?.lineage.clone());
-        let keep = |at_ns, paused: &Arc<Paused>, memory_bytes| {
+        let keep = |at_ns, paused: &Arc<Paused>, memory_bytes, cost| {
             let (past, boot) = (Some(Past::of(&spec.episode, at_ns)), Boot::serving(id, spec.epoch_ns, u32::MAX));
             self.state.lock().trunks.retain(|trunk| trunk.key != key || trunk.past != past);
             let (expires, paused) = (Instant::now() + MAX_IDLE, paused.clone());
-            self.keep(Trunk { key, boot, takers: None, memory_bytes, expires, past, paused });
+            self.keep(Trunk { key, boot, takers: None, memory_bytes, cost, expires, past, paused });
             self.report_load();
         };
         let next_ns = |latest: &Option<(u64, _)>| latest.as_ref().map_or(0, |(from_ns, _)| *from_ns) + LEAST_GAP_NS;
         let (mut latest, own) = (self.latest_trunk(key, &spec.episode, leaves_ns), self.spec_of_trunk(spec));
         if let Some(Restored { part, label, .. }) = self.restore_along(key, next_ns(&latest)..leaves_ns, &own).await {
             let paused = Arc::new(Paused { part, folder: own.folder, lineage: lineage.clone() });
-            keep(label.at_ns, &paused, label.memory_bytes);
+            keep(label.at_ns, &paused, label.memory_bytes, label.cost);
             latest = Some((label.at_ns, paused));
         }
         for at_ns in stops_ns {
@@ -85,9 +84,9 @@ impl Node {
             let paused = self.replay_until(id, latest.map(|(_, from)| from), at_ns, spec, lineage.clone()).await?;
             latest = Some((at_ns, paused.clone()));
             let Some(memory_bytes) = self.size_to_keep(&paused.part, &lineage) else { continue };
-            keep(at_ns, &paused, memory_bytes);
             let cost = since.elapsed();
-            let is_dear = cost >= LEAST_COST.max(Duration::from_nanos(memory_bytes * LEAST_NS_PER_BYTE));
+            keep(at_ns, &paused, memory_bytes, cost);
+            let is_dear = cost >= LEAST_COST && is_worth_storing(&paused.part, cost);
             if lineage.has_other_hosts && is_dear && is_storable(spec) {
                 let (past, boot) = (Some(Past::of(&spec.episode, at_ns)), Boot::serving(ClusterId::random(), 0, 0));
                 self.store_trunk(Unstored { key, at_ns, past, boot, memory_bytes, cost, paused }).await;
