@@ -278,6 +278,11 @@ fn tries_go_on_from_kept_trunks_even_in_the_middle_of_computing_and_replay_from_
     let replay =
         scratch.lockstep(&["replay", "out/episode.shrunk", "--json"]).exits(1).stdout.parse::<Value>().unwrap();
     assert_eq!(replay["digest"], report["digest"]);
+
+    scratch.shell("rm -r out/episode.shrunk");
+    scratch.lockstep(&["shrink", "out/episode", "--out", "out", "--jobs", "2", "--fresh"]).exits(0);
+    let fresh = scratch.report("episode.shrunk");
+    assert!(actions(&fresh) == actions(&report) && fresh["shared_seconds"].as_f64() <= Some(0.0), "{fresh}");
 }
 
 #[test]

@@ -84,6 +84,9 @@ pub struct Retry {
 /// The flags that these commands share.
 #[derive(clap::Args)]
 struct Shared {
+    /// Replay each run from its boot, where a kept or stored trunk would serve
+    #[arg(long)]
+    fresh: bool,
     #[command(flatten)]
     junit: Junit,
     #[command(flatten)]
@@ -212,7 +215,7 @@ impl Shared {
             episodes,
             repeat: 1,
             jobs: self.place.jobs,
-            fresh: false,
+            fresh: self.fresh,
             keep_warps: false,
             keep_passes: <_>::default(),
             search: Some(search),

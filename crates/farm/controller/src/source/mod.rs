@@ -99,7 +99,7 @@ pub fn open(submission: Submission, seed: u64, date_ns: u64) -> Box<dyn Source> 
     let Submission { episodes, repeat, fresh, keep_warps, keep_passes, search, retry, .. } = submission;
     let keeping = if keep_warps { Keeping::OutputAndWarps(keep_passes) } else { Keeping::Output(keep_passes) };
     match search {
-        Some(settings) => Box::new(Searching::new(episodes, settings, retry, seed, date_ns)),
+        Some(settings) => Box::new(Searching::new(episodes, settings, retry, seed, date_ns, fresh)),
         None => Box::new(Fixed::new(episodes, repeat, seed, date_ns, keeping, fresh)),
     }
 }

@@ -83,6 +83,8 @@ pub struct Searching {
     line: u64,
     past: Vec<(u64, Duration)>,
     search: Search,
+    /// No job starts from a trunk, or leaves one.
+    fresh: bool,
     /// How it ended, if a later copy of the store saw it to its end.
     ended: Option<SearchStatus>,
     was_cancelled: bool,
@@ -101,6 +103,7 @@ impl Searching {
         retry: Option<RetrySettings>,
         seed: u64,
         date_ns: u64,
+        fresh: bool,
     ) -> Self {
         episodes.iter_mut().for_each(|episode| episode.settle(seed, date_ns));
         let (first, last) = (&episodes[0], &episodes[episodes.len() - 1]);
@@ -114,6 +117,7 @@ impl Searching {
             line: rand::random(),
             past: Vec::new(),
             search,
+            fresh,
             ended: None,
             was_cancelled: false,
             time,
@@ -140,7 +144,7 @@ impl Searching {
 impl Source for Searching {
     fn next(&mut self) -> Option<Job> {
         let (job, next) = self.search.next(self.elapsed())?;
-        let (stops_ns, boot) = (next.stops_ns(), next.boot(job));
+        let (stops_ns, boot) = (next.stops_ns().filter(|_| !self.fresh), next.boot(job));
         let lockstep_search::Job { episode, follow } = next;
         let key = stops_ns.and_then(|_| episode.boot_key(boot));
         Some(Job {
