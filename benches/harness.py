@@ -6,8 +6,9 @@ import os
 import shutil
 import subprocess
 import tempfile
+import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any
@@ -108,6 +109,20 @@ class Scratch:
                 yield replace(self, env=self.env | farm), up.pid
             finally:
                 up.terminate()
+
+    @contextmanager
+    def machines(self, shares: list[list[int]], *agent_flags: str) -> Iterator["Scratch"]:
+        """A farm with an agent on each share of the cores. Agents whose cores differ count as different machines."""
+        with self.farm(hosts=0) as (farm, _), ExitStack() as agents:
+            for index, cores in enumerate(shares):
+                command = ["taskset", "-c", ",".join(map(str, cores)), farm.binary, "agent", "--name", f"h{index}"]
+                command += ["--data", f"h{index}", "--listen", "127.0.0.1:0", *agent_flags]
+                log = agents.enter_context((farm.folder / f"h{index}.log").open("w"))
+                agent = subprocess.Popen(command, cwd=farm.folder, env=farm.env, stderr=log)
+                agents.callback(agents.enter_context(agent).terminate)
+            while farm.lockstep("hosts").count(" up ") < len(shares):
+                time.sleep(0.1)
+            yield farm
 
 
 @contextmanager

@@ -18,7 +18,6 @@ import subprocess
 import sys
 import threading
 import time
-from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -35,20 +34,6 @@ def episode(options: Any) -> str:
         text = text.replace('"3m"', '"10m"').replace('"120"', '"540"')
         text += "gap = ['20s', '500s']\n" if options.late else "gap = ['0s', '480s']\n"
     return re.sub("fork_at.*", "", text) if options.late else text
-
-
-@contextlib.contextmanager
-def machines(scratch: Scratch, shares: list[list[int]]) -> Iterator[Scratch]:
-    """A farm with an agent on each share of the cores. Agents whose cores differ count as different machines."""
-    with scratch.farm(hosts=0) as (farm, _), contextlib.ExitStack() as agents:
-        for index, cores in enumerate(shares):
-            command = ["taskset", "-c", ",".join(map(str, cores)), farm.binary, "agent", "--name", f"h{index}"]
-            command += ["--data", f"h{index}", "--listen", "127.0.0.1:0"]
-            agent = subprocess.Popen(command, cwd=farm.folder, env=farm.env, stderr=subprocess.DEVNULL)
-            agents.callback(agents.enter_context(agent).terminate)
-        while farm.lockstep("hosts").count(" up ") < len(shares):
-            time.sleep(0.1)
-        yield farm
 
 
 def busy_seconds(cores: list[int]) -> float:
@@ -94,7 +79,7 @@ def main() -> int:
     shares = [cores[index :: options.machines] for index in range(options.machines)]
     with scratch_for(options.lockstep) as scratch, contextlib.ExitStack() as stack:
         if shares:
-            scratch = stack.enter_context(machines(scratch, shares))
+            scratch = stack.enter_context(scratch.machines(shares))
         else:
             scratch.env = dict(os.environ)
         if options.kill_after:

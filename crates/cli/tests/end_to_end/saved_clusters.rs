@@ -3,7 +3,7 @@
 use crate::{
     moves::{FREE, sameness},
     replay::chatter,
-    support::{Farm, members::*},
+    support::{Farm, members::*, repository},
 };
 use std::{fs, os::unix::fs::PermissionsExt};
 
@@ -81,4 +81,28 @@ fn start_says_why_a_file_cannot_run_and_its_output_and_episode_can_still_be_read
     assert_eq!(farm.lockstep(&["logs", "older", "m"]).ok(), "a secret");
     let replayed = farm.lockstep(&["replay", "older", "--until", "1s"]).ok();
     assert_eq!(farm.lockstep(&["logs", &replayed, "m"]).ok(), "a secret");
+}
+
+/// The file has format 1, and never changes. Its member printed a file and a line of errors, and was frozen at 1 s.
+#[test]
+fn a_cluster_that_60a10b8a_saved_still_gives_its_episode_and_output() {
+    let farm = Farm::up(1);
+    farm.shell(&format!("gunzip < {:?} > saved", repository("crates/cli/tests/stored/cluster-60a10b8a.tar.gz")));
+    let refusal = farm.lockstep(&["start", "saved"]).exits(2).stderr;
+    assert!(refusal.contains("build") && refusal.contains("lockstep logs saved"), "{refusal}");
+    let has_output = |source: &str| {
+        let lines = farm.lockstep(&["logs", source]).ok();
+        assert!(lines.contains("from a file") && lines.contains("aside"), "{lines}");
+    };
+    has_output("saved");
+    farm.lockstep(&["explain", "saved"]).ok();
+
+    farm.shell("mkdir unpacked; tar xf saved -C unpacked; mv unpacked/snapshots/0/* snapshot");
+    let snapshot =
+        lockstep_agent::snapshot::Snapshot::open(fs::File::open(farm.path("snapshot")).unwrap(), None).unwrap();
+    let episode: lockstep_episode::Episode = serde_json::from_str(&farm.read("unpacked/episode.json")).unwrap();
+    assert_eq!((snapshot.summary.clock_ns, &snapshot.summary.as_it_ran.faults), (SECOND_NS, &episode.faults));
+    snapshot.write_output(&farm.path("")).unwrap();
+    assert_eq!([farm.read("m.stdout"), farm.read("m.stderr")], ["from a file\n", "aside\n"]);
+    assert!(episode.members[0].command[3].starts_with("cat /note") && episode.to_toml().contains("freeze"));
 }

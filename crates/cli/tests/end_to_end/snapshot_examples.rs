@@ -2,7 +2,7 @@
 
 use crate::{
     snapshots::{BRANCHES, check_like_a_plain_fork, digests},
-    support::{Scratch, TWO_HOSTS, files_in, repository},
+    support::{Scratch, TWO_HOSTS, repository},
 };
 use lockstep_episode::{Computing, Episode, Fault, Member, Programs};
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::SliceRandom};
@@ -67,7 +67,9 @@ fn drawn(example: &Path, seed: u64, latest_ms: u64) -> Episode {
     episode
 }
 
-fn check(example: &Path, seed: u64, latest_ms: u64, flags: &[&str]) {
+/// An odd seed spreads it over two hosts.
+fn check(example: &Path, seed: u64, latest_ms: u64) {
+    let flags = [&[], TWO_HOSTS][seed as usize % 2];
     let (scratch, episode) = (Scratch::new(), drawn(example, seed, latest_ms));
     eprintln!("{} with seed {seed} at {:?} {flags:?}", example.display(), episode.fork_at_ns);
     let flags = &[flags, &["--jobs", "1"]].concat();
@@ -77,26 +79,14 @@ fn check(example: &Path, seed: u64, latest_ms: u64, flags: &[&str]) {
     scratch.check_replay("episode.a", &[]);
 }
 
+/// `LOCKSTEP_EXAMPLE` gives a seed and a path in place of the small ones, as `benches/snapshot_examples.py` does.
 #[test]
-fn small_examples_have_a_plain_forks_digests_and_replay_from_boot() {
-    for (seed, name) in (0..).zip(["etcd", "sentinel", "nats", "supervisor"]) {
-        check(&repository(&format!("examples/{name}/{name}.toml")), seed, 9000, [&[], TWO_HOSTS][seed as usize % 2]);
+fn examples_have_a_plain_forks_digests_and_replay_from_boot() {
+    if let Some((seed, path)) = env::var("LOCKSTEP_EXAMPLE").unwrap_or_default().split_once(' ') {
+        let fork_ms = load(&repository(path)).fork_at_ns.unwrap_or(0) / MILLISECOND_NS;
+        return check(&repository(path), seed.parse().unwrap(), fork_ms + 20_000);
     }
-}
-
-/// `LOCKSTEP_SEED` is the first of the seeds, and `LOCKSTEP_EXAMPLES` a part of the paths that are wanted.
-#[test]
-#[ignore = "it takes about an hour: benches/README.md"]
-fn every_example_has_a_plain_forks_digests_and_replays_from_boot() {
-    let (mut examples, wanted) = (files_in(repository("examples")), env::var("LOCKSTEP_EXAMPLES").unwrap_or_default());
-    examples.retain(|path| {
-        path.extension().is_some_and(|it| it == "toml") && path.ancestors().nth(2).unwrap().ends_with("examples")
-    });
-    examples.sort();
-    let seeds = env::var("LOCKSTEP_SEED").map_or(0, |seed| seed.parse().unwrap())..;
-    for (seed, example) in seeds.zip(&examples).filter(|(_, path)| path.to_string_lossy().contains(&wanted)) {
-        let latest_ms = load(example).fork_at_ns.unwrap_or(0) / MILLISECOND_NS + 20_000;
-        check(example, seed, latest_ms, &[]);
-        check(example, seed + 1001, latest_ms, TWO_HOSTS);
+    for (seed, name) in (0..).zip(["etcd", "sentinel", "nats", "supervisor"]) {
+        check(&repository(&format!("examples/{name}/{name}.toml")), seed, 9000);
     }
 }

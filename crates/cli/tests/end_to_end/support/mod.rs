@@ -237,8 +237,8 @@ impl Farm {
     }
 
     /// Starts a cluster from the episode, and gives its id.
-    #[track_caller]
     /// It is fresh, or a slow start would have a copy beside it for a while, which is being stored.
+    #[track_caller]
     pub fn start(&self, episode: &str, flags: &[&str]) -> String {
         self.write("episode.toml", episode).lockstep(&[&["start", "--fresh", "episode.toml"], flags].concat()).ok()
     }
