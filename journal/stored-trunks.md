@@ -40,8 +40,30 @@ We first dropped a trunk from the catalog with its snapshot. But then a filling 
 | `run` of both branches on a temporary farm; the snapshot took 90 MiB | 124 s | 68 s |
 | `replay --until 400s`, and then `395s` | 69 s | 6.2 s, of which 3.4 were the fetch and the restore |
 
-A third, to 380 s, took 5.4 s. The three left eight snapshots of 102 MiB. What they cost the first replay was not measured, and neither was a search on several agents.
-By its code, a search on many cores begins with a boot on each, so snapshots should gain it little in its first minutes. To gain there, its jobs must share fewer boots.
+A third, to 380 s, took 5.4 s. The three left eight snapshots of 102 MiB. What they cost the first replay was not measured.
+
+### A search on eight agents
+
+**The aim of twice 4f9a60a0's branches in the first ten minutes is missed, and snapshots cannot reach it on this episode.** `benches/farm_search.py` searches the mended `hunts/statefulset.toml`,
+with an agent on each of eight cores and 1.5 GiB for its trunks. Each build ran once, one after the other. The machine's load was 25 to 140, so they got 4.0 and 3.3 of those cores, and only the figures by core time compare.
+
+| | 4f9a60a0 | 60a10b8a |
+|---|---|---|
+| branches in ten minutes, all of which passed | 118 | 124 |
+| core-seconds of all processes | 2,417 | 2,017 |
+| branches a core-hour | 176 | 221, or **1.26 times** |
+| the share of boots and prefixes in the clusters' time | 27% | 18% |
+
+The shorter prefixes give 1.12 of that, and the rest is cheaper branches, or chance. **The roofline** is a search with no prefix at all, not even its first boot: 1.38 for snapshots by themselves, and 1.54 with those branches.
+
+We had guessed that the jobs must share fewer boots. These were weighed against the run, and none was built.
+
+| option | would save at most | against |
+|---|---|---|
+| Begin with one boot, and not one on each core. | No real time: the other cores would wait for it, and then restore it. | A boot serves 50 branches, and eight jobs have 64. |
+| Grow all states from one boot, so that each host restores it once. | 1%: the 14 restores took 110 of 4,800 s, and seven would be left. | the same |
+| Start from a `run`'s stored trunk. | the first boot, and only after a `run` | A state would need that boot's seed, date and changes of seed. |
+| Store more states after `fork_at`. | less than what is left of the 18% after boots and restores | A restore took 8 s on one of these cores, and a save takes longer. Those that take longer to reach are stored already. |
 
 ## What failed
 
