@@ -38,7 +38,7 @@ A debug build on five cores of a crowded VM, against `--fresh`.
 | ten etcd episodes of 540 s, each with a fault at its own time; one run | 48.0 s | 38.1 s, from 1 boot |
 | 1,000 episodes of two `sleep`s, each with a fault at its own time; three runs in turn | 7.0, 8.7, 7.6 s | **18.0, 13.2, 16.0 s**, from 36 to 40 boots |
 
-So where a boot costs less than two forks, sharing takes twice as long. A rule that goes by real time makes it a matter of luck which episodes have one past, so [it begins only after 1.5 s have been lost](bugs/cheap-trunk-restores-slower-than-it-boots.md).
+So where a boot costs less than two forks, sharing takes twice as long. A rule that goes by real time makes it a matter of luck which episodes have one past, so [it begins only after 100 trunks](bugs/cheap-trunk-restores-slower-than-it-boots.md).
 Twenty boots would have done for the second batch. Its first faults come within 10 ms of the boot, where no trunk is kept, and we take that to be why there were more.
 
 The suite gains little, since each of its drivers differs from its start. Its eight shared boots become four. [By a model](longest-first.md) that is worth 5% for 48 files on 8 cores, and nothing on 32, where cores are idle then anyway.

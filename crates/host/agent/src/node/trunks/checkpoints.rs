@@ -44,7 +44,9 @@ impl Checkpoints {
                 tell.send_replace(at_ns);
                 let Ok(Answer::Lease { lease, clock_ns }) = stop.await else { return };
                 let cost = since.elapsed();
-                let copy = match clock_ns == at_ns && cost >= self.least_cost && is_worth_storing(&part, cost) {
+                // One along a recording is restored many times, so its save counts for little.
+                let pays = self.boot.is_none() || is_worth_storing(&part, cost);
+                let copy = match clock_ns == at_ns && cost >= self.least_cost && pays {
                     true => Some(node.copy_to_keep(&part, &spec, &lineage).await),
                     false => None,
                 };

@@ -251,7 +251,11 @@ impl Node {
         if boot.left() == 0 && !may_be_followed {
             return Ok(());
         }
-        if takers.is_some() && !self.sharing_costs.is_worth_sharing(&part, cost) {
+        let pays = match takers {
+            Some(_) => self.sharing_costs.is_worth_sharing(&part, cost),
+            None => worth::is_worth_keeping(&part, cost),
+        };
+        if !pays {
             return Err(Error::Refused("it boots in less time than its forks would take".to_owned()).into());
         }
         let (is_to_be_stored, since) = (is_storable(spec) && worth::is_worth_storing(&part, cost), Instant::now());

@@ -13,8 +13,11 @@ const SMALL_LOSS: Duration = Duration::from_millis(1500);
 /// What a save and a restore take together, at worst.
 const SNAPSHOT_NS_PER_PROCESS: u64 = 10_000_000;
 const SNAPSHOT_NS_PER_BYTE: u64 = 5;
+const FEW_PROCESSES: u32 = 150;
 /// One makes the trunk and one takes it, and ending it costs as much again.
 const FORKS_PER_SHARE: u32 = 3;
+const FORK_PER_PROCESS: Duration = Duration::from_micros(1700);
+const FEW_FORKS: u32 = 100;
 /// Trunks that are left this far apart are taken to be for different batches.
 const BATCH_GAP: Duration = Duration::from_secs(1);
 
@@ -29,13 +32,19 @@ pub(super) fn is_worth_storing(part: &Part, cost: Duration) -> bool {
     Duration::from_nanos(snapshot_ns) <= cost.max(SMALL_LOSS)
 }
 
+/// For a trunk at a `fork_at`.
+pub(super) fn is_worth_keeping(part: &Part, cost: Duration) -> bool {
+    processes(part) <= FEW_PROCESSES || FORK_PER_PROCESS * FORKS_PER_SHARE * processes(part) <= cost
+}
+
 /// The time that goes into trunks that no `fork_at` has asked for.
 #[derive(Default)]
 pub struct SharingCosts(Mutex<Option<Forks>>);
 
 struct Forks {
+    count: u32,
+    /// The sum of their times for one process.
     total: Duration,
-    processes: u32,
     asked: Instant,
 }
 
@@ -50,16 +59,15 @@ impl SharingCosts {
 
     fn add(&self, processes: u32, took: Duration, now: Instant) {
         let forks = &mut *self.0.lock();
-        let forks = forks.get_or_insert(Forks { total: Duration::ZERO, processes: 0, asked: now });
-        (forks.total, forks.processes) = (forks.total + took, forks.processes.saturating_add(processes));
+        let forks = forks.get_or_insert(Forks { count: 0, total: Duration::ZERO, asked: now });
+        (forks.count, forks.total) = (forks.count.saturating_add(1), forks.total + took / processes);
     }
 
     fn pays(&self, processes: u32, cost: Duration, now: Instant) -> bool {
         let forks = &mut *self.0.lock();
         forks.take_if(|forks| now > std::mem::replace(&mut forks.asked, now) + BATCH_GAP);
         forks.as_ref().is_none_or(|forks| {
-            let spent = forks.total * FORKS_PER_SHARE;
-            spent <= SMALL_LOSS || spent / forks.processes * processes <= cost
+            forks.count < FEW_FORKS || forks.total / forks.count * FORKS_PER_SHARE * processes <= cost
         })
     }
 }
@@ -72,7 +80,7 @@ mod tests {
     fn a_long_batch_stops_sharing_only_boots_that_are_quicker_than_their_forks() {
         let (costs, now, ms) = (SharingCosts::default(), Instant::now(), Duration::from_millis);
         let shared = (0..1000).filter(|_| costs.pays(2, ms(10), now)).inspect(|_| costs.add(2, ms(10), now)).count();
-        assert_eq!(shared, 51);
+        assert_eq!(shared, 100);
         assert!(costs.pays(2, ms(30), now) && !costs.pays(4, ms(30), now));
         assert!(costs.pays(2, ms(10), now + 2 * BATCH_GAP));
     }
