@@ -61,6 +61,7 @@ BATCH_RULES = [
     run_rules.planned_faults_happen,
     run_rules.faults_are_felt,
     run_rules.no_attempt_fails_by_itself,
+    run_rules.outage_costs_no_attempt,
 ]
 SEARCH_RULES = [
     run_rules.search_finds_the_bug,

@@ -14,7 +14,9 @@ ALLOWED_GROWTH["log"] = 40
 CANCEL_SECONDS = 4.9
 """A cancellation waits 5 s for its episodes to stop. If its reply came sooner, none may still be running."""
 REFUSALS = {"emptied": "is missing or empty", "rolled-back": "has gone back", "foreign": "is that of farm"}
-TAKEOVER_SECONDS = 30
+TAKEOVER_SECONDS = 6
+CUT_TAKEOVER_SECONDS = 10
+"""A leader that is cut off only from its hosts still renews its lease. The manual gives about 8 s for that."""
 URL_SECONDS = 60
 
 
@@ -107,8 +109,8 @@ def empty_place_stays_empty(entry: WrongStore | Takeover) -> Iterator[str]:
 
 
 def another_takes_over(takeover: Takeover) -> Iterator[str]:
-    if takeover["seconds"] >= TAKEOVER_SECONDS:
-        yield f"no other controller led within {takeover['seconds']:.0f} s of a {takeover['action']}"
+    if takeover["seconds"] >= (CUT_TAKEOVER_SECONDS if takeover["action"] == "cut" else TAKEOVER_SECONDS):
+        yield f"no other controller led within {takeover['seconds']:.1f} s of a {takeover['action']}"
 
 
 def urls_are_narrow(traffic: Traffic) -> Iterator[str]:

@@ -13,7 +13,7 @@ from typing import NamedTuple
 import backups
 from client import Client, Failed, persist
 from farm import Farm
-from farm_rules import REFUSALS, TAKEOVER_SECONDS
+from farm_rules import REFUSALS
 from history import Crash, Entry, Fault, Takeover
 from nodes import Node
 from stores import INJECTIONS
@@ -23,6 +23,8 @@ LONG_SECONDS = (11, 16)
 """Longer than the 10 s after which a silent host is lost."""
 LEASE_SECONDS = 5
 """Longer than the 4 s after which a silent leader is replaced."""
+PATIENCE_SECONDS = 30
+"""A takeover that is late is still timed, up to this."""
 STORE = "store0"
 
 
@@ -152,7 +154,7 @@ class Faults:
             self._depose("pause")
         with self._inflicting(node, action) as written:
             began = time.monotonic()
-            while (seconds := time.monotonic() - began) < TAKEOVER_SECONDS and not self._leaders(but=node):
+            while (seconds := time.monotonic() - began) < PATIENCE_SECONDS and not self._leaders(but=node):
                 time.sleep(0.1)
         self.emit(Takeover(kind="takeover", node=node.name, action=action, seconds=seconds, written=written))
 

@@ -128,6 +128,14 @@ def no_attempt_fails_by_itself(batch: Batch) -> Iterator[str]:
             yield f"{verdict['report']['name']} is flaky: {verdict['report']['retries']}"
 
 
+def outage_costs_no_attempt(batch: Batch) -> Iterator[str]:
+    """A store that is swapped may rightly say that an object is not found."""
+    for verdict in last_verdicts(batch):
+        for reason in verdict["report"]["retries"]:
+            if "object store failed" in reason and "not found" not in reason:
+                yield f"{verdict['report']['name']} lost an attempt: {reason}"
+
+
 def replays_are_exact(replay: Replay) -> Iterator[str]:
     original, again = replay["original"], replay["again"]
     if again is None:

@@ -311,8 +311,8 @@ def write_to_a_bare_mount_point(record: Record) -> None:
     record.first("takeover")["written"].append("v1")
 
 
-def leader_that_is_never_replaced(record: Record) -> None:
-    record.first("takeover")["seconds"] = 30
+def leader_that_is_replaced_late(record: Record) -> None:
+    record.first("takeover").update({"action": "kill", "seconds": 6})
 
 
 def url_that_writes_twice(record: Record) -> None:
@@ -511,6 +511,10 @@ def attempt_that_failed_by_itself(record: Record) -> None:
     record.report("calm")["flaky"] = True
 
 
+def attempt_lost_to_an_outage(record: Record) -> None:
+    record.report("calm")["retries"] = ["the object store failed: timed out"]
+
+
 def trunk_with_an_old_host_file(record: Record) -> None:
     record.forget_edit("host_file", "host_file")
 
@@ -678,6 +682,7 @@ PLANTS = [
     (finding_that_is_not_shrunk, "search_finds_the_bug"),
     (forgotten_finding, "search_keeps_its_findings"),
     (attempt_that_failed_by_itself, "no_attempt_fails_by_itself"),
+    (attempt_lost_to_an_outage, "outage_costs_no_attempt"),
     (trunk_with_an_old_host_file, "no_stale_trunk"),
     (trunk_with_an_old_driver, "no_stale_trunk"),
     (line_that_is_not_followed, "no_stale_trunk"),
@@ -706,7 +711,7 @@ PLANTS = [
     (loss_once_the_right_store_is_back, "wrong_store_is_refused"),
     (new_farm_in_an_emptied_bucket, "empty_place_stays_empty"),
     (write_to_a_bare_mount_point, "empty_place_stays_empty"),
-    (leader_that_is_never_replaced, "another_takes_over"),
+    (leader_that_is_replaced_late, "another_takes_over"),
     (url_that_writes_twice, "urls_are_narrow"),
     (url_that_lasts_an_hour, "urls_are_narrow"),
     (url_for_the_farms_state, "urls_are_narrow"),

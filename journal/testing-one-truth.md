@@ -32,6 +32,20 @@ This is by reading. Every test that the table names exists. The rows on `term`, 
 | No key is left | **Weaker** until a run lasts ten minutes: none has seen a `deleted/` key go. The exception for trunks is tight. |
 | No attempt is lost to the store | As strict outside the store's faults. Inside them it excuses what the manual says never counts, so that promise is not checked by this rule. |
 
+## The check's limits
+
+A third model held these against the manual.
+
+| limit | outcome |
+|---|---|
+| A takeover in 30 s | **Now 6 s,** and 10 s if the leader is cut off only from its hosts. On three cores under a load of 90, four kills and five cuts from the store took 4.0 to 4.2 s. Five cuts from the hosts took 8.0 to 8.2 s, which the manual had not told apart. |
+| Failed attempts in the log are excused until 2 s after a fault of the store | Right for the log: a cluster can fail then. The promise is that it does not count, and a **new rule** holds the reports to that. |
+| A `deleted/` key is excused for 600 s | Right. Each key has its own date, 5, 60 or 600 s ahead, and one that is past it is a leak. So a run of over a minute sees the first two kinds go. Only the last needs the soak. |
+| A store is set back only 2 s after a commit | Right. The manual promises that nodes remember to within about a second. A set-back within that second is still untried. |
+
+`--fresh` in the tests' `Farm::start` is right too: no assertion changed, and without it a test's processes and boots would depend on whether the host took 2 s.
+The cost is that the default path of `start --until` is left to the tests that call it themselves, as those of stored trunks and moves do.
+
 ## A reset in the test of 82a61bc's etcd
 
 Before the switch it once failed under load, as `collect` got "Connection reset by peer; no controller has answered yet". Today's form passed 20 of 20 runs, five at a time on two cores beside two busy loops.
