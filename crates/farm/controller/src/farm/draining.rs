@@ -86,6 +86,7 @@ impl Leader {
                 free[nth] -= 1;
             } else if cluster.moves.unfit.is_empty() {
                 cluster.moves.setback = Some(("no other host is up and has room for it".to_owned(), Instant::now()));
+                cluster.moves.is_stuck = true;
             }
         }
     }
@@ -111,8 +112,9 @@ impl Leader {
     /// Has a host's clusters try to move at once, whatever has stopped them before.
     pub(super) fn begin_drain(&self, farm: &mut Farm, host: &str) {
         for id in farm.clusters_on(host) {
-            farm.clusters
-                .modify(id, |Cluster { moves, .. }| (moves.unfit, moves.setback, moves.failures) = Default::default());
+            farm.clusters.modify(id, |Cluster { moves, .. }| {
+                (moves.unfit, moves.setback, moves.failures, moves.is_stuck) = Default::default()
+            });
         }
         self.may_move.notify_one();
         self.replan.notify_one();

@@ -188,6 +188,7 @@ impl Mover {
             moves.targets.clear();
             moves.failures *= u32::from(moved.is_err());
             let gap = RETRY_GAP * (1 << moves.failures.saturating_sub(1).min(MOST_DOUBLINGS));
+            moves.is_stuck = moved.as_ref().is_err_and(|error| error.kind != ErrorKind::Conflict || moves.failures > 1);
             moves.setback = moved.err().map(|error| (error.message, Instant::now() + gap));
         });
         leader.may_move.notify_one();

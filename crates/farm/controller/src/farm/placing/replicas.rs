@@ -93,7 +93,7 @@ fn leave_closed_hosts(leader: &Arc<Leader>, farm: &mut Farm, batch: &str, root: 
                 || queue.retries(open.job.root).iter().any(|loss| loss.cause == Cause::HostFault)
         };
         if host.can_work() {
-            drained.extend((can_move && moves.is_stuck()).then_some(replica.cluster));
+            drained.extend((can_move && moves.is_stuck && moves.targets.is_empty()).then_some(replica.cluster));
         } else if (!host.is_cramped() || can_move && !has_moved())
             && farm.clusters[&replica.cluster].loss.is_none()
             && farm.is_at_rest(name)

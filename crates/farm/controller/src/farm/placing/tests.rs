@@ -382,8 +382,7 @@ async fn a_trunk_leaves_a_host_that_is_drained_or_has_no_disk_once_another_can_t
                 false => first.report_disk(0),
             }
             first.end(copy, passed(1));
-            let setback = is_drained.then(|| ("it cannot be saved".to_owned(), tokio::time::Instant::now()));
-            leader.farm().clusters.modify(trunk, |trunk| trunk.moves.setback = setback);
+            leader.farm().clusters.modify(trunk, |trunk| trunk.moves.is_stuck = is_drained);
             leader.replan.notify_one();
             until(|| leader.farm().clusters.get(&trunk).is_none_or(|trunk| trunk.loss.is_some())).await;
             first.end(trunk, Record::failed(Cause::Aborted, ""));

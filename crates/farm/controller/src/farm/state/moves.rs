@@ -27,13 +27,8 @@ pub struct Moves {
     pub setback: Option<(String, Instant)>,
     /// How many tries have failed after it was fenced.
     pub failures: u32,
-}
-
-impl Moves {
-    /// Whether the last try has failed, and no other is under way.
-    pub fn is_stuck(&self) -> bool {
-        self.setback.is_some() && self.targets.is_empty()
-    }
+    /// Its last setback is unlikely to pass soon.
+    pub is_stuck: bool,
 }
 
 /// Keeps calls from a cluster's parts while it moves, so that each reaches the host that has it afterwards, in order.

@@ -26,8 +26,10 @@ pub struct Launch {
     pub spec: PartSpec,
     /// Set if it need not boot.
     pub copy: Option<Part>,
-    /// Those that it is to be led past, and the time and cost of its copy.
-    points: Option<(Vec<SharedPoint>, Option<(u64, Duration)>)>,
+    /// Those that it is to be led past, and the time of its copy.
+    points: Option<(Vec<SharedPoint>, Option<u64>)>,
+    /// The real time that this copy has saved it.
+    saved: Duration,
     checkpoints: Option<Checkpoints>,
     ties: Ties,
 }
@@ -50,8 +52,9 @@ impl Ties {
 
 impl Launch {
     pub async fn new(node: &Arc<Node>, id: ClusterId, lineage: Arc<ForkLineage>, spec: PartSpec) -> Self {
-        let (copy, points, checkpoints, ties) = Default::default();
-        let mut new = Self { node: node.clone(), id, lineage: lineage.clone(), spec, copy, points, checkpoints, ties };
+        let (copy, points, saved, checkpoints, ties) = Default::default();
+        let mut new =
+            Self { node: node.clone(), id, lineage: lineage.clone(), spec, copy, points, saved, checkpoints, ties };
         if let Some((key, boot)) = lineage.head {
             new.go_on_from(node.restore_head(key, boot, &new.spec).await).await;
         } else if let Some((prefix, &point)) = lineage.prefix.as_ref().and_then(|it| Some((it, it.points.first()?))) {
@@ -68,9 +71,11 @@ impl Launch {
     async fn share_prefix(&mut self, prefix: &Prefix) {
         let (copy, source) = self.node.copy_trunk(prefix, &self.spec, &self.lineage).await.unzip();
         let (from, boot) = source.unzip();
-        (self.copy, self.points) = (copy, Some((prefix.points.clone(), from)));
+        let (from_ns, saved) = from.unzip();
+        (self.copy, self.points) = (copy, Some((prefix.points.clone(), from_ns)));
+        self.saved = saved.unwrap_or_default();
         self.ties.boot = boot.or_else(|| Some(Boot::new(self.id, self.spec.epoch_ns, prefix.branches)));
-        self.ties.is_copy = from.is_some();
+        self.ties.is_copy = from_ns.is_some();
     }
 
     /// A caller's cluster leaves nothing in memory, so removing it frees all that it took.
@@ -121,10 +126,16 @@ impl Launch {
     pub fn go(mut self, turn: &mut Option<Turn>) -> Result<(Part, Ties)> {
         let host = self.node.host.clone();
         let part = match (self.points.take().zip(self.ties.boot.clone()), self.copy.take()) {
-            (Some(((points, from), boot)), copy) => {
-                let (from_ns, saved) = (from.map(|(at_ns, _)| at_ns), from.unwrap_or_default().1);
-                let route =
-                    Route { cluster: self.id, spec: self.spec, boot, points, from_ns, saved, turn: turn.take() };
+            (Some(((points, from_ns), boot)), copy) => {
+                let route = Route {
+                    cluster: self.id,
+                    spec: self.spec,
+                    boot,
+                    points,
+                    from_ns,
+                    saved: self.saved,
+                    turn: turn.take(),
+                };
                 let part = copy.map_or_else(|| host.start(route.first_spec()), Ok)?;
                 self.ties.passed = Some(route.follow(self.node, part.clone()));
                 part
