@@ -39,7 +39,17 @@ These are core-milliseconds of a whole `run`, twice each, on three cores under a
 
 We had not expected to need the second rule. But forking 100 members costs as much as booting them, which is the 350 ms that were left.
 
-TINY
+With it, three later runs of those members took 2.8 and 3.1 s, and three with `--fresh` 3.1 and 2.9 s.
+
+These are seconds for 600 episodes of two `sleep`s, each with a fault at its own time, on the same cores. **They still lose,** by their first hundred trunks and by their pauses at the points.
+
+| | `--fresh` | shared | boots |
+|---|---|---|---|
+| before | 11.3, 12.6 | 29.8, 23.4 | 15, 12 |
+| with a budget of 1.5 s | 13.0, 9.8 | 14.7, 16.7 | 593 |
+| **with 100 trunks** | 11.3, 14.4 | 18.6, 19.2 | 448 |
+
+The tests are `stored_trunks::a_trunk_that_boots_sooner_than_it_would_be_saved_and_restored_is_not_stored`, and the one in `worth.rs`. The second rule has none.
 
 ## What failed, and what is left
 
