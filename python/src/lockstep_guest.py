@@ -1,4 +1,4 @@
-"""Helps a driver that runs in a member: faults, waiting, and histories of operations.
+"""Helps a driver that runs in a member: faults, commands in other members, waiting, and histories of operations.
 
 It needs only the standard library. Every member has it in ``/run/lockstep``, so put that folder on ``PYTHONPATH``.
 """
@@ -6,14 +6,16 @@ It needs only the standard library. Every member has it in ``/run/lockstep``, so
 from __future__ import annotations
 
 import json
+import subprocess
+import sys
 import threading
 import time
 from collections import defaultdict
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, TypeVar
 
-__all__ = ["History", "branch", "fault", "say", "sleep_until", "wait_for"]
+__all__ = ["History", "branch", "exec", "fault", "say", "sleep_until", "wait_for"]
 
 _FOLDER = Path("/run/lockstep")
 T = TypeVar("T")
@@ -42,6 +44,27 @@ def fault(**keys: object) -> None:
             file.write(f"{line}\n".encode())
     except OSError as error:
         raise ValueError(f"the fault `{line}` was refused; a notice in the report says why") from error
+
+
+def exec(
+    member: str, command: str | Sequence[str], *, input: str = "", timeout: float | None = None, check: bool = True
+) -> subprocess.CompletedProcess[str]:
+    """Runs a command in another member, whatever the network's faults. A string is run by ``sh``.
+
+    With ``check``, an exit code other than 0 raises ``CalledProcessError``. If the command's end is not known, as when
+    the member loses power, it raises ``ConnectionError``. The episode must set ``guest_faults``.
+    """
+    program, words = str(_FOLDER / "exec"), ["sh", "-c", command] if isinstance(command, str) else list(command)
+    ran = subprocess.run([program, member, *words], input=input.encode(), capture_output=True, timeout=timeout)
+    stdout, stderr = (output.decode(errors="replace") for output in (ran.stdout, ran.stderr))
+    _, has_failed, why = stderr.rpartition(f"{program}: ")
+    if has_failed and ran.returncode == 255:
+        raise ConnectionError(why.strip())
+    done = subprocess.CompletedProcess(words, ran.returncode, stdout, stderr)
+    if check and done.returncode:
+        print(stderr, end="", file=sys.stderr, flush=True)
+        done.check_returncode()
+    return done
 
 
 def _toml_pairs(table: Mapping[str, object]) -> str:

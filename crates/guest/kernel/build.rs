@@ -1,4 +1,4 @@
-//! Packs `config` as `/proc/config.gz` gives it, builds `libvoidstar.so`, and lets the unit tests link.
+//! Packs `config` as `/proc/config.gz` gives it, builds `libvoidstar.so` and `/run/lockstep/exec`, and lets the unit tests link.
 
 use flate2::{Compression, write::GzEncoder};
 use std::{
@@ -18,19 +18,17 @@ fn main() -> io::Result<()> {
     let folder = PathBuf::from(env::var_os("OUT_DIR").expect("Cargo names a folder"));
     let library =
         ["--crate-type=cdylib", "--crate-name=voidstar", "--cfg=shared", "-Clink-arg=-Wl,-soname,libvoidstar.so"];
-    build_voidstar(&folder, library)?;
-    build_voidstar(
-        &folder,
-        ["--crate-name=stop_faults", "--cfg=program", "-Crelocation-model=static", "-Clink-arg=-static"],
-    )?;
+    build_for_guests("../voidstar/src/lib.rs", &library, &folder)?;
+    let program = ["--cfg=program", "-Crelocation-model=static", "-Clink-arg=-static"];
+    build_for_guests("../voidstar/src/lib.rs", &[&program[..], &["--crate-name=stop_faults"]].concat(), &folder)?;
+    build_for_guests("programs/exec.rs", &program, &folder)?;
     let mut packed = GzEncoder::new(File::create(folder.join("config.gz"))?, Compression::best());
     io::copy(&mut File::open("config")?, &mut packed)?;
     packed.finish().map(drop)
 }
 
-fn build_voidstar(folder: &Path, flags: [&str; 4]) -> io::Result<()> {
-    let source = "../voidstar/src/lib.rs";
-    println!("cargo::rerun-if-changed=../voidstar/src");
+fn build_for_guests(source: &str, flags: &[&str], folder: &Path) -> io::Result<()> {
+    println!("cargo::rerun-if-changed={}", Path::new(source).with_file_name("").display());
     let status = Command::new(env::var_os("RUSTC").expect("Cargo names its compiler"))
         .args([source, "--edition=2024"])
         .args(flags)
@@ -38,5 +36,5 @@ fn build_voidstar(folder: &Path, flags: [&str; 4]) -> io::Result<()> {
         .arg("--out-dir")
         .arg(folder)
         .status()?;
-    status.success().then_some(()).ok_or_else(|| io::Error::other("libvoidstar.so did not build"))
+    status.success().then_some(()).ok_or_else(|| io::Error::other(format!("{source} did not build")))
 }

@@ -74,6 +74,7 @@ mod paying_afterwards;
 mod power_loss;
 mod preemption;
 mod programs;
+mod remote_commands;
 mod replay;
 mod replay_pauses;
 mod reports;

@@ -70,7 +70,15 @@ pub enum ToGuest<'a> {
         #[serde(borrow)]
         part: StandIn<'a>,
     },
-    /// Answers [`FromGuest::Fault`]: the fault is in force, or was refused.
+    /// What another member sent in a [`FromGuest::ForPeer`].
+    FromPeer {
+        from: u16,
+        #[serde(serialize_with = "whole")]
+        bytes: &'a [u8],
+    },
+    /// That member is off or has booted again, so all commands between the two have ended.
+    PeerLost { member: u16 },
+    /// Answers [`FromGuest::Fault`] or [`FromGuest::ForPeer`]: it has taken effect, or was refused.
     FaultAnswered { id: u64, accepted: bool },
     /// The run goes its own way from here, as the branch of this name if it has one. A replay gets it too, with no copy.
     Branched { entropy: [u8; 32], name: Option<&'a str> },
@@ -167,6 +175,14 @@ pub enum FromGuest<'a> {
         id: u64,
         at_ns: u64,
         line: &'a str,
+    },
+    /// Encoded [`Relayed`] values for another member's kernel. They arrive at a stop, whatever the network's faults.
+    ForPeer {
+        id: u64,
+        at_ns: u64,
+        to: u16,
+        #[serde(serialize_with = "whole")]
+        bytes: &'a [u8],
     },
     /// The member's command ended by itself, with 128 plus the signal if it was killed. The member stays on.
     Exited {
@@ -319,6 +335,13 @@ pub enum FromGuest<'a> {
     Panic {
         text: &'a str,
     },
+}
+
+/// A member runs a command in another through a channel, as an outside caller does.
+#[derive(Serialize, Deserialize)]
+pub enum Relayed<'a> {
+    FromCaller(#[serde(borrow)] ToGuest<'a>),
+    ToCaller(#[serde(borrow)] FromGuest<'a>),
 }
 
 /// What is wrong with a disk. Shares are in parts per million.

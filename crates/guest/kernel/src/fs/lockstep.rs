@@ -18,7 +18,7 @@ use crate::{
     },
 };
 use core::cell::LazyCell;
-use linux_raw_sys::auxvec::AT_BASE;
+use linux_raw_sys::{auxvec::AT_BASE, general::S_IFLNK};
 use lockstep_device::{Boot, SDK_FOLDER};
 
 const DRIVER_LIBRARY: &str = include_str!("../../../../../python/src/lockstep_guest.py");
@@ -27,6 +27,7 @@ pub const ASSERTIONS_PATH: &[u8] = b"/run/lockstep/assertions";
 
 pub const VOIDSTAR: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/libvoidstar.so"));
 
+const EXEC: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/exec"));
 const STOP_FAULTS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/stop_faults"));
 
 /// Whether the member sends the SDKs' lines to Lockstep.
@@ -103,10 +104,14 @@ pub fn can_load_libraries() -> bool {
 /// A copy of the library that is in no folder, whatever the caller's limit on files' sizes. All copies pass for one file.
 fn copy_voidstar() -> Result<Path> {
     static NUMBER: Global<LazyCell<u64>> = Global::new(LazyCell::new(new_inode_number));
-    let library = make_memory_file(**NUMBER, b"libvoidstar.so", 0o755, 0);
-    let file = library.inode().regular().expect("it was made so");
-    file.write(library.inode(), 0, VOIDSTAR.len(), &mut Reader::kernel(VOIDSTAR))?;
-    Ok(library)
+    copy_of(**NUMBER, b"libvoidstar.so", VOIDSTAR)
+}
+
+fn copy_of(number: u64, name: &[u8], program: &[u8]) -> Result<Path> {
+    let copy = make_memory_file(number, name, 0o755, 0);
+    let file = copy.inode().regular().expect("it was made so");
+    file.write(copy.inode(), 0, program.len(), &mut Reader::kernel(program))?;
+    Ok(copy)
 }
 
 /// A path at which the SDKs look. One that finds nothing there asserts nothing, and says nothing of that. So these lead
@@ -184,7 +189,7 @@ pub struct Files;
 
 impl Generator for Files {
     fn names(&self) -> Vec<Name> {
-        ["assertions", "branch", "fault", "lockstep_guest.py"].map(|name| name.as_bytes().into()).into()
+        ["assertions", "branch", "exec", "fault", "lockstep_guest.py"].map(|name| name.as_bytes().into()).into()
     }
 
     fn make(&self, name: &[u8]) -> Option<(u32, Body)> {
@@ -193,6 +198,11 @@ impl Generator for Files {
             b"assertions" => Some(assertions()),
             b".voidstar" => can_load_libraries().then(|| link("/usr/lib/lockstep/libvoidstar.so")),
             b"branch" => Some(text(|| Ok(branch().into()))),
+            b"exec" => Some((S_IFLNK | 0o777, Body::Portal(copy_of(new_inode_number(), b"exec", EXEC).ok()?))),
+            b".exec" => {
+                let arguments = || memory_of(&process::current(), |program| &program.args);
+                Some(Text::opened_by(move || Ok(machine::run_remotely(&arguments()))).entry())
+            }
             b"fault" => {
                 let lines = Rc::new(machine::FaultLines::default());
                 let closing = lines.clone();

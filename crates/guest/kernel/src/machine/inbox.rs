@@ -238,6 +238,8 @@ fn obey(message: ToGuest) {
         }
         ToGuest::DumpCore { pid } => process::dump_core(pid),
         ToGuest::CopyOut { path } => INBOX.copying.set(copy::copy_out(path, INBOX.copying.take())),
+        ToGuest::FromPeer { from, bytes } => channel::relay::receive(from, bytes, obey),
+        ToGuest::PeerLost { member } => channel::relay::lose_peer(member),
         ToGuest::Open { channel, to } => channel::open(channel, to),
         ToGuest::Input { channel, bytes } => channel::add_input(channel, bytes),
         ToGuest::InputEnd { channel } => channel::end_input(channel),

@@ -15,6 +15,7 @@ mod shutdown;
 mod signal_faults;
 mod turn;
 
+pub use channel::run_remotely;
 pub use console::{end_assertions, open as open_console, print_line, report_assertions};
 pub use fault_lines::FaultLines;
 pub use inbox::is_frozen;

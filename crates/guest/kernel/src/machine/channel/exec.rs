@@ -1,6 +1,6 @@
 //! A caller's command, between three pipes. Its channel ends once it has exited and both outputs have ended.
 
-use super::{CHANNELS, Channel, outbox};
+use super::{CHANNELS, Channel};
 use crate::{
     io::pipe,
     prelude::*,
@@ -62,7 +62,7 @@ impl Channel {
     /// What the pipes hold goes out now on a second window, so that no pause or power-off finds it still here.
     fn note_exit(&self, code: i32) {
         self.command.exit_code.set(Some(code));
-        outbox::send(&FromGuest::CommandExited { channel: self.id, code });
+        self.say(&FromGuest::CommandExited { channel: self.id, code });
         self.credit.update(|credit| credit + CHANNEL_WINDOW_BYTES as usize);
         self.changes.notify(Events::OUT);
         self.finish_if_whole();

@@ -1,10 +1,13 @@
-//! Byte streams for outside callers. Tasks pump each to and from ordinary files: pipes, a socket or result files.
+//! Byte streams for outside callers, and for other members. Tasks pump each to and from ordinary files: pipes, a socket or result files.
 
 mod exec;
 mod files;
 mod port;
+pub(super) mod relay;
+mod remote;
 
 pub(super) use exec::{crash, is_callers};
+pub use remote::run_remotely;
 
 use super::{outbox, power};
 use crate::{
@@ -13,7 +16,7 @@ use crate::{
     sched::{self, Events, NEVER, Task, TaskKind, WaitQueue},
 };
 use lockstep_device::{
-    Channel as Target, FromGuest, Stream,
+    Channel as Target, FromGuest, Relayed, Stream,
     layout::{CHANNEL_WINDOW_BYTES, MAX_CHUNK_BYTES},
 };
 
@@ -78,10 +81,18 @@ pub(super) fn close(id: u64) {
 }
 
 pub(super) fn power_off() {
+    relay::power_off();
     CHANNELS.take().values().for_each(|channel| channel.finish(Err("the member lost power")));
 }
 
 impl Channel {
+    fn say(&self, message: &FromGuest) {
+        match relay::caller_of(self.id) {
+            Some(member) => relay::send(member, &Relayed::ToCaller(message.clone())),
+            None => outbox::send(message),
+        }
+    }
+
     fn finish(&self, result: core::result::Result<i32, &str>) {
         if !self.closed.replace(true) {
             self.tell(&FromGuest::Closed { channel: self.id, result });
@@ -136,7 +147,7 @@ impl Channel {
                 return Ok(());
             }
             let bytes: Vec<_> = self.input.borrow_mut().drain(..len).collect();
-            outbox::send(&FromGuest::Credit { channel: self.id, bytes: len as u32 });
+            self.say(&FromGuest::Credit { channel: self.id, bytes: len as u32 });
             let mut rest = Reader::kernel(&bytes);
             while rest.remaining() > 0 {
                 file.write(None, &mut rest)?;

@@ -77,7 +77,7 @@ impl Channel {
 
     /// Sends output, or the channel's end. No warp may pass what ends an idle spell.
     pub(super) fn tell(&self, message: &FromGuest) {
-        if self.note_traffic(false) { outbox::send_in_flight(message) } else { outbox::send(message) }
+        if self.note_traffic(false) { outbox::send_in_flight(message) } else { self.say(message) }
     }
 
     /// Returns whether the channel was idle.

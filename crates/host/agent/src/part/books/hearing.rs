@@ -83,7 +83,17 @@ impl Books {
                 }
             }
             // Whoever asked is gone.
-            FromGuest::Fault { .. } if member.power == Power::Off => {}
+            FromGuest::Fault { .. } | FromGuest::ForPeer { .. } if member.power == Power::Off => {}
+            FromGuest::ForPeer { id, at_ns, to, bytes } => {
+                let episode = &self.world.plan.episode;
+                if episode.guest_faults && usize::from(to) < episode.members.len() && !self.stops.is_crowded() {
+                    let reason = StopReason::ForPeer { from: index, to, at_ns, bytes: bytes.into() };
+                    self.ask_for_guest(slot, at_ns, reason, Some(Waiter::Guest { slot, id }));
+                } else {
+                    let refusal = [ToGuest::PeerLost { member: to }, ToGuest::FaultAnswered { id, accepted: false }];
+                    refusal.iter().for_each(|message| member.inbox.push(at_ns + self.world.switch.reach_ns(), message));
+                }
+            }
             FromGuest::Fault { id, at_ns, line } => self.ask_guest_fault(slot, id, at_ns, line),
             FromGuest::FaultBegun { at_ns } => member.unfinished_faults.add(at_ns),
             FromGuest::FaultResumed => member.unfinished_faults.remove(),

@@ -30,6 +30,7 @@ pub fn next_message<'a>(outbox: &mut &'a [u8], turn_ns: &RangeInclusive<u64>) ->
             (names.iter().map(|it| it.len() + 1).sum(), MAX_CHUNK_BYTES)
         }
         FromGuest::Fault { line, .. } => (line.len(), MAX_FAULT_BYTES),
+        FromGuest::ForPeer { bytes, .. } => (bytes.len(), MAX_FAULT_BYTES),
         FromGuest::ChannelFile { path, .. } => (path.len(), MAX_RESULT_PATH_BYTES),
         FromGuest::Notice { text, .. }
         | FromGuest::NotReplayable { why: text, .. }
@@ -50,6 +51,7 @@ pub fn next_message<'a>(outbox: &mut &'a [u8], turn_ns: &RangeInclusive<u64>) ->
     | FromGuest::MissingFile { at_ns, .. }
     | FromGuest::Notice { at_ns, .. }
     | FromGuest::Fault { at_ns, .. }
+    | FromGuest::ForPeer { at_ns, .. }
     | FromGuest::FaultBegun { at_ns }
     | FromGuest::News { at_ns, .. }
     | FromGuest::Relay { at_ns, .. }

@@ -32,6 +32,13 @@ pub enum StopReason {
         restarts: u32,
     },
     Failed(Failure),
+    /// What one member's kernel has sent another's.
+    ForPeer {
+        from: u16,
+        to: u16,
+        at_ns: u64,
+        bytes: Vec<u8>,
+    },
     /// A member's kernel has switched itself off.
     WentOff {
         member: u16,
@@ -82,6 +89,7 @@ impl StopReason {
                 | Self::Killed { .. }
                 | Self::Failed(_)
                 | Self::WentOff { .. }
+                | Self::ForPeer { .. }
                 | Self::News { .. }
                 | Self::Relay { .. }
                 | Self::CutOff(..)
@@ -98,6 +106,7 @@ impl StopReason {
             | Self::Killed { member, .. }
             | Self::WentOff { member, .. }
             | Self::Failed(Failure { member, .. }) => usize::from(*member) < members,
+            Self::ForPeer { from, to, .. } => usize::from(*from.max(to)) < members,
             _ => true,
         }
     }
@@ -231,6 +240,7 @@ impl Control {
             | StopReason::Killed { .. }
             | StopReason::Failed(_)
             | StopReason::WentOff { .. }
+            | StopReason::ForPeer { .. }
             | StopReason::StopFollowing
             | StopReason::CheckFiles
             | StopReason::News { .. }

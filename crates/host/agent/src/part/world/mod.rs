@@ -17,6 +17,7 @@ mod outages;
 mod plan;
 mod possible;
 mod power;
+mod relays;
 mod sequel;
 mod services;
 mod switch;
@@ -37,7 +38,10 @@ use lockstep_device::ToGuest;
 use lockstep_episode::{Branch, Fault, InForce};
 use lockstep_record::{Assertion, Event, EventKind, FaultSource};
 use serde::{Deserialize, Serialize};
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::Arc,
+};
 use switch::Switch;
 use verdict::Findings;
 
@@ -61,6 +65,8 @@ pub struct World {
     faults: VecDeque<Fault>,
     in_force: InForce<faults::Origin>,
     outages: outages::Outages,
+    /// The pairs of members that have run commands in each other since both last booted, each way round.
+    relaying: BTreeSet<(u16, u16)>,
     findings: Findings,
     lineage: Lineage,
     services: services::Services,
@@ -84,6 +90,7 @@ impl World {
             services: services::Services::new(episode),
             in_force: InForce::default(),
             outages: Default::default(),
+            relaying: BTreeSet::new(),
             findings: Findings::new(episode.members.len()),
             lineage,
             plan: Arc::new(plan),
@@ -155,6 +162,7 @@ impl World {
             StopReason::Fault(ref actions, FaultSource::Caller) => {
                 actions.iter().for_each(|action| self.lineage.note_callers_fault(action, now_ns));
             }
+            StopReason::ForPeer { from, to, at_ns, ref bytes } => self.pass_to_peer(from, to, at_ns, bytes, now_ns),
             StopReason::Resume { .. } => self.take_own_seed(now_ns),
             StopReason::Succeeded { member, restarts, at_ns } => self.findings.succeeded(member, restarts, at_ns),
             StopReason::Killed { member, restarts } => self.findings.killed(member, restarts),

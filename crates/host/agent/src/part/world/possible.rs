@@ -32,6 +32,7 @@ impl World {
             branch: _,
             is_branch: _,
             assertions: _,
+            relaying: _,
         } = self;
         let (count, here) =
             (plan.names.len(), (0..).zip(&plan.names).filter(|(index, _)| self.slot_of(*index).is_some()));

@@ -207,6 +207,9 @@ impl World {
             _ => return,
         }
         fate.killed_on_request = requested;
+        if fate.switched_ns == now_ns {
+            self.end_relays(member, now_ns);
+        }
         self.note_outage(member, self.findings.restarts(member) > restarts, now_ns);
     }
 
@@ -226,6 +229,7 @@ impl World {
         let fate = &mut self.findings.fates[usize::from(member)];
         fate.killed_on_request |= fate.boots_once_off.is_none();
         fate.switch(reboots, now_ns);
+        self.end_relays(member, now_ns);
         self.note_outage(member, reboots, now_ns);
         Some(reboots)
     }

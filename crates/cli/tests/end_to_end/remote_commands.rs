@@ -1,0 +1,65 @@
+//! `/run/lockstep/exec` and `lockstep_guest.exec`.
+
+use crate::{
+    snapshots::{BRANCHES, check_like_a_plain_fork},
+    support::{Scratch, TWO_HOSTS, members::*},
+};
+
+fn episode(driver: &[&str]) -> String {
+    let driver = verdict_member("driver", driver) + "env = { PYTHONPATH = '/run/lockstep' }\n";
+    format!("guest_faults = true\n{driver}{}env = {{ ROLE = 'store' }}\n", member("db", &["sleep", "1d"]))
+}
+
+#[test]
+fn a_driver_runs_commands_across_a_partition_and_that_replays() {
+    let driver = r#"import subprocess, threading, time
+from lockstep_guest import exec, fault
+def raises(kind, text, *command, **keys):
+    try: exec(*command, **keys)
+    except kind as error: assert text in str(error), error
+    else: assert False, command
+fault(partition=[["db"], ["driver"]])
+done = exec("db", "hostname; echo $ROLE >&2; cat; exit 3", input="é\r\n", check=False)
+assert (done.returncode, done.stdout, done.stderr) == (3, "db\né\r\n", "store\n"), done
+text = "".join(map(str, range(500_000)))
+assert exec("db", ["cat"], input=text).stdout == text
+assert exec("db", ["head", "-c3"], input=text).stdout == "012"
+assert exec("driver", ["printf", "%s|", "", "a b"]).stdout == "|a b|"
+raises(subprocess.CalledProcessError, "127", "db", ["no-such-program"])
+raises(ConnectionError, "no member `bd`", "bd", "true")
+raises(subprocess.TimeoutExpired, "", "db", "sleep 5; touch /late", timeout=1)
+assert "dropped" in exec("db", "(sleep 20; touch /daemon) &").stderr
+time.sleep(30)
+exec("db", "[ -e /daemon -a ! -e /late ]")
+threading.Timer(1, lambda: fault(restart="db")).start()
+raises(ConnectionError, "db is off, or lost power", "db", "sleep 1d")
+raises(ConnectionError, "lost power", "db", "busybox poweroff -f")
+raises(ConnectionError, "is off", "db", "true")
+fault(restart="db")
+exec("db", "true")"#;
+    on_one_host_and_on(2, &episode(&["python3", "-c", driver]), |run| run.check_replay("episode", &[]));
+}
+
+#[test]
+fn the_command_streams_and_goes_on_in_forks_and_snapshots() {
+    let driver = "for i in 1 2 3; do echo $i; sleep 1; done | /run/lockstep/exec db -- cat | while read i; do echo $i $(date +%s); done";
+    let keys = "computing = 'free'\ndate = '1970-01-01T00:00:00Z'\nseed = 1\nlatency = '10ms'\nfork_at = '1012ms'\n";
+    let scratch = Scratch::new();
+    check_like_a_plain_fork(&scratch, &format!("{keys}{}{BRANCHES}", episode(&["sh", "-c", driver])), TWO_HOSTS);
+    assert_eq!(scratch.stdout("episode.b", "driver"), "1 0\n2 1\n3 2\n");
+}
+
+#[test]
+fn a_command_ends_with_its_callers_power() {
+    let driver = "mkdir /once && sync && /run/lockstep/exec db sh -c 'sleep 5; touch /late'; sleep 9; ! /run/lockstep/exec db ls /late";
+    on_one_host_and_on(2, &(episode(&["sh", "-c", driver]) + &faults(&[(2, "restart = 'driver'")])), |run| {
+        assert!(run.read("out/episode/driver.stderr").contains("No such file"));
+    });
+}
+
+#[test]
+fn it_needs_guest_faults() {
+    let scratch = Scratch::new();
+    scratch.run(&episode(&["/run/lockstep/exec", "db", "true"]).replace("guest_faults = true", ""), &[]).exits(1);
+    assert!(scratch.read("out/episode/driver.stderr").contains("must set `guest_faults = true`"));
+}
