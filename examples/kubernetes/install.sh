@@ -13,7 +13,7 @@ cd "$work"
 export DEBIAN_FRONTEND=noninteractive
 apt-get -qq update
 apt-get -qq -o DPkg::Lock::Timeout=300 install --yes --no-upgrade --no-install-recommends \
-    iproute2 iptables libseccomp2 mount netbase nftables openssl python3 redis-tools
+    docker-registry etcd-client iproute2 iptables libseccomp2 mount netbase nftables openssl python3 redis-tools skopeo
 apt-get -qq download busybox-static containerd containernetworking-plugins etcd-server runc \
     haproxy liblua5.3-0 libopentracing-c-wrapper0 libopentracing1
 for package in *.deb; do

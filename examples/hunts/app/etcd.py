@@ -1,4 +1,4 @@
-"""Clients of etcd. The arguments are the workload, `puts` or `locks`, and then one server for each client."""
+"""Clients of etcd. The arguments are the workload, `puts`, `locks` or `leases`, and then one server for each client."""
 
 import base64
 import http.client
@@ -15,6 +15,7 @@ import workload
 
 LEASE_S = 2
 HOLD_S = 1
+LONG_LEASE_S = 10
 
 
 def call(server: str, path: str, **request: object) -> Any:
@@ -77,10 +78,37 @@ class Guarded:
             self.items = seen | {item}
 
 
+def keep_a_lease(servers: list[str]) -> None:
+    """Renews one lease through every server. It must not end while the time that a renewal granted still runs."""
+    lease = call(servers[0], "lease/grant", TTL=LONG_LEASE_S)["ID"]
+    granted_until: list[float] = []
+
+    def renew(server: str) -> None:
+        while True:
+            with suppress(OSError, KeyError):
+                asked = time.monotonic()
+                granted_until.append(asked + int(call(server, "lease/keepalive", ID=lease)["result"]["TTL"]))
+            time.sleep(1)
+
+    for server in servers:
+        threading.Thread(target=renew, args=[server], daemon=True).start()
+    while time.monotonic() < workload.CHECK_FROM_S:
+        time.sleep(1)
+        with suppress(OSError):
+            put(servers[0], "tick")
+            if call(servers[0], "lease/timetolive", ID=lease).get("TTL") == "-1":
+                if (left := max(granted_until) - time.monotonic()) > 0:
+                    sys.exit(f"a lease was revoked with {left:.0f} s left")
+                return
+
+
 if __name__ == "__main__":
     kind, *servers = sys.argv[1:]
     if kind == "locks":
         guarded = Guarded()
         workload.run([partial(guarded.add, server) for server in servers], lambda: guarded.items)
+    elif kind == "leases":
+        time.sleep(5)
+        keep_a_lease(servers)
     else:
         workload.run([partial(put, server) for server in servers], partial(keys, servers[0]))

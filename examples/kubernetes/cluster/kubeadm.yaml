@@ -6,7 +6,7 @@ patches: { directory: /cluster/patches }
 ---
 apiVersion: kubeadm.k8s.io/v1beta4
 kind: ClusterConfiguration
-kubernetesVersion: v1.34.3
+kubernetesVersion: vVERSION
 imageRepository: images.local
 controlPlaneEndpoint: api:6443
 etcd: { local: { imageTag: 3.4.23-0 } }
