@@ -6,6 +6,7 @@ use crate::{
     print::Printer,
 };
 use std::{
+    collections::BTreeSet,
     ffi::OsStr,
     fs::File,
     io::{self, Read},
@@ -93,6 +94,10 @@ fn search(folder: &Path, skipped: &mut Vec<PathBuf>) -> Result<Vec<Input>> {
             inputs.push(Input { path: entry.into_path(), prefix });
         }
     }
+    let parts = BTreeSet::from_iter(inputs.iter().flat_map(|input| lockstep_episode::included_parts(&input.path)));
+    let is_part =
+        |input: &mut Input| !parts.is_empty() && input.path.canonicalize().is_ok_and(|it| parts.contains(&it));
+    skipped.extend(inputs.extract_if(.., is_part).map(|input| input.path));
     if inputs.is_empty() {
         return Err(Failure::bad_path(folder)("it has no episode file\n help: their names must end in .toml"));
     }

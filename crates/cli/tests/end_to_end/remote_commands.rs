@@ -60,6 +60,6 @@ fn a_command_ends_with_its_callers_power() {
 #[test]
 fn it_needs_guest_faults() {
     let scratch = Scratch::new();
-    scratch.run(&episode(&["/run/lockstep/exec", "db", "true"]).replace("guest_faults = true", ""), &[]).exits(1);
+    scratch.run(&episode(&["sh", "-c", "/run/lockstep/exec db true"]).replace("guest_faults = true", ""), &[]).exits(1);
     assert!(scratch.read("out/episode/driver.stderr").contains("must set `guest_faults = true`"));
 }

@@ -20,13 +20,14 @@ mod sweep;
 pub mod units;
 mod upgrade;
 mod validate;
+mod zones;
 
 pub use fault::{
     Action, Clock, Condition, Corrupt, Disk, Fault, InForce, Link, Partition, Shutdown, Signalling, Throttle, Wipe,
 };
 pub use file::{
-    ComposeProject, ComposeReader, FaultError, FileError, Loader, Programs, is_compose_file, is_other_toml,
-    json_schema, load, parse,
+    ComposeProject, ComposeReader, FaultError, FileError, Loader, Programs, included_parts, is_compose_file,
+    is_other_toml, json_schema, load, parse,
 };
 pub use model::{
     Branch, Computing, DEFAULT_PATH, Episode, FORMAT_VERSION, Follow, ForkPoint, GuestFile, Member, Source, Warp,

@@ -38,6 +38,9 @@ pub struct Episode {
     pub warp: Warp,
     /// The one-way delay between members, on links that no fault has changed. It is never below the base latency.
     pub latency_ns: u64,
+    /// In place of that, the delay from each zone to others. It holds both ways, unless the way back is given too.
+    #[serde(default)]
+    pub zones: BTreeMap<String, BTreeMap<String, u64>>,
     /// The exact number of hosts to use. Without it, the farm chooses.
     pub spread: Option<u16>,
     // It lets a driver aim a fault by what it sees, and gains no speed. Off, since any program in the cluster could then
@@ -174,6 +177,8 @@ pub struct Member {
     /// numbered from 0, such as `db0` and `db1`, are one table.
     #[serde(default)]
     pub table: String,
+    #[serde(default)]
+    pub zone: Option<String>,
     /// Empty only with an image, whose entry point then runs.
     pub command: Vec<String>,
     /// Laid over the image's environment and the default `PATH`.
@@ -298,6 +303,7 @@ impl Member {
         let name = name.into();
         Self {
             table: name.clone(),
+            zone: None,
             name,
             command: command.into_iter().map(Into::into).collect(),
             env: BTreeMap::new(),
@@ -334,6 +340,7 @@ impl Episode {
             computing: Computing::Charged,
             warp: Warp::Jump,
             latency_ns: 0,
+            zones: BTreeMap::new(),
             spread: None,
             guest_faults: false,
             mute: Vec::new(),
@@ -415,6 +422,7 @@ impl Episode {
         Self {
             name: self.branch_name(branch),
             seed: self.seed.map(|seed| trunk_seed(seed, branch.trunk)),
+            zones: self.zones.clone(),
             mute: self.mute.clone(),
             members: self.members.clone(),
             faults,

@@ -22,6 +22,7 @@ impl Episode {
             members: self.members.clone(),
             faults: self.faults.clone(),
             branches: self.branches.iter().map(outline).collect(),
+            zones: self.zones.clone(),
             mute: self.mute.clone(),
             sweeps: self.sweeps.clone(),
             as_branch: self.as_branch.clone(),

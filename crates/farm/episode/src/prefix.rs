@@ -42,8 +42,9 @@ impl Past {
         let faults = faults.map(|fault| (fault.at_ns, Some(digest(fault))));
         let mut changes = Vec::from_iter(boots.chain(faults).chain([(own_ns, None)]));
         changes.sort_by_key(|(from_ns, _)| *from_ns);
-        let unstarted = |Member { name, table, verdict, .. }: &Member| Member {
+        let unstarted = |Member { name, table, zone, verdict, .. }: &Member| Member {
             table: table.clone(),
+            zone: zone.clone(),
             verdict: *verdict,
             ..Member::new(name, [""; 0])
         };
@@ -62,6 +63,7 @@ impl Past {
             as_branch,
             follow,
             mute,
+            zones: episode.zones.clone(),
             ..*episode
         });
         Some(Self { settings, changes, has_no_fork_at: episode.fork_at_ns.is_none(), limit_ns: episode.limit_ns })

@@ -19,6 +19,15 @@ pub struct Sweep {
     pub actions: Vec<SweepAction>,
     /// Whom to draw from, in rising order.
     pub members: Vec<u16>,
+    /// Each fault hits all of those that are in one zone.
+    #[serde(default)]
+    pub by_zone: bool,
+    /// The least and most size of a step of the date. Without it, that is `lasting_ns`.
+    #[serde(default)]
+    pub step_ns: Option<[u64; 2]>,
+    /// That of shutdowns and reboots. Without it, 90 s.
+    #[serde(default)]
+    pub grace_ns: Option<u64>,
     /// How many faults a branch gets. Without it a sweep's gets one, and a search chooses.
     pub faults: Option<u16>,
     /// The most faults in force at once.
@@ -80,7 +89,7 @@ pub enum SweepAction {
     Full,
     /// Fail some of a member's writes and flushes.
     Fail,
-    /// Step a member's date forward, by as much as a fault may last.
+    /// Step a member's date forward.
     Clock,
     /// Slow a member's CPU.
     Throttle,
@@ -102,7 +111,7 @@ pub enum SweepAction {
     FailReads,
     /// Hold up all that needs a member's disk.
     Stall,
-    /// Step a member's date back, by as much as a fault may last.
+    /// Step a member's date back.
     Behind,
     /// Make a member's date run fast or slow.
     Drift,
@@ -117,6 +126,9 @@ pub enum SweepAction {
 pub struct Span {
     pub start: Fault,
     pub end: Option<Fault>,
+    /// The other members of the zone, to which the same happens.
+    #[serde(default)]
+    pub also: Vec<u16>,
 }
 
 /// What a kind of fault draws from.
@@ -178,6 +190,20 @@ impl SweepAction {
 }
 
 impl Span {
+    pub fn new(start: Fault, end: Option<Fault>) -> Self {
+        Self { start, end, also: Vec::new() }
+    }
+
+    /// Its start or its end, for each member that it hits.
+    fn for_each_member<'a>(&'a self, fault: &'a Fault) -> impl Iterator<Item = Fault> {
+        let for_other = |other: &u16| {
+            let mut copy = fault.clone();
+            copy.action.swap(fault.action.member()?, *other);
+            Some(copy)
+        };
+        std::iter::once(fault.clone()).chain(self.also.iter().filter_map(for_other))
+    }
+
     /// When it is undone, or when it happens if nothing undoes it.
     pub fn end_ns(&self) -> u64 {
         self.end.as_ref().unwrap_or(&self.start).at_ns
@@ -185,7 +211,10 @@ impl Span {
 
     /// Whether it and the episode's own faults leave each other as they are.
     pub fn spares(&self, episode: &Episode) -> bool {
-        let Fault { at_ns, action, .. } = &self.start;
+        self.for_each_member(&self.start).all(|start| self.is_apart(&start, episode))
+    }
+
+    fn is_apart(&self, Fault { at_ns, action, .. }: &Fault, episode: &Episode) -> bool {
         if episode.hits_spared(action) {
             return false;
         } else if matches!(action, Action::Add(_)) {
@@ -204,8 +233,10 @@ impl Span {
 
     /// The faults of spans that are in the order of their starts, in time order.
     pub fn flatten<'a>(spans: impl IntoIterator<Item = &'a Self>) -> Vec<Fault> {
-        let faults = spans.into_iter().flat_map(|span| std::iter::once(&span.start).chain(&span.end));
-        let mut faults: Vec<_> = faults.cloned().collect();
+        let faults = spans.into_iter().flat_map(|span| {
+            std::iter::once(&span.start).chain(&span.end).flat_map(|fault| span.for_each_member(fault))
+        });
+        let mut faults = Vec::from_iter(faults);
         faults.sort_by_key(|fault| fault.at_ns);
         faults
     }
@@ -218,6 +249,9 @@ impl Sweep {
         Self {
             actions: vec![SweepAction::Kill, SweepAction::Freeze, SweepAction::Partition],
             members: members.map(|(index, _)| index).collect(),
+            by_zone: false,
+            step_ns: None,
+            grace_ns: None,
             faults: None,
             overlap: 1,
             trunks: None,
@@ -274,6 +308,25 @@ impl Sweep {
         if !self.members.is_sorted_by(|one, next| one < next) || !self.members.iter().all(known) {
             return refuse("members", "a sweep's members are unknown or out of order", "list their indexes, rising");
         }
+        if self.by_zone && self.members.iter().all(|member| episode.members[usize::from(*member)].zone.is_none()) {
+            return refuse(
+                "by_zone",
+                "none of the sweep's members has a `zone`",
+                "give them some, or remove `by_zone`",
+            );
+        } else if self.actions.iter().any(|kind| self.firsts(*kind, episode).len() < kind.members_needed()) {
+            return refuse(
+                "by_zone",
+                "there are too few zones to draw from",
+                "leave the network's faults out of `actions`",
+            );
+        }
+        let is_of_a_link = |action: &_| {
+            matches!(action, SweepAction::Link | SweepAction::Jitter | SweepAction::Duplicate | SweepAction::Bandwidth)
+        };
+        if self.by_zone && self.actions.iter().any(is_of_a_link) {
+            return refuse("by_zone", "a link's faults are not drawn by zone", "draw them in a sweep of their own");
+        }
         let lists = [
             ("signal", SweepAction::Signal, "processes", self.processes.len()),
             ("port", SweepAction::Port, "ports", self.ports.len()),
@@ -304,7 +357,12 @@ impl Sweep {
             action.validate(episode.members.len()).or_else(|why| refuse("paths", &why.message, &why.help))?;
         }
         crate::mute::check(&self.mute, crate::mute::MAX_OF_SWEEP)?;
-        let ranges = [("gap", self.gap_ns()), ("lasting", self.lasting_ns), ("delay", [0, self.delay_ns])];
+        let ranges = [
+            ("gap", self.gap_ns()),
+            ("lasting", self.lasting_ns),
+            ("delay", [0, self.delay_ns]),
+            ("step", self.step_ns.unwrap_or_default()),
+        ];
         for (key, [least, most]) in ranges {
             if least > most || most > limits::MAX_DURATION_NS {
                 return refuse(key, "the range is backwards or too long", "write the shorter time first");
@@ -326,9 +384,17 @@ impl Sweep {
             let at_ns = self.room_from_ns(earlier, &action).max(from_ns) + time_within(random, self.gap_ns());
             let undoing =
                 |action| Fault { optional: true, ..Fault::new(at_ns + time_within(random, self.lasting_ns), action) };
-            Span { end: action.undoing(episode.latency_ns).map(undoing), start: Fault::drawn(at_ns, action, episode) }
+            let end = action.undoing(episode.latency_ns).map(undoing);
+            self.span(Fault::drawn(at_ns, action, episode), end, episode)
         };
         std::iter::repeat_with(draw).take(MAX_DRAWS).find(|span| span.spares(episode))
+    }
+
+    /// A fault that it has drawn, for all the members that this hits.
+    pub fn span(&self, start: Fault, end: Option<Fault>, episode: &Episode) -> Span {
+        let also =
+            start.action.member().into_iter().flat_map(|member| self.hit_with(member, episode).skip(1)).collect();
+        Span { start, end, also }
     }
 
     /// From when an action can follow `earlier`, with no more than `overlap` in force and none of them replaced.
@@ -349,7 +415,7 @@ impl Sweep {
     pub fn action(&self, random: &mut Rand64, member: u16, episode: &Episode) -> Action {
         use SweepAction::*;
         let kind = self.actions[below(random, self.actions.len())];
-        let members = self.members_for(kind, episode);
+        let (members, member) = (self.firsts(kind, episode), self.first_with(member, episode));
         let member = if members.contains(&member) { member } else { members[below(random, members.len())] };
         let narrowed = (members != self.members).then(|| Self { members, ..self.clone() });
         let draw = Draw { kind, member, sweep: narrowed.as_ref().unwrap_or(self), random };
@@ -365,6 +431,11 @@ impl Sweep {
             Throttle => fault::throttle::draw(draw),
             Signal => fault::signalling::draw(draw),
         };
+        if let Action::Partition(partition) = &mut action {
+            for side in &mut partition.sides {
+                *side = side.iter().flat_map(|member| self.hit_with(*member, episode)).collect();
+            }
+        }
         // Shrinking may turn a fault on another member, so any fault of the kind counts.
         let is_shared = episode.guest_faults || episode.faults.iter().any(|own| own.action.is_like(&action));
         match (action.condition().filter(|_| is_shared), &mut action) {

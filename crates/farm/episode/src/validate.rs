@@ -57,6 +57,7 @@ impl Episode {
             self.check_member(member, &mut names)?;
         }
         self.check_services()?;
+        self.check_zones()?;
         self.check_faults(&self.faults, 0)?;
         check_branch_count(self.branches.len())?;
         self.sweeps.iter().try_for_each(|sweep| sweep.check(self))?;
@@ -133,6 +134,7 @@ impl Episode {
         );
         // Host names are looked up without regard to case.
         require!(taken.insert(name.to_lowercase()), "name", "two members are named `{name}`", "rename one of them");
+        member.check_zone()?;
         member.check_rules()?;
         self.check_within_limit("start", member.start_ns)
     }

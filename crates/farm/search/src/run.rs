@@ -157,7 +157,7 @@ impl Run {
 pub fn pair(faults: &[Fault], latency_ns: u64) -> Vec<Span> {
     let mut spans = Vec::<Span>::new();
     for fault in faults {
-        let last = spans.iter_mut().rfind(|Span { start, end }| match (&start.action, &fault.action) {
+        let last = spans.iter_mut().rfind(|Span { start, end, .. }| match (&start.action, &fault.action) {
             (Action::Add(_), _) | (_, Action::Remove(_)) => {
                 end.is_none() && fault.action.undoes(&start.action, latency_ns)
             }
@@ -165,7 +165,7 @@ pub fn pair(faults: &[Fault], latency_ns: u64) -> Vec<Span> {
         });
         match last.filter(|span| span.end.is_none() && fault.action.undoes(&span.start.action, latency_ns)) {
             Some(span) => span.end = Some(fault.clone()),
-            None => spans.push(Span { start: fault.clone(), end: None }),
+            None => spans.push(Span::new(fault.clone(), None)),
         }
     }
     spans

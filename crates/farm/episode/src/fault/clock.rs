@@ -57,10 +57,11 @@ impl ClockTable {
 
 pub fn draw(mut draw: Draw) -> Action {
     let mut clock = Clock { member: draw.member, ..Clock::default() };
+    let step_ns = draw.sweep.step_ns.unwrap_or(draw.sweep.lasting_ns);
     match draw.kind {
         SweepAction::Drift => clock.drift = Some(draw.one_of(&[0.001, 0.01, 0.1, 0.5]) * draw.one_of(&[-1.0, 1.0])),
-        SweepAction::Behind => clock.behind_ns = time_within(draw.random, draw.sweep.lasting_ns),
-        _ => clock.ahead_ns = time_within(draw.random, draw.sweep.lasting_ns),
+        SweepAction::Behind => clock.behind_ns = time_within(draw.random, step_ns),
+        _ => clock.ahead_ns = time_within(draw.random, step_ns),
     }
     Action::Clock(clock)
 }

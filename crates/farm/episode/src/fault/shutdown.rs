@@ -33,8 +33,9 @@ pub fn read(table: &FaultTable, names: &Names) -> [Option<Result<Vec<Action>, Pr
     })
 }
 
-pub fn draw(Draw { kind, member, .. }: Draw) -> Action {
-    Action::Shutdown(Shutdown { member, grace_ns: DEFAULT_GRACE_NS, reboots: kind == SweepAction::Reboot })
+pub fn draw(Draw { kind, member, sweep, .. }: Draw) -> Action {
+    let grace_ns = sweep.grace_ns.unwrap_or(DEFAULT_GRACE_NS);
+    Action::Shutdown(Shutdown { member, grace_ns, reboots: kind == SweepAction::Reboot })
 }
 
 impl Kind for Shutdown {

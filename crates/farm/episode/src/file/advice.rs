@@ -5,7 +5,9 @@ use crate::suggest;
 use regex::Regex;
 
 /// Keys that end up inside the last table when they are added at the end of a file.
-pub const TOP_LEVEL_KEYS: [&str; 16] = [
+pub const TOP_LEVEL_KEYS: [&str; 18] = [
+    "include",
+    "zones",
     "compose",
     "profiles",
     "duration",
@@ -114,7 +116,7 @@ fn form(key: &str) -> Option<String> {
         "latency" | "jitter" | "flush" | "read" | "write" | "delay" | "slack" => (r#""80ms""#, ""),
         "memory" | "output" => (r#""512MiB""#, ""),
         "bandwidth" => (r#""10Mbit/s""#, ""),
-        "gap" | "lasting" => (r#"["1s", "30s"]"#, ", the least and the most"),
+        "gap" | "lasting" | "step" => (r#"["1s", "30s"]"#, ", the least and the most"),
         "kill" | "restart" | "crash" | "relaunch" | "freeze" | "thaw" | "shutdown" | "reboot" | "wipe" | "from"
         | "to" => (r#""a""#, ", with the name of one member or one table"),
         "partition" => (r#"[["a", "b"], ["c"]]"#, ", with each side in brackets of its own"),
@@ -126,6 +128,9 @@ fn form(key: &str) -> Option<String> {
         "throttle" => (r#"{ member = "a", by = 10 }"#, ""),
         "signal" => (r#"{ member = "a", process = "kubelet", signal = "KILL" }"#, ""),
         "corrupt" => (r#"{ member = "a", path = "/var/lib/app/*", bits = 1 }"#, ""),
+        "zone" => (r#""east""#, ", or with a list for a `count`"),
+        "include" => (r#""cluster.toml""#, ", or with a list"),
+        "zones" => (r#"{ east = { west = "30ms" } }"#, ""),
         "drift" => ("0.01", ", which is 1% fast; -0.01 is 1% slow"),
         "by" => ("10", ", a number from 1 to 1000"),
         "cpus" => ("2", ", a whole number from 1 to 64"),

@@ -3,8 +3,9 @@
 use super::{
     FileError,
     error::{Locate, Problem},
+    include::Sources,
     syntax::{EpisodeFile, ServiceTable},
-    values::{Duration, OneOrMany},
+    values::Duration,
 };
 use crate::{Episode, Invalid, Member, limits::DEFAULT_DURATION_NS, suggest};
 use schemars::JsonSchema;
@@ -53,11 +54,11 @@ impl<'de> Deserialize<'de> for ForkAt {
 }
 
 impl ComposeProject {
-    /// With what an episode file in this folder adds, if that names a Compose file.
-    pub(super) fn of(&self, file: &EpisodeFile, folder: &Path, vars: &BTreeMap<String, String>) -> Option<Self> {
-        let OneOrMany(files) = file.compose.as_ref()?;
+    /// With what an episode file adds, if that names a Compose file.
+    pub(super) fn of(&self, file: &EpisodeFile, sources: &Sources, vars: &BTreeMap<String, String>) -> Option<Self> {
+        let files = file.compose.as_ref()?;
         Some(Self {
-            files: files.iter().map(|path| folder.join(path)).collect(),
+            files: files.0.iter().map(|path| sources.folder_of(files).join(path)).collect(),
             profiles: [&self.profiles[..], &file.profiles].concat(),
             env_files: self.env_files.clone(),
             variables: self.variables.clone().into_iter().chain(vars.clone()).collect(),

@@ -72,22 +72,24 @@ impl Problem {
         Self { span: None, key: Some(key), message, help }
     }
 
+    pub fn offset(&self) -> Option<usize> {
+        self.span.as_ref().map(|span| span.start)
+    }
+
     pub fn in_file(self, path: &Path, text: &str) -> FileError {
-        let offset = self.key_offset(text).or(self.span.map(|span| span.start));
-        let line = offset.map(|offset| text.bytes().take(offset).filter(|&byte| byte == b'\n').count() + 1);
+        let line = self.offset().map(|offset| text.bytes().take(offset).filter(|&byte| byte == b'\n').count() + 1);
         let excerpt = line.and_then(|line| text.lines().nth(line - 1)).unwrap_or_default();
         let help = if excerpt.starts_with("```") { "remove the Markdown fence".to_owned() } else { self.help };
         let excerpt = FileError::excerpt_of(excerpt);
         FileError { path: path.to_owned(), line, excerpt, message: self.message, help }
     }
 
-    /// Parses the text again to find the key, so that the tables need not keep a place for each of their values.
-    fn key_offset(&self, text: &str) -> Option<usize> {
+    /// Finds the key in the text, parsed again, so that the tables need not keep a place for each of their values.
+    pub fn key_offset(&self, root: &DeTable) -> Option<usize> {
         let key = self.key?;
-        let root = DeTable::parse(text).ok()?.into_inner();
         let table = match &self.span {
-            Some(span) => table_at(&root, span)?,
-            None => &root,
+            Some(span) => table_at(root, span)?,
+            None => root,
         };
         table.keys().find(|name| name.get_ref() == key).map(|name| name.span().start)
     }

@@ -11,6 +11,7 @@ use crate::{
     suggest,
 };
 use serde::Deserialize;
+use std::collections::BTreeSet;
 
 const ACTIONS: &str = "kill, restart, shutdown, reboot, crash, relaunch, freeze, thaw, partition, heal, link, disk, wipe, \
     corrupt, clock, throttle or signal";
@@ -40,12 +41,14 @@ pub struct Names {
     members: Vec<String>,
     /// Each member's.
     tables: Vec<String>,
+    zones: Vec<Option<String>>,
 }
 
 impl Names {
     pub fn of(members: &[Member]) -> Self {
+        let zones = members.iter().map(|member| member.zone.clone()).collect();
         let (members, tables) = members.iter().map(|member| (member.name.clone(), member.table.clone())).unzip();
-        Self { members, tables }
+        Self { members, tables, zones }
     }
 
     /// Resolves a list of faults, none of which may come before `from_ns`, and puts it in time order.
@@ -133,19 +136,30 @@ impl Names {
     fn one(&self, name: &At<String>) -> Result<u16, Problem> {
         let index = self.members.iter().position(|member| *member == **name);
         index.and_then(|index| index.try_into().ok()).ok_or_else(|| {
-            let help = suggest::choose_from(name, self.members.iter().map(String::as_str));
+            let zones = BTreeSet::from_iter(self.zones.iter().flatten());
+            let help = suggest::choose_from(name, self.members.iter().chain(zones.iter().copied()).map(String::as_str));
             Problem::new(Some(name.span()), format!("there is no member `{}`", **name), help)
         })
     }
 
-    /// A list in which a table's name stands for all its members.
+    /// A list in which a table's or a zone's name stands for all its members.
     pub fn many(&self, names: &[At<String>]) -> Result<Vec<u16>, Problem> {
         let mut members = Vec::new();
         for name in names {
             let in_table = (0..).zip(&self.tables).filter(|(_, table)| **table == **name).map(|(index, _)| index);
-            match (self.one(name), Vec::from_iter(in_table)) {
-                (Err(_), in_table) if !in_table.is_empty() => members.extend(in_table),
-                (member, _) => members.push(member?),
+            let named = match (self.one(name), Vec::from_iter(in_table)) {
+                (Err(_), in_table) if !in_table.is_empty() => Ok(in_table),
+                (member, _) => member.map(|member| vec![member]),
+            };
+            let in_zone =
+                (0..).zip(&self.zones).filter(|(_, zone)| zone.as_ref() == Some(name)).map(|(index, _)| index);
+            match (named, Vec::from_iter(in_zone)) {
+                (named, in_zone) if in_zone.is_empty() => members.extend(named?),
+                (Ok(named), in_zone) if named != in_zone => {
+                    let message = format!("`{}` names a zone, and also other members", **name);
+                    return Err(Problem::new(Some(name.span()), message, "rename the zone"));
+                }
+                (_, in_zone) => members.extend(in_zone),
             }
         }
         Ok(members)

@@ -2,6 +2,7 @@
 
 use super::{
     error::{Locate, Problem},
+    include::Sources,
     syntax::{EpisodeFile, MemberTable},
     values::At,
     vars::Vars,
@@ -25,26 +26,29 @@ pub fn expand<'a>(
     file: &'a EpisodeFile,
     vars: &Vars,
     mut total: u16,
-    folder: &Path,
+    sources: &Sources,
     measured: &mut HashSet<PathBuf>,
 ) -> Result<Vec<Group<'a>>, Problem> {
     let mut groups = Vec::new();
     for table in &file.member {
-        let count = table.count.unwrap_or(1);
+        let count = count_of(table, vars).within(table)?;
         if count == 0 {
             return Err(Invalid::new("count", "`count` is zero", "use 1 or more, or remove the table")).within(table);
         }
         validate::check_member_count(usize::from(total) + usize::from(count)).within(table)?;
-        let shared = shared_settings(table, file.image.as_ref(), vars, folder, measured)?;
+        let shared = shared_settings(table, file.image.as_ref(), vars, sources, measured)?;
         // Earlier releases spelled branches out with no `table`, which is then guessed.
         let is_known = table.count.is_some() || file.as_branch.is_empty();
         let its_table = table.table.clone().or(is_known.then(|| table.name.clone())).unwrap_or_default();
         let members = (0..count).map(|index| {
             let name = if table.count.is_some() { format!("{}{index}", table.name) } else { table.name.clone() };
             let vars = vars.of_member(&name, index, member_address(total + index));
+            let zone = table.zone.as_ref().and_then(|zones| zones.0.iter().cycle().nth(index.into()));
+            let zone = zone.map(|zone| vars.fill(zone));
+            let vars = vars.in_zone(zone.as_deref());
             let command = table.command.iter().map(|word| vars.fill(word)).collect();
             let env = table.env.iter().map(|(key, value)| (key.clone(), vars.fill(value))).collect();
-            Member { name, table: its_table.clone(), command, env, ..shared.clone() }
+            Member { name, table: its_table.clone(), zone, command, env, ..shared.clone() }
         });
         groups.push(Group { table, members: members.collect() });
         total += count;
@@ -52,16 +56,25 @@ pub fn expand<'a>(
     Ok(groups)
 }
 
+fn count_of(table: &MemberTable, vars: &Vars) -> Result<u16, Invalid> {
+    let count = table.count.as_ref().map_or("1".to_owned(), |count| vars.fill(&count.0));
+    let help = match count.contains('{') {
+        true => "give that variable a value in [vars], or with `--set`".to_owned(),
+        false => format!("use a whole number from 1 to {}", limits::MAX_MEMBERS),
+    };
+    count.trim().parse().map_err(|_| Invalid::new("count", format!("`count` cannot be {count}"), help))
+}
+
 fn shared_settings(
     table: &MemberTable,
     default_image: Option<&At<PathBuf>>,
     vars: &Vars,
-    folder: &Path,
+    sources: &Sources,
     measured: &mut HashSet<PathBuf>,
 ) -> Result<Member, Problem> {
     let tidy = |path: &String| if path.len() > 1 { path.trim_end_matches('/').to_owned() } else { path.clone() };
     let files = table.files.iter().map(|(path, written)| {
-        let source = existing(written, vars, folder)?;
+        let source = existing(written, vars, sources)?;
         if !measured.contains(&source) {
             check_size(&source, written)?;
             measured.insert(source.clone());
@@ -70,12 +83,17 @@ fn shared_settings(
     });
     let image = table.image.as_ref().or(default_image);
     // A name needs its tag or digest, so that no registry is asked for a misspelt path.
-    let is_name = |text: &String| text.contains(':') && !text.starts_with(['.', '/']) && !folder.join(text).exists();
+    let is_name = |text: &String| {
+        text.contains(':')
+            && !text.starts_with(['.', '/'])
+            && image.is_some_and(|image| !sources.folder_of(image).join(text).exists())
+    };
     let image_name = image.map(|image| vars.fill(&image.to_string_lossy())).filter(is_name);
-    let image = image.filter(|_| image_name.is_none()).map(|image| existing(image, vars, folder)).transpose()?;
+    let image = image.filter(|_| image_name.is_none()).map(|image| existing(image, vars, sources)).transpose()?;
     Ok(Member {
         name: String::new(),
         table: String::new(),
+        zone: None,
         command: Vec::new(),
         env: Default::default(),
         working_dir: table.working_dir.as_ref().map(tidy),
@@ -98,8 +116,8 @@ fn shared_settings(
 }
 
 /// The real path of a file or folder that the episode names.
-fn existing(written: &At<PathBuf>, vars: &Vars, folder: &Path) -> Result<PathBuf, Problem> {
-    let path = folder.join(vars.fill(&written.to_string_lossy()));
+fn existing(written: &At<PathBuf>, vars: &Vars, sources: &Sources) -> Result<PathBuf, Problem> {
+    let path = sources.folder_of(written).join(vars.fill(&written.to_string_lossy()));
     let problem = |what: String, help| Problem::new(Some(written.span()), format!("{}: {what}", path.display()), help);
     let real = fs::canonicalize(&path).map_err(|error| {
         let help = similar_file(&path.file_name().unwrap_or_default().to_string_lossy(), path.parent());

@@ -4,6 +4,7 @@ mod advice;
 mod compose;
 mod error;
 mod faults;
+mod include;
 mod members;
 mod sweep;
 mod syntax;
@@ -26,8 +27,9 @@ pub(crate) use {
 use crate::{Branch, Episode, ForkPoint, Member, Warp, limits, suggest, units, upgrade, validate};
 use compose::ForkAt;
 use error::Locate;
+use include::Sources;
 use std::{
-    collections::HashSet,
+    collections::{BTreeMap, HashSet},
     fs::File,
     io::{self, Read},
     path::{Path, PathBuf},
@@ -59,12 +61,12 @@ impl<'a> Loader<'a> {
         Self { compose: Some((reader, given)), ..self }
     }
 
-    fn services(&self, file: &EpisodeFile, vars: &Vars, path: &Path) -> Result<Vec<Member>, FileError> {
+    fn services(&self, file: &EpisodeFile, vars: &Vars, sources: &Sources) -> Result<Vec<Member>, FileError> {
         let Some((read, given)) = &self.compose else {
             let problem = Problem::new(None, "Compose files cannot be read here", "use the `lockstep` command");
-            return file.compose.as_ref().map_or(Ok(Vec::new()), |_| Err(problem.in_file(path, "")));
+            return file.compose.as_ref().map_or(Ok(Vec::new()), |_| Err(sources.locate(problem)));
         };
-        given.of(file, path.parent().unwrap_or(path), &vars.0).map_or(Ok(Vec::new()), |project| read(&project))
+        given.of(file, sources, &vars.0).map_or(Ok(Vec::new()), |project| read(&project))
     }
 
     pub fn load(&mut self, path: &Path) -> Result<Episode, FileError> {
@@ -72,37 +74,34 @@ impl<'a> Loader<'a> {
             let name = toml::Value::from(&*path.file_name().unwrap_or_default().to_string_lossy());
             return self.parse(&format!("compose = {name}"), path);
         }
-        let refuse = |message: String, help: &str| Problem::new(None, message, help).in_file(path, "");
-        let (bytes, most_bytes) = read(path).map_err(|error| {
-            refuse(format!("cannot read it: {error}"), "name a .toml file, or make one with `lockstep init`")
-        })?;
-        if bytes.len() as u64 > most_bytes {
-            let most = units::format_size(most_bytes);
-            return Err(refuse(
-                format!("it is over {most}"),
-                "keep data in `files`, and draw many branches with a [[sweep]]",
-            ));
-        }
-        let text = String::from_utf8(bytes)
-            .map_err(|error| refuse(format!("it is not UTF-8: {error}"), "save it as UTF-8"))?;
-        self.parse(&text, path)
+        self.parse(&read_text(path)?, path)
     }
 
     fn parse(&mut self, text: &str, path: &Path) -> Result<Episode, FileError> {
-        // A script in a multi-line string must not get a carriage return because of the editor that saved it.
-        let text = text.trim_start_matches('\u{feff}').replace("\r\n", "\n").replace('\r', "\n");
+        let sources = Sources::read(text, path)?;
+        let (text, locate) = (&sources.text, |problem| sources.locate(problem));
         let is_typed = !text.starts_with(write::HEADING);
-        let in_file = |problem: Problem| problem.in_file(path, &text);
-        let file = toml::from_str(&text).map_err(|error| in_file(advice::explain(&error, &text)))?;
-        let vars = Vars::of(&file, self.set, &text).map_err(in_file)?;
-        let services = self.services(&file, &vars, path)?;
-        let mut episode = resolve(&file, &vars, services, path, self, is_typed).map_err(in_file)?;
+        let file = sources.deserialize().map_err(locate)?;
+        let vars = Vars::of(&file, self.set, text).map_err(locate)?;
+        let services = self.services(&file, &vars, &sources)?;
+        let mut episode = resolve(&file, &vars, &sources, services, path, self, is_typed).map_err(locate)?;
         // Before version 3 the heading named none.
         if text.strip_prefix(write::HEADING).is_some_and(|rest| rest.starts_with('.')) {
             episode.upgrade_from_version_2();
         }
         Ok(episode)
     }
+}
+
+/// The files that an episode file includes and that give no verdict, so that they are no episodes by themselves.
+pub fn included_parts(path: &Path) -> Vec<PathBuf> {
+    let named = read_text(path).ok().and_then(|text| include::named_by(&text, path).ok());
+    let has_verdict = |path: &Path| {
+        let table = read_text(path).ok()?.parse::<toml::Table>().ok()?;
+        table.get("member")?.as_array()?.iter().filter_map(|member| member.get("verdict")?.as_bool()).max()
+    };
+    let real = named.into_iter().flatten().filter_map(|(path, _)| path.canonicalize().ok());
+    real.filter(|path| path.is_file() && has_verdict(path) != Some(true)).collect()
 }
 
 /// Whether a file is surely another program's: it is TOML with keys, and none is an episode's or a slip for `member`.
@@ -116,6 +115,21 @@ pub fn is_other_toml(path: &Path) -> bool {
             || suggest::nearest(key, ["member"]).is_some()
     };
     table.is_some_and(|table| !table.is_empty() && !table.keys().any(is_ours))
+}
+
+fn read_text(path: &Path) -> Result<String, FileError> {
+    let refuse = |message: String, help: &str| Problem::new(None, message, help).in_file(path, "");
+    let (bytes, most_bytes) = read(path).map_err(|error| {
+        refuse(format!("cannot read it: {error}"), "name a .toml file, or make one with `lockstep init`")
+    })?;
+    if bytes.len() as u64 > most_bytes {
+        let most = units::format_size(most_bytes);
+        return Err(refuse(
+            format!("it is over {most}"),
+            "keep data in `files`, and draw many branches with a [[sweep]]",
+        ));
+    }
+    String::from_utf8(bytes).map_err(|error| refuse(format!("it is not UTF-8: {error}"), "save it as UTF-8"))
 }
 
 /// Reads a file up to just past its limit, which it gives too.
@@ -143,6 +157,7 @@ pub fn json_schema() -> schemars::Schema {
 fn resolve(
     file: &EpisodeFile,
     vars: &Vars,
+    sources: &Sources,
     mut services: Vec<Member>,
     path: &Path,
     Loader { programs, measured, .. }: &mut Loader,
@@ -153,7 +168,7 @@ fn resolve(
     let stem = path.file_stem().unwrap_or_default().to_string_lossy();
     compose::adjust(file, &mut services)?;
     validate::check_member_count(services.len()).map_err(Problem::at_top)?;
-    let groups = members::expand(file, vars, services.len() as u16, folder, measured)?;
+    let groups = members::expand(file, vars, services.len() as u16, sources, measured)?;
 
     let mut episode = Episode::new(file.name.as_deref().unwrap_or(&stem), Vec::new());
     episode.members = services.iter().chain(groups.iter().flat_map(|group| &group.members)).cloned().collect();
@@ -175,6 +190,8 @@ fn resolve(
         .collect();
     episode.warp = warp(file)?;
     episode.latency_ns = file.latency.map_or(0, |latency| latency.0);
+    let row = |row: &BTreeMap<String, Duration>| row.iter().map(|(zone, latency)| (zone.clone(), latency.0)).collect();
+    episode.zones = file.zones.iter().map(|(zone, its)| (zone.clone(), row(its))).collect();
     episode.spread = file.spread;
     episode.guest_faults = file.guest_faults;
     episode.mute.clone_from(&file.mute);
@@ -202,6 +219,7 @@ fn resolve(
             programs.check(member, Some(folder)).within(group.table)?;
         }
     }
+    episode.check_zones().map_err(Problem::at_top)?;
     let names = Names::of(&episode.members);
     episode.faults = names.faults(&episode, &file.fault, 0, is_typed)?;
     episode.sweeps = file.sweep.iter().map(|table| sweep::rules(table, &episode, &names)).collect::<Result<_, _>>()?;

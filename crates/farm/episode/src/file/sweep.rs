@@ -28,6 +28,9 @@ pub fn rules(table: &At<SweepTable>, episode: &Episode, names: &Names) -> Result
     let sweep = Sweep {
         actions: table.actions.clone().unwrap_or(default.actions.into_iter().chain(listed).collect()),
         members,
+        grace_ns: table.grace.map(|grace| grace.0),
+        by_zone: table.by_zone,
+        step_ns: table.step.map(range),
         faults: table.faults,
         overlap: table.overlap.unwrap_or(default.overlap),
         trunks: table.trunks,

@@ -18,6 +18,9 @@ use std::{collections::BTreeMap, path::PathBuf};
 #[serde(deny_unknown_fields)]
 #[schemars(title = "Lockstep episode")]
 pub struct EpisodeFile {
+    /// Files that this one is laid over. Their members, faults, branches and sweeps come first.
+    #[expect(dead_code, reason = "the files are joined before this is read")]
+    include: Option<OneOrMany<PathBuf>>,
     /// Names the folder of results. Default: the file's stem.
     pub name: Option<String>,
     /// The cluster time at which the episode ends as a timeout. Default: 1h.
@@ -31,7 +34,7 @@ pub struct EpisodeFile {
     /// What computing costs in cluster time.
     #[serde(default)]
     pub computing: Computing,
-    /// Values for {NAME} in commands, `env`, `files` and `image`. `--set NAME=VALUE` changes one.
+    /// Values for {NAME} in commands, `env`, `files`, `image`, `count` and `zone`. `--set NAME=VALUE` changes one.
     #[serde(default)]
     pub vars: BTreeMap<String, At<Word>>,
     /// How idle time is skipped.
@@ -41,6 +44,9 @@ pub struct EpisodeFile {
     pub slack: Option<Duration>,
     /// The one-way delay between members. It is never below the base latency, which is the default.
     pub latency: Option<Duration>,
+    /// The one-way delays between zones, as in east = { west = "30ms" }. Each holds both ways, unless the way back is given too.
+    #[serde(default)]
+    pub zones: BTreeMap<String, BTreeMap<String, Duration>>,
     /// Place the members on exactly this many hosts.
     pub spread: Option<u16>,
     /// The image of every member that names none.
@@ -63,7 +69,7 @@ pub struct EpisodeFile {
     /// How long test templates run once set-up is complete. Default: 2m for Compose services with no verdict member.
     pub duration: Option<Duration>,
     /// A Compose file, or several that are laid over each other. Each service is a member.
-    pub compose: Option<OneOrMany<PathBuf>>,
+    pub compose: Option<At<OneOrMany<PathBuf>>>,
     /// The profiles of the Compose file that are on.
     #[serde(default)]
     pub profiles: Vec<String>,
@@ -120,8 +126,10 @@ pub enum WarpMode {
 pub struct MemberTable {
     /// Also its host name.
     pub name: String,
-    /// Makes this many members, named NAME0, NAME1 and so on.
-    pub count: Option<u16>,
+    /// Makes this many members, named NAME0, NAME1 and so on. It may be a variable, as in "{nodes}".
+    pub count: Option<Word>,
+    /// Its zone, or several that the members of a `count` take in turn. In a fault, a zone's name stands for all its members.
+    pub zone: Option<OneOrMany<String>>,
     /// The table that it belongs to. Lockstep writes it when it spells out a table with a `count`.
     pub table: Option<String>,
     /// The program and its arguments. {name}, {index} and {ip} are replaced. Default: the image's entry point.
@@ -283,12 +291,19 @@ pub struct SweepTable {
     pub actions: Option<Vec<SweepAction>>,
     /// Whom to draw from: members, or the name of a table with a `count`. Default: all without a verdict.
     pub members: Option<Vec<At<String>>>,
+    /// Each fault hits all of `members` that are in one zone, and partitions run between zones.
+    #[serde(default)]
+    pub by_zone: bool,
+    /// The least and most size of a step of the date. Default: `lasting`.
+    pub step: Option<[Duration; 2]>,
     /// The least and most time before each fault, from when there is room for it. Default: 0s to 10s.
     pub gap: Option<[Duration; 2]>,
     /// The least and most time until each fault is undone. Default: 1s to 30s.
     pub lasting: Option<[Duration; 2]>,
     /// The most delay that faults of links and disks add. Default: 500ms.
     pub delay: Option<Duration>,
+    /// As in a fault, for shutdowns and reboots.
+    pub grace: Option<Duration>,
     /// As in a fault, for kills and restarts.
     pub lose_unsynced: Option<bool>,
     /// Regular expressions for known failures' messages. A search counts those, and neither shrinks them nor fails for them.

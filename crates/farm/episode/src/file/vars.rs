@@ -7,13 +7,16 @@ use std::collections::BTreeMap;
 /// The names that each member fills in for itself.
 const MEMBERS_OWN: [&str; 3] = ["name", "index", "ip"];
 
+/// A member's own too, if it has a zone and the file has no such variable.
+const ZONE: &str = "zone";
+
 /// The variable by which a written file keeps a brace from being filled in.
 pub const BRACE: &str = "brace";
 
 /// Text that is filled in to give this, in a file whose only variable is [`BRACE`].
 pub fn escape(text: &str) -> String {
     let spelled = |name: &str| (name.to_owned(), format!("{{{BRACE}}}{name}}}"));
-    Vars(MEMBERS_OWN.into_iter().chain([BRACE]).map(spelled).collect()).fill(text)
+    Vars(MEMBERS_OWN.into_iter().chain([BRACE, ZONE]).map(spelled).collect()).fill(text)
 }
 
 /// What names in braces stand for.
@@ -46,6 +49,11 @@ impl Vars {
     pub fn of_member(&self, name: &str, index: u16, address: std::net::Ipv4Addr) -> Self {
         let own = [name.to_owned(), index.to_string(), address.to_string()];
         Self(self.0.clone().into_iter().chain(MEMBERS_OWN.map(str::to_owned).into_iter().zip(own)).collect())
+    }
+
+    pub fn in_zone(mut self, zone: Option<&str>) -> Self {
+        zone.into_iter().for_each(|zone| _ = self.0.entry(ZONE.to_owned()).or_insert_with(|| zone.to_owned()));
+        self
     }
 
     /// Replaces each known `{NAME}`, but not a shell's `${NAME}`. Values are not looked at again.

@@ -50,6 +50,7 @@ impl Keys {
         self.set("name", member.name.as_str());
         // Without it, a reader would take numbered members for a table.
         self.set_if(member.table != member.name || member.name.ends_with('0'), "table", member.table.as_str());
+        self.set_some("zone", member.zone.clone());
         let command = Vec::from_iter(member.command.iter().map(|word| escape(word)));
         self.set_if(!command.is_empty(), "command", command);
         let env = BTreeMap::from_iter(member.env.iter().map(|(name, value)| (name.clone(), escape(value))));
@@ -127,6 +128,11 @@ impl Episode {
             }
         }
         keys.set_if(self.latency_ns > 0, "latency", format_duration(self.latency_ns));
+        let row = |row: &BTreeMap<_, _>| {
+            BTreeMap::from_iter(row.clone().into_iter().map(|(to, ns)| (to, format_duration(ns))))
+        };
+        let zones = BTreeMap::from_iter(self.zones.iter().map(|(zone, its)| (zone.clone(), row(its))));
+        keys.set_if(!zones.is_empty(), "zones", zones);
         keys.set_some("spread", self.spread.map(i64::from));
         keys.set_if(self.guest_faults, "guest_faults", true);
         keys.set_if(self.pcap, "pcap", true);

@@ -180,7 +180,7 @@ impl Aim<'_> {
         let (mut spans, gap_ns) = (self.run.plan.spans[..self.faults].to_vec(), sweep.gap_ns()[0]);
         for nth in 0..spans.len() {
             if sweep.room_from_ns(&spans, &action) + gap_ns > wanted_ns {
-                let Span { start, end } = &mut spans[nth];
+                let Span { start, end, .. } = &mut spans[nth];
                 let soonest_ns = wanted_ns.saturating_sub(gap_ns).max(from_ns).max(start.at_ns + sweep.lasting_ns[0]);
                 end.iter_mut().for_each(|end| end.at_ns = end.at_ns.min(soonest_ns));
             }
@@ -195,7 +195,7 @@ impl Aim<'_> {
                 ..Fault::new(at_ns + skewed(random, [least_ns, most_ns.min(left_ns)]), action)
             }),
         };
-        spans.push(Some(Span { start: Fault::drawn(at_ns, action, base), end }).filter(|span| span.spares(base))?);
+        spans.push(Some(sweep.span(Fault::drawn(at_ns, action, base), end, base)).filter(|span| span.spares(base))?);
         // A step may show nothing until the one after it has been taken too.
         let more = std::iter::repeat_with(|| random.rand_float()).take_while(|chance| *chance < 0.3).count();
         rules.add_blindly(&mut spans, more, base, random);

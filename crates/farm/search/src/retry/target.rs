@@ -175,7 +175,7 @@ impl Target {
             let at_ns = (at_ns + (fault.at_ns - old_ns)).min(self.limit_ns - 1);
             aimed.with_cast(Fault { optional: true, ..Fault::new(at_ns, fault.action.clone()) })
         };
-        aimed.spans.push(Span { start: moved(&step.span.start), end: step.span.end.as_ref().map(moved) });
+        aimed.spans.push(Span::new(moved(&step.span.start), step.span.end.as_ref().map(moved)));
         let (nth, is_on_cue) = (aimed.spans.len() - 1, matches!(cued, Some((0, ..))));
         Some(Placed { at_ns, nth, is_on_cue, found_cue: (!step.cues.is_empty()).then_some(cued.is_some()) })
     }

@@ -58,6 +58,8 @@ pub fn follow(
     let table = &base.members.get(usize::from(cue.member))?.table;
     let peers = (0..).zip(&base.members).filter(|(_, peer)| peer.table == *table).map(|(peer, _)| peer);
     let peers = peers.filter(|peer| bounds.has_member(*peer) == bounds.has_member(cue.member));
+    // A zone's fault stays on its zone.
+    let peers = peers.filter(|peer| *peer == cue.member || later.iter().all(|span| span.also.is_empty()));
     let printed = peers.flat_map(|peer| lines(record, peer).iter().map(move |line| (peer, line)));
     let cued =
         printed.filter(|(_, line)| line.shape == cue.shape).map(|(peer, line)| (peer, line.at_ns + cue.delay_ns));
@@ -109,6 +111,7 @@ mod tests {
         Span {
             start: Fault::new(at_ns, Action::Freeze { member }),
             end: Some(Fault::new(at_ns + 7, Action::Thaw { member })),
+            also: Vec::new(),
         }
     }
 

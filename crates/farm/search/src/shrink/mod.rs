@@ -285,7 +285,7 @@ impl Shrinker {
 fn keep_undoings(base: &Episode, spans: &mut [Span], first: usize, dropped: &[Span]) {
     let lasts = |action: &Action| action.undoing(base.latency_ns).is_some() || matches!(action, Action::Signal(_));
     for nth in (0..first).rev() {
-        let Span { start, end } = &spans[nth];
+        let Span { start, end, .. } = &spans[nth];
         let is_layer = |fault: &Fault| matches!(fault.action, Action::Add(_) | Action::Remove(_));
         let clashes = |fault: &Fault| start.action.clashes_with(&fault.action) && !is_layer(fault);
         if end.is_none() && lasts(&start.action) && !spans[nth + 1..].iter().any(|later| clashes(&later.start)) {
@@ -300,7 +300,7 @@ fn keep_undoings(base: &Episode, spans: &mut [Span], first: usize, dropped: &[Sp
 /// Moves all that happens from one time on, so that it happens from another. Nothing is undone before it has begun.
 fn shift(spans: &mut [Span], old_ns: u64, new_ns: u64) {
     let moved = |at_ns: u64| at_ns.checked_sub(old_ns).map_or(at_ns, |after_ns| new_ns + after_ns);
-    for Span { start, end } in spans {
+    for Span { start, end, .. } in spans {
         start.at_ns = moved(start.at_ns);
         end.iter_mut().for_each(|end| end.at_ns = moved(end.at_ns).max(start.at_ns));
     }

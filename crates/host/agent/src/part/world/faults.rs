@@ -4,7 +4,8 @@ use super::{Member, Power, PowerLoss, World, switch::Conditions};
 use crate::Error;
 use lockstep_device::{DRIFT_SHIFT, Damage, DiskFault, ToGuest};
 use lockstep_episode::{
-    Action, Clock, Computing, Corrupt, Disk, Fault, Link, Shutdown, Signalling, Throttle, units::format_duration,
+    Action, Clock, Computing, Corrupt, Disk, Fault, Link, Shutdown, Signalling, Throttle, limits::MAX_DURATION_NS,
+    units::format_duration,
 };
 use lockstep_record::{Event, EventKind, FaultSource, KILLED_CODE};
 
@@ -49,6 +50,10 @@ impl World {
             }
             Action::Partition(partition) => self.switch.partition(&partition),
             Action::Link(Link { from, to, latency_ns, loss, jitter_ns, duplicate, bits_per_second }) => {
+                // The zones' latency lies beneath the fault, in place of the episode's.
+                let (episode, added_ns) = (&self.plan.episode, latency_ns.saturating_sub(self.plan.episode.latency_ns));
+                let latency_ns =
+                    episode.zones_latency_ns(from, to).map_or(latency_ns, |ns| (ns + added_ns).min(MAX_DURATION_NS));
                 self.switch.set_link(from, to, Conditions { latency_ns, loss, jitter_ns, duplicate, bits_per_second });
             }
             total => {

@@ -148,6 +148,7 @@ impl World {
         let ran = Episode {
             after_setup: false,
             name: branch.map_or_else(|| submitted.name.clone(), |branch| submitted.branch_name(branch)),
+            zones: submitted.zones.clone(),
             mute: submitted.mute.clone(),
             members: members.to_vec(),
             faults: faults.iter().chain(&self.faults).cloned().collect(),

@@ -82,7 +82,8 @@ impl World {
             branch: None,
             is_branch: false,
             members: here.map(|((index, spec), _)| Member::new(index, spec)).collect(),
-            switch: Switch::new(episode.members.len(), episode.latency_ns, lineage.entropy("links")),
+            switch: Switch::new(episode.members.len(), episode.latency_ns, lineage.entropy("links"))
+                .with_zones(episode),
             control: Control::new(None),
             events: Vec::new(),
             assertions: Vec::new(),

@@ -1,7 +1,7 @@
 //! The conditions between members, and the packets that their delays hold. It does no I/O and reads no clock.
 
 use lockstep_device::{BASE_LATENCY_NS, NEVER, layout::MAX_PACKET_BYTES};
-use lockstep_episode::{Action, Partition};
+use lockstep_episode::{Action, Episode, Partition};
 use lockstep_netstack::Frames;
 use lockstep_record::are_countable;
 use rand::{Rng, SeedableRng};
@@ -197,6 +197,16 @@ impl Switch {
             seed,
             changes: 0,
         }
+    }
+
+    pub fn with_zones(mut self, episode: &Episode) -> Self {
+        let members = 0..if episode.zones.is_empty() { 0 } else { self.members as u16 };
+        for (from, to) in members.clone().flat_map(|from| members.clone().map(move |to| (from, to))) {
+            if let Some(latency_ns) = episode.zones_latency_ns(from, to).filter(|_| from != to) {
+                self.set_link(from, to, Conditions { latency_ns, ..Conditions::default() });
+            }
+        }
+        self
     }
 
     pub fn is_possible(&self, members: usize, latency_ns: u64) -> bool {
