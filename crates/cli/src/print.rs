@@ -31,6 +31,13 @@ impl Printer {
         }
     }
 
+    /// Tells a person where to watch a batch.
+    pub fn link(self, url: &str) {
+        if !self.json {
+            let _ = writeln!(io::stderr(), "watch it at {url}");
+        }
+    }
+
     /// Tells a person of the sockets and devices that an upload left out.
     pub fn left_out(self, paths: &[PathBuf]) {
         if let Some(first) = paths.first().filter(|_| !self.json) {
@@ -64,13 +71,6 @@ pub fn table(header: &str, rows: impl IntoIterator<Item = String>) -> String {
     let mut aligned = tabwriter::TabWriter::new(Vec::new());
     aligned.write_all(text.as_bytes()).expect("it writes to memory");
     String::from_utf8_lossy(&aligned.into_inner().expect("it writes to memory")).into_owned()
-}
-
-/// A run's faults and notices, each with its cluster time, in order.
-pub fn happenings(report: &Report) -> impl Iterator<Item = (u64, String)> {
-    let faults = report.faults.iter().map(|fault| (fault.at_ns, fault.action.clone()));
-    let notices = report.notices.iter().map(|notice| (notice.at_ns, format!("{}: {}", notice.member, notice.text)));
-    faults.merge_by(notices, |fault, notice| fault.0 <= notice.0)
 }
 
 /// A line for each attempt that was lost before a run.

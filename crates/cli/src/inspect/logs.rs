@@ -4,7 +4,7 @@ use super::Results;
 use crate::{
     connection::Connection,
     exit::{Exit, Result},
-    print::{Printer, happenings, harmless, retries, stamp},
+    print::{Printer, harmless, retries, stamp},
 };
 use futures_util::{FutureExt, TryStreamExt};
 use itertools::Itertools;
@@ -162,7 +162,7 @@ struct Terminal {
 
 impl Terminal {
     fn expect_happenings(&mut self, report: &Report, window: Window) {
-        let all = retries(report).map(|text| (0, text)).chain(happenings(report));
+        let all = retries(report).map(|text| (0, text)).chain(report.happenings());
         self.happenings =
             all.filter(|(at_ns, _)| window.range_ns().contains(at_ns)).skip(self.happenings_shown).collect();
     }

@@ -2,6 +2,7 @@
 
 use super::{
     identity::{Forget, notes_of_folder},
+    page::PageFlags,
     place::Place,
 };
 use crate::{
@@ -55,6 +56,8 @@ pub struct Controller {
     print_openapi: bool,
     #[command(flatten)]
     etcd: Etcd,
+    #[command(flatten)]
+    page: PageFlags,
 }
 
 #[derive(clap::Args)]
@@ -126,8 +129,8 @@ impl Controller {
         let (listener, url) = listen(self.listen)?;
         let url = self.advertise.unwrap_or(url);
         tracing::info!(url, "listening");
-        let retention = self.retention.time;
-        let config = Config { objects: objects.clone(), token, url, retention, shares_files: false, lasting };
+        let (retention, page) = (self.retention.time, self.page.open()?);
+        let config = Config { objects: objects.clone(), token, url, retention, shares_files: false, lasting, page };
         let node = async { Ok(lockstep_controller::serve(listener, config).await?) };
         super::serve_and_tidy(threads(), node, objects.abort_writes())
     }

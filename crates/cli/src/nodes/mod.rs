@@ -5,6 +5,7 @@ mod backup;
 mod controller;
 mod identity;
 mod local;
+mod page;
 mod place;
 mod temporary;
 mod up;

@@ -47,6 +47,7 @@ impl LocalFarm {
             retention: Duration::MAX,
             shares_files: true,
             lasting: None,
+            page: <_>::default(),
         };
         let (agents, mut tasks) = starting.serve(listener, config, &client).await?;
         let saving = TaskTracker::new();

@@ -4,13 +4,14 @@ use super::{
     controller::{self, Retention, STORE_FILE},
     identity::{Forget, notes_of_folder},
     local::Starting,
+    page::PageFlags,
 };
 use crate::{
     exit::{Exit, Failure, Result},
     print::{Printer, shell_word},
 };
 use lockstep_api::Client;
-use lockstep_controller::{Config, DiskSharing, Earlier, FILES, Identity, Lasting, Objects};
+use lockstep_controller::{Config, DiskSharing, Earlier, FILES, Identity, Lasting, Objects, Page};
 use std::{
     fs,
     io::{self, Write},
@@ -38,6 +39,8 @@ pub struct Up {
     /// Be a temporary farm, which is not noted, and ends when standard input, a pipe from the parent, closes
     #[arg(long, hide = true)]
     supervised: bool,
+    #[command(flatten)]
+    page: PageFlags,
 }
 
 impl Up {
@@ -76,6 +79,8 @@ impl Up {
         let flags = if self.supervised { Vec::new() } else { vec!["--uploads".into(), folder.join(FILES).into()] };
         let (listener, url) = controller::listen(self.listen)?;
         let variables = format!("{ENV_START}{url}\nexport LOCKSTEP_TOKEN={}\n", shell_word(&token));
+        let (page, code) = (self.page.open()?, lockstep_api::random_name());
+        let link = format!("{}{}", page.url.as_ref().unwrap_or(&url), lockstep_page::links::with_code(&code));
         let ended = super::serve(controller::threads(), async {
             let starting = Starting::agents(self.hosts.into(), &url, &token, &self.data, flags)?;
             let client = Client::new(&url, &token)?;
@@ -86,15 +91,17 @@ impl Up {
                 retention: self.retention.time,
                 shares_files: false,
                 lasting,
+                page: Page { code: Some(code), ..page },
             };
             let (_agents, mut tasks) = starting.serve(listener, config, &client).await?;
             write_secret(&env, &variables).map_err(Failure::writing(&env))?;
             printer.value(
-                &serde_json::json!({ "server": url, "token": token, "hosts": self.hosts, "env": env.to_string_lossy() }),
+                &serde_json::json!({ "server": url, "token": token, "hosts": self.hosts, "env": env.to_string_lossy(), "page": link }),
                 || {
                     let env = shell_word(&Path::new(".").join(&env).to_string_lossy());
                     format!(
-                        "A farm of {} host(s) is up at {url}. To use it, run this in another shell:\n  . {env}",
+                        "A farm of {} host(s) is up at {url}. To use it, run this in another shell:\n  . {env}\n\
+                         To see its page, open this link, which works once:\n  {link}",
                         self.hosts
                     )
                 },

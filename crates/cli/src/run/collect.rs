@@ -3,6 +3,7 @@
 use super::{
     destination::Destination,
     junit::Cases,
+    links::Links,
     progress::Progress,
     save::Saver,
     summary::{Finished, Summary},
@@ -89,8 +90,13 @@ impl Collection<'_> {
         };
         tally.cases.await_only(self.missing(&tally.heard));
         let history = if collected.is_ok() { self.history(&tally.summary, interrupt).await } else { None };
-        let exit = tally.summary.finish(&self.destination.out, &history.unwrap_or_default());
+        let page = self.links().map(|links| links.batch);
+        let exit = tally.summary.finish(&self.destination.out, &history.unwrap_or_default(), page.as_deref());
         collected.and(exit)
+    }
+
+    fn links(&self) -> Option<Links> {
+        self.temporary.is_none().then(|| Links::new(self.client, &self.batch))
     }
 
     /// What the farm knows of the failures. The verdicts stand without that.
@@ -176,7 +182,8 @@ impl Collection<'_> {
             Err(_) => title(&report.name, repeat, self.numbered),
         };
         let ended = Ended { name, cluster, report, episode: self.episodes.get(index as usize), branch };
-        let (finished, damage) = ended.save(saver, self.brief).await?;
+        let (mut finished, damage) = ended.save(saver, self.brief).await?;
+        finished.iter_mut().for_each(|finished| finished.page = self.links().map(|links| links.episode(cluster)));
         Ok(Saved { finished: finished.map(|finished| ((index, repeat, branch), finished)), damage })
     }
 }
@@ -202,7 +209,7 @@ pub async fn one(
         summary.add(&finished)?;
     }
     damage.map_or(Ok(()), |why| summary.add_damaged(&why))?;
-    summary.finish(&destination.out, &[])
+    summary.finish(&destination.out, &[], None)
 }
 
 /// An episode whose results are on the farm.

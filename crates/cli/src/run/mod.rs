@@ -10,6 +10,7 @@ mod gaps;
 mod images;
 mod inputs;
 mod junit;
+mod links;
 mod listing;
 mod place;
 mod plan;
@@ -226,6 +227,9 @@ impl Run {
         };
         printer.left_out(&interrupt.or(client.upload(&mut submission.episodes).err_into()).await?);
         let batch = submit(client, self.place.batch.as_deref(), &submission, interrupt).await?;
+        if temporary.is_none() {
+            printer.link(&links::Links::new(client, &batch).batch);
+        }
         if self.place.detach {
             return printer.value(&batch, || &batch.id).map(|()| Exit::PASSED);
         }

@@ -4,7 +4,7 @@ use super::{ResultFolder, folder::BRANCH};
 use crate::{
     exit::{Exit, Result},
     inspect::table_of_failures,
-    print::{Printer, counted, happenings, harmless, retries, seconds, shell_word, stamp},
+    print::{Printer, counted, harmless, retries, seconds, shell_word, stamp},
 };
 use indicatif::HumanCount;
 use itertools::Itertools;
@@ -42,6 +42,9 @@ pub struct Finished {
     /// How many members' files its folder lacks, since they went with their host.
     #[serde(skip_serializing_if = "is_zero")]
     lost_members: usize,
+    /// Its view on the farm's page.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub page: Option<String>,
     /// Its name, with the number of its repeat.
     #[serde(skip)]
     pub title: String,
@@ -75,7 +78,7 @@ impl Finished {
         let unfinished = members.filter(|member| member.verdict && report.exit_codes.get(&member.name) != Some(&0));
         let suspects = report.culprit.iter().chain(unfinished.map(|member| &member.name));
         let suspects = suspects.unique().take(SUSPECTS_SHOWN).cloned().collect();
-        Self { report, cluster, folder, lost_members, title, suspects, alone }
+        Self { report, cluster, folder, lost_members, page: None, title, suspects, alone }
     }
 
     pub fn headline(&self) -> String {
@@ -119,7 +122,7 @@ impl Finished {
         }
         lines.extend(retries(report));
         let mut happened =
-            Vec::from_iter(happenings(report).map(|(at_ns, text)| format!("at {:.3}s: {text}", at_ns as f64 / 1e9)));
+            Vec::from_iter(report.happenings().map(|(at_ns, text)| format!("at {:.3}s: {text}", at_ns as f64 / 1e9)));
         if let left_out @ 2.. = happened.len().saturating_sub(happenings_shown.saturating_mul(2)) {
             happened.splice(happenings_shown..happenings_shown + left_out, [format!("... and {left_out} more ...")]);
         }
@@ -144,6 +147,7 @@ impl Finished {
         }
         self.suspects.iter().for_each(|member| lines.extend(self.last_words(member, LAST_LINES)));
         let typed = |path: &Path| shell_word(&path.to_string_lossy());
+        lines.extend(self.page.iter().map(|url| format!("its page: {url}")));
         let whose = if self.lost_members == 0 { "all members' output" } else { "the output that was not lost" };
         lines.push(format!("{whose}: lockstep logs {}", typed(self.folder.path())));
         lines.extend(self.folder.cores().iter().map(|path| format!("a crash's core: gdb PROGRAM {}", typed(path))));
@@ -259,7 +263,7 @@ impl Summary {
     }
 
     /// `history` is the farm's list of the same failures, which says which are new.
-    pub fn finish(self, out: &Path, history: &[FailureGroup]) -> Result<Exit> {
+    pub fn finish(self, out: &Path, history: &[FailureGroup], page: Option<&str>) -> Result<Exit> {
         let done: u64 = self.counts.values().sum();
         if self.has_failures() {
             let history = BTreeMap::from_iter(history.iter().map(|known| (&known.signature, known)));
@@ -272,6 +276,9 @@ impl Summary {
             writeln!(io::stdout(), "\n{}\n", table_of_failures(&groups, CAUSES_LISTED))?;
         }
         if !self.printer.json && done > 0 {
+            if let Some(url) = page {
+                writeln!(io::stdout(), "the batch's page: {url}")?;
+            }
             let counts = self.counts.iter().map(|(outcome, count)| match outcome {
                 Outcome::Pass if self.with_notices > 0 => {
                     format!("{count} passed ({} with notices)", self.with_notices)

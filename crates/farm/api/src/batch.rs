@@ -137,6 +137,9 @@ pub struct Batch {
     pub submitted_at: String,
     #[serde(default)]
     pub ended_at: Option<String>,
+    /// Where people reach the farm's page, if the operator has said.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub page_url: Option<String>,
 }
 
 impl Batch {

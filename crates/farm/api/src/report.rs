@@ -1,6 +1,7 @@
 //! `report.json`: how one episode went.
 
 use crate::{ClusterId, FailureKind};
+use itertools::Itertools;
 use lockstep_episode::units::format_date;
 use lockstep_record::{Assertion, Declined, EventKind, FaultSource, Histogram, MissingFile, Outcome, Record};
 use serde::{Deserialize, Serialize};
@@ -168,6 +169,13 @@ pub struct Notice {
 }
 
 impl Report {
+    /// Its faults and notices, each with its cluster time, in order.
+    pub fn happenings(&self) -> impl Iterator<Item = (u64, String)> {
+        let faults = self.faults.iter().map(|fault| (fault.at_ns, fault.action.clone()));
+        let notices = self.notices.iter().map(|notice| (notice.at_ns, format!("{}: {}", notice.member, notice.text)));
+        faults.merge_by(notices, |fault, notice| fault.0 <= notice.0)
+    }
+
     /// Sums up a whole cluster's record. `retries` has a reason for each attempt before this one.
     pub fn new(name: String, record: &Record, hosts: BTreeMap<String, String>, retries: Vec<String>) -> Self {
         let seconds = |ns: u64| ns as f64 / 1e9;

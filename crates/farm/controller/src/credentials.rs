@@ -1,5 +1,6 @@
-//! The three jobs of the farm's token. Nothing else in a controller reads it, except to call other controllers.
+//! The jobs of the farm's token. Nothing else in a controller reads it, except to call other controllers.
 
+use axum_extra::extract::cookie::Key;
 use lockstep_api::{
     Error, ErrorKind, Result,
     team::authority_in,
@@ -19,6 +20,8 @@ pub struct Credentials {
     /// What proves to others that this is a node of the farm.
     pub tls: tls::Keys,
     pub authority: Authority,
+    /// What encrypts the cookies of the page.
+    pub sessions: Key,
     /// What told this farm's logs of format 4 from others of the same name. It is no secret.
     pub log_owner: String,
 }
@@ -31,7 +34,18 @@ impl Credentials {
     pub fn from_token(token: &str) -> Self {
         let log_owner = blake3::Hash::from(blake3::derive_key("lockstep log owner v1", token.as_bytes())).to_string();
         let tls = tls::Keys::from_token(token);
-        Self { password: blake3::hash(token.as_bytes()), authority: tls.authority(), tls, log_owner }
+        let mut sessions = [0; 64];
+        blake3::Hasher::new_derive_key("lockstep page sessions v1")
+            .update(token.as_bytes())
+            .finalize_xof()
+            .fill(&mut sessions);
+        Self {
+            sessions: Key::from(&sessions),
+            password: blake3::hash(token.as_bytes()),
+            authority: tls.authority(),
+            tls,
+            log_owner,
+        }
     }
 
     pub fn recognize(&self, token: &str) -> Result<Shown> {

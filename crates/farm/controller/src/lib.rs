@@ -23,7 +23,10 @@ mod source;
 mod store;
 mod unled;
 
-pub use http::openapi;
+pub use http::{
+    openapi,
+    page::{Certificate, Page},
+};
 pub use identity::{Identity, Notes};
 pub use import::{Earlier, EtcdTls};
 pub use objects::{DiskSharing, FILES, Objects, STATE};
@@ -56,6 +59,7 @@ pub struct Config {
     pub shares_files: bool,
     /// A farm that ends with its process needs none.
     pub lasting: Option<Lasting>,
+    pub page: Page,
 }
 
 /// What a farm needs whose state is in its object store.
@@ -121,8 +125,6 @@ impl Controller {
 
 /// Serves the API until the future is dropped. A listener that is not on loopback speaks only TLS.
 pub async fn serve(listener: TcpListener, config: Config) -> Result<()> {
-    listener.set_nonblocking(true)?;
-    let listener = tokio::net::TcpListener::from_std(listener)?;
     let controller = Controller::new(config)?;
     tokio::select! {
         result = http::serve(listener, controller.clone()) => result,

@@ -83,6 +83,14 @@ impl Line {
     }
 }
 
+/// Text without the sequences that colour it.
+pub fn uncoloured(text: &[u8]) -> String {
+    let text = String::from_utf8_lossy(text);
+    let mut pieces = text.split("\x1b[");
+    let first = pieces.next();
+    first.into_iter().chain(pieces.map(|piece| piece.split_once(char::is_alphabetic).map_or("", |it| it.1))).collect()
+}
+
 /// One member's lines from both streams, in the order written. Files that are still growing give what they have.
 pub struct Lines<R> {
     index: R,

@@ -14,6 +14,7 @@ mod retry;
 mod run;
 mod setup;
 mod shrink;
+pub mod summary;
 mod tally;
 mod watch;
 pub mod why;

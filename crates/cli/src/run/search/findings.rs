@@ -1,6 +1,6 @@
 //! Follows a search, and turns each of its findings into a folder of results.
 
-use super::{earlier, progress, summary};
+use super::{conclusion::conclude, earlier, progress};
 use crate::{
     exit::{Exit, Failure, Result},
     inspect,
@@ -19,6 +19,7 @@ use futures_util::TryStreamExt;
 use itertools::Itertools;
 use lockstep_api::{Client, ClusterId, ErrorKind, Goal, Report, SearchStatus, results};
 use lockstep_episode::folder_name;
+use lockstep_search::summary;
 use serde_json::{Value, json};
 use std::fs;
 
@@ -142,7 +143,7 @@ impl Findings<'_> {
             }
             // A retry passes in spite of failures that the old programs had too.
             if !run.is_failure
-                || summary::conclude(&status, state).is_ok_and(|exit| exit != Exit::PASSED || status.retry.is_none())
+                || conclude(&status, state).is_ok_and(|exit| exit != Exit::PASSED || status.retry.is_none())
             {
                 cases.add(&finished)?;
             }
@@ -168,7 +169,7 @@ impl Findings<'_> {
         if !losses.is_empty() {
             return Err(Exit::SERVICE.because(losses.join("\n")));
         }
-        let exit = summary::conclude(&status, state);
+        let exit = conclude(&status, state);
         if matches!(exit, Ok(Exit::PASSED)) && status.goal != Goal::Shrink {
             cases.add_pass(&status.name, &text);
         }

@@ -1,9 +1,9 @@
 //! `lockstep search`, `shrink` and `retry`. The farm does the work, and these commands start it and fetch its findings.
 
+mod conclusion;
 mod earlier;
 mod findings;
 mod progress;
-mod summary;
 
 pub use findings::Findings;
 
@@ -206,7 +206,7 @@ impl Shared {
             destination.prepare()?;
         }
         let interrupt = &mut Interrupt::catch()?;
-        let (client, _temporary) = &self.place.connect(&episodes, interrupt).await?;
+        let (client, temporary) = &self.place.connect(&episodes, interrupt).await?;
         if let Some(folder) = results {
             interrupt.or(client.upload_replay(folder.path(), &mut episodes[0]).err_into()).await?;
         }
@@ -223,6 +223,9 @@ impl Shared {
             labels: self.place.labels(),
         };
         let batch = submit(client, self.place.batch.as_deref(), &submission, interrupt).await?;
+        if temporary.is_none() {
+            printer.link(&super::links::Links::new(client, &batch).batch);
+        }
         if self.place.detach {
             cases.await_only([batch.id.clone()]);
             return printer.value(&batch, || &batch.id).map(|()| Exit::PASSED);

@@ -1,6 +1,5 @@
 //! Tells how a search is going: on one line of a terminal, or else with a line now and then.
 
-use super::summary::{counts, outcomes};
 use crate::{
     exit::Result,
     print::{Printer, counted, harmless, seconds},
@@ -8,6 +7,7 @@ use crate::{
 use indicatif::{ProgressBar, ProgressStyle};
 use itertools::Itertools;
 use lockstep_api::{Client, Goal};
+use lockstep_search::summary::{counts, outcomes};
 use std::{
     convert::Infallible,
     io::Write,

@@ -112,6 +112,10 @@ impl Leader {
         self.controller.config.lasting.is_some()
     }
 
+    pub fn page_url(&self) -> Option<String> {
+        self.controller.config.page.url.clone()
+    }
+
     pub fn objects(&self) -> &Objects {
         &self.controller.config.objects
     }

@@ -48,7 +48,7 @@ mod teams;
 mod tests;
 mod uploads;
 
-pub use batches::{Batches, failures::Failures, searches::Searches, verdicts::Verdicts};
+pub use batches::{Batches, browsing::Choice, failures::Failures, searches::Searches, verdicts::Verdicts};
 pub use clusters::{inspector::Inspector, recording::Keeper, steering::Steering};
 pub use hosts::Hosts;
 pub use inventory::lacking;

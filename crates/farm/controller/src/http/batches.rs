@@ -73,6 +73,10 @@ struct Page {
     limit: Option<usize>,
 }
 
+fn for_caller(leader: &Leader, who: &Principal, batch: Batch) -> Batch {
+    Batch { page_url: leader.page_url(), ..who.name_batch(batch) }
+}
+
 /// List the batches, oldest first
 #[utoipa::path(get, path = "/v1/batches", params(Page), responses((status = 200, body = Vec<Batch>), Failure))]
 async fn list_batches(
@@ -82,7 +86,7 @@ async fn list_batches(
 ) -> Reply<(Extension<Committed>, Json<Vec<Batch>>)> {
     let after = page.after.map(|id| who.team().batch_key(&id));
     let batches = Batches::of(&leader).list(&who, after.as_deref(), page.limit.unwrap_or(usize::MAX))?;
-    Ok((Extension(Committed), Json(batches.into_iter().map(|batch| who.name_batch(batch)).collect())))
+    Ok((Extension(Committed), Json(batches.into_iter().map(|batch| for_caller(&leader, &who, batch)).collect())))
 }
 
 /// Queue a batch
@@ -103,7 +107,7 @@ async fn submit_batch(
     if !who.is_operator() {
         leader.take_files(&who, &Vec::from_iter(uploads_of(&mut submission.episodes))).await?;
     }
-    Ok(Json(who.name_batch(Batches::of(&leader).submit(&key, submission).await?)))
+    Ok(Json(for_caller(&leader, &who, Batches::of(&leader).submit(&key, submission).await?)))
 }
 
 /// A batch's progress
@@ -114,7 +118,7 @@ async fn get_batch(
     BatchKey(key): BatchKey,
 ) -> Reply<(Extension<Committed>, Json<Batch>)> {
     Batches::of(&leader).complete(&key).await?;
-    Ok((Extension(Committed), Json(who.name_batch(Batches::of(&leader).describe_committed(&key)?))))
+    Ok((Extension(Committed), Json(for_caller(&leader, &who, Batches::of(&leader).describe_committed(&key)?))))
 }
 
 /// Cancel a batch and delete its results
@@ -134,7 +138,7 @@ async fn cancel_batch(
     Extension(who): Asking,
     BatchKey(key): BatchKey,
 ) -> Reply<Json<Batch>> {
-    Ok(Json(who.name_batch(Batches::of(&leader).cancel(&key).await?)))
+    Ok(Json(for_caller(&leader, &who, Batches::of(&leader).cancel(&key).await?)))
 }
 
 /// What a search has found

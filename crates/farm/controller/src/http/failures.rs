@@ -1,14 +1,10 @@
 //! A batch's failures by cause.
 
 use super::{Failure, Leading, Reply, batches::BatchKey, rights::Asking};
-use crate::{
-    farm::{Failures, Leader},
-    principal::{Need, Principal},
-};
+use crate::{farm::Failures, principal::Need};
 use axum::{Extension, Json, extract::Query};
-use lockstep_api::{FailureGroup, Result};
+use lockstep_api::FailureGroup;
 use serde::Deserialize;
-use std::sync::Arc;
 use utoipa::IntoParams;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
@@ -33,18 +29,8 @@ async fn list_failures(
     BatchKey(key): BatchKey,
     Query(Comparison { against }): Query<Comparison>,
 ) -> Reply<Json<Vec<FailureGroup>>> {
-    Ok(Json(groups(&leader, &who, &key, against.as_deref()).await?))
-}
-
-/// Other batches go by the ids that the caller knows them by.
-pub async fn groups(
-    leader: &Arc<Leader>,
-    who: &Principal,
-    key: &str,
-    against: Option<&str>,
-) -> Result<Vec<FailureGroup>> {
-    let other = against.map(|id| BatchKey::of(who, Need::READ, id)).transpose()?;
-    let mut groups = Failures::of(leader).groups(key, other.as_ref().map(|other| &*other.0)).await?;
+    let other = against.map(|id| BatchKey::of(&who, Need::READ, &id)).transpose()?;
+    let mut groups = Failures::of(&leader).groups(&key, other.as_ref().map(|other| &*other.0)).await?;
     groups.iter_mut().flat_map(|group| &mut group.first_batch).for_each(|key| *key = who.team().batch_id(key));
-    Ok(groups)
+    Ok(Json(groups))
 }

@@ -143,8 +143,8 @@ pub struct Tls {
 }
 
 impl Tls {
-    pub fn new(inner: Plain, keys: &lockstep_api::tls::Keys) -> Self {
-        Self { inner, acceptor: lockstep_api::tls::api_server_config(keys).into(), handshakes: JoinSet::new() }
+    pub fn new(inner: Plain, config: Arc<tokio_rustls::rustls::ServerConfig>) -> Self {
+        Self { inner, acceptor: config.into(), handshakes: JoinSet::new() }
     }
 }
 

@@ -11,6 +11,7 @@ mod hosts;
 mod listener;
 mod orders;
 mod output;
+pub mod page;
 mod parcels;
 mod proxy;
 mod replay;
@@ -34,8 +35,8 @@ use axum::{
 };
 use futures_util::{StreamExt, TryStreamExt};
 use lockstep_api::{ByteStream, Error, ErrorKind, Result};
-use std::{sync::Arc, time::Duration};
-use tokio::net::TcpListener;
+use std::{net::TcpListener, sync::Arc, time::Duration};
+use tokio_rustls::rustls::ServerConfig;
 use utoipa::{
     IntoResponses, OpenApi,
     openapi::security::{Http, HttpAuthScheme, SecurityScheme},
@@ -122,6 +123,7 @@ pub async fn serve(listener: TcpListener, controller: Arc<Controller>) -> Result
         .route("/v1/lifelines/{id}", get(callers::keep_lifeline))
         .route("/metrics", get(metrics).with_state(controller.clone()))
         .route_layer(middleware::from_fn_with_state(controller.clone(), rights::authorize_anywhere));
+    let page = page::routes(&controller);
     let router = Router::from(api())
         .route_layer(middleware::from_fn(once_durable))
         .route_layer(middleware::from_fn(strictness::refuse_undescribed))
@@ -137,19 +139,30 @@ pub async fn serve(listener: TcpListener, controller: Arc<Controller>) -> Result
         .route("/healthz", get(alive).with_state(controller.clone()))
         .route("/readyz", get(ready).with_state(controller.clone()))
         .route("/openapi.json", get(async || ([(header::CONTENT_TYPE, "application/json")], openapi())))
+        .merge(page.clone());
+    let is_loopback = listener.local_addr()?.ip().is_loopback();
+    let tls = (!is_loopback).then(|| lockstep_api::tls::api_server_config(&controller.credentials.tls));
+    let serve_page = async {
+        let Some((own, certificate)) = &controller.config.page.listener else { return Ok(()) };
+        serve_on(own.try_clone()?, certificate.as_ref().map(|it| it.0.clone()), page).await
+    };
+    tokio::try_join!(serve_on(listener, tls, router), serve_page).map(drop)
+}
+
+async fn serve_on(listener: TcpListener, tls: Option<Arc<ServerConfig>>, router: Router) -> Result<()> {
+    listener.set_nonblocking(true)?;
+    let listener = tokio::net::TcpListener::from_std(listener)?;
+    let service = router
         .layer(middleware::from_fn(refuse_unmarked_end))
         .layer(middleware::map_response(explain_rejection))
         .layer(middleware::map_response(write_before_failing))
         .layer(DefaultBodyLimit::max(MAX_JSON_BYTES))
         .into_make_service_with_connect_info::<listener::Peer>();
-    let is_loopback = listener.local_addr()?.ip().is_loopback();
     let listener = listener::Plain(listener);
     // Only a tapped listener tells handlers its peers.
-    match is_loopback {
-        true => Ok(axum::serve(listener.tap_io(|_| ()), router).await?),
-        false => {
-            Ok(axum::serve(listener::Tls::new(listener, &controller.credentials.tls).tap_io(|_| ()), router).await?)
-        }
+    match tls {
+        None => Ok(axum::serve(listener.tap_io(|_| ()), service).await?),
+        Some(config) => Ok(axum::serve(listener::Tls::new(listener, config).tap_io(|_| ()), service).await?),
     }
 }
 
@@ -213,9 +226,10 @@ async fn once_durable(Extension(leader): Leading, request: Request, next: Next) 
 
 /// Gives the framework's own refusals, such as a body that does not parse, the same form as ours.
 async fn explain_rejection(response: Response) -> Response {
-    let is_json = response.headers().get(header::CONTENT_TYPE).is_some_and(|kind| kind == "application/json");
+    let kind = response.headers().get(header::CONTENT_TYPE);
+    let is_ours = kind.is_some_and(|kind| kind == "application/json" || kind.as_bytes().starts_with(b"text/html"));
     let kind = match response.status() {
-        status if is_json || !status.is_client_error() || status == StatusCode::METHOD_NOT_ALLOWED => return response,
+        status if is_ours || !status.is_client_error() || status == StatusCode::METHOD_NOT_ALLOWED => return response,
         StatusCode::NOT_FOUND => ErrorKind::NotFound,
         _ => ErrorKind::BadInput,
     };

@@ -98,7 +98,7 @@ fn encoded(lines: LogLines) -> ByteStream {
 }
 
 /// Gives the number of members whose output was lost, and the others' lines.
-async fn open_logs(
+pub async fn open_logs(
     leader: Arc<Leader>,
     id: ClusterId,
     query: LogQuery,

@@ -15,6 +15,7 @@
 //! A deposed leader may still write here, so nothing that it could write has the name of what its successor writes.
 //! Every object is checked as it is read, against the digest that is its name or that ends it.
 
+mod archive;
 mod copying;
 mod damage;
 mod draft;
@@ -32,6 +33,7 @@ mod streaming;
 mod transfers;
 mod unwritten;
 
+pub(crate) use archive::Archive;
 pub(crate) use ending::Files;
 pub use files::FILES;
 pub(crate) use folder::{origin, unescape};

@@ -52,12 +52,8 @@ struct GoEvent {
     output: String,
 }
 
-/// Without the sequences that colour it.
 fn plain(text: &[u8]) -> String {
-    let text = String::from_utf8_lossy(text[..text.len().min(BYTES_KEPT)].trim_ascii_end());
-    let mut pieces = text.split("\x1b[");
-    let first = pieces.next();
-    first.into_iter().chain(pieces.map(|piece| piece.split_once(char::is_alphabetic).map_or("", |it| it.1))).collect()
+    crate::output::uncoloured(text[..text.len().min(BYTES_KEPT)].trim_ascii_end())
 }
 
 fn go_event(line: &[u8]) -> Option<GoEvent> {

@@ -21,7 +21,13 @@ impl Fingerprint {
     /// Whether a failure that is among `now` was among `earlier` too. An edit may have moved its line, but not from a line
     /// that still fails.
     pub fn is_in(self, earlier: &BTreeSet<Self>, now: &BTreeSet<Self>) -> bool {
-        earlier.range(Self(self.0, 0)..=Self(self.0, u32::MAX)).any(|old| *old == self || !now.contains(old))
+        self.find_in(earlier, now).is_some()
+    }
+
+    /// Which of them it was.
+    pub fn find_in(self, earlier: &BTreeSet<Self>, now: &BTreeSet<Self>) -> Option<Self> {
+        let moved = || earlier.range(Self(self.0, 0)..=Self(self.0, u32::MAX)).find(|old| !now.contains(old));
+        earlier.get(&self).or_else(moved).copied()
     }
 }
 

@@ -10,6 +10,7 @@ use crate::farm::{
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use lockstep_api::{ErrorKind, FailureGroup, Result, Team};
+use lockstep_page::episodes::{Query, Row};
 use lockstep_search::failure::{self, Fingerprint, Groups};
 use std::{collections::BTreeSet, ops::Range, sync::Arc};
 use tokio::sync::OwnedMutexGuard;
@@ -89,6 +90,33 @@ impl<'a> Failures<'a> {
             tokio::task::yield_now().await;
         }
         Ok(totals)
+    }
+
+    /// The first so many that a query chooses.
+    pub async fn verdicts(self, id: &str, query: &Query, most: usize) -> Result<Vec<Row>> {
+        let (files, repeats, kept) =
+            self.leader.farm().batch(id).map(|it| (it.record.files, it.record.repeat, it.kept()))?;
+        let is_chosen = |(verdict, _): &(VerdictRecord, u64)| {
+            let has = |cause: &String| verdict.failures.iter().any(|it| Fingerprint::of(it).to_string() == *cause);
+            query.outcome.is_none_or(|outcome| outcome == verdict.outcome)
+                && query.name.as_ref().is_none_or(|name| verdict.name.as_ref() == Some(name) || verdict.row() == *name)
+                && query.cause.as_ref().is_none_or(has)
+        };
+        let row = |(VerdictRecord { slot, outcome, cluster, name, failures, .. }, seq)| {
+            let name = name.unwrap_or_else(|| cluster.to_string());
+            let title = if repeats > 1 { format!("{name}-{}", slot.job / files) } else { name };
+            let is_asked = |it: &_| query.cause.as_ref().is_none_or(|cause| Fingerprint::of(it).to_string() == *cause);
+            Row { seq, id: cluster, title, outcome, failure: failures.into_iter().find(is_asked) }
+        };
+        let (mut seqs, mut rows) = (query.from.unwrap_or(0).min(kept)..kept, Vec::new());
+        let mut chunks = self.chunks(id, seqs.clone());
+        while rows.len() < most
+            && let Some(verdicts) = chunks.try_next().await?
+        {
+            rows.extend(verdicts.into_iter().zip(&mut seqs).filter(is_chosen).map(row).take(most - rows.len()));
+            tokio::task::yield_now().await;
+        }
+        Ok(rows)
     }
 
     fn chunks(self, id: &str, seqs: Range<u64>) -> impl Stream<Item = Result<Vec<VerdictRecord>>> + Unpin {

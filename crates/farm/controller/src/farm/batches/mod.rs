@@ -4,6 +4,7 @@
 //! submitting 40,000 episodes is one object and one key.
 
 mod attempts;
+pub mod browsing;
 mod earlier;
 pub mod failures;
 mod loading;

@@ -240,6 +240,7 @@ impl Batch {
             labels: self.record.labels.clone(),
             submitted_at: date(self.record.submitted_at_ns / 1_000_000_000),
             ended_at: self.record.ended_at_s.map(date),
+            page_url: None,
             waiting_for: damage
                 .or_else(|| self.queue.as_ref()?.unstored.clone())
                 .or_else(|| self.running_queue()?.waiting_for.clone()),

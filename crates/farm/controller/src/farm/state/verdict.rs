@@ -27,6 +27,15 @@ pub struct VerdictRecord {
     pub failures: Vec<FailureKind>,
 }
 
+impl VerdictRecord {
+    /// What it goes by from batch to batch. A sweep draws its branches anew each time, so they count as one.
+    pub fn row(&self) -> String {
+        let name = self.name.as_deref().unwrap_or("unnamed");
+        let sweep = name.rsplit_once('-').filter(|(_, nth)| self.slot.branch.is_some() && nth.parse::<u32>().is_ok());
+        sweep.map_or_else(|| name.to_owned(), |(sweep, _)| format!("{sweep}-*"))
+    }
+}
+
 /// The keys of a batch's verdicts and chunks are in these.
 pub fn verdict_folders(id: &str) -> [String; 2] {
     [format!("verdict/{id}/"), format!("chunk/{id}/")]

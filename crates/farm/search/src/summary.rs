@@ -1,50 +1,15 @@
-//! What a search's status comes to, in words and as an exit code.
+//! What a search's status comes to, in words.
 
-use crate::{
-    exit::{Exit, Result},
-    print::{counted, harmless, seconds},
-};
 use itertools::Itertools;
 use lockstep_api::{
-    BatchState, Conclusion, CoreSeconds, Finding, Goal, NoVerdict, NoVerdictKind, Rate, Retried, SearchStatus,
+    Conclusion, CoreSeconds, Finding, Goal, NoVerdict, NoVerdictKind, Rate, Retried, SearchStatus,
+    text::{counted, seconds},
 };
 
 /// If a sign was new after this share of the branches, more are likely to come.
 const STILL_RISING: f64 = 0.5;
 /// With fewer branches than this, the signs say nothing yet.
 const FEW_BRANCHES: u64 = 100;
-
-/// A search passes only if it really looked, and every branch that began was checked to its end.
-pub fn conclude(status: &SearchStatus, state: BatchState) -> Result<Exit> {
-    let (found, is_search) = (!status.findings.is_empty(), matches!(status.goal, Goal::All | Goal::First));
-    let (hidden, judged) =
-        (status.outcomes.without_verdict(), status.outcomes.passed + status.outcomes.untried + status.outcomes.muted);
-    let unsure = |why: &dyn std::fmt::Display| Err(Exit::SERVICE.because(harmless(&why.to_string())));
-    match (&status.retry, &status.last_loss) {
-        _ if found && is_search => Ok(Exit::FAILED),
-        (Some(Retried { conclusion: Conclusion::StillFails | Conclusion::FailsOtherwise, .. }), _) => Ok(Exit::FAILED),
-        _ if state != BatchState::Finished => unsure(&"it was cancelled or is still running"),
-        (Some(Retried { conclusion: Conclusion::Fixed, .. }), _) => Ok(Exit::PASSED),
-        (Some(retried), _) => unsure(&conclusion(retried)),
-        _ if found => Ok(Exit::PASSED),
-        (_, Some(why)) if judged == 0 && (is_search || status.branches <= status.lost_runs) => unsure(why),
-        _ if !is_search && status.other_failures > 0 => unsure(&"it failed again, but only in other ways"),
-        _ if !is_search => unsure(&"it did not fail again"),
-        _ if hidden > 0 => {
-            unsure(&format_args!("{} got no verdict, which could hide a failure", counted(hidden, "branch")))
-        }
-        _ if status.ended_by_muted() > 0 => unsure(&format_args!(
-            "{} ended with a muted failure, which could hide another; a run goes on only past an assertion",
-            counted(status.ended_by_muted(), "branch")
-        )),
-        _ if status.branches == 0 => Err(Exit::FAILED.because("no branch ended in time; give it longer with --for")),
-        _ if status.branches == status.branches_without_faults => {
-            Err(Exit::FAILED.because("every branch ended before its first fault, or its faults did nothing; lower `fork_at` or the sweep's `gap`, \
-                 or check its `processes`"))
-        }
-        _ => status.drawn_faults.flaw().map_or(Ok(Exit::PASSED), |flaw| Err(Exit::FAILED.because(harmless(&flaw)))),
-    }
-}
 
 pub fn counts(status: &SearchStatus) -> String {
     let shrinking = format!("{} to shrink", counted(status.shrink_runs, "run"));
@@ -167,16 +132,19 @@ pub fn coverage(status: &SearchStatus) -> Vec<String> {
     let faults = status.coverage.faults.iter().map(|(action, members)| {
         format!("{action}: {}", members.iter().map(|(member, count)| format!("{count} of {member}")).join(", "))
     });
-    let CoreSeconds { prefixes, branches, no_verdict, shrinking } = status.coverage.core_seconds;
-    let uses = [
+    let uses = uses(status.coverage.core_seconds);
+    let uses =
+        uses.iter().filter(|(time, _)| *time > 0.0).map(|(time, what)| format!("{time:.1} on {what}")).join(", ");
+    faults.chain((!uses.is_empty()).then(|| format!("core-seconds: {uses}"))).collect()
+}
+
+pub fn uses(CoreSeconds { prefixes, branches, no_verdict, shrinking }: CoreSeconds) -> [(f64, &'static str); 4] {
+    [
         (prefixes, "boots and prefixes"),
         (branches, "branches"),
         (no_verdict, "branches with no verdict"),
         (shrinking, "shrinking"),
-    ];
-    let uses =
-        uses.iter().filter(|(time, _)| *time > 0.0).map(|(time, what)| format!("{time:.1} on {what}")).join(", ");
-    faults.chain((!uses.is_empty()).then(|| format!("core-seconds: {uses}"))).collect()
+    ]
 }
 
 fn rate(when: &str, of: &Rate) -> String {
@@ -188,7 +156,7 @@ fn rate(when: &str, of: &Rate) -> String {
     [failed, others].into_iter().chain((of.cued_faults > 0).then_some(cues)).filter(|text| !text.is_empty()).join("; ")
 }
 
-fn conclusion(Retried { before, after, chance, conclusion, .. }: &Retried) -> String {
+pub fn conclusion(Retried { before, after, chance, conclusion, .. }: &Retried) -> String {
     let why = |of: &Rate| of.no_verdict_reason.clone().unwrap_or_else(|| "time was up; raise --for".to_owned());
     match conclusion {
         Conclusion::Fixed => format!("it no longer fails that way; the chance that this is luck is {chance:.1e}"),

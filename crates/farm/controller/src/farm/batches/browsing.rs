@@ -1,0 +1,43 @@
+//! What the page asks of batches, beyond what the API does.
+
+use super::Batches;
+use crate::{farm::state::Batch, principal::Principal};
+use itertools::Itertools;
+use lockstep_api::{self as api, BatchState, Team};
+use lockstep_page::batches::{List, matches};
+use std::ops::Range;
+
+/// Which batches are wanted.
+#[derive(Clone, Copy, Default)]
+pub struct Choice<'a> {
+    /// As people type them.
+    pub words: &'a str,
+    pub is_running: Option<bool>,
+    pub is_search: Option<bool>,
+}
+
+impl Batches<'_> {
+    /// Those at these places, counted from the newest.
+    pub fn newest(self, who: &Principal, choice: Choice, places: Range<usize>) -> List {
+        let farm = self.leader.farm();
+        let is_chosen = |(key, Batch { record, .. }): &(&String, &Batch)| {
+            !record.removed
+                && choice.is_running.is_none_or(|wanted| wanted == (record.state == BatchState::Running))
+                && choice.is_search.is_none_or(|wanted| wanted == record.search.is_some())
+                && (who.sees_all() || who.sees(&Team::of_batch(key)))
+                && matches(choice.words, key, record.state, &record.labels)
+        };
+        let most = places.end.min(farm.batches.len()) + 1;
+        let newest = farm.batches.iter().filter(is_chosen).k_largest_by_key(most, |(_, it)| it.record.submitted_at_ns);
+        let has_more = newest.len() > places.end;
+        let page = newest.take(places.end).skip(places.start);
+        List { batches: page.filter_map(|(key, batch)| batch.describe_committed(key)).collect(), has_more }
+    }
+
+    /// Those of a batch's clusters that have been on hosts for longest.
+    pub fn oldest_clusters(self, id: &str, most: usize) -> Vec<api::Cluster> {
+        let farm = self.leader.farm();
+        let running = farm.clusters.of(id).filter(|(_, cluster)| !cluster.is_paused());
+        running.k_smallest_by_key(most, |(_, cluster)| cluster.placed).map(|(id, it)| it.describe(id, &[])).collect()
+    }
+}
