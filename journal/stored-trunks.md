@@ -42,6 +42,12 @@ We first dropped a trunk from the catalog with its snapshot. But then a filling 
 
 A third, to 380 s, took 5.4 s. The three left eight snapshots of 102 MiB. What they cost the first replay was not measured.
 
+### Three control planes from the store
+
+`benches/snapshots.py` gives a new controller and an empty agent only the object store, and starts `control-planes.toml` up to 1 ms past its driver's start.
+On three cores under a load of 100, where the boot took 218 s, that took **5.6 and 4.0 s**, and `start` of the saved file 4.7 and 4.4 s. The file had 163 MiB.
+So the store's way costs about what the file's does, which was 1.5 to 2.0 s on eight cores. The aim is 3 s on eight cores, and the store's way has not been timed on those.
+
 ### A search on eight agents
 
 **The aim of twice 4f9a60a0's branches in the first ten minutes is missed, and snapshots cannot reach it on this episode.** `benches/farm_search.py` searches the mended `hunts/statefulset.toml`,
