@@ -4,9 +4,10 @@ use crate::{
     Doing, Member, MemoryFile,
     member::identify,
     raw,
+    trees::HostBase,
     wire::{self, Answer, ToInit, ToWarden, Tree},
 };
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rustix::{
     fs::{self, MemfdFlags, SealFlags},
     net::{self, RecvFlags, SendFlags, Shutdown},
@@ -22,7 +23,7 @@ use std::{
     },
     path::Path,
     process::{Child, Command, Stdio},
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
 
@@ -31,6 +32,9 @@ use std::{
 pub struct Sandbox {
     kernel: Arc<File>,
     warden: Arc<Mutex<Warden>>,
+    /// The last that the warden gave. Each caller checks it on its own thread, since the warden has only one.
+    host_base: Arc<Mutex<Option<Arc<HostBase>>>>,
+    empty: Arc<OnceLock<OwnedFd>>,
 }
 
 struct Warden {
@@ -79,17 +83,34 @@ impl Sandbox {
         let mut image = File::from(fs::memfd_create("guest", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?);
         image.write_all(kernel)?;
         fs::fcntl_add_seals(&image, SealFlags::SHRINK | SealFlags::GROW | SealFlags::WRITE | SealFlags::SEAL)?;
-        Ok(Self { kernel: Arc::new(image), warden: Arc::new(Mutex::new(warden)) })
+        let (host_base, empty) = Default::default();
+Ok(Self { kernel: Arc::new(image), warden: Arc::new(Mutex::new(warden)), host_base, empty })
     }
 
     /// The root of the host's system folders, as a member that is launched now sees them.
     pub fn host_base(&self) -> io::Result<OwnedFd> {
-        self.ask(&ToWarden::Tree(Tree::HostBase), &[])
+        let last = self.host_base.lock().clone();
+        let base = match last {
+            Some(base) if base.is_current()? => return base.root.try_clone(),
+            _ => HostBase::of(self.ask_for(Tree::HostBase)?)?,
+        };
+        self.host_base.lock().insert(Arc::new(base)).root.try_clone()
+    }
+
+    fn tree(&self, tree: Tree) -> io::Result<OwnedFd> {
+        match (&tree, self.empty.get()) {
+            (Tree::HostBase, _) => self.host_base(),
+            (Tree::Empty, Some(empty)) => empty.try_clone(),
+            (Tree::Empty, None) => self.ask_for(tree).and_then(|empty| self.empty.get_or_init(|| empty).try_clone()),
+            (Tree::Folder(_), _) => self.ask_for(tree),
+        }
     }
 
     /// Makes the namespaces for a new cluster.
     pub fn sandbox_group(&self) -> io::Result<SandboxGroup> {
-        let init = self.ask(&ToWarden::SandboxGroup, &[self.kernel.as_fd()])?;
+        let (init, init_end) = wire::control_pair()?;
+        drop(self.tell(&ToWarden::SandboxGroup, &[self.kernel.as_fd(), init_end.as_fd()])?);
+        drop(init_end);
         let (answer, enclosed) = wire::receive::<Answer>(&init, RecvFlags::empty()).doing("starting a sandbox")?;
         answer.map_err(io::Error::other)?;
         let init_pid = enclosed.sender.ok_or_else(|| io::Error::other("the sandbox's init gave no process id"))?;
@@ -97,12 +118,17 @@ impl Sandbox {
         Ok(SandboxGroup(Arc::new(Shared { sandbox: self.clone(), init, init_pid, trees, census })))
     }
 
-    fn ask(&self, request: &ToWarden, fds: &[BorrowedFd]) -> io::Result<OwnedFd> {
+    fn tell(&self, request: &ToWarden, fds: &[BorrowedFd]) -> io::Result<MutexGuard<'_, Warden>> {
         let mut warden = self.warden.lock();
         if warden.process.try_wait()?.is_some() {
             *warden = Warden::start()?;
         }
         wire::send(&warden.socket, request, fds, SendFlags::empty()).doing("reaching the sandbox")?;
+        Ok(warden)
+    }
+
+    fn ask_for(&self, tree: Tree) -> io::Result<OwnedFd> {
+        let warden = self.tell(&ToWarden::Tree(tree), &[])?;
         let (answer, enclosed) =
             wire::receive::<Answer>(&warden.socket, RecvFlags::empty()).doing("reaching the sandbox")?;
         answer.map_err(io::Error::other)?;
@@ -159,7 +185,7 @@ impl SandboxGroup {
         if let Some(open) = trees.get(&tree) {
             return Ok(open.clone());
         }
-        let open = Arc::new(self.0.sandbox.ask(&ToWarden::Tree(tree.clone()), &[])?);
+        let open = Arc::new(self.0.sandbox.tree(tree.clone())?);
         trees.insert(tree, open.clone());
         Ok(open)
     }

@@ -14,7 +14,7 @@ use std::{
     fs::{self, File},
     io,
     os::{
-        fd::{AsFd, OwnedFd},
+        fd::{AsFd, AsRawFd, OwnedFd},
         unix::fs::{MetadataExt, symlink},
     },
     path::{Path, PathBuf},
@@ -50,7 +50,25 @@ struct Borrowed {
     link: Option<PathBuf>,
     is_folder: bool,
     /// Its device and inode. A bind mount keeps showing these after another file has taken its name.
-    identity: (u64, u64),
+    /// A link is copied, and so has none.
+    identity: Option<(u64, u64)>,
+}
+
+/// The default base, with what it was made of.
+pub struct HostBase {
+    made_of: Vec<Borrowed>,
+    pub root: OwnedFd,
+}
+
+impl HostBase {
+    pub fn of(root: OwnedFd) -> io::Result<Self> {
+        Ok(Self { made_of: borrowed_entries(&Path::new("/proc/self/fd").join(root.as_raw_fd().to_string()))?, root })
+    }
+
+    /// Whether the host has replaced, added or removed none of its entries.
+    pub fn is_current(&self) -> io::Result<bool> {
+        Ok(self.made_of == borrowed_entries("/".as_ref())?)
+    }
 }
 
 impl Trees {
@@ -69,7 +87,7 @@ impl Trees {
 
     /// It is made anew if the host has replaced, added or removed one of its entries. Those who have the old one keep that.
     fn host_base(&mut self) -> io::Result<OwnedFd> {
-        let entries = borrowed_entries()?;
+        let entries = borrowed_entries("/".as_ref())?;
         let base = match self.host_base.take().filter(|(made_of, _)| *made_of == entries) {
             Some((_, base)) => base,
             None => assemble(&entries)?,
@@ -93,22 +111,20 @@ impl Trees {
     }
 }
 
-fn is_among(name: &str, names: &str) -> bool {
-    names
-        .split_whitespace()
-        .any(|wanted| wanted.strip_suffix('*').map_or(name == wanted, |start| name.starts_with(start)))
+fn is_among(name: &str, names: &[&str]) -> bool {
+    names.iter().any(|wanted| wanted.strip_suffix('*').map_or(name == *wanted, |start| name.starts_with(start)))
 }
 
-fn borrowed_entries() -> io::Result<Vec<Borrowed>> {
+fn borrowed_entries(root: &Path) -> io::Result<Vec<Borrowed>> {
     let mut entries = Vec::new();
     for (folder, names) in BORROWED {
-        let from = Path::new("/").join(folder);
+        let (from, names) = (root.join(folder), Vec::from_iter(names.split_whitespace()));
         if !from.try_exists()? {
             continue;
         }
         for entry in fs::read_dir(&from).doing(from.display())? {
             let entry = entry?;
-            if is_among(&entry.file_name().to_string_lossy(), names) {
+            if is_among(&entry.file_name().to_string_lossy(), &names) {
                 let found = match entry.metadata() {
                     // A package's temporary file has just gone.
                     Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
@@ -118,7 +134,7 @@ fn borrowed_entries() -> io::Result<Vec<Borrowed>> {
                     path: Path::new(folder).join(entry.file_name()),
                     link: found.is_symlink().then(|| fs::read_link(entry.path())).transpose()?,
                     is_folder: found.is_dir(),
-                    identity: (found.dev(), found.ino()),
+                    identity: (!found.is_symlink()).then(|| (found.dev(), found.ino())),
                 });
             }
         }

@@ -25,35 +25,43 @@ pub fn run() -> io::Result<()> {
     raw::reap_automatically(true);
     loop {
         let (request, enclosed) = wire::receive(agent, RecvFlags::empty())?;
-        let result = match (&mut trees, request) {
-            (Err(error), _) => Err(io::Error::other(error.to_string())),
-            (Ok(trees), ToWarden::Tree(tree)) => trees.open(&tree),
-            (Ok(trees), ToWarden::SandboxGroup) => enclosed.exactly().and_then(|[kernel]| {
-                start_init(|socket| {
-                    // Otherwise the agent would not see the warden die.
-                    rustix::stdio::dup2_stdin(rustix::stdio::stdout())?;
-                    let proc = HostProc::open().doing("opening /proc")?;
-                    confine::init(as_root, trees.empty.as_fd())?;
-                    init::run(socket, kernel.as_fd(), &filter, proc)
-                })
-            }),
-        };
-        let answer: Answer = result.as_ref().map(drop).map_err(io::Error::to_string);
-        let descriptor = result.as_ref().ok().map(AsFd::as_fd);
-        wire::send(agent, &answer, descriptor.as_slice(), SendFlags::empty())?;
+        let trees = trees.as_mut().map_err(|error| io::Error::other(error.to_string()));
+        match request {
+            ToWarden::Tree(tree) => {
+                let result = trees.and_then(|trees| trees.open(&tree));
+                let answer: Answer = result.as_ref().map(drop).map_err(io::Error::to_string);
+                let descriptor = result.as_ref().ok().map(AsFd::as_fd);
+                wire::send(agent, &answer, descriptor.as_slice(), SendFlags::empty())?;
+            }
+            ToWarden::SandboxGroup => {
+                let Ok([kernel, socket]) = enclosed.exactly() else { continue };
+                let started = trees.and_then(|trees| {
+                    start_init(&socket, || {
+                        // Otherwise the agent would not see the warden die.
+                        rustix::stdio::dup2_stdin(rustix::stdio::stdout())?;
+                        let proc = HostProc::open().doing("opening /proc")?;
+                        confine::init(as_root, trees.empty.as_fd())?;
+                        init::run(&socket, kernel.as_fd(), &filter, proc)
+                    })
+                });
+                tell_of_failure(&socket, started);
+            }
+        }
     }
 }
 
-/// Runs `body` as the first process of a new PID namespace, and returns the other end of its socket.
-fn start_init(body: impl FnOnce(&OwnedFd) -> io::Result<()>) -> io::Result<OwnedFd> {
-    let (agent_end, init_end) = wire::pair()?;
-    rustix::net::sockopt::set_socket_passcred(&agent_end, true)?;
+/// Runs `body` as the first process of a new PID namespace.
+fn start_init(socket: &OwnedFd, body: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
     if raw::fork(UnshareFlags::NEWPID).doing("making a PID namespace")?.is_some() {
-        return Ok(agent_end);
+        return Ok(());
     }
-    drop(agent_end);
     raw::reap_automatically(false);
-    let answer: Answer = body(&init_end).map_err(|error| error.to_string());
-    let _ = wire::send(&init_end, &answer, &[], SendFlags::DONTWAIT);
+    tell_of_failure(socket, body());
     raw::exit(0)
+}
+
+fn tell_of_failure(socket: &OwnedFd, result: io::Result<()>) {
+    if let Err(error) = result {
+        let _ = wire::send(socket, &Answer::Err(error.to_string()), &[], SendFlags::DONTWAIT);
+    }
 }

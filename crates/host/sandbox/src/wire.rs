@@ -19,12 +19,11 @@ use std::{
 const MAX_DESCRIPTORS: usize = 8;
 const MAX_MESSAGE_BYTES: usize = 8192;
 
-/// Each is answered with an [`Answer`] and, on success, one descriptor.
 #[derive(Serialize, Deserialize)]
 pub enum ToWarden {
-    /// Asks for a read-only tree.
+    /// Asks for a read-only tree. It is answered with an [`Answer`] and, on success, one descriptor.
     Tree(Tree),
-    /// Starts an init and asks for the socket to it. Carries the kernel's image.
+    /// Starts an init. Carries the kernel's image and the init's socket, on which the [`Answer`] comes.
     SandboxGroup,
 }
 
@@ -77,7 +76,7 @@ pub fn pair() -> io::Result<(OwnedFd, OwnedFd)> {
     Ok(net::socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?)
 }
 
-/// The outer end of a member's control socket, which says who sent each message, and the guest's end.
+/// The outer end of a member's control socket or an init's, which says who sent each message, and the inner end.
 pub fn control_pair() -> io::Result<(OwnedFd, OwnedFd)> {
     let (control, guest_end) = pair()?;
     net::sockopt::set_socket_passcred(&control, true)?;
