@@ -2,7 +2,7 @@
 
 use crate::{Flags, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use lockstep_api::{Client, Outcome, Submission};
+use lockstep_api::{Client, HostState, Outcome, Submission};
 use lockstep_episode::{Episode, Member, Warp};
 use std::time::{Duration, Instant};
 use tokio::time::sleep;
@@ -54,6 +54,21 @@ pub async fn time_requests(client: &Client, spell: Duration) -> Result<()> {
         time("a new batch's verdict", spell, probe),
     )?;
     Ok(())
+}
+
+/// Prints how soon after a fault the farm answers, and knows of each host whether it lives.
+pub async fn time_recovery(client: &Client, survivors: usize) -> Result<()> {
+    let (began, mut answered) = (Instant::now(), None);
+    loop {
+        let hosts = client.hosts().await?;
+        let answered = *answered.get_or_insert(began.elapsed());
+        let count = |state| hosts.iter().filter(|host| host.state == state).count();
+        if count(HostState::Up) <= survivors && count(HostState::Silent) == 0 {
+            println!("an answer after {answered:.1?}, and each host up or lost after {:.1?}", began.elapsed());
+            return Ok(());
+        }
+        sleep(Duration::from_millis(100)).await;
+    }
 }
 
 /// Waits for every batch to end, and fails unless each episode has passed exactly once.

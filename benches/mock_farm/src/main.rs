@@ -143,8 +143,8 @@ async fn main() -> Result<()> {
                     share = 0.9;
                 }
             }
-            sleep(spell).await;
-            Ok(())
+            let survivors = (share * f64::from(flags.hosts)).ceil() as usize;
+            tokio::join!(callers::time_recovery(client, survivors), sleep(spell)).0
         };
         let (since, seconds) = rate(client, suffer).await?;
         let cost = seconds * (1.0 - since / (share * usual));
