@@ -19,6 +19,10 @@ pub trait Backend: Send + Sync {
         future::ok(()).boxed()
     }
 
+    fn next_commit(&self) -> BoxFuture<'static, Result<()>> {
+        self.durable()
+    }
+
     fn still_leads(&self) -> BoxFuture<'_, Result<()>> {
         future::ok(()).boxed()
     }
@@ -39,6 +43,10 @@ impl Backend for Appender {
 
     fn durable(&self) -> BoxFuture<'static, Result<()>> {
         Appender::durable(self).boxed()
+    }
+
+    fn next_commit(&self) -> BoxFuture<'static, Result<()>> {
+        Appender::next_commit(self).boxed()
     }
 
     fn still_leads(&self) -> BoxFuture<'_, Result<()>> {
@@ -110,6 +118,11 @@ impl Journal {
     /// Returns once all that was queued before this call is durable, however late it is first polled.
     pub fn durable(&self) -> BoxFuture<'static, Result<()>> {
         self.backend.durable()
+    }
+
+    /// The same where no caller waits, so that the commit may gather more writes first.
+    pub fn next_commit(&self) -> BoxFuture<'static, Result<()>> {
+        self.backend.next_commit()
     }
 
     /// Returns once no rival can have taken over yet. A leader that was paused must not answer before that.

@@ -1,11 +1,9 @@
 //! What episodes have been measured to use, so that the next of a kind is admitted on more than a guess.
 
 use crate::Demand;
+use ahash::HashMap;
 use lockstep_episode::{Episode, limits::DEFAULT_MEMORY_BYTES};
-use std::{
-    collections::HashMap,
-    hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash},
-};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 
 /// What a member is taken to need until its episode has been measured.
 const FIRST_MEMBER_BYTES: u64 = 32 << 20;
@@ -156,7 +154,7 @@ impl Demands {
 
     /// What its size would be after [`Demands::learn_of_shortage`].
     pub fn size_beyond(&self, kind: Kind, hosts_bytes: u64) -> Size {
-        let mut later = Self { kinds: [(kind.id, self.known(kind))].into(), revision: 0 };
+        let mut later = Self { kinds: HashMap::from_iter([(kind.id, self.known(kind))]), revision: 0 };
         later.learn_of_shortage(kind, hosts_bytes);
         later.size(kind, false)
     }

@@ -24,6 +24,8 @@ use tokio::{
 /// The next commit begins no sooner than the first for each write of the last, up to the second. A busy farm on a fast
 /// disk would otherwise make a thousand entries a second, and list them all for each.
 const GAPS: [Duration; 2] = [Duration::from_micros(400), Duration::from_millis(10)];
+/// Writes that nobody hurries wait until the last commit is this old, for the same reason.
+const GATHERING: Duration = Duration::from_millis(10);
 const SNAPSHOT_GAP: Duration = Duration::from_secs(8);
 /// A large state gets longer. The time that the last one took would not do, since a pause may have been part of it.
 const SNAPSHOT_BYTES_PER_S: usize = 10 << 20;
@@ -52,6 +54,8 @@ pub(crate) struct Log {
     /// The writes for the next entry, and how many writes and checks have ever been asked for.
     queue: Mutex<(Vec<Write>, usize)>,
     queued: Notify,
+    /// How many of them somebody is waiting for.
+    hurried: AtomicUsize,
 }
 
 #[derive(Clone, Copy)]
@@ -74,8 +78,8 @@ async fn persist<T, F: Future<Output = Result<T>>>(request: impl Fn() -> F) -> R
 
 impl Log {
     pub fn new(bucket: Arc<dyn Bucket>, state: State, renews: bool) -> Self {
-        let (backlog_bytes, queue, queued) = Default::default();
-        Self { bucket, farm: state.farm, state: state.into(), renews, backlog_bytes, queue, queued }
+        let (backlog_bytes, queue, queued, hurried) = Default::default();
+        Self { bucket, farm: state.farm, state: state.into(), renews, backlog_bytes, queue, queued, hurried }
     }
 
     pub fn into_state(self) -> State {
@@ -200,13 +204,25 @@ impl Appender {
     /// Queues writes, which land after all earlier ones, and together or not at all.
     pub fn write(&self, writes: Vec<Write>) {
         let (queue, count) = &mut *self.log.queue.lock();
+        if queue.is_empty() {
+            self.log.queued.notify_one();
+        }
         *count += writes.len();
         queue.extend(writes);
-        self.log.queued.notify_one();
     }
 
     /// Ends once all that was queued before the call is durable, however late it is first polled.
     pub fn durable(&self) -> impl Future<Output = Result<()>> + use<> {
+        let durable = self.next_commit();
+        let count = self.log.queue.lock().1;
+        if self.log.hurried.fetch_max(count, Relaxed) < count {
+            self.log.queued.notify_one();
+        }
+        durable
+    }
+
+    /// The same, but the commit may wait a moment for more writes.
+    pub fn next_commit(&self) -> impl Future<Output = Result<()>> + use<> {
         let (count, mut progress) = (self.log.queue.lock().1, self.progress.clone());
         let is_open = progress.has_changed().map_err(ended);
         async move { is_open.and(progress.wait_for(|done| done.writes >= count).await.map(drop).map_err(ended)) }
@@ -215,7 +231,6 @@ impl Appender {
     /// Returns once the store has been seen to hold this log, after the call.
     pub async fn check_store(&self) -> Result<()> {
         self.log.queue.lock().1 += 1;
-        self.log.queued.notify_one();
         self.durable().await
     }
 
@@ -255,6 +270,10 @@ impl Writer {
             while (!may_commit() || log.queue.lock().1 == self.told.borrow().writes)
                 && timeout_at(last.at + RENEWAL, log.queued.notified()).await.is_ok()
                 && last.at.elapsed() < RENEWAL
+            {}
+            while log.hurried.load(Relaxed) <= self.told.borrow().writes
+                && last.at.elapsed() < GATHERING
+                && timeout_at(last.at + GATHERING, log.queued.notified()).await.is_ok()
             {}
             let (earlier_leases_are_over, began) = (may_commit(), Renewal::now());
             let take = |(queue, count): &mut (Vec<Write>, usize)| (std::mem::take(queue), *count);

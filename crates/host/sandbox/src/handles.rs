@@ -84,7 +84,7 @@ impl Sandbox {
         image.write_all(kernel)?;
         fs::fcntl_add_seals(&image, SealFlags::SHRINK | SealFlags::GROW | SealFlags::WRITE | SealFlags::SEAL)?;
         let (host_base, empty) = Default::default();
-Ok(Self { kernel: Arc::new(image), warden: Arc::new(Mutex::new(warden)), host_base, empty })
+        Ok(Self { kernel: Arc::new(image), warden: Arc::new(Mutex::new(warden)), host_base, empty })
     }
 
     /// The root of the host's system folders, as a member that is launched now sees them.

@@ -39,7 +39,7 @@ impl Leader {
             closed.map(|(name, _)| name.clone()).partition(|name| farm.is_unused(name));
         for name in empty {
             if has_gone_for_good(&farm.hosts[&name]) {
-                farm.hosts.remove(&name);
+                farm.hosts.remove_in_order(&name);
                 self.journal.write([Write::Delete(host_key(&name))]);
                 self.replan.notify_one();
             }

@@ -8,18 +8,18 @@ use super::{
 };
 use crate::{Controller, Objects, journal::Journal, metrics::Gauges, store::Store};
 use axum::extract::ws::WebSocket;
-use futures_util::FutureExt;
+use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream};
 use lockstep_api::link::HEARTBEAT;
 use lru::LruCache;
 use parking_lot::{Mutex, MutexGuard};
 use std::{
-    collections::{HashMap, VecDeque},
+    collections::HashMap,
     num::NonZeroUsize,
     panic::AssertUnwindSafe,
     sync::Arc,
     time::{Duration, SystemTime},
 };
-use tokio::sync::{Notify, RwLock, oneshot, watch};
+use tokio::sync::{Notify, RwLock, mpsc, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
 const TOTALS_KEPT: NonZeroUsize = NonZeroUsize::new(128).unwrap();
@@ -29,10 +29,11 @@ pub struct Leader {
     pub journal: Journal,
     pub(super) since: tokio::time::Instant,
     farm: Mutex<Farm>,
+    serial: mpsc::UnboundedSender<BoxFuture<'static, ()>>,
     /// It is locked before the farm.
     pub(super) orders: Mutex<Orders>,
     /// It cannot grow far: each link has one report here at most, and the rest follows from what the leader has asked.
-    pub(super) inbox: Mutex<VecDeque<(Arc<Link>, Mail)>>,
+    pub(super) inbox: Mutex<Vec<(Arc<Link>, Mail)>>,
     /// Told when that has more.
     pub(super) posted: Notify,
     /// Told whenever there may be new work, or new room.
@@ -72,11 +73,13 @@ pub fn date() -> Duration {
 impl Leader {
     pub(super) fn new(controller: Arc<Controller>, journal: Journal) -> Arc<Self> {
         let (replan, sweep, packing, search_over, discarding, accepting, joined, streams, deposed) = Default::default();
-        Arc::new(Self {
+        let (serial, queued) = mpsc::unbounded_channel();
+        let leader = Arc::new(Self {
             controller,
             journal,
             since: tokio::time::Instant::now(),
             farm: Mutex::default(),
+            serial,
             orders: Mutex::default(),
             inbox: Mutex::default(),
             posted: Notify::new(),
@@ -96,7 +99,14 @@ impl Leader {
             has_catalog_changed: false.into(),
             totals: Mutex::new(LruCache::new(TOTALS_KEPT)),
             deposed,
-        })
+        });
+        let queued = stream::unfold(queued, async |mut queued| {
+            let mut all = Vec::new();
+            (queued.recv_many(&mut all, usize::MAX).await > 0).then(|| (stream::iter(all), queued))
+        });
+        // They would otherwise share one task's budget, and all be polled in vain once that is spent.
+        leader.spawn(queued.flatten().for_each_concurrent(None, tokio::task::unconstrained));
+        leader
     }
 
     pub(super) fn farm(&self) -> MutexGuard<'_, Farm> {
@@ -128,6 +138,12 @@ impl Leader {
                 deposed.cancel();
             }
         });
+    }
+
+    /// The same for the steps that every episode takes under the farm's lock. They all share one task, since on several
+    /// threads they would only wait for each other.
+    pub fn spawn_serial(&self, steps: impl Future<Output = ()> + Send + 'static) {
+        let _ = self.serial.send(steps.boxed());
     }
 
     pub fn gauges(&self) -> Gauges {

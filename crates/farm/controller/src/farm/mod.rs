@@ -86,11 +86,9 @@ impl Leader {
 
     /// Whatever takes the farm's lock has tasks of its own, so the caller's goes on accepting and committing meanwhile.
     pub(crate) async fn run(self: &Arc<Self>) -> Result<Infallible> {
-        let [placer, watcher, keeper] = [(); 3].map(|()| self.clone());
-        // These two have the lock for most of the time, so on two threads they would only wait for each other.
-        self.spawn(async move {
-            match tokio::join!(Hosts::of(&placer).keep_hearing(), placing::keep_placing(&placer)).0 {}
-        });
+        let [hearer, placer, watcher, keeper] = [(); 4].map(|()| self.clone());
+        self.spawn_serial(async move { match Hosts::of(&hearer).keep_hearing().await {} });
+        self.spawn_serial(async move { match placing::keep_placing(&placer).await {} });
         self.spawn(async move { match Hosts::of(&watcher).keep_watching_leases().await {} });
         self.spawn(async move { match keeper.keep_house().await {} });
         self.deposed.cancelled().await;

@@ -140,7 +140,7 @@ impl<'a> Sweeper<'a> {
             in_use.extend(farm.stranded.values().flat_map(|(record, _)| record.hosts.clone()));
             let old = farm.hosts.iter().filter(|(_, host)| is_old(host.record.lost_at_s) && !host.record.draining);
             for name in Vec::from_iter(old.map(|(name, _)| name).filter(|name| !in_use.contains(*name)).cloned()) {
-                farm.hosts.remove(&name);
+                farm.hosts.remove_in_order(&name);
                 leader.journal.write([Write::Delete(host_key(&name))]);
             }
             let batches =

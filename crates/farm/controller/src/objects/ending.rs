@@ -14,6 +14,7 @@ pub const ENDING: &str = "ending";
 pub const STATUS: &str = "status";
 pub const RECORD: &str = "record";
 const VERSION: u32 = 1;
+const USUAL_JSON_BYTES: usize = 4096;
 
 #[derive(Serialize, Deserialize)]
 struct Head {
@@ -41,11 +42,14 @@ pub struct Read<T> {
 }
 
 pub fn encode(status: &impl Serialize, record: &impl Serialize, files: &Files) -> Result<Vec<u8>> {
-    let (status, record) = (serde_json::to_vec(status)?, serde_json::to_vec(record)?);
-    let (status_bytes, record_bytes) = (status.len() as u64, record.len() as u64);
+    let mut json = Vec::with_capacity(USUAL_JSON_BYTES);
+    serde_json::to_writer(&mut json, status)?;
+    let status_bytes = json.len() as u64;
+    serde_json::to_writer(&mut json, record)?;
+    let record_bytes = json.len() as u64 - status_bytes;
     let head = Head { version: VERSION, status_bytes, record_bytes, handed_in: files.handed_in.clone() };
     let output = files.inline.as_deref().unwrap_or_default();
-    Ok([&serde_json::to_vec(&head)?[..], b"\n", &status, &record, output].concat())
+    Ok([&serde_json::to_vec(&head)?[..], b"\n", &json, output].concat())
 }
 
 /// All that is left, unless that is over `most_bytes`.

@@ -74,7 +74,7 @@ impl<'a> Batches<'a> {
 
     /// Comes after the writes of the changes that a batch has staged.
     fn note_written(self, batch: &mut Batch) {
-        batch.uncommitted.await_commit(self.leader.journal.durable().shared());
+        batch.uncommitted.await_commit(self.leader.journal.next_commit().shared());
     }
 
     /// Drops what is queued, and has what is running hand in its output so far.

@@ -9,8 +9,9 @@ use crate::{
     },
     source::{self, Rank},
 };
+use indexmap::map::Entry;
 use lockstep_api::{self as api, BatchState, ErrorKind, Result, Submission};
-use std::collections::{BTreeMap, btree_map::Entry};
+use std::collections::BTreeMap;
 use tokio::task::spawn_blocking;
 
 /// The most episodes in a batch, with each repeat and branch counted.

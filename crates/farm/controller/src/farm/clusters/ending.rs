@@ -15,7 +15,7 @@ use lockstep_api::{
     link::{PartMember, PartState, Request},
 };
 use std::{sync::Arc, time::Duration};
-use tokio_util::sync::CancellationToken;
+use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 const STORE_RETRY_GAP: Duration = Duration::from_secs(1);
 
@@ -191,7 +191,7 @@ impl Leader {
         let Some(cluster) = farm.clusters.get_mut(&id) else { return };
         let inline = inline_output(&cluster.parts[0]).cloned();
         let close = self.clone().close(status, record, inline, cluster.life == Life::Wanted, cluster.gone.clone());
-        self.spawn(self.store_results(id, cluster, close).map(drop));
+        self.spawn_serial(self.store_results(id, cluster, close).map(drop));
     }
 
     /// Stores how a cluster ended, and only then the verdict that points to it.
@@ -224,11 +224,20 @@ impl Leader {
             let Some(names) = until_stored(id, &gone, || self.objects().result_names(id)).await else { return Ok(()) };
             files.handed_in = names;
         }
-        let put =
-            || self.objects().put_ending(&status, stamp, &record, &files, term).map(|put| self.note_storing(id, put));
+        let whole = Arc::new((status, Ending { term, record }, files));
+        // Encoding and storing need no lock, and so get a task of their own.
+        let put = || {
+            let (leader, whole) = (self.clone(), whole.clone());
+            let put = tokio::spawn(async move {
+                let (status, ending, files) = &*whole;
+                leader.objects().put_ending(status, stamp, &ending.record, files, term).await
+            });
+            AbortOnDropHandle::new(put).map(|put| self.note_storing(id, put?))
+        };
         if until_stored(id, &gone, put).await.is_some() {
-            tracing::debug!(cluster = %id, name = status.name, outcome = ?record.outcome, "cluster ended");
-            self.keep_ending(&mut self.farm(), id, &Ending { term, record });
+            let (status, ending, _) = &*whole;
+            tracing::debug!(cluster = %id, name = status.name, outcome = ?ending.record.outcome, "cluster ended");
+            self.keep_ending(&mut self.farm(), id, ending);
         }
         Ok(())
     }

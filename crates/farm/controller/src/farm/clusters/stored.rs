@@ -43,7 +43,7 @@ impl Leader {
         if cluster.recorded.is_none() {
             self.journal.write(cluster.save(id));
         }
-        cluster.recorded.get_or_insert_with(|| self.journal.durable().boxed().shared()).clone()
+        cluster.recorded.get_or_insert_with(|| self.journal.next_commit().shared()).clone()
     }
 
     /// Wraps a write of a cluster's results, so that it begins once the store knows of it and ends before any deletion.
@@ -95,8 +95,8 @@ impl Leader {
             return;
         }
         let Some(link) = farm.link(host).ok().filter(|_| !farm.stranded.contains_key(&id)).cloned() else { return };
-        let durable = self.journal.durable();
-        self.spawn(async move {
+        let durable = self.journal.next_commit();
+        self.spawn_serial(async move {
             if durable.await.is_ok() {
                 link.send(ToAgent::Remove(id));
             }

@@ -5,6 +5,7 @@
 
 use super::Hosts;
 use crate::farm::state::{Link, Mail};
+use itertools::Itertools;
 use lockstep_api::link::ToController;
 use std::{convert::Infallible, sync::Arc};
 
@@ -29,21 +30,18 @@ impl Hosts<'_> {
     }
 
     fn leave(self, link: &Arc<Link>, mail: Mail) {
-        self.leader.inbox.lock().push_back((link.clone(), mail));
+        self.leader.inbox.lock().push((link.clone(), mail));
         self.leader.posted.notify_one();
     }
 
     pub(in crate::farm) async fn keep_hearing(self) -> Infallible {
         loop {
-            let mail = {
-                let mut inbox = self.leader.inbox.lock();
-                Vec::from_iter(std::iter::from_fn(|| inbox.pop_front()).take(MOST_AT_ONCE))
-            };
+            let mail = std::mem::take(&mut *self.leader.inbox.lock());
             if mail.is_empty() {
                 self.leader.posted.notified().await;
                 continue;
             }
-            self.take_in(mail);
+            mail.into_iter().chunks(MOST_AT_ONCE).into_iter().for_each(|mail| self.take_in(mail));
             tokio::task::yield_now().await;
         }
     }

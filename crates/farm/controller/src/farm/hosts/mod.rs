@@ -17,7 +17,6 @@ use lockstep_api::{
 use std::{
     collections::{BTreeMap, HashMap},
     net::SocketAddr,
-    ops::Bound::{Included, Unbounded},
     sync::Arc,
     time::Duration,
 };
@@ -40,8 +39,8 @@ impl Farm {
     /// A few agents on other machines, from among those whose names come next.
     fn witnesses(&self, name: &str) -> Vec<SocketAddr> {
         let machine = self.hosts[name].record.agent.machine;
-        let next =
-            self.hosts.range::<str, _>((Included(name), Unbounded)).chain(&*self.hosts).take(self.hosts.len().min(16));
+        let later = &self.hosts[self.hosts.get_index_of(name).unwrap_or(0)..];
+        let next = later.iter().chain(&*self.hosts).take(self.hosts.len().min(16));
         let others = next.map(|(_, host)| host).filter(|host| host.is_heard() && host.record.agent.machine != machine);
         others.map(|host| host.record.agent.address).take(5).collect()
     }
@@ -82,8 +81,8 @@ impl<'a> Hosts<'a> {
             }
             self.lose_host(farm, &name, "its agent started again");
         }
-        let mut old = farm.hosts.remove(&name);
-        old.iter_mut().for_each(Host::unlink);
+        let mut old = farm.hosts.get_mut(&name);
+        old.iter_mut().for_each(|old| old.unlink());
         let drain = old.as_ref().filter(|old| old.record.draining).map(|old| old.record.drain.clone());
         let drain = drain.filter(|drain| drain.only_while.is_none_or(|incarnation| incarnation == agent.incarnation));
         let (draining, drain) = (drain.is_some(), drain.unwrap_or_default());
@@ -95,7 +94,7 @@ impl<'a> Hosts<'a> {
             tracing::info!(host = name, "host joined");
             self.leader.journal.write(host.save());
         }
-        farm.hosts.insert(name.clone(), host);
+        farm.hosts.insert_in_order(name.clone(), host);
 
         let mut held: HashMap<_, _> = parts.into_iter().collect();
         farm.stranded.iter_mut().for_each(|(id, (record, _))| record.note_holding(&name, held.contains_key(id)));

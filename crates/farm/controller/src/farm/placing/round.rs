@@ -400,7 +400,7 @@ impl<'a> Round<'a> {
             queued_since,
             last_resort,
         };
-        self.leader.spawn(boot.run(self.leader.clone()));
+        self.leader.spawn_serial(boot.run(self.leader.clone()));
     }
 }
 

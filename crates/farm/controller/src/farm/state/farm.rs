@@ -30,6 +30,7 @@ use tokio_util::task::TaskTracker;
 
 #[derive(Default)]
 pub struct Farm {
+    /// In the order of their names.
     pub hosts: Tracked<String, Host>,
     pub batches: Tracked<String, Batch>,
     pub clusters: Clusters,

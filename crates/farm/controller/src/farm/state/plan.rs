@@ -1,6 +1,7 @@
 //! The room that the farm's clusters leave, with hosts by their names.
 
 use super::table::Groups;
+use indexmap::IndexSet;
 use lockstep_api::ClusterId;
 use lockstep_episode::Episode;
 use lockstep_placing::{Demand, Refusal, Room, Size, Urgency, Usage};
@@ -42,7 +43,7 @@ pub struct Counted {
 pub struct Plan {
     pub room: Room,
     /// The room's hosts, in order.
-    pub names: Vec<String>,
+    pub names: IndexSet<String, ahash::RandomState>,
     /// Those of each host, in the order of their clusters' ids.
     pub parts: Vec<Vec<Counted>>,
     /// The clusters that each batch has at work.
@@ -54,7 +55,7 @@ pub struct Plan {
 
 impl Plan {
     pub fn index(&self, host: &str) -> Option<usize> {
-        self.names.binary_search_by(|name| name.as_str().cmp(host)).ok()
+        self.names.get_index_of(host)
     }
 
     fn names_of(&self, hosts: Vec<usize>) -> Vec<String> {

@@ -4,11 +4,9 @@ use super::{
     cluster::{Cluster, Origin, Part},
     reached::Reached,
 };
+use ahash::HashMap;
 use lockstep_api::{ClusterId, link::PartLoad};
-use std::{
-    collections::{BTreeSet, HashMap},
-    ops::Deref,
-};
+use std::{collections::BTreeSet, ops::Deref};
 
 /// Some clusters for each name.
 #[derive(Debug, Default, PartialEq)]

@@ -1,8 +1,10 @@
 //! A map that knows which of its entries may have changed, so that whatever is derived from them cannot miss one.
 
+use indexmap::{IndexMap, map::Entry};
 use std::{
     borrow::Borrow,
-    collections::{BTreeMap, BTreeSet, btree_map::Entry},
+    collections::{BTreeMap, BTreeSet},
+    hash::Hash,
     ops::Deref,
 };
 
@@ -17,19 +19,20 @@ pub fn count_use() {
     USES.set(USES.get() + 1);
 }
 
+/// Its entries are in no order, unless they only ever come and go by the methods that say so.
 pub struct Tracked<K, V> {
-    map: BTreeMap<K, V>,
+    map: IndexMap<K, V, ahash::RandomState>,
     changed: BTreeSet<K>,
 }
 
 impl<K, V> Default for Tracked<K, V> {
     fn default() -> Self {
-        Self { map: BTreeMap::new(), changed: BTreeSet::new() }
+        Self { map: IndexMap::default(), changed: BTreeSet::new() }
     }
 }
 
 impl<K, V> Deref for Tracked<K, V> {
-    type Target = BTreeMap<K, V>;
+    type Target = IndexMap<K, V, ahash::RandomState>;
 
     fn deref(&self) -> &Self::Target {
         count_use();
@@ -37,15 +40,15 @@ impl<K, V> Deref for Tracked<K, V> {
     }
 }
 
-impl<K: Clone + Ord, V> From<BTreeMap<K, V>> for Tracked<K, V> {
+impl<K: Clone + Hash + Ord, V> From<BTreeMap<K, V>> for Tracked<K, V> {
     fn from(map: BTreeMap<K, V>) -> Self {
-        Self { changed: map.keys().cloned().collect(), map }
+        Self { changed: map.keys().cloned().collect(), map: map.into_iter().collect() }
     }
 }
 
-impl<K: Clone + Ord, V> Tracked<K, V> {
+impl<K: Clone + Hash + Ord, V> Tracked<K, V> {
     /// Has an entry count as changed.
-    pub fn touch<Q: Ord + ToOwned<Owned = K> + ?Sized>(&mut self, key: &Q)
+    pub fn touch<Q: Hash + Ord + ToOwned<Owned = K> + ?Sized>(&mut self, key: &Q)
     where
         K: Borrow<Q>,
     {
@@ -54,7 +57,7 @@ impl<K: Clone + Ord, V> Tracked<K, V> {
         }
     }
 
-    pub fn get_mut<Q: Ord + ToOwned<Owned = K> + ?Sized>(&mut self, key: &Q) -> Option<&mut V>
+    pub fn get_mut<Q: Hash + Ord + ToOwned<Owned = K> + ?Sized>(&mut self, key: &Q) -> Option<&mut V>
     where
         K: Borrow<Q>,
     {
@@ -62,12 +65,18 @@ impl<K: Clone + Ord, V> Tracked<K, V> {
         self.map.get_mut(key)
     }
 
-    pub fn remove<Q: Ord + ToOwned<Owned = K> + ?Sized>(&mut self, key: &Q) -> Option<V>
+    pub fn remove<Q: Hash + Ord + ToOwned<Owned = K> + ?Sized>(&mut self, key: &Q) -> Option<V>
     where
         K: Borrow<Q>,
     {
         self.touch(key);
-        self.map.remove(key)
+        self.map.swap_remove(key)
+    }
+
+    /// It moves all later entries.
+    pub fn remove_in_order(&mut self, key: &K) {
+        self.touch(key);
+        self.map.shift_remove(key);
     }
 
     pub fn entry(&mut self, key: K) -> Entry<'_, K, V> {
@@ -75,8 +84,10 @@ impl<K: Clone + Ord, V> Tracked<K, V> {
         self.map.entry(key)
     }
 
-    pub fn insert(&mut self, key: K, value: V) {
-        self.entry(key).insert_entry(value);
+    /// A key that is new moves all later entries.
+    pub fn insert_in_order(&mut self, key: K, value: V) {
+        self.touch(&key);
+        self.map.insert_sorted(key, value);
     }
 
     #[cfg(test)]
