@@ -597,3 +597,13 @@ def test_a_batch_can_keep_less_of_its_passes(lockstep_farm: Farm, tmp_path: Path
     reports = lockstep_farm.run(*files, out=tmp_path / "out", keep_passes="output")
     kept = {it.outcome: [(at / name).exists() for name in ("m.stdout", "recording")] for at, it in reports.items()}
     assert kept == {"pass": [True, False], "fail": [True, True]}
+
+
+def test_a_batch_that_fails_fast_gives_the_reports_so_far(lockstep_farm: Farm, tmp_path: Path) -> None:
+    file = tmp_path / "false.toml"
+    file.write_text("member = [{ name = 'm', verdict = true, command = ['false'] }]")
+    reports = lockstep_farm.run(
+        file, out=tmp_path / "out", repeat=9000, fail_fast=1, priority=-1, supersede="-a/b", cancel_on_disconnect=True
+    )
+    assert len(reports) < 9000
+    assert "fail" in {report.outcome for report in reports.values()}

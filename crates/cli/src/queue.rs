@@ -125,7 +125,8 @@ fn print_batches(printer: Printer, batches: &[Batch]) -> Result<()> {
                   TEAM\tSUBMITTED\tTOOK\tLABELS";
     printer.rows(batches, header, |batch| {
         let Batch { id, team, queued, running, passed, failed, timed_out, cluster_failed, incomplete, .. } = batch;
-        let remark = batch.waiting_for.as_ref().or(batch.untested.first()).map_or("", String::as_str);
+        let remark = batch.waiting_for.as_ref().or(batch.untested.first()).map(String::as_str);
+        let remark = remark.or(batch.cancelled_by.map(|by| by.reason())).unwrap_or("");
         let (state, remark) = (word(batch.state), crate::print::harmless(remark));
         let episodes = batch.search.map_or(batch.episodes.to_string(), |_| "a search".to_owned());
         let verdicts = format!("{passed}\t{failed}\t{timed_out}\t{cluster_failed}\t{incomplete}");

@@ -73,6 +73,10 @@ class Farm:
         out: str | os.PathLike[str],
         repeat: int | None = None,
         keep_passes: Literal["all", "output", "report"] = "all",
+        priority: int | None = None,
+        fail_fast: int | None = None,
+        supersede: str | None = None,
+        cancel_on_disconnect: bool = False,
         seed: int | None = None,
         vars: Mapping[str, object] | None = None,
         batch: str | None = None,
@@ -81,6 +85,8 @@ class Farm:
         """Runs episode files, or folders of them, as one batch. It gives each report by its folder in ``out``."""
         flags = _flags(vars, out=os.fspath(out), repeat=repeat, keep_passes=keep_passes, seed=seed, batch=batch)
         flags += [f"--label={name}={value}" for name, value in (labels or {}).items()]
+        flags += _flags(None, priority=priority, fail_fast=fail_fast, supersede=supersede)
+        flags += ["--cancel-on-disconnect"] * cancel_on_disconnect
         return self._reports("run", *flags, "--", *[os.fspath(episode) for episode in episodes])
 
     def collect(self, batch: str, *, out: str | os.PathLike[str]) -> dict[Path, Report]:

@@ -209,6 +209,8 @@ class Batch(BaseModel, frozen=True):
     id: str
     team: str
     state: Literal["running", "finished", "cancelled"]
+    cancelled_by: Literal["fail_fast", "supersede", "owner"] | None = None
+    priority: int = 0
     episodes: int
     queued: int
     running: int

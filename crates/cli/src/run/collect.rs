@@ -89,6 +89,10 @@ impl Collection<'_> {
             }
         };
         tally.cases.await_only(self.missing(&tally.heard));
+        if collected.is_ok() && tally.summary.may_be_cut_short() {
+            let batch = interrupt.or(self.client.batch(&self.batch.id).err_into()).await;
+            tally.summary.cancelled_by = batch.ok().and_then(|batch| batch.cancelled_by);
+        }
         let history = if collected.is_ok() { self.history(&tally.summary, interrupt).await } else { None };
         let page = self.links().map(|links| links.batch);
         let exit = tally.summary.finish(&self.destination.out, &history.unwrap_or_default(), page.as_deref());

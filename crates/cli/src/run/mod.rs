@@ -43,8 +43,8 @@ use destination::Destination;
 use futures_util::TryFutureExt;
 use junit::{Cases, Junit};
 use lockstep_api::{ErrorKind, KeepPasses, Submission};
-use place::{Place, submit, with_help};
-use std::path::PathBuf;
+use place::{Place, with_help};
+use std::{num::NonZeroU32, path::PathBuf};
 
 /// The most episodes that JUnit names before a farm has accepted them. There may be more than any farm takes.
 const UNSENT_LISTED: usize = 100_000;
@@ -97,6 +97,9 @@ pub struct Run {
     /// Run each episode this many times, into DIR/EPISODE-0, DIR/EPISODE-1 and so on
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
     repeat: Option<u32>,
+    /// Stop the batch once this many episodes have not passed
+    #[arg(long, value_name = "N")]
+    fail_fast: Option<NonZeroU32>,
     // It gains a new draw of the boot's own races. Off, since each episode then pays for a boot, which is most of a kubeadm
     // episode. Turn it on to hunt a fault that comes before `fork_at`: journal/kept-trunks.md.
     /// Boot each episode, where another's run or a trunk that the farm has kept would serve
@@ -213,27 +216,24 @@ impl Run {
         }
         let interrupt = &mut Interrupt::catch()?;
         let (client, temporary) = &self.place.connect(episodes, interrupt).await?;
-        let (jobs, keep_warps) = (self.place.jobs, self.keep_warps);
         let mut submission = Submission {
             episodes: episodes.clone(),
             repeat,
-            jobs,
             fresh,
-            keep_warps,
+            keep_warps: self.keep_warps,
             keep_passes: self.keep_passes,
-            search: None,
-            retry: None,
-            labels: self.place.labels(),
+            fail_fast: self.fail_fast,
+            ..Submission::default()
         };
         printer.left_out(&interrupt.or(client.upload(&mut submission.episodes).err_into()).await?);
-        let batch = submit(client, self.place.batch.as_deref(), &submission, interrupt).await?;
+        let batch = self.place.submit(client, submission, interrupt).await?;
         if temporary.is_none() {
             printer.link(&links::Links::new(client, &batch).batch);
         }
         if self.place.detach {
             return printer.value(&batch, || &batch.id).map(|()| Exit::PASSED);
         }
-        let (id, brief, cancels) = (batch.id.clone(), self.results.brief, self.place.batch.is_none());
+        let (id, brief, cancels) = (batch.id.clone(), self.results.brief, self.place.cancels());
         let temporary = temporary.as_ref();
         let collection =
             Collection { client, temporary, batch, destination, episodes, numbered, follow: true, brief, cancels };

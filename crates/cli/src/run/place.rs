@@ -8,9 +8,12 @@ use crate::{
 };
 use clap::value_parser;
 use futures_util::TryFutureExt;
-use lockstep_api::{Batch, Client, Submission};
+use lockstep_api::{Batch, Client, Owner, Submission};
 use lockstep_episode::{Episode, Programs};
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
+
+const LEASE_MS: u32 = 15_000;
+const RENEWAL_GAP: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Place {
@@ -19,16 +22,25 @@ pub struct Place {
     hosts: Option<u16>,
     /// The most clusters at once [default: as many as the hosts can carry]
     #[arg(long, short, value_name = "N", value_parser = value_parser!(u32).range(1..))]
-    pub jobs: Option<u32>,
+    jobs: Option<u32>,
     /// Name the batch. The same command then picks it up again, and runs nothing twice
     #[arg(long, value_name = "NAME")]
-    pub batch: Option<String>,
+    batch: Option<String>,
     /// Print the batch's name once the farm has accepted it, and leave it running
     #[arg(long)]
     pub detach: bool,
     /// Note what the batch is of, as in commit=SHA. May be repeated
     #[arg(long, value_name = "NAME=VALUE", value_parser = super::plan::name_and_value)]
     label: Vec<(String, String)>,
+    /// Of a team's batches, those with the highest get its places first [default: 0]
+    #[arg(long, value_name = "N", allow_negative_numbers = true)]
+    priority: Option<i32>,
+    /// Cancel the team's running batches that were given the same key, such as the name of a git branch
+    #[arg(long, value_name = "KEY")]
+    supersede: Option<String>,
+    /// Have the farm cancel the batch if this command is killed or cut off for 15 s
+    #[arg(long, conflicts_with = "detach")]
+    cancel_on_disconnect: bool,
     #[command(flatten)]
     farm: Connection,
 }
@@ -40,6 +52,25 @@ impl Place {
 
     pub fn programs(&self) -> Programs {
         if self.farm.is_given() { Programs::OnTheFarm } else { Programs::OnThisMachine }
+    }
+
+    /// Whether an interrupt cancels the batch.
+    pub fn cancels(&self) -> bool {
+        self.batch.is_none() || self.cancel_on_disconnect
+    }
+
+    pub async fn submit(&self, client: &Client, submission: Submission, interrupt: &mut Interrupt) -> Result<Batch> {
+        // The same command must make the same submission, to pick a named batch up again.
+        let name = self.batch.as_ref().and_then(|id| id.split('@').next());
+        let name = name.map_or_else(lockstep_api::random_name, str::to_owned);
+        let owner = self.cancel_on_disconnect.then(|| {
+            tokio::spawn(keep_renewing(client.clone(), name.clone()));
+            Owner { name, lease_ms: LEASE_MS }
+        });
+        let (jobs, priority, supersede) = (self.jobs, self.priority, self.supersede.clone());
+        let labels = self.labels();
+        let submission = Submission { jobs, priority, supersede, owner, labels, ..submission };
+        submit(client, self.batch.as_deref(), &submission, interrupt).await
     }
 
     /// A client of the farm that was named, or else of a temporary one, which must be kept while it is used.
@@ -57,6 +88,14 @@ impl Place {
         }
         let farm = temporary_farm(self.hosts, episodes, interrupt).await?;
         Ok((farm.client().clone(), Some(farm)))
+    }
+}
+
+async fn keep_renewing(client: Client, owner: String) {
+    loop {
+        tokio::time::sleep(RENEWAL_GAP).await;
+        // The stream of verdicts reports a farm that is gone.
+        let _ = client.renew_owner(&owner).await;
     }
 }
 

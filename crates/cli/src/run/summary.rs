@@ -8,7 +8,7 @@ use crate::{
 };
 use indicatif::HumanCount;
 use itertools::Itertools;
-use lockstep_api::{ClusterId, FailureGroup, Outcome, Report, Sweeps, word};
+use lockstep_api::{Canceller, ClusterId, FailureGroup, Outcome, Report, Sweeps, word};
 use lockstep_episode::Episode;
 use lockstep_record::KILLED_CODE;
 use lockstep_search::failure::Groups;
@@ -197,6 +197,7 @@ pub struct Summary {
     remarkable: u64,
     groups: Groups,
     pub sweeps: Sweeps,
+    pub cancelled_by: Option<Canceller>,
 }
 
 impl Summary {
@@ -217,7 +218,12 @@ impl Summary {
             remarkable: 0,
             groups: Groups::default(),
             sweeps: Sweeps::default(),
+            cancelled_by: None,
         }
+    }
+
+    pub fn may_be_cut_short(&self) -> bool {
+        self.counts.contains_key(&Outcome::Incomplete) || self.counts.values().sum::<u64>() < self.expected
     }
 
     pub fn add(&mut self, finished: &Finished) -> Result<()> {
@@ -307,14 +313,23 @@ impl Summary {
                 "{damaged} of {all} results are lost or altered in the object store, or unreadable for now"
             )));
         }
-        if done < self.expected {
-            let (left, all) = (self.expected - done, self.expected);
-            let message =
-                format!("{left} of {all} episodes have no verdict: the batch was cancelled or is still running");
-            return Err(Exit::SERVICE.because(message));
+        let lacking = format!("{} of {} episodes have no verdict", self.expected.saturating_sub(done), self.expected);
+        match self.cancelled_by.map(|by| (by, format!("the batch was cancelled, since {}: {lacking}", by.reason()))) {
+            Some((Canceller::FailFast, _)) if self.printer.json => {}
+            Some((Canceller::FailFast, why)) => writeln!(io::stdout(), "{why}")?,
+            Some((_, why)) => return Err(Exit::SERVICE.because(why)),
+            None if done < self.expected => {
+                return Err(Exit::SERVICE.because(format!("{lacking}: the batch was cancelled or is still running")));
+            }
+            None => {}
         }
         if let Some(refusal) = self.refusal {
             return Err(Exit::BAD_INPUT.because(refusal));
+        }
+        if self.cancelled_by.is_some() {
+            // The episodes that were cut short say nothing.
+            let failures = self.counts.into_keys().filter(|it| ![Outcome::Pass, Outcome::Incomplete].contains(it));
+            return Ok(failures.map(Exit::from).max().unwrap_or(Outcome::Incomplete.into()));
         }
         let exit = self.counts.into_keys().map(Exit::from).max().unwrap_or(Exit::PASSED);
         match self.sweeps.flaws().next() {

@@ -97,6 +97,7 @@ mod stored_trunks;
 mod streams;
 mod surroundings;
 mod team_rights;
+mod team_shares;
 mod teams;
 mod telltales;
 mod time;

@@ -1,9 +1,12 @@
 //! Batches: episodes that the farm queues, runs and keeps a verdict for.
 
-use crate::{ClusterId, Error, Report, RetrySettings, SearchSettings, Team};
+use crate::{ClusterId, Error, Owner, Report, RetrySettings, SearchSettings, Team};
 use lockstep_episode::Episode;
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, HashMap};
+use std::{
+    collections::{BTreeMap, HashMap},
+    num::NonZeroU32,
+};
 use utoipa::ToSchema;
 
 /// The header that tells a batch from others that have had its name.
@@ -37,6 +40,21 @@ pub struct Submission {
     /// What the batch is of, such as its commit. There may be 32, each with a value of up to 500 bytes.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub labels: BTreeMap<String, String>,
+    /// Of a team's batches, those with the highest get its places first. The default is 0.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(minimum = -1000, maximum = 1000)]
+    pub priority: Option<i32>,
+    /// Cancel the batch once this many episodes have not passed. A search has no such verdicts.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u32>, minimum = 1, maximum = 4_294_967_295u32)]
+    pub fail_fast: Option<NonZeroU32>,
+    /// Cancel the team's running batches that were given the same text here, such as the name of a git branch.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(min_length = 1, max_length = 1000)]
+    pub supersede: Option<String>,
+    /// Cancel the batch if this caller stops renewing its lease.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub owner: Option<Owner>,
 }
 
 /// What is stored of an episode that passes. A cluster that is spread over several hosts keeps all.
@@ -77,6 +95,9 @@ pub fn check_labels(labels: &BTreeMap<String, String>) -> Result<(), Error> {
 }
 
 impl Submission {
+    pub const MAX_PRIORITY: u32 = 1000;
+    pub const MAX_SUPERSEDE_CHARS: usize = 1000;
+
     /// Runs each once, and keeps all but their warp logs.
     pub fn of(episodes: Vec<Episode>) -> Self {
         Self { episodes, repeat: 1, ..Self::default() }
@@ -106,6 +127,11 @@ pub struct Batch {
     #[serde(default)]
     pub team: Team,
     pub state: BatchState,
+    /// Set if the farm itself has cancelled it.
+    #[serde(default)]
+    pub cancelled_by: Option<Canceller>,
+    #[serde(default)]
+    pub priority: i32,
     /// How often each submitted episode runs.
     pub repeat: u32,
     pub episodes: u64,
@@ -156,6 +182,25 @@ pub enum BatchState {
     Running,
     Finished,
     Cancelled,
+}
+
+/// The key of a [`Submission`] that has had a batch cancelled.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Canceller {
+    FailFast,
+    Supersede,
+    Owner,
+}
+
+impl Canceller {
+    pub fn reason(self) -> &'static str {
+        match self {
+            Self::FailFast => "it reached its limit of failures",
+            Self::Supersede => "a newer batch superseded it",
+            Self::Owner => "its caller had gone",
+        }
+    }
 }
 
 /// The one result of one episode of a batch.

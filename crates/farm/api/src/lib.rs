@@ -29,7 +29,7 @@ pub mod tls;
 pub mod upload;
 
 pub use batch::{
-    BATCH_STAMP, Batch, BatchState, KeepPasses, LostVerdict, Submission, Verdict, VerdictLine, check_labels,
+    BATCH_STAMP, Batch, BatchState, Canceller, KeepPasses, LostVerdict, Submission, Verdict, VerdictLine, check_labels,
 };
 pub use client::{
     ByteStream, CLAIM_HEADER, Client, IDLE_CONNECTION_LIFE, LIFELINE_HEADER, LOSS_ALLOWED_HEADER, LOST_MEMBERS_HEADER,

@@ -1,14 +1,11 @@
 //! Whose turn it is for the next free place. It knows nothing of hosts or episodes.
 //!
-//! The claimant that holds the fewest places goes first, and among those the one that was served least recently. So each
-//! is served within one turn of every other, however many there are. Shares among groups are one more [`Turns`], whose
-//! claimants each have their own.
+//! Of the claimants with the highest priority, the one that holds the fewest places goes first, and among those the one
+//! that was served least recently. So each is served within one turn of every equal, however many there are.
 
 use crate::count_step;
-use std::{
-    collections::{BTreeSet, HashMap},
-    hash::Hash,
-};
+use ahash::HashMap;
+use std::{cmp::Reverse, collections::BTreeSet, hash::Hash};
 
 /// How many of those that pass for one reason are asked again in every round.
 const MOST_STAYING: usize = 8;
@@ -26,8 +23,9 @@ impl Served {
 }
 
 /// The least goes first.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Claim<T> {
+    pub priority: Reverse<i32>,
     pub held: usize,
     pub served: Served,
     pub since_ns: u64,
@@ -52,11 +50,12 @@ pub struct Turns<T> {
 
 impl<T> Default for Turns<T> {
     fn default() -> Self {
-        Self { claims: HashMap::new(), line: BTreeSet::new(), staying: Default::default() }
+        Self { claims: HashMap::default(), line: BTreeSet::new(), staying: Default::default() }
     }
 }
 
 impl<T: Clone + Hash + Ord> Turns<T> {
+    #[cfg(test)]
     pub fn among(claims: impl IntoIterator<Item = Claim<T>>) -> Self {
         let mut turns = Self::default();
         claims.into_iter().for_each(|claim| turns.set(claim));
@@ -81,9 +80,9 @@ impl<T: Clone + Hash + Ord> Turns<T> {
         self.claims.get(claimant)
     }
 
-    /// The claimant, if there is just one.
-    pub fn only(&self) -> Option<&T> {
-        (self.claims.len() == 1).then(|| self.claims.keys().next())?
+    /// Whether nobody is in line.
+    pub fn is_empty(&self) -> bool {
+        self.line.is_empty()
     }
 
     /// It stands aside from now on, unless it is granted this turn or passes.
@@ -118,7 +117,8 @@ mod tests {
         let (mut holders, mut all) = (VecDeque::new(), Vec::new());
         while all.len() < 200 {
             let held = |claimant| holders.iter().filter(|holder| **holder == claimant).count();
-            let claim = |claimant| Claim { held: held(claimant), served: served[claimant], since_ns: 0, claimant };
+            let claim =
+                |claimant| Claim { held: held(claimant), served: served[claimant], claimant, ..Claim::default() };
             let mut turns = Turns::among((0..claimants).map(claim));
             while holders.len() < places {
                 let claim = turns.take().unwrap();
@@ -143,14 +143,14 @@ mod tests {
 
     #[test]
     fn holding_less_comes_before_having_waited_longer() {
-        let claim = |held, served, claimant| Claim { held, served: Served(served), since_ns: 0, claimant };
+        let claim = |held, served, claimant| Claim { held, served: Served(served), claimant, ..Claim::default() };
         assert_eq!(Turns::among([claim(2, 1, "slow"), claim(1, 9, "quick")]).take().unwrap().claimant, "quick");
     }
 
     #[test]
     fn however_many_are_blocked_one_that_keeps_room_keeps_its_turn() {
         let mut turns =
-            Turns::among((0..100).map(|claimant| Claim { held: 0, served: Served(0), since_ns: 0, claimant }));
+            Turns::among((0..100).map(|claimant| Claim { held: 0, served: Served(0), claimant, ..Claim::default() }));
         while let Some(claim) = turns.take() {
             let why = if claim.claimant == 50 { Passed::KeepsRoom } else { Passed::Blocked };
             turns.pass(claim, why);

@@ -1,6 +1,6 @@
 //! Whose turn it is for a place, and on which hosts. It reads no clock and does no I/O.
 //!
-//! [`Turns`] and [`Room`] last from one round of placing to the next, and are told only what has changed. So a round
+//! [`Shares`] and [`Room`] last from one round of placing to the next, and are told only what has changed. So a round
 //! costs about as much on a thousand hosts as on ten. [`Demands`] learns how much room each kind of episode takes.
 
 mod demand;
@@ -8,6 +8,7 @@ mod demands;
 mod fairness;
 mod refusal;
 mod room;
+mod shares;
 #[cfg(test)]
 mod simulation;
 
@@ -16,6 +17,7 @@ pub use demands::{Demands, Kind, Size};
 pub use fairness::{Claim, Passed, Served, Turns};
 pub use refusal::{Refusal, Resource};
 pub use room::{Allowed, MOST_IN_TRANSIT, Offer, Room, Urgency, Usage};
+pub use shares::{Quota, Shares};
 
 /// Counts one look at a host or a claim, for the simulation.
 fn count_step() {

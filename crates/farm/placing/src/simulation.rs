@@ -45,7 +45,7 @@ impl Farm {
             branch_bytes: 0,
         };
         let offers = Vec::from_iter((0..hosts).map(offer));
-        let claim = |claimant| Claim { held: 0, served: Served::default(), since_ns: 0, claimant };
+        let claim = |claimant| Claim { held: 0, served: Served::default(), claimant, ..Claim::default() };
         Self {
             room: Room::new(offers.iter().map(|offer| (*offer, Usage::default()))),
             turns: Turns::among((0..batches).map(claim)),

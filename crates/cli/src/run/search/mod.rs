@@ -11,7 +11,7 @@ use super::{
     ResultFolder,
     destination::Destination,
     junit::{Cases, Junit},
-    place::{Place, submit},
+    place::Place,
     plan::{self, Overrides},
 };
 use crate::{
@@ -211,18 +211,8 @@ impl Shared {
             interrupt.or(client.upload_replay(folder.path(), &mut episodes[0]).err_into()).await?;
         }
         printer.left_out(&interrupt.or(client.upload(&mut episodes).err_into()).await?);
-        let submission = Submission {
-            episodes,
-            repeat: 1,
-            jobs: self.place.jobs,
-            fresh: self.fresh,
-            keep_warps: false,
-            keep_passes: <_>::default(),
-            search: Some(search),
-            retry,
-            labels: self.place.labels(),
-        };
-        let batch = submit(client, self.place.batch.as_deref(), &submission, interrupt).await?;
+        let submission = Submission { fresh: self.fresh, search: Some(search), retry, ..Submission::of(episodes) };
+        let batch = self.place.submit(client, submission, interrupt).await?;
         if temporary.is_none() {
             printer.link(&super::links::Links::new(client, &batch).batch);
         }
@@ -230,7 +220,7 @@ impl Shared {
             cases.await_only([batch.id.clone()]);
             return printer.value(&batch, || &batch.id).map(|()| Exit::PASSED);
         }
-        Findings { client, id: &batch.id, destination, follow: true, cancels: self.place.batch.is_none() }
+        Findings { client, id: &batch.id, destination, follow: true, cancels: self.place.cancels() }
             .run(printer, cases, interrupt)
             .await
     }

@@ -66,6 +66,10 @@ impl Client {
         self.insist(|| self.request(Method::POST, &["batches", id, "cancel"])).await
     }
 
+    pub async fn renew_owner(&self, name: &str) -> Result<()> {
+        self.ask(|| self.request(Method::PUT, &["owners", name])).await
+    }
+
     /// Cancels a batch, and deletes its results.
     pub async fn remove_batch(&self, id: &str) -> Result<()> {
         json(self.order(|| self.request(Method::DELETE, &["batches", id])).await?).await

@@ -176,17 +176,7 @@ async fn add_first_job(leader: &Arc<Leader>, search: Option<SearchSettings>) -> 
 }
 
 async fn add_job_of(leader: &Arc<Leader>, episode: Episode, search: Option<SearchSettings>) -> ClusterId {
-    let submission = Submission {
-        episodes: vec![episode],
-        repeat: 1,
-        jobs: None,
-        fresh: false,
-        keep_warps: false,
-        keep_passes: <_>::default(),
-        search,
-        retry: None,
-        labels: <_>::default(),
-    };
+    let submission = Submission { episodes: vec![episode], repeat: 1, search, ..Submission::default() };
     Batches::of(leader).submit(BATCH, submission).await.unwrap();
     let (id, slot) = (ClusterId::random(), leader.farm().queue_mut(BATCH).unwrap().open_next().unwrap());
     leader.farm().queue_mut(BATCH).unwrap().open_mut(slot).unwrap().replicas.push(Replica::heading_for(id, 1));

@@ -140,6 +140,10 @@ impl Host {
         self.machine.now.parts == self.machine.lasting.parts
     }
 
+    pub fn has_free_core(&self) -> bool {
+        self.machine.now.used.cores + 1.0 <= self.offer.cores as f64 + SPARE_CORES
+    }
+
     pub fn is_trusted_with_more(&self) -> bool {
         self.own.now.parts < self.offer.most_parts
     }

@@ -25,6 +25,8 @@ pub const MOST_IN_TRANSIT: usize = 2048;
 pub enum Urgency {
     /// Its batch has nothing else at work.
     Always,
+    /// The same, but another team or a higher priority waits for room, and so comes first for a core.
+    IfCoreIsFree,
     /// Nothing is at work there, so no room would ever come.
     IfStuck,
 }
@@ -169,6 +171,7 @@ impl Room {
         let part = demand.share(hosts.len());
         let may = |host: usize| {
             urgency == Urgency::Always
+                || urgency == Urgency::IfCoreIsFree && self.host(host).has_free_core()
                 || self.host(host).machine.now.used.cores == 0.0
                 || !self.is_kept(host) && self.host(host).has_room(part, true)
         };

@@ -5,6 +5,7 @@
 
 mod attempts;
 pub mod browsing;
+mod cancelling;
 mod earlier;
 pub mod failures;
 mod loading;
@@ -14,7 +15,6 @@ mod submitting;
 pub mod verdicts;
 
 use super::{
-    batches::verdicts::Verdicts,
     leader::Leader,
     orders::Subject,
     state::{
@@ -25,10 +25,7 @@ use super::{
 use crate::{principal::Principal, source::Slot, store::Write};
 use futures_util::FutureExt;
 use lockstep_api::{self as api, BatchState, ClusterId, Result, Team};
-use std::{cmp::Reverse, collections::BinaryHeap, sync::Arc, time::Duration};
-
-/// How long the reply to a cancellation waits for the output so far. A host that is silent takes longer.
-const CANCEL_PATIENCE: Duration = Duration::from_secs(5);
+use std::{cmp::Reverse, collections::BinaryHeap, sync::Arc};
 
 /// Accepts, describes and ends batches.
 #[derive(Clone, Copy)]
@@ -77,22 +74,6 @@ impl<'a> Batches<'a> {
         batch.uncommitted.await_commit(self.leader.journal.next_commit().shared());
     }
 
-    /// Drops what is queued, and has what is running hand in its output so far.
-    pub async fn cancel(self, id: &str) -> Result<api::Batch> {
-        self.leader.obey(Subject::Batch(id.to_owned()), || {
-            let farm = &mut *self.leader.farm();
-            if let Some(batch) = farm.batches.get_mut(id).filter(|batch| batch.record.state == BatchState::Running) {
-                batch.stage_change(id);
-                batch.record.state = BatchState::Cancelled;
-                self.leader.journal.write([batch.save(id)]);
-                self.note_written(batch);
-                self.end_if_over(farm, id);
-            }
-        })?;
-        let _ = tokio::time::timeout(CANCEL_PATIENCE, Verdicts::of(self.leader).await_one(id, u64::MAX)).await;
-        self.describe(id)
-    }
-
     pub fn remove(self, id: &str) -> Result<()> {
         self.leader.obey(Subject::Batch(id.to_owned()), || self.hide(id))?
     }
@@ -115,7 +96,9 @@ impl<'a> Batches<'a> {
     /// Ends a batch whose source is done, and winds down one that was cancelled. A last snapshot is stored first.
     pub(in crate::farm) fn end_if_over(self, farm: &mut Farm, id: &str) {
         let Some(batch) = farm.batches.get(id) else { return };
-        if batch.running_queue().is_some() || batch.record.ended_at_s.is_some() {
+        if batch.has_failed_enough() {
+            return self.begin_cancel(farm, id, Some(api::Canceller::FailFast));
+        } else if batch.running_queue().is_some() || batch.record.ended_at_s.is_some() {
             return;
         }
         if batch.owes_snapshot() {

@@ -3,6 +3,7 @@
 use super::Batches;
 use crate::{
     farm::{
+        clusters::steering::check_owner,
         leader::date,
         orders::Subject,
         state::{Batch, BatchRecord, Change},
@@ -32,6 +33,14 @@ impl Batches<'_> {
         if let Some(episode) = submission.episodes.iter().find(|episode| !episode.has_verdict()) {
             return refuse(format!("{} has no verdict member, so it could only time out", episode.name));
         }
+        let (most, longest) = (Submission::MAX_PRIORITY, Submission::MAX_SUPERSEDE_CHARS);
+        if submission.priority.is_some_and(|priority| priority.unsigned_abs() > most) {
+            return refuse(format!("a priority is from -{most} to {most}"));
+        }
+        if submission.supersede.as_ref().is_some_and(|key| !(1..=longest).contains(&key.chars().count())) {
+            return refuse(format!("the key by which a batch supersedes others has 1 to {longest} characters"));
+        }
+        check_owner(submission.owner.as_ref())?;
         let accepting = self.leader.accepting.read().await;
         self.leader.check_episodes(&mut submission.episodes).await?;
         if let Some(why) = source::refusal(&submission) {
@@ -49,6 +58,9 @@ impl Batches<'_> {
             search: submission.search,
             submitted_at_ns: date().as_nanos() as u64,
             state: BatchState::Running,
+            cancelled_by: None,
+            priority: submission.priority.unwrap_or(0),
+            supersede: submission.supersede.clone(),
             outcomes: BTreeMap::new(),
             sweeps: api::Sweeps::default(),
             fingerprints: <_>::default(),
@@ -76,6 +88,10 @@ impl Batches<'_> {
     fn add(self, id: &str, mut batch: Batch, digest: &str) -> Result<()> {
         let farm = &mut *self.leader.farm();
         batch.queue.iter_mut().for_each(|queue| queue.served = farm.agenda.served.advance());
+        // That comes first, so that a caller who must ask the next leader again leaves none running.
+        if let Some(key) = batch.record.supersede.as_ref().filter(|_| !farm.batches.contains_key(id)) {
+            self.supersede(farm, &api::Team::of_batch(id), key);
+        }
         match farm.batches.entry(id.to_owned()) {
             Entry::Vacant(new) => {
                 batch.uncommitted.stage(Change::Submitted);

@@ -1,9 +1,11 @@
-//! Clusters that last only as long as their caller keeps renewing a lease, whether or not they have ended.
+//! Clusters that last only as long as their caller keeps renewing a lease, whether or not they have ended, and batches
+//! that run only that long.
 
 use crate::{
     farm::{
+        batches::Batches,
         leader::Leader,
-        state::{Farm, Lease, OWNER_FOLDER, owner_key},
+        state::{Farm, OWNER_FOLDER, owner_key},
     },
     store::Write,
 };
@@ -38,6 +40,7 @@ impl Leader {
 
     pub fn renew_owner(&self, name: &str, team: &Team) {
         let mut farm = self.farm();
+        farm.renewed_owners.insert((team.clone(), name.to_owned()));
         let named = farm.leases.iter().filter(|(_, lease)| lease.owner.name == name).map(|(id, _)| *id);
         for id in Vec::from_iter(named.filter(|id| farm.team_of(*id).as_ref() == Some(team))) {
             farm.leases.entry(id).and_modify(|lease| lease.unrenewed = Duration::ZERO);
@@ -70,16 +73,16 @@ impl Leader {
         loop {
             let ((), Ok(())) = tokio::join!(tokio::time::sleep(TICK), self.may_blame()) else { continue };
             let (farm, mut expired) = (&mut *self.farm(), Vec::new());
-            for (id, Lease { owner, unrenewed }) in &mut farm.leases {
-                if unrenewed.as_millis() >= owner.lease_ms.into() {
-                    tracing::info!(cluster = %id, owner = owner.name, "removed, since its owner's lease ran out");
+            for (id, lease) in &mut farm.leases {
+                if lease.runs_out_in(TICK) {
+                    tracing::info!(cluster = %id, owner = lease.owner.name, "removed, since its owner's lease ran out");
                     expired.push(*id);
                 }
-                *unrenewed += TICK;
             }
             farm.unclaimed.values_mut().for_each(|waited| *waited += TICK);
             expired.extend(farm.unclaimed.iter().filter(|(_, waited)| **waited > CLAIM_PATIENCE).map(|(id, _)| *id));
             expired.into_iter().for_each(|id| self.discard(farm, id, Vec::new()));
+            Batches::of(self).age_leases(farm, TICK);
         }
     }
 }

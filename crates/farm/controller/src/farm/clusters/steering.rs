@@ -44,7 +44,7 @@ fn checked_lease(lease_ms: u32) -> Result<u64> {
     lease_ms.ok_or_else(|| ErrorKind::BadInput.because(format!("lease_ms must be from 1 to {MAX_LEASE_MS}")))
 }
 
-fn check_owner(owner: Option<&Owner>) -> Result<()> {
+pub fn check_owner(owner: Option<&Owner>) -> Result<()> {
     let Some(Owner { name, lease_ms }) = owner else { return Ok(()) };
     if !api::is_name(name) {
         return Err(ErrorKind::BadInput.because(format!("an owner's name must be {}", api::NAME_RULE)));
@@ -156,6 +156,9 @@ impl<'a> Steering<'a> {
         unfit: &[String],
     ) -> Result<ClusterId> {
         let (farm, id, kind) = (&mut *self.leader.farm(), ClusterId::random(), Kind::of(episode));
+        if unfit.is_empty() {
+            farm.check_cap(&origin.team(), 1)?;
+        }
         let (expected, size) = (Demand { branch_bytes: 0, ..farm.demands.seen(kind) }, farm.demands.size(kind, true));
         let demand = Demand { cores: 0.0, ..expected };
         let hosts = match unfit {
@@ -249,6 +252,7 @@ impl<'a> Steering<'a> {
         let expected = Demand { cores: if request.paused { 0.0 } else { 1.0 }, memory_bytes: 0, ..source.expected };
         let (origin, episode, kind, hosts) =
             (source.origin.clone(), source.episode.clone(), source.kind, source.hosts());
+        farm.check_cap(&origin.team(), request.count as usize)?;
         let (most, host) = farm.plan().most_copies(&hosts, expected);
         if most < request.count.into() {
             let why =

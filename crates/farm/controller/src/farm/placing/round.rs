@@ -13,7 +13,7 @@ use crate::{
     },
     source::{Job, Slot},
 };
-use lockstep_api::{ClusterId, link::Prefix};
+use lockstep_api::{ClusterId, Team, link::Prefix};
 use lockstep_episode::{Follow, PrefixKey};
 use lockstep_placing::{Demand, Passed, Refusal, Served, Size, Urgency};
 use std::{
@@ -33,6 +33,8 @@ pub struct Round<'a> {
     /// The batches that have had a turn.
     asked: HashSet<String>,
     grants: usize,
+    /// The team and the priority of the first batch that room is kept for.
+    keeper: Option<(Team, i32)>,
     /// The copies that each replica is to make, all at once.
     forks: HashMap<ClusterId, Vec<ClusterId>>,
     /// For each batch, the last job that was passed over, and how many were.
@@ -72,9 +74,20 @@ impl Farm {
 
 impl<'a> Round<'a> {
     pub fn new(leader: &'a Arc<Leader>, farm: &'a mut Farm) -> Self {
-        let (asked, grants, forks, awaiting, blocked, promised) = Default::default();
+        let (asked, grants, keeper, forks, awaiting, blocked, promised) = Default::default();
         farm.plan.keep_room_for_move();
-        Self { leader, plan: std::mem::take(&mut farm.plan), farm, asked, grants, forks, awaiting, blocked, promised }
+        Self {
+            leader,
+            plan: std::mem::take(&mut farm.plan),
+            farm,
+            asked,
+            grants,
+            keeper,
+            forks,
+            awaiting,
+            blocked,
+            promised,
+        }
     }
 
     pub fn is_all_kept(&self) -> bool {
@@ -93,12 +106,20 @@ impl<'a> Round<'a> {
         if running >= self.queue(batch).jobs {
             return Err(Passed::Blocked);
         }
-        let urgency = if running == 0 { Urgency::Always } else { Urgency::IfStuck };
+        let rank = (Team::of_batch(batch), self.farm.batches[batch].record.priority);
+        let urgency = match running {
+            0 if self.keeper.as_ref().is_none_or(|keeper| *keeper == rank) => Urgency::Always,
+            0 => Urgency::IfCoreIsFree,
+            _ => Urgency::IfStuck,
+        };
         if !self.use_replica(batch, urgency)
             && let Err(why) = if self.is_all_kept() { Err(Passed::Blocked) } else { self.boot_next(batch) }
         {
             if running == 0 {
                 self.note_held_replica(batch);
+            }
+            if matches!(why, Passed::KeepsRoom) {
+                self.keeper.get_or_insert(rank);
             }
             return Err(why);
         }

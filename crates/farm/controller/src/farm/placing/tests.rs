@@ -4,6 +4,7 @@ mod moves;
 mod reads;
 mod retries;
 mod scale;
+mod shares;
 
 use crate::principal::Principal;
 use crate::{
@@ -49,17 +50,7 @@ fn passed(clock_ns: u64) -> Record {
 
 async fn submit(leader: &Arc<Leader>, batch: &str, texts: &[&str], jobs: Option<u32>) {
     let episodes = texts.iter().map(|text| episode(text)).collect();
-    let submission = Submission {
-        episodes,
-        repeat: 1,
-        jobs,
-        fresh: true,
-        keep_warps: false,
-        keep_passes: <_>::default(),
-        search: None,
-        retry: None,
-        labels: <_>::default(),
-    };
+    let submission = Submission { episodes, repeat: 1, jobs, fresh: true, ..Submission::default() };
     Batches::of(leader).submit(batch, submission).await.unwrap();
 }
 

@@ -6,8 +6,9 @@ use crate::farm::{
     leader::Leader,
     state::{Backoff, Farm},
 };
-use lockstep_placing::{Claim, Turns};
-use std::{collections::BTreeSet, mem::take, sync::Arc, time::Instant};
+use lockstep_api::Team;
+use lockstep_placing::{Claim, Shares};
+use std::{cmp::Reverse, collections::BTreeSet, mem::take, sync::Arc, time::Instant};
 
 /// A round holds the farm's lock, so it ends after this many turns.
 const MOST_TURNS: usize = 256;
@@ -39,6 +40,9 @@ pub fn hold_round(leader: &Arc<Leader>, farm: &mut Farm) -> Next {
     batches.extend(farm.take_batches_to_look_at());
     let now = Instant::now();
     batches.iter().for_each(|id| farm.renew_claim(id, now));
+    for team in take(&mut farm.agenda.teams) {
+        farm.agenda.turns.set_quota(&team, farm.quota(&team));
+    }
     if let Some(extra) = farm.agenda.turns.only().and_then(|batch| farm.last_wave(batch)) {
         farm.plan.room.overbook(0, extra);
     }
@@ -51,7 +55,7 @@ pub fn hold_round(leader: &Arc<Leader>, farm: &mut Farm) -> Next {
     let is_held_back = round.grants() >= allowance;
     if round.is_all_kept() {
         // Nothing can boot, but a trunk may still have to be forked. Only a change makes that so.
-        let mut rest = Turns::among(batches.iter().filter_map(|id| turns.claim(id).cloned()));
+        let mut rest = turns.among(&batches);
         while give_turn(&mut round, &mut rest) {}
     }
     round.end();
@@ -67,7 +71,7 @@ pub fn hold_round(leader: &Arc<Leader>, farm: &mut Farm) -> Next {
 }
 
 /// Says whether anyone was left to have one.
-fn give_turn(round: &mut Round, turns: &mut Turns<String>) -> bool {
+fn give_turn(round: &mut Round, turns: &mut Shares<String>) -> bool {
     let Some(claim) = turns.take() else { return false };
     match round.serve(&claim.claimant, claim.held) {
         Ok(served) => turns.grant(claim, served),
@@ -85,20 +89,22 @@ impl Farm {
 
     /// Puts a batch in line if it has something to start, and otherwise takes it out.
     fn renew_claim(&mut self, id: &String, now: Instant) {
+        let (team, held) = (Team::of_batch(id), self.plan.running.count(id));
+        let capped = if held == 0 { self.why_capped(&team, 1) } else { None };
         let claim = self.batches.get_mut(id).and_then(|batch| {
             let (may_have_work, since_ns) = (batch.may_have_work(), batch.record.submitted_at_ns);
-            let queue = batch.queue.as_mut()?;
+            let (queue, priority) = (batch.queue.as_mut()?, Reverse(batch.record.priority));
             let backoff = queue.backoff.as_ref().filter(|backoff| backoff.holds(now));
-            let is_behind = may_have_work && self.plan.room.allowance() == 0;
-            queue.waiting_for = backoff.and_then(Backoff::describe).or_else(|| is_behind.then(|| BEHIND.to_owned()));
-            let claim =
-                || Claim { held: self.plan.running.count(id), served: queue.served, since_ns, claimant: id.clone() };
+            let hindrance = capped.or_else(|| (self.plan.room.allowance() == 0).then(|| BEHIND.to_owned()));
+            queue.waiting_for = backoff.and_then(Backoff::describe).or(hindrance.filter(|_| may_have_work));
+            let claim = || Claim { priority, held, served: queue.served, since_ns, claimant: id.clone() };
             Some((may_have_work && backoff.is_none()).then(claim))
         });
         self.agenda.note_live(id, claim.is_some());
         match claim.flatten() {
-            Some(claim) => self.agenda.turns.set(claim),
+            Some(claim) => self.agenda.turns.set(&team, claim),
             None => self.agenda.turns.withdraw(id),
         }
+        self.agenda.teams.insert(team);
     }
 }

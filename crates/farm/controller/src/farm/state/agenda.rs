@@ -3,7 +3,8 @@
 //! The rotation is for a batch that waits for the time to pass, or for something that is not its own to change.
 
 use crate::source::Slot;
-use lockstep_placing::{Served, Turns};
+use lockstep_api::Team;
+use lockstep_placing::{Served, Shares};
 use std::{
     collections::BTreeSet,
     ops::Bound::{Excluded, Unbounded},
@@ -17,11 +18,12 @@ pub struct Agenda {
     /// The jobs whose replicas may need tending, each after its batch.
     pub jobs: BTreeSet<(String, Slot)>,
     pub batches: BTreeSet<String>,
+    pub teams: BTreeSet<Team>,
     /// The batches that have a queue.
     live: BTreeSet<String>,
     last_rotated: String,
     /// Those of them that have something to start.
-    pub turns: Turns<String>,
+    pub turns: Shares<String>,
     /// When any batch last got a place.
     pub served: Served,
 }

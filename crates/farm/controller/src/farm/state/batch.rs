@@ -4,6 +4,7 @@ use super::{
     fitness::Fitnesses,
     kept::{Stored, kept_folder},
     queue::Queue,
+    record::Lease,
     uncommitted::{Change, Uncommitted},
     verdict::{CHUNK_VERDICTS, VerdictRecord, verdict_folders, verdict_key},
 };
@@ -21,6 +22,7 @@ use std::{
     collections::{BTreeMap, BTreeSet, HashSet},
     ops::Range,
     sync::Arc,
+    time::Duration,
 };
 use tokio::sync::watch;
 use tokio_util::task::TaskTracker;
@@ -48,6 +50,12 @@ pub struct BatchRecord {
     pub submitted_at_ns: u64,
     /// A cancelled batch has ended only once its clusters have.
     pub state: BatchState,
+    #[serde(default)]
+    pub cancelled_by: Option<api::Canceller>,
+    #[serde(default)]
+    pub priority: i32,
+    #[serde(default)]
+    pub supersede: Option<String>,
     /// How many verdicts have each outcome. Until the batch ends, the store has more after those that this counts.
     pub outcomes: BTreeMap<Outcome, u64>,
     /// Of the same verdicts.
@@ -152,8 +160,10 @@ impl Batch {
         // A search numbers its episodes in its own way.
         let (jobs, fitness) =
             (submission.jobs, Fitnesses::new(if submission.search.is_some() { &[] } else { &submission.episodes }));
+        let (fail_fast, owner) = (submission.fail_fast, submission.owner.take());
         let queue = self.queue.insert(Queue::new(source::open(submission, seed, date_ns), jobs));
         (queue.fitness, queue.team) = (fitness, Team::of_batch(id));
+        (queue.fail_fast, queue.lease) = (fail_fast, owner.map(|owner| Lease { owner, unrenewed: Duration::ZERO }));
         queue
     }
 
@@ -224,6 +234,8 @@ impl Batch {
             id: id.to_owned(),
             team: Team::of_batch(id),
             state: if self.owes_snapshot() { BatchState::Running } else { self.record.state },
+            cancelled_by: self.record.cancelled_by,
+            priority: self.record.priority,
             episodes: self.record.slots,
             repeat: self.record.repeat,
             queued: self.queued(),

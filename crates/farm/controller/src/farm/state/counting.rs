@@ -33,8 +33,9 @@ impl Farm {
                     self.plan.index(&name).inspect(|host| self.plan.parts[*host].retain(|part| part.cluster != id)),
                 );
             }
+            self.agenda.teams.insert(origin.team());
             if let Origin::Batch { batch, slot } = origin {
-                self.plan.running.set(&batch, id, false);
+                self.plan.set_running(&batch, id, false);
                 self.agenda.add_job(&batch, slot);
             }
         }
@@ -48,9 +49,10 @@ impl Farm {
                 }
                 hosts.insert(host);
             }
+            self.agenda.teams.insert(cluster.origin.team());
             let is_running = !self.is_at_ease(id, cluster);
             if let Origin::Batch { batch, slot } = &cluster.origin
-                && (self.plan.running.set(batch, id, is_running) || !cluster.episode.branches.is_empty())
+                && (self.plan.set_running(batch, id, is_running) || !cluster.episode.branches.is_empty())
             {
                 self.agenda.add_job(batch, *slot);
             }

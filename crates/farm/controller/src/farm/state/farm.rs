@@ -47,6 +47,8 @@ pub struct Farm {
     pub doubted: Vec<Vec<ClusterId>>,
     /// Callers' clusters that have an owner.
     pub leases: HashMap<ClusterId, Lease>,
+    /// Those that have renewed their leases since the batches' were last counted.
+    pub renewed_owners: HashSet<(Team, String)>,
     /// New clusters whose caller has yet to say that it has their ids, with the time since it was told them.
     pub unclaimed: HashMap<ClusterId, Duration>,
     /// Clusters whose results are still to be deleted, with the writes that must end first.

@@ -47,8 +47,8 @@ pub use plan::{Allowed, Plan};
 pub use queue::{Queue, loss_folder, proven_folder};
 pub use reached::Reached;
 pub use record::{
-    CLUSTER_FOLDER, ClusterRecord, ENDED_FOLDER, ENDING_FOLDER, Lease, OWNER_FOLDER, cluster_key, ended_key,
-    ending_key, owner_key,
+    CLUSTER_FOLDER, ClusterRecord, ENDED_FOLDER, ENDING_FOLDER, OWNER_FOLDER, cluster_key, ended_key, ending_key,
+    owner_key,
 };
 pub use replica::{Activity, Recording, Replica};
 pub use shared_read::STATUS_RETRY_GAP;

@@ -2,7 +2,7 @@
 
 use super::table::Groups;
 use indexmap::IndexSet;
-use lockstep_api::ClusterId;
+use lockstep_api::{ClusterId, Team};
 use lockstep_episode::Episode;
 use lockstep_placing::{Demand, Refusal, Room, Size, Urgency, Usage};
 
@@ -48,6 +48,8 @@ pub struct Plan {
     pub parts: Vec<Vec<Counted>>,
     /// The clusters that each batch has at work.
     pub running: Groups,
+    /// The same clusters, by their teams.
+    pub running_by_team: Groups,
     pub backlog: Backlog,
     /// The first moving part that has found no room, and the hosts that it cannot go to.
     pub unplaced_part: Option<(Demand, Vec<String>)>,
@@ -56,6 +58,12 @@ pub struct Plan {
 impl Plan {
     pub fn index(&self, host: &str) -> Option<usize> {
         self.names.get_index_of(host)
+    }
+
+    /// Says whether that is a change.
+    pub fn set_running(&mut self, batch: &str, id: ClusterId, is_running: bool) -> bool {
+        self.running.set(batch, id, is_running)
+            && self.running_by_team.set(Team::of_batch(batch).as_str(), id, is_running)
     }
 
     fn names_of(&self, hosts: Vec<usize>) -> Vec<String> {

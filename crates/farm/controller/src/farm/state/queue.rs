@@ -5,6 +5,7 @@ use super::{
     fitness::Fitnesses,
     job::{Open, place_of, recording_key},
     loss::Loss,
+    record::Lease,
     replica::{Recording, Replica},
 };
 use crate::{
@@ -16,6 +17,7 @@ use lockstep_episode::Episode;
 use lockstep_placing::Served;
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap, HashSet},
+    num::NonZeroU32,
     ops::Bound::{Excluded, Unbounded},
     sync::Arc,
     time::{Duration, Instant},
@@ -39,6 +41,8 @@ pub struct Queue {
     pub team: Team,
     /// The most clusters at once.
     pub jobs: usize,
+    pub fail_fast: Option<NonZeroU32>,
+    pub lease: Option<Lease>,
     pub since: Instant,
     pub served: Served,
     /// By root.
@@ -85,6 +89,8 @@ impl Queue {
             source,
             team: Team::OPERATOR,
             jobs,
+            fail_fast: None,
+            lease: None,
             since,
             served: Served::default(),
             open,

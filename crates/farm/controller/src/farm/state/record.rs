@@ -83,3 +83,12 @@ impl Cluster {
         )]
     }
 }
+
+impl Lease {
+    /// Counts a tick. The first after a renewal does not count, since only a part of it came after that.
+    pub fn runs_out_in(&mut self, tick: Duration) -> bool {
+        let has_run_out = self.unrenewed.as_millis() >= self.owner.lease_ms.into();
+        self.unrenewed += tick;
+        has_run_out
+    }
+}

@@ -5,7 +5,7 @@ use super::{
     reached::Reached,
 };
 use ahash::HashMap;
-use lockstep_api::{ClusterId, link::PartLoad};
+use lockstep_api::{ClusterId, Team, link::PartLoad};
 use std::{collections::BTreeSet, ops::Deref};
 
 /// Some clusters for each name.
@@ -46,6 +46,8 @@ pub struct Clusters {
     changed: BTreeSet<ClusterId>,
     by_host: Groups,
     by_batch: Groups,
+    /// Callers' clusters, by their teams.
+    started: Groups,
     removed: Vec<Removed>,
     /// The hosts that have reported on their parts.
     reporters: Vec<String>,
@@ -63,7 +65,10 @@ impl Deref for Clusters {
 impl Clusters {
     fn index(&mut self, id: ClusterId, cluster: &Cluster, is_member: bool) {
         cluster.parts.iter().for_each(|part| _ = self.by_host.set(&part.host, id, is_member));
-        cluster.batch().inspect(|batch| _ = self.by_batch.set(batch, id, is_member));
+        match &cluster.origin {
+            Origin::Batch { batch, .. } => self.by_batch.set(batch, id, is_member),
+            Origin::Caller { team, .. } => self.started.set(team.as_str(), id, is_member),
+        };
     }
 
     pub fn insert(&mut self, id: ClusterId, cluster: Cluster) {
@@ -130,6 +135,10 @@ impl Clusters {
 
     pub fn count_on(&self, host: &str) -> usize {
         self.by_host.count(host)
+    }
+
+    pub fn count_started_by(&self, team: &Team) -> usize {
+        self.started.count(team.as_str())
     }
 
     pub fn take_reporters(&mut self) -> Vec<String> {

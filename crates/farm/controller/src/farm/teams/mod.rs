@@ -1,5 +1,6 @@
 //! Teams: their shares, and which clusters are theirs.
 
+mod quotas;
 pub mod tokens;
 pub mod uploads;
 
@@ -63,6 +64,7 @@ impl Leader {
         let farm = &mut *self.farm();
         farm.shares.insert(team.clone(), share);
         self.journal.write([Write::put(format!("{SHARES}{team}"), &share)]);
+        farm.agenda.teams.insert(team.clone());
         self.replan.notify_one();
         Ok(())
     }

@@ -10,17 +10,7 @@ use serde_json::{Value, json};
 fn submission(episodes: usize) -> Submission {
     let member = |name: &str| Member { verdict: true, table: name.to_owned(), ..Member::new(name, ["true"]) };
     let episodes = vec![Episode::new("e", vec![member("db0"), member("db1")]); episodes];
-    Submission {
-        episodes,
-        repeat: 1,
-        jobs: None,
-        fresh: false,
-        keep_warps: true,
-        keep_passes: <_>::default(),
-        search: None,
-        retry: None,
-        labels: <_>::default(),
-    }
+    Submission { episodes, repeat: 1, keep_warps: true, ..Submission::default() }
 }
 
 #[tokio::test]
