@@ -237,7 +237,7 @@ impl Ended<'_> {
         let about = format!("{name}, whose outcome was {}", word(report.outcome));
         let mut lost_members = 0;
         let (folder, alone, damage) = if passed && brief {
-            (saver.place_report_alone(&name, &report)?, None, None)
+            (saver.place_report_alone(&name, &report).await?, None, None)
         } else {
             let fetched = match saver.fetch(cluster, &mut report).await? {
                 Err(error) => return Ok((None, Some(format!("{about}: {error}")))),
@@ -249,7 +249,7 @@ impl Ended<'_> {
             }
             lost_members = fetched.lost_members;
             let damage = fetched.lack.as_ref().map(|lack| format!("{about}: {lack}"));
-            (saver.place(&name, fetched, &report)?, alone.map(|alone| alone.map(drop)), damage)
+            (saver.place(&name, fetched, &report).await?, alone.map(|alone| alone.map(drop)), damage)
         };
         Ok((Some(Finished::new(name, report, cluster, folder, episode, alone, lost_members)), damage))
     }

@@ -38,14 +38,24 @@ pub fn is_loss(error: &lockstep_api::Error) -> bool {
     matches!(error.kind, ErrorKind::Damaged | ErrorKind::NotFound)
 }
 
+/// Making a file can take a millisecond, and all downloads share one thread.
+async fn on_thread(work: impl FnOnce() -> Result<Draft> + Send + 'static) -> Result<Draft> {
+    tokio::task::spawn_blocking(work).await.map_err(lockstep_api::Error::from)?
+}
+
 impl<'a> Saver<'a> {
     pub fn new(client: &'a Client, destination: &'a Destination, folders: u64, warps: bool) -> Self {
         Self { client, destination, uploads: Uploads::new(client, &destination.out, folders == 1), warps }
     }
 
+    async fn draft(&self) -> Result<Draft> {
+        let out = self.destination.out.clone();
+        on_thread(move || Draft::new(&out)).await
+    }
+
     /// The inner error says that the farm has lost the output. The report learns of a loss that bars a replay.
     pub async fn fetch(&self, cluster: ClusterId, report: &mut Report) -> Result<Result<Fetched, lockstep_api::Error>> {
-        let (draft, out) = (Draft::new(&self.destination.out)?, &self.destination.out);
+        let (draft, out) = (self.draft().await?, &self.destination.out);
         let (record, output) =
             tokio::join!(self.client.record(cluster), self.client.save_output(cluster, draft.path()));
         let (lost_members, record) = match output.and_then(|lost| Ok((lost, record?))) {
@@ -85,20 +95,29 @@ impl<'a> Saver<'a> {
     }
 
     /// A copy that lacks something does not replace an earlier one of the same run, which may be the only good one.
-    pub fn place(&self, name: &str, fetched: Fetched, report: &Report) -> Result<ResultFolder> {
+    pub async fn place(&self, name: &str, fetched: Fetched, report: &Report) -> Result<ResultFolder> {
         let Fetched { draft, record, lack, .. } = fetched;
         if lack.is_some()
             && let Some(earlier) = self.destination.earlier(name)?.find(|folder| folder.holds(report))
         {
             return self.destination.keep(earlier);
         }
-        draft.complete(name, Some(record), report)?;
-        self.destination.place(draft, name)
+        self.complete(draft, name, Some(record), report).await
     }
 
-    pub fn place_report_alone(&self, name: &str, report: &Report) -> Result<ResultFolder> {
-        let draft = Draft::new(&self.destination.out)?;
-        draft.complete(name, None, report)?;
+    pub async fn place_report_alone(&self, name: &str, report: &Report) -> Result<ResultFolder> {
+        self.complete(self.draft().await?, name, None, report).await
+    }
+
+    async fn complete(
+        &self,
+        draft: Draft,
+        name: &str,
+        record: Option<Record>,
+        report: &Report,
+    ) -> Result<ResultFolder> {
+        let (title, report) = (name.to_owned(), report.clone());
+        let draft = on_thread(move || draft.complete(&title, record, &report).map(|()| draft)).await?;
         self.destination.place(draft, name)
     }
 }

@@ -233,7 +233,7 @@ impl Findings<'_> {
                 fetched.draft.folder.mark_as_finding(&run.finding)?;
                 lost_members = fetched.lost_members;
                 let lack = fetched.lack.clone();
-                (saver.place(name, fetched, &report)?, lack)
+                (saver.place(name, fetched, &report).await?, lack)
             }
         };
         let alone = folder.path().join(BRANCH).exists().then_some(Ok(()));
