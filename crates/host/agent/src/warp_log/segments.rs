@@ -39,6 +39,7 @@ pub struct Segments {
     file: Arc<File>,
     len: u64,
     reserved_len: u64,
+    start_seq: u64,
     end: Position,
     /// Segments with writes that no flush has covered, by number.
     unsynced: Vec<(u64, Arc<File>)>,
@@ -70,6 +71,7 @@ impl Segments {
             file,
             len,
             reserved_len: len,
+            start_seq: start.seq,
             end: start,
             unsynced: Vec::new(),
             unsynced_folder: Some(File::open(folder)?),
@@ -145,8 +147,11 @@ impl Segments {
         self.file.set_len(self.len)
     }
 
-    /// The files that a flush has to sync.
+    /// The files that a flush has to sync. Nothing depends on a log that has no warp.
     pub fn take_unsynced(&mut self) -> Vec<Arc<File>> {
+        if self.end.seq == self.start_seq {
+            return Vec::new();
+        }
         let folder = self.unsynced_folder.take_if(|_| !self.unsynced.is_empty()).map(Arc::new);
         self.unsynced.drain(..).map(|(_, file)| file).chain(folder).collect()
     }
