@@ -21,7 +21,7 @@ use tokio::{
     time::{MissedTickBehavior, interval, sleep, timeout},
 };
 
-/// A real agent reports this often, and so many times, after each start.
+/// A real agent reports on a part this often, and so many times, after its start.
 const EARLY_REPORTS: (Duration, u32) = (Duration::from_millis(200), 3);
 const MEMORY_BYTES: u64 = 128 << 30;
 /// As large as that of `echo done`, once compressed.
@@ -43,8 +43,8 @@ pub struct Mock {
     fleet: Arc<Fleet>,
     client: Client,
     agent: Agent,
-    /// How many early reports are still due.
-    early_reports: u32,
+    /// How many early reports are still due of each young part.
+    early_reports: HashMap<ClusterId, u32>,
     parts: HashMap<ClusterId, PartState>,
     runs: JoinSet<ClusterId>,
 }
@@ -63,7 +63,7 @@ impl Mock {
             memory_bytes: MEMORY_BYTES,
             descriptors: 500_000,
         };
-        Self { fleet, client, agent, early_reports: 0, parts: HashMap::new(), runs: JoinSet::new() }
+        Self { fleet, client, agent, early_reports: HashMap::new(), parts: HashMap::new(), runs: JoinSet::new() }
     }
 
     pub async fn run(mut self) {
@@ -80,7 +80,7 @@ impl Mock {
         let version = link::VERSION.to_string();
         let mut socket = timeout(SILENCE, self.client.socket(&["link", &version], &[])).await.ok()?.ok()?;
         let parts = Vec::from_iter(self.parts.clone());
-        let mut news = vec![ToController::Hello { agent: self.agent.clone(), load: self.load(), parts }];
+        let mut news = vec![ToController::Hello { agent: self.agent.clone(), load: self.load(true), parts }];
         let (mut beats, [mut silence, mut unreported]) = (interval(EARLY_REPORTS.0), [Duration::ZERO; 2]);
         beats.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
@@ -99,18 +99,19 @@ impl Mock {
                 }
                 _ = beats.tick() => {
                     (silence, unreported) = (silence + EARLY_REPORTS.0, unreported + EARLY_REPORTS.0);
-                    let is_due = self.early_reports > 0 || unreported >= HEARTBEAT;
-                    if is_due {
-                        (self.early_reports, unreported) = (self.early_reports.saturating_sub(1), Duration::ZERO);
-                    }
-                    (silence <= SILENCE).then(|| Vec::from_iter(is_due.then(|| ToController::Load(self.load()))))?
+                    let is_heartbeat = unreported >= HEARTBEAT;
+                    let load = (is_heartbeat || !self.early_reports.is_empty()).then(|| self.load(is_heartbeat));
+                    unreported = if is_heartbeat { Duration::ZERO } else { unreported };
+                    self.early_reports.values_mut().for_each(|due| *due -= 1);
+                    self.early_reports.retain(|_, due| *due > 0);
+                    (silence <= SILENCE).then(|| Vec::from_iter(load.map(ToController::Load)))?
                 }
                 Some(Ok(cluster)) = self.runs.join_next() => Vec::from_iter(self.end(cluster)),
             };
         }
     }
 
-    fn load(&self) -> Load {
+    fn load(&self, is_heartbeat: bool) -> Load {
         let part = PartLoad { busy_cores: Some(1.0), memory_bytes: 16 << 20, processes: 2, ..PartLoad::default() };
         let running = self.parts.iter().filter(|(_, state)| **state == PartState::Running);
         Load {
@@ -118,7 +119,10 @@ impl Mock {
             available_disk_bytes: 100 << 30,
             available_processes: 1 << 20,
             group_processes: 8192,
-            parts: running.map(|(id, _)| (*id, part)).collect(),
+            parts: running
+                .filter(|(id, _)| is_heartbeat || self.early_reports.contains_key(id))
+                .map(|(id, _)| (*id, part))
+                .collect(),
             trunks: Vec::new(),
         }
     }
@@ -144,7 +148,7 @@ impl Mock {
 
     fn start(&mut self, cluster: ClusterId, is_probe: bool) {
         self.parts.insert(cluster, PartState::Running);
-        self.early_reports = EARLY_REPORTS.1;
+        self.early_reports.insert(cluster, EARLY_REPORTS.1);
         let fleet = self.fleet.clone();
         self.runs.spawn(async move {
             if !is_probe && !fleet.hurries.load(Relaxed) {

@@ -114,6 +114,7 @@ pub struct Load {
     pub available_processes: u64,
     /// The most processes that a part and all its copies may have together.
     pub group_processes: u64,
+    /// A report between two heartbeats has only those that have just started.
     pub parts: Vec<(ClusterId, PartLoad)>,
     pub trunks: Vec<KeptTrunk>,
 }

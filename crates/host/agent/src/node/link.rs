@@ -122,18 +122,21 @@ impl Node {
 
     /// Silence is counted in the gaps that were planned, so an agent that was itself stalled keeps its link.
     async fn report_until_silence(&self, outbox: &mpsc::UnboundedSender<ToController>, heard: &AtomicBool) {
-        let mut silence = Duration::ZERO;
+        let [mut silence, mut since_heartbeat] = [Duration::ZERO; 2];
         while silence < SILENCE {
             let last = Instant::now();
             let is_young =
                 self.state.lock().parts.values().any(|held| held.state == PartState::Running && held.meter.is_young());
+            let rest = HEARTBEAT - since_heartbeat;
             let gap = tokio::select! {
                 () = sleep(EARLY_REPORT), if is_young => EARLY_REPORT,
                 () = async { self.started.notified().await; sleep(EARLY_REPORT).await }, if !is_young => EARLY_REPORT,
-                () = sleep_until(last + HEARTBEAT) => HEARTBEAT,
+                () = sleep_until(last + rest) => rest,
             };
             silence = if heard.swap(false, Ordering::Relaxed) { Duration::ZERO } else { silence + gap };
-            let _ = outbox.send(ToController::Load(self.measure(&mut self.state.lock())));
+            since_heartbeat = Some(since_heartbeat + gap).filter(|since| *since < HEARTBEAT).unwrap_or_default();
+            let is_due = |held: &Held| since_heartbeat.is_zero() || held.meter.is_young();
+            let _ = outbox.send(ToController::Load(self.measure_some(&mut self.state.lock(), is_due)));
         }
     }
 

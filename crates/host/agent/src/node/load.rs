@@ -115,15 +115,20 @@ fn takes_writes(folder: &Path) -> bool {
 }
 
 impl Node {
-    /// A disk that takes no writes counts as full, which keeps new work away.
     pub(super) fn measure(&self, state: &mut State) -> Load {
+        self.measure_some(state, |_| true)
+    }
+
+    /// A disk that takes no writes counts as full, which keeps new work away.
+    pub(super) fn measure_some(&self, state: &mut State, is_due: impl Fn(&Held) -> bool) -> Load {
         let read = |(id, held): (&ClusterId, &mut Held)| {
             let is_held_back =
                 state.is_short && held.is_copy || held.state == PartState::Paused && !held.lineage.steered;
             Some((*id, held.meter.read(held.part.as_ref()?.gauges(), is_held_back)))
         };
-        let parts: Vec<_> = state.parts.iter_mut().filter_map(read).collect();
-        let own_processes = parts.iter().map(|(_, load)| load.processes).sum();
+        let parts: Vec<_> = state.parts.iter_mut().filter(|(_, held)| is_due(held)).filter_map(read).collect();
+        let launched = state.parts.values().filter_map(|held| held.part.as_ref());
+        let own_processes = launched.map(|part| part.gauges().processes.load(Relaxed)).sum();
         state.doubts_disk = state.doubts_disk && !takes_writes(&self.data.work);
         let (trunks, idle_trunk_bytes) = state.describe_trunks();
         Load {

@@ -30,7 +30,11 @@ pub struct Agenda {
 
 impl Agenda {
     pub fn add_job(&mut self, batch: &str, slot: Slot) {
-        self.jobs.insert((batch.to_owned(), slot.root()));
+        self.add(batch, Some(slot));
+    }
+
+    pub fn add(&mut self, batch: &str, job: Option<Slot>) {
+        self.jobs.extend(job.map(|slot| (batch.to_owned(), slot.root())));
         self.batches.insert(batch.to_owned());
     }
 

@@ -1,4 +1,4 @@
-//! Keeps the plan up to date. A part is counted again when its cluster has changed or its host has reported.
+//! Keeps the plan up to date. A part is counted again when its cluster has changed or its host has reported on it.
 //! The host's parts are then added up anew, since subtracting would drift, and cannot undo a maximum.
 
 use super::{
@@ -24,10 +24,9 @@ impl Farm {
     pub fn plan(&mut self) -> &mut Plan {
         self.plan.room.end_round();
         let mut hosts = self.take_changed_hosts();
-        let mut stale = BTreeSet::from_iter(self.plan.backlog.take(self.demands.revision(), self.plan.names.len()));
-        stale.extend(self.clusters.take_reporters().iter().filter_map(|name| self.plan.index(name)));
+        let stale = BTreeSet::from_iter(self.plan.backlog.take(self.demands.revision(), self.plan.names.len()));
         let (removed, changed) = self.clusters.take_changes();
-        for Removed { id, origin, hosts: names } in removed {
+        for Removed { id, origin, hosts: names, has_branches } in removed {
             for name in names {
                 hosts.extend(
                     self.plan.index(&name).inspect(|host| self.plan.parts[*host].retain(|part| part.cluster != id)),
@@ -36,7 +35,7 @@ impl Farm {
             self.agenda.teams.insert(origin.team());
             if let Origin::Batch { batch, slot } = origin {
                 self.plan.set_running(&batch, id, false);
-                self.agenda.add_job(&batch, slot);
+                self.agenda.add(&batch, has_branches.then_some(slot));
             }
         }
         for (id, cluster) in changed.into_iter().filter_map(|id| Some((id, self.clusters.get(&id)?))) {
@@ -51,11 +50,21 @@ impl Farm {
             }
             self.agenda.teams.insert(cluster.origin.team());
             let is_running = !self.is_at_ease(id, cluster);
+            let has_branches = !cluster.episode.branches.is_empty();
             if let Origin::Batch { batch, slot } = &cluster.origin
-                && (self.plan.set_running(batch, id, is_running) || !cluster.episode.branches.is_empty())
+                && (self.plan.set_running(batch, id, is_running) || has_branches)
             {
-                self.agenda.add_job(batch, *slot);
+                self.agenda.add(batch, has_branches.then_some(*slot));
             }
+        }
+        for (name, ids) in self.clusters.take_reports() {
+            let Some(host) = self.plan.index(&name) else { continue };
+            for id in ids {
+                if let Ok(place) = self.plan.parts[host].binary_search_by_key(&id, |part| part.cluster) {
+                    self.plan.parts[host][place] = self.count(id, &self.clusters[&id], &name);
+                }
+            }
+            hosts.insert(host);
         }
         for &host in &stale {
             self.plan.parts[host] = self.count_all(&self.plan.names[host]);

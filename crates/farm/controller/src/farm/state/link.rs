@@ -1,5 +1,6 @@
 //! The controller's end of one agent's link.
 
+use itertools::Itertools;
 use lockstep_api::{
     ClusterId, Error, ErrorKind, Result,
     link::{Answer, Load, Request, ToAgent, ToController},
@@ -55,10 +56,13 @@ impl Link {
         (Arc::new(Self { host, outbox, calls: Mutex::default(), heartbeat: Mutex::default(), closed }), messages)
     }
 
-    /// Answers a report at once, and keeps it for the leader. Gives `false` if it replaces one that is still waiting.
-    pub fn answer_heartbeat(&self, load: Load) -> bool {
+    /// Answers a report at once, and keeps it for the leader. Gives `false` if it joins one that is still waiting.
+    pub fn answer_heartbeat(&self, mut load: Load) -> bool {
         let mut heartbeat = self.heartbeat.lock();
         heartbeat.answer.clone().into_iter().for_each(|answer| self.send(answer.into()));
+        if let Some(older) = &mut heartbeat.waiting {
+            load.parts = load.parts.into_iter().chain(older.parts.drain(..)).unique_by(|(id, _)| *id).collect();
+        }
         heartbeat.waiting.replace(load).is_none()
     }
 

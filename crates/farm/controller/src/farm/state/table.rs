@@ -37,6 +37,7 @@ pub struct Removed {
     pub id: ClusterId,
     pub origin: Origin,
     pub hosts: Vec<String>,
+    pub has_branches: bool,
 }
 
 /// Like a [`Tracked`](super::tracked::Tracked) map, it knows which of them may have changed.
@@ -49,8 +50,8 @@ pub struct Clusters {
     /// Callers' clusters, by their teams.
     started: Groups,
     removed: Vec<Removed>,
-    /// The hosts that have reported on their parts.
-    reporters: Vec<String>,
+    /// The hosts that have reported on some of their parts.
+    reports: Vec<(String, Vec<ClusterId>)>,
 }
 
 impl Deref for Clusters {
@@ -80,7 +81,8 @@ impl Clusters {
     pub fn remove(&mut self, id: &ClusterId) -> Option<Cluster> {
         let cluster = self.all.remove(id)?;
         self.index(*id, &cluster, false);
-        self.removed.push(Removed { id: *id, origin: cluster.origin.clone(), hosts: cluster.hosts() });
+        let (origin, has_branches) = (cluster.origin.clone(), !cluster.episode.branches.is_empty());
+        self.removed.push(Removed { id: *id, origin, hosts: cluster.hosts(), has_branches });
         Some(cluster)
     }
 
@@ -103,14 +105,15 @@ impl Clusters {
         self.all.get_mut(id)
     }
 
-    /// Takes in a host's report of a part that still counts. That host is counted again anyway, so it changes the
+    /// Takes in a host's report of a part that still counts. That part is counted again anyway, so it changes the
     /// cluster only for its other hosts.
     pub fn note_load(&mut self, id: ClusterId, host: &str, load: PartLoad) -> Option<&Cluster> {
         let cluster = self.all.get_mut(&id)?;
         cluster.part_on_mut(host)?.load = load;
         cluster.reached.raise(Reached { clock_ns: load.clock_ns, warps: load.warps, offset_ns: load.skipped_ns });
-        if self.reporters.last().is_none_or(|last| last != host) {
-            self.reporters.push(host.to_owned());
+        match self.reports.last_mut() {
+            Some((last, ids)) if last == host => ids.push(id),
+            _ => self.reports.push((host.to_owned(), vec![id])),
         }
         self.changed.extend((cluster.parts.len() > 1).then_some(id));
         Some(cluster)
@@ -141,8 +144,8 @@ impl Clusters {
         self.started.count(team.as_str())
     }
 
-    pub fn take_reporters(&mut self) -> Vec<String> {
-        std::mem::take(&mut self.reporters)
+    pub fn take_reports(&mut self) -> Vec<(String, Vec<ClusterId>)> {
+        std::mem::take(&mut self.reports)
     }
 
     pub fn take_changes(&mut self) -> (Vec<Removed>, BTreeSet<ClusterId>) {
