@@ -35,6 +35,8 @@ const REPORTS_AT_ONCE: usize = 32;
 const READING_BYTES: usize = 16 << 20;
 const READING_TIME: Duration = Duration::from_secs(5);
 const RANGES_AT_ONCE: usize = 4;
+/// Finding what to pack takes a look at every batch, under the farm's lock.
+const PACKING_GAP: Duration = Duration::from_millis(100);
 const RETRY_GAP: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
@@ -183,6 +185,7 @@ impl<'a> Verdicts<'a> {
             let due: Vec<_> = self.leader.farm().batches.iter().filter_map(due).collect();
             if due.is_empty() {
                 self.leader.packing.notified().await;
+                continue;
             }
             let earlier = std::mem::take(&mut failures);
             for id in due {
@@ -193,9 +196,7 @@ impl<'a> Verdicts<'a> {
                     failures.insert(id, error);
                 }
             }
-            if !failures.is_empty() {
-                tokio::time::sleep(RETRY_GAP).await;
-            }
+            tokio::time::sleep(if failures.is_empty() { PACKING_GAP } else { RETRY_GAP }).await;
         }
     }
 

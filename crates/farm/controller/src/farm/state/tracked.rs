@@ -1,12 +1,7 @@
 //! A map that knows which of its entries may have changed, so that whatever is derived from them cannot miss one.
 
-use indexmap::{IndexMap, map::Entry};
-use std::{
-    borrow::Borrow,
-    collections::{BTreeMap, BTreeSet},
-    hash::Hash,
-    ops::Deref,
-};
+use indexmap::{IndexMap, IndexSet, map::Entry};
+use std::{borrow::Borrow, collections::BTreeMap, hash::Hash, ops::Deref};
 
 #[cfg(test)]
 thread_local! {
@@ -22,12 +17,12 @@ pub fn count_use() {
 /// Its entries are in no order, unless they only ever come and go by the methods that say so.
 pub struct Tracked<K, V> {
     map: IndexMap<K, V, ahash::RandomState>,
-    changed: BTreeSet<K>,
+    changed: IndexSet<K, ahash::RandomState>,
 }
 
 impl<K, V> Default for Tracked<K, V> {
     fn default() -> Self {
-        Self { map: IndexMap::default(), changed: BTreeSet::new() }
+        Self { map: IndexMap::default(), changed: IndexSet::default() }
     }
 }
 
@@ -105,7 +100,7 @@ impl<K: Clone + Hash + Ord, V> Tracked<K, V> {
     }
 
     /// The keys that have been added, changed or removed since this was last called.
-    pub fn take_changed(&mut self) -> BTreeSet<K> {
+    pub fn take_changed(&mut self) -> IndexSet<K, ahash::RandomState> {
         std::mem::take(&mut self.changed)
     }
 }
