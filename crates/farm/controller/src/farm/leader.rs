@@ -105,14 +105,7 @@ impl Leader {
             (queued.recv_many(&mut all, usize::MAX).await > 0).then(|| (stream::iter(all), queued))
         });
         // They would otherwise share one task's budget, and all be polled in vain once that is spent.
-        let steps = queued.flatten().for_each_concurrent(None, tokio::task::unconstrained);
-        if std::env::var_os("OWN_THREAD").is_some() {
-            let (runtime, deposed) = (tokio::runtime::Handle::current(), leader.deposed.clone());
-            let thread = std::thread::Builder::new().name("serial".to_owned());
-            thread.spawn(move || runtime.block_on(deposed.run_until_cancelled(steps))).expect("a thread");
-        } else {
-            leader.spawn(steps);
-        }
+        leader.spawn(queued.flatten().for_each_concurrent(None, tokio::task::unconstrained));
         leader
     }
 
