@@ -58,6 +58,11 @@ pub(crate) fn find(
     (sites.len().max(sure.len()) <= MOST).then(|| Readers { sites, sure_pages: sure.into_iter().collect() })
 }
 
+/// Whether a reader's bytes are anywhere in some code.
+pub fn may_have_reader(code: &[u8]) -> bool {
+    !crate::telltale::suspects_where(code, is_suspect).is_empty()
+}
+
 fn is_suspect(bytes: [u8; 3]) -> bool {
     (bytes[0] == RDTSC[0]) & ((bytes[1] == RDTSC[1]) | (bytes[1] == RDTSCP[1]) & (bytes[2] == RDTSCP[2]))
 }

@@ -63,6 +63,11 @@ pub fn unmap(address: usize, len: usize) -> Result<()> {
 
 pub fn protect(address: usize, len: usize, protection: u32) -> Result<()> {
     trap_counter_for(protection);
+    protect_searched(address, len, protection)
+}
+
+/// The same, for pages that have no `rdtsc` and cannot gain one.
+pub fn protect_searched(address: usize, len: usize, protection: u32) -> Result<()> {
     on_range(__NR_mprotect, address, len, [protection as usize, 0, 0, 0])
 }
 

@@ -151,6 +151,9 @@ memset:
 memcmp:
 bcmp:
     xor ecx, ecx; xor eax, eax
+4:  lea r8, [rcx + 8]; cmp r8, rdx; ja 2f
+    mov r9, [rdi + rcx]; cmp r9, [rsi + rcx]; jne 2f
+    mov rcx, r8; jmp 4b
 2:  cmp rcx, rdx; je 3f
     movzx eax, byte ptr [rdi + rcx]; movzx r8d, byte ptr [rsi + rcx]; inc rcx
     sub eax, r8d; jz 2b

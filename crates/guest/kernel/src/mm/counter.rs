@@ -3,8 +3,8 @@
 //! Each `rdtsc` that [its file's search](lockstep_elf::counter) has found gets a mark, which traps in its place. Programs can see
 //! marks, so those are made after a number of calls, as in a replay.
 //!
-//! To lift the trap, the kernel closes every page that may still have a reader. If one is run, or if the process gains any
-//! code, the trap is back. No program can tell any of that, so it may differ between runs.
+//! To lift the trap, the kernel [seals](super::seals) generated code, and closes every page that may still have a reader. If one
+//! is run, or if the process gains other code, the trap is back. No program can tell any of that, so it may differ between runs.
 
 use super::{AddressSpace, Backing, Extent, Region, overlap, page_floor, patch, view};
 use crate::{prelude::*, sched};
@@ -24,8 +24,17 @@ const MARK: u8 = 0xf0;
 const CALLS_PER_COUNT: u32 = 61;
 /// New code is left alone for so many counts, since the trap has by then cost about as much as marks do.
 const FIRST_WAIT: u32 = 8;
-/// A try at lifting waits one count more for so many regions, which it walks.
-const REGIONS_PER_COUNT: usize = 200;
+/// Credit is in host calls. A count earns those that it stands for, but only this many while they are not being saved.
+const TRAPPED_EARNING: i32 = 4;
+const MOST_CREDIT: i32 = 20_000;
+/// What new marks bring, and what a try at lifting, a sealing after a fault, and the loss of the counter to one cost.
+const FIRST_CREDIT: i32 = 500;
+const TRY_COST: i32 = 60;
+const SEAL_COST: i32 = 30;
+const FAILURE_COST: i32 = 250;
+/// A try costs one more for so many regions and cuts, which it walks, and so many for each page that it searches.
+const PIECES_PER_CALL: usize = 4;
+const PAGE_COST: usize = 3;
 /// Closed pages cut the host's mappings into pieces.
 const MOST_CLOSED_RUNS: usize = 256;
 
@@ -36,9 +45,8 @@ pub(super) struct Counter {
     /// The counts that are left until new code is marked, if there is any.
     until_marks: Cell<Option<u32>>,
     has_marks: Cell<bool>,
-    /// The counts since the last try at lifting, and how many must pass. Each failure doubles that.
-    waited: Cell<u32>,
-    wait: Cell<u32>,
+    /// It has a try at lifting, or a page sealed, only while this is above zero.
+    credit: Cell<i32>,
     /// Some of its code may not be as its file's search found it.
     has_changed_code: Cell<bool>,
 }
@@ -47,15 +55,14 @@ impl Counter {
     pub fn become_like(&self, other: &Self) {
         self.until_marks.set(other.until_marks.get().map(|_| FIRST_WAIT));
         self.has_marks.set(other.has_marks.get());
-        self.wait.set(other.wait.get());
+        self.credit.set(other.credit.get().min(0));
         self.has_changed_code.set(other.has_changed_code.get());
     }
 
     pub fn note_mapped(&self, region: &Region) {
         if region.borrows && region.protection & PROT_EXEC != 0 {
             self.until_marks.set(Some(FIRST_WAIT));
-            self.waited.set(0);
-            self.wait.update(|wait| wait.max(2 * FIRST_WAIT));
+            self.credit.update(|credit| credit.min(-2 * FIRST_WAIT as i32 * TRAPPED_EARNING));
         }
     }
 
@@ -65,8 +72,8 @@ impl Counter {
         counter::trap();
     }
 
-    fn note_failure(&self) {
-        self.wait.update(|wait| wait.saturating_mul(2).max(FIRST_WAIT));
+    fn earn(&self, calls: i32) {
+        self.credit.update(|credit| credit.saturating_add(calls).min(MOST_CREDIT));
     }
 }
 
@@ -125,7 +132,11 @@ impl AddressSpace {
     /// The pages that can run and may have a reader, unless some of them cannot be closed.
     fn pages_in_doubt(&self) -> Option<RangeSet<usize>> {
         let mut pages = RangeSet::new();
-        for region in self.code().iter().filter(|region| !self.is_closed_but_for_stubs(region)) {
+        for region in &self.code() {
+            if region.is_generated_code() {
+                pages.extend(self.unsealed_code(region));
+                continue;
+            }
             let findings = region.findings()?;
             pages.extend(Some(region.backed()).filter(|backed| !backed.is_empty()));
             let sure = findings.readers.sure_pages.iter().map(|run| overlap(run, &region.offsets()));
@@ -138,29 +149,53 @@ impl AddressSpace {
         (pages.len() <= MOST_CLOSED_RUNS).then_some(pages)
     }
 
+    /// Seals the generated code that has run.
+    fn seal_all(&self) {
+        for region in self.code().iter().filter(|region| region.is_generated_code()) {
+            for part in self.unsealed_code(region).iter().flat_map(|run| self.entered_in(run)) {
+                let part = region.clipped(&part);
+                self.counter.earn(-((part.bytes() / PAGE * PAGE_COST) as i32));
+                self.seal(&part);
+                self.protect_anew(&part);
+            }
+        }
+    }
+
     fn try_lifting(&self) {
         let state = &self.counter;
-        state.waited.update(|count| count.saturating_add(1));
-        let walk = (self.regions.borrow().count() / REGIONS_PER_COUNT) as u32;
-        let is_due = state.waited.get() > state.wait.get().saturating_add(walk);
-        if !is_due || state.has_changed_code.get() || self.folds.get().is_some() {
+        state.earn(TRAPPED_EARNING);
+        if state.credit.get() <= 0 || state.has_changed_code.get() || self.folds.get().is_some() {
             return;
         }
-        state.waited.set(0);
+        state.earn(-TRY_COST - ((self.regions.borrow().count() + self.generated.cuts()) / PIECES_PER_CALL) as i32);
         sched::off_the_clock(|| {
-            let Some(pages) = self.pages_in_doubt() else { return state.note_failure() };
+            self.seal_all();
+            let Some(pages) = self.pages_in_doubt() else { return state.earn(-FAILURE_COST) };
             for run in pages {
-                map::protect(run.start, run.len(), PROT_READ).expect("it is mapped");
+                self.within(&run).into_iter().for_each(|part| self.keep_from_running(part));
                 self.lay_wires_again(&run);
             }
             counter::lift();
         });
     }
 
+    /// Seals a page of generated code that is about to run, if that is worth it, and says whether it did.
+    pub(super) fn seal_to_keep_counter(&self, page: &Region) -> bool {
+        counter::is_lifted() && self.counter.credit.get() > 0 && {
+            self.counter.earn(-SEAL_COST);
+            self.seal(page)
+        }
+    }
+
     /// Serves a fetch from a page that was closed here.
-    pub(super) fn open_pages_in_doubt(&self, region: &Region) {
-        self.counter.note_failure();
-        self.protect_anew(region);
+    pub(super) fn open_page_in_doubt(&self, region: &Region, page: usize) {
+        // A JIT's code may be in thousands of pieces.
+        let is_alone = region.is_generated_code() && counter::is_lifted();
+        let opened = if is_alone { &region.clipped(&(page..page + PAGE)) } else { region };
+        if !(is_alone && self.seal_to_keep_counter(opened)) {
+            self.counter.earn(-FAILURE_COST);
+        }
+        self.protect_anew(opened);
     }
 }
 
@@ -181,9 +216,9 @@ fn count_for_process() {
     let left = state.until_marks.replace(state.until_marks.get().and_then(|left| left.checked_sub(1)));
     if left == Some(0) && !state.has_changed_code.get() {
         sched::off_the_clock(|| space.mark_readers());
-        state.wait.set(0);
+        state.credit.update(|credit| credit.max(FIRST_CREDIT));
     }
-    count_reading();
+    if counter::is_lifted() { state.earn(CALLS_PER_COUNT as i32) } else { space.try_lifting() }
 }
 
 /// Call it at each reading that has trapped, so that a program which makes no calls is served too.

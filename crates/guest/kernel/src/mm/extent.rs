@@ -52,6 +52,8 @@ pub struct Extent {
     pub(super) top_was_mapped: Cell<bool>,
     /// Once it has been mapped as code, and until it changes.
     pub(super) findings: RefCell<Option<Rc<Findings>>>,
+    /// The pages that may be [sealed](super::seals) in some mapping. None can be stored to without a fault.
+    pub(super) sealed: RefCell<RangeSet<u64>>,
 }
 
 fn chunk_at(offset: u64) -> Range<u64> {
@@ -185,6 +187,7 @@ impl Extent {
         let start = self.window()?.locate(offset, (range.end - offset) as usize)?;
         self.clear_tail(offset)?;
         self.forget_findings()?;
+        self.break_seals(&range)?;
         self.lift_unchanged(&range)?;
         let write = || from.drain_with(most, |source, moved| Ok(store::write(start + moved as u64, source)?));
         let written = self.renewing_views(&range, write)?;

@@ -69,10 +69,15 @@ fn serve(space: &AddressSpace, page: usize, fault: Fault, rip: usize) -> Option<
         return None;
     }
     let was_guarded = space.is_guarded(page);
+    if is_write && is_allowed && !(was_guarded || region.shared) && space.generated.sealed.borrow().contains(&page) {
+        off_the_clock(true, || space.break_seals(&(page..page + PAGE)));
+        return None;
+    }
     if is_write && is_allowed && space.serve_guard_fault(&region, page) {
         return None;
     }
     let bus_error = Fault { signal: SIGBUS, code: BUS_ADRERR as i32, ..fault };
+    let is_closed = region.is_generated_code() && space.generated.is_closed(page);
     match &region.backing {
         // A disk with no room for the page gives this too.
         Backing::File(_) if is_allowed && is_write && region.shared => {
@@ -84,13 +89,13 @@ fn serve(space: &AddressSpace, page: usize, fault: Fault, rip: usize) -> Option<
             if space.stored.borrow().contains(&page) { off_the_clock(!was_guarded, admit) } else { admit() }
         }
         _ if is_allowed && page >= region.backed().end => Some(bus_error),
-        _ if fault.error_code & IS_FETCH != 0 && region.is_generated_code() && !space.is_shadowed(page) => {
+        _ if fault.error_code & IS_FETCH != 0 && is_closed && !space.is_shadowed(page) => {
             off_the_clock(true, || space.open_code(&region, page, rip));
             None
         }
         _ if is_allowed && !(is_write && space.is_guarded(page)) && space.unfold(&(page..page + 1)) => None,
         _ if is_allowed && fault.error_code & IS_FETCH != 0 && !space.is_shadowed(page) && !space.is_wire(page) => {
-            off_the_clock(true, || space.open_pages_in_doubt(&region));
+            off_the_clock(true, || space.open_page_in_doubt(&region, page));
             None
         }
         _ => Some(fault),

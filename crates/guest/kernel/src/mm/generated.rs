@@ -35,6 +35,8 @@ pub(super) struct Generated {
     entered: RefCell<RangeSet<usize>>,
     reopenings: Cell<u32>,
     has_told: Cell<bool>,
+    /// The pages that have [seals](super::seals).
+    pub sealed: RefCell<RangeSet<usize>>,
     /// Pages of any code that a replay runs from a copy. No fault opens them.
     shadowed: RefCell<Range<usize>>,
 }
@@ -65,9 +67,17 @@ impl Generated {
         self.reopenings.get() < MOST_REOPENINGS || !self.entered.borrow().overlaps(range)
     }
 
-    /// The most runs of closed pages that can cut a region.
+    /// The most runs of closed or sealed pages that can cut a region.
     pub fn cuts(&self) -> usize {
-        self.closed.borrow().len().min(MOST_RUNS)
+        self.closed.borrow().len().min(MOST_RUNS) + self.sealed.borrow().len()
+    }
+
+    pub fn has_room_for_seals(&self) -> bool {
+        self.sealed.borrow().len() < MOST_RUNS
+    }
+
+    pub fn is_closed(&self, page: usize) -> bool {
+        self.closed.borrow().contains(&page)
     }
 
     pub fn note_moved(&self, from: &Range<usize>, to: usize) {
@@ -78,8 +88,14 @@ impl Generated {
 impl AddressSpace {
     /// Gives pages a protection on the host, less what closed pages and wires lack.
     pub(super) fn protect_on_host(&self, range: &Range<usize>, protection: u32) {
-        let protect =
-            |run: Range<usize>, protection| map::protect(run.start, run.len(), protection).expect("it is mapped");
+        let protect = |run: Range<usize>, protection| {
+            let sealed = self.generated.sealed.borrow();
+            let parts = sealed.overlapping(&run).map(|part| census::common(part, &run));
+            parts
+                .map(|part| map::protect_searched(part.start, part.len(), protection & !PROT_WRITE | PROT_READ))
+                .chain(sealed.gaps(&run).map(|gap| map::protect(gap.start, gap.len(), protection)))
+                .for_each(|outcome| outcome.expect("it is mapped"));
+        };
         self.unfold_views(range);
         if protection & PROT_EXEC == 0 {
             return protect(range.clone(), protection);
@@ -125,11 +141,17 @@ impl AddressSpace {
         self.within(pages).iter().for_each(|part| self.protect_anew(part));
     }
 
-    /// Whether a region is generated code, none of which can run but the kernel's own.
-    pub(super) fn is_closed_but_for_stubs(&self, region: &Region) -> bool {
-        let (closed, range) = (self.generated.closed.borrow(), region.start..region.end);
-        let mut open = closed.gaps(&range).flat_map(|run| run.step_by(PAGE));
-        region.is_generated_code() && open.all(|page| patch::is_in_stub(self, page))
+    /// The pages of some generated code that are not closed, sealed or the kernel's own.
+    pub(super) fn unsealed_code(&self, region: &Region) -> RangeSet<usize> {
+        let (Generated { closed, sealed, .. }, mut pages) = (&self.generated, RangeSet::new());
+        closed.borrow().gaps(&region.backed()).for_each(|open| pages.extend(sealed.borrow().gaps(&open)));
+        self.stub_rooms.borrow().iter().for_each(|room| pages.remove(room.end - PAGE..room.end));
+        pages
+    }
+
+    /// The parts of a range that have run.
+    pub(super) fn entered_in(&self, range: &Range<usize>) -> Vec<Range<usize>> {
+        self.generated.entered.borrow().overlapping(range).map(|run| census::common(run, range)).collect()
     }
 
     pub(super) fn is_shadowed(&self, page: usize) -> bool {
@@ -139,17 +161,18 @@ impl AddressSpace {
     /// Whether code here runs with no fault that the kernel must hear of.
     pub fn can_fetch(&self, address: usize) -> bool {
         self.regions.borrow().at(address).is_some_and(|region| region.protection & PROT_EXEC != 0)
-            && !(self.is_wire(address)
-                || self.is_shadowed(address)
-                || self.generated.closed.borrow().contains(&address))
+            && !(self.is_wire(address) || self.is_shadowed(address) || self.generated.is_closed(address))
     }
 
-    /// Serves a fetch from a page of generated code, by the instruction at `rip`.
+    /// Serves a fetch from a closed page of generated code, by the instruction at `rip`.
     pub(super) fn open_code(&self, region: &Region, page: usize, rip: usize) {
         let (generated, range) = (&self.generated, page..page + PAGE);
         self.unfold(&range);
         let opened = if generated.closed.borrow().len() > MOST_RUNS { region.clone() } else { region.clipped(&range) };
         generated.note_open(&(opened.start..opened.end));
+        if opened.bytes() == PAGE {
+            self.seal_to_keep_counter(&opened);
+        }
         self.protect_anew(&opened);
         if patch::is_in_stub(self, page) {
             return;

@@ -17,6 +17,7 @@ mod peak;
 mod rebuilding;
 mod region;
 mod residency;
+mod seals;
 mod snapshot;
 mod space;
 mod stack;

@@ -105,6 +105,7 @@ pub fn overwrite_code(address: usize, bytes: &[u8], protection: u32) -> Result<(
     }
     let space = in_view().ok_or(Errno::EFAULT)?;
     space.unfold_views(&(page..page + PAGE));
+    space.break_seals(&(page..page + PAGE));
     map::protect(page, PAGE, WRITABLE_CODE)?;
     Addr::new(address).write_slice(bytes)?;
     space.protect_on_host(&(page..page + PAGE), protection);

@@ -100,6 +100,7 @@ pub(super) fn save(in_view: Option<Rc<AddressSpace>>) -> Result<()> {
 
 fn save_space(space: Rc<AddressSpace>, saved: &mut SavedPages) -> Result<Contents> {
     space.enter();
+    space.generated.sealed.take();
     let mut contents = Contents::new(space.clone());
     for region in space.regions_where(has_private_pages) {
         let (range, mut runs) = (region.start..region.end, Vec::new());

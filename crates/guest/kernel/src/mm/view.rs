@@ -239,10 +239,15 @@ pub(super) fn admit_store(space: &AddressSpace, region: &Region, page: usize) ->
     }
     let stored = space.stored.borrow().get(&page).map(|run| region.clipped(run).offsets());
     let opened = match stored {
+        // Its neighbours keep their seals.
+        Some(_) if !extent.sealed.borrow().is_empty() => {
+            overlap(&extent.lift_around(offset)?, &(offset..offset + PAGE as u64))
+        }
         // It lost the right to a guard, to a change of its mapping, or to a fork that has frozen the page since.
         Some(stored) => overlap(&extent.lift_around(offset)?, &stored),
         None => overlap(&crate::vfs::admit_stores(file, offset)?, &region.offsets()),
     };
+    extent.break_seals(&opened)?;
     // To lift it may have folded it.
     space.unfold_views(&(region.address_of(opened.start)..region.address_of(opened.end)));
     for set in [&space.stored, &space.census.stored] {

@@ -321,10 +321,11 @@ impl AddressSpace {
         true
     }
 
-    /// Lifts any guards from a range, and says whether there were any. Call it before changing a mapping on the host.
+    /// Lifts any guards and seals from a range, and says whether there were any. Call it before changing a mapping on the host.
     #[inline]
     pub fn unguard(&self, range: &Range<usize>) -> bool {
-        !self.writes.guarded.borrow().is_empty() && !range.is_empty() && self.unguard_some(range)
+        let was_sealed = self.break_seals(range);
+        !self.writes.guarded.borrow().is_empty() && !range.is_empty() && self.unguard_some(range) || was_sealed
     }
 
     #[cold]
