@@ -1,6 +1,7 @@
 //! Remembers where the [telltales](lockstep_elf::telltale) of programs are, so that guests seldom have to search them.
 //!
 //! A guest only names a file. The search is made here again, since what it finds is patched into others' programs.
+//! That waits until the file is named a second time, so that an agent which runs one episode makes none.
 
 use crate::{
     Host,
@@ -13,7 +14,7 @@ use lockstep_episode::Member;
 use parking_lot::Mutex;
 use rustix::fs::OFlags;
 use std::{
-    collections::VecDeque,
+    collections::{HashSet, VecDeque},
     fs::File,
     io,
     os::{
@@ -45,8 +46,8 @@ struct Wanted {
 impl Telltales {
     pub fn new() -> io::Result<Self> {
         let (known, (wanted, files)) = (Arc::<Known>::default(), mpsc::sync_channel::<Wanted>(MOST_WAITING));
-        let filled = known.clone();
-        let fill = move || files.iter().for_each(|file| _ = search(&filled, &file));
+        let (filled, mut named) = (known.clone(), HashSet::new());
+        let fill = move || files.iter().for_each(|file| _ = search(&filled, &mut named, &file));
         std::thread::Builder::new().name("telltales".to_owned()).spawn(fill)?;
         Ok(Self { known, wanted })
     }
@@ -75,9 +76,13 @@ fn identity(file: &File) -> Option<FileId> {
     Some([found.dev(), found.ino(), found.ctime() as u64, found.ctime_nsec() as u64])
 }
 
-fn search(known: &Known, Wanted { root, path, is_borrowed }: &Wanted) -> Option<()> {
+fn search(known: &Known, named: &mut HashSet<FileId>, Wanted { root, path, is_borrowed }: &Wanted) -> Option<()> {
     let id = identity(&open_beneath(root, path, OFlags::PATH).ok()?)?;
     known.lock().iter().all(|(other, _)| *other != id).then_some(())?;
+    if named.len() > MOST_KEPT {
+        named.clear();
+    }
+    (!named.insert(id)).then_some(())?;
     let file = open_beneath(root, path, OFlags::RDONLY | OFlags::NONBLOCK).ok()?;
     (!is_borrowed || lockstep_stamps::arm(&file)).then_some(())?;
     let failed = std::cell::Cell::new(false);
