@@ -49,13 +49,14 @@ static void get_busy(void) {
     long long before = now_ns(CLOCK_MONOTONIC), cycles = (read)(); \
     CHECK(before <= cycles && cycles <= now_ns(CLOCK_MONOTONIC)); })
 
-static void lose_the_trap(void) {
+static int has_trap(void) {
     Function volatile hidden = (Function)((char *)hiding + 2);
-    for (long calls = 0;; calls++) {
-        long long before = now_ns(CLOCK_MONOTONIC), cycles = hidden();
-        if (cycles < before || cycles > now_ns(CLOCK_MONOTONIC)) return;
-        CHECK(getppid() > 0 && calls < 100000);
-    }
+    long long before = now_ns(CLOCK_MONOTONIC), cycles = hidden();
+    return before <= cycles && cycles <= now_ns(CLOCK_MONOTONIC);
+}
+
+static void lose_the_trap(void) {
+    for (long calls = 0; has_trap(); calls++) CHECK(getppid() > 0 && calls < 100000);
 }
 
 static Function generate(void *at, const char *code) {
@@ -184,12 +185,94 @@ static void generated_code_that_changes_after_it_ran(void) {
     SHOWS_CLUSTER_TIME(function);
 }
 
+static void put_by_store(char *view, int file) { memcpy(view, READS, sizeof READS); }
+static void put_by_write(char *view, int file) { OK(pwrite(file, READS, sizeof READS, 0)); }
+static void put_by_child(char *view, int file) { EQ(wait_status(CHILD(put_by_store(view, file))), 0); }
+static void put_by_new_view(char *view, int file) { put_by_store(OK(mmap(NULL, 4096, PROT_WRITE, MAP_SHARED, file, 0)), file); }
+
+static void put_by_kernel(char *view, int file) {
+    int ends[2];
+    OK(pipe(ends));
+    OK(write(ends[1], READS, sizeof READS));
+    EQ(read(ends[0], view, sizeof READS), sizeof READS);
+}
+
+// Changes a function as a JIT does, until the trap has stayed away through that.
+static void run_with_no_trap(Function function, char *view) {
+    int round = 0;
+    do {
+        lose_the_trap();
+        for (int i = 0; i < 1000; i++) getppid();
+        memcpy(view, (char[]){0xb8, ++round, 0, 0, 0, 0xc3}, 6);
+        CHECK(function() == round && round < 100);
+    } while (round < 3 || has_trap());
+}
+
+static void sealed_code_that_changes(void) {
+    void (*const ways[])(char *, int) = {put_by_store, put_by_kernel, put_by_write, put_by_child, put_by_new_view};
+    for (int way = 0; way < 5; way++)
+        for (int is_shared = way >= 2; is_shared < 2; is_shared++) {
+            int file = OK(memfd_create("code", 0)), flags = is_shared ? MAP_SHARED : MAP_PRIVATE | MAP_ANONYMOUS;
+            OK(ftruncate(file, 4096));
+            char *code = OK(mmap(NULL, 4096, PROT_READ | PROT_EXEC | (is_shared ? 0 : PROT_WRITE), flags, file, 0));
+            char *view = is_shared ? OK(mmap(NULL, 4096, PROT_READ | PROT_WRITE, flags, file, 0)) : code;
+            run_with_no_trap((Function)code, view);
+            // A process's first pages of generated code are closed at each call anyway.
+            for (int i = 0; i < 1100; i++) ((Function)code)(), getppid();
+            run_with_no_trap((Function)code, view);
+            ways[way](view, file);
+            SHOWS_CLUSTER_TIME((Function)code);
+            lose_the_trap();
+            SHOWS_CLUSTER_TIME((Function)code);
+        }
+}
+
+static void a_reader_across_two_pages(void) {
+    for (int later = 0; later < 2; later++) {
+        char *code = OK(mmap(NULL, 8192, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+        memcpy(code + 4094, READS, sizeof READS);
+        char *first = code + 4096 * !later + 100, *second = code + 4096 * later + 100;
+        *second = 0xc3;
+        run_with_no_trap((Function)first, first);
+        for (int i = 0; i < 1100; i++) ((Function)first)(), getppid();
+        run_with_no_trap((Function)first, first);
+        ((Function)second)();
+        SHOWS_CLUSTER_TIME((Function)(code + 4094));
+    }
+}
+
+// Each has padding after it, and gives the counter only if `rcx`, `r11` and the carry are as they should be.
+long busy(void), busy_ordered(void);
+#define BUSY_READER(name, instruction, rcx) \
+    __asm__(".text; .balign 64; nop\n" #name ": .cfi_startproc; mov $7, %ecx; mov $9, %r11d; stc; " instruction "; jnc 1f;" \
+            "cmp $" rcx ", %rcx; jne 1f; cmp $9, %r11; jne 1f; shl $32, %rdx; or %rdx, %rax; ret;" \
+            ".balign 16; 1: xor %eax, %eax; ret; .cfi_endproc; .balign 16");
+BUSY_READER(busy, "rdtsc", "7")
+BUSY_READER(busy_ordered, "rdtscp", "0")
+
+static void busy_readers_get_jumps(void) {
+    lose_the_trap();
+    for (int i = 0; i < 50000; i++) {
+        SHOWS_CLUSTER_TIME(busy);
+        SHOWS_CLUSTER_TIME(busy_ordered);
+        if (i == 100) CHECK(dlopen("/library", RTLD_NOW));
+        getppid();
+    }
+    EQ(((volatile unsigned char *)busy)[12], 0xeb);
+    EQ(((volatile unsigned char *)busy_ordered)[12], 0xeb);
+    lose_the_trap();
+    OK(mprotect((void *)((long)busy & -4096), 4096, PROT_READ | PROT_EXEC));
+    EQ(memcmp((char *)busy + 12, READS + 1, 2), 0);
+    SHOWS_CLUSTER_TIME(busy);
+}
+
 int main(void) {
     void (*const cases[])(void) = {
         linked_code, a_library_loaded_later, generated_code_that_moves, code_that_its_owner_copies,
         other_code_in_the_same_place, another_library_in_the_same_place, a_mapped_file_that_moves,
         a_function_that_follows_data, marks_trap_in_its_place, a_marked_page_that_is_dropped, linked_code_that_is_rewritten,
-        a_library_whose_file_is_rewritten, generated_code_that_changes_after_it_ran};
+        a_library_whose_file_is_rewritten, generated_code_that_changes_after_it_ran, sealed_code_that_changes,
+        a_reader_across_two_pages, busy_readers_get_jumps};
     int failures = 0;
     sleep(86400);
     for (size_t i = 0; i < sizeof cases / sizeof *cases; i++)

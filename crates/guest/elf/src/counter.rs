@@ -6,7 +6,7 @@
 use crate::{
     PAGE_BYTES,
     functions::Function,
-    telltale::{length, whole_function},
+    telltale::{instructions, length, whole_function},
 };
 use alloc::vec::Vec;
 use core::ops::Range;
@@ -15,8 +15,12 @@ use yaxpeax_x86::long_mode::Opcode;
 
 pub const RDTSC: [u8; 2] = [0x0f, 0x31];
 pub const RDTSCP: [u8; 3] = [0x0f, 0x01, 0xf9];
+/// The least padding that is of use.
+pub const PADDING_BYTES: usize = 5;
+const FUNCTION_ALIGNMENT: u64 = 16;
 /// A file with more of either kind of finding is left in doubt as a whole.
 const MOST: usize = 256;
+const RETURN: u8 = 0xc3;
 const PIECE_BYTES: u64 = 64 << 10;
 
 /// Offsets in a file, in order.
@@ -24,6 +28,8 @@ const PIECE_BYTES: u64 = 64 << 10;
 pub struct Readers {
     /// The last byte of each.
     pub sites: Vec<u64>,
+    /// Some of those, each with the distance to the padding after its function, which nothing runs.
+    pub paddings: Vec<(u64, u8)>,
     /// The pages in which no other begins.
     pub sure_pages: Vec<Range<u64>>,
 }
@@ -37,7 +43,7 @@ pub(crate) fn find(
     let page_at = |offset: u64| offset / PAGE_BYTES * PAGE_BYTES..(offset | (PAGE_BYTES - 1)).saturating_add(1);
     let spans = spans.filter(|span| !span.is_empty());
     let mut sure: RangeSet<_> = spans.map(|span| page_at(span.start).start..page_at(span.end - 1).end).collect();
-    let (mut suspects, mut sites) = (Vec::new(), Vec::new());
+    let (mut suspects, mut sites, mut paddings) = (Vec::new(), Vec::new(), Vec::new());
     for run in sure.iter() {
         for start in run.clone().step_by(PIECE_BYTES as usize) {
             let bytes = (run.end - start).min(PIECE_BYTES) as usize;
@@ -50,12 +56,26 @@ pub(crate) fn find(
         functions.get(nth).filter(|it| it.offsets.contains(at))
     };
     for own in suspects.chunk_by(|one, other| function_at(one).is_some_and(|it| it.offsets.contains(other))) {
-        match function_at(&own[0]).and_then(|function| in_function(read, function, own)) {
-            Some(found) => sites.extend(found),
+        match function_at(&own[0]).and_then(|function| Some((function, in_function(read, function, own)?))) {
+            Some((function, found)) => {
+                let last = found.last().filter(|_| has_padding(read, function));
+                paddings.extend(last.and_then(|&site| Some((site, (function.offsets.end - site).try_into().ok()?))));
+                sites.extend(found);
+            }
             None => own.iter().for_each(|at| sure.remove(page_at(*at))),
         }
     }
-    (sites.len().max(sure.len()) <= MOST).then(|| Readers { sites, sure_pages: sure.into_iter().collect() })
+    (sites.len().max(sure.len()) <= MOST).then(|| Readers { sites, paddings, sure_pages: sure.into_iter().collect() })
+}
+
+fn has_padding(read: &impl Fn(u64, usize) -> Option<Vec<u8>>, function: &Function) -> bool {
+    let end = function.offsets.end;
+    let len = (end.wrapping_neg() % FUNCTION_ALIGNMENT) as usize;
+    let is_padding = |code: Vec<u8>| {
+        let fill = instructions(&code[1..]).take_while(|(_, it)| matches!(it.opcode(), Opcode::NOP | Opcode::INT));
+        code[0] == RETURN && fill.map(|(_, it)| length(&it)).sum::<usize>() == len
+    };
+    function.is_sized && len >= PADDING_BYTES && read(end - 1, len + 1).is_some_and(is_padding)
 }
 
 /// Whether a reader's bytes are anywhere in some code.

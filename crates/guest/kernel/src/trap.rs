@@ -2,7 +2,7 @@
 
 use crate::{
     mm::{
-        AddressSpace, close_opened_code, counter, is_first_store, note_mark, note_wire, pass_mark, pass_wire, patch,
+        AddressSpace, close_opened_code, counter, is_first_store, note_mark, note_wire, pass_mark, pass_wire, patch, reader_stubs,
         serve_fault, serve_fault_late,
     },
     prelude::*,
@@ -31,6 +31,7 @@ pub enum Event {
 pub fn run(thread: &Thread) -> Event {
     with_registers(thread, go_where_code_has_moved);
     match sched::run_burst(thread, |trap| match trap {
+        Trap::Fault(Fault { trap_number: Fault::READER_STUB, .. }) => Some(trap),
         Trap::Tick | Trap::Fault(_) => sift(thread, trap),
         _ => Some(trap),
     }) {
@@ -52,7 +53,7 @@ pub fn run(thread: &Thread) -> Event {
         BurstEnd::Trap(Trap::Fault(fault)) => return on_fault(thread, fault, false),
         BurstEnd::Early(Trap::Fault(fault)) => return on_fault(thread, fault, true),
         BurstEnd::Early(_) => with_registers(thread, |registers| registers.rip -= CALL_BYTES),
-        BurstEnd::Trap(Trap::Tick) | BurstEnd::Preempted => {}
+        BurstEnd::Trap(Trap::Tick) | BurstEnd::Preempted => with_registers(thread, reader_stubs::leave_padding),
     }
     Event::Interrupted
 }
@@ -113,6 +114,9 @@ fn on_fault(thread: &Thread, fault: Fault, is_early: bool) -> Event {
     }
     if let Some(len) = with_registers(thread, |registers| counter::trapped_reader_bytes(&fault, registers.rip)) {
         if !is_early {
+            if fault.trap_number != Fault::READER_STUB {
+                reader_stubs::note_trapped_reader(with_registers(thread, |registers| registers.rip) as usize, len);
+            }
             sched::spend(clock::reading_ns());
             with_registers(thread, |registers| read_counter(registers, len));
         }

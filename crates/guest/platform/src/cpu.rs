@@ -4,13 +4,14 @@
 //! integer and XMM registers. The rest stays in the CPU until another thread needs it.
 
 use crate::{Global, fiber::call_by_jumps, layout};
-use alloc::boxed::Box;
+use alloc::{boxed::Box, vec::Vec};
 use core::{
     arch::{asm, naked_asm},
     cell::Cell,
     mem::offset_of,
     ptr,
 };
+use linux_raw_sys::general::{SI_KERNEL, SIGSEGV};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 /// The size of a standard XSAVE area with x87, SSE, AVX, AVX-512 and APX state.
@@ -81,6 +82,8 @@ impl Fault {
     /// The `trap_number` of a step under the trap flag, and of `int3`. Both raise `SIGTRAP`.
     pub const SINGLE_STEP: u64 = 1;
     pub const BREAKPOINT: u64 = 3;
+    /// That of a [`reader_stub`], whose `error_code` is the reader's length. No CPU has it.
+    pub const READER_STUB: u64 = 258;
 }
 
 /// Why a program stopped running. After a call, `rip` is just past the `syscall` instruction.
@@ -245,6 +248,7 @@ impl UserContext {
         let state = self.state();
         match state.trap {
             Trap::DirectCall if state.registers.rip == crate::vdso::paid_address() => Trap::Reading,
+            Trap::DirectCall if state.registers.rip >> READER_LENGTH_SHIFT != 0 => state.registers.leave_reader_stub(),
             trap => trap,
         }
     }
@@ -339,6 +343,26 @@ pub(crate) fn unload() -> bool {
 /// Where a patched call site jumps, with the address to return to in `rcx`.
 pub fn direct_entry_address() -> u64 {
     direct_entry as *const () as u64
+}
+
+/// A reader's stub enters as a call does, with the reader's address to return to, and its length this far up in that.
+const READER_LENGTH_SHIFT: u32 = 56;
+
+/// Code that faults as the `rdtsc` or `rdtscp` at `site` would, but without the host. It uses the two registers that those set.
+pub fn reader_stub(site: usize, len: usize) -> Vec<u8> {
+    let (from, entry) = ((site | len << READER_LENGTH_SHIFT).to_le_bytes(), direct_entry_address().to_le_bytes());
+    // mov rax, rcx; mov rdx, r11; movabs rcx, from; movabs r11, entry; jmp r11
+    [&[0x48, 0x89, 0xc8, 0x4c, 0x89, 0xda, 0x48, 0xb9], &from, &[0x49, 0xbb][..], &entry, &[0x41, 0xff, 0xe3]].concat()
+}
+
+impl Registers {
+    #[cold]
+    fn leave_reader_stub(&mut self) -> Trap {
+        let len = self.rip >> READER_LENGTH_SHIFT;
+        (self.rcx, self.r11, self.rip) = (self.rax, self.rdx, self.rip - (len << READER_LENGTH_SHIFT));
+        let code = SI_KERNEL as i32;
+        Trap::Fault(Fault { signal: SIGSEGV, code, address: 0, trap_number: Fault::READER_STUB, error_code: len })
+    }
 }
 
 /// Repeats `$line` for each register that a system call leaves alone, with `\r` its name and `at` its offset.

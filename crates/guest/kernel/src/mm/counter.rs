@@ -14,7 +14,7 @@ use lockstep_elf::{
     counter::{RDTSC, RDTSCP},
     telltale::Findings,
 };
-use lockstep_platform::{Fault, counter, map};
+use lockstep_platform::{Fault, counter};
 use rangemap::RangeSet;
 
 /// With only these bits of its last byte, a reader is `wrmsr` or `lmsw`. Those fault just as it does under the trap, where an
@@ -49,6 +49,8 @@ pub(super) struct Counter {
     credit: Cell<i32>,
     /// Some of its code may not be as its file's search found it.
     has_changed_code: Cell<bool>,
+    /// The readers that were given [stubs](super::reader_stubs), by the padding that they jump to.
+    pub diverted: RefCell<BTreeMap<usize, Range<usize>>>,
 }
 
 impl Counter {
@@ -57,6 +59,11 @@ impl Counter {
         self.has_marks.set(other.has_marks.get());
         self.credit.set(other.credit.get().min(0));
         self.has_changed_code.set(other.has_changed_code.get());
+        self.diverted.replace(other.diverted.borrow().clone());
+    }
+
+    pub fn has_changed_code(&self) -> bool {
+        self.has_changed_code.get()
     }
 
     pub fn note_mapped(&self, region: &Region) {
@@ -95,7 +102,7 @@ impl Extent {
 
 impl Region {
     /// What its file's search has found, if it is code that nobody can change unseen.
-    fn findings(&self) -> Option<Rc<Findings>> {
+    pub(super) fn findings(&self) -> Option<Rc<Findings>> {
         let Backing::File(extent) = &self.backing else { return None };
         let is_fixed = !self.shared && self.protection == PROT_READ | PROT_EXEC && extent.open.borrow().is_empty();
         extent.findings.borrow().clone().filter(|_| is_fixed)
@@ -106,8 +113,10 @@ impl Region {
     }
 }
 
+/// A reader's last byte, unless a mark or a jump has taken its place.
 fn unmarked_byte(site: usize) -> Option<u8> {
-    Addr::new(site).read().ok().filter(|byte| byte & !MARK != 0)
+    let end = Ptr::<[u8; 2]>::new(site - 1).read().ok();
+    end.filter(|end| RDTSC == *end || RDTSCP.ends_with(end)).map(|[_, last]| last)
 }
 
 impl AddressSpace {
@@ -231,8 +240,16 @@ pub fn count_reading() {
 
 /// If a fault stands for `rdtsc` or `rdtscp`, the length of that instruction.
 pub fn trapped_reader_bytes(fault: &Fault, rip: u64) -> Option<usize> {
+    if fault.trap_number == Fault::READER_STUB {
+        return Some(fault.error_code as usize);
+    }
     ((fault.signal, fault.code) == (SIGSEGV, SI_KERNEL as i32)).then_some(())?;
-    let has_marks = AddressSpace::current().counter.has_marks.get();
+    let space = AddressSpace::current();
+    // Another thread may have had it patched since.
+    if let Some(len) = space.diverted_bytes(rip as usize) {
+        return Some(len);
+    }
+    let has_marks = space.counter.has_marks.get();
     [&RDTSC[..], &RDTSCP].into_iter().find_map(|reader| {
         let (code, mut marked) = (Addr::new(rip as usize).read_vec(reader.len()).ok()?, reader.to_vec());
         *marked.last_mut()? &= MARK;

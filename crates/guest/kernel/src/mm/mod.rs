@@ -14,6 +14,7 @@ mod limits;
 mod locking;
 pub mod patch;
 mod peak;
+pub mod reader_stubs;
 mod rebuilding;
 mod region;
 mod residency;

@@ -43,6 +43,15 @@ impl Default for TrapCounts {
     }
 }
 
+impl TrapCounts {
+    /// Counts a trap, and says whether its site is now to be patched.
+    pub(super) fn is_due_after_one(&self, site: usize) -> bool {
+        let count = &self.0[site % self.0.len()];
+        count.set((count.get() + 1) % TRAPS_BEFORE_PATCH);
+        count.get() == 0
+    }
+}
+
 /// For each last byte of an address, whether some `int3` was put at such an address. It spares most returns a look at the code.
 static MAY_BE_DISPLACED: Global<[Cell<bool>; 256]> = Global::new([const { Cell::new(false) }; 256]);
 
@@ -50,9 +59,7 @@ static MAY_BE_DISPLACED: Global<[Cell<bool>; 256]> = Global::new([const { Cell::
 pub fn note_dispatched_call(registers: &Registers) {
     let site = (registers.rip as usize).wrapping_sub(2);
     let space = AddressSpace::current();
-    let count = &space.traps.0[site % space.traps.0.len()];
-    count.set((count.get() + 1) % TRAPS_BEFORE_PATCH);
-    if count.get() == 0 {
+    if space.traps.is_due_after_one(site) {
         // A site that cannot be patched goes on working by signal.
         let _ = patch(&space, site, registers.rax);
     }

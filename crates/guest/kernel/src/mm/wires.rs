@@ -119,6 +119,7 @@ impl AddressSpace {
             set.extract_if(range.clone(), |_| true).for_each(drop);
         }
         wires.patches.extract_if(range.clone(), |_, _| true).for_each(drop);
+        self.counter.diverted.borrow_mut().retain(|padding, _| !range.contains(padding));
     }
 
     /// Call it when the host has given a range its protection anew.
