@@ -27,10 +27,10 @@ const FIRST_WAIT: u32 = 8;
 /// Credit is in host calls. A count earns those that it stands for, but only this many while they are not being saved.
 const TRAPPED_EARNING: i32 = 4;
 const MOST_CREDIT: i32 = 20_000;
-/// What new marks bring, and what a try at lifting, a sealing after a fault, and the loss of the counter to one cost.
+/// What new marks bring, and what a try at lifting, a fault that makes or breaks a seal, and the loss of the counter to one cost.
 const FIRST_CREDIT: i32 = 500;
 const TRY_COST: i32 = 60;
-const SEAL_COST: i32 = 30;
+const SEAL_COST: i32 = 40;
 const FAILURE_COST: i32 = 250;
 /// A try costs one more for so many regions and cuts, which it walks, and so many for each page that it searches.
 const PIECES_PER_CALL: usize = 4;
@@ -77,6 +77,10 @@ impl Counter {
     pub fn note_changed_code(&self) {
         self.has_changed_code.set(true);
         counter::trap();
+    }
+
+    pub fn note_broken_seal(&self) {
+        self.earn(-SEAL_COST);
     }
 
     fn earn(&self, calls: i32) {
