@@ -6,12 +6,12 @@
 use crate::{
     PAGE_BYTES,
     functions::Function,
-    telltale::{instructions, length, whole_function},
+    telltale::{Whole, instructions, length, whole_function},
 };
 use alloc::vec::Vec;
 use core::ops::Range;
 use rangemap::RangeSet;
-use yaxpeax_x86::long_mode::Opcode;
+use yaxpeax_x86::long_mode::{Instruction, Opcode};
 
 pub const RDTSC: [u8; 2] = [0x0f, 0x31];
 pub const RDTSCP: [u8; 3] = [0x0f, 0x01, 0xf9];
@@ -20,7 +20,6 @@ pub const PADDING_BYTES: usize = 5;
 const FUNCTION_ALIGNMENT: u64 = 16;
 /// A file with more of either kind of finding is left in doubt as a whole.
 const MOST: usize = 256;
-const RETURN: u8 = 0xc3;
 const PIECE_BYTES: u64 = 64 << 10;
 
 /// Offsets in a file, in order.
@@ -56,10 +55,9 @@ pub(crate) fn find(
         functions.get(nth).filter(|it| it.offsets.contains(at))
     };
     for own in suspects.chunk_by(|one, other| function_at(one).is_some_and(|it| it.offsets.contains(other))) {
-        match function_at(&own[0]).and_then(|function| Some((function, in_function(read, function, own)?))) {
-            Some((function, found)) => {
-                let last = found.last().filter(|_| has_padding(read, function));
-                paddings.extend(last.and_then(|&site| Some((site, (function.offsets.end - site).try_into().ok()?))));
+        match function_at(&own[0]).and_then(|function| in_function(read, function, own)) {
+            Some((found, padding)) => {
+                paddings.extend(found.iter().filter_map(|&site| Some((site, (padding? - site).try_into().ok()?))));
                 sites.extend(found);
             }
             None => own.iter().for_each(|at| sure.remove(page_at(*at))),
@@ -68,14 +66,16 @@ pub(crate) fn find(
     (sites.len().max(sure.len()) <= MOST).then(|| Readers { sites, paddings, sure_pages: sure.into_iter().collect() })
 }
 
-fn has_padding(read: &impl Fn(u64, usize) -> Option<Vec<u8>>, function: &Function) -> bool {
-    let end = function.offsets.end;
-    let len = (end.wrapping_neg() % FUNCTION_ALIGNMENT) as usize;
-    let is_padding = |code: Vec<u8>| {
-        let fill = instructions(&code[1..]).take_while(|(_, it)| matches!(it.opcode(), Opcode::NOP | Opcode::INT));
-        code[0] == RETURN && fill.map(|(_, it)| length(&it)).sum::<usize>() == len
-    };
-    function.is_sized && len >= PADDING_BYTES && read(end - 1, len + 1).is_some_and(is_padding)
+/// Where the filling between a function's last jump or return and the next function has room for a jump.
+fn padding(read: &impl Fn(u64, usize) -> Option<Vec<u8>>, function: &Function, whole: &Whole) -> Option<u64> {
+    let is_filling = |(_, it): &(usize, Instruction)| matches!(it.opcode(), Opcode::NOP | Opcode::INT);
+    let (at, last) = whole.instructions.iter().rfind(|it| !is_filling(it))?;
+    let start = function.offsets.start + (at + length(last)) as u64;
+    let end = function.offsets.end.checked_next_multiple_of(FUNCTION_ALIGNMENT)?;
+    let code = read(start, (end - start) as usize).filter(|code| code.len() >= PADDING_BYTES)?;
+    let filled_bytes: usize = instructions(&code).take_while(is_filling).map(|(_, it)| length(&it)).sum();
+    let is_unreached = function.is_sized && matches!(last.opcode(), Opcode::RETURN | Opcode::JMP);
+    (is_unreached && filled_bytes == code.len()).then_some(end - PADDING_BYTES as u64)
 }
 
 /// Whether a reader's bytes are anywhere in some code.
@@ -87,17 +87,17 @@ fn is_suspect(bytes: [u8; 3]) -> bool {
     (bytes[0] == RDTSC[0]) & ((bytes[1] == RDTSC[1]) | (bytes[1] == RDTSCP[1]) & (bytes[2] == RDTSCP[2]))
 }
 
-/// A function's readers, if all its other suspects lie within other instructions.
+/// A function's readers and its padding, if all its other suspects lie within other instructions.
 fn in_function(
     read: &impl Fn(u64, usize) -> Option<Vec<u8>>,
     function: &Function,
     suspects: &[u64],
-) -> Option<Vec<u64>> {
+) -> Option<(Vec<u64>, Option<u64>)> {
     let Range { start, end } = function.offsets;
     let whole = whole_function(function, &read(start, (end - start) as usize)?)?;
     let readers = whole.instructions.iter().filter(|(_, it)| matches!(it.opcode(), Opcode::RDTSC | Opcode::RDTSCP));
     let sites = readers.map(|(at, it)| start + (at + length(it) - 1) as u64);
-    (*suspects.last()? < start + whole.end as u64).then(|| sites.collect())
+    (*suspects.last()? < start + whole.end as u64).then(|| (sites.collect(), padding(read, function, &whole)))
 }
 
 #[cfg(test)]

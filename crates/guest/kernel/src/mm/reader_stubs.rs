@@ -13,7 +13,7 @@ const SHORT_JUMP_BYTES: usize = 2;
 /// Counts a reader of this length that came by signal, and patches it if it is busy.
 pub fn note_trapped_reader(site: usize, len: usize) {
     let space = AddressSpace::current();
-    if space.traps.is_due_after_one(site) && space.diverted_bytes(site).is_none() {
+    if space.traps.is_due_after_one(site) {
         divert(&space, site, len);
     }
 }
@@ -32,7 +32,8 @@ fn divert(space: &AddressSpace, site: usize, len: usize) -> Option<()> {
     let padding = site + len - 1 + usize::from(findings.readers.paddings.iter().find(|it| it.0 == last)?.1);
     let distance = i8::try_from(padding - site - SHORT_JUMP_BYTES).ok()?;
     let page = page_floor(site);
-    (padding + PADDING_BYTES <= page + PAGE && space.lay_wire(&region, page)).then_some(())?;
+    let is_free = !space.counter.diverted.borrow().contains_key(&padding);
+    (is_free && padding + PADDING_BYTES <= page + PAGE && space.lay_wire(&region, page)).then_some(())?;
     let code = reader_stub(site, len);
     let stub = patch::allocate_stub(space, site, code.len()).ok()?;
     Addr::new(stub).write_slice(&code).ok()?;
