@@ -17,13 +17,14 @@ const _: () = assert!(MOST_JITTER_NS <= lockstep_device::BASE_LATENCY_NS);
 pub(super) struct Jitter {
     /// By when they land, and then by their order of coming. A thaw brings very many at one reading.
     held: BTreeMap<(u64, u64), Vec<u8>>,
+    next_ns: u64,
     count: u64,
     /// When each sender's latest packet lands.
     latest_ns: BTreeMap<u16, u64>,
 }
 
 impl Jitter {
-    pub(super) const EMPTY: Self = Self { held: BTreeMap::new(), count: 0, latest_ns: BTreeMap::new() };
+    pub(super) const EMPTY: Self = Self { held: BTreeMap::new(), next_ns: NEVER, count: 0, latest_ns: BTreeMap::new() };
 
     /// The delay of what comes from this member at the present reading.
     pub(super) fn draw_ns(from: u16) -> u64 {
@@ -35,16 +36,19 @@ impl Jitter {
         let latest_ns = self.latest_ns.entry(from).or_default();
         *latest_ns = lands_ns.max(*latest_ns);
         self.count += 1;
+        self.next_ns = self.next_ns.min(*latest_ns);
         self.held.insert((*latest_ns, self.count), bytes);
     }
 
     #[inline]
     pub(super) fn next_ns(&self) -> u64 {
-        self.held.first_key_value().map_or(NEVER, |((lands_ns, _), _)| *lands_ns)
+        self.next_ns
     }
 
     pub(super) fn release(&mut self, now_ns: u64) -> Option<Vec<u8>> {
-        self.held.first_entry().filter(|first| first.key().0 <= now_ns).map(|first| first.remove())
+        let (_, bytes) = (self.next_ns <= now_ns).then(|| self.held.pop_first())??;
+        self.next_ns = self.held.first_key_value().map_or(NEVER, |((lands_ns, _), _)| *lands_ns);
+        Some(bytes)
     }
 }
 

@@ -9,6 +9,9 @@ type Callback = Rc<dyn Fn()>;
 /// far less memory than a tree.
 type Armed = VecDeque<((u64, u64), Callback)>;
 
+/// So many are looked at in order before the rest are searched by halves.
+const NEAR: usize = 6;
+
 static ARMED: Global<RefCell<Armed>> = Global::new(RefCell::new(VecDeque::new()));
 static EARLIEST: Global<Cell<u64>> = Global::new(Cell::new(NEVER));
 
@@ -61,10 +64,10 @@ impl Drop for Timer {
 
 #[inline]
 fn search(armed: &Armed, key: (u64, u64)) -> core::result::Result<usize, usize> {
-    match armed.front() {
-        Some((first, _)) if *first == key => Ok(0),
-        Some((first, _)) if *first < key => armed.binary_search_by_key(&key, |(key, _)| *key),
-        _ => Err(0),
+    match armed.iter().take(NEAR).position(|(other, _)| *other >= key) {
+        Some(at) if armed[at].0 == key => Ok(at),
+        Some(at) => Err(at),
+        None => armed.binary_search_by_key(&key, |(key, _)| *key),
     }
 }
 

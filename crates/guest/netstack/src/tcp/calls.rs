@@ -48,7 +48,7 @@ impl Stack {
             is_bound || self.sysctls.tcp_tw_reuse == 1 || (self.sysctls.tcp_tw_reuse == 2 && reach == Reach::Local);
         let reuses = reuses && self.sysctls.tcp_timestamps != 0;
         let is_free = |stack: &Self, port: u16| {
-            let old = stack.tcp.find((source, port).into(), remote);
+            let old = stack.find_connection((source, port).into(), remote);
             old.is_none_or(|old| reuses && stack.summary(old).state == State::TimeWait)
         };
         if self.sockets[id].claim == Claim::None {
@@ -63,7 +63,7 @@ impl Stack {
             return Err(Error::AddressNotAvailable);
         }
         self.sockets[id].local.set_ip(source);
-        if let Some(old) = self.tcp.find(self.sockets[id].local, remote) {
+        if let Some(old) = self.find_connection(self.sockets[id].local, remote) {
             self.drive(old, now_ns, |connection, context| connection.finish(context, None));
         }
         self.sockets[id].left_error = None;

@@ -15,7 +15,7 @@ use crate::{
 };
 use alloc::{
     boxed::Box,
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeSet, VecDeque},
 };
 use core::net::{IpAddr, SocketAddr};
 use lockstep_routing::Reach;
@@ -23,21 +23,26 @@ use smoltcp::wire::{TcpControl, TcpRepr, TcpSeqNumber};
 
 /// Linux asks for a neighbour for 3 s before it gives up, which is when a SYN has been sent again this often.
 const NEIGHBOUR_TRIES: u32 = 3;
+const GOLDEN_RATIO: u32 = 0x9e37_79b9;
 
-/// The ports come first, since they nearly always settle a comparison.
-type Key = (u16, u16, IpAddr, IpAddr);
-
-fn key(local: SocketAddr, remote: SocketAddr) -> Key {
-    (local.port(), remote.port(), remote.ip(), local.ip())
+/// It nearly always tells connections apart, and is short, so that a search touches little memory.
+fn key(local: SocketAddr, remote: SocketAddr, id: SocketId) -> (u32, u32) {
+    let host = match remote.ip() {
+        IpAddr::V4(ip) => ip.to_bits(),
+        IpAddr::V6(ip) => ip.to_bits() as u32,
+    };
+    ((u32::from(local.port()) << 16 | u32::from(remote.port())) ^ host.wrapping_mul(GOLDEN_RATIO), id as u32)
 }
 
 #[derive(Default)]
 pub struct Tables {
-    connections: BTreeMap<Key, SocketId>,
+    connections: BTreeSet<(u32, u32)>,
     pub(super) listeners: BTreeSet<(u16, SocketId)>,
     deadlines: BTreeSet<(u64, SocketId)>,
     /// Connections that end in silence at these times. An entry may be stale.
     lapsing: BTreeSet<(u64, SocketId)>,
+    /// None lapses before this.
+    first_lapse_ns: u64,
     /// How many connections would act on an acknowledgement.
     pub(super) awaiting_acks: usize,
     /// Connections that may owe another stack an acknowledgement. It waits for the flush, in case a reply carries it.
@@ -48,13 +53,16 @@ impl Tables {
     pub fn deadline_ns(&self) -> Option<u64> {
         self.deadlines.first().map(|&(at_ns, _)| at_ns)
     }
-
-    pub(super) fn find(&self, local: SocketAddr, remote: SocketAddr) -> Option<SocketId> {
-        self.connections.get(&key(local, remote)).copied()
-    }
 }
 
 impl Stack {
+    pub(super) fn find_connection(&self, local: SocketAddr, remote: SocketAddr) -> Option<SocketId> {
+        let (first, plain) = (key(local, remote, 0), |it: SocketAddr| (it.ip(), it.port()));
+        let is_it = |it: &Connection| [it.local, it.remote].map(plain) == [local, remote].map(plain);
+        let alike = self.tcp.connections.range(first..).take_while(|key| key.0 == first.0);
+        alike.map(|key| key.1 as SocketId).find(|id| self.connection(*id).is_some_and(is_it))
+    }
+
     /// Sends the acknowledgement that a connection owes. The socket may be gone, or be another by now.
     pub(crate) fn acknowledge(&mut self, id: SocketId, now_ns: u64) {
         if let Some(Socket { options, role: Role::Connection(connection), .. }) = self.sockets.get_mut(id) {
@@ -74,7 +82,7 @@ impl Stack {
         let socket = &mut self.sockets[id];
         let origin = Origin(TcpSeqNumber(self.random.i32(..)));
         socket.role = Role::Connection(Box::new(Connection::new(socket.local, remote, origin, self.tcp_pool.share())));
-        self.tcp.connections.insert(key(socket.local, remote), id);
+        self.tcp.connections.insert(key(socket.local, remote, id));
     }
 
     /// Runs one step of a connection, and brings the tables up to date with it.
@@ -119,10 +127,11 @@ impl Stack {
         }
         if connection.timer.lapses_ns != lapses_ns {
             self.tcp.lapsing.extend(connection.timer.lapses_ns.map(|at_ns| (at_ns, id)));
+            self.tcp.first_lapse_ns = 0;
         }
         let closed = connection.state == State::Closed;
         if closed && old_state != State::Closed {
-            self.tcp.connections.remove(&key(connection.local, connection.remote));
+            self.tcp.connections.remove(&key(connection.local, connection.remote, id));
         }
         // A port that is bound after the end is no longer the connection's.
         let frees_port = *claim == Claim::Shared || (old_state != State::Closed && !*chose_port);
@@ -147,12 +156,16 @@ impl Stack {
 
     /// Ends the connections that have lapsed. It comes before whatever could notice one.
     pub(crate) fn reap(&mut self, now_ns: u64) {
+        if now_ns < self.tcp.first_lapse_ns {
+            return;
+        }
         while let Some(&(at_ns, id)) = self.tcp.lapsing.first().filter(|&&(at_ns, _)| at_ns <= now_ns) {
             self.tcp.lapsing.pop_first();
             if self.connection(id).is_some_and(|connection| connection.timer.lapses_ns == Some(at_ns)) {
                 self.drive(id, now_ns, |connection, context| connection.finish(context, None));
             }
         }
+        self.tcp.first_lapse_ns = self.tcp.lapsing.first().map_or(u64::MAX, |&(at_ns, _)| at_ns);
     }
 
     /// A router could not send on a connection's segment. As on Linux, that ends only one that is opening.
@@ -166,7 +179,7 @@ impl Stack {
         error: Error,
         lacks_neighbour: bool,
     ) {
-        let Some(id) = self.tcp.find(local, remote) else { return };
+        let Some(id) = self.find_connection(local, remote) else { return };
         self.drive(id, now_ns, |connection, context| match connection.state {
             State::SynSent if lacks_neighbour && connection.timer.retransmits < NEIGHBOUR_TRIES => {}
             State::SynSent => connection.finish(context, Some(error)),
@@ -179,14 +192,14 @@ impl Stack {
         let (local, remote) = ((packet.to, segment.dst_port).into(), (packet.from, segment.src_port).into());
         let sent_ns = laps::sent_ns(now_ns, packet, &segment);
         if back != Reach::Local && says_little(&segment, now_ns) {
-            let Some(id) = self.tcp.find(local, remote) else { return };
+            let Some(id) = self.find_connection(local, remote) else { return };
             if self.connection(id).is_some_and(|it| !it.is_counted) {
                 return self.note_ack(id, now_ns, &segment, sent_ns);
             }
         }
         self.reap(now_ns);
         let opens = segment.control == TcpControl::Syn && segment.ack_number.is_none();
-        let mut found = self.tcp.find(local, remote);
+        let mut found = self.find_connection(local, remote);
         if let Some(id) = found.take_if(|&mut id| opens && self.summary(id).state == State::TimeWait) {
             self.drive(id, now_ns, |connection, context| connection.finish(context, None));
         }
