@@ -241,25 +241,24 @@ static void a_reader_across_two_pages(void) {
     }
 }
 
-// Each has padding after it, and gives the counter only if `rcx`, `r11` and the carry are as they should be.
+// Each gives the counter only if `rcx`, `r11` and the carry are as they should be. It also jumps back to just past its reader.
 long busy(void), busy_ordered(void);
 #define BUSY_READER(name, instruction, rcx) \
-    __asm__(".text; .balign 64; nop\n" #name ": .cfi_startproc; mov $7, %ecx; mov $9, %r11d; stc; " instruction "; jnc 1f;" \
-            "cmp $" rcx ", %rcx; jne 1f; cmp $9, %r11; jne 1f; shl $32, %rdx; or %rdx, %rax; ret;" \
-            ".balign 16; 1: xor %eax, %eax; ret; .cfi_endproc; .balign 16");
+    __asm__(".text; .globl " #name "; .balign 128\n" #name ": .cfi_startproc; mov $7, %ecx; mov $9, %r11d; stc; " instruction ";" \
+            "2: lea -1(%r11), %r11; jnc 1f; cmp $" rcx ", %rcx; jne 1f; cmp $8, %r11; stc; je 2b; cmp $7, %r11; jne 1f;" \
+            "shl $32, %rdx; or %rdx, %rax; ret; 1: xor %eax, %eax; ret; .cfi_endproc");
 BUSY_READER(busy, "rdtsc", "7")
 BUSY_READER(busy_ordered, "rdtscp", "0")
 
 static void busy_readers_get_jumps(void) {
     lose_the_trap();
-    for (int i = 0; i < 50000; i++) {
-        SHOWS_CLUSTER_TIME(busy);
-        SHOWS_CLUSTER_TIME(busy_ordered);
-        if (i == 100) CHECK(dlopen("/library", RTLD_NOW));
-        getppid();
+    // The first two have marks by now, and the others do not.
+    for (int nth = 0; nth < 4; nth++) {
+        Function read = nth % 2 ? busy : busy_ordered;
+        if (nth >= 2) read = dlsym(dlopen("/library", RTLD_NOW), nth % 2 ? "busy" : "busy_ordered");
+        for (int i = 0; i < 5000; i++) SHOWS_CLUSTER_TIME(read), getppid();
+        EQ(((volatile unsigned char *)read)[12], 0xe9);
     }
-    EQ(((volatile unsigned char *)busy)[12], 0xeb);
-    EQ(((volatile unsigned char *)busy_ordered)[12], 0xeb);
     lose_the_trap();
     OK(mprotect((void *)((long)busy & -4096), 4096, PROT_READ | PROT_EXEC));
     EQ(memcmp((char *)busy + 12, READS + 1, 2), 0);

@@ -6,18 +6,15 @@
 use crate::{
     PAGE_BYTES,
     functions::Function,
-    telltale::{Whole, instructions, length, whole_function},
+    telltale::{length, whole_function},
 };
 use alloc::vec::Vec;
 use core::ops::Range;
 use rangemap::RangeSet;
-use yaxpeax_x86::long_mode::{Instruction, Opcode};
+use yaxpeax_x86::long_mode::Opcode;
 
 pub const RDTSC: [u8; 2] = [0x0f, 0x31];
 pub const RDTSCP: [u8; 3] = [0x0f, 0x01, 0xf9];
-/// The least padding that is of use.
-pub const PADDING_BYTES: usize = 5;
-const FUNCTION_ALIGNMENT: u64 = 16;
 /// A file with more of either kind of finding is left in doubt as a whole.
 const MOST: usize = 256;
 const PIECE_BYTES: u64 = 64 << 10;
@@ -27,8 +24,6 @@ const PIECE_BYTES: u64 = 64 << 10;
 pub struct Readers {
     /// The last byte of each.
     pub sites: Vec<u64>,
-    /// Some of those, each with the distance to the padding after its function, which nothing runs.
-    pub paddings: Vec<(u64, u8)>,
     /// The pages in which no other begins.
     pub sure_pages: Vec<Range<u64>>,
 }
@@ -42,7 +37,7 @@ pub(crate) fn find(
     let page_at = |offset: u64| offset / PAGE_BYTES * PAGE_BYTES..(offset | (PAGE_BYTES - 1)).saturating_add(1);
     let spans = spans.filter(|span| !span.is_empty());
     let mut sure: RangeSet<_> = spans.map(|span| page_at(span.start).start..page_at(span.end - 1).end).collect();
-    let (mut suspects, mut sites, mut paddings) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut suspects, mut sites) = (Vec::new(), Vec::new());
     for run in sure.iter() {
         for start in run.clone().step_by(PIECE_BYTES as usize) {
             let bytes = (run.end - start).min(PIECE_BYTES) as usize;
@@ -56,26 +51,11 @@ pub(crate) fn find(
     };
     for own in suspects.chunk_by(|one, other| function_at(one).is_some_and(|it| it.offsets.contains(other))) {
         match function_at(&own[0]).and_then(|function| in_function(read, function, own)) {
-            Some((found, padding)) => {
-                paddings.extend(found.iter().filter_map(|&site| Some((site, (padding? - site).try_into().ok()?))));
-                sites.extend(found);
-            }
+            Some(found) => sites.extend(found),
             None => own.iter().for_each(|at| sure.remove(page_at(*at))),
         }
     }
-    (sites.len().max(sure.len()) <= MOST).then(|| Readers { sites, paddings, sure_pages: sure.into_iter().collect() })
-}
-
-/// Where the filling between a function's last jump or return and the next function has room for a jump.
-fn padding(read: &impl Fn(u64, usize) -> Option<Vec<u8>>, function: &Function, whole: &Whole) -> Option<u64> {
-    let is_filling = |(_, it): &(usize, Instruction)| matches!(it.opcode(), Opcode::NOP | Opcode::INT);
-    let (at, last) = whole.instructions.iter().rfind(|it| !is_filling(it))?;
-    let start = function.offsets.start + (at + length(last)) as u64;
-    let end = function.offsets.end.checked_next_multiple_of(FUNCTION_ALIGNMENT)?;
-    let code = read(start, (end - start) as usize).filter(|code| code.len() >= PADDING_BYTES)?;
-    let filled_bytes: usize = instructions(&code).take_while(is_filling).map(|(_, it)| length(&it)).sum();
-    let is_unreached = function.is_sized && matches!(last.opcode(), Opcode::RETURN | Opcode::JMP);
-    (is_unreached && filled_bytes == code.len()).then_some(end - PADDING_BYTES as u64)
+    (sites.len().max(sure.len()) <= MOST).then(|| Readers { sites, sure_pages: sure.into_iter().collect() })
 }
 
 /// Whether a reader's bytes are anywhere in some code.
@@ -87,17 +67,17 @@ fn is_suspect(bytes: [u8; 3]) -> bool {
     (bytes[0] == RDTSC[0]) & ((bytes[1] == RDTSC[1]) | (bytes[1] == RDTSCP[1]) & (bytes[2] == RDTSCP[2]))
 }
 
-/// A function's readers and its padding, if all its other suspects lie within other instructions.
+/// A function's readers, if all its other suspects lie within other instructions.
 fn in_function(
     read: &impl Fn(u64, usize) -> Option<Vec<u8>>,
     function: &Function,
     suspects: &[u64],
-) -> Option<(Vec<u64>, Option<u64>)> {
+) -> Option<Vec<u64>> {
     let Range { start, end } = function.offsets;
     let whole = whole_function(function, &read(start, (end - start) as usize)?)?;
     let readers = whole.instructions.iter().filter(|(_, it)| matches!(it.opcode(), Opcode::RDTSC | Opcode::RDTSCP));
     let sites = readers.map(|(at, it)| start + (at + length(it) - 1) as u64);
-    (*suspects.last()? < start + whole.end as u64).then(|| (sites.collect(), padding(read, function, &whole)))
+    (*suspects.last()? < start + whole.end as u64).then(|| sites.collect())
 }
 
 #[cfg(test)]

@@ -14,7 +14,7 @@ const BATCH_BYTES: u64 = 64 << 10;
 const BLOCK_BYTES: usize = 32;
 /// No real file has nearly as many telltales, or findings of all kinds.
 const MOST_TELLTALES: usize = 1024;
-pub const MOST: usize = 1792;
+pub const MOST: usize = 1536;
 
 /// Its offset in the file, and how many bytes from there on are reached in no other way than through it.
 pub type Telltale = (u64, u8);
@@ -31,8 +31,7 @@ pub struct Findings {
 
 impl Findings {
     pub fn count(&self) -> usize {
-        let Readers { sites, paddings, sure_pages } = &self.readers;
-        self.telltales.len() + sites.len() + paddings.len() + sure_pages.len()
+        self.telltales.len() + self.readers.sites.len() + self.readers.sure_pages.len()
     }
 }
 
@@ -173,7 +172,7 @@ pub(crate) fn length(instruction: &Instruction) -> usize {
 }
 
 /// Each with its offset, up to the first bytes that are none.
-pub(crate) fn instructions(code: &[u8]) -> impl Iterator<Item = (usize, Instruction)> {
+fn instructions(code: &[u8]) -> impl Iterator<Item = (usize, Instruction)> {
     let at = |offset: usize| Some((offset, InstDecoder::default().decode_slice(&code[offset..]).ok()?));
     core::iter::successors(at(0), move |(offset, instruction)| at(offset + length(instruction)))
 }

@@ -2,8 +2,8 @@
 
 use crate::{
     mm::{
-        AddressSpace, close_opened_code, counter, is_first_store, note_mark, note_wire, pass_mark, pass_wire, patch, reader_stubs,
-        serve_fault, serve_fault_late,
+        AddressSpace, close_opened_code, counter, is_first_store, note_mark, note_wire, pass_mark, pass_wire, patch,
+        reader_stubs, serve_fault, serve_fault_late,
     },
     prelude::*,
     sched::{self, BurstEnd, clock},
@@ -53,7 +53,7 @@ pub fn run(thread: &Thread) -> Event {
         BurstEnd::Trap(Trap::Fault(fault)) => return on_fault(thread, fault, false),
         BurstEnd::Early(Trap::Fault(fault)) => return on_fault(thread, fault, true),
         BurstEnd::Early(_) => with_registers(thread, |registers| registers.rip -= CALL_BYTES),
-        BurstEnd::Trap(Trap::Tick) | BurstEnd::Preempted => with_registers(thread, reader_stubs::leave_padding),
+        BurstEnd::Trap(Trap::Tick) | BurstEnd::Preempted => {}
     }
     Event::Interrupted
 }

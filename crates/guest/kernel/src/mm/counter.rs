@@ -49,8 +49,8 @@ pub(super) struct Counter {
     credit: Cell<i32>,
     /// Some of its code may not be as its file's search found it.
     has_changed_code: Cell<bool>,
-    /// The readers that were given [stubs](super::reader_stubs), by the padding that they jump to.
-    pub diverted: RefCell<BTreeMap<usize, Range<usize>>>,
+    /// The busy readers, by where they end. Some could be given no [stub](super::reader_stubs).
+    pub diverted: RefCell<BTreeMap<usize, Option<super::reader_stubs::Diverted>>>,
 }
 
 impl Counter {
@@ -60,10 +60,6 @@ impl Counter {
         self.credit.set(other.credit.get().min(0));
         self.has_changed_code.set(other.has_changed_code.get());
         self.diverted.replace(other.diverted.borrow().clone());
-    }
-
-    pub fn has_changed_code(&self) -> bool {
-        self.has_changed_code.get()
     }
 
     pub fn note_mapped(&self, region: &Region) {
@@ -119,8 +115,8 @@ impl Region {
 
 /// A reader's last byte, unless a mark or a jump has taken its place.
 fn unmarked_byte(site: usize) -> Option<u8> {
-    let end = Ptr::<[u8; 2]>::new(site - 1).read().ok();
-    end.filter(|end| RDTSC == *end || RDTSCP.ends_with(end)).map(|[_, last]| last)
+    let is_there = |reader: &&[u8]| Addr::new(site + 1 - reader.len()).read_vec(reader.len()).as_deref() == Ok(*reader);
+    [&RDTSC[..], &RDTSCP].into_iter().find(is_there)?.last().copied()
 }
 
 impl AddressSpace {
@@ -249,14 +245,12 @@ pub fn trapped_reader_bytes(fault: &Fault, rip: u64) -> Option<usize> {
     }
     ((fault.signal, fault.code) == (SIGSEGV, SI_KERNEL as i32)).then_some(())?;
     let space = AddressSpace::current();
-    // Another thread may have had it patched since.
-    if let Some(len) = space.diverted_bytes(rip as usize) {
-        return Some(len);
-    }
     let has_marks = space.counter.has_marks.get();
     [&RDTSC[..], &RDTSCP].into_iter().find_map(|reader| {
         let (code, mut marked) = (Addr::new(rip as usize).read_vec(reader.len()).ok()?, reader.to_vec());
         *marked.last_mut()? &= MARK;
-        (code == reader || has_marks && code == marked).then_some(reader.len())
+        // Another thread may have had it patched since.
+        let is_diverted = || code[0] == patch::JMP && space.diverted_before(rip as usize + reader.len()).is_some();
+        (code == reader || has_marks && code == marked || is_diverted()).then_some(reader.len())
     })
 }

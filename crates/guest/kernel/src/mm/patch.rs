@@ -22,8 +22,8 @@ use lockstep_platform::{Registers, direct_entry_address, map};
 const TRAPS_BEFORE_PATCH: u8 = 13;
 const STUB_BYTES: usize = 32;
 /// Well inside the reach of a 32-bit jump.
-const REACH: usize = 1 << 30;
-const WRITABLE_CODE: u32 = PROT_READ | PROT_WRITE | PROT_EXEC;
+pub(super) const REACH: usize = 1 << 30;
+pub(super) const WRITABLE_CODE: u32 = PROT_READ | PROT_WRITE | PROT_EXEC;
 
 const SYSCALL: [u8; 2] = [0x0f, 0x05];
 const MOV_EAX: u8 = 0xb8;
@@ -55,6 +55,10 @@ impl TrapCounts {
 /// For each last byte of an address, whether some `int3` was put at such an address. It spares most returns a look at the code.
 static MAY_BE_DISPLACED: Global<[Cell<bool>; 256]> = Global::new([const { Cell::new(false) }; 256]);
 
+pub(super) fn note_displaced(address: usize) {
+    MAY_BE_DISPLACED[address % 256].set(true);
+}
+
 /// Counts a call that came by signal, and patches its site if it is busy.
 pub fn note_dispatched_call(registers: &Registers) {
     let site = (registers.rip as usize).wrapping_sub(2);
@@ -85,7 +89,7 @@ fn patch(space: &AddressSpace, site: usize, number: u64) -> Result<()> {
         let stub = allocate_stub(space, site, STUB_BYTES)?;
         let back = jump(stub + ENTER_BYTES + 6, after + 6);
         Addr::new(stub).write_slice(&[&enter_kernel(stub, after)[..], &code[10..], &back].concat())?;
-        MAY_BE_DISPLACED[after % 256].set(true);
+        note_displaced(after);
         (site, [&HOP_OVER_INT3, &jump(site + 3, stub)[..]].concat())
     };
     if page_floor(start) != page_floor(site) && !space.lay_wire(&region, page_floor(start)) {
@@ -99,7 +103,7 @@ fn patch(space: &AddressSpace, site: usize, number: u64) -> Result<()> {
 /// Puts back what a patch replaced. Its stub stays, since a thread may be there.
 pub(super) fn withdraw(address: usize, patch: &[u8], original: &[u8], protection: u32) {
     if patch.starts_with(&HOP_OVER_INT3) {
-        MAY_BE_DISPLACED[(address + HOP_OVER_INT3.len()) % 256].set(true);
+        note_displaced(address + HOP_OVER_INT3.len());
     }
     overwrite_code(address, original, protection).expect("it was written before");
 }
@@ -151,8 +155,7 @@ pub(super) fn allocate_stub(space: &AddressSpace, site: usize, bytes: usize) -> 
         return Ok(room.start - bytes);
     }
     // Never among the program's mappings: a gap there may be one that it has just made, and means to fill.
-    let is_in_executable = space.heap.borrow().start.checked_sub(site).is_some_and(|distance| distance < REACH);
-    let page = match is_in_executable {
+    let page = match is_in_executable(space, site) {
         true => space.place(Placement::Below(page_floor(site)), PAGE)?.start,
         false => MAPPINGS_TOP + rooms.len() * PAGE,
     };
@@ -162,6 +165,10 @@ pub(super) fn allocate_stub(space: &AddressSpace, site: usize, bytes: usize) -> 
     space.map(Mapping::anonymous(Placement::Exactly(page), PAGE, WRITABLE_CODE))?;
     rooms.push(page + bytes..page + PAGE);
     Ok(page)
+}
+
+pub(super) fn is_in_executable(space: &AddressSpace, site: usize) -> bool {
+    space.heap.borrow().start.checked_sub(site).is_some_and(|distance| distance < REACH)
 }
 
 pub fn is_in_stub(space: &AddressSpace, address: usize) -> bool {
@@ -177,6 +184,9 @@ pub fn displaced_instruction(address: u64) -> Option<u64> {
     }
     let site = Ptr::<[u8; 8]>::new((address as usize).wrapping_sub(2));
     let [0xeb, 0x01, 0xcc, JMP, offset @ ..] = site.read().ok()? else {
+        if let Some(reader) = AddressSpace::current().diverted_before(address as usize) {
+            return Some(reader.moved_to as u64);
+        }
         let call = address.wrapping_sub(HOP_OVER_INT3.len() as u64);
         let is_call = || Ptr::new(call as usize).read() == Ok(SYSCALL);
         return (AddressSpace::current().had_patch_at(call as usize) && is_call()).then_some(call);

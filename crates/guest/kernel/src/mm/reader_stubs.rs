@@ -1,54 +1,76 @@
 //! Rewrites a busy `rdtsc` or `rdtscp` to jump into the kernel, which saves a host signal each time.
 //!
-//! It has room only for a short jump. That leads to the padding after its function, and a long one goes from there to a stub.
+//! The jump also covers the start of the next instruction, which moves to the stub. The stub lies where that makes the jump's
+//! byte there an `int3`, and a thread that is to go on at it is sent to the stub, as for a [call](super::patch).
 
-use super::{AddressSpace, page_floor, patch};
-use crate::prelude::*;
-use lockstep_elf::counter::PADDING_BYTES;
-use lockstep_platform::{Registers, reader_stub};
+use super::{AddressSpace, Mapping, Placement, page_floor, patch, space::MAPPINGS_TOP};
+use crate::{
+    place::{JUMP_BYTES, Site, code_at, decode},
+    prelude::*,
+    sched,
+};
+use lockstep_platform::reader_stub;
 
-const SHORT_JUMP: u8 = 0xeb;
-const SHORT_JUMP_BYTES: usize = 2;
+const INT3: u8 = 0xcc;
+/// Its last two bytes do nothing too.
+const NOP: [u8; 3] = [0x66, 0x66, 0x90];
+/// Among stubs that lie this far apart in such a span, the jump's second and third bytes take every value.
+const STUB_BYTES: usize = 256;
+const SPAN_BYTES: usize = 17 << 20;
+/// The room for other stubs, above a program's mappings.
+const OTHERS_BYTES: usize = 1 << 20;
 
 /// Counts a reader of this length that came by signal, and patches it if it is busy.
 pub fn note_trapped_reader(site: usize, len: usize) {
     let space = AddressSpace::current();
-    if space.traps.is_due_after_one(site) {
-        divert(&space, site, len);
+    if space.traps.is_due_after_one(site) && !space.counter.diverted.borrow().contains_key(&(site + len)) {
+        let moved_to = sched::off_the_clock(|| divert(&space, site, len));
+        space.counter.diverted.borrow_mut().insert(site + len, moved_to.map(|moved_to| Diverted { site, moved_to }));
     }
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Diverted {
+    site: usize,
+    /// Where the next instruction is.
+    pub moved_to: usize,
 }
 
 impl AddressSpace {
-    /// The length of the reader whose jump is at this address.
-    pub(super) fn diverted_bytes(&self, address: usize) -> Option<usize> {
-        let len = self.counter.diverted.borrow().values().find(|site| site.start == address)?.len();
-        (Addr::new(address).read() == Ok(SHORT_JUMP)).then_some(len)
+    /// The reader that would end at this address, if its jump is there.
+    pub(super) fn diverted_before(&self, end: usize) -> Option<Diverted> {
+        let diverted = (*self.counter.diverted.borrow().get(&end)?)?;
+        let stub = diverted.moved_to / STUB_BYTES * STUB_BYTES;
+        (Addr::new(diverted.site).read_vec(JUMP_BYTES) == Ok(patch::jump(diverted.site, stub))).then_some(diverted)
     }
 }
 
-fn divert(space: &AddressSpace, site: usize, len: usize) -> Option<()> {
-    let region = space.region_at(site).filter(|region| region.is_plain_code() && !space.counter.has_changed_code())?;
-    let (findings, last) = (region.findings()?, region.offset_of(site + len - 1));
-    let padding = site + len - 1 + usize::from(findings.readers.paddings.iter().find(|it| it.0 == last)?.1);
-    let distance = i8::try_from(padding - site - SHORT_JUMP_BYTES).ok()?;
-    let page = page_floor(site);
-    let is_free = !space.counter.diverted.borrow().contains_key(&padding);
-    (is_free && padding + PADDING_BYTES <= page + PAGE && space.lay_wire(&region, page)).then_some(())?;
-    let code = reader_stub(site, len);
-    let stub = patch::allocate_stub(space, site, code.len()).ok()?;
-    Addr::new(stub).write_slice(&code).ok()?;
-    space.counter.diverted.borrow_mut().insert(padding, site..site + len);
-    for (at, new) in [(padding, patch::jump(padding, stub)), (site, vec![SHORT_JUMP, distance as u8])] {
-        let old = Addr::new(at).read_vec(new.len()).ok()?;
-        patch::overwrite_code(at, &new, region.protection).ok()?;
-        space.note_patch(at, &new, &old);
-    }
-    Some(())
+fn divert(space: &AddressSpace, site: usize, len: usize) -> Option<usize> {
+    let region = space.region_at(site).filter(|region| region.is_plain_code())?;
+    let old = code_at(site);
+    let (covered, ends) = Site::new(site, &[&NOP[NOP.len() - len..], old.get(len..)?].concat())?;
+    // A fault in the stub would show its address.
+    (ends.len() == 2 && ends[1] >= JUMP_BYTES && decode(&old[len..])?.mem_size().is_none()).then_some(())?;
+    space.lay_wire(&region, page_floor(site)).then_some(())?;
+    let (stub, entry) = (allocate_stub(space, site, len)?, reader_stub(site, len));
+    let (moved, jump) = (covered.moved_to(stub + entry.len())?, patch::jump(site, stub));
+    Addr::new(stub).write_slice(&[entry, moved.code].concat()).ok()?;
+    patch::overwrite_code(site, &jump, region.protection).ok()?;
+    space.note_patch(site, &jump, &old[..JUMP_BYTES]);
+    patch::note_displaced(site + len);
+    Some(moved.starts[1].1)
 }
 
-/// Takes a thread that was preempted between the two jumps back, since no unwinder knows padding, and the patch may go.
-pub fn leave_padding(registers: &mut Registers) {
-    if let Some(site) = AddressSpace::current().counter.diverted.borrow().get(&(registers.rip as usize)) {
-        registers.rip = site.start as u64;
-    }
+fn allocate_stub(space: &AddressSpace, site: usize, len: usize) -> Option<usize> {
+    let end = match patch::is_in_executable(space, site) {
+        true => space.place(Placement::Below(page_floor(site)), PAGE).ok()?.end,
+        false => MAPPINGS_TOP + OTHERS_BYTES + SPAN_BYTES,
+    };
+    let stubs = (end.saturating_sub(SPAN_BYTES)..end).step_by(STUB_BYTES).rev();
+    let mut fitting = stubs.filter(|stub| stub.wrapping_sub(site + JUMP_BYTES).to_le_bytes()[len - 1] == INT3);
+    let at = |stub: usize| Placement::Exactly(page_floor(stub));
+    let stub = fitting.find(|stub| stub.abs_diff(site) < patch::REACH && space.place(at(*stub), PAGE).is_ok())?;
+    let end = space.map(Mapping::anonymous(at(stub), PAGE, patch::WRITABLE_CODE)).ok()? + PAGE;
+    space.stub_rooms.borrow_mut().push(end..end);
+    Some(stub)
 }

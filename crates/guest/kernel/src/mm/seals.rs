@@ -40,7 +40,7 @@ impl AddressSpace {
         let reach = |neighbour: usize| if is_sealed(neighbour) { REACH_BYTES } else { 0 };
         let (start, end) = (page - reach(page - PAGE), page + PAGE + reach(page + PAGE));
         let is_clear = self.generated.has_room_for_seals()
- && !patch::is_in_stub(self, page)
+            && !patch::is_in_stub(self, page)
             && Addr::new(start).read_vec(end - start).is_ok_and(|code| !may_have_reader(&code));
         self.generated.sealed.borrow_mut().extend(is_clear.then_some(page..page + PAGE));
         is_clear

@@ -119,7 +119,7 @@ impl AddressSpace {
             set.extract_if(range.clone(), |_| true).for_each(drop);
         }
         wires.patches.extract_if(range.clone(), |_, _| true).for_each(drop);
-        self.counter.diverted.borrow_mut().retain(|padding, _| !range.contains(padding));
+        self.counter.diverted.borrow_mut().retain(|end, _| !range.contains(end));
     }
 
     /// Call it when the host has given a range its protection anew.
