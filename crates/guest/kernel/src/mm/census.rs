@@ -221,7 +221,7 @@ impl Census {
         Self { opened: self.opened.clone(), private: self.private.clone(), ..Self::default() }
     }
 
-    pub fn bytes_where(&self, counts: impl Fn(&Origin) -> bool) -> usize {
+    fn bytes_where(&self, counts: impl Fn(&Origin) -> bool) -> usize {
         self.private.borrow().iter().filter(|(_, origin)| counts(origin)).map(|(run, _)| run.len()).sum()
     }
 

@@ -7,13 +7,10 @@
 use super::{AddressSpace, Backing, Precision, Region};
 use crate::{machine, prelude::*, process, sched};
 use core::ops::Range;
-use lockstep_platform::{map, pages};
 
 /// Releases and growth may each go unmeasured up to one part in this many, or as far as Linux lets its own count fall behind.
 const PARTS: u64 = 128;
 const LEAST_ERROR_BYTES: u64 = 64 * PAGE as u64;
-/// Up to this size, a program that ends unlisted counts a page for each fault. Linux, which counts its files' pages, gives about as much.
-const SMALL_BYTES: usize = 2 << 20;
 
 #[derive(Default)]
 pub struct Peak {
@@ -63,16 +60,6 @@ impl AddressSpace {
         let shared_bytes = sched::off_the_clock(|| self.used_shared_bytes());
         self.peak.measure(|precision| self.private_bytes(precision) as u64 + shared_bytes);
         self.peak.bytes()
-    }
-
-    /// The same, as a program ends. A process's first listing takes a tenth of a short one's whole life.
-    pub fn last_peak_bytes(&self) -> u64 {
-        let is_rough = Precision::of_shown_figures() == Precision::Rough && self.used_shared_bytes() == 0;
-        let gained_bytes = (is_rough && pages::faults().is_none()).then(|| map::usage().faults * PAGE);
-        match gained_bytes.filter(|bytes| *bytes <= SMALL_BYTES) {
-            Some(bytes) => self.peak.bytes().max((self.census.bytes_where(|_| true) + bytes) as u64),
-            None => self.peak_bytes(),
-        }
     }
 
     /// Call it before a file gives up the pages that a region of any space maps.

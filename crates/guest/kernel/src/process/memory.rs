@@ -84,8 +84,7 @@ impl Process {
     /// Call it before it gives up its space, at an exec or its end. Nobody is left to ask once the power has failed.
     pub(super) fn keep_peaks(&self) {
         if machine::is_on() {
-            let last_bytes = self.space().map_or(0, |space| space.last_peak_bytes());
-            self.earlier_peak_bytes.update(|bytes| bytes.max(last_bytes));
+            self.earlier_peak_bytes.set(self.peak_bytes());
             self.cgroup().measure_peaks();
         }
     }
