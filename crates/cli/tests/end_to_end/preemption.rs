@@ -35,6 +35,15 @@ fn a_large_program_is_stopped_by_a_count_of_its_calls() {
 }
 
 #[test]
+fn patched_readers_of_the_counter_replay() {
+    let scratch = Scratch::new();
+    for (flag, cpus) in [("-pie", "cpus = 1"), ("-no-pie", "cpus = 2")] {
+        scratch.compile("programs/busy_readers.c", &[flag]);
+        check_is_preempted_and_replays(&scratch, &(program_episode("20s", &[]) + cpus));
+    }
+}
+
+#[test]
 fn python_loses_an_update_and_does_not_beat_its_alarm() {
     check_is_preempted_and_replays(&Scratch::new(), &racing(&["python3", "/racing/race.py"]));
 }

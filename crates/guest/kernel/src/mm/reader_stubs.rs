@@ -10,6 +10,7 @@ use crate::{
     sched,
 };
 use lockstep_platform::reader_stub;
+use yaxpeax_x86::long_mode::Opcode;
 
 const INT3: u8 = 0xcc;
 /// Its last two bytes do nothing too.
@@ -50,7 +51,8 @@ fn divert(space: &AddressSpace, site: usize, len: usize) -> Option<usize> {
     let old = code_at(site);
     let (covered, ends) = Site::new(site, &[&NOP[NOP.len() - len..], old.get(len..)?].concat())?;
     // A fault in the stub would show its address.
-    (ends.len() == 2 && ends[1] >= JUMP_BYTES && decode(&old[len..])?.mem_size().is_none()).then_some(())?;
+    let may_fault = decode(&old[len..]).is_none_or(|next| next.mem_size().is_some() && next.opcode() != Opcode::LEA);
+    (ends.len() == 2 && ends[1] >= JUMP_BYTES && !may_fault).then_some(())?;
     space.lay_wire(&region, page_floor(site)).then_some(())?;
     let (stub, entry) = (allocate_stub(space, site, len)?, reader_stub(site, len));
     let (moved, jump) = (covered.moved_to(stub + entry.len())?, patch::jump(site, stub));
