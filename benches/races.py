@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Counts how often the tests' races show, and how often their time-outs beat longer work, in each of several builds.
 
-The builds take turns, with the same seeds. A race's cell has the runs that showed it, and then the races in all of them.
+The builds take turns, with the same seeds. A race's cell has the runs that showed it, and then all their races.
 """
 
 import os
