@@ -109,6 +109,8 @@ fn describe(episode: &Episode) -> String {
     let mut lines =
         vec![format!("{}: {}, for at most {}", episode.name, names.join(", "), nanoseconds(episode.limit_ns))];
     lines.extend(episode.members.iter().filter_map(|member| services::describe(episode, member)));
+    let zones = episode.members.iter().filter_map(|it| Some((it.zone.as_ref()?, &it.name))).into_group_map();
+    lines.extend(zones.iter().map(|(zone, names)| format!("zone {zone}: {}", names.iter().join(", "))).sorted());
     lines.extend(episode.after_setup.then(|| "faults and forks count their time from setup_complete".to_owned()));
     lines.extend(episode.duration_ns.map(|ns| format!("it is tested for {} once set-up is complete", nanoseconds(ns))));
     let show =

@@ -36,7 +36,7 @@ raises(ConnectionError, "db is off, or lost power", "db", "sleep 1d")
 raises(ConnectionError, "lost power", "db", "busybox poweroff -f")
 raises(ConnectionError, "is off", "db", "true")
 fault(restart="db")
-exec("db", "true")"#;
+exec("db", "cp /run/lockstep/exec /copy; /copy driver true")"#;
     on_one_host_and_on(2, &episode(&["python3", "-c", driver]), |run| run.check_replay("episode", &[]));
 }
 

@@ -63,6 +63,19 @@ except TimeoutError: print('silent')";
 }
 
 #[test]
+fn a_long_last_answer_arrives_whole() {
+    let server = "import signal, socket
+link, _ = socket.create_server(('', 80)).accept()
+signal.signal(signal.SIGTERM, lambda *_: exit(link.sendall(bytes(500_000))))
+signal.pause()";
+    let client = verdict_member("client", &["bash", "-c", "sleep 1; wc -c < /dev/tcp/db/80"]);
+    let episode = format!("latency = '30ms'\n{}{client}", member("db", &["python3", "-c", server]));
+    on_one_host_and_on(2, &(episode + &faults(&[(5, "shutdown = 'db'")])), |run| {
+        assert_eq!(run.stdout("episode", "client"), "500000\n");
+    });
+}
+
+#[test]
 fn a_clean_exit_in_a_shutdown_is_no_verdict_but_a_crash_is() {
     for (on_term, reason) in [("exit 0", "app was killed and not restarted"), ("kill -SEGV $$", "app exited with 139")]
     {

@@ -25,7 +25,7 @@ function outages(record, index) {
   let [state, since, hasPower] = ["off", 0, false];
   for (const { at_ns, kind, member, text } of record.events) {
     if (member !== index) continue;
-    const verb = kind === "fault" ? text.split(" ")[0] : kind;
+    const verb = kind === "fault" ? text.split(" ")[0] : text.endsWith(" went off") ? "kill" : kind;
     const next = { boot: "on", exit: "off", kill: "off", crash: "off", freeze: "frozen", thaw: "on" }[verb];
     // A relaunch starts the command again only if the member has power.
     if (verb === "boot" || verb === "kill") hasPower = verb === "boot";

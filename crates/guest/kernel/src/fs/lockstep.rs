@@ -14,11 +14,11 @@ use crate::{
     vfs::{
         Credentials, Last, Path, Volume, Walk,
         generated::{Generator, Text, link, text},
-        tree::{Attributes, Body, Inode, Name},
+        tree::{Attributes, Body, Inode, Name, Regular},
     },
 };
 use core::cell::LazyCell;
-use linux_raw_sys::{auxvec::AT_BASE, general::S_IFLNK};
+use linux_raw_sys::{auxvec::AT_BASE, general::S_IFREG};
 use lockstep_device::{Boot, SDK_FOLDER};
 
 const DRIVER_LIBRARY: &str = include_str!("../../../../../python/src/lockstep_guest.py");
@@ -104,14 +104,10 @@ pub fn can_load_libraries() -> bool {
 /// A copy of the library that is in no folder, whatever the caller's limit on files' sizes. All copies pass for one file.
 fn copy_voidstar() -> Result<Path> {
     static NUMBER: Global<LazyCell<u64>> = Global::new(LazyCell::new(new_inode_number));
-    copy_of(**NUMBER, b"libvoidstar.so", VOIDSTAR)
-}
-
-fn copy_of(number: u64, name: &[u8], program: &[u8]) -> Result<Path> {
-    let copy = make_memory_file(number, name, 0o755, 0);
-    let file = copy.inode().regular().expect("it was made so");
-    file.write(copy.inode(), 0, program.len(), &mut Reader::kernel(program))?;
-    Ok(copy)
+    let library = make_memory_file(**NUMBER, b"libvoidstar.so", 0o755, 0);
+    let file = library.inode().regular().expect("it was made so");
+    file.write(library.inode(), 0, VOIDSTAR.len(), &mut Reader::kernel(VOIDSTAR))?;
+    Ok(library)
 }
 
 /// A path at which the SDKs look. One that finds nothing there asserts nothing, and says nothing of that. So these lead
@@ -198,7 +194,7 @@ impl Generator for Files {
             b"assertions" => Some(assertions()),
             b".voidstar" => can_load_libraries().then(|| link("/usr/lib/lockstep/libvoidstar.so")),
             b"branch" => Some(text(|| Ok(branch().into()))),
-            b"exec" => Some((S_IFLNK | 0o777, Body::Portal(copy_of(new_inode_number(), b"exec", EXEC).ok()?))),
+            b"exec" => Some((S_IFREG | 0o555, Body::Regular(Regular::holding(EXEC, Volume::anonymous()).ok()?))),
             b".exec" => {
                 let arguments = || memory_of(&process::current(), |program| &program.args);
                 Some(Text::opened_by(move || Ok(machine::run_remotely(&arguments()))).entry())

@@ -26,7 +26,7 @@ enum Awaited {
     Write,
     /// The end of a stall. The disk has not taken the request, so it is not in flight.
     Turn,
-    Agent,
+    Other,
 }
 
 struct Waiter {
@@ -76,7 +76,7 @@ impl Awaited {
             Self::Read => fault().read_ns.max(LEAST_READ_NS),
             Self::Write => fault().write_ns,
             Self::Turn if !fault().is_stalled => 0,
-            Self::Turn | Self::Agent => NEVER,
+            Self::Turn | Self::Other => NEVER,
         }
     }
 }
@@ -165,7 +165,7 @@ pub(super) fn set_fault(fault: DiskFault) {
             waiter.until_ns = soonest_ns;
             waiter.task.wake();
         }
-        last_ns = if waiter.until_ns == NEVER { last_ns } else { last_ns.max(waiter.until_ns) };
+        last_ns = if waiter.awaited == Awaited::Other { last_ns } else { last_ns.max(waiter.until_ns) };
     }
     REQUESTS.busy_until_ns.update(|until_ns| until_ns.min(last_ns));
     REQUESTS.slow_until_ns.update(|until_ns| until_ns.min(last_ns));
@@ -199,9 +199,13 @@ pub(super) fn request_fault(line: &str) -> Result<()> {
     if await_agent(ask)? { Ok(()) } else { Err(Errno::EINVAL) }
 }
 
+pub(super) fn sleep_until(until_ns: u64) -> Result<()> {
+    wait(Awaited::Other, until_ns, drop).map(drop)
+}
+
 /// `ask` gets the id of the answer to wait for.
 pub(super) fn await_agent(ask: impl FnOnce(u64)) -> Result<bool> {
-    wait(Awaited::Agent, NEVER, ask)
+    wait(Awaited::Other, NEVER, ask)
 }
 
 fn wait(awaited: Awaited, mut until_ns: u64, ask: impl FnOnce(u64)) -> Result<bool> {

@@ -2,11 +2,12 @@
 
 use super::{command, inbox, notice, outbox, power, requests, unsupported};
 use crate::{
+    net,
     prelude::*,
     process::{self, Process, Status},
     sched::{self, NEVER, TaskKind, clock},
     signal::{self, Info},
-    time::deadline_after,
+    time::{SECOND_NS, deadline_after},
     vfs::{
         generated::Text,
         tree::{Body, durability},
@@ -16,6 +17,9 @@ use linux_raw_sys::general::{CAP_SYS_BOOT, S_IFREG, SI_USER, SIGCONT, SIGHUP, SI
 use lockstep_device::{FromGuest, ToGuest};
 
 pub const CALLS: &[Call] = calls![__NR_reboot => reboot];
+
+/// A real machine takes a while to go off, and what its programs sent last gets out meanwhile.
+const SENDING_NS: u64 = 5 * SECOND_NS;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
@@ -57,6 +61,11 @@ pub(super) fn begin(grace_ns: u64) {
         }
         // What the disk refuses is lost, as after a failed `sync`.
         let _ = durability::flush_all();
+        let last_ns = deadline_after(SENDING_NS);
+        while net::is_sending()
+            && clock::now() < last_ns
+            && requests::sleep_until(deadline_after(SENDING_NS / 100)).is_ok()
+        {}
         go_off(false);
     });
 }

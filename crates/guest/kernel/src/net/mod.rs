@@ -15,7 +15,7 @@ mod socket;
 mod unix;
 
 pub use netlink::Cookie;
-pub use network::{Network, flush, power_off, quiet_acks, receive, reseed};
+pub use network::{Network, flush, is_sending, power_off, quiet_acks, receive, reseed};
 pub use proc_files::PROC_FILES;
 pub use unix::Names as UnixNames;
 

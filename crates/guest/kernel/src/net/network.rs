@@ -245,6 +245,12 @@ pub fn reseed() {
     find(INITIAL).inspect(|network| network.topology.borrow_mut().reseed(entropy::random()));
 }
 
+/// Whether any connection has bytes that its peer has yet to acknowledge.
+pub fn is_sending() -> bool {
+    let networks = NETWORKS.borrow().values().filter_map(Weak::upgrade).collect::<Vec<_>>();
+    networks.iter().any(|it| it.with(|stack| stack.summaries(clock::now()).any(|socket| socket.send_queue > 0)))
+}
+
 /// Takes an IP packet from the agent. It is called outside any task.
 pub fn receive(packet: &[u8]) {
     if let Some(network) = find(INITIAL) {

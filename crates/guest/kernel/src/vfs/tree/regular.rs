@@ -85,6 +85,12 @@ impl Regular {
         Self::new(Extent::default(), volume)
     }
 
+    /// One that the kernel makes up. It counts against no cap.
+    pub fn holding(bytes: &[u8], volume: &Volume) -> Result<Self> {
+        let file = Self::empty(volume);
+        file.extent.write(0, bytes.len(), &mut Reader::kernel(bytes)).map(|_| file)
+    }
+
     pub fn over(file: Rc<BaseFile>, size: u64, volume: &Volume) -> Self {
         Self::new(Extent::over(file, size), volume)
     }

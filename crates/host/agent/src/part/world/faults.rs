@@ -169,8 +169,11 @@ impl World {
             Action::Shutdown(_) if member.power != Power::On => {
                 member.misses.latest = Some("the member was off".into())
             }
-            Action::Shutdown(Shutdown { reboots, .. }) if was_to_boot == Some(reboots) => {
-                did_nothing(member, "the member was shutting down");
+            Action::Shutdown(Shutdown { reboots: false, .. }) if was_to_boot == Some(false) => {
+                member.misses.latest = Some("the member was shutting down".into());
+            }
+            Action::Shutdown(Shutdown { reboots: true, .. }) if was_to_boot == Some(true) => {
+                did_nothing(member, "the member was rebooting");
             }
             Action::Shutdown(Shutdown { grace_ns, .. }) => {
                 member.set_frozen(false, at_ns);
