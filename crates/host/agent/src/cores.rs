@@ -69,6 +69,11 @@ fn is_claimed(core: usize) -> bool {
     !nameless().is_some_and(|socket| take_name(&socket, core, 0))
 }
 
+/// The cores that are the caller's `own`, or that no part has claimed.
+pub fn own_and_unclaimed(cores: &[usize], own: &[usize]) -> Vec<usize> {
+    cores.iter().copied().filter(|core| own.contains(core) || !is_claimed(*core)).collect()
+}
+
 pub struct BorrowedCore {
     pub core: usize,
     _socket: OwnedFd,
@@ -276,6 +281,7 @@ mod tests {
         let cores = [0, 1].map(|nth| (1 << 33) + 2 * std::process::id() as usize + nth);
         let first = CoreClaim::take(&cores);
         assert!(BorrowedCore::take(first.core).is_none());
+        assert_eq!([&[][..], &[first.core]].map(|own| own_and_unclaimed(&cores, own)), [&cores[1..], &cores]);
         let borrowed = BorrowedCore::take(cores[1]).unwrap();
         assert!(BorrowedCore::take(cores[1]).is_none() && !borrowed.is_wanted());
         let second = CoreClaim::take(&cores);

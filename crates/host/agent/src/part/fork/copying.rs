@@ -22,7 +22,8 @@ impl Fork<'_> {
             })
             .collect();
         let (page, cancelled) = (&*self.turns.page, self.cancelled);
-        let copied = self.for_each_member(|place, slot| {
+        let homes = Vec::from_iter(targets.iter().map(|(_, _, core, _)| *core));
+        let copied = self.for_each_member(&homes, |place, slot| {
             let mut made = Vec::new();
             for (warp_page, copys_page, core, anew) in &targets {
                 if anew.contains(&place) {
@@ -44,20 +45,21 @@ impl Fork<'_> {
     }
 
     /// The cluster stands still meanwhile, so members are copied side by side, each on cores of its own: left to the host,
-    /// several end up waiting for one.
+    /// several end up waiting for one. Other parts' cores are left alone, but for the copies' `homes`.
     pub(super) fn for_each_member<T: Send>(
         &self,
+        homes: &[usize],
         copy: impl Fn(usize, &Slot) -> Result<io::Result<T>, Trouble> + Sync,
     ) -> Flow<io::Result<Vec<T>>> {
-        let (all_cores, home) = (cores::set_of(&self.host.0.cores), self.turns.seating.home);
+        let (home, own) = (self.turns.seating.home, [homes, self.turns.seating.claimed_core().as_slice()].concat());
+        let usable = cores::own_and_unclaimed(&self.host.0.cores, &own);
         let copy_member = |place, member: &Member, slot| copy(place, slot).map_err(|why| member.lost(why));
         // New threads inherit it.
-        sched_setaffinity(None, &all_cores).map_err(io::Error::from)?;
+        sched_setaffinity(None, &cores::set_of(&usable)).map_err(io::Error::from)?;
         let copied: Flow<Vec<_>> = thread::scope(|scope| {
             let members = self.books.world.members.iter().zip(&self.turns.slots);
             let workers = members.enumerate().map(|(place, (member, slot))| {
-                let own_cores =
-                    cores::share_of(&self.host.0.cores, member.record.index.into(), self.books.world.plan.names.len());
+                let own_cores = cores::share_of(&usable, member.record.index.into(), self.books.world.plan.names.len());
                 let work = move || {
                     let _ = sched_setaffinity(None, &own_cores);
                     slot.guest.processes.roaming(&own_cores, home, || copy_member(place, member, slot))

@@ -47,7 +47,7 @@ impl Fork<'_> {
             return Ok(Err(error));
         }
         let (home, page, cancelled) = (self.turns.seating.home, &*self.turns.page, self.cancelled);
-        let guests = self.for_each_member(|_, slot| {
+        let guests = self.for_each_member(&[home], |_, slot| {
             Ok(slot.guest.fork_to_save(home, page, cancelled)?.map(|fork| (fork, slot.files.clone())))
         })?;
         let (host, base) = (self.host.clone(), self.books.recorder.base());

@@ -69,6 +69,10 @@ impl Seating {
         hooks::lane(slot).unwrap_or_else(|| self.lanes.of(slot))
     }
 
+    pub fn claimed_core(&self) -> Option<usize> {
+        self.claim.as_ref().map(|claim| claim.core)
+    }
+
     pub fn has_lanes(&self) -> bool {
         self.lanes.are_several()
     }
