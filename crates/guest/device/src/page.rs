@@ -56,9 +56,9 @@ impl ClusterPage {
     pub fn wake(&self, slot: usize, starts: &Starts) -> bool {
         starts.slots().filter(|next| *next != slot).for_each(|next| self.give_turn(next));
         if starts.ends_window {
+            self.agent.ring();
             // The agent shares the first lane's core.
             self.note_wake(0);
-            self.agent.ring();
         }
         starts.slots().any(|next| next == slot)
     }
@@ -67,12 +67,13 @@ impl ClusterPage {
     pub fn give_turn(&self, slot: usize) {
         let door = &self.doors[slot];
         door.has_turn.store(1, SeqCst);
-        self.note_wake(self.window.lane(slot));
         if door.is_watched.load(SeqCst) == 0 {
             door.bell.ring();
+            self.note_wake(self.window.lane(slot));
         }
     }
 
+    /// Call it once the sleeper is in the host's queue. A core whose watcher left any sooner would halt.
     #[inline]
     fn note_wake(&self, lane: usize) {
         if self.window.has_lanes() {
