@@ -456,3 +456,19 @@ impl<const SLOTS: usize, const BASE_NS: u64> Window<SLOTS, BASE_NS> {
         Some(self.handed_over_host_ns()).filter(|host_ns| *host_ns != 0 && !self.has_lanes())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn busy_members_that_are_a_lookahead_apart_come_to_run_side_by_side() {
+        let window = Window::<2>::default();
+        let rest = |due_ns| Rest { due_ns, busy_until_ns: due_ns, hearing: Hearing::All };
+        let terms = Terms { limit_ns: NEVER, lookahead_ns: BASE_LATENCY_NS, ..Terms::default() };
+        window.open(TurnKind::Running, terms, 0, [(rest(0), 0), (rest(BASE_LATENCY_NS), 1)].into_iter());
+        window.begin_turn(0, 1);
+        assert_eq!(window.start_due().slots().count(), 0);
+        assert!(window.end_turn(0, rest(window.turn_end_ns(0)), 2).slots().eq([0, 1]));
+    }
+}
