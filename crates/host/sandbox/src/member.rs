@@ -22,8 +22,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-/// How long a new process may go unseen by [`Member::tally`].
+/// How long a new process may go unseen by [`Member::tally`], and how long if its kernel keeps quiet about it.
 const CENSUS_AGE: Duration = Duration::from_millis(20);
+const CONFIRMED_CENSUS_AGE: Duration = Duration::from_millis(200);
 /// An init has two minutes to answer. Counting looks leaves out time for which the agent was stopped too.
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 const MOST_LOOKS: u32 = 6000;
@@ -131,9 +132,11 @@ impl Member {
         self.listed(Duration::ZERO)
     }
 
-    /// Reads the host's counters for its processes, which takes no longer for large ones.
-    pub fn tally(&self) -> io::Result<Tally> {
-        self.counters.lock().read(&self.listed(CENSUS_AGE)?)
+    /// Reads the host's counters for its processes, which takes no longer for large ones. Its kernel says that it has `count`.
+    pub fn tally(&self, count: u64) -> io::Result<Tally> {
+        let listed = self.listed(CONFIRMED_CENSUS_AGE)?;
+        let is_whole = listed.iter().filter_map(|pid| tally::cpu_time_of(*pid)).count() == count as usize;
+        self.counters.lock().read(&if is_whole { listed } else { self.listed(CENSUS_AGE)? })
     }
 
     /// Its share of the host's memory, in which a page is divided among all that have it, in any fork. But it is no less than

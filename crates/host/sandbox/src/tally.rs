@@ -1,6 +1,10 @@
 //! What the host's `/proc` says of the memory of some processes.
 
 use crate::{Doing, usage::field};
+use nix::{
+    sys::time::TimeSpec,
+    time::{clock_getcpuclockid, clock_gettime},
+};
 use rustix::{io::Errno, process::Pid};
 use std::{collections::HashMap, fs, io};
 
@@ -14,20 +18,33 @@ pub struct Tally {
     pub gained_bytes: u64,
 }
 
-/// Each process's page faults at the last tally. A sandbox has no huge pages, so a fault brings one page at most.
+/// Each process's at the last tally.
 #[derive(Default)]
-pub(crate) struct Counters(HashMap<Pid, u64>);
+pub(crate) struct Counters(HashMap<Pid, Figures>);
+
+#[derive(Clone, Copy)]
+struct Figures {
+    cpu_time: Option<TimeSpec>,
+    /// In a sandbox, each brings one private page at most.
+    faults: u64,
+    bytes: u64,
+}
 
 impl Counters {
     pub fn read(&mut self, processes: &[Pid]) -> io::Result<Tally> {
         let (mut now, mut tally) = (HashMap::new(), Tally { private_bytes: 0, gained_bytes: 0 });
         for &pid in processes {
-            let (faults, bytes) = (faults_of(pid)?, private_bytes_of(pid)?);
-            tally.private_bytes += bytes;
-            let new_faults = self.0.get(&pid).and_then(|old| faults.checked_sub(*old));
+            let (old, cpu_time) = (self.0.get(&pid).copied(), cpu_time_of(pid));
+            // Most have not run since, and their clocks are far cheaper to read than their files.
+            let new = match old {
+                Some(old) if cpu_time.is_some() && cpu_time == old.cpu_time => old,
+                _ => Figures { cpu_time, faults: faults_of(pid)?, bytes: private_bytes_of(pid)? },
+            };
+            tally.private_bytes += new.bytes;
+            let new_faults = old.and_then(|old| new.faults.checked_sub(old.faults));
             // A new process may have its pages from one that came and went unseen.
-            tally.gained_bytes += new_faults.map_or(bytes, |count| count * PAGE_BYTES);
-            now.insert(pid, faults);
+            tally.gained_bytes += new_faults.map_or(new.bytes, |count| count * PAGE_BYTES);
+            now.insert(pid, new);
         }
         self.0 = now;
         Ok(tally)
@@ -45,6 +62,11 @@ pub(crate) fn share_bytes(processes: &[Pid]) -> io::Result<u64> {
         largest_bytes = whole_bytes.max(largest_bytes);
     }
     Ok(shares_bytes.max(largest_bytes))
+}
+
+/// Nothing if it is gone.
+pub(crate) fn cpu_time_of(pid: Pid) -> Option<TimeSpec> {
+    clock_getcpuclockid(nix::unistd::Pid::from_raw(pid.as_raw_pid())).and_then(clock_gettime).ok()
 }
 
 fn faults_of(pid: Pid) -> io::Result<u64> {

@@ -232,10 +232,14 @@ fn memory_is_counted_and_processes_move() {
     let probe = Probe::start(&sandbox_group(), None, None);
     let flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE;
     probe.call(SYS_mmap, &[0, 16 << 20, PROT_READ | PROT_WRITE, flags, -1]).unwrap();
-    let mebibytes = || probe.member.tally().map(|tally| (tally.private_bytes >> 20, tally.gained_bytes >> 20)).unwrap();
+    let mebibytes =
+        || probe.member.tally(1).map(|tally| (tally.private_bytes >> 20, tally.gained_bytes >> 20)).unwrap();
     assert_eq!([mebibytes(), mebibytes()], [(16, 16), (16, 0)]);
     probe.call(SYS_mmap, &[0, 4 << 20, PROT_READ | PROT_WRITE, flags, -1]).unwrap();
     assert_eq!(mebibytes(), (20, 4));
+    // The count that it is given leaves this child out.
+    assert_eq!(probe.order(BOMB, &[0, 1]), Ok(1));
+    eventually(|| mebibytes().0 == 40);
     let cpu = rustix::thread::sched_getcpu();
     probe.member.pin(&[cpu]).unwrap();
     let status = fs::read_to_string(proc_file(probe.pid(), "status")).unwrap();

@@ -128,7 +128,8 @@ impl Slot {
     /// One that stays or grows far past its caps is lost.
     pub fn measure_memory(&mut self, world: &World, slot: usize) -> Flow<(u64, u64)> {
         let (guest, member, spec) = (&self.guest, &world.members[slot], world.spec(slot));
-        let (file_bytes, Tally { private_bytes, gained_bytes }) = (guest.file_bytes()?, guest.processes.tally()?);
+        let (file_bytes, Tally { private_bytes, gained_bytes }) =
+            (guest.file_bytes()?, guest.processes.tally(guest.process_count())?);
         self.memory.walks().for_each(|walked| walked.gained_bytes += gained_bytes);
         let limit_bytes = whole_cap_bytes(spec).saturating_sub(file_bytes);
         let share = || Walked::renew(self.memory.share, limit_bytes, real_ns, || guest.processes.share_bytes());
