@@ -10,7 +10,7 @@ use crate::{
 };
 use linux_raw_sys::general::{
     __NR_getrusage, __NR_madvise, __NR_mincore, __NR_mmap, __NR_mprotect, __NR_mremap, __NR_munmap, MAP_ANONYMOUS,
-    MAP_FIXED, MAP_NORESERVE, MAP_PRIVATE, MAP_SHARED, MREMAP_FIXED, MREMAP_MAYMOVE, PROT_EXEC, RUSAGE_SELF,
+    MAP_FIXED, MAP_NORESERVE, MAP_PRIVATE, MAP_SHARED, MREMAP_FIXED, MREMAP_MAYMOVE, PROT_EXEC, RUSAGE_THREAD,
 };
 use lockstep_device::layout::{MEMORY_FD, STORE_FD};
 
@@ -95,10 +95,11 @@ pub struct Usage {
     pub faults: usize,
 }
 
+/// It has one thread, and the host is quicker to answer for that.
 pub fn usage() -> Usage {
     let mut usage = [0_usize; 18];
     // SAFETY: the array has the size of Linux's `rusage`, which is all that the call writes.
-    let asked = unsafe { host::call(__NR_getrusage, [RUSAGE_SELF as usize, usage.as_mut_ptr().expose_provenance()]) };
+    let asked = unsafe { host::call(__NR_getrusage, [RUSAGE_THREAD as usize, usage.as_mut_ptr().expose_provenance()]) };
     let _ = only_errors(asked, &[], format_args!("count a process's memory"));
     let [_, _, _, _, peak_kib, _, _, _, minor_faults, major_faults, ..] = usage;
     Usage { peak_bytes: peak_kib << 10, faults: minor_faults + major_faults }

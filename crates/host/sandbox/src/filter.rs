@@ -66,7 +66,7 @@ fn guarded() -> Vec<(c_long, Vec<Test>)> {
         (SYS_clock_gettime, vec![is(0, CLOCK_MONOTONIC)]),
         (SYS_clock_gettime, vec![is(0, CLOCK_THREAD_CPUTIME_ID)]),
         (SYS_clock_gettime, vec![is(0, CLOCK_THREAD_TICKS.cast_signed())]),
-        (SYS_getrusage, vec![is(0, RUSAGE_SELF)]),
+        (SYS_getrusage, vec![is(0, RUSAGE_THREAD)]),
         (SYS_timer_create, vec![is(0, CLOCK_THREAD_CPUTIME_ID)]),
         (SYS_timer_create, vec![is(0, CLOCK_MONOTONIC)]),
         (SYS_prctl, vec![is(0, PR_SET_SYSCALL_USER_DISPATCH)]),
