@@ -5,7 +5,7 @@
 //! listed before anything copies it. Pages of one name are then one page.
 //!
 //! Listing takes time for each page. But a page is gained or copied only by a fault, and the host counts those. So an old
-//! list and the faults since give a bound, which will do while it is near.
+//! list and the faults since give a bound, which will do while it is near. A figure that is only shown can go by the host's total instead.
 
 use super::{AddressSpace, Backing, Region, window::SharedMemory};
 use crate::{
@@ -24,6 +24,8 @@ use rangemap::{RangeMap, RangeSet};
 
 /// A rough figure is too high by at most one part in this many.
 const ROUGH_PARTS: usize = 32;
+/// In a smaller space, the code that is patched between two listings could be more than that part.
+const LEAST_ESTIMATED_BYTES: usize = 4 << 20;
 /// Of a longer run, only the parts that the host finds pages in are listed.
 const LONGEST_PLAIN_BYTES: usize = 256 << 20;
 /// Where it cannot, listing a longer run would take too long, and sanitizers map terabytes. Its total stands in for such runs.
@@ -41,17 +43,22 @@ pub enum Precision {
     Exact,
     /// Never too low. How much too high depends on the host.
     Rough,
+    /// The same, but it may be too high by any amount.
+    Loose,
+    /// Rough, or else it goes by the host's own count of what has been gained. Before Linux 6.16 that lags, so it decides nothing.
+    Estimate,
 }
 
 impl Precision {
     /// With free computing, what a program sees must be the same on every host.
     pub fn of_shown_figures() -> Self {
-        if crate::machine::boot().free_computing { Self::Exact } else { Self::Rough }
+        if crate::machine::boot().free_computing { Self::Exact } else { Self::Estimate }
     }
 
-    /// A figure that is exact if it is over `limit`.
+    /// A figure that is exact if it is over `limit`, and near if it is over half of that.
     pub fn exact_past(limit: u64, measure: impl Fn(Self) -> u64) -> u64 {
-        Some(measure(Self::Rough)).filter(|most| *most <= limit).unwrap_or_else(|| measure(Self::Exact))
+        let within = |precision, limit| Some(measure(precision)).filter(|most| *most <= limit);
+        within(Self::Loose, limit / 2).or_else(|| within(Self::Rough, limit)).unwrap_or_else(|| measure(Self::Exact))
     }
 }
 
@@ -75,9 +82,18 @@ pub(super) struct Census {
     era: Cell<u64>,
     /// The host's count of faults at the last listing.
     faults: Cell<Option<usize>>,
-    /// The most that it has gained since, if that is known and it has not been entered again. It spares a visit.
-    gained_bytes: Cell<Option<usize>>,
+    /// What it has gained since, if that is known and it has not been entered again. It spares a visit.
+    gained: Cell<Option<Gained>>,
+    /// What the host then counted beside the list, such as patched code.
+    other_bytes: Cell<usize>,
     is_surveyed: Cell<bool>,
+}
+
+/// What a space has beside its list.
+#[derive(Clone, Copy, Default)]
+struct Gained {
+    most_bytes: usize,
+    estimate_bytes: Option<usize>,
 }
 
 fn new_era() -> u64 {
@@ -115,7 +131,8 @@ impl Default for Census {
             stored: RefCell::default(),
             era: Cell::new(new_era()),
             faults: Cell::new(None),
-            gained_bytes: Cell::new(None),
+            gained: Cell::new(None),
+            other_bytes: Cell::new(0),
             is_surveyed: Cell::new(false),
         }
     }
@@ -124,7 +141,7 @@ impl Default for Census {
 impl Census {
     #[inline]
     pub fn note_entered(&self) {
-        self.gained_bytes.set(None);
+        self.gained.set(None);
         self.is_surveyed.set(false);
     }
 
@@ -225,20 +242,37 @@ impl Census {
         self.private.borrow().iter().filter(|(_, origin)| counts(origin)).map(|(run, _)| run.len()).sum()
     }
 
-    /// What relatives share gives no room for doubt, since that would add up.
-    fn allows(&self, gained_bytes: usize, precision: Precision) -> bool {
-        gained_bytes == 0
-            || precision == Precision::Rough
-                && gained_bytes <= self.bytes_where(|origin| origin.era == self.era.get()) / ROUGH_PARTS
+    /// A figure for what it has gained, if one is near enough. What relatives share gives no room for doubt, since that would add up.
+    fn judge(&self, gained: Gained, precision: Precision) -> Option<usize> {
+        let is_near = || gained.most_bytes <= self.bytes_where(|origin| origin.era == self.era.get()) / ROUGH_PARTS;
+        match precision {
+            _ if gained.most_bytes == 0 => Some(0),
+            Precision::Loose => Some(gained.most_bytes),
+            Precision::Rough | Precision::Estimate if is_near() => Some(gained.most_bytes),
+            Precision::Estimate => gained.estimate_bytes,
+            Precision::Exact | Precision::Rough => None,
+        }
     }
 
-    /// Lists the space in view if need be, and gives the most that it may have beside its list.
-    fn refresh(&self, precision: Precision) -> usize {
-        let gained = || Some(pages::faults()?.checked_sub(self.faults.get()?)? * PAGE);
-        gained().filter(|bytes| self.allows(*bytes, precision)).unwrap_or_else(|| {
+    /// The host's count does not show that a relative's page has been copied.
+    fn estimate_bytes(&self) -> Option<usize> {
+        let (bytes, own_bytes) = (self.bytes_where(|_| true), self.bytes_where(|origin| origin.era == self.era.get()));
+        (bytes == own_bytes && bytes >= LEAST_ESTIMATED_BYTES)
+            .then(|| pages::private_bytes().saturating_sub(self.other_bytes.get() + bytes))
+    }
+
+    /// Lists the space in view if need be, and gives what it has beside its list.
+    fn refresh(&self, precision: Precision) -> Gained {
+        let gained = || {
+            let most_bytes = pages::faults()?.checked_sub(self.faults.get()?)? * PAGE;
+            let estimate_bytes = (precision == Precision::Estimate && most_bytes > 0).then(|| self.estimate_bytes());
+            Some(Gained { most_bytes, estimate_bytes: estimate_bytes.flatten().map(|bytes| bytes.min(most_bytes)) })
+        };
+        gained().filter(|gained| self.judge(*gained, precision).is_some()).unwrap_or_else(|| {
             self.list();
+            self.other_bytes.set(pages::private_bytes().saturating_sub(self.bytes_where(|_| true)));
             self.faults.set(pages::faults());
-            0
+            Gained::default()
         })
     }
 
@@ -337,13 +371,13 @@ pub(super) fn copy_pages(pages: &[(usize, State)]) -> Result<Vec<(usize, Vec<u8>
 
 /// None of these leaves a trace, so they may be asked at any time.
 impl AddressSpace {
-    /// Brings its list near enough, and gives the most that it may have beside that.
+    /// Brings its list near enough, and gives what it has beside that.
     fn unlisted_bytes(&self, precision: Precision) -> usize {
         let census = &self.census;
-        census.gained_bytes.get().filter(|bytes| census.allows(*bytes, precision)).unwrap_or_else(|| {
-            let bytes = self.visit(|| census.refresh(precision));
-            census.gained_bytes.set(Some(bytes).filter(|_| !self.is_entered()));
-            bytes
+        census.gained.get().and_then(|gained| census.judge(gained, precision)).unwrap_or_else(|| {
+            let gained = self.visit(|| census.refresh(precision));
+            census.gained.set(Some(gained).filter(|_| !self.is_entered()));
+            census.judge(gained, precision).expect("it has been brought near enough")
         })
     }
 

@@ -44,7 +44,7 @@ impl Peak {
         let limit = if self.bytes() == 0 { 0 } else { self.bytes() + self.slack_bytes() };
         self.raise(sched::off_the_clock(|| match Precision::of_shown_figures() {
             Precision::Exact => Some(Precision::exact_past(limit, size)).filter(|bytes| *bytes > limit).unwrap_or(0),
-            Precision::Rough => size(Precision::Rough),
+            precision => size(precision),
         }));
     }
 
