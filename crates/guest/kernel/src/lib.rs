@@ -25,6 +25,7 @@ mod mm;
 mod net;
 mod ns;
 mod place;
+mod probe;
 mod process;
 mod sched;
 mod signal;
