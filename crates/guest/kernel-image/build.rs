@@ -23,7 +23,7 @@ fn main() {
     println!("cargo::rerun-if-changed=link.ld");
     if env::var_os("CARGO_FEATURE_LINK").is_some() {
         let script = format!("-T{}", here.join("link.ld").display());
-        for argument in ["-nostartfiles", "-nostdlib", "-static", "-no-pie", "-Wl,--no-pie,-z,norelro,-z,max-page-size=0x200000", &script] {
+        for argument in ["-nostartfiles", "-nostdlib", "-static", "-no-pie", "-Wl,--no-pie,-z,norelro", &script] {
             println!("cargo::rustc-link-arg-bins={argument}");
         }
         return;

@@ -25,7 +25,6 @@ mod mm;
 mod net;
 mod ns;
 mod place;
-mod probe;
 mod process;
 mod sched;
 mod signal;

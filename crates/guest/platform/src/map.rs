@@ -9,7 +9,7 @@ use crate::{
     user::{Sink, check_range},
 };
 use linux_raw_sys::general::{
-    __NR_getrusage, __NR_madvise, __NR_mincore, __NR_mmap, __NR_mprotect, __NR_mremap, __NR_munmap, MADV_COLLAPSE, MAP_ANONYMOUS,
+    __NR_getrusage, __NR_madvise, __NR_mincore, __NR_mmap, __NR_mprotect, __NR_mremap, __NR_munmap, MAP_ANONYMOUS,
     MAP_FIXED, MAP_NORESERVE, MAP_PRIVATE, MAP_SHARED, MREMAP_FIXED, MREMAP_MAYMOVE, PROT_EXEC, RUSAGE_THREAD,
 };
 use lockstep_device::layout::{MEMORY_FD, STORE_FD};
@@ -73,12 +73,6 @@ pub fn protect_searched(address: usize, len: usize, protection: u32) -> Result<(
 
 pub fn advise(address: usize, len: usize, advice: u32) -> Result<()> {
     on_range(__NR_madvise, address, len, [advice as usize, 0, 0, 0])
-}
-
-/// Asks the host to copy whole blocks into huge pages, and says whether it did. Their missing pages become private zeroes.
-pub fn collapse(address: usize, len: usize) -> bool {
-    // SAFETY: it changes no byte.
-    unsafe { host::call(__NR_madvise, [address, len, MADV_COLLAPSE as usize]) }.is_ok()
 }
 
 /// Moves private pages, with their contents, over whatever is at `to`.

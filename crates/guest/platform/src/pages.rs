@@ -8,15 +8,13 @@ use crate::{
 };
 use alloc::{vec, vec::Vec};
 use core::ops::Range;
-use linux_raw_sys::general::{__NR_dup3, __NR_ioctl, PAGE_IS_HUGE, PAGE_IS_PFNZERO, PAGE_IS_PRESENT, PAGE_IS_SWAPPED};
+use linux_raw_sys::general::{__NR_dup3, __NR_ioctl, PAGE_IS_PRESENT, PAGE_IS_SWAPPED};
 use lockstep_device::layout::{CONTROL_FD, PAGEMAP_SCAN, USAGE_FDS, WANTS_USAGE};
 use rustix::{
     fd::{AsRawFd, BorrowedFd},
     io::{pread, retry_on_intr},
     net::{self, RecvFlags, SendFlags},
 };
-
-pub const HUGE_PAGE: usize = 2 << 20;
 
 /// Bits of an entry of `pagemap`.
 const IS_PRESENT: u64 = 1 << 63;
@@ -89,25 +87,12 @@ pub fn list(range: Range<usize>, mut each: impl FnMut(Range<usize>, State)) {
 }
 
 /// The parts of a range that have pages. Empty parts take no time, but an old host cannot tell.
-pub fn populated(range: Range<usize>) -> Option<Vec<Range<usize>>> {
-    scan(range, PAGE_IS_PRESENT | PAGE_IS_SWAPPED, 0)
-}
-
-/// The parts of a range that are in memory, in small pages other than that of zeroes. An old host lists none.
-pub fn small(range: Range<usize>) -> Vec<Range<usize>> {
-    scan(range, PAGE_IS_PRESENT, PAGE_IS_HUGE | PAGE_IS_PFNZERO).unwrap_or_default()
-}
-
-pub fn is_huge(page: usize) -> bool {
-    scan(page..page + PAGE, PAGE_IS_HUGE, 0).is_some_and(|runs| !runs.is_empty())
-}
-
-fn scan(mut range: Range<usize>, any_of: u32, none_of: u32) -> Option<Vec<Range<usize>>> {
+pub fn populated(mut range: Range<usize>) -> Option<Vec<Range<usize>>> {
     let ([page_map, _], mut found, mut runs) = (usage_files(), vec![[0_usize; 3]; RUNS_AT_ONCE], Vec::new());
     while !range.is_empty() {
-        let (into, any_of, none_of) = (found.as_mut_ptr().expose_provenance(), any_of as usize, none_of as usize);
+        let (into, any_of) = (found.as_mut_ptr().expose_provenance(), (PAGE_IS_PRESENT | PAGE_IS_SWAPPED) as usize);
         // Linux's `pm_scan_arg`.
-        let mut request = [96, 0, range.start, range.end, 0, into, RUNS_AT_ONCE, 0, none_of, none_of, any_of, 0];
+        let mut request = [96, 0, range.start, range.end, 0, into, RUNS_AT_ONCE, 0, 0, 0, any_of, 0];
         let arguments =
             [page_map.as_raw_fd() as usize, PAGEMAP_SCAN as usize, request.as_mut_ptr().expose_provenance()];
         // SAFETY: it writes only to the request, and as many of Linux's `page_region` as `found` has room for.

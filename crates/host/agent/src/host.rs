@@ -44,7 +44,7 @@ pub(crate) struct Shared {
 
 impl Host {
     pub fn new(config: HostConfig) -> io::Result<Self> {
-        Self::with_kernel(config, std::env::var("K").map_or(lockstep_kernel_image::KERNEL, |k| std::fs::read(k).unwrap().leak()))
+        Self::with_kernel(config, lockstep_kernel_image::KERNEL)
     }
 
     /// Runs another program in place of the guest kernel, to test how the agent takes a broken one.

@@ -60,8 +60,8 @@ pub fn init(as_root: bool, empty: BorrowedFd) -> io::Result<()> {
 
 /// The last step before the seccomp filter and the exec.
 pub fn guest(cpu: Option<usize>) -> io::Result<()> {
-    // How much memory a program has touched must not depend on the host. Before Linux 6.18, that rules out all huge pages.
-    raw::disable_huge_pages_unless_advised().or_else(|_| thread::disable_transparent_huge_pages(true))?;
+    // How much memory a program has touched must not depend on the host.
+    thread::disable_transparent_huge_pages(true)?;
     SigSet::empty().thread_set_mask()?;
     raw::set_preempting(false)?;
     if let Some(cpu) = cpu {

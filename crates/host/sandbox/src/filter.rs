@@ -25,6 +25,7 @@ const PLAIN: &[c_long] = &[
     SYS_munmap,
     SYS_mprotect,
     SYS_mremap,
+    SYS_madvise,
     SYS_mincore,
     SYS_timer_settime,
     SYS_rt_sigaction,
@@ -61,8 +62,6 @@ fn guarded() -> Vec<(c_long, Vec<Test>)> {
         // Anonymous shared memory would escape the memory cap, and leak between a guest and its copies.
         (SYS_mmap, vec![lacks(3, MAP_ANONYMOUS)]),
         (SYS_mmap, vec![lacks(3, MAP_SHARED | MAP_HUGETLB)]),
-        // A fault must bring one page at most.
-        (SYS_madvise, vec![(2, SeccompCmpOp::Ne, MADV_HUGEPAGE)]),
         (SYS_futex, vec![lacks(1, !(FUTEX_WAIT | FUTEX_WAKE | FUTEX_PRIVATE_FLAG))]),
         (SYS_clock_gettime, vec![is(0, CLOCK_MONOTONIC)]),
         (SYS_clock_gettime, vec![is(0, CLOCK_THREAD_CPUTIME_ID)]),

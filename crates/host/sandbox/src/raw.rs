@@ -64,12 +64,6 @@ pub fn reap_automatically(on: bool) {
     unsafe { libc::signal(libc::SIGCHLD, if on { libc::SIG_IGN } else { libc::SIG_DFL }) };
 }
 
-pub fn disable_huge_pages_unless_advised() -> io::Result<()> {
-    const EXCEPT_ADVISED: c_long = 1 << 1;
-    // SAFETY: it takes no pointer.
-    check(unsafe { libc::prctl(libc::PR_SET_THP_DISABLE, 1_i64, EXCEPT_ADVISED, 0_i64, 0_i64) }).map(drop)
-}
-
 /// A child that has ended, left unreaped so that its process group can still be read.
 pub fn ended_child() -> Option<Pid> {
     // SAFETY: all zeroes is a valid `siginfo_t`. The call fills it in as for SIGCHLD or leaves the id at zero.

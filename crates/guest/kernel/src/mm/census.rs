@@ -79,7 +79,6 @@ pub(super) struct Census {
     used: RefCell<RangeSet<usize>>,
     /// The pages that it has stored to in shared mappings of files, whether or not they have been written back since.
     pub stored: RefCell<RangeSet<usize>>,
-    padding: RefCell<RangeSet<usize>>,
     era: Cell<u64>,
     /// The host's count of faults at the last listing.
     faults: Cell<Option<usize>>,
@@ -130,7 +129,6 @@ impl Default for Census {
             unnamed: RefCell::default(),
             used: RefCell::default(),
             stored: RefCell::default(),
-            padding: RefCell::default(),
             era: Cell::new(new_era()),
             faults: Cell::new(None),
             gained: Cell::new(None),
@@ -151,16 +149,6 @@ impl Census {
         if region.is_writable() && !region.shared && region.bytes() > 0 {
             self.opened.borrow_mut().insert(region.start..region.end);
         }
-    }
-
-    pub fn note_padding(&self, runs: Vec<Range<usize>>) {
-        self.padding.borrow_mut().extend(runs);
-    }
-
-    /// Whether a relative may have some page of a range of the space in view.
-    pub fn may_share(&self, range: &Range<usize>) -> bool {
-        let has_old_names = || self.private.borrow().overlapping(range).any(|(_, origin)| origin.era != self.era.get());
-        has_old_names() && (self.refresh(Precision::Rough), has_old_names()).1
     }
 
     pub fn has_opened(&self, range: &Range<usize>) -> bool {

@@ -9,7 +9,6 @@ mod extent;
 mod fault;
 mod folding;
 mod generated;
-mod huge_pages;
 mod layers;
 mod limits;
 mod locking;

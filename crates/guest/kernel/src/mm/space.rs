@@ -124,7 +124,6 @@ pub struct AddressSpace {
     pub(super) traps: super::patch::TrapCounts,
     pub(super) counter: super::counter::Counter,
     pub(super) counted_calls: RefCell<CountedCalls>,
-    pub(super) huge_pages: super::huge_pages::HugePages,
     pub choices: crate::place::Choices,
 }
 
@@ -227,7 +226,6 @@ impl AddressSpace {
             traps: Default::default(),
             counter: Default::default(),
             counted_calls: RefCell::default(),
-            huge_pages: Default::default(),
             choices: Default::default(),
         });
         let mut spaces = SPACES.borrow_mut();

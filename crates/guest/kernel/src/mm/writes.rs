@@ -119,7 +119,7 @@ impl AddressSpace {
     /// The runs of pages that may have been written since they were last guarded, each with its protection.
     fn unguarded(&self) -> Vec<(Range<usize>, u32)> {
         let (guarded, mut runs) = (self.writes.guarded.borrow(), Vec::new());
-        for region in self.regions.borrow().iter().filter(|it| it.is_writable() && it.bytes() <= LONGEST_REGION_BYTES && crate::probe::s(4) == 0) {
+        for region in self.regions.borrow().iter().filter(|it| it.is_writable() && it.bytes() <= LONGEST_REGION_BYTES) {
             let mut add = |offsets: &Range<u64>| {
                 let offsets = overlap(offsets, &region.offsets());
                 if !offsets.is_empty() {
@@ -176,7 +176,6 @@ impl AddressSpace {
 
     /// Guards all that is not guarded.
     pub fn guard(&self) {
-        crate::probe::add("guards", 1);
         self.writes.faults.set(0);
         self.writes.faults_ns.set(0);
         if self.has_room_for_guards() {
@@ -201,7 +200,7 @@ impl AddressSpace {
 
     /// Call it before a fork of any kind. The host never joins the pieces that a copy was born with.
     pub(super) fn join_pieces(&self) {
-        if self.writes.guarded.borrow().len() > MOST_FORKED_RUNS * probe_zero() {
+        if self.writes.guarded.borrow().len() > MOST_FORKED_RUNS {
             self.visit(|| self.unguard(&(0..usize::MAX)));
         }
         view::gather_pieces_for_fork(self);
@@ -331,13 +330,6 @@ impl AddressSpace {
 
     #[cold]
     fn unguard_some(&self, range: &Range<usize>) -> bool {
-        let mut range = range.clone();
-        if crate::probe::s(2) > 0 && self.huge_pages.has_any.get() && range.end != usize::MAX {
-            let is_huge = |at| self.is_guarded(at) && lockstep_platform::pages::is_huge(page_floor(at));
-            if is_huge(range.start) { range.start = super::huge_pages::block_at(range.start).start; }
-            if is_huge(range.end - 1) { range.end = super::huge_pages::block_at(range.end - 1).end; }
-        }
-        let range = &range;
         let range = if self.is_crowded() { &(0..usize::MAX) } else { range };
         let runs = self.guards_in(range);
         self.writes.guarded.borrow_mut().remove(range.clone());
@@ -362,7 +354,6 @@ impl AddressSpace {
         }
         let now_ns = meter::lap();
         writes.faults.update(|count| count + 1);
-        crate::probe::add("g_faults", 1);
         let chunk = match &mut *writes.copies.borrow_mut() {
             Some(copies) if copies.len() < MOST_COPIES => {
                 copies.extend(Ptr::new(page).read_vec(PAGE / size_of::<u32>()).map(|words| (page, words)));
@@ -370,12 +361,10 @@ impl AddressSpace {
             }
             _ => writes.chunk_at(page, now_ns),
         };
-        let is_huge = crate::probe::s(2) > 0 && self.huge_pages.has_any.get() && lockstep_platform::pages::is_huge(page);
-        self.unguard(&if is_huge { super::huge_pages::block_at(page) } else { chunk });
+        self.unguard(&chunk);
         let took_ns = (meter::restart() - now_ns).min(SLOWEST_LIFT_NS);
         writes.faults_ns.update(|total| total + took_ns + FAULT_NS);
         meter::leave_out(FAULT_NS);
         !region.is_shared_file()
     }
 }
-fn probe_zero() -> usize { 0 }

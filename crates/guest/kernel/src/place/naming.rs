@@ -83,7 +83,6 @@ fn name_after(
     let mut order: Vec<usize> = (0..16).collect();
     order.sort_by_key(|&nth| rank(old_registers[nth], registers.general[nth]));
     probes.extend(order.into_iter().map(|nth| Probe::Register(nth as u8)));
-    crate::probe::add("hash_kb", written.iter().map(|it| it.len() as u64 >> 10).sum());
     let memory = Memory::of(written.iter().cloned());
     let Some(onward) = go_onward(program, steps)? else { return give_up(written) };
     Ok(Some(Place { site, registers, probes, memory, onward }))

@@ -146,9 +146,6 @@ impl Laps<'_> {
         let (outcome, thread) = (self.run_laps(), self.program.thread);
         spinning::note_stores(charge::debt_ns().saturating_sub(self.old_debt_ns));
         if let Some(split) = self.split {
-            let names = match split.purse { Purse::Task => ["T_us", "T_place", "T_cnt", "T_step", "T_vain"], Purse::Steady => ["S_us", "S_place", "S_cnt", "S_step", "S_vain"], _ => ["R_us", "R_place", "R_cnt", "R_step", "R_vain"] };
-            crate::probe::add(names[0], self.own_ns / 1000);
-            crate::probe::add(names[match &outcome { Ok(Outcome::Stopped(Stop::Place(_), _)) => 1, Ok(Outcome::Stopped(Stop::Counted(_), _)) => 2, Ok(Outcome::Stopped(..)) => 3, _ => 4 }], 1);
             splitting::pay(split, self.own_ns, matches!(outcome, Ok(Outcome::Stopped(_, Some(_)))));
         }
         match outcome {

@@ -220,7 +220,6 @@ fn run_a_tick(program: Program) -> Result<(), Trap> {
 #[cold]
 pub(super) fn run_long(program: Program) -> End {
     let (thread, habits) = (program.thread, &program.thread.task.habits);
-    crate::mm::AddressSpace::current().note_tick();
     let (mut used_ns, mut spin_check_ns) = (0, if habits.has_spun.get() { 0 } else { FIRST_SPIN_CHECK_NS });
     loop {
         let lap_ns = charge::sample();
@@ -377,7 +376,6 @@ impl Recording<'_> {
         while self.leg.used_ns < charge::unthrottled(SHORTEST_LEG_NS) {
             self.run_a_tick()?;
         }
-        crate::probe::add("settles", 1);
         let due_ns = self.leg.used_ns;
         if place::counts_too_often() || charge::off_the_clock(place::cost_ns) > place::DEAR_NS {
             let until_ns = due_ns + charge::unthrottled(COUNTED_WAIT_NS);
@@ -398,7 +396,6 @@ impl Recording<'_> {
                 return Ok(());
             }
         }
-        crate::probe::add("settle_names", 1);
         let latest_ns = self.leg.used_ns + WATCHDOG_NS;
         while self.leg.used_ns < latest_ns {
             self.leg.stop = charge::off_the_clock(|| place::name(self.program))?.map(Box::new).map(Stop::Place);
