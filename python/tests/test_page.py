@@ -244,7 +244,7 @@ def test_a_team_sees_only_its_own_until_its_token_is_revoked(site: Site, page: P
     for path in ["/", "/hosts", "/batches", "/history", "/history?team=operator"]:
         reply = page.goto(site.ready["server"] + path)
         assert reply and reply.ok and "c0ffee" not in page.content()
-        assert httpx.get(site.ready["server"] + path).status_code == 401
+        assert "Sign in to this farm" in httpx.get(site.ready["server"] + path).text
     site.lockstep("token", "revoke", made["id"])
     expect(page.get_by_role("alert")).to_contain_text("revoked")
     sign_in(page, site.json("token", "create", "--team", "storage", "--can", "submit")["token"])
@@ -273,6 +273,9 @@ def test_a_new_farms_link_opens_once_and_its_page_follows_a_batch_and_an_outage(
     with up(tmp_path, "--listen", site.ready["server"].removeprefix("http://")):
         expect(page.get_by_role("alert")).to_have_count(0)
         page.get_by_role("button", name="Sign out").click()
+        sign_in(page, site.ready["token"])
+        expect(page.locator("h1")).to_have_text("The farm")
+        page.context.clear_cookies()
         expect(page.get_by_label("Token")).to_be_visible()
 
 

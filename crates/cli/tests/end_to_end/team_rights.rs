@@ -60,6 +60,13 @@ n n y n  - n  GET /v1/clusters/{id}/members/{member}/files
 n n y n  - n  GET /v1/clusters/{id}/members/{member}/ports/{port}
 n n y n  - n  GET /v1/clusters/{id}/members/{member}/cores/{pid}
 y n n n  - n  DELETE /v1/clusters/{id}
+n y n y  y y  GET /hosts
+n y n y  y y  GET /batches
+n y n y  y y  GET /history
+n y n y  - y  GET /batches/{id}
+n y n y  - y  GET /batches/{id}/episodes
+n y n y  - y  GET /episodes/{id}
+n y n y  - y  GET /episodes/{id}/file?name=m.stdout
 n n n n  n n  GET /v1/link/{number}
 n n n n  n n  POST /v1/link/trunks
 n n n n  n n  GET /v1/link/streams/{number}

@@ -10,13 +10,14 @@ const ROW_LINKS = "main tbody tr:has(a), #lines > div:has(a:not([tabindex]))";
 const sleep = (ms) => new Promise((wake) => setTimeout(wake, ms));
 
 /**
- * Gives a view, or nothing while the farm is down. Any other refusal is shown in place of this page.
+ * Gives a view, or nothing while the farm is down. Any other refusal, or the form to sign in, is shown in place of this page.
  * @param {string} address
  */
 async function load(address) {
   try {
     const reply = await fetch(address, { signal: AbortSignal.timeout(PATIENCE_MS) });
-    if (reply.ok) return new DOMParser().parseFromString(await reply.text(), "text/html");
+    const view = new DOMParser().parseFromString(await reply.text(), "text/html");
+    if (reply.ok && !view.getElementById("token")) return view;
     if (reply.status < 500) location.reload();
   } catch {
     // The caller says that the farm is down.

@@ -12,7 +12,8 @@ use std::{
 };
 
 /// How many entries of an index are read at first, and at most.
-const ENTRIES_AT_ONCE: (u64, u64) = (1 << 10, 1 << 18);
+const ENTRIES_AT_ONCE: (u64, u64) = (1 << 10, 1 << 19);
+const GROWTH: u64 = 8;
 /// A line begins within this many bytes before its end, unless the other stream wrote in its middle.
 const LEAD_BYTES: u64 = MAX_LINE_BYTES as u64;
 /// How much of each member's output [`before`] looks at.
@@ -70,6 +71,8 @@ impl<R: BufRead + Seek> Log<R> {
     }
 
     fn end(&mut self) -> io::Result<Cursor> {
+        self.index.rewind()?;
+        crate::output::check_header(&mut self.index)?;
         let entries = self.index.seek(SeekFrom::End(0))?.saturating_sub(INDEX_HEADER.len() as u64);
         let [stdout, stderr] = self.streams.each_mut().map(|stream| stream.seek(SeekFrom::End(0)));
         Ok(Cursor { writes: entries / Chunk::BYTES as u64, offsets: [stdout?, stderr?] })
@@ -90,7 +93,7 @@ impl<R: BufRead + Seek> Log<R> {
     fn back_while(&mut self, mut at: Cursor, passes: impl Fn(Chunk, Cursor) -> bool) -> io::Result<Cursor> {
         let from = at.writes;
         while at.writes > 0 {
-            let count = (from - at.writes).clamp(ENTRIES_AT_ONCE.0, ENTRIES_AT_ONCE.1).min(at.writes);
+            let count = ((from - at.writes) * GROWTH).clamp(ENTRIES_AT_ONCE.0, ENTRIES_AT_ONCE.1).min(at.writes);
             for chunk in self.entries(at.writes - count, count)?.rev() {
                 if !passes(chunk, at) {
                     return Ok(at);
@@ -114,7 +117,7 @@ impl<R: BufRead + Seek> Log<R> {
             return self.back_while(end, |chunk, after| !is_before(chunk, after));
         }
         while at.writes < end.writes {
-            let count = at.writes.clamp(ENTRIES_AT_ONCE.0, ENTRIES_AT_ONCE.1).min(end.writes - at.writes);
+            let count = (at.writes * GROWTH).clamp(ENTRIES_AT_ONCE.0, ENTRIES_AT_ONCE.1).min(end.writes - at.writes);
             for chunk in self.entries(at.writes, count)? {
                 let mut after = Cursor { writes: at.writes + 1, ..at };
                 after.offsets[chunk.stream as usize] += u64::from(chunk.len);
@@ -128,8 +131,6 @@ impl<R: BufRead + Seek> Log<R> {
     }
 
     fn lines_at(mut self, at: Cursor) -> io::Result<Lines<R>> {
-        self.index.rewind()?;
-        crate::output::check_header(&mut self.index)?;
         self.seek_entry(at.writes)?;
         for (stream, offset) in self.streams.iter_mut().zip(at.offsets) {
             stream.seek(SeekFrom::Start(offset))?;

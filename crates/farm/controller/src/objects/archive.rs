@@ -15,7 +15,9 @@ use std::{
 use tokio::{runtime::Handle, task::spawn_blocking};
 
 /// A reader asks for the first at once, and for more and more while it reads on.
-const READ_BYTES: (u64, u64) = (256 << 10, 4 << 20);
+const READ_BYTES: (u64, u64) = (384 << 10, 4 << 20);
+/// After a seek it also asks for this much before that place, since an index is read backwards.
+const BYTES_BEHIND: u64 = 128 << 10;
 
 pub struct Archive {
     pub files: BTreeMap<String, StoredFile>,
@@ -118,9 +120,13 @@ impl Reader {
         if self.position >= self.file.bytes() {
             return Ok(&[]);
         } else if !held.contains(&self.position) {
-            let ahead = if self.position == held.end { 2 * (held.end - held.start) } else { 0 };
+            let (behind, ahead) = match self.position == held.end {
+                true => (0, 2 * (held.end - held.start)),
+                false => (self.position.min(BYTES_BEHIND), 0),
+            };
             let start = self.file.range.start + self.position;
-            let range = start..self.file.range.end.min(start + wanted.max(ahead.clamp(READ_BYTES.0, READ_BYTES.1)));
+            let range =
+                start - behind..self.file.range.end.min(start + wanted.max(ahead.clamp(READ_BYTES.0, READ_BYTES.1)));
             let bytes = match &self.file.holder {
                 Holder::Inline(bytes) if range.end <= bytes.len() as u64 => {
                     bytes.slice(range.start as usize..range.end as usize)
@@ -133,7 +139,7 @@ impl Reader {
                     self.runtime.block_on(read)?
                 }
             };
-            self.held = (self.position, bytes);
+            self.held = (self.position - behind, bytes);
         }
         Ok(&self.held.1[(self.position - self.held.0) as usize..])
     }

@@ -5,6 +5,8 @@ const WORDS_KEPT: usize = 60;
 /// A quoted word after one of these is the name of an object, and says nothing of the cause.
 const NOUNS: &str = "key keys value id name user client session pod pods node member peer file path table topic bucket";
 const DATES: &str = "Mon Tue Wed Thu Fri Sat Sun Jan Feb Mar Apr May Jun Jul Aug Sep Oct Nov Dec";
+/// Which of them follows a number depends on its size.
+const UNITS: &str = "ns us µs ms s B kB KB MB GB KiB MiB GiB";
 const QUOTES: [char; 3] = ['"', '\'', '`'];
 
 fn is_in(list: &str, word: &str) -> bool {
@@ -17,8 +19,11 @@ fn joins(letter: char) -> bool {
 
 fn is_value(word: &str) -> bool {
     let is_type = word.ends_with("Error") || word.ends_with("Exception");
-    let is_hash = word.len() >= 7 && word.chars().all(|letter| letter.is_ascii_hexdigit());
-    word.contains(char::is_numeric) && !is_type || is_hash || is_in(DATES, word)
+    word.contains(char::is_numeric) && !is_type || is_hash(word) || is_in(DATES, word)
+}
+
+fn is_hash(word: &str) -> bool {
+    word.len() >= 6 && word.chars().all(|letter| letter.is_ascii_hexdigit())
 }
 
 /// Adds the words of a phrase such as `web-7d9f8c-xkqzt`, `/tmp/tmpabc/wal` or `java.io.EOFException`.
@@ -28,9 +33,11 @@ fn add_phrase(words: &mut Vec<String>, phrase: &str) {
         if std::mem::replace(&mut parent, name) == "tmp" {
             continue;
         }
+        let mut previous = "";
         for (nth, part) in name.split('-').enumerate() {
-            // Kubernetes ends names with five random consonants and digits. A UUID's parts may have only letters.
-            let is_suffix = part.len() == 5 && !part.contains(|letter| "aeiouy".contains(letter));
+            // Kubernetes ends names with a hash and five random letters. A UUID's parts may have only letters.
+            let is_suffix = is_hash(std::mem::replace(&mut previous, part)) && part.len() == 5
+                || part.len() >= 5 && !part.contains(|letter| "aeiouyAEIOUY".contains(letter)) && part.is_ascii();
             let is_hex = part.len() == 4 && part.chars().all(|letter| letter.is_ascii_hexdigit());
             if nth == 0 || !(is_suffix || is_hex) {
                 let own = part.split(joins).filter(|word| !word.is_empty() && !is_value(word));
@@ -45,12 +52,15 @@ fn add_phrase(words: &mut Vec<String>, phrase: &str) {
 pub fn wording(message: &str, has_place: bool) -> String {
     let in_phrase = |letter: char| letter.is_alphanumeric() || joins(letter);
     let (mut words, mut rest) = (Vec::<String>::new(), message);
+    let mut previous = "";
     while let Some(start) = rest.find(in_phrase) {
         let (before, from) = rest.split_at(start);
         let (phrase, after) = from.split_at(from.find(|letter| !in_phrase(letter)).unwrap_or(from.len()));
         let is_quoted = before.ends_with(QUOTES) && after.starts_with(QUOTES);
         let is_name = words.last().is_some_and(|last| is_in(NOUNS, &last.to_lowercase()));
-        if !(is_quoted && has_place || (is_quoted || before == "=") && is_name) {
+        let is_unit = std::mem::replace(&mut previous, phrase).parse::<f64>().is_ok()
+            && is_in(UNITS, phrase.trim_end_matches(joins));
+        if !(is_unit || is_quoted && has_place || (is_quoted || before == "=") && is_name) {
             add_phrase(&mut words, phrase);
         }
         // A list is the same however long it is.
@@ -74,6 +84,8 @@ mod tests {
             ["txn 1b4e28ba-face-11d2-883f-0016d3cca427 hangs", "txn deadbeef-2fa1-41d2-beef-0016d3cca427 hangs"],
             ["key 'alice' is stale, user=bob", "key 'carol' is stale, user=dave"],
             ["cannot open /tmp/tmpqwerty/wal", "cannot open /tmp/tmp_a81kz/wal"],
+            ["pod web-7d9f8c-abcde lags by 900 ms.", "pod web-xkqztbnmrw-b2x9z lags by 1.2 s."],
+            ["txn 3fa91c lost 2 KiB", "txn fcadbe lost 900 B"],
             ["missing [key-1, key-2, key-3]", "missing [key-9]"],
         ] {
             assert_eq!(wording(one, false), wording(other, false));
@@ -89,6 +101,8 @@ mod tests {
             [r#"level=fatal msg="corrupt""#, r#"level=fatal msg="full""#],
             ["S3Error: refused", "Http2Error: refused"],
             ["cannot open /data/wal", "cannot open /data/snapshot"],
+            ["node-1-ready", "node-1-stale"],
+            ["state pre-VOTED", "state pre-SPLIT"],
             ["read-only file system", "read-write file system"],
             [&format!("{long} lost"), &format!("{long} stale")],
             ["запись потеряна", "лидер потерян"],

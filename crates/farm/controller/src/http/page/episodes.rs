@@ -8,6 +8,10 @@ use crate::{
 };
 use axum::{Extension, http::header, response::IntoResponse};
 use axum_extra::extract::Query;
+use futures_util::{
+    FutureExt,
+    future::{OptionFuture, join},
+};
 use lockstep_api::{ClusterId, ClusterState, ErrorKind, Record, Result};
 use lockstep_page::{episode::Episode, log};
 use lockstep_record::recording;
@@ -45,11 +49,13 @@ pub async fn episode(
     Id(id): Id,
     Query(query): Query<log::Query>,
 ) -> View {
-    let status = Inspector::of(&leader).status(id).await?;
+    let stored = || join(Inspector::of(&leader).record(id), archives.get(&leader, id));
+    let early = OptionFuture::from(Inspector::of(&leader).parts(id).is_none().then(stored));
+    let (status, early) = tokio::try_join!(Inspector::of(&leader).status(id), early.map(Ok))?;
     let (mut record, mut log, mut files, mut lost) =
         (Record::default(), Ok(log::Page::default()), Vec::new(), Vec::new());
     if status.report.is_some() {
-        let (stored, archive) = tokio::join!(Inspector::of(&leader).record(id), archives.get(&leader, id));
+        let (stored, archive) = if let Some(both) = early { both } else { stored().await };
         record = stored?;
         if let Ok(archive) = &archive {
             let is_for_people = |name: &str| {

@@ -73,7 +73,9 @@ pub fn asked(request: &Request) -> String {
 }
 
 fn form(next: &str, refusal: Option<&str>) -> Response {
-    (StatusCode::UNAUTHORIZED, Html(lockstep_page::sign_in(next, refusal).into_string())).into_response()
+    // At the root, the form is what a stranger came for.
+    let status = if next == "/" && refusal.is_none() { StatusCode::OK } else { StatusCode::UNAUTHORIZED };
+    (status, Html(lockstep_page::sign_in(next, refusal).into_string())).into_response()
 }
 
 /// Asks a stranger to sign in, before the request waits for a leader.
