@@ -95,6 +95,7 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [When a clean search may pass](search-accounts.md)
 - [Naming a failure by its cause](naming-failures.md)
 - [Grouping a night's failures](grouping-failures.md)
+- [A page that opens at any size](web-page.md)
 - [Shrinking faults that depend on time](shrinking.md)
 - [Checking a fix](retry.md)
 - [Finding the moment at which a failure became likely](why.md)

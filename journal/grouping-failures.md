@@ -24,5 +24,8 @@ earlier line stands for a moved one only if it no longer fails itself.
 **A driver's tests.** No key turns them on: any XML among a member's `results` whose root is a test suite counts, and so does the output of `go test`. The tests that passed are
 read by the command as it writes JUnit. In the record they would add some 30 KB to each pass of a suite of 500.
 
-**Costs and limits.** History ends with the farm's retention, so a failure that was last seen eight days ago is new again. A change to the rule makes each failure new once.
+**Measured.** 100,000 real episodes, of which 3,034 failed from five causes with drawn numbers and ids, gave five groups in 0.15 s from a leader that had just started. Their drivers printed
+each language's form from a shell. That was a debug build with its store in memory; with 30 ms for each request it took 0.3 s. The leader's cost for a pass was not measured.
+
+**Costs and limits.** A driver that fails after 64 MiB of output takes 2 s longer in a debug build. History ends with the farm's retention, so a failure that was last seen eight days ago is new again. A change to the rule makes each failure new once.
 Verdicts of earlier releases have no causes, and form one group for each outcome; their folders are read in full. Timeouts are grouped only by the member that was waited for.
