@@ -209,6 +209,19 @@ def test_the_pages_of_a_log_have_each_line_once_in_either_direction(site: Site, 
         assert len(pages) > 2 and [line for lines in pages[::step] for line in lines] == whole
 
 
+def test_a_broken_history_shows_its_operations(site: Site, page: Page) -> None:
+    steps = enumerate([{"write": 1}, {"read": 2}])
+    operations = [{"action": action, "call_ns": 2 * nth, "return_ns": 2 * nth + 1} for nth, action in steps]
+    history = {"lockstep_history": {"name": "kv", "key": "x", "operations": operations}}
+    (site.folder / "h.json").write_text(json.dumps(history) + "\n")
+    (site.folder / "h.toml").write_text(
+        "[[member]]\nname = 'm'\nverdict = true\nfiles = { '/h' = 'h.json' }\n"
+        "command = ['sh', '-c', 'cat /h >> /run/lockstep/assertions']"
+    )
+    site.open(page, site.json("run", "h.toml")["page"])
+    expect(page.locator("span.bad[title]")).to_have_text("read 2")
+
+
 def test_a_search_has_its_report(site: Site, page: Page) -> None:
     (site.folder / "s.toml").write_text(
         "member = [{ name = 'app', command = ['sh', '-c', 'mkdir /ran || { echo no restart; exit 1; }; sleep 1h'] },"

@@ -133,14 +133,15 @@ fn lines(id: ClusterId, query: &Query, members: &[&String], record: &Record, pag
         _ => first.filter(|_| page.has_earlier).map_or(0, |at| at.at_ns),
     };
     let span_ns = since_ns..page.next.map_or(u64::MAX, |at| at.at_ns);
-    let events = record.events.iter().filter(|event| {
-        pattern.is_none() && matches!(event.kind, EventKind::Fault | EventKind::Exit) && span_ns.contains(&event.at_ns)
-    });
+    let events = record
+        .events
+        .iter()
+        .filter(|event| pattern.is_none() && event.kind != EventKind::Boot && span_ns.contains(&event.at_ns));
     let events = events.map(|event| {
         // A fault comes before the lines of its own moment, and an exit after them.
         let at =
             Position { at_ns: event.at_ns, member: if event.kind == EventKind::Exit { u16::MAX } else { 0 }, step: 0 };
-        (at, html! { div.event.wanted[wanted == Some(at)] { span { (stamp(at.at_ns)) } b {} samp { (event.text) } } })
+        (at, html! { div.event.bad[matches!(event.kind, EventKind::Fault | EventKind::Exit)].wanted[wanted == Some(at)] { span { (stamp(at.at_ns)) } b {} samp { (event.text) } } })
     });
     let printed = page.lines.iter().map(|(at, line)| {
         let row = html! {
