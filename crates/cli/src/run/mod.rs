@@ -1,5 +1,6 @@
 //! Running episodes to their verdicts.
 
+mod assertions;
 mod bench;
 mod capture;
 mod collect;
@@ -178,7 +179,7 @@ impl Results {
         };
         destination.prepare()?;
         if batch.search.is_some() {
-            return search::Findings { client, id, destination, follow, cancels: false }
+            return search::Findings { client, id, destination, follow, cancels: false, members: &[] }
                 .run(printer, cases, interrupt)
                 .await;
         }

@@ -10,7 +10,7 @@ use indicatif::HumanCount;
 use itertools::Itertools;
 use lockstep_api::{Canceller, ClusterId, FailureGroup, Outcome, Report, Sweeps, word};
 use lockstep_episode::Episode;
-use lockstep_record::KILLED_CODE;
+use lockstep_record::{AssertionTable, KILLED_CODE};
 use lockstep_search::failure::Groups;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -51,6 +51,8 @@ pub struct Finished {
     /// The members whose last lines may say why it did not pass.
     #[serde(skip)]
     suspects: Vec<String>,
+    #[serde(skip)]
+    has_duration: bool,
     /// For a failing branch, whether it has an episode file of its own, or why not.
     #[serde(skip)]
     alone: Option<Result<(), &'static str>>,
@@ -78,7 +80,8 @@ impl Finished {
         let unfinished = members.filter(|member| member.verdict && report.exit_codes.get(&member.name) != Some(&0));
         let suspects = report.culprit.iter().chain(unfinished.map(|member| &member.name));
         let suspects = suspects.unique().take(SUSPECTS_SHOWN).cloned().collect();
-        Self { report, cluster, folder, lost_members, page: None, title, suspects, alone }
+        let has_duration = episode.is_some_and(|episode| episode.duration_ns.is_some());
+        Self { report, cluster, has_duration, folder, lost_members, page: None, title, suspects, alone }
     }
 
     pub fn headline(&self) -> String {
@@ -196,6 +199,8 @@ pub struct Summary {
     /// Passes with a notice or a retry.
     remarkable: u64,
     groups: Groups,
+    /// Of the episodes that have a `duration`, whose verdicts rest on little else.
+    assertions: AssertionTable,
     pub sweeps: Sweeps,
     pub cancelled_by: Option<Canceller>,
 }
@@ -217,6 +222,7 @@ impl Summary {
             flaky: 0,
             remarkable: 0,
             groups: Groups::default(),
+            assertions: AssertionTable::default(),
             sweeps: Sweeps::default(),
             cancelled_by: None,
         }
@@ -233,6 +239,9 @@ impl Summary {
         if finished.report.bad_input && self.refusal.is_none() {
             self.refusal =
                 finished.report.reason.as_ref().map(|why| harmless(&format!("{}: {why}", finished.title)).to_string());
+        }
+        if finished.has_duration {
+            self.assertions.add(&finished.report.assertions);
         }
         self.cluster_seconds += finished.report.cluster_seconds;
         self.boots.extend(finished.report.boot.clone());
@@ -271,6 +280,11 @@ impl Summary {
     /// `history` is the farm's list of the same failures, which says which are new.
     pub fn finish(self, out: &Path, history: &[FailureGroup], page: Option<&str>) -> Result<Exit> {
         let done: u64 = self.counts.values().sum();
+        if let Some(table) =
+            super::assertions::table_of_assertions(&self.assertions.counts()).filter(|_| !self.printer.json)
+        {
+            writeln!(io::stdout(), "\n{table}\n")?;
+        }
         if self.has_failures() {
             let history = BTreeMap::from_iter(history.iter().map(|known| (&known.signature, known)));
             let mut groups = self.groups.list(done);

@@ -80,6 +80,8 @@ pub struct SearchStatus {
     pub drawn_faults: crate::DrawnFaults,
     /// Set for a retry, whose findings are the failures of the second episode.
     pub retry: Option<Retried>,
+    /// In how many branches each assertion held, broke or was not reached.
+    pub assertions: Vec<lockstep_record::AssertionCount>,
     /// The messages of assertions that no branch reached.
     pub never_reached: Vec<String>,
     /// The messages of `sometimes` assertions that were reached, and never true.
@@ -162,6 +164,9 @@ pub struct Coverage {
     /// How the number of signs rose. The last point is at the last new sign.
     pub signs: Vec<SignCount>,
     pub core_seconds: CoreSeconds,
+    /// The instrumented programs, with the edges that any branch reached.
+    #[serde(default)]
+    pub modules: Vec<lockstep_record::coverage::Module>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -169,6 +174,9 @@ pub struct SignCount {
     pub seconds: f64,
     pub branches: u64,
     pub signs: u64,
+    /// Of instrumented programs.
+    #[serde(default)]
+    pub edges: u64,
 }
 
 /// Where the real time went. Each cluster that is not paused counts as one core.

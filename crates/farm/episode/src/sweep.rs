@@ -284,7 +284,12 @@ impl Sweep {
 
     /// The longest that a branch's faults can go on for.
     pub fn reach_ns(&self) -> u64 {
-        (self.gap_ns()[1] + self.lasting_ns[1]).saturating_mul(self.faults.unwrap_or(1).into())
+        (self.gap_ns()[1] + self.lasting_ns[1]).saturating_mul(self.faults_per_branch().into())
+    }
+
+    /// With no action to draw, branches differ only in their chance.
+    pub(crate) fn faults_per_branch(&self) -> u16 {
+        if self.actions.is_empty() { 0 } else { self.faults.unwrap_or(1) }
     }
 
     pub(crate) fn check(&self, episode: &Episode) -> Result<(), Invalid> {
@@ -296,9 +301,6 @@ impl Sweep {
         }
         if self.trunks == Some(0) {
             return refuse("trunks", "`trunks` is zero", "use 1 or more, or remove it");
-        }
-        if self.actions.is_empty() {
-            return refuse("actions", "there is no action to draw", "list some, or remove `actions`");
         }
         if self.actions.iter().any(|kind| self.members_for(*kind, episode).len() < kind.members_needed()) {
             let help = "list more in `members`, or leave the network's faults out of `actions`";
@@ -387,7 +389,9 @@ impl Sweep {
             let end = action.undoing(episode.latency_ns).map(undoing);
             self.span(Fault::drawn(at_ns, action, episode), end, episode)
         };
-        std::iter::repeat_with(draw).take(MAX_DRAWS).find(|span| span.spares(episode))
+        std::iter::repeat_with(draw)
+            .take(if self.actions.is_empty() { 0 } else { MAX_DRAWS })
+            .find(|span| span.spares(episode))
     }
 
     /// A fault that it has drawn, for all the members that this hits.

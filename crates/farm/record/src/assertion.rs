@@ -77,3 +77,60 @@ impl Assertion {
         }
     }
 }
+
+/// In how many runs each thing became of an assertion.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct AssertionCount {
+    pub kind: AssertionKind,
+    pub message: String,
+    pub held: u64,
+    /// Muted or not.
+    pub broke: u64,
+    /// It is a `sometimes`, and was reached only with its condition false.
+    pub never_true: u64,
+    pub unreached: u64,
+}
+
+/// The assertions of many runs.
+#[derive(Default, Serialize, Deserialize)]
+pub struct AssertionTable {
+    runs: u64,
+    /// In the order of their keys.
+    rows: Vec<AssertionCount>,
+}
+
+impl AssertionTable {
+    const MAX_ROWS: usize = 10_000;
+
+    /// Adds one run's.
+    pub fn add(&mut self, assertions: &[Assertion]) {
+        self.runs += 1;
+        for assertion @ &Assertion { kind, .. } in assertions {
+            let place = match self.rows.binary_search_by_key(&assertion.key(), |row| (row.kind, &row.message)) {
+                Ok(place) => place,
+                Err(_) if self.rows.len() == Self::MAX_ROWS => continue,
+                Err(place) => {
+                    let message = assertion.message.clone();
+                    self.rows.insert(
+                        place,
+                        AssertionCount { kind, message, held: 0, broke: 0, never_true: 0, unreached: 0 },
+                    );
+                    place
+                }
+            };
+            let row = &mut self.rows[place];
+            match assertion.first_reached_ns {
+                None => {}
+                _ if assertion.broken || assertion.muted_by.is_some() => row.broke += 1,
+                _ if kind == AssertionKind::Sometimes && assertion.first_true_ns.is_none() => row.never_true += 1,
+                _ => row.held += 1,
+            }
+        }
+    }
+
+    pub fn counts(&self) -> Vec<AssertionCount> {
+        let unreached = |row: &AssertionCount| self.runs.saturating_sub(row.held + row.broke + row.never_true);
+        self.rows.iter().map(|row| AssertionCount { unreached: unreached(row), ..row.clone() }).collect()
+    }
+}

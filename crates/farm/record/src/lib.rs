@@ -17,6 +17,7 @@
 mod assertion;
 pub mod cases;
 mod cause;
+pub mod coverage;
 mod histogram;
 pub mod history;
 mod last_words;
@@ -30,7 +31,7 @@ pub mod signs;
 mod timeline;
 mod trail;
 
-pub use assertion::{Assertion, AssertionKind};
+pub use assertion::{Assertion, AssertionCount, AssertionKind, AssertionTable};
 pub use cause::Cause;
 pub use histogram::Histogram;
 pub use last_words::Complaint;

@@ -209,6 +209,12 @@ pub struct MemberRecord {
     /// Set at the end, if the episode asks for signs.
     #[serde(default)]
     pub signs: Option<Signs>,
+    /// Set with them, if its programs are instrumented.
+    #[serde(default)]
+    pub coverage: Vec<crate::coverage::Module>,
+    /// A program has used an SDK's `get_random()`.
+    #[serde(default)]
+    pub draws: bool,
     /// The first of its histories that was not linearizable.
     #[serde(default)]
     pub broken_history: Option<crate::history::BrokenHistory>,

@@ -112,6 +112,7 @@ impl Search {
         crate::drawn::note(&mut self.status.drawn_faults, happened, &self.base, record);
         self.status.branches += 1;
         self.status.branches_without_faults += u64::from(!met_fault);
+        self.assertion_table.add(&record.assertions);
         for assertion in &record.assertions {
             assertion.clone().add_to(&mut self.assertions);
             self.assertions.truncate(MAX_ASSERTIONS);
@@ -124,6 +125,7 @@ impl Search {
         let is_tried = self.count_branch(&run, record) || run.plan.spans.is_empty();
         self.tally.cover(&self.base, &run, record);
         if matches!(record.outcome, Some(Outcome::Fail | Outcome::Timeout)) {
+            self.explorer.edges.add_failure(record);
             let Some(failure) = self.tally.sift(record) else { return false };
             // A test that only fails along with another gets a finding too.
             let is_new_test = |own: &FailureKind| own.test.is_some() && !self.knows(own) && self.has_room();
@@ -136,7 +138,12 @@ impl Search {
         let is_state = self.explorer.hear(&self.base, sweep, run, record);
         if is_state {
             let (seconds, branches, signs) = (elapsed.as_secs_f64(), self.status.branches, self.explorer.signs());
-            self.tally.note_signs(SignCount { seconds, branches, signs: signs as u64 });
+            self.tally.note_signs(SignCount {
+                seconds,
+                branches,
+                signs: signs as u64,
+                edges: self.explorer.edges.count() as u64,
+            });
         }
         is_state
     }

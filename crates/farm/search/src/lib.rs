@@ -25,9 +25,11 @@ pub use watch::Running;
 
 use explore::Explorer;
 use ledger::{Ledger, Orphan};
-use lockstep_api::{ClusterId, FailureKind, Finding, Goal, Outcomes, RetrySettings, SearchSettings, SearchStatus};
+use lockstep_api::{
+    ClusterId, Coverage, FailureKind, Finding, Goal, Outcomes, RetrySettings, SearchSettings, SearchStatus,
+};
 use lockstep_episode::{Episode, MAX_MUTES};
-use lockstep_record::{Assertion, AssertionKind};
+use lockstep_record::{Assertion, AssertionKind, AssertionTable};
 use lost::Lost;
 use oorandom::Rand64;
 use retry::Retry;
@@ -54,6 +56,8 @@ pub struct Search {
     found: Vec<Found>,
     /// Over all branches, in the order of their keys.
     assertions: Vec<Assertion>,
+    #[serde(default)]
+    assertion_table: AssertionTable,
     /// Its counts are up to date, and [`Search::status`] fills in the rest.
     status: SearchStatus,
     /// The runs whose results the driver has been told to keep.
@@ -139,6 +143,7 @@ impl Search {
             explorer,
             found: Vec::new(),
             assertions: Vec::new(),
+            assertion_table: AssertionTable::default(),
             kept: BTreeSet::new(),
             tally,
             watch: Watch::default(),
@@ -172,7 +177,7 @@ impl Search {
             (Goal::Shrink, [_], Some(_)) => "the record is not of a failed run",
             (Goal::Retry, ..) | (.., Some(_)) => "a retry takes two episodes, the goal `retry`, and `retry` itself",
             (Goal::All | Goal::First, [episode], _) if explore::sweeps(episode).is_empty() => {
-                "there is no member to draw faults for; add a [[sweep]] that lists its `members` and `actions`"
+                "there is no member to draw faults for; add a [[sweep]] that lists its `members` and `actions`, or has actions = [] to vary only chance"
             }
             (_, [_], _) => return None,
             _ => "a search takes one episode",
@@ -304,7 +309,8 @@ impl Search {
             no_verdict: self.tally.kinds().cloned().collect(),
             muted: self.tally.muted.clone(),
             muted_passes: self.tally.muted_passes,
-            coverage: self.tally.coverage.clone(),
+            assertions: self.assertion_table.counts(),
+            coverage: Coverage { modules: self.explorer.edges.modules(), ..self.tally.coverage.clone() },
             retry: self.retry.as_ref().map(Retry::status),
             ..self.status.clone()
         }

@@ -27,7 +27,8 @@ impl Tally {
         new.muted.extend(failure::patterns(episode).into_iter().map(|pattern| (pattern, 0)));
         for sweep in sweeps {
             for action in &sweep.actions {
-                let members = sweep.members.iter().map(|member| (name(episode, *member).to_owned(), 0));
+                let members =
+                    sweep.members_for(*action, episode).into_iter().map(|member| (name(episode, member).to_owned(), 0));
                 new.coverage.faults.entry(word(action)).or_default().extend(members);
             }
         }

@@ -331,6 +331,20 @@ pub enum FromGuest<'a> {
         #[serde(serialize_with = "whole")]
         bytes: &'a [u8],
     },
+    /// A program has used an SDK's `get_random()`.
+    Draws,
+    /// An instrumented program or library has been loaded for the first time. Its edges come after those of the last.
+    Module {
+        name: &'a str,
+        edges: u32,
+        is_native: bool,
+    },
+    /// More of the log of edges, all from before this time.
+    Hits {
+        at_ns: u64,
+        #[serde(serialize_with = "whole")]
+        bytes: &'a [u8],
+    },
     /// The guest kernel hit a bug and cannot go on.
     Panic {
         text: &'a str,

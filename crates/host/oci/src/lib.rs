@@ -52,6 +52,15 @@ pub fn prepare(member: &mut Member, cache: &Path) -> io::Result<()> {
     Ok(())
 }
 
+/// Where this machine has a path of the base of a member that is [prepared](prepare).
+pub fn find(member: &Member, path: &Path) -> Option<std::path::PathBuf> {
+    match &member.image {
+        Some(Source::Local(root)) => Tree::new(root).find(path).ok(),
+        Some(Source::Stored(_)) => None,
+        None => path.starts_with("/usr").then(|| path.to_owned()),
+    }
+}
+
 /// An error is the image's unless it says that the host ran out of something, or failed.
 fn blame(error: &io::Error) -> io::ErrorKind {
     use io::ErrorKind::*;

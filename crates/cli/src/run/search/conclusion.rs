@@ -31,7 +31,7 @@ pub fn conclude(status: &SearchStatus, state: BatchState) -> Result<Exit> {
             counted(status.ended_by_muted(), "branch")
         )),
         _ if status.branches == 0 => Err(Exit::FAILED.because("no branch ended in time; give it longer with --for")),
-        _ if status.branches == status.branches_without_faults => {
+        _ if status.branches == status.branches_without_faults && !status.coverage.faults.is_empty() => {
             Err(Exit::FAILED.because("every branch ended before its first fault, or its faults did nothing; lower `fork_at` or the sweep's `gap`, \
                  or check its `processes`"))
         }

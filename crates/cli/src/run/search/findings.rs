@@ -32,6 +32,7 @@ struct Saved<'a> {
     folders: Vec<Option<String>>,
     /// For each kind of branch with no verdict, if it left results.
     no_verdict_folders: Vec<Option<String>>,
+    edges_by_file: super::symbols::Files,
 }
 
 /// A run that is to get a folder.
@@ -67,6 +68,8 @@ pub struct Findings<'a> {
     pub follow: bool,
     /// Nobody else knows the batch, so an interrupt cancels it.
     pub cancels: bool,
+    /// As they were before their upload, if this command made that. Their symbols are read from there.
+    pub members: &'a [lockstep_episode::Member],
 }
 
 impl Findings<'_> {
@@ -151,7 +154,8 @@ impl Findings<'_> {
             drawn.push((finished.folder, run.notes));
         }
         let no_verdict_folders = folders.split_off(status.findings.len());
-        let saved = Saved { status: &status, folders, no_verdict_folders };
+        let edges_by_file = super::symbols::by_file(&status.coverage.modules, self.members);
+        let saved = Saved { status: &status, folders, no_verdict_folders, edges_by_file };
         let (mut remarks, counts) = (summary::remarks(&status), summary::counts(&status));
         remarks.extend(moved.map(|place| format!("earlier findings were moved to {}", place.display())));
         remarks.extend(others.map(|place| format!("another episode's summary was moved to {}", place.display())));
@@ -163,8 +167,13 @@ impl Findings<'_> {
             }
         }
         let last = format!("{counts}. Results are in {}", out.display());
-        let text =
-            [summary::coverage(&status), remarks, vec![last]].concat().iter().map(|line| harmless(line)).join("\n");
+        let table = crate::run::assertions::table_of_assertions(&status.assertions);
+        let table = table.iter().flat_map(|table| table.lines()).map(str::to_owned).collect();
+        let text = [table, summary::coverage(&status), remarks, vec![last]]
+            .concat()
+            .iter()
+            .map(|line| harmless(line))
+            .join("\n");
         printer.value(&saved, || &text)?;
         if !losses.is_empty() {
             return Err(Exit::SERVICE.because(losses.join("\n")));

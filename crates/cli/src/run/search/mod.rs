@@ -4,6 +4,7 @@ mod conclusion;
 mod earlier;
 mod findings;
 mod progress;
+mod symbols;
 
 pub use findings::Findings;
 
@@ -202,6 +203,7 @@ impl Shared {
         cases: &mut Cases,
     ) -> Result<Exit> {
         let Plan { mut episodes, results, search, retry } = plan;
+        let members = &episodes[0].members.clone();
         if !self.place.detach {
             destination.prepare()?;
         }
@@ -220,7 +222,7 @@ impl Shared {
             cases.await_only([batch.id.clone()]);
             return printer.value(&batch, || &batch.id).map(|()| Exit::PASSED);
         }
-        Findings { client, id: &batch.id, destination, follow: true, cancels: self.place.cancels() }
+        Findings { client, id: &batch.id, destination, follow: true, members, cancels: self.place.cancels() }
             .run(printer, cases, interrupt)
             .await
     }

@@ -52,7 +52,7 @@ pub fn rules(table: &At<SweepTable>, episode: &Episode, names: &Names) -> Result
 /// Each branch has a random stream of its own, so raising `count` leaves the earlier branches as they were.
 pub fn branch(table: &SweepTable, sweep: &Sweep, episode: &Episode, number: u16) -> Result<Branch, Invalid> {
     let (mut random, mut spans) = (Rand64::new_inc(table.seed.into(), number.into()), Vec::new());
-    for _ in 0..sweep.faults.unwrap_or(1) {
+    for _ in 0..sweep.faults_per_branch() {
         let span = sweep.draw(&mut random, &spans, episode.fork_at_ns.unwrap_or(0), episode);
         spans.push(span.ok_or_else(|| {
             let message = "the sweep finds no fault that would leave the file's own faults as they are";

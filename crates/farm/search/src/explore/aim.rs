@@ -31,7 +31,8 @@ pub struct Rules {
 
 impl Rules {
     pub fn new(sweep: Sweep, episode: &Episode) -> Self {
-        let until_ns = (episode.fork_at_ns.unwrap_or(0) + sweep.reach_ns()).min(episode.limit_ns - 1);
+        let reach_ns = if sweep.actions.is_empty() { episode.limit_ns } else { sweep.reach_ns() };
+        let until_ns = (episode.fork_at_ns.unwrap_or(0) + reach_ns).min(episode.limit_ns - 1);
         Self { sweep, fork_at_ns: episode.fork_at_ns, until_ns }
     }
 
@@ -81,6 +82,16 @@ impl Rules {
         plan.spans.truncate(faults);
         plan.forks.retain(|fork| fork.at_ns < dropped_ns);
         (Job { episode: plan.episode(base, u64::MAX), follow: run.follow_until(dropped_ns) }, plan)
+    }
+
+    /// Branches that leave a run just after a time, with the faults that had begun by then and with chance of their own.
+    pub fn redraw_job(&self, base: &Episode, number: u32, run: &Run, after_ns: u64) -> (Job, Vec<Plan>) {
+        let (mut trunk, at_ns) = (run.plan.clone(), (after_ns + 1).max(self.start_ns()));
+        trunk.spans.retain(|span| span.start.at_ns < at_ns);
+        trunk.forks.retain(|fork| fork.at_ns < at_ns);
+        let (episode, plans) =
+            fork(base, number, &trunk, at_ns, Some(at_ns), vec![trunk.spans.clone(); BRANCHES_PER_JOB as usize]);
+        (Job { episode, follow: run.follow_until(at_ns) }, plans)
     }
 
     /// Adds up to this many faults, as far as there is room.

@@ -5,6 +5,7 @@
 //! are aimed at that moment or at a later one.
 
 mod aim;
+mod edges;
 mod moments;
 
 use crate::{
@@ -24,6 +25,8 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 pub const BRANCHES_PER_JOB: u32 = 8;
 /// The share of jobs that grow from a boot and draw as a sweep does. They find what no sign points to.
 const BLIND_SHARE: f64 = 0.1;
+/// Where programs draw numbers or test commands are drawn, the share of the other jobs that add no fault, and only draw afresh.
+const REDRAW_SHARE: f64 = 0.5;
 const MAX_SIGNS: usize = 20_000;
 const MAX_STATES: usize = 200;
 const MAX_MOMENTS: usize = 200;
@@ -45,6 +48,8 @@ pub struct Explorer {
     /// The places in lines that have held a large number, and so name no state.
     counters: BTreeSet<Key>,
     states: BTreeMap<ClusterId, State>,
+    #[serde(default)]
+    pub edges: edges::Edges,
 }
 
 /// A boot up to `fork_at`, which blind jobs share as a sweep's branches do.
@@ -91,13 +96,17 @@ struct State {
     losses: u32,
     /// It has been run again without the faults that came after this many.
     calmed: BTreeSet<usize>,
+    /// Its programs drew numbers, or its test commands were drawn.
+    #[serde(default)]
+    draws: bool,
 }
 
 /// The sweeps that a search goes by: the episode's, or else one with every default that its members allow.
 pub fn sweeps(episode: &Episode) -> Vec<Sweep> {
     let mut default = Sweep::new(episode);
     default.keep_possible_actions(episode);
-    let default = (episode.sweeps.is_empty() && !default.actions.is_empty()).then_some(default);
+    let default = (episode.sweeps.is_empty() && (!default.actions.is_empty() || episode.duration_ns.is_some()))
+        .then_some(default);
     episode.sweeps.iter().cloned().chain(default).collect()
 }
 
@@ -114,7 +123,7 @@ impl Sign {
     fn weight(&self) -> f64 {
         let worth = match self.kind {
             Kind::Event => 1.0,
-            Kind::Number { .. } => 0.2,
+            Kind::Number { .. } | Kind::Count => 0.2,
             Kind::Repeat | Kind::Interruption => 0.03,
         };
         worth / f64::from(self.hits.max(1)) / (16.0 + f64::from(self.tries))
@@ -140,6 +149,7 @@ impl Explorer {
             signs: BTreeMap::new(),
             counters: BTreeSet::new(),
             states: BTreeMap::new(),
+            edges: Default::default(),
         }
     }
 
@@ -196,6 +206,11 @@ impl Explorer {
         let first = *pick(random, owned.iter().map(|sign| (sign.weight(), sign)))?;
         let (state, faults) = (self.states.get_mut(&cluster)?, first.cost.faults_before);
         let rules = &self.rules[state.sweep];
+        if rules.sweep.actions.is_empty() || state.draws && random.rand_float() < REDRAW_SHARE {
+            let ((job, plans), sweep) = (rules.redraw_job(base, number, &state.run, first.moment.at_ns), state.sweep);
+            self.note_tries(vec![first.moment.key; BRANCHES_PER_JOB as usize]);
+            return Some((sweep, job, plans));
+        }
         if first.cost.disturbed && state.calmed.insert(faults) {
             let (job, plan) = rules.calm_job(base, &state.run, faults);
             return Some((state.sweep, job, vec![plan]));
@@ -211,13 +226,17 @@ impl Explorer {
         let (aimed, mut tried) = aim.job(base, number, first, random);
         // A sign that leaves no room for a fault must still lose its place.
         tried.resize(BRANCHES_PER_JOB as usize, first.key);
+        self.note_tries(tried);
+        aimed.map(|(job, plans)| (sweep, job, plans))
+    }
+
+    fn note_tries(&mut self, tried: Vec<Key>) {
         for key in tried {
             self.signs.entry(key).and_modify(|sign| {
                 (sign.tries, sign.tries_of_state) =
                     (sign.tries.saturating_add(1), sign.tries_of_state.saturating_add(1));
             });
         }
-        aimed.map(|(job, plans)| (sweep, job, plans))
     }
 
     /// For each state that has signs, the sum of their weights and the highest.
@@ -243,7 +262,9 @@ impl Explorer {
         if run.plan.spans.is_empty() {
             self.rules.iter_mut().for_each(|rules| rules.hear_of_calm_run(run.end_ns));
         }
-        let shown = Shown::of(base, &run, record);
+        let mut shown = Shown::of(base, &run, record);
+        shown.moments.extend(self.edges.hear(record, run.setup_ns.unwrap_or(0), |key| self.signs.contains_key(&key)));
+        shown.moments.sort_by_key(|(_, moment)| moment.at_ns);
         let forgot = self.forget_counters(&shown.counters);
         let (mut seen, mut first_ns) = (HashSet::new(), None);
         for &(kind, moment) in &shown.moments {
@@ -257,7 +278,15 @@ impl Explorer {
             let moments = self.moments_to_keep(&shown, first_ns.max(self.rules[sweep].start_ns()));
             self.states.insert(
                 cluster,
-                State { run, sweep, moments, interrupted: shown.interrupted, losses: 0, calmed: BTreeSet::new() },
+                State {
+                    run,
+                    sweep,
+                    moments,
+                    interrupted: shown.interrupted,
+                    losses: 0,
+                    calmed: BTreeSet::new(),
+                    draws: record.members.iter().any(|member| member.draws),
+                },
             );
         }
         if forgot || first_ns.is_some() {

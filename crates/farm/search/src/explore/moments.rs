@@ -28,8 +28,10 @@ pub struct Moment {
 /// What a sign is, and so how much it says about the programs' state.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Kind {
-    /// A shape of line, an exit, a notice or an assertion.
+    /// A shape of line, an exit, a notice, an assertion or an edge.
     Event,
+    /// An edge that was hit more often than ever.
+    Count,
     /// A small number at one place in a line, as in `recovery pass 3`. That place has a key too.
     Number { place: Key },
     /// A shape's second line, or its third, and so on.
@@ -49,7 +51,7 @@ pub struct Shown {
     pub interrupted: Vec<(usize, Key)>,
 }
 
-fn key(parts: &[u32]) -> Key {
+pub fn key(parts: &[u32]) -> Key {
     hash(parts.iter().flat_map(|part| part.to_le_bytes()))
 }
 

@@ -4,6 +4,7 @@ mod channel;
 mod command;
 mod console;
 mod copy;
+pub mod coverage;
 mod fault_lines;
 mod inbox;
 mod jitter;

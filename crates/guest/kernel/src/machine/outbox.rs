@@ -43,6 +43,7 @@ pub(super) fn send(message: &FromGuest) {
 
 /// Sends a message that takes effect elsewhere.
 pub(super) fn send_in_flight(message: &FromGuest) {
+    super::coverage::send_log();
     send(message);
     note_in_flight();
 }
@@ -61,6 +62,7 @@ fn keep_to_horizon() {
 /// Adds to the device's outbox, and returns whether everything fitted.
 #[inline]
 pub(super) fn post() -> bool {
+    super::coverage::send_log();
     sched::take_measurements().chunks(MAX_CHUNK_BYTES).for_each(|bytes| send(&FromGuest::Measured(bytes)));
     let (mut full, mut open) = (OUTBOX.full.borrow_mut(), OUTBOX.open.borrow_mut());
     while full.pop_front_if(|oldest| device().outbox.append(oldest)).is_some() {}

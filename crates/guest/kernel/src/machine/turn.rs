@@ -218,6 +218,7 @@ impl<'a> Turn<'a> {
 
     /// With nothing runnable, begins an idle spell.
     fn go_to_sleep(&mut self, timer_ns: u64) -> Option<(u64, u64)> {
+        super::coverage::send_log();
         // A frozen member takes no packet, not even at a stop.
         let quiet_acks = || if inbox::is_frozen() { QuietAcks::AWAITED } else { net::quiet_acks(timer_ns) };
         // After a short sleep that ends in this turn, with nothing on its way, the answer would not matter.

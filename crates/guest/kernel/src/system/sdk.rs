@@ -1,9 +1,9 @@
-//! How a program comes by `libvoidstar.so`, and the call through which that hands over a line.
+//! How a program comes by `libvoidstar.so`, and the call through which that reaches the kernel.
 
 use crate::{
     file::OpenFile,
     fs::lockstep::{SdkPath, VOIDSTAR, can_load_libraries, wants_voidstar},
-    machine,
+    machine::{self, coverage},
     mm::AddressSpace,
     prelude::*,
     sched,
@@ -14,8 +14,9 @@ use linux_raw_sys::{
     auxvec::AT_BASE,
     general::{__NR_tuxcall, O_CLOEXEC, O_LARGEFILE, O_RDONLY},
 };
+use lockstep_voidstar::{MAP_KEY, MODULE_KEY, QUIET_KEY, RANDOM_KEY, REPORT_KEY};
 
-pub const CALLS: &[Call] = calls![__NR_tuxcall => report];
+pub const CALLS: &[Call] = calls![__NR_tuxcall => serve];
 
 static HAS_STOOD_IN: Global<Cell<bool>> = Global::new(Cell::new(false));
 
@@ -59,17 +60,24 @@ fn is_loading(thread: &Thread) -> bool {
 
 /// No filter was written with this call in mind, and a container's would refuse it.
 pub(super) fn is_report(number: u32, arguments: &Arguments) -> bool {
-    number == __NR_tuxcall && [lockstep_voidstar::REPORT_KEY, lockstep_voidstar::QUIET_KEY].contains(&arguments[0])
+    number == __NR_tuxcall && [REPORT_KEY, QUIET_KEY, RANDOM_KEY, MAP_KEY, MODULE_KEY].contains(&arguments[0])
 }
 
-fn report(_: &Thread, key: u64, line: Addr, len: usize) -> Result<()> {
-    if key == lockstep_voidstar::QUIET_KEY && machine::boot().service.sends_news {
-        return ask_for_quiet(line);
-    } else if key != lockstep_voidstar::REPORT_KEY {
-        return Err(Errno::ENOSYS);
+fn serve(thread: &Thread, key: u64, first: usize, second: usize, third: usize) -> Result {
+    match key {
+        REPORT_KEY => {
+            machine::report_assertions(&mut Reader::user(Addr::new(first), second))?;
+            machine::report_assertions(&mut Reader::kernel(b"\n")).and(Ok(0))
+        }
+        QUIET_KEY if machine::boot().service.sends_news => ask_for_quiet(Addr::new(first)).and(Ok(0)),
+        RANDOM_KEY => {
+            coverage::note_draw();
+            crate::entropy::write_to(&mut Writer::user(Addr::new(first), size_of::<u64>()))
+        }
+        MAP_KEY => coverage::open_map(thread),
+        MODULE_KEY => coverage::add_module(first as u64, Addr::new(second), third),
+        _ => Err(Errno::ENOSYS),
     }
-    machine::report_assertions(&mut Reader::user(line, len))?;
-    machine::report_assertions(&mut Reader::kernel(b"\n")).map(drop)
 }
 
 /// Returns once the faults have been undone.

@@ -42,6 +42,11 @@ impl PartRunner {
         }
         let _ = upkeep.set_running(books, turns, false);
         let mut record = Box::new(books.snapshot());
+        for (own, member) in
+            record.members.iter_mut().zip(&books.world.members).filter(|_| books.world.plan.episode.signs)
+        {
+            own.coverage = member.coverage.modules();
+        }
         let read = match ending.outcome {
             _ if books.world.plan.episode.signs => signs::read_all(&books.output.folder, &mut record),
             Outcome::Pass if pending.as_ref().is_none_or(|it| it.claims.iter().all(|it| it.culprit.is_none())) => {

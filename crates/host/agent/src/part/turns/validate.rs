@@ -35,6 +35,7 @@ pub fn next_message<'a>(outbox: &mut &'a [u8], turn_ns: &RangeInclusive<u64>) ->
         FromGuest::Notice { text, .. }
         | FromGuest::NotReplayable { why: text, .. }
         | FromGuest::Astray { why: text }
+        | FromGuest::Module { name: text, .. }
         | FromGuest::Trace { line: text, .. }
         | FromGuest::Closed { result: Err(text), .. }
         | FromGuest::Found(Err(text))

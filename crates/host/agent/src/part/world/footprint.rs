@@ -43,7 +43,11 @@ impl World {
         let assertion = |it: &Assertion| size_of_val(it) + block(&it.message) + it.location.as_deref().map_or(0, block);
         let member = |it: &Member| {
             let notices: usize = it.record.notices.iter().map(|notice| size_of_val(notice) + block(&notice.text)).sum();
-            size_of_val(it) + notices + it.inbox.bytes() + it.assertion_lines.unfinished_bytes()
+            size_of_val(it)
+                + notices
+                + it.inbox.bytes()
+                + it.assertion_lines.unfinished_bytes()
+                + it.coverage.heap_bytes()
         };
         self.assertions.iter().map(assertion).sum::<usize>()
             + self.events.iter().map(|event| size_of_val(event) + block(&event.text)).sum::<usize>()

@@ -47,6 +47,7 @@ pub struct Member {
     /// That of the packets that it has been given, or would have been if it were on.
     pub(super) last_arrival_ns: u64,
     pub inbox: Inbox,
+    pub coverage: super::coverage::Coverage,
     pub activity: Activity,
     pub misses: Misses,
     pub unfinished_faults: UnfinishedFaults,
@@ -67,6 +68,7 @@ impl Member {
             date: None,
             last_arrival_ns: 0,
             inbox: Inbox::default(),
+            coverage: Default::default(),
             activity: Activity::default(),
             misses: Misses::default(),
             unfinished_faults: UnfinishedFaults::default(),

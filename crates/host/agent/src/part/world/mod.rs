@@ -6,6 +6,7 @@
 
 mod assertions;
 mod control;
+mod coverage;
 mod faults;
 pub mod footprint;
 mod history;

@@ -210,6 +210,7 @@ impl World {
         self.services.tests.count = self.services.tests.count.wrapping_add(1);
         let id = self.services.tests.count;
         self.order(command.member, now_ns, &ToGuest::RunTest { id, name: &command.name });
+        self.slot_of(command.member).into_iter().for_each(|slot| self.members[slot].record.draws = true);
         self.services.tests.running.insert(id, command);
     }
 

@@ -1,0 +1,64 @@
+//! Passes on the log of edges that `libvoidstar.so` keeps. The kernel only reads it, so when it does cannot change a run.
+
+use super::outbox;
+use crate::{file::OpenFile, fs, mm::AddressSpace, prelude::*, sched::clock, vfs};
+use lockstep_device::{FromGuest, layout::MAX_CHUNK_BYTES};
+use lockstep_voidstar::{LOG_OFFSET, MAP_BYTES, MAX_EDGES, MAX_HITS_LOGGED};
+
+/// It outlasts a power loss, so only what is new to the member is logged.
+static MAP: Global<RefCell<Option<Rc<OpenFile>>>> = Global::new(RefCell::new(None));
+/// The first edge of each, by its name and size. A guard of zero is off, so no edge has that number.
+static MODULES: Global<RefCell<BTreeMap<(String, u64), u64>>> = Global::new(RefCell::new(BTreeMap::new()));
+static SENT: Global<Cell<u64>> = Global::new(Cell::new(0));
+static HAS_DRAWN: Global<Cell<bool>> = Global::new(Cell::new(false));
+
+pub fn open_map(thread: &Thread) -> Result {
+    let map = MAP.take().map_or_else(|| fs::open_memory_file(b"coverage", 0o666, 0, MAP_BYTES), Ok)?;
+    MAP.replace(Some(map.clone()));
+    thread.files().install(map, true).map(|fd| fd as usize)
+}
+
+pub fn add_module(edges: u64, symbols: Addr, guards: usize) -> Result {
+    let name = match guards {
+        0 => symbols.read_string(4096).unwrap_or_default(),
+        _ => vfs::path_of(&AddressSpace::current().region_at(guards).and_then(|it| it.file).ok_or(Errno::EFAULT)?),
+    };
+    let (mut modules, key) = (MODULES.borrow_mut(), (String::from_utf8_lossy(&name).into_owned(), edges));
+    if !modules.contains_key(&key) {
+        let first = 1 + modules.keys().map(|(_, edges)| edges).sum::<u64>();
+        if edges > MAX_EDGES - first {
+            return Err(outbox::unsupported(&format!("coverage of over {MAX_EDGES} edges"), Errno::ENOSPC));
+        }
+        outbox::send(&FromGuest::Module { name: outbox::clipped(&key.0), edges: edges as u32, is_native: guards != 0 });
+        modules.insert(key.clone(), first);
+    }
+    Ok(modules[&key] as usize)
+}
+
+/// A program is about to get a random number. A search must be able to fork between what led here and that.
+pub fn note_draw() {
+    if !HAS_DRAWN.replace(true) {
+        outbox::send(&FromGuest::Draws);
+    }
+    send_log();
+}
+
+#[inline]
+pub(super) fn send_log() {
+    if let Some(map) = &*MAP.borrow() {
+        send_from(map);
+    }
+}
+
+fn send_from(map: &Rc<OpenFile>) {
+    let inode = vfs::location_of(map).inode().clone();
+    let read = |offset, to: &mut [u8]| inode.regular().map(|file| file.read(offset, &mut Writer::kernel(to)));
+    let mut logged = 0u64;
+    read(0, logged.as_mut_bytes());
+    let sent = SENT.replace(logged.clamp(SENT.get(), MAX_HITS_LOGGED));
+    let mut log = vec![0; 8 * (SENT.get() - sent) as usize];
+    read(LOG_OFFSET + 8 * sent, &mut log);
+    // A fork comes a nanosecond after its sign, and must come before this call.
+    let at_ns = clock::now().saturating_sub(2);
+    log.chunks(MAX_CHUNK_BYTES).for_each(|bytes| outbox::send(&FromGuest::Hits { at_ns, bytes }));
+}
