@@ -20,7 +20,7 @@ BLIND = "".join(
 CLANG = "clang -g -fsanitize-coverage=trace-pc-guard -fno-sanitize-link-runtime -I. -L. -o main"
 PROGRAMS = {
     "c": (f"{CLANG} gates.c -lvoidstar", ["/app/main"], "0s"),
-    "go": ("CGO_LDFLAGS=-L$PWD go build -o main gates.go", ["/app/main"], "500ms"),
+    "go": ("CGO_ENABLED=1 CGO_LDFLAGS=-L$PWD go build -o main gates.go", ["/app/main"], "500ms"),
     "java": ("javac Gates.java && cc -shared -fPIC -o libgates.so gates_jni.c -L. -lvoidstar", ["java", "-cp", "/app", "Gates"], "1s"),
     "sqlite": (f"{CLANG} -O1 statements.c sqlite3.c -lvoidstar", ["/app/main", "50"], "0s"),
 }

@@ -12,6 +12,7 @@ mod compose;
 mod containers;
 mod copies;
 mod cores;
+mod coverage;
 mod cpus;
 mod crowds;
 mod damage;

@@ -22,8 +22,8 @@ pub struct Edge {
     pub level: u8,
     /// In a native module, how far its code is from its guard.
     pub place: i32,
-    /// When it was first hit, and when it came to its level.
-    pub times_ns: [u64; 2],
+    /// When it was first hit, when it came to its level, and when the last `get_random()` before its first hit was.
+    pub times_ns: [u64; 3],
 }
 
 /// Edges in the order of their numbers. Each is packed as its difference from the one before, since a record may have 100,000.
@@ -31,13 +31,13 @@ pub struct Edge {
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Edges(String);
 
-type Difference = (u32, u8, i32, [i64; 2]);
+type Difference = (u32, u8, i32, [i64; 3]);
 
 impl FromIterator<Edge> for Edges {
     fn from_iter<T: IntoIterator<Item = Edge>>(edges: T) -> Self {
         let differences: Vec<Difference> = Vec::from_iter(edges.into_iter().scan(Edge::default(), |last, edge| {
             let Edge { number, place, times_ns, .. } = std::mem::replace(last, edge);
-            let times_ns = [0, 1].map(|nth| edge.times_ns[nth].wrapping_sub(times_ns[nth]).cast_signed());
+            let times_ns = [0, 1, 2].map(|nth| edge.times_ns[nth].wrapping_sub(times_ns[nth]).cast_signed());
             Some((edge.number.wrapping_sub(number), edge.level, edge.place.wrapping_sub(place), times_ns))
         }));
         Self(BASE64_STANDARD.encode(postcard::to_allocvec(&differences).expect("it is plain data")))
@@ -50,7 +50,7 @@ impl Module {
         let bytes = BASE64_STANDARD.decode(&self.reached.0).unwrap_or_default();
         let (differences, edges) = (postcard::from_bytes::<Vec<Difference>>(&bytes).unwrap_or_default(), self.edges);
         differences.into_iter().scan(Edge::default(), move |last, (number, level, place, times_ns)| {
-            let times_ns = [0, 1].map(|nth| last.times_ns[nth].wrapping_add_signed(times_ns[nth]));
+            let times_ns = [0, 1, 2].map(|nth| last.times_ns[nth].wrapping_add_signed(times_ns[nth]));
             *last = Edge {
                 number: last.number.wrapping_add(number),
                 level,

@@ -342,6 +342,8 @@ pub enum FromGuest<'a> {
     /// More of the log of edges, all from before this time.
     Hits {
         at_ns: u64,
+        /// Just before the last `get_random()` that came before them.
+        drawn_ns: u64,
         #[serde(serialize_with = "whole")]
         bytes: &'a [u8],
     },

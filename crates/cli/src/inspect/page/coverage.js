@@ -8,16 +8,16 @@ function make(tag, properties, ...children) {
 }
 
 /** A curve that has been flat for long says that more time would show little that is new. */
-function drawSigns(svg, { coverage, seconds }) {
+function drawSigns(svg, { coverage, seconds }, counted) {
   const [left, right, top, bottom] = [36, 430, 10, 150];
-  const most = Math.max(1, ...coverage.signs.map(({ signs }) => signs));
+  const most = Math.max(1, ...coverage.signs.map((point) => point[counted]));
   const x = (at) => left + (at / Math.max(seconds, 1e-3)) * (right - left);
   const add = (tag, attributes, textContent) => {
     const element = Object.assign(document.createElementNS(svg.namespaceURI, tag), { textContent });
     Object.entries(attributes).forEach(([name, value]) => element.setAttribute(name, value));
     svg.append(element);
   };
-  const steps = coverage.signs.map((point) => `H${x(point.seconds)}V${bottom - (point.signs / most) * (bottom - top)}`);
+  const steps = coverage.signs.map((point) => `H${x(point.seconds)}V${bottom - (point[counted] / most) * (bottom - top)}`);
   add("path", { d: `M${left} ${top}V${bottom}H${right}` });
   add("path", { class: "rise", d: `M${left} ${bottom}${steps.join("")}H${right}` });
   add("text", { x: left - 5, y: top + 4, "text-anchor": "end" }, most);
@@ -50,12 +50,29 @@ function drawShares(table, rows) {
   }
 }
 
+function drawAssertions(table, assertions) {
+  const columns = ["held", "broke", "never_true", "unreached"];
+  table.append(make("tr", {}, ...["", ...columns].map((column) => make("th", {}, column.replace("_", " ")))));
+  for (const row of assertions) {
+    const cells = columns.map((column) => make("td", {}, row[column].toLocaleString("en")));
+    table.append(make("tr", { className: row.broke > 0 ? "bad" : "" }, make("th", {}, row.message), ...cells));
+  }
+}
+
 if (search) {
   const { outcomes, coverage } = search, time = coverage.core_seconds;
   const [branches, cores] = document.querySelectorAll("#shares table");
   const isBad = (outcome) => (outcome === "muted" ? search.outcomes.muted > search.muted_passes : !["passed", "untried", "dropped"].includes(outcome));
   document.querySelector(".coverage").hidden = false;
-  drawSigns(document.querySelector("#signs svg"), search);
+  drawSigns(document.querySelector("#signs svg"), search, "signs");
+  if (coverage.modules.length > 0) {
+    document.querySelector("#edges").hidden = false;
+    drawSigns(document.querySelector("#edges svg"), search, "edges");
+  }
+  if (search.assertions.length > 0) {
+    document.querySelector("#assertions").hidden = false;
+    drawAssertions(document.querySelector("#assertions table"), search.assertions);
+  }
   drawHits(document.querySelector("#hits table"), coverage.faults);
   const counts = Object.entries(outcomes).sort((one, other) => other[1] - one[1]);
   drawShares(branches, counts.map(([outcome, count]) => [outcome.replace("_", " "), count, isBad(outcome)]));

@@ -89,7 +89,9 @@ fn the_example_passes_and_a_search_finds_what_it_loses_without_flushes() {
     let (scratch, folder) = (Scratch::new(), repository("examples/compose"));
     scratch.shell(&format!("'{}/images.sh' images", folder.display()));
     let file = &format!("{}/docker-compose.yaml", folder.display());
-    scratch.with_images(&["run", file, "--duration", "10s"]).exits(0);
+    let table = scratch.with_images(&["run", file, "--duration", "3s", "--repeat", "2"]).ok();
+    let table = Vec::from_iter(table.split_whitespace()).join(" ");
+    assert!(table.contains("0 0 2 0 sometimes an increment goes unanswered 2 0 0 0 always"), "{table}");
     let flags = [
         "--set",
         "FSYNC=everysec",

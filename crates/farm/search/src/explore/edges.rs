@@ -56,7 +56,7 @@ impl Edges {
     }
 
     fn known(&mut self, module: usize, edge: Edge) -> &mut Edge {
-        self.0[module].1.entry(edge.number).or_insert(Edge { level: 0, times_ns: [0; 2], ..edge })
+        self.0[module].1.entry(edge.number).or_insert(Edge { level: 0, times_ns: [0; 3], ..edge })
     }
 
     /// Its edges count as reached. No job grows from it, so they are still new to a run that passes.
@@ -79,7 +79,8 @@ impl Edges {
                 let steps = [(Kind::Event, 1), (Kind::Count, edge.level)].into_iter().take(edge.level.into());
                 for (((kind, level), at_ns), new) in steps.zip(edge.times_ns).zip(&mut new) {
                     let (key, at_ns) = (key(&[nth as u32, edge.number, level.into()]), at_ns.saturating_sub(origin_ns));
-                    let moment = (kind, Moment { key, member: Some(member), at_ns, quiet_ns: 0 });
+                    let drawn_ns = if level == 1 { edge.times_ns[2].saturating_sub(origin_ns) } else { 0 };
+                    let moment = (kind, Moment { key, member: Some(member), at_ns, quiet_ns: 0, drawn_ns });
                     if level > known.level {
                         new.insert(at_ns, moment);
                     } else if is_sign(key) {

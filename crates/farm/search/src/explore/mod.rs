@@ -207,7 +207,9 @@ impl Explorer {
         let (state, faults) = (self.states.get_mut(&cluster)?, first.cost.faults_before);
         let rules = &self.rules[state.sweep];
         if rules.sweep.actions.is_empty() || state.draws && random.rand_float() < REDRAW_SHARE {
-            let ((job, plans), sweep) = (rules.redraw_job(base, number, &state.run, first.moment.at_ns), state.sweep);
+            let Moment { at_ns, drawn_ns, .. } = first.moment;
+            let after_ns = if drawn_ns > 0 && random.rand_float() < 0.5 { drawn_ns } else { at_ns };
+            let ((job, plans), sweep) = (rules.redraw_job(base, number, &state.run, after_ns), state.sweep);
             self.note_tries(vec![first.moment.key; BRANCHES_PER_JOB as usize]);
             return Some((sweep, job, plans));
         }
@@ -308,7 +310,8 @@ impl Explorer {
         }
         let new = Sign { kind, hits: 0, tries: 0, tries_of_state: 0, state: None, moment, cost };
         let sign = self.signs.entry(moment.key).or_insert(new);
-        let is_its_own = run.plan.forks.last().is_none_or(|fork| fork.at_ns <= moment.at_ns);
+        let is_its_own =
+            run.plan.forks.last().is_none_or(|fork| fork.at_ns <= moment.at_ns && fork.at_ns != moment.drawn_ns + 1);
         sign.hits = sign.hits.saturating_add(is_its_own.into());
         let is_stale =
             is_its_own && sign.tries_of_state >= TRIES_PER_STATE && cost.faults_before <= sign.cost.faults_before;

@@ -15,7 +15,7 @@ pub const TASK_NS: Range<u64> = 10_000_000..1_000_000_000;
 /// Names a sign in all runs. Members of one table share their keys.
 pub type Key = u32;
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Moment {
     pub key: Key,
     /// An assertion is the whole cluster's.
@@ -23,6 +23,10 @@ pub struct Moment {
     pub at_ns: u64,
     /// How long the member then printed nothing. Whatever it announced may take that long.
     pub quiet_ns: u64,
+    /// For an edge, the time of the last draw before it, or zero. Compilers leave out an edge that others imply, so that
+    /// a check has passed often shows only once the next has failed.
+    #[serde(default)]
+    pub drawn_ns: u64,
 }
 
 /// What a sign is, and so how much it says about the programs' state.
@@ -82,7 +86,8 @@ impl Shown {
         let lines = member.signs.as_ref().map_or(&[][..], |signs| &signs.lines);
         for line in lines {
             let (at_ns, quiet_ns) = (line.at_ns, line.quiet_ns);
-            let moment = Moment { key: key(&[table, line.shape]), member: Some(member.index), at_ns, quiet_ns };
+            let moment =
+                Moment { key: key(&[table, line.shape]), member: Some(member.index), at_ns, quiet_ns, drawn_ns: 0 };
             self.moments.push((Kind::Event, moment));
             for (nth, &number) in (0..).zip(&line.numbers) {
                 let place = key(&[table, line.shape, nth]);
@@ -100,7 +105,8 @@ impl Shown {
             if let Some(last) = last.filter(|_| action.members().first() == Some(&member.index)) {
                 self.interrupted.extend((at_ns - last.at_ns < TASK_NS.end).then(|| (nth, key(&[table, last.shape]))));
                 let key = key(&[table, last.shape, u32::MAX, hash(action.name().bytes())]);
-                self.moments.push((Kind::Interruption, Moment { key, member: Some(member.index), at_ns, quiet_ns: 0 }));
+                self.moments
+                    .push((Kind::Interruption, Moment { key, member: Some(member.index), at_ns, ..Moment::default() }));
             }
         }
     }
@@ -109,7 +115,7 @@ impl Shown {
         let mut add = |what: u32, at_ns| {
             self.moments.push((
                 Kind::Event,
-                Moment { key: key(&[table, what]), member: Some(member.index), at_ns, quiet_ns: 0 },
+                Moment { key: key(&[table, what]), member: Some(member.index), at_ns, ..Moment::default() },
             ));
         };
         for event in record.events.iter().filter(|event| event.member == Some(member.index)) {
@@ -123,7 +129,8 @@ impl Shown {
     fn add_assertion(&mut self, assertion: &Assertion) {
         for (nth, at_ns) in (0..).zip([assertion.first_reached_ns, assertion.first_true_ns]) {
             let key = key(&[hash(assertion.message.bytes()), nth]);
-            self.moments.extend(at_ns.map(|at_ns| (Kind::Event, Moment { key, member: None, at_ns, quiet_ns: 0 })));
+            self.moments
+                .extend(at_ns.map(|at_ns| (Kind::Event, Moment { key, member: None, at_ns, ..Moment::default() })));
         }
     }
 }

@@ -10,7 +10,7 @@ static MAP: Global<RefCell<Option<Rc<OpenFile>>>> = Global::new(RefCell::new(Non
 /// The first edge of each, by its name and size. A guard of zero is off, so no edge has that number.
 static MODULES: Global<RefCell<BTreeMap<(String, u64), u64>>> = Global::new(RefCell::new(BTreeMap::new()));
 static SENT: Global<Cell<u64>> = Global::new(Cell::new(0));
-static HAS_DRAWN: Global<Cell<bool>> = Global::new(Cell::new(false));
+static DRAWN_NS: Global<Cell<u64>> = Global::new(Cell::new(0));
 
 pub fn open_map(thread: &Thread) -> Result {
     let map = MAP.take().map_or_else(|| fs::open_memory_file(b"coverage", 0o666, 0, MAP_BYTES), Ok)?;
@@ -37,10 +37,15 @@ pub fn add_module(edges: u64, symbols: Addr, guards: usize) -> Result {
 
 /// A program is about to get a random number. A search must be able to fork between what led here and that.
 pub fn note_draw() {
-    if !HAS_DRAWN.replace(true) {
+    send_log();
+    if DRAWN_NS.replace(stamp_ns()) == 0 {
         outbox::send(&FromGuest::Draws);
     }
-    send_log();
+}
+
+/// A fork comes a nanosecond after its sign, and must come before the present call.
+fn stamp_ns() -> u64 {
+    clock::now().saturating_sub(2)
 }
 
 #[inline]
@@ -58,7 +63,6 @@ fn send_from(map: &Rc<OpenFile>) {
     let sent = SENT.replace(logged.clamp(SENT.get(), MAX_HITS_LOGGED));
     let mut log = vec![0; 8 * (SENT.get() - sent) as usize];
     read(LOG_OFFSET + 8 * sent, &mut log);
-    // A fork comes a nanosecond after its sign, and must come before this call.
-    let at_ns = clock::now().saturating_sub(2);
-    log.chunks(MAX_CHUNK_BYTES).for_each(|bytes| outbox::send(&FromGuest::Hits { at_ns, bytes }));
+    let (at_ns, drawn_ns) = (stamp_ns(), DRAWN_NS.get());
+    log.chunks(MAX_CHUNK_BYTES).for_each(|bytes| outbox::send(&FromGuest::Hits { at_ns, drawn_ns, bytes }));
 }

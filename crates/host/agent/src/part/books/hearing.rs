@@ -124,7 +124,7 @@ impl Books {
             FromGuest::AsserterEnded { process, at_ns } => self.world.hear_writer_end(slot, process, at_ns),
             FromGuest::Draws => member.record.draws = true,
             FromGuest::Module { name, edges, is_native } => member.coverage.add_module(name, edges, is_native),
-            FromGuest::Hits { at_ns, bytes } => member.coverage.add_hits(at_ns, bytes),
+            FromGuest::Hits { at_ns, drawn_ns, bytes } => member.coverage.add_hits([at_ns, drawn_ns], bytes),
             FromGuest::Buffers { bytes } => member.activity.buffered_bytes = bytes,
             FromGuest::Found(found) => member.misses.latest = found.err().map(str::to_owned),
             FromGuest::DiskUsed { is_read } => member.note_disk_use(is_read),

@@ -11,8 +11,8 @@ const MAX_MODULES: usize = 4096;
 pub struct Coverage {
     /// Their edges are numbered on from 1.
     modules: Vec<Module>,
-    /// Each entry of the log, with its time. Copies share it until they hear of more.
-    log: Arc<Vec<(u64, u64)>>,
+    /// Each entry of the log, with its time and that of the draw before it. Copies share it until they hear of more.
+    log: Arc<Vec<([u64; 2], u64)>>,
 }
 
 impl Coverage {
@@ -22,10 +22,10 @@ impl Coverage {
         }
     }
 
-    pub fn add_hits(&mut self, at_ns: u64, bytes: &[u8]) {
+    pub fn add_hits(&mut self, times_ns: [u64; 2], bytes: &[u8]) {
         if (self.log.len() as u64) < MAX_HITS_LOGGED {
             Arc::make_mut(&mut self.log)
-                .extend(bytes.as_chunks().0.iter().map(|hit| (at_ns, u64::from_le_bytes(*hit))));
+                .extend(bytes.as_chunks().0.iter().map(|hit| (times_ns, u64::from_le_bytes(*hit))));
         }
     }
 
@@ -35,9 +35,9 @@ impl Coverage {
 
     pub fn modules(&self) -> Vec<Module> {
         let mut edges = BTreeMap::new();
-        for &(at_ns, hit) in &*self.log {
+        for &([at_ns, drawn_ns], hit) in &*self.log {
             let (number, level, place) = (hit as u32 & 0xff_ffff, (hit >> 24) as u8, (hit >> 32) as i32);
-            let edge = edges.entry(number).or_insert(Edge { number, level, place, times_ns: [at_ns; 2] });
+            let edge = edges.entry(number).or_insert(Edge { number, level, place, times_ns: [at_ns, at_ns, drawn_ns] });
             (edge.level, edge.times_ns[1]) = (edge.level.max(level), at_ns);
         }
         let mut next = 1u32;
