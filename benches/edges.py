@@ -15,13 +15,22 @@ SOURCES = Path(__file__).parent / "edges"
 PLACEHOLDER = "long fuzz_get_random(void) { return 0; }"
 BLIND = "".join(
     f"long {name}(void) {{ return 0; }}\n"
-    for name in ("init_coverage_module", "notify_coverage", "__sanitizer_cov_trace_pc_guard", "__sanitizer_cov_trace_pc_guard_init")
+    for name in (
+        "init_coverage_module",
+        "notify_coverage",
+        "__sanitizer_cov_trace_pc_guard",
+        "__sanitizer_cov_trace_pc_guard_init",
+    )
 )
 CLANG = "clang -g -fsanitize-coverage=trace-pc-guard -fno-sanitize-link-runtime -I. -L. -o main"
 PROGRAMS = {
     "c": (f"{CLANG} gates.c -lvoidstar", ["/app/main"], "0s"),
-    "go": ("CGO_ENABLED=1 CGO_LDFLAGS=-L$PWD go build -o main gates.go", ["/app/main"], "500ms"),
-    "java": ("javac Gates.java && cc -shared -fPIC -o libgates.so gates_jni.c -L. -lvoidstar", ["java", "-cp", "/app", "Gates"], "1s"),
+    "go": ("CC=cc CGO_ENABLED=1 CGO_LDFLAGS=-L$PWD go build -o main gates.go", ["/app/main"], "500ms"),
+    "java": (
+        "javac Gates.java && cc -shared -fPIC -o libgates.so gates_jni.c -L. -lvoidstar",
+        ["java", "-cp", "/app", "Gates"],
+        "1s",
+    ),
     "sqlite": (f"{CLANG} -O1 statements.c sqlite3.c -lvoidstar", ["/app/main", "50"], "0s"),
 }
 # Four rows must be inserted within four statements, each with the right key.
@@ -53,7 +62,9 @@ def main() -> None:
                 shutil.copy(options.sqlite / "sqlite3.h", app)
                 (app / "sqlite3.c").write_text(plant((options.sqlite / "sqlite3.c").read_text()))
             for name, source in (("voidstar", PLACEHOLDER + BLIND), ("blind", BLIND)):
-                subprocess.run(["cc", "-shared", "-o", f"lib{name}.so", "-xc", "-"], input=source, text=True, cwd=app, check=True)
+                subprocess.run(
+                    ["cc", "-shared", "-o", f"lib{name}.so", "-xc", "-"], input=source, text=True, cwd=app, check=True
+                )
             subprocess.run(build, shell=True, cwd=app, check=True)
             episode = Path(folder, f"{program}.toml")
             episode.write_text(

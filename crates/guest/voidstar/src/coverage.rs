@@ -74,14 +74,14 @@ extern "C" fn __sanitizer_cov_trace_pc_guard_init(start: u64, stop: u64) {
 
 #[unsafe(no_mangle)]
 #[unsafe(naked)]
-extern "C" fn __sanitizer_cov_trace_pc_guard(guard: &AtomicU32) {
-    naked_asm!("cmp dword ptr [rdi], 0", "jne 2f", "ret", "2: mov rsi, [rsp]", "jmp {}", sym count_guard)
+extern "C" fn __sanitizer_cov_trace_pc_guard(guard: Option<&AtomicU32>) {
+    naked_asm!("test rdi, rdi", "jz 3f", "cmp dword ptr [rdi], 0", "jne 2f", "3: ret", "2: mov rsi, [rsp]", "jmp {}", sym count_guard)
 }
 
 /// The C++ header looks this one up.
 #[unsafe(no_mangle)]
-extern "C" fn __sanitizer_cov_trace_pc_guard_internal(guard: &AtomicU32, caller: u64) {
-    if guard.load(Relaxed) != 0 {
+extern "C" fn __sanitizer_cov_trace_pc_guard_internal(guard: Option<&AtomicU32>, caller: u64) {
+    if let Some(guard) = guard.filter(|guard| guard.load(Relaxed) != 0) {
         count_guard(guard, caller);
     }
 }
