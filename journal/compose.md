@@ -44,3 +44,18 @@ goes its own way, and the search needs to know nothing of commands. The template
 The cost is that faults which come during `first_` are left out.
 
 **A bug on the way.** A command that hung until `limit` passed: each part's claims spoke only of verdict members, and there was none. Its test was seen to fail.
+
+**More false passes,** all from ending a run because nothing was left to do. A kill of the client cut etcd's singleton driver short in three branches of six, which then passed with no check. A model that tested the first
+version found three more: a `finally_` that was skipped once the services had exited, a service that never started, and a template with only misspelt commands. A run now passes only if what its set-up asks for has run.
+
+## The public set-ups
+
+Images were built from Debian's programs and PyPI's packages, and no Compose file was edited.
+
+| set-up | result |
+|---|---|
+| postgres-workload | Passes, with PostgreSQL 15 in place of an instrumented 18. |
+| etcd-test-composer | Passes with etcd 3.4 and its Python driver, whose three assertions hold. Its Go, Java and Rust commands were not built. |
+| etcd | Its Compose file runs and replays with etcd 3.4 on the shared volumes, and a stand-in client finds each acknowledged write in all three logs. Its own client needs Go modules, which this machine cannot get. |
+| aardvark-arena, glitch-grid, hashicorp-raft-poc, valthree, Formance, Filecoin | Only `check`ed, for the same reason. |
+| Bitcoin, Cardano, Namada, rippled, the message queues | Only `check`ed. Their servers were not built. |

@@ -45,7 +45,7 @@ pub fn read(asked: &ComposeProject) -> Result<Vec<Member>> {
     let mut top = load(&variables)?;
     let services = Some(enabled(top.or_default("services", Node::map)?, asked, &variables)?);
     let services = services.filter(|services| !services.is_empty()).ok_or_else(empty)?;
-    let (networks, volumes) = (Networks::new(&name, &mut top)?, Volumes::new(&mut top)?);
+    let (networks, volumes) = (Networks::new(&name, &mut top)?, Volumes::new(&name, &mut top)?);
     top.ignore(&["name", "version"]);
     top.finish()?;
 

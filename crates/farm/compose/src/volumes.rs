@@ -11,6 +11,7 @@ use std::{
 };
 
 pub struct Volumes {
+    project: String,
     declared: Map,
     /// For configs and secrets: their key, their declarations, and where they go.
     given: [(&'static str, Map, &'static str); 2],
@@ -19,10 +20,10 @@ pub struct Volumes {
 }
 
 impl Volumes {
-    pub fn new(top: &mut Keys) -> Result<Self> {
+    pub fn new(project: &str, top: &mut Keys) -> Result<Self> {
         let [declared, configs, secrets] = ["volumes", "configs", "secrets"].map(|key| top.or_default(key, Node::map));
         let given = [("configs", configs?, "/"), ("secrets", secrets?, "/run/secrets")];
-        Ok(Self { declared: declared?, given, binds: Vec::new() })
+        Ok(Self { project: project.to_owned(), declared: declared?, given, binds: Vec::new() })
     }
 
     /// Takes a service's keys about mounts. Those of this machine's paths wait for [`Self::bind`].
@@ -45,6 +46,7 @@ impl Volumes {
                 keys.finish()?;
                 let mut keys = declaration(declared, key, &source)?;
                 let file = keys.require("file");
+                keys.ignore(&["name"]);
                 keys.finish()?;
                 let mount = Mount { path: plain_path(&path.to_string_lossy()), read_only: true, ..Mount::default() };
                 self.binds.push((member.to_owned(), host_path(&file?, false)?, mount));
@@ -70,7 +72,8 @@ impl Volumes {
                     let mut keys = declaration(&self.declared, "volumes", source)?;
                     keys.allow("driver", &["local"])?;
                     keys.allow("external", &["false"])?;
-                    keys.finish().and(source.string())
+                    let name = keys.text("name")?.unwrap_or(format!("{}_{}", self.project, source.text()?));
+                    keys.finish().map(|()| name)
                 })?;
                 mount.volume = Some(name.unwrap_or_else(|| format!("{member}+{nth}")));
                 mount.subpath = plain_path(&options.or_default("subpath", Node::string)?)[1..].to_owned();
@@ -115,7 +118,7 @@ fn declaration(declared: &Map, key: &str, source: &Node) -> Result<Keys> {
     let name = source.text()?;
     let unknown = || source.error(format!("`{name}` is not declared"), format!("add it to the top-level `{key}`"));
     let mut keys = declared.get(name).ok_or_else(unknown)?.keys()?;
-    keys.ignore(&["name", "labels"]);
+    keys.ignore(&["labels"]);
     Ok(keys)
 }
 

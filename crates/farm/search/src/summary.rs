@@ -136,8 +136,18 @@ pub fn coverage(status: &SearchStatus) -> Vec<String> {
     let uses = uses(status.coverage.core_seconds);
     let uses =
         uses.iter().filter(|(time, _)| *time > 0.0).map(|(time, what)| format!("{time:.1} on {what}")).join(", ");
-    let modules = status.coverage.modules.iter().map(|it| format!("{}: {} of {} edges reached", it.name, it.reached().count(), it.edges.saturating_sub((!it.is_native).into())));
-    faults.chain(modules.take(MODULES_LISTED)).chain((!uses.is_empty()).then(|| format!("core-seconds: {uses}"))).collect()
+    let modules = status.coverage.modules.iter().map(|it| {
+        format!(
+            "{}: {} of {} edges reached",
+            it.name,
+            it.reached().count(),
+            it.edges.saturating_sub((!it.is_native).into())
+        )
+    });
+    faults
+        .chain(modules.take(MODULES_LISTED))
+        .chain((!uses.is_empty()).then(|| format!("core-seconds: {uses}")))
+        .collect()
 }
 
 pub fn uses(CoreSeconds { prefixes, branches, no_verdict, shrinking }: CoreSeconds) -> [(f64, &'static str); 4] {

@@ -110,3 +110,21 @@ fn the_example_passes_and_a_search_finds_what_it_loses_without_flushes() {
     scratch.lockstep(&["replay", "out/docker-compose.failure-1"]).exits(1);
     scratch.lockstep(&["run", "out/docker-compose.failure-1/branch.toml", "--out", "again"]).exits(1);
 }
+
+#[test]
+fn a_template_that_checked_nothing_is_no_pass() {
+    for name in ["t/paralel_driver_x", "parallel_driver_x", "t/finally_x"] {
+        let scratch = with_commands(&[(name, "true")]);
+        scratch.with_images(&["run", "c.yaml"]);
+        assert_eq!(scratch.report("c")["outcome"], "incomplete", "{name}");
+    }
+    for driver in ["t/singleton_driver_x", "t/serial_driver_x"] {
+        let scratch = with_commands(&[(driver, "sleep 10"), ("t/finally_x", "false")]);
+        for (optional, outcome) in [(false, "incomplete"), (true, "fail")] {
+            let episode =
+                format!("compose = 'c.yaml'\nfault = [{{at = '5s', restart = 'client', optional = {optional}}}]");
+            scratch.write("e.toml", episode).with_images(&["run", "e.toml"]);
+            assert_eq!(scratch.report("e")["outcome"], outcome, "{driver}");
+        }
+    }
+}

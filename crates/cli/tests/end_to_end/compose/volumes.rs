@@ -23,8 +23,9 @@ fn mounts_hide_the_image_or_begin_with_it() {
     let mounts = ["./given:/etc/app:ro", "./given/file:/one", "v:/data", "./absent:/made", "/anonymous"];
     let script = "ls /etc/app; cat /data/seed; echo more >> /one; cat /etc/app/file; touch /made/x; stat -c %a /t; ! touch /etc/app/x";
     let other =
-        service("sleep 1; cat /g/file /d/seed; ls /m", json!({"volumes": ["./given:/g", "v:/d", "./absent:/m"]}));
-    let mut project = json!({"services": {"a": service(script, json!({"volumes": mounts, "tmpfs": "/t:mode=700"}))}, "volumes": {"v": null}});
+        service("sleep 1; cat /g/file /d/seed; ls /m", json!({"volumes": ["./given:/g", "w:/d", "./absent:/m"]}));
+    let volumes = json!({"v": {"name": "one"}, "w": {"name": "one"}});
+    let mut project = json!({"services": {"a": service(script, json!({"volumes": mounts, "tmpfs": "/t:mode=700"}))}, "volumes": volumes});
     project["services"]["b"] = service("true", json!({}));
     for _ in ["alone", "shared"] {
         scratch.compose(project.clone()).passes_anywhere("c.yaml");

@@ -123,8 +123,8 @@ impl Sign {
     fn weight(&self) -> f64 {
         let worth = match self.kind {
             Kind::Event => 1.0,
-            Kind::Number { .. } | Kind::Count => 0.2,
-            Kind::Repeat | Kind::Interruption => 0.03,
+            Kind::Number { .. } => 0.2,
+            Kind::Repeat | Kind::Count | Kind::Interruption => 0.03,
         };
         worth / f64::from(self.hits.max(1)) / (16.0 + f64::from(self.tries))
     }

@@ -124,7 +124,7 @@ pub(super) fn list_tests() {
             let entries = find(&below).and_then(|folder| folder.inode().list()).unwrap_or_default();
             entries.into_iter().filter_map(move |entry| Some(format!("{below}{}", str::from_utf8(&entry.name).ok()?)))
         };
-        let names = list(String::new()).flat_map(|template| list(template + "/"));
+        let names = list(String::new()).flat_map(|template| list(format!("{template}/")).chain([template]));
         let names = Vec::from_iter(names.filter(|name| !find(name).is_ok_and(|found| found.inode().is_directory())));
         names.chunks(TESTS_PER_MESSAGE).for_each(|some| tell(News::Tests(some.to_vec())));
     });

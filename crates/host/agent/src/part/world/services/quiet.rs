@@ -42,18 +42,21 @@ impl World {
     /// Takes in a planned fault, and says whether it is left out.
     pub fn is_hushed(&mut self, fault @ Fault { at_ns, action, .. }: &Fault) -> bool {
         let (quiet, latency_ns) = (&mut self.services.quiet, self.plan.episode.latency_ns);
+        let spares_test = fault.optional && self.services.tests.would_spoil(action);
         if fault.by_caller {
             return false;
         } else if quiet.void.extract_if(.., |void| action.undoes(void, latency_ns)).count() > 0 {
             return true;
-        } else if *at_ns >= quiet.until_ns && !self.services.tests.forbid_faults() {
+        } else if *at_ns >= quiet.until_ns && !self.services.tests.forbid_faults() && !spares_test {
             quiet.void.retain(|void| matches!(void, Action::Add(_)) || !void.clashes_with(action));
             return false;
         }
         quiet.void.extend(action.undoing(latency_ns).map(|_| action.clone()));
         if let Some(slot) = self.slot_of(action.member().unwrap_or(0)) {
             let (member, names) = (&mut self.members[slot], &self.plan.names);
-            member.note_idle_fault(*at_ns, action, names, "it came in a quiet spell");
+            let why =
+                if spares_test { "a test command there had to get to its end" } else { "it came in a quiet spell" };
+            member.note_idle_fault(*at_ns, action, names, why);
             if fault.is_awaited() {
                 let why = format!(
                     "the fault `{}` at {} came in a quiet spell",

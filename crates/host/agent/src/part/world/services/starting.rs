@@ -126,6 +126,10 @@ impl World {
         self.services.states.get(usize::from(member)).is_some_and(|state| !state.is_running())
     }
 
+    pub(super) fn first_unstarted(&self) -> Option<u16> {
+        self.services.states.iter().position(|state| state.stage == Stage::Held).map(|index| index as u16)
+    }
+
     pub(super) fn start_services(&mut self, now_ns: u64) {
         let plan = self.plan.clone();
         for (member, spec) in (0..).zip(&plan.episode.members) {

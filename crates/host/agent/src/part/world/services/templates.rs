@@ -2,7 +2,7 @@
 
 use super::{super::verdict::Failure, StopReason, World};
 use lockstep_device::{NEVER, ToGuest, service::News};
-use lockstep_episode::mutes;
+use lockstep_episode::{Action, mutes};
 use lockstep_record::{Assertion, AssertionKind, Cause};
 use rand::{Rng, SeedableRng, seq::IteratorRandom};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -75,6 +75,10 @@ pub struct Tests {
     has_singleton: bool,
     /// An `eventually_` was drawn, or a driver went down with its member and left its work undone.
     forgoes_finally: bool,
+    /// Some member has a file among the templates, whatever its name.
+    has_files: bool,
+    /// Why the run checks less than its template asks for.
+    unchecked: Option<String>,
 }
 
 impl Command {
@@ -85,7 +89,7 @@ impl Command {
 
 impl Tests {
     pub fn exist(&self) -> bool {
-        !self.commands.is_empty()
+        self.has_files
     }
 
     pub fn due_ns(&self) -> u64 {
@@ -108,6 +112,7 @@ impl Tests {
             Some(Command { name: name.clone(), member, kind })
         };
         if matches!(self.phase, Phase::Setup | Phase::Choosing) && self.commands.len() < MAX_COMMANDS {
+            self.has_files |= names.iter().any(|name| !name.contains("/helper_") && !format!("/{name}").contains("/."));
             self.commands.extend(names.iter().filter_map(command));
         }
     }
@@ -119,7 +124,29 @@ impl Tests {
     }
 
     pub fn note_end(&mut self, id: u32, is_its_own: bool) {
-        self.forgoes_finally |= self.running.remove(&id).is_some_and(|it| DRIVERS.contains(&it.kind) && !is_its_own);
+        let Some(lost) = self.running.remove(&id).filter(|_| !is_its_own) else { return };
+        self.forgoes_finally |= DRIVERS.contains(&lost.kind);
+        if self.is_needed(&lost) {
+            self.unchecked.get_or_insert(format!("the test command {} was cut short by its member's end", lost.name));
+        }
+    }
+
+    /// Whether the template's checks are void unless this gets to its end.
+    fn is_needed(&self, command: &Command) -> bool {
+        let has = |kind| self.commands.iter().any(|command| command.kind == kind);
+        match command.kind {
+            Kind::Anytime => false,
+            Kind::Parallel | Kind::Serial => has(Kind::Finally) && !has(Kind::Eventually),
+            _ => true,
+        }
+    }
+
+    /// Whether a fault would cut such a command short.
+    pub fn would_spoil(&self, action: &Action) -> bool {
+        let is_hit = |command: &&Command| Some(command.member) == action.member();
+        let ends_processes = action.stops_or_starts() && !matches!(action, Action::Freeze { .. } | Action::Thaw { .. });
+        (ends_processes || matches!(action, Action::Wipe(_)))
+            && self.running.values().filter(is_hit).any(|it| self.is_needed(it))
     }
 
     pub fn note_loss_of(&mut self, member: u16) {
@@ -150,6 +177,9 @@ impl World {
     pub(in super::super) fn awaited(&self) -> Option<(Option<u16>, String)> {
         let tests = &self.services.tests;
         let command = tests.running.values().filter(|it| it.kind != Kind::Anytime).chain(&tests.queued).next();
+        if let Some(member) = self.first_unstarted() {
+            return Some((Some(member), format!("{} had not started", self.plan.names[usize::from(member)])));
+        }
         match command {
             Some(Command { name, member, .. }) => {
                 Some((Some(*member), format!("the test command {name} had not ended")))
@@ -177,6 +207,10 @@ impl World {
             self.end_tests(now_ns);
         }
         loop {
+            if let Some(why) = self.services.tests.unchecked.clone() {
+                self.findings.cut_off.get_or_insert((Cause::Unchecked, why));
+                return;
+            }
             self.start_queued(now_ns);
             let (tests, phase) = (&self.services.tests, self.services.tests.phase);
             let (is_due, is_idle) = (tests.due_ns() <= now_ns, tests.running.is_empty() && tests.queued.is_none());
@@ -189,7 +223,7 @@ impl World {
                 }
                 Phase::Driving { until_ns } if is_due => self.drive(until_ns, now_ns),
                 Phase::Draining if !has_drivers => self.begin_last(now_ns),
-                Phase::Last if is_idle => self.end_tests(now_ns),
+                Phase::Last if is_idle && self.first_unstarted().is_none() => self.end_tests(now_ns),
                 _ => return,
             }
         }
@@ -228,8 +262,8 @@ impl World {
         let driving = tests.commands.iter().filter(|it| DRIVERS.contains(&it.kind) || it.kind == Kind::Anytime);
         let chosen = BTreeSet::from_iter(driving.map(Command::template)).into_iter().choose(dice).map(str::to_owned);
         if chosen.is_none() && tests.exist() {
-            let why = "no test template has a driver or an `anytime_` command, so none ran";
-            self.findings.cut_off.get_or_insert((Cause::Unchecked, why.to_owned()));
+            let why = "no folder of /opt/antithesis/test/v1 has a driver or an `anytime_` command, so no test ran";
+            tests.unchecked = Some(why.to_owned());
         }
         tests.commands.retain(|command| Some(command.template()) == chosen.as_deref());
         (tests.phase, tests.next_ns, tests.queued) = (Phase::First, None, tests.choose(&[Kind::First], dice));
