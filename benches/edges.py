@@ -11,7 +11,7 @@ import harness
 import search
 
 SOURCES = Path(__file__).parent / "edges"
-# Programs are linked against this, and Lockstep's library takes its place. With BLIND, their own copies keep the edges from it.
+# Programs are linked against this, and Lockstep's library takes its place. A preloaded BLIND keeps the edges from that.
 PLACEHOLDER = "long fuzz_get_random(void) { return 0; }"
 BLIND = "".join(
     f"long {name}(void) {{ return 0; }}\n"
@@ -35,8 +35,10 @@ PROGRAMS = {
 }
 # Four rows must be inserted within four statements, each with the right key.
 BUG = """{ static int stage; static sqlite3_int64 last; if (statements != last + 1) stage = 0; last = statements;
-    if (stage == 3 && pX->nKey == 9) abort(); else if (stage == 2 && pX->nKey == 14) stage = 3, getuid();
-    else if (stage == 1 && pX->nKey == 3) stage = 2, getpid(); else if (pX->nKey == 7) stage = 1, getppid(); else stage = 0; }"""
+    if (stage == 3 && pX->nKey == 9) abort();
+    else if (stage == 2 && pX->nKey == 14) stage = 3, getuid();
+    else if (stage == 1 && pX->nKey == 3) stage = 2, getpid();
+    else if (pX->nKey == 7) stage = 1, getppid(); else stage = 0; }"""
 
 
 def plant(source: str) -> str:
@@ -69,7 +71,8 @@ def main() -> None:
             episode = Path(folder, f"{program}.toml")
             episode.write_text(
                 f"fork_at = '{fork_at}'\n[[sweep]]\nactions = []\n"
-                f"[[member]]\nname = 'app'\ncommand = {json.dumps(command)}\nfiles = {{ '/app' = 'app' }}\nverdict = true\n"
+                f"[[member]]\nname = 'app'\ncommand = {json.dumps(command)}\n"
+                "files = { '/app' = 'app' }\nverdict = true\n"
                 + ("env = { LD_PRELOAD = '/app/libblind.so' }" if options.blind else "")
             )
             print(f"{program}: {search.search(episode, [], options)}", flush=True)

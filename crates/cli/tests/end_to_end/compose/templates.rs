@@ -96,7 +96,7 @@ fn the_example_passes_and_a_search_finds_what_it_loses_without_flushes() {
         "--set",
         "FSYNC=everysec",
         "--duration",
-        "20s",
+        "12s",
         "--first",
         "--seed",
         "1",

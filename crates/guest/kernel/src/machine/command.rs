@@ -59,6 +59,8 @@ fn launch(run: u64) {
             return;
         }
         next_run();
+        // Its exit may end the episode, and other members' results are to have what it wrote.
+        crate::vfs::shared::settle_all();
         if shutdown::has_begun() && !CRASHES.map(|signal| 128 + signal as i32).contains(&code) {
             if code != 0 && code != 128 + SIGTERM as i32 {
                 outbox::notice(&format!("its command exited with {code} as the member shut down"));

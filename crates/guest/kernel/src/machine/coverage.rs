@@ -5,6 +5,9 @@ use crate::{file::OpenFile, fs, mm::AddressSpace, prelude::*, sched::clock, vfs}
 use lockstep_device::{FromGuest, layout::MAX_CHUNK_BYTES};
 use lockstep_voidstar::{LOG_OFFSET, MAP_BYTES, MAX_EDGES, MAX_HITS_LOGGED};
 
+/// A fork comes a nanosecond after its sign, and must come before the call that is being served.
+const LEAD_NS: u64 = 2;
+
 /// It outlasts a power loss, so only what is new to the member is logged.
 static MAP: Global<RefCell<Option<Rc<OpenFile>>>> = Global::new(RefCell::new(None));
 /// The first edge of each, by its name and size. A guard of zero is off, so no edge has that number.
@@ -43,9 +46,8 @@ pub fn note_draw() {
     }
 }
 
-/// A fork comes a nanosecond after its sign, and must come before the present call.
 fn stamp_ns() -> u64 {
-    clock::now().saturating_sub(2)
+    clock::now().saturating_sub(LEAD_NS)
 }
 
 #[inline]
@@ -63,6 +65,7 @@ fn send_from(map: &Rc<OpenFile>) {
     let sent = SENT.replace(logged.clamp(SENT.get(), MAX_HITS_LOGGED));
     let mut log = vec![0; 8 * (SENT.get() - sent) as usize];
     read(LOG_OFFSET + 8 * sent, &mut log);
-    let (at_ns, drawn_ns) = (stamp_ns(), DRAWN_NS.get());
+    // A program runs first and pays afterwards, so the clock may still stand at the draw that led to these.
+    let (at_ns, drawn_ns) = (stamp_ns().max(DRAWN_NS.get() + LEAD_NS), DRAWN_NS.get());
     log.chunks(MAX_CHUNK_BYTES).for_each(|bytes| outbox::send(&FromGuest::Hits { at_ns, drawn_ns, bytes }));
 }

@@ -198,7 +198,7 @@ fn obey(message: ToGuest) {
             super::signal_faults::count_time();
             INBOX.is_frozen.set(is_frozen);
             durability::set_frozen(is_frozen);
-            crate::vfs::shared::give_up_all();
+            crate::vfs::shared::settle_all();
         }
         ToGuest::Crash { relaunch } => command::crash(relaunch),
         ToGuest::Start => command::start(),

@@ -86,7 +86,7 @@ fn end_all_processes() {
     channel::power_off();
     process::kill_all();
     requests::abandon_all();
-    vfs::shared::give_up_all();
+    vfs::shared::settle_all();
     sched::run_killed();
 }
 

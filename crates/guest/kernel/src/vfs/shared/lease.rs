@@ -160,8 +160,8 @@ pub fn hear(number: u32, from: Option<u16>, mut bytes: &[u8]) {
     replica.review();
 }
 
-/// The member has been frozen or has lost power. That holds up no other, and loses nothing that it wrote.
-pub fn give_up_all() {
+/// Sends all changes now. A member that is frozen or off also gives up its leases, so that it holds up no other.
+pub fn settle_all() {
     let replicas = REPLICAS.borrow().clone();
     for replica in replicas.values() {
         replica.lease.waiting.borrow().iter().for_each(|task| task.wake());

@@ -9,7 +9,7 @@ mod lease;
 mod mirror;
 
 pub use changes::{note_attributes, note_closed, note_cut, note_entry, note_locks, note_names, note_written};
-pub use lease::{give_up_all, hear};
+pub use lease::{hear, settle_all};
 
 use super::{
     Dentry, FileSystem, Options, Settings, Storage, Volume,
