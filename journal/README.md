@@ -148,6 +148,7 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [Measured against Linux: TCP and the Linux Test Project](measured-against-linux.md)
 - [Figures for a7cb0ad, against 596ea74](third-release-figures.md)
 - [Which faults are in force](faults-in-force.md)
+- [Faults that orchestrators meet](orchestrators-faults.md)
 - [Snapshots: a part and its guests in one file](snapshots.md)
 - [Trunks that outlive their agent](stored-trunks.md)
 - [Saving a cluster, and moving it to another host](moving-clusters.md)

@@ -1,0 +1,66 @@
+# Faults that orchestrators meet
+
+**Problem.** A model that used Lockstep as Jepsen's and Chaos Mesh's users would was refused a blank disk, flipped bits, a date that goes back and a graceful stop.
+Reads never failed, and a program that fenced its own machine went on running. For an upgrade it served a shell with `nc` on each machine.
+
+Unless a row says otherwise, the options below were weighed on paper and not built.
+
+## Disks
+
+| question | choice | what lost, and why |
+|---|---|---|
+| Does `fail` fail reads too, and `flush` slow them? | New keys | Old files would change their verdicts. |
+| Is a stalled request in flight? | No, it waits before the disk, as under `dmsetup suspend` | `flush = "1h"` is in flight, so no warp passes it, and an hour's stall takes an hour. |
+| Where do bits flip? | In data, without holes or a long tail of zeroes | Anywhere in the file: etcd makes its log at 64 MB, so a flip would miss its few kB of records, and count as survived. |
+| When does a program see a flip? | At once, as if the page had just been evicted | At its next eviction: guests evict nothing by themselves, and each page would need a second copy. |
+| Whose chance? | The agent's, or the fault's own `seed` | The kernel's: it is not seeded anew at a fork while its member is off, so all branches would flip the same bit. A drawn fault has a seed, so that a shrink can move it. |
+| `wipe` of a member that is on | A power cycle | To leave it off needs an undoing, and makes the usual case two faults. |
+
+A fault of reads on a member whose files are all cached does nothing, on Linux too. So the kernel reports the first read and the first write after each change,
+and a fault that no request met is a miss. That paid at once: the first form of `etcd-stall.toml` only renewed leases, which etcd does not write down.
+Its search ended with "469 met no fault", where it would have had 469 passes. The three older keys keep their old rule.
+
+Mappings' loads meet no fault. That would need each uncached page to be protected on the host.
+
+## The date
+
+It is `cluster time + offset + drift × time since the last change`, in one type that the agent and the kernel share. The agent's copy is the hardware clock, and the kernel's also has what
+`date -s` did. Timers for a date used to be kept in cluster time and moved at each step. They now keep their date, which removed the code for periods before time zero.
+
+| how the vDSO drifts | cost |
+|---|---|
+| It makes a system call while there is a drift | A reading would take 100 ns and not 20, and filters and traces would see it. |
+| The kernel steps the offset at each tick | Timers, and so warps, and a slow date would go backwards. |
+| **It multiplies** | One comparison and one jump in every reading. |
+
+The first form put those instructions before the vDSO's trap. That moved a two-byte jump, which is written as bytes, out of its reach, and the assembler said nothing.
+Python then crashed in 5 and 8 of 200 starts on a crowded machine, and in one of 268 tests. The jump now fails to assemble if it is too far, and 200 of 200 passed.
+
+Linux under QEMU corrected one guess: a spent `timerfd` shows time left again once the date has stepped back before it. It cannot judge drift, since its monotonic clock drifts too.
+
+## Going off
+
+The kernel switches itself off, and then tells the agent, which takes one latency to tell all parts. To ask for a `restart` fault instead would let a fenced member run for up to 10 ms more.
+A fault that cuts the power within that time overtakes the news. `reboot` undoes a drawn `shutdown`, since a `restart` could cut a slow one short.
+
+`TERM` goes to every process, as most commands are a shell with the server beneath. A pod's first process ignores it by default, so a node's shutdown takes its whole `grace`.
+At first the member went off as soon as its disk was flushed, and a last answer of 500 kB never arrived. It now waits for up to 5 s while a connection has bytes to send.
+
+## Commands in other members
+
+| way | why not |
+|---|---|
+| A hidden port on the network | Partitions and netfilter would need exceptions, and captures would show it. |
+| The agent as a caller, with `lockstep exec`'s channel | Its bytes have no cluster time, so the run could not be replayed. |
+| **That channel between two kernels, carried at stops** | Each batch stops the whole cluster. One is on its way at a time, of up to 256 KiB. |
+
+The program is three system calls, so it needs no library, and Python's `exec` runs it too.
+
+## Zones and `include`
+
+A zone's latency is a link that is set from the start, and faults add to it. As faults at time zero, a `link` would have replaced it, and each report would have listed hundreds.
+A sweep by zone draws for a zone's first member, and a span names the others, so that a shrink drops them together. An action with several members would have changed every kind's module.
+
+Included files are joined as TOML tables before anything is read from them, so a new key needs no code for that. Each is parsed at its own offset, by which a value tells its file, for messages and for relative paths.
+
+## What was measured
