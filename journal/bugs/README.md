@@ -164,6 +164,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [failed-fork-keeps-some-copies](failed-fork-keeps-some-copies.md) | A fork that failed in a stall of etcd kept some live copies | mended |
 | [failed-label-loses-the-logs-beginning](failed-label-loses-the-logs-beginning.md) | A log whose label could not be written never noted its beginning | mended |
 | [failed-print-before-a-signal-loses-results](failed-print-before-a-signal-loses-results.md) | A verdict that could not be printed ended the saving of results | mended |
+| [failure-during-a-shutdown-passes](failure-during-a-shutdown-passes.md) | A failed check or a panic passed if it came during a shutdown | mended |
 | [fallback-sdk-assertion-passes](fallback-sdk-assertion-passes.md) | A false assertion in the fallback SDK's file passed | mended |
 | [false-assertion-is-dropped-and-episode-passes](false-assertion-is-dropped-and-episode-passes.md) | A false assertion passed if its line was long, split or indented | mended |
 | [farms-on-two-etcds-that-share-objects-become-one](farms-on-two-etcds-that-share-objects-become-one.md) | A new farm on an empty etcd took over another farm, and deleted its results | mended |

@@ -33,8 +33,9 @@ set_policy() {
 fields='{{range .items}}{{.metadata.name}} {{.spec.nodeName}} {{$uid := .metadata.uid}}{{range $key, $value := .metadata.annotations}}'
 fields=$fields'{{if eq $key "kubernetes.io/config.hash"}}{{$uid = $value}}{{end}}{{end}}{{$uid}} {{.spec.hostNetwork}}{{"\n"}}{{end}}'
 pods=$(kubectl get pods "$@" --selector "$selector" --field-selector status.phase=Running --output "go-template=$fields")
+[ -n "$pods" ] || { echo "no running pod has the labels $selector" >&2 && exit 1; }
 hit=
-echo "${pods:?no running pod has the labels $selector}" | shuf ${MOST:+--head-count "$MOST"} | while read -r pod node uid has_nodes_network; do
+echo "$pods" | shuf ${MOST:+--head-count "$MOST"} | while read -r pod node uid has_nodes_network; do
     case $action in
     isolate) set_policy DROP ;;
     rejoin) set_policy ACCEPT ;;

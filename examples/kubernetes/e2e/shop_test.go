@@ -59,3 +59,9 @@ func TestShop(t *testing.T) {
 		})
 	}
 }
+
+func TestAFaultThatFindsNoPodFails(t *testing.T) {
+	if exec.Command("/cluster/hit-pods.sh", "app=absent", "KILL").Run() == nil {
+		t.Error("it succeeded")
+	}
+}

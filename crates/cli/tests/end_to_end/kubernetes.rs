@@ -61,3 +61,12 @@ fn a_kubeadm_cluster_keeps_its_timers_and_services_in_two_branches_and_in_a_repl
         assert!(first == second, "{log} differs");
     }
 }
+
+#[test]
+fn a_kubeadm_cluster_pulls_from_its_registry_and_a_go_test_hits_its_pods() {
+    let scratch = Scratch::new();
+    let example = repository("examples/kubernetes");
+    scratch.shell(&format!("tar -cC {} --exclude build . | tar -x && ./build.sh", example.display()));
+    scratch.lockstep(&["run", "go-test.toml", "--fresh"]).exits(0);
+    assert_eq!(scratch.stdout("go-test", "driver").matches("--- PASS").count(), 6);
+}

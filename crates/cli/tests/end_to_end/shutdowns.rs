@@ -76,9 +76,12 @@ signal.pause()";
 }
 
 #[test]
-fn a_clean_exit_in_a_shutdown_is_no_verdict_but_a_crash_is() {
-    for (on_term, reason) in [("exit 0", "app was killed and not restarted"), ("kill -SEGV $$", "app exited with 139")]
-    {
+fn a_clean_exit_in_a_shutdown_is_no_verdict_but_any_other_is() {
+    for (on_term, reason) in [
+        ("exit 0", "app was killed and not restarted"),
+        ("exit 2", "app exited with 2"),
+        ("kill -SEGV $$", "app exited with 139"),
+    ] {
         let app = verdict_member("app", &["sh", "-c", &format!("trap 'echo bye; {on_term}' TERM; sleep 1h & wait")]);
         let scratch = Scratch::new();
         scratch.run(&(app + &faults(&[(5, "shutdown = 'app'")])), &[]).exits(1);

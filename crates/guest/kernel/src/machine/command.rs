@@ -7,11 +7,8 @@ use crate::{
     process::{self, Launch, Status},
     sched::{self, Task, TaskKind, clock},
 };
-use linux_raw_sys::general::{SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGKILL, SIGSEGV, SIGTERM};
+use linux_raw_sys::general::{SIGKILL, SIGTERM};
 use lockstep_device::{FromGuest, Stream};
-
-/// Even in a shutdown, a death by one of these is the command's own.
-const CRASHES: [u32; 5] = [SIGILL, SIGABRT, SIGBUS, SIGFPE, SIGSEGV];
 
 /// Counts the command's starts and ends. An exit is the command's own only if this has not moved since its start.
 static RUN: Global<Cell<u64>> = Global::new(Cell::new(0));
@@ -61,16 +58,15 @@ fn launch(run: u64) {
         next_run();
         // Its exit may end the episode, and other members' results are to have what it wrote.
         crate::vfs::shared::settle_all();
-        if shutdown::has_begun() && !CRASHES.map(|signal| 128 + signal as i32).contains(&code) {
-            if code != 0 && code != 128 + SIGTERM as i32 {
-                outbox::notice(&format!("its command exited with {code} as the member shut down"));
-            }
-        } else {
+        let is_as_asked = shutdown::has_begun() && [0, 128 + SIGTERM as i32].contains(&code);
+        if !is_as_asked {
             outbox::send_in_flight(&FromGuest::Exited {
                 code,
                 at_ns: clock::now(),
                 by_fault: signal_faults::explain(code),
             });
+        }
+        if !shutdown::has_begun() {
             // A caller's commands are not its children.
             let leftovers = process::all().into_iter().filter(|process| !channel::is_callers(process));
             leftovers.for_each(|process| process::kill(&process, Status::Killed(SIGKILL)));
