@@ -57,3 +57,12 @@ fn a_mistake_is_shown_in_the_file_that_has_it() {
         assert!(refusal.contains(why), "{refusal}");
     }
 }
+
+#[test]
+fn an_included_file_that_gives_a_verdict_is_run_too() {
+    let scratch = Scratch::new();
+    scratch.write("suite/timed.toml", format!("duration = '1s'\n{}", member("db", &["sleep", "1h"])));
+    scratch.write("suite/judged.toml", judge(1)).write("suite/heir.toml", "include = 'judged.toml'");
+    scratch.write("suite/all.toml", "include = ['timed.toml', 'heir.toml']");
+    assert_eq!(scratch.lockstep(&["run", "suite", "--json"]).json_lines().len(), 4);
+}

@@ -97,7 +97,10 @@ impl<'a> Loader<'a> {
 pub fn included_parts(path: &Path) -> Vec<PathBuf> {
     let named = read_text(path).ok().and_then(|text| include::named_by(&text, path).ok());
     let has_verdict = |path: &Path| {
-        let table = read_text(path).ok()?.parse::<toml::Table>().ok()?;
+        let table: toml::Table = Sources::read(&read_text(path).ok()?, path).ok()?.deserialize().ok()?;
+        if table.contains_key("compose") || table.contains_key("duration") {
+            return Some(true);
+        }
         table.get("member")?.as_array()?.iter().filter_map(|member| member.get("verdict")?.as_bool()).max()
     };
     let real = named.into_iter().flatten().filter_map(|(path, _)| path.canonicalize().ok());
