@@ -20,7 +20,6 @@ use alloc::{rc::Rc, string::ToString, vec, vec::Vec};
 use core::cell::Cell;
 use linux_raw_sys::errno::{EBUSY, EINVAL, EOPNOTSUPP, ERANGE};
 use lockstep_netlink::{Attributes, Body, Refusal, Result, require};
-use smallvec::SmallVec;
 
 const VERDICT_REGISTER: u32 = 0;
 const INVERTED: u32 = 1;
@@ -285,7 +284,7 @@ fn compare(given: &mut Attributes) -> Result<Operation> {
         relation @ (3 | 4) => ([lowest, value], relation == 4),
         _ => return Err(INVALID),
     };
-    Ok(Operation::test(at, [range], is_inverted))
+    Ok(Operation::Test { at, ranges: vec![range], is_inverted })
 }
 
 fn range(given: &mut Attributes) -> Result<Operation> {
@@ -293,7 +292,7 @@ fn range(given: &mut Attributes) -> Result<Operation> {
     let (least, greatest) = (given.data(least)?.ok_or(INVALID)?, given.data(greatest)?.ok_or(INVALID)?);
     require(least.len() == greatest.len(), EINVAL)?;
     let (at, is_inverted) = (place(given.needed(from)?, least.len())?, given.needed(is_inverted)? != 0);
-    Ok(Operation::test(at, [[least.into(), greatest.into()]], is_inverted))
+    Ok(Operation::Test { at, ranges: vec![[least.into(), greatest.into()]], is_inverted })
 }
 
 fn bitwise(given: &mut Attributes) -> Result<Operation> {
@@ -301,8 +300,7 @@ fn bitwise(given: &mut Attributes) -> Result<Operation> {
     let len = given.needed(len)? as usize;
     let (from, to) = (place(given.needed(from)?, len)?, place(given.needed(to)?, len)?);
     let action = given.number(action)?.unwrap_or(0);
-    let mut operand =
-        |kind, len| given.data(kind)?.filter(|value| value.len() == len).map(SmallVec::from_slice).ok_or(INVALID);
+    let mut operand = |kind, len| given.data(kind)?.filter(|value| value.len() == len).map(Vec::from).ok_or(INVALID);
     match action {
         0 => Ok(Operation::Mask { from, to, mask: operand(mask, len)?, xor: operand(xor, len)? }),
         1 | 2 if len <= 4 => {

@@ -134,13 +134,13 @@ impl Compiler<'_, '_> {
     }
 
     fn mask(&mut self, mask: &[u8]) -> &mut Self {
-        let (mask, xor) = (mask.into(), smallvec::smallvec![0; mask.len()]);
+        let (mask, xor) = (mask.into(), vec![0; mask.len()]);
         self.operations.push(Operation::Mask { from: SCRATCH, to: SCRATCH, mask, xor });
         self
     }
 
     fn test(&mut self, ranges: impl IntoIterator<Item = [Vec<u8>; 2]>, is_inverted: bool) {
-        self.operations.push(Operation::test(SCRATCH, ranges, is_inverted));
+        self.operations.push(Operation::Test { at: SCRATCH, ranges: ranges.into_iter().collect(), is_inverted });
     }
 
     /// Whether a number has any of these bits.

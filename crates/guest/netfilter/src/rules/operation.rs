@@ -3,10 +3,6 @@
 use super::{Base, Counter, Family, Handle, Limit, Recent, Source};
 use crate::{Hook, Rejection, conntrack::Side};
 use alloc::{rc::Rc, vec::Vec};
-use smallvec::SmallVec;
-
-/// Each packet meets its rules with cold caches, so their operands lie in them.
-type Operand = SmallVec<[u8; 16]>;
 
 /// An offset in the registers. Whoever makes an operation has checked that all that it reads and writes there fits.
 pub type Place = usize;
@@ -36,14 +32,14 @@ pub enum Operation {
     /// The rule goes on if what is there lies in one of the ranges, as a big-endian number. Or if not, when inverted.
     Test {
         at: Place,
-        ranges: SmallVec<[[Operand; 2]; 1]>,
+        ranges: Vec<[Vec<u8>; 2]>,
         is_inverted: bool,
     },
     Mask {
         from: Place,
         to: Place,
-        mask: Operand,
-        xor: Operand,
+        mask: Vec<u8>,
+        xor: Vec<u8>,
     },
     /// Of a 32-bit number, to the left if positive.
     Shift {
@@ -133,14 +129,6 @@ impl NatTarget {
 }
 
 impl Operation {
-    pub fn test(at: Place, ranges: impl IntoIterator<Item = [Vec<u8>; 2]>, is_inverted: bool) -> Self {
-        Self::Test {
-            at,
-            ranges: ranges.into_iter().map(|ends| ends.map(|end| Operand::from_slice(&end))).collect(),
-            is_inverted,
-        }
-    }
-
     pub fn jump(&self) -> Option<Handle> {
         if let Self::Verdict(flow) = self { flow.chain() } else { None }
     }

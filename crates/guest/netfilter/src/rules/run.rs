@@ -9,6 +9,7 @@ use crate::{
     conntrack::{Connections, Range, Tracking},
     packet::read_address,
 };
+use alloc::vec::Vec;
 use core::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 type Registers = [u8; REGISTER_BYTES];
@@ -92,10 +93,11 @@ impl Run<'_, '_> {
         match *operation {
             Operation::Load(ref source, to) => return go_on_if(self.load(source, &mut registers[to..]).is_some()),
             Operation::Test { at, ref ranges, is_inverted } => {
-                let holds = ranges
-                    .iter()
-                    .any(|[least, greatest]| (&least[..]..=&greatest[..]).contains(&&registers[at..at + least.len()]));
-                return go_on_if(holds != is_inverted);
+                let holds = |[least, greatest]: &[_; 2]| {
+                    let (least, greatest): (&[u8], &[u8]) = (Vec::as_slice(least), Vec::as_slice(greatest));
+                    (least..=greatest).contains(&&registers[at..at + least.len()])
+                };
+                return go_on_if(ranges.iter().any(holds) != is_inverted);
             }
             Operation::Mask { from, to, ref mask, ref xor } => {
                 (0..mask.len()).for_each(|at| registers[to + at] = registers[from + at] & mask[at] ^ xor[at])
