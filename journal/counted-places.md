@@ -90,7 +90,7 @@ All are in abde81df, but for the kernel's code. Gains are over counts alone, wit
 
 They were there: the API server had 188 of its 200 MiB in them, and 82 MiB of its file. We guess that the VM's own host has small pages, so that the TLB gains nothing. We could not see that, and had no Xeon.
 The earlier 8 to 16% left out the time to collapse. Huge pages would also end the rule that a fault brings one page, on which memory limits rest, and the kernel's heap took up to 8 MiB a member.
-So the sandbox still forbids them, and forks of clusters were not timed with them.
+So the sandbox still forbids them. [Forks of clusters were timed later](cost-of-memory.md#huge-pages), which also corrects that guess.
 
 ## What is left
 
