@@ -46,6 +46,21 @@ A third model held these against the manual.
 `--fresh` in the tests' `Farm::start` is right too: no assertion changed, and without it a test's processes and boots would depend on whether the host took 2 s.
 The cost is that the default path of `start --until` is left to the tests that call it themselves, as those of stored trunks and moves do.
 
+## A second opinion on two later changes
+
+A model that wrote neither read them, and tried both on real nodes.
+
+**The takeover's limits are right, and stricter.** The record still waits 30 s, so the faults last as long as before, and only the judging changed. On a folder, under a load of over 200,
+three kills and three pauses took 3.8 to 4.2 s. It did not time a cut. Two gaps are left:
+
+- The 10 s go to every `cut`. On a bucket that unplugs the leader from the store too, for which the manual gives 4 s.
+- The planted fault is a kill of 6 s, so nothing shows that a late takeover after a cut is caught.
+
+**`a_trunk_leaves_a_host_that_is_drained_or_has_no_disk_once_another_can_take_it` is right, but narrower.** A drained trunk now moves, and is given up only once its move is stuck, so the old
+expectation was wrong. The test runs no mover, and sets `is_stuck` itself. Its assertions, its time limit and its half about a full disk are as they were, and `a_trunk_moves_both_on_its_way_and_at_its_fork` has the new rule.
+Neither shows that a failed move sets that mark, so the two are not quite as strict as the old one. By hand it does. A trunk with 15 branches was drained towards a host with another `/usr/bin/sleep`, where no snapshot of it fits.
+The host was empty in 3 s (2 s before the change), and every branch passed at its first attempt.
+
 ## A reset in the test of 82a61bc's etcd
 
 Before the switch it once failed under load, as `collect` got "Connection reset by peer; no controller has answered yet". Today's form passed 20 of 20 runs, five at a time on two cores beside two busy loops.

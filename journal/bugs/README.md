@@ -679,3 +679,4 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [zeroing-on-full-disk-gives-up-blocks](zeroing-on-full-disk-gives-up-blocks.md) | A refused `FALLOC_FL_ZERO_RANGE` gave up the file's blocks | mended |
 | [zombie-keeps-its-mount-busy](zombie-keeps-its-mount-busy.md) | A zombie kept its mounts busy | mended |
 | [fork-parts-folded-pages](fork-parts-folded-pages.md) | A fork took free memory from relatives with 70,000 mappings | mended |
+| [why-refuses-every-timeout](why-refuses-every-timeout.md) | `why` refused every timeout | mended |

@@ -57,3 +57,12 @@ fn it_takes_an_id_plots_a_fault_that_always_tells_and_leaves_nothing_on_the_farm
     farm.run(&episode.replace("= 1'", "= 2'"), &[]).exits(0);
     assert!(farm.lockstep(&["why", "out/episode"]).exits(2).stderr.contains("no failure"));
 }
+
+#[test]
+fn it_names_the_fault_behind_a_timeout() {
+    let scratch = Scratch::new();
+    let episode = "limit = '2m'\nfault = [{ at = '33s', relaunch = 'm' }]\n\
+                   [[member]]\nname = 'm'\nverdict = true\ncommand = ['sleep', '90']";
+    scratch.run(episode, &[]).exits(1);
+    assert_eq!(moments(&scratch.lockstep(&["why", "out/episode", "--json"]).json()), [("dropped", 33)]);
+}

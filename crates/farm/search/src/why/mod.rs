@@ -50,6 +50,8 @@ pub struct Inquiry {
 impl Inquiry {
     /// Takes the episode that replays a failure.
     pub fn new(replay: Episode, end_ns: u64) -> Self {
+        // A timeout ends at the limit, where nothing can be forked.
+        let end_ns = end_ns.min(replay.limit_ns - 1);
         let spans = pair(&replay.faults, replay.latency_ns);
         let starts_ns = Vec::from_iter(spans.iter().map(|span| span.start.at_ns).filter(|at_ns| *at_ns < end_ns));
         let bracketed = starts_ns.iter().filter(|_| starts_ns.len() <= MOST_BRACKETED);
