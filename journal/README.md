@@ -32,7 +32,8 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [Several cores for one cluster](lanes.md)
 - [A profile-guided kernel, huge pages and one host process](cheaper-turns.md)
 - [Long bursts side by side](strides.md)
-- [One boot on eight cores](promises-in-bursts.md)
+- [One boot on eight cores](promises-in-bursts.md): *partly replaced by [lanes-in-step.md](lanes-in-step.md)*
+- [Lanes that pay for kubeadm](lanes-in-step.md)
 - [Waiting in line, and a second look at a turn's cost](waiting-in-line.md)
 - [What Lockstep costs large programs](large-programs.md)
 - [Places as counts of calls, steps from a copy, and huge pages again](counted-places.md)

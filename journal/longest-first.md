@@ -29,7 +29,7 @@ Cores do not slow each other in it, so it is too hopeful where they are hardware
 - Starting more early gains 3% at best and takes a third more memory, so it stays at half the cores.
 - 64 files are bound by their longest episode, which no order shortens.
 
-An agent does not know when an episode will end. Its `limit` is mostly far off, and equal episodes would then never change places. So it takes the cluster that is furthest on to be halfway.
+An agent does not know when an episode will end. Its `limit` is mostly far off, and equal episodes would then never change places. So until one has passed, it takes the cluster that is furthest on to be halfway.
 
 ## On 32 cores
 
@@ -48,3 +48,45 @@ Each side's worst suite had waited for the VM's host, and the ranges overlap. Th
 
 Fifteen files of Perl loops in the suite's proportions ran on five cores of a crowded VM, in turn. 83765b94 took 14.5, 16.1 and 16.5 s, and a debug build with 779da379 13.8, 14.6 and 14.2 s.
 That is 1.13 by the medians. The guest kernel had changed in between too.
+
+## What is left of the idle time
+
+A second model has the costs of a real run of 24 files. A boot takes 38 s, or 89 with three control planes, and the rest 70 or 135. One in twelve of the larger has a storm of 110 s: the real one took 353 s in all, where the median episode took 119.
+It gives 64 files 66% busy cores, where the VM had 71. Figures are mean seconds for 16 suites on 32 cores. **They are the model's, and were not measured apart.**
+
+| | 64 files | 80 | 96 | 112 | 160 |
+|---|---|---|---|---|---|
+| as above | 315 | 332 | 342 | 386 | 512 |
+| the rota learns when episodes end (c2a3da3b) | 315 | 331 | 339 | 386 | 509 |
+| and [idle cores give 1.25 times](lanes-in-step.md) | 288 | 312 | 327 | 376 | 506 |
+| and a large episode starts as soon as its trunk is there (8c9383b6) | 282 | 305 | 318 | 374 | 502 |
+| **and the last wave is as large as the cores (the same commit)** | **283** | **315** | **318** | **359** | **499** |
+| the bound: all start at once, and the rota knows what each has left | 283 | 304 | 317 | 359 | 498 |
+
+- **No order can give 96 files more.** Their cores were 88% busy, and are now 94%. The rest is the first boot, in which only 20 episodes can run. 64 files are one boot and one storm long.
+- A storm retries as fast as it can for a fixed cluster time, so a cheaper kernel hardly shortens it. It binds a suite the more, the faster the others get.
+- **Letting every episode that was passed over jump in lost a tenth.** Small ones with a later `fork_at` took the extra places before the large ones' trunk came. So only those with more CPUs than a running one do.
+  With only half the cores' worth of places for them it lost 2 to 3%, since the paused ones then held up the rest.
+- **The cost** is up to twice the cores' worth of memory, which admission still checks, and later verdicts: those that take turns end together. So the larger wave waits for a batch's first verdict.
+
+With all of it, those 24 files kept 8 cores 97% busy, and every verdict was right. Fourteen of the last sixteen ended within 8 s, and the last two 3 and 7 s later. Both had lost their only control plane, and we take it that the cheap time without it made them look quick.
+
+## Between two episodes
+
+An episode with one branch costs two forks and two removals. Eight that end at once after a trunk of seven machines, one after another, took these seconds each.
+
+| | |
+|---|---|
+| on one core, with the others idle | 0.83 |
+| on all eight, of which seven had other clusters | 0.99 |
+| on the one that was free | 0.93 |
+
+So spreading a fork over a full host gained nothing, and its work came out of its neighbours' time. Forks now keep to their own cores and unclaimed ones (9cb3c601). By these figures that is 1% of the suite.
+
+These were left, at under 1% each:
+
+- The second fork, of a trunk that has only one branch to give.
+- Listing the processes of all of a trunk's copies to measure one member's memory, which was 0.7% with eight copies. How fresh that list is bounds what a hostile kernel can take.
+- Storing trunks. The first copy of a new one came 1.7 s after it, and later ones every 0.4 s.
+
+A cold command adds 0.7 s to its first episode, and 0.4 to 1.3 s after its last verdict.

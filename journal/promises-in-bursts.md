@@ -1,5 +1,7 @@
 # One boot on eight cores
 
+**Partly replaced:** lanes [took turns](lanes-in-step.md), and now gain.
+
 **The goal** was a cold `control-planes.toml` at its fork 2.2 times as soon on eight idle cores. **It was missed: lanes still gain next to nothing there.**
 A model of a trace gave 1.33 for lanes that are always on, and 1.57 if a [promise](lanes.md) also moved every 100 µs of a burst.
 
