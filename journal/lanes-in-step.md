@@ -45,12 +45,23 @@ Each row is one run of each side, at the same time on different cores.
 - **A tick that met a watcher** closed the window at its next turn. Gaps of 32 to 256 µs in which nobody ran had risen from 26,000 to 46,000. Such a tick is now dropped.
 - **Members that share a lane had slow pauses.** The watcher was told to leave before the sleeper was in the host's queue, so the core halted in between. In the other order (c94008ac), the p99 of one control plane's boot fell from 61 and 74 µs to 41 and 29.
 
-RESULTS
+## The result
+
+`cold_boot.py` ran each in turn, with nothing else on its eight cores. Both builds had the same programs.
+
+| | seconds | gain of the median | pause p99, µs |
+|---|---|---|---|
+| 4f9a60a0 on eight cores | 84.8, 85.8, 85.1 | | 18, 18, 18 |
+| 8fbd43af on one | 70.6, 67.4, 71.9 | 1.21 | 18, 18, 18 |
+| 8fbd43af on eight | 58.6, 61.2, 52.7 | **1.45** | 27, 18, 18 |
+
+**The goal of 2.2 is missed.** Lanes alone gave 1.20 here, and 1.10 to 1.36 by round. That is less than above, where the sides ran at once, and watchers may have slowed the lone core. This is the figure to trust.
+The boot has one lane while the first control plane starts, and four or five once the others have joined.
 
 ## Costs
 
-- Borrowed cores look busy, and use power: about five cores for a third more speed. So `suite.py`'s busy share now includes waiting. Where vCPUs are hardware threads, a watcher may slow its sibling; that was not measured.
-- A pause's p99 in lanes is 25 to 50 µs, against 10 to 20 on one core. Its median falls from 2.5 µs to 0.5. On a full host there are no lanes, and 24 episodes' p99s were 18 to 23 µs before and after.
+- Borrowed cores look busy, and use power: up to six cores for a fifth more speed. So `suite.py`'s busy share now includes waiting. Where vCPUs are hardware threads, a watcher may slow its sibling; that was not measured.
+- A pause's p99 in lanes is 18 to 45 µs, against 10 to 20 on one core. Its median falls from 2.5 µs to 0.5. On a full host there are no lanes, and 24 episodes' p99s were 18 to 23 µs before and after.
 - A watcher yields its core every 20 to 50 µs, and whatever takes it may keep it for a tick. Such gaps were 3 s of one boot of 85.
 
 ## What is left

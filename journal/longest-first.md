@@ -70,6 +70,8 @@ It gives 64 files 66% busy cores, where the VM had 71. Figures are mean seconds 
 - **The cost** is up to twice the cores' worth of memory, which admission still checks, and later verdicts: those that take turns end together. So the larger wave waits for a batch's first verdict.
 
 With all of it, those 24 files kept 8 cores 97% busy, and every verdict was right. Fourteen of the last sixteen ended within 8 s, and the last two 3 and 7 s later. Both had lost their only control plane, and we take it that the cheap time without it made them look quick.
+A paused cluster cannot correct such a figure. That is probably also why the rota's end-to-end test once timed out on an overloaded machine, which we could not repeat: a cluster that was twice as quick as the others when it last ran never got another turn.
+So no pace now counts as under two thirds of the median.
 
 ## Between two episodes
 

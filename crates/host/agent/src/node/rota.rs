@@ -14,6 +14,8 @@ const CHECK_EVERY: Duration = Duration::from_millis(100);
 const LEAST_TURN: Duration = Duration::from_secs(1);
 /// A cluster that uses less of a core can share one.
 const BUSY_CORES: f64 = 0.8;
+/// A cheap spell may be over, and a cluster that waits cannot show that. So none counts as taking less than this share of the median's time.
+const LEAST_PACE: f64 = 2.0 / 3.0;
 
 /// A part's place in the rota.
 #[derive(Clone, Copy, Default)]
@@ -39,9 +41,14 @@ impl Turn {
         self.clock_ns = Some(clock_ns).filter(|clock_ns| *clock_ns > 0);
     }
 
-    /// The seconds that it would take to an end, at its pace so far. One that is new counts as running in real time.
-    fn rank(self, end_ns: u64) -> f64 {
-        let pace = (self.has_run + LEAST_TURN).div_duration_f64(self.covered + LEAST_TURN);
+    /// Its real time for each second of cluster time so far. One that is new counts as running in real time.
+    fn pace(self) -> f64 {
+        (self.has_run + LEAST_TURN).div_duration_f64(self.covered + LEAST_TURN)
+    }
+
+    /// The seconds that it would take to an end.
+    fn rank(self, end_ns: u64, median_pace: f64) -> f64 {
+        let pace = self.pace().max(LEAST_PACE * median_pace);
         let left = pace * end_ns.min(self.limit_ns).saturating_sub(self.clock_ns.unwrap_or(0)) as f64 / 1e9;
         if self.is_waiting { left } else { left + left / 16.0 + LEAST_TURN.as_secs_f64() }
     }
@@ -58,7 +65,10 @@ fn likely_end_ns(turns: &[&mut Turn], passed_ns: u64) -> u64 {
 /// Gives this many cores to the highest in rank, and says for each whether that changes anything.
 fn deal(turns: &mut [&mut Turn], cores: usize, passed_ns: u64) -> Vec<bool> {
     let (mut order, end_ns) = (Vec::from_iter(0..turns.len()), likely_end_ns(turns, passed_ns));
-    order.sort_by(|first, second| turns[*first].rank(end_ns).total_cmp(&turns[*second].rank(end_ns)));
+    order.sort_by(|first, second| turns[*first].pace().total_cmp(&turns[*second].pace()));
+    let median_pace = order.get(order.len() / 2).map_or(0.0, |nth| turns[*nth].pace());
+    let rank = |nth: &usize| turns[*nth].rank(end_ns, median_pace);
+    order.sort_by(|first, second| rank(first).total_cmp(&rank(second)));
     let waiting = &order[..turns.len().saturating_sub(cores)];
     let changes = |(nth, turn): (usize, &mut &mut Turn)| {
         std::mem::replace(&mut turn.is_waiting, waiting.contains(&nth)) != turn.is_waiting
@@ -159,6 +169,20 @@ mod tests {
     fn unequal_clusters_end_together_once_one_has_shown_when() {
         let (seconds, _) = simulate(&[[(0, 5)].as_slice(), &[(4, 100); 6], &[(10, 60); 6]].concat());
         assert!((125..130).contains(&seconds), "{seconds}");
+    }
+
+    #[test]
+    fn one_that_was_quick_when_it_last_ran_is_not_left_waiting() {
+        let turn = |has_run, covered, is_waiting| Turn {
+            clock_ns: Some(covered * 1_000_000_000),
+            has_run: Duration::from_secs(has_run),
+            covered: Duration::from_secs(covered),
+            is_waiting,
+            ..Turn::new(u64::MAX)
+        };
+        let mut turns = [turn(3, 3, true), turn(60, 15, false), turn(60, 15, false)];
+        deal(&mut turns.each_mut(), 2, 0);
+        assert!(!turns[0].is_waiting);
     }
 
     #[test]
