@@ -91,6 +91,7 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [Serving Antithesis's SDKs](antithesis-sdks.md)
 - [Running Compose files](compose.md)
 - [Volumes that members share](shared-volumes.md)
+- [Coverage guides the search](coverage.md)
 - [What a recording holds](recording.md): *partly replaced by [places.md](places.md)*
 - [How a search chooses](search.md): *partly replaced by [search-accounts.md](search-accounts.md)*
 - [When a clean search may pass](search-accounts.md)
