@@ -1,7 +1,7 @@
 //! Teams on one host of four cores.
 
 use super::*;
-use crate::farm::placing::turns::hold_round;
+use crate::farm::placing::{keep_placing, turns::hold_round};
 use lockstep_api::{Canceller, Owner, Team, team::Share};
 
 fn team(name: &str) -> Team {
@@ -38,18 +38,23 @@ async fn a_team_with_a_trunk_in_each_of_many_batches_still_gives_up_cores() {
     let work = async |leader: &Arc<Leader>| {
         let (mut agent, mut branches) = (FakeAgent::join(leader, "a"), Vec::new());
         let batches = [0, 1, 2, 3].map(|nth| format!("b{nth}@split"));
-        for batch in &batches {
-            submit(leader, batch, &[&forking(&[1; 3])], Some(1)).await;
-            pause_trunk(&mut agent).await;
-            branches.extend(serve_fork(&mut agent, SECOND_NS, SECOND_NS).await);
-        }
+        let fill = async {
+            for batch in &batches {
+                submit(leader, batch, &[&forking(&[1; 3])], Some(1)).await;
+                let trunk = pause_trunk(&mut agent).await;
+                branches.extend(serve_fork(&mut agent, SECOND_NS, SECOND_NS).await);
+                until(|| leader.farm().replica(trunk).unwrap().activity == Activity::Idle).await;
+            }
+        };
+        // No round comes after that until all four cores are free.
+        tokio::select! { never = keep_placing(leader) => match never {}, () = fill => {} }
         submit(leader, "b@other", &[PLAIN; 9], None).await;
         branches.into_iter().for_each(|branch| agent.end(branch, passed(SECOND_NS)));
         until(|| batches.iter().all(|batch| leader.farm().batches[batch].kept() == 1)).await;
         hold_round(leader, &mut leader.farm());
         assert_eq!([batches.iter().map(|batch| running(leader, batch)).sum(), running(leader, "b@other")], [2, 2]);
     };
-    placing(&Stores::new(), work).await;
+    Stores::new().term(usize::MAX, work).await.unwrap();
 }
 
 #[tokio::test]
