@@ -18,6 +18,10 @@ use exit::{Exit, Result};
 use print::Printer;
 use std::process::ExitCode;
 
+/// A busy leader spent a quarter of its time under the farm's lock in glibc's.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const EXIT_CODES: &str = "Exit codes: 0 passed, 1 an episode failed or timed out, 2 bad input, \
                           3 the service could not finish, 130 interrupted.\n\
                           New here? Try `lockstep init`, then `lockstep run episode.toml`.";
@@ -82,6 +86,7 @@ impl ClientCommand {
 fn keep_releasing_memory() {
     loop {
         std::thread::sleep(std::time::Duration::from_secs(10));
+        mimalloc::collect(true);
         lockstep_sandbox::release_freed_memory();
     }
 }
