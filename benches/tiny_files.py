@@ -15,12 +15,12 @@ STARTS = 40
 
 
 def seconds_for(scratch: Scratch, files: int) -> float:
+    shutil.rmtree(scratch.folder / "out", ignore_errors=True)
     began = time.monotonic()
     reports = scratch.lockstep("run", "--json", *range(files)).splitlines()
     seconds = time.monotonic() - began
     assert [json.loads(report)["outcome"] for report in reports] == ["pass"] * files
     assert all((scratch.folder / f"out/e{nth}/m.stdout").read_text() == f"{nth}\n" for nth in range(files))
-    shutil.rmtree(scratch.folder / "out")
     return seconds
 
 
@@ -34,7 +34,7 @@ def main() -> None:
             (scratch.folder / str(nth)).write_text(text)
         start = statistics.median(seconds_for(scratch, 1) for _ in range(STARTS))
         rate = options.files / seconds_for(scratch, options.files)
-        print(f"one file: {1e3 * start:.1f} ms; {options.files} files: {rate:.0f} a second")
+        print(f"one file: {1e3 * start:.1f} ms; {options.files} files: {rate:.0f} a second", flush=True)
 
 
 if __name__ == "__main__":

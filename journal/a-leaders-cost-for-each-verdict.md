@@ -1,10 +1,10 @@
 # A leader's cost for each verdict, and leases of blocks
 
 **The problem.** With [the kept plan](placing-step-by-step.md), a leader gave 990 small verdicts a second where 5,000 are wanted, and a full farm cost it a core at 200.
-**It now gives 2,200 to 3,000, so the target is missed.**
+A first pass reached 2,400, and [a second](#the-second-pass) 5,300, which is all that the load offers.
 
 **The floor,** by estimate: four calls on sockets (30 µs), a folder and a file on a RAM disk (80 µs), JSON and hashes (20 µs), and three writes to the log with the plan (20 µs).
-That is 0.15 ms, or under a core at 5,000 a second. The leader takes 0.8 to 1.0 ms.
+That is 0.15 ms, or under a core at 5,000 a second. The leader takes 0.6 ms, after 0.8 to 1.0 in the first pass.
 
 ## What was changed
 
@@ -47,7 +47,7 @@ or every 200 ms, and gives back what has not begun when a small batch is sent to
 Newcomers wait far longer. And the prototype admits by cores alone: memory, idle episodes, trunks and spread clusters would all need a second placer in the agent.
 Its gain may be mostly the reports that it leaves out. That was not separated, and reporting early only the young parts is the next thing to try.
 
-## The figures
+## The figures after the first pass
 
 One run each on 32 cores of an AMD EPYC, of 16f0117d before its last rebase, with the store on a RAM disk. Two or three ran at once on separate cores, the first on two and most on fifteen,
 which the leader shared with its mocks. All have 5,000 batches, and but for the first, episodes of 1 to 11 s, which offer 5,300 verdicts a second.
@@ -67,10 +67,44 @@ which the leader shared with its mocks. All have 5,000 batches, and but for the 
 - 5,000 tiny files ran at 488, 485 and 482 a second, in turn with 335, 303 and 322 for 4f9a60a0: **1.5 times, where twice is wanted.** 100,000 had not ended when the run's time was over.
   One file took 47.0, 47.6 and 46.9 ms, beside 44.8, 45.9 and 50.3.
 
-## Wrong guesses, and what is left
+## Wrong guesses, and what that left
 
 - Cheap rounds were to free the core that a full farm costs. It still takes 1.1. Before 16f0117d, a fifth of a lightly loaded leader's time was the listing of the log's folder after each commit,
   and that commit spaces only large ones. A fixed gap of 10 ms under steady writes should be tried.
 - A saturated leader uses 2.5 of its 15 cores, and its profile is flat. The one lock, or the one task that hears and places, is the likely limit. A verdict still takes the lock about ten times.
 - glibc's allocator has about 17%, and comparing names 5%.
 - Of a tiny episode's CPU time, the sandbox's warden has 7% on one thread, and the command's and the agent's own threads 5% each. Which of them sets the pace on 32 cores is not known.
+
+## The second pass
+
+About a third of the leader's time is under the farm's lock, so at 0.25 ms a verdict that part allows 4,000 a second. Most of it is cache misses.
+
+Single runs of 12 to 15 s on 32 cores of an EPYC, with 1,000 mocks. Rows 2 and 3 were on different hosts.
+
+| step | episodes, s | verdicts/s | ms each | status, p99, ms |
+|---|---|---|---|---|
+| 1. before, from the table above | 1 to 11 | 2,434 | 1.02 | 121 |
+| 2. one task takes every episode's steps under the lock; names are hashed; writes that no caller waits for gather for 10 ms (92aff25a) | 1 to 11; 1 to 3 | 3,819; 4,686 | 0.83; 0.75 | 53; 37 |
+| 3. early reports have only young parts (fdcea197), and packing rests (eb2c075d) | 1 to 7 | 4,035 | 0.84 | 44 |
+| 3, with a thread of its own for that task (9a6013a9, reverted) | 1 to 7 | 4,178 | 0.76 | 24 |
+| 3, with mimalloc | 1 to 7 | **6,786** | 0.53 | 34 |
+
+So step 3 gained nothing that these runs can show, though reports had been 23% of the time under the lock. The thread gained little, and a new batch waited three times as long.
+
+**Every figure here for mimalloc is of Debian's 2.0.9, preloaded into the leader and the mocks.** The command now links version 3, which has not been run on a quiet machine. With episodes of 1 to 11 s:
+
+| | verdicts/s | places full | status and a page, p99, ms | MiB | |
+|---|---|---|---|---|---|
+| two minutes | 5,328 | 99.8% | 10, 11 | 622 | 0.61 ms each |
+| the leader is killed | 5,315 before | 99.8% | 13, 11 | 933 | It cost 5.4 s and 162 attempts. The first answer came after 4.7 s. Each of 402,232 episodes had one verdict. |
+| a tenth fall silent | 5,319, then 4,795 | 99.8% | 9, 10 | 542 | They were fenced after 10.0 s, and cost their 3,200 attempts. Each of 352,229 had one verdict. |
+
+- The smaller batches had ended by the time of the kill, so about a thousand were open, and not 5,000.
+- 1,000 hosts cost 1.23 times as much for each verdict as 100 after step 2, and 1.27 after step 3.
+- With 1,000 real agents after step 2, a killed leader's successor answered after 5.0 s and had every host after 5.8 s. The machine's host took a third of its CPU time meanwhile.
+  The shortfall in verdicts came out as none. It compares two rates that this crowded machine sets, so the earlier 9.3 s may have been such noise too. The script now times the recovery itself.
+
+**What mimalloc costs,** in debug builds: an idle agent has 3.0 MiB for 2.4, and 5.5 for 3.2 after some work. One tiny run has 6,100 page faults for 4,900, and 2% more CPU time.
+After [reading large warp logs](bugs/agent-keeps-freed-memory.md), an agent settles at 37 to 40 MiB for 35. Lifting our limits on glibc's arenas gained nothing on crowded cores.
+
+**Wrong guesses.** A first trial showed no gain from mimalloc, since conda-forge's build does not replace `malloc`. Only a profile showed that. And `top -H` seemed to show a main thread at 100%, which was the whole process.
