@@ -92,6 +92,7 @@ impl Collection<'_> {
         if collected.is_ok() && tally.summary.may_be_cut_short() {
             let batch = interrupt.or(self.client.batch(&self.batch.id).err_into()).await;
             tally.summary.cancelled_by = batch.ok().and_then(|batch| batch.cancelled_by);
+            tally.cases.cancelled_by = tally.summary.cancelled_by;
         }
         let history = if collected.is_ok() { self.history(&tally.summary, interrupt).await } else { None };
         let page = self.links().map(|links| links.batch);

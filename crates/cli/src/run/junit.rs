@@ -37,7 +37,9 @@ impl Junit {
         }
         let mut cases = Cases { is_wanted: true, ..Cases::default() };
         let ended = command(&mut cases).await;
-        let why = ended.as_ref().err().map_or("the batch was left running", |failure| &failure.message);
+        let cancelled = cases.cancelled_by.map(|by| format!("the batch was cancelled, since {}", by.reason()));
+        let why = ended.as_ref().err().map(|failure| &failure.message).or(cancelled.as_ref());
+        let why = why.map_or("the batch was left running", String::as_str);
         for name in std::mem::take(&mut cases.awaited) {
             cases.add_error(&name, &format!("it has no verdict: {why}"));
         }
@@ -71,6 +73,7 @@ fn cause(report: &lockstep_api::Report) -> String {
 /// By default it keeps nothing.
 #[derive(Default)]
 pub struct Cases {
+    pub cancelled_by: Option<lockstep_api::Canceller>,
     is_wanted: bool,
     all: Vec<TestCase>,
     has_errors: bool,

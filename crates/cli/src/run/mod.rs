@@ -239,7 +239,8 @@ impl Run {
         let collection =
             Collection { client, temporary, batch, destination, episodes, numbered, follow: true, brief, cancels };
         let collected = collection.run(printer, cases, interrupt).await;
-        let Some(farm) = temporary else { return collected.map_err(|failure| with_help(failure, &id)) };
+        let explain = |failure| if cases.cancelled_by.is_some() { failure } else { with_help(failure, &id) };
+        let Some(farm) = temporary else { return collected.map_err(explain) };
         if collected.is_ok() {
             // The verdicts stand, whatever cuts this short.
             let _ = interrupt.or(farm.await_saves().err_into()).await;

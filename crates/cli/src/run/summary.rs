@@ -328,7 +328,8 @@ impl Summary {
             )));
         }
         let lacking = format!("{} of {} episodes have no verdict", self.expected.saturating_sub(done), self.expected);
-        match self.cancelled_by.map(|by| (by, format!("the batch was cancelled, since {}: {lacking}", by.reason()))) {
+        let any = if done < self.expected { format!(": {lacking}") } else { String::new() };
+        match self.cancelled_by.map(|by| (by, format!("the batch was cancelled, since {}{any}", by.reason()))) {
             Some((Canceller::FailFast, _)) if self.printer.json => {}
             Some((Canceller::FailFast, why)) => writeln!(io::stdout(), "{why}")?,
             Some((_, why)) => return Err(Exit::SERVICE.because(why)),

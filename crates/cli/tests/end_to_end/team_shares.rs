@@ -43,10 +43,11 @@ fn a_batch_that_fails_fast_exits_as_its_failures_do() {
     let (_controller, _agent) = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 2));
     nodes.write("long.toml", napper("long", 3000.0, 0)).write("bad.toml", napper("bad", 0.0, 1));
     let flags = ["run", "bad.toml", "--repeat", "50", "--jobs", "1", "--fail-fast", "3", "--batch", "b"];
-    for finished in [nodes.lockstep(&flags), nodes.lockstep(&["collect", "b"])] {
+    for finished in [nodes.lockstep(&flags), nodes.lockstep(&["collect", "b", "--junit", "j.xml"])] {
         let stdout = finished.exits(1).stdout;
         assert!(stdout.contains("limit of failures: 47 of 50 episodes have no verdict"), "{stdout}");
     }
+    assert!(nodes.read("j.xml").contains("it has no verdict: the batch was cancelled, since it reached"));
     nodes.lockstep(&["run", "long.toml", "bad.toml", "--fail-fast", "1"]).exits(1);
 }
 
