@@ -58,8 +58,21 @@ Each row is one run of each side, at the same time on different cores.
 **The goal of 2.2 is missed.** Lanes alone gave 1.20 here, and 1.10 to 1.36 by round. That is less than above, where the sides ran at once, and watchers may have slowed the lone core. This is the figure to trust.
 The boot has one lane while the first control plane starts, and four or five once the others have joined.
 
+Other episodes ran in turn too, with a debug build and `--jobs 1`. These are whole commands, so the agent's other threads also gain from the cores.
+
+| seconds | one core | eight |
+|---|---|---|
+| etcd | 17.9, 17.7, 18.7 | 12.1, 11.9, 12.1 |
+| ZooKeeper | 10.4, 9.5, 9.3 | 6.7, 5.6, 5.1 |
+| Nomad | 8.9, 10.9, 8.2 | 7.7, 9.6, 7.8 |
+| Galera | 8.9, 9.6, 7.9 | 9.0, 8.7, 8.9 |
+
+One run of each on four cores replayed exactly, and so did RabbitMQ, Helm and the boot.
+
 ## Costs
 
+- **etcd was busy for half as much cluster time in lanes:** 2.7 to 2.9 s against 5.4 to 5.8. Its members keep their caches there, and every hand-off counts as cold, so more wake-ups get their allowance. We did not tell the two apart.
+  kubeadm and ZooKeeper read up to a quarter less. Whether seeds find races as often in lanes was not measured.
 - Borrowed cores look busy, and use power: up to six cores for a fifth more speed. So `suite.py`'s busy share now includes waiting. Where vCPUs are hardware threads, a watcher may slow its sibling; that was not measured.
 - A pause's p99 in lanes is 18 to 45 µs, against 10 to 20 on one core. Its median falls from 2.5 µs to 0.5. On a full host there are no lanes, and 24 episodes' p99s were 18 to 23 µs before and after.
 - A watcher yields its core every 20 to 50 µs, and whatever takes it may keep it for a tick. Such gaps were 3 s of one boot of 85.
