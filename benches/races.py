@@ -36,8 +36,8 @@ TIME_OUTS = {
 
 def build_programs(scratch: Scratch) -> None:
     app = shutil.copytree(PROGRAMS / "windows", scratch.folder / "app")
-    scratch.compile(f"{PROGRAMS}/windows/window.c", "-O1", "-D_GNU_SOURCE").rename(app / "c")
-    shutil.move(scratch.compile(f"{PROGRAMS}/paying_afterwards.c", "-O1", "-D_GNU_SOURCE"), app)
+    scratch.compile(f"{PROGRAMS}/windows/window.c", "-O1").rename(app / "c")
+    shutil.move(scratch.compile(f"{PROGRAMS}/paying_afterwards.c", "-O1"), app)
     for source in "window.go", "append.go":
         shutil.move(scratch.compile(f"{PROGRAMS}/windows/{source}"), app)
     subprocess.run(["javac", app / "Window.java"], check=True)
