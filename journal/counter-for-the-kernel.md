@@ -1,6 +1,6 @@
 # The kernel reads the host's counter where no program can
 
-This takes the way back that [checking every step](every-step-is-timed.md) left open.
+This takes the way back that [checking every step](every-step-is-timed.md) left open. [Seals and jumps](seals.md) go on from here.
 
 **Problem.** Each call and clock reading asked the host for its time, by a system call of 0.3 µs. etcd ran at 0.77 of 4f9a60a0's speed, and Sentinel at 0.73.
 `rdtsc` would do, but it traps for a whole process or not at all, and a program that ran one untrapped would read the host's clock.
