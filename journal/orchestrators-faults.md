@@ -64,3 +64,33 @@ A sweep by zone draws for a zone's first member, and a span names the others, so
 Included files are joined as TOML tables before anything is read from them, so a new key needs no code for that. Each is parsed at its own offset, by which a value tells its file, for messages and for relative paths.
 
 ## What was measured
+
+All of this ran on three crowded cores.
+
+| hunt | found after | shrunk to | replays |
+|---|---|---|---|
+| `nats-bits.toml` | 5 branches | four bits on one server | yes |
+| `etcd-stall.toml` | 14 branches | one stall of 12 s | yes |
+| `redis-date.toml` | 4 branches | a step back on one master, and a shutdown of another | yes |
+
+Each matches its published report by its faults and its symptom. None was repeated on plain Linux.
+
+| example | runs, all of which passed | boots |
+|---|---|---|
+| `replace.toml` | 57 | 3 |
+| `zones.toml` | 50 | 3 |
+| `upgrade.toml` | 22 | 2 |
+
+The aim was 100 of each. A run takes a minute or more of a core, and the series was stopped for time. With a registry member, a run after an edit of the image took 13 s, where the first took 185 s.
+
+**The cost to other episodes,** by `benches/interleave.py`, as the speed of 69d981c7 over that of 60a10b8a:
+
+| episode | median (range) |
+|---|---|
+| ten million clock readings | 0.99 (0.93 to 1.04) |
+| 300,000 flushes | 0.93 (0.88 to 0.96) |
+| flushes, sleeps and readings in turn | 0.93 (0.89 to 1.00) |
+| three etcd members lose power | 0.96 (0.93 to 1.05) |
+
+A flush gained only a few comparisons, so the likely cause is the kernel's profile, which no longer fitted the changed functions. A later build with a new profile gave 0.99 (0.95 to 1.02) for the flushes.
+That has other changes too, so it does not prove the cause.
