@@ -79,9 +79,9 @@ Each matches its published report by its faults and its symptom. None was repeat
 |---|---|---|
 | `replace.toml` | 57 | 3 |
 | `zones.toml` | 50 | 3 |
-| `upgrade.toml` | 22 | 2 |
+| `upgrade.toml` | 22 | 3 |
 
-The aim was 100 of each. A run takes a minute or more of a core, and the series was stopped for time. With a registry member, a run after an edit of the image took 13 s, where the first took 185 s.
+The aim was 100 of each. A run takes a minute or more of a core, and the series was stopped for time. One command of the upgrade's stopped after one run, with a missing file, as its cache folder was deleted under it. With a registry member, a run after an edit of the image took 13 s, where the first took 185 s.
 
 **The cost to other episodes,** by `benches/interleave.py`, as the speed of 69d981c7 over that of 60a10b8a:
 
