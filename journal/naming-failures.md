@@ -36,7 +36,19 @@ which new runs may not match. The `retry` command reads the folder's output agai
 | an exception in a thread of Python's | a line of `threading.py`, which is the same for all | the exception, and the last line |
 | a Python exception of several lines | its last line, with no place | its first too, if they came in one write |
 
-Left as they are: Other runners, such as Jest, are named by the lines at their end. [Another thread's exception](bugs/harmless-exception-merges-failures.md) was mended later.
+Left as they are: Other runners are named by the lines at their end. [Another thread's exception](bugs/harmless-exception-merges-failures.md) was mended later.
 A runner's report hides a later cause if that ends in a bare `FAILED`, since a runner's own totals can come late too.
 
 A search was begun on 4f9a60a0 and went on after an upgrade. It lost nothing and ended on time, but listed its one bug twice, as `FAIL` and as `TestA`. That stays: an old group may hold several bugs, so no new name fits it.
+
+**Tried by a model again,** once [batches were grouped](grouping-failures.md). Five more kinds were merged. All but the last had one cause: words near the end that are the same for every failure hid what came before.
+
+| output | now |
+|---|---|
+| a Python exception, and then a line from `atexit` | any exception of the last second counts beside the last line. It used to only in the same write, or from a thread, and a test that said so was changed |
+| Go's `Found 1 data race(s)`, and likewise a sanitizer's legend | the first report counts, however early |
+| an `anyhow` error's last cause | the whole chain |
+| Jest's totals | each test |
+| the time-out of Go 1.20, whose list is not indented | the first test that was running |
+
+A server that logs harmless exceptions all the time now splits a failure by whichever came last. The same trial found that a cause was called new beside a batch of 4f9a60a0, which kept none; that is now `null`.

@@ -8,8 +8,7 @@ use crate::{
 };
 use indicatif::HumanCount;
 use itertools::Itertools;
-use lockstep_api::{FailureGroup, Outcome, Report, results, text::percent};
-use lockstep_record::signs;
+use lockstep_api::{FailureGroup, text::percent};
 use lockstep_search::failure::{self, Groups};
 use std::path::{Path, PathBuf};
 
@@ -44,7 +43,7 @@ impl Failures {
         let (mut groups, mut count) = (Groups::default(), 0);
         for found in ResultFolder::with_reports(source) {
             let (folder, mut report) = found?;
-            complete(&folder, &mut report)?;
+            folder.name_failures(&mut report, || Ok(folder.record()?.1))?;
             let name = folder.path().file_name().map_or(report.name.as_str().into(), |name| name.to_string_lossy());
             groups.add(&name, report.id, &report.failures, 1);
             count += 1;
@@ -59,16 +58,6 @@ impl Failures {
             }
         }
     }
-}
-
-/// Reads the causes of a failure that an earlier release wrote without them.
-fn complete(folder: &ResultFolder, report: &mut Report) -> Result<()> {
-    if report.outcome != Outcome::Pass && report.failures.is_empty() {
-        let (_, mut record) = folder.record()?;
-        signs::read_complaints(folder.path(), &mut record).map_err(Failure::bad_path(folder.path()))?;
-        report.failures = failure::named(results::read_episode(folder.path()).ok().as_ref(), &record);
-    }
-    Ok(())
 }
 
 /// New failures come first. A column that nothing is known for is left out.

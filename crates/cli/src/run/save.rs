@@ -63,6 +63,7 @@ impl<'a> Saver<'a> {
             both => both.map_err(Failure::writing(out))?,
         };
         capture::join_parts(draft.path()).map_err(Failure::writing(out))?;
+        draft.folder.name_failures(report, || Ok(record.clone()))?;
         let lack = self.uploads.copy_into(draft.path()).await?;
         if let Some(Lack::Lost(why) | Lack::NeverPacked(why)) = &lack {
             report.not_replayable.get_or_insert_with(|| why.clone());

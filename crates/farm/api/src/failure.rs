@@ -1,6 +1,6 @@
 //! A batch's failures, grouped by their causes.
 
-use crate::{ClusterId, FailureKind};
+use crate::{ClusterId, FailureKind, Outcome};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -20,13 +20,24 @@ pub struct FailureGroup {
     /// That episode's name.
     pub episode: String,
     /// What it was compared with did not fail this way. By default that is every earlier batch of its team that the farm
-    /// still has. It is null if there was no comparison.
+    /// still has. It is null if there was no comparison, or an earlier release kept no causes for one.
     pub new: Option<bool>,
     /// The earliest of those batches that failed this way, or else its own.
     pub first_batch: Option<String>,
 }
 
+const UNKNOWN: &str = "an earlier release kept no cause; `lockstep collect` reads it from the output";
+
 impl FailureKind {
+    /// It may be any other.
+    pub fn unknown(outcome: Outcome) -> Self {
+        Self::new(outcome, UNKNOWN)
+    }
+
+    pub fn is_unknown(&self) -> bool {
+        self.reason == UNKNOWN
+    }
+
     /// What the member said, and where.
     pub fn words(&self) -> String {
         self.place.as_ref().map_or_else(|| self.message.clone(), |place| format!("{} ({place})", self.message))

@@ -1,6 +1,6 @@
 //! Picks what says most from the end of some output.
 
-use super::{Complaint, LAST_BURST_NS, traces};
+use super::{BYTES_KEPT, Complaint, LAST_BURST_NS, sanitizers::Sanitizers, traces};
 use itertools::Itertools;
 use std::collections::VecDeque;
 
@@ -17,7 +17,16 @@ const ALARMS: &str = "fatal,panic,critical,error,exception,assert,fail,corrupt";
 const SUMMARY_WORDS: &str = "fail failed failure failures error errors test tests check checks run ran passed skipped \
     deselected warning warnings in of out with some the exit exited status code result build done driver";
 /// So do lines that begin so.
-const SUMMARIES: [&str; 5] = ["FAIL\t", "make: ***", "Node.js v", "test result: ", "error: test failed"];
+const SUMMARIES: [&str; 8] = [
+    "Ran all test suites",
+    "npm ERR!",
+    "npm error",
+    "FAIL\t",
+    "make: ***",
+    "Node.js v",
+    "test result: ",
+    "error: test failed",
+];
 /// A line with only these, and those of a summary, says that the member is going and not why.
 const FAREWELL_WORDS: &str = "exiting shutting shut shutdown down abort aborted aborting core dumped terminated \
     terminating stopping stopped bye clean cleaning cleaned cleanup up tearing teardown now complete info";
@@ -30,11 +39,12 @@ pub struct Ending {
     panic: Option<Said>,
     /// That panic ends only its thread.
     may_be_outlived: bool,
+    /// It is an error of Rust's, whose causes follow it a line each.
+    is_chain: bool,
     /// The first and the last that it did. Each may be the cause of what followed, or harmless, so all count.
     outlived: Vec<Said>,
     last_thrown: Option<Said>,
-    /// When a thread of Python's last raised. That may be the cause of the end, or harmless.
-    raised_ns: Option<u64>,
+    sanitizers: Sanitizers,
     /// The innermost frame so far of a Python traceback that has yet to name its exception.
     traceback: Option<String>,
 }
@@ -106,9 +116,7 @@ impl Ending {
             (self.said, self.last_thrown) = Default::default();
         }
         self.follow_panic(at_ns, &text);
-        if text.starts_with("Exception in thread ") {
-            self.raised_ns = Some(at_ns);
-        }
+        self.sanitizers.add(&text);
         if let Some(place) = traces::place_of_python_frame(&text) {
             self.traceback = Some(place);
         }
@@ -139,12 +147,22 @@ impl Ending {
             self.may_be_outlived = THREADS
                 .iter()
                 .any(|(opening, main)| text.strip_prefix(opening).is_some_and(|it| !it.starts_with(main)));
+            let chain = match text {
+                "Caused by:" => self.said.back().cloned(),
+                _ => (text == "Error:").then(|| Said::new(at_ns, text.to_owned(), None)),
+            };
+            (self.is_chain, self.panic) = (chain.is_some(), self.panic.take().or(chain));
+            self.may_be_outlived |= self.is_chain;
             return;
         };
-        if panic.text.ends_with(':') {
+        if self.is_chain {
+            if panic.text.len() < BYTES_KEPT {
+                panic.text = format!("{}: {}", panic.text.trim_end_matches(':'), text.trim_start());
+            }
+        } else if panic.text.ends_with(':') {
             // Rust and a JVM that crashes give the message on the next line.
             text.clone_into(&mut panic.text);
-        } else if self.said.back().is_some_and(|said| said.text == "\trunning tests:") {
+        } else if self.said.back().is_some_and(|said| said.text.trim_start() == "running tests:") {
             // Go's time-out is the same for every test that hangs.
             panic.text = format!("{} in {}", panic.text, text.split_whitespace().next().unwrap_or_default());
         } else if text.starts_with("Caused by: ") {
@@ -164,11 +182,11 @@ impl Ending {
     }
 
     pub fn complaint(mut self) -> Option<Complaint> {
-        let outlived = std::mem::take(&mut self.outlived);
+        let (outlived, reported) = (std::mem::take(&mut self.outlived), self.sanitizers.first.take());
         let says_more = |it: &Complaint| it.place.is_some() || !has_only(&it.message, &[SUMMARY_WORDS, FAREWELL_WORDS]);
         let last = self.last_complaint().filter(|last| outlived.is_empty() || says_more(last));
         // Any number of threads may meet one bug.
-        let all = outlived.into_iter().map(Said::complaint).chain(last);
+        let all = reported.into_iter().chain(outlived.into_iter().map(Said::complaint)).chain(last);
         all.dedup_by(|one, other| one.place.is_some() && one.place == other.place).reduce(|first, then| Complaint {
             test: None,
             message: format!("{} ... {}", first.message, then.message),
@@ -188,9 +206,8 @@ impl Ending {
         let earlier = || self.said.iter().rev().filter(|_| !said.is_thrown && said.mentions(FAREWELLS));
         let alarms = || earlier().filter(|said| said.mentions(ALARMS) && !is_summary(&said.text));
         let says_nothing = |said: &Said| has_only(&said.text, &[SUMMARY_WORDS, FAREWELL_WORDS]);
-        // An exception's message may have several lines, which come in one write.
-        let has_raised = self.raised_ns.is_some_and(|at_ns| said.at_ns.saturating_sub(at_ns) <= LAST_BURST_NS);
-        let goes_with = |thrown: &&Said| !said.is_thrown && (has_raised || thrown.at_ns == said.at_ns);
+        // What follows an exception may be more of its message, a clean-up, or the true cause.
+        let goes_with = |thrown: &&Said| !said.is_thrown && said.at_ns.saturating_sub(thrown.at_ns) <= LAST_BURST_NS;
         let begun = self.last_thrown.as_ref().filter(goes_with);
         let cause = earlier()
             .find(|said| said.is_thrown)

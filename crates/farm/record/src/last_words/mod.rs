@@ -5,6 +5,7 @@
 
 mod ending;
 mod runners;
+mod sanitizers;
 mod traces;
 
 use crate::{cases::Status, output::Line};

@@ -1,5 +1,5 @@
 //! Reads which tests failed, and why, from what test runners print: `go test`, `cargo test`, pytest, unittest, JUnit by
-//! itself or under Maven or Gradle, Node.js's own, Ginkgo, GoogleTest, and TAP.
+//! itself or under Maven or Gradle, Node.js's own, Jest, Ginkgo, GoogleTest, and TAP.
 
 use super::{
     Complaint, MAX_FAILED,
@@ -65,8 +65,17 @@ fn title(line: &str, rule: char) -> Option<&str> {
 impl Runners {
     /// Says whether the line names a test that failed.
     pub fn add(&mut self, line: &str) -> bool {
-        let readers =
-            [Self::go, Self::googletest, Self::cargo, Self::pytest, Self::unittest, Self::junit, Self::tap, Self::node];
+        let readers = [
+            Self::go,
+            Self::googletest,
+            Self::cargo,
+            Self::pytest,
+            Self::unittest,
+            Self::junit,
+            Self::tap,
+            Self::node,
+            Self::jest,
+        ];
         // That list holds whatever its tests have printed.
         let failed = match self.list {
             Some(List::Pytest) => self.pytest(line),
@@ -282,6 +291,11 @@ impl Runners {
         let test =
             test.strip_prefix(char::is_numeric)?.trim_start_matches(char::is_numeric).trim_start_matches([' ', '-']);
         self.open(test, Report::LineAfter("error: "))
+    }
+
+    fn jest(&mut self, line: &str) -> Option<String> {
+        let test = line.strip_prefix("  ● ").filter(|title| *title != "Console")?;
+        self.open(test, Report::LineAfter(""))
     }
 
     /// Its closing list gives each test's place before its name.

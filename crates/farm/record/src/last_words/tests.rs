@@ -107,7 +107,8 @@ fn what_a_test_printed_is_no_part_of_pytests_report() {
 fn an_exception_of_several_lines_keeps_its_first() {
     let lines = ["Traceback (most recent call last):", "  File \"a.py\", line 3, in f", "OSError: lost", "see the log"];
     assert_eq!(read(lines), ["OSError: lost ... see the log | a.py:3"]);
-    assert_eq!(read_timed((0..).zip(lines)), ["see the log"]);
+    assert_eq!(read_timed((0..).zip(lines)), read(lines));
+    assert_eq!(read_timed([0, 0, 0, 2 * LAST_BURST_NS].into_iter().zip(lines)), ["see the log"]);
 }
 
 #[test]
@@ -137,6 +138,30 @@ fn a_panic_that_its_program_outlives_counts_beside_the_last_words() {
             assert_eq!(then(nothing_more), [format!("{said} | {place}")]);
         }
     }
+}
+
+#[test]
+fn a_sanitizers_first_report_counts_beside_the_last_words() {
+    assert_eq!(sample!("go-race"), ["WARNING: DATA RACE ... Found 2 data race(s) | race.go:3"]);
+    let freed = "SUMMARY: AddressSanitizer: heap-use-after-free /src/kv.c:2 in main ... ";
+    assert!(sample!("asan")[0].starts_with(freed) && sample!("asan")[0].ends_with(" | kv.c:2"));
+}
+
+/// These samples are written from the formats, and not taken from runs.
+#[test]
+fn an_error_keeps_its_whole_chain_and_a_time_out_of_go_1_20_its_test() {
+    assert_eq!(
+        read(["Error: no vote", "Caused by:", "    0: check", "    1: EOF"]),
+        ["Error: no vote: 0: check: 1: EOF"]
+    );
+    assert_eq!(read(["Error: ", "   0: no vote", "Location:", "   a.rs:3"]), ["Error: 0: no vote ... a.rs:3"]);
+    assert_eq!(read(["panic: test timed out", "running tests:", "\tTestA (1s)"]), ["panic: test timed out in TestA"]);
+}
+
+#[test]
+fn jest_names_each_test_that_failed() {
+    let unequal = "store › keeps writes | expect(received).toBe(expected) // Object.is equality";
+    assert_eq!(sample!("jest"), ["store › elects | no leader", unequal]);
 }
 
 #[test]

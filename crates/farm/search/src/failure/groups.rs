@@ -75,8 +75,12 @@ impl Groups {
     }
 }
 
-/// Marks each group as new or not, by whether the others have it.
+/// Marks each group as new or not, by whether the others have it, unless that cannot be told.
 pub fn compare(groups: &mut [FailureGroup], others: &[FailureGroup]) {
     let [now, earlier] = [&*groups, others].map(|all| all.iter().map(|it| Fingerprint::of(&it.failure)).collect());
-    groups.iter_mut().for_each(|group| group.new = Some(!Fingerprint::of(&group.failure).is_in(&earlier, &now)));
+    let are_known = !others.iter().any(|group| group.failure.is_unknown());
+    for group in groups {
+        let is_new = !Fingerprint::of(&group.failure).is_in(&earlier, &now);
+        group.new = Some(is_new).filter(|_| (are_known || !is_new) && !group.failure.is_unknown());
+    }
 }

@@ -9,7 +9,7 @@ use crate::farm::{
 };
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use lockstep_api::{ErrorKind, FailureGroup, Result, Team};
+use lockstep_api::{ErrorKind, FailureGroup, Outcome, Result, Team};
 use lockstep_page::episodes::{Query, Row};
 use lockstep_search::failure::{self, Fingerprint, Groups};
 use std::{collections::BTreeSet, ops::Range, sync::Arc};
@@ -57,14 +57,19 @@ impl<'a> Failures<'a> {
             let farm = self.leader.farm();
             let (own_ns, team) = (farm.batch(id)?.record.submitted_at_ns, Team::of_batch(id));
             let had_failures = |(other, Batch { record, .. }): (&String, &Batch)| {
-                let counts = record.submitted_at_ns < own_ns && !record.removed && !record.fingerprints.is_empty();
+                let has_failed = [Outcome::Fail, Outcome::Timeout].iter().any(|it| record.outcomes.contains_key(it));
+                let counts = record.submitted_at_ns < own_ns
+                    && !record.removed
+                    && (has_failed || !record.fingerprints.is_empty());
                 (counts && Team::of_batch(other) == team)
                     .then(|| (record.submitted_at_ns, other.clone(), record.fingerprints.clone()))
             };
             farm.batches.iter().filter_map(had_failures).collect_vec()
         };
-        let mut open = Vec::from_iter(groups.iter_mut().zip(fingerprints));
+        let mut open = Vec::from_iter(groups.iter_mut().zip(fingerprints).filter(|(it, _)| !it.failure.is_unknown()));
+        let mut are_known = true;
         for (_, other, mut known) in earlier.into_iter().sorted_by_key(|(at_ns, ..)| *at_ns) {
+            are_known &= !known.is_empty();
             if known.len() == MAX_FINGERPRINTS && !open.is_empty() {
                 match self.totals(&other).await {
                     Err(error) if matches!(error.kind, ErrorKind::NotFound | ErrorKind::Damaged) => {}
@@ -75,7 +80,9 @@ impl<'a> Failures<'a> {
                 (group.new, group.first_batch) = (Some(false), Some(other.clone()));
             }
         }
-        open.into_iter().for_each(|(group, _)| (group.new, group.first_batch) = (Some(true), Some(id.to_owned())));
+        for (group, _) in open.into_iter().filter(|_| are_known) {
+            (group.new, group.first_batch) = (Some(true), Some(id.to_owned()));
+        }
         Ok(())
     }
 

@@ -20,8 +20,7 @@ impl Totals {
         Arc::make_mut(&mut self.episodes).entry(verdict.row()).or_default().add(verdict.outcome, verdict.cluster);
         let (name, id) = (verdict.name.as_deref().unwrap_or_default(), Some(verdict.cluster));
         if verdict.failures.is_empty() && matches!(verdict.outcome, Outcome::Fail | Outcome::Timeout) {
-            let why = "an earlier release kept no cause; collect the batch, and give `failures` its folder";
-            self.groups.add(name, id, &[FailureKind::new(verdict.outcome, why)], 1);
+            self.groups.add(name, id, &[FailureKind::unknown(verdict.outcome)], 1);
         } else if !verdict.failures.is_empty() {
             self.groups.add(name, id, &verdict.failures, 1);
         }

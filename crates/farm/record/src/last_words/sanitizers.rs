@@ -1,0 +1,25 @@
+//! The first report of Go's race detector or of a sanitizer. The program may run on for long, and then fails for it.
+
+use super::{Complaint, traces};
+
+#[derive(Default)]
+pub struct Sanitizers {
+    pub first: Option<Complaint>,
+    /// While a race's report has yet to name a place, its last line.
+    call: Option<String>,
+}
+
+impl Sanitizers {
+    pub fn add(&mut self, text: &str) {
+        if let (Some(call), Some(first)) = (self.call.take(), &mut self.first) {
+            first.place = traces::place_of_go_frame(&call, &format!("\t{}", text.trim_start()));
+            self.call = (first.place.is_none() && !text.starts_with("===")).then(|| text.trim_start().to_owned());
+        } else if self.first.is_none() {
+            self.call = (text == "WARNING: DATA RACE").then(String::new);
+            if self.call.is_some() || text.starts_with("SUMMARY: ") && text.contains("Sanitizer: ") {
+                let place = text.split(' ').find_map(traces::place);
+                self.first = Some(Complaint { test: None, message: text.to_owned(), place });
+            }
+        }
+    }
+}
