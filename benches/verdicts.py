@@ -69,7 +69,7 @@ class System:
 SYSTEMS = {
     "redis": System(
         "exec redis-server --dir /data --protected-mode no --appendonly yes --appendfsync always",
-        "add() { timeout 1 redis-cli -h db0 rpush l item$1 | grep -x '[0-9]*'; }\n"
+        "add() { timeout 1 redis-cli -h db0 rpush l item$1 | grep '^[0-9]'; }\n"
         "items() { timeout 1 redis-cli -h db0 lrange l 0 -1; }",
         8,
     ),

@@ -15,7 +15,7 @@ The shrinker's way was the other candidate: run with all faults, and move those 
 
 Neither real failure had a line in the 5 s before its faults, so those two rows show the counting and not the aiming. The aiming is shown only on planted bugs.
 
-**Seeds.** The failure's own seed was picked for failing with the old programs, so any change at all might pass with it. Half of the runs therefore have new seeds. With free computing the own seed
+**Seeds.** The failure's own seed was picked for failing with the old programs, so any change at all might pass with it. Half of the runs therefore got new seeds, which [was not enough](bugs/retry-calls-a-shifted-draw-a-fix.md): now all but one do. With free computing the own seed
 gives one run, and is used once.
 
 **How many runs.** Thirty were fixed at first. The etcd failure stood at 4 of 21 and only just passed, so with no `--runs` it now goes on, up to 300, until the old programs have failed often enough.

@@ -128,6 +128,16 @@ fn shrinking_drops_and_shortens_faults() {
 }
 
 #[test]
+fn a_retry_takes_no_shift_in_a_programs_draws_for_a_fix() {
+    let scratch = Scratch::new();
+    let episode = "vars = { first = ':' }\n[[member]]\nname = 'm'\nverdict = true\ncommand = ['sh', '-c', \
+        'draw() { read id < /proc/sys/kernel/random/uuid; }; {first}; draw; case $id in 00*) exit 1; esac']";
+    (253..3000).find(|seed| scratch.run(episode, &["--seed", &seed.to_string()]).code == Some(1)).unwrap();
+    let retried = scratch.lockstep(&["retry", "out/episode", "episode.toml", "--set", "first=draw", "--runs", "30"]);
+    assert!(matches!(retried.code, Some(1 | 3)), "{retried:?}");
+}
+
+#[test]
 fn a_retry_tells_a_fix_from_a_change_that_only_moves_the_moments() {
     let scratch = Scratch::new();
     let faults = r#"fault = [

@@ -10,7 +10,7 @@ use crate::{
     run::{Ancestor, Job, Plan, Run, could_not_follow, lack_of_verdict},
 };
 use lockstep_api::{ClusterId, Conclusion, FailureKind, Finding, Rate, Retried, RetrySettings};
-use lockstep_episode::{Computing, Episode, derive_seed, mutes, units::format_duration};
+use lockstep_episode::{Episode, derive_seed, mutes, units::format_duration};
 use lockstep_record::{Cause, Record};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
@@ -136,10 +136,9 @@ impl Retry {
         let number = self.wants_trial().then_some(self.trials_begun)?;
         self.trials_begun += 1;
         // The failure's own seed is the likeliest to give it again. But it was chosen for failing with the old programs,
-        // and any change might pass with it. With free computing, it gives only one run.
+        // and any change might pass with it. So it counts only once.
         let (pair, old) = (number / 2, &self.sides[0].episode);
-        let keeps_seed = pair == 0 || pair % 2 == 0 && old.computing == Computing::Charged;
-        let seed = old.seed.map(|seed| if keeps_seed { seed } else { derive_seed(seed, &format!("retry {pair}")) });
+        let seed = old.seed.map(|seed| if pair == 0 { seed } else { derive_seed(seed, &format!("retry {pair}")) });
         self.trials.insert(number, Trial { aimed: self.target.start(seed), follow: None });
         Some(number)
     }
