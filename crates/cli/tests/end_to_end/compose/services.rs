@@ -42,6 +42,17 @@ fn a_condition_that_can_never_hold_fails_the_episode() {
 }
 
 #[test]
+fn a_restart_policy_does_not_excuse_an_abort() {
+    let scratch = Scratch::new();
+    let db = service("test -e /again && sleep 1d; touch /again; kill -ABRT $$", json!({"restart": "always"}));
+    scratch.compose(json!({"services": {"db": db}})).with_images(&["run", "c.yaml"]).exits(1);
+    assert_eq!(scratch.report("c")["reason"], "db exited with 134");
+    scratch.write("e.toml", "compose = 'c.yaml'\n[service.db]\nmay_crash = true");
+    scratch.with_images(&["run", "e.toml"]).exits(0);
+    assert_eq!(scratch.times_of("e", "db started").len(), 1);
+}
+
+#[test]
 fn services_have_their_names_and_addresses_on_their_own_networks() {
     let scratch = Scratch::new();
     let ask = "sleep 1; for name in db p1.example the-db the-db.back 10.0.0.9; do nc $name 80 < /dev/null; done";

@@ -220,7 +220,9 @@ impl World {
             self.members[slot].add_notice(at_ns, &format!("a fault's signal ended its command, with {code}"));
             return spec.verdict.then(|| StopReason::Killed { member, restarts: self.findings.restarts(member) });
         }
-        if (spec.may_crash || self.will_restart(member, code)) && !spec.verdict {
+        // A restart policy does not excuse SIGILL, SIGABRT, SIGBUS, SIGFPE or SIGSEGV.
+        let has_crashed = matches!(code, 132 | 134 | 135 | 136 | 139);
+        if (spec.may_crash || !has_crashed && self.will_restart(member, code)) && !spec.verdict {
             self.members[slot].add_notice(at_ns, &format!("its command exited with {code}"));
             return None;
         }
