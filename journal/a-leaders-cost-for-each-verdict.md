@@ -84,9 +84,9 @@ Single runs of 12 to 15 s on 32 cores of an EPYC, with 1,000 mocks. Rows 2 and 3
 | step | episodes, s | verdicts/s | ms each | status, p99, ms |
 |---|---|---|---|---|
 | 1. before, from the table above | 1 to 11 | 2,434 | 1.02 | 121 |
-| 2. one task takes every episode's steps under the lock; names are hashed; writes that no caller waits for gather for 10 ms (92aff25a) | 1 to 11; 1 to 3 | 3,819; 4,686 | 0.83; 0.75 | 53; 37 |
-| 3. early reports have only young parts (fdcea197), and packing rests (eb2c075d) | 1 to 7 | 4,035 | 0.84 | 44 |
-| 3, with a thread of its own for that task (9a6013a9, reverted) | 1 to 7 | 4,178 | 0.76 | 24 |
+| 2. one task takes every episode's steps under the lock; names are hashed; writes that no caller waits for gather for 10 ms (eb9111e4) | 1 to 11; 1 to 3 | 3,819; 4,686 | 0.83; 0.75 | 53; 37 |
+| 3. early reports have only young parts (da451ae2), and packing rests (2d111137) | 1 to 7 | 4,035 | 0.84 | 44 |
+| 3, with a thread of its own for that task (66315026, reverted) | 1 to 7 | 4,178 | 0.76 | 24 |
 | 3, with mimalloc | 1 to 7 | **6,786** | 0.53 | 34 |
 
 So step 3 gained nothing that these runs can show, though reports had been 23% of the time under the lock. The thread gained little, and a new batch waited three times as long.

@@ -27,9 +27,9 @@ The later build has other changes too, but none to these paths.
 
 | change | commit | before | after |
 |---|---|---|---|
-| The agent reads `/proc` only for a process whose CPU clock has moved, and lists processes less often while their number is what the guest says. | 068bab27 | 2.3 | 0.7 |
-| `getrusage` asks for the thread. For the process it takes the run queue's lock. | 860f7318 | 1.1 | 0.4 |
-| A figure that is only shown goes by `statm`, and a limit that is far off by any bound. | 3eafda3c | 2.0 | 0.7 |
+| The agent reads `/proc` only for a process whose CPU clock has moved, and lists processes less often while their number is what the guest says. | dae43922 | 2.3 | 0.7 |
+| `getrusage` asks for the thread. For the process it takes the run queue's lock. | 214f1cf1 | 1.1 | 0.4 |
+| A figure that is only shown goes by `statm`, and a limit that is far off by any bound. | 43477e57 | 2.0 | 0.7 |
 
 The last is needed since each fault was taken for a new page. A branch's copies, and a runtime that gives pages back, kept passing that bound with no growth.
 Before Linux 6.16 `statm` lags, so it never decides a kill. We had no such host. The price of the first is that a broken kernel can hide a new process for 200 ms, and not for 20.
@@ -44,7 +44,7 @@ They had not timed branches either. So paused copies of one cluster were collaps
 | with no guards, and so no replay | 1.13 | 1.02 | 1.18 |
 | with guards, and collapsed again each 30 s | 1.10 | 0.99 | 1.10 |
 
-That looked like the largest lever there was, so it was built (bcaa35d8). A process collapses its blocks at the host's ticks, for a share of its own CPU time. A guard is lifted from a whole huge page, or else it would split it.
+That looked like the largest lever there was, so it was built (84226150). A process collapses its blocks at the host's ticks, for a share of its own CPU time. A guard is lifted from a whole huge page, or else it would split it.
 `PR_THP_DISABLE_EXCEPT_ADVISED`, of Linux 6.18, keeps the rule that a fault brings one private page. The zeroes that fill a block up were not yet left out of memory figures.
 
 | what is collapsed | here: branches of 4 minutes, one run each | an idle VM of family 25: mean seconds of six branches of 7 minutes, in three runs | gain |
@@ -68,7 +68,7 @@ An earlier trial on a Xeon had 8 to 16%, also without the time to collapse. `ben
 
 | | result |
 |---|---|
-| Netfilter's operands inside their rules (ffaa69bf) | 0.60 samples in 100 became 0.54, which is noise. |
+| Netfilter's operands inside their rules (ddfce3fc) | 0.60 samples in 100 became 0.54, which is noise. |
 | Guarding only if the last name was recent | Argued. Of an episode of 65 s, guards took 1.3 s and digests 0.6, four fifths of it in the boot. A guard costs about twice a digest for each page, so it pays while under a third of a heap is written. That leaves under 1%, and would change which bursts are split. |
 | Faulting pages in together | A copy took 3.0 µs for 3.6, and a new page 1.6 for 1.9, in a plain program. |
 | A tenth of containerd's `pause_threshold`, by which its collector sets its timer | 1.03 and 1.04 with three control planes. It is a later timer, so it was not kept. |

@@ -43,7 +43,7 @@ Each row is one run of each side, at the same time on different cores.
   Members are dealt by their work and not by their number, so a control plane is alone and nodes share. The constants were argued, and not tuned.
 - **Boots that others wait for** are the only borrowers while there are any, and share the idle cores. At a suite's start 16 other episodes would take them first.
 - **A tick that met a watcher** closed the window at its next turn. Gaps of 32 to 256 µs in which nobody ran had risen from 26,000 to 46,000. Such a tick is now dropped.
-- **Members that share a lane had slow pauses.** The watcher was told to leave before the sleeper was in the host's queue, so the core halted in between. In the other order (c94008ac), the p99 of one control plane's boot fell from 61 and 74 µs to 41 and 29.
+- **Members that share a lane had slow pauses.** The watcher was told to leave before the sleeper was in the host's queue, so the core halted in between. In the other order (fba57de5), the p99 of one control plane's boot fell from 61 and 74 µs to 41 and 29.
 
 ## The result
 
@@ -52,8 +52,8 @@ Each row is one run of each side, at the same time on different cores.
 | | seconds | gain of the median | pause p99, µs |
 |---|---|---|---|
 | 4f9a60a0 on eight cores | 84.8, 85.8, 85.1 | | 18, 18, 18 |
-| 8fbd43af on one | 70.6, 67.4, 71.9 | 1.21 | 18, 18, 18 |
-| 8fbd43af on eight | 58.6, 61.2, 52.7 | **1.45** | 27, 18, 18 |
+| c75a9623 on one | 70.6, 67.4, 71.9 | 1.21 | 18, 18, 18 |
+| c75a9623 on eight | 58.6, 61.2, 52.7 | **1.45** | 27, 18, 18 |
 
 **The goal of 2.2 is missed.** Lanes alone gave 1.20 here, and 1.10 to 1.36 by round. That is less than above, where the sides ran at once, and watchers may have slowed the lone core. This is the figure to trust.
 The boot has one lane while the first control plane starts, and four or five once the others have joined.

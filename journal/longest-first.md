@@ -83,7 +83,7 @@ An episode with one branch costs two forks and two removals. Eight that end at o
 | on all eight, of which seven had other clusters | 0.99 |
 | on the one that was free | 0.93 |
 
-So spreading a fork over a full host gained nothing, and its work came out of its neighbours' time. Forks now keep to their own cores and unclaimed ones (9cb3c601). By these figures that is 1% of the suite.
+So spreading a fork over a full host gained nothing, and its work came out of its neighbours' time. Forks now keep to their own cores and unclaimed ones (f028dae8). By these figures that is 1% of the suite.
 
 These were left, at under 1% each:
 

@@ -41,9 +41,9 @@ Each `rdtsc` of a program took a signal of about 3 µs, and MariaDB's were 4% of
 
 | design | commit | result |
 |---|---|---|
-| A short jump to the padding after the function, and a long one from there | c11baba4 | Nothing. **We had guessed** that the reader was a small function, and it was inlined in a large one. |
+| A short jump to the padding after the function, and a long one from there | 913ba3f0 | Nothing. **We had guessed** that the reader was a small function, and it was inlined in a large one. |
 | Move the next instructions where the search finds no way into them, as for telltales. | | Not built: it cannot tell that of a function with a cold part or a switch. |
-| **Put the stub where the jump's own byte at the next instruction is `int3`.** | b9a4976a | Kept. It needs no search, and a branch to that instruction still works, at a signal each. |
+| **Put the stub where the jump's own byte at the next instruction is `int3`.** | b57034cb | Kept. It needs no search, and a branch to that instruction still works, at a signal each. |
 
 It leaves a reader alone if the next instruction is too short or uses memory.
 
@@ -51,9 +51,9 @@ It leaves a reader alone if the next instruction is too short or uses memory.
 
 | change | commit | result |
 |---|---|---|
-| The agent searches a file only once it is named twice. | 2f68330f | It was 1 to 2% of the samples of a short episode on a new agent. Kept. |
-| Short keys for TCP's table, the next lapse and the next landing kept beside their trees, and a plain search of the first timers | 42c64ba4 | Those lines had 1.5% of etcd's samples, and no race shows a gain. Kept. |
-| A small program's peak of memory comes from its count of faults, with no listing. | e26feffe | 4% fewer samples in a shell's loop. Reverted, since programs saw another figure. |
+| The agent searches a file only once it is named twice. | afbf84ca | It was 1 to 2% of the samples of a short episode on a new agent. Kept. |
+| Short keys for TCP's table, the next lapse and the next landing kept beside their trees, and a plain search of the first timers | 60f5e525 | Those lines had 1.5% of etcd's samples, and no race shows a gain. Kept. |
+| A small program's peak of memory comes from its count of faults, with no listing. | aae74b97 | 4% fewer samples in a shell's loop. Reverted, since programs saw another figure. |
 | Wake the process that a packet is for, and not the one that ran last. | | Not built. At most 0.1 of the busy database's 1.3 million switches look like such a detour, which is about 1% of its time. |
 | Marks for the loader's 45 `cpuid`s | | Not built. One takes 8.5 µs here and a mark 2.8, so it might gain 2% on Galera, and less on a VM that is not nested. |
 
@@ -66,7 +66,7 @@ But only a quarter of etcd's switches flush, so that is about 6% of a turn by ar
 
 Gains over 4f9a60a0 by `benches/interleave.py`: the median and the range. The later commit also has other work, so no figure is one change's alone, but for one race of RabbitMQ with seals only: 0.94 without, and 1.10 with.
 
-| | races | 60a10b8a | 25343bf2 | aim |
+| | races | 60a10b8a | cad9f01e | aim |
 |---|---|---|---|---|
 | RabbitMQ | 3 | 0.95 (0.88 to 0.97) | **1.08** (1.06 to 1.09) | 1.3 |
 | Galera | 4 | 0.91 (0.87 to 0.95) | **0.98** (0.97 to 1.04) | 1.3 |
@@ -86,7 +86,7 @@ In etcd, Sentinel, the database and kubeadm, switches take 8 to 17%, and no line
 
 By `benches/races.py`, with the builds taking turns on the same seeds. Each cell has the runs that showed a race, and then all their races.
 
-| | runs | 4f9a60a0 | 25343bf2 |
+| | runs | 4f9a60a0 | cad9f01e |
 |---|---|---|---|
 | C threads | 40 | 40, 299 | 38, 273 |
 | C, one CPU | 40 | 22, 59 | 27, 60 |
@@ -101,4 +101,4 @@ By `benches/races.py`, with the builds taking turns on the same seeds. Each cell
 
 The three rows of 200 were run again because their first 40 looked low: 33 and 27, 37 and 34, and 36 and 31. All three cases of time-outs passed 40 of 40 in both builds.
 
-**Java's race shows in a tenth fewer runs, and the cause was not found.** In 200 more runs, on 100 of those seeds, 4f9a60a0 had 175, 60a10b8a 163 and 25343bf2 159. So most of that loss seems to be older than seals.
+**Java's race shows in a tenth fewer runs, and the cause was not found.** In 200 more runs, on 100 of those seeds, 4f9a60a0 had 175, 60a10b8a 163 and cad9f01e 159. So most of that loss seems to be older than seals.

@@ -12,9 +12,9 @@
 
 ## What was changed
 
-- Each cluster's thread now checks for itself whether the host's base is current, and nobody holds the lock while the warden forks (c93e8e38). What the base was made of is read from the base itself. A listing of the host from just before would go wrong if a file were moved away and back.
-- The command makes its files on other threads (3a618a5c).
-- A warp log with no warp is not flushed (7c46ce92). That was two `fdatasync` calls. An episode that warps still pays them.
+- Each cluster's thread now checks for itself whether the host's base is current, and nobody holds the lock while the warden forks (795bd623). What the base was made of is read from the base itself. A listing of the host from just before would go wrong if a file were moved away and back.
+- The command makes its files on other threads (f83b402d).
+- A warp log with no warp is not flushed (a24f133a). That was two `fdatasync` calls. An episode that warps still pays them.
 
 `benches/tiny_files.py --files 5000` on 32 cores of an EPYC, in turn with 4f9a60a0. The last two changes were not measured apart.
 
