@@ -44,6 +44,17 @@ This has every change between the two, and not only the order.
 
 Each side's worst suite had waited for the VM's host, and the ranges overlap. The cores were still only 71% busy: about 60% in the first minute, and 10% in the last 50 s.
 
+With the later changes below, cad9f01e was compared in the same way on the whole 96 files, with seed 12, which nobody had tuned on. All 576 verdicts were right, and no attempt was lost.
+
+| | 4f9a60a0 | cad9f01e | gain of the medians |
+|---|---|---|---|
+| episodes an hour | 686, 811, 846 | 968, 936, 1,042 | **1.19** |
+| the host's CPU time, seconds | 13,837, 11,587, 11,173 | 10,720, 11,037, 10,095 | 1.08 |
+| cores busy | 86, 85, 85% | 94, 94, 95% | |
+| waits for the VM's host, seconds | 78, 1, 1 | 16, 38, 2 | |
+
+The one round in which neither waited gave 1.23. The tail is gone, though some of the busy time is lanes that wait awake. So little is left to gain from the order, and 1.6 would need episodes that cost about a quarter less.
+
 ## A small trial
 
 Fifteen files of Perl loops in the suite's proportions ran on five cores of a crowded VM, in turn. 83765b94 took 14.5, 16.1 and 16.5 s, and a debug build with 779da379 13.8, 14.6 and 14.2 s.
