@@ -117,7 +117,7 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [Moving a gigabyte once](uploads.md)
 - [Taking results' bytes off the leader](result-routes.md)
 - [What only 60 machines showed](sixty-machines.md)
-| [many-machines.md](many-machines.md) | How the kubeadm suite scales over real hosts, and what losing a tenth of them costs. |
+- [The suite on many machines](many-machines.md)
 - [When etcd forgets](forgetful-etcd.md): *replaced by [one-truth.md](one-truth.md)*
 - [Telling a new farm from a missing store](farm-identity.md): *extended by [one-truth.md](one-truth.md)*
 - [The object store as the only truth](one-truth.md)
