@@ -4,9 +4,13 @@
 A driver adds items while drawn faults hit the servers, and then checks that every acknowledged one is there.
 That must pass. In a tenth of the episodes the servers all boot again with their data deleted, which must fail
 with that cause. The folder of each other verdict is kept, to be replayed.
+
+Episodes run in rounds, each a batch with the same mix of the systems, so runs of any length give comparable rates.
 """
 
+import itertools
 import json
+import math
 import random
 import shutil
 import subprocess
@@ -16,9 +20,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from harness import episode_text, flags, scratch_for
+from harness import Scratch, episode_text, flags, scratch_for
 
-BRANCHES = 1000
 LOST = "lost an acknowledged item"
 DRIVER = f"""
 until add 0; do sleep 1; done; kept=0
@@ -104,16 +107,17 @@ SYSTEMS = {
 }
 
 
-def episode(name: str, must_fail: bool, seed: int) -> dict[str, Any]:
+def episode(name: str, must_fail: bool, seed: int, scale: int) -> dict[str, Any]:
     system, files = SYSTEMS[name], {"/app": name}
     servers = {"name": "db", "count": system.servers, "command": ["sh", "/app/serve"], "files": files}
     driver = {"name": "driver", "command": ["sh", "/app/drive"], "files": files, "verdict": True}
     of_machines = {"name": "machines", "actions": OF_MACHINES[0 if system.flushes else 2 :]}
     of_networks = {"name": "networks", "actions": OF_NETWORKS, "members": ["db", "driver"]}
-    count = BRANCHES // 20 * (1 if must_fail else 9)
+    count = scale * system.weight * (1 if must_fail else 9)
     common = {"count": count, "seed": seed, "faults": 2, "gap": ["0s", "2s"], "lasting": ["100ms", "3s"]}
     restarts = [{"at": "23s", "restart": f"db{index}"} for index in range(system.servers) if must_fail]
     return {
+        "seed": seed,
         "limit": "10m",
         "fork_at": "12s",
         "member": [servers, driver],
@@ -122,40 +126,64 @@ def episode(name: str, must_fail: bool, seed: int) -> dict[str, Any]:
     }
 
 
+def write_programs(folder: Path) -> None:
+    # Drawn faults are over by 22 s. The date goes on over a boot, and the uptime does not.
+    forget = "[ -e /began ] || date +%s%3N > /began; [ $(($(date +%s%3N) - $(cat /began))) -lt 22700 ] || rm -r /data"
+    for name, system in SYSTEMS.items():
+        (folder / name).mkdir()
+        (folder / name / "serve").write_text(f"{forget}\nmkdir -p /data; sync\n{system.serve}\n")
+        (folder / name / "drive").write_text(system.client + DRIVER)
+    (folder / "sqlite/server.py").write_text(SQLITE)
+
+
+def run_round(scratch: Scratch, systems: list[str], seed: int, scale: int) -> list[dict[str, Any]]:
+    episodes = {
+        f"{name}-{kind}": episode(name, kind == "loses", seed, scale) for name in systems for kind in ["keeps", "loses"]
+    }
+    paths = [scratch.write(episode_text(content), name) for name, content in episodes.items()]
+    command = [scratch.binary, "run", *paths, "--json", "--brief", "--fresh", "--keep-passes=report"]
+    printed = subprocess.run(command, cwd=scratch.folder, env=scratch.env, stdout=subprocess.PIPE, check=False)
+    reports = [json.loads(line) for line in printed.stdout.splitlines()]
+    planned = sum(sweep["count"] for content in episodes.values() for sweep in content["sweep"])
+    assert len({report["folder"] for report in reports}) == len(reports) == planned, (len(reports), reports[-1:])
+    return reports
+
+
+def describe(report: dict[str, Any], folder: Path) -> str:
+    """Enough to write the episode again where its folder is out of reach."""
+    faults = "; ".join(f"{fault['at_ns'] / 1e9} {fault['action']}" for fault in report.get("faults", []))
+    last = [path.read_text(errors="replace")[-70:] for path in sorted(folder.glob("*.std*"))]
+    return f"{folder.name}: {report['outcome']}: {report['reason']}: [{faults}] {last}"
+
+
 parser = flags(__doc__)
 parser.add_argument("--episodes", type=int, default=300_000)
+parser.add_argument("--seconds", type=float, default=math.inf, help="begin no round that would end later")
+parser.add_argument("--seed", type=int, default=random.getrandbits(32), help="of the first round. Default: a new one")
+parser.add_argument("--scale", type=int, default=10, help="a round of all five systems has 440 episodes times this")
 parser.add_argument("--systems", nargs="+", choices=SYSTEMS, default=list(SYSTEMS))
 parser.add_argument("--keep", type=Path, default=Path("out/unexpected"), help="where unexpected verdicts go")
 options = parser.parse_args()
 runs, wrong = Counter[str](), Counter[str]()
 with scratch_for(options.lockstep) as scratch:
-    for name, system in SYSTEMS.items():
-        (scratch.folder / name).mkdir()
-        # Drawn faults are over by 22 s. The date goes on over a boot, and the uptime does not.
-        forget = (
-            "[ -e /began ] || date +%s%3N > /began; [ $(($(date +%s%3N) - $(cat /began))) -lt 22700 ] || rm -r /data"
-        )
-        (scratch.folder / name / "serve").write_text(f"{forget}\nmkdir -p /data; sync\n{system.serve}\n")
-        (scratch.folder / name / "drive").write_text(system.client + DRIVER)
-    (scratch.folder / "sqlite/server.py").write_text(SQLITE)
-    while runs.total() < options.episodes:
-        name, seed = min(options.systems, key=lambda name: runs[name] / SYSTEMS[name].weight), random.getrandbits(32)
-        kinds = {"keeps": False, "loses": True}
-        paths = [scratch.write(episode_text(episode(name, fails, seed)), kind) for kind, fails in kinds.items()]
-        command = [options.lockstep, "run", *paths, "--json", "--brief", "--fresh", "--keep-passes=report"]
-        began = time.perf_counter()
-        printed = subprocess.run(command, cwd=scratch.folder, env=scratch.env, stdout=subprocess.PIPE, check=False)
-        reports = [json.loads(line) for line in printed.stdout.splitlines()]
-        assert len(reports) == BRANCHES, reports[-1:]
-        for report in reports:
+    write_programs(scratch.folder)
+    began = time.perf_counter()
+    for rounds, seed in enumerate(itertools.count(options.seed), 1):
+        for report in run_round(scratch, options.systems, seed, options.scale):
             folder = scratch.folder / report["folder"]
+            name, kind = folder.name.split("-", 1)
+            runs[name] += 1
             is_lost = report["outcome"] == "fail" and LOST in (folder / "driver.stdout").read_text()
-            if not (is_lost if folder.name.startswith("loses") else report["outcome"] == "pass"):
+            if not (is_lost if kind.startswith("loses") else report["outcome"] == "pass"):
                 wrong[name] += 1
-                kept = shutil.copytree(folder, options.keep / f"{name}-{seed}-{folder.name}")
-                print(f"unexpected: {kept}: {report['outcome']}: {report['reason']}")
+                print(describe(report, shutil.copytree(folder, options.keep / f"{seed}-{folder.name}")))
         shutil.rmtree(scratch.folder / "out")
-        runs[name] += BRANCHES
-        print(f"{name}: {wrong[name]} unexpected of {runs[name]}, {time.perf_counter() - began:.0f} s", flush=True)
-print(f"{wrong.total()} unexpected verdicts of {runs.total()}")
+        took = time.perf_counter() - began
+        print(f"{took:.0f} s: {wrong.total()} of {runs.total()}", flush=True)
+        if runs.total() >= options.episodes or took + took / rounds > options.seconds:
+            break
+print(", ".join(f"{name} {wrong[name]} of {runs[name]}" for name in options.systems))
+print(
+    f"seeds {options.seed} to {seed}: {wrong.total()} unexpected of {runs.total()}, {runs.total() / took:.1f} a second"
+)
 raise SystemExit(wrong.total() > 0)
