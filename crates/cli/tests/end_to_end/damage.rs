@@ -117,8 +117,10 @@ fn a_caller_hears_that_there_was_no_such_file() {
     assert!(refusal.contains("no file had that path"), "{refusal}");
     farm.lockstep(&["fault", &id, "corrupt", "db", "/my l*", "offset=0"]).ok();
     assert_eq!(farm.lockstep(&["exec", &id, "db", "--", "cat", "/my log"]).ok(), "c");
+    // The member's own command writes its log again as it boots.
+    farm.lockstep(&["exec", &id, "db", "--", "sh", "-c", "mv '/my log' /old; sync"]).ok();
     farm.lockstep(&["fault", &id, "wipe", "db"]).ok();
-    farm.lockstep(&["exec", &id, "db", "--", "cat", "/my log"]).exits(1);
+    farm.lockstep(&["exec", &id, "db", "--", "cat", "/old"]).exits(1);
 }
 
 #[test]
