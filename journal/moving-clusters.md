@@ -78,3 +78,5 @@ and leases, four of them spread. The test runs only one by default, and `LOCKSTE
 - The cap on a member's core files starts afresh after a move.
 - While a drain waits for an open connection, new requests to that cluster wait up to 250 ms in every 1.25 s.
 - A cluster stands still for its whole move. Copying most pages ahead would shorten that.
+
+On three crowded cores a drain moved 14 small clusters a second, and `kubernetes/pods.toml` in 10 s. Its saved file had 93 MiB.
