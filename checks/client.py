@@ -106,7 +106,7 @@ class Client:
 
     def status(self, method: str, path: str, body: Json = None) -> str:
         try:
-            self.call(method, path, body)
+            self._request(method, path, body)
         except Failed as error:
             return str(error).partition(":")[0]
         return "200"

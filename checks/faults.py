@@ -16,7 +16,7 @@ from farm import Farm
 from farm_rules import REFUSALS
 from history import Crash, Entry, Fault, Takeover
 from nodes import Node
-from stores import INJECTIONS
+from stores import INJECTIONS, Folder
 from wrong_stores import swap_in
 
 LONG_SECONDS = (11, 16)
@@ -66,6 +66,7 @@ class Faults:
         trivial: Path,
         only: str,
         long_share: float,
+        is_timed: bool,
         draw: random.Random,
         emit: Callable[[Entry], None],
     ) -> None:
@@ -73,6 +74,7 @@ class Faults:
         self.client = client
         self.trivial = trivial
         self.long_share = long_share
+        self.is_timed = is_timed
         self.draw = draw
         self.emit = emit
         self.nodes = {node.name: node for node in farm.nodes}
@@ -154,9 +156,20 @@ class Faults:
             self._depose("pause")
         with self._inflicting(node, action) as written:
             began = time.monotonic()
-            while (seconds := time.monotonic() - began) < PATIENCE_SECONDS and not self._leaders(but=node):
+            while (seconds := time.monotonic() - began) < PATIENCE_SECONDS and not (others := self._leaders(but=node)):
                 time.sleep(0.1)
-        self.emit(Takeover(kind="takeover", node=node.name, action=action, seconds=seconds, written=written))
+        self.emit(
+            Takeover(
+                kind="takeover",
+                node=node.name,
+                action=action,
+                renews=action == "cut" and isinstance(self.farm.store, Folder),
+                successor=others[0].name if others else None,
+                seconds=seconds,
+                is_timed=self.is_timed,
+                written=written,
+            )
+        )
 
     def _strike_store(self, action: str, seconds: float) -> None:
         if action in REFUSALS:

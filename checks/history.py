@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, Literal, NotRequired, TypedDict
 
-VERSION = 5
+VERSION = 6
 
 Json = Any
 """A reply of the product, as it came."""
@@ -226,7 +226,11 @@ class Takeover(TypedDict):
     kind: Literal["takeover"]
     node: str
     action: str
+    renews: bool
+    """It could still run and reach the store."""
+    successor: str | None
     seconds: float
+    is_timed: bool
     written: list[str]
     """What it left on a bare mount point."""
 

@@ -18,6 +18,7 @@ from history import Batch, Cluster, EditedRun, Entry, Evidence, Fault, Json, Rep
 from run_rules import CANCELLED, FORCED
 
 SHORT = ["--agents=3", "--batches=1", "--sessions=1", "--seconds=12", "--gap=0.5", "--long-share=0", "--bulk=0"]
+SHORT += ["--untimed"]
 FARMS = {"s3": ["--store=s3"], "folder": ["--store=folder"], "lone": ["--store=folder", "--controllers=1"]}
 SECOND = 10**9
 
@@ -39,11 +40,17 @@ def runs(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Callable[[str], t
         pool.shutdown(cancel_futures=True)
 
 
+def broken_promises(printed: str) -> str:
+    """On one line, for pytest's summary. A traceback has its cause at the end."""
+    firsts = [" ".join(text.split()) for text in printed.split("first: VIOLATION of ")[1:] or [printed[-300:]]]
+    return " | ".join(text if len(text) < 400 else f"{text[:200]} ... {text[-200:]}" for text in firsts)
+
+
 @pytest.mark.parametrize("farm", FARMS)
 def test_every_promise_holds_under_faults(runs: Callable[[str], tuple[int, Path]], farm: str) -> None:
     code, record = runs(farm)
-    print(record.parent.with_suffix(".txt").read_text())
-    assert code == 0
+    print(printed := record.parent.with_suffix(".txt").read_text())
+    assert code == 0, broken_promises(printed)
 
 
 class Record:
@@ -311,8 +318,23 @@ def write_to_a_bare_mount_point(record: Record) -> None:
     record.first("takeover")["written"].append("v1")
 
 
+def leader_that_is_not_replaced(record: Record) -> None:
+    record.first("takeover")["successor"] = None
+
+
 def leader_that_is_replaced_late(record: Record) -> None:
-    record.first("takeover").update({"action": "kill", "seconds": 6})
+    record.first("takeover").update(action="kill", seconds=6, is_timed=True)
+
+
+def leader_without_its_bucket_that_is_replaced_late(record: Record) -> None:
+    cut = next(entry for entry in record.entries if entry["kind"] == "takeover" and entry["action"] == "cut")
+    cut["seconds"], cut["is_timed"] = 6, True
+
+
+def leader_without_its_hosts_that_is_replaced_late(record: Record) -> None:
+    record.first("takeover").update(action="cut", renews=True, seconds=9.9, is_timed=True)
+    assert "takeover_is_prompt" not in record.broken_rules()
+    record.first("takeover")["seconds"] = 10
 
 
 def url_that_writes_twice(record: Record) -> None:
@@ -711,7 +733,10 @@ PLANTS = [
     (loss_once_the_right_store_is_back, "wrong_store_is_refused"),
     (new_farm_in_an_emptied_bucket, "empty_place_stays_empty"),
     (write_to_a_bare_mount_point, "empty_place_stays_empty"),
-    (leader_that_is_replaced_late, "another_takes_over"),
+    (leader_that_is_not_replaced, "another_takes_over"),
+    (leader_that_is_replaced_late, "takeover_is_prompt"),
+    (leader_without_its_bucket_that_is_replaced_late, "takeover_is_prompt"),
+    (leader_without_its_hosts_that_is_replaced_late, "takeover_is_prompt"),
     (url_that_writes_twice, "urls_are_narrow"),
     (url_that_lasts_an_hour, "urls_are_narrow"),
     (url_for_the_farms_state, "urls_are_narrow"),

@@ -311,7 +311,8 @@ async fn a_new_epoch_stops_a_living_leader() {
 
 #[tokio::test(start_paused = true)]
 async fn a_dead_leader_costs_one_lease_or_nothing_to_the_next_holder_of_its_lock() {
-    for (lock, least, most) in [(2, LEASE - RENEWAL, LEASE + 2 * RENEWAL), (1, Duration::ZERO, RENEWAL)] {
+    let ms = Duration::from_millis;
+    for (lock, least, most) in [(2, ms(3500), ms(5000)), (1, ms(0), ms(500))] {
         let (store, told) = (Store::with_farm(0).await, Mutex::<Told>::default());
         drop(store.claim(1, true).await);
         let (died, next) = (Instant::now(), candidate(lock, true));

@@ -5,7 +5,7 @@
 
 use super::leader::Leader;
 use crate::store::Write;
-use lockstep_api::Result;
+use lockstep_api::{Result, link::SILENCE};
 use lockstep_state::State;
 use std::{convert::Infallible, pin::pin, sync::atomic::Ordering::Relaxed, time::Duration};
 use tokio::time::Instant;
@@ -61,7 +61,7 @@ impl Leader {
             let is_awaited = !hears && self.controller.open_requests.load(Relaxed) > 0 && has_hung_up();
             self.is_cut_off.send_replace(cut.is_on(now, !hears, if is_awaited { Some(now) } else { last_request }));
 
-            let is_alone = !hears && (joined.as_mut().enable() || self.since.elapsed() > FINDING_TIME);
+            let is_alone = !hears && (joined.as_mut().enable() || self.since.elapsed() >= SILENCE);
             if let Some(nonce) = nonce.filter(|_| has_told.replace(is_alone) != Some(is_alone)) {
                 let key = KEY.to_owned();
                 self.journal.write([if is_alone { Write::put(key, &nonce) } else { Write::Delete(key) }]);

@@ -28,7 +28,7 @@ use lockstep_api::{
 };
 use lockstep_episode::{Episode, Programs, Source};
 use lockstep_placing::{Demand, Kind};
-use lockstep_state::{Records, State};
+use lockstep_state::{Candidate, Records, State};
 use parking_lot::{RwLock, RwLockReadGuard};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tokio::sync::{mpsc, oneshot};
@@ -621,6 +621,21 @@ async fn no_host_is_blamed_while_the_store_stalls() {
         never = watch() => match never {},
         () = until(&leader, is_lost) => {}
     }
+}
+
+/// A follower's probe and one lease come on top, which makes the 8 s of the manual.
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_no_host_has_found_says_so_as_soon_as_one_whose_hosts_fall_silent() {
+    let stores = Stores::new();
+    stores.state.write().leader = Some(Candidate { url: String::new(), lock: 1, home: None, renews: true });
+    let work = async |leader: &Arc<Leader>| {
+        tokio::select! {
+            never = leader.keep_listening() => match never {},
+            () = until(leader, |_| super::hears_no_host(&stores.state.read())) => leader.since.elapsed(),
+        }
+    };
+    let took = stores.term(usize::MAX, work).await.unwrap();
+    assert!((3000..3300).contains(&took.as_millis()), "{took:?}");
 }
 
 #[tokio::test(start_paused = true)]
