@@ -102,7 +102,7 @@ Another model rewrote `checks/` for this design, and it found these.
 
 - For up to half a second before a leader noticed another store, it answered from it, with 404 for a confirmed result. Commits were guarded, and absences were not. Now a check of the log comes before any such answer.
 - Its rule on leaks then found three keys or objects that were left behind, among them [a late write](bugs/late-write-outlives-its-deleted-batch.md).
-- A leader whose bucket was swapped left its last entry in the other farm's log, where that looked like a hole. An entry's name now has its farm. A snapshot that is being written just then can still land there, and must be deleted by hand.
+- A leader whose bucket was swapped left its last entry in the other farm's log, where that looked like a hole. An entry's name now has its farm. A snapshot that is being written just then can still land there, and [is deleted by the next reader](bugs/snapshot-in-a-swapped-bucket-stops-its-farm.md).
 - A leader that reached only the store was never replaced if connections to it hung. The probe took a second, by when the number to claim was taken. The project's own test had them refused at once.
 
 ## Figures

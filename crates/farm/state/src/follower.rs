@@ -42,6 +42,20 @@ async fn replay(bucket: &dyn Bucket, state: &mut State, listing: &Listing) -> Re
     Ok(())
 }
 
+/// Deletes a snapshot that lacks its last entry, if it hides another farm's log. Its leader's store was swapped as it wrote.
+async fn delete_if_misplaced(bucket: &dyn Bucket, state: &State, listing: &Listing) -> Result<bool> {
+    let own = (state.entry, state.nonce());
+    let lacks_entry = state.entry != state.epoch && !listing.has_last_of(state);
+    let Some(before) = listing.snapshots.range(..own).next_back().filter(|_| lacks_entry) else { return Ok(false) };
+    let hidden: Option<State> = read(bucket, snapshot_name(*before)).await?;
+    let is_misplaced = hidden.is_some_and(|hidden| hidden.farm != state.farm);
+    if is_misplaced {
+        tracing::warn!(farm = %state.farm, "deleting a snapshot that another farm's leader has left in this store");
+        bucket.delete(vec![snapshot_name(own)]).await?;
+    }
+    Ok(is_misplaced)
+}
+
 impl Follower {
     pub fn new(bucket: Arc<dyn Bucket>) -> Self {
         Self { bucket, state: None, silence: None, stray: None }
@@ -86,14 +100,15 @@ impl Follower {
             let load = async {
                 let gone = || ErrorKind::Unavailable.because("the log's snapshot has gone");
                 let mut state: State = read(bucket, snapshot_name(snapshot)).await?.ok_or_else(gone)?;
-                // A leader may have written it into a store that had just been emptied.
+                // A leader may have written it into a store that had just been emptied or swapped.
                 if !listing.confirms(&state) && !Listing::from(bucket, state.entry).await?.confirms(&state) {
+                    delete_if_misplaced(bucket, &state, &listing).await?;
                     return Err(lacks(&state, state.entry));
                 }
                 replay(bucket, &mut state, &listing).await.map(|()| Some(state))
             };
             let loaded = load.await;
-            listing = Listing::from(bucket, snapshot.0).await?;
+            listing = Listing::from(bucket, if loaded.is_ok() { snapshot.0 } else { 0 }).await?;
             if listing.snapshots.last() == Some(&snapshot) {
                 return loaded;
             }
@@ -160,6 +175,7 @@ pub async fn salvage(bucket: &dyn Bucket) -> Result<Option<State>> {
         match read(bucket, snapshot_name(*snapshot)).await {
             Err(error) if error.kind != ErrorKind::Damaged => return Err(error),
             Err(_) | Ok(None) => {}
+            Ok(Some(state)) if delete_if_misplaced(bucket, &state, &listing).await == Ok(true) => {}
             Ok(Some(mut state)) => match replay(bucket, &mut state, &listing).await {
                 Err(error) if error.kind != ErrorKind::Damaged => return Err(error),
                 _ => return Ok(Some(state)),

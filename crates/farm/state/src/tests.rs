@@ -260,6 +260,37 @@ async fn a_leader_whose_store_is_swapped_does_the_other_farm_no_harm() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn nor_does_a_snapshot_that_it_was_writing_just_then() {
+    let (store, other) = (Store::with_farm(0).await, Store::with_farm(0).await);
+    other.objects.lock().clear();
+    other.follower().begin(State::new(FarmId(8), 0, Records::default(), 0)).await.unwrap();
+    let ((ours, _), (theirs, writing)) = (store.lead(1, true).await, other.lead(2, true).await);
+    put(&theirs, "theirs").await.unwrap();
+    writing.abort();
+    sleep(10 * LEASE).await;
+    let late = ours.state().clone();
+
+    format::put_snapshot(&other, late.clone()).await.unwrap();
+    assert_eq!(other.keys().await.unwrap(), ["theirs"]);
+    format::put_snapshot(&other, late).await.unwrap();
+    assert_eq!(keys(&salvage(&other).await.unwrap().unwrap()), ["theirs"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_that_lands_in_an_older_copy_of_its_own_store_shows_that_this_has_gone_back() {
+    let store = Store::with_farm(0).await;
+    let copy = store.objects.lock().clone();
+    let (leader, writing) = store.lead(1, true).await;
+    put(&leader, "confirmed").await.unwrap();
+    writing.abort();
+    let late = leader.state().clone();
+    *store.objects.lock() = copy;
+    format::put_snapshot(&store, late).await.unwrap();
+    assert!(store.keys().await.unwrap_err().message.contains("has gone back"));
+    assert_eq!(keys(&salvage(&store).await.unwrap().unwrap()), ["confirmed"]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn another_history_that_has_got_just_as_far_is_told_apart() {
     let store = Store::with_farm(0).await;
     let copy = store.objects.lock().clone();
