@@ -1,10 +1,13 @@
 //! An agent that speaks the link and runs no guests. Each cluster claims a core for a while, and then passes.
 
 use crate::callers::PROBE;
-use futures_util::{SinkExt, StreamExt};
+use axum::body::Bytes;
+use futures_util::{SinkExt, StreamExt, stream};
 use lockstep_api::{
-    Client, ClusterId, Outcome, Record,
-    link::{self, Agent, Answer, HEARTBEAT, Load, PartLoad, PartState, Request, SILENCE, ToAgent, ToController},
+    Client, ClusterId, ErrorKind, Object, Outcome, Record,
+    link::{
+        self, Agent, Answer, HEARTBEAT, Load, PartLoad, PartState, Request, SILENCE, ToAgent, ToController, Upload,
+    },
     socket::Message,
 };
 use std::{
@@ -31,6 +34,8 @@ static OUTPUT: [u8; 10_000] = [0; _];
 pub struct Fleet {
     pub cores: usize,
     pub episode_seconds: RangeInclusive<f64>,
+    /// What each cluster uploads. Without that, a small output comes with its record.
+    pub upload: Option<Bytes>,
     /// How many clusters run just now.
     pub running: AtomicU64,
     /// The first so many say nothing more, and leave their links open.
@@ -39,18 +44,27 @@ pub struct Fleet {
     pub hurries: AtomicBool,
 }
 
-pub struct Mock {
+impl Fleet {
+    pub fn join(self: &Arc<Self>, servers: &str, token: &str, hosts: u32) -> crate::Result<()> {
+        for number in 0..hosts {
+            tokio::spawn(Mock::new(self.clone(), Client::new(servers, token)?, number.into()).run());
+        }
+        Ok(())
+    }
+}
+
+struct Mock {
     fleet: Arc<Fleet>,
     client: Client,
     agent: Agent,
     /// How many early reports are still due of each young part.
     early_reports: HashMap<ClusterId, u32>,
     parts: HashMap<ClusterId, PartState>,
-    runs: JoinSet<ClusterId>,
+    runs: JoinSet<(ClusterId, PartState)>,
 }
 
 impl Mock {
-    pub fn new(fleet: Arc<Fleet>, client: Client, machine: u64) -> Self {
+    fn new(fleet: Arc<Fleet>, client: Client, machine: u64) -> Self {
         let agent = Agent {
             ephemeral: false,
             name: format!("mock{machine:04}"),
@@ -66,7 +80,7 @@ impl Mock {
         Self { fleet, client, agent, early_reports: HashMap::new(), parts: HashMap::new(), runs: JoinSet::new() }
     }
 
-    pub async fn run(mut self) {
+    async fn run(mut self) {
         sleep(HEARTBEAT.mul_f64(rand::random())).await;
         loop {
             self.serve_link().await;
@@ -106,7 +120,7 @@ impl Mock {
                     self.early_reports.retain(|_, due| *due > 0);
                     (silence <= SILENCE).then(|| Vec::from_iter(load.map(ToController::Load)))?
                 }
-                Some(Ok(cluster)) = self.runs.join_next() => Vec::from_iter(self.end(cluster)),
+                Some(Ok((cluster, state))) = self.runs.join_next() => Vec::from_iter(self.end(cluster, state)),
             };
         }
     }
@@ -139,7 +153,7 @@ impl Mock {
                 }
                 news.push(ToController::Answer { call, cluster, answer: Ok(Answer::Done) });
             }
-            ToAgent::Abort(cluster) => news.extend(self.end(cluster)),
+            ToAgent::Abort(cluster) => news.extend(self.end(cluster, passed(false))),
             ToAgent::Remove(cluster) => drop(self.parts.remove(&cluster)),
             _ => {}
         }
@@ -149,23 +163,38 @@ impl Mock {
     fn start(&mut self, cluster: ClusterId, is_probe: bool) {
         self.parts.insert(cluster, PartState::Running);
         self.early_reports.insert(cluster, EARLY_REPORTS.1);
-        let fleet = self.fleet.clone();
+        let (fleet, client) = (self.fleet.clone(), self.client.clone());
         self.runs.spawn(async move {
             if !is_probe && !fleet.hurries.load(Relaxed) {
                 fleet.running.fetch_add(1, Relaxed);
                 sleep(Duration::from_secs_f64(rand::random_range(fleet.episode_seconds.clone()))).await;
                 fleet.running.fetch_sub(1, Relaxed);
             }
-            cluster
+            let upload = fleet.upload.as_ref().filter(|_| !is_probe && !fleet.hurries.load(Relaxed));
+            if let Some(output) = upload {
+                hand_in(&client, cluster, output).await;
+            }
+            (cluster, passed(upload.is_some()))
         });
     }
 
-    fn end(&mut self, cluster: ClusterId) -> Option<ToController> {
-        *self.parts.get_mut(&cluster)? = passed();
-        Some(ToController::Changed { cluster, state: passed() })
+    fn end(&mut self, cluster: ClusterId, state: PartState) -> Option<ToController> {
+        *self.parts.get_mut(&cluster)? = state.clone();
+        Some(ToController::Changed { cluster, state })
     }
 }
 
-fn passed() -> PartState {
-    PartState::Ended(Box::new(Record { outcome: Some(Outcome::Pass), ..Record::default() }), Some(OUTPUT[..].into()))
+async fn hand_in(client: &Client, cluster: ClusterId, output: &Bytes) {
+    let object = Object::Part { cluster, kind: Upload::Output, part: 0 };
+    let put = || client.put_object(&object, output.len() as u64, || stream::iter([Ok(output.clone())]).boxed());
+    while put().await.is_err_and(|error| error.kind == ErrorKind::Unavailable) {
+        sleep(HEARTBEAT).await;
+    }
+}
+
+fn passed(is_handed_in: bool) -> PartState {
+    PartState::Ended(
+        Box::new(Record { outcome: Some(Outcome::Pass), ..Record::default() }),
+        (!is_handed_in).then(|| OUTPUT[..].into()),
+    )
 }

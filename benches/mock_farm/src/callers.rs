@@ -17,9 +17,10 @@ fn submission(name: &str, command: &[&str], repeat: u32, jobs: Option<u32>) -> R
 }
 
 pub async fn submit(client: &Client, flags: &Flags) -> Result<()> {
-    let shares: f64 = (1..=flags.batches).map(|nth| 1.0 / f64::from(nth)).sum();
+    let share = |nth: u32| f64::from(nth).powf(-flags.skew);
+    let shares: f64 = (1..=flags.batches).map(share).sum();
     let one = async |nth: u32| {
-        let repeat = (f64::from(flags.episodes / nth) / shares).ceil() as u32;
+        let repeat = (f64::from(flags.episodes) * share(nth) / shares).ceil() as u32;
         let seconds = rand::random_range(flags.episode_seconds()).to_string();
         client.submit(&format!("b{nth}"), &submission("e", &["sleep", &seconds], repeat, flags.jobs)?).await?;
         Ok(())

@@ -3,12 +3,15 @@
 //! The agents run no guests, so the figures are the leader's ceiling. Its CPU time is the figure to compare.
 
 mod agent;
+mod bucket;
 mod callers;
 mod nodes;
 
-use agent::{Fleet, Mock};
+use agent::Fleet;
+use axum::body::Bytes;
+use bucket::Bucket;
 use clap::Parser;
-use lockstep_api::Client;
+use lockstep_api::{BatchState, Client};
 use nodes::Launcher;
 use std::{
     error::Error,
@@ -32,9 +35,12 @@ struct Flags {
     cores: usize,
     #[arg(long, default_value_t = 5000)]
     batches: u32,
-    /// In all batches together. The nth batch has an nth as many as the first.
+    /// In all batches together.
     #[arg(long, default_value_t = 1_000_000)]
     episodes: u32,
+    /// The first batch has n to this power times as many as the nth. With a lower one, more of them stay open.
+    #[arg(long, default_value_t = 1.0)]
+    skew: f64,
     /// The least and the most seconds that an episode takes.
     #[arg(long, num_args = 2, default_values_t = [10.0, 200.0])]
     episode_seconds: Vec<f64>,
@@ -46,6 +52,18 @@ struct Flags {
     /// The object store, such as s3://BUCKET/PREFIX. It must be empty.
     #[arg(long)]
     objects: Option<PathBuf>,
+    /// Use a model of S3 in this process, and say what share of the results' bytes the leader carries.
+    #[arg(long, conflicts_with_all = ["objects", "real"], required_if_eq("fault", "slow-store"))]
+    model_s3: bool,
+    /// That model refuses signed URLs, so all bytes go through the leader.
+    #[arg(long, requires = "model_s3")]
+    refuse_urls: bool,
+    /// Mocks upload an output of this size, in place of a small one that comes with the verdict.
+    #[arg(long)]
+    output_bytes: Option<usize>,
+    /// Only be the agents of the farm that LOCKSTEP_SERVER and LOCKSTEP_TOKEN name, until it is killed.
+    #[arg(long)]
+    join: bool,
     /// Start real agents, whose episodes sleep in real time. Those take no core, so give --jobs too.
     #[arg(long, requires = "jobs")]
     real: bool,
@@ -65,6 +83,8 @@ enum Fault {
     KillLeader,
     /// A tenth of the hosts. Mocks fall silent, and real agents are killed.
     LoseHosts,
+    /// Each result takes 15 s to store.
+    SlowStore,
 }
 
 impl Flags {
@@ -99,26 +119,34 @@ async fn print_fullness(fleet: &Fleet, flags: &Flags) {
 
 #[tokio::main]
 async fn main() -> Result<()> {
-    let (flags, folder, token) = (&Flags::parse(), tempfile::tempdir()?, &lockstep_api::random_name());
-    let (launcher, spell) = (Launcher { flags, folder: folder.path(), token }, Duration::from_secs(flags.seconds));
+    let flags = &Flags::parse();
+    let output = Bytes::from(vec![0; flags.output_bytes.unwrap_or(0) + lockstep_api::seal::SEAL_BYTES]);
+    let upload = flags.output_bytes.map(|bytes| output.slice(..bytes));
+    let (running, silent, hurries) = Default::default();
+    let (cores, episode_seconds) = (flags.cores, flags.episode_seconds());
+    let fleet = Arc::new(Fleet { cores, episode_seconds, upload, running, silent, hurries });
+    if flags.join {
+        fleet.join(&std::env::var("LOCKSTEP_SERVER")?, &std::env::var("LOCKSTEP_TOKEN")?, flags.hosts)?;
+        return std::future::pending().await;
+    }
+    let bucket = Arc::new(Bucket { output, refuses_urls: flags.refuse_urls, ..Bucket::default() });
+    let endpoint = if flags.model_s3 { Some(bucket.clone().serve().await?) } else { None };
+    let (folder, token) = (tempfile::tempdir()?, &lockstep_api::random_name());
+    let launcher = Launcher { flags, folder: folder.path(), token, endpoint };
+    let spell = Duration::from_secs(flags.seconds);
     let mut controllers = vec![launcher.controller("first").await?];
     if let Some(Fault::KillLeader) = flags.fault {
         controllers.push(launcher.controller("second").await?);
     }
     let servers = Vec::from_iter(controllers.iter().map(|controller| &*controller.url)).join(",");
     let client = &Client::new(&servers, token)?;
-    let (running, silent, hurries) = Default::default();
-    let (cores, episode_seconds) = (flags.cores, flags.episode_seconds());
-    let fleet = Arc::new(Fleet { cores, episode_seconds, running, silent, hurries });
     let mut agents = Vec::new();
     if flags.real {
         agents = (0..flags.hosts).map(|number| launcher.agent(&servers, number)).collect::<Result<_>>()?;
         client.await_hosts(agents.len()).await?;
     }
     callers::submit(client, flags).await?;
-    for number in agents.len() as u32..flags.hosts {
-        tokio::spawn(Mock::new(fleet.clone(), Client::new(&servers, token)?, number.into()).run());
-    }
+    fleet.join(&servers, token, flags.hosts - agents.len() as u32)?;
     sleep(Duration::from_secs(flags.warm_up)).await;
 
     let before = controllers[0].cpu_seconds()?;
@@ -131,12 +159,19 @@ async fn main() -> Result<()> {
         user + kernel
     );
     controllers[0].print_totals().await?;
+    if flags.model_s3 {
+        let ([carried], all) = (controllers[0].metrics(["carried_bytes"]).await?, bucket.result_bytes.load(Relaxed));
+        println!("the leader carried {:.3}% of {} MB of results", 100.0 * carried / all as f64, all / 1_000_000);
+    }
 
     if let Some(fault) = flags.fault {
+        let open = client.batches().await?.iter().filter(|batch| batch.state == BatchState::Running).count();
+        println!("{open} batches are open at the fault");
         let mut share = 1.0;
         let suffer = async {
             match fault {
                 Fault::KillLeader => drop(controllers.remove(0)),
+                Fault::SlowStore => bucket.is_slow.store(true, Relaxed),
                 Fault::LoseHosts => {
                     fleet.silent.store((flags.hosts / 10).into(), Relaxed);
                     agents.truncate(agents.len() - agents.len() / 10);
@@ -153,6 +188,7 @@ async fn main() -> Result<()> {
     }
     if flags.check {
         fleet.hurries.store(true, Relaxed);
+        bucket.is_slow.store(false, Relaxed);
         callers::check_verdicts(client, flags).await?;
     }
     Ok(())

@@ -23,6 +23,8 @@ pub struct Launcher<'a> {
     pub flags: &'a Flags,
     pub folder: &'a Path,
     pub token: &'a str,
+    /// That of the model of S3.
+    pub endpoint: Option<String>,
 }
 
 impl Launcher<'_> {
@@ -30,13 +32,18 @@ impl Launcher<'_> {
         let mut command = Command::new(&self.flags.lockstep);
         command.args([kind, "--data"]).arg(self.folder.join(name));
         command.env("LOCKSTEP_TOKEN", self.token).env("XDG_STATE_HOME", self.folder);
+        if let Some(endpoint) = &self.endpoint {
+            command.envs([("AWS_ACCESS_KEY_ID", "a"), ("AWS_SECRET_ACCESS_KEY", "b"), ("AWS_ALLOW_HTTP", "true")]);
+            command.env("AWS_ENDPOINT", endpoint);
+        }
         command
     }
 
     /// Returns once it answers.
     pub async fn controller(&self, name: &str) -> Result<Controller> {
         let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?.to_string();
-        let objects = self.flags.objects.clone().unwrap_or_else(|| self.folder.join("objects"));
+        let model = self.flags.model_s3.then(|| crate::bucket::NAME.into());
+        let objects = self.flags.objects.clone().or(model).unwrap_or_else(|| self.folder.join("objects"));
         let node =
             Node(self.command("controller", name).args(["--listen", &address, "--objects"]).arg(objects).spawn()?);
         let (process, url) = (Process::new(node.0.id() as i32)?, format!("http://{address}"));
