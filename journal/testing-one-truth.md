@@ -65,4 +65,4 @@ The host was empty in 3 s (2 s before the change), and every branch passed at it
 
 Before the switch it once failed under load, as `collect` got "Connection reset by peer; no controller has answered yet". Today's form passed 20 of 20 runs, five at a time on two cores beside two busy loops.
 It waits for the first controller's exit, and then for the second's readiness and its agent, so no race shows in the test. What reset the connection is not known.
-The client's half remains: against a server that resets it, a command with one URL does not repeat its first request.
+The client's half [was mended later](bugs/first-request-is-not-repeated-after-a-reset.md).

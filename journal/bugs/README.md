@@ -27,7 +27,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [backup-under-a-late-mount-takes-results](backup-under-a-late-mount-takes-results.md) | A backup beneath a late mount took results | mended |
 | [backup-under-a-replaced-whole-disk-takes-results](backup-under-a-replaced-whole-disk-takes-results.md) | A backup beneath a replaced whole disk took results | mended |
 | [bare-mount-point-with-the-home-on-it-is-a-new-farm](bare-mount-point-with-the-home-on-it-is-a-new-farm.md) | A bare mount point was a new farm if the home was on it, or by another name | mended |
-| [bare-wait-on-a-silent-only-host-takes-ten-minutes](bare-wait-on-a-silent-only-host-takes-ten-minutes.md) | A bare request hears of a stalled only host after ten minutes | open |
+| [bare-wait-on-a-silent-only-host-takes-ten-minutes](bare-wait-on-a-silent-only-host-takes-ten-minutes.md) | A bare request hears of a stalled only host after ten minutes | mended |
 | [batch-on-a-bare-mount-point-is-lost](batch-on-a-bare-mount-point-is-lost.md) | A batch that was accepted on a bare mount point was lost | mended |
 | [batch-that-cannot-fit-starves-the-rest](batch-that-cannot-fit-starves-the-rest.md) | A batch that did not fit beside a paused cluster stopped all later ones | mended |
 | [batch-with-a-later-date-discards-the-log](batch-with-a-later-date-discards-the-log.md) | One stored date that was ahead made a restore discard the log | mended |
@@ -179,6 +179,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [file-lock-outlives-its-process](file-lock-outlives-its-process.md) | A file lock outlived its process | mended |
 | [files-entry-fails-the-cluster](files-entry-fails-the-cluster.md) | Some entries of `files` failed the cluster | mended |
 | [first-name-of-a-large-folder-costs-all](first-name-of-a-large-folder-costs-all.md) | Reading a folder's first names was charged for all of them | mended |
+| [first-request-is-not-repeated-after-a-reset](first-request-is-not-repeated-after-a-reset.md) | A command with one URL gave up if its first request was reset | mended |
 | [fixtures-report-excuses-its-test](fixtures-report-excuses-its-test.md) | A report that a pytest fixture got excused the test's broken assertion | mended |
 | [flood-stalls-member-long-after-it-ends](flood-stalls-member-long-after-it-ends.md) | A flood stalled a member's programs long after it had ended | mended |
 | [flood-to-frozen-member-spoils-replay](flood-to-frozen-member-spoils-replay.md) | A flood to a frozen member spoiled replays | mended |
@@ -186,6 +187,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [folder-has-two-identities-after-undone-rename](folder-has-two-identities-after-undone-rename.md) | A folder had two identities after a power loss undid its rename | mended |
 | [follow-stalls-the-episode](follow-stalls-the-episode.md) | `follow` of 10,000 files, or over looping links, stalled the episode | mended |
 | [follow-until-drops-lines-of-spread-cluster](follow-until-drops-lines-of-spread-cluster.md) | `logs --follow --until` dropped lines of a spread cluster | mended |
+| [followed-log-ends-when-the-leader-dies](followed-log-ends-when-the-leader-dies.md) | `logs --follow` ended when the leader died | mended |
 | [follower-that-fills-its-disk-boots-for-ever](follower-that-fills-its-disk-boots-for-ever.md) | A replica that filled its disk was booted again without end | mended |
 | [following-a-quiet-log-never-ends](following-a-quiet-log-never-ends.md) | `logs --follow --until` did not end on a quiet cluster | mended |
 | [forgotten-multipart-upload-fails-a-pass](forgotten-multipart-upload-fails-a-pass.md) | One 404 from S3 in an upload turned a pass into `cluster-failed` | mended |
@@ -505,6 +507,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [retry-judges-runs-with-half-the-faults](retry-judges-runs-with-half-the-faults.md) | `retry` counted the failure of a run that had only the first faults | mended |
 | [retry-moves-a-fault-and-hides-the-failure](retry-moves-a-fault-and-hides-the-failure.md) | `retry` moved a fault to before a failure, and said `fixed` | mended |
 | [reuseport-sends-all-peers-to-one-socket](reuseport-sends-all-peers-to-one-socket.md) | `SO_REUSEPORT` sent all peers with one source port to one socket | mended |
+| [revoked-token-ends-a-stream-with-no-cause](revoked-token-ends-a-stream-with-no-cause.md) | A revoked token ended `exec` and `logs --follow` with an error of TLS | mended |
 | [rewriting-a-scattered-private-mapping-kills-forked-workers](rewriting-a-scattered-private-mapping-kills-forked-workers.md) | Rewriting the file under a scattered private mapping gets forked workers killed for memory | open |
 | [rolling-drains-keep-a-trunk-booting](rolling-drains-keep-a-trunk-booting.md) | Drains that follow a trunk keep it booting | mended |
 | [root-folder-loses-its-fifos](root-folder-loses-its-fifos.md) | A root folder lost its FIFOs | mended |
@@ -523,6 +526,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [saving-a-scattered-private-mapping-kills-forked-workers](saving-a-scattered-private-mapping-kills-forked-workers.md) | Saving a scattered private mapping got forked workers killed for memory | mended |
 | [scattered-stores-slow-every-fork](scattered-stores-slow-every-fork.md) | Scattered stores to a mapped file slowed every `fork` | mended |
 | [seal-breaks-by-itself-on-an-overlay](seal-breaks-by-itself-on-an-overlay.md) | A seal breaks by itself on an overlay | mended |
+| [search-across-an-upgrade-loses-runs](search-across-an-upgrade-loses-runs.md) | A search that went on after an upgrade lost runs | mended |
 | [search-awaiting-output-blocks-submissions](search-awaiting-output-blocks-submissions.md) | A search that waited for a run's output could block every submission | mended |
 | [search-drops-branches-with-leader](search-drops-branches-with-leader.md) | A search dropped its running branches with the leader | narrowed |
 | [search-fails-killed-verdict-member](search-fails-killed-verdict-member.md) | A search failed a right program as "killed and not restarted" | mended |
@@ -576,6 +580,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [slow-reader-loses-survivors-last-lines](slow-reader-loses-survivors-last-lines.md) | A slow reader of a lost cluster's logs missed the survivors' last lines | mended |
 | [small-batch-starves-behind-more-batches-than-places](small-batch-starves-behind-more-batches-than-places.md) | A small batch starved behind more batches than places | mended |
 | [small-send-buffer-slows-a-writer](small-send-buffer-slows-a-writer.md) | A writer with a small `SO_SNDBUF` was up to 20 times slower than on Linux | mended |
+| [snapshot-in-a-swapped-bucket-stops-its-farm](snapshot-in-a-swapped-bucket-stops-its-farm.md) | A log's snapshot that landed in a swapped bucket stopped the farm there | mended |
 | [sockets-and-devices-are-dropped-silently](sockets-and-devices-are-dropped-silently.md) | A folder's sockets and devices were left out with no word | mended |
 | [sockets-differ-in-small-ways](sockets-differ-in-small-ways.md) | Sockets differed from Linux in five small ways | mended |
 | [space-after-comma-splits-a-partitions-side](space-after-comma-splits-a-partitions-side.md) | A space after a comma split a partition's side | mended |
@@ -591,6 +596,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [stalled-leader-hangs-exec-and-keeps-its-hold](stalled-leader-hangs-exec-and-keeps-its-hold.md) | A stalled leader kept the hold of an `exec` | mended |
 | [stalled-readers-get-a-tcp-sender-killed-for-memory](stalled-readers-get-a-tcp-sender-killed-for-memory.md) | Stalled readers got a TCP sender killed for memory | mended |
 | [stalled-reply-is-warped-over](stalled-reply-is-warped-over.md) | A reply that stalls is warped over on the way to an `--until` | open |
+| [start-fails-when-the-leader-dies](start-fails-when-the-leader-dies.md) | `start --until` failed when the leader died, and left a cluster | mended |
 | [starting-cluster-is-said-to-have-ended](starting-cluster-is-said-to-have-ended.md) | A starting cluster was said to have ended | mended |
 | [static-program-draws-same-numbers-in-branches](static-program-draws-same-numbers-in-branches.md) | A static program's `get_random()` was the same in every branch (narrowed) | open |
 | [status-omits-ended-clusters-on-store-error](status-omits-ended-clusters-on-store-error.md) | `status` left out ended clusters while the object store failed | mended |
@@ -638,6 +644,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [unix-sockets-in-a-ring-never-close](unix-sockets-in-a-ring-never-close.md) | Unix sockets in a ring never closed | mended |
 | [unmounted-reader-on-old-etcd-denies-batches](unmounted-reader-on-old-etcd-denies-batches.md) | A controller with an old etcd and no mount denied confirmed batches | mended |
 | [unmounted-reader-on-pre-upgrade-etcd-denies-batches](unmounted-reader-on-pre-upgrade-etcd-denies-batches.md) | With no mount, an etcd from before the upgrade was shown as the farm | mended |
+| [unplanned-mount-at-the-upgrade-hides-a-batch](unplanned-mount-at-the-upgrade-hides-a-batch.md) | A mount that nothing names hides a batch at the first start after the upgrade | open |
 | [unread-empty-packet-resets-the-peer](unread-empty-packet-resets-the-peer.md) | One unread empty packet made a close reset its peer | mended |
 | [unreadable-clusters-hold-up-every-verdict-of-their-host](unreadable-clusters-hold-up-every-verdict-of-their-host.md) | Sixteen outputs that could not be stored held up all others | mended |
 | [unreadable-false-assertion-passes](unreadable-false-assertion-passes.md) | An unreadable assertion passed if its keys came in another order | mended |

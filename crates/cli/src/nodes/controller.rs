@@ -130,7 +130,17 @@ impl Controller {
         let url = self.advertise.unwrap_or(url);
         tracing::info!(url, "listening");
         let (retention, page) = (self.retention.time, self.page.open()?);
-        let config = Config { objects: objects.clone(), token, url, retention, shares_files: false, lasting, page };
+        let config = Config {
+            objects: objects.clone(),
+            token,
+            url,
+            retention,
+            shares_files: false,
+            version: &lockstep_agent::VERSION,
+            has_own_hosts: false,
+            lasting,
+            page,
+        };
         let node = async { Ok(lockstep_controller::serve(listener, config).await?) };
         super::serve_and_tidy(threads(), node, objects.abort_writes())
     }

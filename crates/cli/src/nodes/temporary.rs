@@ -46,6 +46,8 @@ impl LocalFarm {
             url,
             retention: Duration::MAX,
             shares_files: true,
+            version: &lockstep_agent::VERSION,
+            has_own_hosts: true,
             lasting: None,
             page: <_>::default(),
         };

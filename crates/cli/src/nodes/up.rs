@@ -90,6 +90,8 @@ impl Up {
                 url: url.clone(),
                 retention: self.retention.time,
                 shares_files: false,
+                version: &lockstep_agent::VERSION,
+                has_own_hosts: self.hosts > 0,
                 lasting,
                 page: Page { code: Some(code), ..page },
             };

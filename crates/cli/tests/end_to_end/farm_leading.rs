@@ -102,6 +102,24 @@ fn a_bare_request_that_already_waits_hears_that_the_only_host_has_died() {
     assert!(answer.contains(r#""state":"failed""#), "{answer}");
 }
 
+#[test]
+fn one_that_may_be_cut_off_itself_is_told_to_ask_again_and_then_hears_of_a_stall() {
+    let nodes = Nodes::new(1);
+    let (_controller, mut agent) = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 2));
+    let id = nodes.start(&napper("e", 9999.0, 0));
+    let answer = |waiting: TcpStream| {
+        waiting.set_read_timeout(Some(Duration::from_secs(120))).unwrap();
+        io::read_to_string(waiting).unwrap()
+    };
+    let waiting = wait_for(&nodes, &id);
+    agent.signal(Signal::STOP);
+    // A crowded controller may read the first only after the silence has begun.
+    let [first, second] = [answer(waiting), answer(wait_for(&nodes, &id))];
+    assert!(first.contains("every host has stalled") || first.contains(r#""state":"failed""#), "{first}");
+    assert!(second.contains(r#""state":"failed""#), "{second}");
+    kill(&mut agent);
+}
+
 fn wait_for(nodes: &Nodes, id: &str) -> TcpStream {
     let mut stream = TcpStream::connect(nodes.controller_address(0)).unwrap();
     let headers = format!("Connection: close\r\nAuthorization: Bearer {TOKEN}");

@@ -18,7 +18,7 @@ fn request(nodes: &Nodes, method: &str, path: &str, body: &Value) -> (u16, Value
     (status.parse().unwrap(), serde_json::from_str(body).unwrap_or_default())
 }
 
-fn cluster_ids(nodes: &Nodes) -> BTreeSet<String> {
+pub fn cluster_ids(nodes: &Nodes) -> BTreeSet<String> {
     nodes.lockstep(&["status", "--json"]).json_lines().iter().map(|it| it["id"].as_str().unwrap().to_owned()).collect()
 }
 

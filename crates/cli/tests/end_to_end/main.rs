@@ -32,6 +32,7 @@ mod farm_memory;
 mod farm_objects;
 mod farm_queue;
 mod farm_requests;
+mod farm_restarts;
 mod farm_routes;
 mod farm_search;
 mod farm_setup;

@@ -145,7 +145,8 @@ fn revoking_a_token_cuts_its_open_streams_through_any_controller() {
     for server in [0, 1].map(|index| format!("http://{}", nodes.controller_address(index))) {
         for args in [&["logs", &id, "--follow"][..], &["exec", &id, "m", "--", "sh", "-c", "echo up; sleep 1h"]] {
             let mut command = command(&nodes, &token, args);
-            let mut running = Running(command.env("LOCKSTEP_SERVER", &server).stdout(Stdio::piped()).spawn().unwrap());
+            command.env("LOCKSTEP_SERVER", &server).stdout(Stdio::piped()).stderr(Stdio::piped());
+            let mut running = Running(command.spawn().unwrap());
             let mut lines = BufReader::new(running.0.stdout.take().unwrap()).lines();
             assert!(lines.next().unwrap().unwrap().ends_with("up"));
             open.push((running, lines));
@@ -153,7 +154,8 @@ fn revoking_a_token_cuts_its_open_streams_through_any_controller() {
     }
     nodes.lockstep(&["token", "revoke", &token]).ok();
     for (running, _) in &mut open {
-        assert!(!running.0.wait().unwrap().success());
+        let said = std::io::read_to_string(running.0.stderr.take().unwrap()).unwrap();
+        assert!(running.0.wait().unwrap().code() == Some(2) && said.contains("revoked"), "{said}");
     }
     assert_eq!(as_holder(&nodes, &spare, &["status", &id, "--json"]).json()["state"], "running");
 }

@@ -44,7 +44,7 @@ pub use failure::FailureGroup;
 pub use host::{DrainRequest, Host, HostState};
 pub use lock::lock_or_give_up;
 pub use lockstep_record::{Cause, Declined, Outcome, RealTime, Record};
-pub use log::{LogLine, LogQuery};
+pub use log::{GivenLines, LogLine, LogQuery};
 pub use object::Object;
 pub use position::{FarmId, Position};
 pub use report::{AppliedFault, DrawnFaults, Notice, Pauses, Report, Sweeps};

@@ -3,6 +3,7 @@
 use lockstep_record::output::{self, Line, Lines, Stream};
 use serde::{Deserialize, Serialize};
 use std::{
+    collections::HashMap,
     fs::File,
     io::{self, BufReader, Write},
     path::Path,
@@ -38,6 +39,29 @@ pub struct LogQuery {
     /// Holds `since_ns` against a line's last write. One with no newline is stamped later if the other stream went on.
     #[serde(default)]
     pub by_write: bool,
+}
+
+/// Lets a log be read again from its start, without the lines that have been given. Only each member's own keep their order.
+#[derive(Default)]
+pub struct GivenLines(HashMap<String, Counts>);
+
+#[derive(Default)]
+struct Counts {
+    given: u64,
+    read: u64,
+}
+
+impl GivenLines {
+    /// Counts the next line that is read.
+    pub fn is_new(&mut self, line: &LogLine) -> bool {
+        let Counts { given, read } = self.0.entry(line.member.clone()).or_default();
+        *read += 1;
+        std::mem::replace(given, u64::max(*given, *read)) < *read
+    }
+
+    pub fn rewind(&mut self) {
+        self.0.values_mut().for_each(|counts| counts.read = 0);
+    }
 }
 
 impl LogLine {

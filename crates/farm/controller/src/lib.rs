@@ -57,6 +57,10 @@ pub struct Config {
     pub retention: Duration,
     /// Episodes may name files that were not uploaded. It suits only a farm that is all on its one caller's machine.
     pub shares_files: bool,
+    /// Agents run beside the controller, so no cut can silence every host.
+    pub has_own_hosts: bool,
+    /// The one whose recordings its agents can follow.
+    pub version: &'static str,
     /// A farm that ends with its process needs none.
     pub lasting: Option<Lasting>,
     pub page: Page,

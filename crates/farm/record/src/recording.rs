@@ -6,7 +6,11 @@
 use crate::{Cause, Outcome, Trail};
 use lockstep_device::{Cpu, Look};
 use serde::{Deserialize, Serialize};
-use std::{fs, io, path::Path};
+use std::{
+    fs,
+    io::{self, Read},
+    path::Path,
+};
 
 /// The recording's name in a folder of results.
 pub const FOLDER: &str = "recording";
@@ -108,8 +112,7 @@ pub enum Unreadable {
 impl Piece {
     /// `version` names the build that wrote it.
     pub fn write(&self, folder: &Path, part: u16, version: &str) -> io::Result<()> {
-        let header = format!("{FORMAT} {version}\n").into_bytes();
-        let mut bytes = postcard::to_extend(self, header).expect("a recording is plain data");
+        let mut bytes = postcard::to_extend(self, header(version)).expect("a recording is plain data");
         bytes.extend(blake3::hash(&bytes).as_bytes());
         fs::create_dir_all(folder)?;
         // A caller may be reading an earlier one, so it is replaced and not written over.
@@ -142,6 +145,17 @@ impl Piece {
         let body = whole.and_then(|(rest, _)| rest.get(format.len() + recorded.len() + 2..));
         postcard::from_bytes(body.ok_or_else(|| damaged(&"its checksum is wrong"))?).map_err(|error| damaged(&error))
     }
+}
+
+/// Whether this version wrote the recording in a folder. It reads only the first line.
+pub fn is_of(folder: &Path, version: &str) -> io::Result<bool> {
+    let (own, mut start) = (header(version), Vec::new());
+    fs::File::open(folder.join("0"))?.take(own.len() as u64).read_to_end(&mut start)?;
+    Ok(start == own)
+}
+
+fn header(version: &str) -> Vec<u8> {
+    format!("{FORMAT} {version}\n").into_bytes()
 }
 
 /// The pieces of all the parts.

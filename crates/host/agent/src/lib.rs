@@ -39,4 +39,5 @@ pub use lockstep_device::Channel as ChannelTarget;
 pub use part::{CopySpec, Extract, Gauges, Part, PartSpec, PeerHost, RestoreAs, Saving, WARPS_FOLDER};
 pub use peer::Network;
 pub use replay::Replay;
+pub use replay::VERSION;
 pub use state::{ChannelEvent, Error, State};

@@ -3,6 +3,7 @@
 mod controllers;
 mod files;
 mod lifeline;
+mod logs;
 mod moving;
 mod objects;
 mod operations;
@@ -77,6 +78,8 @@ const KEEP_ALIVE_GAP: Duration = Duration::from_secs(2);
 /// After as many refusals again its pings must be stale, as from a cache, and it names no moment.
 const MOST_OVERTAKINGS: usize = 3;
 const RETRY_GAP: Duration = Duration::from_millis(200);
+/// How Linux, HTTP and TLS each say that the peer has hung up. The HTTP client wraps them all in one type.
+const HANG_UPS: [&str; 5] = ["reset by peer", "Broken pipe", "closed before message", "handshake eof", "close_notify"];
 
 /// A connection to a farm. Clones share it.
 #[derive(Clone)]
@@ -87,8 +90,10 @@ pub struct Client {
     /// Counts the controllers that have failed, and so picks the one to use.
     failures: Arc<AtomicUsize>,
     chosen: Arc<Mutex<Option<controllers::Chosen>>>,
-    /// Whether a controller has ever answered. Until one has, a failure is more likely a wrong address than an outage.
+    /// Whether a controller has ever answered. Until one has, a failure is more likely a wrong address than an outage,
     answered: Arc<AtomicBool>,
+    /// unless something there has taken a connection and hung up, as a controller that is killed does.
+    hung_up: Arc<AtomicBool>,
     /// The stamp of each batch that it has dealt with, so that it never takes a later one of that name for it.
     stamps: Arc<Mutex<HashMap<String, HeaderValue>>>,
     lifelines: Arc<lifeline::Lifelines>,
@@ -121,6 +126,7 @@ impl Client {
             failures: Arc::default(),
             chosen: Arc::default(),
             answered: Arc::default(),
+            hung_up: Arc::default(),
             stamps: Arc::default(),
             lifelines: Arc::new(lifeline::Lifelines::new()),
             routes: Arc::default(),
@@ -208,6 +214,7 @@ impl Client {
             if error.message.contains("invalid peer certificate") {
                 return Err(ErrorKind::Unauthorized.because("the token is not this farm's: its certificate differs"));
             }
+            self.hung_up.fetch_or(HANG_UPS.iter().any(|words| error.message.contains(words)), Ordering::Relaxed);
             if !never_left || left == 0 {
                 let so_far =
                     if self.answered.load(Ordering::Relaxed) { "" } else { "; no controller has answered yet" };
@@ -278,7 +285,9 @@ impl Client {
             match attempt().await {
                 Err(error)
                     if error.kind == ErrorKind::Unavailable
-                        && (untried > 0 || self.answered.load(Ordering::Relaxed))
+                        && (untried > 0
+                            || self.answered.load(Ordering::Relaxed)
+                            || self.hung_up.load(Ordering::Relaxed))
                         && first_failure.get_or_insert_with(Instant::now).elapsed() < FAILOVER_PATIENCE =>
                 {
                     tokio::time::sleep(RETRY_GAP).await;
@@ -376,10 +385,19 @@ impl Client {
         let items = stream::try_unfold((self.clone(), items.boxed()), move |(client, mut items)| async move {
             let failures = client.failures.load(Ordering::Relaxed);
             let failures = if failures % client.servers.len() == from { failures } else { from };
-            let item = client.unless_stalled(failures, items.try_next()).await??;
-            Ok(item.map(|item| (item, (client, items))))
+            match client.unless_stalled(failures, items.try_next()).await? {
+                Ok(item) => Ok(item.map(|item| (item, (client, items)))),
+                Err(cut) => Err(client.refusal_of_token().await.unwrap_or(cut)),
+            }
         });
         items.fuse().boxed()
+    }
+
+    /// A stream that is cut cannot say that its team's token was revoked.
+    async fn refusal_of_token(&self) -> Option<Error> {
+        crate::team::authority_in(&self.token)?;
+        let answer = self.request(Method::GET, &["ping"]).timeout(controllers::STALL).send().await.ok()?;
+        self.check(answer).await.err().filter(|error| error.kind == ErrorKind::Unauthorized)
     }
 
     /// Opens a WebSocket that speaks frames, and is cut if its controller stalls.

@@ -5,25 +5,18 @@ use crate::{
     socket::{FrameSink, FrameStream},
     *,
 };
-use futures_util::{
-    StreamExt, TryStreamExt, future,
-    stream::{self, BoxStream},
-};
+use futures_util::stream::BoxStream;
 use lockstep_episode::Episode;
-use parking_lot::Mutex;
 use reqwest::Method;
 use reqwest::header::HeaderMap;
 use serde::{Serialize, de::DeserializeOwned};
 use std::{
-    collections::HashMap,
     convert::identity,
     path::Path,
-    sync::{Arc, atomic::AtomicBool},
+    sync::atomic::AtomicBool,
     time::{Duration, Instant},
 };
 
-/// A status stops a spread cluster for a moment, so one who follows its output asks seldom.
-const CLOCK_LOOK_GAP: Duration = Duration::from_secs(1);
 /// The HTTP libraries take none that is longer.
 const MAX_URL_BYTES: usize = 65_534;
 
@@ -80,23 +73,22 @@ impl Client {
 impl Client {
     /// Starts a cluster for the caller to work with. It is not run again if it loses a host.
     pub async fn start(&self, request: &StartRequest) -> Result<Cluster> {
-        self.make_clusters(&["clusters"], request, std::slice::from_ref).await
+        // What an earlier try has left is never claimed.
+        let cluster = self.patiently(|| self.make_clusters(&["clusters"], request)).await?;
+        self.claim(std::slice::from_ref(&cluster)).await.map(|()| cluster)
     }
 
     /// A proxy may pass a request on when its caller has gone, so the farm keeps new clusters only if they are claimed.
-    async fn make_clusters<T: DeserializeOwned>(
-        &self,
-        path: &[&str],
-        body: &impl Serialize,
-        clusters: fn(&T) -> &[Cluster],
-    ) -> Result<T> {
-        let made =
-            json(self.send(|| self.request(Method::POST, path).header(CLAIM_HEADER, 1).json(body)).await?).await?;
-        let ids = Vec::from_iter(clusters(&made).iter().map(|cluster| cluster.id));
+    async fn make_clusters<T: DeserializeOwned>(&self, path: &[&str], body: &impl Serialize) -> Result<T> {
+        json(self.send(|| self.request(Method::POST, path).header(CLAIM_HEADER, 1).json(body)).await?).await
+    }
+
+    async fn claim(&self, clusters: &[Cluster]) -> Result<()> {
+        let ids = Vec::from_iter(clusters.iter().map(|cluster| cluster.id));
         match self.ask::<()>(|| self.request(Method::POST, &["claims"]).json(&ids)).await {
             // An earlier release has no such path, and keeps them anyway.
             Err(error) if error.kind != ErrorKind::NotFound => Err(error),
-            _ => Ok(made),
+            _ => Ok(()),
         }
     }
 
@@ -138,7 +130,8 @@ impl Client {
 
     /// Makes all the copies or none. Each one's `clock_ns` is the reading at the fork.
     pub async fn fork(&self, id: ClusterId, request: ForkRequest) -> Result<Vec<Cluster>> {
-        self.make_clusters(&["clusters", &id.to_string(), "forks"], &request, Vec::as_slice).await
+        let copies: Vec<_> = self.make_clusters(&["clusters", &id.to_string(), "forks"], &request).await?;
+        self.claim(&copies).await.map(|()| copies)
     }
 
     /// Returns when a fault such as `kill = "etcd3"` is in force.
@@ -212,61 +205,6 @@ impl Client {
 
 /// What a cluster has written, while it runs or afterwards.
 impl Client {
-    /// The lines before the first that is not early. If some members' were lost, an error follows the last.
-    async fn logs(
-        &self,
-        id: ClusterId,
-        query: &LogQuery,
-        until_ns: u64,
-    ) -> Result<BoxStream<'static, Result<LogLine>>> {
-        let mut headers = HeaderMap::new();
-        headers.insert(crate::LOSS_ALLOWED_HEADER, 1.into());
-        let (headers, bytes) =
-            self.download_with_headers(&["clusters", &id.to_string(), "logs"], query, headers).await?;
-        let lost = lost_members(&headers);
-        let loss =
-            ErrorKind::Damaged.because(format!("cluster {id} failed, and left no output of {lost} of its members"));
-        let lines = json_lines(bytes).try_take_while(move |line: &LogLine| future::ok(line.at_ns < until_ns));
-        Ok(lines.chain(stream::iter((lost > 0).then_some(Err(loss)))).boxed())
-    }
-
-    /// What members printed before `until_ns`, merged in cluster time. It ends once no earlier line can come,
-    /// and with an error of the kind `Damaged` if some members' output was lost.
-    pub async fn logs_until(
-        &self,
-        id: ClusterId,
-        query: &LogQuery,
-        until_ns: u64,
-    ) -> Result<BoxStream<'static, Result<LogLine>>> {
-        let lines = self.logs(id, query, until_ns).await?;
-        if !query.follow || until_ns == u64::MAX {
-            return Ok(lines);
-        }
-        // A quiet cluster prints no late line. The lines themselves tell of its end, or of an error.
-        let watcher = self.clone();
-        let lines = lines.take_until(async move {
-            let is_past = |cluster: Cluster| cluster.report.is_none() && cluster.clock_ns >= until_ns;
-            while !watcher.status(id).await.is_ok_and(is_past) {
-                tokio::time::sleep(CLOCK_LOOK_GAP).await;
-            }
-        });
-        // Only each member's own lines are followed in order, so what is left is then read afresh.
-        let given = Arc::new(Mutex::new(HashMap::<String, u64>::new()));
-        let (client, query, counts) = (self.clone(), LogQuery { follow: false, ..query.clone() }, given.clone());
-        let count = move |line: &LogLine| *counts.lock().entry(line.member.clone()).or_default() += 1;
-        let rest = async move {
-            while client.status(id).await.map(|cluster| cluster.report.is_none() && cluster.clock_ns < until_ns)? {
-                tokio::time::sleep(RETRY_GAP).await;
-            }
-            let mut given = std::mem::take(&mut *given.lock());
-            let is_new = move |line: &LogLine| {
-                future::ready(given.get_mut(&line.member).filter(|left| **left > 0).map(|left| *left -= 1).is_none())
-            };
-            Result::<_>::Ok(client.logs(id, &query, until_ns).await?.try_filter(is_new))
-        };
-        Ok(lines.inspect_ok(count).chain(stream::once(rest).try_flatten()).boxed())
-    }
-
     pub async fn warps(&self, id: ClusterId) -> Result<BoxStream<'static, Result<WarpRecord>>> {
         Ok(json_lines(self.download_objects(&["clusters", &id.to_string(), "warps"], identity).await?.1))
     }
@@ -319,6 +257,6 @@ impl Client {
     }
 }
 
-fn lost_members(headers: &HeaderMap) -> usize {
+pub(super) fn lost_members(headers: &HeaderMap) -> usize {
     headers.get(crate::LOST_MEMBERS_HEADER).and_then(|count| count.to_str().ok()?.parse().ok()).unwrap_or(0)
 }

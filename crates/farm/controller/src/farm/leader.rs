@@ -49,6 +49,8 @@ pub struct Leader {
     /// Read from when an episode's files are looked for until it counts as using them. Deleting files writes it.
     pub(super) accepting: RwLock<()>,
     pub(super) is_cut_off: watch::Sender<bool>,
+    /// Told when callers that wait must show that they are still there.
+    pub(super) doubts_callers: Notify,
     /// Told when an agent connects.
     pub(super) joined: Notify,
     /// Told when a drain begins, or a move ends.
@@ -90,6 +92,7 @@ impl Leader {
             discarding,
             accepting,
             is_cut_off: Default::default(),
+            doubts_callers: Notify::new(),
             joined,
             may_move: Notify::new(),
             streams,

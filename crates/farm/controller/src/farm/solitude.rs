@@ -1,11 +1,12 @@
 //! A leader that hears no host may itself be the one that is cut off.
 //!
 //! It says so in a shared store, where a controller that agents do reach can see it. And while it hears nobody at all, it
-//! ends no lease: that would lose every cluster, and free nothing that anybody could use.
+//! ends no lease: that would lose every cluster, and free nothing that anybody could use. An open connection does not show
+//! that its caller is heard, so one who waits for a cluster is told to ask again.
 
 use super::leader::Leader;
 use crate::store::Write;
-use lockstep_api::{Result, link::SILENCE};
+use lockstep_api::{Error, ErrorKind, Result, link::SILENCE};
 use lockstep_state::State;
 use std::{convert::Infallible, pin::pin, sync::atomic::Ordering::Relaxed, time::Duration};
 use tokio::time::Instant;
@@ -15,7 +16,7 @@ const KEY: &str = "alone";
 const LOOK_GAP: Duration = Duration::from_millis(200);
 /// For agents to find a leader. It is half of their lease.
 const FINDING_TIME: Duration = Duration::from_secs(5);
-/// A caller that is waiting already may send nothing, and must hear in the end that all hosts are dead.
+/// A caller that follows a batch may send nothing, and must hear in the end that all hosts are dead.
 const LONGEST_CUT: Duration = Duration::from_secs(600);
 
 pub fn hears_no_host(state: &State) -> bool {
@@ -39,6 +40,11 @@ impl Cut {
         }
         self.over_at >= Some(now)
     }
+
+    /// Whether nobody has been heard for as long as hosts need to come back.
+    fn is_lasting(&self, now: Instant) -> bool {
+        self.over_at >= Some(now + FINDING_TIME)
+    }
 }
 
 impl Leader {
@@ -46,6 +52,12 @@ impl Leader {
     pub(super) async fn may_blame(&self) -> Result<()> {
         let _ = self.is_cut_off.subscribe().wait_for(|is_cut_off| !is_cut_off).await;
         self.journal.can_answer().await
+    }
+
+    /// Gives the answer for a caller that would wait in vain, since its cluster's host is neither heard nor fenced.
+    pub async fn doubt_caller(&self) -> Error {
+        self.doubts_callers.notified().await;
+        ErrorKind::Unavailable.because("every host has stalled, or the leader is cut off; ask again to find out which")
     }
 
     pub(super) async fn keep_listening(&self) -> Infallible {
@@ -58,8 +70,12 @@ impl Leader {
             let (now, last_request) = (Instant::now(), *self.controller.last_request.lock());
             // A cut that closed a host's link would have closed a waiting caller's connection too.
             let has_hung_up = || self.farm().hosts.values().any(|it| it.has_hung_up && it.record.lost_at_s.is_none());
-            let is_awaited = !hears && self.controller.open_requests.load(Relaxed) > 0 && has_hung_up();
+            let is_no_cut = || self.controller.config.has_own_hosts || has_hung_up();
+            let is_awaited = !hears && self.controller.open_requests.load(Relaxed) > 0 && is_no_cut();
             self.is_cut_off.send_replace(cut.is_on(now, !hears, if is_awaited { Some(now) } else { last_request }));
+            if cut.is_lasting(now) {
+                self.doubts_callers.notify_waiters();
+            }
 
             let is_alone = !hears && (joined.as_mut().enable() || self.since.elapsed() >= SILENCE);
             if let Some(nonce) = nonce.filter(|_| has_told.replace(is_alone) != Some(is_alone)) {

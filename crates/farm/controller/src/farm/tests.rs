@@ -85,8 +85,17 @@ impl Stores {
         let folder = tempfile::tempdir().unwrap();
         let objects = Objects::in_folder(folder.path(), false).unwrap();
         let (token, url, retention) = ("token".to_owned(), "http://127.0.0.1:1".to_owned(), Duration::MAX);
-        let config =
-            Config { objects, token, url, retention, shares_files: false, lasting: None, page: <_>::default() };
+        let config = Config {
+            objects,
+            token,
+            url,
+            retention,
+            shares_files: false,
+            version: "",
+            has_own_hosts: false,
+            lasting: None,
+            page: <_>::default(),
+        };
         let state = Arc::new(State::new(lockstep_api::FarmId(1), 0, Records::default(), 0).into());
         Self { controller: Controller::new(config).unwrap(), state, folder }
     }

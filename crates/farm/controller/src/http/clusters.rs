@@ -87,8 +87,9 @@ async fn start_cluster(
     Json(mut request): Json<StartRequest>,
 ) -> Reply<Json<Cluster>> {
     leader.take_files(&who, &files_of(&mut request)).await?;
-    let cluster = Steering::of(&leader).start(request, who.team().clone()).await?;
-    leader.await_claim(headers.contains_key(CLAIM_HEADER).then_some(cluster.id));
+    let will_claim = headers.contains_key(CLAIM_HEADER);
+    let cluster = Steering::of(&leader).start(request, who.team().clone(), will_claim).await?;
+    leader.await_claim(will_claim.then_some(cluster.id));
     Ok(Json(cluster))
 }
 

@@ -201,7 +201,12 @@ async fn lead_or_follow(
         Role::Leading(leader) => {
             leader.journal.still_leads().await?;
             request.extensions_mut().insert(leader.clone());
-            let response = leader.deposed.run_until_cancelled(next.run(request)).await.ok_or_else(leader_changed)?;
+            let needs_host = request.uri().path().starts_with("/v1/clusters");
+            let response = tokio::select! {
+                biased;
+                response = leader.deposed.run_until_cancelled(next.run(request)) => response.ok_or_else(leader_changed)?,
+                doubt = leader.doubt_caller(), if needs_host => Err(doubt)?,
+            };
             // A submission whose file is missing is bad input.
             if matches!(response.status(), StatusCode::BAD_REQUEST | StatusCode::NOT_FOUND | StatusCode::GONE) {
                 leader.journal.check_store().await?;

@@ -15,8 +15,8 @@ use futures_util::{
     stream::{self, BoxStream, TryReadyChunksError},
 };
 use lockstep_api::{
-    ByteStream, ClusterId, ErrorKind, LOSS_ALLOWED_HEADER, LOST_MEMBERS_HEADER, LogLine, LogQuery, Result, WarpRecord,
-    json_lines,
+    ByteStream, ClusterId, ErrorKind, GivenLines, LOSS_ALLOWED_HEADER, LOST_MEMBERS_HEADER, LogLine, LogQuery, Result,
+    WarpRecord, json_lines,
     link::{HEARTBEAT, Target},
     pipe,
 };
@@ -62,23 +62,19 @@ fn across_moves<F>(
 where
     F: Future<Output = Result<(usize, ByteStream)>> + Send,
 {
-    // For each member, how many lines have been given, and how many the present stream has had.
-    let start = (moved, json_lines::<LogLine>(first), HashMap::<String, (u64, u64)>::new(), reopen);
-    let lines = stream::try_unfold(start, |(mut moved, mut lines, mut counts, reopen)| async move {
+    let start = (moved, json_lines::<LogLine>(first), GivenLines::default(), reopen);
+    let lines = stream::try_unfold(start, |(mut moved, mut lines, mut given, reopen)| async move {
         loop {
             // The old host's stream ends only after the move, as if the cluster had.
             let Some(line) = moved.run_until_cancelled(lines.try_next()).await.filter(|_| !moved.is_cancelled()) else {
                 let (next_move, opening) = reopen();
                 (moved, lines) = (next_move, json_lines(opening.await?.1));
-                counts.values_mut().for_each(|(_, read)| *read = 0);
+                given.rewind();
                 continue;
             };
             let Some(line) = line? else { return Ok(None) };
-            let (given, read) = counts.entry(line.member.clone()).or_default();
-            *read += 1;
-            if read > given {
-                *given += 1;
-                return Ok(Some((line, (moved, lines, counts, reopen))));
+            if given.is_new(&line) {
+                return Ok(Some((line, (moved, lines, given, reopen))));
             }
         }
     });

@@ -139,7 +139,7 @@ impl<'a> Searches<'a> {
     }
 
     /// The recording of a run that a search has kept, as an upload. There is none if the run's host was lost before it
-    /// had handed that in, or a backup lacks it, and then the same seed and faults still come close.
+    /// had handed that in, a backup lacks it or another version made it. The same seed and faults still come close.
     pub(in crate::farm) async fn recording(self, id: &str, run: ClusterId) -> Result<Option<Source>> {
         let cell = |batch: &mut Batch| batch.stored.recordings.entry(run).or_default().clone();
         let cell = self.leader.farm().batches.get_mut(id).map(cell).ok_or_else(|| unknown_batch(id))?;

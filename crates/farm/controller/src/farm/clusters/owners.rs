@@ -33,7 +33,7 @@ impl Leader {
             farm.lease(id.parse()?, owner);
         }
         for (id, ()) in self.store().all(UNCLAIMED_FOLDER).await? {
-            farm.unclaimed.insert(id.parse()?, Duration::ZERO);
+            farm.unclaimed.insert(id.parse()?, Some(Duration::ZERO));
         }
         Ok(())
     }
@@ -51,7 +51,14 @@ impl Leader {
     pub fn await_claim(&self, clusters: impl IntoIterator<Item = ClusterId>) {
         let mut farm = self.farm();
         for id in clusters {
-            farm.unclaimed.insert(id, Duration::ZERO);
+            self.expect_claim(&mut farm, id);
+            farm.unclaimed.insert(id, Some(Duration::ZERO));
+        }
+    }
+
+    /// The same before a cluster's caller has its answer, so the time runs only under a later leader.
+    pub(super) fn expect_claim(&self, farm: &mut Farm, id: ClusterId) {
+        if farm.unclaimed.insert(id, None).is_none() {
             self.journal.write([Write::put(format!("{UNCLAIMED_FOLDER}{id}"), &())]);
         }
     }
@@ -79,8 +86,9 @@ impl Leader {
                     expired.push(*id);
                 }
             }
-            farm.unclaimed.values_mut().for_each(|waited| *waited += TICK);
-            expired.extend(farm.unclaimed.iter().filter(|(_, waited)| **waited > CLAIM_PATIENCE).map(|(id, _)| *id));
+            farm.unclaimed.values_mut().flatten().for_each(|waited| *waited += TICK);
+            expired
+                .extend(farm.unclaimed.iter().filter(|(_, waited)| **waited > Some(CLAIM_PATIENCE)).map(|(id, _)| *id));
             expired.into_iter().for_each(|id| self.discard(farm, id, Vec::new()));
             Batches::of(self).age_leases(farm, TICK);
         }

@@ -8,7 +8,7 @@ use crate::farm::{
 use futures_util::{StreamExt, stream};
 use lockstep_api::{ClusterId, ErrorKind, Result, link::Target, results, upload};
 use lockstep_episode::{Episode, Follow, Source};
-use lockstep_record::recording::FOLDER;
+use lockstep_record::recording::{FOLDER, is_of};
 use std::sync::Arc;
 
 /// Whom a recording is stored for.
@@ -33,6 +33,10 @@ impl Leader {
             None => self.objects().read_contents(self.objects().output(id).await?.archives),
         };
         let folder = unpacked(archives).await?;
+        let is_own = || is_of(&folder.path().join(FOLDER), self.controller.config.version);
+        if keeper == Keeper::Farm && matches!(is_own(), Ok(false)) {
+            return Err(ErrorKind::NotFound.because(format!("cluster {id} has no recording of this version")));
+        }
         let pack = move || {
             let recording = folder.path().join(FOLDER);
             if keeper == Keeper::Farm {

@@ -103,7 +103,7 @@ impl<'a> Steering<'a> {
     }
 
     /// A caller's cluster is mostly paused or held, and its caller is waiting, so only memory can keep it out.
-    pub async fn start(self, request: StartRequest, team: Team) -> Result<api::Cluster> {
+    pub async fn start(self, request: StartRequest, team: Team, will_claim: bool) -> Result<api::Cluster> {
         let StartRequest { mut episode, snapshots, until_ns, owner, fresh } = request;
         check_owner(owner.as_ref())?;
         self.leader.await_links().await;
@@ -117,7 +117,8 @@ impl<'a> Steering<'a> {
         episode.settle(derive_seed(rand::random(), "start"), crate::farm::date().as_nanos() as u64);
         let origin = Origin::Caller { episode: self.leader.objects().put_value(&episode).await?, team };
         let (episode, mut unfit) = (Arc::new(episode), Vec::new());
-        let first = self.place(&episode, &origin, &owner, &unfit)?;
+        let place = |unfit: &[String]| self.place(&episode, &origin, &owner, unfit, will_claim);
+        let first = place(&unfit)?;
         drop(accepting);
         // A caller that gets an error, or has gone, never learns the id.
         let discard = |id| self.leader.discard(&mut self.leader.farm(), id, Vec::new());
@@ -137,7 +138,7 @@ impl<'a> Steering<'a> {
             // Only some hosts may have the CPU and the files that it needs.
             while let Err((host, error)) = self.leader.restore(*unclaimed, &episode, &snapshots, until_ns).await {
                 unfit.push(host);
-                let next = (error.kind == ErrorKind::BadInput).then(|| self.place(&episode, &origin, &owner, &unfit));
+                let next = (error.kind == ErrorKind::BadInput).then(|| place(&unfit));
                 unclaimed = scopeguard::guard(next.and_then(Result::ok).ok_or(error)?, discard);
             }
         }
@@ -154,6 +155,7 @@ impl<'a> Steering<'a> {
         origin: &Origin,
         owner: &Option<Owner>,
         unfit: &[String],
+        will_claim: bool,
     ) -> Result<ClusterId> {
         let (farm, id, kind) = (&mut *self.leader.farm(), ClusterId::random(), Kind::of(episode));
         if unfit.is_empty() {
@@ -171,6 +173,9 @@ impl<'a> Steering<'a> {
         };
         let hosts = hosts.map_err(|refusal| ErrorKind::NoRoom.because(refusal.describe(&episode.name)))?;
         let cluster = Cluster::new(origin.clone(), episode.clone(), kind, hosts, expected);
+        if will_claim {
+            self.leader.expect_claim(farm, id);
+        }
         self.leader.add_cluster(farm, id, Cluster { owner: owner.clone(), ..cluster });
         Ok(id)
     }

@@ -115,7 +115,7 @@ async fn start(leader: &Arc<Leader>, agent: &mut FakeAgent, clock_ns: u64) -> Cl
         agent.answer(&call, Ok(status(clock_ns)));
         agent.report(id, PartState::Paused);
     };
-    tokio::join!(Steering::of(leader).start(request, <_>::default()), serve).0.unwrap().id
+    tokio::join!(Steering::of(leader).start(request, <_>::default(), false), serve).0.unwrap().id
 }
 
 /// Boots a trunk, and has it pause at its first fork.

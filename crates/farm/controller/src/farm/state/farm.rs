@@ -50,7 +50,7 @@ pub struct Farm {
     /// Those that have renewed their leases since the batches' were last counted.
     pub renewed_owners: HashSet<(Team, String)>,
     /// New clusters whose caller has yet to say that it has their ids, with the time since it was told them.
-    pub unclaimed: HashMap<ClusterId, Duration>,
+    pub unclaimed: HashMap<ClusterId, Option<Duration>>,
     /// Clusters whose results are still to be deleted, with the writes that must end first.
     pub discarded: HashMap<ClusterId, TaskTracker>,
     /// Clusters that an earlier leader placed, and that nothing wants.

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: A program that waits on one bare HTTP request, and sends no other, hears only after ten minutes that the farm's only host has stalled.
 # Expects: a cluster whose host is silent is reported failed after that host's lease. CONTROL=1 sends a second request.
 work=$(mktemp -d); trap 'kill -CONT $agent; kill $farm; wait; rm -rf "$work"' EXIT
 "$LOCKSTEP_BIN" up --data "$work/farm" > /dev/null 2>&1 & farm=$!
