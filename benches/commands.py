@@ -243,7 +243,7 @@ def main() -> None:
     parser.add_argument("cases", nargs="*", help=", ".join(CASES))
     parser.add_argument("--part", type=int, default=1, help="divide every size by this, which is at most 1000")
     options, seen = parser.parse_args(), set[str]()
-    os.environ["LOCKSTEP_BINARY"] = options.lockstep
+    os.environ.update(LOCKSTEP_BINARY=options.lockstep, LOCKSTEP_LOG="error")
     for name in options.cases or CASES:
         print(f"# {name}")
         with scratch_for(options.lockstep) as scratch, chdir(scratch.folder):
