@@ -46,10 +46,12 @@ fn a_start_is_made_again_and_leaves_one_cluster() {
         assert_eq!(starting.0.try_wait().unwrap(), None);
         cluster_ids(&nodes).into_iter().find(|id| *id != first)
     });
-    // Its cluster may end before this command does.
-    nodes.lockstep(&["exec", &second, "m", "--", "touch", "/go"]);
-    assert_eq!(read_to_string(output).unwrap().trim(), second);
-    assert!(starting.0.wait().unwrap().success());
+    let exit = eventually("it has its verdict", || {
+        // The member may not have booted yet, or may end before this command does.
+        nodes.lockstep(&["exec", &second, "m", "--", "touch", "/go"]);
+        starting.0.try_wait().unwrap()
+    });
+    assert_eq!((exit.code(), read_to_string(output).unwrap().trim()), (Some(0), &*second));
     eventually("the first has gone", || cluster_ids(&nodes).iter().eq([&second]).then_some(()));
 }
 

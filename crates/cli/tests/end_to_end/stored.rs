@@ -56,16 +56,17 @@ fn the_store_and_queue_of_3e5d2b2_open_whole() {
 #[test]
 fn the_store_and_queue_of_596ea74_open_whole() {
     let nodes = unpack("596ea74", ".");
-    let count = |key: &str| {
+    let status = || {
         let answer = nodes.get(0, "/v1/batches/hunt/search").unwrap();
-        serde_json::from_str::<Value>(answer.split_once("\r\n\r\n").unwrap().1).unwrap()[key].as_u64().unwrap()
+        serde_json::from_str::<Value>(answer.split_once("\r\n\r\n").unwrap().1).unwrap()
     };
+    let branches = || status()["branches"].as_u64().unwrap();
     for is_first in [true, false] {
         let _running = start(&nodes);
         if is_first {
-            assert!(count("branches") >= 298);
-            eventually("the search goes on", || (count("branches") > 360).then_some(()));
-            assert_eq!(count("lost_runs"), 0);
+            assert!(branches() >= 298);
+            eventually("the search goes on", || (branches() > 360).then_some(()));
+            assert!(!status()["last_loss"].to_string().contains("recorded by"), "{}", status());
             nodes.lockstep(&["cancel", "hunt"]).ok();
         }
         check_the_ended_batch(&nodes);

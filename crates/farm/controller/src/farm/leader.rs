@@ -161,11 +161,10 @@ impl Leader {
 
     /// Early in a term, waits for the agents that have yet to find this leader.
     pub(super) async fn await_links(&self) {
-        let is_awaited = |host: &Host| host.link.is_none() && host.record.lost_at_s.is_none();
         let all_linked = async {
             loop {
                 let joined = self.joined.notified();
-                if !self.farm().hosts.values().any(is_awaited) {
+                if !self.farm().hosts.values().any(Host::may_be_dialling) {
                     return;
                 }
                 joined.await;

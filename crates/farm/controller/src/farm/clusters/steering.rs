@@ -7,7 +7,7 @@ use super::{
 use crate::farm::{
     leader::Leader,
     orders::Subject,
-    state::{Cluster, Farm, Origin, Part, STATUS_RETRY_GAP},
+    state::{Cluster, Farm, Host, Origin, Part, STATUS_RETRY_GAP},
 };
 use futures_util::future::join_all;
 use itertools::Itertools;
@@ -171,7 +171,10 @@ impl<'a> Steering<'a> {
                 .try_place(episode, demand, size, |host| unfit.iter().all(|it| it != host))
                 .ok_or(Refusal::Full),
         };
-        let hosts = hosts.map_err(|refusal| ErrorKind::NoRoom.because(refusal.describe(&episode.name)))?;
+        let hosts = hosts.map_err(|refusal| {
+            let may_pass = farm.hosts.values().any(Host::may_be_dialling);
+            if may_pass { ErrorKind::Unavailable } else { ErrorKind::NoRoom }.because(refusal.describe(&episode.name))
+        })?;
         let cluster = Cluster::new(origin.clone(), episode.clone(), kind, hosts, expected);
         if will_claim {
             self.leader.expect_claim(farm, id);

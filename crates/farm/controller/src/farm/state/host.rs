@@ -61,6 +61,10 @@ impl Host {
         self.link.is_some() && self.silence < SILENCE
     }
 
+    pub fn may_be_dialling(&self) -> bool {
+        self.link.is_none() && self.record.lost_at_s.is_none()
+    }
+
     pub fn state(&self) -> HostState {
         match self.record {
             HostRecord { lost_at_s: Some(_), .. } => HostState::Lost,
