@@ -51,21 +51,27 @@ impl ClusterPage {
         Held(self.window.has_lanes().then_some(&self.lock).inspect(|lock| lock.acquire()))
     }
 
-    /// Wakes those whom the member in `slot` has given the turn, and returns whether it has it itself.
+    /// Wakes those whom the member in `slot` has given the turn at `host_ns`, and returns whether it has it itself.
     #[inline]
-    pub fn wake(&self, slot: usize, starts: &Starts) -> bool {
-        starts.slots().filter(|next| *next != slot).for_each(|next| self.give_turn(next));
+    pub fn wake(&self, slot: usize, starts: &Starts, host_ns: u64) -> bool {
+        starts.slots().filter(|next| *next != slot).for_each(|next| self.give_turn(next, host_ns));
         if starts.ends_window {
             self.agent.ring();
             // The agent shares the first lane's core.
             self.note_wake(0);
         }
-        starts.slots().any(|next| next == slot)
+        let goes_on = starts.slots().any(|next| next == slot);
+        if goes_on {
+            self.doors[slot].given_host_ns.set(host_ns);
+        }
+        goes_on
     }
 
+    /// The agent gives zero for `host_ns`.
     #[inline]
-    pub fn give_turn(&self, slot: usize) {
+    pub fn give_turn(&self, slot: usize, host_ns: u64) {
         let door = &self.doors[slot];
+        door.given_host_ns.set(host_ns);
         door.has_turn.store(1, SeqCst);
         if door.is_watched.load(SeqCst) == 0 {
             door.bell.ring();
@@ -153,12 +159,19 @@ pub struct Door {
     pub bell: Bell,
     has_turn: AtomicU32,
     is_watched: AtomicU32,
+    given_host_ns: Word,
 }
 
 impl Door {
     /// Whether the member has been given the turn. It is said once.
     pub fn claim(&self) -> bool {
         self.has_turn.swap(0, SeqCst) != 0
+    }
+
+    /// When the hand-off for its present turn began, if a member made that. Only a slow one is excused its cold caches.
+    #[inline]
+    pub fn given_host_ns(&self) -> Option<u64> {
+        Some(self.given_host_ns.get()).filter(|host_ns| *host_ns != 0)
     }
 
     /// Yields the core up to so many times. Returns whether the turn has come.
@@ -177,6 +190,27 @@ impl Door {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{BASE_LATENCY_NS, Hearing, NEVER, Rest, Terms, TurnKind};
+
+    #[test]
+    fn a_hand_off_is_timed_from_its_own_start_in_one_lane_and_in_several() {
+        for lane in [0, 1] {
+            // SAFETY: any contents are valid.
+            let page = unsafe { alloc::boxed::Box::<ClusterPage>::new_zeroed().assume_init() };
+            let rest = |due_ns| Rest { due_ns, busy_until_ns: due_ns, hearing: Hearing::All };
+            let terms = Terms { limit_ns: NEVER, lookahead_ns: BASE_LATENCY_NS, ..Terms::default() };
+            page.window.open(TurnKind::Running, terms, 0, [(rest(0), 0), (rest(1_000_000), lane)].into_iter());
+            page.give_turn(0, 0);
+            let end_turn = |slot, due_ns, host_ns| {
+                page.window.begin_turn(slot, host_ns - 1);
+                page.wake(slot, &page.window.end_turn(slot, rest(due_ns), host_ns), host_ns);
+                [0, 1].map(|slot| page.doors[slot].given_host_ns())
+            };
+            assert_eq!(end_turn(0, 3_000_000, 10), [None, Some(10)]);
+            assert_eq!(end_turn(1, 2_000_000, 20), [None, Some(20)]);
+            assert_eq!(end_turn(1, 4_000_000, 30), [Some(30), Some(20)]);
+        }
+    }
 
     /// Of ten seconds, the percentages that are lost and in which members may wait in line, if a rival takes 3 ms whenever
     /// they have done so for `every_ns`.

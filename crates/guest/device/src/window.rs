@@ -449,12 +449,6 @@ impl<const SLOTS: usize, const BASE_NS: u64> Window<SLOTS, BASE_NS> {
     pub fn handed_over_host_ns(&self) -> u64 {
         self.host_ns[1].get()
     }
-
-    /// The same, if another member has just passed the turn straight to this one.
-    #[inline]
-    pub fn hand_off_began_host_ns(&self) -> Option<u64> {
-        Some(self.handed_over_host_ns()).filter(|host_ns| *host_ns != 0 && !self.has_lanes())
-    }
 }
 
 #[cfg(test)]

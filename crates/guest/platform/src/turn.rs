@@ -46,7 +46,7 @@ pub fn park(rest: Rest, host_ns: u64) {
         let starts = page.window.end_turn(slot, rest, host_ns);
         drop(held);
         let lost_ns = meter::take_lost_ns();
-        if page.wake(slot, &starts) {
+        if page.wake(slot, &starts, host_ns) {
             return;
         }
         if let Some((watch, rings)) = watch {

@@ -295,7 +295,7 @@ pub fn run(
     cancelled: impl Fn() -> bool,
 ) -> Result<(), Trouble> {
     let (rings, watch) = (page.agent.rings(), page.watch(0).filter(|_| may_spin));
-    page.give_turn(slot);
+    page.give_turn(slot, 0);
     woken(rings);
     watch.into_iter().for_each(|watch| watch.wait(|| page.agent.rings() != rings));
     let has_rung = || {

@@ -51,7 +51,9 @@ pub fn run() -> ! {
 #[inline(never)]
 fn take_turn(status: &mut Yield, reported_host_ns: &mut u64) {
     let window = &cluster_page().window;
-    let woke_host_ns = meter::restart_after(window.hand_off_began_host_ns(), window.is_due_after_warp(slot()));
+    // Hand-offs in lanes differ too much for any to be taken on trust.
+    let is_timed = window.has_lanes() || window.is_due_after_warp(slot());
+    let woke_host_ns = meter::restart_after(cluster_page().doors[slot()].given_host_ns(), is_timed);
     inbox::collect();
     let held = cluster_page().hold();
     let kind = window.begin_turn(slot(), meter::lap_began_ns());
@@ -113,7 +115,7 @@ fn start_others(held: Held) {
         drop(held);
         // That takes host calls, which the member's programs must not pay for.
         if starts.slots().next().is_some() {
-            sched::off_the_clock(|| page.wake(slot(), &starts));
+            sched::off_the_clock(|| page.wake(slot(), &starts, meter::lap_began_ns()));
         }
     }
 }
