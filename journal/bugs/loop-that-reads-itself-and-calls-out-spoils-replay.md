@@ -3,4 +3,16 @@
 - **Found by:** A tester of other models' fixes, which was a model.
 - **Cause:** A patch is read, a shadow [is too slow](sanitized-program-replays-a-hundred-times-slower.md), and there is no way back from trying the patch first. Nothing tells such a loop from the many that do not read themselves.
 - **Tried:** The shadow alone, which was exact. But it made a replay of a second take minutes or hours for any program with many mappings or a large heap.
-- **What would mend it:** An undo by a fork of the host process, which has no limit, or a shadow that also covers the pages that the loop calls. Neither was built. The miss is always exit code 3.
+- **What would mend it:** An undo by a fork of the host process, which has no limit, or a shadow that also covers the pages that the loop calls. The miss is always exit code 3.
+
+## A shadow that covers what the loop calls
+
+Another model built the second idea. It narrows the bug, and the script now calls through 20 pages.
+
+- **Design:** After 1,024 traps on the way back into the site's page, the thread is stepped 1,000 times, and the next shadow has slots for every page that it ran, up to 16.
+  Only the site's page loses its right to run. A return from any other copy finds its slot with no trap. That replaced the rule that grew a shadow across its own edges.
+- **Test:** `telltales::so_does_one_with_such_stores_that_calls_other_pages`, for too many stores and for too many mappings. The first form of the script replays too.
+- **Cost:** Each place in such a loop pays for the traps, the steps and the copies again. The traps of a shadow that was outgrown do not count towards the 200,000.
+- **Left:** A loop that calls more pages, or a writable one that is not next to its own: each store there would be a trap, and a trampoline on the stack would make that every push.
+- **The fork was only argued.** It would not cover shared memory, and its copies on write would cost a loop over 512 MiB about what [the larger undo](sanitized-program-replays-a-hundred-times-slower.md) did, at every place of every such program.
+  Replaying again with shadows alone, after a miss, has no such cost. But a second try could hide a true difference, which is why the farm gives a replay none.

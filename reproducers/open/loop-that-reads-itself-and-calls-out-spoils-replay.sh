@@ -1,5 +1,5 @@
 #!/bin/bash
-# Known issue: A replay differs if a loop reads its own code and calls other pages over 200,000 times, while it writes over 32 MiB between two stops or has over 10,000 mappings.
+# Known issue: A replay differs if a loop reads its own code and calls generated code or over 15 other pages 200,000 times, while it writes over 32 MiB between two stops or has over 10,000 mappings.
 # Needs luck: the host's speed decides how many calls lie between two stops.
 # Expects: a run replays exactly, or its report says why not. CONTROL=1 calls nothing.
 # Exits 1 if the fault shows, 0 if not, and 2 if the harness failed.
@@ -12,17 +12,18 @@ cat > a.c <<'END'
 #include <stdlib.h>
 #include <sys/mman.h>
 #include <unistd.h>
-extern const volatile unsigned char __executable_start[], etext[];
+extern const volatile unsigned char etext[];
 static volatile int ticks;
 static void *tick(void *unused) { while (!usleep(1000)) ticks++; }
-static long (*volatile size)(long) = labs;
+__asm__(".text; size: .rept 20; jmp 1f; .p2align 12; 1: nop; .endr; mov %rdi, %rax; ret");
+long size(long);
 int main(void) {
     for (int nth = 0; nth < 11000; nth++) mmap(0, 4096, nth % 2, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     unsigned long sum = 0;
     pthread_t thread;
     pthread_create(&thread, 0, tick, 0);
     while (ticks < 40)
-        for (const volatile unsigned char *at = __executable_start; at < etext; at++) sum = sum * 31 + (CONTROL ? *at : size(*at));
+        for (const volatile unsigned char *at = (void *)main; at < etext; at++) sum = sum * 31 + (CONTROL ? *at : size(*at));
     printf("%lx\n", sum);
 }
 END

@@ -137,6 +137,16 @@ fn so_does_one_whose_stores_could_not_be_undone() {
 }
 
 #[test]
+fn so_does_one_with_such_stores_that_calls_other_pages() {
+    let scratch = Scratch::new();
+    scratch.compile("programs/own_code.c", &["-pthread"]);
+    for way in ["far", "many"] {
+        scratch.run(&program_episode("1m", &["reads and calls", way]), &[]).ok();
+        scratch.check_replay("episode", &[]);
+    }
+}
+
+#[test]
 fn so_does_one_whose_code_is_writable_or_generated() {
     let scratch = Scratch::new();
     scratch.compile("programs/own_code.c", &["-pthread"]);

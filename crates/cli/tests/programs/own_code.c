@@ -58,6 +58,23 @@ static void call_other_pages(const char *way) {
     printf("%lx\n", sum);
 }
 
+// Each lies on a page of its own, and the first goes on to the second.
+__asm__(".pushsection .text; .p2align 13; far_mix: imul $31, %rdi, %rax; jmp 1f; .p2align 13; 1: add %rsi, %rax; ret; .p2align 13; .popsection");
+extern unsigned long far_mix(unsigned long sum, long byte);
+
+// One that reads its code too.
+static void take_checksums_through_other_pages(const char *way) {
+    static long (*volatile size)(long) = labs;
+    long mask;
+    volatile char *heap = awkward_heap(way, &mask);
+    const volatile unsigned char *code = (void *)take_checksums_through_other_pages;
+    unsigned long sum = 0;
+    pthread_t thread;
+    pthread_create(&thread, NULL, tick, NULL);
+    for (long round = 0; ticks < 8 || round < 4000000; round++) heap[round << 17 & mask] = sum = far_mix(sum, size(code[round % 512]));
+    printf("%lx\n", sum);
+}
+
 static unsigned long (*volatile step)(unsigned long, unsigned char) = mix;
 __asm__(".pushsection .text; rotate: rol $7, %rax; ret; .popsection");
 extern void rotate(void);
@@ -187,6 +204,7 @@ int main(int count, char **arguments) {
     else if (!strcmp(arguments[1], "scatter")) scatter_checksums(arguments[2]);
     else if (!strcmp(arguments[1], "store")) take_checksums_of_a_store();
     else if (!strcmp(arguments[1], "calls")) call_other_pages(arguments[2]);
+    else if (!strcmp(arguments[1], "reads and calls")) take_checksums_through_other_pages(arguments[2]);
     else if (!strcmp(arguments[1], "busy")) add_to_busy_page(arguments[2], arguments[3]);
     else if (!strcmp(arguments[1], "compare")) return compare(*arguments[2] == '1');
     else if (!strcmp(arguments[1], "generated")) take_checksums_of_generated(arguments[2]);

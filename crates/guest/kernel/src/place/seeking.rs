@@ -1,22 +1,28 @@
 //! Running a replayed burst to a recorded place.
 
-use super::{Place, Program, Site, comparator::Comparator, program::Snapshot, shadow::Shadow};
+use super::{
+    Place, Program, Site,
+    comparator::Comparator,
+    program::Snapshot,
+    shadow::{Part, Shadow},
+};
 use crate::{
     machine,
     mm::{AddressSpace, IS_FETCH, Region, page_floor, patch::overwrite_code},
     prelude::*,
 };
 use alloc::collections::BTreeSet;
-use core::{ops::Range, result::Result};
+use core::result::Result;
 use linux_raw_sys::general::{SIGILL, SIGSEGV};
 use lockstep_platform::{Fault, Trap, UserContext, timer::USUAL_TICK_NS};
+use rangemap::RangeSet;
 
 /// More than a stack can grow by in a burst.
 const STACK_GROWTH_BYTES: usize = 1 << 30;
 /// A try with a patch keeps copies of what it writes, so it is given up past this much.
 const MOST_UNDONE_BYTES: usize = 32 << 20;
 /// A page's shadows stand in for an undo until they have had so many traps, which take about a second.
-/// A loop that calls other pages would go on thousands of times slower than its run.
+/// A loop that calls more pages than they can cover would go on thousands of times slower than its run.
 const MOST_ENTRIES: u32 = 200_000;
 
 /// The pages in which a patch has failed, so that only a [`Shadow`] is tried.
@@ -62,11 +68,11 @@ pub fn seek(
         let (mut goes_on, was_read) = (goes_on.clone(), READ_PAGES.borrow().contains(&page));
         let add_entries = |more| *ENTRIES.borrow_mut().entry(page).and_modify(|count| *count += more).or_default();
         let is_slow = || !was_read && add_entries(0) > MOST_ENTRIES;
-        let counting = |passed| {
+        let mut counting = |passed| {
             add_entries(u32::from(passed == Passed::Entry && !was_read));
             !is_slow() && goes_on(passed)
         };
-        let is_found = !is_slow() && space.sparing(&own_page, || goal.seek_in_shadow(own_page.clone(), counting))?;
+        let is_found = !is_slow() && goal.seek_in_shadow([own_page.clone()].into(), &mut counting)?;
         Ok::<_, Trap>(is_found || is_slow() && by_patch(&|| true)?)
     };
     // A patch is quicker, but the burst may read it and go another way. So it comes first only while there is a way back.
@@ -113,23 +119,32 @@ struct Goal<'a> {
 }
 
 impl Goal<'_> {
-    fn seek_in_shadow(self, pages: Range<usize>, mut goes_on: impl FnMut(Passed) -> bool) -> Result<bool, Trap> {
+    fn seek_in_shadow(self, pages: RangeSet<usize>, goes_on: &mut dyn FnMut(Passed) -> bool) -> Result<bool, Trap> {
         let Self { place, space, .. } = self;
-        let Some((shadow, code)) = Shadow::new(space, place.site.address, pages) else {
-            return self.seek_at(&place.site, None, None, goes_on);
+        let Some((shadow, codes)) = Shadow::new(space, place.site.address, pages) else {
+            let site = place.site.address..place.site.address + 1;
+            return space.sparing(&site, || self.seek_at(&place.site, None, None, goes_on));
         };
-        let found = space.lend(&shadow.room, || {
-            Addr::new(shadow.room.start).write_slice(&code).expect("it is mapped");
-            space.set_shadowed(&shadow.pages, true);
-            let found = self.seek_at(&shadow.site, Some(&shadow), None, &mut goes_on);
-            space.set_shadowed(&shadow.pages, false);
+        let found = self.lending(&shadow.parts, &codes, &mut || {
+            space.set_shadowed(&shadow.page, true);
+            let found = self.seek_at(&shadow.site, Some(&shadow), None, &mut *goes_on);
+            space.set_shadowed(&shadow.page, false);
             found
         });
-        match shadow.wider(space) {
-            // The search ended at a trap on the way in, so the thread is in its own code, and goes on from there.
-            Some(pages) => space.sparing(&pages, || self.seek_in_shadow(pages.clone(), goes_on)),
-            None => found,
-        }
+        // The search then ended at a trap on the way in, so the thread is in its own code, and goes on from there.
+        let Some(pages) = shadow.wider() else { return found };
+        ENTRIES.borrow_mut().entry(shadow.page.start).and_modify(|it| *it = it.saturating_sub(shadow.entries.get()));
+        self.seek_in_shadow(pages, goes_on)
+    }
+
+    /// Does work while each part's room has its code.
+    fn lending<T>(self, parts: &[Part], codes: &[Vec<u8>], work: &mut dyn FnMut() -> T) -> T {
+        let ([part, parts @ ..], [code, codes @ ..]) = (parts, codes) else { return work() };
+        let with_code = || {
+            Addr::new(part.room.start).write_slice(code).expect("it is mapped");
+            self.lending(parts, codes, work)
+        };
+        self.space.sparing(&part.pages, || self.space.lend(&part.room, with_code))
     }
 
     /// `site` is the place's own, or else the shadow's.
@@ -145,8 +160,9 @@ impl Goal<'_> {
             return Ok(false);
         };
         let page = page_floor(place.site.address);
-        let pages = shadow.map_or(page..page + PAGE, |it| it.pages.clone());
-        let views = pages.step_by(PAGE).flat_map(|page| space.writable_views(page)).collect();
+        let copied = shadow.iter().flat_map(|it| &it.parts).flat_map(|part| part.pages.clone().step_by(PAGE));
+        let pages = BTreeSet::from_iter(copied.chain([page]));
+        let views = pages.into_iter().flat_map(|page| space.writable_views(page)).collect();
         let search = Search { goal: self, site, shadow, views, comparator };
         space.lend(&search.comparator.room, || {
             Addr::new(search.comparator.entry).write_slice(&search.comparator.code).expect("it is mapped");
@@ -211,7 +227,7 @@ impl Search<'_> {
     /// Runs one instruction that may write the site's page, and says whether the search can go on.
     fn pass_store(&self) -> Result<bool, Trap> {
         let Goal { program, protection, .. } = self.goal;
-        let keeps_up = |()| self.shadow.is_none_or(|shadow| shadow.keep_up(program, protection));
+        let keeps_up = |()| self.shadow.iter().flat_map(|it| &it.parts).all(|part| part.keep_up(program, protection));
         self.unpatched(|| program.trap_after_one().map(keeps_up))
     }
 
@@ -230,7 +246,7 @@ impl Search<'_> {
         } = self;
         let (pages, mut suspect) = (memory.pages(), (0, 0));
         loop {
-            let (trap, rip) = ((program.run)(), program.rip());
+            let (trap, rip) = (self.shadow.map_or_else(program.run, |it| it.run(*program, space)), program.rip());
             match trap {
                 Trap::Tick => {
                     let left_ns = nearest.as_mut().and_then(|it| it.left_ns.as_mut());
@@ -274,20 +290,19 @@ impl Search<'_> {
                 }
                 Trap::Fault(Fault { signal: SIGSEGV, address, error_code, .. })
                     if error_code & IS_FETCH != 0
-                        && let Some(shadow) = self.shadow.filter(|it| it.pages.contains(&(address as usize))) =>
+                        && let Some(shadow) = self.shadow.filter(|it| it.page.contains(&(address as usize))) =>
                 {
-                    shadow.note_entry(rip);
-                    match shadow.entry_for(rip) {
-                        _ if shadow.wider(space).is_some() || !goes_on(Passed::Entry) => return Ok(false),
+                    match shadow.enter(rip) {
+                        _ if !goes_on(Passed::Entry) || shadow.wider().is_some() => return Ok(false),
                         Some(entry) => program.go_to(entry),
                         None => {
-                            space.set_shadowed(&shadow.pages, false);
+                            space.set_shadowed(&shadow.page, false);
                             if views.is_empty() {
                                 program.trap_after_one()?;
                             } else if !self.pass_store()? {
                                 return Ok(false);
                             }
-                            space.set_shadowed(&shadow.pages, true);
+                            space.set_shadowed(&shadow.page, true);
                         }
                     }
                 }
