@@ -28,7 +28,7 @@ cap that the file sets, or measured use, counts now.
 ## What breaks first past 1,000 agents
 
 `benches/many_agents.py` put 5,000 sleeping clusters on 1,000 agents, on a shared 32-vCPU Intel Xeon VM with a load
-average near 40 from other work. [The figures](../docs/performance.md#the-farm) point to these limits, in order. Only
+average near 40 from other work. [The figures](earlier-figures.md#the-farm) point to these limits, in order. Only
 the second was actually reached.
 
 1. **Process ids, on one machine.** The farm took 22,725 of the default 32,768: three for each agent and four for each

@@ -6,7 +6,7 @@ That was timed on a crowded machine, and the others not at all. Work on speed ne
 **Method.** Release builds of 4f9a60a0 and of a later commit took turns, three times each and with no round for warming up, on a fresh 32-vCPU VM that ran nothing else. Its host had other tenants.
 Both sides ran the same programs, and the later commit's episode files. Every run is below, in order. The two sections had a VM each, so compare figures only within a section.
 
-The etcd and Sentinel episodes are those of [the comparison with Shadow](../docs/performance.md#against-shadow). Single episodes ran side by side, each on a core of its own, with empty caches,
+The etcd and Sentinel episodes are those of [the comparison with Shadow](earlier-figures.md#against-shadow). Single episodes ran side by side, each on a core of its own, with empty caches,
 by `taskset -c CORE lockstep run FILE --json --brief`. Their seconds are the whole command's.
 
 ## With the old profile: c7f01715

@@ -56,7 +56,7 @@ its inode and digest have not. The digest alone would not do: a file can be rewr
 
 One run each on a loaded 32-vCPU EPYC, at 9401a28, on a farm that stayed up: the episode with one branch took 146 s, and 37 s after an edit of
 its driver. Of those, 32 s were the branch itself and most of the rest was packing its files, which [the shelf](uploads.md) has since removed.
-The second result replayed from boot, exactly. [The performance page](../docs/performance.md) has the figures for 50 files.
+The second result replayed from boot, exactly. [Another entry](earlier-figures.md#booting-once) has the figures for 50 files.
 
 The gain is bounded by the branch. Fifty files on eight cores are one boot and seven waves of branches, against seven waves of both.
 

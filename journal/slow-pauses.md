@@ -83,7 +83,7 @@ four clusters on four cores, with a debug build, had the cores 8% idle and 6% in
 
 ## On sixty machines
 
-[The manual](../docs/performance.md#the-farm) has the runs. The median episode's p99 fell from 7.3 to 2.4 ms and its median pause from 1.1 ms to 0.16. But a spread profile kept only 53% of its
+[The earlier figures](earlier-figures.md#the-farm) have the runs. The median episode's p99 fell from 7.3 to 2.4 ms and its median pause from 1.1 ms to 0.16. But a spread profile kept only 53% of its
 speed, where five clusters on five cores of one machine keep about 85%. We had expected the same figure in both.
 
 That test lets any part use any of the five cores. On a farm a part can use only its own host's, and the 20 parts of a host become busy by chance: five are on average, so often more

@@ -1,7 +1,7 @@
 # A farm of small hosts
 
 Sixty machines were asked for, and 44 started: EPYCs of family 26, with 4 cores and 16 GiB each. Forty were hosts. The build was 1b11ad0.
-[The manual](../docs/performance.md#the-farm) has the figures. This is what went wrong on the way.
+[The earlier figures](earlier-figures.md#the-farm) have the runs. This is what went wrong on the way.
 
 ## Caps spread a cluster, and then it shares no boot
 

@@ -1,6 +1,6 @@
 # Figures for a7cb0ad, against 596ea74
 
-[The performance page](../docs/performance.md) says what the episodes and machines are. Here, 596ea74 is the older build, and "now" is a build on the way to a7cb0ad.
+[A later entry](earlier-figures.md) says what the episodes and machines are. Here, 596ea74 is the older build, and "now" is a build on the way to a7cb0ad.
 That commit holds all of that work, so the other hashes after 82a61bc, here and elsewhere in the journal, name builds that the history does not have.
 
 ## One core

@@ -2,7 +2,7 @@
 
 ## The problem
 
-The goal was twice the etcd episodes of 3e5d2b2 on a core. It was missed: [the figures](../docs/performance.md) are 1.2 to 1.3 times.
+The goal was twice the etcd episodes of 3e5d2b2 on a core. It was missed: [the figures](second-release-figures.md) are 1.2 to 1.3 times.
 This is what was tried, on 8-vCPU EPYC VMs unless it says otherwise. A time is the median of seven runs on seven cores at once, with the
 builds taking turns, and a gain under 5% cannot be seen.
 

@@ -19,7 +19,7 @@ The API's log unpacks the whole archive first. The page reads it in place, as it
 The end, which people want first, is then nearly free, and the middle of ten million writes costs 55 MB. Offsets in a new index would have sped only the middle, and left stored results slow.
 A search reads for half a second and gives a link to the rest, which the script follows.
 
-With a local store [all views were quick](../docs/performance.md#failures-and-the-page) at once. **Wrong guess:** that a few ranges are cheap in S3 too. Against a mock that waits 30 ms, the requests in a row were the cost.
+With a local store [all views were quick](earlier-figures.md#failures-and-the-page) at once. **Wrong guess:** that a few ranges are cheap in S3 too. Against a mock that waits 30 ms, the requests in a row were the cost.
 These are single runs of a debug build, with no browser. The changes were measured only together.
 
 | | first | reading behind a seek too, growing reads of an index eightfold, and asking for the status meanwhile |
