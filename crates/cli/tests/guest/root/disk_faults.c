@@ -4,6 +4,7 @@
 #include <linux/fs.h>
 #include <sys/inotify.h>
 #include <sys/ioctl.h>
+#include <sys/mman.h>
 #include <sys/sendfile.h>
 #include <sys/stat.h>
 
@@ -101,11 +102,34 @@ static void a_flipped_bit_leaves_no_other_trace(void) {
         int device = OK(open("/dev/ram0", O_WRONLY | O_DIRECT));
         page[2] ^= 1, OK(ioctl(plain, FIBMAP, &block)), OK(pwrite(device, page, 4096, 4096L * block));
     }
+    set_disk(", fail_reads = 1", "error", "");
+    EQ(read_plainly(), 4096);
+    FAILS(read_directly(), EIO);
+    mend();
     EQ(read_directly(), 4096), printf("%.4s\n", page);
     uncache(), EQ(read_plainly(), 4096), printf("%.4s\n", page);
     OK(fstat(plain, &after)), OK(fsync(plain));
     CHECK(before.st_mtime == after.st_mtime && before.st_ctime == after.st_ctime);
     FAILS(read(watcher, page, 4096), EAGAIN);
+}
+
+// On Linux the file is truncated, as Jepsen does it.
+static void a_cut_shows_through_descriptors_and_mappings(void) {
+    int log = OK(open("log", O_CREAT | O_RDWR | O_APPEND, 0644));
+    memset(page, 'l', 4096);
+    for (int nth = 0; nth < 4; nth++) OK(write(log, page, 4096)), OK(nth == 1 ? fsync(log) : 0);
+    volatile char *views[] = {mmap(0, 16384, PROT_READ | PROT_WRITE, MAP_SHARED, log, 0), mmap(0, 16384, PROT_READ, MAP_PRIVATE, log, 0)};
+    views[0][13000] = views[1][7000];
+    OK(faults >= 0 ? dprintf(faults, "corrupt = { member = 'guest', path = '/work/log', cut = '10000B' }\n") : truncate("log", 6384));
+    struct stat now;
+    OK(fstat(log, &now));
+    printf("%ld %ld %ld %ld\n", now.st_size, now.st_blocks, lseek(log, 0, SEEK_CUR), pread(log, page, 4096, 4096));
+    for (int nth = 0; nth < 2; nth++) {
+        printf("%d %d\n", views[nth][6383], views[nth][7000]);
+        EQ(wait_status(CHILD(views[nth][13000])) & 0x7f, SIGBUS);
+    }
+    OK(write(log, "x", 1)), OK(ftruncate(log, 16384)), OK(fsync(log));
+    printf("%d %d %d\n", views[0][6384], views[0][7000], views[1][13000]);
 }
 
 int main(void) {
@@ -120,5 +144,6 @@ int main(void) {
     RUN(slow_writes);
     RUN(a_stall);
     RUN(a_flipped_bit_leaves_no_other_trace);
+    RUN(a_cut_shows_through_descriptors_and_mappings);
     RUN(failing_reads);
 }

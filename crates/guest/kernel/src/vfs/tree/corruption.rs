@@ -86,7 +86,7 @@ pub fn corrupt(path: &str, damage: Damage, seed: [u8; 32]) -> core::result::Resu
     }
     found.retain(|(_, inode)| inode.volume.is_disk());
     if found.is_empty() {
-        return Err("the files with that path were in memory, and not on the disk");
+        return Err("the files with that path were in memory or on a shared volume, and not on the disk");
     }
     let mut victims = Vec::from_iter(found.into_iter().filter_map(Victim::new));
     if victims.is_empty() {

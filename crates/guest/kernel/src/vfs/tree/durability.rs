@@ -158,13 +158,13 @@ impl Regular {
         prepare(inode) && self.track(inode, |changes| changes.is_dirty_in(range))
     }
 
-    /// Makes the file and its name durable, so that what programs read is what the disk has.
+    /// Makes the file and its name durable, so that what programs read is what the disk has. What is cached stays so.
     pub(super) fn settle(&self, inode: &Rc<Inode>) -> Result<()> {
         self.watch_stores(&WHOLE_FILE);
         flushes::finish_for(inode);
         self.send(inode, &WHOLE_FILE, || false);
         journal::commit();
-        self.evict(inode, &WHOLE_FILE)
+        self.track(inode, |changes| changes.evict(&self.extent, &WHOLE_FILE))
     }
 
     /// Comes before a change that leaves the fate of the dirty pages to the journal. If that would commit later than
