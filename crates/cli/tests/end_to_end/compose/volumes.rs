@@ -37,6 +37,21 @@ fn mounts_hide_the_image_or_begin_with_it() {
 }
 
 #[test]
+fn faults_and_results_find_the_volume_of_a_service_that_is_off() {
+    let scratch = Scratch::new();
+    scratch.compose(sharing(&[("a", "cat log || echo b > log; sync; sleep 1d")]));
+    let planned = crate::support::members::faults(&[
+        (5, "kill = 'a'"),
+        (6, "corrupt = { member = 'a', path = '/v/l*', offset = 0 }"),
+        (7, "restart = 'a'"),
+        (12, "kill = 'a'"),
+    ]);
+    let top = "compose = 'c.yaml'\nfork_at = '0s'\nservice.a.results = ['/v/log']\n";
+    scratch.write("e.toml", format!("{top}{}{planned}", crate::support::members::judge(15))).passes_anywhere("e.toml");
+    assert_eq!([scratch.stdout("e", "a"), scratch.read("out/e/results/a/v/log")], ["c\n"; 2]);
+}
+
+#[test]
 fn exclusive_creations_appends_and_locks_each_have_one_winner_across_a_partition() {
     let scratch = Scratch::new();
     let race = "for n in $(seq 12); do

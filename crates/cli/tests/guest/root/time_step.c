@@ -104,7 +104,7 @@ static void a_stepped_clock_is_out_of_step(void) {
 }
 
 int main(void) {
-    // Linux is told that its clock is right, as a time daemon would tell it. A guest refuses, and says so already.
+    // Linux is told that its clock is right, as a time daemon would tell it.
     adjtimex(&(struct timex){.modes = ADJ_STATUS | ADJ_MAXERROR | ADJ_ESTERROR});
     EQ(adjtimex(&(struct timex){0}), TIME_OK);
     RUN(only_the_date_moves);

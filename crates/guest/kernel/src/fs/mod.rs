@@ -24,7 +24,7 @@ pub use devpts::TerminalName;
 pub use proc::machine_files::free_memory_bytes;
 pub use proc::{has_core_pattern, place_of_namespace, process_of_folder};
 pub use tmp::open_memory_file;
-pub use volumes::mount_volumes;
+pub use volumes::{mount_volumes, show_own_volumes};
 
 use crate::vfs::FileSystem;
 

@@ -50,6 +50,14 @@ pub fn mount_volumes() -> core::result::Result<(), String> {
     Ok(())
 }
 
+/// Faults and copies still find the files of a member that is off where its programs had them, unless it shares them.
+pub fn show_own_volumes() {
+    let boot = machine::boot();
+    let own = boot.service.mounts.iter().filter(|wanted| wanted.folder.is_some() && wanted.shared.is_none());
+    // A disk that has been wiped has none.
+    own.for_each(|wanted| _ = mount(wanted, false));
+}
+
 fn mount(wanted: &service::Mount, is_new: bool) -> Result<()> {
     let bits = MS_NOATIME | if wanted.read_only { MS_RDONLY } else { 0 };
     let mount = match (&wanted.folder, wanted.shared) {

@@ -6,7 +6,7 @@ use crate::{
     prelude::*,
     process,
     sched::{self, clock},
-    vfs,
+    time, vfs,
 };
 use lockstep_device::{Boot, FromGuest};
 
@@ -39,7 +39,7 @@ pub(super) fn slack_ns() -> u64 {
 }
 
 pub(super) fn switch_on(boot: Boot) {
-    switch_off(Some(false));
+    cut(Some(false));
     entropy::seed(boot.entropy);
     sched::dice::reseed();
     clock::boot(boot.date);
@@ -59,6 +59,13 @@ pub(super) fn switch_on(boot: Boot) {
 }
 
 pub(super) fn switch_off(lose_unsynced: Option<bool>) {
+    cut(lose_unsynced);
+    if BOOT.borrow().is_some() {
+        fs::show_own_volumes();
+    }
+}
+
+fn cut(lose_unsynced: Option<bool>) {
     halt();
     if BOOT.borrow().is_some() {
         fs::power_off(lose_unsynced);
@@ -73,6 +80,7 @@ pub(super) fn halt() {
         net::power_off();
         end_all_processes();
         fs::dev::watchdog::power_off();
+        time::power_off();
         vfs::follow::power_off();
         ns::power_off();
         cgroup::power_off();

@@ -28,6 +28,7 @@ pub fn follow_date(timer: Weak<dyn FollowsDate>) {
 
 pub fn change_date(step_ns: i64, drift: Option<i64>) {
     replace(clock::date().changed(clock::now(), step_ns, drift));
+    super::discipline::note_change(step_ns != 0, drift);
 }
 
 pub(super) fn replace(date: Date) {

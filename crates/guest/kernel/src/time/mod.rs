@@ -2,6 +2,7 @@
 
 mod clocks;
 mod date;
+mod discipline;
 mod setting;
 mod sleep;
 mod timerfd;
@@ -9,9 +10,10 @@ mod units;
 
 pub use clocks::Clock;
 pub use date::{Deadline, FollowsDate, change_date, follow_date};
+pub use discipline::power_off;
 pub use sleep::deadline_after;
 pub use units::{Itimerspec, SECOND_NS, Timespec, Timeval};
 
 use crate::prelude::*;
 
-pub const CALLS: &[&[Call]] = &[clocks::CALLS, setting::CALLS, sleep::CALLS, timerfd::CALLS];
+pub const CALLS: &[&[Call]] = &[clocks::CALLS, discipline::CALLS, setting::CALLS, sleep::CALLS, timerfd::CALLS];
