@@ -99,6 +99,7 @@ class Report(BaseModel, frozen=True):
     notices: list[Notice]
     faults: list[Fault] = []
     drawn_faults: dict[str, bool] = {}
+    untried: bool = False
     assertions: list[Assertion] = []
     seed: int | None = None
     date: str | None = None
@@ -215,6 +216,7 @@ class Batch(BaseModel, frozen=True):
     queued: int
     running: int
     passed: int
+    untried: int = 0
     failed: int
     timed_out: int
     incomplete: int

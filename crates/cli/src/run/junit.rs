@@ -94,6 +94,7 @@ impl Cases {
         }
         let report = &finished.report;
         let mut status = match report.outcome {
+            Outcome::Pass if report.untried => TestCaseStatus::skipped(),
             Outcome::Pass => TestCaseStatus::success(),
             Outcome::Fail | Outcome::Timeout => TestCaseStatus::non_success(NonSuccessKind::Failure),
             Outcome::Incomplete | Outcome::ClusterFailed => TestCaseStatus::non_success(NonSuccessKind::Error),
@@ -103,6 +104,8 @@ impl Cases {
             status.set_type(word(report.outcome));
             let details = format!("{}\nits id: {}", finished.details(usize::MAX), finished.cluster);
             status.set_message(cause(report)).set_description(details);
+        } else if report.untried {
+            status.set_type("untried").set_message("its checks passed, but it missed a drawn fault");
         }
         for reason in &report.retries {
             let mut rerun = TestRerun::new(NonSuccessKind::Error);

@@ -86,7 +86,11 @@ impl Finished {
 
     pub fn headline(&self) -> String {
         let Report { outcome, cluster_seconds, wall_seconds, shared_seconds, warps, .. } = self.report;
-        let outcome = if outcome == Outcome::Pass { word(outcome) } else { word(outcome).to_uppercase() };
+        let outcome = match outcome {
+            Outcome::Pass if self.report.untried => "untried".to_owned(),
+            Outcome::Pass => word(outcome),
+            _ => word(outcome).to_uppercase(),
+        };
         let outcome = if self.report.flaky { outcome + " (flaky)" } else { outcome };
         let (covered, took) = (seconds(cluster_seconds), seconds(wall_seconds));
         let took = if shared_seconds > 0.0 {
@@ -194,6 +198,8 @@ pub struct Summary {
     /// Episodes that passed with a notice, and that had more than one attempt.
     with_notices: u64,
     retried: u64,
+    /// Passes that missed a drawn fault.
+    untried: u64,
     /// Those whose earlier attempt failed by itself, with all its hosts alive.
     flaky: u64,
     /// Passes with a notice or a retry.
@@ -219,6 +225,7 @@ impl Summary {
             refusal: None,
             with_notices: 0,
             retried: 0,
+            untried: 0,
             flaky: 0,
             remarkable: 0,
             groups: Groups::default(),
@@ -249,7 +256,8 @@ impl Summary {
             finished.report.boot.is_none() && matches!(outcome, Outcome::Pass | Outcome::Fail | Outcome::Timeout);
         let (passed, is_large) = (outcome == Outcome::Pass, self.expected > PASSES_LISTED);
         let (noticed, retried) = (passed && !finished.report.notices.is_empty(), !finished.report.retries.is_empty());
-        self.with_notices += u64::from(noticed);
+        self.with_notices += u64::from(noticed && !finished.report.untried);
+        self.untried += u64::from(finished.report.untried);
         self.retried += u64::from(retried);
         self.flaky += u64::from(finished.report.flaky);
         let remarkable = passed && (noticed || retried);
@@ -301,17 +309,17 @@ impl Summary {
             }
             let counts = self.counts.iter().map(|(outcome, count)| match outcome {
                 Outcome::Pass if self.with_notices > 0 => {
-                    format!("{count} passed ({} with notices)", self.with_notices)
+                    format!("{} passed ({} with notices)", count - self.untried, self.with_notices)
                 }
-                Outcome::Pass => format!("{count} passed"),
+                Outcome::Pass => format!("{} passed", count - self.untried),
                 Outcome::Fail => format!("{count} failed"),
                 Outcome::Timeout => format!("{count} timed out"),
                 Outcome::Incomplete => format!("{count} incomplete"),
                 Outcome::ClusterFailed => format!("{count} could not be finished"),
             });
-            let attempts =
-                [(self.retried, "retried"), (self.flaky, "flaky")].into_iter().filter(|(count, _)| *count > 0);
-            let mut counts = counts.chain(attempts.map(|(count, what)| format!("{count} {what}")));
+            let others = [(self.untried, "missed a fault"), (self.retried, "retried"), (self.flaky, "flaky")];
+            let others = others.into_iter().filter(|(count, _)| *count > 0);
+            let mut counts = counts.chain(others.map(|(count, what)| format!("{count} {what}")));
             let (covered, took) = (seconds(self.cluster_seconds), seconds(self.started.elapsed().as_secs_f64()));
             let (counts, out) = (counts.join(", "), out.display());
             let boots = if done > 1 && !self.lacks_boots {

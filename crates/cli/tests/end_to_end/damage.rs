@@ -139,9 +139,32 @@ fn a_sweep_is_no_pass_if_one_of_its_paths_or_kinds_never_acted() {
 }
 
 #[test]
+fn a_branch_that_missed_a_drawn_fault_is_counted_apart_and_fails_nothing() {
+    let members = shell("db", "echo x > /log; sleep 1h") + &shell("blank", "sleep 1h") + &judge(100);
+    let sweep = "[[sweep]]\ncount = 12\nfaults = 2\nactions = ['corrupt', 'clock']\npaths = ['/log']";
+    let farm = Farm::up(1);
+    farm.write("episode.toml", format!("fork_at = '5s'\n{members}{sweep}"));
+    let summary = farm.lockstep(&["run", "episode.toml", "--junit", "junit.xml"]).ok();
+    let mut untried = 0;
+    for branch in (0..12).map(|nth| format!("episode.sweep-{nth}")) {
+        let has_missed = farm.notice_lines(&branch).contains("did nothing");
+        assert_eq!(farm.report(&branch)["untried"] == true, has_missed, "{branch}");
+        untried += usize::from(has_missed);
+    }
+    assert!((1..12).contains(&untried));
+    let last = summary.lines().last().unwrap();
+    assert!(last.starts_with(&format!("{} passed", 12 - untried)), "{summary}");
+    assert!(last.contains(&format!(", {untried} missed a fault")), "{summary}");
+    assert_eq!(farm.read("junit.xml").matches("<skipped").count(), untried);
+    let batch: serde_json::Value = farm.lockstep(&["batches", "--json"]).ok().parse().unwrap();
+    assert_eq!(batch["untried"], untried);
+}
+
+#[test]
 fn a_search_shrinks_to_the_damage_and_the_boot_that_shows_it() {
     let db = shell("db", "[ -e /log ] || { echo row > /log; sync; }; grep -qx row /log && exec sleep 1h");
-    let sweep = "[[sweep]]\nfaults = 5\nlasting = ['1s', '2s']\npaths = ['/log']\nactions = ['corrupt', 'reboot', 'wipe', 'drift']";
+    // With no gap, damage can also fall between a boot and its look at the log, and those runs shrink to other faults.
+    let sweep = "[[sweep]]\nfaults = 5\ngap = ['1s', '10s']\nlasting = ['1s', '2s']\npaths = ['/log']\nactions = ['corrupt', 'reboot', 'wipe', 'drift']";
     let scratch = Scratch::new();
     scratch.write("episode.toml", format!("{FREE}fork_at = '1s'\n{db}{}{sweep}", judge(70)));
     scratch.lockstep(&["search", "episode.toml", "--first"]).exits(1);

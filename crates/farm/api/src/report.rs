@@ -94,6 +94,9 @@ pub struct Report {
     /// Of a sweep's branch. If one of these acted in none of its branches, the sweep is no pass.
     #[serde(default, skip_serializing_if = "DrawnFaults::is_empty")]
     pub drawn_faults: DrawnFaults,
+    /// It is a sweep's branch whose checks passed, but one of its drawn faults found nothing to act on, or none acted.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub untried: bool,
     /// Each assertion that a member declared or reached.
     #[serde(default)]
     pub assertions: Vec<Assertion>,
@@ -239,6 +242,7 @@ impl Report {
             digest,
             differed: record.differed,
             drawn_faults: DrawnFaults::default(),
+            untried: false,
             assertions: record.assertions.clone(),
             faults: record
                 .events

@@ -105,7 +105,7 @@ impl SearchStatus {
 pub struct Outcomes {
     /// Its checks passed, even if that was before the last fault that was drawn for it.
     pub passed: u64,
-    /// Its checks passed, but before any of the faults that were drawn for it had acted.
+    /// Its checks passed, but one of the faults that were drawn for it found nothing to act on, or none acted.
     #[serde(default)]
     pub untried: u64,
     pub failed: u64,

@@ -62,8 +62,12 @@ pub fn view(viewer: &Viewer, query: &Query, details: &Details) -> Markup {
 
 fn progress(batch: &Batch) -> Markup {
     let tally = Tally::of(batch);
-    let others =
-        [(tally.undecided, "with no verdict", "unsure"), (batch.running, "running", ""), (batch.queued, "queued", "")];
+    let others = [
+        (batch.untried, "missed a fault", ""),
+        (tally.undecided, "with no verdict", "unsure"),
+        (batch.running, "running", ""),
+        (batch.queued, "queued", ""),
+    ];
     html! {
         div.progress { (tally.bar(batch.running, batch.episodes)) }
         div.tiles {

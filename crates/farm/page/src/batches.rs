@@ -81,8 +81,9 @@ pub(crate) fn rows(viewer: &Viewer, batches: &[Batch]) -> Markup {
                 } @else {
                     td { (tally.bar(batch.running, batch.episodes)) }
                     td.number {
-                        (HumanCount(tally.runs()))
-                        @if tally.runs() < batch.episodes { span.faint { " of " (HumanCount(batch.episodes)) } }
+                        @let done = tally.runs() + batch.untried;
+                        (HumanCount(done))
+                        @if done < batch.episodes { span.faint { " of " (HumanCount(batch.episodes)) } }
                     }
                     (count_cell(tally.failed, "bad"))
                 }

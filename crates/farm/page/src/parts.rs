@@ -27,7 +27,7 @@ impl Tally {
 
     pub(crate) fn of(batch: &Batch) -> Self {
         let (failed, undecided) = (batch.failed + batch.timed_out, batch.incomplete + batch.cluster_failed);
-        Self { passed: batch.passed, failed, undecided, last: None }
+        Self { passed: batch.passed - batch.untried, failed, undecided, last: None }
     }
 
     pub(crate) fn runs(self) -> u64 {
@@ -123,7 +123,7 @@ pub fn state(batch: &Batch) -> Markup {
         BatchState::Cancelled => ("", "cancelled"),
         _ if batch.search.is_some() => ("", "finished"),
         _ if tally.failed > 0 => ("bad", "failed"),
-        _ if tally.passed < batch.episodes || !batch.untested.is_empty() => ("unsure", "incomplete"),
+        _ if batch.passed < batch.episodes || !batch.untested.is_empty() => ("unsure", "incomplete"),
         _ => ("good", "passed"),
     };
     html! { span.badge.(class) { (name) } }

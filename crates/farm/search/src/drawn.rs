@@ -1,13 +1,21 @@
-//! Whether drawn faults acted. One may rightly find its target absent, but a kind, process, path or port that never acts was not tested.
+//! Whether drawn faults acted. One may rightly find its target absent, but its branch has then not survived it.
+//! And a kind, process, path or port that never acts was not tested.
 
 use crate::run::met;
 use lockstep_api::{DrawnFaults, word};
 use lockstep_episode::{Action, Episode, Fault, Partition, SweepAction};
-use lockstep_record::Record;
+use lockstep_record::{Outcome, Record};
 
 /// Adds a run's drawn faults, by their kind and their process, path or port.
-pub fn note<'a>(drawn: &mut DrawnFaults, faults: impl Iterator<Item = &'a Fault>, episode: &Episode, record: &Record) {
-    let met = met(episode, record);
+///
+/// Says whether it missed one that needs a process, a file, a request or a packet.
+pub fn note<'a>(
+    drawn: &mut DrawnFaults,
+    faults: impl Iterator<Item = &'a Fault>,
+    episode: &Episode,
+    record: &Record,
+) -> bool {
+    let (met, mut has_missed) = (met(episode, record), false);
     for fault in faults {
         let Some((kind, _)) = SweepAction::of(&fault.action, episode.latency_ns) else { continue };
         let (name, is_used) = match fault.action.plain() {
@@ -18,21 +26,24 @@ pub fn note<'a>(drawn: &mut DrawnFaults, faults: impl Iterator<Item = &'a Fault>
             }
             _ => (word(kind), true),
         };
+        has_missed |= !is_used || fault.action.may_find_nothing() && !met(fault);
         drawn.note(name, is_used && met(fault));
     }
+    has_missed
 }
 
-/// The faults that a sweep drew for the branch with this index.
-pub fn drawn_faults(episode: &Episode, branch: Option<u32>, record: &Record) -> DrawnFaults {
+/// The faults that a sweep drew for the branch with this index, and whether it is [untried](lockstep_api::Report::untried).
+pub fn drawn_faults(episode: &Episode, branch: Option<u32>, record: &Record) -> (DrawnFaults, bool) {
     let mut drawn = DrawnFaults::default();
-    let Some(branch) = branch.map(|index| &episode.branches[index as usize]) else { return drawn };
+    let Some(branch) = branch.map(|index| &episode.branches[index as usize]) else { return (drawn, false) };
     let is_numbered = branch.name.rsplit_once('-').is_some_and(|(_, number)| number.parse::<u16>().is_ok());
     if episode.sweeps.is_empty() || !is_numbered {
-        return drawn;
+        return (drawn, false);
     }
     // Faults are undone by a `restart` or a `relaunch` that the sweep might have drawn too.
     let starts = crate::run::pair(&branch.faults, episode.latency_ns);
     let is_drawn = |fault: &&Fault| episode.sweeps.iter().any(|it| it.could_draw(&fault.action, episode.latency_ns));
-    note(&mut drawn, starts.iter().map(|span| &span.start).filter(is_drawn), episode, record);
-    drawn
+    let has_missed = note(&mut drawn, starts.iter().map(|span| &span.start).filter(is_drawn), episode, record);
+    let has_met_none = !drawn.is_empty() && !drawn.0.values().any(|has_acted| *has_acted);
+    (drawn, record.outcome == Some(Outcome::Pass) && (has_missed || has_met_none))
 }

@@ -105,11 +105,11 @@ impl Search {
         is_best
     }
 
-    /// Says whether any of its drawn faults acted.
+    /// Says whether some of its drawn faults acted, and it missed none.
     fn count_branch(&mut self, run: &Run, record: &Record) -> bool {
         let met_fault = run.faults_that_acted(&self.base, record).next().is_some();
         let happened = run.plan.spans[..run.faults_that_happened()].iter().map(|span| &span.start);
-        crate::drawn::note(&mut self.status.drawn_faults, happened, &self.base, record);
+        let has_missed = crate::drawn::note(&mut self.status.drawn_faults, happened, &self.base, record);
         self.status.branches += 1;
         self.status.branches_without_faults += u64::from(!met_fault);
         self.assertion_table.add(&record.assertions);
@@ -117,7 +117,7 @@ impl Search {
             assertion.clone().add_to(&mut self.assertions);
             self.assertions.truncate(MAX_ASSERTIONS);
         }
-        met_fault
+        met_fault && !has_missed
     }
 
     /// Hears of a branch that passed or failed, and says whether to keep it.

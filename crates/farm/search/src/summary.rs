@@ -40,7 +40,7 @@ pub fn outcomes(status: &SearchStatus) -> Option<String> {
     let of = status.outcomes;
     let counts = [
         (of.passed, "passed"),
-        (of.untried, "met no fault"),
+        (of.untried, "missed a fault"),
         (of.failed, "failed"),
         (status.muted_passes, "passed but for a muted assertion"),
         (status.ended_by_muted(), "muted"),

@@ -145,9 +145,7 @@ impl Fault {
     /// One that a sweep or a search drew. Neither can know whether a member has some process or file by then, or uses its disk.
     /// Where test templates run, any drawn fault may meet a quiet spell, or come after their end.
     pub fn drawn(at_ns: u64, action: Action, episode: &crate::Episode) -> Self {
-        let optional =
-            action.names_what_it_needs() || matches!(action.plain(), Action::Disk(disk) if disk.awaits_request());
-        Self { optional: optional || episode.duration_ns.is_some(), ..Self::new(at_ns, action) }
+        Self { optional: action.may_find_nothing() || episode.duration_ns.is_some(), ..Self::new(at_ns, action) }
     }
 
     /// Whether a verdict that comes before it is no pass.
@@ -287,6 +285,11 @@ impl Action {
     /// Whether it names a process or a file, so that only the member's kernel can say if there is any.
     pub fn names_what_it_needs(&self) -> bool {
         matches!(self, Self::Signal(_) | Self::Corrupt(_))
+    }
+
+    /// Whether it needs a process, a file or a request of the disk.
+    pub fn may_find_nothing(&self) -> bool {
+        self.names_what_it_needs() || matches!(self.plain(), Self::Disk(disk) if disk.awaits_request())
     }
 
     /// Whether it boots a member that is off.

@@ -233,7 +233,8 @@ fn a_branch_is_muted_only_if_all_that_broke_in_it_is() {
 #[test]
 fn a_process_that_never_gets_a_signal_is_no_pass() {
     let sweep = "actions = ['signal', 'freeze']\nprocesses = ['node', 'nod']";
-    let status = Farm::new(episode(sweep), Goal::All, 100, 1).finish(|episode| {
+    let mut missed = 0;
+    let status = Farm::new(episode(&format!("faults = 3\n{sweep}")), Goal::All, 100, 1).finish(|episode| {
         let mut record = SOUND.run(episode);
         for Fault { at_ns, action, .. } in &episode.faults {
             if let lockstep_episode::Action::Signal(to) = action
@@ -243,7 +244,9 @@ fn a_process_that_never_gets_a_signal_is_no_pass() {
                 record.members[usize::from(to.member)].idle_faults.push(idle);
             }
         }
+        missed += u64::from(record.members.iter().any(|member| !member.idle_faults.is_empty()));
         record
     });
+    assert_eq!((status.outcomes.passed, status.outcomes.untried), (100 - missed, missed));
     assert!(status.drawn_faults.flaw().is_some_and(|flaw| flaw.starts_with("no drawn `signal nod` acted")));
 }

@@ -158,9 +158,10 @@ impl Batches<'_> {
                 Keep::Run => heard.kept.extend(batch.stored.keep(id, cluster)),
                 Keep::Verdict => {
                     let (outcome, name) = (record.outcome.unwrap_or(Outcome::ClusterFailed), Some(slot.name(&episode)));
-                    let drawn = lockstep_search::drawn_faults(&episode, slot.branch, record);
+                    let (drawn, untried) = lockstep_search::drawn_faults(&episode, slot.branch, record);
                     let failures = lockstep_search::failure::named(Some(&episode), record);
-                    let verdict = VerdictRecord { slot, outcome, cluster, term, name, losses, drawn, failures };
+                    let verdict =
+                        VerdictRecord { slot, outcome, cluster, term, name, losses, drawn, untried, failures };
                     heard.kept.push(batch.append(id, &verdict));
                 }
             }

@@ -63,6 +63,7 @@ impl Batches<'_> {
             supersede: submission.supersede.clone(),
             outcomes: BTreeMap::new(),
             sweeps: api::Sweeps::default(),
+            untried: 0,
             fingerprints: <_>::default(),
             labels: submission.labels.clone(),
             progress: None,

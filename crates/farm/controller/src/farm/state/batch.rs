@@ -61,6 +61,8 @@ pub struct BatchRecord {
     /// Of the same verdicts.
     #[serde(default)]
     pub sweeps: api::Sweeps,
+    #[serde(default)]
+    pub untried: u64,
     /// The kinds of their failures, by which later batches tell what is new.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub fingerprints: Arc<BTreeSet<Fingerprint>>,
@@ -241,6 +243,7 @@ impl Batch {
             queued: self.queued(),
             running: self.queue.as_ref().map_or(0, |queue| queue.running(self.record.state)),
             passed: count(Outcome::Pass),
+            untried: self.record.untried,
             failed: count(Outcome::Fail),
             timed_out: count(Outcome::Timeout),
             incomplete: count(Outcome::Incomplete),
@@ -268,13 +271,14 @@ impl Batch {
     pub fn append(&mut self, id: &str, verdict: &VerdictRecord) -> Write {
         let write = Write::put(verdict_key(id, self.kept()), verdict);
         self.count(verdict);
-        self.uncommitted.stage(Change::Verdict(verdict.outcome));
+        self.uncommitted.stage(Change::Verdict { outcome: verdict.outcome, untried: verdict.untried });
         self.progress.send_replace(());
         write
     }
 
     pub fn count(&mut self, verdict: &VerdictRecord) {
         *self.record.outcomes.entry(verdict.outcome).or_default() += 1;
+        self.record.untried += u64::from(verdict.untried);
         for failure in &verdict.failures {
             if self.record.fingerprints.len() < MAX_FINGERPRINTS {
                 Arc::make_mut(&mut self.record.fingerprints).insert(Fingerprint::of(failure));

@@ -21,7 +21,10 @@ pub fn has_landed(commit: &Commit) -> bool {
 pub enum Change {
     Submitted,
     Placed,
-    Verdict(Outcome),
+    Verdict {
+        outcome: Outcome,
+        untried: bool,
+    },
     /// It was cancelled, ended or removed, and looked like this before.
     From(Box<Batch>),
 }
@@ -58,7 +61,7 @@ impl Uncommitted {
                 let placed = batch.running.min(1);
                 Batch { queued: batch.queued + placed, running: batch.running - placed, ..batch }
             }),
-            Change::Verdict(outcome) => batch.map(|mut batch| {
+            Change::Verdict { outcome, untried } => batch.map(|mut batch| {
                 *match outcome {
                     Outcome::Pass => &mut batch.passed,
                     Outcome::Fail => &mut batch.failed,
@@ -66,7 +69,7 @@ impl Uncommitted {
                     Outcome::Incomplete => &mut batch.incomplete,
                     Outcome::ClusterFailed => &mut batch.cluster_failed,
                 } -= 1;
-                Batch { running: batch.running + 1, ..batch }
+                Batch { running: batch.running + 1, untried: batch.untried - u64::from(*untried), ..batch }
             }),
         })
     }

@@ -23,6 +23,8 @@ pub struct VerdictRecord {
     pub losses: Vec<Loss>,
     #[serde(default, skip_serializing_if = "DrawnFaults::is_empty")]
     pub drawn: DrawnFaults,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub untried: bool,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub failures: Vec<FailureKind>,
 }

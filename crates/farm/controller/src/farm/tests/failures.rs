@@ -19,9 +19,18 @@ async fn add_verdicts(leader: &Arc<Leader>, id: &str, messages: Vec<String>) {
     for (job, message) in (0..).zip(messages) {
         let failures = Vec::from_iter((message.len() > 1).then(|| FailureKind::new(Outcome::Fail, &message)));
         let outcome = if message.is_empty() { Outcome::Pass } else { Outcome::Fail };
-        let (slot, (term, name, losses, drawn)) = (Slot { job, trunk: 0, branch: None }, Default::default());
-        let verdict =
-            VerdictRecord { slot, outcome, cluster: ClusterId(job.into()), term, name, losses, drawn, failures };
+        let (slot, (term, name, losses, drawn, untried)) = (Slot { job, trunk: 0, branch: None }, Default::default());
+        let verdict = VerdictRecord {
+            slot,
+            outcome,
+            cluster: ClusterId(job.into()),
+            term,
+            name,
+            losses,
+            drawn,
+            untried,
+            failures,
+        };
         leader.journal.write([leader.farm().batches.get_mut(id).unwrap().append(id, &verdict)]);
     }
     Verdicts::of(leader).pack(id).await.unwrap();
