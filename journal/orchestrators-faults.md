@@ -12,7 +12,7 @@ Unless a row says otherwise, the options below were weighed on paper and not bui
 | Does `fail` fail reads too, and `flush` slow them? | New keys | Old files would change their verdicts. |
 | Is a stalled request in flight? | No, it waits before the disk, as under `dmsetup suspend` | `flush = "1h"` is in flight, so no warp passes it, and an hour's stall takes an hour. |
 | Where do bits flip? | In data, without holes or a long tail of zeroes | Anywhere in the file: etcd makes its log at 64 MB, so a flip would miss its few kB of records, and count as survived. |
-| When does a program see a flip? | At once, as if the page had just been evicted | At its next eviction: guests evict nothing by themselves, and each page would need a second copy. |
+| When does a program see a flip? | At once, as if the page had just been read again | At its next eviction: guests evict nothing by themselves, and each page would need a second copy. |
 | Whose chance? | The agent's, or the fault's own `seed` | The kernel's: it is not seeded anew at a fork while its member is off, so all branches would flip the same bit. A drawn fault has a seed, so that a shrink can move it. |
 | `wipe` of a member that is on | A power cycle | To leave it off needs an undoing, and makes the usual case two faults. |
 
@@ -20,7 +20,29 @@ A fault of reads on a member whose files are all cached does nothing, on Linux t
 and a fault that no request met is a miss. That paid at once: the first form of `etcd-stall.toml` only renewed leases, which etcd does not write down.
 Its search ended with "469 met no fault", where it would have had 469 passes. The three older keys keep their old rule.
 
-Mappings' loads meet no fault. That would need each uncached page to be protected on the host.
+[Mappings' loads meet no fault.](bugs/mapped-loads-meet-no-disk-fault.md)
+
+Linux under QEMU judges a cut by what `truncate` shows through descriptors and mappings. It has nothing to judge of a `wipe`, after which a member only boots, so a test compares that boot with its first.
+
+## A drawn fault that finds nothing
+
+A sweep cannot know whether a member has a file by then, or reads its disk. At first such a branch passed, with a notice.
+
+| option | against |
+|---|---|
+| It is `incomplete`, as with a file's own fault. | A healthy sweep would fail by chance. |
+| Draw again until the fault acts. | A seed would no longer name its faults, and a wrong path would never end. |
+| A sixth outcome. | Every program that reads reports would take it for a failure. |
+| Count it apart only if none of its faults acted, as a search did. | A `corrupt` that found no file, and then a `restart`, would count as survived. |
+| **Count it apart if it missed any.** | Chosen. Branches with dozens of faults are seldom whole. |
+
+Its outcome stays `pass`, and a batch's `passed` includes it, since programs compare that with `episodes`. Only faults that need a process, a file, a request or a packet are missed. A `kill` of a member that is off has what it wanted.
+
+## A shrink that depended on the load
+
+A test expected a `corrupt` and then a `reboot`, and once got three faults on a crowded machine. That run was not kept, and 150 more with its seed all gave two. Of 119 other seeds, one gave the `reboot` first:
+the search had aimed the damage at the 2 ms between a boot and its look at the log. Which failure a search hears of first depends on the load, and one that needs so short a moment can also need an earlier boot, which changes the later one's skew.
+That is the likely cause, and such a shrink is right, since no single fault can go. The test's sweep now keeps its faults 1 s apart, and it expects the same two.
 
 ## The date
 
@@ -36,7 +58,7 @@ It is `cluster time + offset + drift × time since the last change`, in one type
 The first form put those instructions before the vDSO's trap. That moved a two-byte jump, which is written as bytes, out of its reach, and the assembler said nothing.
 Python then crashed in 5 and 8 of 200 starts on a crowded machine, and in one of 268 tests. The jump now fails to assemble if it is too far, and 200 of 200 passed.
 
-Linux under QEMU corrected one guess: a spent `timerfd` shows time left again once the date has stepped back before it. It cannot judge drift, since its monotonic clock drifts too.
+Linux under QEMU corrected one guess: a spent `timerfd` shows time left again once the date has stepped back before it. We had thought that it cannot judge drift, since its monotonic clock drifts too. But its raw one does not, so `time_drift.c` changes its tick.
 
 ## Going off
 

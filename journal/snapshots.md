@@ -91,6 +91,7 @@ rules are written out, and a test that changes one value anywhere in the state l
 tail in a member with no trace made the part's thread panic.
 
 With no key, a forger can still make the cluster say anything, as the author of an episode can. That is why a caller's file is never a trunk for others.
+A signature would need a key that the saving and the starting farm share, and a colleague's has none. To replay each file from boot before it starts would cost the very time that it saves. So the manual promises neither, and names `replay` as the check.
 
 ### Pages that the host has
 

@@ -36,6 +36,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [block-undoes-a-pause-that-cut-an-advance](block-undoes-a-pause-that-cut-an-advance.md) | A Python block undid a `pause()` that cut an `advance` short | mended |
 | [bound-threads-make-up-for-their-past](bound-threads-make-up-for-their-past.md) | Threads that were bound to a CPU made up for their past | mended |
 | [branch-forgets-its-lost-attempts](branch-forgets-its-lost-attempts.md) | A cancelled branch's report forgot its lost attempts | mended |
+| [branch-that-missed-a-drawn-fault-counts-as-passed](branch-that-missed-a-drawn-fault-counts-as-passed.md) | A branch that missed a drawn fault counted as passed | mended |
 | [branch-toml-runs-another-command](branch-toml-runs-another-command.md) | `branch.toml` ran another command than its branch | mended |
 | [branch-with-many-faults-cannot-be-replayed](branch-with-many-faults-cannot-be-replayed.md) | A branch with many faults could not be replayed | mended |
 | [branches-draw-the-same-ports](branches-draw-the-same-ports.md) | Every branch drew the same ports | mended |
@@ -88,6 +89,8 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [cork-stalls-a-writer-with-a-small-buffer](cork-stalls-a-writer-with-a-small-buffer.md) | A corked writer with a small buffer stalls each time that it fills | mended |
 | [corked-tail-waits-for-the-window-probe](corked-tail-waits-for-the-window-probe.md) | A corked tail waits for the window probe | mended |
 | [correct-history-with-timeouts-is-undecided](correct-history-with-timeouts-is-undecided.md) | A right history with time-outs was `incomplete` | mended |
+| [corrupt-makes-a-cached-read-wait](corrupt-makes-a-cached-read-wait.md) | After a `corrupt`, a cached read waited for a stalled disk | mended |
+| [corrupt-misses-the-volume-of-a-service-that-is-off](corrupt-misses-the-volume-of-a-service-that-is-off.md) | `corrupt` missed the volume of a service that was off | mended |
 | [cp-and-core-panic-on-a-name-that-is-not-utf-8](cp-and-core-panic-on-a-name-that-is-not-utf-8.md) | `cp` and `core` panicked on a name that is not UTF-8 | mended |
 | [cp-loses-times-and-modes](cp-loses-times-and-modes.md) | `cp` kept neither times nor all modes | mended |
 | [cp-of-run-folder-destroys-cluster](cp-of-run-folder-destroys-cluster.md) | `cp` of `/run` panicked the guest's kernel | mended |
@@ -342,6 +345,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [low-limit-on-address-space-is-not-named](low-limit-on-address-space-is-not-named.md) | A low `ulimit -v` showed only as "exited with status 12" | mended |
 | [many-senders-slow-a-unix-datagram-socket](many-senders-slow-a-unix-datagram-socket.md) | Many senders slowed each read of a Unix datagram socket | mended |
 | [many-small-files-run-out-of-memory](many-small-files-run-out-of-memory.md) | Many small files gave a false kill for memory | mended |
+| [mapped-loads-meet-no-disk-fault](mapped-loads-meet-no-disk-fault.md) | Loads through a mapping meet no fault of the disk | open |
 | [mapped-store-keeps-old-mtime](mapped-store-keeps-old-mtime.md) | A mapped store changed a file and not its times | mended |
 | [memory-budget-passes-as-peak-reads-zero](memory-budget-passes-as-peak-reads-zero.md) | A memory budget passed, since a child's peak read zero | mended |
 | [memory-caps-spread-a-small-cluster](memory-caps-spread-a-small-cluster.md) | Memory caps alone spread a small cluster | mended |
@@ -459,6 +463,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [read-only-memory-is-not-counted](read-only-memory-is-not-counted.md) | Memory that was made read-only was not counted | mended |
 | [reading-mapped-holes-runs-out-of-memory](reading-mapped-holes-runs-out-of-memory.md) | Reading holes through a mapping gave a false kill for memory | mended |
 | [reading-verdicts-exhausts-the-controller](reading-verdicts-exhausts-the-controller.md) | Reading large verdicts exhausted the controller's memory | mended |
+| [reboot-needs-force](reboot-needs-force.md) | `reboot` in a guest needs `-f` | open |
 | [recent-backup-is-not-noticed](recent-backup-is-not-noticed.md) | A recent backup was not noticed, and later results were swept | mended |
 | [reconnect-from-fixed-port-refused](reconnect-from-fixed-port-refused.md) | A client with a fixed port could not connect again for 60 s | mended |
 | [record-is-refused-as-its-cluster-ends](record-is-refused-as-its-cluster-ends.md) | `GET /record` was refused as its cluster ended | mended |
@@ -632,6 +637,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [threads-assertions-are-mixed](threads-assertions-are-mixed.md) | Assertions that threads wrote side by side were mixed | mended |
 | [threads-outlive-fatal-signal-during-flush](threads-outlive-fatal-signal-during-flush.md) | Threads ran on after a fatal signal during a flush | mended |
 | [throttle-outlasts-its-end](throttle-outlasts-its-end.md) | A throttle outlasted its end | mended |
+| [time-daemon-cannot-slew](time-daemon-cannot-slew.md) | A time daemon could not slew the date | mended |
 | [timed-tests-fail-on-crowded-cores](timed-tests-fail-on-crowded-cores.md) | Three tests of the clock failed on crowded cores | mended |
 | [tiny-receive-buffer-closes-window](tiny-receive-buffer-closes-window.md) | A tiny receive buffer could close a window for good | mended |
 | [toggled-code-runs-twenty-times-slower](toggled-code-runs-twenty-times-slower.md) | Code whose protection was toggled was charged twenty times over | mended |
