@@ -28,6 +28,9 @@ static void a_quota_binds_all_below_it(void) {
     // What ended processes used stays.
     CHECK(used_ms("capped") > before_ms + 50);
     CHECK(used_ms(".") >= used_ms("capped"));
+    // So does what removed groups used.
+    OK(rmdir("capped/inner"));
+    CHECK(used_ms("capped") > before_ms + 50);
 }
 
 static void rivals_share_by_weight(void) {

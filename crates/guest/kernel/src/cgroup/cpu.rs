@@ -20,8 +20,6 @@ pub struct Settings {
 
 #[derive(Clone, Copy, Default)]
 pub struct Counts {
-    /// Here and below.
-    pub used_ns: u64,
     /// The periods in which it ran, while it had a quota.
     pub periods: u64,
     pub throttled_periods: u64,
@@ -33,6 +31,8 @@ pub struct Share {
     pub rivals: sched::Rivals<Task>,
     settings: Cell<Settings>,
     counts: Cell<Counts>,
+    /// By its own threads, and in children that are gone.
+    used_ns: Cell<u64>,
     /// Of the quota. A thread runs on to the end of its slice, and the excess is owed to the next period.
     spent_ns: Cell<u64>,
     period_end_ns: Cell<u64>,
@@ -53,6 +53,10 @@ impl Share {
 
     pub(super) fn is_throttled(&self) -> bool {
         self.throttle.borrow().is_some()
+    }
+
+    pub(super) fn add_used(&self, ran_ns: u64) {
+        self.used_ns.update(|total| total + ran_ns);
     }
 
     fn count(&self, change: impl FnOnce(&mut Counts)) {
@@ -78,8 +82,9 @@ impl Share {
 /// A thread has had the CPU for this long.
 pub fn charge(task: &Task, ran_ns: u64) {
     let own = group_of(task);
-    for group in core::iter::successors(Some(&own), |group| group.parent.as_ref()) {
-        group.cpu.count(|counts| counts.used_ns += ran_ns);
+    own.ancestry().find(|group| !group.is_removed.get()).inspect(|group| group.cpu.add_used(ran_ns));
+    let groups = core::iter::successors(Some(&own), |group| group.parent.as_ref());
+    for group in groups.take_while(|group| group.bounds.borrow().has_quota) {
         if group.cpu.spend(ran_ns, clock::now()) && !group.cpu.is_throttled() {
             group.set_throttled(true);
         }
@@ -100,22 +105,31 @@ fn group_of(task: &Task) -> Rc<Cgroup> {
 impl Cgroup {
     /// The CPUs that its threads may have.
     pub fn effective_cpus(&self) -> CpuSet {
-        self.cpuset.cpus.get().within(self.parent.as_ref().map_or_else(sched::all_cpus, |it| it.effective_cpus()))
+        self.bounds.borrow().cpus.within(sched::all_cpus())
     }
 
-    pub fn set_cpus(&self, cpus: CpuSet) {
+    pub fn set_cpus(self: &Rc<Self>, cpus: CpuSet) {
         self.cpuset.cpus.set(cpus);
+        self.review_bounds();
         sched::review_all_claims();
     }
 
     pub fn cpu_counts(&self) -> Counts {
-        let counts = self.cpu.counts.get();
-        if self.is_root() { Counts { used_ns: sched::cpu_ns() - USED_AT_BOOT_NS.get(), ..counts } } else { counts }
+        self.cpu.counts.get()
+    }
+
+    /// Here and below.
+    pub fn cpu_used_ns(self: &Rc<Self>) -> u64 {
+        match self.is_root() {
+            true => sched::cpu_ns() - USED_AT_BOOT_NS.get(),
+            false => self.subtree().iter().map(|group| group.cpu.used_ns.get()).sum(),
+        }
     }
 
     pub fn set_cpu_settings(self: &Rc<Self>, new: Settings) {
         let old = self.cpu.settings.replace(new);
         self.cpu.rivals.set_weight(new.weight);
+        self.review_bounds();
         if (old.quota_ns, old.period_ns) != (new.quota_ns, new.period_ns) {
             self.cpu.spent_ns.set(0);
             self.cpu.period_end_ns.set(clock::now());

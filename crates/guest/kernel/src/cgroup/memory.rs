@@ -95,7 +95,7 @@ impl Account {
         self.settings.get()
     }
 
-    fn lowest_limit(&self) -> Option<u64> {
+    pub(super) fn lowest_limit(&self) -> Option<u64> {
         self.settings().max.into_iter().chain(self.settings().high).min()
     }
 }
@@ -130,13 +130,14 @@ impl Drop for FileCharge {
 /// Holds a thread's groups to their limits. It may kill the thread, or on an entry delay it.
 pub(super) fn enforce(thread: &Thread, occasion: Occasion) {
     // Reading the host's clock is a host call, so the groups share one.
-    let (own, host_ns) = (thread.task.cgroup.borrow().clone(), HostTime::new(meter::host_now_ns));
-    let groups = core::iter::successors(own.as_ref(), |group| group.parent.as_ref());
-    for group in groups.filter(|group| group.memory.lowest_limit().is_some()) {
+    let host_ns = HostTime::new(meter::host_now_ns);
+    let limited = |group: &Option<Rc<Cgroup>>| group.as_ref()?.bounds.borrow().limits_memory.as_ref()?.upgrade();
+    let nearest = limited(&thread.task.cgroup.borrow());
+    for group in core::iter::successors(nearest, |group| limited(&group.parent)) {
         let used = group.kill_down_to_max(thread, occasion, &host_ns);
         if let (Occasion::Entry, Some(high)) = (occasion, group.memory.settings().high)
             && let Some(delay_ns) =
-                sched::sighted(group.watcher(thread, Occasion::Growth), || group.delay_ns(high, used?))
+                sched::sighted(|| group.watcher(thread, Occasion::Growth), || group.delay_ns(high, used?))
         {
             group.note(Event::High);
             let deadline_ns = clock::now() + delay_ns;
@@ -165,6 +166,7 @@ fn delay_ns(high: u64, excess: u64, grown: u64) -> u64 {
 impl Cgroup {
     pub fn set_memory_settings(self: &Rc<Self>, settings: Settings) {
         self.memory.settings.set(settings);
+        self.review_bounds();
         self.doubt_memory();
         if settings.max.is_some() {
             self.kill_down_to_max(&process::current(), Occasion::Setting, &HostTime::new(meter::host_now_ns));
@@ -207,7 +209,7 @@ impl Cgroup {
     /// Kills until the group is within `memory.max`. Gives what it then uses, if that was measured.
     fn kill_down_to_max(self: &Rc<Self>, thread: &Thread, occasion: Occasion, host_ns: &HostTime) -> Option<u64> {
         let mut used = None;
-        while let Some(pid) = sched::sighted(self.watcher(thread, occasion), || self.look(host_ns, &mut used))
+        while let Some(pid) = sched::sighted(|| self.watcher(thread, occasion), || self.look(host_ns, &mut used))
             && let Some(victim) = process::find(pid as u32)
         {
             self.note(Event::Max);

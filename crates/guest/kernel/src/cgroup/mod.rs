@@ -56,6 +56,17 @@ pub struct Cgroup {
     pub memory: memory::Account,
     pub pids: TaskLimit,
     devices: devices::Filters,
+    bounds: RefCell<Bounds>,
+}
+
+/// What a group's settings and those above it come to. Every call and slice asks, and would otherwise walk up the tree.
+#[derive(Clone, Default)]
+struct Bounds {
+    /// None in the root, which has all.
+    cpus: sched::CpuSet,
+    has_quota: bool,
+    /// The nearest group that does.
+    limits_memory: Option<Weak<Cgroup>>,
 }
 
 /// The CPUs and the memory nodes that are named. With none, they are inherited. There is one node.
@@ -101,7 +112,7 @@ pub fn is_divided() -> bool {
 /// Holds the running thread to its groups' limits on memory, as it enters the kernel. It may be delayed, or killed.
 #[inline]
 pub fn enforce(thread: &Thread) {
-    if is_divided() {
+    if thread.task.cgroup.borrow().as_ref().is_some_and(|group| group.bounds.borrow().limits_memory.is_some()) {
         memory::enforce(thread, memory::Occasion::Entry);
     }
 }
@@ -157,7 +168,8 @@ impl Cgroup {
             () if self.ancestry().count() > MAX_DEPTH => return Err(Errno::EAGAIN),
             () => {}
         }
-        let child = Self { parent: Some(self.clone()), name: name.into(), ..Self::default() };
+        let child =
+            Self { parent: Some(self.clone()), name: name.into(), bounds: self.bounds.clone(), ..Self::default() };
         IS_DIVIDED.set(true);
         self.children.borrow_mut().insert(name.into(), Rc::new(child));
         Ok(())
@@ -169,6 +181,7 @@ impl Cgroup {
             return Err(Errno::EBUSY);
         }
         child.is_removed.set(true);
+        self.cpu.add_used(child.cpu_used_ns());
         child.devices.clear();
         self.children.borrow_mut().remove(name);
         Ok(())
@@ -213,6 +226,20 @@ impl Cgroup {
         }
         if controllers.contains(Controllers::PIDS) {
             self.pids.max.take();
+        }
+        self.review_bounds();
+    }
+
+    /// Call it when its settings have changed.
+    fn review_bounds(self: &Rc<Self>) {
+        for group in self.subtree() {
+            let Some(parent) = &group.parent else { continue };
+            let above = parent.bounds.borrow().clone();
+            group.bounds.replace(Bounds {
+                cpus: group.cpuset.cpus.get().within(parent.effective_cpus()),
+                has_quota: above.has_quota || group.cpu.settings().quota_ns.is_some(),
+                limits_memory: group.memory.lowest_limit().map(|_| Rc::downgrade(&group)).or(above.limits_memory),
+            });
         }
     }
 

@@ -258,7 +258,7 @@ fn names(controllers: Controllers) -> String {
 
 fn cpu_statistics(group: &Group) -> String {
     let counts = group.cpu_counts();
-    let (used_us, throttled_us) = (counts.used_ns / MICROSECOND_NS, counts.throttled_ns / MICROSECOND_NS);
+    let (used_us, throttled_us) = (group.cpu_used_ns() / MICROSECOND_NS, counts.throttled_ns / MICROSECOND_NS);
     let quota =
         [("nr_periods", counts.periods), ("nr_throttled", counts.throttled_periods), ("throttled_usec", throttled_us)];
     let quota = quota.into_iter().filter(|_| group.controllers().contains(CPU));

@@ -165,13 +165,13 @@ pub fn measured(measure: impl FnOnce() -> u64) -> u64 {
 /// As [`measured`], for something that is seldom there. Only a sighting is logged.
 /// `watcher` tells this look from any other that may come in the same step.
 #[inline]
-pub fn sighted(watcher: u64, look: impl FnOnce() -> Option<u64>) -> Option<u64> {
+pub fn sighted(watcher: impl Fn() -> u64, look: impl FnOnce() -> Option<u64>) -> Option<u64> {
     if is_following() {
-        return follow(
-            |entry| if let Entry::Sighting(who, value) = entry { (who == watcher).then_some(value) } else { None },
-        );
+        return follow(|entry| {
+            if let Entry::Sighting(who, value) = entry { (who == watcher()).then_some(value) } else { None }
+        });
     }
-    look().inspect(|&value| write(Entry::Sighting(watcher, value)))
+    look().inspect(|&value| write(Entry::Sighting(watcher(), value)))
 }
 
 /// Adds a piece of the log to follow, which goes on from what has been logged. From the first, even an empty one, nothing is measured.
