@@ -44,6 +44,30 @@ fn a_member_cuts_itself_off_with_its_own_rules() {
     assert_eq!(scratch.stdout("episode", "client"), "server\n28\nserver\n");
 }
 
+/// A chain's outcome is kept for packets that its rules cannot tell apart.
+#[test]
+fn packets_that_differ_in_one_thing_are_judged_and_counted_apart() {
+    let script = r#"
+import os, socket, subprocess
+def passes(to="127.0.0.1", port=7, mark=0, size=1):
+    with socket.socket(type=socket.SOCK_DGRAM) as own, socket.socket(type=socket.SOCK_DGRAM) as other:
+        other.bind((to, port))
+        own.setsockopt(socket.SOL_SOCKET, socket.SO_MARK, mark)
+        try: return own.sendto(bytes(size), (to, port)) > 0
+        except PermissionError: return False
+odd = {"-d 127.0.0.2": {"to": "127.0.0.2"}, "-p udp --dport 8": {"port": 8}, "-m mark --mark 1": {"mark": 1}}
+rules = {f"iptables -F; iptables -A OUTPUT; iptables -A OUTPUT {match} -j DROP": it for match, it in odd.items()}
+rules["iptables -F; nft 'add rule filter OUTPUT counter; add rule filter OUTPUT ip length 30 counter drop'"] = {"size": 2}
+for command, packet in rules.items():
+    os.system(command)
+    assert [passes(**it) for it in [{}, packet] * 3] == [True, False] * 3, command
+    print(subprocess.getoutput("nft list ruleset | grep -o 'packets [0-9]*' | xargs"))
+"#;
+    let scratch = Scratch::new();
+    scratch.run(&verdict_member("guest", &["python3", "-c", script]), &[]).exits(0);
+    assert_eq!(scratch.stdout("episode", "guest"), "packets 6 packets 3\n".repeat(4));
+}
+
 #[test]
 fn what_is_not_built_is_refused_and_counted() {
     let script = "! iptables -A INPUT -m ttl --ttl-eq 1 && ! nft 'add table t; add chain t c; add rule t c log'

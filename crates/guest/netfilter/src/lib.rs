@@ -193,8 +193,8 @@ impl Netfilter {
     /// Judges a packet at a hook, and may change it.
     pub fn pass(&mut self, visit: Visit, packet: &mut Packet) -> Verdict {
         let Self { ruleset, stages, connections, elements, random, .. } = self;
-        let stages = &stages[usize::from(packet.to().is_ipv6())][visit.hook as usize];
-        let mut run = Run { ruleset, connections, elements, random, visit, packet };
-        stages.iter().map(|stage| run.stage(stage)).find(|&it| it != Verdict::Accept).unwrap_or(Verdict::Accept)
+        let stages = &mut stages[usize::from(packet.to().is_ipv6())][visit.hook as usize];
+        let mut run = Run { ruleset, connections, elements, random, visit, packet, counters: None };
+        stages.iter_mut().map(|stage| run.stage(stage)).find(|&it| it != Verdict::Accept).unwrap_or(Verdict::Accept)
     }
 }

@@ -138,6 +138,11 @@ impl<'a> Packet<'a> {
         self.layout.address(&self.bytes, side)
     }
 
+    pub(crate) fn is_in_addresses(&self, offsets: core::ops::Range<usize>) -> bool {
+        let [from, to] = [Side::Source, Side::Destination].map(|side| self.layout.address_at(side));
+        from <= offsets.start && offsets.end <= to + (to - from)
+    }
+
     pub fn protocol(&self) -> u8 {
         self.layout.protocol(&self.bytes)
     }

@@ -9,8 +9,10 @@ use crate::{
     Packet, SECOND, Verdict,
     packet::{ICMP, ICMPV6, TCP, UDP},
 };
-use alloc::{collections::BTreeMap, rc::Rc, vec::Vec};
+use alloc::{rc::Rc, vec::Vec};
 use core::{cell::RefCell, net::IpAddr};
+use foldhash::fast::FixedState;
+use hashbrown::HashMap;
 
 /// The files of `/proc/sys/net/netfilter`, each after `nf_conntrack_`, with Linux's defaults. Times are in seconds.
 pub const SETTINGS: [(&str, u32); 17] = [
@@ -107,7 +109,7 @@ impl Side {
 }
 
 /// What tells the packets of one direction of a connection. Each pair is by [`Side`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Tuple {
     /// For ICMP, the identifier, and the type and code.
     pub ports: [u16; 2],
@@ -198,7 +200,7 @@ enum Effect {
 #[derive(Default)]
 pub struct Connections {
     /// Each is here under both of its tuples, also for a while after it has expired.
-    by_tuple: BTreeMap<Tuple, Shared>,
+    by_tuple: HashMap<Tuple, Shared, FixedState>,
     /// The expired ones are swept out when there are this many tuples.
     sweep_at: usize,
     /// When a full table may next be searched for room.
@@ -233,6 +235,7 @@ impl Connections {
             connection.status & DYING == 0
         });
         self.sweep_at = 2 * self.by_tuple.len() + 256;
+        self.by_tuple.shrink_to(self.sweep_at);
     }
 
     /// How many it holds, with those that have expired since the last sweep.
@@ -242,7 +245,9 @@ impl Connections {
 
     pub fn all(&mut self, now_ns: u64) -> impl Iterator<Item = &Shared> {
         self.sweep(now_ns);
-        self.by_tuple.iter().filter(|(tuple, it)| it.borrow().tuples[0] == **tuple).map(|(_, it)| it)
+        let mut all: Vec<_> = self.by_tuple.iter().filter(|(tuple, it)| it.borrow().tuples[0] == **tuple).collect();
+        all.sort_unstable_by_key(|&(tuple, _)| tuple);
+        all.into_iter().map(|(_, it)| it)
     }
 
     /// How many it may hold. Zero is no limit.

@@ -4,12 +4,14 @@
 //! whatever the batch has not touched.
 
 mod operation;
+mod outcomes;
 mod run;
 mod set;
 mod source;
 mod stateful;
 
 pub use operation::{Flow, Nat, NatTarget, Operation, Place, SCRATCH, Update};
+pub use outcomes::Outcomes;
 pub use run::Run;
 pub use set::{Datum, Element, Key, Set, Values};
 pub use source::{Source, Tracked};
@@ -111,7 +113,7 @@ pub type ChainId = (usize, Handle);
 
 pub enum Stage {
     Track,
-    Filter(ChainId),
+    Filter(ChainId, Outcomes),
     /// NAT, with the chains that are asked about a new connection.
     Translate(Vec<ChainId>),
     Confirm,
@@ -230,7 +232,8 @@ impl Ruleset {
         Hook::ALL.map(|hook| {
             let (nat, filters): (Vec<_>, Vec<_>) =
                 bases.iter().filter(|(_, base)| base.hook == hook).partition(|(_, base)| base.is_nat());
-            let mut stages: Vec<_> = filters.iter().map(|&&(id, base)| (base.priority, Stage::Filter(id))).collect();
+            let mut stages: Vec<_> =
+                filters.iter().map(|&&(id, base)| (base.priority, Stage::Filter(id, Outcomes::default()))).collect();
             if let Some(side) = hook.side().filter(|_| tracks) {
                 let (own, priority_of_nat) = match side {
                     crate::Side::Destination => ((PRIORITY_OF_TRACKING, Stage::Track), -100),

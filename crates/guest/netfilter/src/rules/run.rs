@@ -1,15 +1,15 @@
 //! Taking one packet through the stages of one hook.
 
 use super::{
-    ChainId, Datum, Family, Flow, Handle, Nat, NatTarget, Operation, Place, Ruleset, Stage, Table,
-    operation::REGISTER_BYTES,
+    ChainId, Counter, Datum, Family, Flow, Handle, Nat, NatTarget, Operation, Outcomes, Place, Ruleset, Stage, Table,
+    operation::REGISTER_BYTES, outcomes::Kind,
 };
 use crate::{
     Hook, Packet, Verdict, Visit,
     conntrack::{Connections, Range, Tracking},
     packet::read_address,
 };
-use alloc::vec::Vec;
+use alloc::{rc::Rc, vec::Vec};
 use core::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 type Registers = [u8; REGISTER_BYTES];
@@ -22,6 +22,8 @@ pub struct Run<'a, 'bytes> {
     pub random: &'a mut fastrand::Rng,
     pub visit: Visit<'a>,
     pub packet: &'a mut Packet<'bytes>,
+    /// Those that a chain has added to, for as long as its outcome can be kept.
+    pub counters: Option<Vec<Rc<Counter>>>,
 }
 
 fn number(registers: &Registers, at: Place) -> u32 {
@@ -33,13 +35,30 @@ fn go_on_if(matches: bool) -> Flow {
 }
 
 impl Run<'_, '_> {
-    pub fn stage(&mut self, stage: &Stage) -> Verdict {
+    pub fn stage(&mut self, stage: &mut Stage) -> Verdict {
         match stage {
             Stage::Track => self.connections.track(self.visit.now_ns, self.packet),
-            Stage::Filter(chain) => self.base_chain(*chain),
+            Stage::Filter(chain, outcomes) => self.filter(*chain, outcomes),
             Stage::Translate(chains) => self.translate(chains),
             Stage::Confirm => self.connections.confirm(self.visit.now_ns, self.packet),
         }
+    }
+
+    fn filter(&mut self, chain: ChainId, outcomes: &mut Outcomes) -> Verdict {
+        let kind = Kind::of(self.packet);
+        outcomes.repeat(&kind, self.packet).unwrap_or_else(|| {
+            self.counters = Some(Vec::new());
+            let verdict = self.base_chain(chain);
+            if let Some(counters) = self.counters.take() {
+                outcomes.keep(kind, verdict, counters);
+            }
+            verdict
+        })
+    }
+
+    fn count(&mut self, counter: &Rc<Counter>) {
+        counter.count(self.packet);
+        self.counters.iter_mut().for_each(|counters| counters.push(counter.clone()));
     }
 
     fn translate(&mut self, chains: &[ChainId]) -> Verdict {
@@ -63,7 +82,7 @@ impl Run<'_, '_> {
         let table = &*self.ruleset.tables[table];
         self.chain(table, handle, &mut [0; REGISTER_BYTES]).unwrap_or_else(|| {
             let base = table.chains[handle].base.as_ref().expect("it is on a hook");
-            base.counter.iter().for_each(|counter| counter.count(self.packet));
+            base.counter.iter().for_each(|counter| self.count(counter));
             if base.accepts { Verdict::Accept } else { Verdict::Drop }
         })
     }
@@ -90,6 +109,7 @@ impl Run<'_, '_> {
 
     fn operate(&mut self, table: &Table, operation: &Operation, registers: &mut Registers) -> Flow {
         let now_ns = self.visit.now_ns;
+        self.counters.take_if(|_| !operation.goes_by_kind(self.packet));
         match *operation {
             Operation::Load(ref source, to) => return go_on_if(self.load(source, &mut registers[to..]).is_some()),
             Operation::Test { at, ref ranges, is_inverted } => {
@@ -138,7 +158,7 @@ impl Run<'_, '_> {
                     *tracking = Tracking::Untracked;
                 }
             }
-            Operation::Count(ref counter) => counter.count(self.packet),
+            Operation::Count(ref counter) => self.count(counter),
             Operation::Limit(ref limit) => return go_on_if(limit.matches(now_ns, self.packet)),
             Operation::Recent(ref recent) => return go_on_if(recent.matches(now_ns, self.packet)),
             Operation::Nat(ref nat) if [Family::Both, self.family()].contains(&nat.family) => {

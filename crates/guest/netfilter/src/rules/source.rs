@@ -86,6 +86,20 @@ impl Source {
     }
 }
 
+impl Tracking {
+    pub(super) fn state_bits(&self, for_iptables: bool) -> u32 {
+        match self {
+            Self::None => 1,
+            Self::Untracked => 1 << if for_iptables { 8 } else { 6 },
+            Self::Part(Part { state, connection, .. }) => {
+                let translated =
+                    connection.borrow().status & (Side::Source.translated() | Side::Destination.translated());
+                2 << *state as u32 | if for_iptables { translated << 2 } else { 0 }
+            }
+        }
+    }
+}
+
 /// Fills whole registers, of four bytes each.
 fn put(to: &mut [u8], bytes: &[u8]) {
     to[..bytes.len().next_multiple_of(4)].fill(0);
@@ -163,17 +177,7 @@ impl Run<'_, '_> {
         let tracking = &self.packet.context.tracking;
         let known = tracking.part().map(|part| part.connection.borrow());
         match what {
-            Tracked::State { for_iptables } => {
-                let bits: u32 = match tracking {
-                    Tracking::None => 1,
-                    Tracking::Untracked => 1 << if for_iptables { 8 } else { 6 },
-                    Tracking::Part(Part { state, .. }) => {
-                        let translated = known?.status & (Side::Source.translated() | Side::Destination.translated());
-                        2 << *state as u32 | if for_iptables { translated << 2 } else { 0 }
-                    }
-                };
-                put(to, &bits.to_ne_bytes());
-            }
+            Tracked::State { for_iptables } => put(to, &tracking.state_bits(for_iptables).to_ne_bytes()),
             Tracked::Direction => put(to, &[tracking.part()?.is_reply.into()]),
             Tracked::Status => put(to, &known?.status.to_ne_bytes()),
             Tracked::Mark => put(to, &known?.mark.to_ne_bytes()),

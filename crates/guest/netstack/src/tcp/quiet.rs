@@ -66,7 +66,7 @@ impl Stack {
     #[inline]
     pub fn only_notes_acks(&self) -> bool {
         self.tcp.awaiting_acks == 0
-            && !self.link.own().may_forward()
             && !self.topology().borrow().is_filtered(self.namespace())
+            && !self.link.own().may_forward()
     }
 }

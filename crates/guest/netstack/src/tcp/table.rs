@@ -17,26 +17,30 @@ use alloc::{
     boxed::Box,
     collections::{BTreeSet, VecDeque},
 };
-use core::net::{IpAddr, SocketAddr};
+use core::{
+    hash::BuildHasher,
+    net::{IpAddr, SocketAddr},
+};
+use foldhash::fast::FixedState;
+use hashbrown::HashTable;
 use lockstep_routing::Reach;
 use smoltcp::wire::{TcpControl, TcpRepr, TcpSeqNumber};
 
 /// Linux asks for a neighbour for 3 s before it gives up, which is when a SYN has been sent again this often.
 const NEIGHBOUR_TRIES: u32 = 3;
-const GOLDEN_RATIO: u32 = 0x9e37_79b9;
 
-/// It nearly always tells connections apart, and is short, so that a search touches little memory.
-fn key(local: SocketAddr, remote: SocketAddr, id: SocketId) -> (u32, u32) {
-    let host = match remote.ip() {
-        IpAddr::V4(ip) => ip.to_bits(),
-        IpAddr::V6(ip) => ip.to_bits() as u32,
-    };
-    ((u32::from(local.port()) << 16 | u32::from(remote.port())) ^ host.wrapping_mul(GOLDEN_RATIO), id as u32)
+fn ends(local: SocketAddr, remote: SocketAddr) -> [(IpAddr, u16); 2] {
+    [local, remote].map(|it| (it.ip(), it.port()))
+}
+
+fn hash(local: SocketAddr, remote: SocketAddr) -> u64 {
+    FixedState::default().hash_one(ends(local, remote))
 }
 
 #[derive(Default)]
 pub struct Tables {
-    connections: BTreeSet<(u32, u32)>,
+    /// Each with the hash of its ends.
+    connections: HashTable<(u64, SocketId)>,
     pub(super) listeners: BTreeSet<(u16, SocketId)>,
     deadlines: BTreeSet<(u64, SocketId)>,
     /// Connections that end in silence at these times. An entry may be stale.
@@ -57,10 +61,10 @@ impl Tables {
 
 impl Stack {
     pub(super) fn find_connection(&self, local: SocketAddr, remote: SocketAddr) -> Option<SocketId> {
-        let (first, plain) = (key(local, remote, 0), |it: SocketAddr| (it.ip(), it.port()));
-        let is_it = |it: &Connection| [it.local, it.remote].map(plain) == [local, remote].map(plain);
-        let alike = self.tcp.connections.range(first..).take_while(|key| key.0 == first.0);
-        alike.map(|key| key.1 as SocketId).find(|id| self.connection(*id).is_some_and(is_it))
+        let wanted = hash(local, remote);
+        let is_it = |it: &Connection| ends(it.local, it.remote) == ends(local, remote);
+        let alike = self.tcp.connections.iter_hash(wanted).filter(|(its, _)| *its == wanted);
+        alike.map(|&(_, id)| id).find(|id| self.connection(*id).is_some_and(is_it))
     }
 
     /// Sends the acknowledgement that a connection owes. The socket may be gone, or be another by now.
@@ -82,7 +86,8 @@ impl Stack {
         let socket = &mut self.sockets[id];
         let origin = Origin(TcpSeqNumber(self.random.i32(..)));
         socket.role = Role::Connection(Box::new(Connection::new(socket.local, remote, origin, self.tcp_pool.share())));
-        self.tcp.connections.insert(key(socket.local, remote, id));
+        let own = hash(socket.local, remote);
+        self.tcp.connections.insert_unique(own, (own, id), |&(its, _)| its);
     }
 
     /// Runs one step of a connection, and brings the tables up to date with it.
@@ -130,8 +135,12 @@ impl Stack {
             self.tcp.first_lapse_ns = 0;
         }
         let closed = connection.state == State::Closed;
-        if closed && old_state != State::Closed {
-            self.tcp.connections.remove(&key(connection.local, connection.remote, id));
+        if closed
+            && old_state != State::Closed
+            && let Ok(entry) =
+                self.tcp.connections.find_entry(hash(connection.local, connection.remote), |it| it.1 == id)
+        {
+            entry.remove();
         }
         // A port that is bound after the end is no longer the connection's.
         let frees_port = *claim == Claim::Shared || (old_state != State::Closed && !*chose_port);
