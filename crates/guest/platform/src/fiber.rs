@@ -3,7 +3,10 @@
 use crate::Global;
 use alloc::{boxed::Box, vec::Vec};
 use core::{
-    arch::naked_asm,
+    arch::{
+        naked_asm,
+        x86_64::{_MM_HINT_T0, _mm_prefetch},
+    },
     cell::{Cell, RefCell},
     mem::{ManuallyDrop, MaybeUninit},
 };
@@ -63,6 +66,9 @@ impl Fiber {
             STARTING.set(self.body.take());
         }
         OTHER_SIDE.set(self.stack_pointer);
+        // Both ends of the stack are cold, and so their misses overlap.
+        // SAFETY: it is only a hint.
+        unsafe { _mm_prefetch::<_MM_HINT_T0>(self.stack.as_ptr().cast()) };
         // SAFETY: the pointer is a frame that `new` or `suspend` left on a stack that `self` owns,
         // and the assertion rules out a finished fiber and one that is already running.
         unsafe { call_by_jumps!(swap_stacks, in("rdi") OTHER_SIDE.as_ptr()) };

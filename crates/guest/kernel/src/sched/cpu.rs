@@ -4,9 +4,7 @@
 //! only while there is none. So nothing here shows where a turn ended.
 
 use super::{
-    CpuSet, NEVER, Task, TaskKind,
-    account::{self, Account},
-    burst, charge, clock,
+    CpuSet, NEVER, Task, TaskKind, account, burst, charge, clock,
     dice::{self, Draw},
     task::{State, Waker},
     timer,
@@ -45,8 +43,8 @@ struct Cpus {
     paid_until_ns: Cell<u64>,
     /// The task whose code is running.
     current: RefCell<Option<Rc<Task>>>,
-    /// That of the task that ran last.
-    account: RefCell<Option<Rc<Account>>>,
+    /// The task that ran last.
+    last: RefCell<Weak<Task>>,
     /// A timer has ended an idle spell, and has woken nobody yet.
     blames_timer: Cell<bool>,
     /// The time for which any CPU was held, before the spell that began at `busy_since_ns`.
@@ -67,7 +65,7 @@ static CPUS: Global<Cpus> = Global::new(Cpus {
     runs_until_ns: Cell::new(None),
     paid_until_ns: Cell::new(0),
     current: RefCell::new(None),
-    account: RefCell::new(None),
+    last: RefCell::new(Weak::new()),
     blames_timer: Cell::new(false),
     busy_ns: Cell::new(0),
     busy_since_ns: Cell::new(0),
@@ -200,7 +198,7 @@ pub(super) fn add_to_account(used_ns: u64) {
 }
 
 pub(super) fn note_ticked() {
-    CPUS.account.borrow().iter().for_each(|account| account.note_ticked());
+    CPUS.last.borrow().upgrade().inspect(|task| task.account.borrow().note_ticked());
 }
 
 /// Adds to a thread's CPU time, and to its groups'.
@@ -469,7 +467,7 @@ pub(super) fn resumes() -> u64 {
 pub(super) fn resume(task: &Rc<Task>) {
     CPUS.resumes.update(|count| count + 1);
     CPUS.current.replace(Some(task.clone()));
-    CPUS.account.replace(Some(task.account.borrow().clone()));
+    CPUS.last.replace(Rc::downgrade(task));
     task.enter_space();
     charge::note_resumed(task);
     clock::note_rescheduled();
