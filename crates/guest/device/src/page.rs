@@ -74,7 +74,7 @@ impl ClusterPage {
         door.given_host_ns.set(host_ns);
         door.has_turn.store(1, SeqCst);
         if door.is_watched.load(SeqCst) == 0 {
-            door.bell.ring();
+            door.bell().ring();
             self.note_wake(self.window.lane(slot));
         }
     }
@@ -141,7 +141,7 @@ impl Watch<'_> {
     /// The same for a member whose bell has rung `rings` times. It must then [`claim`](Door::claim) its turn, or sleep.
     pub fn wait_at(self, door: &Door, rings: u32) {
         door.is_watched.store(1, SeqCst);
-        self.wait(|| door.has_turn.load(Relaxed) != 0 || door.bell.rings() != rings);
+        self.wait(|| door.has_turn.load(Relaxed) != 0 || door.bell().rings() != rings);
         door.is_watched.store(0, SeqCst);
     }
 }
@@ -156,13 +156,31 @@ fn crowded_until_ns(before_ns: u64, now_ns: u64, lost_ns: u64) -> u64 {
 /// Where a member waits for its turn. Each has a cache line of its own to watch.
 #[repr(C, align(64))]
 pub struct Door {
-    pub bell: Bell,
+    /// The member's processes sleep on these, so that one can be left waiting here without being woken for that.
+    pub bells: [Bell; Self::BELLS],
+    /// Which of them the process that waits here has.
+    waiter: AtomicU32,
     has_turn: AtomicU32,
     is_watched: AtomicU32,
     given_host_ns: Word,
 }
 
 impl Door {
+    pub const BELLS: usize = 59;
+
+    #[inline]
+    pub fn set_waiter(&self, bell: usize) {
+        if self.waiter.load(Relaxed) as usize != bell {
+            self.waiter.store(bell.try_into().unwrap_or(0), SeqCst);
+        }
+    }
+
+    /// That of the process that waits here.
+    #[inline]
+    pub fn bell(&self) -> &Bell {
+        &self.bells[(self.waiter.load(SeqCst) as usize).min(Self::BELLS - 1)]
+    }
+
     /// Whether the member has been given the turn. It is said once.
     pub fn claim(&self) -> bool {
         self.has_turn.swap(0, SeqCst) != 0

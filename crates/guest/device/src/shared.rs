@@ -139,7 +139,7 @@ impl Device {
 
     /// Enters a phase, and ends the other side's [`wait`](Self::wait).
     pub fn pass(&self, phase: Phase) {
-        self.phase.store(phase as u32, Ordering::Release);
+        self.phase.store(phase as u32, Ordering::SeqCst);
         let _ = futex::wake(&self.phase, futex::Flags::empty(), i32::MAX.unsigned_abs());
     }
 

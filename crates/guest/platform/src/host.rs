@@ -67,6 +67,8 @@ pub(crate) struct Private {
     pub has_counter: Cell<bool>,
     /// This process's place in the baton table.
     pub slot: Cell<usize>,
+    /// The cluster time up to which one of its threads is known to go on soon.
+    pub due_ns: Cell<u64>,
     pub readings: Cell<crate::meter::Readings>,
     /// Where the host had no page for a copy, or zero.
     pub missing_page: Cell<usize>,

@@ -47,7 +47,7 @@ pub use cpu::{
 };
 pub use global::Global;
 pub use host::{HostError, host_failed};
-pub use space::Space;
+pub use space::{Heir, Space};
 pub use vdso::{CLOCK, MONOTONIC_CLOCKS, REAL_CLOCKS, vdso_address};
 
 /// What the kernel has allocated for itself.

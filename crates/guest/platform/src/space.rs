@@ -1,20 +1,20 @@
 //! Host processes, one for each guest address space, and the baton that they pass round.
 
 use crate::{
-    Global, HostError, copy, cpu,
+    CLOCK, Global, HostError, copy, cpu,
     host::{self, Result, private},
     layout, meter,
-    turn::cluster_page,
+    turn::{self, cluster_page},
 };
 use core::{
     arch::naked_asm,
     cell::Cell,
     sync::atomic::{AtomicU32, AtomicUsize, Ordering},
 };
-use lockstep_device::layout::MAX_PROCESSES;
+use lockstep_device::{Bell, Door, layout::MAX_PROCESSES};
 use rustix::thread::futex;
 
-/// The states of a slot in the baton table. Each process sleeps on its own slot.
+/// The states of a slot in the baton table. Each process sleeps on its [`bell`], or else on its slot.
 const FREE: u32 = 0;
 const LIVE: u32 = 1;
 const RUN: u32 = 2;
@@ -35,6 +35,8 @@ static SLOTS: [AtomicU32; MAX_PROCESSES] = {
 static RESUME_AT: AtomicUsize = AtomicUsize::new(0);
 /// A process that is not asleep, and will look at its slot before it is.
 static IN_LINE: AtomicUsize = AtomicUsize::new(NOBODY);
+/// Between the member's turns, the process that has been left to take the next, if that is not the one that ended the last.
+static HEIR: AtomicUsize = AtomicUsize::new(NOBODY);
 /// The latest two processes to give the baton up, the latest first.
 static GIVERS: Global<Cell<[usize; 2]>> = Global::new(Cell::new([NOBODY; 2]));
 static COUNT: Global<Cell<u32>> = Global::new(Cell::new(1));
@@ -43,6 +45,9 @@ static SPARE: Global<Cell<Option<usize>>> = Global::new(Cell::new(None));
 static BLANKS_MADE: Global<Cell<u64>> = Global::new(Cell::new(0));
 /// Each fork of the member copies the spare, so one that has hardly spawned keeps none.
 const BLANKS_BEFORE_SPARE: u64 = 4;
+
+/// A process with a thread that is due this soon is mostly the next but one to have the baton.
+const SOON_NS: u64 = 100_000;
 
 /// A host process. Guest memory is always that of the space last entered. Dropping it ends the process.
 pub struct Space {
@@ -91,6 +96,20 @@ impl Space {
 
     pub fn is_entered(&self) -> bool {
         private().slot.get() == self.slot
+    }
+
+    /// A thread of the current space is to go on at this cluster time.
+    #[inline]
+    pub fn note_due(due_ns: u64) {
+        if due_ns <= CLOCK.now_ns.get() + SOON_NS {
+            private().due_ns.update(|latest_ns| latest_ns.max(due_ns));
+        }
+    }
+
+    /// Its process, unless that is the current one or has no bell.
+    #[inline]
+    pub fn as_heir(&self) -> Option<Heir> {
+        bell(self.slot).filter(|_| !self.is_entered()).map(|_| Heir(self.slot))
     }
 
     /// How many host processes the member has.
@@ -144,7 +163,8 @@ fn move_to(slot: usize) {
     let (mine, began_ns) = (private().slot.get(), meter::lap());
     // Two that have been answering each other will probably go on.
     let is_talk = GIVERS.replace([mine, GIVERS.get()[0]]) == [slot, mine] && slot != MONITOR && mine != MONITOR;
-    let may_yield = is_talk && cluster_page().may_yield(began_ns, meter::take_lost_ns());
+    let may_yield = (is_talk || private().due_ns.get() > CLOCK.now_ns.get())
+        && cluster_page().may_yield(began_ns, meter::take_lost_ns());
     on_home_stack(if may_yield { hand_over_in_line } else { hand_over }, slot);
     meter::restart_after(is_talk.then_some(began_ns), false);
 }
@@ -191,28 +211,73 @@ fn post(slot: usize, state: u32) {
     }
 }
 
+/// The last of the door's bells is for whichever of the other processes waits for a turn.
+#[inline]
+pub(crate) fn own_bell() -> usize {
+    private().slot.get().min(Door::BELLS - 1)
+}
+
+#[inline]
+fn bell(slot: usize) -> Option<&'static Bell> {
+    turn::door().bells[..Door::BELLS - 1].get(slot)
+}
+
+#[inline]
 fn wake(slot: usize) {
+    bell(slot).map_or_else(|| wake_watcher(slot), Bell::ring);
+}
+
+/// Wakes the process that sleeps on a slot.
+fn wake_watcher(slot: usize) {
     let _ = futex::wake(&SLOTS[slot], futex::Flags::empty(), 1);
 }
 
-fn wait_for_baton() {
+/// Changes a process's own slot, for which the one with the baton may be waiting.
+fn answer(slot: usize, state: u32) {
+    SLOTS[slot].store(state, Ordering::SeqCst);
+    wake_watcher(slot);
+}
+
+/// A process that may be left to take its member's next turn.
+#[derive(Clone, Copy)]
+pub struct Heir(usize);
+
+impl Heir {
+    /// Gives it the baton in its sleep, and returns its bell. Call it on the home stack, and [wait](wait_for_baton) once the turn has been ended.
+    #[inline]
+    pub(crate) fn appoint(self) -> usize {
+        HEIR.store(self.0, Ordering::SeqCst);
+        self.0
+    }
+
+    #[inline]
+    pub(crate) fn forget() {
+        HEIR.store(NOBODY, Ordering::Relaxed);
+    }
+}
+
+pub(crate) fn wait_for_baton() {
     let mine = private().slot.get();
     loop {
+        let bell = bell(mine).map(|bell| (bell, bell.rings()));
         // A copy of the member may have been made while its source stood in line, so it too comes by here.
         let _ = IN_LINE.compare_exchange(mine, NOBODY, Ordering::SeqCst, Ordering::SeqCst);
         match SLOTS[mine].load(Ordering::SeqCst) {
             RUN => return SLOTS[mine].store(LIVE, Ordering::Release),
             EXIT => {
-                SLOTS[mine].store(FREE, Ordering::Release);
-                wake(mine);
+                answer(mine, FREE);
                 host::exit(0);
             }
             COPY => match copy::join_new_member() {
                 Ok(copy::Side::Child) => {}
-                Ok(copy::Side::Parent) => post(mine, LIVE),
-                Err(_) => post(mine, COPY_FAILED),
+                Ok(copy::Side::Parent) => answer(mine, LIVE),
+                Err(_) => answer(mine, COPY_FAILED),
             },
-            state => drop(futex::wait(&SLOTS[mine], futex::Flags::empty(), state, None)),
+            _ if HEIR.load(Ordering::SeqCst) == mine => return turn::wait_for_turn(),
+            state => match bell {
+                Some((bell, rings)) => bell.wait(rings, None),
+                None => drop(futex::wait(&SLOTS[mine], futex::Flags::empty(), state, None)),
+            },
         }
     }
 }

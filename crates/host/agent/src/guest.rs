@@ -173,7 +173,7 @@ impl Guest {
     }
 
     fn await_answer(&self, phase: Phase, page: &ClusterPage, cancelled: &AtomicBool) -> Result<Phase, Trouble> {
-        page.doors[self.slot].bell.ring();
+        page.doors[self.slot].bell().ring();
         let answered = || {
             self.device.wait(phase, Some(CHECK_EVERY));
             self.device.phase() != Ok(phase)

@@ -59,6 +59,7 @@ fn take_turn(status: &mut Yield, reported_host_ns: &mut u64) {
     let kind = window.begin_turn(slot(), meter::lap_began_ns());
     status.collected = inbox::collect_letters();
     start_others(held);
+    let was_foreseen = inbox::next_waking_ns() > status.due_ns;
     match kind {
         TurnKind::Running => Turn::new(status, woke_host_ns).run(),
         TurnKind::Still => {
@@ -102,7 +103,11 @@ fn take_turn(status: &mut Yield, reported_host_ns: &mut u64) {
         _ => Hearing::All,
     };
     let rest = Rest { due_ns: status.due_ns, busy_until_ns: status.busy_until_ns, hearing };
-    park(rest, host_ns);
+    // The next turn would otherwise wake this process only for it to wake that one. After one packet, another mostly comes first.
+    // The monitor is one of those counted.
+    let is_foreseen = was_foreseen && Space::count() > 2 && inbox::next_waking_ns() > rest.due_ns;
+    let next = is_foreseen.then(sched::likely_next).flatten();
+    park(rest, host_ns, next.and_then(|task| task.space()?.as_heir()));
     serve_chores(mm::do_chore);
 }
 

@@ -243,6 +243,11 @@ impl AddressSpace {
         }
     }
 
+    #[inline]
+    pub fn as_heir(&self) -> Option<lockstep_platform::Heir> {
+        self.host.as_heir()
+    }
+
     pub(super) fn is_entered(&self) -> bool {
         self.host.is_entered()
     }

@@ -429,7 +429,9 @@ pub fn run() {
     burst::settle_for(&task);
     resume(&task);
     pay_beside_runner();
-    if task.state.get() != State::Running {
+    if task.state.get() == State::Running {
+        lockstep_platform::Space::note_due(clock::now() + task.owed_ns() + 1);
+    } else {
         end_slices_if(|slice| Rc::ptr_eq(&slice.task, &task));
     }
 }
@@ -456,6 +458,14 @@ pub(super) fn rival_due_ns() -> u64 {
     };
     let paid_ns = slices[1..].iter().map(|other| CPUS.paid_until_ns.get() + other.task.owed_ns());
     paid_ns.fold(clock::next_event_ns().min(queued_ns), u64::min).saturating_sub(now_ns)
+}
+
+/// The thread whose code will probably run next, unless a packet comes first.
+#[inline]
+pub fn likely_next() -> Option<Rc<Task>> {
+    let slices = CPUS.slices.borrow();
+    let first = slices.iter().map(|slice| &slice.task).min_by_key(|task| task.owed_ns());
+    first.filter(|task| clock::now() + task.owed_ns() < timer::earliest()).cloned().or_else(timer::first_sleeper)
 }
 
 /// How often any task's code has gone on.

@@ -27,7 +27,7 @@ pub use charge::{
 };
 pub use cpu::{Demand, LONG_CHARGE_NS, busy_ns, cpu_ns, current, demand, end_expired_slices, end_slices};
 pub use cpu::{all_cpus, cpu_of, leave_forbidden_cpu, review_all_claims, review_claim, set_cpu_count};
-pub use cpu::{note_woken, paid_by_ns, pay, run, run_killed, run_services, try_current, used_ns};
+pub use cpu::{likely_next, note_woken, paid_by_ns, pay, run, run_killed, run_services, try_current, used_ns};
 pub use exposure::note_futex_wait;
 pub use lockstep_device::NEVER;
 pub use lockstep_policy::{BadList, CpuSet, queue::SLICE_NS, shares::Rivals};

@@ -99,7 +99,7 @@ pub fn spawn(kind: TaskKind, body: impl FnOnce() + 'static) -> Rc<Task> {
             state: Cell::new(State::Blocked),
             interrupted: Cell::new(false),
             held: Cell::new(false),
-            timeout: Timer::new(move || task.upgrade().iter().for_each(Task::wake)),
+            timeout: Timer::waking(task),
             space: RefCell::new(None),
             owner: RefCell::new(None),
             account: RefCell::new(account::named("kernel", "kernel")),
@@ -322,6 +322,7 @@ fn sleep(task: &Task, deadline_ns: u64) -> Woken {
 #[inline]
 fn suspend_until(task: &Task, wake_ns: u64) {
     task.timeout.set(wake_ns);
+    lockstep_platform::Space::note_due(wake_ns);
     task.state.set(State::Blocked);
     surcharge::add(surcharge::SWITCH_NS);
     fiber::suspend();

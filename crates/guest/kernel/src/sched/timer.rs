@@ -1,9 +1,13 @@
 //! Every timer in the guest. The earliest one bounds a warp.
 
-use super::{NEVER, clock};
+use super::{NEVER, Task, clock};
 use crate::prelude::*;
 
-type Callback = Rc<dyn Fn()>;
+#[derive(Clone)]
+enum Callback {
+    Wake(Weak<Task>),
+    Call(Rc<dyn Fn()>),
+}
 
 /// By deadline, and then by the order in which they were made. Nearly all come and go near one end, where a list touches
 /// far less memory than a tree.
@@ -27,9 +31,17 @@ pub struct Timer {
 impl Timer {
     /// The callback runs outside any task, so it must not block or touch a program's memory.
     pub fn new(callback: impl Fn() + 'static) -> Self {
+        Self::with(Callback::Call(Rc::new(callback)))
+    }
+
+    pub(super) fn waking(task: Weak<Task>) -> Self {
+        Self::with(Callback::Wake(task))
+    }
+
+    fn with(callback: Callback) -> Self {
         static LAST_ID: Global<Cell<u64>> = Global::new(Cell::new(0));
         LAST_ID.set(LAST_ID.get() + 1);
-        Self { id: LAST_ID.get(), deadline_ns: Cell::new(NEVER), callback: Rc::new(callback) }
+        Self { id: LAST_ID.get(), deadline_ns: Cell::new(NEVER), callback }
     }
 
     /// Fires once the clock reads `deadline_ns`, in place of any earlier setting. [`NEVER`] cancels.
@@ -83,6 +95,12 @@ pub fn earliest() -> u64 {
     EARLIEST.get()
 }
 
+/// The task that the earliest timer is to wake, if that is all that it does.
+#[inline]
+pub(super) fn first_sleeper() -> Option<Rc<Task>> {
+    if let (_, Callback::Wake(task)) = ARMED.borrow().front()? { task.upgrade() } else { None }
+}
+
 /// When an idle member wakes for its timers. With slack it sleeps on to the last one that is within the slack of the
 /// first. A long wait also ends on a multiple of the slack, where one warp serves other members too.
 #[inline]
@@ -113,7 +131,10 @@ pub fn fire_due() {
         note_earliest(&ARMED.borrow());
         if let Some((_, callback)) = due {
             IS_FIRING.set(true);
-            callback();
+            match callback {
+                Callback::Wake(task) => task.upgrade().iter().for_each(Task::wake),
+                Callback::Call(call) => call(),
+            }
             IS_FIRING.set(false);
         }
     }
