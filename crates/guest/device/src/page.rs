@@ -17,6 +17,8 @@ pub struct ClusterPage {
     pub post: Post,
     /// Until this time of the host, other work is taken to want the cluster's core.
     crowded_until_host_ns: Word,
+    /// From this time of the host on, a tick gives the agent its say.
+    agent_due_host_ns: Word,
     lanes: [LaneWakes; MAX_LANES],
 }
 
@@ -49,6 +51,15 @@ impl ClusterPage {
     #[inline]
     pub fn hold(&self) -> Held<'_> {
         Held(self.window.has_lanes().then_some(&self.lock).inspect(|lock| lock.acquire()))
+    }
+
+    pub fn set_agent_due(&self, host_ns: u64) {
+        self.agent_due_host_ns.set(host_ns);
+    }
+
+    /// Whether a tick at this time of the host ends the window. Borrowed cores may be wanted back at any.
+    pub fn is_agent_due(&self, host_ns: u64) -> bool {
+        self.window.has_lanes() || host_ns >= self.agent_due_host_ns.get()
     }
 
     /// Wakes those whom the member in `slot` has given the turn at `host_ns`, and returns whether it has it itself.

@@ -331,9 +331,10 @@ fn sample_lap() -> (u64, ClusterNs) {
         deadline::time_check();
         // The burst that it met may owe a charge at its end.
         sample_next_step();
-        // The agent has its say every few milliseconds.
-        cluster_page().window.close();
-        clock::set_limit(clock::limit_ns().min(clock::now()));
+        if cluster_page().is_agent_due(meter::lap_began_ns()) {
+            cluster_page().window.close();
+            clock::set_limit(clock::limit_ns().min(clock::now()));
+        }
     }
     lap
 }

@@ -42,6 +42,9 @@ impl PartRunner {
         // These come here because the log now holds every warp that the barrier has made, so a flush covers them all.
         self.books.write_out_if_much()?;
         let disturbed = self.serve_callers(endpoint, real_ns)?;
+        if disturbed {
+            self.turns.called_real_ns = real_ns;
+        }
         if let Some(request) = self.callers.fence.take() {
             return self.stay_fenced(endpoint, *request);
         }

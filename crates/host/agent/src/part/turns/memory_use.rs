@@ -62,12 +62,17 @@ impl MemoryUse {
         self.bytes == 0 || self.unmeasured_ns >= *MEASURE_AFTER_NS.start()
     }
 
+    /// How much longer the member may run unmeasured.
+    pub fn due_in_ns(&self, buffered_bytes: u64) -> u64 {
+        let safe_ns = self.spare_bytes.saturating_sub(buffered_bytes) / MOST_BYTES_PER_NS;
+        safe_ns.clamp(*MEASURE_AFTER_NS.start(), *MEASURE_AFTER_NS.end()).saturating_sub(self.unmeasured_ns)
+    }
+
     /// The member has run for `took_ns` more. If this returns true, the caller measures it.
     pub fn is_due_after(&mut self, took_ns: u64, buffered_bytes: u64) -> bool {
         self.unmeasured_ns += took_ns;
         self.walks().for_each(|walked| walked.note_running(took_ns));
-        let safe_ns = self.spare_bytes.saturating_sub(buffered_bytes) / MOST_BYTES_PER_NS;
-        let is_due = self.unmeasured_ns >= safe_ns.clamp(*MEASURE_AFTER_NS.start(), *MEASURE_AFTER_NS.end());
+        let is_due = self.due_in_ns(buffered_bytes) == 0;
         if is_due {
             self.unmeasured_ns = 0;
         }

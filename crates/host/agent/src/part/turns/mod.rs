@@ -36,6 +36,8 @@ pub struct Turns {
     pub seating: Seating,
     /// Guests write their warps to it, so it is a file of the log.
     pub page: Mapped<ClusterPage>,
+    /// When a caller was last served.
+    pub called_real_ns: u64,
     mailbox: Arc<Mailbox>,
     shortcuts: Shortcuts,
     opened: u64,
@@ -74,6 +76,7 @@ impl Turns {
             slots: Vec::new(),
             seating: Seating::new(host, mailbox),
             page: Mapped::new(books.log.page_file())?,
+            called_real_ns: super::real_ns(),
             mailbox: mailbox.clone(),
             shortcuts: Shortcuts::default(),
             opened: 0,

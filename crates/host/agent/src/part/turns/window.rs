@@ -21,6 +21,9 @@ const LEAST_NS_A_WINDOW: u64 = 10;
 const TICKED_REAL_NS: u64 = 1_000_000;
 /// Whatever reads a clock in this thread lifts its traps, so they are set again after this many windows.
 const WINDOWS_PER_TRAP: u64 = 32;
+/// Ticks do not end a window for this long, in a part that has no peers and has had no caller for the second.
+const UNATTENDED_REAL_NS: u64 = 14_000_000;
+const UNCALLED_REAL_NS: u64 = 1_000_000_000;
 /// No kernel has this many mailboxes full.
 const MAX_EXCHANGES: usize = 1 << 14;
 
@@ -72,6 +75,7 @@ impl Turns {
         }
         hooks::cut_window(books.world.members[first].due_ns(), &mut terms);
         let opened_real_ns = real_ns();
+        self.page.set_agent_due(opened_real_ns + self.unattended_ns(&books.world, opened_real_ns));
         self.open(books, TurnKind::Running, terms, first)?;
         let closed_real_ns = real_ns();
         books.crash_point("resume");
@@ -123,6 +127,16 @@ impl Turns {
         works.clear();
         (self.scratch.ran, self.scratch.works) = (ran, works);
         Ok(true)
+    }
+
+    fn unattended_ns(&self, world: &World, real_ns: u64) -> u64 {
+        if world.plan.is_spread() || real_ns < self.called_real_ns + UNCALLED_REAL_NS {
+            return 0;
+        }
+        let members = self.slots.iter().zip(&world.members);
+        members
+            .map(|(slot, member)| slot.memory.due_in_ns(member.activity.buffered_bytes))
+            .fold(UNATTENDED_REAL_NS, u64::min)
     }
 
     /// A turn at a stop, in which the kernel obeys its inbox and no program runs.
