@@ -10,6 +10,7 @@ extern crate alloc;
 mod cpu;
 mod date;
 pub mod layout;
+mod line;
 #[cfg(feature = "agent")]
 mod mapping;
 mod message;
@@ -24,10 +25,11 @@ mod word;
 
 pub use cpu::Cpu;
 pub use date::{DRIFT_SHIFT, Date, LAST_DATE_NS};
+pub use line::Line;
 #[cfg(feature = "agent")]
 pub use mapping::{Mapped, SharedLayout};
 pub use message::*;
-pub use page::{ClusterPage, Door, Held, Watch};
+pub use page::{ClusterPage, Door, Held, LONGEST_LINE, Watch};
 pub use post::{Letter, Post, Route};
 pub use shared::{Device, Mailbox, Phase};
 pub use turn::{BASE_LATENCY_NS, NEVER, QuietAcks, TurnKind, Yield};

@@ -1,7 +1,7 @@
 //! The file that all of a cluster's members on one host share with their agent.
 
 use crate::{
-    Bell, MAX_LANES, MAX_SLOTS, Post, Starts, WarpPage, Window,
+    Bell, Line, MAX_LANES, MAX_SLOTS, Post, Starts, WarpPage, Window,
     word::{Lock, Word},
 };
 use core::sync::atomic::{AtomicU32, Ordering::*};
@@ -30,7 +30,7 @@ struct LaneWakes(AtomicU32);
 const LOOKS_PER_YIELD: u32 = 1024;
 const MOST_YIELDS: u32 = 4096;
 /// A member waits in line if so few others are due before it.
-const LONGEST_LINE: usize = 3;
+pub const LONGEST_LINE: usize = 3;
 /// It does not while more than one part in so many of the time has lately been lost, and "lately" is this long.
 const TIME_PER_LOST: u64 = 20;
 const MEMORY_NS: u64 = 150_000_000;
@@ -106,12 +106,13 @@ impl ClusterPage {
     }
 
     /// Lets a member whose turn will soon come stay in the host's queue. The caller must then [`claim`](Door::claim) its
-    /// turn, or sleep.
+    /// turn, or sleep. `lines` go by how many are ahead of it.
     #[inline]
-    pub fn wait_in_line(&self, slot: usize, host_ns: u64, lost_ns: u64) {
+    pub fn wait_in_line(&self, slot: usize, lines: &[Line; LONGEST_LINE], host_ns: u64, lost_ns: u64) {
         if self.may_yield(host_ns, lost_ns)
             && let ahead @ 1..=LONGEST_LINE = self.window.due_before(slot)
-            && !self.doors[slot].yield_for_turn(ahead)
+            && lines[ahead - 1].is_worth_joining()
+            && !self.doors[slot].yield_for_turn(&lines[ahead - 1], ahead)
         {
             self.may_yield(host_ns, VAIN_WAIT_NS);
         }
@@ -205,12 +206,9 @@ impl Door {
 
     /// Yields the core up to so many times. Returns whether the turn has come.
     #[inline]
-    fn yield_for_turn(&self, times: usize) -> bool {
+    fn yield_for_turn(&self, line: &Line, times: usize) -> bool {
         self.is_watched.store(1, SeqCst);
-        let has_come = (0..times).any(|_| {
-            rustix::thread::sched_yield();
-            self.has_turn.load(Relaxed) != 0
-        });
+        let has_come = line.wait(times, || self.has_turn.load(Relaxed) != 0);
         self.is_watched.store(0, SeqCst);
         has_come
     }

@@ -3,6 +3,7 @@
 use crate::layout;
 use core::{arch::asm, cell::Cell, fmt::Arguments};
 use linux_raw_sys::general::__NR_exit_group;
+use lockstep_device::{LONGEST_LINE, Line};
 use rustix::fd::BorrowedFd;
 
 /// An errno from the host.
@@ -69,6 +70,9 @@ pub(crate) struct Private {
     pub slot: Cell<usize>,
     /// The cluster time up to which one of its threads is known to go on soon.
     pub due_ns: Cell<u64>,
+    /// Its waits for a turn, and for the baton.
+    pub turn_lines: [Line; LONGEST_LINE],
+    pub baton_lines: [Line; 3],
     pub readings: Cell<crate::meter::Readings>,
     /// Where the host had no page for a copy, or zero.
     pub missing_page: Cell<usize>,

@@ -150,12 +150,13 @@ fn move_to(slot: usize) {
         post(slot, RUN);
         wait_for_baton();
     }
-    extern "C" fn hand_over_in_line(slot: usize) {
+    extern "C" fn hand_over_in_line(both: usize) {
+        let (line, slot) = (both / MAX_PROCESSES, both % MAX_PROCESSES);
         SLOTS[slot].store(RUN, Ordering::SeqCst);
         if IN_LINE.swap(private().slot.get(), Ordering::SeqCst) != slot {
             wake(slot);
         }
-        rustix::thread::sched_yield();
+        private().baton_lines[line].wait(1, || SLOTS[private().slot.get()].load(Ordering::Relaxed) == RUN);
         wait_for_baton();
     }
 
@@ -163,9 +164,14 @@ fn move_to(slot: usize) {
     let (mine, began_ns) = (private().slot.get(), meter::lap());
     // Two that have been answering each other will probably go on.
     let is_talk = GIVERS.replace([mine, GIVERS.get()[0]]) == [slot, mine] && slot != MONITOR && mine != MONITOR;
-    let may_yield = (is_talk || private().due_ns.get() > CLOCK.now_ns.get())
-        && cluster_page().may_yield(began_ns, meter::take_lost_ns());
-    on_home_stack(if may_yield { hand_over_in_line } else { hand_over }, slot);
+    let is_due = private().due_ns.get() > CLOCK.now_ns.get();
+    let may_join = |line: &usize| {
+        cluster_page().may_yield(began_ns, meter::take_lost_ns()) && private().baton_lines[*line].is_worth_joining()
+    };
+    match (usize::from(is_talk) + 2 * usize::from(is_due)).checked_sub(1).filter(may_join) {
+        Some(line) => on_home_stack(hand_over_in_line, line * MAX_PROCESSES + slot),
+        None => on_home_stack(hand_over, slot),
+    }
     meter::restart_after(is_talk.then_some(began_ns), false);
 }
 

@@ -70,7 +70,7 @@ pub fn park(rest: Rest, host_ns: u64, heir: Option<Heir>) {
             watch.wait_at(door(), rings);
             meter::note_spun();
         } else if !starts.ends_window {
-            page.wait_in_line(slot, host_ns, lost_ns);
+            page.wait_in_line(slot, &host::private().turn_lines, host_ns, lost_ns);
         }
         wait_for_turn();
     }
