@@ -114,19 +114,21 @@ struct Level<T> {
     floors: ByCpu,
 }
 
-/// On the heap, since lanes are made by recursion on a thread's small stack.
-struct ByCpu(Box<[Cell<Had>]>);
+/// All but the first few are on the heap, since lanes are made by recursion on a thread's small stack.
+struct ByCpu([Cell<Had>; NEAR_CPUS], Box<[Cell<Had>]>);
+
+const NEAR_CPUS: usize = 2;
 
 impl Default for ByCpu {
     fn default() -> Self {
-        Self(vec![Cell::new(0); 64].into())
+        Self(Default::default(), vec![Cell::new(0); 64 - NEAR_CPUS].into())
     }
 }
 
 impl ByCpu {
     #[inline]
     fn on(&self, cpu: u32) -> &Cell<Had> {
-        &self.0[cpu as usize]
+        self.0.get(cpu as usize).unwrap_or_else(|| &self.1[cpu as usize - NEAR_CPUS])
     }
 }
 
