@@ -26,6 +26,7 @@ from harness import REPOSITORY, Scratch, descendants, scratch_for
 MIX = [
     "benches/guests/busy-database",
     "examples/etcd/branches",
+    "examples/kubernetes/control-planes --branch=power-loss",
     "examples/kubernetes/failover",
     "examples/kubernetes/helm",
     "examples/leases/leases",
@@ -75,7 +76,8 @@ def open_memory_files(pid: int, files: dict[int, int]) -> None:
 
 def count(scratch: Scratch, episode: str, counters: int) -> list[int]:
     files: dict[int, int] = {}
-    command = [scratch.binary, "run", f"{REPOSITORY}/{episode}.toml", "--out", episode]
+    path, *flags = episode.split()
+    command = [scratch.binary, "run", f"{REPOSITORY}/{path}.toml", "--out", path, *flags]
     with subprocess.Popen(command, cwd=scratch.folder, env=scratch.env) as run:
         while run.poll() is None:
             open_memory_files(run.pid, files)
