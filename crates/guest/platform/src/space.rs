@@ -6,9 +6,10 @@ use crate::{
     layout, meter,
     turn::{self, cluster_page},
 };
+use alloc::vec::Vec;
 use core::{
     arch::naked_asm,
-    cell::Cell,
+    cell::{Cell, RefCell},
     sync::atomic::{AtomicU32, AtomicUsize, Ordering},
 };
 use lockstep_device::{Bell, Door, layout::MAX_PROCESSES};
@@ -40,62 +41,80 @@ static HEIR: AtomicUsize = AtomicUsize::new(NOBODY);
 /// The latest two processes to give the baton up, the latest first.
 static GIVERS: Global<Cell<[usize; 2]>> = Global::new(Cell::new([NOBODY; 2]));
 static COUNT: Global<Cell<u32>> = Global::new(Cell::new(1));
-/// An emptied process, for the next blank space. It saves a host fork and an exit, and has the kernel's pages mapped already.
-static SPARE: Global<Cell<Option<usize>>> = Global::new(Cell::new(None));
-static BLANKS_MADE: Global<Cell<u64>> = Global::new(Cell::new(0));
-/// Each fork of the member copies the spare, so one that has hardly spawned keeps none.
-const BLANKS_BEFORE_SPARE: u64 = 4;
+/// Emptied processes, for new programs. Each has the kernel's pages mapped already, and its files open.
+static SPARES: Global<RefCell<Vec<usize>>> = Global::new(RefCell::new(Vec::new()));
+static PROGRAMS: Global<Cell<usize>> = Global::new(Cell::new(0));
+/// Each fork of the member copies its spares, so it keeps one more as it has started each of these numbers of programs.
+const PROGRAMS_BEFORE_SPARE: [usize; 3] = [4, 16, 64];
 
 /// A process with a thread that is due this soon is mostly the next but one to have the baton.
 const SOON_NS: u64 = 100_000;
 
 /// A host process. Guest memory is always that of the space last entered. Dropping it ends the process.
 pub struct Space {
-    slot: usize,
+    slot: Cell<usize>,
+    /// Whether its process is a program's fork, in which no other has been loaded.
+    is_fork: Cell<bool>,
 }
 
 impl Space {
+    fn new(slot: usize, is_fork: bool) -> Self {
+        Self { slot: slot.into(), is_fork: is_fork.into() }
+    }
+
     /// A space with nothing mapped. Afterwards the current space is unspecified.
     pub fn blank() -> Result<Self> {
-        BLANKS_MADE.update(|count| count + 1);
-        if let Some(slot) = SPARE.take() {
-            return Ok(Self { slot });
+        PROGRAMS.update(|count| count + 1);
+        if let Some(slot) = take_spare() {
+            return Ok(Self::new(slot, false));
         }
         enter(MONITOR);
-        fork_current()
+        Ok(Self::new(fork_current()?, false))
+    }
+
+    /// Call it when the current space has been emptied for a new program. It may go on in another process, since the
+    /// host's fork hands down none of the kernel's pages.
+    pub fn start_afresh(&self) {
+        PROGRAMS.update(|count| count + 1);
+        if self.is_fork.take()
+            && let Some(spare) = take_spare()
+        {
+            enter(spare);
+            end(self.slot.replace(spare));
+        }
     }
 
     /// A copy-on-write copy of this space, which is left the current one.
     pub fn fork(&self) -> Result<Self> {
         if COUNT.get() as usize == MAX_PROCESSES {
-            // The spare must not keep a program from its last process.
-            SPARE.take().into_iter().for_each(end);
+            // A spare must not keep a program from its last process.
+            take_spare().into_iter().for_each(end);
         }
         self.enter();
-        fork_current()
+        Ok(Self::new(fork_current()?, true))
     }
 
     /// A kernel that has been restored has only its first process. Each space must then be [forked again](Self::fork_again).
     pub fn forget_processes() {
         IN_LINE.store(NOBODY, Ordering::SeqCst);
         forget_exiting();
-        SPARE.get().inspect(|slot| on_home_stack(fork_into, *slot));
+        SPARES.borrow().iter().for_each(|slot| on_home_stack(fork_into, *slot));
     }
 
     /// Gives such a space a process, which is a copy of another's or blank. Afterwards the current space is unspecified.
     pub fn fork_again(&self, parent: Option<&Self>) {
-        enter(parent.map_or(MONITOR, |parent| parent.slot));
-        on_home_stack(fork_into, self.slot);
+        enter(parent.map_or(MONITOR, |parent| parent.slot.get()));
+        on_home_stack(fork_into, self.slot.get());
     }
 
     /// Goes on running in this space's process.
     #[inline]
     pub fn enter(&self) {
-        enter(self.slot);
+        enter(self.slot.get());
     }
 
     pub fn is_entered(&self) -> bool {
-        private().slot.get() == self.slot
+        private().slot.get() == self.slot.get()
     }
 
     /// A thread of the current space is to go on at this cluster time.
@@ -120,14 +139,19 @@ impl Space {
 
 impl Drop for Space {
     fn drop(&mut self) {
-        if self.is_entered() {
-            let is_wanted = SPARE.get().is_none() && BLANKS_MADE.get() >= BLANKS_BEFORE_SPARE;
+        if self.is_entered() && !self.is_fork.get() {
+            let is_wanted =
+                PROGRAMS_BEFORE_SPARE.get(SPARES.borrow().len()).is_some_and(|least| PROGRAMS.get() >= *least);
             if is_wanted && crate::map::unmap(0, layout::GUEST_END).is_ok() {
-                return SPARE.set(Some(self.slot));
+                return SPARES.borrow_mut().push(self.slot.get());
             }
         }
-        end(self.slot);
+        end(self.slot.get());
     }
+}
+
+fn take_spare() -> Option<usize> {
+    SPARES.borrow_mut().pop()
 }
 
 fn end(slot: usize) {
@@ -192,12 +216,12 @@ extern "C" fn fork_into(slot: usize) {
     }
 }
 
-fn fork_current() -> Result<Space> {
+fn fork_current() -> Result<usize> {
     let slot = free_slot().ok_or(HostError::AGAIN)?;
     SLOTS[slot].store(LIVE, Ordering::Release);
     on_home_stack(fork_into, slot);
     COUNT.set(COUNT.get() + 1);
-    Ok(Space { slot })
+    Ok(slot)
 }
 
 /// The slot of a process that is on its way out counts as free, so that the host's scheduler has no say.

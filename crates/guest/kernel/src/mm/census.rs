@@ -159,6 +159,11 @@ impl Census {
         self.stored.borrow().overlapping(range).map(|run| common(run, range).len()).sum()
     }
 
+    /// Call it when the space may have another host process.
+    pub fn forget_count(&self) {
+        self.faults.set(None);
+    }
+
     /// Call it before listing only a part. That lets a copy of the process count faults again, from another start.
     fn forget_count_if_copied(&self) {
         self.faults.set(pages::faults().and(self.faults.get()));

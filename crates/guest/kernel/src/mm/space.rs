@@ -187,6 +187,8 @@ impl AddressSpace {
         self.openings.set(0);
         self.locks_new_mappings.set(None);
         self.unmap(LOWEST_ADDRESS..GUEST_END)?;
+        self.host.start_afresh();
+        self.census.forget_count();
         self.generated.start_afresh();
         self.counter.become_like(&Default::default());
         self.moved_runs.set(0);
