@@ -115,5 +115,10 @@ pub fn private_bytes() -> usize {
 /// A count that rises with each private page that it gains or copies. A copy of a process counts anew, so it has none
 /// until its pages have been listed.
 pub fn faults() -> Option<usize> {
-    private().has_usage_files.get().then(|| map::usage().faults)
+    has_asked().then(|| map::usage().faults)
+}
+
+/// Whether the process has the files by which it lists its pages.
+pub fn has_asked() -> bool {
+    private().has_usage_files.get()
 }

@@ -11,6 +11,7 @@ use super::{AddressSpace, Backing, Region, window::SharedMemory};
 use crate::{
     file::OpenFile,
     prelude::*,
+    user::Sink,
     vfs::{self, Storage},
 };
 use core::ops::Range;
@@ -32,6 +33,9 @@ const LONGEST_PLAIN_BYTES: usize = 256 << 20;
 const LONGEST_LISTED_BYTES: usize = 128 << 30;
 /// Their pages are on the list as if they lay side by side from here.
 const UNLISTED: usize = GUEST_END;
+
+/// A larger space is listed at once, since it has probably more pages of files than a bound has room for.
+const LONGEST_UNASKED_BYTES: usize = 32 << 20;
 
 /// Linux's `fault_around_bytes`.
 const BLOCK_BYTES: usize = 64 << 10;
@@ -243,6 +247,27 @@ impl Census {
         Self { opened: self.opened.clone(), private: self.private.clone(), ..Self::default() }
     }
 
+    pub fn listed_bytes(&self) -> usize {
+        self.bytes_where(|_| true)
+    }
+
+    /// The most that a small space in view can have, if its process has yet to ask the sandbox for its page map. That takes
+    /// far longer than this, which counts every page that is present, even a file's.
+    pub fn most_bytes_unasked(&self) -> Option<usize> {
+        let (opened, private) = (self.opened.borrow(), self.private.borrow());
+        if pages::has_asked() || opened.iter().map(Range::len).sum::<usize>() > LONGEST_UNASKED_BYTES {
+            return None;
+        }
+        let mut bytes = self.listed_bytes();
+        for run in opened.iter() {
+            let (mut present, nth) = (vec![0; run.len() / PAGE], |address: usize| (address - run.start) / PAGE);
+            map::residency(run.start, Sink::Kernel(&mut present)).ok()?;
+            let unlisted = private.gaps(run).flat_map(|gap| &present[nth(gap.start)..nth(gap.end)]);
+            bytes += unlisted.map(|page| usize::from(page & 1)).sum::<usize>() * PAGE;
+        }
+        Some(bytes)
+    }
+
     fn bytes_where(&self, counts: impl Fn(&Origin) -> bool) -> usize {
         self.private.borrow().iter().filter(|(_, origin)| counts(origin)).map(|(run, _)| run.len()).sum()
     }
@@ -261,7 +286,7 @@ impl Census {
 
     /// The host's count does not show that a relative's page has been copied.
     fn estimate_bytes(&self) -> Option<usize> {
-        let (bytes, own_bytes) = (self.bytes_where(|_| true), self.bytes_where(|origin| origin.era == self.era.get()));
+        let (bytes, own_bytes) = (self.listed_bytes(), self.bytes_where(|origin| origin.era == self.era.get()));
         (bytes == own_bytes && bytes >= LEAST_ESTIMATED_BYTES)
             .then(|| pages::private_bytes().saturating_sub(self.other_bytes.get() + bytes))
     }
@@ -275,7 +300,7 @@ impl Census {
         };
         gained().filter(|gained| self.judge(*gained, precision).is_some()).unwrap_or_else(|| {
             self.list();
-            self.other_bytes.set(pages::private_bytes().saturating_sub(self.bytes_where(|_| true)));
+            self.other_bytes.set(pages::private_bytes().saturating_sub(self.listed_bytes()));
             self.faults.set(pages::faults());
             Gained::default()
         })
@@ -394,7 +419,7 @@ impl AddressSpace {
 
     /// Its private pages, whoever has them too.
     pub fn private_bytes(&self, precision: Precision) -> usize {
-        self.unlisted_bytes(precision) + self.census.bytes_where(|_| true)
+        self.unlisted_bytes(precision) + self.census.listed_bytes()
     }
 
     /// Those and the shared memory and memory files that it uses, by which Linux chooses whom to kill.
@@ -404,7 +429,7 @@ impl AddressSpace {
         let is_in_memory = |open: &Rc<OpenFile>| vfs::location_of(open).dentry.volume().kind.storage == Storage::Memory;
         let stored: Vec<_> = self.stored.borrow().iter().flat_map(|run| self.within(run)).collect();
         let in_files = stored.iter().filter(|part| part.file.as_ref().is_some_and(is_in_memory)).map(Region::bytes);
-        self.census.bytes_where(|_| true) + shared_bytes + in_files.sum::<usize>()
+        self.census.listed_bytes() + shared_bytes + in_files.sum::<usize>()
     }
 
     /// The shared memory that it has used. A read may make the host map the pages around it too, so only the blocks

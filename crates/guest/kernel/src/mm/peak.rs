@@ -32,6 +32,11 @@ impl Peak {
         LEAST_ERROR_BYTES.max(self.bytes() / PARTS)
     }
 
+    /// A size up to this need not raise it.
+    fn limit_bytes(&self) -> u64 {
+        if self.bytes() == 0 { 0 } else { self.bytes() + self.slack_bytes() }
+    }
+
     /// Says whether a measurement is due.
     pub fn note_release(&self, bytes: u64) -> bool {
         self.released_bytes.update(|released| released + bytes);
@@ -41,7 +46,7 @@ impl Peak {
     pub fn measure(&self, size: impl Fn(Precision) -> u64) {
         self.released_bytes.set(0);
         // A rough figure depends on the host, so where that must not show it only says whether an exact one is needed.
-        let limit = if self.bytes() == 0 { 0 } else { self.bytes() + self.slack_bytes() };
+        let limit = self.limit_bytes();
         self.raise(sched::off_the_clock(|| match Precision::of_shown_figures() {
             Precision::Exact => Some(Precision::exact_past(limit, size)).filter(|bytes| *bytes > limit).unwrap_or(0),
             precision => size(precision),
@@ -57,8 +62,19 @@ impl Peak {
 impl AddressSpace {
     /// Up to now.
     pub fn peak_bytes(&self) -> u64 {
-        let shared_bytes = sched::off_the_clock(|| self.used_shared_bytes());
-        self.peak.measure(|precision| self.private_bytes(precision) as u64 + shared_bytes);
+        let shared_bytes = if self.has_shared_memory() {
+            sched::off_the_clock(|| self.used_shared_bytes())
+        } else {
+            self.used_shared_bytes()
+        };
+        // Most children exec or end with little more than they were born with.
+        let is_near = |most: usize| most as u64 + shared_bytes <= self.peak.limit_bytes();
+        self.peak.measure(|precision| {
+            match self.is_entered() && self.census.most_bytes_unasked().is_some_and(is_near) {
+                true => 0,
+                false => self.private_bytes(precision) as u64 + shared_bytes,
+            }
+        });
         self.peak.bytes()
     }
 

@@ -175,6 +175,7 @@ impl AddressSpace {
                 false => child.discard(region),
             })?;
         }
+        child.peak.raise(child.census.listed_bytes() as u64);
         Ok(child)
     }
 
