@@ -122,7 +122,7 @@ pub struct BaseFile {
 }
 
 /// The few base files that a host process keeps open: an id, or zero, and a descriptor.
-pub(crate) type OpenFiles = [Cell<(u64, i32)>; 8];
+pub(crate) type OpenFiles = [Cell<(u64, i32)>; 16];
 
 /// By id.
 static FILES: Global<RefCell<BTreeMap<u64, Weak<BaseFile>>>> = Global::new(RefCell::new(BTreeMap::new()));
@@ -202,7 +202,8 @@ impl BaseFile {
     /// A descriptor that is good until the next call of this function.
     pub(crate) fn host_fd(&self) -> Result<i32> {
         let open_files = &private().open_files;
-        let entry = &open_files[self.id as usize % open_files.len()];
+        let with_id = |id| open_files.iter().find(|entry| entry.get().0 == id);
+        let entry = with_id(self.id).or_else(|| with_id(0)).unwrap_or(&open_files[self.id as usize % open_files.len()]);
         if entry.get().0 != self.id {
             self.note_use();
             replace(entry, (self.id, self.layer.open(&self.path)?.into_raw_fd()));

@@ -76,10 +76,14 @@ impl AddressSpace {
     #[inline]
     pub(super) fn make_room_on_host(&self) {
         match self.folds.get() {
-            None if self.regions.borrow().count() + self.extra_pieces() < FOLDED_FROM_PIECES => {}
+            _ if self.needs_no_folds() => {}
             Some(folds) if folds.changes_left > 0 => self.note_changes(1),
             _ => sched::off_the_clock(|| self.fold_all()),
         }
+    }
+
+    pub(super) fn needs_no_folds(&self) -> bool {
+        self.folds.get().is_none() && self.regions.borrow().count() + self.extra_pieces() < FOLDED_FROM_PIECES
     }
 
     #[cold]

@@ -125,7 +125,7 @@ impl Region {
         Self { start, end: self.end.min(range.end), offset: self.offset_of(start), ..self.clone() }
     }
 
-    fn extent(&self) -> Option<&Rc<Extent>> {
+    pub(super) fn extent(&self) -> Option<&Rc<Extent>> {
         match &self.backing {
             Backing::File(extent) => Some(extent),
             _ => None,

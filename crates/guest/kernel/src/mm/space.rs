@@ -347,7 +347,7 @@ impl AddressSpace {
         window.locate(region.offset_of(address), 0).ok()
     }
 
-    pub(super) fn place(&self, placement: Placement, len: usize) -> Result<Range<usize>> {
+    pub fn place(&self, placement: Placement, len: usize) -> Result<Range<usize>> {
         self.place_in_exchange(placement, len, 0)
     }
 
@@ -390,7 +390,10 @@ impl AddressSpace {
         self.search_open_code(&(start..end));
         self.forget_pages(&(start..end));
         self.counter.note_mapped(&region);
-        self.install(region)?;
+        match region.extent().filter(|_| self.shows_already(&region)) {
+            Some(extent) => view::present_again(extent, &region).map(|()| self.record(region))?,
+            None => self.install(region)?,
+        }
         Ok(start)
     }
 
@@ -418,12 +421,27 @@ impl AddressSpace {
                 }
             }
         }
-        if region.is_own_memory() {
+        // A new stack gets its first page from the loader.
+        if region.is_own_memory() && *self.unused_stack.borrow() != (region.start..STACK_TOP) {
             writes::prepare_for_guards(region.start..region.end)?;
         }
         self.close_code(region);
         self.lay_wires_again(&(region.start..region.end));
         Ok(())
+    }
+
+    /// Whether the host has a region's own pages there, read-only and with no copies. A dynamic linker maps a whole library
+    /// so, and then each segment over that.
+    fn shows_already(&self, region: &Region) -> bool {
+        let is_same = |old: &Region| {
+            let is_same_file = old
+                .extent()
+                .zip(region.extent())
+                .is_some_and(|(old, new)| Rc::ptr_eq(old, new) && new.pristine().is_some());
+            is_same_file && old.offset_of(region.start) == region.offset && old.end >= region.end
+        };
+        let is_plain = |old: &&Region| !(old.borrows || old.shared || region.shared) && old.protection == PROT_READ;
+        self.needs_no_folds() && self.regions.borrow().at(region.start).filter(is_plain).is_some_and(is_same)
     }
 
     pub(super) fn record(&self, region: Region) {

@@ -45,14 +45,28 @@ pub(super) fn present(extent: &Rc<Extent>, region: &Region) -> Result<()> {
     telltales::present_marked(extent, region, |protection| present_with(extent, region, guarded(protection)))
 }
 
+/// The same for a private region whose pages the host shows already, read-only.
+pub(super) fn present_again(extent: &Rc<Extent>, region: &Region) -> Result<()> {
+    extent.was_borrowed.update(|before| before || region.borrows);
+    telltales::present_marked(extent, region, |protection| match protection {
+        PROT_READ => Ok(()),
+        _ => protect(region, &region.offsets(), protection)
+            .and_then(|()| prepare_for_guards(extent, region, &region.offsets())),
+    })
+}
+
+fn prepare_for_guards(extent: &Extent, region: &Region, run: &Range<u64>) -> Result<()> {
+    let inside = overlap(run, &(0..extent.mappable_bytes()));
+    if region.borrows && region.is_writable() && !inside.is_empty() {
+        writes::prepare_for_guards(region.address_of(inside.start)..region.address_of(inside.end))?;
+    }
+    Ok(())
+}
+
 pub(super) fn present_with(extent: &Rc<Extent>, region: &Region, guarded: u32) -> Result<()> {
     let show = |run: &Range<u64>, protection, pages: Pages| {
         map::map(region.address_of(run.start), (run.end - run.start) as usize, protection, pages)?;
-        let inside = overlap(run, &(0..extent.mappable_bytes()));
-        if region.borrows && protection & PROT_WRITE != 0 && !inside.is_empty() {
-            writes::prepare_for_guards(region.address_of(inside.start)..region.address_of(inside.end))?;
-        }
-        Ok::<_, Errno>(())
+        if protection & PROT_WRITE == 0 { Ok(()) } else { prepare_for_guards(extent, region, run) }
     };
     extent.was_borrowed.update(|before| before || region.borrows);
     if let Some(base) = extent.pristine() {

@@ -103,8 +103,11 @@ pub(super) fn exec(thread: &Thread, file: Rc<OpenFile>, mut invocation: Invocati
 fn follow_scripts(mut file: Rc<OpenFile>, invocation: &mut Invocation) -> Result<Executable> {
     let mut script = invocation.path.clone();
     for _ in 0..=MAX_NESTED_SCRIPTS {
-        let head = loader::read_at(&file, 0, lockstep_elf::SCRIPT_HEAD_BYTES)?;
-        let Some((interpreter, argument)) = lockstep_elf::parse_script(&head) else { return Executable::parse(file) };
+        let head = loader::read_head(&file)?;
+        let line = &head[..head.len().min(lockstep_elf::SCRIPT_HEAD_BYTES)];
+        let Some((interpreter, argument)) = lockstep_elf::parse_script(line) else {
+            return Executable::parse(file, &head);
+        };
         let leading = [Some(interpreter), argument, Some(&script)];
         invocation.args.splice(..1, leading.into_iter().flatten().map(<[u8]>::to_vec));
         file = vfs::open_executable(AT_FDCWD, interpreter, 0)?;

@@ -48,22 +48,31 @@ pub(super) struct Executable {
 }
 
 /// Gives fewer bytes at the end of the file.
-pub(super) fn read_at(file: &OpenFile, offset: u64, len: usize) -> Result<Vec<u8>> {
+fn read_at(file: &OpenFile, offset: u64, len: usize) -> Result<Vec<u8>> {
     let mut bytes = vec![0; len];
     let len = file.read(Some(offset), &mut Writer::kernel(&mut bytes))?;
     bytes.truncate(len);
     Ok(bytes)
 }
 
+/// The start of a file, with a script's first line or all the headers of most programs.
+pub(super) fn read_head(file: &OpenFile) -> Result<Vec<u8>> {
+    read_at(file, 0, PAGE / 4)
+}
+
 impl Executable {
-    pub fn parse(file: Rc<OpenFile>) -> Result<Self> {
-        let read = |offset, len| read_at(&file, offset, len).ok().filter(|bytes| bytes.len() == len);
+    pub fn parse(file: Rc<OpenFile>, head: &[u8]) -> Result<Self> {
+        let read = |offset, len| {
+            let in_head = head.get(offset as usize..offset as usize + len).map(<[u8]>::to_vec);
+            in_head.or_else(|| read_at(&file, offset, len).ok().filter(|bytes| bytes.len() == len))
+        };
         Ok(Self { elf: lockstep_elf::parse(read).ok_or(Errno::ENOEXEC)?, file })
     }
 
     pub fn linker(&self) -> Result<Option<Self>> {
         let Some(path) = &self.elf.interpreter else { return Ok(None) };
-        Self::parse(vfs::open_executable(AT_FDCWD, path, 0)?).map(Some).map_err(|_| Errno::ELIBBAD)
+        let file = vfs::open_executable(AT_FDCWD, path, 0)?;
+        read_head(&file).and_then(|head| Self::parse(file, &head)).map(Some).map_err(|_| Errno::ELIBBAD)
     }
 
     /// Maps the segments, with `bias` added to each linked address.
@@ -117,7 +126,7 @@ pub(super) fn load(
     let (mut entry, mut linker_bias) = (elf.entry.wrapping_add(bias), 0);
     if let Some(linker) = linker {
         let span_bytes = (linker.elf.span.end - linker.elf.span.start) as usize;
-        let start = space.map(Mapping::anonymous(Placement::Near(0), span_bytes, PROT_NONE))?;
+        let start = space.place(Placement::Near(0), span_bytes)?.start;
         linker_bias = linker.bias(start as u64);
         linker.map(space, linker_bias)?;
         entry = linker.elf.entry.wrapping_add(linker_bias);
