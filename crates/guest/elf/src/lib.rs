@@ -5,6 +5,7 @@ extern crate alloc;
 
 pub mod core_file;
 pub mod counter;
+pub mod cpuid;
 mod functions;
 pub mod telltale;
 
