@@ -170,7 +170,7 @@ impl Census {
 
     /// Call it before listing only a part. That lets a copy of the process count faults again, from another start.
     fn forget_count_if_copied(&self) {
-        self.faults.set(pages::faults().and(self.faults.get()));
+        self.faults.set(self.faults.get().filter(|_| pages::has_asked()));
     }
 
     /// The private pages of a range of the space in view. A part that cannot be listed counts in full.
@@ -249,6 +249,11 @@ impl Census {
 
     pub fn listed_bytes(&self) -> usize {
         self.bytes_where(|_| true)
+    }
+
+    /// What the space in view has by the host's own count, if it has never been listed. That includes patched code.
+    pub fn unlisted_estimate(&self) -> Option<usize> {
+        self.faults.get().is_none().then(|| pages::private_bytes().max(self.listed_bytes()))
     }
 
     /// The most that a small space in view can have, if its process has yet to ask the sandbox for its page map. That takes
