@@ -21,8 +21,14 @@ static void *count(void *unused) {
 // It makes the file long enough to keep its patches.
 __asm__(".text; .fill 70000, 1, 0x90");
 
+// As Go and most compilers write it.
+long cycles(void);
+__asm__(".text; .balign 64; cycles: .cfi_startproc; rdtscp; shl $32, %rdx; add %rdx, %rax; ret; .cfi_endproc");
+
 int main(void) {
     pthread_t other;
+    for (int i = 0; i < 100; i++) cycles();
+    EQ(*(volatile unsigned char *)cycles, 0xe9);
     signal(SIGALRM, note);
     OK(setitimer(ITIMER_REAL, &(struct itimerval){{0, 3000}, {0, 3000}}, NULL));
     pthread_create(&other, NULL, count, NULL);

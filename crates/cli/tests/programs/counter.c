@@ -29,9 +29,10 @@ __asm__(".text; .balign 4096\n"
 long blank(void);
 __asm__(".text; .globl blank; .balign 4096\nblank: ret; .fill 70000, 1, 0x90");
 // The only kind that is out of the kernel's sight, by which the tests tell that the trap is gone: it lies in an operand.
+// The short instruction after it leaves no room for a jump.
 long hiding(void);
 __asm__(".text; .balign 4096\n"
-        "hiding: .cfi_startproc; .byte 0x48, 0xb8; rdtsc; shl $32, %rdx; nop; nop; or %rdx, %rax; ret; .cfi_endproc; .balign 4096");
+        "hiding: .cfi_startproc; .byte 0x48, 0xb8; rdtsc; nop; nop; shl $32, %rdx; or %rdx, %rax; ret; .cfi_endproc; .balign 4096");
 
 static const char READS[] = "\x90\x0f\x31\x48\xc1\xe2\x20\x48\x09\xd0\xc3";
 // `mov eax, 0x310f; ret`, with the same two bytes in the same place.

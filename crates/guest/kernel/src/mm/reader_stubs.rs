@@ -10,7 +10,7 @@ use crate::{
     sched,
 };
 use lockstep_platform::reader_stub;
-use yaxpeax_x86::long_mode::Opcode;
+use yaxpeax_x86::long_mode::{Instruction, Opcode};
 
 const INT3: u8 = 0xcc;
 /// Its last two bytes do nothing too.
@@ -51,7 +51,7 @@ fn divert(space: &AddressSpace, site: usize, len: usize) -> Option<usize> {
     let old = code_at(site);
     let (covered, ends) = Site::new(site, &[&NOP[NOP.len() - len..], old.get(len..)?].concat())?;
     // A fault in the stub would show its address.
-    let may_fault = decode(&old[len..]).is_none_or(|next| next.mem_size().is_some() && next.opcode() != Opcode::LEA);
+    let may_fault = decode(&old[len..]).is_none_or(|next| may_use_memory(&next));
     (ends.len() == 2 && ends[1] >= JUMP_BYTES && !may_fault).then_some(())?;
     space.lay_wire(&region, page_floor(site)).then_some(())?;
     let (stub, entry) = (allocate_stub(space, site, len)?, reader_stub(site, len));
@@ -61,6 +61,18 @@ fn divert(space: &AddressSpace, site: usize, len: usize) -> Option<usize> {
     space.note_patch(site, &jump, &old[..JUMP_BYTES]);
     patch::note_displaced(site + len);
     Some(moved.starts[1].1)
+}
+
+fn may_use_memory(instruction: &Instruction) -> bool {
+    use Opcode::*;
+    match instruction.opcode() {
+        LEA => false,
+        // The decoder can give these a size in memory even if they have only registers.
+        SHL | SAL | SHR | ADD | SUB | AND | OR | XOR | CMP | MOV => {
+            (0..instruction.operand_count()).any(|nth| instruction.operand(nth).is_memory())
+        }
+        _ => instruction.mem_size().is_some(),
+    }
 }
 
 fn allocate_stub(space: &AddressSpace, site: usize, len: usize) -> Option<usize> {
