@@ -1,6 +1,9 @@
 //! What the host's `/proc` says of the memory of some processes.
 
-use crate::{Doing, usage::field};
+use crate::{
+    Doing,
+    usage::{field, read_whole},
+};
 use nix::{
     sys::time::TimeSpec,
     time::{clock_getcpuclockid, clock_gettime},
@@ -82,7 +85,7 @@ fn private_bytes_of(pid: Pid) -> io::Result<u64> {
 
 /// A file of `/proc`, which is empty only if its process is gone.
 fn read_about(pid: Pid, name: &str) -> io::Result<String> {
-    match fs::read_to_string(format!("/proc/{}/{name}", pid.as_raw_pid())) {
+    match fs::File::open(format!("/proc/{}/{name}", pid.as_raw_pid())).and_then(read_whole) {
         Err(error) if matches!(Errno::from_io_error(&error), Some(Errno::NOENT | Errno::SRCH)) => Ok(String::new()),
         text => text.doing("measuring a member's memory"),
     }

@@ -28,11 +28,8 @@ impl HostProc {
         Ok([self.file(&format!("{host_pid}/pagemap"))?, self.file(&format!("{host_pid}/statm"))?])
     }
 
-    /// A guest's files may have names that are no text.
     pub fn read(&self, path: &str) -> io::Result<String> {
-        let mut bytes = Vec::with_capacity(8192);
-        std::fs::File::from(self.file(path)?).read_to_end(&mut bytes)?;
-        Ok(String::from_utf8_lossy(&bytes).into_owned())
+        read_whole(self.file(path)?.into())
     }
 
     /// The device and the inode behind each of a process's descriptors.
@@ -58,12 +55,20 @@ impl HostProc {
             process::set_dumpable_behavior(DumpableBehavior::Dumpable)?;
             self.file(path)
         });
-        io::read_to_string(std::fs::File::from(file?))
+        read_whole(file?.into())
     }
 
     fn file(&self, path: &str) -> io::Result<OwnedFd> {
         Ok(fs::openat(&self.0, path, OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty())?)
     }
+}
+
+/// Reads a file of `/proc` in two calls. With no size to go by, the standard way takes eight. A guest's files may have names
+/// that are no text.
+pub fn read_whole(file: std::fs::File) -> io::Result<String> {
+    let mut bytes = Vec::with_capacity(8192);
+    file.take(u64::MAX).read_to_end(&mut bytes)?;
+    Ok(String::from_utf8_lossy(&bytes).into_owned())
 }
 
 /// The number after `name` in a file of `/proc`.
