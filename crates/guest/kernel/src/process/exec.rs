@@ -60,7 +60,7 @@ pub(super) fn exec(thread: &Thread, file: Rc<OpenFile>, mut invocation: Invocati
     let mode = if vfs::is_mounted_with(&executable.file, vfs::Flags::NO_SET_ID) { 0 } else { stat.mode };
     let credentials =
         thread.credentials().after_exec(mode, stat.uid, stat.gid, vfs::FileCapabilities::of(&executable.file))?;
-    process.keep_peaks();
+    process.keep_peaks(thread);
     let stack_limits = process.stack_limits();
     let load = |space: &AddressSpace| {
         loader::load(space, &executable, linker.as_ref(), &invocation, &credentials, stack_limits)

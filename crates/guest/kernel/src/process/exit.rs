@@ -72,7 +72,7 @@ pub(super) fn end_thread(thread: &Thread) {
     let process = &thread.process;
     thread.leave_space();
     if process.threads.borrow().len() == 1 {
-        process.keep_peaks();
+        process.keep_peaks(thread);
     }
     thread.files.replace(FdTable::new(0));
     thread.fs.replace(Rc::new(vfs::Context::nowhere()));

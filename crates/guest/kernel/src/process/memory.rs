@@ -82,10 +82,14 @@ impl Process {
     }
 
     /// Call it before it gives up its space, at an exec or its end. Nobody is left to ask once the power has failed.
-    pub(super) fn keep_peaks(&self) {
+    pub(super) fn keep_peaks(&self, thread: &Thread) {
         if machine::is_on() {
             self.earlier_peak_bytes.set(self.peak_bytes());
-            self.cgroup().measure_peaks();
+            // A child of `vfork` leaves all its pages to its parent.
+            let parent = thread.vfork_parent.borrow().as_ref().and_then(|task| task.owner::<Thread>());
+            if parent.is_none_or(|it| it.is_ending() || !Rc::ptr_eq(&it.process.cgroup(), &self.cgroup())) {
+                self.cgroup().measure_peaks();
+            }
         }
     }
 }
