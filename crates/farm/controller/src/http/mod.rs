@@ -124,9 +124,10 @@ pub async fn serve(listener: TcpListener, controller: Arc<Controller>) -> Result
         .route("/metrics", get(metrics).with_state(controller.clone()))
         .route_layer(middleware::from_fn_with_state(controller.clone(), rights::authorize_anywhere));
     let page = page::routes(&controller);
-    let router = Router::from(api())
+    let (described, description) = api().split_for_parts();
+    let router = described
         .route_layer(middleware::from_fn(once_durable))
-        .route_layer(middleware::from_fn(strictness::refuse_undescribed))
+        .route_layer(middleware::from_fn_with_state(Arc::new(description.paths), strictness::refuse_undescribed))
         .route_layer(middleware::from_fn(orders::refuse_overtaken))
         .merge(agents::routes())
         .merge(parcels::routes())

@@ -3,14 +3,14 @@
 use super::Reply;
 use axum::{
     body::Body,
-    extract::{MatchedPath, Query, Request},
+    extract::{MatchedPath, Query, Request, State},
     http::Method,
     middleware::Next,
     response::Response,
 };
 use lockstep_api::ErrorKind;
 use serde_json::Value;
-use std::sync::LazyLock;
+use std::sync::Arc;
 use utoipa::openapi::{
     Paths,
     path::{Operation, ParameterIn},
@@ -19,10 +19,8 @@ use utoipa::openapi::{
 /// Enough to name a field.
 const MAX_UNWANTED_BYTES: usize = 64 << 10;
 
-static PATHS: LazyLock<Paths> = LazyLock::new(|| super::api().into_openapi().paths);
-
-fn operation(path: &MatchedPath, method: &Method) -> Option<&'static Operation> {
-    let item = PATHS.paths.get(path.as_str())?;
+fn operation<'a>(paths: &'a Paths, path: &MatchedPath, method: &Method) -> Option<&'a Operation> {
+    let item = paths.paths.get(path.as_str())?;
     match *method {
         Method::GET | Method::HEAD => item.get.as_ref(),
         Method::PUT => item.put.as_ref(),
@@ -32,8 +30,13 @@ fn operation(path: &MatchedPath, method: &Method) -> Option<&'static Operation> 
     }
 }
 
-pub async fn refuse_undescribed(path: MatchedPath, mut request: Request, next: Next) -> Reply<Response> {
-    let Some(operation) = operation(&path, request.method()) else { return Ok(next.run(request).await) };
+pub async fn refuse_undescribed(
+    State(paths): State<Arc<Paths>>,
+    path: MatchedPath,
+    mut request: Request,
+    next: Next,
+) -> Reply<Response> {
+    let Some(operation) = operation(&paths, &path, request.method()) else { return Ok(next.run(request).await) };
     let unknown =
         |name: &str, place| ErrorKind::BadInput.because(format!("unknown field `{name}`: this takes no {place}"));
     if !operation.parameters.iter().flatten().any(|parameter| parameter.parameter_in == ParameterIn::Query)
