@@ -81,6 +81,7 @@ impl Sandbox {
         crate::raw::reap_automatically(false);
         let warden = Warden::start()?;
         let mut image = File::from(fs::memfd_create("guest", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?);
+        crate::raw::fill_with_huge_pages(&image, kernel.len())?;
         image.write_all(kernel)?;
         fs::fcntl_add_seals(&image, SealFlags::SHRINK | SealFlags::GROW | SealFlags::WRITE | SealFlags::SEAL)?;
         let (host_base, empty) = Default::default();

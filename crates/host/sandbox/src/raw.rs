@@ -2,12 +2,19 @@
 
 use libc::{c_char, c_int, c_long};
 use lockstep_device::layout::ARCH_SET_CPUID;
-use rustix::{process::Pid, thread::UnshareFlags};
+use rustix::{
+    process::Pid,
+    thread::{UnshareFlags, disable_transparent_huge_pages, transparent_huge_pages_are_disabled},
+};
 use std::{
     ffi::CStr,
+    fs::File,
     io,
-    os::fd::{AsRawFd, BorrowedFd, OwnedFd, RawFd},
-    ptr::null,
+    os::{
+        fd::{AsRawFd, BorrowedFd, OwnedFd, RawFd},
+        unix::fs::FileExt,
+    },
+    ptr::{null, null_mut},
     sync::{
         OnceLock,
         atomic::{AtomicBool, Ordering},
@@ -97,6 +104,31 @@ pub fn limit_allocator() {
 pub fn release_freed_memory() {
     // SAFETY: it touches only free chunks, under each arena's own lock.
     unsafe { libc::malloc_trim(0) };
+}
+
+/// Gives an empty memory file at least so many zeroes, in huge pages where the host has them. A process maps and unmaps
+/// the parts of those three times as fast as small pages.
+pub fn fill_with_huge_pages(file: &File, least_bytes: usize) -> io::Result<()> {
+    const HUGE_BYTES: usize = 2 << 20;
+    let bytes = least_bytes.next_multiple_of(HUGE_BYTES);
+    // The host joins only blocks that have a page.
+    (HUGE_BYTES..=bytes).step_by(HUGE_BYTES).try_for_each(|end| file.write_all_at(&[0], end as u64 - 1))?;
+    // SAFETY: the file is mapped within the room that was reserved for it, and nothing refers to either.
+    unsafe {
+        let room =
+            libc::mmap(null_mut(), bytes + HUGE_BYTES, libc::PROT_NONE, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS, -1, 0);
+        check(room as c_long)?;
+        let start = room.map_addr(|address| address.next_multiple_of(HUGE_BYTES));
+        libc::mmap(start, bytes, libc::PROT_READ, libc::MAP_PRIVATE | libc::MAP_FIXED, file.as_raw_fd(), 0);
+        // The agent's allocator turns them off for the whole process.
+        let were_off =
+            transparent_huge_pages_are_disabled() == Ok(true) && disable_transparent_huge_pages(false).is_ok();
+        libc::madvise(start, bytes, libc::MADV_COLLAPSE);
+        if were_off {
+            disable_transparent_huge_pages(true)?;
+        }
+        check(libc::munmap(room, bytes + HUGE_BYTES)).map(drop)
+    }
 }
 
 /// Says whether this thread, on being woken, may take its core from the thread that has it.
