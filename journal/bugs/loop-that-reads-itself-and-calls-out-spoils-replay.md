@@ -7,12 +7,13 @@
 
 ## A shadow that covers what the loop calls
 
-Another model built the second idea. It narrows the bug, and the script now calls through 20 pages.
+Another model built the second idea. It narrows the bug, and the script now calls generated code.
 
 - **Design:** After 1,024 traps on the way back into the site's page, the thread is stepped 1,000 times, and the next shadow has slots for every page that it ran, up to 16.
   Only the site's page loses its right to run. A return from any other copy finds its slot with no trap. That replaced the rule that grew a shadow across its own edges.
-- **Test:** `telltales::so_does_one_with_such_stores_that_calls_other_pages`, for too many stores and for too many mappings. The first form of the script replays too.
+- **Test:** `telltales::so_does_one_with_such_stores_that_calls_other_pages`, for too many stores and for too many mappings. Both programs' replays differ without it. The first form of the script replays too.
 - **Cost:** Each place in such a loop pays for the traps, the steps and the copies again. The traps of a shadow that was outgrown do not count towards the 200,000.
+  So a loop that calls libc and does not read itself now stays in its shadow. In debug builds on a crowded core, one over 512 MiB replayed in 2.3 s and not 1.4, and one among 11,000 mappings in 5.4 s and not 1.5.
 - **Left:** A loop that calls more pages, or a writable one that is not next to its own: each store there would be a trap, and a trampoline on the stack would make that every push.
 - **The fork was only argued.** It would not cover shared memory, and its copies on write would cost a loop over 512 MiB about what [the larger undo](sanitized-program-replays-a-hundred-times-slower.md) did, at every place of every such program.
   Replaying again with shadows alone, after a miss, has no such cost. But a second try could hide a true difference, which is why the farm gives a replay none.

@@ -9,21 +9,20 @@ export XDG_CACHE_HOME="$work/cache"
 cat > a.c <<'END'
 #include <pthread.h>
 #include <stdio.h>
-#include <stdlib.h>
+#include <string.h>
 #include <sys/mman.h>
 #include <unistd.h>
-extern const volatile unsigned char etext[];
+extern const volatile unsigned char __executable_start[], etext[];
 static volatile int ticks;
 static void *tick(void *unused) { while (!usleep(1000)) ticks++; }
-__asm__(".text; size: .rept 20; jmp 1f; .p2align 12; 1: nop; .endr; mov %rdi, %rax; ret");
-long size(long);
 int main(void) {
     for (int nth = 0; nth < 11000; nth++) mmap(0, 4096, nth % 2, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    long (*size)(long) = memcpy(mmap(0, 4096, 7, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), "\x48\x89\xf8\xc3", 4);
     unsigned long sum = 0;
     pthread_t thread;
     pthread_create(&thread, 0, tick, 0);
     while (ticks < 40)
-        for (const volatile unsigned char *at = (void *)main; at < etext; at++) sum = sum * 31 + (CONTROL ? *at : size(*at));
+        for (const volatile unsigned char *at = __executable_start; at < etext; at++) sum = sum * 31 + (CONTROL ? *at : size(*at));
     printf("%lx\n", sum);
 }
 END
