@@ -63,9 +63,6 @@ fn serve(space: &AddressSpace, page: usize, fault: Fault, rip: usize) -> Option<
         0 => region.protection != PROT_NONE,
         _ => region.protection & PROT_EXEC != 0,
     };
-    if is_allowed && space.open_unmarked(&region, page) {
-        return None;
-    }
     let was_folded = is_allowed && !matches!(region.backing, Backing::Zero) && space.unfold(&(page..page + 1));
     // A first store ends a burst, and must do so only once, whether or not a run had folded its page.
     if was_folded && !(is_write && region.is_shared_file()) {

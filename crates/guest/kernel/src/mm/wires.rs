@@ -10,7 +10,7 @@ use super::{AddressSpace, Region, page_floor, patch};
 use crate::prelude::*;
 use alloc::collections::BTreeSet;
 use core::ops::Range;
-use linux_raw_sys::general::{PROT_NONE, PROT_READ, SIGSEGV};
+use linux_raw_sys::general::{PROT_NONE, SIGSEGV};
 use lockstep_platform::{Fault, map};
 use rangemap::RangeSet;
 
@@ -30,8 +30,6 @@ pub(super) struct Wires {
     patches: BTreeMap<usize, [Vec<u8>; 2]>,
     /// The addresses of patches that have gone. A thread may still stand in one.
     withdrawn: BTreeSet<usize>,
-    /// The pages whose telltales have lost their marks. They can only be read.
-    unmarked: BTreeSet<usize>,
 }
 
 impl Region {
@@ -100,20 +98,8 @@ impl AddressSpace {
             if Addr::new(address).read_vec(new.len()).as_ref() == Ok(&new) {
                 patch::withdraw(address, &new, &old, region.protection);
                 self.wires.borrow_mut().withdrawn.insert(address);
-                self.wires.borrow_mut().unmarked.extend((old == [0x0f]).then_some(page_floor(address)));
             }
         }
-        self.lay_wires_again(&(region.start..region.end));
-    }
-
-    /// Lets such a page run, and says whether it was one.
-    pub(super) fn open_unmarked(&self, region: &Region, page: usize) -> bool {
-        let was_unmarked = self.wires.borrow_mut().unmarked.remove(&page);
-        if was_unmarked {
-            crate::machine::not_replayable("a program read its code, and then ran a page with `rdrand` or its like");
-            self.protect_anew(&region.clipped(&(page..page + PAGE)));
-        }
-        was_unmarked
     }
 
     /// Call it before a program moves a range or changes its protection. Each mapping there is then as its file has it.
@@ -129,7 +115,7 @@ impl AddressSpace {
     pub(super) fn forget_wires(&self, range: &Range<usize>) {
         let wires = &mut *self.wires.borrow_mut();
         [&mut wires.running, &mut wires.barred].into_iter().for_each(|set| set.remove(range.clone()));
-        for set in [&mut wires.pages, &mut wires.withdrawn, &mut wires.unmarked] {
+        for set in [&mut wires.pages, &mut wires.withdrawn] {
             set.extract_if(range.clone(), |_| true).for_each(drop);
         }
         wires.patches.extract_if(range.clone(), |_, _| true).for_each(drop);
@@ -138,9 +124,6 @@ impl AddressSpace {
 
     /// Call it when the host has given a range its protection anew.
     pub(super) fn lay_wires_again(&self, range: &Range<usize>) {
-        for &page in self.wires.borrow().unmarked.range(range.clone()) {
-            map::protect(page, PAGE, PROT_READ).expect("it is mapped");
-        }
         for &page in self.wires.borrow().pages.range(range.clone()) {
             map::protect(page, PAGE, PROT_NONE).expect("it is mapped");
         }
