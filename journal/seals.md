@@ -101,4 +101,4 @@ By `benches/races.py`, with the builds taking turns on the same seeds. Each cell
 
 The three rows of 200 were run again because their first 40 looked low: 33 and 27, 37 and 34, and 36 and 31. All three cases of time-outs passed 40 of 40 in both builds.
 
-**Java's race shows in a tenth fewer runs, and the cause was not found.** In 200 more runs, on 100 of those seeds, 4f9a60a0 had 175, 60a10b8a 163 and cad9f01e 159. So most of that loss seems to be older than seals.
+**Java's race shows in a tenth fewer runs, and the cause was not found.** In 200 more runs, on 100 of those seeds, 4f9a60a0 had 175, 60a10b8a 163 and cad9f01e 159. So most of that loss seems to be older than seals. [It was mended later](bugs/java-race-shows-less-often.md).

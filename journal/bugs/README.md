@@ -266,6 +266,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [interrupted-collect-mixes-runs-results](interrupted-collect-mixes-runs-results.md) | An interrupted `collect` mixed two runs' results | mended |
 | [interrupted-fork-keeps-its-copies](interrupted-fork-keeps-its-copies.md) | A caller that hung up while the store stalled left its clusters behind | mended |
 | [java-cannot-read-the-input-of-exec](java-cannot-read-the-input-of-exec.md) | Java could not read the input of `exec` | mended |
+| [java-race-shows-less-often](java-race-shows-less-often.md) | Java's race showed in a tenth fewer runs than at 4f9a60a0 | mended |
 | [jobs-limit-is-passed](jobs-limit-is-passed.md) | Searches and sweeps ran more clusters than `--jobs` | mended |
 | [json-flag-gives-text-for-bad-arguments](json-flag-gives-text-for-bad-arguments.md) | With `--json`, a bad argument's error was plain text | mended |
 | [junit-is-stale-or-missing](junit-is-stale-or-missing.md) | A failed command left an earlier green JUnit file, or none | mended |

@@ -158,7 +158,9 @@ impl Laps<'_> {
 
     fn own<T>(&mut self, work: impl FnOnce() -> T) -> T {
         let ((outcome, own_ns), saved_ns) = place::with_saving(|| lap::own(work));
-        self.own_ns += own_ns + saved_ns;
+        // Races between CPUs need those tries.
+        let is_for_race = cpu::has_several() && self.split.is_some_and(|split| split.purse != Purse::Task);
+        self.own_ns += own_ns + if is_for_race { 0 } else { saved_ns };
         outcome
     }
 
