@@ -128,7 +128,7 @@ impl Space {
     /// Its process, unless that is the current one or has no bell.
     #[inline]
     pub fn as_heir(&self) -> Option<Heir> {
-        bell(self.slot).filter(|_| !self.is_entered()).map(|_| Heir(self.slot))
+        bell(self.slot.get()).filter(|_| !self.is_entered()).map(|_| Heir(self.slot.get()))
     }
 
     /// How many host processes the member has.
