@@ -251,11 +251,6 @@ impl Census {
         self.bytes_where(|_| true)
     }
 
-    /// What the space in view has by the host's own count, if it has never been listed. That includes patched code.
-    pub fn unlisted_estimate(&self) -> Option<usize> {
-        self.faults.get().is_none().then(|| pages::private_bytes().max(self.listed_bytes()))
-    }
-
     /// The most that a small space in view can have, if its process has yet to ask the sandbox for its page map. That takes
     /// far longer than this, which counts every page that is present, even a file's.
     pub fn most_bytes_unasked(&self) -> Option<usize> {

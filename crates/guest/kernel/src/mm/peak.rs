@@ -4,7 +4,7 @@
 //! now, or the size before one of those calls. To measure takes time for each page, so small releases are left to add up first.
 //! Which calls are measured follows from what the program did alone, and none of this leaves a trace.
 
-use super::{AddressSpace, Backing, Precision, Region, census::Census};
+use super::{AddressSpace, Backing, Precision, Region};
 use crate::{machine, prelude::*, process, sched};
 use core::ops::Range;
 
@@ -63,15 +63,13 @@ impl AddressSpace {
     /// Up to now.
     pub fn peak_bytes(&self) -> u64 {
         let shared_bytes = sched::off_the_clock(|| self.used_shared_bytes());
+        // Most children exec or end with little more than they were born with.
         let is_near = |most: usize| most as u64 + shared_bytes <= self.peak.limit_bytes();
         self.peak.measure(|precision| {
-            let own = self.is_entered().then_some(&self.census);
-            // Most children exec or end with little more than they were born with.
-            if own.and_then(Census::most_bytes_unasked).is_some_and(is_near) {
-                return 0;
+            match self.is_entered() && self.census.most_bytes_unasked().is_some_and(is_near) {
+                true => 0,
+                false => self.private_bytes(precision) as u64 + shared_bytes,
             }
-            let estimate = own.filter(|_| precision == Precision::Estimate).and_then(Census::unlisted_estimate);
-            estimate.unwrap_or_else(|| self.private_bytes(precision)) as u64 + shared_bytes
         });
         self.peak.bytes()
     }
