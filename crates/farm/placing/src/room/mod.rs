@@ -70,6 +70,10 @@ impl Room {
         (self.hosts[host].offer, self.hosts[host].own)
     }
 
+    pub fn has_open_host(&self) -> bool {
+        self.index.bounds().is_some()
+    }
+
     /// How many more clusters the leader can start without falling behind.
     pub fn allowance(&self) -> usize {
         MOST_IN_TRANSIT.saturating_sub(self.in_transit)

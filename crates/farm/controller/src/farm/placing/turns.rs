@@ -29,7 +29,7 @@ pub fn hold_round(leader: &Arc<Leader>, farm: &mut Farm) -> Next {
     for (batch, root) in take(&mut farm.agenda.jobs) {
         replicas::tend(leader, farm, &batch, root);
     }
-    farm.agenda.rotate();
+    farm.agenda.rotate(farm.plan.room.has_open_host());
     let mut batches = farm.take_batches_to_look_at();
     for id in &batches {
         if farm.batches.get(id).is_some_and(|batch| batch.queue.is_some()) {

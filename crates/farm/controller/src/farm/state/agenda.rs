@@ -22,6 +22,7 @@ pub struct Agenda {
     /// The batches that have a queue.
     live: BTreeSet<String>,
     last_rotated: String,
+    had_open_host: bool,
     /// Those of them that have something to start.
     pub turns: Shares<String>,
     /// When any batch last got a place.
@@ -46,9 +47,12 @@ impl Agenda {
         }
     }
 
-    pub fn rotate(&mut self) {
+    /// With no host, every batch stands aside. The few that came back first would take all the hosts that then join.
+    pub fn rotate(&mut self, has_open_host: bool) {
+        let has_opened = !std::mem::replace(&mut self.had_open_host, has_open_host) && has_open_host;
+        let count = if has_opened { self.live.len() } else { ROTATED.min(self.live.len()) };
         let later = self.live.range::<String, _>((Excluded(&self.last_rotated), Unbounded));
-        for batch in later.chain(&self.live).take(ROTATED.min(self.live.len())) {
+        for batch in later.chain(&self.live).take(count) {
             self.batches.insert(batch.clone());
             self.last_rotated.clone_from(batch);
         }

@@ -66,6 +66,24 @@ async fn batches_that_stand_aside_start_once_what_they_lack_has_come() {
 }
 
 #[tokio::test]
+async fn all_batches_that_waited_for_a_first_host_share_the_hosts_that_come() {
+    let work = async |leader: &Arc<Leader>| {
+        const HOSTS: u64 = 20;
+        let batches = Vec::from_iter((0..4 * HOSTS).map(|nth| format!("b{nth}")));
+        for batch in &batches {
+            submit(leader, batch, &[PLAIN; 8], None).await;
+        }
+        hold_round(leader, &mut leader.farm());
+        let _agents = Vec::from_iter((0..HOSTS).map(|machine| join(leader, machine)));
+        hold_round(leader, &mut leader.farm());
+        let farm = leader.farm();
+        let served = std::collections::BTreeSet::from_iter(farm.clusters.values().map(Cluster::batch));
+        assert_eq!([farm.clusters.len(), served.len()], [batches.len(); 2]);
+    };
+    Stores::new().term(usize::MAX, work).await.unwrap();
+}
+
+#[tokio::test]
 async fn nothing_starts_while_too_many_clusters_are_starting_or_ending_and_batches_say_so() {
     let work = async |leader: &Arc<Leader>| {
         let _agents = Vec::from_iter((0..128).map(|machine| join(leader, machine)));
