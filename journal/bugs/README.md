@@ -178,6 +178,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [fault-line-that-never-ends-lets-the-episode-pass](fault-line-that-never-ends-lets-the-episode-pass.md) | A fault line that never ended let the episode pass | mended |
 | [fault-lines-from-go-are-not-joined](fault-lines-from-go-are-not-joined.md) | Fault lines that Go's `bufio` cut were not joined | mended |
 | [fault-refuses-a-process-name-with-a-space](fault-refuses-a-process-name-with-a-space.md) | `fault` refused a process whose name has a space | mended |
+| [few-batches-take-all-hosts-that-join-an-empty-farm](few-batches-take-all-hosts-that-join-an-empty-farm.md) | A few batches took all the hosts that joined an empty farm | mended |
 | [file-calls-read-too-long](file-calls-read-too-long.md) | File calls read longer than on ext4 (open) | open |
 | [file-lock-outlives-its-process](file-lock-outlives-its-process.md) | A file lock outlived its process | mended |
 | [files-entry-fails-the-cluster](files-entry-fails-the-cluster.md) | Some entries of `files` failed the cluster | mended |
@@ -616,6 +617,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [stopped-splice-keeps-its-pipe](stopped-splice-keeps-its-pipe.md) | A stopped `splice` kept its pipe from everyone | mended |
 | [stopped-thread-stays-in-its-call](stopped-thread-stays-in-its-call.md) | A stopped thread stayed inside its call | mended |
 | [stopped-worker-swallows-connection](stopped-worker-swallows-connection.md) | A stopped worker took the only `EPOLLEXCLUSIVE` wake-up | mended |
+| [stopping-controller-prints-a-panic](stopping-controller-prints-a-panic.md) | A controller that was told to stop could print a panic | mended |
 | [store-just-after-a-first-reading-leaves-a-trunk-stale](store-just-after-a-first-reading-leaves-a-trunk-stale.md) | A store just after a guest's first reading left a kept trunk stale | mended |
 | [stored-partitions-add-up-after-an-upgrade](stored-partitions-add-up-after-an-upgrade.md) | Stored episodes changed their meaning when partitions began to add up | mended |
 | [stray-snapshot-stops-every-controller](stray-snapshot-stops-every-controller.md) | A stray file in the log kept every controller from leading | mended |

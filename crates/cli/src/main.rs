@@ -77,8 +77,8 @@ impl ClientCommand {
                 Self::Setup(command) => command.run(printer).await,
             }
         });
-        // A read of standard input cannot be cancelled, and must not keep the process alive.
-        runtime.shutdown_background();
+        // A shutdown would wait for a read of standard input, and panic any thread that is still reading a download.
+        std::mem::forget(runtime);
         result
     }
 }

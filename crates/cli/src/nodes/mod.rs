@@ -105,7 +105,8 @@ fn run_node(
         }
     });
     runtime.block_on(tidy);
-    runtime.shutdown_background();
+    // The process is about to exit. A shutdown would panic any thread that is still reading a download.
+    std::mem::forget(runtime);
     result.map(|()| Exit::PASSED)
 }
 
@@ -116,4 +117,22 @@ fn machine_name() -> String {
 /// Returns when standard input, a pipe from the parent, closes.
 pub async fn parent_gone() -> std::io::Result<()> {
     Receiver::from_owned_fd(rustix::io::fcntl_dupfd_cloexec(std::io::stdin(), 0)?)?.read(&mut [0]).await.map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+    use tokio::runtime::{Builder, Handle};
+
+    #[test]
+    fn a_thread_that_is_still_at_work_when_its_node_stops_does_not_panic() {
+        let mut runtime = None;
+        let node = async {
+            runtime = Some(Handle::current());
+            Ok(())
+        };
+        assert!(super::serve(Builder::new_multi_thread(), node).is_ok());
+        let read = async { tokio::time::timeout(Duration::from_millis(1), std::future::pending::<()>()).await };
+        assert!(runtime.unwrap().block_on(read).is_err());
+    }
 }
