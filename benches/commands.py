@@ -141,11 +141,11 @@ def results(watch: Stopwatch, episodes: int) -> None:
 
 
 def clusters(watch: Stopwatch, count: int) -> None:
-    with farm_of(watch, 2) as (watch, client):
+    with farm_of(watch, 4) as (watch, client):
         watch.farm.write("limit = '2d'\n" + IDLER)
-        watch.names |= {"id": watch.command("start episode.toml --until 1s"), "half": count // 2}
-        for _ in range(2):
-            watch.command("fork {id} --count {half} --paused")
+        for _ in range(4):
+            watch.names |= {"id": watch.command("start episode.toml --until 1s"), "quarter": max(1, count // 4)}
+            watch.command("fork {id} --count {quarter} --paused")
         lists(watch, client)
         ids = [cluster.id for cluster in client.clusters()]
         watch.names["host"] = next(host.name for host in client.hosts() if host.clusters)

@@ -145,6 +145,9 @@ impl Mock {
         let mut news = Vec::new();
         match message {
             ToAgent::Call { call, cluster, request } => {
+                if matches!(request, Request::Command(link::Command::CutOff { .. })) {
+                    news.extend(self.end(cluster, passed(false)));
+                }
                 if let Request::Start(spec) = request
                     && !self.parts.contains_key(&cluster)
                 {

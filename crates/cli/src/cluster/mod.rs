@@ -18,9 +18,13 @@ use crate::{
     run::Overrides,
 };
 use clap::value_parser;
-use lockstep_api::{Client, Cluster, ClusterId, ClusterState, ForkRequest, Owner};
+use futures_util::{StreamExt, TryFutureExt, stream};
+use lockstep_api::{Client, Cluster, ClusterId, ClusterState, ErrorKind, ForkRequest, Owner};
 use lockstep_episode::units;
 use std::path::PathBuf;
+
+/// Each waits for a commit, and for its guests to go.
+const REMOVALS_AT_ONCE: usize = 32;
 
 /// A cluster and the farm that has it.
 #[derive(clap::Args)]
@@ -190,16 +194,24 @@ impl Command {
                 printer.value(report, || show::headline(&cluster))?;
                 return Ok(report.outcome.into());
             }
-            Self::Rm { ids, farm } => {
-                let client = farm.client()?;
-                for id in ids {
-                    client.remove(id).await?;
-                    printer.value(&serde_json::json!({ "id": id }), || id)?;
-                }
-            }
+            Self::Rm { ids, farm } => remove(&farm.client()?, ids, printer).await?,
         }
         Ok(Exit::PASSED)
     }
+}
+
+/// A cluster that cannot be removed keeps no other.
+async fn remove(client: &Client, ids: Vec<ClusterId>, printer: Printer) -> Result<()> {
+    let removals = stream::iter(ids).map(|id| client.remove(id).map_ok(move |()| id));
+    let (mut removals, mut refusal) = (removals.buffered(REMOVALS_AT_ONCE), Ok(()));
+    while let Some(removed) = removals.next().await {
+        match removed {
+            Ok(id) => printer.value(&serde_json::json!({ "id": id }), || id)?,
+            Err(error) if error.kind == ErrorKind::Unavailable => return Err(error.into()),
+            Err(error) => refusal = refusal.and(Err(error)),
+        }
+    }
+    Ok(refusal?)
 }
 
 /// Says so if a cluster ended when it was to be paused. That is an error unless it passed.
@@ -207,7 +219,7 @@ pub fn check_reached(cluster: &Cluster, until_ns: Option<u64>) -> Result<()> {
     if let Some(until_ns) = until_ns.filter(|until_ns| cluster.report.is_none() && cluster.clock_ns < *until_ns) {
         let [at, asked] = [cluster.clock_ns, until_ns].map(print::nanoseconds);
         let message = format!("another order paused the cluster at {at}, on its way to {asked}");
-        return Err(lockstep_api::ErrorKind::Conflict.because(message).into());
+        return Err(ErrorKind::Conflict.because(message).into());
     }
     let expected = until_ns.is_none() && cluster.state != ClusterState::Failed;
     let Some(report) = cluster.report.as_ref().filter(|_| !expected) else { return Ok(()) };

@@ -114,13 +114,13 @@ impl Results {
                         Exit::BAD_INPUT.because(format!("there is no member `{name}`, only {}", all.format(", ")))
                     );
                 }
-                for merged in output::merge(names.iter().map(|name| folder.lines(name)).try_collect()?) {
+                let lines = names.iter().map(|name| folder.lines(name)).map_ok(|lines| lines.since(range_ns.start));
+                for merged in output::merge(lines.try_collect()?) {
                     let (index, output::Line { at_ns, stream, text }) = merged?;
                     if at_ns >= range_ns.end {
                         break;
-                    } else if at_ns >= range_ns.start {
-                        sink.line(Line { at_ns, member: names[index], stream, text: &String::from_utf8_lossy(&text) })?;
                     }
+                    sink.line(Line { at_ns, member: names[index], stream, text: &String::from_utf8_lossy(&text) })?;
                 }
             }
             Self::Farm(client, id) => {

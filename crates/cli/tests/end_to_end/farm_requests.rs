@@ -43,6 +43,16 @@ fn a_field_that_the_api_does_not_know_is_refused_by_name() {
 }
 
 #[test]
+fn an_unknown_id_keeps_no_other_cluster_from_being_removed() {
+    let nodes = Nodes::new(1);
+    let (_controller, _agent) = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 2));
+    let [first, last] = [(); 2].map(|()| nodes.start(SLEEPERS));
+    let removed = nodes.lockstep(&["rm", &first, "0123456789abcdef", &last]).exits(2);
+    assert!(removed.stdout.lines().eq([&first, &last]) && removed.stderr.contains("0123456789abcdef"), "{removed:?}");
+    assert_eq!(cluster_ids(&nodes).len(), 0);
+}
+
+#[test]
 fn copies_past_the_limit_on_open_files_are_refused_by_name() {
     let nodes = Nodes::new(1);
     let _controller = nodes.controller(0, &["--data", "data"]);

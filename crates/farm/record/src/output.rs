@@ -189,6 +189,9 @@ impl<R: BufRead> Lines<R> {
                     (self.chunk, self.written_ns[chunk.stream as usize]) = (chunk, chunk.at_ns);
                 }
             }
+            if self.chunk.at_ns < self.since_ns && self.skip_lines()? {
+                continue;
+            }
             let stream = self.chunk.stream;
             let text = &mut self.unfinished[stream as usize];
             let room = usize::from(self.chunk.len).min(MAX_LINE_BYTES - text.len());
@@ -201,6 +204,19 @@ impl<R: BufRead> Lines<R> {
                 return Ok(Some(line));
             }
         }
+    }
+
+    /// Passes over all of the chunk's lines that end in the buffer, and says whether any does.
+    fn skip_lines(&mut self) -> io::Result<bool> {
+        let stream = self.chunk.stream as usize;
+        let buffer = self.streams[stream].fill_buf()?;
+        let own = &buffer[..buffer.len().min(self.chunk.len.into())];
+        let Some(bytes) = own.iter().rposition(|byte| *byte == b'\n').map(|last| last + 1) else { return Ok(false) };
+        self.streams[stream].consume(bytes);
+        self.unfinished[stream].clear();
+        self.bytes_read += bytes as u64;
+        self.chunk.len -= bytes as u16;
+        Ok(true)
     }
 
     fn finish(&mut self, stream: Stream) -> Option<Line> {
@@ -276,6 +292,19 @@ mod tests {
         let merged: Vec<_> =
             merged.map(|(member, line)| format!("{member}@{}:{}", line.at_ns, line.text.escape_ascii())).collect();
         assert_eq!(merged, ["0@2:b", "0@2:", "1@3:e", "0@5:ac", "0@5:d"]);
+    }
+
+    #[test]
+    fn reading_from_a_time_gives_the_lines_that_reading_all_stamps_from_then() {
+        let texts = ["a", "b\nc\nd", "", "e\n", "\n\nf", "g", "h\ni"];
+        for (first, streams) in (0..texts.len()).flat_map(|first| (0..128).map(move |streams| (first, streams))) {
+            let write = |nth: usize| (nth as u64, Stream::BOTH[streams >> nth & 1], texts[(first + nth) % texts.len()]);
+            let writes = Vec::from_iter((0..texts.len()).map(write));
+            let read = |since_ns| lines(&writes).since(since_ns).map(Result::unwrap).map(|it| (it.at_ns, it.text));
+            for since_ns in 1..8 {
+                assert!(read(since_ns).eq(read(0).filter(|(at_ns, _)| *at_ns >= since_ns)), "{since_ns} {writes:?}");
+            }
+        }
     }
 
     #[test]
