@@ -9,6 +9,7 @@ import os
 import secrets
 import socket
 import subprocess
+import tomllib
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from dataclasses import replace
@@ -36,6 +37,14 @@ def running(scratch: Scratch, *commands: list[str]) -> Iterator[None]:
         yield
 
 
+@contextmanager
+def serving(farm: Scratch, *controller_flags: str) -> Iterator[None]:
+    with running(farm, [farm.binary, "controller", *controller_flags], [farm.binary, "agent", "--data=agent"]):
+        url = farm.env["LOCKSTEP_SERVER"] + "/readyz"
+        subprocess.check_output(["curl", "-fs", "--noproxy", "*", "--retry", "6", "--retry-connrefused", url])
+        yield
+
+
 def call(farm: Scratch, *args: object, code: int = 0) -> str:
     command = [farm.binary, *map(str, args)]
     done = subprocess.run(command, cwd=farm.folder, env=farm.env, capture_output=True, text=True, check=False)
@@ -52,13 +61,18 @@ def holds(later: Any, earlier: Any) -> bool:
     return bool(later == earlier)
 
 
+def content(path: Path) -> Any:
+    if path.suffix == ".toml":
+        return tomllib.loads(path.read_text())
+    return json.loads(path.read_text()) if path.suffix == ".json" else path.read_bytes()
+
+
 def compare(earlier: Path, later: Path) -> int:
-    """Gives the number of files."""
-    files = [path for path in earlier.rglob("*") if path.is_file()]
+    """Gives the number of files. Pages are left out, since the command that collects draws them."""
+    files = [path for path in earlier.rglob("*") if path.is_file() and path.suffix != ".html"]
     assert files, earlier
-    for path in files:
-        was, now = path.read_bytes(), (later / path.relative_to(earlier)).read_bytes()
-        assert now == was or (path.suffix == ".json" and holds(json.loads(now), json.loads(was))), (path, was, now)
+    changed = [path for path in files if not holds(content(later / path.relative_to(earlier)), content(path))]
+    assert not changed, changed
     return len(files)
 
 
@@ -105,10 +119,9 @@ def main() -> None:
             address = free_address()
             env = scratch.env | {"LOCKSTEP_SERVER": f"http://{address}", "LOCKSTEP_TOKEN": secrets.token_hex(16)}
             earlier, later = (replace(scratch, binary=it, env=env) for it in [options.earlier, options.lockstep])
-            nodes = [["controller", "--listen", address, *store], ["agent", "--data=agent"]]
-            with running(earlier, *([earlier.binary, *node] for node in nodes)):
+            with serving(earlier, "--listen", address, *store):
                 first = fill(earlier)
-            with running(later, *([later.binary, *node] for node in nodes)):
+            with serving(later, "--listen", address, *store):
                 files = check_farm(later, first)
                 check_results(later)
             print(f"{store[0]}: {files} files are as they were, and {QUEUED} queued episodes have one verdict each")
