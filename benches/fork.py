@@ -5,6 +5,7 @@ It uses the Python client, so run it with `.venv/bin/python`.
 
 import os
 import statistics
+import subprocess
 import time
 from pathlib import Path
 
@@ -28,6 +29,13 @@ def guest_mib(farm: Farm) -> float:
     return (kib + sum(memory_files.values())) / 1024
 
 
+def wait_for_saves(farm: Farm) -> None:
+    """A start leaves a trunk, which its agent stores from a copy."""
+    for host in farm.hosts():
+        args = Path(f"/proc/{host.pid}/cmdline").read_text().split("\0")
+        subprocess.run(["flock", Path(args[args.index("--data") + 1], "work/lock-of-saves"), "sleep", "1"], check=True)
+
+
 def fork(connection: Connection, source: Cluster, count: int, *, paused: bool) -> tuple[list[Cluster], float]:
     began = time.perf_counter()
     copies = connection.call("POST", f"clusters/{source.id}/forks", {"count": count, "paused": paused})
@@ -37,6 +45,7 @@ def fork(connection: Connection, source: Cluster, count: int, *, paused: bool) -
 
 def time_forks(label: str, farm: Farm, source: Cluster, rounds: int) -> None:
     connection, times_ms = Connection(farm.server, farm.token), []
+    wait_for_saves(farm)
     before_mib = guest_mib(farm)
     (copy,), first_ms = fork(connection, source, 1, paused=True)
     copy_mib = guest_mib(farm) - before_mib

@@ -146,6 +146,7 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [What the code assumed, and where it was wrong](assumptions.md)
 - [Checking the promises from outside](independent-check.md)
 - [Counting wrong verdicts](counting-verdicts.md)
+- [Does what users have of 4f9a60a0 still work?](upgrading-from-4f9a60a0.md)
 - [An open bug's test must show its bug](honest-reproducers.md)
 - [Figures for 3e5d2b2](first-release-figures.md)
 - [The same episodes on Linux and in Lockstep](comparison-with-linux.md)

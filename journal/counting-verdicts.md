@@ -15,7 +15,7 @@ The two were the benchmark's own. Their replays with `--strace driver` showed th
 
 What the count does not show:
 
-- Fifty episodes share each boot, so a fault of the first 12 s had only about 7,000 chances.
+- Fifty episodes share each boot, so a fault of the first 12 s had only about 6,600 chances.
 - An episode lasts about 30 s, with two or four members on one host. None has containers, Java, a snapshot or a lost host.
 - The faults are the twelve older kinds. `wipe`, `corrupt` and `clock` are not drawn.
 - An attempt that was lost and run again was not counted.
