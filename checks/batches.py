@@ -63,6 +63,10 @@ def fetch_boots(client: Client, cluster: str, members: list[str]) -> dict[str, l
     return {member: [at_ns for at_ns, booted in boots if booted == member] for member in members}
 
 
+def submission(client: Client, episode: Path) -> Json:
+    return {"episodes": [json.loads(client.command("check", "--json", str(episode)))], "repeat": 1}
+
+
 def planned_faults(client: Client, files: list[str]) -> dict[str, list[tuple[int, str, bool]]]:
     """As `lockstep check` spells them out, without running anything."""
     planned = {}

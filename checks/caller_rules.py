@@ -127,6 +127,27 @@ def sessions_replay(cluster: Cluster) -> Iterator[str]:
             yield f"it stood at {call['asked']}, and its replay at {reply}"
 
 
+def moves_change_nothing(cluster: Cluster) -> Iterator[str]:
+    for call, reply in replies(cluster, "moved"):
+        if reply != call["asked"]:
+            yield f"it stood at {call['asked']}, and after its move at {reply}"
+
+
+def drained_hosts_are_empty(cluster: Cluster) -> Iterator[str]:
+    """Once `drain --wait` has returned, the host has nothing and gets nothing, whoever leads and if it restarts."""
+    for _, reply in replies(cluster, "drain"):
+        host, status = reply["host"], reply["status"]
+        hosts = [member["host"] for member in status["members"].values() if status["state"] not in ENDS]
+        if host["clusters"] or host["state"] == "up" or host["name"] in hosts:
+            yield f"the drained host was {host}, and the cluster on {hosts}"
+
+
+def saves_are_exact(cluster: Cluster) -> Iterator[str]:
+    for call, reply in replies(cluster, "save"):
+        if reply != call["asked"]:
+            yield f"it stood at {call['asked']}, and one that was started from its file at {reply}"
+
+
 def streams_are_whole(cluster: Cluster) -> Iterator[str]:
     """A command that was cut short never looks as if it had ended."""
     for call in cluster["calls"]:

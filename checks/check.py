@@ -12,6 +12,7 @@ import farm_rules
 import guest_rules
 import history
 import run_rules
+import team_rules
 import trunk_rules
 from guest_rules import Trace
 from history import Batch, Cluster, Edited, Entry, Replay, Resources
@@ -42,6 +43,9 @@ CALLER_RULES = [
     caller_rules.sessions_replay,
     caller_rules.streams_are_whole,
     caller_rules.copies_are_whole,
+    caller_rules.moves_change_nothing,
+    caller_rules.drained_hosts_are_empty,
+    caller_rules.saves_are_exact,
 ]
 CALLER_AND_LOG_RULES = [
     caller_rules.only_warps_skip_time,
@@ -69,6 +73,11 @@ SEARCH_RULES = [
     run_rules.search_counts_every_branch,
     run_rules.clean_search_is_checked,
 ]
+ACCESS_RULES = [
+    team_rules.tokens_have_their_rights,
+    team_rules.teams_see_only_their_own,
+    team_rules.teams_touch_only_their_own,
+]
 TRUNK_RULES = [
     trunk_rules.no_stale_trunk,
     trunk_rules.files_are_right,
@@ -84,6 +93,7 @@ MUST_BE_SEEN += [f"verdicts: {outcome}" for outcome in ("pass", "fail", "timeout
 MUST_BE_SEEN += [f"calls: {op}" for op in ("fork", "release", "exec", "forward", "stream", "cp", "replay", "logs")]
 MUST_BE_SEEN += ["acknowledgements", "branches of a trunk that an earlier batch booted"]
 MUST_BE_SEEN += ["batches collected", "batches told to cancel", "removed batches", "removed clusters"]
+MUST_BE_SEEN += ["requests of teams", "revoked tokens", "full caps", "full farms", "calls: moved", "calls: save"]
 """A record without one of these would pass some rule for lack of evidence."""
 
 
@@ -104,6 +114,7 @@ class Checker:
         self.outcomes: Counter[tuple[str, str]] = Counter()
         self.references: dict[str, str] = {}
         self.free_runs: dict[tuple[str, int], tuple[str, str]] = {}
+        self.teams_by_boot: dict[str, str] = {}
         self.resources: list[Resources] = []
         self.faults: list[history.Fault] = []
 
@@ -128,6 +139,21 @@ class Checker:
         elif entry["kind"] == "removal":
             self.seen[f"removed {entry['path'].split('/')[1]}"] += 1
             self._apply(farm_rules.stays_removed, entry["path"], entry)
+        elif entry["kind"] == "access":
+            self.seen["requests of teams"] += len(entry["answers"])
+            for access_rule in ACCESS_RULES:
+                self._apply(access_rule, entry["id"], entry)
+            self._apply(team_rules.teams_share_no_trunk, entry["id"], entry, self.teams_by_boot)
+        elif entry["kind"] == "revocation":
+            self.seen.update({"revoked tokens": 1, "requests with a revoked token": len(entry["answers"])})
+            self._apply(team_rules.stays_revoked, entry["id"], entry)
+        elif entry["kind"] == "capped":
+            self.seen["full caps"] += 1
+            self._apply(team_rules.caps_hold, entry["id"], entry)
+            self._apply(team_rules.priorities_hold, entry["id"], entry)
+        elif entry["kind"] == "weighed":
+            self.seen["full farms"] += 1
+            self._apply(team_rules.weights_hold, entry["id"], entry)
         elif entry["kind"] == "resources":
             self.resources.append(entry)
             self._apply(farm_rules.no_leak, f"round {len(self.resources) - 1}", entry, self.resources[0])

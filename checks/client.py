@@ -58,6 +58,9 @@ class Client:
         other.servers = list(servers)
         return other
 
+    def with_token(self, token: str) -> "Client":
+        return Client(self.binary, self.servers, token)
+
     def spawn(self, *arguments: str) -> subprocess.Popen[str]:
         servers = ",".join(random.sample(self.servers, len(self.servers)))
         return subprocess.Popen(
@@ -110,6 +113,16 @@ class Client:
         except Failed as error:
             return str(error).partition(":")[0]
         return "200"
+
+    def answer(self, method: str, path: str, body: Json = None) -> str:
+        """The first status that no outage explains."""
+
+        def attempt() -> str:
+            if (status := self.status(method, path, body)) in ("503", "507", "no answer"):
+                raise Failed(f"{status}: {method} {path}")
+            return status
+
+        return persist(attempt)
 
     def readiness(self) -> str:
         """What `/readyz` says, if it answers at once."""

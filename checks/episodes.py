@@ -125,6 +125,26 @@ if child:
 verdict = true
 """
 
+DRAWN = """
+fork_at = "1s"
+
+[[member]]
+name = "only"
+command = ["sh", "-c", "cat /proc/sys/kernel/random/uuid; sleep 2"]
+verdict = true
+
+[[branch]]
+name = "only"
+"""
+
+PRIVATE = """
+[[member]]
+name = "only"
+command = ["cat", "/private"]
+files = { "/private" = "private" }
+verdict = true
+"""
+
 SWEEP_BRANCHES = 24
 SWEEP = """
 {top}
@@ -256,6 +276,17 @@ class Episodes:
 
     def trivial(self) -> Episode:
         return self._plain("trivial", "pass", '[[member]]\nname = "only"\ncommand = ["echo", "done"]\nverdict = true')
+
+    def drawn(self) -> Episode:
+        """It prints random bytes that name its boot."""
+        return Episode(self._write("drawn", DRAWN), {"drawn.only": "pass"})
+
+    def private(self, secret: str) -> Episode:
+        (self.folder / "private").write_text(secret)
+        return self._plain("private", "pass", PRIVATE)
+
+    def sleeper(self, name: str, top: str = "") -> Path:
+        return self._write(name, f'{top}\n[[member]]\nname = "only"\ncommand = ["sleep", "3000"]\nverdict = true')
 
     def long_lived(self, name: str, hours: int) -> Episode:
         """A cluster to work with. Its limit bounds its output when faults leave it running free."""

@@ -16,6 +16,7 @@ from farm import Farm
 from farm_rules import REFUSALS
 from history import Crash, Entry, Fault, Takeover
 from nodes import Node
+from resources import TRUNKS
 from stores import INJECTIONS, Folder
 from wrong_stores import swap_in
 
@@ -25,6 +26,8 @@ LEASE_SECONDS = 5
 """Longer than the 4 s after which a silent leader is replaced."""
 PATIENCE_SECONDS = 30
 """A takeover that is late is still timed, up to this."""
+NOTICE_SECONDS = 60
+"""An agent that is told to stop exits by then."""
 STORE = "store0"
 
 
@@ -53,6 +56,7 @@ def possible_faults(farm: Farm) -> list[Kind]:
     else:
         kinds += [Kind(action, ["leader"], [STORE, *controllers]) for action in ("kill", "cut", "cut-from-store")]
         kinds.append(Kind("pause", ["controllers"], controllers))
+    kinds += [Kind("terminate", agents[1:]), Kind("spoil-trunks", [STORE])]
     return [kind for kind in kinds if kind.targets]
 
 
@@ -174,6 +178,10 @@ class Faults:
     def _strike_store(self, action: str, seconds: float) -> None:
         if action in REFUSALS:
             self.emit(swap_in(self.farm, self.client, action, self.trivial))
+        elif action == "spoil-trunks":
+            for name in self.farm.store.sizes():
+                if name.startswith(TRUNKS):
+                    self.farm.store.spoil(name)
         elif action == "backup":
             backups.check_backup(self.farm)
         elif action == "restore":
@@ -195,6 +203,12 @@ class Faults:
             node.plug(False)
             yield []
             node.plug(True)
+        elif action == "terminate":
+            node.process.terminate()
+            if code := node.process.wait(NOTICE_SECONDS + PATIENCE_SECONDS):
+                self.emit(Crash(kind="crash", node=node.name, text=f"exit {code} after SIGTERM"))
+            yield []
+            node.start()
         elif action == "cut-from-store":
             with self.farm.store.hidden_from(node) as written:
                 yield written

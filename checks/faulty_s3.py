@@ -83,6 +83,10 @@ class FaultyHandler(Handler):
                 server.others[word] = server.objects.copy()
             elif verb == "swap":
                 server.objects, server.others[word] = server.others.get(word, {}), server.objects
+            elif verb == "spoil":
+                if contents := server.objects.get(word):
+                    half = len(contents) // 2
+                    server.objects[word] = contents[:half] + bytes([contents[half] ^ 1]) + contents[half + 1 :]
             elif verb == "drop":
                 answer = list(server.others.pop(word))
             elif verb == "sizes":

@@ -171,6 +171,56 @@ class Removal(TypedDict):
     """What was said of it and of its parts afterwards, by path: an error's status, or the start of a reply."""
 
 
+class Access(TypedDict):
+    """What several tokens were told of one team's batch, clusters and upload."""
+
+    kind: Literal["access"]
+    id: str
+    answers: list[tuple[bool, list[str], str, str, str]]
+    """Whether the token is that team's, its rights, the right that the request needs, the request and its status."""
+    lists: dict[str, list[Json]]
+    """What another team's lists had that was not its own, by path."""
+    borrowing: str
+    """The status for another team's batch that named the upload."""
+    boots: dict[str, str]
+    """The boot that each team's run of one prefix grew from."""
+    statuses: list[Json]
+    """Of its paused cluster, before and after."""
+
+
+class Revocation(TypedDict):
+    """A token whose revocation was confirmed."""
+
+    kind: Literal["revocation"]
+    id: str
+    answers: list[str]
+    stream: str | None
+    """What became of a stream that it had: `cut`, `ended` or still `open`."""
+
+
+class Capped(TypedDict):
+    """A team that asked for more than its cap."""
+
+    kind: Literal["capped"]
+    id: str
+    calm: bool
+    cap: int
+    refusals: list[str]
+    teams: list[Json]
+    """Its share and use, as read time after time."""
+    batches: list[list[Json]]
+    """Its batches, likewise."""
+
+
+class Weighed(TypedDict):
+    """Teams that each had more work than the farm has room for."""
+
+    kind: Literal["weighed"]
+    id: str
+    teams: list[tuple[int, int]]
+    """Each one's weight and clusters."""
+
+
 class Reference(TypedDict):
     """Outcomes with `warp = "off"`, on a farm without faults."""
 
@@ -202,7 +252,7 @@ class Reread(TypedDict):
     path: str
     before: Json
     after: Json
-    """The reply, or the text of an error."""
+    """The reply, or an error's status."""
 
 
 class WrongStore(TypedDict):
@@ -254,7 +304,8 @@ class Resources(TypedDict):
 
 
 Work = Cluster | Batch | Replay | Search | Retry | Edited | Removal | Reference
-Entry = Work | Fault | Crash | Reread | WrongStore | Takeover | Traffic | Resources
+Teamwork = Access | Revocation | Capped | Weighed
+Entry = Work | Teamwork | Fault | Crash | Reread | WrongStore | Takeover | Traffic | Resources
 
 
 class Writer:

@@ -30,8 +30,9 @@ from nodes import enter_namespaces
 from removals import Removals
 from replays import replay
 from searches import retry, search
-from sessions import Handle, Session
+from sessions import Action, Handle, Session
 from stores import Bucket
+from team_work import Teams
 from trunks import Scenario
 
 KEEP_SECONDS = 20
@@ -48,6 +49,8 @@ def parse_arguments() -> argparse.Namespace:
     add("--seed", type=int, default=0)
     add("--batches", type=int, default=2, help="callers that submit batches")
     add("--sessions", type=int, default=2, help="callers that step, fork, hold and enter clusters")
+    add("--no-teams", action="store_true", help="teams work only while there are no faults")
+    add("--no-moves", action="store_true", help="clusters are moved and saved only while there are no faults")
     add("--bulk", type=int, default=2100, help="the size of one batch in each round of faults, to fill several chunks")
     add("--episode", type=Path, action="append", default=[], help="also run this file now and then")
     add("--agents", type=int, default=4, help="how many to start, or with --server to wait for")
@@ -73,6 +76,7 @@ class Recorder:
         self.numbers = itertools.count()
         self.open_batches: list[Submission] = []
         self.removals = Removals(client)
+        self.teams = Teams(client, self.prefix)
         self.waiting: deque[tuple[float, Submission | Handle]] = deque()
         """Cancelled batches and failed clusters, each with the time at which to close it."""
         self.extras = [self.load(path) for path in options.episode]
@@ -113,7 +117,7 @@ class Recorder:
         _, source = self.new_work()
         episodes = self.extras if extras else [*source.with_verdicts(), *source.sweeps(), source.trivial()]
         if not extras:
-            episodes += source.hard_to_replay()
+            episodes += [*source.hard_to_replay(), source.drawn(), source.private("reference")]
             episodes += Scenario(source.folder, None, None, source.draw).with_each_outcome()
         self.emit(run_reference(self.client.binary, episodes, self.options.agents, source.folder / "out"))
 
@@ -196,10 +200,10 @@ class Recorder:
             self.emit(entry)
         shutil.rmtree(source.folder)
 
-    def session(self, calm: bool) -> None:
+    def session(self, calm: bool, plan: Callable[[Session], list[Action]] = Session.steering) -> None:
         name, source = self.new_work()
         session = Session(self.client, name, source.long_lived(name, 24 if calm else 1), calm, source.draw)
-        for cluster in session.run(self.removals):
+        for cluster in session.run(plan(session), self.removals):
             if cluster.entry["evidence"]:
                 self.emit(cluster.close(self.removals))
             else:
@@ -207,21 +211,38 @@ class Recorder:
         shutil.rmtree(source.folder)
         time.sleep(0.1)
 
+    def trespass(self, calm: bool) -> None:
+        name, source = self.new_work()
+        for entry in self.teams.trespass(name, source, self.removals, calm):
+            self.emit(entry)
+        shutil.rmtree(source.folder)
+
+    def fill_cap(self, calm: bool) -> None:
+        name, source = self.new_work()
+        self.emit(self.teams.fill_cap(name, source, calm))
+        shutil.rmtree(source.folder)
+        time.sleep(source.draw.uniform(0, 2))
+
+    def fill_farm(self) -> None:
+        resources.drain(self.client, True)
+        self.emit(self.teams.fill_farm(*self.new_work(), lambda: resources.drain(self.client, False)))
+
     def watch(self) -> None:
         while self.waiting and self.waiting[0][0] < time.monotonic():
             self.emit(self.waiting.popleft()[1].close(self.removals))
         self.removals.watch()
+        self.teams.watch()
         time.sleep(0.3)
 
     def depose(self, farm: Farm) -> None:
         name, source = self.new_work()
-        for entry in ask_deposed_leader(farm, self.client, name, source.with_verdicts()[0]):
+        for entry in ask_deposed_leader(farm, self.client, self.teams, name, source.with_verdicts()[0]):
             self.emit(entry)
 
     def restore(self, farm: Farm) -> None:
         """It undoes work and leaves objects behind, so it comes after all the rest."""
         for is_lost in False, True:
-            for entry in go_back(farm, self.client, *self.new_work(), is_lost=is_lost):
+            for entry in go_back(farm, self.client, self.teams, *self.new_work(), is_lost=is_lost):
                 self.emit(entry)
 
     def round(self, seconds: float, faults: Faults | None, calm: bool = False) -> None:
@@ -235,12 +256,19 @@ class Recorder:
         threads += [self.thread(partial(job, calm), again) for job in (self.cancel, self.sweep, self.search)]
         threads += [self.thread(job, again) for job in (self.collect, self.watch)]
         threads += [self.thread(partial(self.edit, free, lambda: calm or again()), again) for free in (False, True)]
+        if calm or not self.options.no_teams:
+            threads += [self.thread(partial(job, calm), again) for job in (self.trespass, self.fill_cap)]
+        if not calm and not self.options.no_moves:
+            threads.append(self.thread(partial(self.session, calm, Session.moving), again))
         if self.options.bulk and not calm:
             threads.append(self.thread(self.bulk))
         if faults:
             threads += [self.thread(lambda: faults.strike(self.options.gap), again) for _ in range(2)]
         for thread in threads:
             thread.join()
+        # They drain hosts, for which another caller's request may rightly be refused.
+        for alone in (partial(self.session, calm, Session.moving), self.fill_farm) if calm else ():
+            self.thread(alone).join()
         left = self.open_batches + [work for _, work in self.waiting]
         self.open_batches.clear()
         self.waiting.clear()
@@ -249,6 +277,8 @@ class Recorder:
                 self.emit(entry)
         for removal in self.removals.close():
             self.emit(removal)
+        for revocation in self.teams.close():
+            self.emit(revocation)
         # A request that was held up by a fault may have made a cluster after its session ended.
         for cluster in persist(lambda: self.client.call("GET", "/clusters")):
             if cluster["name"].startswith(self.prefix):

@@ -18,6 +18,7 @@ from stores import files_in, keys_in
 SETTLE_SECONDS = 90
 """An agent offers an upload to its peers for a minute, and holds it open meanwhile."""
 TRUNKS, TRUNK_KEYS, MOST_TRUNKS = "v1/snapshots/", "trunks-1/", 4096
+HOLDER_KEYS = "holders-1/"
 REPEAT_SECONDS = 600
 """How long the manual says that deletions are repeated."""
 NEWS_SECONDS = 2
@@ -66,6 +67,11 @@ def is_pending_deletion(key: str) -> bool:
     return found is not None and 0 <= int(found[1]) - time.time() <= REPEAT_SECONDS
 
 
+def is_holder(key: str, uploads: set[str]) -> bool:
+    """The farm notes each team that has an upload, for as long as it keeps that."""
+    return key.startswith(HOLDER_KEYS) and key.split("/")[1] in uploads
+
+
 def drain(client: Client, on: bool) -> None:
     """Hosts keep trunks on purpose, until they are drained."""
     for host in persist(lambda: client.call("GET", "/hosts")):
@@ -111,7 +117,9 @@ def measure(farm: Farm, client: Client) -> Resources:
     amounts["disk"]["objects"] = sum(size for name, size in sizes.items() if not name.startswith(("v1/files", TRUNKS)))
     amounts["log"] = {"objects": sum(name.startswith("state/") for name in sizes)}
     keys = persist(lambda: keys_in(farm.store))
-    amounts["keys"] = {key: 1 for key in keys if not key.startswith(TRUNK_KEYS) and not is_pending_deletion(key)}
+    uploads = {Path(name).stem for name in sizes if name.startswith("v1/files/")}
+    kept = {key for key in keys if key.startswith(TRUNK_KEYS) or is_pending_deletion(key) or is_holder(key, uploads)}
+    amounts["keys"] = dict.fromkeys(keys - kept, 1)
     return Resources(kind="resources", amounts=amounts, strays=found)
 
 

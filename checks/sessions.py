@@ -24,6 +24,11 @@ STREAM_LINES = 100_000
 """More than the buffers on a command's way can hold."""
 
 
+def standing(client: Client, status: Json) -> dict[str, Json]:
+    lines = hashlib.sha256(client.get(f"/clusters/{status['id']}/logs").strip()).hexdigest()
+    return {"state": status["state"], "clock_ns": status["clock_ns"], "lines": lines}
+
+
 class Handle:
     """One cluster, with every request about it."""
 
@@ -61,6 +66,11 @@ class Handle:
     def advance(self, by_ns: int) -> Json:
         return self.call("resume", "POST", "/resume", {"until_ns": self.pause()["clock_ns"] + by_ns})
 
+    def standing(self) -> dict[str, Json]:
+        if (status := self.status())["state"] != "paused":
+            raise Failed(f"it is {status['state']}")
+        return standing(self.client, status)
+
     def close(self, removals: Removals) -> Cluster:
         """Asks once more, perhaps of another leader, and removes it."""
         with contextlib.suppress(Refused):
@@ -86,6 +96,9 @@ class Handle:
             self.entry["stuck"] = str(error)
 
 
+Action = Callable[[Handle], None]
+
+
 class Session:
     """A family of clusters. Each action takes one that is paused and leaves it so. The first error ends them all."""
 
@@ -99,9 +112,8 @@ class Session:
         self.draw = draw
         self.family: list[Handle] = []
 
-    def run(self, removals: Removals) -> list[Handle]:
-        """Gives its clusters, which are still to be closed."""
-        actions: list[Callable[[Handle], None]]
+    def steering(self) -> list[Action]:
+        actions: list[Action]
         entering = [self.execute, self.execute, self.forward, self.stream]
         actions = [self.step, self.hold, self.hold, self.abandon_a_hold, self.read_output, self.fault]
         actions += [self.fork_paused, self.fork_running, self.crowd, self.copy, *entering]
@@ -110,6 +122,15 @@ class Session:
         if self.calm or self.draw.random() < 0.5:
             actions.sort(key=entering.__contains__)
         actions.insert(min(map(actions.index, entering)), self.replay)
+        return actions
+
+    def moving(self) -> list[Action]:
+        """They drain hosts, so only one caller at a time may take them."""
+        actions: list[Action] = [self.move_paused, self.move_held, self.move_running, self.save, self.fork_paused]
+        return [*self.draw.sample(actions, len(actions)), self.replay, self.execute, self.save, self.move_paused]
+
+    def run(self, actions: list[Action], removals: Removals) -> list[Handle]:
+        """Gives its clusters, which are still to be closed."""
         with contextlib.suppress(Failed):
             self.adopt(self.client.command("start", str(self.path), "--until", "3s").strip())
             for action in actions:
@@ -207,21 +228,64 @@ class Session:
     def replay(self, cluster: Handle) -> None:
         """The replay has the session's name, so it is removed with any other cluster that is not of the family."""
 
-        def standing(status: Json) -> dict[str, Json]:
-            lines = hashlib.sha256(self.client.get(f"/clusters/{status['id']}/logs").strip()).hexdigest()
-            return {"state": status["state"], "clock_ns": status["clock_ns"], "lines": lines}
-
         def again() -> dict[str, Json]:
             episode = self.client.call("POST", f"/clusters/{cluster.id}/recording")
             episode["spread"] = self.draw.randint(1, 2)
             status = self.client.call("POST", "/clusters", {"episode": episode, "until_ns": before["clock_ns"]})
             if status["state"] == "failed" and not status["report"]["differed"]:
                 raise Failed(f"the replay lost a host: {status['report']['reason']}")
-            return standing(status)
+            return standing(self.client, status)
 
-        before = standing(cluster.status())
+        before = standing(self.client, cluster.status())
         if before["state"] == "paused":
             cluster.record("replay", before, again)
+
+    def drain(self, cluster: Handle, status: Json) -> None:
+        """Empties one of its hosts, of other callers' work too."""
+        name = self.draw.choice(list(status["members"].values()))["host"]
+
+        def empty() -> dict[str, Json]:
+            self.client.outlasting_command("drain", name, "--wait", codes=(0,))
+            self.linger()
+            host = next(host for host in self.client.call("GET", "/hosts") if host["name"] == name)
+            return {"host": host, "status": self.client.call("GET", f"/clusters/{cluster.id}")}
+
+        try:
+            cluster.record("drain", {}, empty)
+        finally:
+            persist(lambda: self.client.command("drain", name, "--undo"))
+
+    def move_paused(self, cluster: Handle) -> None:
+        before = cluster.standing()
+        self.drain(cluster, cluster.status())
+        after = cluster.standing()
+        cluster.record("moved", before, lambda: after)
+
+    def move_held(self, cluster: Handle) -> None:
+        hold = cluster.call("hold", "POST", "/holds", {"lease_ms": 600_000})["id"]
+        cluster.resume()
+        self.drain(cluster, cluster.status())
+        cluster.call("release", "DELETE", f"/holds/{hold}")
+        cluster.pause()
+
+    def move_running(self, cluster: Handle) -> None:
+        """It is on its way to an `until_ns`, which it must meet."""
+        status = cluster.status()
+        with ThreadPoolExecutor() as pool:
+            step = pool.submit(self.step, cluster)
+            self.drain(cluster, status)
+        step.result()
+
+    def save(self, source: Handle) -> None:
+        file, before = str(self.path.with_name("saved.lockstep")), source.standing()
+
+        def again() -> dict[str, Json]:
+            self.client.command("save", source.id, file)
+            copy = self.adopt(self.client.command("start", file).strip())
+            copy.marks = source.marks.copy()
+            return copy.standing()
+
+        source.record("save", before, again)
 
     def forward(self, cluster: Handle) -> None:
         def ask_the_time() -> list[int]:

@@ -59,6 +59,11 @@ class Folder:
         except FileNotFoundError as error:
             raise Failed(str(error)) from None
 
+    def spoil(self, name: str) -> None:
+        with contextlib.suppress(FileNotFoundError), (self.objects / name).open("r+b") as file:
+            file.seek(file.seek(0, os.SEEK_END) // 2)
+            file.write(b"spoilt")
+
     def copy(self, name: str) -> None:
         subprocess.run(["cp", "-a", self.objects, self.disk / name], stderr=subprocess.DEVNULL, check=False)
 
@@ -142,6 +147,9 @@ class Bucket:
 
     def read(self, name: str) -> bytes:
         return self._ask("GET", f"/farm/p/{name}")
+
+    def spoil(self, name: str) -> None:
+        self.control(f"spoil/p/{name}")
 
     def copy(self, name: str) -> None:
         self.control(f"copy/{name}")

@@ -18,7 +18,7 @@ from history import Batch, Cluster, EditedRun, Entry, Evidence, Fault, Json, Rep
 from run_rules import CANCELLED, FORCED
 
 SHORT = ["--agents=3", "--batches=1", "--sessions=1", "--seconds=12", "--gap=0.5", "--long-share=0", "--bulk=0"]
-SHORT += ["--untimed"]
+SHORT += ["--untimed", "--no-teams", "--no-moves", "--only=^(?!terminate|spoil-trunks)"]
 FARMS = {"s3": ["--store=s3"], "folder": ["--store=folder"], "lone": ["--store=folder", "--controllers=1"]}
 SECOND = 10**9
 
@@ -139,6 +139,11 @@ class Record:
         words = text.split()
         change_ns = reading(words) - int(words[1])
         lines[index] = stamp_ns + change_ns, member, " ".join([kind, str(int(words[1]) + change_ns), *words[2:]])
+
+    def change_answer(self, is_own: bool, can: str, request: str, answer: str) -> None:
+        """For the token whose last right is that."""
+        answers = self.first("access")["answers"]
+        next(it for it in answers if (it[0], it[1][-1], it[3]) == (is_own, can, request))[4] = answer
 
     def broken_rules(self) -> set[str]:
         checker = Checker()
@@ -636,6 +641,87 @@ def lock_that_lets_two_cpus_in(record: Record) -> None:
     next(v for v in batch["readings"][-1] if v["report"]["name"] == "raced")["report"]["outcome"] = "fail"
 
 
+def reader_that_cancels(record: Record) -> None:
+    record.change_answer(True, "read", "POST /batches/{batch}/cancel", "200")
+
+
+def token_that_is_forgotten(record: Record) -> None:
+    record.change_answer(True, "exec", "GET /batches/{batch}", "401")
+
+
+def team_that_makes_a_token(record: Record) -> None:
+    record.change_answer(False, "read-all", "POST /tokens", "200")
+
+
+def upload_that_another_team_reads(record: Record) -> None:
+    record.change_answer(False, "exec", "GET /files/{upload}", "200")
+
+
+def cluster_that_is_known_to_exist(record: Record) -> None:
+    record.change_answer(False, "exec", "GET /clusters/{ended}", "403")
+
+
+def batch_in_another_teams_list(record: Record) -> None:
+    record.first("access")["lists"]["/batches"].append({"team": "red"})
+
+
+def upload_that_another_team_runs(record: Record) -> None:
+    record.first("access")["borrowing"] = "200"
+
+
+def auditor_that_removes(record: Record) -> None:
+    record.change_answer(False, "read-all", "DELETE /clusters/{live}", "200")
+
+
+def refused_resume_that_happens(record: Record) -> None:
+    record.first("access")["statuses"][-1]["clock_ns"] += 1
+
+
+def trunk_of_another_team(record: Record) -> None:
+    boots = record.first("access")["boots"]
+    boots["stranger"] = boots["owner"]
+
+
+def return_of_a_revoked_token(record: Record) -> None:
+    record.first("revocation")["answers"].append("200")
+
+
+def stream_that_outlasts_its_token(record: Record) -> None:
+    next(e for e in record.entries if e["kind"] == "revocation" and e["stream"] == "cut")["stream"] = "open"
+
+
+def team_past_its_cap(record: Record) -> None:
+    record.first("capped")["teams"][0]["clusters"] += 1
+
+
+def cap_that_is_forgotten(record: Record) -> None:
+    record.first("capped")["teams"][-1]["max_cores"] = None
+
+
+def fork_past_the_cap(record: Record) -> None:
+    record.first("capped")["refusals"][0] = "200"
+
+
+def urgent_batch_that_waits(record: Record) -> None:
+    min(record.first("capped")["batches"][0], key=lambda batch: batch["priority"])["queued"] -= 1
+
+
+def weights_that_do_nothing(record: Record) -> None:
+    record.first("weighed")["teams"] = [(weight, 2) for weight, _ in record.first("weighed")["teams"]]
+
+
+def move_that_rolls_back(record: Record) -> None:
+    record.call("moved")[1]["clock_ns"] -= 1
+
+
+def work_on_a_drained_host(record: Record) -> None:
+    record.call("drain")[1]["host"]["clusters"] = 1
+
+
+def saved_cluster_with_other_output(record: Record) -> None:
+    record.call("save")[1]["lines"] = "others"
+
+
 def no_load(record: Record) -> None:
     record.entries.clear()
 
@@ -742,6 +828,26 @@ PLANTS = [
     (url_for_the_farms_state, "urls_are_narrow"),
     (output_through_a_controller, "results_go_by_url"),
     (log_that_is_never_trimmed, "no_leak"),
+    (reader_that_cancels, "tokens_have_their_rights"),
+    (token_that_is_forgotten, "tokens_have_their_rights"),
+    (team_that_makes_a_token, "tokens_have_their_rights"),
+    (upload_that_another_team_reads, "teams_see_only_their_own"),
+    (cluster_that_is_known_to_exist, "teams_see_only_their_own"),
+    (batch_in_another_teams_list, "teams_see_only_their_own"),
+    (upload_that_another_team_runs, "teams_see_only_their_own"),
+    (auditor_that_removes, "teams_touch_only_their_own"),
+    (refused_resume_that_happens, "teams_touch_only_their_own"),
+    (trunk_of_another_team, "teams_share_no_trunk"),
+    (return_of_a_revoked_token, "stays_revoked"),
+    (stream_that_outlasts_its_token, "stays_revoked"),
+    (team_past_its_cap, "caps_hold"),
+    (cap_that_is_forgotten, "caps_hold"),
+    (fork_past_the_cap, "caps_hold"),
+    (urgent_batch_that_waits, "priorities_hold"),
+    (weights_that_do_nothing, "weights_hold"),
+    (move_that_rolls_back, "moves_change_nothing"),
+    (work_on_a_drained_host, "drained_hosts_are_empty"),
+    (saved_cluster_with_other_output, "saves_are_exact"),
     (no_load, "coverage"),
 ]
 

@@ -1,12 +1,12 @@
 """Puts an empty, an old or another farm's store in the place of a running farm's, and asks every controller."""
 
-import json
 import secrets
 import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
+from batches import submission
 from client import Client, Failed, persist
 from farm import Farm
 from farm_rules import REFUSALS
@@ -15,10 +15,6 @@ from history import Json, WrongStore
 NOTICE_SECONDS = 30
 MEMORY_SECONDS = 2
 """Nodes remember how far the store has got to within about a second."""
-
-
-def submission(client: Client, episode: Path) -> Json:
-    return {"episodes": [json.loads(client.command("check", "--json", str(episode)))], "repeat": 1}
 
 
 def swap_in(farm: Farm, client: Client, kind: str, episode: Path) -> WrongStore:
