@@ -1,11 +1,21 @@
 //! Controllers on an object store that is slow, fails, loses answers and repeats requests, in seeded virtual time.
 
 use super::*;
-use futures_util::future::{join_all, poll_fn};
+use futures_util::{
+    FutureExt,
+    future::{BoxFuture, join_all, poll_fn},
+    task::ArcWake,
+};
 use lockstep_api::{ErrorKind, FarmId};
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
-use std::{collections::BTreeMap, pin::pin, sync::Arc, task::ready, time::Duration};
+use std::{
+    collections::BTreeMap,
+    pin::pin,
+    sync::Arc,
+    task::{Context, ready},
+    time::Duration,
+};
 use tokio::time::{Instant, sleep, timeout};
 
 type Objects = BTreeMap<String, Bytes>;
@@ -377,6 +387,27 @@ async fn writes_share_an_entry_in_order_and_a_lone_idle_leader_writes_nothing() 
     leader.still_leads().await.unwrap();
     assert_eq!(store.keys().await.unwrap(), ["a/last", "ab"]);
     assert_eq!((leader.state().entry, store.objects.lock().len()), (2, 2));
+}
+
+/// The writer's thread may lose its core to the first that it wakes, for as long as that one's caller takes to ask again.
+#[tokio::test(start_paused = true)]
+async fn a_commit_has_landed_for_all_as_soon_as_one_hears_of_it() {
+    struct Asker(Mutex<Vec<BoxFuture<'static, Result<()>>>>);
+    impl ArcWake for Asker {
+        fn wake_by_ref(asker: &Arc<Self>) {
+            assert!(asker.0.lock().drain(..).all(|commit| commit.now_or_never() == Some(Ok(()))));
+        }
+    }
+    let (leader, _) = Store::with_farm(0).await.lead(1, false).await;
+    leader.write(vec![Write::put("k/a".to_owned(), &())]);
+    let [mut others, mut heard] = [(); 2].map(|()| Vec::from_iter((0..32).map(|_| leader.next_commit().boxed())));
+    assert!(others.iter_mut().all(|commit| commit.now_or_never().is_none()));
+    let asker = Arc::new(Asker(others.into()));
+    let waker = futures_util::task::waker(asker.clone());
+    assert!(heard.iter_mut().all(|commit| commit.poll_unpin(&mut Context::from_waker(&waker)).is_pending()));
+    put(&leader, "b").await.unwrap();
+    put(&leader, "c").await.unwrap();
+    assert!(asker.0.lock().is_empty());
 }
 
 #[tokio::test(start_paused = true)]

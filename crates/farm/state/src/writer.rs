@@ -6,14 +6,18 @@ use crate::{
     lease::Renewal,
     state::Entry,
 };
+use futures_util::TryFutureExt;
 use lockstep_api::{Error, ErrorKind, FarmId, Result};
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use std::{
     convert::Infallible,
+    future::poll_fn,
+    pin::pin,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
+    task::Poll,
     time::Duration,
 };
 use tokio::{
@@ -225,7 +229,13 @@ impl Appender {
     pub fn next_commit(&self) -> impl Future<Output = Result<()>> + use<> {
         let (count, mut progress) = (self.log.queue.lock().1, self.progress.clone());
         let is_open = progress.has_changed().map_err(ended);
-        async move { is_open.and(progress.wait_for(|done| done.writes >= count).await.map(drop).map_err(ended)) }
+        let latest = progress.clone();
+        async move {
+            let mut told = pin!(progress.wait_for(|done| done.writes >= count).map_ok(drop).map_err(ended));
+            // Waiters are told one by one, and none may say "not yet" once another has gone on.
+            let has_landed = || latest.borrow().writes >= count;
+            is_open.and(poll_fn(|task| if has_landed() { Poll::Ready(Ok(())) } else { told.as_mut().poll(task) }).await)
+        }
     }
 
     /// Returns once the store has been seen to hold this log, after the call.
