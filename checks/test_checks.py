@@ -2,6 +2,7 @@
 
 import copy
 import os
+import pickle
 import subprocess
 import sys
 from collections.abc import Callable, Iterator
@@ -56,8 +57,8 @@ def test_every_promise_holds_under_faults(runs: Callable[[str], tuple[int, Path]
 class Record:
     """The calm first round of a real record, to be damaged."""
 
-    def __init__(self, entries: list[Entry]) -> None:
-        self.entries = copy.deepcopy(entries)
+    def __init__(self, pickled: bytes) -> None:
+        self.entries: list[Entry] = pickle.loads(pickled)
 
     def clusters(self) -> Iterator[Cluster]:
         return (entry for entry in self.entries if entry["kind"] == "cluster")
@@ -153,12 +154,16 @@ class Record:
 
 
 @pytest.fixture(scope="module")
-def calm(runs: Callable[[str], tuple[int, Path]]) -> list[Entry]:
+def calm(runs: Callable[[str], tuple[int, Path]]) -> bytes:
     entries = list(history.read(runs("s3")[1]))
     end = next(index for index, entry in enumerate(entries) if entry["kind"] == "resources") + 1
-    return entries[:end] + [
-        entry for entry in entries[end:] if entry["kind"] in ("reference", "wrong-store", "takeover")
-    ]
+    later = [entry for entry in entries[end:] if entry["kind"] in ("reference", "wrong-store", "takeover")]
+    return pickle.dumps(entries[:end] + later)
+
+
+@pytest.fixture(scope="module")
+def broken_already(calm: bytes) -> set[str]:
+    return Record(calm).broken_rules()
 
 
 def split_cluster(record: Record) -> None:
@@ -853,8 +858,10 @@ PLANTS = [
 
 
 @pytest.mark.parametrize(("plant", "rule"), PLANTS)
-def test_a_planted_fault_is_found(calm: list[Entry], plant: Callable[[Record], None], rule: str) -> None:
+def test_a_planted_fault_is_found(
+    calm: bytes, broken_already: set[str], plant: Callable[[Record], None], rule: str
+) -> None:
     record = Record(calm)
-    assert rule not in record.broken_rules()
+    assert rule not in broken_already
     plant(record)
     assert rule in record.broken_rules()

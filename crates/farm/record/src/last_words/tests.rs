@@ -108,7 +108,8 @@ fn an_exception_of_several_lines_keeps_its_first() {
     let lines = ["Traceback (most recent call last):", "  File \"a.py\", line 3, in f", "OSError: lost", "see the log"];
     assert_eq!(read(lines), ["OSError: lost ... see the log | a.py:3"]);
     assert_eq!(read_timed((0..).zip(lines)), read(lines));
-    assert_eq!(read_timed([0, 0, 0, 2 * LAST_BURST_NS].into_iter().zip(lines)), ["see the log"]);
+    assert_eq!(read_timed([0, 0, 0, LAST_BURST_NS].into_iter().zip(lines)), read(lines));
+    assert_eq!(read_timed([0, 0, 0, LAST_BURST_NS + 1].into_iter().zip(lines)), ["see the log"]);
 }
 
 #[test]

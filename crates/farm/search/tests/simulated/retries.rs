@@ -60,9 +60,13 @@ fn a_fix_is_shown_only_if_the_old_programs_fail_and_the_new_ones_pass() {
 
 #[test]
 fn with_no_count_of_runs_it_goes_on_until_a_rare_failure_can_tell() {
-    let seldom =
-        |episode: &Episode| if episode.seed.unwrap().is_multiple_of(14) { BROKEN } else { MENDED }.run(episode);
-    let Retried { before, conclusion, .. } = retry_for(None, seldom, |episode| MENDED.run(episode));
+    let one_in = |seeds| {
+        let seldom = |it: &Episode| if it.seed.unwrap().is_multiple_of(seeds) { BROKEN } else { MENDED }.run(it);
+        retry_for(None, seldom, |episode| MENDED.run(episode))
+    };
+    let Retried { before, conclusion, .. } = one_in(7);
+    assert!(conclusion == Conclusion::Fixed && before.failed >= 5 && before.runs() == 30, "{before:?}");
+    let Retried { before, conclusion, .. } = one_in(14);
     assert!(conclusion == Conclusion::Fixed && before.failed == 5 && (31..300).contains(&before.runs()), "{before:?}");
 }
 

@@ -217,6 +217,10 @@ mod tests {
         assert_eq!([2, 3, 3].map(|count| lanes.spread(count)), [vec![2], vec![1, 3], vec![]]);
         assert_eq!([0, 1, 2, 3, 4, 5].map(|slot| lanes.of(slot)), [0, 2, 1, 2, 0, 0]);
         assert_eq!((lanes.gather(), lanes.are_several()), (vec![1, 2, 3], false));
+
+        lanes.used_ns = vec![1, 100, 100, 100, 100];
+        assert_eq!([2, 4].map(|count| lanes.spread(count).len()), [2, 2]);
+        assert_eq!([0, 1, 2, 3, 4].map(|slot| lanes.of(slot)), [0, 2, 1, 3, 0]);
     }
 
     #[test]
