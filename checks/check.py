@@ -168,7 +168,6 @@ class Checker:
         elif entry["kind"] == "takeover":
             self._note_worst(f"ms at most for a takeover after a {entry['action']}", round(entry["seconds"] * 1000))
             self._apply(farm_rules.another_takes_over, entry["node"], entry)
-            self._apply(farm_rules.takeover_is_prompt, entry["node"], entry)
             self._apply(farm_rules.empty_place_stays_empty, entry["node"], entry)
         elif entry["kind"] == "traffic":
             self.seen["requests by signed URLs"] += sum(count for _, _, life, _, count in entry["requests"] if life)

@@ -28,6 +28,10 @@ UNANSWERED = "no controller has answered yet"
 class Failed(Exception):
     """A request was refused, or got no answer and may or may not have taken effect."""
 
+    @property
+    def status(self) -> str:
+        return str(self).partition(":")[0]
+
 
 class Refused(Failed):
     """The farm has no such thing, or a node failed to do it. Unlike a 503, that is an answer."""
@@ -111,7 +115,7 @@ class Client:
         try:
             self._request(method, path, body)
         except Failed as error:
-            return str(error).partition(":")[0]
+            return error.status
         return "200"
 
     def answer(self, method: str, path: str, body: Json = None) -> str:

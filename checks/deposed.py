@@ -47,4 +47,4 @@ def answer(client: Client, path: str, connection: HTTPConnection) -> Json:
     try:
         return client.lines(path, connection)
     except Failed as error:
-        return str(error).partition(":")[0]
+        return error.status

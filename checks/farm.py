@@ -33,7 +33,10 @@ class Farm:
         self.folder = folder
         self.store: Store = Bucket(folder) if store == "s3" else Folder(folder)
         self._begin_another_farm(token)
-        self.controllers = [Node("controller", index, 20 + index, folder) for index in range(controllers)]
+        # A new leader flushes its note, and takeovers are timed, so the host's disk must have no part in that.
+        (disk := folder / "controllers").mkdir()
+        subprocess.run(["mount", "-t", "tmpfs", "none", disk], check=True)
+        self.controllers = [Node("controller", index, 20 + index, folder, disk) for index in range(controllers)]
         self.agents = [Node("agent", index, 30 + index, folder) for index in range(agents)]
         self.nodes = self.store.nodes + self.controllers + self.agents
         self.servers = [f"https://{node.address}:7480" for node in self.controllers]

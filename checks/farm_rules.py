@@ -109,14 +109,7 @@ def empty_place_stays_empty(entry: WrongStore | Takeover) -> Iterator[str]:
 
 
 def another_takes_over(takeover: Takeover) -> Iterator[str]:
-    if takeover["successor"] is None:
-        yield f"no other controller led for as long as a {takeover['action']} lasted"
-
-
-def takeover_is_prompt(takeover: Takeover) -> Iterator[str]:
-    if takeover["is_timed"] and takeover["seconds"] >= (
-        CUT_TAKEOVER_SECONDS if takeover["renews"] else TAKEOVER_SECONDS
-    ):
+    if takeover["seconds"] >= (CUT_TAKEOVER_SECONDS if takeover["renews"] else TAKEOVER_SECONDS):
         yield f"no other controller led within {takeover['seconds']:.1f} s of a {takeover['action']}"
 
 

@@ -57,6 +57,10 @@ def possible_faults(farm: Farm) -> list[Kind]:
         kinds += [Kind(action, ["leader"], [STORE, *controllers]) for action in ("kill", "cut", "cut-from-store")]
         kinds.append(Kind("pause", ["controllers"], controllers))
     kinds += [Kind("terminate", agents[1:]), Kind("spoil-trunks", [STORE])]
+    # A controller that remembers nothing would rightly begin a farm where the folder is missing.
+    for index, kind in enumerate(kinds):
+        if not buckets and (kind.action, kind.targets) in (("down", [STORE]), ("empty-disk", controllers[1:])):
+            kinds[index] = kind._replace(spared=["memory of the farm"])
     return [kind for kind in kinds if kind.targets]
 
 
@@ -70,7 +74,6 @@ class Faults:
         trivial: Path,
         only: str,
         long_share: float,
-        is_timed: bool,
         draw: random.Random,
         emit: Callable[[Entry], None],
     ) -> None:
@@ -78,7 +81,6 @@ class Faults:
         self.client = client
         self.trivial = trivial
         self.long_share = long_share
-        self.is_timed = is_timed
         self.draw = draw
         self.emit = emit
         self.nodes = {node.name: node for node in farm.nodes}
@@ -160,19 +162,11 @@ class Faults:
             self._depose("pause")
         with self._inflicting(node, action) as written:
             began = time.monotonic()
-            while (seconds := time.monotonic() - began) < PATIENCE_SECONDS and not (others := self._leaders(but=node)):
+            while (seconds := time.monotonic() - began) < PATIENCE_SECONDS and not self._leaders(but=node):
                 time.sleep(0.1)
+        renews = action == "cut" and isinstance(self.farm.store, Folder)
         self.emit(
-            Takeover(
-                kind="takeover",
-                node=node.name,
-                action=action,
-                renews=action == "cut" and isinstance(self.farm.store, Folder),
-                successor=others[0].name if others else None,
-                seconds=seconds,
-                is_timed=self.is_timed,
-                written=written,
-            )
+            Takeover(kind="takeover", node=node.name, action=action, renews=renews, seconds=seconds, written=written)
         )
 
     def _strike_store(self, action: str, seconds: float) -> None:

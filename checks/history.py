@@ -278,9 +278,7 @@ class Takeover(TypedDict):
     action: str
     renews: bool
     """It could still run and reach the store."""
-    successor: str | None
     seconds: float
-    is_timed: bool
     written: list[str]
     """What it left on a bare mount point."""
 

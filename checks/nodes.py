@@ -47,12 +47,12 @@ def processes() -> dict[int, tuple[int, str]]:
 
 
 class Node:
-    def __init__(self, role: str, index: int, number: int, folder: Path) -> None:
+    def __init__(self, role: str, index: int, number: int, folder: Path, disk: Path | None = None) -> None:
         self.role = role
         self.name = f"{role}{index}"
         self.address = f"{SUBNET}.{number}"
-        self.data = folder / self.name
-        self.old_data = folder / f"{self.name}.old"
+        self.data = (disk or folder) / self.name
+        self.old_data = self.data.with_suffix(".old")
         self.log = folder / f"{self.name}.log"
         self.command: list[str] = []
         self.env: dict[str, str] = {}

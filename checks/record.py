@@ -61,7 +61,6 @@ def parse_arguments() -> argparse.Namespace:
     add("--only", metavar="REGEX", default="", help="inflict only the faults whose names match")
     add("--gap", type=float, default=3, help="the mean seconds before each of the two sources of faults strikes")
     add("--long-share", type=float, default=0.1, help="the share of faults that outlast a host's lease")
-    add("--untimed", action="store_true", help="for a host that may be slow: a takeover must come, but may be late")
     return parser.parse_args()
 
 
@@ -303,8 +302,7 @@ class Recorder:
         trivial = Episodes(self.options.out / "work/faults", 1, 0, draw).trivial().path
         faults = None
         if farm:
-            only, long_share, is_timed = self.options.only, self.options.long_share, not self.options.untimed
-            faults = Faults(farm, self.client, trivial, only, long_share, is_timed, draw, self.emit)
+            faults = Faults(farm, self.client, trivial, self.options.only, self.options.long_share, draw, self.emit)
         for number in range(self.options.rounds + 1):
             if number == 0:
                 self.round(0, None, calm=True)

@@ -19,7 +19,7 @@ from history import Batch, Cluster, EditedRun, Entry, Evidence, Fault, Json, Rep
 from run_rules import CANCELLED, FORCED
 
 SHORT = ["--agents=3", "--batches=1", "--sessions=1", "--seconds=12", "--gap=0.5", "--long-share=0", "--bulk=0"]
-SHORT += ["--untimed", "--no-teams", "--no-moves", "--only=^(?!terminate|spoil-trunks)"]
+SHORT += ["--no-teams", "--no-moves", "--only=^(?!terminate|spoil-trunks)"]
 FARMS = {"s3": ["--store=s3"], "folder": ["--store=folder"], "lone": ["--store=folder", "--controllers=1"]}
 SECOND = 10**9
 
@@ -328,22 +328,18 @@ def write_to_a_bare_mount_point(record: Record) -> None:
     record.first("takeover")["written"].append("v1")
 
 
-def leader_that_is_not_replaced(record: Record) -> None:
-    record.first("takeover")["successor"] = None
-
-
 def leader_that_is_replaced_late(record: Record) -> None:
-    record.first("takeover").update(action="kill", seconds=6, is_timed=True)
+    record.first("takeover").update(action="kill", seconds=6)
 
 
 def leader_without_its_bucket_that_is_replaced_late(record: Record) -> None:
     cut = next(entry for entry in record.entries if entry["kind"] == "takeover" and entry["action"] == "cut")
-    cut["seconds"], cut["is_timed"] = 6, True
+    cut["seconds"] = 6
 
 
 def leader_without_its_hosts_that_is_replaced_late(record: Record) -> None:
-    record.first("takeover").update(action="cut", renews=True, seconds=9.9, is_timed=True)
-    assert "takeover_is_prompt" not in record.broken_rules()
+    record.first("takeover").update(action="cut", renews=True, seconds=9.9)
+    assert "another_takes_over" not in record.broken_rules()
     record.first("takeover")["seconds"] = 10
 
 
@@ -351,8 +347,8 @@ def url_that_writes_twice(record: Record) -> None:
     record.first("traffic")["requests"].append(("PUT", "output", 60, False, 1))
 
 
-def url_that_lasts_an_hour(record: Record) -> None:
-    record.first("traffic")["requests"].append(("GET", "output", 3600, False, 1))
+def url_that_lasts_over_a_minute(record: Record) -> None:
+    record.first("traffic")["requests"].append(("GET", "output", 61, False, 1))
 
 
 def url_for_the_farms_state(record: Record) -> None:
@@ -824,12 +820,11 @@ PLANTS = [
     (loss_once_the_right_store_is_back, "wrong_store_is_refused"),
     (new_farm_in_an_emptied_bucket, "empty_place_stays_empty"),
     (write_to_a_bare_mount_point, "empty_place_stays_empty"),
-    (leader_that_is_not_replaced, "another_takes_over"),
-    (leader_that_is_replaced_late, "takeover_is_prompt"),
-    (leader_without_its_bucket_that_is_replaced_late, "takeover_is_prompt"),
-    (leader_without_its_hosts_that_is_replaced_late, "takeover_is_prompt"),
+    (leader_that_is_replaced_late, "another_takes_over"),
+    (leader_without_its_bucket_that_is_replaced_late, "another_takes_over"),
+    (leader_without_its_hosts_that_is_replaced_late, "another_takes_over"),
     (url_that_writes_twice, "urls_are_narrow"),
-    (url_that_lasts_an_hour, "urls_are_narrow"),
+    (url_that_lasts_over_a_minute, "urls_are_narrow"),
     (url_for_the_farms_state, "urls_are_narrow"),
     (output_through_a_controller, "results_go_by_url"),
     (log_that_is_never_trimmed, "no_leak"),

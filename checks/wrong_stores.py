@@ -25,7 +25,7 @@ def swap_in(farm: Farm, client: Client, kind: str, episode: Path) -> WrongStore:
         farm.store.copy(kind)
     persist(lambda: client.call("PUT", known, batch))
     (verdict,) = persist(lambda: client.lines(f"{known}/verdicts?follow=true"))
-    reads = [f"/clusters/{verdict['cluster']}/output", known]
+    reads = {path: persist(partial(client.get, path)) for path in (f"/clusters/{verdict['cluster']}/output", known)}
     time.sleep(MEMORY_SECONDS if kind == "rolled-back" else 0)
     farm.store.swap(kind)
     try:
@@ -44,16 +44,25 @@ def swap_in(farm: Farm, client: Client, kind: str, episode: Path) -> WrongStore:
     )
 
 
-def ask(client: Client, kind: str, reads: list[str], refused: str, batch: Json, server: str) -> tuple[list[str], str]:
+def ask(
+    client: Client, kind: str, reads: dict[str, bytes], refused: str, batch: Json, server: str
+) -> tuple[list[str], str]:
     """What one controller answers until it says what is wrong, and what it says."""
     alone, answers, deadline = client.only(server), [], time.monotonic() + NOTICE_SECONDS
     while True:
-        answers += [f"read {alone.status('GET', path)}" for path in reads]
+        answers += [f"read {reread(alone, *read)}" for read in reads.items()]
         answers.append(f"write {alone.status('PUT', refused, batch)}")
         reason = alone.readiness()
         if REFUSALS[kind] in reason or time.monotonic() > deadline:
             return answers, reason
         time.sleep(0.1)
+
+
+def reread(client: Client, path: str, before: bytes) -> str:
+    try:
+        return "200" if (now := client.get(path)) == before else f"{path} as {now[:200]!r}"
+    except Failed as error:
+        return error.status
 
 
 def remove(client: Client, known: str, refused: str) -> str:
