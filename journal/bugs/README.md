@@ -701,3 +701,5 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [zombie-keeps-its-mount-busy](zombie-keeps-its-mount-busy.md) | A zombie kept its mounts busy | mended |
 | [fork-parts-folded-pages](fork-parts-folded-pages.md) | A fork took free memory from relatives with 70,000 mappings | mended |
 | [why-refuses-every-timeout](why-refuses-every-timeout.md) | `why` refused every timeout | mended |
+| [new-leader-that-is-cut-off-keeps-the-lead-longer](new-leader-that-is-cut-off-keeps-the-lead-longer.md) | A leader that was cut off before any host had found it was replaced 2 s late | mended |
+| [batch-reads-as-running-after-its-end-was-told](batch-reads-as-running-after-its-end-was-told.md) | A batch could read as it was before a commit that its caller had already heard of | mended |
