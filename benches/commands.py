@@ -179,6 +179,7 @@ def queue(watch: Stopwatch, hosts: int) -> None:
         while sum(host.clusters for host in client.hosts()) < 30 * hosts:
             time.sleep(0.5)
         lists(watch, client)
+        watch.command("backup --data farm copy")
         watch.names |= {"batch": "new", "team": "team0", "owner": "nobody"}
         watch.route(f"PUT {BATCH}", submission | {"repeat": 1000 * hosts})
         for line in [f"GET {BATCH}", f"POST {BATCH}/cancel", f"DELETE {BATCH}", "PUT /v1/owners/{owner}"]:
@@ -191,7 +192,6 @@ def queue(watch: Stopwatch, hosts: int) -> None:
         for line in ["token revoke {token}", "teams team0 --weight 3", "run episode.toml --detach", "cancel b0@team0"]:
             watch.command(line)
         watch.command("drain mock0000")
-        watch.command("backup --data farm copy")
 
 
 def hunt(watch: Stopwatch) -> None:
