@@ -168,5 +168,6 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [The kernel reads the host's counter where no program can](counter-for-the-kernel.md)
 - [What a turn, a call and a packet cost](cost-of-a-turn.md)
 - [What memory costs a kubeadm episode, and huge pages for branches](cost-of-memory.md)
+- [Fewer switches in a kubeadm branch](fewer-switches.md)
 - [Seals for generated code, and jumps for `rdtsc`](seals.md)
 - [The seeds of property tests](seeds-of-property-tests.md)

@@ -52,7 +52,7 @@ A new dependency of a small crate changed every symbol of the kernel, and no fun
 
 | design | commit | result |
 |---|---|---|
-| A turn is left to the process whose timer is next, so that the last one need not wake only to wake it. | 2315bb50 | A kubeadm episode had 1.72 million switches for 2.03 million, and ran at 1.00 in two races. Helm ran at 1.00, and the busy database at 0.96 in one, probably since a packet often comes first. |
+| A turn is left to the process whose timer is next, so that the last one need not wake only to wake it. | 2315bb50 | A kubeadm episode had 1.72 million switches for 2.03 million, and ran at 1.00 in two races. Helm ran at 1.00, and the busy database at 0.96 in one, probably since a packet often comes first. [It came back later.](fewer-switches.md) |
 | Huge pages for the kernel's code and the first 4 MB of its heap | b4fd26e5 | etcd 1.02 and Sentinel 0.96, for 4 MB a member. Asking again every 250 ms lost 8% on etcd. |
 | A process yields, and does not sleep, if the other gave the baton straight back last time. | 60081458 | A tenth fewer futex calls in the busy database, which ran at 1.00. pgbench and Helm ran at 0.98. |
 | The agent's own search for telltales runs at the lowest priority. | 9ee7b55d | It took the same 1% of Sentinel. |
