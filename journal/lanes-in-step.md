@@ -71,8 +71,8 @@ One run of each on four cores replayed exactly, and so did RabbitMQ, Helm and th
 
 ## Costs
 
-- **etcd was busy for half as much cluster time in lanes:** 2.7 to 2.9 s against 5.4 to 5.8. Its members keep their caches there, and every hand-off counts as cold, so more wake-ups get their allowance. We did not tell the two apart. [It was mostly the second, and a bug](bugs/lanes-excuse-work-after-timers.md).
-  kubeadm and ZooKeeper read up to a quarter less. Whether seeds find races as often in lanes was not measured.
+- **etcd was busy for half as much cluster time in lanes:** 2.7 to 2.9 s against 5.4 to 5.8. Its members keep their caches there, and every hand-off counts as cold, so more wake-ups get their allowance. We did not tell the two apart. [The second was a bug](bugs/lanes-excuse-work-after-timers.md).
+  kubeadm and ZooKeeper read up to a quarter less. [Races in lanes](bugs/java-race-shows-less-often.md#races-in-lanes) were counted later.
 - Borrowed cores look busy, and use power: up to six cores for a fifth more speed. So `suite.py`'s busy share now includes waiting. Where vCPUs are hardware threads, a watcher may slow its sibling; that was not measured.
 - A pause's p99 in lanes is 18 to 45 µs, against 10 to 20 on one core. Its median falls from 2.5 µs to 0.5. On a full host there are no lanes, and 24 episodes' p99s were 18 to 23 µs before and after.
 - A watcher yields its core every 20 to 50 µs, and whatever takes it may keep it for a tick. Such gaps were 3 s of one boot of 85.

@@ -19,3 +19,18 @@ Each cell has the runs with a race, and then all their races. Each run had one c
 | 0 to 200 | 177, 435 | 161, 384 | | |
 | 0 to 200 | | | 157, 348 | **174**, 475 |
 | 800 to 999, which were new | 165, 384 | | | **179**, 514 |
+
+## Races in lanes
+
+`races.py --lanes` adds two members that only compute. These are debug builds with the fix, and lanes were forced on three cores that other programs used too. All three time-outs won 20 of 20 on both sides.
+
+| runs with a race | of | alone | in lanes |
+|---|---|---|---|
+| C threads; one CPU; processes; `count++` | 20 | 20; 14; 20; 19 | 19; 16; 20; 20 |
+| Go; brief | 20 | 20; 7 | 20; 9 |
+| Python threads; processes | 20 | 15; 20 | 14; 20 |
+| **Python, brief** | 70 | 42 | **29** |
+| **Java** | 70 | 63 | **37** |
+
+Beside the same members on one core, Java had 20 of 25. A trace of twenty runs on each side showed no rule that differs. But in lanes a named place cost about half as much again, and budgets are in the host's time, so they bought fewer.
+We could not tell whether that came from lanes or from those cores' other users. Nothing was changed for it.
