@@ -170,4 +170,5 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [What memory costs a kubeadm episode, and huge pages for branches](cost-of-memory.md)
 - [Fewer switches in a kubeadm branch](fewer-switches.md)
 - [Seals for generated code, and jumps for `rdtsc`](seals.md)
+- [What a short process costs](cost-of-a-process.md)
 - [The seeds of property tests](seeds-of-property-tests.md)
