@@ -1,7 +1,7 @@
 //! Start conditions, restarts, networks and the end of set-up.
 
 use super::{SETUP, service};
-use crate::support::{Farm, Scratch};
+use crate::support::{Farm, Scratch, TWO_HOSTS};
 use serde_json::json;
 
 #[test]
@@ -50,6 +50,27 @@ fn a_restart_policy_does_not_excuse_an_abort() {
     scratch.write("e.toml", "compose = 'c.yaml'\n[service.db]\nmay_crash = true");
     scratch.with_images(&["run", "e.toml"]).exits(0);
     assert_eq!(scratch.times_of("e", "db started").len(), 1);
+}
+
+#[test]
+fn a_restart_policy_excuses_errors_only_if_the_service_recovers() {
+    let app = service("while sleep 1; do ping -c 1 -W 1 db; done", json!({"restart": "always", "depends_on": ["db"]}));
+    let (spoil, cut) = ("{at = '9s', restart = 'db'}", "{at = '1s', partition = [['db'], ['app']]}");
+    for (relapse, settings, reason) in [
+        ("exit 2", format!("duration = '10s'\nfault = [{spoil}]"), Some("db keeps exiting with 2")),
+        ("sleep 20; exit 2", format!("duration = '50m'\nfault = [{spoil}]"), Some("db keeps exiting with 2")),
+        ("exit 2", format!("fault = [{cut}, {spoil}]"), Some("db keeps exiting with 2")),
+        ("exit 2", format!("fault = [{spoil}]\n[service.db]\nmay_crash = true"), None),
+        ("rm /spoilt; exit 2", format!("duration = '10s'\nfault = [{spoil}]"), None),
+        ("exit 2", format!("duration = '10m'\nfault = [{cut}]"), None),
+    ] {
+        let (scratch, db) =
+            (Scratch::new(), format!("if [ -e /spoilt ]; then {relapse}; fi; touch /spoilt; sync; {SETUP}; sleep 1d"));
+        scratch.compose(json!({"services": {"app": app, "db": service(&db, json!({"restart": "always"}))}}));
+        scratch.write("e.toml", format!("compose = 'c.yaml'\ncomputing = 'free'\n{settings}"));
+        scratch.with_images(&[&["run", "e.toml"], TWO_HOSTS].concat()).exits(reason.is_some().into());
+        assert_eq!(scratch.report("e")["reason"].as_str(), reason, "{settings}");
+    }
 }
 
 #[test]

@@ -35,6 +35,7 @@ impl World {
         let member = action.member();
         let was_to_boot = member.and_then(|member| self.boots_once_off(member));
         self.note_fault(action, source != FaultSource::Episode, at_ns);
+        self.note_fault_time(at_ns);
         if self.plan.part == 0 {
             let text = action.to_line(&self.plan.names);
             self.record(Event { at_ns, kind: EventKind::Fault, member, text, source: Some(source) });

@@ -4,6 +4,7 @@
 
 mod boot;
 mod quiet;
+mod recovery;
 mod setup;
 mod starting;
 mod templates;
@@ -23,6 +24,8 @@ pub struct Services {
     setup: setup::Setup,
     tests: templates::Tests,
     quiet: quiet::Quiet,
+    /// When a fault last began or ended.
+    last_fault_ns: u64,
 }
 
 impl Services {

@@ -20,6 +20,16 @@ pub struct State {
     is_healthy: Option<bool>,
     restarts: u32,
     backoff_ns: u64,
+    failing: Option<Failing>,
+}
+
+/// A service has exited with errors, and has yet to recover.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Failing {
+    since_ns: u64,
+    code: i32,
+    /// How long it must run.
+    sound_ns: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -40,7 +50,15 @@ enum Stage {
 impl State {
     pub fn new(member: &Member) -> Self {
         let stage = member.dependencies().next().map_or(Stage::Running { since_ns: 0 }, |_| Stage::Held);
-        Self { stage, has_started: false, is_checked: true, is_healthy: None, restarts: 0, backoff_ns: 0 }
+        Self {
+            stage,
+            has_started: false,
+            is_checked: true,
+            is_healthy: None,
+            restarts: 0,
+            backoff_ns: 0,
+            failing: None,
+        }
     }
 
     pub fn is_running(&self) -> bool {
@@ -55,7 +73,23 @@ impl State {
         self.has_started
     }
 
+    /// Its last exit code, if it has yet to recover. One that a fault has stopped cannot.
+    pub fn failure(&self) -> Option<i32> {
+        self.failing.filter(|_| self.stage != Stage::Stopped).map(|failing| failing.code)
+    }
+
     pub fn due_ns(&self) -> u64 {
+        self.restart_ns().min(self.recovery_ns())
+    }
+
+    fn recovery_ns(&self) -> u64 {
+        match (self.stage, self.failing) {
+            (Stage::Running { since_ns }, Some(failing)) => since_ns.saturating_add(failing.sound_ns),
+            _ => NEVER,
+        }
+    }
+
+    fn restart_ns(&self) -> u64 {
         if let Stage::Restarting { at_ns } = self.stage { at_ns } else { NEVER }
     }
 
@@ -84,6 +118,7 @@ impl World {
 
     pub(super) fn note_progress(&mut self, member: u16, news: &News, now_ns: u64) {
         let restarts = matches!(*news, News::Exited(code) if self.will_restart(member, code));
+        let (sound_ns, may_crash) = (self.sound_ns(), self.plan.episode.members[usize::from(member)].may_crash);
         let (state, name) = (&mut self.services.states[usize::from(member)], &self.plan.names[usize::from(member)]);
         let Stage::Running { since_ns } = state.stage else { return };
         match *news {
@@ -98,14 +133,19 @@ impl World {
                     self.add_event(now_ns, EventKind::Service, Some(member), text);
                 }
             }
-            News::Exited(_) if restarts => {
+            News::Exited(code) if restarts => {
                 let doubled_ns =
                     if now_ns.saturating_sub(since_ns) < SOUND_RUN_NS { state.backoff_ns.saturating_mul(2) } else { 0 };
                 state.backoff_ns = doubled_ns.clamp(BACKOFF_NS[0], BACKOFF_NS[1]);
                 (state.stage, state.is_healthy) = (Stage::Restarting { at_ns: now_ns + state.backoff_ns }, None);
                 state.restarts = state.restarts.saturating_add(1);
+                let since_ns = state.failing.map_or(now_ns, |failing| failing.since_ns);
+                state.failing = (code != 0 && !may_crash).then_some(Failing { since_ns, code, sound_ns });
+                if state.failing.is_some() {
+                    self.judge_loop(since_ns, now_ns);
+                }
             }
-            News::Exited(code) => (state.stage, state.has_started) = (Stage::Exited(code), true),
+            News::Exited(code) => (state.stage, state.has_started, state.failing) = (Stage::Exited(code), true, None),
             _ => {}
         }
     }
@@ -133,11 +173,12 @@ impl World {
     pub(super) fn start_services(&mut self, now_ns: u64) {
         let plan = self.plan.clone();
         for (member, spec) in (0..).zip(&plan.episode.members) {
-            let state = &self.services.states[usize::from(member)];
+            let state = &mut self.services.states[usize::from(member)];
+            state.failing = state.failing.filter(|_| now_ns < state.recovery_ns());
             let is_due = if state.stage == Stage::Held {
                 self.has_dependencies_ready(spec)
             } else {
-                Ok(state.due_ns() <= now_ns)
+                Ok(state.restart_ns() <= now_ns)
             };
             match is_due {
                 Err((other, why)) => {
@@ -165,7 +206,7 @@ impl World {
     }
 
     /// Every part finds this failure at the same stop, so none has to be told.
-    fn fail_everywhere(&mut self, member: u16, at_ns: u64, reason: String) {
+    pub(super) fn fail_everywhere(&mut self, member: u16, at_ns: u64, reason: String) {
         let failure = Failure { at_ns, member, reason, cause: Cause::Exited };
         self.findings.failed(&failure);
         self.fail(failure);

@@ -56,6 +56,8 @@ enum Phase {
     /// No command starts, and the drivers are waited for.
     Draining,
     Last,
+    /// All faults are undone, and services that have exited with errors are waited for.
+    Recovering,
     Done,
 }
 
@@ -180,6 +182,9 @@ impl World {
         if let Some(member) = self.first_unstarted() {
             return Some((Some(member), format!("{} had not started", self.plan.names[usize::from(member)])));
         }
+        if let Some(member) = self.first_unrecovered().filter(|_| tests.phase == Phase::Recovering) {
+            return Some((Some(member), format!("{} had not recovered", self.plan.names[usize::from(member)])));
+        }
         match command {
             Some(Command { name, member, .. }) => {
                 Some((Some(*member), format!("the test command {name} had not ended")))
@@ -223,7 +228,8 @@ impl World {
                 }
                 Phase::Driving { until_ns } if is_due => self.drive(until_ns, now_ns),
                 Phase::Draining if !has_drivers => self.begin_last(now_ns),
-                Phase::Last if is_idle && self.first_unstarted().is_none() => self.end_tests(now_ns),
+                Phase::Last if is_idle && self.first_unstarted().is_none() => self.await_recovery(),
+                Phase::Recovering if self.first_unrecovered().is_none() => self.end_tests(now_ns),
                 _ => return,
             }
         }
@@ -312,6 +318,13 @@ impl World {
         (tests.phase, tests.queued) = (Phase::Last, tests.choose(&[kind], dice));
         let members = BTreeSet::from_iter(std::mem::take(&mut tests.running).into_values().map(|it| it.member));
         members.into_iter().for_each(|member| self.order(member, now_ns, &ToGuest::KillTests));
+    }
+
+    fn await_recovery(&mut self) {
+        self.services.tests.phase = Phase::Recovering;
+        if self.first_unrecovered().is_some() {
+            self.services.quiet.extend_to(NEVER);
+        }
     }
 
     fn end_tests(&mut self, now_ns: u64) {
