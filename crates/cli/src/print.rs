@@ -18,20 +18,6 @@ pub struct Printer {
 }
 
 impl Printer {
-    /// Compose too leaves such a file out once it is given a file's name, but people seldom give it one.
-    pub fn unused_override(self, file: &std::path::Path) {
-        let beside = ["override.yaml", "override.yml"].map(|ending| file.with_extension(ending));
-        for other in
-            beside.iter().filter(|other| !self.json && lockstep_episode::is_compose_file(file) && other.exists())
-        {
-            let _ = writeln!(
-                io::stderr(),
-                "{} is not used; to use it, list both files in an episode file's `compose`",
-                other.display()
-            );
-        }
-    }
-
     /// Prints one line of JSON, or the text.
     pub fn value<T: Display>(self, value: &impl Serialize, text: impl FnOnce() -> T) -> Result<()> {
         let line = if self.json { serde_json::to_string(value)? } else { text().to_string() };

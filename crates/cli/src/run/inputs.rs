@@ -52,7 +52,6 @@ impl Inputs {
             if path.is_dir() {
                 inputs.extend(search(&path, &mut skipped)?);
             } else {
-                printer.unused_override(&path);
                 inputs.push(path.into());
             }
         }

@@ -32,6 +32,9 @@ pub struct Overrides {
     /// How long test templates run, or Compose services that have none, once set-up is complete
     #[arg(long, value_name = "TIME", value_parser = units::parse_duration)]
     duration: Option<u64>,
+    /// Lay this over the Compose file, in place of its usual override file. May be repeated
+    #[arg(long = "override", value_name = "FILE")]
+    override_files: Vec<PathBuf>,
     /// Turn this profile of a Compose file on. May be repeated
     #[arg(long, value_name = "NAME")]
     profile: Vec<String>,
@@ -107,7 +110,8 @@ impl Overrides {
         let variables =
             std::env::vars_os().filter_map(|(name, value)| name.into_string().ok().zip(value.into_string().ok()));
         let (profiles, env_files) = (self.profile.clone(), self.env_file.clone());
-        let project = ComposeProject { files: Vec::new(), profiles, env_files, variables: variables.collect() };
+        let project =
+            ComposeProject { files: self.override_files.clone(), profiles, env_files, variables: variables.collect() };
         let mut loader = Loader::new(programs, &self.set).with_compose(lockstep_compose::read, project);
         move |Input { path, prefix }| {
             let episode = loader.load(path).map_err(|error| match is_saved_cluster(path) {

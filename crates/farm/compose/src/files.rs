@@ -4,7 +4,7 @@ use crate::{
     Result,
     merge::{merge, normalize},
     node::{Map, Node, Source, Value},
-    variables::{self, Variables},
+    variables::{self, Values, Variables},
     yaml,
 };
 use std::path::{Path, PathBuf};
@@ -18,9 +18,9 @@ pub fn folder_of(file: &Path) -> &Path {
 
 /// The `given` variables, over those of these files or else of the folder's `.env`.
 pub fn variables(folder: &Path, files: &[PathBuf], given: &Variables) -> Result<Variables> {
-    let (usual, mut own) = (Some(folder.join(".env")).filter(|it| files.is_empty() && it.is_file()), Variables::new());
+    let (usual, mut own) = (Some(folder.join(".env")).filter(|it| files.is_empty() && it.is_file()), Values::new());
     files.iter().chain(&usual).try_for_each(|file| variables::read_file(file, false, given, &mut own))?;
-    Ok(own.into_iter().chain(given.clone()).collect())
+    Ok(given.over(own))
 }
 
 /// The files' relative paths start at `folder`.

@@ -11,9 +11,10 @@ mod variables;
 mod volumes;
 mod yaml;
 
-use lockstep_episode::{ComposeProject, FaultClass, FileError, Member, Readiness};
+use lockstep_episode::{ComposeProject, ComposeServices, FaultClass, FileError, Member, Readiness, suggest};
 use networks::Networks;
 use node::{Map, Node, Value, whole_file};
+use std::collections::BTreeSet;
 use variables::Variables;
 use volumes::Volumes;
 
@@ -30,10 +31,11 @@ struct Project {
 }
 
 /// The members of a project, in the order of their services' names. Their images are only named.
-pub fn read(asked: &ComposeProject) -> Result<Vec<Member>> {
+pub fn read(asked: &ComposeProject) -> Result<ComposeServices> {
     let first = asked.files.first().cloned().unwrap_or_default();
     let folder = files::folder_of(&first);
-    let mut variables = files::variables(folder, &asked.env_files, &asked.variables)?;
+    let given = Variables::default().over(asked.variables.clone());
+    let mut variables = files::variables(folder, &asked.env_files, &given)?;
     let empty = || whole_file(&first, "it has no services that are on", "add `services:`, or give a --profile");
     let load = |variables: &Variables| {
         let top = files::load(&asked.files, folder, variables, 0)?;
@@ -41,9 +43,9 @@ pub fn read(asked: &ComposeProject) -> Result<Vec<Member>> {
     };
     // The files may use the name that they give.
     let name = project_name(load(&variables)?, &variables)?;
-    variables.insert("COMPOSE_PROJECT_NAME".to_owned(), name.clone());
+    variables.values.insert("COMPOSE_PROJECT_NAME".to_owned(), name.clone());
     let mut top = load(&variables)?;
-    let services = Some(enabled(top.or_default("services", Node::map)?, asked, &variables)?);
+    let services = Some(enabled(&top.require("services")?, asked, &variables)?);
     let services = services.filter(|services| !services.is_empty()).ok_or_else(empty)?;
     let (networks, volumes) = (Networks::new(&name, &mut top)?, Volumes::new(&name, &mut top)?);
     top.ignore(&["name", "version"]);
@@ -57,7 +59,7 @@ pub fn read(asked: &ComposeProject) -> Result<Vec<Member>> {
     project.networks.attach(&mut members)?;
     project.volumes.bind(&mut members);
     spare_jobs(&mut members);
-    Ok(members)
+    Ok(ComposeServices { members, variables: project.variables.used.take() })
 }
 
 fn project_name(mut top: node::Keys, variables: &Variables) -> Result<String> {
@@ -68,17 +70,26 @@ fn project_name(mut top: node::Keys, variables: &Variables) -> Result<String> {
     Ok(name.trim_start_matches(['-', '_']).to_owned())
 }
 
-fn enabled(services: Map, asked: &ComposeProject, variables: &Variables) -> Result<Map> {
+fn enabled(services: &Node, asked: &ComposeProject, variables: &Variables) -> Result<Map> {
     let usual = variables.get("COMPOSE_PROFILES").filter(|_| asked.profiles.is_empty());
     let on = Vec::from_iter(asked.profiles.iter().chain(usual).flat_map(|names| names.split(',')).map(str::trim));
-    let mut enabled = Map::new();
-    for (name, service) in services {
+    let (mut enabled, mut known) = (Map::new(), BTreeSet::new());
+    for (name, service) in services.map()? {
         let profiles = service.keys()?.or_default("profiles", Node::strings)?;
         if profiles.is_empty() || on.contains(&"*") || profiles.iter().any(|profile| on.contains(&profile.as_str())) {
             enabled.insert(name, service);
         }
+        known.extend(profiles);
     }
-    Ok(enabled)
+    let unknown = on.iter().find(|name| usual.is_none() && !["", "*"].contains(name) && !known.contains(**name));
+    unknown.map_or(Ok(enabled), |name| {
+        let help = if known.is_empty() {
+            "leave it out".to_owned()
+        } else {
+            suggest::choose_from(name, known.iter().map(String::as_str))
+        };
+        Err(whole_file(&services.source.path, format!("no service has the profile `{name}`"), &help))
+    })
 }
 
 /// A service whose end others wait for is gone before faults begin.

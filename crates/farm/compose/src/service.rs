@@ -4,7 +4,7 @@ use crate::{
     Project, Result,
     merge::assignment,
     node::{Keys, Node, Value},
-    variables::{self, Variables},
+    variables::{self, Values},
 };
 use lockstep_episode::{
     FaultClass, HealthCheck, Hook, Member, Readiness, ResourceLimit, Restart, Service, limits, plain_path, suggest,
@@ -60,7 +60,12 @@ impl Project {
     fn member(&mut self, mut member: Member, nth: usize, node: &Node) -> Result<Member> {
         let (mut keys, table) = (node.keys()?, member.table.clone());
         let built = keys.take("build").map(|_| format!("{}-{table}", self.name));
-        let lacking = || node.error(format!("`{table}` has no image"), "add `image` or `build`");
+        let lacking = || {
+            node.error(
+                format!("`{table}` has no image"),
+                "add `image` or `build`, or give a file of changes to --override",
+            )
+        };
         let is_built = built.is_some();
         member.image_name = Some(keys.text("image")?.or(built).ok_or_else(lacking)?);
         let entrypoint = keys.read("entrypoint", Node::command)?;
@@ -102,13 +107,13 @@ impl Project {
         keys.finish().map(|()| member)
     }
 
-    fn environment(&self, keys: &mut Keys) -> Result<Variables> {
+    fn environment(&self, keys: &mut Keys) -> Result<Values> {
         let written = keys.or_default("environment", |node| match &node.value {
             Value::List(items) => items.iter().map(assignment).collect(),
             _ => node.map(),
         })?;
         let own = written.iter().filter_map(|(name, node)| Some((name.clone(), node.string().ok()?)));
-        let (outer, mut env) = (own.chain(self.variables.clone()).collect(), Variables::new());
+        let (outer, mut env) = (self.variables.over(own), Values::new());
         for item in keys.take("env_file").iter().flat_map(Node::items) {
             let mut keys = item.keys_or("path")?;
             let (path, is_raw) = (keys.require("path")?.path()?, keys.text("format")?.is_some_and(|it| it == "raw"));

@@ -4,14 +4,37 @@ use crate::{
     Result,
     node::{Node, Source, Value},
 };
-use std::{collections::BTreeMap, path::Path};
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet},
+    path::Path,
+    rc::Rc,
+};
 
-pub type Variables = BTreeMap<String, String>;
+pub type Values = BTreeMap<String, String>;
 type Lookup<'a> = &'a dyn Fn(&str) -> Option<String>;
 
 const MAX_DEPTH: usize = 64;
 const MAX_VALUE_BYTES: usize = 1 << 20;
 const HELP: &str = "set it in the environment or in .env, or write `$$` for a dollar sign that is to stay";
+
+#[derive(Clone, Default)]
+pub struct Variables {
+    pub values: Values,
+    /// The names that were asked for, of these or of any that were made from them.
+    pub used: Rc<RefCell<BTreeSet<String>>>,
+}
+
+impl Variables {
+    pub fn get(&self, name: &str) -> Option<&String> {
+        self.used.borrow_mut().insert(name.to_owned());
+        self.values.get(name)
+    }
+
+    pub fn over(&self, others: impl IntoIterator<Item = (String, String)>) -> Self {
+        Self { values: others.into_iter().chain(self.values.clone()).collect(), used: self.used.clone() }
+    }
+}
 
 /// Fills in every value. Keys stay as they are.
 pub fn interpolate(node: &mut Node, variables: &Variables) -> Result<()> {
@@ -66,18 +89,20 @@ fn closing_brace(text: &str) -> Option<usize> {
 fn expand(inside: &str, lookup: Lookup) -> Result<String, String> {
     let (name, rest) = split_name(inside);
     let value = lookup(name).filter(|value| !(rest.starts_with(':') && value.is_empty()));
-    match (rest.strip_prefix(':').unwrap_or(rest).split_at_checked(1).filter(|_| !name.is_empty()), value) {
+    let form = rest.strip_prefix(':').unwrap_or(rest).split_at_checked(1).filter(|_| !name.is_empty());
+    // The other text's variables are in use, whether or not it is needed this time.
+    match (form.map(|(sign, other)| (sign, fill(other, lookup))), value) {
         (None, value) if rest.is_empty() && !name.is_empty() => Ok(value.unwrap_or_default()),
         (Some(("-" | "?", _)), Some(value)) => Ok(value),
-        (Some(("-", other)), None) | (Some(("+", other)), Some(_)) => fill(other, lookup),
+        (Some(("-", other)), None) | (Some(("+", other)), Some(_)) => other,
         (Some(("+", _)), None) => Ok(String::new()),
-        (Some(("?", why)), None) => Err(format!("the variable {name} needs a value: {}", fill(why, lookup)?)),
+        (Some(("?", why)), None) => Err(format!("the variable {name} needs a value: {}", why?)),
         _ => Err(format!("`${{{inside}}}` is no form of variable that Compose has")),
     }
 }
 
 /// Adds what a file such as `.env` sets to `own`. Its values may name those, and the `outer` ones, which win.
-pub fn read_file(path: &Path, is_raw: bool, outer: &Variables, own: &mut Variables) -> Result<()> {
+pub fn read_file(path: &Path, is_raw: bool, outer: &Variables, own: &mut Values) -> Result<()> {
     let source = Source::read(path, path)?;
     let mut rest = source.text.trim_start();
     while !rest.is_empty() {

@@ -11,7 +11,7 @@ fn load(path: &Path) -> Result<lockstep_episode::Episode, FileError> {
 fn a_project_gives_the_members_that_composes_own_reading_of_it_does() {
     let read = |files: &[&str]| {
         let files = files.iter().map(|file| Path::new("tests/awkward").join(file)).collect();
-        lockstep_compose::read(&ComposeProject { files, ..ComposeProject::default() }).unwrap()
+        lockstep_compose::read(&ComposeProject { files, ..ComposeProject::default() }).unwrap().members
     };
     let (ours, theirs) = (read(&["compose.yaml", "override.yaml"]), read(&["resolved.yaml"]));
     assert_eq!(Vec::from_iter(ours.iter().map(|it| &it.name)), ["child", "included", "many-1", "many-2", "scalars"]);

@@ -26,8 +26,8 @@ pub use fault::{
     Action, Clock, Condition, Corrupt, Disk, Fault, InForce, Link, Partition, Shutdown, Signalling, Throttle, Wipe,
 };
 pub use file::{
-    ComposeProject, ComposeReader, FaultError, FileError, Loader, Programs, included_parts, is_compose_file,
-    is_other_toml, json_schema, load, parse,
+    ComposeProject, ComposeReader, ComposeServices, FaultError, FileError, Loader, Programs, included_parts,
+    is_compose_file, is_other_toml, json_schema, load, parse,
 };
 pub use model::{
     Branch, Computing, DEFAULT_PATH, Episode, FORMAT_VERSION, Follow, ForkPoint, GuestFile, Member, Source, Warp,

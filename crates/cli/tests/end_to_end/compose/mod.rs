@@ -1,5 +1,6 @@
 //! Compose files. `crates/farm/compose/tests` has their syntax.
 
+mod flags;
 mod named_images;
 mod services;
 mod templates;

@@ -125,7 +125,6 @@ fn a_service_that_never_started_is_no_pass() {
     let (scratch, waits) =
         (Scratch::new(), json!({"depends_on": {"job": {"condition": "service_completed_successfully"}}}));
     let services = json!({"job": service(&format!("{SETUP}; sleep 1d"), json!({})), "app": service("true", waits)});
-    scratch.write("c.override.yaml", "").compose(json!({"services": services}));
-    assert!(scratch.with_images(&["run", "c.yaml"]).exits(1).stderr.contains("c.override.yaml is not used"));
+    scratch.compose(json!({"services": services})).with_images(&["run", "c.yaml"]).exits(1);
     assert_eq!(scratch.report("c")["reason"], "app had not started at the limit of 1h");
 }

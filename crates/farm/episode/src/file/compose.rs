@@ -5,13 +5,13 @@ use super::{
     error::{Locate, Problem},
     include::Sources,
     syntax::{EpisodeFile, ServiceTable},
-    values::Duration,
+    values::{Duration, Listed},
 };
 use crate::{Episode, Invalid, Member, limits::DEFAULT_DURATION_NS, suggest};
 use schemars::JsonSchema;
 use serde::{Deserialize, Deserializer, de::Error};
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     path::{Path, PathBuf},
 };
 
@@ -27,7 +27,24 @@ pub struct ComposeProject {
     pub variables: BTreeMap<String, String>,
 }
 
-pub type ComposeReader = fn(&ComposeProject) -> Result<Vec<Member>, FileError>;
+/// What a project comes to.
+#[derive(Default)]
+pub struct ComposeServices {
+    pub members: Vec<Member>,
+    /// The names of those that its files use.
+    pub variables: BTreeSet<String>,
+}
+
+pub type ComposeReader = fn(&ComposeProject) -> Result<ComposeServices, FileError>;
+
+/// What Compose lays over a file that it has found by itself.
+fn usual_override(file: &Path) -> Option<PathBuf> {
+    const STEMS: [&str; 2] = ["compose", "docker-compose"];
+    let names = STEMS.iter().flat_map(|stem| ["yml", "yaml"].map(|ending| format!("{stem}.override.{ending}")));
+    STEMS
+        .contains(&file.file_stem()?.to_str()?)
+        .then(|| names.map(|it| file.with_file_name(it)).find(|it| it.exists()))?
+}
 
 pub fn is_compose_file(path: &Path) -> bool {
     path.extension().is_some_and(|extension| extension == "yaml" || extension == "yml")
@@ -54,11 +71,19 @@ impl<'de> Deserialize<'de> for ForkAt {
 }
 
 impl ComposeProject {
-    /// With what an episode file adds, if that names a Compose file.
+    /// With what an episode file adds, if that names a Compose file. These files then go over its own.
     pub(super) fn of(&self, file: &EpisodeFile, sources: &Sources, vars: &BTreeMap<String, String>) -> Option<Self> {
-        let files = file.compose.as_ref()?;
+        let named = file.compose.as_ref()?;
+        let place = |path: &PathBuf| sources.folder_of(named).join(path);
+        let files: Vec<_> = match &**named {
+            Listed::One(path) => [place(path)]
+                .into_iter()
+                .chain(usual_override(&place(path)).filter(|_| self.files.is_empty()))
+                .collect(),
+            Listed::Many(paths) => paths.iter().map(place).collect(),
+        };
         Some(Self {
-            files: files.0.iter().map(|path| sources.folder_of(files).join(path)).collect(),
+            files: [&files[..], &self.files].concat(),
             profiles: [&self.profiles[..], &file.profiles].concat(),
             env_files: self.env_files.clone(),
             variables: self.variables.clone().into_iter().chain(vars.clone()).collect(),

@@ -12,7 +12,7 @@ mod values;
 mod vars;
 mod write;
 
-pub use compose::{ComposeProject, ComposeReader, is_compose_file};
+pub use compose::{ComposeProject, ComposeReader, ComposeServices, is_compose_file};
 pub use error::FileError;
 pub use faults::{FaultError, parse_fault};
 pub use members::Programs;
@@ -61,12 +61,12 @@ impl<'a> Loader<'a> {
         Self { compose: Some((reader, given)), ..self }
     }
 
-    fn services(&self, file: &EpisodeFile, vars: &Vars, sources: &Sources) -> Result<Vec<Member>, FileError> {
+    fn services(&self, file: &EpisodeFile, vars: &Vars, sources: &Sources) -> Result<ComposeServices, FileError> {
         let Some((read, given)) = &self.compose else {
             let problem = Problem::new(None, "Compose files cannot be read here", "use the `lockstep` command");
-            return file.compose.as_ref().map_or(Ok(Vec::new()), |_| Err(sources.locate(problem)));
+            return file.compose.as_ref().map_or(Ok(ComposeServices::default()), |_| Err(sources.locate(problem)));
         };
-        given.of(file, sources, &vars.0).map_or(Ok(Vec::new()), |project| read(&project))
+        given.of(file, sources, &vars.0).map_or(Ok(ComposeServices::default()), |project| read(&project))
     }
 
     pub fn load(&mut self, path: &Path) -> Result<Episode, FileError> {
@@ -83,7 +83,8 @@ impl<'a> Loader<'a> {
         let is_typed = !text.starts_with(write::HEADING);
         let file = sources.deserialize().map_err(locate)?;
         let vars = Vars::of(&file, self.set, text).map_err(locate)?;
-        let services = self.services(&file, &vars, &sources)?;
+        let ComposeServices { members: services, variables } = self.services(&file, &vars, &sources)?;
+        vars::check_set(&file, self.set, text, variables).map_err(locate)?;
         let mut episode = resolve(&file, &vars, &sources, services, path, self, is_typed).map_err(locate)?;
         // Before version 3 the heading named none.
         if text.strip_prefix(write::HEADING).is_some_and(|rest| rest.starts_with('.')) {

@@ -1,7 +1,7 @@
 //! An episode file as written. The comments here are the descriptions in its JSON Schema.
 
 use super::compose::ForkAt;
-use super::values::{At, Date, Duration, OneOrMany, Size, Word};
+use super::values::{At, Date, Duration, Listed, OneOrMany, Size, Word};
 use crate::{
     Computing, Service, SweepAction,
     fault::{
@@ -69,7 +69,7 @@ pub struct EpisodeFile {
     /// How long test templates run once set-up is complete. Default: 2m for Compose services with no verdict member.
     pub duration: Option<Duration>,
     /// A Compose file, or several that are laid over each other. Each service is a member.
-    pub compose: Option<At<OneOrMany<PathBuf>>>,
+    pub compose: Option<At<Listed<PathBuf>>>,
     /// The profiles of the Compose file that are on.
     #[serde(default)]
     pub profiles: Vec<String>,

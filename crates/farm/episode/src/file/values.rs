@@ -120,7 +120,7 @@ pub struct OneOrMany<T>(pub Vec<T>);
 
 #[derive(Deserialize, JsonSchema)]
 #[serde(untagged, expecting = "expected text in quotes, or a list of such")]
-enum Listed<T> {
+pub enum Listed<T> {
     One(T),
     Many(Vec<T>),
 }

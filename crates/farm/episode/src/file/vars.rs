@@ -2,7 +2,7 @@
 
 use super::{error::Problem, syntax::EpisodeFile};
 use crate::suggest;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The names that each member fills in for itself.
 const MEMBERS_OWN: [&str; 3] = ["name", "index", "ip"];
@@ -33,13 +33,6 @@ impl Vars {
         }
         for (name, value) in set {
             check_name(name).map_err(|(message, help)| Problem::new(None, message, help))?;
-            if file.compose.is_none() && !vars.contains_key(name) && !text.contains(&format!("{{{name}}}")) {
-                let help = match vars.is_empty() {
-                    true => format!("add it to [vars], and write {{{name}}} where its value goes"),
-                    false => suggest::choose_from(name, vars.keys().map(String::as_str)),
-                };
-                return Err(Problem::new(None, format!("it has no variable `{name}` to set"), help));
-            }
             vars.insert(name.clone(), value.clone());
         }
         Ok(Self(vars))
@@ -68,6 +61,23 @@ impl Vars {
         }
         filled
     }
+}
+
+/// Refuses to set a variable that neither the file has nor its Compose files, whose own are `known`.
+pub fn check_set(
+    file: &EpisodeFile,
+    set: &[(String, String)],
+    text: &str,
+    mut known: BTreeSet<String>,
+) -> Result<(), Problem> {
+    known.extend(file.vars.keys().cloned());
+    let is_unknown = |(name, _): &&(String, _)| !known.contains(name) && !text.contains(&format!("{{{name}}}"));
+    let Some((name, _)) = set.iter().find(is_unknown) else { return Ok(()) };
+    let help = match known.is_empty() {
+        true => format!("add it to [vars], and write {{{name}}} where its value goes"),
+        false => suggest::choose_from(name, known.iter().map(String::as_str)),
+    };
+    Err(Problem::new(None, format!("it has no variable `{name}` to set"), help))
 }
 
 fn check_name(name: &str) -> Result<(), (String, &'static str)> {
