@@ -6,6 +6,7 @@ mod files;
 mod merge;
 mod networks;
 mod node;
+mod privileges;
 mod service;
 mod variables;
 mod volumes;

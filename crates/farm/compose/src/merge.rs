@@ -10,11 +10,11 @@ pub fn normalize(service: &mut Node) -> Result<()> {
     let Value::Map(keys) = &mut service.value else { return Ok(()) };
     for (key, node) in keys {
         let entry: fn(&Node) -> Result<(String, Node)> = match (key.as_str(), &node.value) {
-            ("environment" | "labels", Value::List(_)) => assignment,
+            ("environment" | "labels" | "sysctls", Value::List(_)) => assignment,
             ("depends_on", Value::List(_)) => |it| Ok((it.string()?, it.with_map([("condition", "service_started")]))),
             ("networks", Value::List(_)) => |item| Ok((item.string()?, item.with(Value::Null))),
             ("volumes", Value::List(_)) => volume,
-            ("env_file" | "tmpfs", Value::Text(_)) => {
+            ("env_file" | "tmpfs" | "dns_search", Value::Text(_)) => {
                 node.value = Value::List(node.items());
                 continue;
             }

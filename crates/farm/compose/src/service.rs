@@ -4,6 +4,7 @@ use crate::{
     Project, Result,
     merge::assignment,
     node::{Keys, Node, Value},
+    privileges,
     variables::{self, Values},
 };
 use lockstep_episode::{
@@ -15,7 +16,6 @@ use std::collections::{BTreeMap, BTreeSet};
 const WITHOUT_EFFECT: &[&str] = &[
     "annotations",
     "attach",
-    "cap_add",
     "cpu_shares",
     "develop",
     "expose",
@@ -26,7 +26,6 @@ const WITHOUT_EFFECT: &[&str] = &[
     "memswap_limit",
     "ports",
     "pre_stop",
-    "privileged",
     "profiles",
     "pull_policy",
     "shm_size",
@@ -83,6 +82,7 @@ impl Project {
             hostname,
             networks: Vec::new(),
             extra_hosts: keys.or_default("extra_hosts", extra_hosts)?,
+            resolver: resolver(&mut keys)?,
             depends_on: self.dependencies(&mut keys)?,
             health_check: keys.or_default("healthcheck", health_check)?,
             restart,
@@ -91,17 +91,15 @@ impl Project {
             groups: keys.or_default("group_add", Node::strings)?,
             limits: keys.or_default("ulimits", Node::map)?.iter().map(limit).collect::<Result<_>>()?,
             stdin_open: keys.or_default("stdin_open", Node::flag)? | keys.or_default("tty", Node::flag)?,
+            read_only: keys.or_default("read_only", Node::flag)?,
+            sysctls: keys.or_default("sysctls", sysctls)?,
+            dropped_capabilities: privileges::dropped_capabilities(&mut keys)?,
+            no_new_privileges: keys.or_default("security_opt", privileges::forbids_new_privileges)?,
             mounts: self.volumes.mounts(&member.name, &mut keys)?,
             post_start: keys.or_default("post_start", |all| all.items().iter().map(|it| self.hook(it)).collect())?,
             spared: keys.or_default("labels", spared)?,
         }));
         keys.allow("platform", &["linux/amd64", "linux/x86_64", "amd64", "linux"])?;
-        keys.allow("read_only", &["false"])?;
-        for option in keys.take("security_opt").iter().flat_map(Node::items) {
-            if !option.text()?.ends_with("unconfined") && !option.text()?.starts_with("label") {
-                return Err(option.unsupported(&format!("`security_opt: {}`", option.text()?), "remove it"));
-            }
-        }
         keys.ignore(WITHOUT_EFFECT);
         keys.ignore(&["scale"]);
         keys.finish().map(|()| member)
@@ -259,6 +257,19 @@ fn limit((name, node): (&String, &Node)) -> Result<ResourceLimit> {
     let resource = RESOURCES.split(' ').position(|known| known == name).ok_or_else(unknown)? as u32;
     let [soft, hard] = ["soft", "hard"].map(|key| node.get(key).unwrap_or(node).parse("a limit"));
     Ok(ResourceLimit { resource, soft: soft?, hard: hard? })
+}
+
+fn sysctls(node: &Node) -> Result<Values> {
+    node.map()?.into_iter().map(|(name, value)| Ok((name, value.string()?))).collect()
+}
+
+fn resolver(keys: &mut Keys) -> Result<Vec<String>> {
+    let mut lines = Vec::new();
+    for (key, word) in [("dns_search", "search"), ("dns_opt", "options")] {
+        let values = keys.or_default(key, Node::strings)?;
+        lines.extend((!values.is_empty()).then(|| format!("{word} {}", values.join(" "))));
+    }
+    Ok(lines)
 }
 
 fn extra_hosts(node: &Node) -> Result<Vec<String>> {

@@ -70,7 +70,8 @@ impl Volumes {
             "volume" => {
                 let name = keys.read("source", |source| {
                     let mut keys = declaration(&self.declared, "volumes", source)?;
-                    keys.allow("driver", &["local"])?;
+                    // The second asks Antithesis for faults that every member's disk can have here.
+                    keys.allow("driver", &["local", "disk_fault"])?;
                     keys.allow("external", &["false"])?;
                     let name = keys.text("name")?.unwrap_or(format!("{}_{}", self.project, source.text()?));
                     keys.finish().map(|()| name)

@@ -28,7 +28,8 @@ fn what_is_wrong_or_unsupported_is_named() {
     let bomb = String::from_iter((1..30).map(|nth| format!("\n    x-{nth}: &a{nth} [*a{0}, *a{0}]", nth - 1)));
     for (keys, said) in [
         ("network_mode: host", ":4: `network_mode: host` is not supported"),
-        ("sysctls: [a=1]", ":4: `sysctls` is not supported"),
+        ("pid: host", ":4: `pid` is not supported"),
+        ("cap_drop: [NET_RAV]", "did you mean `NET_RAW`?"),
         ("comand: x", "did you mean `command`?"),
         ("deploy: {resources: {reservations: {devices: [x]}}}", "`devices` is not supported"),
         ("volumes: ['/var/run/docker.sock:/s']", "mounting /var/run/docker.sock is not supported"),

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet},
     net::Ipv4Addr,
+    path::Path,
 };
 
 /// A volume begins with what a member's `files` have under its name in this folder.
@@ -23,6 +24,8 @@ pub struct Service {
     pub networks: Vec<Attachment>,
     /// Further lines of its `/etc/hosts`.
     pub extra_hosts: Vec<String>,
+    /// And of its `/etc/resolv.conf`.
+    pub resolver: Vec<String>,
     /// Its command waits for these members.
     pub depends_on: BTreeMap<String, Readiness>,
     pub health_check: HealthCheck,
@@ -36,6 +39,14 @@ pub struct Service {
     pub limits: Vec<ResourceLimit>,
     /// Its standard input never ends.
     pub stdin_open: bool,
+    /// Only its mounts can be written.
+    pub read_only: bool,
+    /// Kernel settings, such as `net.core.somaxconn`, that are made at each boot.
+    pub sysctls: BTreeMap<String, String>,
+    /// The numbers of those that none of its programs can have.
+    pub dropped_capabilities: Vec<u8>,
+    /// Set-id bits and files' capabilities give nothing.
+    pub no_new_privileges: bool,
     /// Outer ones come first.
     pub mounts: Vec<Mount>,
     /// These run one after the other, each time that its command has started.
@@ -228,6 +239,15 @@ impl Episode {
         if mounting.len() > 1 && is_written { mounting } else { Vec::new() }
     }
 
+    /// Whether any member but this one has `results` on a volume.
+    pub fn is_collected_by_another(&self, volume: &str, member: &Member) -> bool {
+        self.members.iter().filter(|other| other.name != member.name).any(|other| {
+            let mut mounts = other.mounts().iter().filter(|mount| mount.volume.as_deref() == Some(volume));
+            let is_within = |inner: &str, outer: &str| Path::new(inner).starts_with(outer);
+            mounts.any(|it| other.results.iter().any(|path| is_within(path, &it.path) || is_within(&it.path, path)))
+        })
+    }
+
     /// Whether an action would hit a member that is to be spared it.
     pub(crate) fn hits_spared(&self, action: &Action) -> bool {
         let is_spared = |kind, member: &u16| self.members[usize::from(*member)].is_spared(kind);
@@ -277,6 +297,8 @@ impl Service {
         );
         let fits = self.hostname.as_ref().is_none_or(|hostname| (1..=64).contains(&hostname.len()));
         require!(fits, "service", "the `hostname` of `{name}` is empty or too long", "use 1 to 64 bytes");
+        let are_known = self.dropped_capabilities.iter().all(|number| *number < 64);
+        require!(are_known, "service", "`{name}` drops a capability that Linux lacks", "use numbers below 64");
         let is_limit = |it: &ResourceLimit| it.resource < 16 && it.soft.cast_unsigned() <= it.hard.cast_unsigned();
         let are_limits = self.limits.iter().all(is_limit);
         require!(

@@ -11,6 +11,14 @@ pub struct Service {
     /// Set in a cluster that has any service.
     pub addressing: Option<Addressing>,
     pub mounts: Vec<Mount>,
+    pub read_only: bool,
+    /// Further lines for its `/etc/resolv.conf`.
+    pub resolver: String,
+    /// Files of `/proc/sys`, and what is written to them.
+    pub sysctls: Vec<(String, String)>,
+    /// A bit for each.
+    pub dropped_capabilities: u64,
+    pub no_new_privileges: bool,
     pub groups: Vec<String>,
     /// A resource's number, and its soft and hard limits.
     pub limits: Vec<(u32, [u64; 2])>,
@@ -40,6 +48,8 @@ pub struct Mount {
     pub folder: Option<String>,
     /// The volume's number, if members share it.
     pub shared: Option<u32>,
+    /// Its changes cannot wait, since the episode may end at any time, and another member's results must have them.
+    pub is_urgent: bool,
     pub subpath: String,
     pub options: String,
     pub read_only: bool,

@@ -1,5 +1,6 @@
 //! Images by name, from a folder and from a registry on this machine.
 
+use super::service;
 use crate::support::{Running, Scratch, eventually};
 use serde_json::json;
 use std::{
@@ -30,6 +31,33 @@ fn a_folder_gives_images_by_their_own_names_or_by_their_files() {
         .exits(2)
         .stderr;
     assert!(said.contains("`tool:3` of a: it is not in images") && said.contains("docker compose build"), "{said}");
+}
+
+#[test]
+fn an_images_own_health_check_serves_unless_the_service_changes_it() {
+    let scratch = Scratch::new();
+    let check = json!({"Test": ["CMD-SHELL", "test -e /up"], "Interval": 4_000_000_000u64, "Retries": 2});
+    let layer =
+        scratch.compose(json!({})).shell("tar cf layer.tar -C images/box .; rm -r images/box; sha256sum layer.tar");
+    let rootfs = json!({"type": "layers", "diff_ids": [format!("sha256:{layer:.64}")]});
+    let config = json!({"architecture": "amd64", "os": "linux", "config": {"Healthcheck": check}, "rootfs": rootfs});
+    let manifest = json!([{"Config": "config.json", "RepoTags": ["box:latest"], "Layers": ["layer.tar"]}]);
+    scratch.write("config.json", config.to_string()).write("manifest.json", manifest.to_string());
+    scratch.shell("tar cf saved.tar manifest.json config.json layer.tar");
+    let app = service("true", json!({"depends_on": {"db": {"condition": "service_healthy"}}}));
+    for (own, started) in [
+        (json!({}), Some(8)),
+        (json!({"interval": "3s"}), Some(6)),
+        (json!({"interval": "2s"}), None),
+        (json!({"disable": true}), None),
+    ] {
+        let db = service("sleep 5; touch /up; sleep 1d", json!({"healthcheck": own}));
+        scratch.write("c.yaml", json!({"services": {"app": app, "db": db}}).to_string());
+        scratch
+            .lockstep(&["run", "c.yaml", "--images", "saved.tar", "--computing", "free"])
+            .exits(started.is_none().into());
+        assert_eq!(scratch.times_of("c", "app started").first().map(|at| *at as u64), started);
+    }
 }
 
 #[test]

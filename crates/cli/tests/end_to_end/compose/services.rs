@@ -128,3 +128,33 @@ fn a_service_that_never_started_is_no_pass() {
     scratch.compose(json!({"services": services})).with_images(&["run", "c.yaml"]).exits(1);
     assert_eq!(scratch.report("c")["reason"], "app had not started at the limit of 1h");
 }
+
+#[test]
+fn a_service_is_confined_as_its_keys_say() {
+    let scratch = Scratch::new();
+    let status = "grep -E 'CapEff|CapBnd|NoNew' /proc/self/status | cut -f 2";
+    let script = format!(
+        "{status}; cat /proc/sys/net/core/somaxconn; tail -n 2 /etc/resolv.conf; touch /tmp/x /v/x /dev/shm/x; {SETUP}; ! touch /x"
+    );
+    let keys = json!({
+        "read_only": true, "tmpfs": "/tmp", "volumes": ["/v"], "working_dir": "/new", "sysctls": ["net.core.somaxconn=77"],
+        "cap_drop": ["ALL"], "cap_add": ["cap_chown"], "security_opt": ["no-new-privileges:true"],
+        "dns_opt": ["ndots:0", "attempts:1"], "dns_search": "example",
+    });
+    let other = service(&format!("{status}; ! touch /tmp/x"), json!({"cap_drop": ["NET_RAW"], "read_only": true}));
+    scratch.compose(json!({"services": {"a": service(&script, keys), "b": other}})).passes_anywhere("c.yaml");
+    let said = "0000000000000001\n0000000000000001\n1\n77\nsearch example\noptions ndots:0 attempts:1\n";
+    assert_eq!(["a", "b"].map(|it| scratch.stdout("c", it)), [said, "00000000a80405fb\n00000000a80405fb\n0\n"]);
+
+    scratch.compose(json!({"services": {"a": service("true", json!({"sysctls": {"net.nothing": 1}}))}}));
+    let said = scratch.with_images(&["run", "c.yaml"]).exits(1).stdout;
+    assert!(said.contains("cannot set /proc/sys/net/nothing"), "{said}");
+}
+
+#[test]
+fn a_static_shell_that_reports_set_up_gets_no_notice_about_random_numbers() {
+    let scratch = Scratch::new();
+    scratch.compose(json!({"services": {"a": service(&format!("{SETUP}; sleep 1d; true"), json!({}))}}));
+    scratch.write("e.toml", "compose = 'c.yaml'\n[[branch]]\nname = 'x'").with_images(&["run", "e.toml"]).exits(0);
+    assert_eq!(scratch.report("e.x")["members"][0]["notices"], json!([]));
+}

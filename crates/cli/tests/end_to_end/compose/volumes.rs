@@ -114,3 +114,14 @@ fn copies_and_saved_clusters_each_have_their_own_volume() {
         assert_eq!(farm.lockstep(&["exec", &cluster, "b", "--", "wc", "-l", "lines"]).ok(), "401 lines");
     }
 }
+
+#[test]
+fn results_have_what_another_member_wrote_just_before_the_end() {
+    let scratch = Scratch::new();
+    let writer = "nc -ll -p 80 -e sh -c 'echo last > log; echo written'";
+    scratch.compose(sharing(&[("a", "sleep 1; nc b 80 < /dev/null"), ("b", writer)]));
+    scratch
+        .write("e.toml", "compose = 'c.yaml'\n[service.a]\nverdict = true\nresults = ['/v']")
+        .passes_anywhere("e.toml");
+    assert_eq!(scratch.read("out/e/results/a/v/log"), "last\n");
+}

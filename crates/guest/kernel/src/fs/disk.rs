@@ -103,7 +103,7 @@ pub fn format(boot: &Boot) {
     write_file(&etc, "hostname", format!("{}\n", boot.hostname()));
     write_file(&etc, "machine-id", format!("{:032x}\n", entropy::random::<u128>()));
     write_file(&etc, "nsswitch.conf", NAME_SERVICES);
-    write_file(&etc, "resolv.conf", format!("nameserver {NAME_SERVER}\n"));
+    write_file(&etc, "resolv.conf", format!("nameserver {NAME_SERVER}\n{}", boot.service.resolver));
 }
 
 fn hosts(boot: &Boot) -> String {

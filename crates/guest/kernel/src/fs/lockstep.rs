@@ -164,7 +164,9 @@ fn has_dynamic_linker() -> bool {
 static STATIC_USERS: Global<RefCell<BTreeMap<u32, Weak<Process>>>> = Global::new(RefCell::new(BTreeMap::new()));
 
 fn take_assertions(from: &mut Reader) -> Result {
-    if !has_dynamic_linker() {
+    // Every SDK begins by giving its version. A script that writes its own lines does not, and has no generator.
+    const GREETING: &[u8] = br#"{"antithesis_sdk""#;
+    if !has_dynamic_linker() && from.clone().read_vec(GREETING.len()).is_ok_and(|start| start == GREETING) {
         let (mut users, process) = (STATIC_USERS.borrow_mut(), &process::current().process);
         users.retain(|_, user| user.strong_count() > 0);
         users.insert(process.pid, Rc::downgrade(process));

@@ -26,7 +26,7 @@ pub use outbox::{
 };
 pub use power::{boot, branch, is_on};
 pub use requests::{are_reads_sound, await_flush, await_turn, note_disk_use, read_disk, start_flush, write_disk};
-pub use service::tell;
+pub use service::{set_sysctls, tell};
 pub use shutdown::{CALLS, fence, sysrq_trigger};
 pub use signal_faults::{Sender, note_end};
 pub use turn::run;

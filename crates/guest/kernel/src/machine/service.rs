@@ -8,7 +8,7 @@ use crate::{
     sched::{self, NEVER, TaskKind, clock},
     vfs,
 };
-use linux_raw_sys::general::SIGKILL;
+use linux_raw_sys::general::{O_WRONLY, SIGKILL};
 use lockstep_device::{
     FromGuest, Stream,
     service::{HealthCheck, News, Overrides},
@@ -23,9 +23,12 @@ type Deferred = Vec<Box<dyn FnOnce()>>;
 static DEFERRED: Global<RefCell<Option<Deferred>>> = Global::new(RefCell::new(None));
 /// The first process of each test command that runs, by its id.
 static TESTS: Global<RefCell<BTreeMap<u32, u32>>> = Global::new(RefCell::new(BTreeMap::new()));
+/// Whether this boot's have been set.
+static HAS_SYSCTLS: Global<Cell<bool>> = Global::new(Cell::new(false));
 
 pub(super) fn power_on() {
-    let has_mounts = !power::boot().service.mounts.is_empty();
+    let has_mounts = !power::boot().service.mounts.is_empty() || power::boot().service.read_only;
+    HAS_SYSCTLS.set(false);
     DEFERRED.replace(has_mounts.then(Vec::new));
     if has_mounts {
         sched::spawn(TaskKind::Service, || match fs::mount_volumes() {
@@ -42,6 +45,17 @@ pub(super) fn once_mounted(step: impl FnOnce() + 'static) {
         return deferred.push(Box::new(step));
     }
     step();
+}
+
+/// The first command of a boot does this while it is still root, since the settings' files go by their writer.
+pub fn set_sysctls() -> core::result::Result<(), String> {
+    for (name, value) in power::boot().service.sysctls.iter().filter(|_| !HAS_SYSCTLS.get()) {
+        let file = vfs::find(format!("/proc/sys/{name}").as_bytes()).and_then(|found| vfs::open_path(found, O_WRONLY));
+        file.and_then(|file| file.write(None, &mut Reader::kernel(value.as_bytes())))
+            .map_err(|error| format!("its `sysctls` cannot set /proc/sys/{name} to {value:?}: {error:?}"))?;
+    }
+    HAS_SYSCTLS.set(true);
+    Ok(())
 }
 
 pub fn tell(news: News) {

@@ -74,6 +74,12 @@ impl Credentials {
         Self { effective: ALL_CAPABILITIES, permitted: ALL_CAPABILITIES, bounding: ALL_CAPABILITIES, ..Self::default() }
     }
 
+    pub(super) fn confined(&self, dropped: u64, no_new_privileges: bool) -> Self {
+        let [effective, permitted, bounding] =
+            [self.effective, self.permitted, self.bounding].map(|set| set & !dropped);
+        Self { effective, permitted, bounding, no_new_privileges, ..self.clone() }
+    }
+
     pub fn can(&self, capability: u32) -> bool {
         self.effective & 1 << capability != 0
     }

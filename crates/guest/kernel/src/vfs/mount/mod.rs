@@ -107,6 +107,11 @@ impl Mount {
         self.flags.get() | if self.volume().is_read_only.get() { Flags::READ_ONLY } else { Flags::empty() }
     }
 
+    /// Other mounts of its volume stay as they are.
+    pub fn forbid_writes(&self) {
+        self.flags.update(|flags| flags | Flags::READ_ONLY);
+    }
+
     pub fn has(&self, flag: Flags) -> bool {
         self.flags().contains(flag)
     }

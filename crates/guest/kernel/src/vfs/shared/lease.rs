@@ -30,6 +30,7 @@ pub(super) struct Lease {
     outgoing: RefCell<Vec<u8>>,
     timer: Timer,
     timer_ns: Cell<u64>,
+    send_after_ns: u64,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -51,8 +52,10 @@ impl Lease {
             sched::off_the_clock(|| replica.send_changes());
             replica.review();
         });
+        let is_urgent = machine::boot().service.mounts.iter().any(|it| it.shared == Some(number) && it.is_urgent);
+        let send_after_ns = if is_urgent { 0 } else { SEND_AFTER_NS };
         let (queue, waiting, outgoing) = Default::default();
-        Self { queue, state: State::Away.into(), waiting, outgoing, timer, timer_ns: NEVER.into() }
+        Self { queue, state: State::Away.into(), waiting, outgoing, timer, timer_ns: NEVER.into(), send_after_ns }
     }
 
     fn wake_by(&self, at_ns: u64) {
@@ -63,7 +66,7 @@ impl Lease {
     }
 
     pub(super) fn send_soon(&self) {
-        self.wake_by(clock::now() + SEND_AFTER_NS);
+        self.wake_by(clock::now() + self.send_after_ns);
     }
 }
 

@@ -15,11 +15,13 @@ impl World {
             sends_news: self.services.are_used(),
             ..Default::default()
         };
-        let Some(service) = &episode.members[usize::from(index)].service else { return plain };
+        let member = &episode.members[usize::from(index)];
+        let Some(service) = &member.service else { return plain };
         let mount = |Mount { path, volume, subpath, options, read_only, copies_image }| {
             let shared = self.services.volumes.iter().position(|(name, _)| Some(name) == volume.as_ref());
+            let is_urgent = volume.as_ref().is_some_and(|name| episode.is_collected_by_another(name, member));
             let (folder, shared) = (volume.map(|name| format!("{VOLUMES_FOLDER}/{name}")), shared.map(|it| it as u32));
-            device::Mount { path, folder, shared, subpath, options, read_only, copies_image }
+            device::Mount { path, folder, shared, is_urgent, subpath, options, read_only, copies_image }
         };
         let hook = |Hook { command, user, working_dir, env }| {
             let env = env.iter().map(|(name, value)| format!("{name}={value}")).collect();
@@ -39,6 +41,11 @@ impl World {
         device::Service {
             hostname: service.hostname.clone(),
             mounts: service.mounts.iter().cloned().map(mount).collect(),
+            read_only: service.read_only,
+            resolver: service.resolver.iter().map(|line| line.clone() + "\n").collect(),
+            sysctls: service.sysctls.iter().map(|(name, value)| (name.replace('.', "/"), value.clone())).collect(),
+            dropped_capabilities: service.dropped_capabilities.iter().fold(0, |bits, number| bits | 1 << number),
+            no_new_privileges: service.no_new_privileges,
             groups: service.groups.clone(),
             limits: [OPEN_FILES].into_iter().chain(limits).collect(),
             stdin_open: service.stdin_open,
