@@ -1,6 +1,6 @@
 //! Lays out members' `files` at their guest paths, for the sandbox to show read-only.
 
-use crate::hard_links::HardLinks;
+use crate::survey::Survey;
 use lockstep_episode::{GuestFile, Source};
 use lockstep_stamps::Seal;
 use parking_lot::Mutex;
@@ -28,7 +28,7 @@ pub struct FileTrees {
 pub struct FileTree {
     /// A private one, whose one entry is the tree.
     folder: TempDir,
-    pub hard_links: HardLinks,
+    pub survey: Survey,
     pub seal: Seal,
 }
 
@@ -52,7 +52,7 @@ impl FileTrees {
         let folder = tempfile::Builder::new().prefix("files-").permissions(private).tempdir_in(&self.folder)?;
         let root = folder.path().join(ROOT);
         fill(&root, files)?;
-        let tree = FileTree { folder, seal: Seal::new(&root)?, hard_links: HardLinks::find(&root) };
+        let tree = FileTree { folder, seal: Seal::new(&root)?, survey: Survey::of(&root) };
         let (tree, mut trees) = (Arc::new(tree), lock());
         trees.retain(|_, tree| tree.strong_count() > 0);
         trees.insert(key, Arc::downgrade(&tree));

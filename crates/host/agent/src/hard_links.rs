@@ -1,17 +1,12 @@
 //! Finds the files of images and `files` that have several names. A guest's kernel loads each name by itself, so it must be told.
 
 use lockstep_device::ToGuest;
-use parking_lot::Mutex;
 use std::{
     collections::HashMap,
-    io,
     os::unix::{ffi::OsStrExt, fs::MetadataExt},
     path::{Path, PathBuf},
-    sync::Arc,
 };
 use walkdir::{DirEntryExt, WalkDir};
-
-const MOST_IMAGES: usize = 64;
 
 /// For each such file, its paths below the tree's root, in order.
 #[derive(Default)]
@@ -46,27 +41,4 @@ fn repeated<K: Eq + std::hash::Hash, V>(pairs: impl Iterator<Item = (K, V)>) -> 
     let mut by_key = HashMap::<K, Vec<V>>::new();
     pairs.for_each(|(key, value)| by_key.entry(key).or_default().push(value));
     by_key.into_values().filter(|values| values.len() > 1)
-}
-
-/// A root folder's device, inode and time of change.
-type RootId = (u64, u64, i64, i64);
-
-/// Those of the images that were used lately, since a large one takes longer to search than most episodes to run.
-#[derive(Default)]
-pub struct ImageLinks(Mutex<HashMap<RootId, Arc<HardLinks>>>);
-
-impl ImageLinks {
-    pub fn get(&self, root: &Path) -> io::Result<Arc<HardLinks>> {
-        let id = root.metadata().map(|it| (it.dev(), it.ino(), it.ctime(), it.ctime_nsec()))?;
-        if let Some(known) = self.0.lock().get(&id) {
-            return Ok(known.clone());
-        }
-        let found = Arc::new(HardLinks::find(root));
-        let mut known = self.0.lock();
-        if known.len() == MOST_IMAGES {
-            known.clear();
-        }
-        known.insert(id, found.clone());
-        Ok(found)
-    }
 }

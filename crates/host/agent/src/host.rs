@@ -5,10 +5,10 @@ use crate::{
     base::Digests,
     cores,
     files::FileTrees,
-    hard_links::ImageLinks,
     part::{self, PartRunner},
     peer::Network,
     snapshot::Snapshot,
+    survey::ImageSurveys,
     telltales::Telltales,
 };
 use lockstep_sandbox::Sandbox;
@@ -31,7 +31,7 @@ pub struct Host(pub(crate) Arc<Shared>);
 pub(crate) struct Shared {
     pub sandbox: Sandbox,
     pub file_trees: FileTrees,
-    pub image_links: ImageLinks,
+    pub image_surveys: ImageSurveys,
     pub digests: Digests,
     pub telltales: Telltales,
     pub cores: Vec<usize>,
@@ -57,7 +57,7 @@ impl Host {
         sandbox.sandbox_group()?;
         Ok(Self(Arc::new(Shared {
             file_trees: FileTrees::new(config.scratch),
-            image_links: ImageLinks::default(),
+            image_surveys: ImageSurveys::default(),
             digests: Digests::new(sandbox.clone())?,
             sandbox,
             telltales,

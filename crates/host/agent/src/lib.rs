@@ -13,6 +13,7 @@ mod bell;
 mod capture;
 mod channel;
 mod cores;
+mod declared;
 mod files;
 mod guest;
 mod hard_links;
@@ -26,6 +27,7 @@ mod replay;
 pub mod snapshot;
 mod stand_ins;
 mod state;
+mod survey;
 mod telltales;
 pub mod warp_log;
 

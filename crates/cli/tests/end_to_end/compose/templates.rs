@@ -128,3 +128,16 @@ fn a_template_that_checked_nothing_is_no_pass() {
         }
     }
 }
+
+#[test]
+fn the_table_has_the_assertions_of_python_sources_that_never_ran() {
+    let (scratch, source) =
+        (Scratch::new(), |name| format!("from antithesis.assertions import *\nreachable({name:?})"));
+    scratch.write("images/box/app/a.py", source("in the image")).write("given/b.py", source("in a mount"));
+    scratch.write("images/box/lib/python3.11/site-packages/c.py", source("in a library"));
+    scratch.compose(json!({"services": {"a": service("true", json!({"volumes": ["./given:/g"]}))}}));
+    let table = Vec::from_iter(scratch.with_images(&["run", "c.yaml"]).ok().split_whitespace()).join(" ");
+    let rows = "0 0 0 1 reachable in a mount 0 0 0 1 reachable in the image";
+    assert!(table.contains(rows) && !table.contains("in a library"), "{table}");
+    assert_eq!(scratch.report("c")["assertions"][1]["location"], "/app/a.py:2");
+}

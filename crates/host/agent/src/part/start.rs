@@ -65,17 +65,20 @@ impl PartRunner {
         // Members that start late are launched now too, so that a host that cannot run them says so at once.
         let launch = |slot| turns.launch(host, &group, books, books.world.spec(slot), slot);
         runner.turns.slots = (0..books.world.members.len()).map(launch).collect::<io::Result<_>>()?;
-        (0..runner.turns.slots.len()).try_for_each(|slot| runner.tell_hard_links(slot))?;
+        (0..runner.turns.slots.len()).try_for_each(|slot| runner.take_in_surveys(slot))?;
         Ok(runner)
     }
 
     /// Comes between a guest's launch and its first boot. The host's own link counts change with its packages, so they are left out.
-    pub(super) fn tell_hard_links(&mut self, slot: usize) -> io::Result<()> {
+    pub(super) fn take_in_surveys(&mut self, slot: usize) -> io::Result<()> {
         let image = self.books.world.spec(slot).image.as_ref();
-        let in_image = image.map(|image| self.host.0.image_links.get(crate::files::local(image)?)).transpose()?;
-        let in_files = self.turns.slots[slot].files.iter().flat_map(|tree| tree.hard_links.messages(false));
-        let inbox = &mut self.books.world.members[slot].inbox;
-        in_image.iter().flat_map(|links| links.messages(true)).chain(in_files).for_each(|it| inbox.push(0, &it));
+        let in_image = image.map(|image| self.host.0.image_surveys.get(crate::files::local(image)?)).transpose()?;
+        let in_files = self.turns.slots[slot].files.iter().map(|tree| (&tree.survey, false));
+        let world = &mut self.books.world;
+        for (survey, is_in_base) in in_image.iter().map(|survey| (&**survey, true)).chain(in_files) {
+            survey.hard_links.messages(is_in_base).for_each(|it| world.members[slot].inbox.push(0, &it));
+            world.declare(&survey.assertions);
+        }
         Ok(())
     }
 

@@ -48,7 +48,7 @@ impl NewCopy {
             let member = &spec.episode.members[usize::from(books.world.members[slot].record.index)];
             turns.slots.insert(slot, turns.launch(host, &group, books, member, slot)?);
             books.output.members[slot] = MemberOutput::new(&books.output.folder, member);
-            self.runner.tell_hard_links(slot)?;
+            self.runner.take_in_surveys(slot)?;
         }
         let books = &mut self.runner.books;
         if let Some(replay) = &spec.replay {

@@ -225,6 +225,14 @@ impl World {
         heard
     }
 
+    /// Lists assertions that no program has spoken of yet. Half of the room is left for those that are reached.
+    pub fn declare(&mut self, assertions: &[Assertion]) {
+        for assertion in assertions.iter().take((MAX_ASSERTIONS / 2).saturating_sub(self.assertions.len())) {
+            Assertion { message: clipped(&assertion.message).to_owned(), ..assertion.clone() }
+                .add_to(&mut self.assertions);
+        }
+    }
+
     /// A process that wrote to the file of assertions has ended.
     pub fn hear_writer_end(&mut self, slot: usize, process: u32, at_ns: u64) {
         self.members[slot].assertion_lines.forget_unfinished(Some(process), at_ns);
