@@ -179,7 +179,7 @@ impl Results {
         };
         destination.prepare()?;
         if batch.search.is_some() {
-            return search::Findings { client, id, destination, follow, cancels: false, members: &[] }
+            return search::Findings { client, id, destination, follow, cancels: false }
                 .run(printer, cases, interrupt)
                 .await;
         }

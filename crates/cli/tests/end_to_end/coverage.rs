@@ -1,11 +1,11 @@
 //! Searches that go by the edges of instrumented programs.
 
-use crate::support::{Scratch, programs::program_episode, repository};
+use crate::support::{Farm, programs::program_episode, repository};
 use serde_json::{Value, json};
 
 /// Searches `programs/gates.c`, which a blind branch would crash once in 17 million, and gives its coverage by file.
 fn search_gates(flags: &str) -> Value {
-    let (scratch, source) = (Scratch::new(), repository("crates/cli/tests/programs/gates.c"));
+    let (scratch, source) = (Farm::up(1), repository("crates/cli/tests/programs/gates.c"));
     scratch.shell(&format!(
         "cc -shared -o libvoidstar.so -DPLACEHOLDER '{0}'; clang {flags} -o program '{0}' -L. -lvoidstar",
         source.display()
@@ -13,7 +13,9 @@ fn search_gates(flags: &str) -> Value {
     scratch.write("symbols", "# language = Go\nfile\taddress\nfirst.go\t1\nlast.go\t12\nlast.go\t13\n");
     let episode = program_episode("1h", &[]).replace("files = {", "files = { '/symbols/gates.tsv' = 'symbols',");
     scratch.write("e.toml", format!("{episode}[[sweep]]\nactions = []"));
-    let status = scratch.lockstep(&["search", "e.toml", "--first", "--for", "2m", "--json"]).exits(1).stdout;
+    let said = scratch.lockstep(&["search", "e.toml", "--first", "--for", "2m", "--batch", "b"]).exits(1).stdout;
+    assert!(said.contains("REACHED  EDGES  FILE"), "{said}");
+    let status = scratch.lockstep(&["collect", "b", "--out", "later", "--json"]).exits(1).stdout;
     scratch.lockstep(&["replay", "out/e.failure-1"]).exits(1);
     serde_json::from_str::<Value>(&status).unwrap()["edges_by_file"].take()
 }

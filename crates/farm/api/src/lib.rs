@@ -49,8 +49,8 @@ pub use object::Object;
 pub use position::{FarmId, Position};
 pub use report::{AppliedFault, DrawnFaults, Notice, Pauses, Report, Sweeps};
 pub use search::{
-    Conclusion, CoreSeconds, Coverage, FailureKind, Finding, Goal, NoVerdict, NoVerdictKind, Outcomes, Rate, Retried,
-    RetrySettings, SearchSettings, SearchStatus, SignCount,
+    Conclusion, CoreSeconds, Coverage, FailureKind, Finding, Goal, MemberTree, NoVerdict, NoVerdictKind, Outcomes,
+    Rate, Retried, RetrySettings, SearchSettings, SearchStatus, SignCount,
 };
 pub use space::Space;
 pub use team::Team;

@@ -167,6 +167,16 @@ pub struct Coverage {
     /// The instrumented programs, with the edges that any branch reached.
     #[serde(default)]
     pub modules: Vec<lockstep_record::coverage::Module>,
+    /// Where the symbols of those may be.
+    #[serde(default)]
+    pub trees: Vec<MemberTree>,
+}
+
+/// All that a member's disk begins with.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct MemberTree {
+    pub image: Option<lockstep_episode::Source>,
+    pub files: Vec<lockstep_episode::GuestFile>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -124,6 +124,7 @@ impl Search {
     fn hear_of_verdict(&mut self, elapsed: Duration, sweep: usize, run: Run, record: &Record) -> bool {
         let is_tried = self.count_branch(&run, record) || run.plan.spans.is_empty();
         self.tally.cover(&self.base, &run, record);
+        self.tally.note_trees(&self.base, record);
         if matches!(record.outcome, Some(Outcome::Fail | Outcome::Timeout)) {
             self.explorer.edges.add_failure(record);
             let Some(failure) = self.tally.sift(record) else { return false };

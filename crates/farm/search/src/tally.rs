@@ -22,6 +22,17 @@ pub struct Tally {
 }
 
 impl Tally {
+    /// Those of the members that run instrumented programs.
+    pub fn note_trees(&mut self, base: &Episode, record: &Record) {
+        let instrumented = record.members.iter().filter(|member| !member.coverage.is_empty());
+        for member in instrumented.filter_map(|member| base.members.get(usize::from(member.index))) {
+            let tree = lockstep_api::MemberTree { image: member.image.clone(), files: member.files.clone() };
+            if !self.coverage.trees.contains(&tree) {
+                self.coverage.trees.push(tree);
+            }
+        }
+    }
+
     pub fn new(episode: &Episode, sweeps: &[Sweep]) -> Self {
         let mut new = Self::default();
         new.muted.extend(failure::patterns(episode).into_iter().map(|pattern| (pattern, 0)));

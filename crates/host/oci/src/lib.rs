@@ -23,7 +23,7 @@ pub const MAX_IMAGE_ENTRIES: u64 = 2_000_000;
 /// under the member's own. An error of kind [`InvalidData`](io::ErrorKind::InvalidData) is the image's fault.
 pub fn prepare(member: &mut Member, cache: &Path) -> io::Result<()> {
     let Some(Source::Local(mut root)) = member.image.clone() else { return Ok(()) };
-    if !root.is_dir() || root.join("oci-layout").is_file() {
+    if is_packed(&root) {
         let (unpacked, archive::Settings { config: settings, health_check }) =
             cache::unpacked(&root, cache).map_err(|error| {
                 io::Error::new(blame(&error), format!("the image of {} cannot be used: {error}", member.name))
@@ -52,13 +52,14 @@ pub fn prepare(member: &mut Member, cache: &Path) -> io::Result<()> {
     Ok(())
 }
 
-/// Where this machine has a path of the base of a member that is [prepared](prepare).
-pub fn find(member: &Member, path: &Path) -> Option<std::path::PathBuf> {
-    match &member.image {
-        Some(Source::Local(root)) => Tree::new(root).find(path).ok(),
-        Some(Source::Stored(_)) => None,
-        None => path.starts_with("/usr").then(|| path.to_owned()),
-    }
+fn is_packed(image: &Path) -> bool {
+    !image.is_dir() || image.join("oci-layout").is_file()
+}
+
+/// Where this machine has a path of an image, which is unpacked as by [`prepare`].
+pub fn find(image: &Path, cache: &Path, path: &Path) -> io::Result<Option<std::path::PathBuf>> {
+    let root = if is_packed(image) { cache::unpacked(image, cache)?.0 } else { image.to_owned() };
+    Ok(Tree::new(&root).find(path).ok())
 }
 
 /// An error is the image's unless it says that the host ran out of something, or failed.

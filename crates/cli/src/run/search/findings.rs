@@ -1,6 +1,6 @@
 //! Follows a search, and turns each of its findings into a folder of results.
 
-use super::{conclusion::conclude, earlier, progress};
+use super::{conclusion::conclude, earlier, progress, symbols};
 use crate::{
     exit::{Exit, Failure, Result},
     inspect,
@@ -32,7 +32,7 @@ struct Saved<'a> {
     folders: Vec<Option<String>>,
     /// For each kind of branch with no verdict, if it left results.
     no_verdict_folders: Vec<Option<String>>,
-    edges_by_file: super::symbols::Files,
+    edges_by_file: symbols::Files,
 }
 
 /// A run that is to get a folder.
@@ -68,8 +68,6 @@ pub struct Findings<'a> {
     pub follow: bool,
     /// Nobody else knows the batch, so an interrupt cancels it.
     pub cancels: bool,
-    /// As they were before their upload, if this command made that. Their symbols are read from there.
-    pub members: &'a [lockstep_episode::Member],
 }
 
 impl Findings<'_> {
@@ -154,9 +152,10 @@ impl Findings<'_> {
             drawn.push((finished.folder, run.notes));
         }
         let no_verdict_folders = folders.split_off(status.findings.len());
-        let edges_by_file = super::symbols::by_file(&status.coverage.modules, self.members);
-        let saved = Saved { status: &status, folders, no_verdict_folders, edges_by_file };
         let (mut remarks, counts) = (summary::remarks(&status), summary::counts(&status));
+        let by_file = symbols::by_file(self.client, &status.coverage).await;
+        remarks.extend(by_file.as_ref().err().map(|error| format!("edges are not counted by file: {error}")));
+        let saved = Saved { status: &status, folders, no_verdict_folders, edges_by_file: by_file.unwrap_or_default() };
         remarks.extend(moved.map(|place| format!("earlier findings were moved to {}", place.display())));
         remarks.extend(others.map(|place| format!("another episode's summary was moved to {}", place.display())));
         if is_search {
@@ -167,8 +166,11 @@ impl Findings<'_> {
             }
         }
         let last = format!("{counts}. Results are in {}", out.display());
-        let table = crate::run::assertions::table_of_assertions(&status.assertions);
-        let table = table.iter().flat_map(|table| table.lines()).map(str::to_owned).collect();
+        let tables = [
+            crate::run::assertions::table_of_assertions(&status.assertions),
+            symbols::table_of_files(&saved.edges_by_file).filter(|_| is_search),
+        ];
+        let table = tables.iter().flatten().flat_map(|table| table.lines()).map(str::to_owned).collect();
         let text = [table, summary::coverage(&status), remarks, vec![last]]
             .concat()
             .iter()

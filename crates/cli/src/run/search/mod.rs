@@ -203,7 +203,6 @@ impl Shared {
         cases: &mut Cases,
     ) -> Result<Exit> {
         let Plan { mut episodes, results, search, retry } = plan;
-        let members = &episodes[0].members.clone();
         if !self.place.detach {
             destination.prepare()?;
         }
@@ -222,7 +221,7 @@ impl Shared {
             cases.await_only([batch.id.clone()]);
             return printer.value(&batch, || &batch.id).map(|()| Exit::PASSED);
         }
-        Findings { client, id: &batch.id, destination, follow: true, members, cancels: self.place.cancels() }
+        Findings { client, id: &batch.id, destination, follow: true, cancels: self.place.cancels() }
             .run(printer, cases, interrupt)
             .await
     }

@@ -1,13 +1,20 @@
 //! A search's coverage by source file, from the symbols in its members' images and `files`.
 
-use lockstep_episode::{Member, Source};
+use crate::print::table;
+use itertools::Itertools;
+use lockstep_api::{Client, Coverage, MemberTree, Result, upload};
+use lockstep_episode::Source;
 use lockstep_record::coverage::Module;
 use serde::Serialize;
 use std::{
-    collections::{BTreeMap, HashSet},
-    fs,
+    cmp::Reverse,
+    collections::{BTreeMap, HashMap, HashSet},
+    fs::{self, File},
     path::{Path, PathBuf},
 };
+use tempfile::TempDir;
+
+const LISTED: usize = 10;
 
 #[derive(Default, Serialize)]
 pub struct FileCoverage {
@@ -18,30 +25,69 @@ pub struct FileCoverage {
 
 pub type Files = BTreeMap<String, FileCoverage>;
 
-/// A module whose symbols are not found is left out. The members must name their images and files on this machine.
-pub fn by_file(modules: &[Module], members: &[Member]) -> Files {
-    let (mut files, mut left) = (Files::new(), Vec::from_iter(modules));
-    let Some(unpacked) = modules.first().and_then(|_| tempfile::tempdir().ok()) else { return files };
-    for mut member in members.iter().cloned() {
-        if left.is_empty() || lockstep_oci::prepare(&mut member, unpacked.path()).is_err() {
-            continue;
+/// A module whose symbols are not found is left out.
+pub async fn by_file(client: &Client, coverage: &Coverage) -> Result<Files> {
+    let (mut files, mut uploads) = (Files::new(), Uploads { client, unpacked: HashMap::new() });
+    for module in &coverage.modules {
+        let (name, add) = (Path::new(&module.name), if module.is_native { add_native } else { add_table });
+        let places = [Path::new("/symbols").join(name.file_name().unwrap_or_default()), name.to_owned()];
+        for (tree, place) in coverage.trees.iter().cartesian_product(&places) {
+            if uploads.find(tree, place).await?.and_then(|path| add(&mut files, module, &path)).is_some() {
+                break;
+            }
         }
-        left.retain(|module| {
-            let name = Path::new(&module.name);
-            let places = [Path::new("/symbols").join(name.file_name().unwrap_or_default()), name.to_owned()];
-            let add = if module.is_native { add_native } else { add_table };
-            !places.iter().filter_map(|path| find(&member, path)).any(|path| add(&mut files, module, &path).is_some())
-        });
     }
-    files
+    Ok(files)
 }
 
-fn find(member: &Member, path: &Path) -> Option<PathBuf> {
-    let given = member.files.iter().rev().filter_map(|file| match (&file.source, path.strip_prefix(&file.path)) {
-        (Source::Local(source), Ok(rest)) => Some(source.iter().chain(rest).collect()),
-        _ => None,
-    });
-    given.chain(lockstep_oci::find(member, path)).find(|found| found.is_file())
+/// Those in which the most edges were reached. Headers come last, or C++'s library would fill it.
+pub fn table_of_files(files: &Files) -> Option<String> {
+    let rows = files
+        .iter()
+        .sorted_by_key(|(name, counts)| (name.contains("/include/"), Reverse(counts.reached)))
+        .take(LISTED)
+        .map(|(name, counts)| {
+            format!("{}\t{}\t{name}", counts.reached, counts.edges.map_or("-".to_owned(), |edges| edges.to_string()))
+        });
+    let rows =
+        rows.chain((files.len() > LISTED).then(|| format!("... and {} more in search.json", files.len() - LISTED)));
+    (!files.is_empty()).then(|| table("REACHED\tEDGES\tFILE", rows))
+}
+
+/// Each is fetched and unpacked when it is first looked in.
+struct Uploads<'a> {
+    client: &'a Client,
+    unpacked: HashMap<&'a Source, (TempDir, PathBuf)>,
+}
+
+impl<'a> Uploads<'a> {
+    /// A folder for it to use, and its contents.
+    async fn get(&mut self, source: &'a Source) -> Result<&(TempDir, PathBuf)> {
+        if !self.unpacked.contains_key(source) {
+            let folder = tempfile::tempdir()?;
+            let contents = match source {
+                Source::Local(path) => path.clone(),
+                Source::Stored(digest) => {
+                    upload::unpack(File::open(&self.client.archive(digest).await?.path)?, folder.path())?;
+                    upload::content(folder.path())
+                }
+            };
+            self.unpacked.insert(source, (folder, contents));
+        }
+        Ok(&self.unpacked[source])
+    }
+
+    async fn find(&mut self, tree: &'a MemberTree, path: &Path) -> Result<Option<PathBuf>> {
+        for (file, rest) in tree.files.iter().rev().filter_map(|it| Some((it, path.strip_prefix(&it.path).ok()?))) {
+            let found = PathBuf::from_iter(self.get(&file.source).await?.1.iter().chain(rest));
+            if found.is_file() {
+                return Ok(Some(found));
+            }
+        }
+        let Some(image) = &tree.image else { return Ok(path.starts_with("/usr").then(|| path.to_owned())) };
+        let (folder, image) = self.get(image).await?;
+        Ok(lockstep_oci::find(image, &folder.path().join("images"), path)?.filter(|found| found.is_file()))
+    }
 }
 
 /// By the module's DWARF.
