@@ -77,6 +77,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [collect-merges-episodes-of-one-name](collect-merges-episodes-of-one-name.md) | Two episodes of one name shared a folder | mended |
 | [commands-outlast-their-terminal](commands-outlast-their-terminal.md) | SIGHUP left a hold's command running, and `run | head` its batch | mended |
 | [compare-of-own-code-sees-a-breakpoint](compare-of-own-code-sees-a-breakpoint.md) | A compare of a program's own code saw a breakpoint | mended |
+| [compose-override-file-is-left-out](compose-override-file-is-left-out.md) | `compose.override.yaml` was left out | mended |
 | [connection-stalls-when-address-moves-to-its-client](connection-stalls-when-address-moves-to-its-client.md) | A connection stalled when its address moved to or from its client | mended |
 | [conntrack-accepts-segments-outside-the-window](conntrack-accepts-segments-outside-the-window.md) | Conntrack accepted segments outside the window | mended |
 | [conntrack-entries-escape-memory-cap](conntrack-entries-escape-memory-cap.md) | Conntrack's entries escaped the memory cap | mended |
@@ -338,7 +339,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [long-guest-fault-is-refused](long-guest-fault-is-refused.md) | A guest's valid fault of over 4,096 bytes was refused | mended |
 | [long-rounds-make-the-leader-fence-healthy-hosts](long-rounds-make-the-leader-fence-healthy-hosts.md) | Long rounds of placing made the leader fence healthy hosts | mended |
 | [long-shortage-of-disk-costs-episodes](long-shortage-of-disk-costs-episodes.md) | A long shortage of disk cost episodes | mended |
-| [loop-of-panics-passes-a-search](loop-of-panics-passes-a-search.md) | A loop of panics passes a search | open |
+| [loop-of-panics-passes-a-search](loop-of-panics-passes-a-search.md) | A loop of panics passes a search | mended |
 | [loop-that-reads-itself-and-calls-out-spoils-replay](loop-that-reads-itself-and-calls-out-spoils-replay.md) | A loop that reads itself, calls other pages and cannot be undone spoils its replay | open |
 | [loopback-source-leaves-host](loopback-source-leaves-host.md) | A socket with a loopback source could connect to another member | mended |
 | [loosened-checks](loosened-checks.md) | Four checks had been made gentler, with no second opinion | mended |
@@ -354,7 +355,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [mended-link-spoils-replay](mended-link-spoils-replay.md) | A link that was faulted, mended and faulted again spoiled replays | mended |
 | [missing-program-is-tried-for-every-file](missing-program-is-tried-for-every-file.md) | A missing program was tried on every host, for every file | mended |
 | [missing-upload-at-takeover-fails-batch](missing-upload-at-takeover-fails-batch.md) | One upload that was restored late failed every episode of its batch | mended |
-| [misspelt-set-is-ignored-for-compose](misspelt-set-is-ignored-for-compose.md) | A misspelt `--set` is ignored for a Compose file | open |
+| [misspelt-set-is-ignored-for-compose](misspelt-set-is-ignored-for-compose.md) | A misspelt `--set` is ignored for a Compose file | mended |
 | [mount-on-the-assertions-path-fails](mount-on-the-assertions-path-fails.md) | A mount on `/run/lockstep/assertions` failed | mended |
 | [moved-results-lose-their-only-upload](moved-results-lose-their-only-upload.md) | Results that were moved lost their only upload | mended |
 | [muted-assertion-hides-another](muted-assertion-hides-another.md) | A muted assertion hid one that was not muted | mended |
@@ -559,6 +560,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [sent-message-lost-when-queue-is-removed](sent-message-lost-when-queue-is-removed.md) | A message that was sent to a waiting receiver was lost when its queue was removed | mended |
 | [shared-mapping-counts-twice-in-cgroup](shared-mapping-counts-twice-in-cgroup.md) | A control group counted a split shared mapping twice | mended |
 | [shared-memory-escapes-memory-cap](shared-memory-escapes-memory-cap.md) | Anonymous shared memory escaped the memory cap | mended |
+| [shared-results-lack-the-last-writes](shared-results-lack-the-last-writes.md) | Results from a shared volume lacked another member's last writes | mended |
 | [shelf-misses-a-later-mapping-on-tmpfs](shelf-misses-a-later-mapping-on-tmpfs.md) | The shelf missed a later mapping of a file on `tmpfs` | mended |
 | [shelf-misses-stores-through-a-mapping](shelf-misses-stores-through-a-mapping.md) | The shelf gave an old copy of a file that was changed through a mapping | mended |
 | [shelf-shared-with-the-last-release-fails-its-runs](shelf-shared-with-the-last-release-fails-its-runs.md) | A shelf that is shared with the last release fails that release's runs | mended |
@@ -607,6 +609,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [start-fails-when-the-leader-dies](start-fails-when-the-leader-dies.md) | `start --until` failed when the leader died, and left a cluster | mended |
 | [starting-cluster-is-said-to-have-ended](starting-cluster-is-said-to-have-ended.md) | A starting cluster was said to have ended | mended |
 | [static-program-draws-same-numbers-in-branches](static-program-draws-same-numbers-in-branches.md) | A static program's `get_random()` was the same in every branch (narrowed) | open |
+| [static-shell-gets-the-sdks-notice](static-shell-gets-the-sdks-notice.md) | A script got the notice about `get_random()` | mended |
 | [status-omits-ended-clusters-on-store-error](status-omits-ended-clusters-on-store-error.md) | `status` left out ended clusters while the object store failed | mended |
 | [status-or-fault-hangs-as-an-exec-ends](status-or-fault-hangs-as-an-exec-ends.md) | A status or a fault hung as a command ended on a spread cluster | mended |
 | [status-polls-spend-the-reserve-of-a-full-object-disk](status-polls-spend-the-reserve-of-a-full-object-disk.md) | `status` calls used up the reserve of a full object disk | mended |

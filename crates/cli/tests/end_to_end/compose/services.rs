@@ -1,7 +1,7 @@
 //! Start conditions, restarts, networks and the end of set-up.
 
 use super::{SETUP, service};
-use crate::support::{Farm, Scratch, TWO_HOSTS};
+use crate::support::{Farm, Scratch, TWO_HOSTS, eventually, nodes::{Nodes, kill}};
 use serde_json::json;
 
 #[test]
@@ -106,6 +106,22 @@ fn faults_and_forks_count_from_set_up() {
     farm.lockstep(&["replay", "out/e.sweep-11"]).exits(0);
     farm.with_images(&["run", "e.toml", "--branch", "x", "--fresh"]).exits(0);
     assert_eq!(seconds("e.x", "b booted"), [0, 105, 109]);
+}
+
+#[test]
+fn a_new_leader_counts_from_set_up_too() {
+    let (nodes, flags) = (Nodes::new(1), ["--data", "data"]);
+    let (mut first, _agent) = (nodes.controller(0, &flags), nodes.agent("h", 1));
+    nodes.compose(json!({"services": {"a": service(&format!("sleep 100; {SETUP}; sleep 1d"), json!({}))}}));
+    let branches = (0..16).map(|nth| format!("[[branch]]\nname = 'x{nth}'\nfault = [{{ at = '9s', restart = 'a' }}]\n"));
+    nodes.submit("e", &format!("compose = 'c.yaml'\n{}", String::from_iter(branches)), &["--images", "images"]);
+    eventually("a branch has passed", || (nodes.batch("e")["passed"] != 0).then_some(()));
+    kill(&mut first);
+    let _second = nodes.controller(0, &flags);
+    assert_eq!(nodes.collect("e", 0).len(), 16);
+    for nth in 0..16 {
+        assert_eq!(Vec::from_iter(nodes.times_of(&format!("e.x{nth}"), "a booted").iter().map(|at| *at as u64)), [0, 109]);
+    }
 }
 
 #[test]
