@@ -614,6 +614,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [status-or-fault-hangs-as-an-exec-ends](status-or-fault-hangs-as-an-exec-ends.md) | A status or a fault hung as a command ended on a spread cluster | mended |
 | [status-polls-spend-the-reserve-of-a-full-object-disk](status-polls-spend-the-reserve-of-a-full-object-disk.md) | `status` calls used up the reserve of a full object disk | mended |
 | [statuses-starve-spread-cluster](statuses-starve-spread-cluster.md) | Eight callers who polled a spread cluster's status stopped it | mended |
+| [steered-failure-comes-back-only-in-a-replay](steered-failure-comes-back-only-in-a-replay.md) | A steered failure comes back only in a replay | open |
 | [stepping-slows-every-warp](stepping-slows-every-warp.md) | Each `resume --until` left a stop on the schedule | mended |
 | [stopped-and-continued-hold-never-ends](stopped-and-continued-hold-never-ends.md) | A `hold` that was stopped and continued as it began never ended | mended |
 | [stopped-command-keeps-the-shelf-locked](stopped-command-keeps-the-shelf-locked.md) | A held lock on the shelf hung every run with a `fork_at` | mended |

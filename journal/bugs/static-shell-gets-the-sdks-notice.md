@@ -3,4 +3,4 @@
 - **How it showed:** Each branch of `examples/compose` said that a static program draws the same numbers.
 - **Cause:** Any static process that wrote to the file of assertions counted as an SDK's user, and BusyBox's shell is static.
 - **Fix:** Only one that has written `antithesis_sdk`, as the SDKs do first, counts.
-- **Test:** `a_static_shell_that_reports_set_up_gets_no_notice_about_random_numbers`.
+- **Test:** `a_static_program_gets_the_notice_about_random_numbers_only_if_it_has_an_sdk`.

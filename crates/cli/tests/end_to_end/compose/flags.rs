@@ -16,7 +16,7 @@ fn the_usual_override_file_is_laid_over_unless_others_are_named() {
         (&["compose.yaml", "--override", "ci/more.yml"], "named"),
     ] {
         let said = scratch.lockstep(&[&["check"], args].concat()).ok();
-        assert!(said.contains(&format!("command = [{command:?}]")), "{args:?}: {said}");
+        assert!(said.contains(&format!("arguments: {command}\n")), "{args:?}: {said}");
     }
 }
 

@@ -1,7 +1,10 @@
 //! Start conditions, restarts, networks and the end of set-up.
 
 use super::{SETUP, service};
-use crate::support::{Farm, Scratch, TWO_HOSTS, eventually, nodes::{Nodes, kill}};
+use crate::support::{
+    Farm, Scratch, TWO_HOSTS, eventually,
+    nodes::{Nodes, kill},
+};
 use serde_json::json;
 
 #[test]
@@ -113,14 +116,18 @@ fn a_new_leader_counts_from_set_up_too() {
     let (nodes, flags) = (Nodes::new(1), ["--data", "data"]);
     let (mut first, _agent) = (nodes.controller(0, &flags), nodes.agent("h", 1));
     nodes.compose(json!({"services": {"a": service(&format!("sleep 100; {SETUP}; sleep 1d"), json!({}))}}));
-    let branches = (0..16).map(|nth| format!("[[branch]]\nname = 'x{nth}'\nfault = [{{ at = '9s', restart = 'a' }}]\n"));
+    let branches =
+        (0..16).map(|nth| format!("[[branch]]\nname = 'x{nth}'\nfault = [{{ at = '9s', restart = 'a' }}]\n"));
     nodes.submit("e", &format!("compose = 'c.yaml'\n{}", String::from_iter(branches)), &["--images", "images"]);
     eventually("a branch has passed", || (nodes.batch("e")["passed"] != 0).then_some(()));
     kill(&mut first);
     let _second = nodes.controller(0, &flags);
     assert_eq!(nodes.collect("e", 0).len(), 16);
     for nth in 0..16 {
-        assert_eq!(Vec::from_iter(nodes.times_of(&format!("e.x{nth}"), "a booted").iter().map(|at| *at as u64)), [0, 109]);
+        assert_eq!(
+            Vec::from_iter(nodes.times_of(&format!("e.x{nth}"), "a booted").iter().map(|at| *at as u64)),
+            [0, 109]
+        );
     }
 }
 
@@ -168,9 +175,12 @@ fn a_service_is_confined_as_its_keys_say() {
 }
 
 #[test]
-fn a_static_shell_that_reports_set_up_gets_no_notice_about_random_numbers() {
-    let scratch = Scratch::new();
-    scratch.compose(json!({"services": {"a": service(&format!("{SETUP}; sleep 1d; true"), json!({}))}}));
-    scratch.write("e.toml", "compose = 'c.yaml'\n[[branch]]\nname = 'x'").with_images(&["run", "e.toml"]).exits(0);
-    assert_eq!(scratch.report("e.x")["members"][0]["notices"], json!([]));
+fn a_static_program_gets_the_notice_about_random_numbers_only_if_it_has_an_sdk() {
+    let greeting = r#"echo '{"antithesis_sdk": {}}' > $ANTITHESIS_SDK_LOCAL_OUTPUT"#;
+    for (first, is_noted) in [("true", false), (greeting, true)] {
+        let scratch = Scratch::new();
+        scratch.compose(json!({"services": {"a": service(&format!("{first}; {SETUP}; sleep 1d; true"), json!({}))}}));
+        scratch.write("e.toml", "compose = 'c.yaml'\n[[branch]]\nname = 'x'").with_images(&["run", "e.toml"]).exits(0);
+        assert_eq!(scratch.report("e.x").to_string().contains("gives the same numbers"), is_noted);
+    }
 }

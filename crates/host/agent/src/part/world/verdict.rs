@@ -337,6 +337,9 @@ impl World {
             ""
         };
         let early = |missed: &str| Ending::new(Cause::Early, format!("the verdict came before {missed}{why}"), None);
+        if self.branch.is_some() && self.lineage.next_fork_ns().is_some() {
+            return early("the fork at which its chance was to be drawn afresh, which `lockstep replay` does reach");
+        }
         // A caller that starts a cluster forks it itself.
         let is_trunk = !self.plan.episode.branches.is_empty() && !self.is_branch && !self.plan.steered;
         if is_trunk
