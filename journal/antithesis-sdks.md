@@ -23,3 +23,16 @@ and without cgo. All failed the episode and logged their events. All drew differ
 
 **A wrong guess.** The file first passed for a terminal only in its handle's `stat`. glibc 2.36 asks with `newfstatat` and an empty path,
 which goes by the inode, and the assertion stayed in its buffer.
+
+## Python's unreached assertions
+
+Python's SDK speaks of an assertion only once it is reached, so the table could not show what a workload had missed.
+
+| option | verdict |
+|---|---|
+| Run the SDK's own scanner in the member | Argued. Older SDKs have none, and it would take cluster time and need the member's interpreter. |
+| Scan only `/opt/antithesis/catalog`, as Antithesis does | Argued. Two of the three public Python set-ups that were run put nothing there. |
+| The agent parses the image's and the `files`' sources | Built, with tree-sitter. Guests see nothing of it. An image is read once, and only sources with the word `antithesis` are parsed. |
+
+Folders named `python3*` are skipped, since they hold nearly all of an image's sources. So a program that is installed among the packages is listed only as far as it was reached.
+`the_report_lists_each_assertion_once_for_all_members` now expects of Python what it did of Rust.

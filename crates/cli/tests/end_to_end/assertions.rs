@@ -33,10 +33,9 @@ fn the_report_lists_each_assertion_once_for_all_members() {
             assert!(retry["kind"] == "sometimes" && true_ns >= reached_ns + 10 * SECOND_NS, "{retry}");
             assert!(retry["location"].as_str().unwrap().contains(".rs:") == (language == "rust"), "{retry}");
             assert_eq!(assertion(&report, "no overdraft").unwrap()["broken"], false);
-            // Only the Rust SDK declares its assertions by itself.
             let unreached = assertion(&report, "a pair").map(|pair| &pair["first_reached_ns"]);
-            assert_eq!(unreached, (language == "rust").then_some(&Value::Null));
-            assert_eq!(report["assertions"].as_array().unwrap().len(), if language == "rust" { 4 } else { 2 });
+            assert_eq!(unreached, Some(&Value::Null));
+            assert_eq!(report["assertions"].as_array().unwrap().len(), 4);
         });
     }
 }
@@ -131,7 +130,7 @@ int main(void) {
 fn a_branch_says_if_it_has_copied_a_static_programs_generator() {
     let program = r#"#include <stdio.h>
 #include <unistd.h>
-int main(void) { fputs("{\"started\":{}}\n", fopen("/run/lockstep/assertions", "w")); fflush(NULL); pause(); }"#;
+int main(void) { fputs("{\"antithesis_sdk\":{}}\n", fopen("/run/lockstep/assertions", "w")); fflush(NULL); pause(); }"#;
     let members = format!("{}{}files = {{ '/server' = 'server' }}\n", judge(2), member("m", &["/server"]));
     for (linking, is_said) in [("", false), ("-static", true)] {
         let scratch = Scratch::new();
