@@ -707,3 +707,4 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [why-refuses-every-timeout](why-refuses-every-timeout.md) | `why` refused every timeout | mended |
 | [new-leader-that-is-cut-off-keeps-the-lead-longer](new-leader-that-is-cut-off-keeps-the-lead-longer.md) | A leader that was cut off before any host had found it was replaced 2 s late | mended |
 | [batch-reads-as-running-after-its-end-was-told](batch-reads-as-running-after-its-end-was-told.md) | A batch could read as it was before a commit that its caller had already heard of | mended |
+| [verdict-lacks-its-warp-log-after-a-swapped-store](verdict-lacks-its-warp-log-after-a-swapped-store.md) | A verdict lacked the warp log that its batch had asked to keep | mended |

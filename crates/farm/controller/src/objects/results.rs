@@ -131,10 +131,17 @@ impl Objects {
         Ok(Output { archives, lost })
     }
 
-    /// The parts that have handed in their output, unless that cannot be read.
-    pub(crate) async fn parts_with_output(&self, cluster: ClusterId) -> Result<Option<HashSet<u64>>> {
-        let objects = self.results_if_readable(cluster).await?;
-        Ok(objects.map(|objects| numbered(&objects, Upload::Output.as_str()).into_keys().collect()))
+    /// The parts that have handed in their output, unless that cannot be read. The first may owe the warp log too.
+    pub(crate) async fn parts_with_output(
+        &self,
+        cluster: ClusterId,
+        keeps_warps: bool,
+    ) -> Result<Option<HashSet<u64>>> {
+        let Some(objects) = self.results_if_readable(cluster).await? else { return Ok(None) };
+        let lacks_warps = keeps_warps && numbered(&objects, Upload::Warps.as_str()).is_empty();
+        Ok(Some(
+            numbered(&objects, Upload::Output.as_str()).into_keys().filter(|part| *part > 0 || !lacks_warps).collect(),
+        ))
     }
 
     /// The longest warp log that a part handed in. After a failure, a part that had nothing to do may lack the last warps.

@@ -246,7 +246,7 @@ mod tests {
             ];
             assert_eq!(reads.map(|read| read.map_err(|error| error.kind)), [Err(ErrorKind::Unavailable); 4]);
             assert_eq!(objects.lacking_results(vec![cluster]).await.ok(), lists.then(Vec::new));
-            assert_eq!(objects.parts_with_output(cluster).await.is_ok(), lists);
+            assert_eq!(objects.parts_with_output(cluster, false).await.is_ok(), lists);
         }
     }
 

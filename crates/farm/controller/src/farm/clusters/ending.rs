@@ -83,7 +83,14 @@ impl Leader {
 
     /// Its parts may have handed in their output to objects that a backup has replaced since, so they do that again.
     async fn end_inherited(self: Arc<Self>, id: ClusterId, gone: CancellationToken) {
-        let Some(stored) = until_stored(id, &gone, || self.objects().parts_with_output(id)).await else { return };
+        let keeps_warps = {
+            let farm = self.farm();
+            let batch = farm.clusters.get(&id).and_then(Cluster::batch).and_then(|batch| farm.batches.get(batch));
+            batch.is_none_or(|batch| batch.record.keep_warps)
+        };
+        let Some(stored) = until_stored(id, &gone, || self.objects().parts_with_output(id, keeps_warps)).await else {
+            return;
+        };
         let lacks = |(nth, part): (usize, &Part)| {
             let is_lacking = stored.as_ref().is_some_and(|stored| !stored.contains(&(nth as u64)));
             (is_lacking && inline_output(part).is_none() && part.standing != Standing::Lost)

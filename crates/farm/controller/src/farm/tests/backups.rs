@@ -475,3 +475,24 @@ async fn what_was_removed_during_a_backup_is_not_restored_and_leaves_no_results(
     stores.lead(sweep).await;
     assert_eq!(stores.results(), [].into());
 }
+
+#[tokio::test]
+async fn a_warp_log_that_the_store_lacks_is_handed_in_again() {
+    use crate::farm::hosts::fake::FakeAgent;
+    for (is_callers, keep_warps) in [(true, true), (false, true), (false, false)] {
+        let stores = Stores::new();
+        let add =
+            async |leader: &Arc<Leader>| if is_callers { add_callers(leader).await } else { add_trunk(leader).await };
+        let id = stores.lead(add).await;
+        let is_asked = async |leader: &Arc<Leader>| {
+            leader.farm().batches.get_mut(BATCH).into_iter().for_each(|batch| batch.record.keep_warps = keep_warps);
+            let ended = PartState::Ended(Box::new(Record { outcome: Some(Outcome::Fail), ..Record::default() }), None);
+            let mut agent = FakeAgent::join_as(leader, FakeAgent::describe(HOST), vec![(id, ended)]).unwrap();
+            tokio::select! {
+                call = agent.next_call() => matches!(call.request, lockstep_api::link::Request::HandIn),
+                () = until(leader, |farm| farm.clusters.is_empty()) => false,
+            }
+        };
+        assert_eq!(stores.lead(is_asked).await, keep_warps);
+    }
+}
