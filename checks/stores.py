@@ -109,7 +109,8 @@ class Folder:
             with subprocess.Popen(command) as tracer:
                 yield
                 assert tracer.poll() is None, "strace has given up"
-                tracer.terminate()
+                # If it were asked to end, it would wait for ever for a controller that was killed during a delay.
+                tracer.kill()
 
 
 class Bucket:

@@ -77,7 +77,7 @@ def start(client: Client, episode: Json) -> Json:
 def remove_clusters(client: Client) -> None:
     """All that its team has started, since a request that got no answer may have made one too."""
     for cluster in persist(lambda: client.call("GET", "/clusters")):
-        if not cluster.get("batch"):
+        if not cluster.get("batch") and cluster["state"] != "unreadable":
             client.delete(f"/clusters/{cluster['id']}")
 
 
