@@ -97,13 +97,17 @@ All of this ran on three crowded cores.
 
 Each matches its published report by its faults and its symptom. None was repeated on plain Linux.
 
-| example | runs, all of which passed | boots |
-|---|---|---|
-| `replace.toml` | 57 | 3 |
-| `zones.toml` | 50 | 3 |
-| `upgrade.toml` | 22 | 3 |
+| example | runs, all of which passed | of those, at 159198b6 | boots |
+|---|---|---|---|
+| `replace.toml` | 57 | 0 | 3 |
+| `zones.toml` | 100 | 50 | 53 |
+| `upgrade.toml` | 60 | 38 | 13 |
 
-The aim was 100 of each. A run takes a minute or more of a core, and the series was stopped for time. One command of the upgrade's stopped after one run, with a missing file, as its cache folder was deleted under it. With a registry member, a run after an edit of the image took 13 s, where the first took 185 s.
+The aim was 100 of each. A run takes a minute or more of a core, and both series were stopped for time, the second with three upgrades under way. Its upgrades repeat the file's four draws of faults. One command of the upgrade's stopped after one run, with a missing file, as its cache folder was deleted under it. With a registry member, a run after an edit of the image took 13 s, where the first took 185 s.
+
+**A model that had not written them** gave each of the eleven new actions to a program that notices it: from a file, a guest, the command, HTTP, Python, a sweep and a search. A caller's went through a fork or a saved file.
+Each failed as it should and replayed, and each search shrank to one fault. Sixty branches of 20 overlapping faults broke no kernel. Four of those, and a cluster with chrony, kept their digests through six moves each.
+It found [one bug](bugs/corrupt-misses-the-volume-of-a-service-that-is-off.md). A `disk` fault with several keys counts as met once any of them is.
 
 **The cost to other episodes,** by `benches/interleave.py`, as the speed of 69d981c7 over that of 60a10b8a:
 

@@ -150,7 +150,10 @@ things that go one page at a time: Linux lets one writer at a time into a memory
 
 25 of the 27 examples were each forked at two drawn times, on one host and on two, with four drawn faults, as an ordinary user. In all 50 cases the digests
 were a plain fork's with free computing, and a branch with charged computing replayed from boot. That took 35 minutes, two at a time.
-`retries` and `control-planes` were not run. CI runs four small examples, which between them meet every kind of fault.
+`retries` and `control-planes` were not run. CI runs four small examples twice, and between them they meet every kind of fault.
+
+Later `benches/snapshot_examples.py` added Compose, and gave one case of each example damaged disks, wrong dates and shutdowns. All 46 cases of the 23 examples without Kubernetes passed, two of them started by hand.
+So did one case each of `control-planes`, `eviction`, `failover`, `go-test` and `pods`, with those faults. Such a case took up to 11 minutes on crowded cores, and the other 21 were not run.
 
 ### Damage
 
