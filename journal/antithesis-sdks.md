@@ -36,3 +36,4 @@ Python's SDK speaks of an assertion only once it is reached, so the table could 
 
 Folders named `python3*` are skipped, since they hold nearly all of an image's sources. So a program that is installed among the packages is listed only as far as it was reached.
 `the_report_lists_each_assertion_once_for_all_members` now expects of Python what it did of Rust.
+A second model agrees with that change: it asks for four assertions where two were enough, and for the unreached one, so it is only stricter.

@@ -518,6 +518,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [reuseport-sends-all-peers-to-one-socket](reuseport-sends-all-peers-to-one-socket.md) | `SO_REUSEPORT` sent all peers with one source port to one socket | mended |
 | [revoked-token-ends-a-stream-with-no-cause](revoked-token-ends-a-stream-with-no-cause.md) | A revoked token ended `exec` and `logs --follow` with an error of TLS | mended |
 | [rewriting-a-scattered-private-mapping-kills-forked-workers](rewriting-a-scattered-private-mapping-kills-forked-workers.md) | Rewriting the file under a scattered private mapping gets forked workers killed for memory | open |
+| [rm-gives-up-when-its-controller-dies](rm-gives-up-when-its-controller-dies.md) | `rm` gives up when its controller dies | open |
 | [rolling-drains-keep-a-trunk-booting](rolling-drains-keep-a-trunk-booting.md) | Drains that follow a trunk keep it booting | mended |
 | [root-folder-loses-its-fifos](root-folder-loses-its-fifos.md) | A root folder lost its FIFOs | mended |
 | [rules-differ-on-loopback](rules-differ-on-loopback.md) | Rules differed from Linux on loopback | mended |
@@ -586,6 +587,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [slow-link-to-s3-never-stores-a-large-result](slow-link-to-s3-never-stores-a-large-result.md) | A slow link to S3 never stored a large result | mended |
 | [slow-object-store-collect-loops-for-ever](slow-object-store-collect-loops-for-ever.md) | With a slow object store, `collect` looped in silence | mended |
 | [slow-object-store-large-output-never-ends](slow-object-store-large-output-never-ends.md) | With a slow object store, a large output was sent again for ever | mended |
+| [slow-or-cut-short-crash-loop-passes](slow-or-cut-short-crash-loop-passes.md) | A crash loop that is slow or cut short passes | open |
 | [slow-reader-cuts-exec-and-logs](slow-reader-cuts-exec-and-logs.md) | A reader that paused for 8 s was cut off | mended |
 | [slow-reader-loses-survivors-last-lines](slow-reader-loses-survivors-last-lines.md) | A slow reader of a lost cluster's logs missed the survivors' last lines | mended |
 | [small-batch-starves-behind-more-batches-than-places](small-batch-starves-behind-more-batches-than-places.md) | A small batch starved behind more batches than places | mended |
@@ -659,6 +661,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [unmounted-reader-on-old-etcd-denies-batches](unmounted-reader-on-old-etcd-denies-batches.md) | A controller with an old etcd and no mount denied confirmed batches | mended |
 | [unmounted-reader-on-pre-upgrade-etcd-denies-batches](unmounted-reader-on-pre-upgrade-etcd-denies-batches.md) | With no mount, an etcd from before the upgrade was shown as the farm | mended |
 | [unplanned-mount-at-the-upgrade-hides-a-batch](unplanned-mount-at-the-upgrade-hides-a-batch.md) | A mount that nothing names hides a batch at the first start after the upgrade | open |
+| [unprivileged-service-cannot-bind-a-low-port](unprivileged-service-cannot-bind-a-low-port.md) | An unprivileged service cannot bind a low port | open |
 | [unread-empty-packet-resets-the-peer](unread-empty-packet-resets-the-peer.md) | One unread empty packet made a close reset its peer | mended |
 | [unreadable-clusters-hold-up-every-verdict-of-their-host](unreadable-clusters-hold-up-every-verdict-of-their-host.md) | Sixteen outputs that could not be stored held up all others | mended |
 | [unreadable-false-assertion-passes](unreadable-false-assertion-passes.md) | An unreadable assertion passed if its keys came in another order | mended |
