@@ -69,3 +69,5 @@ Splits have the same shares of CPU time, so a cheaper episode probably has a few
 | vain looks for spins | 1% | A smaller budget for looks at short bursts was written, and dropped untimed. It would have shared a budget between glances and other looks again, [which was a bug](bugs/timed-tests-fail-on-crowded-cores.md). |
 | the timers of vain tries | 0.4% | Two thirds of tries follow another in the same process, so a timer could stay set. That saves a quarter of a percent. |
 | moves to a process only for a call that blocks | 4% of switches | The call's arguments are in that process. |
+
+The processes' bells make a cluster's shared page 48 KiB larger, at 301 KiB. A test's bound on that was raised from 256 KiB to 304, by a model that had not made the change.

@@ -66,3 +66,8 @@ The host was empty in 3 s (2 s before the change), and every branch passed at it
 Before the switch it once failed under load, as `collect` got "Connection reset by peer; no controller has answered yet". Today's form passed 20 of 20 runs, five at a time on two cores beside two busy loops.
 It waits for the first controller's exit, and then for the second's readiness and its agent, so no race shows in the test. What reset the connection is not known.
 The client's half [was mended later](bugs/first-request-is-not-repeated-after-a-reset.md).
+
+## A test that expected too much
+
+A controller that could not reach etcd was expected never to lead. It did so once, on a crowded machine. Another had imported the store by then, after which no leader needs etcd and either may win.
+The test now stops it before the other starts.

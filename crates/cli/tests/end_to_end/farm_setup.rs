@@ -36,12 +36,14 @@ fn a_controller_reads_etcd_over_tls_with_and_without_a_client_certificate() {
         let listen = format!("{address}:0");
         let mut refused = nodes.command(&[&["controller", "--listen", &listen], &store[..], &wrong.0].concat());
         refused.stderr(std::fs::File::create(nodes.path("refused.log")).unwrap());
-        let _refused = spawn(refused);
+        let refused = spawn(refused);
         eventually("it says what is wrong", || nodes.read("refused.log").contains(wrong.1).then_some(()));
+        // Once another has imported the store, no leader needs etcd.
+        drop(refused);
+        assert!(!nodes.read("refused.log").contains("leading"));
 
         let (_controller, _agent) = (nodes.controller(0, &[&store[..], &right].concat()), nodes.agent("a", 1));
         nodes.run(&napper("episode", 0.0, 0), &[]).exits(0);
-        assert!(!nodes.read("refused.log").contains("leading"));
     }
 }
 

@@ -93,7 +93,7 @@ fn a_long_log_is_compact_and_keeps_its_newest_warps_in_bounded_space() {
     // The window and the post share a file with the guests' warps, and are no part of the log.
     let (bytes, page_bytes) =
         (bytes - (size_of::<ClusterPage>() - size_of::<WarpPage>()) as u64, size_of::<ClusterPage>());
-    assert!(page_bytes <= 256 << 10 && size_of::<WarpPage>() <= 20 << 10, "{page_bytes}");
+    assert!(page_bytes <= 304 << 10 && size_of::<WarpPage>() <= 20 << 10, "{page_bytes}");
     let kept = read(folder.path()).unwrap();
     assert!(bytes < 4 * limits.segment_bytes && bytes < 8 * kept.warps.len() as u64, "{bytes}");
     assert!(warps(300_000).ends_with(&kept.warps));
