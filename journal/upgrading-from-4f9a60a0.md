@@ -2,6 +2,7 @@
 
 A program that followed that release's manual must go on working, but for the changelog's upgrade steps, and all that it stored must open whole.
 The tests hold stored samples of its formats. A sample has only what we thought of, so this check used that release's own binary and tree, with builds of 159198b6's code.
+The script, the 97 tests and the examples but for the hunts and the profile then ran again at 27ed8cc3, with the same outcomes.
 
 ## Stores, queues and results
 
@@ -32,3 +33,4 @@ The other way round is not promised. Today's client raises a bare `KeyError` fro
 ## Installing
 
 On a fresh clone, `scripts/demo` passed. Outside the checkout, the package's program passed `doctor`, `init` and `run`, and ran an episode for a Python client that pip had installed from a git URL.
+`cargo install --git` built 27ed8cc3 from nothing, and that passed the same three commands. Our first try at it proved nothing: it shared the clone's target folder, so Cargo compiled no crate.
