@@ -35,7 +35,7 @@ Faults, forks, trunks and the search all go by cluster time, and each boot compl
 A shifted episode must do just what the relative one did, so nothing that guests see may depend on which it is. The first wait for services that never send the event broke that rule, and was also
 too short: at one minute, a test whose set-up took 100 s got its faults at 65 s. It is now a setting of the episode, five minutes, and absent where the file asks for the event or has templates.
 
-A leader that inherits such a trunk reads its clock as a relative time, takes it to be past its fork, and replays it. That costs time and no verdict.
+A leader that inherits such a trunk reads its clock as a relative time, takes it to be past its fork, and replays it. That costs time and no verdict, as `a_new_leader_counts_from_set_up_too` checks.
 
 ## Templates
 
@@ -54,7 +54,10 @@ Images were built from Debian's programs and PyPI's packages, and no Compose fil
 
 | set-up | result |
 |---|---|
-| postgres-workload | Passes, with PostgreSQL 15 in place of an instrumented 18. |
+| postgres-workload | Passes, with PostgreSQL 15 in place of an instrumented 18. All its `always` hold. Five `reachable` are not reached, four of them about outages. |
+| `etcd-docker` of antithesishq/examples | Passes whole, with etcd 3.4. All five assertions are reached, and the two about failed requests are never true. |
+| avpai-dinosaur/dbdb | Passes whole, built by its own Makefile with the C++ SDK and coverage, and all five assertions hold. A search of 25 s found three failures: a torn read with no fault, and a lost key and a crash after a kill. |
+| hands-on-tutorial-1 | Was refused for `dns_opt`, which now works. It ran for 47 s with no failure, and was then stopped for want of cores. |
 | etcd-test-composer | Passes with etcd 3.4 and its Python driver, whose three assertions hold. Its Go, Java and Rust commands were not built. |
 | etcd | Its Compose file runs and replays with etcd 3.4 on the shared volumes, and a stand-in client finds each acknowledged write in all three logs. Its own client needs Go modules, which this machine cannot get. |
 | aardvark-arena, glitch-grid, hashicorp-raft-poc, valthree, Formance, Filecoin | Only `check`ed, for the same reason. |

@@ -32,3 +32,13 @@ The unit tests simulate this on an episode of ten minutes, with 200 seeds each. 
 It names one jump for each curve. A program that seeds its own generator has drawn all its luck by then, so the jump is at that moment and not at the draw.
 
 On 8 cores under a load of over 100, with a debug build, the tutorial's Redis failure took 108 forks and 25 s, and one of `examples/leases/unfenced.toml` 228 forks and 24 s. Of that one's two faults it named the freeze, to the millisecond.
+
+## Planted causes
+
+`benches/why.py` has Redis, two clients and a check at two minutes, with two harmless freezes. Three seeds each, with the release build of 159198b6 on three crowded cores.
+
+| cause | true time | named | real seconds |
+|---|---|---|---|
+| a client skips its write by chance | 20.4 s | 20.47 s in each | 27, 24, 20 |
+| the clients draw delays that lose an update | 33.7 s | 33.60 s in each | 22, 22, 27 |
+| a fault restarts Redis | 47.3 s | 47.300 s in each | 10, 8, 10 |
