@@ -113,8 +113,23 @@ static void spawning(void) {
     EQ(system("busybox sh -c 'echo static | busybox cat'"), 0);
 }
 
+static void check_and_set_segments(void) {
+    long base;
+    int selector;
+    __asm__ volatile("rdgsbase %0; mov %%es, %1" : "=r"(base), "=r"(selector));
+    EQ(base, 0);
+    EQ(selector, 0);
+    __asm__ volatile("wrgsbase %0; mov %%ss, %%eax; mov %%eax, %%es" : : "r"(self) : "rax");
+}
+
+// Later ones are loaded in the host processes of earlier ones.
+static void no_program_gets_the_segments_of_another(void) {
+    for (int i = 0; i < 6; i++) EQ(wait_status(CHILD(OK(execl(self, "x", "segments", NULL)))), 0);
+}
+
 int main(int argc, char **argv) {
     OK(readlink("/proc/self/exe", self, sizeof self - 1));
+    if (argc == 2) return check_and_set_segments(), 0;
     if (argc > 1) return after_exec(argv), 0;
     RUN(refusals);
     RUN(scripts);
@@ -122,4 +137,5 @@ int main(int argc, char **argv) {
     RUN(what_survives_an_exec_by_a_second_thread);
     RUN(vfork_shares_memory_and_holds_the_parent);
     RUN(spawning);
+    RUN(no_program_gets_the_segments_of_another);
 }

@@ -126,6 +126,14 @@ static TELLS_USE: Global<Cell<bool>> = Global::new(Cell::new(false));
 /// One thread's CPU state.
 pub struct UserContext(*mut State);
 
+/// Readies the current host process for a new program. These registers are in no context, so they outlast an earlier one.
+pub fn reset_segments() {
+    // SAFETY: the kernel uses none of them.
+    unsafe {
+        asm!("mov ds, {0:e}", "mov es, {0:e}", "mov gs, {0:e}", "wrgsbase {0}", in(reg) 0_u64, options(nomem, nostack));
+    }
+}
+
 impl UserContext {
     /// The state in which a program starts.
     pub fn new(entry: u64, stack_pointer: u64) -> Self {

@@ -43,7 +43,7 @@ mod vdso;
 
 pub use cpu::{
     EXTENDED_STATE_BYTES, Fault, OFFERED_FEATURES, Registers, TRAP_FLAG, Trap, USER_FLAGS, UserContext,
-    direct_entry_address, reader_stub,
+    direct_entry_address, reader_stub, reset_segments,
 };
 pub use global::Global;
 pub use host::{HostError, host_failed};
