@@ -11,6 +11,8 @@ use crate::{
 use std::{fs, path::Path};
 
 const FREE: &str = "computing = 'free'\ndate = '2030-01-01T00:00:00Z'";
+/// One fork serves both branches only if their host has room for both at once.
+const CORES: &str = "32";
 pub const BRANCHES: &str = "\n[[branch]]\nname = 'a'\n[[branch]]\nname = 'b'\n";
 
 /// Runs an episode as an ordinary user, and gives the digest of each branch and how many snapshots were made.
@@ -64,7 +66,8 @@ fn relatives_share_the_pages_that_they_shared_before() {
 
 #[test]
 fn with_charged_computing_it_replays_from_boot() {
-    let scratch = Scratch::new();
+    let mut scratch = Scratch::new();
+    scratch.set_env("LOCKSTEP_CORES", CORES);
     assert_eq!(digests(&scratch, &(chatter("seed = 1\nfork_at = '2s'") + BRANCHES), &[], true).1, 1);
     scratch.check_replay("episode.b", &[]);
     // These forks find threads in handlers, in a vfork and half way through an exec.
@@ -106,7 +109,7 @@ held = [(b'x' * (10 << 20), time.sleep(0.01)) for _ in range(30)]";
         "first",
     ];
     let mut saving = scratch.other_command("unshare", &a_day_later);
-    saving.env("LOCKSTEP_SNAPSHOTS", scratch.path("snapshots"));
+    saving.env("LOCKSTEP_SNAPSHOTS", scratch.path("snapshots")).env("LOCKSTEP_CORES", CORES);
     Finished::of(saving).ok();
 
     let [snapshot] = &files_in(scratch.path("snapshots"))[..] else { panic!("there was one fork") };
