@@ -75,7 +75,7 @@ impl Turns {
         }
         hooks::cut_window(books.world.members[first].due_ns(), &mut terms);
         let opened_real_ns = real_ns();
-        self.page.set_agent_due(opened_real_ns + self.unattended_ns(&books.world, opened_real_ns));
+        self.page.set_agent_due(self.agent_due_ns(&books.world, opened_real_ns));
         self.open(books, TurnKind::Running, terms, first)?;
         let closed_real_ns = real_ns();
         books.crash_point("resume");
@@ -129,14 +129,10 @@ impl Turns {
         Ok(true)
     }
 
-    fn unattended_ns(&self, world: &World, real_ns: u64) -> u64 {
-        if world.plan.is_spread() || real_ns < self.called_real_ns + UNCALLED_REAL_NS {
-            return 0;
-        }
+    fn agent_due_ns(&self, world: &World, real_ns: u64) -> u64 {
         let members = self.slots.iter().zip(&world.members);
-        members
-            .map(|(slot, member)| slot.memory.due_in_ns(member.activity.buffered_bytes))
-            .fold(UNATTENDED_REAL_NS, u64::min)
+        let unmeasured_ns = members.map(|(slot, member)| slot.memory.due_in_ns(member.activity.buffered_bytes));
+        real_ns + unattended_ns(world.plan.is_spread(), real_ns.saturating_sub(self.called_real_ns), unmeasured_ns)
     }
 
     /// A turn at a stop, in which the kernel obeys its inbox and no program runs.
@@ -253,6 +249,14 @@ impl Turns {
     }
 }
 
+/// For how long ticks end no window. Each member may run for its `unmeasured_ns` before its memory is measured.
+fn unattended_ns(is_spread: bool, uncalled_ns: u64, unmeasured_ns: impl IntoIterator<Item = u64>) -> u64 {
+    if is_spread || uncalled_ns < UNCALLED_REAL_NS {
+        return 0;
+    }
+    unmeasured_ns.into_iter().fold(UNATTENDED_REAL_NS, u64::min)
+}
+
 /// Ends a window in which no member had to run.
 fn live_to(books: &mut Books, terms: &Terms, to_ns: u64, host_ns: u64) -> Flow<bool> {
     let tally = Tally { began_host_ns: host_ns, ended_host_ns: host_ns, ..Tally::default() };
@@ -263,4 +267,18 @@ fn live_to(books: &mut Books, terms: &Terms, to_ns: u64, host_ns: u64) -> Flow<b
 /// Any member that ran could have written the window, so one is named only if it ran alone.
 fn blame(world: &World, ran: &[(usize, Yield)], why: impl Display) -> Ending {
     if let [(slot, _)] = ran { world.members[*slot].lost(why.to_string()) } else { Ending::failure(Cause::Broken, why) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_window_outlasts_ticks_only_while_no_peer_caller_or_measurement_needs_the_agent() {
+        const MS: u64 = 1_000_000;
+        assert_eq!(unattended_ns(false, 1000 * MS, [NEVER, 15 * MS]), 14 * MS);
+        assert_eq!(unattended_ns(false, 1000 * MS, [NEVER, 3 * MS, 5 * MS]), 3 * MS);
+        assert_eq!(unattended_ns(false, 999 * MS, [NEVER]), 0);
+        assert_eq!(unattended_ns(true, NEVER, [NEVER]), 0);
+    }
 }
