@@ -711,3 +711,5 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [new-leader-that-is-cut-off-keeps-the-lead-longer](new-leader-that-is-cut-off-keeps-the-lead-longer.md) | A leader that was cut off before any host had found it was replaced 2 s late | mended |
 | [batch-reads-as-running-after-its-end-was-told](batch-reads-as-running-after-its-end-was-told.md) | A batch could read as it was before a commit that its caller had already heard of | mended |
 | [verdict-lacks-its-warp-log-after-a-swapped-store](verdict-lacks-its-warp-log-after-a-swapped-store.md) | A verdict lacked the warp log that its batch had asked to keep | mended |
+| [threads-share-their-gs-base](threads-share-their-gs-base.md) | The GS base passed from one program to the next, and threads still share it (narrowed) | open |
+| [linker-differs-from-its-file](linker-differs-from-its-file.md) | The dynamic linker's code differs from its file | open |
