@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Times every command, HTTP route and view of the page, and the Python client, on small and on very large inputs.
 
-At full size it needs about 5 GB under TMPDIR, and 10,000 processes and threads. With `--part 100` it takes under a
+At full size it needs about 5 GB under TMPDIR, and 10,000 processes and threads. With `--part 100` it takes about a
 minute. The case `queue` has mock agents, from the `mock-farm` beside the command.
 """
 
@@ -112,7 +112,8 @@ def by_python(watch: Stopwatch, client: Farm) -> None:
     }
     for name, call in calls.items():
         watch.call(f"Python: {name}", call, again=True)
-    watch.seen |= {f"GET /v1/clusters/{{}}/members/{{}}/{socket}" for socket in ["exec", "ports/{}"]}
+    # Those calls have run this command, and opened both WebSockets.
+    watch.seen |= {"forward", "GET /v1/clusters/{}/members/{}/exec", "GET /v1/clusters/{}/members/{}/ports/{}"}
 
 
 def results(watch: Stopwatch, episodes: int) -> None:

@@ -128,6 +128,8 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [A plan that is kept up to date step by step](placing-step-by-step.md)
 - [A leader's cost for each verdict, and leases of blocks](a-leaders-cost-for-each-verdict.md)
 - [Tiny files on one host](tiny-files.md)
+- [The farm at full size: S3, open batches, tiny files and faults](the-farm-at-full-size.md)
+- [Timing every command and route](timing-every-command.md)
 - [Shares by team, and batches that the farm cancels](shares.md)
 - [A farm of small hosts](small-hosts.md)
 - [Where fifty kubeadm files spend their time](last-wave.md): *partly replaced by [longest-first.md](longest-first.md)*
