@@ -92,7 +92,7 @@ impl Project {
             limits: keys.or_default("ulimits", Node::map)?.iter().map(limit).collect::<Result<_>>()?,
             stdin_open: keys.or_default("stdin_open", Node::flag)? | keys.or_default("tty", Node::flag)?,
             read_only: keys.or_default("read_only", Node::flag)?,
-            sysctls: keys.or_default("sysctls", sysctls)?,
+            sysctls: docker_sysctls().chain(keys.or_default("sysctls", sysctls)?).collect(),
             dropped_capabilities: privileges::dropped_capabilities(&mut keys)?,
             no_new_privileges: keys.or_default("security_opt", privileges::forbids_new_privileges)?,
             mounts: self.volumes.mounts(&member.name, &mut keys)?,
@@ -257,6 +257,12 @@ fn limit((name, node): (&String, &Node)) -> Result<ResourceLimit> {
     let resource = RESOURCES.split(' ').position(|known| known == name).ok_or_else(unknown)? as u32;
     let [soft, hard] = ["soft", "hard"].map(|key| node.get(key).unwrap_or(node).parse("a limit"));
     Ok(ResourceLimit { resource, soft: soft?, hard: hard? })
+}
+
+/// What Docker sets in each container, so that a service needs no privilege for a low port or for `ping`.
+fn docker_sysctls() -> impl Iterator<Item = (String, String)> {
+    let settings = [("net.ipv4.ip_unprivileged_port_start", "0"), ("net.ipv4.ping_group_range", "0 2147483647")];
+    settings.into_iter().map(|(name, value)| (name.to_owned(), value.to_owned()))
 }
 
 fn sysctls(node: &Node) -> Result<Values> {

@@ -157,7 +157,7 @@ fn a_service_is_confined_as_its_keys_say() {
     let scratch = Scratch::new();
     let status = "grep -E 'CapEff|CapBnd|NoNew' /proc/self/status | cut -f 2";
     let script = format!(
-        "{status}; cat /proc/sys/net/core/somaxconn; tail -n 2 /etc/resolv.conf; touch /tmp/x /v/x /dev/shm/x; {SETUP}; ! touch /x"
+        "{status}; cd /proc/sys/net; cat core/somaxconn ipv4/ip_unprivileged_port_start; tail -n 2 /etc/resolv.conf; touch /tmp/x /v/x /dev/shm/x; {SETUP}; ! touch /x"
     );
     let keys = json!({
         "read_only": true, "tmpfs": "/tmp", "volumes": ["/v"], "working_dir": "/new", "sysctls": ["net.core.somaxconn=77"],
@@ -166,7 +166,7 @@ fn a_service_is_confined_as_its_keys_say() {
     });
     let other = service(&format!("{status}; ! touch /tmp/x"), json!({"cap_drop": ["NET_RAW"], "read_only": true}));
     scratch.compose(json!({"services": {"a": service(&script, keys), "b": other}})).passes_anywhere("c.yaml");
-    let said = "0000000000000001\n0000000000000001\n1\n77\nsearch example\noptions ndots:0 attempts:1\n";
+    let said = "0000000000000001\n0000000000000001\n1\n77\n0\nsearch example\noptions ndots:0 attempts:1\n";
     assert_eq!(["a", "b"].map(|it| scratch.stdout("c", it)), [said, "00000000a80405fb\n00000000a80405fb\n0\n"]);
 
     scratch.compose(json!({"services": {"a": service("true", json!({"sysctls": {"net.nothing": 1}}))}}));
