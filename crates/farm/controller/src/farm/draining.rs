@@ -182,9 +182,9 @@ impl Farm {
         let is_unfit = |agent: &&Agent| hosts.get(&agent.name).is_some_and(|host| host.record.agent == **agent);
         for part in &cluster.parts {
             let taken = chosen.iter().chain(cluster.moves.unfit.iter().filter(is_unfit));
-            let shunned = taken.map(|agent| agent.name.clone()).chain(cluster.hosts()).collect();
+            let excluded = taken.map(|agent| agent.name.clone()).chain(cluster.hosts()).collect();
             let name = match hosts[&part.host].record.draining {
-                true => &plan.place_part(demand_of(cluster, part), shunned)?,
+                true => &plan.place_part(demand_of(cluster, part), excluded)?,
                 false => &part.host,
             };
             chosen.push(hosts[name].record.agent.clone());

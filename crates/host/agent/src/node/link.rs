@@ -41,7 +41,7 @@ impl Node {
             never = self.shed_while_exhausted() => Ok(never),
             never = self.keep_disk_free() => Ok(never),
             never = self.seen.keep_noting() => Ok(never),
-            never = self.keep_rota() => Ok(never),
+            never = self.share_time() => Ok(never),
         }
     }
 

@@ -16,13 +16,13 @@ mod load;
 mod moving;
 mod parcels;
 mod parts;
-mod rota;
 mod saving;
 mod seen;
 mod shedding;
 mod shortage;
 mod streams;
 mod swarm;
+mod time_sharing;
 mod trunks;
 mod uploads;
 
@@ -120,7 +120,7 @@ struct State {
     controller: (Option<u64>, CancellationToken),
     /// Some agents on other machines, as the controller last named them.
     witnesses: Vec<SocketAddr>,
-    /// The latest cluster time at which a part has passed, since the rota was last empty.
+    /// The latest cluster time at which a part has passed, since the run queue was last empty.
     passed_ns: u64,
     /// Copies take turns, so they look idler than they are.
     is_short: bool,

@@ -145,7 +145,7 @@ impl Node {
         let fence = self.restore(id, spec, snapshot, RestoreAs::Same, u64::MAX, async |part| {
             link_core_files(folder.path(), &self.folder(id))?;
             let (fence, _) = part.fence(role).await?;
-            // Only its old host's rota can have paused it.
+            // Only its old host's time sharing can have paused it.
             if runs_to_its_end {
                 tokio::spawn(async move { part.command(Command::Resume { until_ns: None }).await });
             }

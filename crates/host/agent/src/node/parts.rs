@@ -4,8 +4,8 @@ use super::{
     Node, State,
     cache::Entry,
     load::Meter,
-    rota::Turn,
     shedding,
+    time_sharing::Turn,
     trunks::{Launch, Ties},
 };
 use crate::{CopySpec, Part, PartSpec, PeerHost, Replay, files, part::Fence, replay::Unfit};
@@ -304,7 +304,7 @@ impl Node {
         let spec = |(id, branch): (ClusterId, _)| CopySpec {
             cluster: id.to_string(),
             branch,
-            sequel: None,
+            continuation: None,
             folder: self.folder(id),
         };
         let specs: Vec<_> = copies.into_iter().map(spec).collect();

@@ -279,7 +279,7 @@ async fn one_of_another_cpu_or_that_names_a_path_of_the_host_is_refused_with_its
 #[tokio::test]
 async fn a_whole_one_ends_as_its_source_did_and_no_damaged_one_is_run() {
     let (bench, bytes, source) = Bench::new().await;
-    let whole = bench.run(file_of(&bytes), Some(&KEY), RestoreAs::Sequel).await.unwrap();
+    let whole = bench.run(file_of(&bytes), Some(&KEY), RestoreAs::Continuation).await.unwrap();
     assert_eq!(verdict(&whole), verdict(&source));
     for (seed, mut dice) in rounds(1000) {
         let mut damaged = bytes.clone();
@@ -300,7 +300,8 @@ async fn a_forged_one_is_refused_under_a_key_and_otherwise_harms_only_itself() {
         eprintln!("seed {seed}");
         let file = forged(&bytes, |snapshot, to| change_anything(snapshot, to, &trees, &mut dice));
         assert!(matches!(Snapshot::open(file.try_clone().unwrap(), Some(&KEY)), Err(Error::Refused(_))));
-        let outcome = bench.run(file, None, *[RestoreAs::Sequel, RestoreAs::Copy].choose(&mut dice).unwrap()).await;
+        let outcome =
+            bench.run(file, None, *[RestoreAs::Continuation, RestoreAs::Copy].choose(&mut dice).unwrap()).await;
         *counts.entry(outcome.ok().and_then(|record| record.outcome)).or_default() += 1;
     }
     eprintln!("{counts:?}");

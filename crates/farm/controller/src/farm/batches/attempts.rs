@@ -74,7 +74,7 @@ impl Batches<'_> {
         if let Some(source) = source
             && let Some(replica) = queue.open_mut(slot)?.replica_mut(source)
         {
-            replica.shunned |= is_misplaced || replica.is_cramped;
+            replica.must_relocate |= is_misplaced || replica.is_cramped;
         }
         self.leader.discard(farm, cluster, vec![write]);
         None

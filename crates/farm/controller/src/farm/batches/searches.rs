@@ -83,7 +83,7 @@ impl Farm {
         for (cluster, why) in self.queue_mut(id).map(|queue| queue.source.watch(&running)).unwrap_or_default() {
             self.cut_off(cluster, &why);
         }
-        self.queue_mut(id).into_iter().for_each(Queue::shun_unwanted);
+        self.queue_mut(id).into_iter().for_each(Queue::relocate_unwanted);
     }
 
     fn live_searches(&self) -> Vec<String> {

@@ -102,7 +102,9 @@ fn leave_closed_hosts(leader: &Arc<Leader>, farm: &mut Farm, batch: &str, root: 
             diskless.push((replica.cluster, format!("its trunk was on {}", host.why_closed())));
         }
     }
-    drained.into_iter().for_each(|id| farm.replica_mut(id).into_iter().for_each(|replica| replica.shunned = true));
+    drained
+        .into_iter()
+        .for_each(|id| farm.replica_mut(id).into_iter().for_each(|replica| replica.must_relocate = true));
     diskless.into_iter().for_each(|(id, why)| leader.fail(farm, id, Loss::new(Cause::HostFault, why)));
 }
 

@@ -50,7 +50,7 @@ enum Share {
     Follow,
     Record(Replica),
     /// The head runs on to the last fork, and leaves the branches before that to followers.
-    Scout(Replica, u64),
+    RunAhead(Replica, u64),
 }
 
 fn queue_of<'a>(farm: &'a Farm, batch: &str) -> &'a Queue {
@@ -343,7 +343,7 @@ impl<'a> Round<'a> {
             (_, Some(head)) if !open.may_be_recorded() || !head.is_paused() => None,
             (last_ns, Some(head)) if head.at_ns >= last_ns => Some(Share::Record(head)),
             (last_ns, Some(head)) if head.activity == Activity::Idle && !self.forks.contains_key(&head.cluster) => {
-                open.is_worth_scouting(cores_of(&head), end_ns(open)).then_some(Share::Scout(head, last_ns))
+                open.is_worth_running_ahead(cores_of(&head), end_ns(open)).then_some(Share::RunAhead(head, last_ns))
             }
             _ => None,
         };
@@ -359,7 +359,7 @@ impl<'a> Round<'a> {
         let hosts = self.plan.try_place(episode, demand, size, is_free)?;
         match step {
             Share::Follow => self.boot(batch, root, hosts, demand, false),
-            Share::Scout(head, to_ns) => self.send(head.cluster, to_ns),
+            Share::RunAhead(head, to_ns) => self.send(head.cluster, to_ns),
             Share::Record(head) => {
                 let (leader, open) = (self.leader, self.queue(batch).open_mut(root).expect("it is waiting"));
                 take_recording(leader, batch, open, head.cluster, head.at_ns);

@@ -130,22 +130,22 @@ impl Plan {
     }
 
     /// Chooses a host for a part that is moving. It cannot wait for a core, so if none is free, one is drawn by lot.
-    pub fn place_part(&mut self, demand: Demand, shunned: Vec<String>) -> Option<String> {
+    pub fn place_part(&mut self, demand: Demand, excluded: Vec<String>) -> Option<String> {
         let size = Size { seen_bytes: demand.memory_bytes, ..Size::default() };
         let wishes = [(demand, size), (Demand { cores: 0.0, ..demand }, Size { shuffle: rand::random(), ..size })];
-        let allowed = |host: usize| !shunned.contains(&self.names[host]);
+        let allowed = |host: usize| !excluded.contains(&self.names[host]);
         let hosts = wishes.into_iter().find_map(|(demand, size)| self.room.try_take(demand, (size, 1), Some(&allowed)));
         if hosts.is_none() {
-            self.unplaced_part.get_or_insert((wishes[1].0, shunned));
+            self.unplaced_part.get_or_insert((wishes[1].0, excluded));
         }
         self.names_of(hosts?).pop()
     }
 
     /// Comes first in a round, or a long queue would take all the room that a moving part waits for.
     pub fn keep_room_for_move(&mut self) {
-        let Some((demand, shunned)) = &self.unplaced_part else { return };
+        let Some((demand, excluded)) = &self.unplaced_part else { return };
         let size = Size { seen_bytes: demand.memory_bytes, ..Size::default() };
-        self.room.keep(*demand, (size, 1), Some(&|host| !shunned.contains(&self.names[host])));
+        self.room.keep(*demand, (size, 1), Some(&|host| !excluded.contains(&self.names[host])));
     }
 
     /// If the farm is full, no later cluster of this round gets the room that this one waits for.

@@ -141,10 +141,10 @@ impl Queue {
     }
 
     /// Has the trunks of the other jobs give up their room, once they have come to a fork.
-    pub fn shun_unwanted(&mut self) {
+    pub fn relocate_unwanted(&mut self) {
         let unwanted =
             self.open.values_mut().filter(|open| !open.pending.is_empty() && !open.is_wanted_by(&*self.source));
-        unwanted.flat_map(|open| &mut open.replicas).for_each(|replica| replica.shunned = true);
+        unwanted.flat_map(|open| &mut open.replicas).for_each(|replica| replica.must_relocate = true);
     }
 
     /// What a job's pending branches would ask of a kept trunk. One that has failed by itself trusts none.

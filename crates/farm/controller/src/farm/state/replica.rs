@@ -43,7 +43,7 @@ pub struct Replica {
     pub horizon_ns: Option<u64>,
     pub activity: Activity,
     /// Its branches keep failing on its hosts, or those are being drained, so the trunk is to run on others.
-    pub shunned: bool,
+    pub must_relocate: bool,
     /// It was last forked on a host with little disk, so it is given up if a branch is lost.
     pub is_cramped: bool,
 }
@@ -61,7 +61,7 @@ pub enum Activity {
 
 impl Replica {
     pub fn heading_for(cluster: ClusterId, at_ns: u64) -> Self {
-        Self { cluster, at_ns, horizon_ns: None, activity: Activity::Moving, shunned: false, is_cramped: false }
+        Self { cluster, at_ns, horizon_ns: None, activity: Activity::Moving, must_relocate: false, is_cramped: false }
     }
 
     pub fn inherited(cluster: ClusterId, horizon_ns: Option<u64>) -> Self {

@@ -45,7 +45,7 @@ impl Open {
             Some(_) => replica.activity != Activity::Forking,
             None => replica.activity == Activity::Idle && self.recording != Recording::Taking,
         };
-        may_go && (replica.shunned || self.ahead_of(replica).next().is_none())
+        may_go && (replica.must_relocate || self.ahead_of(replica).next().is_none())
     }
 
     /// The head that is furthest on.
@@ -81,7 +81,7 @@ impl Open {
 
     /// Whether it pays for the head to run past every pending branch, so that other hosts can have the recording. That
     /// run and the replay of it must take less time than its own `cores` would need for branches that end at `end_ns`.
-    pub fn is_worth_scouting(&self, cores: usize, end_ns: u64) -> bool {
+    pub fn is_worth_running_ahead(&self, cores: usize, end_ns: u64) -> bool {
         let work_ns: u128 = self.pending.iter().map(|(at_ns, _)| u128::from(end_ns.saturating_sub(*at_ns))).sum();
         self.pending.last().is_some_and(|(last_ns, _)| work_ns > 2 * u128::from(*last_ns) * cores as u128)
     }

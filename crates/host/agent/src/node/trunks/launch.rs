@@ -9,7 +9,7 @@ use super::{
 };
 use crate::{
     Command, Part, PartSpec,
-    node::{Node, parts::ForkLineage, rota::Turn},
+    node::{Node, parts::ForkLineage, time_sharing::Turn},
 };
 use lockstep_api::{ClusterId, Result, link::Prefix};
 use lockstep_episode::SharedPoint;

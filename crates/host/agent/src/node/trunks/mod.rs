@@ -140,10 +140,10 @@ async fn fork_stop<T, F: Future<Output = Result<T, Error>>>(
 }
 
 /// A paused copy of a part on one host, which goes on as `spec` says.
-async fn sequel(part: &Part, spec: &PartSpec) -> Result<Part, Error> {
+async fn continuation(part: &Part, spec: &PartSpec) -> Result<Part, Error> {
     let make = async {
         let (cluster, folder) = (spec.cluster.clone(), spec.folder.clone());
-        let copies = vec![CopySpec { cluster, branch: None, folder, sequel: Some(Box::new(spec.clone())) }];
+        let copies = vec![CopySpec { cluster, branch: None, folder, continuation: Some(Box::new(spec.clone())) }];
         let copy = fork_stop(part, |lease| part.fork(lease, copies, LEASE_MS)).await?.remove(0);
         copy.command(Command::Commit { resume: false }).await.map(|_| copy)
     };
@@ -229,7 +229,7 @@ impl Node {
     }
 
     async fn copy_or_drop(&self, paused: &Arc<Paused>, spec: &PartSpec) -> Result<Part, Error> {
-        let copy = sequel(&paused.part, spec).await;
+        let copy = continuation(&paused.part, spec).await;
         if let Err(error) = &copy {
             tracing::info!(%error, "a kept trunk is dropped");
             self.state.lock().trunks.retain(|trunk| !Arc::ptr_eq(&trunk.paused, paused));
@@ -288,7 +288,7 @@ impl Node {
     ) -> Result<(Arc<Paused>, u64)> {
         let over_cap = || Error::Refused("it is over the agent's cap on kept trunks".to_owned());
         let (memory_bytes, spec) = (self.size_to_keep(part, lineage).ok_or_else(over_cap)?, self.spec_of_trunk(spec));
-        let paused = Paused { part: sequel(part, &spec).await?, folder: spec.folder, lineage: lineage.clone() };
+        let paused = Paused { part: continuation(part, &spec).await?, folder: spec.folder, lineage: lineage.clone() };
         Ok((Arc::new(paused), memory_bytes))
     }
 

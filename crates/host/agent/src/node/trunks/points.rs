@@ -5,7 +5,7 @@
 use super::Boot;
 use crate::{
     Command, Part, PartSpec, State,
-    node::{Node, parts::ended, rota::Turn},
+    node::{Node, parts::ended, time_sharing::Turn},
 };
 use lockstep_api::{ClusterId, Result};
 use lockstep_episode::{PrefixKey, SharedPoint};
@@ -28,7 +28,7 @@ pub struct Route {
     pub from_ns: Option<u64>,
     /// The real time that this trunk has saved it.
     pub saved: Duration,
-    /// Others wait for it, so it joins the rota only at the end.
+    /// Others wait for it, so it joins the run queue only at the end.
     pub turn: Option<Turn>,
 }
 

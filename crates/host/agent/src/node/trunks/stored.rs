@@ -117,7 +117,8 @@ impl Node {
         let file = tokio::time::timeout(LEAST_PATIENCE.max(trunk.label.cost), self.store.get(trunk)).await;
         let (file, seal) = (file.map_err(slow)??, self.store.seal(&trunk.label));
         let (host, spec) = (self.host.clone(), spec.clone());
-        let restore = move || host.restore(spec, &Snapshot::open(file, Some(&seal))?, RestoreAs::Sequel, LEASE_MS);
+        let restore =
+            move || host.restore(spec, &Snapshot::open(file, Some(&seal))?, RestoreAs::Continuation, LEASE_MS);
         let part = tokio::task::spawn_blocking(restore).await??;
         part.command(Command::Commit { resume: false }).await?;
         Ok(part)

@@ -1,4 +1,4 @@
-//! What a part's guests have seen of their host's own folders. A replay must see the same, and so must a trunk's sequel.
+//! What a part's guests have seen of their host's own folders. A replay must see the same, and so must a trunk's continuation.
 
 use crate::{
     Error,
@@ -18,7 +18,7 @@ pub struct HostFiles {
     /// By absolute path. Forks share them until one sees more.
     seen: Arc<BTreeMap<Vec<u8>, Seen>>,
     pub stand_ins: Arc<StandIns>,
-    /// The host's date when the run began, or was taken up as a sequel. It is compared only with its own files' times.
+    /// The host's date when the run began, or was taken up as a continuation. It is compared only with its own files' times.
     began: SystemTime,
 }
 
@@ -95,8 +95,8 @@ impl HostFiles {
         SeenFiles { seen: seen.clone(), stand_ins: stand_ins.clone(), began: *began }
     }
 
-    /// What was edited while a trunk was kept, and that it has not seen, is no change to its sequel.
-    pub fn begin_sequel(&mut self) {
+    /// What was edited while a trunk was kept, and that it has not seen, is no change to its continuation.
+    pub fn begin_continuation(&mut self) {
         self.began = SystemTime::now();
     }
 

@@ -23,7 +23,7 @@ pub struct Past {
     pub(super) stops: Vec<GuestsStop>,
     /// Only a trunk has them: where each warp since the boot began and ended.
     pub(super) warps: Vec<[u64; 2]>,
-    /// In a sequel's, the slots of the members that it has replaced.
+    /// In a continuation's, the slots of the members that it has replaced.
     #[serde(skip)]
     pub anew: Vec<usize>,
 }
@@ -48,14 +48,19 @@ impl Past {
     /// That of a paused copy, which goes its own way from here.
     pub fn into_copy(mut self, spec: &CopySpec) -> Self {
         let has_siblings = spec.branch.is_some() && self.world.plan.episode.branches.len() > 1;
-        if has_siblings || spec.sequel.is_some() {
+        if has_siblings || spec.continuation.is_some() {
             // The run so far was another episode's or branch's too.
             self.record.shared_ns = self.record.wall_ns;
         }
-        self.world = match &spec.sequel {
-            Some(sequel) => {
+        self.world = match &spec.continuation {
+            Some(continuation) => {
                 self.anew = self.world.late_slots(self.position.now_ns);
-                self.world.sequel(&sequel.episode, sequel.own_seed, sequel.steered, self.position.now_ns)
+                self.world.continuation(
+                    &continuation.episode,
+                    continuation.own_seed,
+                    continuation.steered,
+                    self.position.now_ns,
+                )
             }
             None => self.world.fork(spec.branch.as_ref(), &spec.cluster, self.position.now_ns),
         };
@@ -70,9 +75,9 @@ impl Past {
 
     /// Whether it is a past that another episode with the same prefix could have. Its guests see the host through `base`,
     /// and a run that began now would see it through `present`.
-    pub fn check_sequel(&self, spec: &PartSpec, base: &BaseView, present: &BaseView) -> Result<(), String> {
+    pub fn check_continuation(&self, spec: &PartSpec, base: &BaseView, present: &BaseView) -> Result<(), String> {
         let why_not =
-            self.world.why_no_sequel(&spec.episode, self.position.now_ns).or(self.recorded.why_not_replayable());
+            self.world.why_no_continuation(&spec.episode, self.position.now_ns).or(self.recorded.why_not_replayable());
         why_not.map_or(self.check_leads_to(spec.replay.as_deref()), Err)?;
         let stand_ins = spec.replay.as_ref().map(|replay| replay.stand_ins.clone()).unwrap_or_default();
         HostFiles::new(base.clone(), self.recorded.files.clone()).check_same(present, &stand_ins)

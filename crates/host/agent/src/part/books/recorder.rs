@@ -158,9 +158,9 @@ impl Recorder {
     }
 
     /// Goes on as the run of an episode with these members.
-    pub fn begin_sequel(&mut self, submitted: &[Member]) {
+    pub fn begin_continuation(&mut self, submitted: &[Member]) {
         (self.submitted, self.submitted_bytes) = (submitted.into(), members_bytes(submitted));
-        self.files.begin_sequel();
+        self.files.begin_continuation();
     }
 
     /// Follows a replay that it [leads to](Recorded::leads_to), from now on.

@@ -19,7 +19,7 @@ pub struct Saved {
     past: Past,
     /// Only what the guests have seen of their host's own files.
     host_files: Piece,
-    /// Why its own host would no longer have made a sequel of it.
+    /// Why its own host would no longer have made a continuation of it.
     why_stale: Option<String>,
     /// Its threads' registers are saved in its host's layout.
     register_sets: u32,
@@ -47,13 +47,13 @@ impl Saved {
     }
 
     /// The past of the part that `spec` asks for, on the host that `base` shows.
-    pub fn take_up(self, spec: &PartSpec, base: &BaseView, is_sequel: bool) -> Result<Past, Error> {
+    pub fn take_up(self, spec: &PartSpec, base: &BaseView, is_continuation: bool) -> Result<Past, Error> {
         let Self { mut past, host_files, why_stale, register_sets } = self;
         let now_ns = past.position.now_ns;
         past.world.plan = Arc::new(past.world.plan.placed_as(spec).map_err(unfit)?);
         past.check().map_err(|what| unfit(format_args!("no run could have left its {what}")))?;
 
-        let anew = if is_sequel { past.world.late_slots(now_ns) } else { Vec::new() };
+        let anew = if is_continuation { past.world.late_slots(now_ns) } else { Vec::new() };
         for (_, member) in past.world.members.iter().enumerate().filter(|(slot, _)| !anew.contains(slot)) {
             let index = usize::from(member.record.index);
             if !is_same_machine(&past.recorded.submitted[index], &spec.submitted[index]) {
@@ -69,8 +69,8 @@ impl Saved {
         past.recorded.files = past.recorded.files.on_host(&host_files, base)?;
         let new = past.recorded.files.stand_ins.iter().filter(|(path, _)| !known.contains_key(*path));
         new.flat_map(|(path, it)| stand_ins::messages(path, it)).for_each(|message| past.world.tell_all(&message));
-        if is_sequel {
-            why_stale.map_or_else(|| past.check_sequel(spec, base, base), Err).map_err(unfit)?;
+        if is_continuation {
+            why_stale.map_or_else(|| past.check_continuation(spec, base, base), Err).map_err(unfit)?;
         } else {
             past.check_leads_to(spec.replay.as_deref()).map_err(unfit)?;
             past.recorded.submitted = spec.submitted.clone().into();

@@ -62,7 +62,7 @@ impl Fork<'_> {
             (Ok(()), None) => self.copy(&specs)?,
         };
         let start = |mut copies: Vec<NewCopy>| {
-            copies.iter_mut().zip(&specs).try_for_each(|(copy, spec)| copy.begin_sequel(spec))?;
+            copies.iter_mut().zip(&specs).try_for_each(|(copy, spec)| copy.begin_continuation(spec))?;
             copies.into_iter().map(|copy| Ok(copy.start(lease_ms)?)).collect()
         };
         Ok(copies.and_then(start).map_err(|error| match error {
@@ -91,10 +91,13 @@ impl Fork<'_> {
     fn copy(&self, specs: &[CopySpec]) -> Flow<Result<Vec<NewCopy>, Error>> {
         let new_copy = |spec: &CopySpec| {
             // Nobody reads the log of a search's run.
-            let has_log = spec.sequel.as_ref().is_some_and(|sequel| sequel.steered || sequel.replay.is_none());
+            let has_log = spec
+                .continuation
+                .as_ref()
+                .is_some_and(|continuation| continuation.steered || continuation.replay.is_none());
             let (past, base) = (self.books.past(has_log)?, self.books.recorder.base());
-            if let Some(sequel) = &spec.sequel {
-                past.check_sequel(sequel, &base, &self.host.0.digests.view()?).map_err(Error::Refused)?;
+            if let Some(continuation) = &spec.continuation {
+                past.check_continuation(continuation, &base, &self.host.0.digests.view()?).map_err(Error::Refused)?;
             }
             Ok(NewCopy::new(self.host, past.into_copy(spec), base, spec)?)
         };

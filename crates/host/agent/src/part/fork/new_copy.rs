@@ -17,7 +17,7 @@ pub struct NewCopy {
     part: Part,
     endpoint: PartEndpoint,
     pub runner: PartRunner,
-    /// The slots that a sequel launches anew. It gets no copy of those: one that was still dying could take its successor's turn.
+    /// The slots that a continuation launches anew. It gets no copy of those: one that was still dying could take its successor's turn.
     pub anew: Vec<usize>,
 }
 
@@ -38,10 +38,10 @@ impl NewCopy {
         Ok(Self { part, endpoint, runner, anew })
     }
 
-    /// Gives a sequel's members that start later the new episode's commands and files, or has a replay follow its
+    /// Gives a continuation's members that start later the new episode's commands and files, or has a replay follow its
     /// recording from here. The world is already that episode's.
-    pub fn begin_sequel(&mut self, spec: &CopySpec) -> io::Result<()> {
-        let Some(spec) = &spec.sequel else { return Ok(()) };
+    pub fn begin_continuation(&mut self, spec: &CopySpec) -> io::Result<()> {
+        let Some(spec) = &spec.continuation else { return Ok(()) };
         let group = self.runner.host.0.sandbox.sandbox_group()?;
         for &slot in &self.anew {
             let PartRunner { host, books, turns, .. } = &mut self.runner;
@@ -54,7 +54,7 @@ impl NewCopy {
         if let Some(replay) = &spec.replay {
             books.recorder.follow(&mut books.world, replay.clone(), books.barrier.now_ns());
         }
-        books.recorder.begin_sequel(&spec.submitted);
+        books.recorder.begin_continuation(&spec.submitted);
         Ok(())
     }
 

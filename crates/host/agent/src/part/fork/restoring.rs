@@ -14,8 +14,8 @@ use std::{fs::File, os::fd::AsFd};
 /// What a restored part is to the one that was saved.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RestoreAs {
-    /// A [sequel](CopySpec::sequel), which goes on as the spec's episode.
-    Sequel,
+    /// A [continuation](CopySpec::continuation), which goes on as the spec's episode.
+    Continuation,
     /// A caller's fork, with luck of its own.
     Copy,
     /// The same part, on another host.
@@ -30,10 +30,10 @@ impl PartRunner {
         restore_as: RestoreAs,
         lease_ms: u64,
     ) -> Result<Part, Error> {
-        let sequel = (restore_as == RestoreAs::Sequel).then(|| Box::new(spec.clone()));
-        let copy = CopySpec { cluster: spec.cluster.clone(), branch: None, sequel, folder: spec.folder.clone() };
+        let continuation = (restore_as == RestoreAs::Continuation).then(|| Box::new(spec.clone()));
+        let copy = CopySpec { cluster: spec.cluster.clone(), branch: None, continuation, folder: spec.folder.clone() };
         let mut new = NewCopy::restore(host, spec, snapshot, &copy, restore_as == RestoreAs::Same)?;
-        new.begin_sequel(&copy)?;
+        new.begin_continuation(&copy)?;
         Ok(new.start(lease_ms)?)
     }
 }
@@ -48,7 +48,7 @@ impl NewCopy {
     ) -> Result<Self, Error> {
         cores::pool(&host.0.cores)?.install(|| {
             let base = host.0.digests.view()?;
-            let mut past = snapshot.state::<Saved>()?.take_up(spec, &base, copy.sequel.is_some())?;
+            let mut past = snapshot.state::<Saved>()?.take_up(spec, &base, copy.continuation.is_some())?;
             past.world.tell_all(&host.0.telltales.message());
             let past = if is_same { past.into_same() } else { past.into_copy(copy) };
             let mut new = Self::new(host, past, base, copy)?;
@@ -91,14 +91,15 @@ impl Fork<'_> {
     pub(super) fn copy_through(&self, file: File, specs: &[CopySpec]) -> Flow<Result<Vec<NewCopy>, Error>> {
         let is_new = file.metadata()?.len() == 0;
         let saved = if is_new {
-            self.fork_to_save(specs.iter().all(|spec| spec.sequel.is_some()))?.and_then(|it| it.write(&file, None))
+            self.fork_to_save(specs.iter().all(|spec| spec.continuation.is_some()))?
+                .and_then(|it| it.write(&file, None))
         } else {
             Ok(())
         };
         let own = self.books.world.plan.spec(self.books.recorder.submitted.to_vec());
         let restore = |snapshot: Snapshot| {
             let restore = |copy: &CopySpec| {
-                NewCopy::restore(self.host, copy.sequel.as_deref().unwrap_or(&own), &snapshot, copy, false)
+                NewCopy::restore(self.host, copy.continuation.as_deref().unwrap_or(&own), &snapshot, copy, false)
             };
             specs.iter().map(restore).collect()
         };

@@ -68,7 +68,7 @@ impl Unsaved {
     pub fn write(self, to: &File, key: Option<&Key>) -> Result<(), Error> {
         let Self { host, past, base, guests } = self;
         let ((forks, file_trees), mut trees): ((Vec<_>, Vec<_>), _) = (guests.into_iter().unzip(), Trees::default());
-        // A sequel may give other files to a member that has yet to boot.
+        // A continuation may give other files to a member that has yet to boot.
         for slot in (0..forks.len()).filter(|slot| past.world.members[*slot].has_booted) {
             add_trees(&mut trees, slot, past.world.spec(slot), file_trees[slot].as_deref())?;
         }

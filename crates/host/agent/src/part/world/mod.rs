@@ -5,6 +5,7 @@
 //! none has to ask another.
 
 mod assertions;
+mod continuation;
 mod control;
 mod coverage;
 mod faults;
@@ -19,7 +20,6 @@ mod plan;
 mod possible;
 mod power;
 mod relays;
-mod sequel;
 mod services;
 mod switch;
 #[cfg(test)]

@@ -6,7 +6,7 @@ use lockstep_device::{Cpu, Date};
 use lockstep_episode::{Episode, Member, Source};
 use serde::{Deserialize, Serialize};
 
-/// What never changes, and is the same in every copy that is not a sequel.
+/// What never changes, and is the same in every copy that is not a continuation.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Plan {
     pub episode: Episode,

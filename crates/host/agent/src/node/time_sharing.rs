@@ -17,7 +17,7 @@ const BUSY_CORES: f64 = 0.8;
 /// A cheap spell may be over, and a cluster that waits cannot show that. So none counts as taking less than this share of the median's time.
 const LEAST_PACE: f64 = 2.0 / 3.0;
 
-/// A part's place in the rota.
+/// A part's place in the run queue.
 #[derive(Clone, Copy, Default)]
 pub struct Turn {
     limit_ns: u64,
@@ -106,7 +106,7 @@ impl State {
 }
 
 impl Node {
-    pub(super) async fn keep_rota(&self) -> Infallible {
+    pub(super) async fn share_time(&self) -> Infallible {
         loop {
             tokio::time::sleep(CHECK_EVERY).await;
             let [to_pause, to_resume] = self.state.lock().next_turns(self.agent.cores);

@@ -8,14 +8,14 @@ use std::sync::Arc;
 impl World {
     /// The slots of the members that are no part of the past at `now_ns`.
     ///
-    /// A replay has none, since its sequels have the same members.
+    /// A replay has none, since its continuations have the same members.
     pub fn late_slots(&self, now_ns: u64) -> Vec<usize> {
         let start_ns = |slot: usize| self.plan.episode.members[usize::from(self.members[slot].record.index)].start_ns;
         (0..self.members.len()).filter(|slot| start_ns(*slot) >= now_ns && self.plan.episode.follow.is_none()).collect()
     }
 
     /// Why an episode with the same prefix might have had another past, or must not have this one.
-    pub fn why_no_sequel(&self, episode: &Episode, now_ns: u64) -> Option<&'static str> {
+    pub fn why_no_continuation(&self, episode: &Episode, now_ns: u64) -> Option<&'static str> {
         let is_reached = |slot: &usize| {
             let Member { record, last_arrival_ns, .. } = &self.members[*slot];
             *last_arrival_ns >= now_ns || self.events.iter().any(|event| event.member == Some(record.index))
@@ -41,7 +41,7 @@ impl World {
     }
 
     /// A paused copy that nothing in a guest can tell from this. It keeps its seed and date, and takes all else from `episode`.
-    pub fn sequel(self, episode: &Episode, own_seed: Option<u64>, steered: bool, now_ns: u64) -> Self {
+    pub fn continuation(self, episode: &Episode, own_seed: Option<u64>, steered: bool, now_ns: u64) -> Self {
         let Episode { seed, date_ns, .. } = self.plan.episode;
         let episode = Episode { seed, date_ns, ..episode.clone() };
         let mut copy = Self { control: Control::of_copy(), is_branch: false, ..self };
