@@ -661,7 +661,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [unmounted-reader-on-old-etcd-denies-batches](unmounted-reader-on-old-etcd-denies-batches.md) | A controller with an old etcd and no mount denied confirmed batches | mended |
 | [unmounted-reader-on-pre-upgrade-etcd-denies-batches](unmounted-reader-on-pre-upgrade-etcd-denies-batches.md) | With no mount, an etcd from before the upgrade was shown as the farm | mended |
 | [unplanned-mount-at-the-upgrade-hides-a-batch](unplanned-mount-at-the-upgrade-hides-a-batch.md) | A mount that nothing names hides a batch at the first start after the upgrade | open |
-| [unprivileged-service-cannot-bind-a-low-port](unprivileged-service-cannot-bind-a-low-port.md) | An unprivileged service cannot bind a low port | open |
+| [unprivileged-service-cannot-bind-a-low-port](unprivileged-service-cannot-bind-a-low-port.md) | An unprivileged service cannot bind a low port | mended |
 | [unread-empty-packet-resets-the-peer](unread-empty-packet-resets-the-peer.md) | One unread empty packet made a close reset its peer | mended |
 | [unreadable-clusters-hold-up-every-verdict-of-their-host](unreadable-clusters-hold-up-every-verdict-of-their-host.md) | Sixteen outputs that could not be stored held up all others | mended |
 | [unreadable-false-assertion-passes](unreadable-false-assertion-passes.md) | An unreadable assertion passed if its keys came in another order | mended |

@@ -73,7 +73,8 @@ pub struct CopySpec {
     pub cluster: String,
     /// Its faults are added to those still to come.
     pub branch: Option<Branch>,
-    /// Makes it a *continuation*: the same run, with no fork in its past, which goes on as an episode that has the same prefix.
+    /// Makes it a *continuation*: the same run, with no fork in its past, which goes on as an episode that has the same
+    /// prefix.
     pub continuation: Option<Box<PartSpec>>,
     pub folder: PathBuf,
 }

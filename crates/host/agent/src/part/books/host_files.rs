@@ -1,4 +1,5 @@
-//! What a part's guests have seen of their host's own folders. A replay must see the same, and so must a trunk's continuation.
+//! What a part's guests have seen of their host's own folders. A replay must see the same, and so must a trunk's
+//! continuation.
 
 use crate::{
     Error,
@@ -18,7 +19,8 @@ pub struct HostFiles {
     /// By absolute path. Forks share them until one sees more.
     seen: Arc<BTreeMap<Vec<u8>, Seen>>,
     pub stand_ins: Arc<StandIns>,
-    /// The host's date when the run began, or was taken up as a continuation. It is compared only with its own files' times.
+    /// The host's date when the run began, or was taken up as a continuation. It is compared only with its own files'
+    /// times.
     began: SystemTime,
 }
 

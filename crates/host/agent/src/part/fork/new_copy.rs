@@ -17,7 +17,8 @@ pub struct NewCopy {
     part: Part,
     endpoint: PartEndpoint,
     pub runner: PartRunner,
-    /// The slots that a continuation launches anew. It gets no copy of those: one that was still dying could take its successor's turn.
+    /// The slots that a continuation launches anew. It gets no copy of those: one that was still dying could take its
+    /// successor's turn.
     pub anew: Vec<usize>,
 }
 

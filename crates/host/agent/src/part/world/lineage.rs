@@ -98,7 +98,8 @@ impl World {
         self.plan.own_seed.filter(|own| *own != self.lineage.seed && is_trunk)
     }
 
-    /// Keeps a continuation from having the same chance as the run that it was copied from. A replay redoes that by itself.
+    /// Keeps a continuation from having the same chance as the run that it was copied from. A replay redoes that by
+    /// itself.
     pub(super) fn take_own_seed(&mut self, at_ns: u64) {
         if let Some(own) = self.seed_to_take().filter(|_| self.plan.episode.follow.is_none()) {
             self.take_fork(ForkPoint::to_own_seed([self.lineage.seed, own], at_ns, self.lineage.faults_at(at_ns)));
