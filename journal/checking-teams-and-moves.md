@@ -9,6 +9,15 @@ That needs a folder and several controllers, as the failure in CI had, but nothi
 
 **Should the short form time a takeover?** For a few commits (from 41d602e4) it asked only that one comes. A second model objected that the limit had just caught a real bug. The records bear that out, so the limits are back.
 
+| the slowest takeover of each run, after | runs | median | most |
+|---|---|---|---|
+| a kill | 72 | 4.12 s | 4.84 s |
+| a pause | 28 | 4.16 s | 4.53 s |
+| a cut from the store | 72 | 4.21 s | 4.39 s |
+| a cut, on S3 | 14 | 4.30 s | 4.39 s |
+| a cut, on a folder, before the fix | 12 | 8.23 s | 10.28 s |
+| the same, after it | 46 | 8.17 s | 8.39 s |
+
 A takeover is made of timers, so crowded cores hardly move it. But a new leader also flushes its note, and a disk can stall for seconds. So the controllers' folders are now in memory, as the store was. No fault lost by that, since a killed node keeps its page cache anyway.
 
 ## What was promised and not checked
@@ -36,6 +45,21 @@ The short form has the new load only in its round without faults, and leaves out
 ## The runs
 
 All had the debug build, on one AMD machine of 32 cores that others kept at a load of 100 to 700. None was on a quiet one.
+
+| run | runs | broken |
+|---|---|---|
+| the short form on a folder, before the first fix | 12 | 4 late takeovers. Four more runs were void, since a guest's file was replaced under them. |
+| the same, after it | 39 | 1, with [a branch that was forked late](bugs/branch-is-forked-late-after-a-change-of-leader.md) and a leaked draft |
+| the short form on S3, and with one controller | 8 and 6 | none |
+| 150 to 600 s of faults, other seeds, all three farms | 14 | [a stale read](bugs/batch-reads-as-running-after-its-end-was-told.md), [a missing warp log](bugs/verdict-lacks-its-warp-log-after-a-swapped-store.md), and three errors of the check |
+| 47ede633 on a folder: 44 faults, 3,750 verdicts, 882 requests of teams, 17 drains | 1 | none |
+| on S3: 52 faults, 3,605 verdicts, 735 requests, 11 drains | 1 | none |
+| with one controller: 44 faults, 5,942 verdicts, 2,352 requests, 27 drains | 1 | none |
+
+The late fork and the draft were mended after those last three, and the long form has not run since.
+
+Once the check itself hung: strace, asked to end, waits for ever for a process that was killed during a delay. By hand that came 8 times in 8, and never in 10 once strace is killed instead.
+It also took a cluster that a full store lists as `unreadable` for a caller's.
 
 ## Second opinions
 

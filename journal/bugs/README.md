@@ -713,3 +713,4 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [verdict-lacks-its-warp-log-after-a-swapped-store](verdict-lacks-its-warp-log-after-a-swapped-store.md) | A verdict lacked the warp log that its batch had asked to keep | mended |
 | [threads-share-their-gs-base](threads-share-their-gs-base.md) | The GS base passed from one program to the next, and threads still share it (narrowed) | open |
 | [linker-differs-from-its-file](linker-differs-from-its-file.md) | The dynamic linker's code differs from its file | open |
+| [branch-is-forked-late-after-a-change-of-leader](branch-is-forked-late-after-a-change-of-leader.md) | After a change of leader, a branch was forked later than its time, and passed | mended |

@@ -71,7 +71,7 @@ impl Leader {
         }
     }
 
-    async fn delete_unlisted_trunks(&self) -> Result<()> {
+    pub(super) async fn delete_unlisted_trunks(&self) -> Result<()> {
         for object in self.objects().snapshots_from(&(0..u64::MAX)).await? {
             let Object::Snapshot(name) = &object else { continue };
             if name.parse().is_ok_and(|id| !self.catalog.lock().wants_snapshot(id)) {
@@ -79,6 +79,9 @@ impl Leader {
                 self.objects().delete_object(&object).await?;
             }
         }
-        Ok(())
+        // An earlier term's write leaves its draft if the controller was killed, or the folder was away.
+        self.journal.still_leads().await?;
+        self.objects().check_mounted().await?;
+        self.objects().delete_unfinished_snapshots(date().saturating_sub(self.since.elapsed())).await
     }
 }

@@ -10,7 +10,7 @@ use lockstep_api::{ByteStream, ErrorKind, Result, upload};
 use object_store::{ObjectMeta, ObjectStoreExt, path::Path};
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::value::RawValue;
-use std::{ops::Range, os::unix::fs::MetadataExt, time::Duration};
+use std::{ops::Range, time::Duration};
 use tokio::{task::spawn_blocking, time::Instant};
 
 /// The folder of uploads among the objects.
@@ -197,13 +197,21 @@ impl Objects {
 
     /// Deletes what a controller was still writing when it was killed, before a date. It is named `<digest>#<n>`.
     pub(crate) async fn delete_unfinished_files(&self, before_s: u64) -> Result<()> {
-        let Some(folder) = self.folder.as_ref().map(|folder| folder.path.join(FILES)) else { return Ok(()) };
-        let is_unfinished = |name: &str| name.split_once('#').is_some_and(|(digest, _)| upload::is_digest(digest));
+        self.delete_drafts(FILES, upload::is_digest, Duration::from_secs(before_s)).await
+    }
+
+    pub(crate) async fn delete_unfinished_snapshots(&self, before: Duration) -> Result<()> {
+        self.delete_drafts("v1/snapshots", |name| name.ends_with(super::seal::EXTENSION), before).await
+    }
+
+    async fn delete_drafts(&self, under: &str, is_ours: fn(&str) -> bool, before: Duration) -> Result<()> {
+        let Some(folder) = self.folder.as_ref().map(|folder| folder.path.join(under)) else { return Ok(()) };
+        let is_unfinished = |name: &str| name.split_once('#').is_some_and(|(name, _)| is_ours(name));
         let delete = async {
             let mut files = tokio::fs::read_dir(folder).await?;
             while let Some(file) = files.next_entry().await? {
                 if file.file_name().to_str().is_some_and(is_unfinished)
-                    && file.metadata().await?.mtime() < before_s as i64
+                    && file.metadata().await?.modified()? < std::time::UNIX_EPOCH + before
                 {
                     tokio::fs::remove_file(file.path()).await?;
                 }

@@ -254,3 +254,13 @@ async fn a_large_submission_is_read_while_the_leader_does_other_work() {
     objects.value::<Witness>(&objects.put_value(&()).await.unwrap()).await.unwrap();
     assert_ne!(READER.get().unwrap(), &std::thread::current().id());
 }
+
+#[tokio::test]
+async fn a_leader_deletes_the_drafts_of_trunks_from_before_its_term() {
+    let stores = Stores::new();
+    let draft = stores.folder.path().join("v1/snapshots/041760fc465aa60b.sealed#1");
+    std::fs::create_dir_all(draft.parent().unwrap()).unwrap();
+    std::fs::write(&draft, "half").unwrap();
+    stores.lead(async |leader| leader.delete_unlisted_trunks().await.unwrap()).await;
+    assert!(!draft.exists());
+}

@@ -311,3 +311,14 @@ async fn each_host_is_asked_once_for_a_program_that_many_episodes_lack() {
     let tries = placing(&Stores::new(), work).await;
     assert!((HOSTS..=HOSTS + 2 * FILES).contains(&tries), "{tries}");
 }
+
+#[tokio::test]
+async fn no_branch_is_forked_from_a_trunk_that_has_gone_past_its_time() {
+    let work = async |leader: &Arc<Leader>| {
+        let mut agent = FakeAgent::join(leader, "a");
+        submit(leader, BATCH, &[&forking(&[1, 2])], Some(1)).await;
+        pause_trunk(&mut agent).await;
+        assert_eq!(serve_fork(&mut agent, 2 * SECOND_NS, 2 * SECOND_NS).await, []);
+    };
+    placing(&Stores::new(), work).await;
+}
