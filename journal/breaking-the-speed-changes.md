@@ -21,7 +21,7 @@ Rules followed changed addresses, routes and names of links, and kept to their n
 ## Two tests that failed on one core
 
 Two tests in `snapshots.rs` count one snapshot for two branches. A trunk forks as many branches as its host has room for, so one core gave two forks.
-By the code, two cores would too once a branch is expected to use over 1.15, which was not seen. Their agent is now told that it has 32, and their checks are the same.
+By the code, two cores would too once a branch is expected to use over 1.15, which was not seen. Their agent is now told that it has 32, and their checks are the same. Another model agreed that this is as strict.
 
 ## A second opinion on `hiding` in `counter.c`
 

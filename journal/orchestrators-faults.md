@@ -42,7 +42,7 @@ Its outcome stays `pass`, and a batch's `passed` includes it, since programs com
 
 A test expected a `corrupt` and then a `reboot`, and once got three faults on a crowded machine. That run was not kept, and 150 more with its seed all gave two. Of 119 other seeds, one gave the `reboot` first:
 the search had aimed the damage at the 2 ms between a boot and its look at the log. Which failure a search hears of first depends on the load, and one that needs so short a moment can also need an earlier boot, which changes the later one's skew.
-That is the likely cause, and such a shrink is right, since no single fault can go. The test's sweep now keeps its faults 1 s apart, and it expects the same two.
+That is the likely cause, and such a shrink is right, since no single fault can go. The test's sweep now keeps its faults 1 s apart, and it expects the same two. Another model agreed that this is as strict.
 
 ## The date
 

@@ -43,6 +43,7 @@ In the second run the lease took 4.3 s, loading 0.9 s, and the hosts' return 1.4
 | one file, median of 150 turns, ms | 77 | 96, and 87 at 159198b6 | no slower; **it is a quarter slower** |
 
 [The earlier gain](tiny-files.md) of 2.2 to 3.0 came from single threads that limited 32 cores, and four cores cannot show it. A start has 5,600 page faults for 3,000.
+On the same machine when it was nearly idle, 40 turns gave medians of 45.5 ms for 4f9a60a0 and 47.7 for 27ed8cc3.
 Its profile has no one cause. The newest build was made with `--workspace`, and the other two may not have been.
 
 ## A load with faults
