@@ -71,3 +71,13 @@ The client's half [was mended later](bugs/first-request-is-not-repeated-after-a-
 
 A controller that could not reach etcd was expected never to lead. It did so once, on a crowded machine. Another had imported the store by then, after which no leader needs etcd and either may win.
 The test now stops it before the other starts.
+
+## Three more that failed by chance
+
+| test | cause | change |
+|---|---|---|
+| A controller's peak of memory | A later reading of the peak was lower, and the subtraction overflowed. | It saturates. |
+| The API against its description | Hypothesis found its own drawn episodes too large. No request had failed. | Its checks of its own generator's size and speed are off. |
+| A forwarder that runs out of descriptors never served again | **Not isolated.** Eight of 48 runs side by side had not ended after 28 s. | Two possible causes were closed. The client took its own lack of descriptors for a farm that is out of reach, and the test's server would die if a client had reset its connection. |
+
+Nobody else has checked these three changes.

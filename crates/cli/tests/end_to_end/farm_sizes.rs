@@ -77,7 +77,7 @@ fn large_verdicts_are_read_a_few_at_a_time() {
     let before_mib = peak_mib(&controller);
     let verdicts = nodes.get(0, "/v1/batches/b/verdicts").unwrap();
     assert_eq!(verdicts.lines().filter(|line| line.starts_with("{\"seq\"") && line.len() > 1_800_000).count(), 150);
-    assert!(peak_mib(&controller) - before_mib < 200);
+    assert!(peak_mib(&controller).saturating_sub(before_mib) < 200);
 }
 
 #[test]
@@ -93,7 +93,7 @@ fn a_list_of_clusters_with_large_reports_is_not_kept_in_memory() {
     let before_mib = peak_mib(&controller);
     let ids = nodes.lockstep(&["status"]).ok().lines().skip(1).map(|row| row[..16].to_owned()).collect_vec();
     assert!(ids.len() == 101 && ids.is_sorted());
-    assert!(peak_mib(&controller) - before_mib < 150);
+    assert!(peak_mib(&controller).saturating_sub(before_mib) < 150);
 }
 
 #[test]
@@ -112,6 +112,6 @@ fn a_trunk_is_not_sent_its_branches_faults_and_large_calls_arrive() {
     nodes.await_verdicts("sweep", 20);
     nodes.submit("small", &napper("small", 0.0, 0), &[]);
     assert_eq!(nodes.collect("small", 0)[0]["attempts"], 1);
-    let peaks = [peak_mib(&controller) - submitted_mib, peak_mib(&agent)];
+    let peaks = [peak_mib(&controller).saturating_sub(submitted_mib), peak_mib(&agent)];
     assert!(peaks.iter().all(|mib| *mib < 200), "{peaks:?}");
 }

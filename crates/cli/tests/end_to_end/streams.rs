@@ -293,10 +293,12 @@ fn a_command_that_waits_for_a_batch_does_not_take_another_of_its_name_for_it() {
 #[test]
 fn a_forwarder_takes_all_the_descriptors_that_it_may_and_outlives_their_end() {
     let farm = Farm::up(1);
-    let id = farm.start(&server("kept = []", "kept.append(c); c.sendall(b'hello')"), &["--until", "10s"]);
+    // A client that has given up may have reset its connection by then.
+    let greet = "kept.append(c)\ntry: c.sendall(b'hello')\nexcept ConnectionError: pass";
+    let id = farm.start(&server("kept = []", greet), &["--until", "10s"]);
     let mut limited = Command::new("prlimit");
     let forward = farm.command(&["forward", &id, "m:80"]);
-    limited.args(["--nofile=40:200", BINARY]).args(forward.get_args()).stderr(Stdio::null());
+    limited.args(["--nofile=40:200", BINARY]).args(forward.get_args());
     limited.envs(forward.get_envs().filter_map(|(name, value)| Some((name, value?))));
     let (_forward, address) = begun(limited);
     let greeted = || {

@@ -108,7 +108,9 @@ impl Client {
                 if failure.is_some() && count > 1 && select_ok(others).await.is_ok() {
                     break;
                 }
-                let is_unreachable = failure.is_some() && !takes_connections(&self.servers[failures % count]).await;
+                // A probe that had no descriptor says nothing about the farm.
+                let could_probe = failure.is_some() && std::fs::File::open("/dev/null").is_ok();
+                let is_unreachable = could_probe && !takes_connections(&self.servers[failures % count]).await;
                 unreachable_since = is_unreachable.then(|| unreachable_since.unwrap_or_else(Instant::now));
             }
             self.fail_over_from(failures);
