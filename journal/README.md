@@ -158,6 +158,7 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [Measured against Linux: TCP and the Linux Test Project](measured-against-linux.md)
 - [Figures for a7cb0ad, against 596ea74](third-release-figures.md)
 - [Figures of the builds up to 159198b6](earlier-figures.md)
+- [Figures for 27ed8cc3, against 4f9a60a0](fourth-release-figures.md)
 - [Which faults are in force](faults-in-force.md)
 - [Faults that orchestrators meet](orchestrators-faults.md)
 - [Snapshots: a part and its guests in one file](snapshots.md)

@@ -22,13 +22,17 @@ What the count does not show:
 
 ## Kubeadm
 
-`suite.py` checks each verdict too. These are all its runs on 32 cores that came to their end, and none had a wrong one. Smaller trials were not counted.
+`suite.py` checks each verdict too. These are its whole comparisons with 4f9a60a0 on 32 cores: 1,920 episodes. [The runs on many machines](many-machines.md) are counted there, and smaller trials nowhere.
 
 | seed | episodes at 4f9a60a0 | and as many at |
 |---|---|---|
 | [7](cost-of-the-losses-mended.md) | 192 | 451610a9 |
 | [11](longest-first.md#on-32-cores) | 192 | 77d190f5 |
 | [12](longest-first.md#on-32-cores) | 288 | cad9f01e |
+| [13](fourth-release-figures.md#the-suite) | 288 | 27ed8cc3 |
+
+**One was unexpected, and is not traced.** At 4f9a60a0, seed 13's `e005-rollout` failed with `control1 exited with 1`, and passed in the five other runs. Its results went with the VM, so it cannot be replayed.
+It may be [kubeadm's failure to promote a learner](bugs/kubeadm-cannot-promote-a-learner.md), for which that release's cluster has no workaround. That is a guess.
 
 ## Is an episode slower for features that it does not use?
 
