@@ -78,6 +78,6 @@ The test now stops it before the other starts.
 |---|---|---|
 | A controller's peak of memory | A later reading of the peak was lower, and the subtraction overflowed. | It saturates. |
 | The API against its description | Hypothesis found its own drawn episodes too large. No request had failed. | Its checks of its own generator's size and speed are off. |
-| A forwarder that runs out of descriptors never served again | **Not isolated.** Eight of 48 runs side by side had not ended after 28 s. | Two possible causes were closed. The client took its own lack of descriptors for a farm that is out of reach, and the test's server would die if a client had reset its connection. |
+| A forwarder that runs out of descriptors never served again | **Not isolated.** Eight of 48 runs side by side had not ended after 28 s. | Two possible causes were closed. The client took its own lack of descriptors for a farm that is out of reach, and the test's server would die if a client had reset its connection. Then 24 of 24 passed, within 45 s. |
 
 Nobody else has checked these three changes.
