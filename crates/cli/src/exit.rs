@@ -32,7 +32,7 @@ impl From<Outcome> for Exit {
     fn from(outcome: Outcome) -> Self {
         match outcome {
             Outcome::Pass => Self::PASSED,
-            Outcome::Fail | Outcome::Timeout | Outcome::Incomplete => Self::FAILED,
+            Outcome::Fail | Outcome::Timeout | Outcome::Incomplete | Outcome::Untried => Self::FAILED,
             Outcome::ClusterFailed => Self::SERVICE,
         }
     }

@@ -128,7 +128,6 @@ fn print_batches(printer: Printer, batches: &[Batch]) -> Result<()> {
         let remark = batch.waiting_for.as_ref().or(batch.untested.first()).map(String::as_str);
         let untried = (batch.untried > 0).then(|| format!("{} more missed a fault", batch.untried));
         let remark = remark.or(batch.cancelled_by.map(|by| by.reason())).or(untried.as_deref()).unwrap_or("");
-        let passed = passed - batch.untried;
         let (state, remark) = (word(batch.state), crate::print::harmless(remark));
         let episodes = batch.search.map_or(batch.episodes.to_string(), |_| "a search".to_owned());
         let verdicts = format!("{passed}\t{failed}\t{timed_out}\t{cluster_failed}\t{incomplete}");

@@ -68,7 +68,7 @@ class Report(BaseModel, frozen=True):
     """How an episode went, as in ``report.json``."""
 
     name: str
-    outcome: Literal["pass", "fail", "timeout", "incomplete", "cluster-failed"]
+    outcome: Literal["pass", "untried", "fail", "timeout", "incomplete", "cluster-failed"]
     reason: str | None = None
     culprit: str | None = None
     id: str | None = None

@@ -118,7 +118,7 @@ impl ResultFolder {
 
     /// Reads the causes of a failure whose report is from an earlier release.
     pub fn name_failures(&self, report: &mut Report, record: impl FnOnce() -> Result<Record>) -> Result<()> {
-        if report.outcome != lockstep_api::Outcome::Pass && report.failures.is_empty() {
+        if !report.outcome.is_clean() && report.failures.is_empty() {
             let mut record = record()?;
             lockstep_record::signs::read_complaints(&self.0, &mut record).map_err(Failure::bad_path(&self.0))?;
             report.failures = lockstep_search::failure::named(results::read_episode(&self.0).ok().as_ref(), &record);

@@ -94,7 +94,7 @@ impl Cases {
         }
         let report = &finished.report;
         let mut status = match report.outcome {
-            Outcome::Pass if report.untried => TestCaseStatus::skipped(),
+            Outcome::Untried => TestCaseStatus::skipped(),
             Outcome::Pass => TestCaseStatus::success(),
             Outcome::Fail | Outcome::Timeout => TestCaseStatus::non_success(NonSuccessKind::Failure),
             Outcome::Incomplete | Outcome::ClusterFailed => TestCaseStatus::non_success(NonSuccessKind::Error),
@@ -104,8 +104,6 @@ impl Cases {
             status.set_type(word(report.outcome));
             let details = format!("{}\nits id: {}", finished.details(usize::MAX), finished.cluster);
             status.set_message(cause(report)).set_description(details);
-        } else if report.untried {
-            status.set_type("untried").set_message("its checks passed, but it missed a drawn fault");
         }
         for reason in &report.retries {
             let mut rerun = TestRerun::new(NonSuccessKind::Error);
@@ -127,7 +125,7 @@ impl Cases {
     /// A case for each test that one of an episode's members ran.
     fn add_own_tests(&mut self, Finished { report, folder, title, cluster, .. }: &Finished) -> Result<()> {
         for (member, code) in report.exit_codes.iter().filter(|(_, code)| **code != KILLED_CODE) {
-            let has_failed = *code != 0 && report.outcome != Outcome::Pass;
+            let has_failed = *code != 0 && !report.outcome.is_clean();
             for test in cases::read(folder.path(), member, has_failed).map_err(Failure::writing(folder.path()))? {
                 let status = match test.status {
                     Status::Passed => TestCaseStatus::success(),

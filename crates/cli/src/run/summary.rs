@@ -87,8 +87,7 @@ impl Finished {
     pub fn headline(&self) -> String {
         let Report { outcome, cluster_seconds, wall_seconds, shared_seconds, warps, .. } = self.report;
         let outcome = match outcome {
-            Outcome::Pass if self.report.untried => "untried".to_owned(),
-            Outcome::Pass => word(outcome),
+            Outcome::Pass | Outcome::Untried => word(outcome),
             _ => word(outcome).to_uppercase(),
         };
         let outcome = if self.report.flaky { outcome + " (flaky)" } else { outcome };
@@ -134,7 +133,7 @@ impl Finished {
             happened.splice(happenings_shown..happenings_shown + left_out, [format!("... and {left_out} more ...")]);
         }
         lines.extend(happened);
-        if report.outcome != Outcome::Pass {
+        if !report.outcome.is_clean() {
             lines.extend(self.clues());
         }
         lines.iter().map(|line| harmless(line)).join("\n")
@@ -198,8 +197,6 @@ pub struct Summary {
     /// Episodes that passed with a notice, and that had more than one attempt.
     with_notices: u64,
     retried: u64,
-    /// Passes that missed a drawn fault.
-    untried: u64,
     /// Those whose earlier attempt failed by itself, with all its hosts alive.
     flaky: u64,
     /// Passes with a notice or a retry.
@@ -225,7 +222,6 @@ impl Summary {
             refusal: None,
             with_notices: 0,
             retried: 0,
-            untried: 0,
             flaky: 0,
             remarkable: 0,
             groups: Groups::default(),
@@ -254,10 +250,9 @@ impl Summary {
         self.boots.extend(finished.report.boot.clone());
         self.lacks_boots |=
             finished.report.boot.is_none() && matches!(outcome, Outcome::Pass | Outcome::Fail | Outcome::Timeout);
-        let (passed, is_large) = (outcome == Outcome::Pass, self.expected > PASSES_LISTED);
+        let (passed, is_large) = (outcome.is_clean(), self.expected > PASSES_LISTED);
         let (noticed, retried) = (passed && !finished.report.notices.is_empty(), !finished.report.retries.is_empty());
-        self.with_notices += u64::from(noticed && !finished.report.untried);
-        self.untried += u64::from(finished.report.untried);
+        self.with_notices += u64::from(noticed && outcome == Outcome::Pass);
         self.retried += u64::from(retried);
         self.flaky += u64::from(finished.report.flaky);
         let remarkable = passed && (noticed || retried);
@@ -309,15 +304,16 @@ impl Summary {
             }
             let counts = self.counts.iter().map(|(outcome, count)| match outcome {
                 Outcome::Pass if self.with_notices > 0 => {
-                    format!("{} passed ({} with notices)", count - self.untried, self.with_notices)
+                    format!("{count} passed ({} with notices)", self.with_notices)
                 }
-                Outcome::Pass => format!("{} passed", count - self.untried),
+                Outcome::Pass => format!("{count} passed"),
+                Outcome::Untried => format!("{count} missed a fault"),
                 Outcome::Fail => format!("{count} failed"),
                 Outcome::Timeout => format!("{count} timed out"),
                 Outcome::Incomplete => format!("{count} incomplete"),
                 Outcome::ClusterFailed => format!("{count} could not be finished"),
             });
-            let others = [(self.untried, "missed a fault"), (self.retried, "retried"), (self.flaky, "flaky")];
+            let others = [(self.retried, "retried"), (self.flaky, "flaky")];
             let others = others.into_iter().filter(|(count, _)| *count > 0);
             let mut counts = counts.chain(others.map(|(count, what)| format!("{count} {what}")));
             let (covered, took) = (seconds(self.cluster_seconds), seconds(self.started.elapsed().as_secs_f64()));
@@ -351,10 +347,10 @@ impl Summary {
         }
         if self.cancelled_by.is_some() {
             // The episodes that were cut short say nothing.
-            let failures = self.counts.into_keys().filter(|it| ![Outcome::Pass, Outcome::Incomplete].contains(it));
+            let failures = self.counts.into_keys().filter(|it| !it.is_clean() && *it != Outcome::Incomplete);
             return Ok(failures.map(Exit::from).max().unwrap_or(Outcome::Incomplete.into()));
         }
-        let exit = self.counts.into_keys().map(Exit::from).max().unwrap_or(Exit::PASSED);
+        let exit = self.counts.into_keys().filter(|it| !it.is_clean()).map(Exit::from).max().unwrap_or(Exit::PASSED);
         match self.sweeps.flaws().next() {
             Some(flaw) if exit == Exit::PASSED => Err(Exit::FAILED.because(harmless(&flaw))),
             _ => Ok(exit),

@@ -138,7 +138,7 @@ pub struct Batch {
     pub queued: u64,
     pub running: u64,
     pub passed: u64,
-    /// Of those, the branches of sweeps that missed a drawn fault, and so have not survived it.
+    /// The branches of sweeps that missed a drawn fault, and so have not survived it.
     #[serde(default)]
     pub untried: u64,
     pub failed: u64,

@@ -315,7 +315,9 @@ impl Keeping {
 
     /// The parts of a spread cluster may not agree on its outcome, so they withhold nothing.
     pub fn withholds(self, parts: usize, record: &Record) -> bool {
-        self == Self::Failures && parts == 1 && matches!(record.outcome, Some(Outcome::Pass | Outcome::Incomplete))
+        self == Self::Failures
+            && parts == 1
+            && matches!(record.outcome, Some(Outcome::Pass | Outcome::Untried | Outcome::Incomplete))
     }
 }
 

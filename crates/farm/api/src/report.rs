@@ -4,11 +4,12 @@ use crate::{ClusterId, FailureKind};
 use itertools::Itertools;
 use lockstep_episode::units::format_date;
 use lockstep_record::{Assertion, Declined, EventKind, FaultSource, Histogram, MissingFile, Outcome, Record};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::collections::BTreeMap;
 use utoipa::ToSchema;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(remote = "Self")]
 pub struct Report {
     pub name: String,
     /// Its cluster's, which `logs`, `explain`, `replay` and `collect` take.
@@ -94,12 +95,25 @@ pub struct Report {
     /// Of a sweep's branch. If one of these acted in none of its branches, the sweep is no pass.
     #[serde(default, skip_serializing_if = "DrawnFaults::is_empty")]
     pub drawn_faults: DrawnFaults,
-    /// It is a sweep's branch whose checks passed, but one of its drawn faults found nothing to act on, or none acted.
+    /// Its outcome is `untried`. Up to 9b1f49ad such a report was stored as a `pass` with this set.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub untried: bool,
     /// Each assertion that a member declared or reached.
     #[serde(default)]
     pub assertions: Vec<Assertion>,
+}
+
+impl Serialize for Report {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Self::serialize(self, serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Report {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let stored = Self::deserialize(deserializer)?;
+        Ok(Self { outcome: if stored.untried { Outcome::Untried } else { stored.outcome }, ..stored })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -229,7 +243,7 @@ impl Report {
                 .map(|member| (member.name.clone(), member.unsupported_by.clone()))
                 .collect(),
             missing_files: members()
-                .filter(|member| !member.missing_files.is_empty() && record.outcome != Some(Outcome::Pass))
+                .filter(|member| !member.missing_files.is_empty() && !record.outcome.is_some_and(Outcome::is_clean))
                 .map(|member| (member.name.clone(), member.missing_files.clone()))
                 .collect(),
             notices,
@@ -242,7 +256,7 @@ impl Report {
             digest,
             differed: record.differed,
             drawn_faults: DrawnFaults::default(),
-            untried: false,
+            untried: record.outcome == Some(Outcome::Untried),
             assertions: record.assertions.clone(),
             faults: record
                 .events

@@ -81,7 +81,7 @@ pub(crate) fn rows(viewer: &Viewer, batches: &[Batch]) -> Markup {
                 } @else {
                     td { (tally.bar(batch.running, batch.episodes)) }
                     td.number {
-                        @let done = tally.runs() + batch.untried;
+                        @let done = tally.runs();
                         (HumanCount(done))
                         @if done < batch.episodes { span.faint { " of " (HumanCount(batch.episodes)) } }
                     }

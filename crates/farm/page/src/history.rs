@@ -111,12 +111,13 @@ impl Column {
     fn cell(&self, name: &str) -> Markup {
         let Some(tally) = self.episodes.get(name) else { return html! { td {} } };
         let (class, text) = match (tally.failed, tally.runs()) {
-            (0, _) if tally.undecided > 0 => ("unsure", "?".to_owned()),
+            (0, runs) if tally.passed < runs => ("unsure", "?".to_owned()),
             (0, _) => ("good", "✓".to_owned()),
             (failed, runs) if failed == runs => ("bad solid", "✕".to_owned()),
             (failed, runs) => ("bad", percent(failed as f64 / runs as f64)),
         };
         let words = format!("{} passed, {} failed, {} with no verdict", tally.passed, tally.failed, tally.undecided);
+        let words = if tally.untried > 0 { format!("{words}, {} missed a fault", tally.untried) } else { words };
         html! { td { a class={ "cell " (class) } href=(tally.link(&self.batch, name)) title=(words) aria-label=(words) { (text) } } }
     }
 }
@@ -145,7 +146,7 @@ pub fn view(viewer: &Viewer, query: &Query, History { team, teams, columns, has_
             }
         }
         @if names.is_empty() { (empty("There are no verdicts to show.")) }
-        p.legend { span { "✓ all passed" } span { "% the share that failed" } span { "✕ all failed" } span { "? some got no verdict" } span { "Times are in UTC." } }
+        p.legend { span { "✓ all passed" } span { "% the share that failed" } span { "✕ all failed" } span { "? some got no verdict, or missed a fault" } span { "Times are in UTC." } }
     };
     let main = html! {
         div.heading {

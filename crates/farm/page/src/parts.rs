@@ -10,6 +10,7 @@ use std::fmt::Display;
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Tally {
     pub passed: u64,
+    pub untried: u64,
     pub failed: u64,
     pub undecided: u64,
     pub last: Option<ClusterId>,
@@ -19,6 +20,7 @@ impl Tally {
     pub fn add(&mut self, outcome: Outcome, id: ClusterId) {
         *match outcome {
             Outcome::Pass => &mut self.passed,
+            Outcome::Untried => &mut self.untried,
             Outcome::Fail | Outcome::Timeout => &mut self.failed,
             Outcome::Incomplete | Outcome::ClusterFailed => &mut self.undecided,
         } += 1;
@@ -27,16 +29,21 @@ impl Tally {
 
     pub(crate) fn of(batch: &Batch) -> Self {
         let (failed, undecided) = (batch.failed + batch.timed_out, batch.incomplete + batch.cluster_failed);
-        Self { passed: batch.passed - batch.untried, failed, undecided, last: None }
+        Self { passed: batch.passed, untried: batch.untried, failed, undecided, last: None }
     }
 
     pub(crate) fn runs(self) -> u64 {
-        self.passed + self.failed + self.undecided
+        self.passed + self.untried + self.failed + self.undecided
     }
 
     /// Its shares of so many runs.
     pub(crate) fn bar(self, running: u64, whole: u64) -> Markup {
-        let shares = [("bad", self.failed), ("unsure", self.undecided), ("good", self.passed), ("active", running)];
+        let shares = [
+            ("bad", self.failed),
+            ("unsure", self.undecided + self.untried),
+            ("good", self.passed),
+            ("active", running),
+        ];
         bar(shares.map(|(class, count)| (class, count as f64)), whole as f64)
     }
 
@@ -110,7 +117,7 @@ pub fn outcome(outcome: Outcome) -> Markup {
     let class = match outcome {
         Outcome::Pass => "good",
         Outcome::Fail | Outcome::Timeout => "bad",
-        Outcome::Incomplete | Outcome::ClusterFailed => "unsure",
+        Outcome::Untried | Outcome::Incomplete | Outcome::ClusterFailed => "unsure",
     };
     html! { span.badge.(class) { (word(outcome)) } }
 }
@@ -123,7 +130,7 @@ pub fn state(batch: &Batch) -> Markup {
         BatchState::Cancelled => ("", "cancelled"),
         _ if batch.search.is_some() => ("", "finished"),
         _ if tally.failed > 0 => ("bad", "failed"),
-        _ if batch.passed < batch.episodes || !batch.untested.is_empty() => ("unsure", "incomplete"),
+        _ if batch.passed + batch.untried < batch.episodes || !batch.untested.is_empty() => ("unsure", "incomplete"),
         _ => ("good", "passed"),
     };
     html! { span.badge.(class) { (name) } }

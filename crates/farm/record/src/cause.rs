@@ -60,6 +60,9 @@ pub enum Cause {
     LostHost,
     /// It followed a recording, and did something else.
     Differed,
+
+    /// A fault that was drawn for it found nothing to act on, or was not yet due at its end.
+    Untried,
 }
 
 impl Cause {
@@ -67,6 +70,7 @@ impl Cause {
         use Cause::*;
         match self {
             Early | MissedFault | Unchecked | RealLimit | Cancelled => Outcome::Incomplete,
+            Untried => Outcome::Untried,
             Limit => Outcome::Timeout,
             Killed | Exited | Assertion => Outcome::Fail,
             Aborted | LostPeer | Uncommitted | Outage | Unfit | Broken | HostFault | Shortage | DiskFull | NoRoom
@@ -126,6 +130,7 @@ impl Record {
         let says = |words| self.reason.as_deref().is_some_and(|reason| reason.contains(words));
         Some(match self.outcome? {
             Outcome::Pass => return None,
+            Outcome::Untried => Cause::Untried,
             Outcome::Timeout => Cause::Limit,
             Outcome::Fail if says(" broke the assertion ") || says(" reached the unreachable ") => Cause::Assertion,
             Outcome::Fail if says(" was killed and not restarted") => Cause::Killed,

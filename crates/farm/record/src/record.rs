@@ -20,17 +20,25 @@ pub enum Outcome {
     ClusterFailed,
     /// No check failed, but a planned fault or fork never happened, or the run was cut off.
     Incomplete,
+    /// Its checks passed, but a fault that a sweep or a search drew for it never acted. So it has not survived that.
+    Untried,
 }
 
 impl Outcome {
+    /// It ran to its end and nothing failed. Only a pass also had all its faults.
+    pub fn is_clean(self) -> bool {
+        matches!(self, Self::Pass | Self::Untried)
+    }
+
     /// Where a cluster's parts disagree, the gravest counts.
     fn gravity(self) -> u8 {
         match self {
             Self::Pass => 0,
-            Self::Incomplete => 1,
-            Self::Timeout => 2,
-            Self::Fail => 3,
-            Self::ClusterFailed => 4,
+            Self::Untried => 1,
+            Self::Incomplete => 2,
+            Self::Timeout => 3,
+            Self::Fail => 4,
+            Self::ClusterFailed => 5,
         }
     }
 }
@@ -332,6 +340,7 @@ impl Record {
     /// Of all output, packets and assertions with their cluster times, the verdict and the final clock.
     pub fn digest(&self) -> Option<String> {
         let outcome = self.outcome.filter(|outcome| *outcome != Outcome::ClusterFailed)?;
+        let outcome = if outcome.is_clean() { Outcome::Pass } else { outcome };
         let members: Vec<_> = self.members.iter().map(|member| member.digest.as_deref()).collect::<Option<_>>()?;
         if members.is_empty() {
             return None;

@@ -32,7 +32,7 @@ pub fn note<'a>(
     has_missed
 }
 
-/// The faults that a sweep drew for the branch with this index, and whether it is [untried](lockstep_api::Report::untried).
+/// The faults that a sweep drew for the branch with this index, and whether it is [untried](Outcome::Untried).
 pub fn drawn_faults(episode: &Episode, branch: Option<u32>, record: &Record) -> (DrawnFaults, bool) {
     let mut drawn = DrawnFaults::default();
     let Some(branch) = branch.map(|index| &episode.branches[index as usize]) else { return (drawn, false) };

@@ -135,7 +135,7 @@ impl Search {
             let failed = Failed::new(run.with_faults_of(&self.base), failure, record);
             return self.add_failure(failed, self.explorer.bounds(sweep), elapsed);
         }
-        self.tally.add_pass(record, is_tried);
+        self.tally.add_pass(record, is_tried && record.outcome == Some(Outcome::Pass));
         let is_state = self.explorer.hear(&self.base, sweep, run, record);
         if is_state {
             let (seconds, branches, signs) = (elapsed.as_secs_f64(), self.status.branches, self.explorer.signs());

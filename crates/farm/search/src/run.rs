@@ -197,7 +197,7 @@ fn checked_until_ns(episode: &Episode, record: &Record) -> u64 {
     let is_judge = |member: u16| episode.members.get(usize::from(member)).is_some_and(|member| member.verdict);
     let mut exits = record.events.iter().filter(|event| event.kind == EventKind::Exit);
     let last = exits.rfind(|exit| exit.member.is_some_and(is_judge));
-    let is_done = matches!(record.cause(), None | Some(Cause::Early));
+    let is_done = matches!(record.cause(), None | Some(Cause::Early | Cause::Untried));
     // A record that is full lacks the last exits.
     let last = last.filter(|exit| is_done && exit.at_ns + MOST_LAG_NS >= record.clock_ns);
     last.map_or(record.clock_ns, |exit| exit.at_ns)

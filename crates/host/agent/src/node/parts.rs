@@ -385,7 +385,7 @@ impl Node {
                 break Box::new(Record::failed(Cause::Broken, reason));
             }
         };
-        if record.outcome == Some(Outcome::Pass) {
+        if record.outcome.is_some_and(Outcome::is_clean) {
             let state = &mut *self.state.lock();
             state.passed_ns = state.passed_ns.max(record.clock_ns);
         }

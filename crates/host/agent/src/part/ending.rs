@@ -49,7 +49,9 @@ impl PartRunner {
         }
         let read = match ending.outcome {
             _ if books.world.plan.episode.signs => signs::read_all(&books.output.folder, &mut record),
-            Outcome::Pass if pending.as_ref().is_none_or(|it| it.claims.iter().all(|it| it.culprit.is_none())) => {
+            Outcome::Pass | Outcome::Untried
+                if pending.as_ref().is_none_or(|it| it.claims.iter().all(|it| it.culprit.is_none())) =>
+            {
                 Ok(())
             }
             _ => signs::read_complaints(&books.output.folder, &mut record),

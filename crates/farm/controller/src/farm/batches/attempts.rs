@@ -43,7 +43,7 @@ impl Batches<'_> {
         };
         let retries = queue.retries(slot);
         self.back_off(id, queue, slot, loss.as_ref());
-        if queue.open(slot)?.is_trunk(slot) && record.outcome == Some(Outcome::Pass) {
+        if queue.open(slot)?.is_trunk(slot) && record.outcome.is_some_and(Outcome::is_clean) {
             record.end(Cause::Early, "it ended before its fork");
         }
         if queue.open_mut(slot)?.can_spare(cluster, loss.as_ref()) {
@@ -158,10 +158,10 @@ impl Batches<'_> {
                 Keep::Run => heard.kept.extend(batch.stored.keep(id, cluster)),
                 Keep::Verdict => {
                     let (outcome, name) = (record.outcome.unwrap_or(Outcome::ClusterFailed), Some(slot.name(&episode)));
-                    let (drawn, untried) = lockstep_search::drawn_faults(&episode, slot.branch, record);
+                    let (drawn, _) = lockstep_search::drawn_faults(&episode, slot.branch, record);
                     let failures = lockstep_search::failure::named(Some(&episode), record);
                     let verdict =
-                        VerdictRecord { slot, outcome, cluster, term, name, losses, drawn, untried, failures };
+                        VerdictRecord { slot, outcome, cluster, term, name, losses, drawn, untried: false, failures };
                     heard.kept.push(batch.append(id, &verdict));
                 }
             }

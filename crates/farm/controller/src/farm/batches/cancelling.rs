@@ -5,7 +5,7 @@ use crate::farm::{
     orders::Subject,
     state::{Batch, Farm},
 };
-use lockstep_api::{self as api, BatchState, Canceller, Outcome, Result, Team};
+use lockstep_api::{self as api, BatchState, Canceller, Result, Team};
 use std::time::Duration;
 
 /// How long the reply to a cancellation waits for the output so far. A host that is silent takes longer.
@@ -13,8 +13,10 @@ const CANCEL_PATIENCE: Duration = Duration::from_secs(5);
 
 impl Batch {
     pub(super) fn has_failed_enough(&self) -> bool {
-        let failures = || self.kept() - self.record.outcomes.get(&Outcome::Pass).unwrap_or(&0);
-        self.running_queue().and_then(|queue| queue.fail_fast).is_some_and(|most| failures() >= most.get().into())
+        let failures = self.record.outcomes.iter().filter(|(outcome, _)| !outcome.is_clean()).map(|(_, count)| count);
+        self.running_queue()
+            .and_then(|queue| queue.fail_fast)
+            .is_some_and(|most| failures.sum::<u64>() >= most.get().into())
     }
 }
 

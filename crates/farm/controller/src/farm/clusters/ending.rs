@@ -165,7 +165,7 @@ impl Leader {
             record.idle_ns = record.idle_ns.max(offset_ns);
         }
         let mut status = final_status(cluster, id, &record);
-        let (mut drawn_faults, mut untried) = (api::DrawnFaults::default(), false);
+        let mut drawn_faults = api::DrawnFaults::default();
         let (mut retries, bad_input) = (Vec::new(), loss.as_ref().is_some_and(|loss| loss.bad_input));
         if let Origin::Batch { batch, slot } = cluster.origin.clone() {
             let loss = loss.map(|loss| Loss { hosts: cluster.hosts(), wall: cluster.placed.elapsed(), ..loss });
@@ -173,12 +173,16 @@ impl Leader {
             retries = lost;
             let episode = farm.queue_mut(&batch).and_then(|queue| queue.open(slot)).map(|open| &open.job.episode);
             if let Some(episode) = episode {
-                (drawn_faults, untried) = lockstep_search::drawn_faults(episode, slot.branch, &record);
+                let is_untried;
+                (drawn_faults, is_untried) = lockstep_search::drawn_faults(episode, slot.branch, &record);
+                if is_untried {
+                    record.end(api::Cause::Untried, "its checks passed, but it missed a drawn fault");
+                }
             }
         }
         let hosts = status.members.iter().map(|(name, member)| (name.clone(), member.host.clone())).collect();
         let mut report =
-            Report { bad_input, drawn_faults, untried, ..Report::new(status.name.clone(), &record, hosts, Vec::new()) };
+            Report { bad_input, drawn_faults, ..Report::new(status.name.clone(), &record, hosts, Vec::new()) };
         report.id = Some(id);
         report.failures = lockstep_search::failure::named(Some(&farm.clusters[&id].episode), &record);
         Loss::add_to(&mut report, retries);

@@ -61,7 +61,8 @@ pub struct BatchRecord {
     /// Of the same verdicts.
     #[serde(default)]
     pub sweeps: api::Sweeps,
-    #[serde(default)]
+    /// Only for reading. Up to 9b1f49ad, so many of the passes were untried.
+    #[serde(default, skip_serializing)]
     pub untried: u64,
     /// The kinds of their failures, by which later batches tell what is new.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
@@ -140,6 +141,10 @@ impl Batch {
     pub fn new(mut record: BatchRecord) -> Self {
         // Formats 1 and 2 kept a search's snapshot there.
         record.snapshot = record.snapshot.or(record.progress.take_if(|_| record.search.is_some()));
+        if let untried @ 1.. = std::mem::take(&mut record.untried) {
+            record.outcomes.entry(Outcome::Pass).and_modify(|passed| *passed -= untried);
+            record.outcomes.insert(Outcome::Untried, untried);
+        }
         Self {
             record,
             queue: None,
@@ -243,7 +248,7 @@ impl Batch {
             queued: self.queued(),
             running: self.queue.as_ref().map_or(0, |queue| queue.running(self.record.state)),
             passed: count(Outcome::Pass),
-            untried: self.record.untried,
+            untried: count(Outcome::Untried),
             failed: count(Outcome::Fail),
             timed_out: count(Outcome::Timeout),
             incomplete: count(Outcome::Incomplete),
@@ -271,14 +276,13 @@ impl Batch {
     pub fn append(&mut self, id: &str, verdict: &VerdictRecord) -> Write {
         let write = Write::put(verdict_key(id, self.kept()), verdict);
         self.count(verdict);
-        self.uncommitted.stage(Change::Verdict { outcome: verdict.outcome, untried: verdict.untried });
+        self.uncommitted.stage(Change::Verdict(verdict.outcome));
         self.progress.send_replace(());
         write
     }
 
     pub fn count(&mut self, verdict: &VerdictRecord) {
         *self.record.outcomes.entry(verdict.outcome).or_default() += 1;
-        self.record.untried += u64::from(verdict.untried);
         for failure in &verdict.failures {
             if self.record.fingerprints.len() < MAX_FINGERPRINTS {
                 Arc::make_mut(&mut self.record.fingerprints).insert(Fingerprint::of(failure));

@@ -21,10 +21,7 @@ pub fn has_landed(commit: &Commit) -> bool {
 pub enum Change {
     Submitted,
     Placed,
-    Verdict {
-        outcome: Outcome,
-        untried: bool,
-    },
+    Verdict(Outcome),
     /// It was cancelled, ended or removed, and looked like this before.
     From(Box<Batch>),
 }
@@ -61,15 +58,16 @@ impl Uncommitted {
                 let placed = batch.running.min(1);
                 Batch { queued: batch.queued + placed, running: batch.running - placed, ..batch }
             }),
-            Change::Verdict { outcome, untried } => batch.map(|mut batch| {
+            Change::Verdict(outcome) => batch.map(|mut batch| {
                 *match outcome {
                     Outcome::Pass => &mut batch.passed,
+                    Outcome::Untried => &mut batch.untried,
                     Outcome::Fail => &mut batch.failed,
                     Outcome::Timeout => &mut batch.timed_out,
                     Outcome::Incomplete => &mut batch.incomplete,
                     Outcome::ClusterFailed => &mut batch.cluster_failed,
                 } -= 1;
-                Batch { running: batch.running + 1, untried: batch.untried - u64::from(*untried), ..batch }
+                Batch { running: batch.running + 1, ..batch }
             }),
         })
     }

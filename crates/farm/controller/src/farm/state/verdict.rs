@@ -3,13 +3,14 @@
 use super::loss::Loss;
 use crate::source::Slot;
 use lockstep_api::{ClusterId, DrawnFaults, FailureKind, Outcome};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::ops::Range;
 
 /// Only a batch's last chunk has fewer.
 pub const CHUNK_VERDICTS: u64 = 1000;
 
 #[derive(Clone, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct VerdictRecord {
     pub slot: Slot,
     pub outcome: Outcome,
@@ -23,10 +24,24 @@ pub struct VerdictRecord {
     pub losses: Vec<Loss>,
     #[serde(default, skip_serializing_if = "DrawnFaults::is_empty")]
     pub drawn: DrawnFaults,
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    /// Only for reading. Up to 9b1f49ad, an untried branch was stored as a pass with this set.
+    #[serde(default, skip_serializing)]
     pub untried: bool,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub failures: Vec<FailureKind>,
+}
+
+impl Serialize for VerdictRecord {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Self::serialize(self, serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for VerdictRecord {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let stored = Self::deserialize(deserializer)?;
+        Ok(Self { outcome: if stored.untried { Outcome::Untried } else { stored.outcome }, ..stored })
+    }
 }
 
 impl VerdictRecord {

@@ -367,7 +367,7 @@ impl Recorder {
         let own = own.filter(|own| own.cause != Some(Cause::Killed) || cause == own.cause);
         let how = match own.as_ref().map(|own| own.outcome) {
             _ if now_ns > end_ns => "it did not end".to_owned(),
-            None | Some(Outcome::Pass | Outcome::Incomplete) if outcome == Outcome::Incomplete => {
+            None | Some(Outcome::Pass | Outcome::Untried | Outcome::Incomplete) if outcome == Outcome::Incomplete => {
                 return Some(Ending { outcome, cause, reason, culprit });
             }
             Some(own) if own != outcome => format!("its outcome was {} and not {}", word(own), word(outcome)),
