@@ -128,6 +128,7 @@ impl Overrides {
         episode.date_ns = self.date.or(episode.date_ns);
         episode.real_limit_ns = self.real_limit.or(episode.real_limit_ns);
         episode.duration_ns = self.duration.or(episode.duration_ns);
+        episode.default_duration &= self.duration.is_none();
         episode.computing = match self.computing {
             None => episode.computing,
             Some(Cost::Charged) => Computing::Charged,

@@ -11,7 +11,7 @@ use crate::{
     moving::{Fenced, Step},
 };
 use bytes::Bytes;
-use lockstep_episode::{Action, Branch, Episode, PrefixKey, SharedPoint};
+use lockstep_episode::{Branch, Episode, FaultLine, PrefixKey, SharedPoint};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{net::SocketAddr, time::Duration};
 
@@ -216,7 +216,7 @@ pub enum Command {
     /// Answers [`Answer::At`] once running. With `until_ns` it pauses there, or at once if that is past.
     Resume { until_ns: Option<u64> },
     /// Answers [`Answer::At`] once every part has stopped for the fault, so that no guest runs without it.
-    Fault(Vec<Action>),
+    Fault(FaultLine),
     /// Answers [`Answer::Lease`] once no warp can begin. None does until the lease is released or runs out.
     /// One that `yields` does not hold while the cluster is on its way to a time that a caller has set.
     Hold { lease_ms: u64, yields: bool },

@@ -23,7 +23,8 @@ mod validate;
 mod zones;
 
 pub use fault::{
-    Action, Clock, Condition, Corrupt, Disk, Fault, InForce, Link, Partition, Shutdown, Signalling, Throttle, Wipe,
+    Action, Clock, Condition, Corrupt, Disk, Fault, FaultLine, InForce, Link, Partition, Shutdown, Signalling,
+    Throttle, Wipe,
 };
 pub use file::{
     ComposeProject, ComposeReader, ComposeServices, FaultError, FileError, Loader, Programs, included_parts,

@@ -1,6 +1,6 @@
 //! The resolved episode. It uses only plain serde shapes, so that JSON and binary formats can both carry it.
 
-use crate::{Action, Fault, FaultError, Service, Sweep, branch_seed, limits, trunk_seed};
+use crate::{Action, Fault, FaultError, FaultLine, Service, Sweep, branch_seed, limits, trunk_seed};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::BTreeMap,
@@ -9,7 +9,7 @@ use std::{
 };
 
 /// The value of [`Episode::version`] that this build writes. Earlier ones are upgraded as they are read.
-pub const FORMAT_VERSION: u32 = 3;
+pub const FORMAT_VERSION: u32 = 4;
 
 /// A member's `PATH`, unless its image or its `env` sets one.
 pub const DEFAULT_PATH: &str = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
@@ -21,6 +21,9 @@ pub const DEFAULT_PATH: &str = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bi
 pub struct Episode {
     #[serde(deserialize_with = "crate::upgrade::known_version")]
     pub version: u32,
+    /// The earlier version in which it was stored. It keeps the meaning that it had there.
+    #[serde(default)]
+    pub upgraded_from: Option<u32>,
     pub name: String,
     /// Reaching this cluster time ends the episode as a timeout.
     pub limit_ns: u64,
@@ -69,6 +72,9 @@ pub struct Episode {
     /// With it, the members' test templates run for this long once set-up is complete, and the verdict waits for their end.
     #[serde(default)]
     pub duration_ns: Option<u64>,
+    /// Nobody chose the duration, so lasting that long is no test.
+    #[serde(default)]
+    pub default_duration: bool,
     pub branches: Vec<Branch>,
     /// The rules by which branches were drawn, for a search to go by.
     #[serde(default)]
@@ -332,6 +338,7 @@ impl Episode {
     pub fn new(name: impl Into<String>, members: Vec<Member>) -> Self {
         Self {
             version: FORMAT_VERSION,
+            upgraded_from: None,
             name: name.into(),
             limit_ns: limits::DEFAULT_LIMIT_NS,
             real_limit_ns: None,
@@ -351,6 +358,7 @@ impl Episode {
             after_setup: false,
             setup_wait_ns: None,
             duration_ns: None,
+            default_duration: false,
             branches: Vec::new(),
             sweeps: Vec::new(),
             signs: false,
@@ -399,7 +407,12 @@ impl Episode {
 
     /// Reads a one-line fault such as `kill = "etcd3"`. A table's name gives an action for each of its members.
     pub fn parse_fault(&self, line: &str) -> Result<Vec<Action>, FaultError> {
-        crate::file::parse_fault(line, &self.members)
+        self.parse_fault_line(line).map(|line| line.actions)
+    }
+
+    /// The same, and whether it is optional.
+    pub fn parse_fault_line(&self, line: &str) -> Result<FaultLine, FaultError> {
+        crate::file::parse_fault(line, &self.members).map(|line| self.as_its_version_meant(line))
     }
 
     /// The name of a branch's own episode.

@@ -384,10 +384,9 @@ impl Sweep {
             let member = self.members[below(random, self.members.len())];
             let action = self.action(random, member, episode);
             let at_ns = self.room_from_ns(earlier, &action).max(from_ns) + time_within(random, self.gap_ns());
-            let undoing =
-                |action| Fault { optional: true, ..Fault::new(at_ns + time_within(random, self.lasting_ns), action) };
+            let undoing = |action| Fault::drawn_undoing(at_ns + time_within(random, self.lasting_ns), action);
             let end = action.undoing(episode.latency_ns).map(undoing);
-            self.span(Fault::drawn(at_ns, action, episode), end, episode)
+            self.span(Fault::drawn(at_ns, action), end, episode)
         };
         std::iter::repeat_with(draw)
             .take(if self.actions.is_empty() { 0 } else { MAX_DRAWS })
@@ -398,7 +397,10 @@ impl Sweep {
     pub fn span(&self, start: Fault, end: Option<Fault>, episode: &Episode) -> Span {
         let also =
             start.action.member().into_iter().flat_map(|member| self.hit_with(member, episode).skip(1)).collect();
-        Span { start, end, also }
+        // Only the run can tell how long a shutdown lasts, and so whether there is room after one.
+        let shuts_down = self.actions.iter().any(|kind| matches!(kind, SweepAction::Shutdown | SweepAction::Reboot));
+        let optional = start.action.may_find_nothing() || episode.duration_ns.is_some();
+        Span { start: Fault { optional, overlap: shuts_down.then_some(self.overlap), ..start }, end, also }
     }
 
     /// From when an action can follow `earlier`, with no more than `overlap` in force and none of them replaced.

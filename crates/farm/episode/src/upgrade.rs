@@ -1,6 +1,6 @@
 //! Reading episodes of earlier format versions, wherever they are stored.
 
-use crate::{Action, Episode, FORMAT_VERSION, Member};
+use crate::{Action, Episode, FORMAT_VERSION, FaultLine, InForce, Member};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
 impl Serialize for Episode {
@@ -15,9 +15,7 @@ impl<'de> Deserialize<'de> for Episode {
         if episode.version == 1 {
             episode.upgrade_from_version_1();
         }
-        if episode.version == 2 {
-            episode.upgrade_from_version_2();
-        }
+        episode.upgrade_from(episode.version);
         guess_tables(&mut episode.members);
         Ok(episode)
     }
@@ -51,6 +49,50 @@ pub fn guess_tables(members: &mut [Member]) {
 }
 
 impl Episode {
+    pub(crate) fn upgrade_from(&mut self, version: u32) {
+        if version == 2 {
+            self.upgrade_from_version_2();
+        }
+        if (2..FORMAT_VERSION).contains(&version) {
+            self.upgrade_from_version_3();
+            (self.version, self.upgraded_from) = (FORMAT_VERSION, Some(version));
+        }
+    }
+
+    /// A driver that was written for version 2 expects each partition to end the one before it.
+    pub(crate) fn as_its_version_meant(&self, mut line: FaultLine) -> FaultLine {
+        for action in line.actions.iter_mut().filter(|_| self.upgraded_from == Some(2)) {
+            if let Action::Partition(partition) = action {
+                partition.replace = true;
+            }
+        }
+        line
+    }
+
+    /// Takes out all that version 3 did not say, so that an episode of that can be compared with its file.
+    pub fn forget_marks(&mut self) {
+        (self.upgraded_from, self.default_duration) = (None, false);
+        for fault in self.branches.iter_mut().flat_map(|branch| &mut branch.faults) {
+            (fault.drawn, fault.overlap) = (false, None);
+        }
+    }
+
+    /// Version 3 knew a sweep's branch by its name, and made drawn faults optional if they might find nothing.
+    fn upgrade_from_version_3(&mut self) {
+        for branch in &mut self.branches {
+            let stem = branch.name.rsplit_once('-').filter(|(_, number)| number.parse::<u16>().is_ok());
+            // Version 1 did not keep its sweeps.
+            if stem.is_some_and(|(stem, _)| stem == "sweep" || !self.sweeps.is_empty()) {
+                let mut in_force = InForce::default();
+                for fault in &mut branch.faults {
+                    fault.optional &= !in_force.apply(&fault.action, ()).is_empty()
+                        && fault.action.undoing(self.latency_ns).is_none();
+                    fault.drawn = true;
+                }
+            }
+        }
+    }
+
     /// Version 1 let members crash, ignored faults past the limit, and did not mark the undoings of drawn faults.
     fn upgrade_from_version_1(&mut self) {
         self.version = 2;
@@ -68,8 +110,7 @@ impl Episode {
 
     /// In version 2 a partition ended the one before it. Only those that can meet one are changed, so that any other episode
     /// still equals its file.
-    pub(crate) fn upgrade_from_version_2(&mut self) {
-        self.version = 3;
+    fn upgrade_from_version_2(&mut self) {
         let branches = self.branches.iter_mut().map(|branch| &mut branch.faults[..]);
         for own in branches.chain([&mut [][..]]) {
             let mut faults = Vec::from_iter(self.faults.iter_mut().chain(own));

@@ -33,12 +33,37 @@ use serde::{Deserialize, Serialize};
 pub struct Fault {
     pub at_ns: u64,
     pub action: Action,
-    /// The episode can pass though it ended before this fault. The undoing of a drawn fault is optional.
+    /// The episode can pass though this fault did not act. The undoing of a drawn fault is optional.
     #[serde(default)]
     pub optional: bool,
+    /// A sweep or a search drew it. A run that misses only such faults is untried.
+    #[serde(default)]
+    pub drawn: bool,
+    /// It is left out if this many drawn faults are still in force, as when a shutdown takes long.
+    #[serde(default)]
+    pub overlap: Option<u16>,
     /// A caller asked for it in the run that this replays, so the verdict did not wait for it.
     #[serde(default)]
     pub by_caller: bool,
+}
+
+/// What a guest or a caller asks for with one line.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FaultLine {
+    pub actions: Vec<Action>,
+    pub optional: bool,
+}
+
+impl FaultLine {
+    pub fn faults_at(&self, at_ns: u64) -> impl Iterator<Item = Fault> {
+        self.actions.iter().map(move |action| Fault { optional: self.optional, ..Fault::new(at_ns, action.clone()) })
+    }
+}
+
+impl From<Vec<Action>> for FaultLine {
+    fn from(actions: Vec<Action>) -> Self {
+        Self { actions, optional: false }
+    }
 }
 
 /// What a fault does. Members are given by index.
@@ -139,13 +164,17 @@ pub(crate) enum Target {
 impl Fault {
     /// A fault that must happen for the episode to pass.
     pub fn new(at_ns: u64, action: Action) -> Self {
-        Self { at_ns, action, optional: false, by_caller: false }
+        Self { at_ns, action, optional: false, drawn: false, overlap: None, by_caller: false }
     }
 
-    /// One that a sweep or a search drew. Neither can know whether a member has some process or file by then, or uses its disk.
-    /// Where test templates run, any drawn fault may meet a quiet spell, or come after their end.
-    pub fn drawn(at_ns: u64, action: Action, episode: &crate::Episode) -> Self {
-        Self { optional: action.may_find_nothing() || episode.duration_ns.is_some(), ..Self::new(at_ns, action) }
+    /// One that a sweep or a search drew.
+    pub fn drawn(at_ns: u64, action: Action) -> Self {
+        Self { drawn: true, ..Self::new(at_ns, action) }
+    }
+
+    /// The end of such a fault, which a run need not get to.
+    pub fn drawn_undoing(at_ns: u64, action: Action) -> Self {
+        Self { optional: true, ..Self::drawn(at_ns, action) }
     }
 
     /// Whether a verdict that comes before it is no pass.

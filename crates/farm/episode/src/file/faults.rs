@@ -6,7 +6,7 @@ use super::{
     values::At,
 };
 use crate::{
-    Action, Episode, Fault, InForce, Invalid, Member, Wipe,
+    Action, Episode, Fault, FaultLine, InForce, Invalid, Member, Wipe,
     fault::{outage, partition, shutdown},
     suggest,
 };
@@ -23,15 +23,15 @@ pub struct FaultError(String);
 
 /// Reads a one-line fault such as `kill = "etcd3"` or `kill = "a", lose_unsynced = true`. A table's name gives an action
 /// for each of its members.
-pub fn parse_fault(line: &str, members: &[Member]) -> Result<Vec<Action>, FaultError> {
+pub fn parse_fault(line: &str, members: &[Member]) -> Result<FaultLine, FaultError> {
     let read = || {
         let text = format!("{{{}}}", line.trim());
         let table = toml::de::ValueDeserializer::parse(&text).and_then(At::<FaultTable>::deserialize);
         let table = table.map_err(|error| super::advice::explain(&error, &text))?;
-        if table.at.is_some() || table.optional {
-            return Err(Problem::new(None, "this fault happens at once", "remove `at` and `optional`"));
+        if table.at.is_some() || table.drawn || table.overlap.is_some() {
+            return Err(Problem::new(None, "this fault happens at once", "remove `at`, `drawn` and `overlap`"));
         }
-        Names::of(members).actions(&table)
+        Ok(FaultLine { actions: Names::of(members).actions(&table)?, optional: table.optional })
     };
     read().map_err(|Problem { message, help, .. }| FaultError(format!("{message}; {help}")))
 }
@@ -65,7 +65,8 @@ impl Names {
             let at_ns = table.at.ok_or_else(untimed).within(table)?.0;
             for action in self.actions(table)? {
                 episode.check_fault_count(faults.len() + 1).within(table)?;
-                let fault = Fault { optional: table.optional, ..Fault::new(at_ns, action) };
+                let FaultTable { optional, drawn, overlap, .. } = **table;
+                let fault = Fault { optional, drawn, overlap, ..Fault::new(at_ns, action) };
                 episode.check_fault(&fault, from_ns).within(table)?;
                 faults.push((fault, nth));
             }

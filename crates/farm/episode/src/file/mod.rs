@@ -86,10 +86,7 @@ impl<'a> Loader<'a> {
         let ComposeServices { members: services, variables } = self.services(&file, &vars, &sources)?;
         vars::check_set(&file, self.set, text, variables).map_err(locate)?;
         let mut episode = resolve(&file, &vars, &sources, services, path, self, is_typed).map_err(locate)?;
-        // Before version 3 the heading named none.
-        if text.strip_prefix(write::HEADING).is_some_and(|rest| rest.starts_with('.')) {
-            episode.upgrade_from_version_2();
-        }
+        write::written_version(text).into_iter().for_each(|version| episode.upgrade_from(version));
         Ok(episode)
     }
 }
@@ -228,6 +225,7 @@ fn resolve(
     episode.faults = names.faults(&episode, &file.fault, 0, is_typed)?;
     episode.sweeps = file.sweep.iter().map(|table| sweep::rules(table, &episode, &names)).collect::<Result<_, _>>()?;
     episode.branches = branches(file, &episode, &names, is_typed)?;
+    episode.default_duration = has_default_duration || file.default_duration;
     if has_default_duration {
         episode.duration_ns = Some(compose::default_duration_ns(&episode));
     }

@@ -68,6 +68,9 @@ pub struct EpisodeFile {
     pub setup_wait: Option<Duration>,
     /// How long test templates run once set-up is complete. Default: 2m for Compose services with no verdict member.
     pub duration: Option<Duration>,
+    /// Nobody chose the `duration`, so lasting that long is no test. Lockstep writes this into `branch.toml`.
+    #[serde(default)]
+    pub default_duration: bool,
     /// A Compose file, or several that are laid over each other. Each service is a member.
     pub compose: Option<At<Listed<PathBuf>>>,
     /// The profiles of the Compose file that are on.
@@ -251,9 +254,14 @@ pub struct FaultTable {
     /// Take away this very fault, which was added, and leave the others.
     #[serde(default)]
     pub remove: bool,
-    /// The episode can pass though it ended before this fault.
+    /// The episode can pass though this fault came too late, or found nothing to act on.
     #[serde(default)]
     pub optional: bool,
+    /// A sweep or a search drew it. Lockstep writes this into `branch.toml`.
+    #[serde(default)]
+    pub drawn: bool,
+    /// It is left out if this many drawn faults are still in force. Lockstep writes this into `branch.toml`.
+    pub overlap: Option<u16>,
 }
 
 /// One continuation of the cluster after `fork_at`.

@@ -11,6 +11,14 @@ use toml::Value;
 /// How a written file begins, by which that may be larger than a typed one.
 pub const HEADING: &str = "# Spelled out by Lockstep";
 
+/// The format version of a file that Lockstep wrote. Before version 3 the heading named none.
+pub fn written_version(text: &str) -> Option<u32> {
+    match text.strip_prefix(HEADING)?.split_once('.')?.0 {
+        "" => Some(2),
+        rest => rest.strip_prefix(", in format ")?.parse().ok(),
+    }
+}
+
 /// The keys of a table that differ from their defaults, in the order in which people write them.
 #[derive(Default)]
 pub struct Keys(Vec<String>);
@@ -88,6 +96,8 @@ impl Keys {
             self.set("at", format_duration(fault.at_ns));
             fault.action.write(self, members);
             self.set_if(!fault.is_awaited(), "optional", true);
+            self.set_if(fault.drawn, "drawn", true);
+            self.set_some("overlap", fault.overlap.map(i64::from));
         }
     }
 }
@@ -112,7 +122,7 @@ impl Episode {
     /// A valid episode as a file, with every member and drawn fault spelled out.
     pub fn to_toml(&self) -> String {
         let (mut keys, names) = (Keys::default(), self.member_names());
-        keys.0.push(format!("{HEADING}, in format {FORMAT_VERSION}."));
+        keys.0.push(format!("{HEADING}, in format {}.", self.upgraded_from.unwrap_or(FORMAT_VERSION)));
         keys.set("name", self.name.as_str());
         keys.set("limit", format_duration(self.limit_ns));
         keys.set_some("real_limit", self.real_limit_ns.map(format_duration));
@@ -141,6 +151,7 @@ impl Episode {
         keys.set_some("fork_at", setup.or(self.fork_at_ns.map(format_duration)));
         keys.set_some("setup_wait", self.setup_wait_ns.map(format_duration));
         keys.set_some("duration", self.duration_ns.map(format_duration));
+        keys.set_if(self.default_duration, "default_duration", true);
         let mut members = Keys::default();
         self.members.iter().for_each(|member| members.member(member));
         if members.0.iter().any(|line| line.contains(&format!("{{{BRACE}}}"))) {

@@ -201,12 +201,11 @@ impl Aim<'_> {
         let end = match (action.undoing(base.latency_ns), sweep.lasting_ns) {
             (None, _) => None,
             (Some(_), [least_ns, _]) if least_ns > left_ns => return None,
-            (Some(action), [least_ns, most_ns]) => Some(Fault {
-                optional: true,
-                ..Fault::new(at_ns + skewed(random, [least_ns, most_ns.min(left_ns)]), action)
-            }),
+            (Some(action), [least_ns, most_ns]) => {
+                Some(Fault::drawn_undoing(at_ns + skewed(random, [least_ns, most_ns.min(left_ns)]), action))
+            }
         };
-        spans.push(Some(sweep.span(Fault::drawn(at_ns, action, base), end, base)).filter(|span| span.spares(base))?);
+        spans.push(Some(sweep.span(Fault::drawn(at_ns, action), end, base)).filter(|span| span.spares(base))?);
         // A step may show nothing until the one after it has been taken too.
         let more = std::iter::repeat_with(|| random.rand_float()).take_while(|chance| *chance < 0.3).count();
         rules.add_blindly(&mut spans, more, base, random);

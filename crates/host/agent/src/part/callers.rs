@@ -308,9 +308,9 @@ impl Callers {
             Command::ForkStop { lease_ms } => {
                 return stop_for(books, StopReason::ForkStop, Waiter::Forker { lease_ms, answer });
             }
-            Command::Fault(actions) => match actions.iter().try_for_each(|action| books.world.check_fault(action)) {
+            Command::Fault(line) => match line.actions.iter().try_for_each(|action| books.world.check_fault(action)) {
                 Ok(()) => {
-                    return stop_for(books, StopReason::Fault(actions, FaultSource::Caller), Waiter::Caller(answer));
+                    return stop_for(books, StopReason::Fault(line, FaultSource::Caller), Waiter::Caller(answer));
                 }
                 Err(error) => Err(error),
             },

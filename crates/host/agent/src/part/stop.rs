@@ -40,9 +40,9 @@ impl Stop<'_> {
             }
             let mut miss = None;
             match reason {
-                StopReason::Fault(actions, source) => {
-                    for action in actions {
-                        miss = miss.or(self.apply(&Fault::new(at_ns, action), source)?);
+                StopReason::Fault(line, source) => {
+                    for fault in line.faults_at(at_ns) {
+                        miss = miss.or(self.apply(&fault, source)?);
                     }
                 }
                 StopReason::WentOff { member, at_ns: off_ns, resets } => {

@@ -3,7 +3,7 @@
 use super::Batches;
 use crate::farm::state::BatchRecord;
 use lockstep_api::{ErrorKind, Result, Submission};
-use lockstep_episode::guess_tables;
+use lockstep_episode::{Episode, guess_tables};
 use tokio::task::spawn_blocking;
 
 impl Batches<'_> {
@@ -26,7 +26,7 @@ impl Batches<'_> {
         let stored = self.leader.farm().batch(id).map(|batch| batch.record.submission.clone());
         let Some(stored) = stored.ok().filter(|stored| stored != digest) else { return Ok(None) };
         let objects = self.leader.objects();
-        let (old, mut new): (Submission, Submission) =
+        let (mut old, mut new): (Submission, Submission) =
             match tokio::try_join!(objects.value(&stored), objects.value(digest)) {
                 Err(error) if error.kind == ErrorKind::Damaged => return Ok(None),
                 both => both?,
@@ -34,7 +34,9 @@ impl Batches<'_> {
         let compare = move || {
             if blake3::hash(&serde_json::to_vec(&old)?).to_hex().as_str() == stored {
                 return Ok(None);
-            } else if old != new {
+            }
+            old.episodes.iter_mut().chain(&mut new.episodes).for_each(Episode::forget_marks);
+            if old != new {
                 // It may not have had tables.
                 for episode in &mut new.episodes {
                     episode.members.iter_mut().for_each(|member| member.table.clear());

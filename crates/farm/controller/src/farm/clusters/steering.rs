@@ -16,7 +16,7 @@ use lockstep_api::{
     Team,
     link::{Answer, Command, Keeping, Request, part_of},
 };
-use lockstep_episode::{Action, Episode, derive_seed};
+use lockstep_episode::{Action, Episode, FaultLine, derive_seed};
 use lockstep_placing::{Demand, Kind, Refusal};
 use std::{sync::Arc, time::Duration};
 use tokio::sync::oneshot;
@@ -334,7 +334,8 @@ impl<'a> Steering<'a> {
 
     pub async fn fault(self, id: ClusterId, line: &str) -> Result<Reading> {
         let episode = self.check_steerable(id).await?;
-        let actions = episode.parse_fault(line).map_err(|error| ErrorKind::BadInput.because(error))?;
+        let FaultLine { actions, optional } =
+            episode.parse_fault_line(line).map_err(|error| ErrorKind::BadInput.because(error))?;
         let parts = self.leader.farm().cluster(id)?.parts.len();
         // Only a member's own part can say whether a fault found anything to act on.
         let by_part = actions.into_iter().into_group_map_by(|action| match action {
@@ -343,7 +344,9 @@ impl<'a> Steering<'a> {
             }
             _ => 0,
         });
-        let calls = by_part.into_iter().map(|(part, actions)| self.leader.call(id, part, Command::Fault(actions)));
+        let calls = by_part
+            .into_iter()
+            .map(|(part, actions)| self.leader.call(id, part, Command::Fault(FaultLine { actions, optional })));
         let calls = self.leader.obey(Subject::Cluster(id), || Vec::from_iter(calls))?;
         reading(join_all(calls).await.into_iter().collect::<Result<Vec<_>>>()?.pop().ok_or_else(unexpected)?)
     }

@@ -193,7 +193,7 @@ impl Books {
         let action = match &self.world.plan.episode {
             episode if !episode.guest_faults => Err("the episode does not set guest_faults".to_owned()),
             _ if self.stops.is_crowded() => Err("too many are waiting".to_owned()),
-            episode => episode.parse_fault(line).map_err(|error| error.to_string()),
+            episode => episode.parse_fault_line(line).map_err(|error| error.to_string()),
         };
         match action {
             Ok(action) => {

@@ -2,7 +2,7 @@
 
 use super::verdict::Failure;
 use lockstep_device::service::News;
-use lockstep_episode::Action;
+use lockstep_episode::FaultLine;
 use lockstep_record::{Cause, FaultSource};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeSet, VecDeque};
@@ -19,7 +19,7 @@ pub enum StopReason {
     Resume {
         until_ns: Option<u64>,
     },
-    Fault(Vec<Action>, FaultSource),
+    Fault(FaultLine, FaultSource),
     /// A verdict member's command exited with 0, after this many restarts and relaunches.
     Succeeded {
         member: u16,
@@ -99,7 +99,7 @@ impl StopReason {
     /// Whether it makes sense in a cluster of this many members.
     pub fn is_valid(&self, members: usize) -> bool {
         match self {
-            Self::Fault(actions, _) => actions.iter().all(|action| action.validate(members).is_ok()),
+            Self::Fault(line, _) => line.actions.iter().all(|action| action.validate(members).is_ok()),
             Self::Relay { bytes, .. } => bytes.len() <= lockstep_device::layout::MAX_RELAY_BYTES,
             Self::Succeeded { member, .. }
             | Self::News { member, .. }

@@ -2,7 +2,7 @@
 
 use super::{Power, World};
 use lockstep_device::ToGuest;
-use lockstep_episode::{Action, Branch, Episode, Fault, ForkPoint, Member};
+use lockstep_episode::{Branch, Episode, Fault, ForkPoint, Member};
 use lockstep_record::EventKind;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
@@ -56,11 +56,6 @@ impl Lineage {
 
     pub fn note_fault(&mut self, fault: Fault) {
         self.faults.push(fault);
-    }
-
-    /// It may come in the gap after the verdict, which it does not spoil. But a signal must find a process, in a replay too.
-    pub fn note_callers_fault(&mut self, action: &Action, at_ns: u64) {
-        self.note_fault(Fault { by_caller: true, ..Fault::new(at_ns, action.clone()) });
     }
 
     /// Those that a replay redoes are its episode's own.

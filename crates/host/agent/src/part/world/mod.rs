@@ -161,8 +161,8 @@ impl World {
     pub fn next_request(&mut self, now_ns: u64) -> Option<Asked> {
         let asked = self.control.next_request(now_ns)?;
         match asked.reason {
-            StopReason::Fault(ref actions, FaultSource::Caller) => {
-                actions.iter().for_each(|action| self.lineage.note_callers_fault(action, now_ns));
+            StopReason::Fault(ref line, FaultSource::Caller) => {
+                line.faults_at(now_ns).for_each(|fault| self.lineage.note_fault(Fault { by_caller: true, ..fault }));
             }
             StopReason::ForPeer { from, to, at_ns, ref bytes } => self.pass_to_peer(from, to, at_ns, bytes, now_ns),
             StopReason::Resume { .. } => self.take_own_seed(now_ns),

@@ -20,7 +20,8 @@ impl Outages {
 impl World {
     /// Takes in the next fault, and says whether it is left out.
     pub fn leaves_stopped(&mut self, fault: &Fault, source: FaultSource) -> bool {
-        let (Fault { at_ns, action, optional, by_caller }, Outages { planned, requested }) = (fault, &mut self.outages);
+        let (Fault { at_ns, action, optional, by_caller, .. }, Outages { planned, requested }) =
+            (fault, &mut self.outages);
         let Some(member) = action.member().filter(|_| action.stops_or_starts()) else { return false };
         if source != FaultSource::Episode || *by_caller {
             requested.apply(action, ());

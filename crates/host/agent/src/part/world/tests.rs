@@ -30,8 +30,8 @@ fn stop(world: &mut World, now_ns: u64, reason: StopReason) -> Vec<StopReason> {
     world.control.submit(Asked { part: 0, ticket: 0, reason });
     let mut done = Vec::new();
     while let Some(Asked { reason, .. }) = world.next_request(now_ns) {
-        if let StopReason::Fault(actions, source) = &reason {
-            actions.iter().for_each(|action| apply(world, action, *source, now_ns));
+        if let StopReason::Fault(line, source) = &reason {
+            line.actions.iter().for_each(|action| apply(world, action, *source, now_ns));
         }
         done.push(reason);
     }
@@ -162,7 +162,7 @@ fn the_first_part_records_every_fault_and_who_asked_for_it() {
     let episode = episode(&[(10, Action::Freeze { member: 1 })]);
     let recorded = [0, 1].map(|part| {
         let mut world = World::new(Plan::new(episode.clone(), Vec::new(), part, &[0, 1, 0], 0, false), None);
-        stop(&mut world, 10, StopReason::Fault(vec![Action::Heal], FaultSource::Guest));
+        stop(&mut world, 10, StopReason::Fault(vec![Action::Heal].into(), FaultSource::Guest));
         world.events.into_iter().map(|event| (event.text, event.source.unwrap())).collect::<Vec<_>>()
     });
     let expected = [("freeze = \"server\"", FaultSource::Episode), ("heal = true", FaultSource::Guest)];
@@ -215,7 +215,7 @@ fn nothing_changes_while_any_fork_is_under_way() {
     let [first, second] = [1, 2].map(|nth| StopReason::EndForkStop { id: FORK_STOPS_FROM + nth });
     for reason in [
         StopReason::ForkStop,
-        StopReason::Fault(vec![KILL], FaultSource::Caller),
+        StopReason::Fault(vec![KILL].into(), FaultSource::Caller),
         StopReason::ForkStop,
         StopReason::Pause,
         first,
@@ -229,7 +229,7 @@ fn nothing_changes_while_any_fork_is_under_way() {
     );
     assert_eq!(
         stop(&mut world, 5, second.clone()),
-        [second, StopReason::Fault(vec![KILL], FaultSource::Caller), StopReason::Pause]
+        [second, StopReason::Fault(vec![KILL].into(), FaultSource::Caller), StopReason::Pause]
     );
 }
 
