@@ -41,6 +41,7 @@ pub use service::{
     Attachment, FaultClass, HealthCheck, Hook, Mount, Readiness, ResourceLimit, Restart, Service, VOLUMES_FOLDER,
     plain_path, plain_user,
 };
+pub use setup::PlanNs;
 pub use sharing::{Share, SharedPoint, plan_sharing};
 pub use signal::Signal;
 pub use sweep::{Span, Sweep, SweepAction, time_within};

@@ -106,7 +106,7 @@ impl Episode {
     pub fn boot_key(&self, boot: impl Serialize) -> Option<PrefixKey> {
         let (name, faults, fork_at_ns, branches, sweeps, as_branch, follow) = Default::default();
         let booted =
-            Self { after_setup: false, name, faults, fork_at_ns, branches, sweeps, as_branch, follow, ..self.clone() };
+            Self { name, faults, fork_at_ns, branches, sweeps, as_branch, follow, ..self.clone() }.counting_from_boot();
         self.is_on_one_host().then(|| PrefixKey(digest(&("boot", booted, boot))))
     }
 }

@@ -188,7 +188,14 @@ async fn add_job_of(leader: &Arc<Leader>, episode: Episode, search: Option<Searc
     let submission = Submission { episodes: vec![episode], repeat: 1, search, ..Submission::default() };
     Batches::of(leader).submit(BATCH, submission).await.unwrap();
     let (id, slot) = (ClusterId::random(), leader.farm().queue_mut(BATCH).unwrap().open_next().unwrap());
-    leader.farm().queue_mut(BATCH).unwrap().open_mut(slot).unwrap().replicas.push(Replica::heading_for(id, 1));
+    leader
+        .farm()
+        .queue_mut(BATCH)
+        .unwrap()
+        .open_mut(slot)
+        .unwrap()
+        .replicas
+        .push(Replica::heading_for(id, lockstep_episode::PlanNs(1)));
     add(leader, id, Origin::Batch { batch: BATCH.to_owned(), slot }).await;
     id
 }
@@ -567,7 +574,7 @@ async fn a_trunks_recording_is_in_use_under_its_own_leader_and_the_next() {
             open.recording = Recording::Stored {
                 booted_as: None,
                 upload: Source::Stored(digest.clone()),
-                until_ns: 1,
+                until_ns: lockstep_episode::PlanNs(1),
                 boot: None,
                 forks: Vec::new(),
             };

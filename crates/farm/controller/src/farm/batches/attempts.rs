@@ -8,6 +8,7 @@ use crate::{
     store::Write,
 };
 use lockstep_api::{BatchState, Cause, ClusterId, Outcome, Record};
+use lockstep_episode::PlanNs;
 use std::{collections::HashSet, time::Instant};
 
 #[derive(Default)]
@@ -140,7 +141,9 @@ impl Batches<'_> {
         let Some(batch) = farm.batches.get_mut(id) else { return heard };
         let Some(open) = batch.queue.as_ref().and_then(|queue| queue.open(slot)) else { return heard };
         let is_trunk = open.is_trunk(slot);
-        let mut heirs = if is_trunk { unreached(open, cluster, record) } else { vec![slot] };
+        // One that ended before its set-up has seen no fork.
+        let end_ns = open.job.episode.plan_time(record.clock_ns, record.setup_ns).unwrap_or(PlanNs::START);
+        let mut heirs = if is_trunk { unreached(open, cluster, record, end_ns) } else { vec![slot] };
         // One copy of the output so far is enough. If this store does not know of the cancel, it runs the rest.
         let is_cancelled = batch.record.state == BatchState::Cancelled
             || record.outcome == Some(Outcome::Incomplete)
@@ -149,7 +152,7 @@ impl Batches<'_> {
         let (episode, replicas) = (open.job.episode.clone(), open.replicas.clone());
         for slot in heirs {
             let Some(queue) = &mut batch.queue else { break };
-            queue.last_end_ns = Some(record.clock_ns);
+            queue.last_end_ns = Some(end_ns);
             queue.claim(slot);
             let losses = queue.losses.get(&slot).filter(|_| is_trunk).cloned().unwrap_or_default();
             heard.forgotten.extend(queue.finish(id, slot));
@@ -171,7 +174,7 @@ impl Batches<'_> {
         }
         match batch.queue.as_mut().and_then(|queue| queue.open_mut(slot)) {
             Some(open) if open.is_trunk(slot) && !heard.kept.is_empty() && open.wants_recording() => {
-                take_recording(self.leader, id, open, cluster, record.clock_ns.saturating_sub(1));
+                take_recording(self.leader, id, open, cluster, PlanNs(end_ns.0.saturating_sub(1)));
             }
             Some(_) => {}
             None => {
@@ -203,9 +206,9 @@ impl Farm {
 }
 
 /// The pending branches whose fork a trunk did not live to see.
-fn unreached(open: &Open, cluster: ClusterId, record: &Record) -> Vec<Slot> {
+fn unreached(open: &Open, cluster: ClusterId, record: &Record, end_ns: PlanNs) -> Vec<Slot> {
     let replica = open.replicas.iter().find(|replica| replica.cluster == cluster);
-    let goal_ns = replica.and_then(Replica::goal_ns).unwrap_or(u64::MAX);
-    let from_ns = if record.outcome == Some(Outcome::ClusterFailed) { 0 } else { record.clock_ns.min(goal_ns) };
+    let goal_ns = replica.and_then(Replica::goal_ns).unwrap_or(PlanNs::NEVER);
+    let from_ns = if record.outcome == Some(Outcome::ClusterFailed) { PlanNs::START } else { end_ns.min(goal_ns) };
     open.pending.range((from_ns, None)..).map(|pending| open.slot(*pending)).collect()
 }

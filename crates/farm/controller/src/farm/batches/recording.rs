@@ -6,10 +6,11 @@ use crate::farm::{
     state::{Open, Recording},
 };
 use lockstep_api::{ClusterId, ErrorKind, Result, link::HEARTBEAT};
+use lockstep_episode::PlanNs;
 use std::sync::Arc;
 
 /// Stores the recording of a head that is paused or has ended.
-pub fn take_recording(leader: &Arc<Leader>, batch: &str, open: &mut Open, head: ClusterId, until_ns: u64) {
+pub fn take_recording(leader: &Arc<Leader>, batch: &str, open: &mut Open, head: ClusterId, until_ns: PlanNs) {
     let before = std::mem::replace(&mut open.recording, Recording::Taking);
     let (task, batch, root) = (leader.clone(), batch.to_owned(), open.job.root);
     leader.spawn(async move {

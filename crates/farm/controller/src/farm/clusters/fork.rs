@@ -11,7 +11,7 @@ use super::launch::unexpected;
 use crate::{
     farm::{
         leader::Leader,
-        state::{Activity, Cluster, Farm, Origin, Reached},
+        state::{Cluster, Farm, Origin, Reached},
     },
     store::Write,
 };
@@ -102,16 +102,8 @@ impl Leader {
         let Answer::Lease { lease, clock_ns } = self.call(source, 0, Command::ForkStop { lease_ms }).await? else {
             return Err(unexpected());
         };
-        let counts_from_setup = self.farm().cluster(source)?.episode.after_setup;
-        // An earlier leader's order may have moved a trunk since this one asked where it is.
-        if self
-            .farm()
-            .replica(source)
-            .is_some_and(|trunk| trunk.activity == Activity::Forking && trunk.at_ns < clock_ns)
-            && !counts_from_setup
-        {
+        if self.farm().job_of(source).is_some_and(|open| open.has_overshot(source, clock_ns)) {
             drop(self.call(source, 0, Command::Release { lease }));
-            self.farm().job_of(source).into_iter().for_each(|open| open.locate(source, clock_ns));
             return Err(ErrorKind::Unavailable.because(format!("the trunk {source} has gone past the fork")));
         }
         // This is all that they will have reached if the source was paused, and it is stored while they are being made.

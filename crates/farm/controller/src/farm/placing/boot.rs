@@ -11,7 +11,7 @@ use crate::{
     source::Slot,
 };
 use lockstep_api::{ClusterId, Error, ErrorKind, link::Keeping};
-use lockstep_episode::{Episode, Follow, ForkPoint};
+use lockstep_episode::{Episode, Follow, ForkPoint, PlanNs, Source};
 use lockstep_search::Ancestor;
 use std::{sync::Arc, time::Instant};
 
@@ -25,7 +25,7 @@ pub struct Boot {
     pub date_ns: u64,
     pub past: Past,
     /// Where a trunk's replica is to pause.
-    pub until_ns: Option<u64>,
+    pub until_ns: Option<PlanNs>,
     pub keeping: Keeping,
     pub sharing: Sharing,
     pub queued_since: Instant,
@@ -38,7 +38,8 @@ pub enum Past {
     /// Whatever its episode says.
     AsSubmitted,
     Ancestor(Ancestor),
-    Head(Follow, Vec<ForkPoint>),
+    /// A head's recording, where that ends, and its forks.
+    Head(Source, PlanNs, Vec<ForkPoint>),
 }
 
 impl Boot {
@@ -76,11 +77,11 @@ impl Boot {
     async fn launch(&self, leader: &Arc<Leader>) -> Result<(), (String, Error)> {
         let follow = match &self.past {
             Past::AsSubmitted => self.episode.follow.clone(),
-            // Its time counts from set-up, and is where the recording ends.
-            Past::Head(follow, _) if self.episode.after_setup => {
-                Some(Follow { until_ns: Some(u64::MAX), ..follow.clone() })
+            Past::Head(recording, end_ns, _) => {
+                // If only the recording knows what cluster time that is, all of it is followed.
+                let until_ns = self.episode.cluster_time_ns(*end_ns, None).unwrap_or(u64::MAX);
+                Some(Follow { recording: recording.clone(), until_ns: Some(until_ns) })
             }
-            Past::Head(follow, _) => Some(follow.clone()),
             Past::Ancestor(Ancestor { cluster, until_ns, .. }) => {
                 let recording = Searches::of(leader).recording(&self.batch, *cluster).await;
                 let recording = recording.map_err(|error| (String::new(), error))?;
@@ -88,7 +89,7 @@ impl Boot {
             }
         };
         let (seed, date_ns) = (Some(self.seed), Some(self.date_ns));
-        let forks = if let Past::Head(_, forks) = &self.past
+        let forks = if let Past::Head(.., forks) = &self.past
             && !self.episode.after_setup
         {
             forks
@@ -97,7 +98,9 @@ impl Boot {
         };
         let episode =
             || Episode { seed, date_ns, follow: follow.clone(), as_branch: forks.clone(), ..self.episode.outline() };
-        leader.launch(self.cluster, episode, self.until_ns, self.keeping, self.sharing.clone()).await
+        leader
+            .launch(self.cluster, episode, self.until_ns.map(|until_ns| until_ns.0), self.keeping, self.sharing.clone())
+            .await
     }
 
     fn note_start(&self, leader: &Leader) {

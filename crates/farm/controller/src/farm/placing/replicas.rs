@@ -5,14 +5,15 @@ use crate::{
         batches::recording::take_recording,
         clusters::inspector::Inspector,
         leader::Leader,
-        state::{Activity, Cluster, Farm, Loss, Open, Queue},
+        state::{Activity, Cluster, Farm, Loss, Open, Queue, STATUS_RETRY_GAP},
     },
     source::Slot,
 };
 use lockstep_api::{
-    Cause, ClusterId,
+    Cause, ClusterId, Record,
     link::{Command, Prefix, Request},
 };
+use lockstep_episode::PlanNs;
 use std::sync::Arc;
 
 fn make_idle(leader: &Leader, id: ClusterId) {
@@ -40,8 +41,8 @@ pub async fn await_trunks(leader: &Leader, id: ClusterId, prefix: &Prefix) {
     }
 }
 
-pub async fn move_on(leader: Arc<Leader>, id: ClusterId, to_ns: u64) {
-    if leader.insist(id, Command::Resume { until_ns: Some(to_ns) }.into()).await.is_ok() {
+pub async fn move_on(leader: Arc<Leader>, id: ClusterId, to_ns: PlanNs) {
+    if leader.insist(id, Command::Resume { until_ns: Some(to_ns.0) }.into()).await.is_ok() {
         arrive(&leader, id).await;
     }
 }
@@ -111,10 +112,16 @@ fn leave_closed_hosts(leader: &Arc<Leader>, farm: &mut Farm, batch: &str, root: 
 /// Finds where an earlier leader sent a replica.
 async fn locate(leader: Arc<Leader>, id: ClusterId) {
     while leader.await_pause(id).await.is_ok() {
-        if let Ok(status) = Inspector::of(&leader).status(id).await {
-            leader.farm().job_of(id).into_iter().for_each(|open| open.locate(id, status.clock_ns));
-            return make_idle(&leader, id);
+        let Ok(Record { clock_ns, setup_ns, .. }) = Inspector::of(&leader).record(id).await else {
+            tokio::time::sleep(STATUS_RETRY_GAP).await;
+            continue;
+        };
+        if let Some(open) = leader.farm().job_of(id) {
+            // A trunk pauses only at its episode's times. One that is short of those has ended.
+            let Some(at_ns) = open.job.episode.plan_time(clock_ns, setup_ns) else { return };
+            open.locate(id, at_ns, setup_ns);
         }
+        return make_idle(&leader, id);
     }
 }
 

@@ -14,7 +14,7 @@ use crate::{
     source::{Job, Slot},
 };
 use lockstep_api::{ClusterId, Team, link::Prefix};
-use lockstep_episode::{Follow, PrefixKey};
+use lockstep_episode::{PlanNs, PrefixKey};
 use lockstep_placing::{Demand, Passed, Refusal, Served, Size, Urgency};
 use std::{
     collections::{HashMap, HashSet},
@@ -50,7 +50,7 @@ enum Share {
     Follow,
     Record(Replica),
     /// The head runs on to the last fork, and leaves the branches before that to followers.
-    RunAhead(Replica, u64),
+    RunAhead(Replica, PlanNs),
 }
 
 fn queue_of<'a>(farm: &'a Farm, batch: &str) -> &'a Queue {
@@ -201,7 +201,7 @@ impl<'a> Round<'a> {
         *waiting_for = waiting_for.take().or(why);
     }
 
-    fn send(&mut self, id: ClusterId, to_ns: u64) {
+    fn send(&mut self, id: ClusterId, to_ns: PlanNs) {
         if let Some(replica) = self.farm.replica_mut(id) {
             (replica.at_ns, replica.activity) = (to_ns, Activity::Moving);
             self.leader.spawn(replicas::move_on(self.leader.clone(), id, to_ns));
@@ -337,7 +337,7 @@ impl<'a> Round<'a> {
         let replicas = queue.waiting().flat_map(|open| &open.replicas);
         let taken: HashSet<_> = replicas.flat_map(agents_of).map(|agent| agent.machine).collect();
         let excess = |open: &Open| open.pending.len().saturating_sub(open.replicas.iter().map(cores_of).sum());
-        let end_ns = |open: &Open| queue.last_end_ns.unwrap_or(open.job.episode.limit_ns);
+        let end_ns = |open: &Open| queue.last_end_ns.unwrap_or(PlanNs(open.job.episode.limit_ns));
         let step = |open: &Open| match (open.pending.last()?.0, open.head()) {
             (last_ns, _) if open.is_recorded_until(last_ns) => Some(Share::Follow),
             (_, Some(head)) if !open.may_be_recorded() || !head.is_paused() => None,
@@ -388,15 +388,15 @@ impl<'a> Round<'a> {
                 (replica.horizon_ns, prefix) = (Some(*until_ns), None);
                 head = open.job.points.iter().find(|it| it.takers.is_none()).map(|it| it.key).zip(*booted_as);
                 (seed, date_ns) = boot.unwrap_or((seed, date_ns));
-                past = Past::Head(Follow { recording: upload.clone(), until_ns: replica.horizon_ns }, forks.clone());
+                past = Past::Head(upload.clone(), *until_ns, forks.clone());
             }
             open.replicas.push(replica);
         } else {
             queue.claim(root);
         }
         let mut placed = Cluster::new(origin(batch, root), episode.clone(), kind, hosts, demand);
-        if let Past::Head(follow, _) = &past {
-            placed.horizon_ns = follow.until_ns;
+        if let Past::Head(_, end_ns, _) = &past {
+            placed.horizon_ns = Some(*end_ns);
         }
         if let Some(prefix) = &prefix {
             let may_be_copy = prefix.stops_ns.is_none() && until_ns.is_some();

@@ -1,5 +1,6 @@
 //! Plays agents against a leader that places batches.
 
+mod inherited;
 mod moves;
 mod reads;
 mod retries;
@@ -27,7 +28,7 @@ use lockstep_api::{
     Submission, VerdictLine,
     link::{Answer, Command, PartState, PartStatus, Request},
 };
-use lockstep_episode::{Episode, Programs, Source};
+use lockstep_episode::{Episode, PlanNs, Programs, Source};
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 const PLAIN: &str = "[[member]]\nname = 'm'\nverdict = true\ncommand = ['true']\n";
@@ -389,6 +390,7 @@ async fn a_trunk_leaves_a_host_that_is_drained_or_has_no_disk_once_another_can_t
 /// Leaves a replica on host `a` that has been sent past the branch at 1 s, to the one at 60 s.
 async fn leave_replica(stores: &Stores, horizon_ns: Option<u64>) -> ClusterId {
     let (id, text) = (ClusterId::random(), forking(&[1, 60]));
+    let horizon_ns = horizon_ns.map(PlanNs);
     let work = async |leader: &Arc<Leader>| {
         FakeAgent::join(leader, "a");
         submit(leader, BATCH, &[&text], None).await;

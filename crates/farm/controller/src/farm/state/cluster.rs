@@ -6,7 +6,7 @@ use lockstep_api::{
     ClusterId, Error, ErrorKind, Owner, Team,
     link::{PartLoad, PartState},
 };
-use lockstep_episode::Episode;
+use lockstep_episode::{Episode, PlanNs};
 use lockstep_placing::{Demand, Kind};
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Instant};
@@ -94,7 +94,7 @@ pub struct Cluster {
     /// Names the sandbox whose limit on processes it shares with all that grew from one kept trunk.
     pub kin: Option<ClusterId>,
     /// Set for a replica that follows its head's recording, to where that ends.
-    pub horizon_ns: Option<u64>,
+    pub horizon_ns: Option<PlanNs>,
     pub parts: Vec<Part>,
     pub moves: Moves,
     pub placed: Instant,

@@ -5,6 +5,7 @@ use crate::{
     source::{Job, Slot, Source},
     store::Write,
 };
+use lockstep_episode::PlanNs;
 use lockstep_placing::Kind;
 use std::{
     collections::{BTreeSet, HashMap, HashSet},
@@ -12,7 +13,7 @@ use std::{
 };
 
 /// A slot that waits for a cluster, after the time at which it forks.
-pub type Pending = (u64, Option<u32>);
+pub type Pending = (PlanNs, Option<u32>);
 
 /// A job that is under way.
 pub struct Open {
@@ -83,7 +84,7 @@ impl Open {
 }
 
 pub fn place_of(job: &Job, branch: Option<u32>) -> Pending {
-    (branch.map_or(0, |branch| job.episode.fork_time_ns(&job.episode.branches[branch as usize])), branch)
+    (branch.map_or(PlanNs::START, |branch| job.episode.fork_time(&job.episode.branches[branch as usize])), branch)
 }
 
 pub fn recording_folder(id: &str) -> String {

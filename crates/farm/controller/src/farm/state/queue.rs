@@ -13,7 +13,7 @@ use crate::{
     store::Write,
 };
 use lockstep_api::{BatchState, Cause, ClusterId, Team, link::Prefix};
-use lockstep_episode::Episode;
+use lockstep_episode::{Episode, PlanNs};
 use lockstep_placing::Served;
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap, HashSet},
@@ -59,8 +59,8 @@ pub struct Queue {
     pub waiting_for: Option<String>,
     /// Why the object store last refused results, until it next takes any.
     pub unstored: Option<String>,
-    /// The cluster time at which its last episode ended.
-    pub last_end_ns: Option<u64>,
+    /// How far its last episode had got when it ended.
+    pub last_end_ns: Option<PlanNs>,
 }
 
 pub fn loss_folder(id: &str) -> String {
@@ -187,7 +187,7 @@ impl Queue {
     }
 
     /// Counts a cluster that an earlier leader placed, if it is still wanted.
-    pub fn inherit(&mut self, slot: Slot, cluster: ClusterId, horizon_ns: Option<u64>) -> Option<Arc<Episode>> {
+    pub fn inherit(&mut self, slot: Slot, cluster: ClusterId, horizon_ns: Option<PlanNs>) -> Option<Arc<Episode>> {
         if self.open(slot).is_none() {
             self.source.resume(slot.root()).map(|job| self.add(job))?;
         }

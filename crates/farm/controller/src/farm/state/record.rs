@@ -6,6 +6,7 @@ use super::{
 };
 use crate::store::Write;
 use lockstep_api::{ClusterId, Owner, moving::Placement};
+use lockstep_episode::PlanNs;
 use serde::{Deserialize, Serialize};
 use std::{collections::HashSet, time::Duration};
 
@@ -49,7 +50,7 @@ pub struct ClusterRecord {
     pub reached: Reached,
     pub owner: Option<Owner>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub horizon_ns: Option<u64>,
+    pub horizon_ns: Option<PlanNs>,
     /// Those of its hosts that have connected without it, while it is stranded.
     #[serde(skip)]
     pub lacking: HashSet<String>,

@@ -1,7 +1,7 @@
 //! A cluster that runs a trunk, and the recording that it may follow.
 
 use lockstep_api::ClusterId;
-use lockstep_episode::{ForkPoint, Source};
+use lockstep_episode::{ForkPoint, PlanNs, Source};
 use serde::{Deserialize, Serialize};
 
 /// What other hosts need to run a trunk.
@@ -12,7 +12,7 @@ pub enum Recording {
     Taking,
     Stored {
         upload: Source,
-        until_ns: u64,
+        until_ns: PlanNs,
         /// The seed and date that the head booted with, which are another job's if it is a copy of a kept trunk.
         #[serde(default)]
         boot: Option<(u64, u64)>,
@@ -38,9 +38,11 @@ impl Recording {
 pub struct Replica {
     pub cluster: ClusterId,
     /// Where it is paused, or will be.
-    pub at_ns: u64,
+    pub at_ns: PlanNs,
     /// Where the recording that it follows ends. A head has none.
-    pub horizon_ns: Option<u64>,
+    pub horizon_ns: Option<PlanNs>,
+    /// The cluster time at which it completed its set-up. Only an inherited one is asked for that.
+    pub setup_ns: Option<u64>,
     pub activity: Activity,
     /// Its branches keep failing on its hosts, or those are being drained, so the trunk is to run on others.
     pub must_relocate: bool,
@@ -60,21 +62,29 @@ pub enum Activity {
 }
 
 impl Replica {
-    pub fn heading_for(cluster: ClusterId, at_ns: u64) -> Self {
-        Self { cluster, at_ns, horizon_ns: None, activity: Activity::Moving, must_relocate: false, is_cramped: false }
+    pub fn heading_for(cluster: ClusterId, at_ns: PlanNs) -> Self {
+        Self {
+            cluster,
+            at_ns,
+            horizon_ns: None,
+            setup_ns: None,
+            activity: Activity::Moving,
+            must_relocate: false,
+            is_cramped: false,
+        }
     }
 
-    pub fn inherited(cluster: ClusterId, horizon_ns: Option<u64>) -> Self {
-        Self { activity: Activity::Unknown, horizon_ns, ..Self::heading_for(cluster, 0) }
+    pub fn inherited(cluster: ClusterId, horizon_ns: Option<PlanNs>) -> Self {
+        Self { activity: Activity::Unknown, horizon_ns, ..Self::heading_for(cluster, PlanNs::START) }
     }
 
     /// Where it was sent, unless only an earlier leader knew.
-    pub fn goal_ns(&self) -> Option<u64> {
+    pub fn goal_ns(&self) -> Option<PlanNs> {
         (!matches!(self.activity, Activity::Unknown | Activity::Locating)).then_some(self.at_ns)
     }
 
-    pub fn can_reach(&self, at_ns: u64) -> bool {
-        (self.at_ns..=self.horizon_ns.unwrap_or(u64::MAX)).contains(&at_ns)
+    pub fn can_reach(&self, at_ns: PlanNs) -> bool {
+        (self.at_ns..=self.horizon_ns.unwrap_or(PlanNs::NEVER)).contains(&at_ns)
     }
 
     pub fn is_paused(&self) -> bool {

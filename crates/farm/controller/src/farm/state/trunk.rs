@@ -8,6 +8,7 @@ use super::{
     replica::{Activity, Recording, Replica},
 };
 use lockstep_api::{Cause, ClusterId};
+use lockstep_episode::PlanNs;
 
 /// If this many hosts cannot follow a recording, it is the recording that is at fault.
 const MAX_REFUSALS: usize = 3;
@@ -19,14 +20,25 @@ impl Open {
 
     /// Takes in where an inherited replica is. Earlier versions stored no horizon, and one that is short of the
     /// recording's end is taken to follow it.
-    pub fn locate(&mut self, cluster: ClusterId, at_ns: u64) {
+    pub fn locate(&mut self, cluster: ClusterId, at_ns: PlanNs, setup_ns: Option<u64>) {
         let horizon_ns = match self.recording {
             Recording::Stored { until_ns, .. } if at_ns < until_ns => Some(until_ns),
             _ => None,
         };
         if let Some(replica) = self.replica_mut(cluster) {
             (replica.at_ns, replica.horizon_ns) = (at_ns, replica.horizon_ns.or(horizon_ns));
+            replica.setup_ns = setup_ns;
         }
+    }
+
+    /// Whether a replica that is about to fork stands past that fork. An earlier leader's order may have moved it since
+    /// this one asked where it is.
+    pub fn has_overshot(&mut self, cluster: ClusterId, clock_ns: u64) -> bool {
+        let Some(&mut Replica { at_ns, setup_ns, activity: Activity::Forking, .. }) = self.replica_mut(cluster) else {
+            return false;
+        };
+        let later_ns = self.job.episode.plan_time(clock_ns, setup_ns).filter(|now_ns| at_ns < *now_ns);
+        later_ns.inspect(|later_ns| self.locate(cluster, *later_ns, setup_ns)).is_some()
     }
 
     /// The pending branches that a replica can still get to.
@@ -53,7 +65,7 @@ impl Open {
         self.replicas.iter().filter(|replica| replica.horizon_ns.is_none()).max_by_key(|head| head.at_ns).copied()
     }
 
-    pub fn is_recorded_until(&self, at_ns: u64) -> bool {
+    pub fn is_recorded_until(&self, at_ns: PlanNs) -> bool {
         matches!(self.recording, Recording::Stored { until_ns, .. } if until_ns >= at_ns)
     }
 
@@ -62,7 +74,7 @@ impl Open {
     }
 
     /// The time of the first of what is pending, if no replica can get to it.
-    fn left_behind(&self) -> Option<u64> {
+    fn left_behind(&self) -> Option<PlanNs> {
         let at_ns = self.pending.first()?.0;
         (!self.replicas.iter().any(|replica| replica.can_reach(at_ns))).then_some(at_ns)
     }
@@ -81,9 +93,9 @@ impl Open {
 
     /// Whether it pays for the head to run past every pending branch, so that other hosts can have the recording. That
     /// run and the replay of it must take less time than its own `cores` would need for branches that end at `end_ns`.
-    pub fn is_worth_running_ahead(&self, cores: usize, end_ns: u64) -> bool {
-        let work_ns: u128 = self.pending.iter().map(|(at_ns, _)| u128::from(end_ns.saturating_sub(*at_ns))).sum();
-        self.pending.last().is_some_and(|(last_ns, _)| work_ns > 2 * u128::from(*last_ns) * cores as u128)
+    pub fn is_worth_running_ahead(&self, cores: usize, end_ns: PlanNs) -> bool {
+        let work_ns: u128 = self.pending.iter().map(|(at_ns, _)| u128::from(end_ns.0.saturating_sub(at_ns.0))).sum();
+        self.pending.last().is_some_and(|(last_ns, _)| work_ns > 2 * u128::from(last_ns.0) * cores as u128)
     }
 
     /// Whether a replica that has ended leaves the branches as they were, with no verdict and no attempt lost.
@@ -129,7 +141,8 @@ mod tests {
     }
 
     fn idle(id: u64, at_ns: u64, horizon_ns: Option<u64>) -> Replica {
-        Replica { horizon_ns, activity: Activity::Idle, ..Replica::heading_for(ClusterId(id), at_ns) }
+        let horizon_ns = horizon_ns.map(PlanNs);
+        Replica { horizon_ns, activity: Activity::Idle, ..Replica::heading_for(ClusterId(id), PlanNs(at_ns)) }
     }
 
     #[test]
@@ -138,7 +151,7 @@ mod tests {
         let open = queue.open_mut(ROOT).unwrap();
         open.replicas = vec![idle(0, 10, None), idle(1, 5, Some(30)), idle(2, 31, Some(39))];
         let next: Vec<_> = open.replicas.iter().map(|replica| open.next_for(replica, |_| true)).collect();
-        assert_eq!(next, [Some((10, Some(1))), Some((20, Some(2))), None]);
+        assert_eq!(next, [Some((PlanNs(10), Some(1))), Some((PlanNs(20), Some(2))), None]);
         assert!(open.is_spent(&open.replicas[2]) && !open.needs_boot());
     }
 
@@ -156,7 +169,7 @@ mod tests {
             Recording::Stored {
                 booted_as: None,
                 upload: Source::Stored(String::new()),
-                until_ns: 20,
+                until_ns: PlanNs(20),
                 boot: None,
                 forks: Vec::new(),
             },

@@ -48,7 +48,14 @@ impl Stores {
 
 async fn fail_next_job(leader: &Arc<Leader>) -> ClusterId {
     let (id, slot) = (ClusterId::random(), leader.farm().queue_mut(BATCH).unwrap().open_next().unwrap());
-    leader.farm().queue_mut(BATCH).unwrap().open_mut(slot).unwrap().replicas.push(Replica::heading_for(id, 1));
+    leader
+        .farm()
+        .queue_mut(BATCH)
+        .unwrap()
+        .open_mut(slot)
+        .unwrap()
+        .replicas
+        .push(Replica::heading_for(id, lockstep_episode::PlanNs(1)));
     add(leader, id, Origin::Batch { batch: BATCH.to_owned(), slot }).await;
     end(leader, id).await;
     id

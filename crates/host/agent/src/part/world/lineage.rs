@@ -142,7 +142,6 @@ impl World {
         let Lineage { forks, forks_to_come, faults, .. } = &self.lineage;
         let branch = submitted.branches.iter().find(|branch| Some(&branch.name) == self.branch.as_ref());
         let ran = Episode {
-            after_setup: false,
             name: branch.map_or_else(|| submitted.name.clone(), |branch| submitted.branch_name(branch)),
             zones: submitted.zones.clone(),
             mute: submitted.mute.clone(),
@@ -156,8 +155,8 @@ impl World {
             ..*submitted
         };
         if !self.awaits_setup() || !faults.is_empty() || !forks.is_empty() {
-            return ran;
+            return ran.counting_from_boot();
         }
-        Episode { after_setup: true, faults: submitted.faults.clone(), as_branch: submitted.as_branch.clone(), ..ran }
+        Episode { faults: submitted.faults.clone(), as_branch: submitted.as_branch.clone(), ..ran }
     }
 }

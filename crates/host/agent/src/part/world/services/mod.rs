@@ -30,8 +30,7 @@ pub struct Services {
 
 impl Services {
     pub fn new(episode: &Episode) -> Self {
-        let has_services = episode.members.iter().any(|member| member.service.is_some());
-        if !has_services && !episode.after_setup && episode.duration_ns.is_none() {
+        if !episode.tracks_setup() {
             return Self::default();
         }
         let names = episode.members.iter().flat_map(|member| member.mounts()).flat_map(|mount| &mount.volume);

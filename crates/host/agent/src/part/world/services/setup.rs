@@ -39,7 +39,7 @@ impl World {
 
     /// The cluster time from which the episode's own times count.
     pub(in super::super) fn origin_ns(&self) -> u64 {
-        self.setup_ns().filter(|_| self.plan.episode.after_setup).unwrap_or(0)
+        self.plan.episode.origin_ns(self.setup_ns()).unwrap_or(0)
     }
 
     /// The cluster time of a pause, unless that is still to be found. A farm sends a trunk to its episode's times, and a
