@@ -105,7 +105,7 @@ impl Command {
                 print_tokens(printer, &tokens)
             }
             Self::Token(TokenCommand::Revoke { id, farm }) => {
-                let id = if team::authority_in(&id).is_some() { team::token_id(&id) } else { id };
+                let id = team::id_in(&id)?;
                 print_tokens(printer, &[farm.client()?.revoke_token(&id).await?])
             }
             Self::Teams { team: None, farm, .. } => print_teams(printer, &farm.client()?.teams().await?),

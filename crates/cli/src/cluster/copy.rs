@@ -9,11 +9,12 @@ use crate::{
     run::rename_if_free,
 };
 use futures_util::{TryFutureExt, stream};
-use lockstep_api::{ByteStream, ClusterId, upload};
-use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, utimensat};
+use lockstep_api::{ByteStream, ClusterId};
+use lockstep_archive::{Entry, Reader, Unpacker};
 use std::{
     fs::{self, File},
     io,
+    os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
 };
 use tokio::task::spawn_blocking;
@@ -97,7 +98,7 @@ async fn download(archive: ByteStream, into: &Path, interrupt: &mut Interrupt) -
     let (archive, into) = (SyncIoBridge::new(StreamReader::new(archive)), into.to_owned());
     let mut unpacking = spawn_blocking(move || unpack(archive, &into));
     match interrupt.or(async { Ok((&mut unpacking).await) }).await {
-        Ok(unpacked) => Ok(unpacked.map_err(io::Error::from)?.map_err(|error| upload::unpack_error(&error))?),
+        Ok(unpacked) => Ok(unpacked.map_err(io::Error::from)?.map_err(lockstep_api::Error::from)?),
         Err(interrupted) => {
             rest.abort();
             let _ = unpacking.await;
@@ -108,27 +109,17 @@ async fn download(archive: ByteStream, into: &Path, interrupt: &mut Interrupt) -
 
 /// Keeps times and modes, but for the set-id bits, with which a member's program would run as this user.
 fn unpack(archive: impl io::Read, into: &Path) -> io::Result<()> {
-    let (mut archive, mut folders) = (tar::Archive::new(archive), Vec::new());
-    archive.set_preserve_permissions(true);
-    archive.set_mask(0o6000);
     // The end of the download says whether the archive is whole.
-    archive.set_ignore_zeros(true);
-    for entry in archive.entries()? {
-        let mut entry = entry?;
-        let path = into.join(PathBuf::from_iter(entry.path()?.components()));
-        let time = Timespec { tv_sec: entry.header().mtime()?.cast_signed(), tv_nsec: 0 };
-        if !path.starts_with(into) || !entry.unpack_in(into)? {
-            return Err(io::Error::other(format!("{} is outside the copy", path.display())));
+    let (mut archive, mut unpacker, mut folders) = (Reader::joined(archive), Unpacker::new(into, ""), Vec::new());
+    let finish = |(entry, path): (Entry, PathBuf)| {
+        if !path.is_symlink() {
+            fs::set_permissions(&path, fs::Permissions::from_mode(entry.mode & 0o1777))?;
         }
-        match path.symlink_metadata()?.is_dir() {
-            // What is put in a folder changes its time.
-            true => folders.push((path.canonicalize()?, time)),
-            false => set_time(&path, time)?,
-        }
+        entry.date(&path)
+    };
+    while let Some(made) = unpacker.next(&mut archive)? {
+        // What is put in a folder changes its time, and its mode may forbid that.
+        if made.0.kind.is_dir() { folders.push(made) } else { finish(made)? }
     }
-    folders.into_iter().try_for_each(|(folder, time)| set_time(&folder, time))
-}
-
-fn set_time(path: &Path, time: Timespec) -> io::Result<()> {
-    Ok(utimensat(CWD, path, &Timestamps { last_access: time, last_modification: time }, AtFlags::SYMLINK_NOFOLLOW)?)
+    folders.into_iter().rev().try_for_each(finish)
 }

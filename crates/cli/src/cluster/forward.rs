@@ -8,7 +8,7 @@ use crate::{
 };
 use futures_util::{StreamExt, TryStreamExt};
 use itertools::Itertools;
-use lockstep_api::{Client, ClusterId, socket::Frame};
+use lockstep_api::{Client, ClusterId, ErrorKind, socket::Frame};
 use rustix::net::sockopt;
 use std::{io, net::SocketAddr, os::fd::AsFd, sync::Arc, time::Duration};
 use tokio::{
@@ -55,11 +55,16 @@ impl Forward {
     /// Serves until it is interrupted, or the cluster ends.
     async fn listen(self, printer: Printer) -> Result<()> {
         let (client, id, (member, port)) = (self.target.client()?, self.target.id, self.to);
-        let members = client.status(id).await?.members;
-        if !members.contains_key(&member) {
-            let message = format!("the cluster has no member `{member}`, only {}", members.keys().join(", "));
-            return Err(Exit::BAD_INPUT.because(message));
-        }
+        let may_read = match client.status(id).await.map(|cluster| cluster.members) {
+            Ok(members) if !members.contains_key(&member) => {
+                let message = format!("the cluster has no member `{member}`, only {}", members.keys().join(", "));
+                return Err(Exit::BAD_INPUT.because(message));
+            }
+            Err(error) if error.kind == ErrorKind::Forbidden => {
+                client.check_ports(id, &member, false).await.map(|()| false)?
+            }
+            members => members.map(|_| true)?,
+        };
         let refused = |error| Exit::BAD_INPUT.because(format!("cannot listen on {}: {error}", self.listen));
         let listener = TcpListener::bind(self.listen).await.map_err(refused)?;
         // Until a reply is whole, any end gives its client a reset, so that it takes no cut reply for a whole one.
@@ -71,7 +76,12 @@ impl Forward {
         printer.value(&serde_json::json!({ "address": address }), || address)?;
 
         let (mut connections, is_private) = (JoinSet::new(), address.ip().is_loopback());
-        let mut ended = std::pin::pin!(client.wait(id));
+        let mut ended = std::pin::pin!(async {
+            match may_read {
+                true => client.wait(id).await.map(|cluster| format!(": {}", super::show::headline(&cluster))),
+                false => client.check_ports(id, &member, true).await.map(|()| String::new()),
+            }
+        });
         loop {
             tokio::select! {
                 local = accept(&listener) => {
@@ -80,8 +90,8 @@ impl Forward {
                 Some(Ok(served)) = connections.join_next() => {
                     served.unwrap_or_else(|failure| eprintln!("a connection ended: {}", failure.message));
                 }
-                cluster = &mut ended => {
-                    eprintln!("the cluster has ended: {}", super::show::headline(&cluster?));
+                how = &mut ended => {
+                    eprintln!("the cluster has ended{}", how?);
                     // A member's last reply may still be on its way to a client.
                     return interrupt.or(async { Ok(connections.join_all().await) }).await.map(drop);
                 }

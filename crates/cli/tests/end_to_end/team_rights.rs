@@ -57,6 +57,7 @@ y n y n  - n  DELETE /v1/clusters/{id}/holds/{hold}
 n n y n  - n  GET /v1/clusters/{id}/snapshot
 n n y n  - n  GET /v1/clusters/{id}/members/{member}/exec
 n n y n  - n  GET /v1/clusters/{id}/members/{member}/files
+n n y n  - n  GET /v1/clusters/{id}/members/{member}/ports
 n n y n  - n  GET /v1/clusters/{id}/members/{member}/ports/{port}
 n n y n  - n  GET /v1/clusters/{id}/members/{member}/cores/{pid}
 y n n n  - n  DELETE /v1/clusters/{id}

@@ -172,3 +172,81 @@ fn a_restored_backup_brings_no_revoked_token_back() {
     let _controller = nodes.controller(0, &["--objects", "objects"]);
     assert_eq!([&kept, &revoked].map(|token| as_holder(&nodes, token, &["batches"]).code), [Some(0), Some(2)]);
 }
+
+#[test]
+fn a_token_that_reads_all_gives_its_team_nothing_by_a_recording_or_a_replay() {
+    let nodes = Nodes::new(1);
+    let _nodes = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 1));
+    let [red, auditor, blue] =
+        [("red", ALL), ("blue", "submit,read-all"), ("blue", "read")].map(|(team, can)| new_token(&nodes, team, can));
+    nodes.write("secret", "x").write("e.toml", napper("e", 0.0, 0) + "files = { '/secret' = 'secret' }");
+    let recording_of = |token, id: &str| {
+        as_holder(&nodes, token, &["wait", id]).ok();
+        curl(&nodes, token, "POST", &format!("clusters/{id}/recording"), &Value::Null)
+    };
+    let holds = |token, episode: &Value| {
+        let sources = [&episode["members"][0]["files"][0]["source"], &episode["follow"]["recording"]];
+        let paths = sources.map(|source| format!("files/{}/present", source["stored"].as_str().unwrap()));
+        paths.map(|path| curl(&nodes, token, "GET", &path, &Value::Null))
+    };
+    let reds = recording_of(&auditor, &as_holder(&nodes, &red, &["start", "e.toml"]).ok());
+    assert_eq!([holds(&auditor, &reds), holds(&blue, &reds)], [[true; 2], [false; 2]]);
+    let replay = curl(&nodes, &auditor, "POST", "clusters", &json!({ "episode": reds }));
+    assert_eq!(holds(&blue, &recording_of(&blue, replay["id"].as_str().unwrap())), [false, true]);
+}
+
+#[test]
+fn the_operator_keeps_its_forks_of_a_teams_cluster() {
+    let nodes = Nodes::new(1);
+    let _nodes = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 1));
+    let red = new_token(&nodes, "red", ALL);
+    let source = as_holder(nodes.write("e.toml", SLEEPER), &red, &["start", "e.toml", "--until", "0s"]).ok();
+    nodes.lockstep(&["fork", &source, "--paused"]).ok();
+    let request = json!({ "count": 1, "paused": true, "owner": { "name": "me", "lease_ms": 10_000 } });
+    let [operators, teams] = [crate::support::nodes::TOKEN, &red].map(|token| {
+        let copies = curl(&nodes, token, "POST", &format!("clusters/{source}/forks"), &request);
+        format!("clusters/{}", copies[0]["id"].as_str().unwrap())
+    });
+    let is_gone = |path| curl(&nodes, &red, "GET", path, &Value::Null)["kind"] == "not_found";
+    crate::support::eventually("the end of the team's own lease", || {
+        nodes.ask(0, "PUT", "/v1/owners/me").filter(|_| is_gone(&teams))
+    });
+    assert!(!is_gone(&operators));
+}
+
+#[test]
+fn forward_needs_only_the_right_to_enter_and_ends_with_its_cluster() {
+    let farm = Farm::up(1);
+    let [usual, enters] = [ALL, "exec"].map(|can| new_token(&farm, "red", can));
+    farm.write("e.toml", "[[member]]\nname = 'm'\nverdict = true\ncommand = ['sleep', '9']\n");
+    let id = as_holder(&farm, &usual, &["start", "e.toml", "--until", "1s"]).ok();
+    as_holder(&farm, &enters, &["forward", &id, "other:80"]).exits(2);
+    let mut forward =
+        Running(command(&farm, &enters, &["forward", &id, "m:80"]).stdout(Stdio::piped()).spawn().unwrap());
+    assert!(BufReader::new(forward.0.stdout.take().unwrap()).lines().next().unwrap().unwrap().starts_with("127."));
+    as_holder(&farm, &usual, &["resume", &id]).ok();
+    assert!(forward.0.wait().unwrap().success());
+}
+
+#[test]
+fn only_its_own_team_hears_that_a_result_is_damaged() {
+    let nodes = Nodes::new(1);
+    let _nodes = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 1));
+    let [red, blue] = ["red", "blue"].map(|team| new_token(&nodes, team, ALL));
+    let lines = as_holder(nodes.write("e.toml", napper("e", 0.0, 0)), &red, &["run", "e.toml", "--json"]).json_lines();
+    let id = lines[0]["cluster"].as_str().unwrap();
+    nodes.shell(&format!("printf XXXX | dd of=$(find data -path '*/{id}/ending*') bs=1 seek=100 conv=notrunc"));
+    let kinds =
+        [red, blue].map(|token| curl(&nodes, &token, "GET", &format!("clusters/{id}"), &Value::Null)["kind"].take());
+    assert_eq!(kinds, ["damaged", "not_found"]);
+}
+
+#[test]
+fn a_pasted_token_is_revoked_or_at_least_not_repeated() {
+    let nodes = Nodes::new(1);
+    let _controller = nodes.controller(0, &["--data", "data"]);
+    let token = new_token(&nodes, "red", ALL);
+    assert!(!nodes.lockstep(&["token", "revoke", &format!("'{token}'")]).exits(2).stderr.contains(&token));
+    nodes.lockstep(&["token", "revoke", &format!("{token} ")]).ok();
+    assert!(as_holder(&nodes, &token, &["batches"]).exits(2).stderr.contains("revoked"));
+}

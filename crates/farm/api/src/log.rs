@@ -1,12 +1,14 @@
 //! What members print.
 
+use crate::pipe::{Pieces, json_line};
 use lockstep_record::output::{self, Line, Lines, Stream};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::HashMap,
     fs::File,
-    io::{self, BufReader, Write},
-    path::Path,
+    io::{self, BufReader, Read},
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
 };
 use utoipa::{IntoParams, ToSchema};
 
@@ -78,26 +80,40 @@ impl LogQuery {
         wanted.filter(|name| folder.join(output::index_file_name(name)).exists()).collect()
     }
 
-    /// Writes what these members have printed so far, merged in cluster time, as a [`LogLine`] a line.
-    pub fn write_log(&self, folder: &Path, members: &[String], into: &mut impl Write) -> io::Result<()> {
-        self.write_lines(members, self.open(folder, members)?, into)
+    /// What these members have printed so far, merged in cluster time, as a [`LogLine`] a line.
+    pub fn log(&self, folder: &Path, members: Vec<String>) -> io::Result<impl Pieces + use<>> {
+        self.growing_log(folder, members, || false)
     }
 
-    pub fn open(&self, folder: &Path, members: &[String]) -> io::Result<Vec<Lines<BufReader<File>>>> {
-        let choose = |lines: Lines<_>| lines.since(self.since_ns).by_write(self.by_write).whole(self.whole);
-        members.iter().map(|member| Lines::open(folder, member).map(choose)).collect()
-    }
-
-    /// The same, from the readers that [`Self::open`] gave.
-    pub fn write_lines(
+    /// The same, but it can be read on after its end, and leaves unfinished lines for later while `may_grow` says so.
+    pub fn growing_log<F: Fn() -> bool + Clone + Send + 'static>(
         &self,
-        members: &[String],
-        lines: Vec<impl Iterator<Item = io::Result<Line>>>,
-        into: &mut impl Write,
-    ) -> io::Result<()> {
-        output::merge(lines).try_for_each(|next| {
-            let (member, line) = next?;
-            crate::pipe::write_json_line(into, &LogLine::new(&members[member], &line))
-        })
+        folder: &Path,
+        members: Vec<String>,
+        may_grow: F,
+    ) -> io::Result<impl Pieces + use<F>> {
+        let file = |name| BufReader::new(Reopened { path: folder.join(name), offset: 0 });
+        let mut logs = Vec::new();
+        for member in &members {
+            let [stdout, stderr] = Stream::BOTH.map(|stream| file(stream.file_name(member)));
+            let (lines, may_grow) =
+                (Lines::new(file(output::index_file_name(member)), stdout, stderr)?, may_grow.clone());
+            let mut lines = lines.since(self.since_ns).by_write(self.by_write).whole(self.whole);
+            logs.push(std::iter::from_fn(move || if may_grow() { lines.finished().next() } else { lines.next() }));
+        }
+        Ok(output::merge(logs)
+            .map(move |next| next.and_then(|(nth, line)| json_line(&LogLine::new(&members[nth], &line)))))
+    }
+}
+
+/// A file that takes a descriptor only during a read, since a log has three for each member and its reader may stall.
+struct Reopened {
+    path: PathBuf,
+    offset: u64,
+}
+
+impl Read for Reopened {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        File::open(&self.path)?.read_at(into, self.offset).inspect(|bytes| self.offset += *bytes as u64)
     }
 }

@@ -1,46 +1,58 @@
-//! Turns blocking code that writes into a stream of bytes.
+//! Turns blocking code into a stream of bytes. It has a thread only while it makes a chunk, and none while its reader is behind.
 
 use crate::ByteStream;
-use bytes::Bytes;
-use futures_util::{StreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, future::ready, stream};
+use itertools::Either;
 use serde::Serialize;
-use std::io::{self, BufWriter, Write};
-use tokio::sync::mpsc;
+use std::io::{self, Write};
 
 const CHUNK_BYTES: usize = 128 << 10;
 
-/// The writing end of [`pipe`]. Writes wait while the reader is behind, and fail once it is gone.
-pub struct Pipe(mpsc::Sender<io::Result<Bytes>>);
+/// Pieces of a stream, each of which may block while it is made.
+pub trait Pieces: Iterator<Item = io::Result<Vec<u8>>> + Send + 'static {}
+impl<I: Iterator<Item = io::Result<Vec<u8>>> + Send + 'static> Pieces for I {}
 
-impl Write for Pipe {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let sent = self.0.blocking_send(Ok(Bytes::copy_from_slice(bytes)));
-        sent.map(|()| bytes.len()).map_err(|_| io::ErrorKind::BrokenPipe.into())
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
-    }
-}
-
-impl Pipe {
-    pub fn is_closed(&self) -> bool {
-        self.0.is_closed()
-    }
-}
-
-/// Runs `write` on a thread that may block. If it fails, its error ends the stream.
-pub fn pipe(write: impl FnOnce(&mut BufWriter<Pipe>) -> io::Result<()> + Send + 'static) -> ByteStream {
-    let (sender, mut receiver) = mpsc::channel(4);
-    let writing = tokio::task::spawn_blocking(move || {
-        let mut writer = BufWriter::with_capacity(CHUNK_BYTES, Pipe(sender.clone()));
-        if let Err(error) = write(&mut writer).and_then(|()| writer.flush()) {
-            let _ = sender.blocking_send(Err(error));
-        }
+/// The pieces that `open` gives. An error ends the stream, after all that came before it.
+pub fn pipe<I: Pieces>(open: impl FnOnce() -> io::Result<I> + Send + 'static) -> ByteStream {
+    let pieces = std::iter::once_with(open).flat_map(|opened| match opened {
+        Ok(pieces) => Either::Left(pieces),
+        Err(error) => Either::Right(std::iter::once(Err(error))),
     });
-    let death =
-        stream::once(writing).filter_map(|ended| std::future::ready(ended.err().map(|error| Err(error.into()))));
-    stream::poll_fn(move |context| receiver.poll_recv(context)).chain(death).fuse().boxed()
+    let steps = stream::unfold(Some(pieces), async |pieces| {
+        let mut pieces = pieces?;
+        let step = move || {
+            let mut chunk = Vec::new();
+            let has_more = fill(&mut chunk, &mut pieces);
+            (chunk, has_more.map(|has_more| has_more.then_some(pieces)))
+        };
+        let stepped = tokio::task::spawn_blocking(step).await;
+        Some(match stepped.unwrap_or_else(|death| (Vec::new(), Err(death.into()))) {
+            (chunk, Ok(rest)) => (vec![Ok(chunk.into())], rest),
+            (chunk, Err(error)) => (vec![Ok(chunk.into()), Err(error)], None),
+        })
+    });
+    let chunks = steps.flat_map(stream::iter);
+    chunks.filter(|chunk| ready(!chunk.as_ref().is_ok_and(bytes::Bytes::is_empty))).fuse().boxed()
+}
+
+/// For a [`pipe`] that a caller reads. All such share a few threads, and leave the rest to the farm's own work.
+pub fn in_turns(bytes: ByteStream) -> ByteStream {
+    static TURNS: tokio::sync::Semaphore = tokio::sync::Semaphore::const_new(8);
+    let next = async |mut bytes: ByteStream| {
+        let _turn = TURNS.acquire().await;
+        Ok(bytes.try_next().await?.map(|chunk| (chunk, bytes)))
+    };
+    // A full socket may stop asking even for a chunk that has its turn, so each is a task.
+    stream::try_unfold(bytes, move |bytes| async move { tokio::spawn(next(bytes)).await? }).fuse().boxed()
+}
+
+/// Says whether there may be more.
+fn fill(chunk: &mut Vec<u8>, pieces: &mut impl Pieces) -> io::Result<bool> {
+    while chunk.len() < CHUNK_BYTES {
+        let Some(piece) = pieces.next() else { return Ok(false) };
+        chunk.append(&mut piece?);
+    }
+    Ok(true)
 }
 
 pub fn write_json_line(into: &mut impl Write, value: &impl Serialize) -> io::Result<()> {
@@ -48,14 +60,27 @@ pub fn write_json_line(into: &mut impl Write, value: &impl Serialize) -> io::Res
     into.write_all(b"\n")
 }
 
+pub fn json_line(value: &impl Serialize) -> io::Result<Vec<u8>> {
+    let mut line = Vec::with_capacity(256);
+    write_json_line(&mut line, value).map(|()| line)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
-    use futures_util::TryStreamExt;
 
     #[tokio::test]
     async fn a_writer_that_dies_does_not_end_the_stream_as_if_it_were_whole() {
-        let bytes = pipe(|into| into.write_all(b"half").map(|()| panic!("it died")));
+        let bytes = pipe(|| Ok([Ok(b"half".to_vec())].into_iter().chain(std::iter::from_fn(|| panic!("it died")))));
         assert!(bytes.try_collect::<Vec<_>>().await.is_err());
+    }
+
+    #[test]
+    fn readers_that_are_behind_hold_no_thread() {
+        let runtime = tokio::runtime::Builder::new_current_thread().max_blocking_threads(1).build().unwrap();
+        let mut streams = [(); 3].map(|()| pipe(|| Ok(std::iter::repeat_with(|| Ok(vec![7; CHUNK_BYTES])))));
+        for stream in &mut streams {
+            assert_eq!(runtime.block_on(stream.try_next()).unwrap().unwrap().len(), CHUNK_BYTES);
+        }
     }
 }

@@ -3,18 +3,17 @@
 //! Only the snapshots are tied to a build, so every later one reads the rest.
 
 use crate::{
-    ErrorKind, Record, Result,
+    ByteStream, ErrorKind, Record, Result,
     results::{RECORD, RECORD_VERSION},
+    upload,
 };
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use lockstep_archive::{Reader, Unpacker};
 use lockstep_episode::Episode;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
-use std::{
-    fs::File,
-    io::{self, Read, Write},
-    os::unix::fs::FileExt,
-    path::Path,
-};
+use std::{fs::File, io, os::unix::fs::FileExt, path::Path};
 
 /// The first entry, which holds a [`Manifest`].
 pub const MANIFEST: &str = "lockstep-saved.json";
@@ -78,21 +77,35 @@ pub fn is_saved_cluster(path: &Path) -> bool {
         && start.strip_suffix(&[0]) == Some(MANIFEST.as_bytes())
 }
 
-/// Adds a file that only its owner may read. Contents that are shorter than `bytes` are an error.
-pub fn append(to: &mut tar::Builder<impl Write>, name: &Path, bytes: u64, contents: impl Read) -> io::Result<()> {
-    let (mut header, mut contents) = (tar::Header::new_gnu(), contents.take(bytes));
+/// The entry of a file that only its owner may read. Contents of another length than `bytes` are an error.
+pub fn entry(name: &Path, bytes: u64, contents: ByteStream) -> ByteStream {
+    let (mut header, mut archive) = (tar::Header::new_gnu(), tar::Builder::new(Vec::new()));
     header.set_size(bytes);
     header.set_mode(0o600);
-    to.append_data(&mut header, name, &mut contents)?;
-    if contents.limit() > 0 { Err(io::ErrorKind::UnexpectedEof.into()) } else { Ok(()) }
+    let header = archive.append_data(&mut header, name, io::empty()).map(|()| archive.get_ref().clone().into());
+    let contents =
+        stream::try_unfold((contents, bytes), async |(mut contents, left)| match contents.try_next().await? {
+            Some(chunk) if chunk.len() as u64 <= left => {
+                Ok(Some((chunk.clone(), (contents, left - chunk.len() as u64))))
+            }
+            None if left == 0 => Ok(None),
+            _ => Err(io::Error::other("a file's length changed while it was saved")),
+        });
+    stream::iter([header]).chain(contents).chain(stream::iter([Ok(Bytes::from(upload::padding(bytes)))])).boxed()
+}
+
+/// Ends an archive of these entries.
+pub fn archive(entries: ByteStream) -> ByteStream {
+    entries.chain(stream::iter([Ok(Bytes::from_static(&upload::END))])).boxed()
 }
 
 /// Unpacks all but the snapshots.
 pub fn unpack_results(file: &Path, folder: &Path) -> io::Result<()> {
-    for entry in tar::Archive::new(File::open(file)?).entries_with_seek()? {
-        let mut entry = entry?;
-        if entry.header().entry_type().is_file() && !entry.path()?.starts_with(SNAPSHOTS_FOLDER) {
-            entry.unpack_in(folder)?;
+    let (mut archive, mut unpacker) = (Reader::new(File::open(file)?), Unpacker::new(folder, ""));
+    while let Some(entry) = archive.next_entry()? {
+        match entry.is_plain_file() && !entry.path.starts_with(SNAPSHOTS_FOLDER) {
+            true => _ = unpacker.add(entry, &mut archive)?,
+            false => _ = archive.skip()?,
         }
     }
     Ok(())

@@ -174,6 +174,17 @@ pub fn authority_in(token: &str) -> Option<Authority> {
     bytes.split_first_chunk().filter(|(_, secret)| secret.len() == SECRET_BYTES).map(|(key, _)| Authority(*key))
 }
 
+/// The id of a token that is given whole or by its id. Nothing else is repeated, since it may be most of a token.
+pub fn id_in(text: &str) -> crate::Result<String> {
+    match text.trim() {
+        token if authority_in(token).is_some() => Ok(token_id(token)),
+        id if id.len() == 16 && id.bytes().all(|byte| byte.is_ascii_hexdigit()) => Ok(id.to_owned()),
+        _ => {
+            Err(crate::ErrorKind::BadInput.because("that is neither a team's token nor the 16 hex digits of one's id"))
+        }
+    }
+}
+
 pub fn token_id(token: &str) -> String {
     blake3::hash(token.as_bytes()).to_hex()[..16].to_owned()
 }

@@ -249,7 +249,7 @@ fn read_whole<const BYTES: usize>(from: &mut impl Read, start: &mut Vec<u8>) -> 
     Ok(start.first_chunk().copied().inspect(|_| start.clear()))
 }
 
-/// Merges members' lines in cluster time. Each comes with its member's place in `members`.
+/// Merges members' lines in cluster time. Each comes with its member's place in `members`. After its end it asks them all again.
 pub fn merge(
     mut members: Vec<impl Iterator<Item = io::Result<Line>>>,
 ) -> impl Iterator<Item = io::Result<(usize, Line)>> {
@@ -264,7 +264,10 @@ pub fn merge(
                 None => {}
             }
         }
-        let Reverse((_, member)) = order.pop()?;
+        let Some(Reverse((_, member))) = order.pop() else {
+            unread.extend(0..members.len());
+            return None;
+        };
         unread.push(member);
         heads[member].take().map(|line| Ok((member, line)))
     })

@@ -8,7 +8,7 @@ use lockstep_device::{Cpu, Look};
 use serde::{Deserialize, Serialize};
 use std::{
     fs,
-    io::{self, Read},
+    io::{self, Read, Seek},
     path::Path,
 };
 
@@ -109,6 +109,9 @@ pub enum Unreadable {
     Io(#[from] io::Error),
 }
 
+/// Fails unless there is memory to decode a file of this length.
+type CheckRoom = fn(u64) -> io::Result<()>;
+
 impl Piece {
     /// `version` names the build that wrote it.
     pub fn write(&self, folder: &Path, part: u16, version: &str) -> io::Result<()> {
@@ -120,18 +123,20 @@ impl Piece {
         fs::write(&draft, bytes).and_then(|()| fs::rename(&draft, folder.join(part.to_string())))
     }
 
-    fn read(folder: &Path, part: u16, version: &str) -> Result<Self, Unreadable> {
+    fn read(folder: &Path, part: u16, version: &str, check_room: CheckRoom) -> Result<Self, Unreadable> {
         let damaged = |why: &dyn std::fmt::Display| Unreadable::Damaged(format!("{FOLDER}/{part}: {why}"));
         let path = folder.join(part.to_string());
         // An upload may hold links, which would lead to the host's own files.
-        let bytes = match path.symlink_metadata() {
-            Ok(found) if found.is_file() => fs::read(path)?,
+        let (mut file, len) = match path.symlink_metadata() {
+            Ok(found) if found.is_file() => (fs::File::open(path)?, found.len()),
             Err(error) if !matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) => {
                 return Err(error.into());
             }
             _ => return Err(damaged(&"it is missing")),
         };
-        let header = bytes.split_inclusive(|byte| *byte == b'\n').next().filter(|line| line.len() < 100);
+        let mut start = Vec::new();
+        (&file).take(100).read_to_end(&mut start)?;
+        let header = start.split_inclusive(|byte| *byte == b'\n').next().filter(|line| line.len() < 100);
         let words = header.and_then(|line| str::from_utf8(line).ok()?.strip_suffix('\n')?.split_once(' '));
         let is_header = |(format, _): &(&str, &str)| format.starts_with("lockstep-recording-");
         let (format, recorded) = words.filter(is_header).ok_or_else(|| damaged(&"it is not a recording"))?;
@@ -141,9 +146,20 @@ impl Piece {
                 own: version.into(),
             });
         }
-        let whole = bytes.split_last_chunk().filter(|(rest, hash)| format == FORMAT && blake3::hash(rest) == **hash);
-        let body = whole.and_then(|(rest, _)| rest.get(format.len() + recorded.len() + 2..));
-        postcard::from_bytes(body.ok_or_else(|| damaged(&"its checksum is wrong"))?).map_err(|error| damaged(&error))
+        // Its length is its sender's choice, so it takes memory only once it is known to be whole and to fit.
+        let (mut hasher, mut sum, mut bytes) = (blake3::Hasher::new(), Vec::new(), Vec::new());
+        let summed_bytes = len.saturating_sub(blake3::OUT_LEN as u64);
+        file.rewind()?;
+        hasher.update_reader((&file).take(summed_bytes))?;
+        file.read_to_end(&mut sum)?;
+        if format != FORMAT || hasher.finalize() != sum[..] {
+            return Err(damaged(&"its checksum is wrong"));
+        }
+        check_room(len)?;
+        file.rewind()?;
+        file.take(summed_bytes).read_to_end(&mut bytes)?;
+        let body = bytes.get(format.len() + recorded.len() + 2..).unwrap_or_default();
+        postcard::from_bytes(body).map_err(|error| damaged(&error))
     }
 }
 
@@ -168,10 +184,10 @@ pub struct Recording {
 
 impl Recording {
     /// Reads what this `version` of Lockstep wrote.
-    pub fn read(folder: &Path, version: &str) -> Result<Self, Unreadable> {
-        let mut pieces = vec![Piece::read(folder, 0, version)?];
+    pub fn read(folder: &Path, version: &str, check_room: CheckRoom) -> Result<Self, Unreadable> {
+        let mut pieces = vec![Piece::read(folder, 0, version, check_room)?];
         for part in 1..pieces[0].parts {
-            pieces.push(Piece::read(folder, part, version)?);
+            pieces.push(Piece::read(folder, part, version, check_room)?);
         }
         let places =
             pieces.iter().enumerate().flat_map(|(part, piece)| (0..piece.members.len()).map(move |nth| (part, nth)));
@@ -234,8 +250,8 @@ mod tests {
     #[test]
     fn it_reads_back_only_whole_and_in_the_same_version() {
         let folder = written();
-        let refusal = |version| Recording::read(folder.path(), version).unwrap_err().to_string();
-        assert_eq!(*Recording::read(folder.path(), "1.0").unwrap().member(1), piece(1).members[0]);
+        let refusal = |version| Recording::read(folder.path(), version, |_| Ok(())).unwrap_err().to_string();
+        assert_eq!(*Recording::read(folder.path(), "1.0", |_| Ok(())).unwrap().member(1), piece(1).members[0]);
         assert!(refusal("2.0").contains("recorded by Lockstep 1.0"));
         piece(1).write(folder.path(), 1, "1.0").unwrap();
         assert!(refusal("1.0").contains("not all of one run"));
@@ -252,7 +268,7 @@ mod tests {
             let (mut bytes, from) = (whole.clone(), from.index(whole.len()));
             bytes.splice(from..whole.len().min(from + removed), inserted);
             fs::write(&path, &bytes).unwrap();
-            assert_eq!(Recording::read(folder.path(), "1.0").is_ok(), bytes == whole);
+            assert_eq!(Recording::read(folder.path(), "1.0", |_| Ok(())).is_ok(), bytes == whole);
         }
 
         #[test]
@@ -264,7 +280,7 @@ mod tests {
             edits.into_iter().for_each(|(place, byte)| *place.get_mut(&mut bytes) = byte);
             bytes.extend(blake3::hash(&bytes).as_bytes());
             fs::write(&path, bytes).unwrap();
-            if let Ok(recording) = Recording::read(folder.path(), "1.0") {
+            if let Ok(recording) = Recording::read(folder.path(), "1.0", |_| Ok(())) {
                 for index in 0..recording.member_count() as u16 {
                     let (member, replay) = (recording.member(index), &piece(0).members[0].trail);
                     assert_eq!(member.index, index);

@@ -82,7 +82,10 @@ impl Replay {
         pause_ns: Option<u64>,
         base: &BaseView,
     ) -> Result<Self, Unfit> {
-        let recording = Recording::read(folder, &VERSION)?;
+        // A file is in memory beside what is decoded from it, which is mostly bytes.
+        let check_room =
+            |bytes: u64| Ok(crate::memory::check_room(bytes.saturating_mul(4)).map_err(lockstep_api::Error::from)?);
+        let recording = Recording::read(folder, &VERSION, check_room)?;
         if recording.member_count() != episode.members.len() {
             return Err("the recording is of another episode".to_owned().into());
         }

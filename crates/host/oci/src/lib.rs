@@ -2,7 +2,6 @@
 
 mod archive;
 mod cache;
-mod layer;
 mod named;
 mod tree;
 
@@ -16,6 +15,8 @@ use tree::Tree;
 pub const MAX_IMAGE_BYTES: u64 = 32 << 30;
 /// The most files, folders and links in all its layers together.
 pub const MAX_IMAGE_ENTRIES: u64 = 2_000_000;
+/// The most that may describe one entry of a layer, its map of holes included.
+const MAX_HEADER_BYTES: usize = 64 << 20;
 
 /// Gets a member with a local image ready to boot, and leaves any other as it is.
 ///

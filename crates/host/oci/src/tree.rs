@@ -3,10 +3,8 @@
 //! Symlinks in an image mean paths in the image, so they are followed here and never by the host.
 //! Nobody else can write to the folder meanwhile.
 
-use crate::{
-    MAX_IMAGE_BYTES, MAX_IMAGE_ENTRIES, about, invalid,
-    layer::{Entry, Layer},
-};
+use crate::{MAX_HEADER_BYTES, MAX_IMAGE_BYTES, MAX_IMAGE_ENTRIES, about, invalid};
+use lockstep_archive::{Entry, EntryType, Reader};
 use lockstep_modes::{Owners, ROOT};
 use std::{
     collections::{BTreeSet, HashSet},
@@ -17,7 +15,6 @@ use std::{
     path::{Component, Path, PathBuf},
     time::{Duration, UNIX_EPOCH},
 };
-use tar_core::EntryType;
 
 /// As on Linux.
 const MAX_LINKS: u32 = 40;
@@ -98,8 +95,8 @@ impl Tree {
     pub fn lay(&mut self, layer: impl Read) -> io::Result<()> {
         self.fresh.clear();
         self.replaced.clear();
-        let mut layer = Layer::new(layer);
-        while let Some(entry) = layer.next()? {
+        let mut layer = Reader::with_headers_up_to(MAX_HEADER_BYTES, layer);
+        while let Some(entry) = layer.next_entry()? {
             self.entries += 1;
             self.bytes = self.bytes.saturating_add(entry.len);
             if self.entries > MAX_IMAGE_ENTRIES || self.bytes > MAX_IMAGE_BYTES {
@@ -111,7 +108,7 @@ impl Tree {
         Ok(())
     }
 
-    fn add(&mut self, entry: &Entry, layer: &mut Layer<impl Read>) -> io::Result<()> {
+    fn add(&mut self, entry: &Entry, layer: &mut Reader<impl Read>) -> io::Result<()> {
         let Entry { kind, path, target, mode, .. } = entry;
         if let Some(name) = path.file_name().map(OsStr::as_bytes).filter(|name| name.starts_with(WHITEOUT)) {
             return self.white_out(path.parent().unwrap_or(path), name);

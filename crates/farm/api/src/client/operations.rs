@@ -103,10 +103,23 @@ impl Client {
 
     /// Returns when the cluster has a report.
     pub async fn wait(&self, id: ClusterId) -> Result<Cluster> {
+        self.await_answer(|| self.request(Method::GET, &["clusters", &id.to_string(), "wait"])).await
+    }
+
+    /// Fails unless the member exists, and may then wait for its cluster's end. It needs only the right `exec`.
+    pub async fn check_ports(&self, id: ClusterId, member: &str, until_end: bool) -> Result<()> {
+        let path = ["clusters", &id.to_string(), "members", member, "ports"];
+        self.await_answer(|| self.request(Method::GET, &path).query(&[("until_end", until_end)])).await
+    }
+
+    async fn await_answer<T: serde::de::DeserializeOwned>(
+        &self,
+        request: impl Fn() -> reqwest::RequestBuilder,
+    ) -> Result<T> {
         loop {
-            match self.ask_at_length(|| self.request(Method::GET, &["clusters", &id.to_string(), "wait"])).await {
+            match self.ask_at_length(&request).await {
                 // A long wait can outlast several leaders, so it gives up only if the farm stays away.
-                Err(error) if error.kind == ErrorKind::Unavailable && self.hosts().await.is_ok() => {}
+                Err(error) if error.kind == ErrorKind::Unavailable && self.grant().await.is_ok() => {}
                 ended => return ended,
             }
         }

@@ -1,13 +1,17 @@
 //! The form in which files, folders and images travel: a tar archive with one top entry, named by its BLAKE3 digest.
 
+mod arriving;
 mod pieces;
 mod shelf;
 
+pub use arriving::{Arriving, unpack_output};
 pub use pieces::Piece;
 pub use shelf::{Archive, Shelf};
 
 use crate::{ByteStream, ErrorKind, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
+use lockstep_archive::{Entry, EntryType, Reader, Unpacker};
 use lockstep_stamps::Seal;
 use std::{
     collections::HashMap,
@@ -16,7 +20,7 @@ use std::{
     os::unix::fs::{FileTypeExt, MetadataExt, PermissionsExt},
     path::{Path, PathBuf},
 };
-use tokio_util::io::{ReaderStream, StreamReader, SyncIoBridge};
+use tokio_util::io::ReaderStream;
 
 /// The top entry's name. A later form of the archive would use another.
 const ROOT: &str = "v1";
@@ -24,6 +28,8 @@ const ROOT: &str = "v1";
 /// on giving the earlier archives.
 const PACKING: &str = "lockstep packing 3";
 const BUFFER_BYTES: usize = 256 << 10;
+/// How a tar archive ends.
+pub static END: [u8; 1024] = [0; 1024];
 
 /// Whether this could be a digest, and so is safe as a file name.
 pub fn is_digest(text: &str) -> bool {
@@ -80,66 +86,101 @@ pub fn body_of(archive: File) -> ByteStream {
     ReaderStream::with_capacity(tokio::fs::File::from_std(archive), BUFFER_BYTES).boxed()
 }
 
-/// Writes a file or folder as a tar archive whose names start with `root`. A file that grows meanwhile is cut short,
-/// and one that shrinks is an error.
-pub fn write_tree(source: &Path, root: &Path, keep: impl Fn(&Path) -> bool, into: impl Write) -> io::Result<()> {
+pub fn write_tree(source: &Path, root: &Path, keep: impl Fn(&Path) -> bool, mut into: impl Write) -> io::Result<()> {
+    archive_of(source.to_owned(), root.to_owned(), keep).try_for_each(|piece| into.write_all(&piece?))
+}
+
+/// A file or folder as the pieces of a tar archive whose names start with `root`. A file that grows meanwhile is cut
+/// short, and one that shrinks is an error.
+pub fn archive_of(
+    source: PathBuf,
+    root: PathBuf,
+    keep: impl Fn(&Path) -> bool,
+) -> impl Iterator<Item = io::Result<Vec<u8>>> {
+    let (walk, mut first_names) = (walkdir::WalkDir::new(&source).sort_by_file_name(), HashMap::new());
     let name_of =
-        |path: &Path| -> PathBuf { root.join(path.strip_prefix(source).unwrap_or(path)).components().collect() };
-    let (mut archive, mut first_names) = (tar::Builder::new(into), HashMap::new());
-    for entry in
-        walkdir::WalkDir::new(source).sort_by_file_name().into_iter().filter_entry(|entry| keep(&name_of(entry.path())))
-    {
+        move |path: &Path| -> PathBuf { root.join(path.strip_prefix(&source).unwrap_or(path)).components().collect() };
+    let entries = walk.into_iter().filter_entry({
+        let name_of = name_of.clone();
+        move |entry| keep(&name_of(entry.path()))
+    });
+    let pieces = entries.map(move |entry| {
         let entry = entry?;
-        let (name, metadata, mut header) = (name_of(entry.path()), entry.metadata()?, tar::Header::new_gnu());
-        header.set_metadata_in_mode(&metadata, tar::HeaderMode::Deterministic);
-        header.set_mode(metadata.permissions().mode() & 0o7777);
-        // Guests never see a folder's time, and an editor's scratch file would change it.
-        header.set_mtime(if metadata.is_file() { metadata.mtime().try_into().unwrap_or(0) } else { 0 });
-        let is_linked = metadata.is_file() && metadata.nlink() > 1;
-        let first_name =
-            is_linked.then(|| &*first_names.entry((metadata.dev(), metadata.ino())).or_insert(name.clone()));
-        if let Some(first_name) = first_name.filter(|first_name| **first_name != name) {
-            header.set_entry_type(tar::EntryType::Link);
-            header.set_size(0);
-            archive.append_link(&mut header, name, first_name)?;
-        } else if metadata.is_symlink() {
-            let target = entry.path().read_link()?;
-            // The library would tidy a short target, as `a//b/.` to `a/b`.
-            match header.set_link_name_literal(target.as_os_str().as_encoded_bytes()) {
-                Ok(()) => archive.append_data(&mut header, name, io::empty())?,
-                Err(_) => archive.append_link(&mut header, name, target)?,
+        let (header, bytes) = header_of(&entry, name_of(entry.path()), &mut first_names)?;
+        let file = (bytes > 0).then(|| File::open(entry.path())).transpose()?;
+        let contents = file.map(|file| contents_of(file, bytes, entry.into_path()));
+        io::Result::Ok([Ok(header)].into_iter().chain(contents.into_iter().flatten()))
+    });
+    pieces.flatten_ok().map(Result::flatten).chain([Ok(END.to_vec())])
+}
+
+fn contents_of(file: File, bytes: u64, path: PathBuf) -> impl Iterator<Item = io::Result<Vec<u8>>> {
+    let read = move |start| {
+        let mut piece = vec![0; BUFFER_BYTES.min((bytes - start) as usize)];
+        match (&file).read_exact(&mut piece) {
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
+                Err(io::Error::other(format!("{} shrank while it was read", path.display())))
             }
-        } else if metadata.is_file() {
-            let mut contents = File::open(entry.path())?.take(metadata.len());
-            archive.append_data(&mut header, name, &mut contents)?;
-            if contents.limit() > 0 {
-                return Err(io::Error::other(format!("{} shrank while it was read", entry.path().display())));
-            }
-        } else if metadata.is_dir() && name != Path::new("") || metadata.file_type().is_fifo() {
-            archive.append_data(&mut header, name, io::empty())?;
+            read => read.map(|()| piece),
         }
+    };
+    (0..bytes).step_by(BUFFER_BYTES).map(read).chain([Ok(padding(bytes).to_vec())])
+}
+
+/// What follows an entry's contents.
+pub(crate) fn padding(bytes: u64) -> &'static [u8] {
+    &END[..(bytes.wrapping_neg() % 512) as usize]
+}
+
+/// All that comes before an entry's contents, and their length.
+fn header_of(
+    entry: &walkdir::DirEntry,
+    name: PathBuf,
+    first_names: &mut HashMap<(u64, u64), PathBuf>,
+) -> io::Result<(Vec<u8>, u64)> {
+    let (mut archive, mut bytes) = (tar::Builder::new(Vec::new()), 0);
+    let (metadata, mut header) = (entry.metadata()?, tar::Header::new_gnu());
+    header.set_metadata_in_mode(&metadata, tar::HeaderMode::Deterministic);
+    header.set_mode(metadata.permissions().mode() & 0o7777);
+    // Guests never see a folder's time, and an editor's scratch file would change it.
+    header.set_mtime(if metadata.is_file() { metadata.mtime().try_into().unwrap_or(0) } else { 0 });
+    let is_linked = metadata.is_file() && metadata.nlink() > 1;
+    let first_name = is_linked.then(|| &*first_names.entry((metadata.dev(), metadata.ino())).or_insert(name.clone()));
+    if let Some(first_name) = first_name.filter(|first_name| **first_name != name) {
+        header.set_entry_type(tar::EntryType::Link);
+        header.set_size(0);
+        archive.append_link(&mut header, name, first_name)?;
+    } else if metadata.is_symlink() {
+        let target = entry.path().read_link()?;
+        // The library would tidy a short target, as `a//b/.` to `a/b`.
+        match header.set_link_name_literal(target.as_os_str().as_encoded_bytes()) {
+            Ok(()) => archive.append_data(&mut header, name, io::empty())?,
+            Err(_) => archive.append_link(&mut header, name, target)?,
+        }
+    } else if metadata.is_file() {
+        archive.append_data(&mut header, name, io::empty())?;
+        bytes = metadata.len();
+    } else if metadata.is_dir() && name != Path::new("") || metadata.file_type().is_fifo() {
+        archive.append_data(&mut header, name, io::empty())?;
     }
-    archive.finish()
+    Ok((std::mem::take(archive.get_mut()), bytes))
 }
 
 /// Unpacks an upload into an empty folder. [`content`] then gives the file or folder that was packed.
+/// An error of kind [`InvalidData`](io::ErrorKind::InvalidData) is the upload's fault.
 pub fn unpack(archive: impl Read, folder: &Path) -> io::Result<Seal> {
-    let mut archive = tar::Archive::new(io::BufReader::with_capacity(BUFFER_BYTES, archive));
-    // Each entry starts out open to its owner alone, and never set-id.
-    archive.set_mask(0o7077);
-    let mut paths = Vec::new();
-    for entry in archive.entries()? {
-        let mut entry = entry?;
-        let (name, mode) = (entry.path()?.into_owned(), entry.header().mode()?);
-        if !name.starts_with(ROOT) || !entry.unpack_in(folder)? {
-            return Err(io::Error::new(io::ErrorKind::InvalidData, format!("{name:?} is outside {ROOT}")));
+    let mut archive = Reader::new(io::BufReader::with_capacity(BUFFER_BYTES, archive));
+    let (mut unpacker, mut paths) = (Unpacker::new(folder, ROOT), Vec::new());
+    while let Some((entry, path)) = unpacker.next(&mut archive)? {
+        match entry.kind {
+            EntryType::Fifo => {
+                std::fs::remove_file(&path).and_then(|()| lockstep_modes::make_fifo(&path, entry.mode))?
+            }
+            _ => lockstep_modes::set(&path, entry.mode)?,
         }
-        // With a final slash, a name would lead through a link.
-        let path = folder.join(name.components().collect::<PathBuf>());
-        match entry.header().entry_type().is_fifo() {
-            // The library has made a plain file of it.
-            true => std::fs::remove_file(&path).and_then(|()| lockstep_modes::make_fifo(&path, mode))?,
-            false => lockstep_modes::set(&path, mode)?,
+        if !matches!(entry.kind, EntryType::Directory | EntryType::Link | EntryType::Fifo) {
+            // Some programs take a time of 0 for none.
+            Entry { modified_s: entry.modified_s.max(1), ..entry }.date(&path)?;
         }
         paths.push(path);
     }
@@ -152,27 +193,6 @@ pub fn unpack(archive: impl Read, folder: &Path) -> io::Result<Seal> {
 
 pub fn content(folder: &Path) -> PathBuf {
     folder.join(ROOT)
-}
-
-/// Unpacks a cluster's output, which is one tar archive after another, one for each part.
-pub async fn unpack_output(archives: ByteStream, folder: PathBuf) -> Result<()> {
-    let reader = SyncIoBridge::new(StreamReader::new(archives));
-    let unpacked = tokio::task::spawn_blocking(move || {
-        std::fs::create_dir_all(&folder)?;
-        let mut archives = tar::Archive::new(reader);
-        archives.set_ignore_zeros(true);
-        archives.set_preserve_mtime(false);
-        // An archive that was altered may not parse, and it is the end of the download that says so.
-        archives.unpack(folder).or_else(|error| io::copy(&mut archives.into_inner(), &mut io::sink()).and(Err(error)))
-    });
-    unpacked.await?.map_err(|error| unpack_error(&error))
-}
-
-/// Finds the download's own error, if that is what stopped an unpacking, since it says whether to try again.
-pub fn unpack_error(error: &io::Error) -> crate::Error {
-    let mut causes = std::iter::successors(Some(error as &dyn std::error::Error), |error| error.source());
-    let download = causes.find_map(|cause| cause.downcast_ref::<io::Error>()?.get_ref()?.downcast_ref().cloned());
-    download.unwrap_or_else(|| crate::Error::with_causes(error.into(), error))
 }
 
 #[cfg(test)]

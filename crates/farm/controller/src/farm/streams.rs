@@ -9,9 +9,15 @@ use lockstep_api::{
     socket::{Frame, broken, unless_silent},
     upload,
 };
-use std::sync::Arc;
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+};
 use tempfile::TempDir;
-use tokio::sync::oneshot;
+use tokio::sync::{OnceCell, Semaphore, oneshot};
+
+/// Turns at unpacking output for callers. Each lasts as long as the store or an agent takes, whatever its caller does.
+pub(super) static UNPACKINGS: Semaphore = Semaphore::const_new(32);
 
 /// Has a part's agent open a stream to this controller. Each has its own connection, so TCP does the flow control.
 async fn open(leader: &Arc<Leader>, id: ClusterId, part: usize, target: Target) -> Result<WebSocket> {
@@ -85,8 +91,36 @@ pub fn unknown_member(name: &str, members: &[String]) -> lockstep_api::Error {
     ErrorKind::NotFound.because(format!("no member is named {name:?}; the members are {}", members.join(", ")))
 }
 
+/// An ended cluster's output in a temporary folder, which all who read it at one time share.
+pub struct SharedOutput(Arc<OnceCell<TempDir>>);
+
+impl SharedOutput {
+    pub async fn of(id: ClusterId, archives: ByteStream) -> Result<Self> {
+        static ALL: parking_lot::Mutex<BTreeMap<ClusterId, Weak<OnceCell<TempDir>>>> =
+            parking_lot::Mutex::new(BTreeMap::new());
+        let folder = {
+            let mut all = ALL.lock();
+            all.retain(|_, folder| folder.strong_count() > 0);
+            let folder = all.get(&id).and_then(Weak::upgrade).unwrap_or_default();
+            all.insert(id, Arc::downgrade(&folder));
+            folder
+        };
+        let unpack = || async {
+            let turn = UNPACKINGS.acquire().await;
+            // A task of its own deletes the folder only once nothing writes to it.
+            tokio::spawn(async move { (unpacked(archives).await, drop(turn)).0 }).await?
+        };
+        folder.get_or_try_init(unpack).await?;
+        Ok(Self(folder))
+    }
+
+    pub fn path(&self) -> &std::path::Path {
+        self.0.get().expect("it was unpacked as it was made").path()
+    }
+}
+
 /// A cluster's output, in a temporary folder.
-pub async fn unpacked(archives: ByteStream) -> Result<TempDir> {
+pub(super) async fn unpacked(archives: ByteStream) -> Result<TempDir> {
     let unpack = async {
         let folder = tempfile::tempdir().map_err(|error| ErrorKind::Internal.because(error))?;
         upload::unpack_output(archives, folder.path().to_owned()).await.map(|()| folder)

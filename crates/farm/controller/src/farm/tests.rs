@@ -526,13 +526,13 @@ async fn a_later_leader_removes_a_cluster_that_was_never_claimed() {
     let start = async |leader: &Arc<Leader>| {
         let ids = [add_callers(leader).await, add_callers(leader).await, add_callers(leader).await];
         leader.await_claim(ids);
-        leader.claim(&ids[..1], &<_>::default()).unwrap();
+        leader.claim(&ids[..1], &crate::principal::Principal::operator()).unwrap();
         leader.journal.durable().await.unwrap();
         ids
     };
     let [early, late, never] = stores.term(usize::MAX, start).await.unwrap();
     let wait = async |leader: &Arc<Leader>| {
-        leader.claim(&[late], &<_>::default()).unwrap();
+        leader.claim(&[late], &crate::principal::Principal::operator()).unwrap();
         tokio::time::timeout(Duration::from_secs(10), leader.keep_watching_owners()).await.unwrap_err();
         [early, late, never].map(|id| leader.farm().clusters.contains_key(&id))
     };

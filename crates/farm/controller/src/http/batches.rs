@@ -105,7 +105,7 @@ async fn submit_batch(
     let Json::<Submission>(mut submission) =
         parsed.map_err(|rejection| ErrorKind::BadInput.because(rejection.body_text()))?;
     if !who.is_operator() {
-        leader.take_files(&who, &Vec::from_iter(uploads_of(&mut submission.episodes))).await?;
+        leader.check_sees_files(&who, &Vec::from_iter(uploads_of(&mut submission.episodes))).await?;
     }
     Ok(Json(for_caller(&leader, &who, Batches::of(&leader).submit(&key, submission).await?)))
 }

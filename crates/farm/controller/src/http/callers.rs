@@ -2,6 +2,7 @@
 
 use super::{
     Failure, Reply,
+    admission::Admission,
     listener::{MOST_PROBES, PROBE_GAP, Peer},
 };
 use crate::principal::Principal;
@@ -80,6 +81,8 @@ pub struct Caller {
     peer: SocketAddr,
     lifeline: Option<Arc<Lifeline>>,
     pub revoked: CancellationToken,
+    /// A WebSocket outlasts its request.
+    _admission: Option<Arc<Admission>>,
 }
 
 impl<S: Send + Sync> FromRequestParts<S> for Caller {
@@ -93,7 +96,8 @@ impl<S: Send + Sync> FromRequestParts<S> for Caller {
             .get(LIFELINE_HEADER)
             .map(|id| id.to_str().ok().and_then(|id| id.parse().ok()).ok_or_else(bad));
         let revoked = parts.extensions.get().map(|who: &Principal| who.revoked.clone()).unwrap_or_default();
-        Ok(Self { peer: peer.address, lifeline: id.transpose()?.map(Lifeline::of), revoked })
+        let _admission = parts.extensions.get().cloned();
+        Ok(Self { peer: peer.address, lifeline: id.transpose()?.map(Lifeline::of), revoked, _admission })
     }
 }
 

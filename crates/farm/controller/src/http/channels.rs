@@ -2,16 +2,17 @@
 
 use super::{Failure, Leading, Reply, agents::lean, callers::Caller, clusters::Id};
 use crate::farm::{
-    Steering,
-    streams::{next_frame, open_in_member},
+    Inspector, Steering,
+    streams::{next_frame, open_in_member, unknown_member},
 };
 use axum::{
-    Extension,
+    Extension, Router,
     extract::{
         Path, Query, WebSocketUpgrade,
         ws::{Message, WebSocket},
     },
     response::Response,
+    routing::get,
 };
 use bytes::Bytes;
 use futures_util::{SinkExt, StreamExt, stream};
@@ -29,6 +30,31 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 
 pub fn routes() -> OpenApiRouter {
     OpenApiRouter::new().routes(routes!(exec_command)).routes(routes!(connect_to_port))
+}
+
+pub fn forwarders_routes() -> Router {
+    Router::new().route("/v1/clusters/{id}/members/{member}/ports", get(check_ports))
+}
+
+#[derive(Deserialize)]
+struct Until {
+    until_end: bool,
+}
+
+/// All that `forward` must know if its token may not read: that a member exists, and when its cluster has ended.
+async fn check_ports(
+    Extension(leader): Leading,
+    Id(id): Id,
+    Path(MemberPath { member }): Path<MemberPath>,
+    Query(Until { until_end }): Query<Until>,
+) -> Reply<()> {
+    let members = Inspector::of(&leader).member_names(id).await?;
+    if !members.contains(&member) {
+        Err(unknown_member(&member, &members))?;
+    } else if until_end {
+        Inspector::of(&leader).wait(id).await?;
+    }
+    Ok(())
 }
 
 #[derive(Deserialize, IntoParams)]

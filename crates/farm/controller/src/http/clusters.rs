@@ -55,7 +55,7 @@ impl<S: Send + Sync> FromRequestParts<S> for Id {
         let leader = leading.map_err(|rejection| ErrorKind::Internal.because(rejection))?;
         let (who, need) = super::rights::asking(parts)?;
         if !who.is_operator() {
-            who.check_for(need, &Inspector::of(&leader).team(id).await?, || unknown_cluster(id))?;
+            who.check_for(need, &Inspector::of(&leader).team(id, who.team()).await?, || unknown_cluster(id))?;
         }
         if parts.method != Method::DELETE {
             leader.check_not_stranded(id)?;
@@ -86,7 +86,7 @@ async fn start_cluster(
     Extension(who): Asking,
     Json(mut request): Json<StartRequest>,
 ) -> Reply<Json<Cluster>> {
-    leader.take_files(&who, &files_of(&mut request)).await?;
+    leader.check_sees_files(&who, &files_of(&mut request)).await?;
     let will_claim = headers.contains_key(CLAIM_HEADER);
     let cluster = Steering::of(&leader).start(request, who.team().clone(), will_claim).await?;
     leader.await_claim(will_claim.then_some(cluster.id));
@@ -172,8 +172,10 @@ async fn fork_cluster(
     Extension(leader): Leading,
     headers: HeaderMap,
     Id(id): Id,
-    Json(request): Json<ForkRequest>,
+    Extension(who): Asking,
+    Json(mut request): Json<ForkRequest>,
 ) -> Reply<Json<Vec<Cluster>>> {
+    request.owner = request.owner.map(|owner| leader.owner_of_copies(id, owner, who.team())).transpose()?;
     let copies = Steering::of(&leader).fork(id, request).await?;
     leader.await_claim(copies.iter().map(|copy| copy.id).filter(|_| headers.contains_key(CLAIM_HEADER)));
     Ok(Json(copies))
@@ -239,5 +241,5 @@ async fn claim_clusters(
     Extension(who): Asking,
     Json(clusters): Json<Vec<ClusterId>>,
 ) -> Reply<()> {
-    Ok(leader.claim(&clusters, who.team())?)
+    Ok(leader.claim(&clusters, &who)?)
 }

@@ -38,7 +38,7 @@ async fn put_file(
     Path(path): Path<FilePath>,
     body: Body,
 ) -> Reply<()> {
-    leader.objects().put_file(path.digest()?, body_stream(body)).await?;
+    leader.objects().for_team(who.team()).put_file(path.digest()?, body_stream(body)).await?;
     leader.give_files(&who, [&path.digest]).await?;
     Ok(leader.journal.check_store().await?)
 }

@@ -1,5 +1,6 @@
 //! The HTTP API. The handlers only translate: the leader does the work.
 
+mod admission;
 mod agents;
 mod batches;
 mod callers;
@@ -129,6 +130,7 @@ pub async fn serve(listener: TcpListener, controller: Arc<Controller>) -> Result
         .route_layer(middleware::from_fn(once_durable))
         .route_layer(middleware::from_fn_with_state(Arc::new(description.paths), strictness::refuse_undescribed))
         .route_layer(middleware::from_fn(orders::refuse_overtaken))
+        .merge(channels::forwarders_routes().route_layer(middleware::from_fn(once_durable)))
         .merge(agents::routes())
         .merge(parcels::routes())
         .merge(transfers::routes())

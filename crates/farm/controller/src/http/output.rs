@@ -4,7 +4,7 @@ use super::{Failure, JSON_LINES, Leading, Reply, clusters::Id, streamed, transfe
 use crate::{
     farm::{
         Inspector, Leader,
-        streams::{from_agents, unknown_member, unpacked},
+        streams::{SharedOutput, from_agents, unknown_member},
     },
     objects::Contents,
 };
@@ -119,17 +119,17 @@ pub async fn open_logs(
             if let Some(loss) = loss.clone().filter(|_| query.member.is_some() || lost == members.len()) {
                 Err(loss)?;
             }
-            // A task of its own deletes the folder only once nothing writes to it.
-            let mut unpacking = tokio::spawn(async move {
-                let folder = unpacked(leader.objects().read_contents(output.archives)).await?;
-                Result::<_>::Ok(pipe::pipe(move |into| {
-                    query.write_log(folder.path(), &query.members_in(folder.path(), members), into)
-                }))
+            let mut unpacking = Box::pin(async move {
+                let folder = SharedOutput::of(id, leader.objects().read_contents(output.archives)).await?;
+                Result::<_>::Ok(pipe::in_turns(pipe::pipe(move || {
+                    let log = query.log(folder.path(), query.members_in(folder.path(), members))?;
+                    Ok(log.inspect(move |_| _ = &folder))
+                })))
             });
             // Only a reply that has not begun can say why it fails, but a slow store may outlast its caller's patience.
             let lines = match tokio::time::timeout(10 * HEARTBEAT, &mut unpacking).await {
-                Ok(lines) => lines??,
-                Err(_) => stream::once(async { io::Result::Ok(unpacking.await??) }).try_flatten().boxed(),
+                Ok(lines) => lines?,
+                Err(_) => stream::once(async { io::Result::Ok(unpacking.await?) }).try_flatten().boxed(),
             };
             let cut = loss.filter(|_| !is_loss_allowed);
             lines.chain(stream::iter(cut.map(|loss| Err(loss.into())))).boxed()

@@ -2,9 +2,8 @@
 
 use super::{Failure, Leading, Reply, clusters::Id, rights::Asking, streamed};
 use crate::farm::{
-    Keeper,
+    Inspector, Keeper,
     streams::{bytes_of, open_in_member},
-    uploads_of,
 };
 use axum::{
     Extension, Json,
@@ -12,7 +11,7 @@ use axum::{
     response::Response,
 };
 use lockstep_api::{ErrorKind, link::Target};
-use lockstep_episode::Episode;
+use lockstep_episode::{Episode, Follow, Source};
 use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::{router::OpenApiRouter, routes};
@@ -27,8 +26,12 @@ pub fn routes() -> OpenApiRouter {
 #[utoipa::path(post, path = "/v1/clusters/{id}/recording", params(Id),
     responses((status = 200, body = Episode), Failure))]
 async fn keep_recording(Extension(leader): Leading, Extension(who): Asking, Id(id): Id) -> Reply<Json<Episode>> {
-    let mut episode = leader.keep_recording(id, Keeper::Caller).await?;
-    leader.give_files(&who, &uploads_of(std::slice::from_mut(&mut episode))).await?;
+    let is_own = who.is_operator() || Inspector::of(&leader).team(id, who.team()).await? == *who.team();
+    let episode = leader.keep_recording(id, Keeper::Caller).await?;
+    // A token that reads another team's can fetch it as it is, and must leave its own team nothing.
+    if let Some(Follow { recording: Source::Stored(digest), .. }) = episode.follow.as_ref().filter(|_| is_own) {
+        leader.give_files(&who, [digest]).await?;
+    }
     Ok(Json(episode))
 }
 

@@ -1,6 +1,6 @@
 //! What each route asks of a token. Whose batch or cluster a path names is checked as that is extracted.
 
-use super::{Leading, Reply};
+use super::{Failure, Leading, Reply, admission::Admission, agents};
 use crate::{
     Controller, Role,
     credentials::{Shown, wrong_token},
@@ -12,10 +12,10 @@ use axum::{
     extract::{MatchedPath, Request, State},
     http::{HeaderMap, Method, header, request::Parts},
     middleware::Next,
-    response::Response,
+    response::{IntoResponse, Response},
 };
 use futures_util::{StreamExt, stream};
-use lockstep_api::{Error, ErrorKind, Result, team::Right};
+use lockstep_api::{Error, ErrorKind, Result, Team, team::Right};
 use std::sync::Arc;
 
 pub type Asking = Extension<Principal>;
@@ -92,10 +92,11 @@ pub async fn authorize_anywhere(
 pub async fn serve(who: Principal, need: Need, mut request: Request, next: Next) -> Reply<Response> {
     who.check(need)?;
     let revoked = (!who.is_operator()).then(|| who.revoked.clone());
+    let team = who.team().clone();
     request.extensions_mut().insert(who);
     request.extensions_mut().insert(need);
-    let Some(revoked) = revoked else { return Ok(next.run(request).await) };
-    let response = revoked.run_until_cancelled(next.run(request)).await.ok_or_else(wrong_token)?;
+    let Some(revoked) = revoked else { return Ok(admit(&team, request, next).await) };
+    let response = revoked.run_until_cancelled(admit(&team, request, next)).await.ok_or_else(wrong_token)?;
     if response.body().size_hint().exact().is_some() {
         return Ok(response);
     }
@@ -103,6 +104,25 @@ pub async fn serve(who: Principal, need: Need, mut request: Request, next: Next)
     let failure = stream::once(async move { revoked.is_cancelled().then(|| Err(axum::Error::new(wrong_token()))) });
     let failure = failure.filter_map(std::future::ready);
     Ok(response.map(|body| Body::from_stream(body.into_data_stream().take_until(cut).chain(failure))))
+}
+
+/// Answers within what a team may have open. Agents' own requests never wait for callers', and nor do owners' renewals.
+async fn admit(team: &Team, mut request: Request, next: Next) -> Response {
+    let route = request.extensions().get().map_or("", MatchedPath::as_str);
+    let is_upload = matches!(route, "/v1/files/{digest}" | "/v1/snapshots");
+    if agents::is_theirs(request.uri()) || route == "/v1/owners/{name}" {
+        return next.run(request).await;
+    }
+    let admission = match Admission::of(team) {
+        Ok(admission) => admission,
+        Err(refusal) => return ([(header::CONNECTION, "close")], Failure(refusal)).into_response(),
+    };
+    request.extensions_mut().insert(admission.clone());
+    let response = next.run(if is_upload { request } else { admission.clone().meter(request) }).await;
+    if response.body().size_hint().exact().is_some() {
+        return response;
+    }
+    response.map(|body| Body::from_stream(body.into_data_stream().inspect(move |_| _ = &admission)))
 }
 
 /// Who has asked, and what the route needs.

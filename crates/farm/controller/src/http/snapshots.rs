@@ -47,7 +47,7 @@ async fn upload_saved_cluster(
     Extension(who): Asking,
     body: Body,
 ) -> Reply<Json<StartRequest>> {
-    let mut request = leader.take_saved(body_stream(body)).await?;
+    let mut request = leader.take_saved(who.team(), body_stream(body)).await?;
     leader.give_files(&who, &files_of(&mut request)).await?;
     Ok(Json(request))
 }

@@ -4,7 +4,10 @@
 
 use super::{Contents, Objects, damage::is_refusal};
 use bytes::{Buf, Bytes};
-use futures_util::{StreamExt, TryStreamExt, future::ready};
+use futures_util::{
+    StreamExt, TryStreamExt,
+    future::{join_all, ready},
+};
 use lockstep_api::{ByteStream, ClusterId, ErrorKind, Result};
 use object_store::{ObjectStoreExt, path::Path};
 use std::{
@@ -12,12 +15,15 @@ use std::{
     io::{self, BufRead, Read, Seek, SeekFrom},
     ops::Range,
 };
-use tokio::{runtime::Handle, task::spawn_blocking};
+use tokio::{runtime::Handle, sync::Semaphore, task::spawn_blocking};
 
 /// A reader asks for the first at once, and for more and more while it reads on.
 const READ_BYTES: (u64, u64) = (384 << 10, 4 << 20);
 /// After a seek it also asks for this much before that place, since an index is read backwards.
 const BYTES_BEHIND: u64 = 128 << 10;
+
+/// A listing's thread waits for the store, which may need another thread.
+static LISTINGS: Semaphore = Semaphore::const_new(16);
 
 pub struct Archive {
     pub files: BTreeMap<String, StoredFile>,
@@ -51,14 +57,14 @@ impl Objects {
                 }
             }
         }
-        let list = |whole: StoredFile| {
-            let reader = whole.reader(self);
-            spawn_blocking(move || whole.entries(reader))
+        let list = |whole: StoredFile| async move {
+            let (turn, reader) = (LISTINGS.acquire().await, whole.reader(self));
+            spawn_blocking(move || (whole.entries(reader), drop(turn)).0).await
         };
-        for listing in Vec::from_iter(wholes.into_iter().map(list)) {
+        for listing in join_all(wholes.into_iter().map(list)).await {
             let damaged =
                 |error| ErrorKind::Damaged.because(format!("the output of {cluster} cannot be read: {error}"));
-            files.extend(listing.await?.map_err(|error| error.downcast().unwrap_or_else(damaged))?);
+            files.extend(listing?.map_err(|error| error.downcast().unwrap_or_else(damaged))?);
         }
         Ok(Archive { files, lost: output.lost })
     }
@@ -70,12 +76,12 @@ impl StoredFile {
     }
 
     fn entries(&self, reader: Reader) -> io::Result<Vec<(String, Self)>> {
-        let (mut archive, mut files) = (tar::Archive::new(reader), Vec::new());
-        for entry in archive.entries_with_seek()? {
-            let entry = entry?;
-            if entry.header().entry_type().is_file() {
-                let range = entry.raw_file_position()..entry.raw_file_position() + entry.size();
-                files.push((entry.path()?.to_string_lossy().into_owned(), Self { holder: self.holder.clone(), range }));
+        let (mut archive, mut files) = (lockstep_archive::Reader::new(reader), Vec::new());
+        while let Some(entry) = archive.next_entry()? {
+            let start = archive.skip()?;
+            if entry.is_plain_file() {
+                let range = start..start.saturating_add(entry.len);
+                files.push((entry.path.to_string_lossy().into_owned(), Self { holder: self.holder.clone(), range }));
             }
         }
         Ok(files)

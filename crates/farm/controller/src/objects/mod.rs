@@ -74,6 +74,7 @@ pub struct Objects {
     pub(crate) carried: Counter,
     signer: Option<Arc<dyn Signer>>,
     budget: Arc<streaming::Budget>,
+    teams_budgets: Arc<streaming::TeamsBudgets>,
     /// Bounds the threads or connections that endings take, which the log needs too.
     ending_turns: Arc<Semaphore>,
     /// In a folder, a write that was cut short leaves a file that the library does not list.
@@ -137,6 +138,7 @@ impl Objects {
             carried: Counter::default(),
             signer: None,
             budget: Arc::default(),
+            teams_budgets: Arc::default(),
             ending_turns: Arc::new(Semaphore::new(ENDINGS_AT_ONCE)),
             folder,
             damaged,

@@ -3,9 +3,9 @@
 use super::{Objects, folder::Folder, not_stored};
 use bytes::Bytes;
 use futures_util::TryStreamExt;
-use lockstep_api::{ByteStream, ErrorKind, Result};
+use lockstep_api::{ByteStream, ErrorKind, Result, Team};
 use object_store::{MultipartUpload, ObjectStoreExt, PutPayload, path::Path};
-use std::{io, sync::Arc, time::Duration};
+use std::{collections::HashMap, io, sync::Arc, time::Duration};
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
     task::JoinSet,
@@ -21,6 +21,8 @@ const PART_BYTES: usize = 10 << 20;
 const PARTS_AT_ONCE: usize = 4;
 /// A sender that is silent for this long loses its room, if there is none for others.
 const SILENCE: Duration = Duration::from_secs(15);
+
+pub type TeamsBudgets = parking_lot::Mutex<HashMap<Team, Arc<Budget>>>;
 
 pub struct Budget {
     bodies: Semaphore,
@@ -56,8 +58,7 @@ impl Pieces<'_> {
     async fn next(&mut self) -> Result<(PutPayload, OwnedSemaphorePermit)> {
         let (budget, stopping) = (self.objects.budget.clone(), self.objects.stopping.clone());
         let read = async {
-            let room = budget.bytes.clone().acquire_many_owned(self.piece_bytes as u32).await;
-            let (mut room, mut piece) = (room.expect("it is never closed"), Vec::new());
+            let (mut room, mut piece) = (self.objects.room_to_hold(self.piece_bytes as u64).await, Vec::new());
             // A chunk may keep a far larger buffer alive, so it is copied.
             while piece.len() < self.piece_bytes && !self.has_ended {
                 if self.rest.is_empty() {
@@ -80,6 +81,17 @@ impl Pieces<'_> {
 }
 
 impl Objects {
+    /// For what a team's callers send. They have a budget of their own, so their pace holds up no agent and no other team.
+    pub(crate) fn for_team(&self, team: &Team) -> Self {
+        Self { budget: self.teams_budgets.lock().entry(team.clone()).or_default().clone(), ..self.clone() }
+    }
+
+    /// For a part of a body that must be in memory whole.
+    pub(crate) async fn room_to_hold(&self, bytes: u64) -> OwnedSemaphorePermit {
+        let room = self.budget.bytes.clone().acquire_many_owned(bytes.min(BUDGET_BYTES as u64) as u32);
+        room.await.expect("it is never closed")
+    }
+
     /// The object appears only if the whole body arrives. It cleans up after itself even if its caller has gone.
     pub(super) async fn write(&self, path: Path, body: ByteStream, can_be_remade: bool) -> Result<()> {
         let objects = self.clone();

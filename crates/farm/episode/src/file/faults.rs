@@ -15,6 +15,8 @@ use std::collections::BTreeSet;
 
 const ACTIONS: &str = "kill, restart, shutdown, reboot, crash, relaunch, freeze, thaw, partition, heal, link, disk, wipe, \
     corrupt, clock, throttle or signal";
+/// Parsing takes some 70 times as much memory.
+const MAX_LINE_BYTES: usize = 256 << 10;
 
 /// A one-line fault that cannot be read.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -24,6 +26,9 @@ pub struct FaultError(String);
 /// Reads a one-line fault such as `kill = "etcd3"` or `kill = "a", lose_unsynced = true`. A table's name gives an action
 /// for each of its members.
 pub fn parse_fault(line: &str, members: &[Member]) -> Result<FaultLine, FaultError> {
+    if line.len() > MAX_LINE_BYTES {
+        return Err(FaultError(format!("the fault is too long; the most is {} KiB", MAX_LINE_BYTES >> 10)));
+    }
     let read = || {
         let text = format!("{{{}}}", line.trim());
         let table = toml::de::ValueDeserializer::parse(&text).and_then(At::<FaultTable>::deserialize);

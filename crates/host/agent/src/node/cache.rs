@@ -71,15 +71,18 @@ impl Entry {
             // A download's digest is checked at the very end, and one that was altered may not even parse.
             let unpacked = match upload::unpack(&mut archive, &folder) {
                 Err(error) if error.kind() == io::ErrorKind::StorageFull => Err(error),
-                Err(error) => Err(error).inspect_err(|_| drop(io::copy(&mut archive, &mut io::sink()))),
-                Ok(seal) => io::copy(&mut archive, &mut io::sink()).map(|_| seal),
+                unpacked => io::copy(&mut archive, &mut io::sink()).and(unpacked),
             };
             unpacked.map(|seal| (seal, tree_bytes(&folder))).inspect_err(|_| drop(fs::remove_dir_all(&folder)))
         });
         let (seal, bytes) = unpacked.await?.map_err(|error| {
-            let error = upload::unpack_error(&error);
-            let is_telling = matches!(error.kind, ErrorKind::Unavailable | ErrorKind::DiskFull);
-            let kind = if is_telling { error.kind } else { ErrorKind::Internal };
+            let (own_kind, error) = (error.kind(), lockstep_api::Error::from(error));
+            let kind = match (own_kind, error.kind) {
+                (io::ErrorKind::InvalidData, _) => ErrorKind::BadInput,
+                (io::ErrorKind::QuotaExceeded, _) => ErrorKind::DiskFull,
+                (_, kind @ (ErrorKind::Unavailable | ErrorKind::DiskFull)) => kind,
+                _ => ErrorKind::Internal,
+            };
             kind.because(format!("cannot unpack the file {digest}: {error}"))
         })?;
         self.bytes.store(bytes, Relaxed);
@@ -148,9 +151,7 @@ impl Cache {
             self.evict(self.capacity_bytes).await;
             match self.fetch(client, digest, &entry).await {
                 // Its size is not known beforehand.
-                Err(error)
-                    if matches!(error.kind, ErrorKind::Internal | ErrorKind::DiskFull) && self.evict(0).await =>
-                {
+                Err(error) if error.kind == ErrorKind::DiskFull && self.evict(0).await => {
                     self.fetch(client, digest, &entry).await
                 }
                 fetched => fetched,

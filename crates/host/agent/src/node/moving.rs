@@ -128,9 +128,11 @@ impl Node {
         let remainder = fence.save(File::create_new(folder.path().join(SNAPSHOT_FILE))?).await?;
         link_core_files(&self.folder(id), folder.path())?;
         hooks::move_step("saved").await;
-        Ok(pipe(move |into| {
+        Ok(pipe(move || {
             fs::write(folder.path().join(REMAINDER_FILE), link::encode(&remainder))?;
-            upload::write_tree(folder.path(), Path::new(""), |_| true, into)
+            // The folder lasts for as long as its pieces do.
+            Ok(upload::archive_of(folder.path().to_owned(), <_>::default(), |_| true)
+                .inspect(move |_| _ = folder.path()))
         }))
     }
 

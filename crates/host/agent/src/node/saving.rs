@@ -9,7 +9,6 @@ use crate::{Command, Part, PartSpec, RestoreAs, snapshot::Snapshot};
 use futures_util::{StreamExt, TryStreamExt};
 use lockstep_api::{
     ByteStream, ClusterId, ErrorKind, Result,
-    pipe::pipe,
     saved::{self, SNAPSHOTS_FOLDER},
     upload,
 };
@@ -35,14 +34,9 @@ impl Node {
         // The save is refused if the lease has run out, so these are of the same moment.
         let output = self.spooled(streams::output(self.folder(id), lockstep_api::KeepPasses::All)).await?;
         part.save(lease, lease_ms, snapshot.try_clone()?, None).await?.finish().await?;
-        let snapshot = pipe(move |into| {
-            let (mut archive, name) = (
-                tar::Builder::new(into),
-                format!("{SNAPSHOTS_FOLDER}/{}/{}", lineage.part, upload::digest_of(&snapshot)?),
-            );
-            saved::append(&mut archive, Path::new(&name), snapshot.metadata()?.len(), snapshot)?;
-            archive.finish()
-        });
+        let (digest, snapshot) = tokio::task::spawn_blocking(|| (upload::digest_of(&snapshot), snapshot)).await?;
+        let (name, bytes) = (format!("{SNAPSHOTS_FOLDER}/{}/{}", lineage.part, digest?), snapshot.metadata()?.len());
+        let snapshot = saved::archive(saved::entry(Path::new(&name), bytes, upload::body_of(snapshot)));
         Ok(upload::body_of(output).chain(snapshot).boxed())
     }
 

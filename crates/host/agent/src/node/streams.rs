@@ -12,25 +12,61 @@ use futures_util::{
 use lockstep_api::{
     ByteStream, ClusterId, ErrorKind, KeepPasses, LogQuery, MemberState, Result, WarpRecord,
     link::{Answer, Target},
-    pipe::{pipe, write_json_line},
+    pipe::{Pieces, in_turns, json_line, pipe},
     socket::{Frame, Message, Socket, unless_silent, with_beats},
     upload,
 };
 use lockstep_record::{
-    output::{Lines, Stream},
+    output::Stream,
     recording::{self, EPISODE_FILE},
 };
+use parking_lot::Mutex;
+use rustix::process::{Resource, getrlimit};
 use std::{
     io::{self, Write},
     path::{Path, PathBuf},
     pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
-use tokio::sync::oneshot;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 /// How often a log that is being followed is brought up to date. Parts buffer their output, and each flush costs one
 /// of the warp log too.
 const FOLLOW_GAP: Duration = Duration::from_millis(20);
+/// With more followers than this, they take turns, so that together they cost no more.
+const FOLLOWERS_AT_ONCE: usize = 32;
+
+/// What callers' streams may take of an agent.
+pub(super) struct Allowance {
+    descriptors: Arc<Semaphore>,
+    followers: Semaphore,
+}
+
+impl Allowance {
+    pub fn new() -> Arc<Self> {
+        // Clusters have three quarters of the descriptors, and the agent's own work needs some.
+        let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u32::MAX.into()) / 5;
+        Arc::new(Self {
+            descriptors: Arc::new(Semaphore::new(descriptors as usize)),
+            followers: Semaphore::new(FOLLOWERS_AT_ONCE),
+        })
+    }
+
+    fn admit(&self, target: &Target) -> Result<OwnedSemaphorePermit> {
+        let descriptors = match target {
+            // The farm reads these at its own pace.
+            Target::Departure | Target::Recording => 0,
+            Target::Exec { .. } | Target::Port { .. } | Target::Logs(_) | Target::Warps => 1,
+            _ => 2,
+        };
+        let why = "the cluster's host has as many streams open as its agent's limit on open files allows";
+        self.descriptors.clone().try_acquire_many_owned(descriptors).map_err(|_| ErrorKind::NoRoom.because(why))
+    }
+}
 
 impl Node {
     /// Opens the target, so that a refusal reaches the caller, and then the WebSocket that carries it.
@@ -39,7 +75,7 @@ impl Node {
         // The controller takes up a followed log again after a move.
         let is_awaited = !matches!(target, Target::Logs(LogQuery { follow: true, .. }) | Target::Departure);
         let awaited = self.state.lock().parts.get(&id).filter(|_| is_awaited).map(|held| held.streams.token());
-        let mut awaits_caller = false;
+        let (allowance, admitted, mut awaits_caller) = (self.allowance.clone(), self.allowance.admit(&target)?, false);
         let (input, frames) = match target {
             Target::Exec { member, command } if is_running(&part, member).await => {
                 awaits_caller = true;
@@ -63,11 +99,11 @@ impl Node {
                     Target::Logs(query) => {
                         let members = query.members_in(&folder, lineage.members.iter().cloned());
                         match query.follow {
-                            true => follow_log(part, &folder, members, query)?,
-                            false => pipe(move |into| query.write_log(&folder, &members, into)),
+                            true => follow_log(allowance, part, &folder, members, &query)?,
+                            false => in_turns(pipe(move || query.log(&folder, members))),
                         }
                     }
-                    Target::Warps => warps(&folder),
+                    Target::Warps => in_turns(warps(&folder)),
                     Target::Core { member, pid } => extract(&part, member, Extract::Core { pid }).await?,
                     Target::Files { member, path } => extract(&part, member, Extract::Files { path }).await?,
                     Target::Recording => match part.command(Command::SaveRecording).await {
@@ -76,7 +112,7 @@ impl Node {
                     },
                     Target::Saved { lease, lease_ms } => self.saved(id, lease, lease_ms).await?,
                     Target::Departure => self.departure(id).await?,
-                    _ => output(folder, KeepPasses::All),
+                    _ => in_turns(output(folder, KeepPasses::All)),
                 };
                 let frames = bytes.map(|bytes| bytes.map_or_else(|error| Frame::Failed(error.into()), Frame::Output));
                 let end = stream::once(async move {
@@ -92,7 +128,7 @@ impl Node {
             if !awaits_caller || unless_silent(&mut socket, "the controller").await.is_ok_and(|first| first.is_ping()) {
                 carry(socket, input, frames).await;
             }
-            drop(awaited);
+            drop((awaited, admitted));
         }));
         Ok(())
     }
@@ -182,54 +218,68 @@ fn frames_of(output: Lingering) -> BoxStream<'static, Frame> {
 
 /// A part's folder as a tar archive, without the warp log.
 pub fn output(folder: PathBuf, kept: KeepPasses) -> ByteStream {
-    pipe(move |into| write_output(&folder, kept, into))
+    pipe(move || output_pieces(folder, kept))
 }
 
-pub fn write_output(folder: &Path, kept: KeepPasses, into: impl Write) -> io::Result<()> {
+pub fn write_output(folder: &Path, kept: KeepPasses, mut into: impl Write) -> io::Result<()> {
+    output_pieces(folder.to_owned(), kept)?.try_for_each(|piece| into.write_all(&piece?))
+}
+
+fn output_pieces(folder: PathBuf, kept: KeepPasses) -> io::Result<Box<dyn Pieces>> {
     // A part that could not start has none. Making it here could bring back one that has just been removed.
     if !folder.try_exists()? {
-        return tar::Builder::new(into).finish();
+        return Ok(Box::new([Ok(upload::END.to_vec())].into_iter()));
     }
-    let is_kept = |name: &Path| match name.to_str() {
+    let is_kept = move |name: &Path| match name.to_str() {
         Some("") => true,
         Some(WARPS_FOLDER) => false,
         Some(recording::FOLDER | EPISODE_FILE) => kept == KeepPasses::All,
         _ => kept != KeepPasses::Report,
     };
-    upload::write_tree(folder, Path::new(""), is_kept, into)
+    Ok(Box::new(upload::archive_of(folder, PathBuf::new(), is_kept)))
 }
 
 fn recording(folder: PathBuf) -> ByteStream {
     let is_wanted = |name: &Path| name.iter().next().is_none_or(|top| top == recording::FOLDER || top == EPISODE_FILE);
-    pipe(move |into| upload::write_tree(&folder, Path::new(""), is_wanted, into))
+    pipe(move || Ok(upload::archive_of(folder, PathBuf::new(), is_wanted)))
 }
 
 pub fn warps(folder: &Path) -> ByteStream {
     let folder = folder.join(WARPS_FOLDER);
-    pipe(move |into| {
-        let mut warps = warp_log::read(&folder)?.warps.into_iter();
-        warps.try_for_each(|warp| {
-            write_json_line(into, &WarpRecord { seq: warp.seq, from_ns: warp.from_ns, to_ns: warp.to_ns })
-        })
+    pipe(move || {
+        let warps = warp_log::read(&folder)?.warps.into_iter();
+        Ok(warps.map(|warp| json_line(&WarpRecord { seq: warp.seq, from_ns: warp.from_ns, to_ns: warp.to_ns })))
     })
 }
 
-fn follow_log(part: Part, folder: &Path, members: Vec<String>, query: LogQuery) -> io::Result<ByteStream> {
-    let mut logs = query.open(folder, &members)?;
-    let runtime = tokio::runtime::Handle::current();
-    Ok(pipe(move |into| {
-        while !into.get_ref().is_closed() {
-            if runtime.block_on(part.command(Command::Status)).is_err()
-                || matches!(*part.state().borrow(), State::Ended(_))
-            {
-                return query.write_lines(&members, logs, into);
+fn follow_log(
+    allowance: Arc<Allowance>,
+    part: Part,
+    folder: &Path,
+    members: Vec<String>,
+    query: &LogQuery,
+) -> io::Result<ByteStream> {
+    let has_ended = Arc::new(AtomicBool::new(false));
+    let may_grow = {
+        let has_ended = has_ended.clone();
+        move || !has_ended.load(Relaxed)
+    };
+    let log = Arc::new(Mutex::new(query.growing_log(folder, members, may_grow)?));
+    let rounds = stream::unfold(true, move |is_first| {
+        let (allowance, part, log, has_ended) = (allowance.clone(), part.clone(), log.clone(), has_ended.clone());
+        async move {
+            if has_ended.load(Relaxed) {
+                return None;
+            } else if !is_first {
+                let _turn = allowance.followers.acquire().await;
+                tokio::time::sleep(FOLLOW_GAP).await;
             }
-            query.write_lines(&members, logs.iter_mut().map(Lines::finished).collect(), into)?;
-            into.flush()?;
-            std::thread::sleep(FOLLOW_GAP);
+            let is_gone = part.command(Command::Status).await.is_err();
+            has_ended.store(is_gone || matches!(*part.state().borrow(), State::Ended(_)), Relaxed);
+            Some((in_turns(pipe(move || Ok(std::iter::from_fn(move || log.lock().next())))), false))
         }
-        Ok(())
-    }))
+    });
+    Ok(rounds.flatten().boxed())
 }
 
 #[cfg(test)]

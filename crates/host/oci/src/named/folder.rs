@@ -7,6 +7,7 @@ use crate::{
     invalid,
     tree::Tree,
 };
+use lockstep_archive::Reader;
 use lockstep_episode::plain_path;
 use oci_client::Reference;
 use std::{
@@ -42,13 +43,13 @@ impl Indexed {
             io::copy(&mut plain.by_ref().take(crate::MAX_IMAGE_BYTES), &mut file).and(file.rewind())?;
         }
         let (mut places, mut links) = (HashMap::new(), Vec::new());
-        for entry in tar::Archive::new(&file).entries_with_seek()? {
-            let entry =
-                entry.map_err(|_| invalid("it is damaged, or not a tar archive (plain, gzip or zstd)".into()))?;
-            let path = plain_path(&entry.path()?.to_string_lossy());
-            match entry.link_name()? {
-                Some(target) => links.push((plain_path(&format!("{path}/../{}", target.display())), path)),
-                None => _ = places.insert(path, (entry.raw_file_position(), entry.size())),
+        let mut archive = Reader::new(&file);
+        let damaged = |_| invalid("it is damaged, or not a tar archive (plain, gzip or zstd)".into());
+        while let Some(entry) = archive.next_entry().map_err(damaged)? {
+            let path = plain_path(&entry.path.to_string_lossy());
+            match entry.target.as_os_str().is_empty() {
+                false => links.push((plain_path(&format!("{path}/../{}", entry.target.display())), path)),
+                true => _ = places.insert(path, (archive.skip()?, entry.len)),
             }
         }
         links.into_iter().for_each(|(target, path)| places.extend(places.get(&target).map(|place| (path, *place))));

@@ -80,6 +80,23 @@ impl<'a> Verdicts<'a> {
         Ok(())
     }
 
+    /// Whether one of a team's verdicts is this cluster's. It may read them all.
+    pub async fn any_names(self, team: &lockstep_api::Team, cluster: lockstep_api::ClusterId) -> Result<bool> {
+        let all = Vec::from_iter(self.leader.farm().batches.iter().map(|(id, batch)| (id.clone(), batch.kept())));
+        for (id, kept) in all.into_iter().filter(|(id, _)| lockstep_api::Team::of_batch(id) == *team) {
+            for seqs in by_chunk(0..kept) {
+                let records = match self.records(&id, seqs).await {
+                    Err(error) if matches!(error.kind, ErrorKind::Damaged | ErrorKind::NotFound) => continue,
+                    records => records?,
+                };
+                if records.iter().any(|record| record.cluster == cluster) {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
     /// Some of the durable verdicts from number `from` on, or none if there are no more yet.
     pub async fn read(self, id: &str, from: u64) -> Result<Vec<VerdictLine>> {
         let (files, kept) = self.leader.farm().batch(id).map(|batch| (batch.record.files, batch.kept()))?;

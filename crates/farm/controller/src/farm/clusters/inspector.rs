@@ -2,6 +2,7 @@
 
 use super::launch::unexpected;
 use crate::farm::{
+    Verdicts,
     leader::Leader,
     state::{STATUS_RETRY_GAP, has_landed},
 };
@@ -46,13 +47,16 @@ impl<'a> Inspector<'a> {
         Err(ErrorKind::Conflict.because(format!("cluster {id} has ended{reason}")))
     }
 
-    /// If it is a batch's and what says so is damaged, it counts as the operator's.
-    pub async fn team(self, id: ClusterId) -> Result<Team> {
+    /// If it is a batch's and what says so is damaged, it counts as the operator's, unless a verdict of the team that asks names it.
+    pub async fn team(self, id: ClusterId, asking: &Team) -> Result<Team> {
         if let Some(team) = self.leader.farm().team_of(id) {
             return Ok(team);
         }
         match self.leader.objects().belonging(id).await {
-            Err(error) if error.kind == ErrorKind::Damaged => Ok(Team::OPERATOR),
+            Err(error) if error.kind == ErrorKind::Damaged => {
+                let is_its = Verdicts::of(self.leader).any_names(asking, id).await?;
+                Ok(if is_its { asking.clone() } else { Team::OPERATOR })
+            }
             its => Ok(its?.batch.as_deref().map(Team::of_batch).unwrap_or_default()),
         }
     }

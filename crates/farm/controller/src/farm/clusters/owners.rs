@@ -1,15 +1,17 @@
 //! Clusters that last only as long as their caller keeps renewing a lease, whether or not they have ended, and batches
 //! that run only that long.
 
+use super::steering::check_owner;
 use crate::{
     farm::{
         batches::Batches,
         leader::Leader,
         state::{Farm, OWNER_FOLDER, owner_key},
     },
+    principal::Principal,
     store::Write,
 };
-use lockstep_api::{ClusterId, ErrorKind, Result, Team};
+use lockstep_api::{ClusterId, ErrorKind, Owner, Result, Team};
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 pub const UNCLAIMED_FOLDER: &str = "unclaimed-1/";
@@ -38,11 +40,20 @@ impl Leader {
         Ok(())
     }
 
+    /// Checks a fork's owner. The copies are their source's team's, so an owner of another team is `NAME@TEAM` to them.
+    pub fn owner_of_copies(&self, source: ClusterId, owner: Owner, team: &Team) -> Result<Owner> {
+        check_owner(Some(&owner))?;
+        let is_own = self.farm().team_of(source).as_ref() == Some(team);
+        Ok(if is_own { owner } else { Owner { name: format!("{}@{team}", owner.name), ..owner } })
+    }
+
     pub fn renew_owner(&self, name: &str, team: &Team) {
         let mut farm = self.farm();
         farm.renewed_owners.insert((team.clone(), name.to_owned()));
-        let named = farm.leases.iter().filter(|(_, lease)| lease.owner.name == name).map(|(id, _)| *id);
-        for id in Vec::from_iter(named.filter(|id| farm.team_of(*id).as_ref() == Some(team))) {
+        let elsewhere = format!("{name}@{team}");
+        let is_its = |id, owner: &str| owner == elsewhere || owner == name && farm.team_of(id).as_ref() == Some(team);
+        let its = farm.leases.iter().filter(|(id, lease)| is_its(**id, &lease.owner.name));
+        for id in Vec::from_iter(its.map(|(id, _)| *id)) {
             farm.leases.entry(id).and_modify(|lease| lease.unrenewed = Duration::ZERO);
         }
     }
@@ -63,9 +74,10 @@ impl Leader {
         }
     }
 
-    pub fn claim(&self, clusters: &[ClusterId], team: &Team) -> Result<()> {
+    pub fn claim(&self, clusters: &[ClusterId], who: &Principal) -> Result<()> {
         let mut farm = self.farm();
-        let own = Vec::from_iter(clusters.iter().filter(|id| farm.team_of(**id).as_ref() == Some(team)));
+        let own =
+            Vec::from_iter(clusters.iter().filter(|id| farm.team_of(**id).is_some_and(|its| who.may_change(&its))));
         own.iter().filter_map(|id| farm.end_wait_for_claim(**id)).for_each(|write| self.journal.write([write]));
         // A fork's copies run out together. If only some have gone, another caller has removed those.
         let gone = clusters.first().filter(|_| own.is_empty());

@@ -3,7 +3,7 @@
 use super::launch::unexpected;
 use crate::farm::{
     leader::Leader,
-    streams::{from_agents, unpacked},
+    streams::{UNPACKINGS, from_agents, unpacked},
 };
 use futures_util::{StreamExt, stream};
 use lockstep_api::{ClusterId, ErrorKind, Result, link::Target, results, upload};
@@ -28,6 +28,7 @@ impl Leader {
 
     /// Stores the recording of a cluster that is paused or has a verdict, and gives the episode that replays it.
     pub async fn keep_recording(self: &Arc<Self>, id: ClusterId, keeper: Keeper) -> Result<Episode> {
+        let _turn = if keeper == Keeper::Caller { UNPACKINGS.acquire().await.ok() } else { None };
         let archives = match from_agents(self, id, usize::MAX, Target::Recording).await? {
             Some(parts) => stream::iter(parts).flatten().boxed(),
             None => self.objects().read_contents(self.objects().output(id).await?.archives),

@@ -5,30 +5,20 @@ use crate::{
     Objects,
     farm::{leader::Leader, state::uploads_of, streams::from_agents},
 };
-use futures_util::{StreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use lockstep_api::{
-    ByteStream, ClusterId, ErrorKind, Result, StartRequest,
+    ByteStream, ClusterId, ErrorKind, Result, StartRequest, Team,
     link::{Answer, Command, Target},
-    pipe::pipe,
     saved::{self, MANIFEST, Manifest, SNAPSHOTS_FOLDER, damaged},
+    upload::{Arriving, is_digest},
 };
 use lockstep_episode::{Episode, Source};
-use std::{
-    io::{self, Read},
-    path::Path,
-    sync::Arc,
-};
-use tokio::runtime::Handle;
-use tokio_util::io::{ReaderStream, StreamReader, SyncIoBridge};
+use std::{io, path::Path, sync::Arc};
+use tokio::task::spawn_blocking;
 
 const LEASE_MS: u64 = 30_000;
-const CHUNK_BYTES: usize = 256 << 10;
 /// As for a JSON request.
 const MAX_MANIFEST_BYTES: u64 = 256 << 20;
-
-fn reader(bytes: ByteStream) -> impl Read {
-    SyncIoBridge::new(StreamReader::new(bytes))
-}
 
 impl Leader {
     pub async fn save(self: &Arc<Self>, id: ClusterId) -> Result<ByteStream> {
@@ -50,59 +40,63 @@ impl Leader {
             uploads.push((objects.file_bytes(&digest).await?, digest));
         }
         let manifest = Manifest { parts: parts as u16, episode }.to_json()?;
-        Ok(pipe(move |into| {
-            let mut file = tar::Builder::new(into);
-            for (name, json) in [(MANIFEST, manifest), record] {
-                saved::append(&mut file, Path::new(name), json.len() as u64, &json[..])?;
-            }
-            let mut archives = tar::Archive::new(reader(stream::iter(archives).flatten().boxed()));
-            archives.set_ignore_zeros(true);
-            for entry in archives.entries()? {
-                let entry = entry?;
-                if entry.header().entry_type().is_file() {
-                    let name = entry.path()?.into_owned();
-                    saved::append(&mut file, &name, entry.size(), entry)?;
+        let first = [(MANIFEST, manifest), record].map(|(name, json)| {
+            Ok(saved::entry(Path::new(name), json.len() as u64, stream::iter([Ok(json.into())]).boxed()))
+        });
+        let of_parts = stream::try_unfold(Arriving::new(stream::iter(archives).flatten().boxed()), async |archives| {
+            while let Some(entry) = archives.next_entry().await? {
+                if entry.is_plain_file() {
+                    return Ok(Some((saved::entry(&entry.path, entry.len, archives.contents()), archives)));
                 }
             }
-            for (bytes, digest) in uploads {
-                let upload = Handle::current().block_on(objects.file(&digest))?;
-                saved::append(&mut file, &Source::packed_path(&digest), bytes, reader(upload))?;
-            }
-            file.finish()
-        }))
+            io::Result::Ok(None)
+        });
+        let uploads = stream::iter(uploads).then(move |(bytes, digest)| {
+            let objects = objects.clone();
+            async move { Ok(saved::entry(&Source::packed_path(&digest), bytes, objects.file(&digest).await?)) }
+        });
+        Ok(saved::archive(stream::iter(first).chain(of_parts).chain(uploads).try_flatten().boxed()))
     }
 
     /// Stores the uploads and the snapshots in a saved cluster, and gives the request that starts it.
-    pub async fn take_saved(&self, file: ByteStream) -> Result<StartRequest> {
-        let (objects, mut file) = (self.objects().clone(), reader(file));
-        let take = move || {
-            let request = store_entries(&objects, &mut file);
-            // Only then does its sender hear the answer. A broken connection is no damage.
-            io::copy(&mut file, &mut io::sink())?;
-            request
-        };
-        tokio::task::spawn_blocking(take).await?
+    pub async fn take_saved(&self, team: &Team, file: ByteStream) -> Result<StartRequest> {
+        let file = Arriving::new(file);
+        let request = store_entries(&self.objects().for_team(team), &file).await;
+        // Only then does its sender hear the answer. A broken connection is no damage.
+        file.drain().await?;
+        request
     }
 }
 
-fn store_entries(objects: &Objects, file: impl Read) -> Result<StartRequest> {
-    let mut file = tar::Archive::new(file);
-    let (mut entries, mut json) = (file.entries()?, Vec::new());
-    let first = entries.next().and_then(io::Result::ok).filter(|entry| *entry.path_bytes() == *MANIFEST.as_bytes());
-    let first = first.ok_or_else(|| ErrorKind::BadInput.because("this is not a file that `lockstep save` wrote"))?;
-    first.take(MAX_MANIFEST_BYTES).read_to_end(&mut json)?;
-    let (Manifest { parts, mut episode, .. }, mut snapshots) = (Manifest::parse(&json)?, Vec::new());
+fn unless_cut_off(error: io::Error) -> lockstep_api::Error {
+    error.downcast().unwrap_or_else(damaged)
+}
+
+async fn read_manifest(objects: &Objects, file: &Arriving) -> Result<Manifest> {
+    let bytes = match file.next_entry().await {
+        Ok(Some(first)) if first.path == Path::new(MANIFEST) && first.len <= MAX_MANIFEST_BYTES => first.len,
+        Err(error) if error.kind() != io::ErrorKind::InvalidData => return Err(error.into()),
+        _ => return Err(ErrorKind::BadInput.because("this is not a file that `lockstep save` wrote")),
+    };
+    let _room = objects.room_to_hold(bytes).await;
+    let json = file.contents().map_ok(Vec::from).try_concat().await.map_err(unless_cut_off)?;
+    spawn_blocking(move || Manifest::parse(&json)).await?
+}
+
+async fn store_entries(objects: &Objects, file: &Arriving) -> Result<StartRequest> {
+    let (Manifest { parts, mut episode, .. }, mut snapshots) = (read_manifest(objects, file).await?, Vec::new());
     let mut uploads = uploads_of(std::slice::from_mut(&mut episode));
-    for entry in entries {
-        let entry = entry.map_err(damaged)?;
-        let name = entry.path().map_err(damaged)?.into_owned();
-        let Some(digest) = name.file_stem().and_then(|stem| stem.to_str()) else { continue };
-        if name.starts_with(SNAPSHOTS_FOLDER) && lockstep_api::upload::is_digest(digest) {
+    while let Some(entry) = file.next_entry().await.map_err(unless_cut_off)? {
+        let name = entry.path;
+        let Some(digest) = name.file_stem().and_then(|stem| stem.to_str()).filter(|it| is_digest(it)) else { continue };
+        if name.starts_with(SNAPSHOTS_FOLDER) {
             snapshots.push(digest.to_owned());
-        } else if !(lockstep_api::upload::is_digest(digest) && uploads.remove(digest)) {
+        } else if !uploads.remove(digest) {
             continue;
         }
-        store(objects, digest, entry).map_err(|error| match error.kind {
+        // Holes are not filled in, so the store gets no more than was sent.
+        let contents = file.contents().map_err(|error| unless_cut_off(error).into()).boxed();
+        objects.put_file(digest, contents).await.map_err(|error| match error.kind {
             ErrorKind::BadInput => damaged(format_args!("{} has been altered or cut short", name.display())),
             _ => error,
         })?;
@@ -111,15 +105,4 @@ fn store_entries(objects: &Objects, file: impl Read) -> Result<StartRequest> {
         return Err(damaged("it has been cut short"));
     }
     Ok(StartRequest { episode, snapshots, until_ns: None, owner: None, fresh: false })
-}
-
-fn store(objects: &Objects, digest: &str, mut contents: impl Read) -> Result<()> {
-    let ((objects, digest), (writer, body)) = ((objects.clone(), digest.to_owned()), tokio::io::duplex(CHUNK_BYTES));
-    let body = ReaderStream::with_capacity(body, CHUNK_BYTES).boxed();
-    let storing = tokio::spawn(async move { objects.put_file(&digest, body).await });
-    match io::copy(&mut contents, &mut SyncIoBridge::new(writer)) {
-        Err(error) if error.kind() != io::ErrorKind::BrokenPipe => return Err(error.into()),
-        _ => {}
-    }
-    Handle::current().block_on(storing)?
 }

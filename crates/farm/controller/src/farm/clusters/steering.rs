@@ -214,7 +214,6 @@ impl<'a> Steering<'a> {
         if !(1..=MAX_COPIES).contains(&request.count) {
             return Err(ErrorKind::BadInput.because(format!("a fork makes 1 to {MAX_COPIES} copies")));
         }
-        check_owner(request.owner.as_ref())?;
         self.check_steerable(source).await?;
         let (leader, (mut answer, answered)) = (self.leader.clone(), oneshot::channel());
         let confirmed = CancellationToken::new();

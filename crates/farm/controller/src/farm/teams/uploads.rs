@@ -28,21 +28,14 @@ impl Leader {
         Ok(())
     }
 
-    /// For files that a caller names in a request. Its whole team then holds them, since results need them.
-    pub(crate) async fn take_files(&self, by: &Principal, digests: &[String]) -> Result<()> {
+    /// For files that a caller names in a request. Its team gains none by that, even if this token may read them all.
+    pub(crate) async fn check_sees_files(&self, who: &Principal, digests: &[String]) -> Result<()> {
         for digest in digests {
-            if !self.sees_file(by, digest).await? {
+            if !self.sees_file(who, digest).await? {
                 return Err(not_uploaded(digest));
             }
         }
-        // Otherwise it could take a file that another team has yet to send.
-        if !by.is_operator()
-            && by.sees_all()
-            && let Some(digest) = self.objects().missing_file(digests.to_vec()).await?
-        {
-            return Err(not_uploaded(&digest));
-        }
-        self.give_files(by, digests).await
+        Ok(())
     }
 
     pub(in crate::farm) fn forget_holders(&self, digest: &str) {

@@ -1,0 +1,97 @@
+//! What one team's requests may hold at once, so that the farm's own work and other teams always have room.
+
+use axum::{
+    body::{Body, HttpBody},
+    extract::Request,
+};
+use futures_util::{TryStreamExt, stream};
+use lockstep_api::{ErrorKind, Result, Team};
+use parking_lot::Mutex;
+use rustix::process::{Resource, getrlimit};
+use std::{collections::BTreeMap, sync::Arc};
+use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
+
+/// A request has its own connection, and often a file or a connection to an agent or the store.
+const DESCRIPTORS_EACH: u64 = 2;
+/// A JSON body up to this size waits for no other.
+const SMALL_BODY_BYTES: usize = 64 << 10;
+
+static TEAMS: Mutex<BTreeMap<Team, Open>> = Mutex::new(BTreeMap::new());
+
+struct Open {
+    requests: u64,
+    json_bytes: Arc<Semaphore>,
+}
+
+/// A request counts as open for as long as this lasts.
+pub struct Admission {
+    team: Team,
+    json_bytes: Arc<Semaphore>,
+    room: OnceCell<Option<OwnedSemaphorePermit>>,
+}
+
+impl Admission {
+    /// A team may hold no more than is left, so one has at most half, and however many come they leave some.
+    pub fn of(team: &Team) -> Result<Arc<Self>> {
+        let most = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / DESCRIPTORS_EACH;
+        let mut teams = TEAMS.lock();
+        let left = most.saturating_sub(teams.values().map(|open| open.requests).sum());
+        let none = || Open { requests: 0, json_bytes: Arc::new(Semaphore::new(super::MAX_JSON_BYTES)) };
+        let Open { requests, json_bytes } = teams.entry(team.clone()).or_insert_with(none);
+        if *requests >= left {
+            return Err(ErrorKind::Unavailable.because(format!(
+                "team {team} has {requests} requests open, which is its share of the controller's limit on open files"
+            )));
+        }
+        *requests += 1;
+        Ok(Arc::new(Self { team: team.clone(), json_bytes: json_bytes.clone(), room: OnceCell::new() }))
+    }
+
+    /// Has a large body, which will be in memory whole, wait at its sender while the team's others fill their room.
+    pub fn meter(self: Arc<Self>, request: Request) -> Request {
+        let bytes = request.body().size_hint().upper().unwrap_or(u64::MAX).min(super::MAX_JSON_BYTES as u64);
+        if bytes <= SMALL_BODY_BYTES as u64 {
+            return request;
+        }
+        request.map(|body| {
+            let start = (self, body.into_data_stream(), 0);
+            Body::from_stream(stream::try_unfold(start, move |(admission, mut body, read)| async move {
+                if read > SMALL_BODY_BYTES {
+                    let room = admission.json_bytes.clone().acquire_many_owned(bytes as u32);
+                    admission.room.get_or_init(|| async { room.await.ok() }).await;
+                }
+                let Some(chunk) = body.try_next().await? else { return Ok::<_, axum::Error>(None) };
+                let read = read + chunk.len();
+                Ok(Some((chunk, (admission, body, read))))
+            }))
+        })
+    }
+}
+
+impl Drop for Admission {
+    fn drop(&mut self) {
+        TEAMS.lock().entry(self.team.clone()).and_modify(|open| open.requests -= 1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use futures_util::FutureExt;
+
+    #[test]
+    fn a_teams_large_bodies_wait_for_its_own_and_for_no_others() {
+        let [first, second, small, others] =
+            ["large", "large", "large", "other"].map(|team| Admission::of(&team.parse().unwrap()).unwrap());
+        let is_read = |admission: &Arc<Admission>, chunks| {
+            let body = Body::from_stream(stream::iter((0..chunks).map(|_| std::io::Result::Ok(vec![0; 1 << 10]))));
+            axum::body::to_bytes(admission.clone().meter(Request::new(body)).into_body(), usize::MAX)
+                .now_or_never()
+                .is_some()
+        };
+        let read = [is_read(&first, 99), is_read(&second, 99), is_read(&small, 9), is_read(&others, 99)];
+        assert_eq!(read, [true, false, true, true]);
+        drop(first);
+        assert!(is_read(&second, 99));
+    }
+}
