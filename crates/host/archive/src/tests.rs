@@ -40,7 +40,7 @@ fn unpack(mut archive: Reader<impl Read>, folder: &Path) -> io::Result<()> {
 }
 
 /// Each name with its contents, and how many names a file has.
-fn listing(folder: &Path, but: &Path) -> Vec<(PathBuf, Option<(Vec<u8>, u64)>)> {
+fn listing(folder: &Path, but: &Path) -> Vec<(PathBuf, impl PartialEq + std::fmt::Debug + use<>)> {
     let describe = |entry: walkdir::DirEntry| {
         let file = || (fs::read(entry.path()).unwrap(), entry.metadata().unwrap().nlink());
         (entry.path().strip_prefix(folder).unwrap().to_owned(), entry.file_type().is_file().then(file))
