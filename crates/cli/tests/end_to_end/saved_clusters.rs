@@ -106,3 +106,26 @@ fn a_cluster_that_60a10b8a_saved_still_gives_its_episode_and_output() {
     assert_eq!([farm.read("m.stdout"), farm.read("m.stderr")], ["from a file\n", "aside\n"]);
     assert!(episode.members[0].command[3].starts_with("cat /note") && episode.to_toml().contains("freeze"));
 }
+
+/// It was spread over two hosts, counted from set-up, and was paused at 2 s. The file never changes.
+#[test]
+fn a_cluster_that_9b1f49ad_saved_is_read_as_its_manual_says_and_refuses_to_run() {
+    let farm = Farm::up(2);
+    farm.shell(&format!("gunzip < {:?} > saved", repository("crates/cli/tests/stored/cluster-9b1f49ad.tar.gz")));
+    assert_eq!(farm.shell("tar xf saved; cat m.stdout n.stderr"), "from a file\naside\n");
+    let episode: lockstep_episode::Episode = serde_json::from_str(&farm.read("episode.json")).unwrap();
+    assert_eq!(episode.faults[0].at_ns, 1_005_000_000);
+    let lines = farm.lockstep(&["logs", "saved"]).ok();
+    for line in ["0.003183 n | aside", "0.003640 m | from a file", "1.005000   ! freeze = \"n\""] {
+        assert!(lines.contains(line), "{lines}");
+    }
+    assert!(farm.lockstep(&["explain", "saved"]).ok().contains("kept covered 2.00s"));
+    assert!(farm.read(&farm.lockstep(&["timeline", "saved"]).ok()).contains("freeze"));
+    for (words, why) in
+        [(&["start", "saved"][..], "only that build"), (&["replay", "saved", "--until", "2s"], "version")]
+    {
+        let refusal = farm.lockstep(words).exits(2).stderr;
+        assert!(refusal.contains(why), "{refusal}");
+    }
+    assert!(farm.lockstep(&["status", "--json"]).json_lines().is_empty());
+}
