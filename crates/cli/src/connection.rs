@@ -36,8 +36,12 @@ impl Connection {
 }
 
 /// Where this user's commands keep large uploads. Versions that lay them out differently must not share it.
+pub fn shelf_folder() -> Option<std::path::PathBuf> {
+    dirs::cache_dir().map(|folder| folder.join("lockstep/uploads-v2"))
+}
+
 pub fn shelf() -> Shelf {
-    dirs::cache_dir().map(|folder| Shelf::at(folder.join("lockstep/uploads-v2"))).unwrap_or_default()
+    shelf_folder().map(Shelf::at).unwrap_or_default()
 }
 
 /// Gives a temporary farm another folder for its trunks.

@@ -1,6 +1,7 @@
 //! `lockstep agent`.
 
 use crate::{
+    connection::{shelf, shelf_folder, trunk_shelf},
     exit::{Exit, Result},
     print::Printer,
 };
@@ -64,6 +65,7 @@ impl Agent {
         let _ = rustix::thread::set_name(c"lockstep");
         super::allow_many_descriptors()?;
         let is_temporary = self.supervised && self.uploads.is_none();
+        let callers_folders = [Some(self.data.with_file_name("objects")), shelf_folder(), trunk_shelf()];
         let node = Node::new(Config {
             servers: self.server,
             token: self.token,
@@ -73,9 +75,9 @@ impl Agent {
             cores: self.cores.map(NonZero::get),
             cache_bytes: self.cache,
             trunk_bytes: self.trunk_memory,
-            shelf: self.temporary.as_ref().map(|_| crate::connection::shelf()).unwrap_or_default(),
-            trunk_shelf: crate::connection::trunk_shelf().filter(|_| is_temporary),
-            is_temporary,
+            shelf: self.temporary.as_ref().map(|_| shelf()).unwrap_or_default(),
+            trunk_shelf: trunk_shelf().filter(|_| is_temporary),
+            callers_folders: callers_folders.into_iter().flatten().filter(|_| is_temporary).collect(),
             ephemeral: self.ephemeral,
             uploads: self.uploads,
             flush_before_resume: self.flush_before_resume,

@@ -61,12 +61,8 @@ impl Place {
 
     pub async fn submit(&self, client: &Client, submission: Submission, interrupt: &mut Interrupt) -> Result<Batch> {
         // The same command must make the same submission, to pick a named batch up again.
-        let name = self.batch.as_ref().and_then(|id| id.split('@').next());
-        let name = name.map_or_else(lockstep_api::random_name, str::to_owned);
-        let owner = self.cancel_on_disconnect.then(|| {
-            tokio::spawn(keep_renewing(client.clone(), name.clone()));
-            Owner { name, lease_ms: LEASE_MS }
-        });
+        let name = self.batch.clone().unwrap_or_else(lockstep_api::random_name);
+        let owner = self.cancel_on_disconnect.then(|| keep_renewing(client, name)).transpose()?;
         let (jobs, priority, supersede) = (self.jobs, self.priority, self.supersede.clone());
         let labels = self.labels();
         let submission = Submission { jobs, priority, supersede, owner, labels, ..submission };
@@ -91,12 +87,19 @@ impl Place {
     }
 }
 
-async fn keep_renewing(client: Client, owner: String) {
-    loop {
-        tokio::time::sleep(RENEWAL_GAP).await;
-        // The stream of verdicts reports a farm that is gone.
-        let _ = client.renew_owner(&owner).await;
-    }
+/// Renews a lease for as long as the command lives. That has a runtime of its own, since a write to a full pipe stops the command's.
+fn keep_renewing(client: &Client, id: String) -> Result<Owner> {
+    let name = id.split_once('@').map_or(&*id, |(name, _team)| name).to_owned();
+    let (client, runtime) = (client.apart()?, tokio::runtime::Builder::new_current_thread().enable_all().build()?);
+    let renew = async move {
+        loop {
+            tokio::time::sleep(RENEWAL_GAP).await;
+            // The stream of verdicts reports a farm that is gone.
+            let _ = client.renew_owner(&id).await;
+        }
+    };
+    std::thread::Builder::new().name("renewing".to_owned()).spawn::<_, ()>(move || runtime.block_on(renew))?;
+    Ok(Owner { name, lease_ms: LEASE_MS })
 }
 
 /// Starts a farm for the length of a command.

@@ -35,7 +35,7 @@ impl Scratch {
         serde_json::from_str(&self.lockstep(&["wait", id, "--json"]).stdout).unwrap()
     }
 
-    fn host_of(&self, id: &str, member: usize) -> String {
+    pub fn host_of(&self, id: &str, member: usize) -> String {
         let status = self.status(id);
         let members = Vec::from_iter(status["members"].as_object().unwrap().values());
         members[member % members.len()]["host"].as_str().unwrap().to_owned()
@@ -43,7 +43,7 @@ impl Scratch {
 
     /// Moves a paused cluster off a member's host.
     #[track_caller]
-    fn move_paused(&self, id: &str, member: usize) {
+    pub fn move_paused(&self, id: &str, member: usize) {
         let (host, before) = (self.host_of(id, member), sameness(self, id));
         let drained = self.lockstep(&["drain", &host, "--wait", "--deadline", "100s"]);
         assert_eq!(drained.code, Some(0), "{drained:?} {}", self.status(id));

@@ -203,3 +203,16 @@ fn nor_does_a_shortage_of_inodes() {
     let take = "mkdir many small/filler; (cd many; seq 700 | xargs touch); (cd small/filler; seq 1400 | xargs touch)";
     outlast_a_shortage(&(shell("ls /many/700") + "files = { '/many' = 'many' }"), take);
 }
+
+#[test]
+fn nor_does_a_long_shortage_cost_a_temporary_farm_one() {
+    let scratch = Scratch::new();
+    scratch.write("e.toml", format!("warp = 'off'\n{}", shell("sleep 12; head -c 45M /dev/zero")));
+    let commands = "TMPDIR=$PWD/small lockstep run e.toml --brief & run=$!
+                    until ls -d small/*/host0/work/clusters/*; do kill -0 $run; sleep 0.1; done
+                    head -c 60M /dev/zero > small/filler
+                    seen() { ls small/*/host0/work/clusters >> seen; sort -u seen | wc -l; }
+                    until [ $(seen) -gt 2 ]; do kill -0 $run; sleep 0.1; done
+                    rm small/filler; wait $run";
+    on_a_disk(&scratch, "100M", commands).exits(0);
+}

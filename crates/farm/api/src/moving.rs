@@ -28,10 +28,15 @@ pub enum Step {
     Describe,
     /// Answers once the part has no open stream, or is refused after a moment.
     AwaitStreams,
+    /// The same, but after that moment it cuts them.
+    CutStreams,
     /// Fences a part at the fork stop that this lease keeps. It is refused while a caller is being served.
     Fence { lease: u64, from: Placement, attempt: Move },
-    /// Makes a prepared part from the one that is fenced on its old host, and leaves it fenced too.
-    Arrive(Move),
+    /// Takes a fenced part's snapshot.
+    Pack,
+    /// Makes a prepared part from that snapshot, and leaves it fenced too. It waits longer for a transfer that seems to
+    /// have stalled for each earlier try that has failed.
+    Arrive { attempt: Move, failures: u32 },
 }
 
 /// A part that has been fenced.

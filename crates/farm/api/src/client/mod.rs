@@ -141,6 +141,11 @@ impl Client {
         Ok(Self { servers: [parse_server(server)?].into(), ..self.clone() })
     }
 
+    /// The same farm over other connections. A connection works only while the runtime that opened it does.
+    pub fn apart(&self) -> Result<Self> {
+        Self::new(&Vec::from_iter(self.servers.iter().map(Url::as_str)).join(","), &self.token)
+    }
+
     /// The same, with another token of the same farm.
     pub fn with_token(self, token: &str) -> Self {
         Self { token: token.into(), ..self }

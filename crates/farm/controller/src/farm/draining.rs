@@ -45,9 +45,15 @@ impl Leader {
             }
         }
         for name in &occupied {
-            if farm.hosts.get_mut(name).and_then(|host| host.record.drain.time_left()) == Some(Duration::ZERO) {
+            if let Some(host) = farm.hosts.get_mut(name)
+                && host.record.drain.count_time()
+            {
+                self.journal.write(host.save());
+            }
+            if farm.hosts[name].record.drain.time_left() == Some(Duration::ZERO) {
                 self.fail_unmoved(farm, name);
             }
+            farm.give_up_vain_moves(name);
         }
         self.start_moves(farm, &occupied);
         !occupied.is_empty()
@@ -101,7 +107,7 @@ impl Leader {
             }
             let why = cluster.moves.setback.as_ref().map(|(why, _)| format!(": {why}")).unwrap_or_default();
             let reason = format!("host {name} was drained, and the cluster had not moved by the deadline{why}");
-            self.fail(farm, id, Loss::new(Cause::LostHost, reason));
+            self.fail(farm, id, Loss { was_drained: true, ..Loss::new(Cause::LostHost, reason) });
             if let Some(host) = farm.hosts.get_mut(name) {
                 host.record.drain.unmoved += 1;
                 self.journal.write(host.save());
@@ -111,9 +117,10 @@ impl Leader {
 
     /// Has a host's clusters try to move at once, whatever has stopped them before.
     pub(super) fn begin_drain(&self, farm: &mut Farm, host: &str) {
+        farm.give_up_vain_moves(host);
         for id in farm.clusters_on(host) {
             farm.clusters.modify(id, |Cluster { moves, .. }| {
-                (moves.unfit, moves.setback, moves.failures, moves.is_stuck) = Default::default()
+                (moves.unfit, moves.shunned, moves.setback, moves.failures, moves.is_stuck) = Default::default()
             });
         }
         self.may_move.notify_one();
@@ -146,10 +153,9 @@ impl Leader {
     }
 }
 
+/// One that has left in good order is listed for its last seconds too, so that whoever waits for its drain sees it empty.
 fn has_gone_for_good(host: &Host) -> bool {
-    let has_left = host.record.draining && host.has_hung_up;
-    host.record.agent.ephemeral
-        && (host.record.lost_at_s.is_some() || has_left && host.record.drain.only_while.is_some())
+    host.record.agent.ephemeral && host.record.lost_at_s.is_some()
 }
 
 fn demand_of(cluster: &Cluster, Part { load, .. }: &Part) -> Demand {
@@ -175,6 +181,16 @@ impl Farm {
             && !self.stranded.values().any(|(record, _)| record.hosts.iter().any(|own| own == host))
     }
 
+    /// Ends the tries at moving a host's clusters whose drain has been undone, or whose new hosts take no more work.
+    fn give_up_vain_moves(&self, host: &str) {
+        for (_, Cluster { parts, moves, .. }) in self.clusters.on(host) {
+            let is_open = |name| self.hosts.get(name).is_some_and(Host::is_open);
+            if !parts.iter().any(|part| self.hosts[&part.host].record.draining) || !moves.targets.iter().all(is_open) {
+                moves.give_up.cancel();
+            }
+        }
+    }
+
     /// An agent for each part. Those on hosts that are not being drained stay there.
     fn choose_agents(&mut self, id: ClusterId) -> Option<Vec<Agent>> {
         let (Self { clusters, hosts, plan, .. }, mut chosen) = (self, Vec::<Agent>::new());
@@ -184,7 +200,7 @@ impl Farm {
             let taken = chosen.iter().chain(cluster.moves.unfit.iter().filter(is_unfit));
             let excluded = taken.map(|agent| agent.name.clone()).chain(cluster.hosts()).collect();
             let name = match hosts[&part.host].record.draining {
-                true => &plan.place_part(demand_of(cluster, part), excluded)?,
+                true => &plan.place_part(demand_of(cluster, part), excluded, &cluster.moves.shunned)?,
                 false => &part.host,
             };
             chosen.push(hosts[name].record.agent.clone());

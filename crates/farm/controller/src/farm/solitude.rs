@@ -3,6 +3,9 @@
 //! It says so in a shared store, where a controller that agents do reach can see it. And while it hears nobody at all, it
 //! ends no lease: that would lose every cluster, and free nothing that anybody could use. An open connection does not show
 //! that its caller is heard, so one who waits for a cluster is told to ask again.
+//!
+//! A caller may be on the leader's side of a cut, and several hosts seldom stop at once. So if they fall silent together,
+//! callers' clusters are spared whoever is heard: those cannot run again, and no host is left to take their place.
 
 use super::leader::Leader;
 use crate::store::Write;
@@ -64,6 +67,7 @@ impl Leader {
         let is_shared = self.journal.state().leader.as_ref().is_some_and(|own| own.renews);
         let nonce = is_shared.then(|| self.journal.nonce());
         let (mut joined, mut has_told, mut cut) = (pin!(self.joined.notified()), None, Cut::default());
+        let (mut cut_from_hosts, mut fell_together) = (Cut::default(), None);
         loop {
             tokio::time::sleep(LOOK_GAP).await;
             let hears = self.farm().hosts.values().any(|host| host.is_heard());
@@ -73,6 +77,11 @@ impl Leader {
             let is_no_cut = || self.controller.config.has_own_hosts || has_hung_up();
             let is_awaited = !hears && self.controller.open_requests.load(Relaxed) > 0 && is_no_cut();
             self.is_cut_off.send_replace(cut.is_on(now, !hears, if is_awaited { Some(now) } else { last_request }));
+            let silent =
+                || self.farm().hosts.values().filter(|it| !it.has_hung_up && it.record.lost_at_s.is_none()).count();
+            fell_together = (!hears && !self.controller.config.has_own_hosts)
+                .then(|| fell_together.unwrap_or_else(|| silent() > 1));
+            self.farm().spares_callers = cut_from_hosts.is_on(now, fell_together == Some(true), None);
             if cut.is_lasting(now) {
                 self.doubts_callers.notify_waiters();
             }

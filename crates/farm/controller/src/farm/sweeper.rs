@@ -48,6 +48,11 @@ impl<'a> Sweeper<'a> {
         Self { leader, retention: leader.controller.config.retention }
     }
 
+    #[cfg(test)]
+    pub fn with_retention(self, retention: Duration) -> Self {
+        Self { retention, ..self }
+    }
+
     pub async fn keep_sweeping(&self) -> Infallible {
         loop {
             while let Err(error) = self.sweep_once().await {
@@ -139,7 +144,8 @@ impl<'a> Sweeper<'a> {
             let mut in_use: HashSet<_> = farm.clusters.values().flat_map(|cluster| cluster.hosts()).collect();
             in_use.extend(farm.stranded.values().flat_map(|(record, _)| record.hosts.clone()));
             let old = farm.hosts.iter().filter(|(_, host)| is_old(host.record.lost_at_s) && !host.record.draining);
-            for name in Vec::from_iter(old.map(|(name, _)| name).filter(|name| !in_use.contains(*name)).cloned()) {
+            let is_needless = |name: &&String| !in_use.contains(*name) && !farm.may_wait_for(name);
+            for name in Vec::from_iter(old.map(|(name, _)| name).filter(is_needless).cloned()) {
                 farm.hosts.remove_in_order(&name);
                 leader.journal.write([Write::Delete(host_key(&name))]);
             }

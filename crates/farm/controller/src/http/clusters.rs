@@ -224,11 +224,16 @@ async fn release_hold(Extension(leader): Leading, Id(id): Id, Path(path): Path<H
     Ok(Json(Steering::of(&leader).release(id, path.hold).await?))
 }
 
-/// Start the lease again for each cluster that has this owner
+/// Start the lease again for each cluster and batch that has this owner
+///
+/// The operator renews that of another team as `NAME@TEAM`.
 #[utoipa::path(put, path = "/v1/owners/{name}", params(("name" = String, Path)),
     responses((status = 200, description = "It is renewed"), Failure))]
 async fn renew_owner(Extension(leader): Leading, Extension(who): Asking, Path(name): Path<String>) {
-    leader.renew_owner(&name, who.team());
+    let team = lockstep_api::Team::of_batch(&who.team().batch_key(&name));
+    if who.may_change(&team) {
+        leader.renew_owner(name.split_once('@').map_or(&name, |(name, _)| name), &team);
+    }
 }
 
 /// Keep new clusters

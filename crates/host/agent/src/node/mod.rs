@@ -4,6 +4,7 @@
 //! either, so an agent that comes back with an old disk is no different from one with an empty disk.
 
 mod address;
+mod awaited;
 mod cache;
 mod calls;
 mod data;
@@ -20,6 +21,7 @@ mod saving;
 mod seen;
 mod shedding;
 mod shortage;
+mod stay;
 mod streams;
 mod swarm;
 mod time_sharing;
@@ -79,8 +81,8 @@ pub struct Config {
     pub trunk_shelf: Option<PathBuf>,
     /// The folder of the farm's uploads, if that is on its disk.
     pub uploads: Option<PathBuf>,
-    /// Its farm ends with one caller, so nobody will make room on its disk.
-    pub is_temporary: bool,
+    /// For a temporary farm, its objects and its caller's shelves. The room that those take will not come back.
+    pub callers_folders: Vec<PathBuf>,
     /// The farm forgets it when it goes.
     pub ephemeral: bool,
     pub flush_before_resume: bool,
@@ -91,6 +93,7 @@ pub struct Node {
     host: Host,
     agent: Agent,
     data: DataFolder,
+    stays: stay::Stays,
     seen: seen::Seen,
     disk: Disk,
     cache: Cache,
@@ -144,7 +147,7 @@ impl Node {
             shelf,
             trunk_shelf,
             uploads,
-            is_temporary,
+            callers_folders,
             ephemeral,
             flush_before_resume,
         } = config;
@@ -195,7 +198,8 @@ impl Node {
             sharing_costs: Default::default(),
             trunk_bytes: trunk_bytes.unwrap_or(agent.memory_bytes / 2),
             agent,
-            disk: Disk::new(data.work.clone(), uploads, is_temporary),
+            disk: Disk::new(data.work.clone(), uploads, callers_folders),
+            stays: stay::Stays::new(data.work.join(data::CLUSTERS)),
             data,
             seen,
             cache,
@@ -212,10 +216,6 @@ impl Node {
     /// Cancelled once another controller leads. The old one may have stalled, and would then keep its streams for ever.
     fn takeover(&self) -> CancellationToken {
         self.state.lock().controller.1.clone()
-    }
-
-    fn folder(&self, id: ClusterId) -> PathBuf {
-        self.data.work.join(data::CLUSTERS).join(id.to_string())
     }
 }
 

@@ -3,74 +3,77 @@
 use super::{
     Node,
     parts::{ended, peer},
+    stay::Stay,
 };
 use crate::{
     Command, RestoreAs,
     capture::CORE_EXTENSION,
     hooks,
     part::{Fence, Remainder, Role},
+    snapshot::room::sparing,
 };
+use futures_util::{StreamExt, TryStreamExt, stream};
 use lockstep_api::{
     ByteStream, ClusterId, ErrorKind, Result,
     link::{self, Answer, LaunchSpec},
     moving::{Move, Placement, Step},
     pipe::pipe,
-    upload,
+    saved, upload,
 };
+use rustix::fs::{MemfdFlags, memfd_create};
 use std::{
     fs::{self, File},
     io,
     path::Path,
     sync::Arc,
-    time::{Duration, Instant},
+    time::Duration,
 };
 use tempfile::TempDir;
+use tokio::time::{sleep, timeout};
 
 const SNAPSHOT_FILE: &str = "snapshot";
 const REMAINDER_FILE: &str = "remainder";
 const RETRY_GAP: Duration = Duration::from_millis(200);
-/// New requests wait meanwhile.
-const STREAM_PATIENCE: Duration = Duration::from_millis(250);
-const STREAM_CHECK_GAP: Duration = Duration::from_millis(5);
+/// A cluster stands still while it waits for a request to the leader, so one that brings nothing for this long is given up.
+const STALL: Duration = Duration::from_secs(5);
+
+/// A part that is fenced for one try at a move.
+pub struct Departure {
+    to: Placement,
+    fence: Fence,
+    packed: Option<(File, Remainder)>,
+}
+
+fn is_core_file(path: &Path) -> bool {
+    path.extension().is_some_and(|extension| extension == CORE_EXTENSION)
+}
 
 fn link_core_files(from: &Path, to: &Path) -> io::Result<()> {
     for entry in fs::read_dir(from)? {
         let entry = entry?;
-        if entry.path().extension().is_some_and(|extension| extension == CORE_EXTENSION) {
+        if is_core_file(&entry.path()) {
             fs::hard_link(entry.path(), to.join(entry.file_name()))?;
         }
     }
     Ok(())
 }
 
+async fn unless_stalled<T>(patience: Duration, next: impl Future<Output = T>) -> Result<T> {
+    let stalled = |_| ErrorKind::Unavailable.because(format!("none of its snapshot came for {patience:?}"));
+    timeout(patience, next).await.map_err(stalled)
+}
+
 impl Node {
     pub(super) async fn take_step(self: &Arc<Self>, id: ClusterId, step: Step) -> Result<Answer> {
         match step {
-            Step::Describe => self.spec_of(id).map(|spec| Answer::Spec(Box::new(spec))),
-            Step::AwaitStreams => self.await_streams(id).await.map(|()| Answer::Done),
-            Step::Fence { lease, from, attempt } => self.fence(id, lease, from, attempt).await,
-            Step::Arrive(attempt) => self.arrive(id, attempt).await.map(|()| Answer::Done),
+            Step::Describe => return self.spec_of(id).map(|spec| Answer::Spec(Box::new(spec))),
+            Step::AwaitStreams => self.await_streams(id).await?,
+            Step::CutStreams => self.cut_streams(id).await?,
+            Step::Fence { lease, from, attempt } => return self.fence(id, lease, from, attempt).await,
+            Step::Pack => self.pack(id).await?,
+            Step::Arrive { attempt, failures } => self.arrive(id, attempt, STALL * (failures + 1)).await?,
         }
-    }
-
-    /// The next agent deletes it, if this one is killed.
-    fn scratch_folder(&self) -> io::Result<TempDir> {
-        TempDir::new_in(self.data.work.join(super::data::TREES))
-    }
-
-    fn check_no_streams(&self, id: ClusterId) -> Result<()> {
-        match self.state.lock().parts.get(&id).is_some_and(|held| !held.streams.is_empty()) {
-            true => Err(ErrorKind::Conflict.because("a caller's command, connection or download is open")),
-            false => Ok(()),
-        }
-    }
-
-    async fn await_streams(&self, id: ClusterId) -> Result<()> {
-        let began = Instant::now();
-        while self.check_no_streams(id).is_err() && began.elapsed() < STREAM_PATIENCE {
-            tokio::time::sleep(STREAM_CHECK_GAP).await;
-        }
-        self.check_no_streams(id)
+        Ok(Answer::Done)
     }
 
     fn spec_of(&self, id: ClusterId) -> Result<LaunchSpec> {
@@ -89,63 +92,96 @@ impl Node {
 
     async fn fence(self: &Arc<Self>, id: ClusterId, fork_stop: u64, from: Placement, attempt: Move) -> Result<Answer> {
         self.check_no_streams(id)?;
-        let (fence, fenced) = self.part(id)?.0.fence(Role::Old { fork_stop }).await?;
-        self.await_decision(id, fence, Some(from), attempt);
+        let (stay, (fence, fenced)) = (self.stay(id)?, self.part(id)?.0.fence(Role::Old { fork_stop }).await?);
+        let departure = Some(Departure { to: attempt.to, fence: fence.clone(), packed: None });
+        self.state.lock().parts.entry(id).and_modify(|held| held.departure = departure);
+        self.await_decision(&stay, fence, Some(from), attempt);
         hooks::move_step("fenced").await;
         Ok(Answer::Fenced(fenced))
     }
 
     /// `from` is the placement under which the part has run. One that neither placement has stays fenced until it is removed.
-    fn await_decision(
-        self: &Arc<Self>,
-        id: ClusterId,
-        fence: Fence,
-        from: Option<Placement>,
-        Move { to, agents }: Move,
-    ) {
-        self.state.lock().parts.entry(id).and_modify(|held| held.fence = Some(fence.clone()));
-        let node = self.clone();
-        tokio::spawn(async move {
-            let placement = loop {
-                match node.takeover().run_until_cancelled(node.client.placement_after(id, to)).await {
-                    Some(Ok(placement)) => break placement,
-                    _ => tokio::time::sleep(RETRY_GAP).await,
-                }
-            };
+    fn await_decision(self: &Arc<Self>, stay: &Stay, fence: Fence, from: Option<Placement>, Move { to, agents }: Move) {
+        let (node, id) = (self.clone(), stay.id);
+        tokio::spawn(stay.over.clone().run_until_cancelled_owned(async move {
+            let placement = node.placement_after(id, to).await;
+            node.state.lock().parts.entry(id).and_modify(|held| _ = held.departure.take_if(|it| it.to == to));
             if placement.is_some() && placement == from {
                 fence.lift();
             } else if placement == Some(to) && agents.contains(&node.agent) {
                 hooks::move_step("decided").await;
                 fence.lift_among(format!("{id}-{:x}", to.0), agents.into_iter().map(peer).collect());
             }
-        });
+        }));
     }
 
-    /// A fenced part, as a tar archive.
-    pub(super) async fn departure(&self, id: ClusterId) -> Result<ByteStream> {
-        let fence = self.state.lock().parts.get_mut(&id).and_then(|held| held.fence.take()).ok_or_else(ended)?;
-        let (folder, _turn) = (self.scratch_folder()?, self.saves.acquire().await);
-        let remainder = fence.save(File::create_new(folder.path().join(SNAPSHOT_FILE))?).await?;
-        link_core_files(&self.folder(id), folder.path())?;
+    /// A slow store looks like a stall, so each request that is given up is followed by a more patient one.
+    async fn placement_after(&self, id: ClusterId, to: Placement) -> Option<Placement> {
+        let mut patience = STALL;
+        loop {
+            match timeout(patience, self.takeover().run_until_cancelled(self.client.placement_after(id, to))).await {
+                Ok(Some(Ok(placement))) => return placement,
+                Ok(_) => sleep(RETRY_GAP).await,
+                Err(_) => patience += STALL,
+            }
+        }
+    }
+
+    fn with_departure<T>(&self, id: ClusterId, work: impl FnOnce(&mut Departure) -> Option<T>) -> Result<T> {
+        let done = self.state.lock().parts.get_mut(&id).and_then(|held| work(held.departure.as_mut()?));
+        done.ok_or_else(|| ErrorKind::Conflict.because("the move has been given up"))
+    }
+
+    async fn pack(&self, id: ClusterId) -> Result<()> {
+        let (to, fence) = self.with_departure(id, |it| Some((it.to, it.fence.clone())))?;
+        let _turn = self.saves.acquire().await;
+        let save = async |file: io::Result<File>| {
+            let file = file?;
+            fence.save(file.try_clone()?).await.map(|remainder| (file, remainder))
+        };
+        let packed = match save(tempfile::tempfile_in(&self.data.work)).await {
+            // A disk that is full or failing may be the very reason for the drain.
+            Err(crate::Error::Host(_)) => {
+                save(memfd_create(SNAPSHOT_FILE, MemfdFlags::CLOEXEC).map(File::from).map_err(Into::into)).await
+            }
+            packed => packed,
+        }?;
         hooks::move_step("saved").await;
-        Ok(pipe(move || {
-            fs::write(folder.path().join(REMAINDER_FILE), link::encode(&remainder))?;
-            // The folder lasts for as long as its pieces do.
-            Ok(upload::archive_of(folder.path().to_owned(), <_>::default(), |_| true)
-                .inspect(move |_| _ = folder.path()))
-        }))
+        self.with_departure(id, |it| (it.to == to).then(|| it.packed = Some(packed)))
     }
 
-    async fn arrive(self: &Arc<Self>, id: ClusterId, attempt: Move) -> Result<()> {
-        let (mut spec, folder) = (self.take_spec(id)?, self.scratch_folder()?);
-        let archive = self.client.departure(id, attempt.to, spec.part).await?;
-        upload::unpack_output(archive, folder.path().to_owned()).await?;
+    /// A part that has been packed, as tar archives.
+    pub(super) fn departure(&self, id: ClusterId) -> Result<ByteStream> {
+        let (stay, (snapshot, remainder)) = (self.stay(id)?, self.with_departure(id, |it| it.packed.take())?);
+        let is_wanted = |name: &Path| name.as_os_str().is_empty() || is_core_file(name);
+        let cores = pipe(move || Ok(upload::archive_of(stay.folder.clone(), <_>::default(), is_wanted)));
+        let remainder = link::encode(&remainder);
+        let remainder =
+            saved::entry(Path::new(REMAINDER_FILE), remainder.len() as u64, stream::iter([Ok(remainder)]).boxed());
+        let snapshot = saved::entry(Path::new(SNAPSHOT_FILE), snapshot.metadata()?.len(), upload::body_of(snapshot));
+        Ok(cores.chain(saved::archive(remainder.chain(snapshot).boxed())).boxed())
+    }
+
+    /// The next agent deletes the folder, if this one is killed.
+    async fn fetch_departure(&self, id: ClusterId, to: Placement, part: u16, patience: Duration) -> Result<TempDir> {
+        let folder = TempDir::new_in(self.data.work.join(super::data::TREES))?;
+        let archives = unless_stalled(patience, self.client.departure(id, to, part)).await??;
+        let archives = stream::try_unfold(archives, move |mut rest| async move {
+            Ok(unless_stalled(patience, rest.try_next()).await??.map(|chunk| (chunk, rest)))
+        });
+        upload::unpack_output(sparing(folder.path(), archives.fuse().boxed())?, folder.path().to_owned()).await?;
+        Ok(folder)
+    }
+
+    async fn arrive(self: &Arc<Self>, id: ClusterId, attempt: Move, patience: Duration) -> Result<()> {
+        let (stay, mut spec) = self.take_spec(id)?;
+        let folder = self.fetch_departure(id, attempt.to, spec.part, patience).await?;
         let remainder: Remainder = link::decode(&tokio::fs::read(folder.path().join(REMAINDER_FILE)).await?)?;
         let role = Role::New { remainder, replay: spec.replay.take() };
         let runs_to_its_end = !spec.steered && spec.until_ns.is_none();
         let snapshot = File::open(folder.path().join(SNAPSHOT_FILE))?;
-        let fence = self.restore(id, spec, snapshot, RestoreAs::Same, u64::MAX, async |part| {
-            link_core_files(folder.path(), &self.folder(id))?;
+        let fence = self.restore(&stay, spec, snapshot, RestoreAs::Same, u64::MAX, async |part| {
+            link_core_files(folder.path(), &stay.folder)?;
             let (fence, _) = part.fence(role).await?;
             // Only its old host's time sharing can have paused it.
             if runs_to_its_end {
@@ -153,7 +189,7 @@ impl Node {
             }
             Ok(fence)
         });
-        self.await_decision(id, fence.await?, None, attempt);
+        self.await_decision(&stay, fence.await?, None, attempt);
         hooks::move_step("restored").await;
         Ok(())
     }

@@ -4,11 +4,13 @@ use super::{
     Node, State,
     cache::Entry,
     load::Meter,
+    moving::Departure,
     shedding,
+    stay::Stay,
     time_sharing::Turn,
     trunks::{Launch, Ties},
 };
-use crate::{CopySpec, Part, PartSpec, PeerHost, Replay, files, part::Fence, replay::Unfit};
+use crate::{CopySpec, Part, PartSpec, PeerHost, Replay, files, replay::Unfit};
 use futures_util::future::{BoxFuture, Shared};
 use lockstep_api::{
     Cause, ClusterId, Error, ErrorKind, KeepPasses, Outcome, Record, Result,
@@ -25,7 +27,7 @@ use std::{
 use tokio_util::{
     bytes::Bytes,
     sync::{CancellationToken, DropGuard},
-    task::{TaskTracker, task_tracker::TaskTrackerToken},
+    task::TaskTracker,
 };
 
 const DEADLINE_CHECK_GAP: Duration = Duration::from_secs(1);
@@ -53,6 +55,7 @@ pub struct ForkLineage {
 }
 
 pub struct Held {
+    pub stay: Arc<Stay>,
     pub state: PartState,
     /// From its preparing until its launch.
     spec: Option<PartSpec>,
@@ -74,19 +77,18 @@ pub struct Held {
     /// Set if it may be paused to let another have its core.
     pub turn: Option<Turn>,
     pub meter: Meter,
-    /// The streams that are reading its files.
-    readers: TaskTracker,
     /// The streams that a move waits for.
     pub streams: TaskTracker,
-    /// Set as a move fences it.
-    pub fence: Option<Fence>,
-    /// Stops the task that follows it.
-    _following: Option<DropGuard>,
+    /// Cancelled, and replaced, when a move can wait for those no longer.
+    pub cut: CancellationToken,
+    /// Set while a move keeps it fenced.
+    pub departure: Option<Departure>,
+    _ends_stay: DropGuard,
 }
 
 impl Held {
-    fn new(lineage: Arc<ForkLineage>) -> Self {
-        let (spec, ties, steps, part, meter, readers, streams, fence, _following) = Default::default();
+    fn new(stay: Arc<Stay>, lineage: Arc<ForkLineage>) -> Self {
+        let (spec, ties, steps, part, meter, streams, cut, departure) = Default::default();
         let (state, since) = (PartState::Preparing, Instant::now());
         Self {
             state,
@@ -102,10 +104,11 @@ impl Held {
             shed: None,
             turn: None,
             meter,
-            readers,
             streams,
-            fence,
-            _following,
+            cut,
+            departure,
+            _ends_stay: stay.over.clone().drop_guard(),
+            stay,
         }
     }
 
@@ -141,6 +144,11 @@ impl State {
     pub(super) fn preparing(&mut self, id: ClusterId) -> Result<&mut Held> {
         self.parts.get_mut(&id).filter(|held| held.state == PartState::Preparing).ok_or_else(ended)
     }
+
+    /// The same after a wait, in which a later stay may have begun.
+    pub(super) fn still_preparing(&mut self, stay: &Stay) -> Result<&mut Held> {
+        if stay.over.is_cancelled() { Err(ended()) } else { self.preparing(stay.id) }
+    }
 }
 
 impl Node {
@@ -150,8 +158,8 @@ impl Node {
         id: ClusterId,
         spec: S,
     ) -> impl Future<Output = Result<()>> + use<S> {
-        self.state.lock().parts.insert(id, Held::new(Arc::default()));
-        let node = self.clone();
+        let (node, stay) = (self.clone(), self.stays.begin(id));
+        self.state.lock().parts.insert(id, Held::new(stay.clone(), Arc::default()));
         async move {
             let spec = spec.await?;
             let encoded = lockstep_api::link::encode(&spec);
@@ -179,9 +187,10 @@ impl Node {
             let parts = agents.len();
             let takes_turns = !steered && parts == 1 && keeping != Keeping::Failures && episode.warp != Warp::Off;
             let turn = takes_turns.then(|| Turn::new(episode.limit_ns));
-            let (cluster, hosts, folder) = (id.to_string(), agents.into_iter().map(peer).collect(), node.folder(id));
+            let (cluster, hosts, folder) =
+                (id.to_string(), agents.into_iter().map(peer).collect(), stay.folder.clone());
             let mut state = node.state.lock();
-            let held = state.preparing(id)?;
+            let held = state.still_preparing(&stay)?;
             // The controller alone pauses and resumes a trunk.
             held.is_trunk = until_ns.is_some();
             held.turn = turn.filter(|_| until_ns.is_none());
@@ -273,17 +282,19 @@ impl Node {
         Ok(Some(Arc::new(replay)))
     }
 
-    pub(super) fn take_spec(&self, id: ClusterId) -> Result<PartSpec> {
-        self.state.lock().preparing(id)?.spec.take().ok_or_else(ended)
+    pub(super) fn take_spec(&self, id: ClusterId) -> Result<(Arc<Stay>, PartSpec)> {
+        let state = &mut *self.state.lock();
+        let held = state.preparing(id)?;
+        Ok((held.stay.clone(), held.spec.take().ok_or_else(ended)?))
     }
 
     pub(super) async fn launch(self: &Arc<Self>, id: ClusterId) -> Result<()> {
         let lineage = self.state.lock().preparing(id)?.lineage.clone();
-        let spec = self.take_spec(id)?;
+        let (stay, spec) = self.take_spec(id)?;
         let launch = Launch::new(self, id, lineage, spec).await;
         let state = &mut *self.state.lock();
-        let Ok(held) = state.preparing(id) else {
-            drop(launch.copy.map(|copy| tokio::spawn(remove_part(copy, launch.spec.folder))));
+        let Ok(held) = state.still_preparing(&stay) else {
+            drop(launch.copy.map(|copy| tokio::spawn(end_stay(copy, stay))));
             return Err(ended());
         };
         let (part, ties) = launch.go(&mut held.turn)?;
@@ -300,20 +311,19 @@ impl Node {
         lease_ms: u64,
     ) -> Result<()> {
         let (part, lineage) = self.part(source)?;
-        let ids: Vec<_> = copies.iter().map(|(id, _)| *id).collect();
-        let spec = |(id, branch): (ClusterId, _)| CopySpec {
+        let stays: Vec<_> = copies.iter().map(|(id, _)| self.stays.begin(*id)).collect();
+        let spec = |((id, branch), stay): ((ClusterId, _), &Arc<Stay>)| CopySpec {
             cluster: id.to_string(),
             branch,
             continuation: None,
-            folder: self.folder(id),
+            folder: stay.folder.clone(),
         };
-        let specs: Vec<_> = copies.into_iter().map(spec).collect();
+        let specs: Vec<_> = copies.into_iter().zip(&stays).map(spec).collect();
         let parts = loop {
             match part.fork(lease, specs.clone(), lease_ms).await {
                 Ok(parts) => break parts,
                 Err(crate::Error::NoRoom { .. }) if self.make_room().await || self.shed_for_fork(source).await => {}
                 Err(error) => {
-                    futures_util::future::join_all(ids.iter().map(|id| remove_folder(self.folder(*id)))).await;
                     return Err(match error {
                         // A batch takes a conflict to mean that the source has ended, and would try again for ever.
                         crate::Error::Refused(why) if !lineage.steered => {
@@ -325,9 +335,9 @@ impl Node {
             }
         };
         let state = &mut *self.state.lock();
-        for (id, part) in ids.into_iter().zip(parts) {
-            let turn = lineage.turn;
-            state.parts.insert(id, Held { is_copy: true, turn, ..Held::new(lineage.clone()) });
+        for (stay, part) in stays.into_iter().zip(parts) {
+            let (id, turn) = (stay.id, lineage.turn);
+            state.parts.insert(id, Held { is_copy: true, turn, ..Held::new(stay, lineage.clone()) });
             self.adopt(state, id, part);
         }
         Ok(())
@@ -338,19 +348,18 @@ impl Node {
         state.parts.get(&id).and_then(|held| Some((held.part.clone()?, held.lineage.clone()))).ok_or_else(ended)
     }
 
-    /// Keeps a part's files for as long as the token lives, even if the part is removed.
-    pub(super) fn keep_files(&self, id: ClusterId) -> Result<TaskTrackerToken> {
-        self.state.lock().parts.get(&id).map(|held| held.readers.token()).ok_or_else(ended)
+    /// It keeps the part's files, even if the part is removed.
+    pub(super) fn stay(&self, id: ClusterId) -> Result<Arc<Stay>> {
+        self.state.lock().parts.get(&id).map(|held| held.stay.clone()).ok_or_else(ended)
     }
 
     pub(super) fn adopt(self: &Arc<Self>, state: &mut State, id: ClusterId, part: Part) {
         let Some(held) = state.parts.get_mut(&id) else { return };
-        let (removed, states) = (CancellationToken::new(), part.state());
+        let states = part.state();
         let now = if *states.borrow() == crate::State::Running { PartState::Running } else { PartState::Paused };
         let following = self.clone().follow(id, states, held.lineage.clone());
-        tokio::spawn(removed.clone().run_until_cancelled_owned(following));
-        (held.meter, held.part, held._following) =
-            (Meter::start(part.gauges()), Some(part), Some(removed.drop_guard()));
+        tokio::spawn(held.stay.over.clone().run_until_cancelled_owned(following));
+        (held.meter, held.part) = (Meter::start(part.gauges()), Some(part));
         state.report(id, now);
         self.started.notify_one();
     }
@@ -440,8 +449,10 @@ impl Node {
             }
         }
         // The next attempt need not wait for this one's removal.
-        if record.cause == Some(Cause::DiskFull) {
-            remove_folder(self.folder(id)).await;
+        if record.cause == Some(Cause::DiskFull)
+            && let Ok(stay) = self.stay(id)
+        {
+            remove_folder(&stay.folder).await;
         }
         if record.outcome == Some(Outcome::ClusterFailed) {
             self.report_trouble();
@@ -473,18 +484,22 @@ impl Node {
         }
     }
 
-    /// Forgets a part at once. The future ends its guests and deletes its folder once nobody is reading it.
+    /// Forgets a part at once. The future ends its guests, and deletes its folder unless somebody is reading that.
     pub(super) fn remove(&self, id: ClusterId) -> impl Future<Output = ()> + use<> {
-        let (held, folder) = (self.state.lock().parts.remove(&id), self.folder(id));
-        let launched = held.and_then(|held| Some((held.part?, held.lineage, held.readers)));
+        let held = self.state.lock().parts.remove(&id);
+        let launched = held.and_then(|held| Some((held.part?, held.lineage, held.stay)));
         async move {
-            if let Some((part, _files, readers)) = launched {
-                part.remove().await;
-                readers.close();
-                readers.wait().await;
-                remove_folder(folder).await;
+            if let Some((part, _files, stay)) = launched {
+                end_stay(part, stay).await;
             }
         }
+    }
+}
+
+pub(super) async fn end_stay(part: Part, stay: Arc<Stay>) {
+    part.remove().await;
+    if let Some(unread) = Arc::into_inner(stay) {
+        remove_folder(&unread.folder).await;
     }
 }
 
@@ -493,10 +508,9 @@ pub(super) async fn remove_part(part: Part, folder: impl AsRef<Path>) {
     remove_folder(folder).await;
 }
 
-pub(super) async fn remove_folder(folder: impl AsRef<Path>) {
-    if let Err(error) = tokio::fs::remove_dir_all(&folder).await
-        && error.kind() != io::ErrorKind::NotFound
-    {
-        tracing::warn!(folder = %folder.as_ref().display(), %error, "cannot delete a part's folder");
-    }
+/// Says whether it has gone.
+pub(super) async fn remove_folder(folder: impl AsRef<Path>) -> bool {
+    let error = tokio::fs::remove_dir_all(&folder).await.err().filter(|error| error.kind() != io::ErrorKind::NotFound);
+    let warn = |error: &io::Error| tracing::warn!(folder = %folder.as_ref().display(), %error, "cannot delete a part's folder");
+    error.inspect(warn).is_none()
 }

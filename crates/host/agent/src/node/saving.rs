@@ -1,11 +1,10 @@
 //! Saving a part for a caller, and making a prepared part from a snapshot.
 
-use super::{
-    Node,
-    parts::{remove_folder, remove_part},
-    streams,
+use super::{Node, stay::Stay, streams};
+use crate::{
+    Command, Part, PartSpec, RestoreAs,
+    snapshot::{Snapshot, room::sparing},
 };
-use crate::{Command, Part, PartSpec, RestoreAs, snapshot::Snapshot};
 use futures_util::{StreamExt, TryStreamExt};
 use lockstep_api::{
     ByteStream, ClusterId, ErrorKind, Result,
@@ -17,7 +16,8 @@ use tokio::io::{AsyncSeekExt, AsyncWriteExt};
 
 impl Node {
     /// A file with no name, at its start.
-    async fn spooled(&self, mut bytes: ByteStream) -> Result<File> {
+    async fn spooled(&self, bytes: ByteStream) -> Result<File> {
+        let mut bytes = sparing(&self.data.work, bytes)?;
         let mut file = tokio::fs::File::from_std(tempfile::tempfile_in(&self.data.work)?);
         while let Some(chunk) = bytes.try_next().await? {
             file.write_all(&chunk).await?;
@@ -32,7 +32,8 @@ impl Node {
         let ((part, lineage), snapshot) = (self.part(id)?, tempfile::tempfile_in(&self.data.work)?);
         part.command(Command::SaveRecording).await?;
         // The save is refused if the lease has run out, so these are of the same moment.
-        let output = self.spooled(streams::output(self.folder(id), lockstep_api::KeepPasses::All)).await?;
+        let output =
+            self.spooled(streams::output(self.stay(id)?.folder.clone(), lockstep_api::KeepPasses::All)).await?;
         part.save(lease, lease_ms, snapshot.try_clone()?, None).await?.finish().await?;
         let (digest, snapshot) = tokio::task::spawn_blocking(|| (upload::digest_of(&snapshot), snapshot)).await?;
         let (name, bytes) = (format!("{SNAPSHOTS_FOLDER}/{}/{}", lineage.part, digest?), snapshot.metadata()?.len());
@@ -42,42 +43,36 @@ impl Node {
 
     /// The part has no prefix, so what a caller sent never becomes a kept trunk.
     pub(super) async fn restore_upload(self: &Arc<Self>, id: ClusterId, digest: &str, lease_ms: u64) -> Result<()> {
-        let spec = self.take_spec(id)?;
+        let (stay, spec) = self.take_spec(id)?;
         let file = self.spooled(upload::checked(digest, self.client.download(&["files", digest], &()).await?)).await?;
-        self.restore(id, spec, file, RestoreAs::Copy, lease_ms, async |_| Ok(())).await
+        self.restore(&stay, spec, file, RestoreAs::Copy, lease_ms, async |_| Ok(())).await
     }
 
     /// The controller hears of the part only after `finish`. [`ErrorKind::BadInput`] means that this host can never run it.
     pub(super) async fn restore<T, F: Future<Output = Result<T>>>(
         self: &Arc<Self>,
-        id: ClusterId,
+        stay: &Stay,
         spec: PartSpec,
         file: File,
         how: RestoreAs,
         lease_ms: u64,
         finish: impl FnOnce(Part) -> F,
     ) -> Result<T> {
+        self.state.lock().still_preparing(stay)?;
         let host = self.host.clone();
         let restore = move || host.restore(spec, &Snapshot::open(file, None)?, how, lease_ms);
-        let part = match tokio::task::spawn_blocking(restore).await? {
-            Ok(part) => part,
-            Err(error) => {
-                remove_folder(self.folder(id)).await;
-                return Err(if let crate::Error::Refused(why) = error {
-                    ErrorKind::BadInput.because(why)
-                } else {
-                    error.into()
-                });
-            }
-        };
+        let part = tokio::task::spawn_blocking(restore).await?.map_err(|error| match error {
+            crate::Error::Refused(why) => ErrorKind::BadInput.because(why),
+            error => error.into(),
+        })?;
         let adopted = finish(part.clone()).await.and_then(|done| {
             let state = &mut *self.state.lock();
-            state.preparing(id)?;
-            self.adopt(state, id, part.clone());
+            state.still_preparing(stay)?;
+            self.adopt(state, stay.id, part.clone());
             Ok(done)
         });
         if adopted.is_err() {
-            remove_part(part, self.folder(id)).await;
+            part.remove().await;
         }
         adopted
     }

@@ -1,6 +1,10 @@
 //! Streams for outside callers: commands, ports, logs, the warp log and a part's files.
 
-use super::{Node, linger::Lingering};
+use super::{
+    Node,
+    awaited::{Awaited, cut_by_move},
+    linger::Lingering,
+};
 use crate::{
     ChannelEvent, ChannelInput, ChannelOutput, ChannelTarget, Command, Error, Extract, Part, State, WARPS_FOLDER,
     warp_log,
@@ -71,10 +75,15 @@ impl Allowance {
 impl Node {
     /// Opens the target, so that a refusal reaches the caller, and then the WebSocket that carries it.
     pub(super) async fn open(&self, id: ClusterId, stream: u64, target: Target) -> Result<()> {
-        let ((part, lineage), folder) = (self.part(id)?, self.folder(id));
         // The controller takes up a followed log again after a move.
         let is_awaited = !matches!(target, Target::Logs(LogQuery { follow: true, .. }) | Target::Departure);
-        let awaited = self.state.lock().parts.get(&id).filter(|_| is_awaited).map(|held| held.streams.token());
+        let awaited = self.state.lock().parts.get(&id).filter(|_| is_awaited).map(Awaited::of).unwrap_or_default();
+        let cut = awaited.cut.clone();
+        cut.run_until_cancelled(self.open_as(awaited, id, stream, target)).await.ok_or_else(cut_by_move)?
+    }
+
+    async fn open_as(&self, awaited: Awaited, id: ClusterId, stream: u64, target: Target) -> Result<()> {
+        let (part, lineage) = self.part(id)?;
         let (allowance, admitted, mut awaits_caller) = (self.allowance.clone(), self.allowance.admit(&target)?, false);
         let (input, frames) = match target {
             Target::Exec { member, command } if is_running(&part, member).await => {
@@ -90,7 +99,8 @@ impl Node {
                 channel(&part, if in_hold { part.open_in_hold(member, to).await } else { part.open(member, to).await }?)
             }
             files => {
-                let kept = self.keep_files(id)?;
+                let kept = self.stay(id)?;
+                let folder = kept.folder.clone();
                 // A part that has been aborted takes no commands, and its files are complete. Nor does a fenced one.
                 if !matches!(files, Target::Departure) {
                     let _ = part.command(Command::Status).await;
@@ -111,7 +121,7 @@ impl Node {
                         Err(error) => return Err(error.into()),
                     },
                     Target::Saved { lease, lease_ms } => self.saved(id, lease, lease_ms).await?,
-                    Target::Departure => self.departure(id).await?,
+                    Target::Departure => self.departure(id)?,
                     _ => in_turns(output(folder, KeepPasses::All)),
                 };
                 let frames = bytes.map(|bytes| bytes.map_or_else(|error| Frame::Failed(error.into()), Frame::Output));
@@ -125,10 +135,15 @@ impl Node {
         let takeover = self.takeover();
         let mut socket = self.client.socket(&["link", "streams", &stream.to_string()], &[]).await?;
         tokio::spawn(takeover.run_until_cancelled_owned(async move {
-            if !awaits_caller || unless_silent(&mut socket, "the controller").await.is_ok_and(|first| first.is_ping()) {
-                carry(socket, input, frames).await;
-            }
-            drop((awaited, admitted));
+            let serve = async {
+                if !awaits_caller
+                    || unless_silent(&mut socket, "the controller").await.is_ok_and(|first| first.is_ping())
+                {
+                    carry(socket, input, awaited.until_cut(frames)).await;
+                }
+            };
+            tokio::select! { () = serve => {}, () = awaited.overdue() => {} }
+            drop(admitted);
         }));
         Ok(())
     }

@@ -37,10 +37,10 @@ impl Node {
 
     /// An ended part's output, compressed, if it can travel with the record. The permit must last as long as the part.
     pub(super) async fn inline_output(&self, id: ClusterId) -> Option<(Bytes, OwnedSemaphorePermit)> {
-        let (folder, kept) = (self.folder(id), self.kept(id));
+        let (stay, kept) = (self.stay(id).ok()?, self.kept(id));
         let pack = move || {
             let mut archive = std::io::Cursor::new(vec![0; MAX_INLINE_OUTPUT_BYTES].into_boxed_slice());
-            streams::write_output(&folder, kept, &mut archive).ok()?;
+            streams::write_output(&stay.folder, kept, &mut archive).ok()?;
             Some(link::compress_output(&archive.get_ref()[..archive.position() as usize]))
         };
         let output = spawn_blocking(pack).await.ok()??;
@@ -49,10 +49,10 @@ impl Node {
     }
 
     pub(super) async fn hand_in(&self, cluster: ClusterId, part: u16, kind: Upload) -> Result<()> {
-        let kept = self.kept(cluster);
+        let (stay, kept) = (self.stay(cluster)?, self.kept(cluster));
         let body = || match kind {
-            Upload::Output => streams::output(self.folder(cluster), kept),
-            Upload::Warps => streams::warps(&self.folder(cluster)),
+            Upload::Output => streams::output(stay.folder.clone(), kept),
+            Upload::Warps => streams::warps(&stay.folder),
         };
         let can_be_remade = self.part(cluster).is_ok_and(|(_, lineage)| !lineage.steered);
         self.upload(Destination::Results(&Object::Part { cluster, kind, part }, can_be_remade), body).await

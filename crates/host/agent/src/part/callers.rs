@@ -263,7 +263,7 @@ impl Callers {
                     let forker = Some(Waiter::Forker { lease_ms, answer });
                     books.stops.ask(
                         &mut books.barrier,
-                        super::books::When::last_at(at_ns),
+                        super::books::When::of_checkpoint(at_ns),
                         StopReason::ForkStop,
                         forker,
                     );

@@ -1,13 +1,13 @@
 //! The zstd frames that make up a snapshot. Whatever names one has its digest, so the summary's digest covers them all.
 
-use super::damaged;
+use super::{damaged, room::check_spare};
 use crate::Error;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::{
     fs::File,
     io::{self, Read},
     os::unix::fs::FileExt,
-    sync::atomic::{AtomicU64, Ordering},
 };
 
 /// The most that one holds.
@@ -30,7 +30,7 @@ pub struct Frames(Vec<Frame>);
 /// Many threads may add frames at once.
 pub struct FrameWriter<'a> {
     to: &'a File,
-    end: AtomicU64,
+    end: Mutex<u64>,
 }
 
 impl<'a> FrameWriter<'a> {
@@ -40,7 +40,10 @@ impl<'a> FrameWriter<'a> {
 
     /// Gives the offset that the bytes got.
     pub fn append(&self, bytes: &[u8]) -> io::Result<u64> {
-        let offset = self.end.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+        let mut end = self.end.lock();
+        check_spare(self.to, bytes.len() as u64)?;
+        let offset = *end;
+        *end += bytes.len() as u64;
         self.to.write_all_at(bytes, offset).map(|()| offset)
     }
 

@@ -16,6 +16,7 @@
 mod damage_tests;
 mod frames;
 mod pages;
+pub(crate) mod room;
 #[cfg(test)]
 mod tests;
 mod trees;
@@ -168,12 +169,7 @@ impl Snapshot {
     }
 
     pub(crate) fn check_room_for_output(&self, folder: &Path) -> Result<(), Error> {
-        let bytes: u64 = self.contents.output.values().map(Frames::bytes).sum();
-        let disk = rustix::fs::statvfs(folder).map_err(io::Error::from)?;
-        if bytes > disk.f_bavail.saturating_mul(disk.f_frsize) {
-            return Err(Error::Host(format!("the disk has no room for the snapshot's {} MiB of output", bytes >> 20)));
-        }
-        Ok(())
+        Ok(room::check_spare(&File::open(folder)?, self.contents.output.values().map(Frames::bytes).sum())?)
     }
 
     pub(crate) fn read_output(&self, name: &str, each: impl FnMut(&[u8]) -> io::Result<()>) -> Result<(), Error> {

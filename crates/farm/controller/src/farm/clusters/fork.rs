@@ -89,7 +89,8 @@ impl Leader {
         ids: &[ClusterId],
         resume: bool,
     ) -> Result<Vec<PartStatus>> {
-        let lease_ms = LEASE_MS + LEASE_MS_PER_COPY * ids.len() as u64;
+        let too_short_ms = self.farm().job_of(source).map_or(0, |open| open.failed_fork.as_millis() as u64);
+        let lease_ms = LEASE_MS + LEASE_MS_PER_COPY * ids.len() as u64 + too_short_ms;
         let (parts, copies) = {
             let farm = self.farm();
             let branch = |copy: &Cluster| match &copy.origin {

@@ -4,26 +4,28 @@
 //! |---|---|
 //! | The new hosts prepare their parts. | Nothing has changed. |
 //! | Calls wait at a [`Gate`]. Every part is fenced at one reading. | The old parts go on. |
-//! | Each new host restores a snapshot that the leader relays, and fences that too. | The old parts go on. |
+//! | Each old host takes a snapshot. Each new one restores it as the leader relays it, and fences that too. | The old parts go on. |
 //! | The record names the new hosts and a new [`Placement`]. | The record decides. |
 //! | Once that is durable, agents are told the placement, and the parts that it has go on. | The next leader tells them. |
 
 use super::launch::unexpected;
 use crate::farm::{
     leader::Leader,
-    state::{Cluster, Gate},
+    state::{Cluster, Drain, Gate},
     streams,
 };
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::try_join_all;
 use lockstep_api::{
     ByteStream, ClusterId, Error, ErrorKind, Result,
     link::{Agent, Answer, Command, LaunchSpec, Request, Target, ToAgent},
     moving::{Move, Placement, Step},
 };
 use std::{sync::Arc, time::Duration};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::CancellationToken;
 
-const STOP_LEASE_MS: u64 = 10_000;
+/// A try that is cut short holds the next one up for this long. A cluster that was slow to fence gets more.
+const STOP_LEASE_MS: u64 = 2000;
 /// A part that is still answering the last calls is asked again this often.
 const FENCE_TRIES: usize = 5;
 const FENCE_GAP: Duration = Duration::from_millis(10);
@@ -37,13 +39,16 @@ pub struct Mover {
     old_hosts: Vec<String>,
     from: Placement,
     attempt: Move,
+    give_up: CancellationToken,
 }
 
 impl Mover {
     /// `agents` has one for each part, which is its present one for a part that stays.
     pub fn start(leader: &Arc<Leader>, id: ClusterId, cluster: &mut Cluster, agents: Vec<Agent>) {
         let (attempt, from) = (Move { to: Placement(rand::random()), agents }, cluster.moves.placement);
-        let mover = Self { leader: leader.clone(), id, old_hosts: cluster.hosts(), from, attempt };
+        cluster.moves.give_up = CancellationToken::new();
+        let give_up = cluster.moves.give_up.clone();
+        let mover = Self { leader: leader.clone(), id, old_hosts: cluster.hosts(), from, attempt, give_up };
         cluster.moves.targets = mover.arrivals().map(|(_, agent)| agent.name.clone()).collect();
         let gone = cluster.gone.clone();
         leader.spawn(async move {
@@ -70,14 +75,36 @@ impl Mover {
         self.leader.farm().clusters.modify(self.id, change);
     }
 
+    fn drains(&self) -> Vec<Drain> {
+        let farm = self.leader.farm();
+        self.old_hosts.iter().filter_map(|name| Some(farm.hosts.get(name)?.record.drain.clone())).collect()
+    }
+
+    fn time_left(&self) -> Duration {
+        self.drains().iter().filter_map(Drain::time_left).min().unwrap_or(Duration::MAX)
+    }
+
+    /// Has the new hosts forget what this try or an earlier one has left there.
+    fn clear_targets(&self) {
+        self.arrivals().for_each(|(_, agent)| self.leader.farm().tell(&agent.name, ToAgent::Remove(self.id)));
+    }
+
+    async fn unless_given_up<T>(&self, steps: impl Future<Output = Result<T>>) -> Result<T> {
+        let why = "its drain was undone, or its new host takes no more work";
+        self.give_up.run_until_cancelled(steps).await.ok_or_else(|| ErrorKind::Conflict.because(why))?
+    }
+
     async fn run(&self) -> Result<()> {
-        try_join_all(self.arrivals().map(|(part, agent)| self.prepare(part, agent))).await?;
+        self.clear_targets();
+        self.unless_given_up(try_join_all(self.arrivals().map(|(part, agent)| self.prepare(part, agent)))).await?;
         self.close_gate()?;
-        self.call_old_parts(Step::AwaitStreams).await?;
+        let is_pressing = self.drains().iter().any(Drain::is_pressing);
+        self.call_old_parts(if is_pressing { Step::CutStreams } else { Step::AwaitStreams }).await?;
         self.fence().await?;
+        let failures = self.leader.farm().cluster(self.id)?.moves.failures;
         self.modify(|cluster| cluster.moves.failures += 1);
-        let arrive = |(_, agent)| self.ask_target(agent, Step::Arrive(self.attempt.clone()).into());
-        join_all(self.arrivals().map(arrive)).await.into_iter().collect::<Result<()>>()?;
+        let transfers = self.arrivals().map(|(part, agent)| self.transfer(part, agent, failures));
+        self.unless_given_up(try_join_all(transfers)).await?;
         self.commit()
     }
 
@@ -86,16 +113,30 @@ impl Mover {
             return Err(unexpected());
         };
         let spec = LaunchSpec { agents: self.attempt.agents.clone(), ..*spec };
-        self.ask_target(agent, Request::Prepare(Box::new(spec))).await
+        // The host goes on fetching its files, so a later try there has lost nothing.
+        let patience = (self.time_left() / 3).max(RETRY_GAP);
+        timeout(patience, self.ask_target(agent, Request::Prepare(Box::new(spec)))).await.unwrap_or_else(|_| {
+            Err(self.blame(agent, ErrorKind::Conflict.because("it is still fetching the cluster's files")))
+        })
+    }
+
+    async fn transfer(&self, part: usize, agent: &Agent, failures: u32) -> Result<()> {
+        self.call(&self.old_hosts[part], Step::Pack).await?;
+        self.ask_target(agent, Step::Arrive { attempt: self.attempt.clone(), failures }.into()).await
     }
 
     async fn ask_target(&self, agent: &Agent, request: Request) -> Result<()> {
-        self.call(&agent.name, request).await.map(drop).map_err(|error| {
-            if error.kind == ErrorKind::BadInput {
-                self.modify(|cluster| cluster.moves.unfit.push(agent.clone()));
-            }
-            error.kind.because(format!("it could not go to host {}: {error}", agent.name))
-        })
+        self.call(&agent.name, request).await.map(drop).map_err(|error| self.blame(agent, error))
+    }
+
+    /// Has the next try go to another host.
+    fn blame(&self, agent: &Agent, error: Error) -> Error {
+        self.modify(|Cluster { moves, .. }| {
+            moves.unfit.extend((error.kind == ErrorKind::BadInput).then(|| agent.clone()));
+            moves.shunned.retain(|name| *name != agent.name);
+            moves.shunned.push(agent.name.clone());
+        });
+        error.kind.because(format!("it could not go to host {}: {error}", agent.name))
     }
 
     fn close_gate(&self) -> Result<()> {
@@ -110,7 +151,10 @@ impl Mover {
     async fn fence(&self) -> Result<()> {
         self.modify(|cluster| cluster.moves.gate.iter_mut().for_each(|gate| gate.is_shut = true));
         let first = &self.old_hosts[0];
-        let Answer::Lease { lease, .. } = self.call(first, Command::ForkStop { lease_ms: STOP_LEASE_MS }).await? else {
+        let lease_ms = STOP_LEASE_MS + 2 * self.leader.farm().cluster(self.id)?.moves.last_fence.as_millis() as u64;
+        let began = Instant::now();
+        scopeguard::defer!(self.modify(|cluster| cluster.moves.last_fence = began.elapsed()));
+        let Answer::Lease { lease, .. } = self.call(first, Command::ForkStop { lease_ms }).await? else {
             return Err(unexpected());
         };
         let fenced = async {
@@ -181,13 +225,15 @@ impl Mover {
             }),
             Err(error) => {
                 tracing::debug!(cluster = %id, %error, "a cluster has not moved");
-                join_all(self.arrivals().map(|(_, agent)| self.call(&agent.name, Request::Remove))).await;
+                self.clear_targets();
             }
         }
+        // No pause may use up the time in which another host could be tried.
+        let longest_gap = (self.time_left() / 10).max(RETRY_GAP / 10);
         self.modify(|Cluster { moves, .. }| {
             moves.targets.clear();
             moves.failures *= u32::from(moved.is_err());
-            let gap = RETRY_GAP * (1 << moves.failures.saturating_sub(1).min(MOST_DOUBLINGS));
+            let gap = longest_gap.min(RETRY_GAP * (1 << moves.failures.saturating_sub(1).min(MOST_DOUBLINGS)));
             moves.is_stuck = moved.as_ref().is_err_and(|error| error.kind != ErrorKind::Conflict || moves.failures > 1);
             moves.setback = moved.err().map(|error| (error.message, Instant::now() + gap));
         });

@@ -93,7 +93,7 @@ impl Leader {
             let ((), Ok(())) = tokio::join!(tokio::time::sleep(TICK), self.may_blame()) else { continue };
             let (farm, mut expired) = (&mut *self.farm(), Vec::new());
             for (id, lease) in &mut farm.leases {
-                if lease.runs_out_in(TICK) {
+                if !farm.spares_callers && lease.runs_out_in(TICK) {
                     tracing::info!(cluster = %id, owner = lease.owner.name, "removed, since its owner's lease ran out");
                     expired.push(*id);
                 }

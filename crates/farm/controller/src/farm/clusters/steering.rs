@@ -135,10 +135,11 @@ impl<'a> Steering<'a> {
             );
             launch.await.map_err(|(_, error)| error)?;
         } else {
-            // Only some hosts may have the CPU and the files that it needs.
+            // Only some hosts may have the CPU, the files and the room that it needs.
             while let Err((host, error)) = self.leader.restore(*unclaimed, &episode, &snapshots, until_ns).await {
+                let is_hosts_own = !host.is_empty() && !matches!(error.kind, ErrorKind::NotFound | ErrorKind::Damaged);
                 unfit.push(host);
-                let next = (error.kind == ErrorKind::BadInput).then(|| place(&unfit));
+                let next = is_hosts_own.then(|| place(&unfit));
                 unclaimed = scopeguard::guard(next.and_then(Result::ok).ok_or(error)?, discard);
             }
         }
@@ -282,7 +283,8 @@ impl<'a> Steering<'a> {
             self.leader.farm().clusters.get(&id).map(|cluster| (cluster.batch().is_some(), cluster.gone.clone()));
         let batch = match live {
             Some((true, gone)) => {
-                self.leader.farm().cut_off(id, "it was removed");
+                self.leader.farm().stop_for_caller(id);
+                self.leader.replan.notify_one();
                 gone.cancelled().await;
                 return Ok(());
             }

@@ -1,6 +1,9 @@
 //! Telling a cluster's hosts to end it.
 
-use crate::farm::{leader::Leader, state::Farm};
+use crate::farm::{
+    leader::Leader,
+    state::{Cluster, Farm},
+};
 use lockstep_api::{
     ClusterId,
     link::{Command, ToAgent},
@@ -26,6 +29,18 @@ impl Farm {
     pub(in crate::farm) fn cut_off(&mut self, id: ClusterId, reason: &str) {
         self.clusters.modify(id, |cluster| cluster.cut_off = Some(reason.to_owned()));
         self.ask_to_end(id);
+    }
+
+    /// Stops a batch's cluster. A trunk that has reached its fork, or only repeats another, stands for no branch's run.
+    /// So it gives no verdict, and is made again for those that are queued.
+    pub(super) fn stop_for_caller(&mut self, id: ClusterId) {
+        let is_paused = self.clusters.get(&id).is_some_and(Cluster::is_paused);
+        match self.replica_mut(id) {
+            Some(trunk) if trunk.horizon_ns.is_some() || is_paused => {
+                trunk.must_relocate = true;
+            }
+            _ => self.cut_off(id, "it was removed"),
+        }
     }
 
     /// This is done again with each report of a part's state, since the cluster may not have started, or a link be lost.

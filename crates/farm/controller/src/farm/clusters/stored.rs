@@ -3,7 +3,7 @@
 use crate::{
     farm::{
         leader::Leader,
-        state::{Change, Cluster, Farm, Origin, Reached, cluster_key},
+        state::{Change, Cluster, Farm, Origin, Reached, Standing, cluster_key},
     },
     store::Write,
 };
@@ -90,16 +90,27 @@ impl Leader {
     }
 
     /// Has an agent remove a part that the farm does not count, once the decision that led to that is durable.
-    pub(in crate::farm) fn disown(&self, farm: &Farm, host: &str, id: ClusterId) {
-        if farm.clusters.get(&id).is_some_and(|cluster| cluster.moves.targets.iter().any(|target| target == host)) {
-            return;
-        }
-        let Some(link) = farm.link(host).ok().filter(|_| !farm.stranded.contains_key(&id)).cloned() else { return };
-        let durable = self.journal.next_commit();
+    pub(in crate::farm) fn disown(self: &Arc<Self>, farm: &Farm, host: &str, id: ClusterId) {
+        let Some(link) = farm.link(host).ok().filter(|_| !farm.may_hold(host, id)).cloned() else { return };
+        let (durable, may_move) = (self.journal.next_commit(), farm.clusters.contains_key(&id).then(|| self.clone()));
         self.spawn_serial(async move {
             if durable.await.is_ok() {
-                link.send(ToAgent::Remove(id));
+                // A move may have brought the cluster there meanwhile.
+                let farm = may_move.as_ref().map(|leader| leader.farm());
+                if !farm.as_ref().is_some_and(|farm| farm.may_hold(&link.host, id)) {
+                    link.send(ToAgent::Remove(id));
+                }
             }
         });
+    }
+}
+
+impl Farm {
+    fn may_hold(&self, host: &str, id: ClusterId) -> bool {
+        let is_there = |cluster: &Cluster| {
+            cluster.moves.targets.iter().any(|target| target == host)
+                || cluster.part_on(host).is_some_and(|part| part.standing != Standing::Lost)
+        };
+        self.stranded.contains_key(&id) || self.clusters.get(&id).is_some_and(is_there)
     }
 }

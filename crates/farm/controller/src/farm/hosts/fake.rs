@@ -103,6 +103,14 @@ impl FakeAgent {
         }
     }
 
+    pub async fn next_removal(&mut self) -> ClusterId {
+        loop {
+            if let ToAgent::Remove(id) = self.messages.recv().await.unwrap() {
+                return id;
+            }
+        }
+    }
+
     pub fn answer(&self, call: &Call, answer: Result<Answer>) {
         self.send(ToController::Answer { call: call.number, cluster: call.cluster, answer });
     }

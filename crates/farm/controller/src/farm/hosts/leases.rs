@@ -46,7 +46,8 @@ impl Hosts<'_> {
             if !host.is_expected() {
                 return;
             }
-            if !host.link.as_ref().is_some_and(|link| link.has_unheard()) {
+            let is_spared = farm.spares_callers && farm.clusters.on(name).any(|(_, cluster)| cluster.batch().is_none());
+            if !is_spared && !host.link.as_ref().is_some_and(|link| link.has_unheard()) {
                 host.silence += TICK;
             }
             if host.record.lost_at_s.is_none() {

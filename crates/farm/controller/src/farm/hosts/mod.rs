@@ -104,7 +104,15 @@ impl<'a> Hosts<'a> {
                 |cluster: &Cluster| cluster.start_goes_on() && cluster.part_on(&name).is_some_and(is_unstarted);
             match held.remove(&id) {
                 None | Some(PartState::Preparing) if farm.clusters.get(&id).is_some_and(is_asked_again) => {}
-                None | Some(PartState::Preparing) => self.lose_part(farm, id, &name, "it no longer has the cluster"),
+                None | Some(PartState::Preparing) => {
+                    // The agent is the same, so only what it was told has been lost.
+                    let (cause, what) = match farm.clusters.get(&id).is_some_and(|cluster| cluster.inherited) {
+                        true => (Cause::Aborted, "the leader changed"),
+                        false => (Cause::Outage, "its link broke"),
+                    };
+                    let reason = format!("host {name} was not running the cluster after {what}");
+                    self.lose_part(farm, id, &name, Loss::new(cause, reason));
+                }
                 Some(state) => {
                     if farm.clusters.get(&id).is_some_and(|cluster| cluster.loss.is_some()) {
                         link.send(ToAgent::Abort(id));
@@ -188,17 +196,18 @@ impl<'a> Hosts<'a> {
         host.unlink();
         (host.record.lost_at_s, host.record.given_up) = (Some(date().as_secs()), false);
         let saved = host.save();
-        farm.clusters_on(name).into_iter().for_each(|id| self.lose_part(farm, id, name, why));
+        let loss = Loss::new(Cause::LostHost, format!("host {name} was lost: {why}"));
+        farm.clusters_on(name).into_iter().for_each(|id| self.lose_part(farm, id, name, loss.clone()));
         self.leader.journal.write(saved);
     }
 
-    fn lose_part(self, farm: &mut Farm, id: ClusterId, host: &str, why: &str) {
+    fn lose_part(self, farm: &mut Farm, id: ClusterId, host: &str, loss: Loss) {
         farm.tell(host, ToAgent::Remove(id));
         let Some(part) = farm.clusters.get_mut(&id).and_then(|cluster| cluster.part_on_mut(host)) else { return };
         // A part that has ended has nothing more to give.
         if !part.is_over() {
             part.standing = Standing::Lost;
-            self.leader.fail(farm, id, Loss::new(Cause::LostHost, format!("host {host} was lost: {why}")));
+            self.leader.fail(farm, id, loss);
         }
     }
 

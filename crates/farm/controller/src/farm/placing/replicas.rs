@@ -14,7 +14,8 @@ use lockstep_api::{
     link::{Command, Prefix, Request},
 };
 use lockstep_episode::PlanNs;
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
+use tokio::time::Instant;
 
 fn make_idle(leader: &Leader, id: ClusterId) {
     if let Some(replica) = leader.farm().replica_mut(id) {
@@ -126,7 +127,10 @@ async fn locate(leader: Arc<Leader>, id: ClusterId) {
 }
 
 pub async fn fork(leader: Arc<Leader>, id: ClusterId, copies: Vec<ClusterId>) {
-    if let Err(error) = leader.copy(id, &copies, true).await {
+    let (began, copied) = (Instant::now(), leader.copy(id, &copies, true).await);
+    let lost = if copied.is_err() { began.elapsed() } else { Duration::ZERO };
+    leader.farm().job_of(id).into_iter().for_each(|open| open.failed_fork = lost);
+    if let Err(error) = copied {
         copies.iter().for_each(|copy| leader.fail(&mut leader.farm(), *copy, error.clone().into()));
     }
     make_idle(&leader, id);

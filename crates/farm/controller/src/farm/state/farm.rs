@@ -57,6 +57,8 @@ pub struct Farm {
     pub orphans: Vec<ClusterId>,
     /// Those of each stranded batch. They run no more, but may have left verdicts among its objects.
     pub unsettled: HashMap<String, Vec<(ClusterId, ClusterRecord)>>,
+    /// All hosts have fallen silent together, so the leader may well be the one that is cut off.
+    pub spares_callers: bool,
     pub demands: lockstep_placing::Demands,
     pub warmth: Warmth,
     /// These two follow from the hosts, the batches and the clusters, as of the last call of [`Farm::plan`].
@@ -116,6 +118,13 @@ impl Farm {
         let is_at_rest =
             |cluster: &Cluster| cluster.batch().is_none() || cluster.is_paused() && cluster.source.is_none();
         self.clusters.on(host).all(|(_, cluster)| is_at_rest(cluster))
+    }
+
+    /// Whether an episode that no other host can run would wait for this one. A stranded batch cannot say.
+    pub fn may_wait_for(&self, name: &str) -> bool {
+        let is_expected = self.hosts.get(name).is_some_and(Host::is_expected);
+        let mut open = self.batches.values().filter(|batch| batch.record.ended_at_s.is_none());
+        open.any(|batch| is_expected || batch.queue.as_ref().is_none_or(|queue| queue.fitness.has_proven(name)))
     }
 
     pub fn clusters_on(&self, host: &str) -> Vec<ClusterId> {

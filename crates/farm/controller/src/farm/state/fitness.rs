@@ -44,6 +44,10 @@ impl Fitnesses {
         self.by_first.get(&self.first(file))
     }
 
+    pub fn has_proven(&self, host: &str) -> bool {
+        self.by_first.values().any(|fitness| fitness.is_proven(host))
+    }
+
     pub fn of(&mut self, file: u32) -> &mut Fitness {
         self.by_first.entry(self.first(file)).or_default()
     }

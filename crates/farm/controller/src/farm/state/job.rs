@@ -9,7 +9,7 @@ use lockstep_episode::PlanNs;
 use lockstep_placing::Kind;
 use std::{
     collections::{BTreeSet, HashMap, HashSet},
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 /// A slot that waits for a cluster, after the time at which it forks.
@@ -31,6 +31,8 @@ pub struct Open {
     pub starved: HashMap<Option<u32>, (u64, Instant)>,
     /// How often its hosts could not reach each other, or its files. The least loaded hosts may be those that never can.
     pub cuts: u64,
+    /// How long its last fork took, if that failed. It may have outlasted its leases.
+    pub failed_fork: Duration,
 }
 
 impl Open {
@@ -48,6 +50,7 @@ impl Open {
             refused: HashSet::new(),
             starved: HashMap::new(),
             cuts: 0,
+            failed_fork: Duration::ZERO,
         }
     }
 

@@ -18,6 +18,9 @@ pub struct Loss {
     /// Others held the memory that it lacked, and its hosts could have held its caps.
     #[serde(default)]
     pub would_fit: bool,
+    /// Its host was drained, which no episode can bring about.
+    #[serde(default)]
+    pub was_drained: bool,
     /// Where the attempt ran.
     #[serde(default)]
     pub hosts: Vec<String>,
@@ -46,6 +49,7 @@ impl Loss {
             of_host,
             bad_input,
             would_fit: false,
+            was_drained: false,
             hosts: Vec::new(),
             wall: Duration::ZERO,
             outgrew: false,
@@ -73,11 +77,17 @@ impl Loss {
     /// Whether it brings the episode nearer to being given up. An episode may be what kills or exhausts its hosts, but
     /// it cannot cut a link or stop a store. A host's refusal is not repeated.
     pub fn counts(&self) -> bool {
-        !self.would_fit
-            && !matches!(
-                self.cause,
-                Cause::Aborted | Cause::LostPeer | Cause::Uncommitted | Cause::Outage | Cause::Unfit
-            )
+        use Cause::*;
+        match self.cause {
+            Aborted | LostPeer | Uncommitted | Outage | Unfit => false,
+            LostHost => !self.was_drained,
+            NoRoom | OutOfMemory | CrowdedOut | Outgrown => !self.would_fit,
+            Broken | HostFault | Shortage | DiskFull | Differed => true,
+            // These are verdicts, and lose no attempt.
+            Early | MissedFault | Unchecked | RealLimit | Cancelled | Limit | Killed | Exited | Assertion | Untried => {
+                true
+            }
+        }
     }
 
     /// Whether its hosts may do better with less work.

@@ -20,11 +20,17 @@ pub struct Moves {
     pub next: CancellationToken,
     /// The hosts to which it is being moved, which may hold a part that the farm does not count yet.
     pub targets: Vec<String>,
+    /// Ends the try that is under way, unless it has been decided.
+    pub give_up: CancellationToken,
     pub gate: Option<Gate>,
     /// The agents that can never run it.
     pub unfit: Vec<Agent>,
+    /// The hosts on which a try has failed, the latest last.
+    pub shunned: Vec<String>,
     /// Why the last try failed, and when the next may begin.
     pub setback: Option<(String, Instant)>,
+    /// How long the last try took to fence it, or to fail at that.
+    pub last_fence: Duration,
     /// How many tries have failed after it was fenced.
     pub failures: u32,
     /// Its last setback is unlikely to pass soon.
@@ -97,18 +103,41 @@ pub struct Drain {
     pub deadline_ms: Option<u64>,
     /// How many clusters have failed at the deadline.
     pub unmoved: usize,
-    /// Each leader counts the deadline from its own start, since dates may be wrong.
+    /// How much of that time leaders have seen pass, before `since`. Dates may be wrong.
+    spent_ms: u64,
     #[serde(skip)]
     since: Option<Instant>,
 }
 
 impl Drain {
     pub fn within(deadline_ms: Option<u64>) -> Self {
-        Self { deadline_ms, ..Self::default() }
+        Self { deadline_ms, since: Some(Instant::now()), ..Self::default() }
     }
 
-    pub fn time_left(&mut self) -> Option<Duration> {
-        let deadline = Duration::from_millis(self.deadline_ms?);
-        Some(deadline.saturating_sub(self.since.get_or_insert_with(Instant::now).elapsed()))
+    pub fn time_left(&self) -> Option<Duration> {
+        let left = Duration::from_millis(self.deadline_ms?.saturating_sub(self.spent_ms));
+        Some(left.saturating_sub(self.since.map(|since| since.elapsed()).unwrap_or_default()))
+    }
+
+    /// Whether half of its time has gone, so that moves wait for callers no longer.
+    pub fn is_pressing(&self) -> bool {
+        self.time_left()
+            .zip(self.deadline_ms)
+            .is_some_and(|(left, whole_ms)| left <= Duration::from_millis(whole_ms / 2))
+    }
+
+    /// Says whether enough time has passed for the next leader to be told.
+    pub fn count_time(&mut self) -> bool {
+        let Some(deadline_ms) = self.deadline_ms.filter(|deadline_ms| self.spent_ms < *deadline_ms) else {
+            return false;
+        };
+        let since = self.since.get_or_insert_with(Instant::now);
+        let passed_ms = since.elapsed().as_millis() as u64;
+        let is_due = passed_ms >= (deadline_ms / 100).max(1000);
+        if is_due {
+            *since += Duration::from_millis(passed_ms);
+            self.spent_ms += passed_ms;
+        }
+        is_due
     }
 }

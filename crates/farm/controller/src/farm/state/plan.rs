@@ -130,11 +130,14 @@ impl Plan {
     }
 
     /// Chooses a host for a part that is moving. It cannot wait for a core, so if none is free, one is drawn by lot.
-    pub fn place_part(&mut self, demand: Demand, excluded: Vec<String>) -> Option<String> {
+    /// Those that are `shunned` come after all others, in that order.
+    pub fn place_part(&mut self, demand: Demand, excluded: Vec<String>, shunned: &[String]) -> Option<String> {
         let size = Size { seen_bytes: demand.memory_bytes, ..Size::default() };
         let wishes = [(demand, size), (Demand { cores: 0.0, ..demand }, Size { shuffle: rand::random(), ..size })];
-        let allowed = |host: usize| !excluded.contains(&self.names[host]);
-        let hosts = wishes.into_iter().find_map(|(demand, size)| self.room.try_take(demand, (size, 1), Some(&allowed)));
+        let hosts = (0..=shunned.len()).find_map(|pardoned| {
+            let allowed = |host: usize| excluded.iter().chain(&shunned[pardoned..]).all(|it| *it != self.names[host]);
+            wishes.into_iter().find_map(|(demand, size)| self.room.try_take(demand, (size, 1), Some(&allowed)))
+        });
         if hosts.is_none() {
             self.unplaced_part.get_or_insert((wishes[1].0, excluded));
         }

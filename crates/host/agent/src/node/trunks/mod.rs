@@ -276,7 +276,7 @@ impl Node {
     /// The same for a part of its own, which is no cluster's.
     fn spec_of_trunk(&self, spec: &PartSpec) -> PartSpec {
         let id = ClusterId::random();
-        PartSpec { cluster: id.to_string(), folder: self.folder(id), ..spec.clone() }
+        PartSpec { cluster: id.to_string(), folder: self.stays.first_folder(id), ..spec.clone() }
     }
 
     /// A paused copy of a part, with that one's memory.

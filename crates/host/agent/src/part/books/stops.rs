@@ -24,8 +24,11 @@ pub(super) type GuestsStop = (StopReason, When, Option<(usize, u64)>);
 impl When {
     pub const AT_ONCE: Self = Self(0, Stop::AT_ONCE);
 
-    pub fn last_at(at_ns: u64) -> Self {
-        Self(at_ns, Stop::AT_ONCE - 1)
+    const CHECKPOINT: u32 = Stop::AT_ONCE - 1;
+
+    /// After all that the schedule and guests do at that time.
+    pub fn of_checkpoint(at_ns: u64) -> Self {
+        Self(at_ns, Self::CHECKPOINT)
     }
 
     /// For what a member did at `at_ns`. It is the same on any placement.
@@ -112,9 +115,10 @@ impl Stops {
         if part == self.part { self.unanswered.remove(&ticket)?.2 } else { None }
     }
 
-    /// Whether a request of a caller's has yet to be carried out.
+    /// Whether a request of a caller's has yet to be carried out. A checkpoint only fills a cache, so nobody would miss it.
     pub fn has_callers(&self) -> bool {
-        self.unanswered.values().any(|(reason, _, waiter)| match waiter {
+        self.unanswered.values().any(|(reason, When(_, rank), waiter)| match waiter {
+            _ if *rank == When::CHECKPOINT => false,
             None => matches!(reason, StopReason::Visit { .. } | StopReason::Leave { .. }),
             Some(waiter) => !matches!(waiter, Waiter::Guest { .. }),
         })

@@ -1,6 +1,8 @@
 //! A change of leader changes no verdict, and costs no attempt.
 
 use super::*;
+use lockstep_api::link::compress_output;
+use std::collections::HashMap;
 
 const SETUP_NS: u64 = 5 * SECOND_NS;
 
@@ -69,5 +71,112 @@ async fn an_inherited_trunk_is_forked_where_it_stands_unless_an_old_order_has_mo
             }
         });
         assert_eq!(is_forked.await, !is_moved_on, "{text}");
+    }
+}
+
+#[tokio::test]
+async fn a_start_that_a_change_of_leader_cuts_short_does_not_count_against_its_episode() {
+    with_inherited_trunk(PLAIN, PartState::Preparing, async |leader, mut agent, _| {
+        agent.launch().await;
+        let losses = leader.farm().queue_mut(BATCH).unwrap().retries(ROOT);
+        assert!(matches!(&losses[..], [loss] if !loss.counts() && loss.reason.contains("leader")), "{losses:?}");
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_fork_that_a_broken_link_cuts_short_is_no_attempt() {
+    placing(&Stores::new(), async |leader| {
+        let mut agent = FakeAgent::join(leader, "a");
+        submit(leader, BATCH, &[&forking(&[1])], None).await;
+        let parts = vec![(pause_trunk(&mut agent).await, PartState::Paused)];
+        agent.next_call().await;
+        FakeAgent::join_as(leader, FakeAgent::describe("a"), parts).unwrap();
+        assert_eq!(leader.farm().clusters.len(), 1);
+        assert!(leader.farm().queue_mut(BATCH).unwrap().retries(Slot { branch: Some(0), ..ROOT }).is_empty());
+    })
+    .await;
+}
+
+/// What a host holds, whoever leads. Its trunks fail during their set-up if they are doomed, and its branches pass.
+#[derive(Default)]
+struct Holder {
+    parts: HashMap<ClusterId, PartState>,
+    is_doomed: bool,
+    boots: usize,
+}
+
+impl Holder {
+    async fn serve(&mut self, leader: &Arc<Leader>) -> Infallible {
+        let mut agent =
+            FakeAgent::join_as(leader, FakeAgent::describe("a"), Vec::from_iter(self.parts.clone())).unwrap();
+        let set_up = Record { clock_ns: SETUP_NS, setup_ns: Some(SETUP_NS), ..<_>::default() };
+        let ended = |record: Record| PartState::Ended(record.into(), Some(compress_output(&[0; 1024])));
+        loop {
+            let call = agent.next_call().await;
+            let (answer, state) = match call.request {
+                Request::Start(_) => {
+                    self.boots += 1;
+                    (Ok(Answer::Done), Some(PartState::Running))
+                }
+                Request::Settle if self.is_doomed => {
+                    let failed = Record { clock_ns: SECOND_NS, ..Record::failed(Cause::Exited, "m exited with 7") };
+                    (Err(ErrorKind::Conflict.because("it has ended")), Some(ended(failed)))
+                }
+                Request::Settle => (Ok(Answer::Done), Some(PartState::Paused)),
+                Request::Command(Command::Record) => (Ok(Answer::Record(set_up.clone().into())), None),
+                Request::Command(Command::ForkStop { .. }) => {
+                    (Ok(Answer::Lease { lease: 1, clock_ns: SETUP_NS }), None)
+                }
+                Request::Command(Command::Commit { .. }) => {
+                    (Ok(Answer::Done), Some(ended(Record { outcome: Some(Outcome::Pass), ..set_up.clone() })))
+                }
+                _ => (Ok(status(SETUP_NS)), None),
+            };
+            if let Some(state) = state {
+                self.parts.insert(call.cluster, state.clone());
+                agent.report(call.cluster, state);
+            }
+            agent.answer(&call, answer);
+        }
+    }
+
+    async fn finish(&mut self, leader: &Arc<Leader>) -> Vec<Report> {
+        tokio::select! {
+            never = super::super::keep_placing(leader) => match never {},
+            never = self.serve(leader) => match never {},
+            reports = reports(leader) => reports,
+        }
+    }
+}
+
+#[tokio::test]
+async fn twins_get_the_same_verdicts_from_the_same_boot_at_whichever_commit_the_leader_changes() {
+    for (text, is_doomed) in twins().iter().flat_map(|text| [(text, false), (text, true)]) {
+        let mut trunks_inherited = 0;
+        for writes in 0.. {
+            let (stores, mut holder) = (Stores::new(), Holder { is_doomed, ..<_>::default() });
+            placing(&stores, async |leader| submit(leader, BATCH, &[text], None).await).await;
+            let begin = async |leader: &Arc<Leader>| {
+                holder.finish(leader).await;
+                leader.journal.durable().await.unwrap();
+            };
+            let (is_whole, boots) = (stores.term(writes, begin).await.is_some(), holder.boots);
+            let finish = async |leader: &Arc<Leader>| {
+                let has_only_trunk = leader.farm().clusters.values().map(Cluster::is_trunk).eq([true]);
+                (has_only_trunk && boots > 0, holder.finish(leader).await)
+            };
+            let (has_only_trunk, reports) = placing(&stores, finish).await;
+            let expected = (if is_doomed { Outcome::Fail } else { Outcome::Pass }, false);
+            assert!(reports.iter().map(|it| (it.outcome, it.flaky)).eq([expected; 2]), "{text}{writes}: {reports:?}");
+            if has_only_trunk {
+                assert_eq!((holder.boots, reports[0].attempts, reports[1].attempts), (1, 1, 1), "{text}{writes}");
+                trunks_inherited += 1;
+            }
+            if is_whole {
+                break;
+            }
+        }
+        assert!(trunks_inherited > 0);
     }
 }

@@ -1,7 +1,8 @@
-//! Finding room for a cluster that must leave its host.
+//! A caller's cluster lives for as long as any host could hold it.
 
 use super::*;
-use lockstep_api::moving::Step;
+use lockstep_api::{link::LaunchSpec, moving::Step};
+use std::collections::HashMap;
 
 #[tokio::test]
 async fn the_queue_leaves_the_room_that_a_moving_cluster_waits_for() {
@@ -29,4 +30,122 @@ async fn the_queue_leaves_the_room_that_a_moving_cluster_waits_for() {
         tokio::select! { never = leader.keep_draining() => match never {}, () = wait_for_room => {} }
     })
     .await;
+}
+
+async fn draining<T>(stores: &Stores, work: impl AsyncFnOnce(&Arc<Leader>) -> T) -> T {
+    placing(stores, async |leader| {
+        tokio::select! { never = leader.keep_draining() => match never {}, done = work(leader) => done }
+    })
+    .await
+}
+
+fn drain_within(leader: &Arc<Leader>, deadline_ms: u32) {
+    let request = lockstep_api::DrainRequest { drain: true, deadline_ms: Some(deadline_ms) };
+    Hosts::of(leader).set_drain("old", request).unwrap();
+}
+
+/// Has the next try at a move begin, and gives the host that it goes to.
+async fn next_target(leader: &Leader, old: &mut FakeAgent) -> String {
+    let call = old.next_call().await;
+    let (agents, part, epoch_ns, until_ns, keeping, steered, prefix, own_seed, head, has_other_hosts) = <_>::default();
+    let episode = episode(PLAIN);
+    let spec = LaunchSpec {
+        episode,
+        agents,
+        part,
+        epoch_ns,
+        until_ns,
+        keeping,
+        steered,
+        prefix,
+        own_seed,
+        head,
+        has_other_hosts,
+    };
+    old.answer(&call, Ok(Answer::Spec(spec.into())));
+    leader.farm().clusters[&call.cluster].moves.targets[0].clone()
+}
+
+#[tokio::test]
+async fn a_host_on_which_a_move_has_failed_or_stalled_comes_after_the_others() {
+    for stalls in [false, true] {
+        draining(&Stores::new(), async |leader| {
+            let mut old = FakeAgent::join(leader, "old");
+            start(leader, &mut old, 0).await;
+            let mut others = HashMap::from(["b", "c"].map(|name| (name.to_owned(), FakeAgent::join(leader, name))));
+            tokio::time::pause();
+            drain_within(leader, 60_000);
+            let mut tried = Vec::new();
+            for _ in 0..3 {
+                tried.push(next_target(leader, &mut old).await);
+                let target = others.get_mut(tried.last().unwrap()).unwrap();
+                let call = target.next_call().await;
+                if !stalls {
+                    target.answer(&call, Err(ErrorKind::Internal.because("its disk is full")));
+                }
+            }
+            tokio::time::resume();
+            assert!(tried[0] != tried[1] && tried[0] == tried[2], "{tried:?}");
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn the_next_leader_goes_on_counting_a_drains_deadline() {
+    let stores = Stores::new();
+    draining(&stores, async |leader| {
+        start(leader, &mut FakeAgent::join(leader, "old"), 0).await;
+        tokio::time::pause();
+        drain_within(leader, 60_000);
+        tokio::time::sleep(Duration::from_secs(40)).await;
+        tokio::time::resume();
+    })
+    .await;
+    let left = draining(&stores, async |leader| leader.farm().hosts["old"].record.drain.time_left()).await;
+    assert!((19..=21).contains(&left.unwrap().as_secs()), "{left:?}");
+}
+
+#[tokio::test]
+async fn a_removal_that_has_waited_for_the_store_spares_a_later_move_to_that_host() {
+    for moves_there in [false, true] {
+        placing(&Stores::new(), async |leader| {
+            let id = start(leader, &mut FakeAgent::join(leader, "old"), 0).await;
+            let mut new =
+                FakeAgent::join_as(leader, FakeAgent::describe("new"), vec![(id, PartState::Paused)]).unwrap();
+            leader.farm().clusters.modify(id, |it| it.moves.targets.extend(moves_there.then(|| "new".to_owned())));
+            let stray = ClusterId::random();
+            new.report(stray, PartState::Paused);
+            let mut removed = vec![new.next_removal().await];
+            leader.journal.durable().await.unwrap();
+            new.report(stray, PartState::Paused);
+            removed.push(new.next_removal().await);
+            assert_eq!(removed.contains(&id), !moves_there);
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn hosts_that_fall_silent_together_keep_callers_clusters_for_ten_minutes_whoever_is_heard() {
+    let work = async |leader: &Arc<Leader>| {
+        start(leader, &mut FakeAgent::join(leader, "holder"), 0).await;
+        FakeAgent::join(leader, "idle");
+        tokio::time::pause();
+        let began = tokio::time::Instant::now();
+        let lost_after_s = async |name: &str| {
+            while leader.farm().hosts[name].record.lost_at_s.is_none() {
+                tokio::time::sleep(Duration::from_secs(1)).await;
+                leader.controller.note_request();
+            }
+            began.elapsed().as_secs()
+        };
+        tokio::select! {
+            never = Hosts::of(leader).keep_watching_leases() => match never {},
+            never = leader.keep_listening() => match never {},
+            lost_s = async { [lost_after_s("idle").await, lost_after_s("holder").await] } => lost_s,
+        }
+    };
+    let lost_s = Stores::new().term(usize::MAX, work).await.unwrap();
+    assert!(matches!(lost_s, [10..15, 600..630]), "{lost_s:?}");
 }

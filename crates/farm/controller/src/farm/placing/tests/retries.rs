@@ -322,3 +322,23 @@ async fn no_branch_is_forked_from_a_trunk_that_has_gone_past_its_time() {
     };
     placing(&Stores::new(), work).await;
 }
+
+#[tokio::test]
+async fn a_fork_that_has_failed_slowly_gets_longer_leases() {
+    placing(&Stores::new(), async |leader| {
+        let mut agent = FakeAgent::join(leader, "a");
+        submit(leader, BATCH, &[&forking(&[1, 1])], Some(1)).await;
+        let (trunk, mut leases_ms) = (pause_trunk(&mut agent).await, Vec::new());
+        for _ in 0..2 {
+            let call = agent.next_call().await;
+            let Request::Command(Command::ForkStop { lease_ms }) = call.request else { panic!("it does not fork") };
+            leases_ms.push(lease_ms);
+            tokio::time::sleep(Duration::from_millis(50)).await;
+            agent.answer(&call, Err(ErrorKind::Conflict.because("the lease has run out")));
+            let copy = leader.farm().clusters.keys().copied().find(|id| *id != trunk).unwrap();
+            agent.end(copy, Record::failed(Cause::Uncommitted, "it was not committed"));
+        }
+        assert!(leases_ms[1] >= leases_ms[0] + 50, "{leases_ms:?}");
+    })
+    .await;
+}

@@ -1,0 +1,89 @@
+//! Neither readers, connections, checkpoints nor small disks cost a moving cluster or its neighbours their lives.
+
+use crate::{
+    moves::sameness,
+    support::{
+        Farm, Running, eventually, files_in,
+        members::verdict_member,
+        nodes::{Nodes, napper, spawn},
+    },
+};
+use std::{
+    io::{self, Read},
+    process::Stdio,
+};
+
+/// Starts a command, and reads only the first byte of its output.
+fn unread(farm: &Farm, words: &[&str]) -> Running {
+    let mut running = Running(farm.command(words).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap());
+    running.0.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    running
+}
+
+#[test]
+fn a_cluster_that_has_come_back_keeps_its_files_when_a_reader_of_its_last_stay_goes() {
+    let farm = Farm::up(2);
+    let talker = verdict_member("m", &["sh", "-c", "yes $(seq -s. 300) | head -c 30M; sleep 9"]);
+    let id = farm.start(&talker, &["--until", "5s", "--computing", "free"]);
+    let (home, mut reader) = (farm.host_of(&id, 0), unread(&farm, &["logs", &id, "--follow"]));
+    for _ in 0..2 {
+        let host = farm.host_of(&id, 0);
+        ["--wait", "--undo"].into_iter().for_each(|flag| drop(farm.lockstep(&["drain", &host, flag]).ok()));
+    }
+    reader.0.kill().unwrap();
+    let stays = farm.parts_folder(&format!("farm/{home}"));
+    eventually("the first stay has gone", || (stays.read_dir().unwrap().count() < 2).then_some(()));
+    assert!(!files_in(stays).is_empty());
+    assert_eq!(farm.finish(&id)["outcome"], "pass");
+    assert!(farm.lockstep(&["logs", &id, "m"]).ok().len() >= 30 << 20);
+}
+
+#[test]
+fn open_connections_are_cut_in_time_for_the_deadline() {
+    let farm = Farm::up(2);
+    let id = farm.start(&verdict_member("m", &["sleep", "999"]), &["--until", "1s"]);
+    let host = farm.host_of(&id, 0);
+    let [mut idle, mut flooded] =
+        ["echo in; sleep 999", "yes"].map(|it| unread(&farm, &["exec", &id, "m", "--", "sh", "-c", it]));
+    farm.lockstep(&["drain", &host, "--wait", "--deadline", "20s"]).ok();
+    flooded.0.kill().unwrap();
+    let said = io::read_to_string(idle.0.stderr.take().unwrap()).unwrap();
+    assert!(said.contains("had to move") && !idle.0.wait().unwrap().success(), "{said}");
+    assert!(farm.status(&id)["state"] == "paused" && farm.host_of(&id, 0) != host);
+}
+
+#[test]
+fn a_cluster_moves_before_it_has_reached_the_time_that_it_was_started_for() {
+    let farm = Farm::up(2);
+    let _start = spawn(farm.write("e.toml", napper("e", 999.0, 0)).command(&["start", "e.toml", "--until", "900s"]));
+    let is_running = |cluster: &serde_json::Value| cluster["state"] == "running";
+    let cluster =
+        eventually("it runs", || farm.lockstep(&["status", "--json"]).json_lines().into_iter().find(is_running));
+    let id = cluster["id"].as_str().unwrap();
+    farm.lockstep(&["drain", &farm.host_of(id, 0), "--wait", "--deadline", "100s"]).ok();
+    assert!(is_running(&farm.status(id)));
+}
+
+#[test]
+fn a_snapshot_leaves_a_small_disk_its_reserve_and_its_cluster_finds_another_host() {
+    let nodes = Nodes::new(1);
+    let _running = (nodes.controller(0, &["--data", "data"]), nodes.agent_on_a_small_disk());
+    nodes.write("e.toml", verdict_member("m", &["sh", "-c", "head -c 40M /dev/urandom > /large; sleep 999"]));
+    let id = nodes.lockstep(&["start", "e.toml", "--until", "500s", "--fresh"]).ok();
+    let (before, refusal) = (sameness(&nodes, &id), "MiB for running clusters");
+    let saved = nodes.lockstep(&["save", &id, "saved"]);
+    assert!(saved.stderr.contains(refusal), "{saved:?}");
+
+    let _first = nodes.agent("x", 1);
+    nodes.move_paused(&id, 0);
+    nodes.lockstep(&["save", &id, "saved"]).ok();
+    let copy = nodes.lockstep(&["start", "saved"]).ok();
+    assert_eq!(nodes.host_of(&copy, 0), "x");
+    nodes.lockstep(&["rm", &copy]).ok();
+
+    nodes.lockstep(&["drain", "x"]).ok();
+    eventually("it is refused", || nodes.host("x")?["waiting_for"].as_str()?.contains(refusal).then_some(()));
+    let _second = nodes.agent("y", 1);
+    nodes.await_host("x", "clusters", 0);
+    assert_eq!((nodes.host_of(&id, 0).as_str(), sameness(&nodes, &id)), ("y", before));
+}

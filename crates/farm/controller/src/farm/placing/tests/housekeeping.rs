@@ -1,0 +1,52 @@
+//! Queued work outlasts housekeeping.
+
+use super::*;
+use crate::farm::sweeper::Sweeper;
+
+#[tokio::test]
+async fn the_removal_of_a_trunk_ends_its_branches_only_while_it_runs_for_them() {
+    for (is_paused, expected) in [(true, (0, 3)), (false, (4, 0))] {
+        let batch = placing(&Stores::new(), async |leader| {
+            let mut agent = FakeAgent::join(leader, "a");
+            submit(leader, BATCH, &[&forking(&[1; 4])], Some(1)).await;
+            let trunk = if is_paused { pause_trunk(&mut agent).await } else { agent.launch().await };
+            if is_paused {
+                serve_fork(&mut agent, SECOND_NS, SECOND_NS).await;
+            }
+            let obey = async {
+                while !matches!(agent.next_call().await.request, Request::Command(Command::CutOff { .. })) {}
+                agent.end(trunk, Record::failed(Cause::Cancelled, "it was removed"));
+                std::future::pending().await
+            };
+            tokio::select! { removed = Steering::of(leader).remove(trunk) => removed.unwrap(), () = obey => {} }
+            Batches::of(leader).describe(BATCH).unwrap()
+        })
+        .await;
+        assert_eq!((batch.incomplete, batch.queued), expected);
+    }
+}
+
+#[tokio::test]
+async fn retention_keeps_a_host_for_as_long_as_a_batch_would_wait_for_it() {
+    placing(&Stores::new(), async |leader| {
+        submit(leader, BATCH, &[PLAIN; 2], Some(1)).await;
+        let mut proven = FakeAgent::join(leader, "proven");
+        let first = proven.launch().await;
+        until(|| leader.farm().queue_mut(BATCH).unwrap().fitness.has_proven("proven")).await;
+        proven.end(first, passed(1));
+        proven.hang_up();
+        ["awaited", "given-up"].into_iter().for_each(|name| FakeAgent::join(leader, name).hang_up());
+        for (name, host) in leader.farm().hosts.iter_mut() {
+            (host.record.lost_at_s, host.record.given_up) = (Some(0), name != "awaited");
+        }
+        until(|| leader.farm().clusters.is_empty()).await;
+        let kept = async || {
+            Sweeper::of(leader).with_retention(Duration::from_secs(60)).sweep_once().await.unwrap();
+            Vec::from_iter(leader.farm().hosts.keys().cloned())
+        };
+        assert_eq!(kept().await, ["awaited", "proven"]);
+        Batches::of(leader).cancel(BATCH).await.unwrap();
+        assert!(kept().await.is_empty());
+    })
+    .await;
+}
