@@ -19,9 +19,9 @@ static void *steer(void *unused) {
     return unused;
 }
 
-static long long took_ns(void (*work)(long), long by) {
+static long long took_ns(void (*work)(long), long from, long by) {
     long long began_ns = now_ns(CLOCK_MONOTONIC);
-    step = by, work(0);
+    step = by, word = from, work(0);
     return now_ns(CLOCK_MONOTONIC) - began_ns;
 }
 
@@ -31,8 +31,9 @@ static int rising(const void *a, const void *b) { return *(const long long *)a -
 static void compare(void (*work)(long)) {
     long long percents[PAIRS];
     for (int pair = 0; pair < PAIRS; pair++) {
-        long long still_ns = took_ns(work, 0);
-        percents[pair] = 100 * took_ns(work, 1) / still_ns;
+        // The two branches need not cost the same, and steered work spends half of its time in each.
+        long long even_ns = took_ns(work, 0, 0), odd_ns = took_ns(work, 1, 0);
+        percents[pair] = 100 * took_ns(work, pair, 1) / (2 * even_ns * odd_ns / (even_ns + odd_ns));
     }
     qsort(percents, PAIRS, sizeof *percents, rising);
     printf("%lld\n", percents[PAIRS / 2]);
