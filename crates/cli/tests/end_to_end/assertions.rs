@@ -419,7 +419,7 @@ fn the_fallback_sdks_files_take_assertions() {
         with_false_always(&scratch, "no fork", script, env, 1);
         assert_eq!(scratch.report("episode")["reason"], "m broke the assertion \"no fork\"", "{script}");
     }
-    with_false_always(&scratch, "m", "echo $LINE > /tmp/sdk.jsonl; test -s /tmp/sdk.jsonl", "", 0);
+    with_false_always(&scratch, "m", "echo {} > /tmp/sdk.jsonl; test -s /tmp/sdk.jsonl", "", 0);
     with_false_always(&scratch, "m", "test -z $ANTITHESIS_OUTPUT_DIR", ", ANTITHESIS_SDK_LOCAL_OUTPUT = '/tmp/x'", 0);
 }
 
