@@ -112,7 +112,8 @@ impl Overrides {
         let (profiles, env_files) = (self.profile.clone(), self.env_file.clone());
         let project =
             ComposeProject { files: self.override_files.clone(), profiles, env_files, variables: variables.collect() };
-        let mut loader = Loader::new(programs, &self.set).with_compose(lockstep_compose::read, project);
+        let mut loader =
+            Loader::new(programs, &self.set).with_duration(self.duration).with_compose(lockstep_compose::read, project);
         move |Input { path, prefix }| {
             let episode = loader.load(path).map_err(|error| match is_saved_cluster(path) {
                 true => Failure::bad_path(path)("it is a saved cluster\n help: give it to `lockstep start`"),
@@ -127,8 +128,6 @@ impl Overrides {
         episode.seed = self.seed.or(episode.seed);
         episode.date_ns = self.date.or(episode.date_ns);
         episode.real_limit_ns = self.real_limit.or(episode.real_limit_ns);
-        episode.duration_ns = self.duration.or(episode.duration_ns);
-        episode.default_duration &= self.duration.is_none();
         episode.computing = match self.computing {
             None => episode.computing,
             Some(Cost::Charged) => Computing::Charged,

@@ -443,3 +443,47 @@ library.fuzz_exit(7)"#;
     scratch.run(&python_driver(driver), &[]).exits(1);
     assert_eq!(scratch.report("episode")["reason"], "m exited with 7");
 }
+
+#[test]
+fn a_false_assertion_counts_in_any_folder_and_its_file_keeps_it() {
+    let scratch = Scratch::new();
+    for script in [
+        "export ANTITHESIS_OUTPUT_DIR=/tmp; echo $LINE >> $ANTITHESIS_OUTPUT_DIR/sdk.jsonl",
+        "mkdir /real; ln -s real /out; ANTITHESIS_OUTPUT_DIR=/out sh -ec 'echo $LINE >> /real/sdk.json'",
+        "env -u ANTITHESIS_OUTPUT_DIR sh -ec 'echo $LINE >> $ANTITHESIS_OUTPUT_DIR/sdk.jsonl'",
+        "echo $LINE > /tmp/draft; cp /tmp/draft /tmp/sdk.jsonl",
+        "echo $LINE > /tmp/draft; mv /tmp/draft /tmp/sdk.jsonl",
+    ] {
+        with_false_always(&scratch, "no fork", script, "", 1);
+        assert_eq!(scratch.report("episode")["reason"], "m broke the assertion \"no fork\"", "{script}");
+    }
+    with_false_always(
+        &scratch,
+        "m",
+        "echo $LINE | sed s/false/true/ > /tmp/sdk.jsonl; grep true /tmp/sdk.jsonl",
+        "",
+        0,
+    );
+    assert_eq!(scratch.report("episode")["assertions"][0]["times_true"], 1);
+    with_false_always(&scratch, "m", "echo $LINE > /tmp/sdk.jsonl", ", ANTITHESIS_SDK_LOCAL_OUTPUT = '/tmp/x'", 0);
+}
+
+#[test]
+fn a_mute_covers_only_the_assertion_that_it_names() {
+    let scratch = Scratch::new();
+    let line = r#"{"antithesis_assert": {"assert_type": "always", "message": "ERROR | lost write", "hit": true, "must_hit": true, "condition": false}}"#;
+    let member = member("leader", &["sh", "-c", &format!("echo '{line}' > /run/lockstep/assertions")]);
+    for (pattern, code) in [
+        ("is_leader || is_follower", 2),
+        ("known|", 2),
+        ("ERROR | slow disk", 1),
+        ("leader", 1),
+        ("assertion", 1),
+        ("ERROR | lost write", 0),
+        ("slow disk|lost write", 0),
+        ("^leader broke .*lost", 0),
+    ] {
+        let said = scratch.run(&format!("mute = ['{pattern}']\n{member}verdict = true"), &[]).exits(code).stderr;
+        assert_eq!(said.contains("would mute every failure"), code == 2, "{said}");
+    }
+}

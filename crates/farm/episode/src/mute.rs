@@ -13,8 +13,19 @@ fn compile(pattern: &str) -> Result<Regex, regex::Error> {
 }
 
 /// Whether a pattern of `mute` is found in a message. People paste messages, so it also counts as plain text.
+///
+/// It is only that if, as a regular expression, it would cover more than it names: each field of a pasted line, or any text.
 pub fn mutes(pattern: &str, message: &str) -> bool {
-    message.contains(pattern) || compile(pattern).is_ok_and(|pattern| pattern.is_match(message))
+    let matches = |regex: Regex| regex.is_match(message) && !regex.is_match("");
+    message.contains(pattern) || !pattern.contains(" | ") && compile(pattern).is_ok_and(matches)
+}
+
+/// For patterns as people type them. Stored episodes may have any.
+pub(crate) fn check_typed<'a>(mut patterns: impl Iterator<Item = &'a String>) -> Result<(), Invalid> {
+    patterns.find(|pattern| compile(pattern).is_ok_and(|regex| regex.is_match(""))).map_or(Ok(()), |pattern| {
+        let message = format!("`{pattern}` matches the empty text, so it would mute every failure");
+        Err(Invalid::new("mute", message, format!("for this very text, write '{}'", regex::escape(pattern))))
+    })
 }
 
 pub(crate) fn check(patterns: &[String], most: usize) -> Result<(), Invalid> {

@@ -35,3 +35,24 @@ fn a_variable_or_a_profile_that_no_file_uses_is_refused() {
         assert!(said.contains(help), "{said}");
     }
 }
+
+#[test]
+fn the_flag_and_the_key_of_a_duration_give_the_same_episode() {
+    let scratch = Scratch::new();
+    scratch.write("c.yaml", "services: {db: {image: box, command: serve}, tests: {image: box, command: test}}");
+    let forks = ["", "fork_at = '0s'", "fork_at = 'setup_complete'"];
+    for (fork, verdict, sweep) in itertools::iproduct!(
+        forks,
+        ["", "service.tests.verdict = true"],
+        ["", "[[sweep]]\ncount = 3\nactions = ['kill']"]
+    ) {
+        let episode = |key: &str, flags: &[&str]| {
+            scratch.write("e.toml", format!("compose = 'c.yaml'\nseed = 1\n{fork}\n{key}\n{verdict}\n{sweep}"));
+            scratch.lockstep(&[&["check", "e.toml", "--json"], flags].concat()).json()
+        };
+        let by_key = episode("duration = '20m'", &[]);
+        assert!(by_key.to_string().contains("setup_wait_ns"), "{by_key}");
+        assert_eq!(episode("", &["--duration", "20m"]), by_key);
+        assert_eq!(episode("duration = '1s'", &["--duration", "20m"]), by_key);
+    }
+}

@@ -48,17 +48,23 @@ pub struct Loader<'a> {
     set: &'a [(String, String)],
     measured: HashSet<PathBuf>,
     compose: Option<(ComposeReader, ComposeProject)>,
+    duration_ns: Option<u64>,
 }
 
 impl<'a> Loader<'a> {
     /// The names and values in `set` are laid over each file's `[vars]`.
     pub fn new(programs: Programs, set: &'a [(String, String)]) -> Self {
-        Self { programs, set, measured: HashSet::new(), compose: None }
+        Self { programs, set, measured: HashSet::new(), compose: None, duration_ns: None }
     }
 
     /// Lets it take Compose files, and episode files that name some. What those say is added to `given`.
     pub fn with_compose(self, reader: ComposeReader, given: ComposeProject) -> Self {
         Self { compose: Some((reader, given)), ..self }
+    }
+
+    /// Stands for each file's `duration`, from which defaults follow.
+    pub fn with_duration(self, duration_ns: Option<u64>) -> Self {
+        Self { duration_ns, ..self }
     }
 
     fn services(&self, file: &EpisodeFile, vars: &Vars, sources: &Sources) -> Result<ComposeServices, FileError> {
@@ -81,7 +87,8 @@ impl<'a> Loader<'a> {
         let sources = Sources::read(text, path)?;
         let (text, locate) = (&sources.text, |problem| sources.locate(problem));
         let is_typed = !text.starts_with(write::HEADING);
-        let file = sources.deserialize().map_err(locate)?;
+        let mut file: EpisodeFile = sources.deserialize().map_err(locate)?;
+        file.duration = self.duration_ns.map(Duration).or(file.duration);
         let vars = Vars::of(&file, self.set, text).map_err(locate)?;
         let ComposeServices { members: services, variables } = self.services(&file, &vars, &sources)?;
         vars::check_set(&file, self.set, text, variables).map_err(locate)?;
@@ -230,6 +237,8 @@ fn resolve(
         episode.duration_ns = Some(compose::default_duration_ns(&episode));
     }
     episode.validate().map_err(Problem::at_top)?;
+    let patterns = episode.mute.iter().chain(episode.sweeps.iter().flat_map(|sweep| &sweep.mute));
+    crate::mute::check_typed(patterns.filter(|_| is_typed)).map_err(Problem::at_top)?;
     Ok(episode)
 }
 

@@ -126,6 +126,10 @@ impl Dentry {
         self.place.borrow().clone()
     }
 
+    pub fn has_name(&self, is_wanted: impl FnOnce(&[u8]) -> bool) -> bool {
+        self.place.borrow().as_ref().is_some_and(|(_, name)| is_wanted(name))
+    }
+
     pub fn parent(&self) -> Option<Rc<Self>> {
         self.place.borrow().as_ref().map(|(parent, _)| parent.clone())
     }

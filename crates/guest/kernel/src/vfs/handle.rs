@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     file::{File, OpenFile, Stat},
-    fs::dev,
+    fs::{dev, lockstep},
     io::pty,
     machine,
     mm::{Backing, pages_around},
@@ -178,6 +178,7 @@ impl Handle {
         }
         note_modified(&self.path);
         super::follow::note_written(self.inode(), start..start + written as u64);
+        lockstep::overhear(&self.path.dentry, start..start + written as u64)?;
         if open.has_flag(O_DSYNC) {
             let metadata = if open.has_flag(__O_SYNC) { Metadata::All } else { Metadata::Needed };
             self.flush(&(start..start + written as u64), metadata)?;

@@ -1,7 +1,7 @@
 //! Making, removing and moving names.
 
 use crate::{
-    fs::lockstep::{SdkPath, is_fallback_name},
+    fs::lockstep::{SdkPath, is_fallback_name, overhear_renamed},
     machine,
     prelude::*,
     vfs::{
@@ -87,5 +87,6 @@ fn renameat2(_: &Thread, from_fd: i32, from: Addr, to_fd: i32, to: Addr, flags: 
     if is_fallback_name(&walk, &to) {
         return Err(Errno::EXDEV);
     }
-    names::rename(&walk, &from, &to, flags)
+    names::rename(&walk, &from, &to, flags)?;
+    overhear_renamed(&to)
 }

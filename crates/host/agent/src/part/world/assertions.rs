@@ -147,9 +147,16 @@ fn check_in(line: &lines::Line) -> Option<&'static str> {
     named.or(line.is_torn.then_some("text from several threads"))
 }
 
-/// When the first of some unfinished checks was given up, if their writers went at this time, and what it was.
+/// When the first of some unfinished checks was given up, if their writers went at this time, and what it was. One that
+/// already shows a broken assertion counts from its start.
 fn first_unended(lines: &Lines, gone_ns: u64) -> Option<(u64, String)> {
-    let unended = |(given_up_ns, line)| Some((gone_ns.min(given_up_ns), check_in(&line)?.to_owned()));
+    let unended = |(given_up_ns, line): (u64, lines::Line)| {
+        let what = check_in(&line)?.to_owned();
+        Some((
+            gone_ns.min(if lines::shows_a_broken_assertion(&line.bytes) { line.began_ns } else { given_up_ns }),
+            what,
+        ))
+    };
     lines.unfinished().filter_map(unended).min()
 }
 
@@ -283,7 +290,10 @@ impl World {
         let is_unreachable = assertion.kind == AssertionKind::Unreachable;
         let verb = if is_unreachable { "reached the unreachable" } else { "broke the assertion" };
         let reason = format!("{} {verb} {:?}", member.name, assertion.message);
-        let matches = |pattern: &&String| mutes(pattern, &assertion.message) || mutes(pattern, &reason);
+        // A pattern that happens to be in the member's name or in our own words names no assertion.
+        let is_in_reason =
+            |pattern: &str| mutes(pattern, &reason) && !mutes(pattern, &member.name) && !mutes(pattern, verb);
+        let matches = |pattern: &&String| mutes(pattern, &assertion.message) || is_in_reason(pattern);
         match self.plan.episode.mute.iter().find(matches) {
             Some(pattern) => (Assertion { broken: false, muted_by: Some(pattern.clone()), ..assertion }, None),
             None => (assertion, Some(Failure { at_ns, member: member.index, reason, cause: Cause::Assertion })),
@@ -378,6 +388,16 @@ mod tests {
         let mut hear = |(thread, piece)| world.hear_assertions(1, Writer { process: 1, thread }, 5, piece).news;
         let is_quiet = pieces.into_iter().all(|piece| hear(piece).is_empty());
         is_quiet && world.members[1].first_unchecked().is_none_or(|(at_ns, _)| at_ns > 5)
+    }
+
+    #[test]
+    fn a_line_that_the_verdict_cuts_short_is_no_pass_once_it_shows_a_broken_assertion() {
+        for (kind, bits) in ["always", "sometimes", "reachability"].into_iter().cycle().zip(0..24) {
+            let whole = line(kind, [1, 2, 4].map(|bit| bits & bit != 0), r#"{"condition":false,"log":[NaN,2]}"#);
+            for end in whole.find(r#""details""#).unwrap()..whole.len() {
+                assert_eq!(would_pass([(1, &whole.as_bytes()[..end])]), !fails(&whole), "{}", &whole[..end]);
+            }
+        }
     }
 
     #[test]

@@ -1,9 +1,11 @@
 //! Joins what a member's threads write to the file of assertions into *lines*: JSON objects, however they are laid out, and
 //! any other text up to its newline.
 
+mod begun;
 mod line;
 mod process;
 
+pub use begun::shows_a_broken_assertion;
 pub use line::{Line, with_nulls};
 
 use process::ProcessLines;
