@@ -1,7 +1,7 @@
 //! How a command ends.
 
-use crate::print::Printer;
-use lockstep_api::{ErrorKind, Outcome};
+use crate::print::{Printer, harmless};
+use lockstep_api::{BatchConclusion, BatchResult, ErrorKind, Outcome};
 use std::{
     fmt::Display,
     io::{self, Write},
@@ -25,6 +25,15 @@ impl Exit {
 
     pub fn because(self, message: impl Display) -> Failure {
         Failure { exit: self, message: message.to_string(), kind: None }
+    }
+
+    pub fn of_batch(BatchConclusion { result, reason }: &BatchConclusion) -> Result<Self> {
+        let exit = match result {
+            BatchResult::Passed => Self::PASSED,
+            BatchResult::Failed | BatchResult::Incomplete => Self::FAILED,
+            BatchResult::Undecided | BatchResult::Cancelled => Self::SERVICE,
+        };
+        reason.as_ref().map_or(Ok(exit), |reason| Err(exit.because(harmless(reason))))
     }
 }
 

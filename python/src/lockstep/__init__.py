@@ -8,6 +8,7 @@ from .errors import ClusterEnded, LockstepError, LogTimeout
 from .farm import Farm
 from .models import (
     Batch,
+    BatchConclusion,
     FailureGroup,
     Fault,
     Finding,
@@ -27,6 +28,7 @@ from .models import (
 __all__ = [
     "Address",
     "Batch",
+    "BatchConclusion",
     "Cluster",
     "ClusterEnded",
     "FailureGroup",

@@ -204,12 +204,20 @@ class Team(BaseModel, frozen=True):
     queued: int
 
 
+class BatchConclusion(BaseModel, frozen=True):
+    """What a batch comes to. ``reason`` says why it is no pass, unless its verdicts or findings do."""
+
+    result: Literal["passed", "failed", "incomplete", "undecided", "cancelled"]
+    reason: str | None
+
+
 class Batch(BaseModel, frozen=True):
     """A batch's progress. Each branch of each repeat counts as one episode."""
 
     id: str
     team: str
     state: Literal["running", "finished", "cancelled"]
+    conclusion: BatchConclusion | None = None
     cancelled_by: Literal["fail_fast", "supersede", "owner"] | None = None
     priority: int = 0
     episodes: int

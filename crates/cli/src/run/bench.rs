@@ -148,10 +148,17 @@ impl Bench {
             let exit = if output.status.code() == Some(2) { Exit::BAD_INPUT } else { Exit::SERVICE };
             return Err(exit.because(format!("the run gave no verdict: {}", String::from_utf8_lossy(&output.stderr))));
         }
-        let (right, wrong): (Vec<_>, Vec<_>) = verdicts.iter().partition(|verdict| verdict.outcome == self.expect);
+        let right = Vec::from_iter(verdicts.iter().filter(|verdict| verdict.outcome == self.expect));
+        let untried = verdicts.iter().filter(|verdict| verdict.outcome == "untried").count();
+        let Exit(expected) = if self.expect == "pass" { Exit::PASSED } else { Exit::FAILED };
+        // The batch's conclusion says whether untried branches matter, and whether any verdict is missing.
+        let wrong = match output.status.code() == Some(expected.into()) && !right.is_empty() {
+            true => verdicts.len() - right.len() - untried,
+            false => (verdicts.len() - right.len()).max(1),
+        };
         Ok(Round {
             right: right.len(),
-            wrong: wrong.len(),
+            wrong,
             wall_seconds,
             cluster_seconds: right.iter().map(|verdict| verdict.cluster_seconds).sum(),
             episodes_per_hour: right.len() as f64 * 3600.0 / wall_seconds,

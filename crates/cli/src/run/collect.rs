@@ -89,15 +89,15 @@ impl Collection<'_> {
             }
         };
         tally.cases.await_only(self.missing(&tally.heard));
-        if collected.is_ok() && tally.summary.may_be_cut_short() {
-            let batch = interrupt.or(self.client.batch(&self.batch.id).err_into()).await;
-            tally.summary.cancelled_by = batch.ok().and_then(|batch| batch.cancelled_by);
-            tally.cases.cancelled_by = tally.summary.cancelled_by;
-        }
-        let history = if collected.is_ok() { self.history(&tally.summary, interrupt).await } else { None };
+        let ended = match collected {
+            Ok(()) => interrupt.or(self.client.batch(&self.batch.id).err_into()).await,
+            Err(failure) => Err(failure),
+        };
+        tally.cases.cancelled_by = ended.as_ref().ok().and_then(|batch| batch.cancelled_by);
+        let history = if ended.is_ok() { self.history(&tally.summary, interrupt).await } else { None };
         let page = self.links().map(|links| links.batch);
-        let exit = tally.summary.finish(&self.destination.out, &history.unwrap_or_default(), page.as_deref());
-        collected.and(exit)
+        let printed = tally.summary.finish(&self.destination.out, &history.unwrap_or_default(), page.as_deref());
+        ended.and_then(|batch| printed.and_then(|()| tally.summary.exit_of_batch(&batch)))
     }
 
     fn links(&self) -> Option<Links> {
@@ -146,7 +146,6 @@ impl Collection<'_> {
                 let mut added = Ok(());
                 if let Some((slot, finished)) = finished {
                     tally.heard.insert(slot);
-                    tally.summary.sweeps.add(slot.0, &finished.report.name, &finished.report.drawn_faults);
                     added = tally.cases.add(&finished).and(tally.summary.add(&finished));
                 }
                 added.and(damage.map_or(Ok(()), |why| tally.summary.add_damaged(&why)))
@@ -206,6 +205,7 @@ pub async fn one(
     let report = status.report.ok_or_else(|| Exit::SERVICE.because(format!("cluster {cluster} is still running")))?;
     destination.prepare()?;
     let (name, branch) = (format!("{}.{cluster}", report.name), status.source.map(|_| 0));
+    let outcome = report.outcome;
     let ended = Ended { name, cluster, report, episode: None, branch };
     let (finished, damage) = ended.save(&Saver::new(client, destination, 1, false), false).await?;
     let mut summary = Summary::new(printer, 1);
@@ -214,7 +214,8 @@ pub async fn one(
         summary.add(&finished)?;
     }
     damage.map_or(Ok(()), |why| summary.add_damaged(&why))?;
-    summary.finish(&destination.out, &[], None)
+    summary.finish(&destination.out, &[], None)?;
+    summary.unless_refused(outcome.into())
 }
 
 /// An episode whose results are on the farm.

@@ -8,7 +8,7 @@ use crate::{
 };
 use indicatif::HumanCount;
 use itertools::Itertools;
-use lockstep_api::{Canceller, ClusterId, FailureGroup, Outcome, Report, Sweeps, word};
+use lockstep_api::{Batch, Canceller, ClusterId, FailureGroup, Outcome, Report, word};
 use lockstep_episode::Episode;
 use lockstep_record::{AssertionTable, KILLED_CODE};
 use lockstep_search::failure::Groups;
@@ -204,8 +204,6 @@ pub struct Summary {
     groups: Groups,
     /// Of the episodes that have a `duration`, whose verdicts rest on little else.
     assertions: AssertionTable,
-    pub sweeps: Sweeps,
-    pub cancelled_by: Option<Canceller>,
 }
 
 impl Summary {
@@ -226,13 +224,7 @@ impl Summary {
             remarkable: 0,
             groups: Groups::default(),
             assertions: AssertionTable::default(),
-            sweeps: Sweeps::default(),
-            cancelled_by: None,
         }
-    }
-
-    pub fn may_be_cut_short(&self) -> bool {
-        self.counts.contains_key(&Outcome::Incomplete) || self.counts.values().sum::<u64>() < self.expected
     }
 
     pub fn add(&mut self, finished: &Finished) -> Result<()> {
@@ -281,7 +273,7 @@ impl Summary {
     }
 
     /// `history` is the farm's list of the same failures, which says which are new.
-    pub fn finish(self, out: &Path, history: &[FailureGroup], page: Option<&str>) -> Result<Exit> {
+    pub fn finish(&self, out: &Path, history: &[FailureGroup], page: Option<&str>) -> Result<()> {
         let done: u64 = self.counts.values().sum();
         if let Some(table) =
             super::assertions::table_of_assertions(&self.assertions.counts()).filter(|_| !self.printer.json)
@@ -331,29 +323,26 @@ impl Summary {
                 "{damaged} of {all} results are lost or altered in the object store, or unreadable for now"
             )));
         }
+        Ok(())
+    }
+
+    /// Takes the batch as it was after its last verdict was read.
+    pub fn exit_of_batch(&self, batch: &Batch) -> Result<Exit> {
+        let done: u64 = self.counts.values().sum();
         let lacking = format!("{} of {} episodes have no verdict", self.expected.saturating_sub(done), self.expected);
-        let any = if done < self.expected { format!(": {lacking}") } else { String::new() };
-        match self.cancelled_by.map(|by| (by, format!("the batch was cancelled, since {}{any}", by.reason()))) {
-            Some((Canceller::FailFast, _)) if self.printer.json => {}
-            Some((Canceller::FailFast, why)) => writeln!(io::stdout(), "{why}")?,
-            Some((_, why)) => return Err(Exit::SERVICE.because(why)),
-            None if done < self.expected => {
-                return Err(Exit::SERVICE.because(format!("{lacking}: the batch was cancelled or is still running")));
-            }
-            None => {}
+        let Some(conclusion) = batch.conclusion.as_ref().filter(|_| done == batch.verdicts()) else {
+            return Err(Exit::SERVICE.because(format!("{lacking}: the batch was cancelled or is still running")));
+        };
+        if let Some(by @ Canceller::FailFast) = batch.cancelled_by.filter(|_| !self.printer.json) {
+            let any = if done < self.expected { format!(": {lacking}") } else { String::new() };
+            writeln!(io::stdout(), "the batch was cancelled, since {}{any}", by.reason())?;
         }
-        if let Some(refusal) = self.refusal {
-            return Err(Exit::BAD_INPUT.because(refusal));
-        }
-        if self.cancelled_by.is_some() {
-            // The episodes that were cut short say nothing.
-            let failures = self.counts.into_keys().filter(|it| !it.is_clean() && *it != Outcome::Incomplete);
-            return Ok(failures.map(Exit::from).max().unwrap_or(Outcome::Incomplete.into()));
-        }
-        let exit = self.counts.into_keys().filter(|it| !it.is_clean()).map(Exit::from).max().unwrap_or(Exit::PASSED);
-        match self.sweeps.flaws().next() {
-            Some(flaw) if exit == Exit::PASSED => Err(Exit::FAILED.because(harmless(&flaw))),
-            _ => Ok(exit),
-        }
+        let exit = Exit::of_batch(conclusion)?;
+        // Of several episodes' codes the highest stands, so a lost one outranks a failed one.
+        self.unless_refused(if batch.cluster_failed > 0 { Exit::SERVICE } else { exit })
+    }
+
+    pub fn unless_refused(&self, exit: Exit) -> Result<Exit> {
+        self.refusal.as_ref().map_or(Ok(exit), |refusal| Err(Exit::BAD_INPUT.because(refusal)))
     }
 }

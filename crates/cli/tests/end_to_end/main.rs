@@ -10,6 +10,7 @@ mod bad_uploads;
 mod callers;
 mod commands;
 mod compose;
+mod conclusions;
 mod containers;
 mod copies;
 mod cores;

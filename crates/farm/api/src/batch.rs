@@ -1,6 +1,6 @@
 //! Batches: episodes that the farm queues, runs and keeps a verdict for.
 
-use crate::{ClusterId, Error, Owner, Report, RetrySettings, SearchSettings, Team};
+use crate::{BatchConclusion, ClusterId, Error, Owner, Report, RetrySettings, SearchSettings, Team};
 use lockstep_episode::Episode;
 use serde::{Deserialize, Serialize};
 use std::{
@@ -127,6 +127,9 @@ pub struct Batch {
     #[serde(default)]
     pub team: Team,
     pub state: BatchState,
+    /// Set once it has ended, but for a search that ended under 9b1f49ad or earlier.
+    #[serde(default)]
+    pub conclusion: Option<BatchConclusion>,
     /// Set if the farm itself has cancelled it.
     #[serde(default)]
     pub cancelled_by: Option<Canceller>,
@@ -145,7 +148,7 @@ pub struct Batch {
     pub timed_out: u64,
     pub incomplete: u64,
     pub cluster_failed: u64,
-    /// Once it has finished: each sweep of its first 1,000 episodes that is no pass, whatever its branches' outcomes, and why.
+    /// Once it has finished: the first 100 sweeps that are no pass, whatever their branches' outcomes, and why.
     #[serde(default)]
     pub untested: Vec<String>,
     /// Set for a search, which counts only its queued and running episodes here.

@@ -4,6 +4,7 @@ mod batch;
 pub mod catalog;
 mod client;
 mod cluster;
+mod conclusion;
 mod error;
 mod failure;
 mod host;
@@ -39,6 +40,7 @@ pub use cluster::{
     Cluster, ClusterId, ClusterState, FaultRequest, ForkRequest, Hold, HoldRequest, MemberState, MemberStatus, Owner,
     Reading, ResumeRequest, StartRequest, WarpRecord,
 };
+pub use conclusion::{BatchConclusion, BatchResult};
 pub use error::{Error, ErrorKind, Result};
 pub use failure::FailureGroup;
 pub use host::{DrainRequest, Host, HostState};
@@ -47,7 +49,7 @@ pub use lockstep_record::{Cause, Declined, Outcome, RealTime, Record};
 pub use log::{GivenLines, LogLine, LogQuery};
 pub use object::Object;
 pub use position::{FarmId, Position};
-pub use report::{AppliedFault, DrawnFaults, Notice, Pauses, Report, Sweeps};
+pub use report::{AppliedFault, DrawnFaults, Notice, Pauses, Report};
 pub use search::{
     Conclusion, CoreSeconds, Coverage, FailureKind, Finding, Goal, MemberTree, NoVerdict, NoVerdictKind, Outcomes,
     Rate, Retried, RetrySettings, SearchSettings, SearchStatus, SignCount,

@@ -148,25 +148,6 @@ impl DrawnFaults {
     }
 }
 
-/// The drawn faults of each sweep, by the place of its episode in a submission and then by its name.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Sweeps(BTreeMap<u32, BTreeMap<String, DrawnFaults>>);
-
-impl Sweeps {
-    /// Takes in those of the branch of this name.
-    pub fn add(&mut self, episode: u32, name: &str, drawn: &DrawnFaults) {
-        let Some((sweep, _)) = name.rsplit_once('-') else { return };
-        for (kind, has_acted) in &drawn.0 {
-            self.0.entry(episode).or_default().entry(sweep.to_owned()).or_default().note(kind.clone(), *has_acted);
-        }
-    }
-
-    /// Says of each sweep that is no pass why not.
-    pub fn flaws(&self) -> impl Iterator<Item = String> {
-        self.0.values().flatten().filter_map(|(sweep, drawn)| Some(format!("{sweep} is no pass: {}", drawn.flaw()?)))
-    }
-}
-
 /// The real time that warps took, in microseconds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Pauses {

@@ -78,6 +78,9 @@ pub struct SearchStatus {
     pub muted_passes: u64,
     pub coverage: Coverage,
     pub drawn_faults: crate::DrawnFaults,
+    /// Why its drawn faults make for no pass, if they do.
+    #[serde(default)]
+    pub untested: Option<String>,
     /// Set for a retry, whose findings are the failures of the second episode.
     pub retry: Option<Retried>,
     /// In how many branches each assertion held, broke or was not reached.

@@ -2,7 +2,7 @@
 
 use crate::{Viewer, links};
 use indicatif::HumanCount;
-use lockstep_api::{Batch, BatchState, ClusterId, Outcome, Team, text::counted, word};
+use lockstep_api::{Batch, BatchResult, BatchState, ClusterId, Goal, Outcome, Team, text::counted, word};
 use maud::{Markup, Render, html};
 use std::fmt::Display;
 
@@ -122,16 +122,17 @@ pub fn outcome(outcome: Outcome) -> Markup {
     html! { span.badge.(class) { (word(outcome)) } }
 }
 
-/// A search's findings are not among its counts, so it is only ever finished.
 pub fn state(batch: &Batch) -> Markup {
-    let tally = Tally::of(batch);
-    let (class, name) = match batch.state {
-        BatchState::Running => ("active", "running"),
-        BatchState::Cancelled => ("", "cancelled"),
-        _ if batch.search.is_some() => ("", "finished"),
-        _ if tally.failed > 0 => ("bad", "failed"),
-        _ if batch.passed + batch.untried < batch.episodes || !batch.untested.is_empty() => ("unsure", "incomplete"),
-        _ => ("good", "passed"),
+    let is_shrink = batch.search.is_some_and(|search| search.goal == Goal::Shrink);
+    let (class, name) = match batch.conclusion.as_ref().map(|conclusion| conclusion.result) {
+        None if batch.state == BatchState::Running => ("active", word(batch.state)),
+        None => ("", word(batch.state)),
+        // It has done its job, which says nothing good of the program.
+        Some(BatchResult::Passed) if is_shrink => ("", word(batch.state)),
+        Some(result @ BatchResult::Passed) => ("good", word(result)),
+        Some(result @ BatchResult::Failed) => ("bad", word(result)),
+        Some(result @ (BatchResult::Incomplete | BatchResult::Undecided)) => ("unsure", word(result)),
+        Some(result @ BatchResult::Cancelled) => ("", word(result)),
     };
     html! { span.badge.(class) { (name) } }
 }

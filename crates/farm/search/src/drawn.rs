@@ -1,7 +1,7 @@
 //! Whether drawn faults acted. One may rightly find its target absent, but its branch has then not survived it.
 //! And a kind, process, path or port that never acts was not tested.
 
-use crate::run::met;
+use crate::{Reach, run::met};
 use lockstep_api::{DrawnFaults, word};
 use lockstep_episode::{Action, Episode, Fault, Partition, SweepAction};
 use lockstep_record::{Outcome, Record};
@@ -11,13 +11,14 @@ use lockstep_record::{Outcome, Record};
 /// Says whether it missed one that needs a process, a file, a request or a packet.
 pub fn note<'a>(
     drawn: &mut DrawnFaults,
+    reach: &mut Reach,
     faults: impl Iterator<Item = &'a Fault>,
     episode: &Episode,
     record: &Record,
 ) -> bool {
     let (met, mut has_missed) = (met(episode, record), false);
     for fault in faults {
-        let Some((kind, _)) = SweepAction::of(&fault.action, episode.latency_ns) else { continue };
+        let Some((kind, members)) = SweepAction::of(&fault.action, episode.latency_ns) else { continue };
         let (name, is_used) = match fault.action.plain() {
             Action::Signal(signalling) => (format!("{} {}", word(kind), signalling.process), true),
             Action::Corrupt(corrupt) => (format!("{} {}", word(kind), corrupt.path), true),
@@ -27,23 +28,28 @@ pub fn note<'a>(
             _ => (word(kind), true),
         };
         has_missed |= !is_used || fault.action.may_find_nothing() && !met(fault);
+        for member in members {
+            reach.note_fault(&episode.members[usize::from(member)].name, &name, is_used && met(fault));
+        }
         drawn.note(name, is_used && met(fault));
     }
     has_missed
 }
 
 /// The faults that a sweep drew for the branch with this index, and whether it is [untried](Outcome::Untried).
-pub fn drawn_faults(episode: &Episode, branch: Option<u32>, record: &Record) -> (DrawnFaults, bool) {
-    let mut drawn = DrawnFaults::default();
-    let Some(branch) = branch.map(|index| &episode.branches[index as usize]) else { return (drawn, false) };
+pub fn drawn_faults(episode: &Episode, branch: Option<u32>, record: &Record) -> (DrawnFaults, Reach, bool) {
+    let (mut drawn, mut reach) = Default::default();
+    let Some(branch) = branch.map(|index| &episode.branches[index as usize]) else { return (drawn, reach, false) };
     let is_numbered = branch.name.rsplit_once('-').is_some_and(|(_, number)| number.parse::<u16>().is_ok());
     if episode.sweeps.is_empty() || !is_numbered {
-        return (drawn, false);
+        return (drawn, reach, false);
     }
     // Faults are undone by a `restart` or a `relaunch` that the sweep might have drawn too.
     let starts = crate::run::pair(&branch.faults, episode.latency_ns);
     let is_drawn = |fault: &&Fault| episode.sweeps.iter().any(|it| it.could_draw(&fault.action, episode.latency_ns));
-    let has_missed = note(&mut drawn, starts.iter().map(|span| &span.start).filter(is_drawn), episode, record);
+    let has_missed =
+        note(&mut drawn, &mut reach, starts.iter().map(|span| &span.start).filter(is_drawn), episode, record);
     let has_met_none = !drawn.is_empty() && !drawn.0.values().any(|has_acted| *has_acted);
-    (drawn, record.outcome == Some(Outcome::Pass) && (has_missed || has_met_none))
+    record.outcome.into_iter().for_each(|outcome| reach.note_outcome(outcome));
+    (drawn, reach, record.outcome == Some(Outcome::Pass) && (has_missed || has_met_none))
 }

@@ -109,7 +109,8 @@ impl Search {
     fn count_branch(&mut self, run: &Run, record: &Record) -> bool {
         let met_fault = run.faults_that_acted(&self.base, record).next().is_some();
         let happened = run.plan.spans[..run.faults_that_happened()].iter().map(|span| &span.start);
-        let has_missed = crate::drawn::note(&mut self.status.drawn_faults, happened, &self.base, record);
+        let has_missed =
+            crate::drawn::note(&mut self.status.drawn_faults, &mut self.tally.reach, happened, &self.base, record);
         self.status.branches += 1;
         self.status.branches_without_faults += u64::from(!met_fault);
         self.assertion_table.add(&record.assertions);
@@ -123,6 +124,8 @@ impl Search {
     /// Hears of a branch that passed or failed, and says whether to keep it.
     fn hear_of_verdict(&mut self, elapsed: Duration, sweep: usize, run: Run, record: &Record) -> bool {
         let is_tried = self.count_branch(&run, record) || run.plan.spans.is_empty();
+        let outcome = record.outcome.filter(|outcome| is_tried || !outcome.is_clean());
+        self.tally.reach.note_outcome(outcome.unwrap_or(Outcome::Untried));
         self.tally.cover(&self.base, &run, record);
         self.tally.note_trees(&self.base, record);
         if matches!(record.outcome, Some(Outcome::Fail | Outcome::Timeout)) {

@@ -3,6 +3,7 @@
 //! A [`Search`] does no I/O and reads no clock. Its driver asks it for a [`Job`] whenever there is room, and tells it
 //! how each run ended. Its whole state is bounded and can be stored, so a search outlives its driver.
 
+mod conclusion;
 mod drawn;
 mod explore;
 pub mod failure;
@@ -10,6 +11,7 @@ mod hearing;
 mod ledger;
 mod lost;
 mod pace;
+mod reach;
 mod retry;
 mod run;
 mod setup;
@@ -19,7 +21,9 @@ mod tally;
 mod watch;
 pub mod why;
 
+pub use conclusion::conclude;
 pub use drawn::drawn_faults;
+pub use reach::{Reach, Sweeps};
 pub use run::{Ancestor, Job};
 pub use watch::Running;
 
@@ -308,6 +312,7 @@ impl Search {
             outcomes: Outcomes { running: self.unheard(elapsed), ..self.tally.outcomes },
             no_verdict: self.tally.kinds().cloned().collect(),
             muted: self.tally.muted.clone(),
+            untested: self.tally.reach.flaw(&self.status.drawn_faults),
             muted_passes: self.tally.muted_passes,
             assertions: self.assertion_table.counts(),
             coverage: Coverage { modules: self.explorer.edges.modules(), ..self.tally.coverage.clone() },

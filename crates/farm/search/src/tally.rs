@@ -1,6 +1,6 @@
 //! Accounts for every branch: how it ended, and what it covered.
 
-use crate::{failure, run::Run};
+use crate::{Reach, failure, run::Run};
 use lockstep_api::{ClusterId, Coverage, FailureKind, NoVerdict, NoVerdictKind, Outcomes, SignCount, word};
 use lockstep_episode::{Episode, Span, Sweep, SweepAction, mutes};
 use lockstep_record::{Record, signs::shape};
@@ -17,6 +17,8 @@ pub struct Tally {
     pub muted: BTreeMap<String, u64>,
     #[serde(default)]
     pub muted_passes: u64,
+    #[serde(default)]
+    pub reach: Reach,
     /// A kind whose branches all got a verdict later keeps its place, with a count of 0.
     kinds: Vec<NoVerdict>,
 }

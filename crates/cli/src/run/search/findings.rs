@@ -1,6 +1,6 @@
 //! Follows a search, and turns each of its findings into a folder of results.
 
-use super::{conclusion::conclude, earlier, progress, symbols};
+use super::{earlier, progress, symbols};
 use crate::{
     exit::{Exit, Failure, Result},
     inspect,
@@ -144,7 +144,8 @@ impl Findings<'_> {
             }
             // A retry passes in spite of failures that the old programs had too.
             if !run.is_failure
-                || conclude(&status, state).is_ok_and(|exit| exit != Exit::PASSED || status.retry.is_none())
+                || Exit::of_batch(&lockstep_search::conclude(&status, state))
+                    .is_ok_and(|exit| exit != Exit::PASSED || status.retry.is_none())
             {
                 cases.add(&finished)?;
             }
@@ -180,7 +181,7 @@ impl Findings<'_> {
         if !losses.is_empty() {
             return Err(Exit::SERVICE.because(losses.join("\n")));
         }
-        let exit = conclude(&status, state);
+        let exit = Exit::of_batch(&lockstep_search::conclude(&status, state));
         if matches!(exit, Ok(Exit::PASSED)) && status.goal != Goal::Shrink {
             cases.add_pass(&status.name, &text);
         }

@@ -1,6 +1,5 @@
 //! `lockstep search`, `shrink` and `retry`. The farm does the work, and these commands start it and fetch its findings.
 
-mod conclusion;
 mod earlier;
 mod findings;
 mod progress;

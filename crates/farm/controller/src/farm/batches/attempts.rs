@@ -161,10 +161,20 @@ impl Batches<'_> {
                 Keep::Run => heard.kept.extend(batch.stored.keep(id, cluster)),
                 Keep::Verdict => {
                     let (outcome, name) = (record.outcome.unwrap_or(Outcome::ClusterFailed), Some(slot.name(&episode)));
-                    let (drawn, _) = lockstep_search::drawn_faults(&episode, slot.branch, record);
+                    let (drawn, reach, _) = lockstep_search::drawn_faults(&episode, slot.branch, record);
                     let failures = lockstep_search::failure::named(Some(&episode), record);
-                    let verdict =
-                        VerdictRecord { slot, outcome, cluster, term, name, losses, drawn, untried: false, failures };
+                    let verdict = VerdictRecord {
+                        slot,
+                        outcome,
+                        cluster,
+                        term,
+                        name,
+                        losses,
+                        drawn,
+                        reach,
+                        untried: false,
+                        failures,
+                    };
                     heard.kept.push(batch.append(id, &verdict));
                 }
             }

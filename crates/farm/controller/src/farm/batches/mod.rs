@@ -133,7 +133,7 @@ impl<'a> Batches<'a> {
         farm.clusters_of(id).into_iter().for_each(|cluster| self.leader.discard(farm, cluster, Vec::new()));
         let Some(batch) = farm.batches.get_mut(id).filter(|batch| batch.record.ended_at_s.is_none()) else { return };
         batch.stage_change(id);
-        (batch.queue, batch.record.state, batch.record.ended_at_s) = (None, state, Some(super::date().as_secs()));
+        batch.end(state, super::date().as_secs());
         batch.progress.send_replace(());
         self.leader.journal.write([
             batch.save(id),

@@ -253,6 +253,7 @@ impl<'a> Searches<'a> {
             unused.extend(stored.recordings.drain().map(|(_, recording)| recording));
         }
         released.retain(|run| stored.runs.remove(run));
+        batch.record.conclusion = end.map(|state| lockstep_search::conclude(&status, state));
         stored.status = Some(status);
         let earlier = stored.snapshot.replace(digest);
         match end {

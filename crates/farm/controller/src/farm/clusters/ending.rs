@@ -174,7 +174,7 @@ impl Leader {
             let episode = farm.queue_mut(&batch).and_then(|queue| queue.open(slot)).map(|open| &open.job.episode);
             if let Some(episode) = episode {
                 let is_untried;
-                (drawn_faults, is_untried) = lockstep_search::drawn_faults(episode, slot.branch, &record);
+                (drawn_faults, _, is_untried) = lockstep_search::drawn_faults(episode, slot.branch, &record);
                 if is_untried {
                     record.end(api::Cause::Untried, "its checks passed, but it missed a drawn fault");
                 }

@@ -29,9 +29,9 @@ use tokio_util::task::TaskTracker;
 
 pub const CANCELLED: &str = "its batch was cancelled";
 pub const BATCH_FOLDER: &str = "batch/";
-/// A batch's record adds up the sweeps of only so many of its episodes, since it must fit under one key.
-pub const EPISODES_WITH_SWEEPS: u32 = 1000;
-/// For the same reason, one with this many kinds of failure may have more in its verdicts.
+/// A batch lists only so many of the sweeps that are no pass.
+const MAX_UNTESTED: usize = 100;
+/// A batch with this many kinds of failure may have more in its verdicts.
 pub const MAX_FINGERPRINTS: usize = 500;
 
 #[derive(Serialize, Deserialize)]
@@ -60,7 +60,10 @@ pub struct BatchRecord {
     pub outcomes: BTreeMap<Outcome, u64>,
     /// Of the same verdicts.
     #[serde(default)]
-    pub sweeps: api::Sweeps,
+    pub sweeps: lockstep_search::Sweeps,
+    /// That of a search, once it has ended.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub conclusion: Option<api::BatchConclusion>,
     /// Only for reading. Up to 9b1f49ad, so many of the passes were untried.
     #[serde(default, skip_serializing)]
     pub untried: u64,
@@ -237,7 +240,9 @@ impl Batch {
         let damage = self.damage.as_ref().filter(|_| self.is_stranded()).or(lack.as_ref());
         let damage = damage.map(|error| format!("it cannot go on: {error}"));
         let date = |date_s: u64| format_date(date_s * 1_000_000_000);
-        api::Batch {
+        let flaws = (self.record.state == BatchState::Finished).then(|| self.record.sweeps.flaws());
+        let batch = api::Batch {
+            conclusion: self.record.conclusion.clone(),
             id: id.to_owned(),
             team: Team::of_batch(id),
             state: if self.owes_snapshot() { BatchState::Running } else { self.record.state },
@@ -253,7 +258,7 @@ impl Batch {
             timed_out: count(Outcome::Timeout),
             incomplete: count(Outcome::Incomplete),
             cluster_failed: count(Outcome::ClusterFailed),
-            untested: self.record.sweeps.flaws().filter(|_| self.record.state == BatchState::Finished).collect(),
+            untested: flaws.into_iter().flatten().take(MAX_UNTESTED).collect(),
             search: self.record.search,
             keep_warps: self.record.keep_warps,
             namesakes: self.record.namesakes(),
@@ -264,7 +269,16 @@ impl Batch {
             waiting_for: damage
                 .or_else(|| self.queue.as_ref()?.unstored.clone())
                 .or_else(|| self.running_queue()?.waiting_for.clone()),
+        };
+        match (&batch.ended_at, batch.search) {
+            (Some(_), None) => api::Batch { conclusion: Some(batch.conclude()), ..batch },
+            _ => batch,
         }
+    }
+
+    pub fn end(&mut self, state: BatchState, date_s: u64) {
+        (self.queue, self.record.state, self.record.ended_at_s) = (None, state, Some(date_s));
+        self.record.sweeps.keep_flawed(MAX_UNTESTED);
     }
 
     /// A cancel overrides how its search would end.
@@ -288,9 +302,7 @@ impl Batch {
                 Arc::make_mut(&mut self.record.fingerprints).insert(Fingerprint::of(failure));
             }
         }
-        if let (episode @ ..EPISODES_WITH_SWEEPS, Some(name)) = (verdict.slot.job % self.record.files, &verdict.name) {
-            self.record.sweeps.add(episode, name, &verdict.drawn);
-        }
+        self.record.sweeps.add(verdict.slot.job % self.record.files, verdict.sweep(), &verdict.drawn, &verdict.reach);
     }
 
     /// The verdicts that fill chunks, and once it has ended all that are left.

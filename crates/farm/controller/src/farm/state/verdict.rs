@@ -3,6 +3,7 @@
 use super::loss::Loss;
 use crate::source::Slot;
 use lockstep_api::{ClusterId, DrawnFaults, FailureKind, Outcome};
+use lockstep_search::Reach;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::ops::Range;
 
@@ -24,6 +25,8 @@ pub struct VerdictRecord {
     pub losses: Vec<Loss>,
     #[serde(default, skip_serializing_if = "DrawnFaults::is_empty")]
     pub drawn: DrawnFaults,
+    #[serde(default, skip_serializing_if = "Reach::is_empty")]
+    pub reach: Reach,
     /// Only for reading. Up to 9b1f49ad, an untried branch was stored as a pass with this set.
     #[serde(default, skip_serializing)]
     pub untried: bool,
@@ -45,6 +48,12 @@ impl<'de> Deserialize<'de> for VerdictRecord {
 }
 
 impl VerdictRecord {
+    /// The name of the sweep that drew its faults. A run that is no branch stands for itself.
+    pub fn sweep(&self) -> &str {
+        let name = self.name.as_deref().unwrap_or_default();
+        name.rsplit_once('-').filter(|_| self.slot.branch.is_some()).map_or(name, |(sweep, _)| sweep)
+    }
+
     /// What it goes by from batch to batch. A sweep draws its branches anew each time, so they count as one.
     pub fn row(&self) -> String {
         let name = self.name.as_deref().unwrap_or("unnamed");

@@ -28,6 +28,7 @@ async fn add_verdicts(leader: &Arc<Leader>, id: &str, messages: Vec<String>) {
             name,
             losses,
             drawn,
+            reach: <_>::default(),
             untried,
             failures,
         };
