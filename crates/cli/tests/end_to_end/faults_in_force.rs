@@ -87,14 +87,15 @@ fn a_batch_names_its_sweeps_that_are_no_pass() {
     for (name, process) in [("right", "sleep"), ("wrong", "slep")] {
         farm.write(
             &format!("{name}.toml"),
-            signal_sweep("", &format!("actions = ['signal']\nprocesses = ['{process}']")),
+            signal_sweep("", &format!("actions = ['signal']\nprocesses = ['{process}']\nmembers = ['server']")),
         );
     }
     farm.lockstep(&["run", "right.toml", "wrong.toml", "--batch", "b", "--brief"]).exits(1);
     let batch = crate::support::eventually("the batch ends", || {
         farm.lockstep(&["batches", "--json"]).json_lines().into_iter().find(|batch| batch["state"] == "finished")
     });
-    assert_eq!((&batch["passed"], batch["untested"].as_array().map(Vec::len)), (&32.into(), Some(1)));
+    assert_eq!((&batch["passed"], batch["untested"].as_array().map(Vec::len)), (&16.into(), Some(1)));
+    assert_eq!(batch["untried"], 16);
     assert!(farm.lockstep(&["batches"]).ok().contains("wrong.sweep is no pass: no drawn `signal slep`"));
 }
 
@@ -148,7 +149,8 @@ fn signal_sweep(settings: &str, sweep: &str) -> String {
 #[test]
 fn a_sweep_is_no_pass_if_a_kind_or_a_process_never_acted() {
     for (settings, sweep, idle) in [
-        ("", "actions = ['signal']\nprocesses = ['sleep']", None),
+        ("", "actions = ['signal']\nprocesses = ['sleep']\nmembers = ['server']", None),
+        ("", "actions = ['signal']\nprocesses = ['sleep']", Some("ever acted on `other`")),
         ("", "actions = ['signal', 'freeze']\nprocesses = ['sleep', 'slep']", Some("`signal slep` acted")),
         ("computing = 'free'", "actions = ['throttle', 'kill']", Some("`throttle` acted")),
         ("", "actions = ['signal']\nprocesses = ['sleep']\ngap = ['70s', '80s']", Some("`signal sleep` acted")),
