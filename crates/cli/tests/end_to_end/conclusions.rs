@@ -63,3 +63,15 @@ fn bench_counts_only_passes_and_goes_by_the_batchs_conclusion() {
         assert!(round["right"].as_u64().unwrap() < 16 && (round["wrong"] != 0) == flaw.is_some(), "{round}");
     }
 }
+
+#[test]
+fn a_branch_that_is_run_alone_is_untried_as_when_it_is_forked() {
+    let scratch = crate::support::Scratch::new();
+    for (top, flags) in [("", &[][..]), ("fork_at = '500ms'\n", &[]), ("fork_at = '500ms'\n", &["--fresh"])] {
+        for (sweep, outcome) in [(SWEEPS[0].0, "pass"), (SWEEPS[2].0, "untried")] {
+            let (text, code) = (top.to_owned() + &episode(sweep), (outcome != "pass").into());
+            scratch.run(&text, &[&["--branch", "sweep-0"], flags].concat()).exits(code);
+            assert_eq!(scratch.report("episode.sweep-0")["outcome"], outcome);
+        }
+    }
+}

@@ -42,14 +42,17 @@ impl Past {
         let faults = faults.map(|fault| (fault.at_ns, Some(digest(fault))));
         let mut changes = Vec::from_iter(boots.chain(faults).chain([(own_ns, None)]));
         changes.sort_by_key(|(from_ns, _)| *from_ns);
-        let unstarted = |Member { name, table, zone, verdict, .. }: &Member| Member {
+        let unstarted = |Member { name, table, zone, verdict, service, .. }: &Member| Member {
+            service: service.clone(),
             table: table.clone(),
             zone: zone.clone(),
             verdict: *verdict,
             ..Member::new(name, [""; 0])
         };
         // It names what is left out, so a new setting is in the key until someone knows better.
-        let (name, limit_ns, faults, fork_at_ns, branches, sweeps, signs, as_branch, follow) = Default::default();
+        let limit_ns =
+            if episode.members.iter().any(|member| member.service.is_some()) { episode.recovery_ns() } else { 0 };
+        let (name, faults, fork_at_ns, branches, sweeps, signs, as_branch, follow) = Default::default();
         let (members, mute) = (episode.members.iter().map(unstarted).collect(), episode.mute.clone());
         let settings = digest(&Episode {
             name,
@@ -94,6 +97,11 @@ impl Episode {
     /// Whether a member starts too late to be part of the prefix.
     pub fn is_late(&self, member: &Member) -> bool {
         !self.after_setup && self.fork_at_ns.is_some_and(|fork_ns| member.start_ns >= fork_ns)
+    }
+
+    /// A service has recovered once it has run for this long. Nothing else before a run's end depends on its limit.
+    pub fn recovery_ns(&self) -> u64 {
+        (self.limit_ns / 8).min(60_000_000_000)
     }
 
     /// Only a cluster on one host is kept, so one that asks to be spread has no key.
@@ -167,6 +175,20 @@ mod tests {
         assert_eq!(later.map(|change| episode(change).prefix_key(0)), [Some(key); 7]);
         assert_eq!(earlier.map(|change| episode(change).prefix_key(0).unwrap() == key), [false; 12]);
         assert_ne!(episode(|_| {}).prefix_key(1), Some(key));
+    }
+
+    #[test]
+    fn what_services_depend_on_from_the_start_is_in_the_key() {
+        let key = |members: usize, limit_s: u64| {
+            let with_services = episode(|it| {
+                it.members[..members].iter_mut().for_each(|member| member.service = Some(<_>::default()));
+                it.limit_ns = limit_s * 1_000_000_000;
+            });
+            with_services.prefix_key(0).unwrap()
+        };
+        assert_eq!(key(1, 3600), key(1, 7200));
+        assert_ne!(key(1, 3600), key(1, 240));
+        assert_ne!(key(1, 3600), key(2, 3600));
     }
 
     #[test]

@@ -36,20 +36,14 @@ pub fn note<'a>(
     has_missed
 }
 
-/// The faults that a sweep drew for the branch with this index, and whether it is [untried](Outcome::Untried).
+/// What the drawn faults of an episode, or of its branch with this index, came to. It also says whether one was missed.
 pub fn drawn_faults(episode: &Episode, branch: Option<u32>, record: &Record) -> (DrawnFaults, Reach, bool) {
-    let (mut drawn, mut reach) = Default::default();
-    let Some(branch) = branch.map(|index| &episode.branches[index as usize]) else { return (drawn, reach, false) };
-    let is_numbered = branch.name.rsplit_once('-').is_some_and(|(_, number)| number.parse::<u16>().is_ok());
-    if episode.sweeps.is_empty() || !is_numbered {
-        return (drawn, reach, false);
-    }
-    // Faults are undone by a `restart` or a `relaunch` that the sweep might have drawn too.
-    let starts = crate::run::pair(&branch.faults, episode.latency_ns);
-    let is_drawn = |fault: &&Fault| episode.sweeps.iter().any(|it| it.could_draw(&fault.action, episode.latency_ns));
-    let has_missed =
-        note(&mut drawn, &mut reach, starts.iter().map(|span| &span.start).filter(is_drawn), episode, record);
+    let (mut drawn, mut reach) = <(DrawnFaults, Reach)>::default();
+    let own = branch.into_iter().flat_map(|index| &episode.branches[index as usize].faults);
+    let faults = Vec::from_iter(episode.faults.iter().chain(own).filter(|fault| fault.drawn).cloned());
+    let spans = crate::run::pair(&faults, episode.latency_ns);
+    let has_missed = note(&mut drawn, &mut reach, spans.iter().map(|span| &span.start), episode, record);
     let has_met_none = !drawn.is_empty() && !drawn.0.values().any(|has_acted| *has_acted);
-    record.outcome.into_iter().for_each(|outcome| reach.note_outcome(outcome));
+    record.outcome.into_iter().filter(|_| !faults.is_empty()).for_each(|outcome| reach.note_outcome(outcome));
     (drawn, reach, record.outcome == Some(Outcome::Pass) && (has_missed || has_met_none))
 }

@@ -89,6 +89,7 @@ impl<'a> Loader<'a> {
         let is_typed = !text.starts_with(write::HEADING);
         let mut file: EpisodeFile = sources.deserialize().map_err(locate)?;
         file.duration = self.duration_ns.map(Duration).or(file.duration);
+        file.default_duration &= self.duration_ns.is_none();
         let vars = Vars::of(&file, self.set, text).map_err(locate)?;
         let ComposeServices { members: services, variables } = self.services(&file, &vars, &sources)?;
         vars::check_set(&file, self.set, text, variables).map_err(locate)?;

@@ -85,3 +85,32 @@ pub fn by_chunk(seqs: Range<u64>) -> impl Iterator<Item = Range<u64>> {
     let within = move |chunk| seqs.start.max(chunk * CHUNK_VERDICTS)..seqs.end.min((chunk + 1) * CHUNK_VERDICTS);
     chunks.map(within).filter(|seqs| !seqs.is_empty())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::{super::Batch, *};
+    use lockstep_api::{BatchResult, Record, Report};
+    use serde_json::{from_value, json};
+
+    #[test]
+    fn what_9b1f49ad_stored_of_an_untried_branch_opens_as_untried() {
+        let slot = Slot { job: 0, trunk: 0, branch: Some(0) };
+        let stored = json!({ "slot": slot, "outcome": "pass", "cluster": ClusterId(1), "term": 1, "untried": true });
+        assert_eq!(from_value::<VerdictRecord>(stored).unwrap().outcome, Outcome::Untried);
+
+        let record = Record { outcome: Some(Outcome::Pass), ..Record::default() };
+        let stored = Report { untried: true, ..Report::new("e".into(), &record, <_>::default(), Vec::new()) };
+        assert_eq!(from_value::<Report>(json!(stored)).unwrap().outcome, Outcome::Untried);
+
+        let mut stored = json!({
+            "submission": "", "files": 1, "repeat": 1, "slots": 5, "submitted_at_ns": 0, "state": "finished", "ended_at_s": 1,
+            "outcomes": { "pass": 5 }, "untried": 2, "sweeps": { "0": { "e.sweep": { "kill": false } } }, "removed": false,
+        });
+        for _ in 0..2 {
+            let batch = Batch::new(from_value(stored).unwrap());
+            let told = batch.describe("b");
+            assert_eq!((told.passed, told.untried, told.conclusion.unwrap().result), (3, 2, BatchResult::Incomplete));
+            stored = json!(batch.record);
+        }
+    }
+}

@@ -393,7 +393,7 @@ mod tests {
     #[test]
     fn a_line_that_the_verdict_cuts_short_is_no_pass_once_it_shows_a_broken_assertion() {
         for (kind, bits) in ["always", "sometimes", "reachability"].into_iter().cycle().zip(0..24) {
-            let whole = line(kind, [1, 2, 4].map(|bit| bits & bit != 0), r#"{"condition":false,"log":[NaN,2]}"#);
+            let whole = line(kind, [1, 2, 4].map(|bit| bits & bit != 0), r#"{"condition":false,"log":[1,2]}"#);
             for end in whole.find(r#""details""#).unwrap()..whole.len() {
                 assert_eq!(would_pass([(1, &whole.as_bytes()[..end])]), !fails(&whole), "{}", &whole[..end]);
             }
