@@ -64,7 +64,7 @@ fn the_undoing_of_a_drawn_stop_leaves_a_guests_stop() {
         scratch.run(&episode, &["--hosts", "2"]).exits((asked_s < 5).into());
         let seconds = scratch.rows("episode.sweep-0", "server", "at").concat();
         assert!(seconds.iter().all(|at| !(6..29).contains(at)) && seconds.last() > Some(&30), "{stop}: {seconds:?}");
-        scratch.lockstep(&["replay", "out/episode.sweep-0"]).ok();
+        scratch.lockstep(&["replay", "out/episode.sweep-0"]).exits((asked_s < 5).into());
     }
 }
 
