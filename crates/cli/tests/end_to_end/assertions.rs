@@ -487,3 +487,22 @@ fn a_mute_covers_only_the_assertion_that_it_names() {
         assert_eq!(said.contains("would mute every failure"), code == 2, "{said}");
     }
 }
+
+#[test]
+fn any_name_of_the_file_of_assertions_keeps_the_sdks_with_lockstep() {
+    let (scratch, script) =
+        (Scratch::new(), "test -e /usr/lib/libvoidstar.so; echo $LINE >> $ANTITHESIS_SDK_LOCAL_OUTPUT");
+    for output in ["", "/run/antithesis/sdk.jsonl", "/tmp/sdk.jsonl", "/run//lockstep/./assertions"] {
+        with_false_always(&scratch, "no fork", script, &format!(", ANTITHESIS_SDK_LOCAL_OUTPUT = '{output}'"), 1);
+        assert_eq!(scratch.report("episode")["reason"], "m broke the assertion \"no fork\"", "{output}");
+    }
+}
+
+#[test]
+fn a_static_go_program_keeps_its_assertions_in_a_clean_environment_and_others_get_no_variable() {
+    let (scratch, script) = (Scratch::new(), "test -z $(env -i /bin/busybox env); env -i /program");
+    let episode = member("m", &["sh", "-ec", script]) + "verdict = true\nfiles = { '/program' = 'program' }";
+    scratch.compile("assertions/without_cgo.go", &[]).run(&episode, &[]).exits(1);
+    assert_eq!(scratch.report("episode")["reason"], "m broke the assertion \"no loss\"");
+    scratch.lockstep(&["replay", "out/episode"]).exits(1);
+}

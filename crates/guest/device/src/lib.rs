@@ -16,6 +16,7 @@ mod mapping;
 mod message;
 mod page;
 mod post;
+pub mod sdk;
 pub mod service;
 mod shared;
 mod turn;
@@ -31,11 +32,9 @@ pub use mapping::{Mapped, SharedLayout};
 pub use message::*;
 pub use page::{ClusterPage, Door, Held, LONGEST_LINE, Watch};
 pub use post::{Letter, Post, Route};
+pub use sdk::SDK_FOLDER;
 pub use shared::{Device, Mailbox, Phase};
 pub use turn::{BASE_LATENCY_NS, NEVER, QuietAcks, TurnKind, Yield};
 pub use warp_page::{WarpPage, WarpRecord};
 pub use window::{Hearing, MAX_LANES, MAX_SLOTS, Passage, Rest, Starts, Tally, Terms, Window, reach_without_warp};
 pub use word::Bell;
-
-/// A member's `ANTITHESIS_OUTPUT_DIR`, unless it names its own.
-pub const SDK_FOLDER: &str = "/run/antithesis";

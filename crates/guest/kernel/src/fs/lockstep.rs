@@ -19,11 +19,15 @@ use crate::{
 };
 use core::{cell::LazyCell, ops::Range};
 use linux_raw_sys::{auxvec::AT_BASE, general::S_IFREG};
-use lockstep_device::{Boot, SDK_FOLDER, layout::MAX_CHUNK_BYTES};
+use lockstep_device::{
+    Boot, SDK_FOLDER,
+    layout::MAX_CHUNK_BYTES,
+    sdk::{self, FALLBACK_FILES},
+};
 
 const DRIVER_LIBRARY: &str = include_str!("../../../../../python/src/lockstep_guest.py");
 
-pub const ASSERTIONS_PATH: &[u8] = b"/run/lockstep/assertions";
+pub const ASSERTIONS_PATH: &[u8] = sdk::ASSERTIONS_FILE.as_bytes();
 
 pub const VOIDSTAR: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/libvoidstar.so"));
 
@@ -32,7 +36,10 @@ const STOP_FAULTS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/stop_faults
 
 /// Whether the member sends the SDKs' lines to Lockstep.
 pub fn wants_voidstar(boot: &Boot) -> bool {
-    boot.env.iter().any(|variable| variable == "ANTITHESIS_SDK_LOCAL_OUTPUT=/run/lockstep/assertions")
+    boot.env
+        .iter()
+        .filter_map(|variable| variable.strip_prefix(sdk::OUTPUT_VARIABLE)?.strip_prefix('='))
+        .any(sdk::is_heard)
 }
 
 /// Puts the SDKs' library on a new disk, unless the member sends their lines elsewhere. It takes the place of the
@@ -54,9 +61,6 @@ pub fn install_voidstar(boot: &Boot) {
     }
 }
 
-/// The files in `ANTITHESIS_OUTPUT_DIR` that take the lines of programs with no SDK. The second is the older name.
-const FALLBACK_FILES: [&[u8]; 2] = [b"sdk.jsonl", b"sdk.json"];
-
 /// Makes the folder that `ANTITHESIS_OUTPUT_DIR` names by default. Anyone may keep other files there too.
 pub fn make_output_folder(boot: &Boot) {
     if boot.service.sends_news {
@@ -72,7 +76,7 @@ pub fn make_output_folder(boot: &Boot) {
     }
 }
 
-/// Whether it is one of those files, in the default folder, the member's own or the calling program's.
+/// Whether it is one of the [`FALLBACK_FILES`], in the default folder, the member's own or the calling program's.
 fn is_fallback_file(path: &[u8]) -> bool {
     let Some(folder) = FALLBACK_FILES.iter().find_map(|name| path.strip_suffix(*name)?.strip_suffix(b"/")) else {
         return false;

@@ -56,6 +56,9 @@ pub(super) fn exec(thread: &Thread, file: Rc<OpenFile>, mut invocation: Invocati
     }
     let executable = follow_scripts(file, &mut invocation)?;
     let linker = executable.linker()?;
+    if !executable.can_load_libraries() {
+        crate::system::restore_sdk_variable(&executable.file, &mut invocation.env)?;
+    }
     let stat = executable.file.file.stat()?;
     let mode = if vfs::is_mounted_with(&executable.file, vfs::Flags::NO_SET_ID) { 0 } else { stat.mode };
     let credentials =

@@ -69,6 +69,10 @@ impl Executable {
         Ok(Self { elf: lockstep_elf::parse(read).ok_or(Errno::ENOEXEC)?, file })
     }
 
+    pub fn can_load_libraries(&self) -> bool {
+        self.elf.interpreter.is_some() || self.elf.has_glibc
+    }
+
     pub fn linker(&self) -> Result<Option<Self>> {
         let Some(path) = &self.elf.interpreter else { return Ok(None) };
         let file = vfs::open_executable(AT_FDCWD, path, 0)?;
@@ -180,7 +184,7 @@ pub(super) fn load(
             env,
             auxv: auxv.to_vec(),
             stack_pointer: stack.pointer,
-            can_load_libraries: linker.is_some() || elf.has_glibc,
+            can_load_libraries: executable.can_load_libraries(),
         },
         context,
     ))

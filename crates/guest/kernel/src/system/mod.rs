@@ -15,7 +15,7 @@ pub use cpu::{CPUID_MARK, cpu_info, emulate_cpuid};
 pub use identity::{MAX_NAME_BYTES, RELEASE, VERSION};
 pub use options::Options;
 pub use scheduling::{Scheduling, set_scheduling, set_timer_slack};
-pub use sdk::unless_placeholder;
+pub use sdk::{restore_sdk_variable, unless_placeholder};
 pub use tuning::{DEFAULT_MAX_MAP_COUNT, Tuning, tuned};
 
 use crate::prelude::*;

@@ -1,4 +1,4 @@
-//! How a program comes by `libvoidstar.so`, and the call through which that reaches the kernel.
+//! How a program comes by `libvoidstar.so` or its file of assertions, and the call through which the library reaches the kernel.
 
 use crate::{
     file::OpenFile,
@@ -14,6 +14,7 @@ use linux_raw_sys::{
     auxvec::AT_BASE,
     general::{__NR_tuxcall, O_CLOEXEC, O_LARGEFILE, O_RDONLY},
 };
+use lockstep_device::sdk::{ASSERTIONS_FILE, OUTPUT_VARIABLE};
 use lockstep_voidstar::{MAP_KEY, MODULE_KEY, QUIET_KEY, RANDOM_KEY, REPORT_KEY};
 
 pub const CALLS: &[Call] = calls![__NR_tuxcall => serve];
@@ -91,4 +92,41 @@ fn ask_for_quiet(seconds: Addr) -> Result<()> {
     let until_ns = sched::clock::now() + REACH_NS;
     while sched::block(until_ns) == sched::Woken::Notified {}
     Ok(())
+}
+
+/// What tells one state of a file from another: its device, its inode, its size and the time of its last change.
+type Version = (u64, u64, u64, i128);
+
+static READS_VARIABLE: Global<RefCell<BTreeMap<Version, bool>>> = Global::new(RefCell::new(BTreeMap::new()));
+const MAX_PROGRAMS_KNOWN: usize = 256;
+const SEARCH_BYTES: usize = 64 << 10;
+
+/// An SDK in a program that cannot load libraries asserts nothing without its variable, and says nothing of that. So such
+/// a program gets it back, if a container's runtime or `su -` has dropped it.
+pub fn restore_sdk_variable(program: &OpenFile, env: &mut Vec<Vec<u8>>) -> Result<()> {
+    let start = format!("{OUTPUT_VARIABLE}=");
+    if env.iter().any(|variable| variable.starts_with(start.as_bytes())) || !wants_voidstar(&machine::boot()) {
+        return Ok(());
+    }
+    let stat = program.file.stat()?;
+    let version = (stat.device, stat.inode, stat.size, stat.changed_ns);
+    let known = READS_VARIABLE.borrow().get(&version).copied();
+    let reads_it = known.map_or_else(|| names_variable(program, stat.size), Ok)?;
+    let mut all = READS_VARIABLE.borrow_mut();
+    if all.insert(version, reads_it).is_none() && all.len() > MAX_PROGRAMS_KNOWN {
+        all.clear();
+    }
+    env.extend(reads_it.then(|| (start + ASSERTIONS_FILE).into_bytes()));
+    Ok(())
+}
+
+fn names_variable(program: &OpenFile, size: u64) -> Result<bool> {
+    let (finder, mut buffer) = (memchr::memmem::Finder::new(OUTPUT_VARIABLE), vec![0; SEARCH_BYTES]);
+    for offset in (0..size).step_by(SEARCH_BYTES - OUTPUT_VARIABLE.len()) {
+        let read = program.read(Some(offset), &mut Writer::kernel(&mut buffer))?;
+        if finder.find(&buffer[..read]).is_some() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }

@@ -93,6 +93,26 @@ mod tests {
     use serde_json::{from_value, json};
 
     #[test]
+    fn a_sweep_that_is_no_pass_counts_wherever_it_is_in_its_batch() {
+        let record = json!({
+            "submission": "", "files": 5000, "repeat": 1, "slots": 5000, "submitted_at_ns": 0, "state": "running",
+            "outcomes": {}, "removed": false,
+        });
+        let mut batch = Batch::new(from_value(record).unwrap());
+        for job in 0..5000 {
+            let (slot, is_last) = (Slot { job, trunk: 0, branch: Some(0) }, job == 4999);
+            let verdict = json!({
+                "slot": slot, "outcome": if is_last { "untried" } else { "pass" }, "cluster": ClusterId(1), "term": 1,
+                "name": format!("e{job}.sweep-0"), "drawn": { "kill": !is_last },
+            });
+            batch.count(&from_value(verdict).unwrap());
+        }
+        batch.end(lockstep_api::BatchState::Finished, 1);
+        assert!(batch.describe("b").conclusion.unwrap().reason.unwrap().starts_with("e4999.sweep is no pass"));
+        assert!(json!(batch.record).to_string().len() < 1000);
+    }
+
+    #[test]
     fn what_9b1f49ad_stored_of_an_untried_branch_opens_as_untried() {
         let slot = Slot { job: 0, trunk: 0, branch: Some(0) };
         let stored = json!({ "slot": slot, "outcome": "pass", "cluster": ClusterId(1), "term": 1, "untried": true });

@@ -3,9 +3,10 @@
 use super::{
     Member, StopReason, World,
     history::{Finding, History},
-    lines::{self, Lines, MAX_UNFINISHED_BYTES, Writer, with_nulls},
+    lines::{self, Lines, MAX_UNFINISHED_BYTES, Writer, as_json},
     verdict::Failure,
 };
+use lockstep_device::sdk;
 use lockstep_episode::mutes;
 use lockstep_record::{Assertion, AssertionKind, Cause};
 use serde::{Deserialize, Serialize, de::IgnoredAny};
@@ -88,7 +89,7 @@ struct Location {
 fn parse(line: &[u8]) -> serde_json::Result<Line> {
     serde_json::from_slice(line).or_else(|error| {
         let line = String::from_utf8_lossy(line);
-        let mended: Line = serde_json::from_str(&line).or_else(|_| serde_json::from_str(&with_nulls(&line)))?;
+        let mended: Line = serde_json::from_str(&line).or_else(|_| serde_json::from_str(&as_json(&line)))?;
         // Mending could make two of a history's values one.
         if mended.lockstep_history.is_some() { Err(error) } else { Ok(mended) }
     })
@@ -111,8 +112,11 @@ pub(super) fn is_check(line: &[u8]) -> bool {
 
 /// Sets the variables by which programs find the file of assertions, unless the member sends their lines elsewhere.
 pub(super) fn point_sdks_here(env: &mut BTreeMap<String, String>) {
-    const FILE: &str = "/run/lockstep/assertions";
-    if env.entry("ANTITHESIS_SDK_LOCAL_OUTPUT".to_owned()).or_insert_with(|| FILE.to_owned()) == FILE {
+    let output = env.entry(sdk::OUTPUT_VARIABLE.to_owned()).or_default();
+    if output.is_empty() {
+        sdk::ASSERTIONS_FILE.clone_into(output);
+    }
+    if sdk::is_heard(output) {
         env.entry("ANTITHESIS_OUTPUT_DIR".to_owned()).or_insert_with(|| lockstep_device::SDK_FOLDER.to_owned());
     }
 }
@@ -361,6 +365,18 @@ mod tests {
     fn odd_details_hide_no_failure() {
         for details in [r#"{"x": NaN, "y": -Infinity}"#, r#""\udc80""#, &("[".repeat(500) + &"]".repeat(500))] {
             assert!(fails(&line("always", [true, true, false], details)), "{details}");
+        }
+    }
+
+    #[test]
+    fn mending_odd_details_leaves_the_message_as_it_is() {
+        for (written, read) in
+            [(r#"\"NaN\\ Infinity"#, r#""NaN\ Infinity"#), (r"\udcff \ud83d\ude00", "\u{fffd} \u{1f600}")]
+        {
+            let (mut world, line) = (world_with_faults(&[]), line("always", [true; 3], "[NaN]"));
+            let line = line.replace(r#""m""#, &format!(r#""{written}""#));
+            assert_eq!(world.hear_assertions(1, ONE, 5, line.as_bytes()).news, []);
+            assert_eq!(world.assertions[0].message, read);
         }
     }
 

@@ -36,7 +36,7 @@ impl<'de> Visitor<'de> for Fields<'_> {
 
 /// Whether it has shown a false `always` or an `unreachable`, and has not said that this is only a declaration.
 pub fn shows_a_broken_assertion(start: &[u8]) -> bool {
-    let (mut seen, text) = (Value::Null, super::with_nulls(&String::from_utf8_lossy(start)).to_string());
+    let (mut seen, text) = (Value::Null, super::as_json(&String::from_utf8_lossy(start)));
     let _broken_off = Fields(&mut seen).deserialize(&mut serde_json::Deserializer::from_str(&text));
     let is_false = |kind: &str, field: &str| seen["assert_type"] == kind && seen[field] == false;
     seen["hit"] != false && (is_false("always", "condition") || is_false("reachability", "must_hit"))

@@ -1,6 +1,8 @@
 //! Where one line ends, and what can be told of it before that.
 
+use regex::{Captures, Regex};
 use serde::{Deserialize, Serialize, de::IgnoredAny};
+use std::sync::LazyLock;
 use std::{collections::BTreeMap, mem};
 
 /// How the keys start that mean something to the agent.
@@ -68,12 +70,12 @@ impl Line {
         let end = self.bytes.iter().rposition(|byte| !is_of_number(byte)).map_or(0, |last| last + 1);
         let is_json = |text: &[u8]| serde_json::from_slice(text).map_or_else(|error| error.is_eof(), |IgnoredAny| true);
         let text = &self.bytes[..end];
-        self.is_object() && (is_json(text) || is_json(with_nulls(&String::from_utf8_lossy(text)).as_bytes()))
+        self.is_object() && (is_json(text) || is_json(as_json(&String::from_utf8_lossy(text)).as_bytes()))
     }
 
     /// Whether one of a whole object's own keys is a known one, wherever it stands.
     pub fn has_any_known_key(&self) -> bool {
-        let object = || serde_json::from_str(&with_nulls(&String::from_utf8_lossy(&self.bytes)));
+        let object = || serde_json::from_str(&as_json(&String::from_utf8_lossy(&self.bytes)));
         let is_known = |key: &String| KNOWN_KEYS.iter().any(|known| key.starts_with(known));
         has_known_key(&self.bytes) || object().is_ok_and(|it: BTreeMap<String, IgnoredAny>| it.keys().any(is_known))
     }
@@ -105,7 +107,15 @@ pub fn may_close(piece: &[u8]) -> bool {
     })
 }
 
-/// Python writes these words for floats, though JSON has none such.
-pub fn with_nulls(text: &str) -> String {
-    ["NaN", "-Infinity", "Infinity"].iter().fold(text.to_owned(), |text, word| text.replace(word, "null"))
+/// Makes JSON of what Python writes as such: `null` of a number that is not finite, and U+FFFD of a lone surrogate.
+pub fn as_json(text: &str) -> String {
+    static TOKEN: LazyLock<Regex> = LazyLock::new(|| Regex::new(r#""(?:[^"\\]|\\.)*"?|NaN|-?Infinity"#).unwrap());
+    static ESCAPE: LazyLock<Regex> =
+        LazyLock::new(|| Regex::new(r"(?i)\\ud[89ab]..\\ud[c-f]..|\\ud[89a-f][0-9a-f]{2}|\\.").unwrap());
+    let escape = |found: &Captures| if found[0].len() == r"\ufffd".len() { r"\ufffd" } else { &found[0] }.to_owned();
+    let token = |found: &Captures| match &found[0] {
+        string if string.starts_with('"') => ESCAPE.replace_all(string, escape).into_owned(),
+        _ => "null".to_owned(),
+    };
+    TOKEN.replace_all(text, token).into_owned()
 }

@@ -6,7 +6,7 @@ mod line;
 mod process;
 
 pub use begun::shows_a_broken_assertion;
-pub use line::{Line, with_nulls};
+pub use line::{Line, as_json};
 
 use process::ProcessLines;
 use serde::{Deserialize, Serialize};
