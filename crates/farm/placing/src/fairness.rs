@@ -37,6 +37,8 @@ pub struct Claim<T> {
 pub enum Passed {
     /// Room is being kept for it, so it must go on coming before those behind it.
     KeepsRoom,
+    /// The same, but only on the hosts of its trunks. Many may, and they must not displace those.
+    KeepsHosts,
     Blocked,
 }
 
@@ -45,7 +47,7 @@ pub struct Turns<T> {
     claims: HashMap<T, Claim<T>>,
     line: BTreeSet<Claim<T>>,
     /// Those that have passed in this round and stay in line, for each reason.
-    staying: [Vec<Claim<T>>; 2],
+    staying: [Vec<Claim<T>>; 3],
 }
 
 impl<T> Default for Turns<T> {

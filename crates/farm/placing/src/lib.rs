@@ -11,6 +11,8 @@ mod room;
 mod shares;
 #[cfg(test)]
 mod simulation;
+#[cfg(test)]
+mod simulation_of_forks;
 
 pub use demand::Demand;
 pub use demands::{Demands, Kind, Size};

@@ -1,6 +1,6 @@
 //! Choosing a cluster's hosts, or saying why there are none.
 
-use super::{Room, index};
+use super::{Keeper, Room, index};
 use crate::{Demand, Refusal, Size};
 
 /// The hosts that a cluster may have, if not all. Keeping room for such a one takes a look at every host.
@@ -132,13 +132,11 @@ impl Room {
         let (suitable, least) =
             (Suitable::new(self, demand, (size, spread), allowed), demand.least_share(size, spread));
         let will_serve = |host: usize| suitable.will_serve(host, least);
+        let keeper = Keeper { part: demand.share(spread), is_branch: false };
         if allowed.is_none() && self.index.find(|hosts| suitable.is_doubtful(hosts)).all(will_serve) {
-            self.is_all_kept = true;
+            self.all_kept.get_or_insert(keeper);
             return;
         }
-        let hosts = (0..self.hosts.len()).filter(|host| will_serve(*host));
-        let machines = Vec::from_iter(hosts.map(|host| self.hosts[host].offer.machine));
-        self.kept.extend(machines);
-        self.is_all_kept |= self.hosts.iter().all(|host| !host.offer.open || self.kept.contains(&host.offer.machine));
+        self.keep_hosts(&Vec::from_iter((0..self.hosts.len()).filter(|host| will_serve(*host))), keeper);
     }
 }

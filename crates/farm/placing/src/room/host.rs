@@ -175,6 +175,12 @@ impl Host {
         (part.cores == 0.0 || self.is_trusted_with_more()) && self.lack(|usage| &usage.now, part, is_branch).is_none()
     }
 
+    /// Whether it would have no room even with cores to spare.
+    pub fn is_crowded(&self, part: Demand, is_branch: bool) -> bool {
+        let lack = self.lack(|usage| &usage.now, part, is_branch);
+        !self.is_trusted_with_more() || lack.is_some_and(|lack| lack != Resource::Cores)
+    }
+
     /// An empty machine has room for a part of any size.
     pub fn is_roomy(&self, part: Demand) -> bool {
         self.machine.now.parts == 0 || self.has_room(part, false)

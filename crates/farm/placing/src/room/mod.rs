@@ -12,7 +12,7 @@ mod tests;
 pub use choosing::Allowed;
 pub use host::{Offer, Usage};
 
-use crate::{Demand, Size, count_step};
+use crate::{Demand, Resource, Size, count_step};
 use host::Host;
 use index::Index;
 use std::collections::{HashMap, HashSet};
@@ -23,12 +23,26 @@ pub const MOST_IN_TRANSIT: usize = 2048;
 /// When a branch is forked on a host that seems to have no room for it.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Urgency {
-    /// Its batch has nothing else at work.
+    /// It is no branch, but a part that is moving there already.
     Always,
-    /// The same, but another team or a higher priority waits for room, and so comes first for a core.
+    /// Its batch has nothing else at work, so it needs only a core that no earlier claim can use.
     IfCoreIsFree,
     /// Nothing is at work there, so no room would ever come.
     IfStuck,
+}
+
+impl Urgency {
+    /// For a branch whose batch has this many clusters at work.
+    pub fn beside(running: usize) -> Self {
+        if running == 0 { Self::IfCoreIsFree } else { Self::IfStuck }
+    }
+}
+
+/// The part that room is kept for.
+#[derive(Clone, Copy, Debug, PartialEq)]
+struct Keeper {
+    part: Demand,
+    is_branch: bool,
 }
 
 /// The room on every host. Hosts go by their number, which also breaks ties.
@@ -44,9 +58,9 @@ pub struct Room {
     /// How the hosts that this round has changed were before it.
     before: HashMap<usize, (Offer, Usage)>,
     /// The machines whose room is kept for a cluster that found none.
-    kept: HashSet<u64>,
+    kept: HashMap<u64, Keeper>,
     /// So is that of every machine that has an open host.
-    is_all_kept: bool,
+    all_kept: Option<Keeper>,
 }
 
 impl Room {
@@ -117,7 +131,7 @@ impl Room {
 
     pub fn end_round(&mut self) {
         std::mem::take(&mut self.before).into_iter().for_each(|(host, (offer, usage))| self.set(host, offer, usage));
-        (self.kept, self.is_all_kept) = Default::default();
+        (self.kept, self.all_kept) = Default::default();
     }
 
     /// How many more such parts a host has the descriptors for.
@@ -153,15 +167,45 @@ impl Room {
         self.left_bytes(host) < starved_bytes
     }
 
-    fn is_kept(&self, host: usize) -> bool {
+    fn keeper(&self, host: usize) -> Option<Keeper> {
         let machine = self.host(host).offer.machine;
-        self.kept.contains(&machine)
-            || self.is_all_kept && self.machines[&machine].iter().any(|host| self.host(*host).offer.open)
+        let is_open = |_: &Keeper| self.machines[&machine].iter().any(|host| self.host(*host).offer.open);
+        self.kept.get(&machine).copied().or_else(|| self.all_kept.filter(is_open))
+    }
+
+    fn is_kept(&self, host: usize) -> bool {
+        self.keeper(host).is_some()
+    }
+
+    /// Whether its room is kept for a cluster that lacks more than a core, and so what paused trunks may hold.
+    pub fn is_crowded(&self, number: usize) -> bool {
+        let host = self.host(number);
+        self.keeper(number).is_some_and(|Keeper { part, is_branch }| host.is_crowded(part, is_branch))
+    }
+
+    /// Keeps the room that comes next on these hosts. Whoever was first keeps what it has.
+    fn keep_hosts(&mut self, hosts: &[usize], keeper: Keeper) {
+        for host in hosts {
+            self.kept.insert(self.hosts[*host].offer.machine, self.keeper(*host).unwrap_or(keeper));
+        }
+        let is_all = self.hosts.iter().all(|host| !host.offer.open || self.kept.contains_key(&host.offer.machine));
+        self.all_kept = self.all_kept.or(is_all.then_some(keeper));
+    }
+
+    /// As [`Self::keep`], for a branch whose trunk's hosts are full. It says whether it did, which needs room to be coming.
+    pub fn keep_on(&mut self, hosts: &[usize], demand: Demand) -> bool {
+        let part = demand.share(hosts.len());
+        let keeps = hosts.iter().any(|host| !self.host(*host).has_room(part, true))
+            && hosts.iter().all(|host| self.host(*host).lasting_lack(part).is_none());
+        if keeps {
+            self.keep_hosts(hosts, Keeper { part, is_branch: true });
+        }
+        keeps
     }
 
     /// Whether nothing more can boot in this round.
     pub fn is_all_kept(&self) -> bool {
-        self.is_all_kept
+        self.all_kept.is_some()
     }
 
     /// Whether a part and its copies may have this many processes. A quarter is left for those that come and go.
@@ -173,9 +217,12 @@ impl Room {
     /// whose room is kept, and only their own branches can use them up.
     pub fn take_on(&mut self, hosts: &[usize], demand: Demand, urgency: Urgency) -> bool {
         let part = demand.share(hosts.len());
+        // It does not wait for the cores of callers' clusters, which may never end.
+        let has_core = |host: &Host| host.has_free_core() || host.lasting_lack(part) == Some(Resource::Cores);
+        let is_spare = |host: usize| has_core(self.host(host)) && (!self.is_kept(host) || self.is_crowded(host));
         let may = |host: usize| {
             urgency == Urgency::Always
-                || urgency == Urgency::IfCoreIsFree && self.host(host).has_free_core()
+                || urgency == Urgency::IfCoreIsFree && is_spare(host)
                 || self.host(host).machine.now.used.cores == 0.0
                 || !self.is_kept(host) && self.host(host).has_room(part, true)
         };

@@ -1,9 +1,11 @@
 //! Moving episodes from the queue to hosts. [`lockstep_placing`] says whose turn it is and where there is room.
 
 mod boot;
+mod giving_way;
 mod last_wave;
 mod replicas;
 mod round;
+mod step;
 #[cfg(test)]
 mod tests;
 mod turns;

@@ -3,6 +3,7 @@
 use super::{
     boot::{Boot, Past},
     replicas,
+    step::Step,
 };
 use crate::{
     farm::{
@@ -13,7 +14,7 @@ use crate::{
     },
     source::{Job, Slot},
 };
-use lockstep_api::{ClusterId, Team, link::Prefix};
+use lockstep_api::{ClusterId, link::Prefix};
 use lockstep_episode::{PlanNs, PrefixKey};
 use lockstep_placing::{Demand, Passed, Refusal, Served, Size, Urgency};
 use std::{
@@ -33,8 +34,8 @@ pub struct Round<'a> {
     /// The batches that have had a turn.
     asked: HashSet<String>,
     grants: usize,
-    /// The team and the priority of the first batch that room is kept for.
-    keeper: Option<(Team, i32)>,
+    /// The batches that room is kept for, in their order.
+    keepers: Vec<String>,
     /// The copies that each replica is to make, all at once.
     forks: HashMap<ClusterId, Vec<ClusterId>>,
     /// For each batch, the last job that was passed over, and how many were.
@@ -59,7 +60,7 @@ fn queue_of<'a>(farm: &'a Farm, batch: &str) -> &'a Queue {
 
 impl Farm {
     /// How many processes a cluster has together with its copies, which are all on its hosts.
-    fn processes_of(&self, kin: ClusterId, host: &str) -> u64 {
+    pub(super) fn processes_of(&self, kin: ClusterId, host: &str) -> u64 {
         let group = self.clusters.on(host).filter(|(id, cluster)| cluster.kin.or(cluster.source).unwrap_or(*id) == kin);
         group.map(|(_, cluster)| cluster.expected.at_least(cluster.size()).processes).sum()
     }
@@ -74,7 +75,7 @@ impl Farm {
 
 impl<'a> Round<'a> {
     pub fn new(leader: &'a Arc<Leader>, farm: &'a mut Farm) -> Self {
-        let (asked, grants, keeper, forks, awaiting, blocked, promised) = Default::default();
+        let (asked, grants, keepers, forks, awaiting, blocked, promised) = Default::default();
         farm.plan.keep_room_for_move();
         Self {
             leader,
@@ -82,7 +83,7 @@ impl<'a> Round<'a> {
             farm,
             asked,
             grants,
-            keeper,
+            keepers,
             forks,
             awaiting,
             blocked,
@@ -106,21 +107,16 @@ impl<'a> Round<'a> {
         if running >= self.queue(batch).jobs {
             return Err(Passed::Blocked);
         }
-        let rank = (Team::of_batch(batch), self.farm.batches[batch].record.priority);
-        let urgency = match running {
-            0 if self.keeper.as_ref().is_none_or(|keeper| *keeper == rank) => Urgency::Always,
-            0 => Urgency::IfCoreIsFree,
-            _ => Urgency::IfStuck,
-        };
-        if !self.use_replica(batch, urgency)
-            && let Err(why) = if self.is_all_kept() { Err(Passed::Blocked) } else { self.boot_next(batch) }
+        if !self.use_replica(batch, Urgency::beside(running))
+            && let Err(mut why) = if self.is_all_kept() { Err(Passed::Blocked) } else { self.boot_next(batch) }
         {
             if running == 0 {
                 self.note_held_replica(batch);
             }
-            if matches!(why, Passed::KeepsRoom) {
-                self.keeper.get_or_insert(rank);
+            if self.keep_for_branches(batch) && matches!(why, Passed::Blocked) {
+                why = Passed::KeepsHosts;
             }
+            self.keepers.extend((!matches!(why, Passed::Blocked)).then(|| batch.to_owned()));
             return Err(why);
         }
         self.grants += 1;
@@ -129,12 +125,14 @@ impl<'a> Round<'a> {
         Ok(self.farm.agenda.served)
     }
 
-    pub fn end(self) {
+    /// Gives the batches that room is kept for.
+    pub fn end(self) -> Vec<String> {
         for (source, copies) in self.forks {
             self.farm.replica_mut(source).into_iter().for_each(|replica| replica.activity = Activity::Forking);
             self.leader.spawn(replicas::fork(self.leader.clone(), source, copies));
         }
         self.farm.plan = self.plan;
+        self.keepers
     }
 
     fn queue(&mut self, batch: &str) -> &mut Queue {
@@ -143,26 +141,13 @@ impl<'a> Round<'a> {
 
     /// Has a replica whose hosts have room fork a branch, or move on to one.
     fn use_replica(&mut self, batch: &str, urgency: Urgency) -> bool {
-        let (farm, plan, forks, now) = (&*self.farm, &mut self.plan, &self.forks, Instant::now());
+        let (farm, plan, forks) = (&*self.farm, &mut self.plan, &self.forks);
         let mut take = |open: &Open, replica: &Replica| {
-            let cluster = farm.clusters.get(&replica.cluster).filter(|cluster| cluster.is_paused())?;
-            if replicas::is_leaving(farm, queue_of(farm, batch), open, cluster) {
-                return None;
-            }
-            let (hosts, demand) = (cluster.hosts(), farm.demands.of_copy(cluster.kind));
-            let is_fed =
-                |(_, branch)| !hosts.iter().any(|host| plan.would_starve(host, open.starved_bytes(branch, now)));
-            let next = open.next_for(replica, is_fed).filter(|_| replica.activity == Activity::Idle)?;
-            let (demand, is_there) = (demand.at_least(cluster.size()), next.0 == replica.at_ns);
-            let needed = if is_there { demand } else { Demand { cores: demand.cores, ..Demand::default() } };
+            let step = Step::of(farm, plan, batch, open, replica).filter(|_| replica.activity == Activity::Idle)?;
             let is_needed_here = forks.contains_key(&replica.cluster) || open.recording == Recording::Taking;
-            // Only its own branches can use up a trunk that fills a disk, so they go on one at a time.
-            let can_work =
-                |host: &String| farm.hosts[host].can_work() || farm.hosts[host].is_cramped() && farm.is_at_rest(host);
-            let may = (is_there || !is_needed_here) && hosts.iter().all(can_work);
-            let processes = || farm.processes_of(cluster.kin.unwrap_or(replica.cluster), &hosts[0]);
-            (may && plan.take_beside(processes(), &hosts, needed, urgency))
-                .then(|| (*replica, next.0, open.slot(next), demand))
+            ((step.next.0 == replica.at_ns || !is_needed_here)
+                && plan.take_beside(step.processes, &step.hosts, step.needed, urgency))
+            .then(|| (*replica, step.next.0, open.slot(step.next), step.demand))
         };
         let found =
             queue_of(farm, batch).waiting().find_map(|open| open.replicas.iter().find_map(|own| take(open, own)));
@@ -181,6 +166,21 @@ impl<'a> Round<'a> {
         self.leader.add_cluster(self.farm, id, copy);
         self.forks.entry(source).or_default().push(id);
         true
+    }
+
+    /// Has a batch's branches keep the room that comes next on their trunks' hosts, as a boot does, and says whether any did.
+    fn keep_for_branches(&mut self, batch: &str) -> bool {
+        let (farm, plan, mut keeps) = (&*self.farm, &mut self.plan, false);
+        if plan.room.is_all_kept() {
+            return false;
+        }
+        for open in queue_of(farm, batch).waiting() {
+            for replica in &open.replicas {
+                let step = Step::of(farm, plan, batch, open, replica);
+                keeps |= step.is_some_and(|step| plan.keep_beside(step.processes, &step.hosts, step.needed));
+            }
+        }
+        keeps
     }
 
     /// Says so if a batch's branches wait for their trunk's host.

@@ -1,6 +1,6 @@
 //! A round of placing: brings what has changed up to date, and then gives batches their turns.
 
-use super::{replicas, round::Round};
+use super::{giving_way::make_way, replicas, round::Round};
 use crate::farm::{
     batches::Batches,
     leader::Leader,
@@ -58,11 +58,12 @@ pub fn hold_round(leader: &Arc<Leader>, farm: &mut Farm) -> Next {
         let mut rest = turns.among(&batches);
         while give_turn(&mut round, &mut rest) {}
     }
-    round.end();
+    let keepers = round.end();
     turns.end_round();
     farm.agenda.turns = turns;
     // A turn that gave a batch nothing is no reason for another.
     farm.batches.take_changed();
+    make_way(leader, farm, &keepers);
     match is_cut_short {
         true => Next::AtOnce,
         false if is_held_back || farm.agenda.needs_rotation() => Next::Soon,

@@ -27,6 +27,8 @@ pub struct Agenda {
     pub turns: Shares<String>,
     /// When any batch last got a place.
     pub served: Served,
+    /// Trunks have lately been looked at, for one that must give way.
+    pub is_making_way: bool,
 }
 
 impl Agenda {

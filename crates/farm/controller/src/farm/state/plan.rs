@@ -77,9 +77,19 @@ impl Plan {
 
     /// Takes room beside kin that have this many processes, if all of their hosts have it.
     pub fn take_beside(&mut self, processes: u64, hosts: &[String], demand: Demand, urgency: Urgency) -> bool {
-        let Some(hosts) = hosts.iter().map(|host| self.index(host)).collect::<Option<Vec<_>>>() else { return false };
-        let fits = |host: &usize| self.room.fits_in_group(*host, (processes + demand.processes) / hosts.len() as u64);
-        (urgency == Urgency::Always || hosts.iter().all(fits)) && self.room.take_on(&hosts, demand, urgency)
+        let processes = if urgency == Urgency::IfStuck { processes + demand.processes } else { 0 };
+        self.group_hosts(processes, hosts).is_some_and(|hosts| self.room.take_on(&hosts, demand, urgency))
+    }
+
+    /// Keeps what comes next of that room, and says whether it did.
+    pub fn keep_beside(&mut self, processes: u64, hosts: &[String], demand: Demand) -> bool {
+        self.group_hosts(processes + demand.processes, hosts).is_some_and(|hosts| self.room.keep_on(&hosts, demand))
+    }
+
+    /// These hosts' numbers, if a cluster and its copies may have so many processes on them.
+    fn group_hosts(&self, processes: u64, hosts: &[String]) -> Option<Vec<usize>> {
+        let fits = |host: &usize| self.room.fits_in_group(*host, processes / hosts.len() as u64);
+        hosts.iter().map(|host| self.index(host).filter(fits)).collect()
     }
 
     /// How many copies of a cluster its hosts have the descriptors for, and the host that has the fewest.

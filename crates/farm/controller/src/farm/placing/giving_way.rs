@@ -1,0 +1,83 @@
+//! A paused trunk uses no core, so it counts against no share. But it holds memory, processes and descriptors, and gives
+//! those up to a batch that has the better right to them. It boots again when its own turn comes.
+
+use crate::farm::{
+    leader::Leader,
+    state::{Activity, Farm, Recording},
+};
+use lockstep_api::{ClusterId, Team};
+use lockstep_placing::Quota;
+use std::{collections::HashMap, sync::Arc, time::Duration};
+
+/// One trunk goes at a time, and its host's figures must show that before the next does.
+const GAP: Duration = Duration::from_secs(1);
+/// Only the first few that keep room are looked at.
+const MOST_KEEPERS: usize = 8;
+
+/// What a team's batches have on hosts.
+#[derive(Clone, Copy, Default)]
+struct Holding {
+    clusters: usize,
+    trunks: usize,
+}
+
+/// Follows a round in which room was kept for these batches.
+pub fn make_way(leader: &Arc<Leader>, farm: &mut Farm, keepers: &[String]) {
+    if keepers.is_empty() || farm.agenda.is_making_way {
+        return;
+    }
+    if let Some((trunk, keeper)) = farm.trunk_in_the_way(keepers) {
+        tracing::info!(cluster = %trunk, batch = keeper, "a paused trunk gives way");
+        leader.discard(farm, trunk, Vec::new());
+    }
+    farm.agenda.is_making_way = true;
+    let later = leader.clone();
+    leader.spawn(async move {
+        tokio::time::sleep(GAP).await;
+        later.farm().agenda.is_making_way = false;
+        later.replan.notify_one();
+    });
+}
+
+impl Farm {
+    /// Those on crowded hosts, with their batches. A trunk that has several branches at work is not idle: their ends bring room.
+    fn idle_trunks(&self) -> Vec<(ClusterId, &str)> {
+        let hosts = (0..self.plan.names.len()).filter(|host| self.plan.room.is_crowded(*host));
+        let trunks = hosts.flat_map(|host| &self.plan.parts[host]).filter(|part| part.is_trunk);
+        let idle = |id: ClusterId| {
+            let batch = self.clusters.get(&id)?.batch()?;
+            let jobs =
+                || self.batches.get(batch).and_then(|it| it.queue.as_ref()).into_iter().flat_map(|it| it.waiting());
+            let open =
+                jobs().find(|open| open.replicas.iter().any(|it| it.cluster == id && it.activity == Activity::Idle))?;
+            let is_busy = self.plan.running.count(batch) > jobs().map(|open| open.replicas.len()).sum();
+            (open.recording != Recording::Taking && !is_busy).then_some((id, batch))
+        };
+        trunks.filter_map(|part| idle(part.cluster)).collect()
+    }
+
+    /// The youngest that must give way to one of these batches, and that batch.
+    fn trunk_in_the_way<'a>(&self, keepers: &'a [String]) -> Option<(ClusterId, &'a str)> {
+        let (trunks, mut holdings) = (self.idle_trunks(), HashMap::<Team, Holding>::new());
+        trunks.first()?;
+        for (id, cluster) in self.clusters.iter().filter(|(_, cluster)| cluster.batch().is_some()) {
+            let holding = holdings.entry(cluster.origin.team()).or_default();
+            holding.clusters += 1;
+            holding.trunks += usize::from(self.replica(*id).is_some());
+        }
+        let standing = |team: &Team| (holdings.get(team).copied().unwrap_or_default(), self.quota(team));
+        let gives_way = |batch: &str, keeper: &str| {
+            let [team, other] = [batch, keeper].map(Team::of_batch);
+            if team == other {
+                return self.batches[batch].record.priority < self.batches[keeper].record.priority;
+            }
+            let ((own, Quota { weight, most, .. }), (theirs, quota)) = (standing(&team), standing(&other));
+            // The other team must not be the one to give way once it has the room.
+            own.trunks > most || own.clusters * quota.weight as usize > (theirs.clusters + 1) * weight as usize
+        };
+        keepers.iter().take(MOST_KEEPERS).find_map(|keeper| {
+            let yielding = trunks.iter().filter(|(_, batch)| gives_way(batch, keeper));
+            yielding.max_by_key(|(id, _)| self.clusters[id].placed).map(|(id, _)| (*id, &**keeper))
+        })
+    }
+}
