@@ -148,3 +148,25 @@ fn paused_trunks_of_many_prefixes_leave_their_branches_room() {
     let reports = nodes.lockstep(&Vec::from_iter(command)).exits(0).json_lines();
     assert!(reports.len() == 10 && reports.iter().all(|report| report["flaky"] != true), "{reports:?}");
 }
+
+#[test]
+fn a_verdict_adds_little_to_the_log_however_many_assertions_broke_and_none_is_lost() {
+    let nodes = Nodes::new(1);
+    let _nodes = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 1));
+    let line = |nth: u32| {
+        let key = String::from_iter(nth.to_string().bytes().map(|digit| char::from(digit - b'0' + b'k')));
+        let message = format!("key{key} is kept{}", " in the table".repeat(70));
+        let broken = serde_json::json!({ "assert_type": "always", "message": message, "hit": true, "must_hit": true, "condition": false });
+        format!("{}\n", serde_json::json!({ "antithesis_assert": broken }))
+    };
+    nodes.write("lines", String::from_iter((0..300).map(line)));
+    let member = "[[member]]\nname = 'm'\nverdict = true\nfiles = { '/lines' = 'lines' }\n";
+    nodes.submit("b", &format!("{member}command = ['dd', 'if=/lines', 'of=/run/lockstep/assertions', 'bs=1M']"), &[]);
+    nodes.collect("b", 1);
+    let sizes = crate::support::files_in(nodes.path("data/objects/state"))
+        .into_iter()
+        .filter(|path| path.to_string_lossy().contains("entry-"));
+    let largest = sizes.filter_map(|path| path.metadata().ok()).map(|found| found.len()).max();
+    assert!(largest < Some(64 << 10), "{largest:?}");
+    assert_eq!(nodes.call("GET", "/v1/batches/b/failures", &serde_json::Value::Null).as_array().unwrap().len(), 300);
+}

@@ -96,6 +96,7 @@ mod short_work;
 mod shutdowns;
 mod signal_faults;
 mod small_disks;
+mod small_files;
 mod snapshot_examples;
 mod snapshots;
 mod socket_memory;

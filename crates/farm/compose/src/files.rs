@@ -3,7 +3,7 @@
 use crate::{
     Result,
     merge::{merge, normalize},
-    node::{Map, Node, Source, Value},
+    node::{Map, Node, Value},
     variables::{self, Values, Variables},
     yaml,
 };
@@ -49,6 +49,7 @@ fn deeper(node: &Node, depth: usize) -> Result<usize> {
 
 fn documents(file: &Path, folder: &Path, variables: &Variables) -> Result<Vec<Map>> {
     let prepare = |mut document: Node| {
+        variables.count(&document, document.memory_bytes())?;
         variables::interpolate(&mut document, variables)?;
         let mut top = document.map()?;
         if let Some(Node { value: Value::Map(services), .. }) = top.get_mut("services") {
@@ -56,7 +57,7 @@ fn documents(file: &Path, folder: &Path, variables: &Variables) -> Result<Vec<Ma
         }
         Ok(top)
     };
-    yaml::parse(&Source::read(file, folder)?)?.into_iter().map(prepare).collect()
+    yaml::parse(&variables.read(file, folder)?)?.into_iter().map(prepare).collect()
 }
 
 fn include(item: &Node, outer: &Variables, depth: usize) -> Result<Map> {
@@ -86,6 +87,7 @@ fn extended(service: &Node, siblings: &Map, variables: &Variables, depth: usize)
     let others = others.as_ref().unwrap_or(siblings);
     let base =
         others.get(&name).ok_or_else(|| node.error(format!("there is no service `{name}` to extend"), "add it"))?;
+    variables.count(&node, base.memory_bytes())?;
     let mut whole = extended(base, others, variables, deeper(&node, depth)?)?.map()?;
     merge(&mut whole, own);
     Ok(service.with(Value::Map(whole)))

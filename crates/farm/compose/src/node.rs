@@ -28,6 +28,8 @@ pub struct Node {
 }
 
 pub type Map = BTreeMap<String, Node>;
+/// Even a map of one entry has room for eleven.
+pub const MAP_BYTES: usize = 11 * size_of::<(String, Node)>();
 
 #[derive(Clone)]
 pub enum Value {
@@ -97,6 +99,19 @@ impl Node {
 
     pub fn with_map<'a>(&self, entries: impl IntoIterator<Item = (&'a str, &'a str)>) -> Self {
         self.with(Value::Map(entries.into_iter().map(|(key, text)| (key.to_owned(), self.with_text(text))).collect()))
+    }
+
+    /// About what it takes of memory.
+    pub fn memory_bytes(&self) -> usize {
+        let own = match &self.value {
+            Value::Null => 0,
+            Value::Text(text) => text.len(),
+            Value::List(items) => items.iter().map(Self::memory_bytes).sum(),
+            Value::Map(map) => {
+                map.iter().map(|(key, value)| key.len() + value.memory_bytes()).sum::<usize>() + MAP_BYTES
+            }
+        };
+        size_of::<Self>() + own
     }
 
     pub fn is_null(&self) -> bool {

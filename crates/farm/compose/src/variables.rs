@@ -4,6 +4,7 @@ use crate::{
     Result,
     node::{Node, Source, Value},
 };
+use lockstep_episode::Expansion;
 use std::{
     cell::RefCell,
     collections::{BTreeMap, BTreeSet},
@@ -16,6 +17,7 @@ type Lookup<'a> = &'a dyn Fn(&str) -> Option<String>;
 
 const MAX_DEPTH: usize = 64;
 const MAX_VALUE_BYTES: usize = 1 << 20;
+const LEAST_FILE_BYTES: usize = 16 << 10;
 const HELP: &str = "set it in the environment or in .env, or write `$$` for a dollar sign that is to stay";
 
 #[derive(Clone, Default)]
@@ -23,6 +25,8 @@ pub struct Variables {
     pub values: Values,
     /// The names that were asked for, of these or of any that were made from them.
     pub used: Rc<RefCell<BTreeSet<String>>>,
+    /// What the whole project has come to.
+    expansion: Expansion,
 }
 
 impl Variables {
@@ -32,7 +36,30 @@ impl Variables {
     }
 
     pub fn over(&self, others: impl IntoIterator<Item = (String, String)>) -> Self {
-        Self { values: others.into_iter().chain(self.values.clone()).collect(), used: self.used.clone() }
+        Self {
+            values: others.into_iter().chain(self.values.clone()).collect(),
+            used: self.used.clone(),
+            expansion: self.expansion.clone(),
+        }
+    }
+
+    /// Counts bytes that the project comes to because of a node.
+    pub fn count(&self, node: &Node, bytes: usize) -> Result<()> {
+        self.expansion.add(bytes).map_err(|excess| node.error(excess.message, excess.help))
+    }
+
+    /// Reads one of the project's files, which counts each time.
+    pub fn read(&self, path: &Path, folder: &Path) -> Result<Rc<Source>> {
+        // Each may get a copy of the variables.
+        let own: usize =
+            self.values.iter().map(|(name, value)| 2 * size_of::<String>() + name.len() + value.len()).sum();
+        let source = Source::read(path, folder)?;
+        self.count(&source.node(1), own + source.text.len().max(LEAST_FILE_BYTES)).map(|()| source)
+    }
+
+    /// Past the project's limit no value is copied, and the next count fails.
+    fn copy(&self, value: Option<&String>) -> Option<String> {
+        value.filter(|value| self.expansion.add(value.len()).is_ok()).cloned()
     }
 }
 
@@ -41,8 +68,9 @@ pub fn interpolate(node: &mut Node, variables: &Variables) -> Result<()> {
     match &mut node.value {
         Value::Null => Ok(()),
         Value::Text(text) => {
-            let filled = fill(text, &|name| variables.get(name).cloned());
-            filled.map(|filled| *text = filled).map_err(|why| node.error(why, HELP))
+            let filled = fill(text, &|name| variables.copy(variables.get(name))).map(|filled| *text = filled);
+            variables.count(node, 0)?;
+            filled.map_err(|why| node.error(why, HELP))
         }
         Value::List(items) => items.iter_mut().try_for_each(|item| interpolate(item, variables)),
         Value::Map(map) => map.values_mut().try_for_each(|value| interpolate(value, variables)),
@@ -103,12 +131,12 @@ fn expand(inside: &str, lookup: Lookup) -> Result<String, String> {
 
 /// Adds what a file such as `.env` sets to `own`. Its values may name those, and the `outer` ones, which win.
 pub fn read_file(path: &Path, is_raw: bool, outer: &Variables, own: &mut Values) -> Result<()> {
-    let source = Source::read(path, path)?;
+    let source = outer.read(path, path)?;
     let mut rest = source.text.trim_start();
     while !rest.is_empty() {
         let before = &source.text[..source.text.len() - rest.len()];
         let refuse = |why: String, help| source.node(before.matches('\n').count() + 1).error(why, help);
-        let lookup = |name: &str| outer.get(name).or(own.get(name)).cloned();
+        let lookup = |name: &str| outer.copy(outer.get(name).or(own.get(name)));
         let (line, next) = rest.split_once('\n').unwrap_or((rest, ""));
         let (name, value, next) = match line.split_once(['=', ':']) {
             _ if line.starts_with('#') => ("", None, next),
@@ -126,7 +154,7 @@ pub fn read_file(path: &Path, is_raw: bool, outer: &Variables, own: &mut Values)
         own.extend(value.map(|value| (name.to_owned(), value)));
         rest = next.trim_start();
     }
-    Ok(())
+    outer.count(&source.node(1), 0)
 }
 
 /// The value at the start of some text, and what follows it.

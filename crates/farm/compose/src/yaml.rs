@@ -2,7 +2,7 @@
 
 use crate::{
     Result,
-    node::{Map, Node, Source, Tag, Value},
+    node::{MAP_BYTES, Map, Node, Source, Tag, Value},
 };
 use saphyr_parser::{Event, Parser, ScalarStyle, StrInput};
 use std::{collections::HashMap, rc::Rc};
@@ -17,11 +17,19 @@ struct Reader<'a> {
     /// Each with its size.
     anchors: HashMap<usize, (Node, usize)>,
     bytes: usize,
+    /// Of the anchors' own copies.
+    anchored_bytes: usize,
 }
 
 /// A file's documents.
 pub fn parse(source: &Rc<Source>) -> Result<Vec<Node>> {
-    let mut reader = Reader { parser: Parser::new_from_str(&source.text), source, anchors: HashMap::new(), bytes: 0 };
+    let mut reader = Reader {
+        parser: Parser::new_from_str(&source.text),
+        source,
+        anchors: HashMap::new(),
+        bytes: 0,
+        anchored_bytes: 0,
+    };
     std::iter::from_fn(|| reader.next(0).transpose()).collect()
 }
 
@@ -39,9 +47,7 @@ impl Reader<'_> {
         })?;
         let (mut node, bytes_before) = (self.source.node(span.start.line()), self.bytes);
         self.bytes += size_of::<Node>();
-        if depth > MAX_DEPTH || self.bytes > MAX_BYTES {
-            return Err(node.error("it is nested too deeply, or its aliases make it too large", "simplify it"));
-        }
+        self.check_size(&node, depth)?;
         let (anchor, tag);
         (node.value, anchor, tag) = match event {
             Event::Alias(anchor) => {
@@ -68,12 +74,22 @@ impl Reader<'_> {
             _ => None,
         };
         if anchor > 0 {
+            self.anchored_bytes += self.bytes - bytes_before;
+            self.check_size(&node, depth)?;
             self.anchors.insert(anchor, (node.clone(), self.bytes - bytes_before));
         }
         Ok(Some(node))
     }
 
+    fn check_size(&self, node: &Node, depth: usize) -> Result<()> {
+        if depth > MAX_DEPTH || self.bytes.max(self.anchored_bytes) > MAX_BYTES {
+            return Err(node.error("it is nested too deeply, or its aliases make it too large", "simplify it"));
+        }
+        Ok(())
+    }
+
     fn mapping(&mut self, depth: usize) -> Result<Map> {
+        self.bytes += MAP_BYTES;
         let (mut own, mut merged) = (Map::new(), Vec::new());
         while let Some(key) = self.next(depth)? {
             let (name, value) = (key.text()?, self.next(depth)?.unwrap_or_else(|| key.with(Value::Null)));

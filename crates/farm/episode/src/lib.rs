@@ -3,12 +3,14 @@
 //! An [`Episode`] is the resolved form that the farm stores and runs: members are expanded, faults name members by
 //! index, and times are nanoseconds of cluster time. [`load`] makes one from an episode file.
 
+mod expansion;
 mod fault;
 mod file;
 pub mod limits;
 mod model;
 mod mute;
 mod outline;
+mod patterns;
 mod prefix;
 mod seed;
 mod service;
@@ -22,6 +24,7 @@ mod upgrade;
 mod validate;
 mod zones;
 
+pub use expansion::Expansion;
 pub use fault::{
     Action, Clock, Condition, Corrupt, Disk, Fault, FaultLine, InForce, Link, Partition, Shutdown, Signalling,
     Throttle, Wipe,
@@ -35,6 +38,7 @@ pub use model::{
     folder_name, member_address,
 };
 pub use mute::{MAX_MUTES, mutes};
+pub use patterns::HeldPatterns;
 pub use prefix::PrefixKey;
 pub use seed::{branch_seed, derive_seed, repeat_seed, trunk_seed};
 pub use service::{

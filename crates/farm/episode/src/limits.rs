@@ -4,6 +4,10 @@
 pub const MAX_MEMBERS: usize = 250;
 /// Faults of one episode, or of one branch.
 pub const MAX_FAULTS: usize = 10_000;
+/// Faults of all an episode's branches together.
+pub const MAX_BRANCHES_FAULTS: usize = 2_000_000;
+/// What a file's members, or a Compose project's files, come to with every variable, count and alias spelled out.
+pub const MAX_EXPANDED_BYTES: usize = 256 << 20;
 /// Branches of one episode, drawn ones included.
 pub const MAX_BRANCHES: usize = 10_000;
 /// The size of an episode file.

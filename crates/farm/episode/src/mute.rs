@@ -1,22 +1,17 @@
 //! Patterns of known failures.
 
 use crate::Invalid;
-use regex::{Regex, RegexBuilder};
+use crate::patterns::compile;
 
 /// The most that a sweep may list. An episode may list those of ten.
 pub(crate) const MAX_OF_SWEEP: usize = 100;
 pub const MAX_MUTES: usize = 10 * MAX_OF_SWEEP;
-const MAX_PATTERN_BYTES: usize = 1 << 20;
-
-fn compile(pattern: &str) -> Result<Regex, regex::Error> {
-    RegexBuilder::new(pattern).size_limit(MAX_PATTERN_BYTES).build()
-}
 
 /// Whether a pattern of `mute` is found in a message. People paste messages, so it also counts as plain text.
 ///
 /// It is only that if, as a regular expression, it would cover more than it names: each field of a pasted line, or any text.
 pub fn mutes(pattern: &str, message: &str) -> bool {
-    let matches = |regex: Regex| regex.is_match(message) && !regex.is_match("");
+    let matches = |regex: std::sync::Arc<regex::Regex>| regex.is_match(message) && !regex.is_match("");
     message.contains(pattern) || !pattern.contains(" | ") && compile(pattern).is_ok_and(matches)
 }
 

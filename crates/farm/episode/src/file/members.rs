@@ -37,6 +37,9 @@ pub fn expand<'a>(
         }
         validate::check_member_count(usize::from(total) + usize::from(count)).within(table)?;
         let shared = shared_settings(table, file.image.as_ref(), vars, sources, measured)?;
+        let strings = 2 * shared.files.len() + shared.results.len() + shared.follow.len() + table.env.len();
+        let text = serde_json::to_vec(&(&shared, Vec::from_iter(table.env.keys()))).unwrap_or_default();
+        vars.1.add(usize::from(count) * (text.len() + strings * size_of::<String>())).within(table)?;
         // Earlier releases spelled branches out with no `table`, which is then guessed.
         let is_known = table.count.is_some() || file.as_branch.is_empty();
         let its_table = table.table.clone().or(is_known.then(|| table.name.clone())).unwrap_or_default();
@@ -44,20 +47,24 @@ pub fn expand<'a>(
             let name = if table.count.is_some() { format!("{}{index}", table.name) } else { table.name.clone() };
             let vars = vars.of_member(&name, index, member_address(total + index));
             let zone = table.zone.as_ref().and_then(|zones| zones.0.iter().cycle().nth(index.into()));
-            let zone = zone.map(|zone| vars.fill(zone));
+            let zone = zone.map(|zone| vars.fill(zone)).transpose()?;
             let vars = vars.in_zone(zone.as_deref());
-            let command = table.command.iter().map(|word| vars.fill(word)).collect();
-            let env = table.env.iter().map(|(key, value)| (key.clone(), vars.fill(value))).collect();
-            Member { name, table: its_table.clone(), zone, command, env, ..shared.clone() }
+            let command = table.command.iter().map(|word| vars.fill(word)).collect::<Result<_, _>>()?;
+            let env = table
+                .env
+                .iter()
+                .map(|(key, value)| Ok((key.clone(), vars.fill(value)?)))
+                .collect::<Result<_, Invalid>>()?;
+            Ok(Member { name, table: its_table.clone(), zone, command, env, ..shared.clone() })
         });
-        groups.push(Group { table, members: members.collect() });
+        groups.push(Group { table, members: members.collect::<Result<_, Invalid>>().within(table)? });
         total += count;
     }
     Ok(groups)
 }
 
 fn count_of(table: &MemberTable, vars: &Vars) -> Result<u16, Invalid> {
-    let count = table.count.as_ref().map_or("1".to_owned(), |count| vars.fill(&count.0));
+    let count = table.count.as_ref().map_or(Ok("1".to_owned()), |count| vars.fill(&count.0))?;
     let help = match count.contains('{') {
         true => "give that variable a value in [vars], or with `--set`".to_owned(),
         false => format!("use a whole number from 1 to {}", limits::MAX_MEMBERS),
@@ -79,7 +86,7 @@ fn shared_settings(
             check_size(&source, written)?;
             measured.insert(source.clone());
         }
-        Ok(GuestFile { path: tidy(&vars.fill(path)), source: Source::Local(source) })
+        Ok(GuestFile { path: tidy(&vars.fill(path).within(written)?), source: Source::Local(source) })
     });
     let image = table.image.as_ref().or(default_image);
     // A name needs its tag or digest, so that no registry is asked for a misspelt path.
@@ -88,7 +95,7 @@ fn shared_settings(
             && !text.starts_with(['.', '/'])
             && image.is_some_and(|image| !sources.folder_of(image).join(text).exists())
     };
-    let image_name = image.map(|image| vars.fill(&image.to_string_lossy())).filter(is_name);
+    let image_name = image.map(|image| vars.fill(&image.to_string_lossy()).within(image)).transpose()?.filter(is_name);
     let image = image.filter(|_| image_name.is_none()).map(|image| existing(image, vars, sources)).transpose()?;
     Ok(Member {
         name: String::new(),
@@ -117,7 +124,7 @@ fn shared_settings(
 
 /// The real path of a file or folder that the episode names.
 fn existing(written: &At<PathBuf>, vars: &Vars, sources: &Sources) -> Result<PathBuf, Problem> {
-    let path = sources.folder_of(written).join(vars.fill(&written.to_string_lossy()));
+    let path = sources.folder_of(written).join(vars.fill(&written.to_string_lossy()).within(written)?);
     let problem = |what: String, help| Problem::new(Some(written.span()), format!("{}: {what}", path.display()), help);
     let real = fs::canonicalize(&path).map_err(|error| {
         let help = similar_file(&path.file_name().unwrap_or_default().to_string_lossy(), path.parent());

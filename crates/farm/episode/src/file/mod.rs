@@ -260,10 +260,17 @@ fn warp(file: &EpisodeFile) -> Result<Warp, Problem> {
 
 fn branches(file: &EpisodeFile, episode: &Episode, names: &Names, is_typed: bool) -> Result<Vec<Branch>, Problem> {
     let mut branches = Vec::new();
-    let mut taken = HashSet::new();
+    let (mut taken, mut all_faults) = (HashSet::new(), 0);
+    let mut count = |faults: &[crate::Fault]| {
+        all_faults += faults.len();
+        let help = || format!("the most is {} in all", limits::MAX_BRANCHES_FAULTS);
+        let refusal = || crate::Invalid::new("fault", "the branches have too many faults together", help());
+        (all_faults <= limits::MAX_BRANCHES_FAULTS).then_some(()).ok_or_else(refusal)
+    };
     for written in &file.branch {
         validate::check_branch_name(&written.name, &mut taken).within(written)?;
         let faults = names.faults(episode, &written.fault, episode.fork_at_ns.unwrap_or(0), is_typed)?;
+        count(&faults).within(written)?;
         branches.push(Branch { name: written.name.clone(), faults, trunk: written.trunk });
     }
     for (written, rules) in file.sweep.iter().zip(&episode.sweeps) {
@@ -271,6 +278,7 @@ fn branches(file: &EpisodeFile, episode: &Episode, names: &Names, is_typed: bool
         for number in 0..written.count {
             let branch = sweep::branch(written, rules, episode, number).within(written)?;
             validate::check_branch_name(&branch.name, &mut taken).within(written)?;
+            count(&branch.faults).within(written)?;
             branches.push(branch);
         }
     }

@@ -1,7 +1,7 @@
 //! `{NAME}` in an episode file.
 
 use super::{error::Problem, syntax::EpisodeFile};
-use crate::suggest;
+use crate::{Expansion, Invalid, limits::MAX_COMMAND_BYTES, suggest};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The names that each member fills in for itself.
@@ -16,12 +16,12 @@ pub const BRACE: &str = "brace";
 /// Text that is filled in to give this, in a file whose only variable is [`BRACE`].
 pub fn escape(text: &str) -> String {
     let spelled = |name: &str| (name.to_owned(), format!("{{{BRACE}}}{name}}}"));
-    Vars(MEMBERS_OWN.into_iter().chain([BRACE, ZONE]).map(spelled).collect()).fill(text)
+    Vars(MEMBERS_OWN.into_iter().chain([BRACE, ZONE]).map(spelled).collect(), <_>::default()).pieces(text).collect()
 }
 
 /// What names in braces stand for.
 #[derive(Clone)]
-pub struct Vars(pub BTreeMap<String, String>);
+pub struct Vars(pub BTreeMap<String, String>, pub Expansion);
 
 impl Vars {
     /// The file's `[vars]`, with `set` laid over them. `text` is the whole file.
@@ -35,13 +35,16 @@ impl Vars {
             check_name(name).map_err(|(message, help)| Problem::new(None, message, help))?;
             vars.insert(name.clone(), value.clone());
         }
-        Ok(Self(vars))
+        Ok(Self(vars, Expansion::default()))
     }
 
     /// These and one member's own.
     pub fn of_member(&self, name: &str, index: u16, address: std::net::Ipv4Addr) -> Self {
         let own = [name.to_owned(), index.to_string(), address.to_string()];
-        Self(self.0.clone().into_iter().chain(MEMBERS_OWN.map(str::to_owned).into_iter().zip(own)).collect())
+        Self(
+            self.0.clone().into_iter().chain(MEMBERS_OWN.map(str::to_owned).into_iter().zip(own)).collect(),
+            self.1.clone(),
+        )
     }
 
     pub fn in_zone(mut self, zone: Option<&str>) -> Self {
@@ -50,16 +53,21 @@ impl Vars {
     }
 
     /// Replaces each known `{NAME}`, but not a shell's `${NAME}`. Values are not looked at again.
-    pub fn fill(&self, text: &str) -> String {
-        let mut pieces = text.split('{');
-        let mut before = pieces.next().unwrap_or_default();
-        let mut filled = before.to_owned();
-        for piece in pieces {
-            let known = piece.split_once('}').and_then(|(name, rest)| Some([self.0.get(name)?.as_str(), rest]));
-            filled.extend(known.filter(|_| !before.ends_with('$')).unwrap_or(["{", piece]));
-            before = piece;
+    pub fn fill(&self, text: &str) -> Result<String, Invalid> {
+        let bytes: usize = self.pieces(text).map(str::len).sum();
+        if bytes > text.len() + MAX_COMMAND_BYTES {
+            let message = format!("variables make one value longer than {} KiB", MAX_COMMAND_BYTES >> 10);
+            return Err(Invalid::new("vars", message, "keep data in `files`"));
         }
-        filled
+        self.1.add(size_of::<String>() + bytes).map(|()| self.pieces(text).collect())
+    }
+
+    fn pieces<'a>(&'a self, text: &'a str) -> impl Iterator<Item = &'a str> {
+        let later = text.split('{').zip(text.split('{').skip(1)).flat_map(|(before, piece)| {
+            let known = piece.split_once('}').and_then(|(name, rest)| Some([self.0.get(name)?.as_str(), rest]));
+            known.filter(|_| !before.ends_with('$')).unwrap_or(["{", piece])
+        });
+        text.split('{').take(1).chain(later)
     }
 }
 

@@ -174,6 +174,7 @@ impl Batches<'_> {
                         reach,
                         untried: false,
                         failures,
+                        has_more_failures: false,
                     };
                     heard.kept.push(batch.append(id, &verdict));
                 }

@@ -93,7 +93,9 @@ impl<'a> Failures<'a> {
         let mut totals = totals.lock_owned().await;
         let mut chunks = self.chunks(id, totals.verdicts..kept);
         while let Some(verdicts) = chunks.try_next().await? {
-            verdicts.iter().for_each(|verdict| totals.add(verdict));
+            for verdict in verdicts {
+                totals.add(&Verdicts::of(self.leader).whole(verdict).await?);
+            }
             tokio::task::yield_now().await;
         }
         Ok(totals)
@@ -120,7 +122,11 @@ impl<'a> Failures<'a> {
         while rows.len() < most
             && let Some(verdicts) = chunks.try_next().await?
         {
-            rows.extend(verdicts.into_iter().zip(&mut seqs).filter(is_chosen).map(row).take(most - rows.len()));
+            for (verdict, seq) in verdicts.into_iter().zip(&mut seqs) {
+                let needs_all = query.cause.is_some() && rows.len() < most;
+                let verdict = if needs_all { Verdicts::of(self.leader).whole(verdict).await? } else { verdict };
+                rows.extend(Some((verdict, seq)).filter(|it| rows.len() < most && is_chosen(it)).map(row));
+            }
             tokio::task::yield_now().await;
         }
         Ok(rows)

@@ -100,9 +100,12 @@ impl Batches<'_> {
             return Ok(());
         }
         let later = Verdicts::of(self.leader).loose_from(id, batch.kept()).await?;
-        later.iter().for_each(|verdict| batch.count(verdict));
+        for verdict in later.iter().cloned() {
+            let needs_all = batch.record.fingerprints.len() < crate::farm::state::MAX_FINGERPRINTS;
+            batch.count(&if needs_all { Verdicts::of(self.leader).whole(verdict).await? } else { verdict });
+        }
         let (progress, later) = (batch.record.progress.clone(), later.iter().map(|verdict| verdict.slot).collect());
-        batch.open(id, self.leader.objects().value(&batch.record.submission).await?);
+        batch.compile_and_open(id, self.leader.objects().value(&batch.record.submission).await?).await?;
         Searches::of(self.leader).restore(id, batch, Saved { progress, later, snapshot: None }).await?;
         if let Some(queue) = &mut batch.queue {
             for (_, (file, hosts)) in self.leader.store().all::<(u32, Vec<String>)>(&proven_folder(id)).await? {

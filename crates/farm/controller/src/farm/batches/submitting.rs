@@ -77,7 +77,7 @@ impl Batches<'_> {
         });
         let earlier = self.earlier_digest(id, &batch.record.submission).await?;
         let digest = earlier.unwrap_or_else(|| batch.record.submission.clone());
-        let source = &batch.open(id, submission).source;
+        let source = &batch.compile_and_open(id, submission).await?.source;
         (batch.record.slots, batch.stored.status) = (source.left().unwrap_or(0), source.status());
         self.leader.obey(Subject::Batch(id.to_owned()), || self.add(id, batch, &digest))??;
         drop(accepting);

@@ -80,6 +80,18 @@ impl<'a> Verdicts<'a> {
         Ok(())
     }
 
+    /// A stored verdict with all its failures, unless its report has been lost.
+    pub async fn whole(self, mut verdict: VerdictRecord) -> Result<VerdictRecord> {
+        if verdict.has_more_failures {
+            let report = match self.leader.objects().status_in_term(verdict.cluster, verdict.term, usize::MAX).await {
+                Err(error) if error.kind == ErrorKind::Damaged => None,
+                status => status?.and_then(|(status, _)| status.report),
+            };
+            verdict.failures = report.map_or(verdict.failures, |report| report.failures);
+        }
+        Ok(verdict)
+    }
+
     /// Whether one of a team's verdicts is this cluster's. It may read them all.
     pub async fn any_names(self, team: &lockstep_api::Team, cluster: lockstep_api::ClusterId) -> Result<bool> {
         let all = Vec::from_iter(self.leader.farm().batches.iter().map(|(id, batch)| (id.clone(), batch.kept())));

@@ -40,6 +40,12 @@ pub fn unexpected() -> Error {
     ErrorKind::Internal.because("an agent gave the wrong kind of answer")
 }
 
+/// Compiles an episode's patterns of `mute` on a thread that may block, and under no lock.
+pub async fn compiled_patterns(episode: Option<&Episode>) -> Result<lockstep_episode::HeldPatterns> {
+    let Some(compile) = episode.and_then(lockstep_episode::HeldPatterns::of) else { return Ok(<_>::default()) };
+    Ok(tokio::task::spawn_blocking(compile).await?)
+}
+
 impl Leader {
     /// Refuses episodes that could never start.
     pub(in crate::farm) async fn check_episodes(&self, episodes: &mut [Episode]) -> Result<()> {
@@ -48,6 +54,7 @@ impl Leader {
             tokio::task::coop::consume_budget().await;
             let name = episode.name.clone();
             let refuse = |why: String| ErrorKind::BadInput.because(format!("episode {name:?}: {why}"));
+            let _patterns = compiled_patterns(Some(episode)).await?;
             episode.validate().map_err(|invalid| refuse(format!("{}; {}", invalid.message, invalid.help)))?;
             if let Some(spread) = episode.spread.filter(|spread| hosts > 0 && usize::from(*spread) > hosts) {
                 return Err(refuse(format!("it asks to be spread over {spread} hosts, and the farm has {hosts}")));

@@ -161,6 +161,15 @@ impl Batch {
         }
     }
 
+    /// As [`Self::open`]. A search matches its patterns under the farm's lock, so they are compiled first.
+    pub async fn compile_and_open(&mut self, id: &str, submission: Submission) -> lockstep_api::Result<&mut Queue> {
+        let searched = submission.episodes.last().filter(|_| submission.search.is_some());
+        let patterns = crate::farm::clusters::launch::compiled_patterns(searched).await?;
+        let queue = self.open(id, submission);
+        queue.patterns = patterns;
+        Ok(queue)
+    }
+
     pub fn open(&mut self, id: &str, mut submission: Submission) -> &mut Queue {
         let (seed, date_ns) = (derive_seed(self.record.submitted_at_ns, id), self.record.submitted_at_ns);
         self.uploads = Some(uploads_of(&mut submission.episodes));
@@ -288,7 +297,7 @@ impl Batch {
 
     /// Gives the write that keeps one more verdict.
     pub fn append(&mut self, id: &str, verdict: &VerdictRecord) -> Write {
-        let write = Write::put(verdict_key(id, self.kept()), verdict);
+        let write = Write::put(verdict_key(id, self.kept()), &verdict.clone().bounded());
         self.count(verdict);
         self.uncommitted.stage(Change::Verdict(verdict.outcome));
         self.progress.send_replace(());

@@ -37,6 +37,7 @@ const SUSPECT_ANY_AFTER: usize = 10;
 const STARVED_WAIT: Duration = Duration::from_secs(5);
 
 pub struct Queue {
+    pub patterns: lockstep_episode::HeldPatterns,
     pub source: Box<dyn Source>,
     pub team: Team,
     /// The most clusters at once.
@@ -87,6 +88,7 @@ impl Queue {
         let (jobs, since) = (jobs.map_or(usize::MAX, |jobs| jobs as usize), Instant::now());
         Self {
             source,
+            patterns: <_>::default(),
             team: Team::OPERATOR,
             jobs,
             fail_fast: None,

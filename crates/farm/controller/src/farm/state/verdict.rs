@@ -32,6 +32,9 @@ pub struct VerdictRecord {
     pub untried: bool,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub failures: Vec<FailureKind>,
+    /// Those are only the first, and its cluster's report has them all.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_more_failures: bool,
 }
 
 impl Serialize for VerdictRecord {
@@ -47,11 +50,27 @@ impl<'de> Deserialize<'de> for VerdictRecord {
     }
 }
 
+/// What a verdict's failures may add to the farm's state, whatever its guests wrote.
+const MOST_FAILURE_BYTES: usize = 16 << 10;
+
 impl VerdictRecord {
     /// The name of the sweep that drew its faults. A run that is no branch stands for itself.
     pub fn sweep(&self) -> &str {
         let name = self.name.as_deref().unwrap_or_default();
         name.rsplit_once('-').filter(|_| self.slot.branch.is_some()).map_or(name, |(sweep, _)| sweep)
+    }
+
+    /// As it is stored.
+    pub fn bounded(mut self) -> Self {
+        let mut bytes = 0;
+        let fits = |failure: &&FailureKind| {
+            bytes += serde_json::to_vec(failure).expect("it is plain data").len();
+            bytes <= MOST_FAILURE_BYTES
+        };
+        let kept = self.failures.iter().take_while(fits).count();
+        self.has_more_failures |= kept < self.failures.len();
+        self.failures.truncate(kept);
+        self
     }
 
     /// What it goes by from batch to batch. A sweep draws its branches anew each time, so they count as one.

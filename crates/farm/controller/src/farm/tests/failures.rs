@@ -21,6 +21,7 @@ async fn add_verdicts(leader: &Arc<Leader>, id: &str, messages: Vec<String>) {
         let outcome = if message.is_empty() { Outcome::Pass } else { Outcome::Fail };
         let (slot, (term, name, losses, drawn, untried)) = (Slot { job, trunk: 0, branch: None }, Default::default());
         let verdict = VerdictRecord {
+            has_more_failures: false,
             slot,
             outcome,
             cluster: ClusterId(job.into()),
