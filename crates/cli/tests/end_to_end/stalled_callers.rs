@@ -1,6 +1,6 @@
 //! Thousands of one team's callers that stall hold up neither the leader nor another team.
 
-use crate::support::nodes::{Nodes, leaver};
+use crate::support::nodes::{Nodes, TOKEN, leaver};
 use crate::teams::{as_holder, new_token};
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit, setrlimit};
 use std::{
@@ -87,9 +87,20 @@ fn readers_of_results_hold_up_nobody_else() {
 
 #[test]
 fn readers_of_a_live_cluster_hold_up_nobody_else() {
-    let routes = ["logs?follow=true", "logs", "warps", "output"];
+    let routes = ["logs?follow=true", "logs", "warps", "output", "members/m/files?path=/etc/hostname"];
     let routes = routes.map(|route| format!("GET /v1/clusters/LIVE/{route}"));
     another_team_gets_its_verdict_beside(&routes.each_ref().map(String::as_str));
+}
+
+#[test]
+fn many_callers_save_and_record_one_cluster_at_once() {
+    let nodes = Nodes::new(1);
+    let _nodes = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 1));
+    let id = nodes.write("e.toml", TALKER).lockstep(&["start", "e.toml", "--until", "5s"]).ok();
+    let callers = [(100, "POST", "recording"), (20, "GET", "snapshot")].map(|(callers, method, route)| {
+        crowd(&nodes, TOKEN, callers, &format!("{method} /v1/clusters/{id}/{route}"), Default::default())
+    });
+    assert_eq!(Vec::from_iter(callers.iter().flatten().map(status)), ["200"; 120]);
 }
 
 #[test]

@@ -250,3 +250,68 @@ fn a_pasted_token_is_revoked_or_at_least_not_repeated() {
     nodes.lockstep(&["token", "revoke", &format!("{token} ")]).ok();
     assert!(as_holder(&nodes, &token, &["batches"]).exits(2).stderr.contains("revoked"));
 }
+
+#[test]
+fn a_capped_teams_paused_trunks_give_way_and_still_get_their_verdicts() {
+    let nodes = Nodes::new(1);
+    let _controller = nodes.controller(0, &["--data", "data"]);
+    let _agent = nodes.agent("a", 4);
+    let [red, blue] = ["red", "blue"].map(|team| new_token(&nodes, team, ALL));
+    nodes.lockstep(&["teams", "red", "--max-cores", "2"]).ok();
+    let own = as_holder(nodes.write("own.toml", SLEEPER), &red, &["start", "own.toml", "--until", "0s"]).ok();
+    let members = |count, nth| {
+        format!("[[member]]\nname = 'm'\ncount = {count}\nverdict = true\ncommand = ['sleep', '2{nth}']\n")
+    };
+    let branches = String::from_iter((0..1000).map(|nth| format!("[[branch]]\nname = 'b{nth}'\n")));
+    for nth in 0..3 {
+        nodes.write("red.toml", format!("fork_at = '1s'\n{}{branches}", members(1, nth)));
+        as_holder(&nodes, &red, &["run", "red.toml", "--fresh", "--batch", &format!("r{nth}"), "--detach"]).ok();
+    }
+    (0..3).for_each(|nth| nodes.await_verdicts(&format!("r{nth}@red"), 1));
+    nodes.lockstep(&["teams", "red", "--max-cores", "1"]).ok();
+    // With such caps it needs a host that has nothing else from the queue.
+    as_holder(
+        nodes.write("blue.toml", members(16, 0) + "memory = '1024GiB'"),
+        &blue,
+        &["run", "blue.toml", "--batch", "b", "--detach"],
+    )
+    .ok();
+    crate::support::eventually("the other team's verdict", || (nodes.batch("b@blue")["passed"] == 1).then_some(()));
+    nodes.lockstep(&["rm", &own]).ok();
+    for batch in (0..3).map(|nth| format!("r{nth}@red")) {
+        nodes.await_verdicts(&batch, 1);
+        nodes.lockstep(&["cancel", &batch]).ok();
+    }
+}
+
+#[test]
+fn revoking_a_token_ends_its_lifeline_on_a_follower() {
+    let nodes = Nodes::new(2);
+    let _controllers = [0, 1].map(|index| nodes.controller(index, &["--objects", "objects"]));
+    let token = new_token(&nodes, "red", ALL);
+    let follower = 1 - nodes.leader(&[0, 1]);
+    crate::support::eventually("a follower", || {
+        nodes.get(follower, "/readyz").filter(|said| said.contains("following"))
+    });
+    let mut lifeline = std::net::TcpStream::connect(nodes.controller_address(follower)).unwrap();
+    lifeline.set_read_timeout(Some(std::time::Duration::from_secs(60))).unwrap();
+    let request = format!("GET /v1/lifelines/1 HTTP/1.1\r\nHost: farm\r\nAuthorization: Bearer {token}\r\n\r\n");
+    std::io::Write::write_all(&mut lifeline, request.as_bytes()).unwrap();
+    let mut lines = BufReader::new(lifeline).lines();
+    assert!(lines.next().unwrap().unwrap().contains("200"));
+    nodes.lockstep(&["token", "revoke", &token]).ok();
+    assert!(lines.all(|line| line.is_ok()));
+}
+
+#[test]
+fn signing_out_of_the_page_ends_every_copy_of_that_cookie_and_no_other_session() {
+    let nodes = Nodes::new(1);
+    let _controller = nodes.controller(0, &["--data", "data"]);
+    let (token, page) = (new_token(&nodes, "red", "read"), nodes.controller_address(0));
+    let curl = |words: String| nodes.shell(&format!("curl -sS -o /dev/null -w '%{{http_code}}' {words}"));
+    let statuses = || ["one", "other"].map(|jar| curl(format!("-b {jar} {page}/batches")));
+    assert_eq!(["one", "other"].map(|jar| curl(format!("-c {jar} -d token={token} {page}/sign-in"))), ["303"; 2]);
+    assert_eq!(statuses(), ["200", "200"]);
+    curl(format!("-b one -X POST {page}/sign-out"));
+    assert_eq!(statuses(), ["401", "200"]);
+}

@@ -16,6 +16,8 @@ use std::{
 pub const FOLDER: &str = "recording";
 /// The episode as it ran, in the same folder.
 pub const EPISODE_FILE: &str = "episode.json";
+/// Either of those while it is written. It comes and goes, and no member's file has such a name.
+pub const DRAFT_FILE: &str = ".draft";
 const FORMAT: &str = "lockstep-recording-3";
 
 /// One part's share of a recording.
@@ -118,9 +120,7 @@ impl Piece {
         let mut bytes = postcard::to_extend(self, header(version)).expect("a recording is plain data");
         bytes.extend(blake3::hash(&bytes).as_bytes());
         fs::create_dir_all(folder)?;
-        // A caller may be reading an earlier one, so it is replaced and not written over.
-        let draft = folder.join(format!("{part}.new"));
-        fs::write(&draft, bytes).and_then(|()| fs::rename(&draft, folder.join(part.to_string())))
+        replace(&folder.join(part.to_string()), &bytes)
     }
 
     fn read(folder: &Path, part: u16, version: &str, check_room: CheckRoom) -> Result<Self, Unreadable> {
@@ -161,6 +161,12 @@ impl Piece {
         let body = bytes.get(format.len() + recorded.len() + 2..).unwrap_or_default();
         postcard::from_bytes(body).map_err(|error| damaged(&error))
     }
+}
+
+/// Writes a piece or the episode. A caller may be reading an earlier one, so that is not written over.
+pub fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let draft = path.with_file_name(DRAFT_FILE);
+    fs::write(&draft, bytes).and_then(|()| fs::rename(&draft, path))
 }
 
 /// Whether this version wrote the recording in a folder. It reads only the first line.

@@ -40,9 +40,13 @@ fn whole(source: &Source) -> Wanted {
 }
 
 /// Each piece becomes an entry of `files`, and must not win over one that the episode lays inside this one.
-fn entry(member: &Member, file: &GuestFile) -> Wanted {
-    let inside = member.files.iter().filter_map(|other| Path::new(&other.path).strip_prefix(&file.path).ok());
-    (file.source.clone(), inside.filter(|below| below != &Path::new("")).map(Path::to_owned).collect())
+fn entries(member: &Member) -> impl Iterator<Item = Wanted> {
+    let paths = BTreeSet::from_iter(member.files.iter().map(|file| Path::new(&file.path)));
+    member.files.iter().map(move |file| {
+        let inside =
+            paths.range(Path::new(&file.path)..).skip(1).map_while(|other| other.strip_prefix(&file.path).ok());
+        (file.source.clone(), inside.map(Path::to_owned).collect())
+    })
 }
 
 impl Client {
@@ -54,7 +58,7 @@ impl Client {
             wanted.extend(episode.follow.iter().map(|follow| whole(&follow.recording)));
             for member in &episode.members {
                 wanted.extend(member.image.iter().map(whole));
-                wanted.extend(member.files.iter().map(|file| entry(member, file)));
+                wanted.extend(entries(member));
             }
         }
         let images = HashSet::<&Source>::from_iter(episodes.iter().flat_map(|it| &it.members).flat_map(|it| &it.image));
@@ -83,12 +87,12 @@ impl Client {
             episode.follow.as_mut().and_then(|follow| rename(&mut follow.recording));
             for member in &mut episode.members {
                 member.image.as_mut().and_then(rename);
-                let entries_of = |file: &GuestFile| {
+                let entries_of = |(file, wanted): (&GuestFile, Wanted)| {
                     let at = |below: &str| PathBuf::from_iter(&Path::new(&file.path).join(below)).display().to_string();
-                    let pieces = pieces[&entry(member, file)].iter();
+                    let pieces = pieces[&wanted].iter();
                     Vec::from_iter(pieces.map(|(below, source)| GuestFile { path: at(below), source: source.clone() }))
                 };
-                member.files = member.files.iter().flat_map(entries_of).collect();
+                member.files = member.files.iter().zip(entries(member)).flat_map(entries_of).collect();
             }
         }
         Ok(Vec::from_iter(lacking))
@@ -226,5 +230,20 @@ impl Client {
 
     pub async fn ask_catalog(&self, request: crate::catalog::Request) -> Result<Vec<crate::catalog::StoredTrunk>> {
         self.ask(|| self.request(Method::POST, &["link", "trunks"]).json(&request)).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_of_very_many_entries_knows_those_inside_it() {
+        let paths = ["/a/b/c", "/a.x", "/a", "/a/d"].map(String::from).into_iter();
+        let paths = paths.chain((0..200_000).map(|nth| format!("/many/{nth}")));
+        let files = paths.map(|path| GuestFile { path, source: Source::Stored(String::new()) }).collect();
+        let member = Member { files, ..Member::new("m", ["true"]) };
+        let inside = entries(&member).map(|(_, inside)| inside).enumerate().filter(|(_, inside)| !inside.is_empty());
+        assert_eq!(Vec::from_iter(inside), [(2, vec!["b/c".into(), "d".into()])]);
     }
 }

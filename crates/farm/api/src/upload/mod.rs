@@ -106,8 +106,10 @@ pub fn archive_of(
     });
     let pieces = entries.map(move |entry| {
         let entry = entry?;
-        let (header, bytes) = header_of(&entry, name_of(entry.path()), &mut first_names)?;
-        let file = (bytes > 0).then(|| File::open(entry.path())).transpose()?;
+        // Another file may take its name at any time.
+        let file = entry.metadata()?.is_file().then(|| File::open(entry.path())).transpose()?;
+        let metadata = file.as_ref().map_or_else(|| Ok(entry.metadata()?), File::metadata)?;
+        let (header, bytes) = header_of(entry.path(), &metadata, name_of(entry.path()), &mut first_names)?;
         let contents = file.map(|file| contents_of(file, bytes, entry.into_path()));
         io::Result::Ok([Ok(header)].into_iter().chain(contents.into_iter().flatten()))
     });
@@ -134,13 +136,14 @@ pub(crate) fn padding(bytes: u64) -> &'static [u8] {
 
 /// All that comes before an entry's contents, and their length.
 fn header_of(
-    entry: &walkdir::DirEntry,
+    path: &Path,
+    metadata: &std::fs::Metadata,
     name: PathBuf,
     first_names: &mut HashMap<(u64, u64), PathBuf>,
 ) -> io::Result<(Vec<u8>, u64)> {
     let (mut archive, mut bytes) = (tar::Builder::new(Vec::new()), 0);
-    let (metadata, mut header) = (entry.metadata()?, tar::Header::new_gnu());
-    header.set_metadata_in_mode(&metadata, tar::HeaderMode::Deterministic);
+    let mut header = tar::Header::new_gnu();
+    header.set_metadata_in_mode(metadata, tar::HeaderMode::Deterministic);
     header.set_mode(metadata.permissions().mode() & 0o7777);
     // Guests never see a folder's time, and an editor's scratch file would change it.
     header.set_mtime(if metadata.is_file() { metadata.mtime().try_into().unwrap_or(0) } else { 0 });
@@ -151,7 +154,7 @@ fn header_of(
         header.set_size(0);
         archive.append_link(&mut header, name, first_name)?;
     } else if metadata.is_symlink() {
-        let target = entry.path().read_link()?;
+        let target = path.read_link()?;
         // The library would tidy a short target, as `a//b/.` to `a/b`.
         match header.set_link_name_literal(target.as_os_str().as_encoded_bytes()) {
             Ok(()) => archive.append_data(&mut header, name, io::empty())?,

@@ -15,8 +15,17 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use futures_util::{StreamExt, stream};
-use lockstep_api::{Error, ErrorKind, Result, Team, team::Right};
-use std::sync::Arc;
+use lockstep_api::{
+    Error, ErrorKind, Result, Team,
+    team::{Grant, Right},
+};
+use std::{
+    sync::{Arc, Weak},
+    time::Duration,
+};
+use tokio_util::sync::CancellationToken;
+
+const REVOCATION_GAP: Duration = Duration::from_secs(2);
 
 pub type Asking = Extension<Principal>;
 
@@ -81,27 +90,44 @@ pub async fn authorize_anywhere(
         (Shown::Operators, _) => Principal::operator(),
         (_, Role::Leading(leader)) => leader.principal(&shown)?,
         (Shown::Teams(token), Role::Following { url }) => {
-            Principal::new(controller.peers.with_server(&url)?.with_token(token).grant().await?)
+            let who = Principal::new(controller.peers.with_server(&url)?.with_token(token).grant().await?);
+            tokio::spawn(await_revocation(controller, token.clone(), Arc::downgrade(&who.grant), who.revoked.clone()));
+            who
         }
         _ => Err(ErrorKind::Unavailable.because("no controller leads"))?,
     };
     serve(who, need(request.method(), route.as_str()), request, next).await
 }
 
+/// Only the leader hears of a revocation, so a follower asks it again for as long as a request is open.
+async fn await_revocation(controller: Arc<Controller>, token: String, open: Weak<Grant>, revoked: CancellationToken) {
+    loop {
+        tokio::time::sleep(REVOCATION_GAP).await;
+        let leader = super::transfers::leader_of(&controller);
+        let ask = async { controller.peers.with_server(&leader?)?.with_token(&token).grant().await };
+        if open.strong_count() == 0 || ask.await.is_err_and(|error| error.kind == ErrorKind::Unauthorized) {
+            return revoked.cancel();
+        }
+    }
+}
+
 /// Answers for as long as the token holds.
 pub async fn serve(who: Principal, need: Need, mut request: Request, next: Next) -> Reply<Response> {
     who.check(need)?;
     let revoked = (!who.is_operator()).then(|| who.revoked.clone());
-    let team = who.team().clone();
+    let grant = who.grant.clone();
     request.extensions_mut().insert(who);
     request.extensions_mut().insert(need);
-    let Some(revoked) = revoked else { return Ok(admit(&team, request, next).await) };
-    let response = revoked.run_until_cancelled(admit(&team, request, next)).await.ok_or_else(wrong_token)?;
+    let Some(revoked) = revoked else { return Ok(admit(&grant.team, request, next).await) };
+    let response = revoked.run_until_cancelled(admit(&grant.team, request, next)).await.ok_or_else(wrong_token)?;
     if response.body().size_hint().exact().is_some() {
         return Ok(response);
     }
     let cut = revoked.clone().cancelled_owned();
-    let failure = stream::once(async move { revoked.is_cancelled().then(|| Err(axum::Error::new(wrong_token()))) });
+    let failure = stream::once(async move {
+        drop(grant);
+        revoked.is_cancelled().then(|| Err(axum::Error::new(wrong_token())))
+    });
     let failure = failure.filter_map(std::future::ready);
     Ok(response.map(|body| Body::from_stream(body.into_data_stream().take_until(cut).chain(failure))))
 }

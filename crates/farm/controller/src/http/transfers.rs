@@ -121,7 +121,7 @@ async fn put_object(State(controller): State<Arc<Controller>>, Path(key): Path<S
     Ok(controller.config.objects.put_object(&writing.object, body_stream(body), true).await?)
 }
 
-fn leader_of(controller: &Controller) -> Result<String> {
+pub fn leader_of(controller: &Controller) -> Result<String> {
     match &*controller.role.borrow() {
         Role::Following { url } => Ok(url.clone()),
         Role::Leading(_) => Ok(controller.config.url.clone()),

@@ -248,15 +248,20 @@ fn output_pieces(folder: PathBuf, kept: KeepPasses) -> io::Result<Box<dyn Pieces
     let is_kept = move |name: &Path| match name.to_str() {
         Some("") => true,
         Some(WARPS_FOLDER) => false,
+        _ if is_draft(name) => false,
         Some(recording::FOLDER | EPISODE_FILE) => kept == KeepPasses::All,
         _ => kept != KeepPasses::Report,
     };
     Ok(Box::new(upload::archive_of(folder, PathBuf::new(), is_kept)))
 }
 
+fn is_draft(name: &Path) -> bool {
+    name.strip_prefix(recording::FOLDER).unwrap_or(name) == Path::new(recording::DRAFT_FILE)
+}
+
 fn recording(folder: PathBuf) -> ByteStream {
     let is_wanted = |name: &Path| name.iter().next().is_none_or(|top| top == recording::FOLDER || top == EPISODE_FILE);
-    pipe(move || Ok(upload::archive_of(folder, PathBuf::new(), is_wanted)))
+    pipe(move || Ok(upload::archive_of(folder, PathBuf::new(), move |name| is_wanted(name) && !is_draft(name))))
 }
 
 pub fn warps(folder: &Path) -> ByteStream {

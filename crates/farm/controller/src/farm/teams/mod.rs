@@ -1,6 +1,7 @@
 //! Teams: their shares, and which clusters are theirs.
 
 mod quotas;
+mod sessions;
 pub mod tokens;
 pub mod uploads;
 

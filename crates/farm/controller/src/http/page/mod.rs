@@ -69,7 +69,7 @@ pub fn routes(controller: &Arc<Controller>) -> Router {
         .route("/episodes/{id}/file", get(episodes::file))
         .route_layer(Extension(Arc::new(episodes::Archives::default())))
         .route_layer(middleware::from_fn(once_durable))
-        .route_layer(middleware::from_fn(sessions::authorize))
+        .route_layer(middleware::from_fn_with_state(controller.clone(), sessions::authorize))
         .route_layer(middleware::from_fn_with_state(controller.clone(), lead_or_follow))
         .route_layer(middleware::from_fn_with_state(controller.clone(), sessions::recognize))
         .merge(sessions::routes(controller));

@@ -6,14 +6,14 @@ use crate::{
     Controller,
     credentials::Shown,
     farm::date,
-    http::{Leading, Reply, rights},
+    http::{Leading, Reply, lead_or_follow, rights},
     principal::Need,
 };
 use axum::{
     Extension, Form, Router,
     extract::{DefaultBodyLimit, Query, Request, State},
     http::{HeaderMap, StatusCode, Uri, header},
-    middleware::Next,
+    middleware::{self, Next},
     response::{Html, IntoResponse, Redirect, Response},
     routing::{get, post},
 };
@@ -34,8 +34,10 @@ type Code = Arc<Mutex<Option<blake3::Hash>>>;
 pub fn routes(controller: &Arc<Controller>) -> Router {
     let code = controller.config.page.code.as_ref().map(|code| blake3::hash(code.as_bytes()));
     Router::new()
+        .route(SIGN_OUT, post(end_session))
+        .route_layer(middleware::from_fn_with_state(controller.clone(), lead_or_follow))
+        .route_layer(middleware::from_fn_with_state(controller.clone(), sign_out))
         .route(SIGN_IN, get(enter).post(sign_in))
-        .route(SIGN_OUT, post(sign_out))
         .route_layer(Extension(Code::new(code.into())))
         .route_layer(DefaultBodyLimit::max(MAX_FORM_BYTES))
         .with_state(controller.clone())
@@ -51,17 +53,16 @@ impl Controller {
         format!("lockstep-{}", &self.credentials.log_owner[..8])
     }
 
-    fn session(&self, headers: &HeaderMap) -> Option<Shown> {
+    /// Its token, and the date of its end in nanoseconds.
+    fn session(&self, headers: &HeaderMap) -> Option<(Shown, u64)> {
         let cookie = self.jar(headers).get(&self.cookie_name())?;
-        let (end_s, token) = cookie.value().split_once(' ')?;
-        self.credentials
-            .recognize(token)
-            .ok()
-            .filter(|_| end_s.parse().is_ok_and(|end_s: u64| date().as_secs() < end_s))
+        let (end_ns, token) = cookie.value().split_once(' ')?;
+        let end_ns = end_ns.parse().ok().filter(|end_ns| date() < Duration::from_nanos(*end_ns));
+        self.credentials.recognize(token).ok().zip(end_ns)
     }
 
     fn begin_session(&self, token: &str, is_secure: bool, next: &str) -> Response {
-        let cookie = Cookie::build((self.cookie_name(), format!("{} {token}", (date() + SESSION_LIFE).as_secs())));
+        let cookie = Cookie::build((self.cookie_name(), format!("{} {token}", (date() + SESSION_LIFE).as_nanos())));
         let cookie = cookie.path("/").http_only(true).same_site(SameSite::Lax).secure(is_secure);
         let cookie = cookie.max_age(SESSION_LIFE.try_into().expect("a week is not long"));
         (self.jar(&HeaderMap::new()).add(cookie), Redirect::to(next)).into_response()
@@ -81,7 +82,9 @@ fn form(next: &str, refusal: Option<&str>) -> Response {
 /// Asks a stranger to sign in, before the request waits for a leader.
 pub async fn recognize(State(controller): State<Arc<Controller>>, mut request: Request, next: Next) -> Response {
     let headers = request.headers();
-    let Some(shown) = controller.session(headers).or_else(|| rights::shown(&controller, headers).ok()) else {
+    let Some(shown) =
+        controller.session(headers).map(|(shown, _)| shown).or_else(|| rights::shown(&controller, headers).ok())
+    else {
         return form(&asked(&request), None);
     };
     request.extensions_mut().insert(shown);
@@ -89,11 +92,17 @@ pub async fn recognize(State(controller): State<Arc<Controller>>, mut request: R
 }
 
 pub async fn authorize(
+    State(controller): State<Arc<Controller>>,
     Extension(leader): Leading,
     Extension(shown): Extension<Shown>,
     request: Request,
     next: Next,
 ) -> Reply<Response> {
+    if let Some((_, end_ns)) = controller.session(request.headers())
+        && leader.has_signed_out(&shown, end_ns).await?
+    {
+        return Ok(form(&asked(&request), None));
+    }
     rights::serve(leader.principal(&shown)?, Need::READ, request, next).await
 }
 
@@ -153,7 +162,21 @@ async fn enter(
     }
 }
 
-async fn sign_out(State(controller): State<Arc<Controller>>, headers: HeaderMap) -> Reply<impl IntoResponse> {
-    check_same_site(&headers)?;
-    Ok((controller.jar(&headers).remove(Cookie::build(controller.cookie_name()).path("/")), Redirect::to("/")))
+/// The browser drops its cookie even if no leader can be told.
+async fn sign_out(State(controller): State<Arc<Controller>>, request: Request, next: Next) -> Reply<impl IntoResponse> {
+    check_same_site(request.headers())?;
+    let jar = controller.jar(request.headers()).remove(Cookie::build(controller.cookie_name()).path("/"));
+    Ok((jar, next.run(request).await))
+}
+
+async fn end_session(
+    State(controller): State<Arc<Controller>>,
+    Extension(leader): Leading,
+    headers: HeaderMap,
+) -> Reply<Redirect> {
+    let session = controller.session(&headers).filter(|(shown, _)| leader.principal(shown).is_ok());
+    if let Some((shown, end_ns)) = session {
+        leader.sign_out(&shown, end_ns).await?;
+    }
+    Ok(Redirect::to("/"))
 }

@@ -21,7 +21,7 @@ use lockstep_record::{
     recording::{self, Barred, MemberRecording, Piece, Verdict},
 };
 use serde::{Deserialize, Serialize};
-use std::{fs, io, path::Path, sync::Arc};
+use std::{io, path::Path, sync::Arc};
 
 /// The most that one part keeps of what its guests report for the recording.
 const MAX_KEPT_BYTES: usize = 256 << 20;
@@ -406,7 +406,7 @@ impl Recorder {
         written?;
         if plan.part == 0 {
             let episode = serde_json::to_vec_pretty(&world.as_it_ran(&self.submitted))?;
-            fs::write(folder.join(recording::EPISODE_FILE), episode)?;
+            recording::replace(&folder.join(recording::EPISODE_FILE), &episode)?;
         }
         Ok(())
     }
