@@ -129,4 +129,4 @@ class Scratch:
 def scratch_for(binary: str) -> Iterator[Scratch]:
     with tempfile.TemporaryDirectory() as folder:
         scratch = Scratch(binary, Path(folder))
-        yield replace(scratch, env=scratch.env | {"XDG_STATE_HOME": folder})
+        yield replace(scratch, env=scratch.env | {"XDG_STATE_HOME": folder, "LOCKSTEP_NEW_FARM": time.strftime("%F")})

@@ -13,6 +13,7 @@ HOST_FOLDER = Path("/usr/src")
 """A system folder that the farm's mount namespace covers, so that a host's files can change under its trunks."""
 OWN_FILES = {"/etc/passwd": b"service%d:x:999:999::/:/bin/false\n", "/etc/ld.so.cache": b"%d"}
 """Each agent's copy of these has this at its end, with its number, as on hosts that are installed otherwise."""
+NEW_FARM = time.strftime("--new-farm=%F")
 
 
 class Farm:
@@ -44,7 +45,7 @@ class Farm:
         for node in self.controllers:
             node.env = self.store.env
             node.command = [binary, "controller", f"--token={token}", f"--data={node.data}"]
-            node.command += [f"--listen={node.address}:7480"]
+            node.command += [f"--listen={node.address}:7480", NEW_FARM]
             if controllers == 1 and store == "folder":
                 (node.data / "objects").symlink_to(self.store.place)
             else:
@@ -63,7 +64,7 @@ class Farm:
         command = [self.binary, "controller", f"--token={token}", f"--objects={self.store.place}"]
         env = os.environ | self.store.env | {"XDG_STATE_HOME": str(self.folder.resolve() / "foreign")}
         deadline = time.monotonic() + REPLY_SECONDS
-        with subprocess.Popen([*command, "--listen=127.0.0.1:7480"], env=env) as controller:
+        with subprocess.Popen([*command, "--listen=127.0.0.1:7480", NEW_FARM], env=env) as controller:
             client = Client(self.binary, ["http://127.0.0.1:7480"], token)
             while (
                 (said := client.readiness()) != "leading" and controller.poll() is None and time.monotonic() < deadline

@@ -40,6 +40,7 @@ class Farm:
     def __init__(self) -> None:
         self.folder = tempfile.mkdtemp()
         self.started: list[subprocess.Popen[bytes]] = []
+        self.has_begun = False
         with socket.create_server(("127.0.0.1", 0)) as free:
             self.address = f"127.0.0.1:{free.getsockname()[1]}"
         self.env = {
@@ -51,9 +52,11 @@ class Farm:
         self.env |= {"XDG_CACHE_HOME": f"{self.folder}/cache", "XDG_STATE_HOME": self.folder, "TMPDIR": self.folder}
 
     def spawn(self, *words: str) -> subprocess.Popen[bytes]:
-        """Only what it prints on standard error is kept."""
-        nothing = subprocess.DEVNULL
-        self.started.append(subprocess.Popen([BINARY, *words], stdin=nothing, stdout=nothing, env=self.env))
+        """Only what it prints on standard error is kept. Only the first controller may begin a farm."""
+        nothing, env = subprocess.DEVNULL, self.env
+        if words[0] == "controller" and not self.has_begun:
+            self.has_begun, env = True, env | {"LOCKSTEP_NEW_FARM": time.strftime("%F")}
+        self.started.append(subprocess.Popen([BINARY, *words], stdin=nothing, stdout=nothing, env=env))
         return self.started[-1]
 
     def start(self, *flags: str) -> subprocess.Popen[bytes]:

@@ -427,7 +427,7 @@ def test_off_loopback_only_the_farms_own_certificate_is_trusted(tmp_path: Path) 
         port = probe.getsockname()[1]
     server, token = f"https://127.0.0.1:{port}", os.urandom(16).hex()
     command = ["lockstep", "controller", "--listen", f"0.0.0.0:{port}", "--data", str(tmp_path), "--token", token]
-    env = os.environ | {"XDG_STATE_HOME": str(tmp_path)}
+    env = os.environ | {"XDG_STATE_HOME": str(tmp_path), "LOCKSTEP_NEW_FARM": time.strftime("%F")}
     with subprocess.Popen(command, env=env, stderr=subprocess.PIPE) as controller:
         try:
             assert controller.stderr and b"listening" in controller.stderr.readline()

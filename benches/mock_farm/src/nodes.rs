@@ -32,6 +32,8 @@ impl Launcher<'_> {
         let mut command = Command::new(&self.flags.lockstep);
         command.args([kind, "--data"]).arg(self.folder.join(name));
         command.env("LOCKSTEP_TOKEN", self.token).env("XDG_STATE_HOME", self.folder);
+        let now_ns = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64;
+        command.env("LOCKSTEP_NEW_FARM", &lockstep_episode::units::format_date(now_ns)[..10]);
         if let Some(endpoint) = &self.endpoint {
             command.envs([("AWS_ACCESS_KEY_ID", "a"), ("AWS_SECRET_ACCESS_KEY", "b"), ("AWS_ALLOW_HTTP", "true")]);
             command.env("AWS_ENDPOINT", endpoint);

@@ -1,12 +1,18 @@
 //! `lockstep backup` and `lockstep restore`.
 
-use super::place::Place;
+use super::{
+    place::Place,
+    up::{TOKEN_FILE, write_secret},
+};
 use crate::{
-    exit::{Exit, Result},
+    exit::{Exit, Failure, Result},
     print::Printer,
 };
 use lockstep_controller::backup::{self, Summary};
-use std::path::PathBuf;
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
 
 #[derive(clap::Args)]
 struct Farm {
@@ -19,12 +25,12 @@ struct Farm {
 }
 
 impl Farm {
-    fn place(self) -> Result<Place> {
+    fn place(&self) -> Result<Place> {
         if self.objects.is_some() && self.data.is_some() {
             return Err(Exit::BAD_INPUT
                 .because("--data names one store, and --objects or LOCKSTEP_OBJECTS another; give only one"));
         }
-        Ok(self.objects.unwrap_or_else(|| Place::within(&self.data.unwrap_or_default())))
+        Ok(self.objects.clone().unwrap_or_else(|| Place::within(&self.data.clone().unwrap_or_default())))
     }
 }
 
@@ -49,29 +55,55 @@ pub struct Restore {
     farm: Farm,
 }
 
+fn check_apart(store: &Place, backup: &Place) -> Result<()> {
+    let why = "a backup cannot be inside the farm's object store, or around it; choose a place apart from that";
+    if store.overlaps(backup)? { Err(Exit::BAD_INPUT.because(why)) } else { Ok(()) }
+}
+
+/// Teams' tokens work only with the farm's, which `up` keeps beside its store. Only a folder can keep that to its owner.
+fn copy_token(from: &Path, to: &Path) -> Result<()> {
+    let (from, to) = (from.join(TOKEN_FILE), to.join(TOKEN_FILE));
+    if from.exists() && !to.exists() {
+        write_secret(&to, &fs::read_to_string(&from).map_err(Failure::bad_path(&from))?)
+            .map_err(Failure::writing(&to))?;
+    }
+    Ok(())
+}
+
 impl Backup {
     pub fn run(self, printer: Printer) -> Result<Exit> {
         let store = self.farm.place()?;
-        if store.overlaps(&self.to)? {
-            let why = "a backup cannot be inside the farm's object store, or around it; choose a place apart from that";
-            return Err(Exit::BAD_INPUT.because(why));
-        }
+        check_apart(&store, &self.to)?;
         let (objects, to) = (store.open()?, self.to.make()?);
-        report(printer, "Backed up", backup::back_up(&objects, &to))
+        let summary = finish(backup::back_up(&objects, &to))?;
+        if let (Some(data), Place::Folder(to)) = (&self.farm.data, &self.to) {
+            copy_token(data, to)?;
+        }
+        report(printer, "Backed up", summary)
     }
 }
 
 impl Restore {
     pub fn run(self, printer: Printer) -> Result<Exit> {
-        match self.from.map(|from| from.open()).transpose()? {
-            Some(from) => report(printer, "Restored", backup::restore(&self.farm.place()?.make()?, &from)),
-            None => report(printer, "Restored", backup::restore_as_it_is(&self.farm.place()?.open()?)),
+        let store = self.farm.place()?;
+        let Some(from) = self.from else {
+            return report(printer, "Restored", finish(backup::restore_as_it_is(&store.open()?))?);
+        };
+        check_apart(&store, &from)?;
+        let backup = from.open()?;
+        let summary = finish(backup::restore(&store.make()?, &backup))?;
+        if let (Some(data), Place::Folder(from)) = (&self.farm.data, &from) {
+            copy_token(from, data)?;
         }
+        report(printer, "Restored", summary)
     }
 }
 
-fn report(printer: Printer, done: &str, work: impl Future<Output = lockstep_api::Result<Summary>>) -> Result<Exit> {
-    let summary = super::controller::threads().enable_all().build()?.block_on(work)?;
+fn finish(work: impl Future<Output = lockstep_api::Result<Summary>>) -> Result<Summary> {
+    Ok(super::controller::threads().enable_all().build()?.block_on(work)?)
+}
+
+fn report(printer: Printer, done: &str, summary: Summary) -> Result<Exit> {
     let Summary { farm, batches, objects, unreadable } = &summary;
     printer.value(&summary, || {
         format!("{done} farm {farm}, with {batches} batch(es). {objects} object(s) were copied.")

@@ -1,7 +1,7 @@
 //! `lockstep controller`.
 
 use super::{
-    identity::{Forget, notes_of_folder},
+    identity::{Choices, notes_of_folder},
     page::PageFlags,
     place::Place,
 };
@@ -47,7 +47,7 @@ pub struct Controller {
     #[command(flatten)]
     retention: Retention,
     #[command(flatten)]
-    forget: Forget,
+    choices: Choices,
     /// Print the certificate authority that the token stands for, for clients such as curl, and exit
     #[arg(long)]
     print_ca: bool,
@@ -116,20 +116,20 @@ impl Controller {
         // A folder may be mounted late, so it always has a note of its own.
         let noted = self.objects.as_ref().filter(|place| own.is_none() || matches!(place, Place::Folder(_)));
         let notes = own.map(notes_of_folder).into_iter().chain(noted.map(Place::notes));
-        let identity = Identity::new(notes.collect::<Result<_>>()?, self.forget.farms)?;
-        let objects = match (self.objects, own.unwrap_or("".as_ref())) {
-            (Some(place), _) => place.make()?,
-            (None, data) => {
-                await_mount(data, &identity);
-                Place::within(data).make()?
-            }
-        };
+        let until = self.choices.may_begin_until();
+        let identity = Identity::new(notes.collect::<Result<_>>()?, self.choices.forgotten, until)?;
+        let store = self.objects.unwrap_or_else(|| {
+            let data = own.unwrap_or("".as_ref());
+            await_mount(data, &identity);
+            Place::within(data)
+        });
+        let (listener, url) = listen(self.listen).map_err(may_pass)?;
+        let (retention, page) = (self.retention.time, self.page.open(may_pass)?);
+        let objects = store.make()?;
         let earlier = etcd.or(own.map(|data| Earlier::in_file(data.join(STORE_FILE))));
         let lasting = Some(Lasting { identity, earlier, data, is_alone, waits: true });
-        let (listener, url) = listen(self.listen)?;
         let url = self.advertise.unwrap_or(url);
         tracing::info!(url, "listening");
-        let (retention, page) = (self.retention.time, self.page.open()?);
         let config = Config {
             objects: objects.clone(),
             token,
@@ -183,7 +183,12 @@ fn await_mount(data: &Path, identity: &Identity) {
 
 /// Whether a farm that is all in one folder has been begun there, by this release or an earlier one.
 pub fn has_store(data: &Path) -> bool {
-    data.join("objects").join(STATE).exists() || data.join(STORE_FILE).exists()
+    data.join("objects").join(STATE).exists() || Earlier::is_in(&data.join(STORE_FILE))
+}
+
+/// A port may be busy for a moment, and an address come late. A service is not started again after bad input.
+fn may_pass(error: lockstep_api::Error) -> lockstep_api::Error {
+    lockstep_api::ErrorKind::Unavailable.because(error)
 }
 
 /// A controller's listener, and its URL.

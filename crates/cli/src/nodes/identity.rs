@@ -1,15 +1,38 @@
-//! Where `controller` and `up` note their farms, and the flag that gives one up.
+//! Where `controller` and `up` note their farms, and the flags that begin one and give one up.
 
 use crate::exit::{Failure, Result};
 use lockstep_api::FarmId;
 use lockstep_controller::Notes;
-use std::path::{Path, PathBuf};
+use lockstep_episode::units::parse_date;
+use std::{
+    path::{Path, PathBuf},
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
+
+pub const DAY: Duration = Duration::from_secs(86_400);
 
 #[derive(clap::Args)]
-pub struct Forget {
+pub struct Choices {
+    /// Begin a farm if the store is empty. Give today's date: the flag lapses once the next day ends, so it is safe to leave
+    #[arg(long = "new-farm", env = "LOCKSTEP_NEW_FARM", value_name = "YYYY-MM-DD", value_parser = lapse_of)]
+    new_until: Option<SystemTime>,
     /// Give up this farm, whose store is gone for good, so that another can take its place
     #[arg(long = "forget-farm", env = "LOCKSTEP_FORGET_FARM", value_name = "ID", value_delimiter = ',')]
-    pub farms: Vec<FarmId>,
+    pub forgotten: Vec<FarmId>,
+}
+
+impl Choices {
+    pub fn may_begin_until(&self) -> SystemTime {
+        self.new_until.unwrap_or(UNIX_EPOCH)
+    }
+}
+
+/// Today's date in any zone is within a day of that in UTC.
+fn lapse_of(day: &str) -> Result<SystemTime, &'static str> {
+    let start = parse_date(&format!("{day}T00:00:00Z")).ok().map(|ns| UNIX_EPOCH + Duration::from_nanos(ns));
+    let start =
+        start.filter(|start| *start <= SystemTime::now() + DAY).ok_or("write today's date, as `date -I` does")?;
+    Ok(start + 2 * DAY)
 }
 
 /// Its links are kept, since where they lead may depend on what is mounted.

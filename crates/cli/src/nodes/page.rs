@@ -2,6 +2,7 @@
 
 use super::controller::listen;
 use crate::exit::{Exit, Failure, Result};
+use lockstep_api::Error;
 use lockstep_controller::{Certificate, Page};
 use std::{fs, net::SocketAddr, path::PathBuf};
 
@@ -30,7 +31,8 @@ fn origin(url: &str) -> Result<String, &'static str> {
 }
 
 impl PageFlags {
-    pub fn open(&self) -> Result<Page> {
+    /// `explain` is given a failure to listen.
+    pub fn open(&self, explain: fn(Error) -> Error) -> Result<Page> {
         let Some(address) = self.page_listen else { return Ok(Page { url: self.page_url.clone(), ..Page::default() }) };
         let read = |path: &PathBuf| fs::read(path).map_err(Failure::bad_path(path));
         let certificate = match self.page_cert.as_ref().zip(self.page_key.as_ref()) {
@@ -38,7 +40,7 @@ impl PageFlags {
             None if address.ip().is_loopback() => None,
             None => return Err(Exit::BAD_INPUT.because("off loopback, --page-listen needs --page-cert and --page-key")),
         };
-        let (listener, url) = listen(address)?;
+        let (listener, url) = listen(address).map_err(explain)?;
         let url = if certificate.is_some() { url.replacen("http:", "https:", 1) } else { url };
         Ok(Page { url: self.page_url.clone().or(Some(url)), listener: Some((listener, certificate)), code: None })
     }

@@ -2,8 +2,11 @@
 
 use super::identity::{notes_of_bucket, notes_of_folder};
 use crate::exit::{Failure, Result};
-use lockstep_controller::{Notes, Objects};
-use std::path::{Component, Path, PathBuf};
+use lockstep_controller::{Notes, Objects, make_folder};
+use std::{
+    path::{Component, Path, PathBuf},
+    str::FromStr,
+};
 
 #[derive(Clone)]
 pub enum Place {
@@ -11,9 +14,18 @@ pub enum Place {
     Bucket(String),
 }
 
-impl From<&str> for Place {
-    fn from(text: &str) -> Self {
-        text.strip_prefix("s3://").map_or_else(|| Self::Folder(text.into()), |bucket| Self::Bucket(bucket.to_owned()))
+impl FromStr for Place {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let first = text.split('/').next().unwrap_or_default();
+        match text.strip_prefix("s3://") {
+            Some(bucket) if !bucket.is_empty() && !bucket.starts_with('/') => Ok(Self::Bucket(bucket.to_owned())),
+            _ if first.ends_with(':') || first.to_lowercase().starts_with("s3:") || text.starts_with("s3//") => {
+                Err("write s3://BUCKET/PREFIX or a folder; for a folder of this name, begin with ./")
+            }
+            _ => Ok(Self::Folder(text.into())),
+        }
     }
 }
 
@@ -57,7 +69,7 @@ impl Place {
     pub fn make(&self) -> Result<Objects> {
         Ok(match self {
             Self::Folder(folder) => {
-                std::fs::create_dir_all(folder).map_err(Failure::bad_path(folder))?;
+                make_folder(folder, true).map_err(Failure::bad_path(folder))?;
                 Objects::in_folder(folder, true)?
             }
             Self::Bucket(bucket) => Objects::in_s3(bucket)?,

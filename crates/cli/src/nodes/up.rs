@@ -2,7 +2,7 @@
 
 use super::{
     controller::{self, Retention, STORE_FILE},
-    identity::{Forget, notes_of_folder},
+    identity::{Choices, DAY, notes_of_folder},
     local::Starting,
     page::PageFlags,
 };
@@ -11,14 +11,16 @@ use crate::{
     print::{Printer, shell_word},
 };
 use lockstep_api::Client;
-use lockstep_controller::{Config, DiskSharing, Earlier, FILES, Identity, Lasting, Objects, Page};
+use lockstep_controller::{Config, DiskSharing, Earlier, FILES, Identity, Lasting, Objects, Page, make_folder};
 use std::{
     fs,
     io::{self, Write},
     net::SocketAddr,
     path::{Path, PathBuf},
+    time::SystemTime,
 };
 
+pub const TOKEN_FILE: &str = "token";
 const ENV_START: &str = "export LOCKSTEP_SERVER=";
 
 #[derive(clap::Args)]
@@ -35,7 +37,7 @@ pub struct Up {
     #[command(flatten)]
     retention: Retention,
     #[command(flatten)]
-    forget: Forget,
+    choices: Choices,
     /// Be a temporary farm, which is not noted, and ends when standard input, a pipe from the parent, closes
     #[arg(long, hide = true)]
     supervised: bool,
@@ -44,11 +46,13 @@ pub struct Up {
 }
 
 impl Up {
-    /// The folder is the whole farm, token and all, so to delete it is to give that up.
     fn lasting(&self) -> Result<Lasting> {
-        let notes = notes_of_folder(&self.data)?;
-        let forgotten = self.forget.farms.iter().copied().chain(notes.deleted_farm()?).collect();
-        let identity = Identity::new(vec![notes], forgotten)?;
+        // A bare mount point is empty, and a folder whose store has gone has what each start leaves.
+        let is_bare = self.data.read_dir().is_ok_and(|mut entries| entries.next().is_none());
+        let is_new = !is_bare && !self.data.join(STORE_FILE).exists();
+        let until = if is_new { SystemTime::now() + DAY } else { self.choices.may_begin_until() };
+        let identity = Identity::new(vec![notes_of_folder(&self.data)?], self.choices.forgotten.clone(), until)?;
+        let identity = identity.giving_up_deleted()?;
         if !controller::has_store(&self.data) {
             identity.check_may_be_new()?;
         }
@@ -59,11 +63,11 @@ impl Up {
     pub fn run(self, printer: Printer) -> Result<Exit> {
         super::start_logging(printer, "warn")?;
         let lasting = (!self.supervised).then(|| self.lasting()).transpose()?;
-        let lock = fs::create_dir_all(&self.data).and_then(|()| fs::File::open(&self.data));
+        let lock = make_folder(&self.data, !self.supervised).and_then(|()| fs::File::open(&self.data));
         let lock = lock.map_err(Failure::bad_path(&self.data))?;
         let taken = |_| Exit::BAD_INPUT.because(format!("cannot use {}: another farm has it", self.data.display()));
         lock.try_lock().map_err(taken)?;
-        let (env, token_file) = (self.data.join("env"), self.data.join("token"));
+        let (env, token_file) = (self.data.join("env"), self.data.join(TOKEN_FILE));
         if env.exists() && !fs::read(&env).is_ok_and(|text| text.starts_with(ENV_START.as_bytes())) {
             return Err(Exit::BAD_INPUT.because(format!("{} is not a farm's; choose another --data", env.display())));
         }
@@ -79,7 +83,7 @@ impl Up {
         let flags = if self.supervised { Vec::new() } else { vec!["--uploads".into(), folder.join(FILES).into()] };
         let (listener, url) = controller::listen(self.listen)?;
         let variables = format!("{ENV_START}{url}\nexport LOCKSTEP_TOKEN={}\n", shell_word(&token));
-        let (page, code) = (self.page.open()?, lockstep_api::random_name());
+        let (page, code) = (self.page.open(|error| error)?, lockstep_api::random_name());
         let link = format!("{}{}", page.url.as_ref().unwrap_or(&url), lockstep_page::links::with_code(&code));
         let ended = super::serve(controller::threads(), async {
             let starting = Starting::agents(self.hosts.into(), &url, &token, &self.data, flags)?;
@@ -119,7 +123,7 @@ impl Up {
 }
 
 /// The file appears whole, and only its owner can read it.
-fn write_secret(path: &Path, text: &str) -> io::Result<()> {
+pub fn write_secret(path: &Path, text: &str) -> io::Result<()> {
     let mut file = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(path))?;
     file.write_all(text.as_bytes())?;
     file.as_file().sync_all()?;

@@ -56,3 +56,26 @@ fn a_backup_is_kept_apart_from_its_store() {
     assert_eq!(farm.shell("find . -name new"), "");
     farm.lockstep(&["backup", "--data", "farm", "farm/objects-monday"]).ok();
 }
+
+#[test]
+fn a_backup_reads_each_result_to_its_seal_and_replaces_no_intact_one() {
+    let farm = Farm::up(1);
+    farm.run(&leaver("large", 1 << 20, 0).replace("echo woke", "sleep 60"), &["--batch", "large", "--keep-warps"]).ok();
+    farm.lockstep(&["backup", "--data", "farm", "whole"]).ok();
+    farm.shell("cp -a farm/objects/v1/results intact");
+    for harm in ["rm warps-*", "echo >> $(ls warps-*)", "truncate -s -100 output-*"] {
+        farm.shell(&format!("rm -rf backup; cd farm/objects/v1/results/*; {harm}"));
+        assert!(farm.lockstep(&["backup", "--data", "farm", "backup"]).exits(3).stderr.contains("batch large"));
+        farm.shell("cp -a intact/. farm/objects/v1/results");
+    }
+    farm.lockstep(&["restore", "--data", "farm", "backup"]).ok();
+    farm.lockstep(&["collect", "large", "--out", "again"]).ok();
+}
+
+#[test]
+fn a_url_is_not_taken_for_a_folder() {
+    let farm = Farm::up(0);
+    for place in ["gs://bucket/monday", "S3://bucket/monday", "s3:/bucket/monday", "s3:bucket", "s3://"] {
+        assert!(farm.lockstep(&["backup", "--data", "farm", place]).exits(2).stderr.contains("s3://BUCKET/PREFIX"));
+    }
+}

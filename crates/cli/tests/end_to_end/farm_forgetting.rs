@@ -8,7 +8,7 @@ use std::{collections::HashSet, fs};
 
 const SHARED: &[&str] = &["--objects", "objects", "--data", "data"];
 
-fn await_refusal(nodes: &Nodes, controller: usize, sign: &str) -> String {
+pub fn await_refusal(nodes: &Nodes, controller: usize, sign: &str) -> String {
     let why = eventually(sign, || nodes.get(controller, "/readyz").filter(|answer| answer.contains(sign)));
     assert!(nodes.get(controller, "/v1/batches").unwrap().contains("503 Service Unavailable"));
     why

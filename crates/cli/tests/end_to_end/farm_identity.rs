@@ -199,3 +199,56 @@ fn up_refuses_a_bare_folder_but_starts_anew_where_its_whole_folder_was_deleted()
     assert!(!is_served(&format!("{mount} && rm -r mnt/farm/*")));
     assert!(is_served(&format!("{mount} && rmdir mnt/farm")));
 }
+
+#[test]
+fn an_empty_store_becomes_a_farm_only_by_a_flag_of_that_day() {
+    let mut nodes = Nodes::new(1);
+    submit_and_stop(&nodes, DATA, "before");
+    nodes.set_env("LOCKSTEP_NEW_FARM", "2020-01-01");
+    nodes.shell("rm -r .state; mv data disk; mkdir data");
+    for flags in [&["--data", "data/below"][..], &["--objects", "misspelt"], &["--data", "new", "--objects", "bare"]] {
+        assert!(refused(&nodes, flags).1.contains("--new-farm"));
+    }
+    assert!(nodes.lockstep(&["up", "--data", "data"]).exits(3).stderr.contains("--new-farm"));
+    nodes.lockstep(&["controller", "--data", "data", "--new-farm", "2199-01-01"]).exits(2);
+    let _controller = refused(&nodes, DATA);
+    nodes.shell("mv -T disk data");
+    assert_eq!(batches(&nodes), ["before"]);
+}
+
+#[test]
+fn every_copy_of_a_note_counts() {
+    let nodes = Nodes::new(1);
+    nodes.shell("mkdir disk; ln -s disk link");
+    submit_and_stop(&nodes, &["--data", "link"], "before");
+    nodes.shell("cp -a disk old");
+    submit_and_stop(&nodes, &["--data", "disk"], "later");
+    nodes.shell("rm -r disk; mv old disk");
+    assert!(refused(&nodes, &["--data", "link"]).1.contains("has gone back"));
+}
+
+#[test]
+fn each_start_leaves_a_file_that_earlier_releases_cannot_take_for_a_store() {
+    let nodes = Nodes::new(1);
+    for batch in ["first", "second"] {
+        submit_and_stop(&nodes, DATA, batch);
+        nodes.shell("grep -q 'earlier releases' data/store.redb; rm data/store.redb");
+    }
+}
+
+#[test]
+fn a_follower_without_the_store_is_not_ready_once_nobody_leads() {
+    let nodes = Nodes::new(2);
+    let _controllers = [0, 1].map(|index| nodes.controller(index, &["--objects", "objects"]));
+    let [state, file] = ["objects/state", "file"].map(|name| nodes.write("file", "").path(name));
+    rustix::fs::renameat_with(rustix::fs::CWD, state, rustix::fs::CWD, file, rustix::fs::RenameFlags::EXCHANGE)
+        .unwrap();
+    eventually("it says why", || nodes.get(1, "/readyz").filter(|answer| answer.contains("the object store failed")));
+}
+
+#[test]
+fn a_busy_port_is_no_bad_input() {
+    let nodes = Nodes::new(1);
+    let _busy = std::net::TcpListener::bind(nodes.controller_address(0)).unwrap();
+    nodes.lockstep(&["controller", "--data", "data", "--listen", &nodes.controller_address(0)]).exits(3);
+}

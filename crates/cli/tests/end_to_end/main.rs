@@ -35,6 +35,7 @@ mod farm_objects;
 mod farm_queue;
 mod farm_requests;
 mod farm_restarts;
+mod farm_restores;
 mod farm_routes;
 mod farm_search;
 mod farm_setup;

@@ -169,3 +169,41 @@ fn the_embedded_store_and_queue_of_4f9a60a0_open_whole() {
 fn the_etcd_store_and_queue_of_4f9a60a0_open_whole() {
     check_the_farm_of("4f9a60a0", "etcd");
 }
+
+/// The archive has a store and its backup, each with a batch that had ended, one that was queued, an ended cluster and
+/// two tokens. One of those was revoked after the backup.
+fn check_the_farm_of_9b1f49ad(nodes: &Nodes, knows_of_revocation: bool) {
+    let _running = start(nodes);
+    for (batch, count) in [("ended", 3), ("queued", 2)] {
+        let outputs =
+            nodes.collect(batch, 0).into_iter().map(|it| format!("{}/m.stdout", it["folder"].as_str().unwrap()));
+        assert_eq!(Vec::from_iter(outputs.map(|file| nodes.read(&file))), vec!["from a file\n"; count]);
+        nodes.shell("rm -r out");
+    }
+    assert!(nodes.lockstep(&["logs", nodes.read("ended-cluster").trim()]).ok().contains("from a file"));
+    nodes.lockstep(&["batches", "--token", nodes.read("kept-token").trim()]).ok();
+    if knows_of_revocation {
+        nodes.lockstep(&["batches", "--token", nodes.read("revoked-token").trim()]).exits(2);
+    }
+    nodes.lockstep(&["backup", "--data", "data", "again"]).ok();
+}
+
+#[test]
+fn the_store_of_9b1f49ad_opens_whole() {
+    let mut nodes = unpack("9b1f49ad", ".");
+    nodes.set_env("LOCKSTEP_NEW_FARM", "2020-01-01");
+    check_the_farm_of_9b1f49ad(&nodes, true);
+}
+
+#[test]
+fn the_backup_of_9b1f49ad_opens_whole_though_it_is_older_than_the_retention() {
+    for has_store in [true, false] {
+        let mut nodes = unpack("9b1f49ad", ".");
+        nodes.set_env("LOCKSTEP_RETENTION", "10m");
+        if !has_store {
+            nodes.shell("rm -r data");
+        }
+        nodes.lockstep(&["restore", "--data", "data", "backup"]).ok();
+        check_the_farm_of_9b1f49ad(&nodes, has_store);
+    }
+}

@@ -7,6 +7,8 @@ use std::time::Duration;
 /// On a request, the [`Route`]s that its sender can take. On an answer, it says that the body is a list of
 /// [`Location`]s, and not the objects themselves.
 pub const ROUTES_HEADER: &str = "lockstep-routes";
+/// The checksum that S3 holds a request's body against.
+pub const MD5_HEADER: &str = "content-md5";
 /// A request by a signed URL must begin within this time.
 pub const URL_LIFE: Duration = Duration::from_secs(60);
 
@@ -93,6 +95,8 @@ pub struct Writing {
     pub object: Object,
     /// Of its contents.
     pub bytes: u64,
+    /// Of the object as it is stored, for [`MD5_HEADER`].
+    pub md5: Option<String>,
 }
 
 #[cfg(test)]

@@ -29,4 +29,10 @@ pub struct Position {
     pub entry: u64,
     /// That of the term that wrote it, since a store that has gone back gives its number out again.
     pub nonce: u64,
+    /// When it was written, by its leader's date. A restore gives up nothing that came after it.
+    #[serde(default)]
+    pub date_us: u64,
+    /// How many tokens had been revoked by then.
+    #[serde(default)]
+    pub revocations: u64,
 }

@@ -52,6 +52,8 @@ pub struct Election<'a> {
     lock: Lock,
     /// Since when the leader has had this controller's URL. For one lease that may be its own last run.
     clash: Option<Instant>,
+    /// The URL of the last controller that it followed.
+    followed: Option<String>,
     /// The nonce of a term to cut short.
     replacing: Option<u64>,
     /// Some servers take many seconds over the probe, for which no takeover should wait.
@@ -70,6 +72,7 @@ impl<'a> Election<'a> {
             import,
             lock: Lock::new(),
             clash: None,
+            followed: None,
             replacing: None,
             probing: None,
         }
@@ -102,7 +105,9 @@ impl<'a> Election<'a> {
         if self.clash.take_if(|since| since.elapsed() > 2 * LEASE).is_some() {
             tracing::warn!(url, "the leader advertises this controller's URL, so requests cannot be passed on to it");
         }
-        let role = if is_own { Role::Waiting } else { Role::Following { url } };
+        // A restore has no URL.
+        self.followed = Some(url).filter(|url| !is_own && !url.is_empty());
+        let role = self.followed.clone().map_or(Role::Waiting, |url| Role::Following { url });
         self.controller.role.send_if_modified(|known| match (std::mem::replace(known, role), &*known) {
             (Role::Following { url: before }, Role::Following { url }) => before != *url,
             (Role::Waiting, Role::Waiting) => false,
@@ -129,9 +134,17 @@ impl<'a> Election<'a> {
         let state = match self.follower.look().await {
             Ok(Some(state)) => state,
             Ok(None) => return self.begin().await,
-            Err(error) => return self.controller.keep_following(error),
+            Err(error) => return self.controller.keep_following(self.followed.clone(), error).await,
         };
-        identity.check(state)?;
+        if let Err(refusal) = identity.check(state) {
+            // Other controllers may know no better.
+            if let Some(halt) = identity.halt_for(state) {
+                objects.expect_folder(folder);
+                let halted = self.follower.intervene(vec![halt.begin()]).await;
+                halted.map(drop).unwrap_or_else(|error| tracing::warn!(%error, "cannot halt the farm"));
+            }
+            return Err(refusal);
+        }
         self.import.check_nothing_is_left(state).await?;
         identity.remember(state);
         objects.expect_folder(folder);
@@ -142,7 +155,11 @@ impl<'a> Election<'a> {
 
         let (opening, hears_no_host) = (identity.opening(state), farm::hears_no_host(state));
         let nonce = state.nonce();
-        self.replacing.take_if(|term| *term != nonce || !hears_no_host);
+        self.replacing.take_if(|term| *term != nonce);
+        // Only a term of its own can tell the farm of those.
+        if !identity.lost_revocations(state).is_empty() {
+            self.replacing = Some(nonce);
+        }
         let (lock, last) = (self.lock.hold(self.lasting)?, state.leader.clone());
         let candidate = Candidate { url: url.clone(), lock, home: self.lock.home, renews: !self.lasting.is_alone };
         if let Some(Candidate { url: leader, .. }) =
@@ -158,7 +175,10 @@ impl<'a> Election<'a> {
         }
         let claimed = async {
             let is_sound = self.check_fit(last.as_ref()).await?;
-            let term = self.follower.claim(candidate, opening).await?;
+            let term = match self.replacing {
+                Some(_) => self.follower.seize(candidate, opening).await?,
+                None => self.follower.claim(candidate, opening).await?,
+            };
             if is_sound || last.is_some() {
                 return Ok(term);
             }
@@ -187,7 +207,7 @@ impl<'a> Election<'a> {
         )))
     }
 
-    /// Makes a farm where there is none, or imports one.
+    /// Imports a farm where there is none, or makes one if this start may.
     async fn begin(&mut self) -> Result<Step> {
         let (objects, identity) = (&self.controller.config.objects, &self.lasting.identity);
         let mark = objects.mark().await?;
@@ -224,22 +244,23 @@ impl<'a> Election<'a> {
         let watch = async {
             loop {
                 controller.config.objects.check_same_folder().await?;
-                identity.remember(&appender.state());
                 sleep(RENEWAL).await;
             }
         };
+        let note = || {
+            identity.remember(&appender.state());
+            identity.write_notes()
+        };
         let serve = async {
             // Nothing is confirmed before a note says that there is a farm here.
-            identity.remember(&appender.state());
-            identity.write_notes().await;
+            note().await;
             let farm = appender.state().farm;
             // Deleting may be what makes room for it.
             let marked = controller.config.objects.put_mark(farm).await;
             marked.unwrap_or_else(|error| tracing::warn!(%error, "cannot mark the object store"));
             lead(controller, Journal::new(appender.clone())).await
         };
-        let Err(error) =
-            tokio::select! { ended = writer.run() => ended, ended = watch => ended, ended = serve => ended };
+        let Err(error) = tokio::select! { ended = writer.run_witnessed(note) => ended, ended = watch => ended, ended = serve => ended };
         controller.role.send_replace(Role::Waiting);
         let error = identity.check(&appender.state()).err().unwrap_or(error);
         tracing::warn!(%error, "no longer leading");
@@ -254,12 +275,12 @@ impl<'a> Election<'a> {
 }
 
 impl Controller {
-    /// A controller that is cut off from the store can still pass requests on.
-    fn keep_following(&self, error: Error) -> Result<Step> {
-        match &*self.role.borrow() {
-            Role::Following { url } if error.kind == ErrorKind::Unavailable => {
+    /// A controller that is cut off from the store can still pass requests on, to one that says that it leads.
+    async fn keep_following(&self, leader: Option<String>, error: Error) -> Result<Step> {
+        match leader.filter(|_| error.kind == ErrorKind::Unavailable) {
+            Some(url) if self.probe(&url, "readyz").await.is_some_and(|said| said.trim() == "leading") => {
                 tracing::warn!(%error, "cannot read the store");
-                Ok(Step::Follow(url.clone()))
+                Ok(Step::Follow(url))
             }
             _ if error.kind == ErrorKind::Damaged => Err(error.kind.because(format!("{error}. {GONE_BACK}"))),
             _ => Err(error),
@@ -269,7 +290,11 @@ impl Controller {
     /// A leader that reaches only the store would go on renewing its lease, and fence hosts that are healthy.
     async fn should_replace(&self, leader: &str) -> bool {
         let is_dialled = self.last_request.lock().is_some_and(|then| then.elapsed() < DIAL_MEMORY);
-        let probe = self.peers.http().get(format!("{}/healthz", leader.trim_end_matches('/')));
-        is_dialled && !probe.timeout(PROBE_PATIENCE).send().await.is_ok_and(|answer| answer.status().is_success())
+        is_dialled && self.probe(leader, "healthz").await.is_none()
+    }
+
+    async fn probe(&self, controller: &str, path: &str) -> Option<String> {
+        let probe = self.peers.http().get(format!("{}/{path}", controller.trim_end_matches('/')));
+        probe.timeout(PROBE_PATIENCE).send().await.ok()?.error_for_status().ok()?.text().await.ok()
     }
 }

@@ -6,7 +6,7 @@ use futures_util::{
     future::{self, BoxFuture},
 };
 use lockstep_api::{Error, Result};
-use lockstep_state::{Appender, State};
+use lockstep_state::{Appender, Lease, State};
 use parking_lot::{RwLock, RwLockReadGuard};
 use std::sync::Arc;
 
@@ -29,6 +29,10 @@ pub trait Backend: Send + Sync {
 
     fn check_store(&self) -> BoxFuture<'_, Result<()>> {
         future::ok(()).boxed()
+    }
+
+    fn lease(&self) -> Lease {
+        Lease::UNENDING
     }
 }
 
@@ -55,6 +59,10 @@ impl Backend for Appender {
 
     fn check_store(&self) -> BoxFuture<'_, Result<()>> {
         Appender::check_store(self).boxed()
+    }
+
+    fn lease(&self) -> Lease {
+        Appender::lease(self)
     }
 }
 
@@ -128,6 +136,11 @@ impl Journal {
     /// Returns once no rival can have taken over yet. A leader that was paused must not answer before that.
     pub async fn still_leads(&self) -> Result<()> {
         self.backend.still_leads().await
+    }
+
+    /// What each deletion needs.
+    pub fn lease(&self) -> Lease {
+        self.backend.lease()
     }
 
     /// Fails if the object store has been emptied, replaced or set back. That comes before saying that an object is

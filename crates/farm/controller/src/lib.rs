@@ -29,7 +29,7 @@ pub use http::{
 };
 pub use identity::{Identity, Notes};
 pub use import::{Earlier, EtcdTls};
-pub use objects::{DiskSharing, FILES, Objects, STATE};
+pub use objects::{DiskSharing, FILES, Objects, STATE, make_folder};
 
 use credentials::Credentials;
 use election::Election;

@@ -2,11 +2,13 @@
 
 use crate::{
     Appender, Bucket, Candidate, LEASE, State, Write, Writer,
-    format::{Listing, entry_name, put_snapshot, read, snapshot_name},
+    epoch::EPOCH_GAP,
+    format::{Listing, entry_name, put_snapshot, read, read_snapshot, snapshot_name, stop_name, twin_name},
     lease::Renewal,
     state::Entry,
     writer,
 };
+use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use lockstep_api::{Error, ErrorKind, FarmId, Result};
 use std::{sync::Arc, time::Duration};
@@ -15,8 +17,8 @@ use tokio::time::Instant;
 /// How often a follower should look.
 pub const LOOK_GAP: Duration = Duration::from_millis(200);
 const ENTRIES_AT_ONCE: usize = 16;
-/// More entries than a leader makes while another epoch's first snapshot is written.
-const EPOCH_GAP: u64 = 1_000_000;
+/// Whoever has stopped a term gets this long for its claim, before the others try.
+const PRECEDENCE: Duration = Duration::from_secs(12);
 
 pub struct Follower {
     bucket: Arc<dyn Bucket>,
@@ -25,6 +27,8 @@ pub struct Follower {
     silence: Option<((u64, u64), Instant)>,
     /// The last entry of a log that has no snapshot, and its farm.
     stray: Option<(u64, u64)>,
+    /// The last that it has read.
+    listing: Listing,
 }
 
 fn lacks(state: &State, entry: u64) -> Error {
@@ -47,18 +51,18 @@ async fn delete_if_misplaced(bucket: &dyn Bucket, state: &State, listing: &Listi
     let own = (state.entry, state.nonce());
     let lacks_entry = state.entry != state.epoch && !listing.has_last_of(state);
     let Some(before) = listing.snapshots.range(..own).next_back().filter(|_| lacks_entry) else { return Ok(false) };
-    let hidden: Option<State> = read(bucket, snapshot_name(*before)).await?;
+    let hidden = read_snapshot(bucket, *before).await?;
     let is_misplaced = hidden.is_some_and(|hidden| hidden.farm != state.farm);
     if is_misplaced {
         tracing::warn!(farm = %state.farm, "deleting a snapshot that another farm's leader has left in this store");
-        bucket.delete(vec![snapshot_name(own)]).await?;
+        bucket.delete(vec![snapshot_name(own), twin_name(own)]).await?;
     }
     Ok(is_misplaced)
 }
 
 impl Follower {
     pub fn new(bucket: Arc<dyn Bucket>) -> Self {
-        Self { bucket, state: None, silence: None, stray: None }
+        Self { bucket, state: None, silence: None, stray: None, listing: Listing::default() }
     }
 
     /// The state with all that was confirmed before the call, unless there is no log.
@@ -90,7 +94,8 @@ impl Follower {
             }
             listing = Listing::from(bucket, state.entry).await?;
         }
-        Ok(listing.confirms(state))
+        self.listing = listing;
+        Ok(self.listing.confirms(state))
     }
 
     async fn load(&mut self) -> Result<Option<State>> {
@@ -99,7 +104,7 @@ impl Follower {
         while let Some(&snapshot) = listing.snapshots.last() {
             let load = async {
                 let gone = || ErrorKind::Unavailable.because("the log's snapshot has gone");
-                let mut state: State = read(bucket, snapshot_name(snapshot)).await?.ok_or_else(gone)?;
+                let mut state = read_snapshot(bucket, snapshot).await?.ok_or_else(gone)?;
                 // A leader may have written it into a store that had just been emptied or swapped.
                 if !listing.confirms(&state) && !Listing::from(bucket, state.entry).await?.confirms(&state) {
                     delete_if_misplaced(bucket, &state, &listing).await?;
@@ -110,6 +115,7 @@ impl Follower {
             let loaded = load.await;
             listing = Listing::from(bucket, if loaded.is_ok() { snapshot.0 } else { 0 }).await?;
             if listing.snapshots.last() == Some(&snapshot) {
+                self.listing = listing;
                 return loaded;
             }
         }
@@ -129,8 +135,27 @@ impl Follower {
 
     /// The leader, unless that has been silent for a lease or is known to have stopped.
     pub fn rival_of(&self, candidate: &Candidate) -> Option<&Candidate> {
-        let (leader, (_, since)) = (self.state.as_ref()?.leader.as_ref()?, self.silence?);
-        (leader.lock != candidate.lock && since.elapsed() < LEASE).then_some(leader)
+        let (state, (_, since)) = (self.state.as_ref()?, self.silence?);
+        let (leader, is_stopped) =
+            (state.leader.as_ref()?, self.listing.stops(state.farm, state.claim()?..=state.entry));
+        let may_live = leader.lock != candidate.lock && since.elapsed() < LEASE;
+        (may_live || is_stopped && since.elapsed() < PRECEDENCE).then_some(leader)
+    }
+
+    /// Claims a term from a leader that may be living. If that is quicker, it is stopped, so that a later try wins.
+    pub async fn seize(&mut self, candidate: Candidate, writes: Vec<Write>) -> Result<Option<(Appender, Writer)>> {
+        let stop = self.state().map(|state| stop_name(state.farm, state.entry));
+        let term = self.claim(candidate, writes).await?;
+        if let Some(stop) = stop.filter(|_| term.is_none()) {
+            self.bucket.create(&stop, Bytes::new()).await?;
+        }
+        Ok(term)
+    }
+
+    /// The same, for one who will serve nothing.
+    pub async fn intervene(&mut self, writes: Vec<Write>) -> Result<Option<(Appender, Writer)>> {
+        let home = self.state().and_then(|state| state.leader.as_ref()?.home);
+        self.seize(Candidate { url: String::new(), lock: rand::random(), home, renews: false }, writes).await
     }
 
     /// Begins a term with these writes, unless the log has moved on since the last look. That is safe at any time.
@@ -150,6 +175,7 @@ impl Follower {
             leader: Some(candidate),
             earlier_leases_are_over: wait.is_zero(),
             writes,
+            date_us: self.bucket.date().as_micros() as u64,
         };
         let log = writer::Log::new(self.bucket.clone(), state, renews);
         match log.append(claim, None).await {
@@ -172,7 +198,7 @@ pub async fn is_latest(bucket: &dyn Bucket, state: &State) -> Result<bool> {
 pub async fn salvage(bucket: &dyn Bucket) -> Result<Option<State>> {
     let listing = Listing::from(bucket, 0).await?;
     for snapshot in listing.snapshots.iter().rev() {
-        match read(bucket, snapshot_name(*snapshot)).await {
+        match read_snapshot(bucket, *snapshot).await {
             Err(error) if error.kind != ErrorKind::Damaged => return Err(error),
             Err(_) | Ok(None) => {}
             Ok(Some(state)) if delete_if_misplaced(bucket, &state, &listing).await == Ok(true) => {}
@@ -185,14 +211,8 @@ pub async fn salvage(bucket: &dyn Bucket) -> Result<Option<State>> {
     Ok(None)
 }
 
-/// Replaces whatever log there is, whose leader confirms nothing more. It may answer from its memory for a lease.
-///
-/// The store may have lost later epochs and terms than it shows, so the date numbers this one: no log gains an entry
-/// each microsecond.
-pub async fn begin_epoch(bucket: &dyn Bucket, mut state: State, date: Duration) -> Result<()> {
-    let listing = Listing::from(bucket, 0).await?;
-    let last = listing.snapshots.last().map_or(0, |(entry, _)| *entry).max(listing.last(state.farm)).max(state.entry);
-    state.began_s = date.as_secs();
-    let written = put_snapshot(bucket, state.in_epoch((last + EPOCH_GAP).max(date.as_micros() as u64))).await?;
-    written.map(drop).ok_or_else(|| ErrorKind::Unavailable.because("the epoch has been begun already; try again"))
+/// Has the last term end, even if its log cannot be read.
+pub async fn stop_any_leader(bucket: &dyn Bucket) -> Result<()> {
+    let Some(&(number, farm)) = Listing::from(bucket, 0).await?.entries.last() else { return Ok(()) };
+    bucket.create(&stop_name(FarmId(farm), number), Bytes::new()).await.map(drop)
 }

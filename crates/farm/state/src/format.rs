@@ -1,12 +1,16 @@
-//! The log's objects: `entry-<number>-<farm>` and `snapshot-<number>-<nonce>`.
+//! The log's objects.
 //!
-//! Each is a line with its format and a digest of its name and contents, and then JSON.
+//! | name | contents |
+//! |---|---|
+//! | `entry-<number>-<farm>`, `snapshot-<number>-<nonce>` | a line with its format and a digest of its name and contents, and then JSON |
+//! | `twin-<number>-<nonce>` | that snapshot once more, since nothing else has what it replaced |
+//! | `stop-<number>-<farm>` | nothing. The term that wrote that entry is to end. |
 
 use crate::{Bucket, State};
 use bytes::Bytes;
 use lockstep_api::{ErrorKind, FarmId, Result};
 use serde::{Serialize, de::DeserializeOwned};
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::RangeInclusive};
 
 /// The version of the log and of every record in it. Formats 1 to 4 were kept in etcd or in a file.
 pub const FORMAT: u32 = 5;
@@ -23,8 +27,16 @@ pub fn snapshot_name((number, nonce): (u64, u64)) -> String {
     format!("snapshot-{number:020}-{nonce}")
 }
 
+pub fn twin_name((number, nonce): (u64, u64)) -> String {
+    format!("twin-{number:020}-{nonce}")
+}
+
+pub fn stop_name(farm: FarmId, number: u64) -> String {
+    format!("stop-{number:020}-{farm}")
+}
+
 pub fn is_snapshot(name: &str) -> bool {
-    name.starts_with("snapshot-")
+    name.starts_with("snapshot-") || name.starts_with("twin-")
 }
 
 /// Also that of what a write left behind when it was cut short.
@@ -60,15 +72,49 @@ async fn compute<T: Send + 'static>(is_long: bool, work: impl FnOnce() -> T + Se
 }
 
 pub async fn read<T: DeserializeOwned + Send + 'static>(bucket: &dyn Bucket, name: String) -> Result<Option<T>> {
-    let Some(bytes) = bucket.get(&name).await? else { return Ok(None) };
+    read_as(bucket, &name.clone(), name).await
+}
+
+/// Reads an object that was sealed under a name.
+async fn read_as<T: DeserializeOwned + Send + 'static>(
+    bucket: &dyn Bucket,
+    object: &str,
+    name: String,
+) -> Result<Option<T>> {
+    let Some(bytes) = bucket.get(object).await? else { return Ok(None) };
     compute(bytes.len() > MOST_INLINE_BYTES, move || unseal(&name, &bytes).map(Some)).await?
 }
 
-/// Gives its size, unless its name is taken.
+pub async fn read_snapshot(bucket: &dyn Bucket, snapshot: (u64, u64)) -> Result<Option<State>> {
+    let first = read(bucket, snapshot_name(snapshot)).await;
+    if let Ok(Some(_)) = first {
+        return first;
+    }
+    match (first, read_as(bucket, &twin_name(snapshot), snapshot_name(snapshot)).await) {
+        (Err(error), Ok(Some(state))) => {
+            tracing::warn!(%error, "a snapshot cannot be read, so its twin is used");
+            Ok(Some(state))
+        }
+        (Err(error), Ok(None)) => Err(error),
+        // It is lost only if both are.
+        (Err(error), Err(_)) if error.kind != ErrorKind::Damaged => Err(error),
+        (_, second) => second,
+    }
+}
+
+/// Gives its size, unless another has its name.
 pub async fn put_snapshot(bucket: &dyn Bucket, state: State) -> Result<Option<usize>> {
-    let name = snapshot_name((state.entry, state.nonce()));
+    let [name, twin] = [snapshot_name, twin_name].map(|name| name((state.entry, state.nonce())));
     let (bytes, name) = compute(state.records.len() > MOST_INLINE_RECORDS, move || (seal(&name, &state), name)).await?;
-    Ok(bucket.create(&name, bytes.clone()).await?.then_some(bytes.len()))
+    // A try whose answer was lost may have landed.
+    if !bucket.create(&name, bytes.clone()).await? && bucket.get(&name).await?.as_ref() != Some(&bytes) {
+        return Ok(None);
+    }
+    // The snapshot counts by now, and to delete what it replaces may be the only way to make room.
+    if let Err(error) = bucket.create(&twin, bytes.clone()).await {
+        tracing::warn!(%error, "cannot store a snapshot's twin");
+    }
+    Ok(Some(bytes.len()))
 }
 
 #[derive(Default)]
@@ -77,6 +123,8 @@ pub struct Listing {
     pub entries: BTreeSet<(u64, u64)>,
     /// The number and the nonce of each one's last entry.
     pub snapshots: BTreeSet<(u64, u64)>,
+    /// The number and the farm of each.
+    stops: BTreeSet<(u64, u64)>,
 }
 
 impl Listing {
@@ -85,11 +133,12 @@ impl Listing {
         let mut listing = Self::default();
         for name in bucket.list(&format!("entry-{entry:020}")).await? {
             let (Some(number), Some((_, end))) = (number_in(&name), name.rsplit_once('-')) else { continue };
-            let farm = end.parse().ok().filter(|farm| name == entry_name(*farm, number));
-            listing.entries.extend(farm.map(|FarmId(farm)| (number, farm)));
-            listing
-                .snapshots
-                .extend(end.parse().ok().map(|nonce| (number, nonce)).filter(|it| name == snapshot_name(*it)));
+            let (farm, snapshot) = (end.parse().ok(), end.parse().ok().map(|nonce| (number, nonce)));
+            let named =
+                |as_one: fn(FarmId, u64) -> String| Some((number, farm.filter(|it| name == as_one(*it, number))?.0));
+            listing.entries.extend(named(entry_name));
+            listing.stops.extend(named(stop_name));
+            listing.snapshots.extend(snapshot.filter(|it| name == snapshot_name(*it) || name == twin_name(*it)));
         }
         Ok(listing)
     }
@@ -102,6 +151,11 @@ impl Listing {
     pub fn confirms(&self, state: &State) -> bool {
         self.snapshots.last().is_some_and(|(entry, nonce)| state.has(*entry, *nonce))
             && (state.entry == state.epoch || self.has_last_of(state))
+    }
+
+    /// Whether the term that wrote these entries has been asked to end.
+    pub fn stops(&self, farm: FarmId, entries: RangeInclusive<u64>) -> bool {
+        self.stops.iter().any(|(number, its)| *its == farm.0 && entries.contains(number))
     }
 
     pub fn has_last_of(&self, state: &State) -> bool {

@@ -1,8 +1,10 @@
-//! How long a leader may answer from its memory.
+//! How long a leader may answer from its memory, and delete.
 
+use crate::writer::{Progress, ended};
+use lockstep_api::Result;
 use rustix::time::{ClockId, clock_gettime};
-use std::time::Duration;
-use tokio::time::Instant;
+use std::{future::poll_fn, pin::pin, task::Poll, time::Duration};
+use tokio::{sync::watch, time::Instant};
 
 /// A leader shows at least this often that it still leads.
 pub const RENEWAL: Duration = Duration::from_millis(500);
@@ -26,6 +28,33 @@ impl Renewal {
     /// Whether no rival can answer for a while yet.
     pub fn is_fresh(self) -> bool {
         self.at.elapsed().max(Self::now().since_boot - self.since_boot) < LEASE - RENEWAL
+    }
+}
+
+/// Leave to delete. A restore brings objects back once a [`LEASE`] has passed since the log last showed no rival.
+#[derive(Clone)]
+pub struct Lease(pub(crate) Option<watch::Receiver<Progress>>);
+
+impl Lease {
+    /// That of a farm with no log, which has no rivals and no restores.
+    pub const UNENDING: Self = Self(None);
+
+    pub fn is_fresh(&self) -> bool {
+        self.0.as_ref().is_none_or(|progress| progress.has_changed().is_ok() && progress.borrow().checked.is_fresh())
+    }
+
+    /// Lets work go on only while the lease is fresh, so that it sends no request otherwise, nor repeats one.
+    pub async fn during<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        let Some(mut progress) = self.0.clone() else { return work.await };
+        let mut work = pin!(work);
+        loop {
+            match poll_fn(|task| if self.is_fresh() { work.as_mut().poll(task).map(Some) } else { Poll::Ready(None) })
+                .await
+            {
+                Some(done) => return done,
+                None => progress.changed().await.map_err(ended)?,
+            }
+        }
     }
 }
 

@@ -7,8 +7,11 @@
 //! the log. One rule keeps such entries out: **what has been read or written counts only if a later listing shows that the
 //! newest snapshot lies on the same history.** The same rule stops a leader whose store is emptied, replaced or restored.
 //!
+//! A living leader may always be first to the next number, so a rival that must replace it leaves a *stop* among the entries.
+//!
 //! Clocks decide when a claim is tried, and for how long a leader may answer from memory, but never whether a write is safe.
 
+mod epoch;
 mod follower;
 mod format;
 mod lease;
@@ -18,11 +21,12 @@ mod state;
 mod tests;
 mod writer;
 
-pub use follower::{Follower, LOOK_GAP, begin_epoch, is_latest, salvage};
+pub use epoch::Epoch;
+pub use follower::{Follower, LOOK_GAP, is_latest, salvage, stop_any_leader};
 pub use format::{FORMAT, is_snapshot, seal, unseal};
-pub use lease::{LEASE, RENEWAL};
+pub use lease::{LEASE, Lease, RENEWAL};
 pub use records::{Records, Write, under};
-pub use state::{Candidate, State};
+pub use state::{Candidate, REVOCATIONS, State};
 pub use writer::{Appender, Writer};
 
 use bytes::Bytes;
@@ -41,6 +45,11 @@ pub trait Bucket: Send + Sync {
     async fn list(&self, after: &str) -> Result<Vec<String>>;
 
     async fn delete(&self, names: Vec<String>) -> Result<()>;
+
+    /// The date that entries are given, from the Unix epoch.
+    fn date(&self) -> std::time::Duration {
+        std::time::Duration::ZERO
+    }
 
     /// Returns when old entries should go at once.
     async fn short_of_room(&self) {

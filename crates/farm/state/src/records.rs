@@ -67,6 +67,11 @@ impl Records {
         self.range(&under(folder)).next().is_some()
     }
 
+    /// The names of a folder's records.
+    pub fn names(&self, folder: &str) -> impl Iterator<Item = &str> {
+        self.range(&under(folder)).map(|(key, _)| &key[folder.len()..])
+    }
+
     pub fn get<T: DeserializeOwned>(&self, key: &str) -> Result<Option<T>> {
         Ok(self.0.get(key).map(|value| serde_json::from_str(value)).transpose()?)
     }

@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 /// A position from before so many terms is taken on trust.
 const TERMS_KEPT: usize = 1000;
 
+/// The folder of the records that say which tokens are revoked. Every epoch carries them on.
+pub const REVOCATIONS: &str = "revoked-1/";
+
 /// A controller that would lead.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Candidate {
@@ -30,6 +33,8 @@ pub(crate) struct Entry {
     pub leader: Option<Candidate>,
     pub earlier_leases_are_over: bool,
     pub writes: Vec<Write>,
+    #[serde(default)]
+    pub date_us: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -39,9 +44,14 @@ pub struct State {
     pub(crate) epoch: u64,
     /// The date of that.
     pub began_s: u64,
+    /// What earlier epochs did until this date was given up then.
+    #[serde(default)]
+    pub(crate) gave_up_until_us: Option<u64>,
     /// The last entry, and the last that had writes.
     pub(crate) entry: u64,
     changed: u64,
+    #[serde(default)]
+    changed_at_us: u64,
     /// The claim and the nonce of the epoch's latest terms.
     terms: Vec<(u64, u64)>,
     /// The number of the last term. None is used twice, since objects are named by them.
@@ -53,8 +63,21 @@ pub struct State {
 
 impl State {
     pub fn new(farm: FarmId, term: u64, records: Records, began_s: u64) -> Self {
-        let (epoch, entry, changed, terms, leader) = Default::default();
-        Self { farm, epoch, began_s, entry, changed, terms, term, leader, earlier_leases_are_over: true, records }
+        let (epoch, gave_up_until_us, entry, changed, changed_at_us, terms, leader) = Default::default();
+        Self {
+            farm,
+            epoch,
+            began_s,
+            gave_up_until_us,
+            entry,
+            changed,
+            changed_at_us,
+            terms,
+            term,
+            leader,
+            earlier_leases_are_over: true,
+            records,
+        }
     }
 
     pub(crate) fn in_epoch(self, epoch: u64) -> Self {
@@ -62,9 +85,18 @@ impl State {
         Self { epoch, entry: epoch, changed: epoch, ..anew }
     }
 
+    pub fn restored_at_s(&self) -> Option<u64> {
+        self.gave_up_until_us.map(|_| self.began_s)
+    }
+
     /// That of the last term.
     pub fn nonce(&self) -> u64 {
         self.nonce_at(self.entry)
+    }
+
+    /// The entry that began the last term.
+    pub(crate) fn claim(&self) -> Option<u64> {
+        self.terms.last().map(|(claim, _)| *claim)
     }
 
     fn nonce_at(&self, entry: u64) -> u64 {
@@ -78,13 +110,24 @@ impl State {
 
     /// Where it last changed.
     pub fn position(&self) -> Position {
-        Position { farm: self.farm, epoch: self.epoch, entry: self.changed, nonce: self.nonce_at(self.changed) }
+        let (nonce, revocations) = (self.nonce_at(self.changed), self.records.names(REVOCATIONS).count() as u64);
+        Position {
+            farm: self.farm,
+            epoch: self.epoch,
+            entry: self.changed,
+            nonce,
+            date_us: self.changed_at_us,
+            revocations,
+        }
     }
 
     /// Whether it has all that the farm had there, or has been restored since.
     pub fn follows(&self, seen: Position) -> bool {
+        // An earlier release's restore left only its second.
+        let until_us = self.gave_up_until_us.unwrap_or((self.began_s + 1) * 1_000_000);
         seen.farm == self.farm
-            && (seen.epoch < self.epoch || seen.epoch == self.epoch && self.has(seen.entry, seen.nonce))
+            && (seen.epoch < self.epoch && seen.date_us <= until_us
+                || seen.epoch == self.epoch && self.has(seen.entry, seen.nonce))
     }
 
     /// For a farm that has no log.
@@ -105,7 +148,7 @@ impl State {
             self.terms.drain(..self.terms.len().saturating_sub(TERMS_KEPT));
         }
         if !entry.writes.is_empty() {
-            self.changed = self.entry;
+            (self.changed, self.changed_at_us) = (self.entry, self.changed_at_us.max(entry.date_us));
             self.records.apply(entry.writes);
         }
     }

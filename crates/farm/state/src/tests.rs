@@ -330,7 +330,7 @@ async fn a_lost_or_altered_object_is_named_and_a_new_epoch_goes_on_from_what_is_
         let error = store.keys().await.unwrap_err();
         assert!(error.message.ends_with(if is_lost { "lacks entry 3" } else { "has been altered" }), "{error}");
 
-        begin_epoch(&store, salvage(&store).await.unwrap().unwrap(), Duration::ZERO).await.unwrap();
+        Epoch::next(&store).await.unwrap().begin(&store, salvage(&store).await.unwrap().unwrap()).await.unwrap();
         let (next, _) = store.lead(2, true).await;
         let state = next.state();
         assert!(keys(&state) == ["a"] && state.follows(seen) && state.term > leader.state().term);
@@ -345,7 +345,7 @@ async fn a_new_epoch_stops_a_living_leader() {
     put(&leader, "a").await.unwrap();
     let backup = leader.state().clone();
     put(&leader, "b").await.unwrap();
-    begin_epoch(&store, backup, Duration::ZERO).await.unwrap();
+    Epoch::next(&store).await.unwrap().begin(&store, backup).await.unwrap();
     assert!(put(&leader, "c").await.is_err());
     assert_eq!(store.keys().await.unwrap(), ["a"]);
 }
@@ -418,5 +418,97 @@ async fn of_two_that_begin_a_farm_at_once_one_wins_however_late_the_other_is() {
         sleep(Duration::from_secs(delay_s)).await;
         store.follower().begin(State::new(FarmId(8), 0, Records::default(), 0)).await.unwrap();
         assert_eq!(store.keys().await.unwrap(), ["a"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_that_is_lost_or_altered_costs_nothing() {
+    for (is_lost, copy) in [(false, "snapshot-"), (true, "snapshot-"), (false, "twin-"), (true, "twin-")] {
+        let store = Store::with_farm(0).await;
+        let (leader, writing) = store.lead(1, false).await;
+        put(&leader, "a").await.unwrap();
+        sleep(Duration::from_secs(60)).await;
+        writing.abort();
+        let name = store.objects.lock().keys().find(|name| name.starts_with(copy)).unwrap().clone();
+        store.objects.lock().insert(name.clone(), "spoilt".into());
+        store.objects.lock().retain(|other, _| !is_lost || *other != name);
+        assert_eq!(store.keys().await.unwrap(), ["a"]);
+    }
+}
+
+/// The same store from afar. It can be told never to answer the next write.
+struct Distant(Store, Duration, Mutex<bool>);
+
+#[async_trait::async_trait]
+impl Bucket for Distant {
+    async fn create(&self, name: &str, bytes: Bytes) -> Result<bool> {
+        if std::mem::take(&mut *self.2.lock()) {
+            std::future::pending::<()>().await;
+        }
+        sleep(self.1).then(|()| self.0.create(name, bytes)).await
+    }
+
+    async fn get(&self, name: &str) -> Result<Option<Bytes>> {
+        sleep(self.1).then(|()| self.0.get(name)).await
+    }
+
+    async fn list(&self, after: &str) -> Result<Vec<String>> {
+        sleep(self.1).then(|()| self.0.list(after)).await
+    }
+
+    async fn delete(&self, names: Vec<String>) -> Result<()> {
+        self.0.delete(names).await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_distant_rival_replaces_a_living_leader_within_three_tries() {
+    for ms in [200, 1000, 2000] {
+        let (store, told) = (Store::with_farm(0).await, Mutex::<Told>::default());
+        let mut rival = Follower::new(Arc::new(Distant(store.clone(), Duration::from_millis(ms), false.into())));
+        let replace = async {
+            sleep(LEASE).await;
+            for _ in 0..3 {
+                rival.look().await.unwrap();
+                if rival.seize(candidate(2, true), Vec::new()).await.unwrap().is_some() {
+                    return;
+                }
+            }
+            panic!("it does not win at {ms} ms");
+        };
+        let leader = candidate(1, true);
+        tokio::select! { biased; () = replace => {}, () = take_terms(&store, &leader, &told) => {} }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_that_is_never_answered_costs_a_second() {
+    let store = Arc::new(Distant(Store::with_farm(0).await, Duration::ZERO, false.into()));
+    let mut follower = Follower::new(store.clone());
+    follower.look().await.unwrap();
+    let (leader, writer) = follower.claim(candidate(1, false), Vec::new()).await.unwrap().unwrap();
+    tokio::spawn(writer.run());
+    *store.2.lock() = true;
+    timeout(LEASE / 2, put(&leader, "a")).await.unwrap().unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_is_not_confirmed_before_it_is_witnessed() {
+    let (leader, writer) = Store::with_farm(0).await.claim(1, false).await;
+    tokio::spawn(writer.run_witnessed(std::future::pending));
+    assert!(timeout(10 * LEASE, put(&leader, "a")).await.is_err());
+    assert_eq!(keys(&leader.state()), ["a"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_epoch_gives_up_only_what_came_before_it_or_was_shown_to_it() {
+    let (date, state) = (Duration::from_secs(5), State::new(FarmId(7), 0, Records::default(), 0));
+    let at = |epoch, date_us| lockstep_api::Position { epoch, entry: epoch + 9, date_us, ..state.position() };
+    let seen = [at(0, 4_000_000), at(0, 6_000_000), at(90_000_000, 91_000_000)];
+    for (epoch, follows) in [(Epoch::at(date), [true, false, false]), (Epoch::at(date).past(seen[2]), [true; 3])] {
+        let store = Store::with_farm(0).await;
+        assert!(epoch.begin(&store, state.clone()).await.unwrap());
+        let found = store.follower().look().await.unwrap().unwrap().clone();
+        assert_eq!(seen.map(|seen| found.follows(seen)), follows);
     }
 }

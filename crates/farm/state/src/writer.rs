@@ -1,12 +1,12 @@
 //! One term: committing in groups, renewing the lease, and replacing old entries with snapshots.
 
 use crate::{
-    Bucket, LEASE, LOOK_GAP, RENEWAL, State, Write,
+    Bucket, LEASE, LOOK_GAP, Lease, RENEWAL, State, Write,
     format::{Listing, entry_name, is_snapshot, number_in, put_snapshot, read, seal},
     lease::Renewal,
     state::Entry,
 };
-use futures_util::TryFutureExt;
+use futures_util::{StreamExt, TryFutureExt, stream::FuturesUnordered};
 use lockstep_api::{Error, ErrorKind, FarmId, Result};
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use std::{
@@ -37,12 +37,16 @@ const SNAPSHOT_BYTES_PER_S: usize = 10 << 20;
 const REQUEST_BYTES: usize = 64 << 10;
 /// For followers to read the entries that a snapshot replaces, which spares them reading that.
 const TRIM_DELAY: Duration = Duration::from_secs(2);
+/// A request that has no answer by then is sent again beside the first, since its connection may have died.
+const LATE: Duration = Duration::from_secs(1);
+/// An entry gets this much longer for each of its bytes.
+const BYTE_TIME: Duration = Duration::from_micros(1);
 
 fn deposed() -> Error {
     ErrorKind::Conflict.because("another controller leads, or the object store has been emptied, replaced or restored")
 }
 
-fn ended<T>(_: T) -> Error {
+pub(crate) fn ended<T>(_: T) -> Error {
     ErrorKind::Unavailable.because("the controller no longer leads")
 }
 
@@ -52,6 +56,10 @@ pub(crate) struct Log {
     /// As of the last entry that was confirmed.
     state: RwLock<State>,
     farm: FarmId,
+    /// The term's first entry.
+    claim: u64,
+    /// When the last listing that showed no rival was asked for.
+    checked: Mutex<Renewal>,
     renews: bool,
     /// What reading the entries since the last snapshot would cost.
     backlog_bytes: AtomicUsize,
@@ -63,19 +71,27 @@ pub(crate) struct Log {
 }
 
 #[derive(Clone, Copy)]
-struct Progress {
+pub(crate) struct Progress {
     writes: usize,
     /// There is none while an earlier leader may still answer.
     renewal: Option<Renewal>,
+    pub checked: Renewal,
 }
 
 /// Tries for one lease while the store is out of reach.
 async fn persist<T, F: Future<Output = Result<T>>>(request: impl Fn() -> F) -> Result<T> {
-    let began = Instant::now();
+    persist_from(LATE, request).await
+}
+
+/// The same, for a request that is late after this long. Each further try waits four times as long.
+async fn persist_from<T, F: Future<Output = Result<T>>>(mut late: Duration, request: impl Fn() -> F) -> Result<T> {
+    let (began, mut tries) = (Instant::now(), FuturesUnordered::new());
     loop {
-        match request().await {
-            Err(error) if error.kind == ErrorKind::Unavailable && began.elapsed() < LEASE => sleep(LOOK_GAP).await,
-            answer => return answer,
+        tries.push(request());
+        match timeout(late, tries.select_next_some()).await {
+            Ok(Err(error)) if error.kind == ErrorKind::Unavailable && began.elapsed() < LEASE => sleep(LOOK_GAP).await,
+            Ok(answer) => return answer,
+            Err(_) => late *= 4,
         }
     }
 }
@@ -83,7 +99,19 @@ async fn persist<T, F: Future<Output = Result<T>>>(request: impl Fn() -> F) -> R
 impl Log {
     pub fn new(bucket: Arc<dyn Bucket>, state: State, renews: bool) -> Self {
         let (backlog_bytes, queue, queued, hurried) = Default::default();
-        Self { bucket, farm: state.farm, state: state.into(), renews, backlog_bytes, queue, queued, hurried }
+        let (claim, checked) = (state.entry + 1, Renewal::now().into());
+        Self {
+            bucket,
+            farm: state.farm,
+            claim,
+            checked,
+            state: state.into(),
+            renews,
+            backlog_bytes,
+            queue,
+            queued,
+            hurried,
+        }
     }
 
     pub fn into_state(self) -> State {
@@ -93,7 +121,8 @@ impl Log {
     /// Takes when its claim was begun, and for how long the last leader may still answer.
     pub fn into_term(self, claimed: Renewal, wait: Duration) -> (Appender, Writer) {
         let log = Arc::new(self);
-        let (told, progress) = watch::channel(Progress { writes: 0, renewal: wait.is_zero().then_some(claimed) });
+        let (told, progress) =
+            watch::channel(Progress { writes: 0, renewal: wait.is_zero().then_some(claimed), checked: claimed });
         (Appender { log: log.clone(), progress }, Writer { log, told, claimed, answers_from: Instant::now() + wait })
     }
 
@@ -102,8 +131,14 @@ impl Log {
         let entry = self.state.read().entry;
         // A listing can miss both of two snapshots, while one replaces the other.
         for _ in 0..2 {
-            let listing = persist(|| Listing::from(&*self.bucket, entry)).await?;
+            let (asked, listing) = (Renewal::now(), persist(|| Listing::from(&*self.bucket, entry)).await?);
+            if listing.stops(self.farm, self.claim..=entry + 1) {
+                return Err(
+                    ErrorKind::Conflict.because("a restore or another controller has asked this leader to stop")
+                );
+            }
             if listing.confirms(&self.state.read()) && ends.contains(&listing.last(self.farm).max(entry)) {
+                *self.checked.lock() = asked;
                 return Ok(());
             }
         }
@@ -119,7 +154,7 @@ impl Log {
         let bytes = seal(&name, &entry);
         let write = async {
             // A try whose answer was lost may have landed.
-            if !persist(|| bucket.create(&name, bytes.clone())).await?
+            if !persist_from(LATE + BYTE_TIME * bytes.len() as u32, || bucket.create(&name, bytes.clone())).await?
                 && persist(|| bucket.get(&name)).await?.as_ref() != Some(&bytes)
             {
                 return Err(deposed());
@@ -156,7 +191,7 @@ impl Log {
         let backlog_bytes = self.backlog_bytes.load(Relaxed);
         let state = self.state.read().clone();
         let entry = state.entry;
-        let bytes = put_snapshot(&*self.bucket, state).await?.unwrap_or(0);
+        let bytes = put_snapshot(&*self.bucket, state).await?.ok_or_else(deposed)?;
         if self.renews && !is_urgent {
             let _ = timeout(TRIM_DELAY, self.bucket.short_of_room()).await;
         }
@@ -244,6 +279,10 @@ impl Appender {
         self.durable().await
     }
 
+    pub fn lease(&self) -> Lease {
+        Lease(Some(self.progress.clone()))
+    }
+
     /// Returns once no other leader can have answered between this term's start and the call.
     pub async fn still_leads(&self) -> Result<()> {
         let (asked, mut progress) = (Instant::now(), self.progress.clone());
@@ -264,14 +303,19 @@ pub struct Writer {
 impl Writer {
     /// Returns when the term is over.
     pub async fn run(self) -> Result<Infallible> {
+        self.run_witnessed(|| async {}).await
+    }
+
+    /// The same, but each commit is confirmed only once `witness` has noted it outside the store.
+    pub async fn run_witnessed<F: Future<Output = ()>>(self, witness: impl Fn() -> F) -> Result<Infallible> {
         tokio::select! {
             biased;
-            ended = self.keep_committing() => ended,
+            ended = self.keep_committing(witness) => ended,
             never = self.log.keep_trimming() => match never {},
         }
     }
 
-    async fn keep_committing(&self) -> Result<Infallible> {
+    async fn keep_committing<F: Future<Output = ()>>(&self, witness: impl Fn() -> F) -> Result<Infallible> {
         let (log, mut last) = (&*self.log, self.claimed);
         let (farm, nonce) = (log.farm, log.state.read().nonce());
         loop {
@@ -290,8 +334,12 @@ impl Writer {
             let (writes, count) = if earlier_leases_are_over { take(&mut log.queue.lock()) } else { (Vec::new(), 0) };
             let next = began.at + GAPS[1].min(GAPS[0] * writes.len() as u32);
             if !writes.is_empty() || log.renews && last.at.elapsed() >= RENEWAL {
-                let entry = Entry { farm, nonce, after: nonce, leader: None, earlier_leases_are_over, writes };
+                let (date_us, is_change) = (log.bucket.date().as_micros() as u64, !writes.is_empty());
+                let entry = Entry { farm, nonce, after: nonce, leader: None, earlier_leases_are_over, writes, date_us };
                 log.append(entry, Some(last)).await?;
+                if is_change {
+                    witness().await;
+                }
                 last = began;
             } else {
                 let entry = log.state.read().entry;
@@ -299,7 +347,8 @@ impl Writer {
                 // Rivals count the lease of a leader that renews from its last entry.
                 last = if log.renews { last } else { began };
             }
-            self.told.send_replace(Progress { writes: count, renewal: earlier_leases_are_over.then_some(last) });
+            let (renewal, checked) = (earlier_leases_are_over.then_some(last), *log.checked.lock());
+            self.told.send_replace(Progress { writes: count, renewal, checked });
             if Instant::now() < next {
                 tokio::time::sleep_until(next).await;
             }

@@ -92,6 +92,8 @@ impl Scratch {
         let mut command = Command::new(BINARY);
         command.args(args).current_dir(self.folder.path()).stdin(Stdio::null());
         command.env("XDG_CACHE_HOME", self.path(".cache")).env("XDG_STATE_HOME", self.path(".state"));
+        let now_ns = std::time::UNIX_EPOCH.elapsed().unwrap().as_nanos() as u64;
+        command.env("LOCKSTEP_NEW_FARM", &lockstep_episode::units::format_date(now_ns)[..10]);
         command.env_remove("LOCKSTEP_SERVER").env_remove("LOCKSTEP_TOKEN").envs(self.env.iter().cloned());
         command
     }

@@ -349,6 +349,8 @@ impl Client {
             biased;
             answer = answer => answer,
             () = stall => {
+                // It has taken the connection, so it is there, and may yet answer.
+                self.hung_up.store(true, Ordering::Relaxed);
                 self.fail_over_from(failures);
                 Err(ErrorKind::Unavailable.because(format!("the farm did not answer within {}s", began.elapsed().as_secs())))
             }

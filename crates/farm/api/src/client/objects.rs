@@ -3,10 +3,12 @@
 use super::{ByteStream, CONNECT_TIMEOUT, Client, IDLE_CONNECTION_LIFE, json, parse};
 use crate::{
     Error, ErrorKind, Object, Result,
-    object::{Location, ROUTES_HEADER, Route, Writing},
+    object::{Location, MD5_HEADER, ROUTES_HEADER, Route, Writing},
     seal, upload,
 };
+use base64::{Engine, prelude::BASE64_STANDARD};
 use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use md5::{Digest, Md5};
 use parking_lot::Mutex;
 use reqwest::{
     Body, Method, RequestBuilder, Response, StatusCode,
@@ -70,6 +72,13 @@ fn checked_if_file(object: &Object, body: ByteStream) -> ByteStream {
     if let Object::File(digest) = object { upload::checked(digest, body) } else { body }
 }
 
+fn as_stored(object: &Object, body: ByteStream) -> ByteStream {
+    match object {
+        Object::File(digest) => upload::checked(digest, body),
+        _ => seal::sealing(&object.key(), body),
+    }
+}
+
 impl Client {
     /// Tries each route once. `body` gives the same `bytes` each time. It succeeds only if the leader has seen the object.
     pub async fn put_object(&self, object: &Object, bytes: u64, body: impl Fn() -> ByteStream) -> Result<()> {
@@ -77,12 +86,19 @@ impl Client {
         if crate::team::authority_in(&self.token).is_some() {
             return self.put_by_leader(object, body()).await;
         }
-        let writing = Writing { object: object.clone(), bytes };
-        let Location { url, by_follower, .. } = match self.begin_writing(&writing, self.open_routes()).await {
+        let mut writing = Writing { object: object.clone(), bytes, md5: None };
+        let Location { mut url, by_follower, .. } = match self.begin_writing(&writing, self.open_routes()).await {
             // A farm of an earlier version has no other routes.
             Err(error) if error.kind == ErrorKind::NotFound => return self.put_by_leader(object, body()).await,
             location => location?,
         };
+        // Only this route needs the checksum, which takes a reading of its own, and must be signed too.
+        if url.is_some() {
+            let add = async |md5: Md5, chunk| Ok(md5.chain_update(chunk));
+            writing.md5 =
+                Some(BASE64_STANDARD.encode(as_stored(object, body()).try_fold(Md5::new(), add).await?.finalize()));
+            url = self.begin_writing(&writing, self.open_routes()).await?.url;
+        }
         if let Some(url) = url {
             let sent = self.put_by_url(&url, &writing, body()).await;
             // An answer may be lost, or come from another server of that name. A store that is down is no fault of the route.
@@ -121,13 +137,16 @@ impl Client {
         self.put_stream(&Vec::from_iter(leaders_path(object).split('/')), body).await
     }
 
-    async fn put_by_url(&self, url: &str, Writing { object, bytes }: &Writing, body: ByteStream) -> Result<StatusCode> {
+    async fn put_by_url(
+        &self,
+        url: &str,
+        Writing { object, bytes, md5 }: &Writing,
+        body: ByteStream,
+    ) -> Result<StatusCode> {
         let (movement, length) = (Movement::default(), object.stored_bytes(*bytes));
-        let body = match object {
-            Object::File(digest) => upload::checked(digest, body),
-            _ => seal::sealing(&object.key(), body),
-        };
+        let body = as_stored(object, body);
         let request = self.bucket()?.put(url).header(IF_NONE_MATCH, "*").header(CONTENT_LENGTH, length);
+        let request = md5.iter().fold(request, |request, md5| request.header(MD5_HEADER, md5));
         tokio::select! {
             answer = request.body(Body::wrap_stream(movement.watch(whole_or_short(body, length)))).send() => {
                 Ok(answer.map_err(bucket_failed)?.status())

@@ -41,17 +41,18 @@ impl Inventory<'_> {
         }
         let [loose, chunks] = verdict_folders(id).map(|folder| self.records.part(&under(&folder)));
         let clusters = |verdicts: Vec<VerdictRecord>| verdicts.into_iter().map(|verdict| verdict.cluster);
-        self.check_results(owner, clusters(loose.values()?)).await?;
+        self.check_results(owner, clusters(loose.values()?), batch.record.keep_warps).await?;
         for digest in chunks.values::<String>()? {
             let verdicts = self.intact(owner, read_chunk(objects, &folder, &digest).await)?;
-            self.check_results(owner, clusters(verdicts.unwrap_or_default())).await?;
+            self.check_results(owner, clusters(verdicts.unwrap_or_default()), batch.record.keep_warps).await?;
         }
         if batch.record.search.is_some()
             && let Some((_, search)) =
                 self.intact(owner, batch.record.latest_snapshot(&folder, objects).await)?.flatten()
             && batch.record.ended_at_s.is_some()
         {
-            self.check_results(owner, status_in(&search)?.findings.into_iter().map(|finding| finding.cluster)).await?;
+            self.check_results(owner, status_in(&search)?.findings.into_iter().map(|finding| finding.cluster), false)
+                .await?;
         }
         Ok(())
     }
@@ -70,7 +71,7 @@ impl Inventory<'_> {
             self.check_files(&format!("cluster {id}"), files.unwrap_or_default());
             ended.push(cluster);
         }
-        self.check_results("ended clusters", ended.into_iter()).await
+        self.check_results("ended clusters", ended.into_iter(), true).await
     }
 
     fn intact<T>(&mut self, owner: &str, read: Result<T>) -> Result<Option<T>> {
@@ -88,9 +89,18 @@ impl Inventory<'_> {
         self.lacking.extend(lacking.map(|digest| format!("{owner}: {}", missing_upload(&digest))));
     }
 
-    async fn check_results(&mut self, owner: &str, clusters: impl Iterator<Item = ClusterId>) -> Result<()> {
+    async fn check_results(
+        &mut self,
+        owner: &str,
+        clusters: impl Iterator<Item = ClusterId>,
+        keeps_warps: bool,
+    ) -> Result<()> {
+        let mut clusters = Vec::from_iter(clusters);
+        let mut lacking = self.objects.lacking_results(clusters.clone()).await?;
+        clusters.retain(|cluster| keeps_warps && !lacking.contains(cluster));
+        lacking.extend(self.objects.lacking_warps(clusters).await?);
         let describe = |cluster| format!("{owner}: the results of cluster {cluster} are missing or damaged");
-        self.lacking.extend(self.objects.lacking_results(clusters.collect()).await?.into_iter().map(describe));
+        self.lacking.extend(lacking.into_iter().map(describe));
         Ok(())
     }
 }

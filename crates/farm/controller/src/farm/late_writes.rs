@@ -14,7 +14,6 @@ const LOOK_GAP: Duration = Duration::from_secs(5);
 const WAITS_S: [u64; 3] = [5, 60, 600];
 /// No write is expected this long after a batch has ended.
 pub const LATEST_WRITE: Duration = Duration::from_secs(3600);
-const CLUSTERS_AT_ONCE: usize = 64;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Deleted {
@@ -62,14 +61,9 @@ impl Leader {
                 all.batches.extend(list.batches);
                 writes.push(Write::Delete(list.key));
             }
-            // A restore may bring them back once this leader's lease is over.
-            for clusters in all.clusters.chunks(CLUSTERS_AT_ONCE) {
-                self.journal.still_leads().await?;
-                self.objects().delete_results(clusters.to_vec()).await?;
-            }
+            self.objects().delete_results(&self.journal.lease(), all.clusters.clone()).await?;
             for folder in &all.batches {
-                self.journal.still_leads().await?;
-                self.objects().delete_batch(folder).await?;
+                self.objects().delete_batch(&self.journal.lease(), folder).await?;
             }
             self.journal.write([writes, all.plan_from(now_s)].concat());
         }

@@ -29,6 +29,7 @@
 
 mod batches;
 mod clusters;
+mod doomed;
 mod draining;
 mod hosts;
 mod inventory;
@@ -47,6 +48,7 @@ mod teams;
 #[cfg(test)]
 mod tests;
 mod uploads;
+mod whereabouts;
 
 pub use batches::{Batches, browsing::Choice, failures::Failures, searches::Searches, verdicts::Verdicts};
 pub use clusters::{inspector::Inspector, recording::Keeper, steering::Steering};
@@ -57,7 +59,8 @@ pub use orders::{Moment, Sent, Try};
 pub use solitude::hears_no_host;
 pub use state::{Link, missing_upload, unknown_batch, unknown_cluster, uploads_of};
 pub use sweeper::drop_deleted;
-pub use teams::tokens::drop_revoked;
+pub use teams::tokens::{keep_revocations, revoke};
+pub use whereabouts::keep_whereabouts;
 
 use crate::{Controller, journal::Journal};
 use lockstep_api::{ErrorKind, Result};

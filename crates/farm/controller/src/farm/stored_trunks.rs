@@ -76,12 +76,14 @@ impl Leader {
             let Object::Snapshot(name) = &object else { continue };
             if name.parse().is_ok_and(|id| !self.catalog.lock().wants_snapshot(id)) {
                 self.journal.still_leads().await?;
-                self.objects().delete_object(&object).await?;
+                self.objects().delete_object(&self.journal.lease(), &object).await?;
             }
         }
         // An earlier term's write leaves its draft if the controller was killed, or the folder was away.
         self.journal.still_leads().await?;
         self.objects().check_mounted().await?;
-        self.objects().delete_unfinished_snapshots(date().saturating_sub(self.since.elapsed())).await
+        self.objects()
+            .delete_unfinished_snapshots(&self.journal.lease(), date().saturating_sub(self.since.elapsed()))
+            .await
     }
 }

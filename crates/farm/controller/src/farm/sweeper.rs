@@ -3,11 +3,8 @@
 use super::{
     batches::{Batches, searches::Searches, verdicts::Verdicts},
     clusters::discard::discard_removed,
-    late_writes::{Deleted, LATEST_WRITE},
     leader::{Leader, date},
-    state::{
-        BATCH_FOLDER, Batch, BatchRecord, batch_key, by_chunk, host_key, loss_folder, proven_folder, recording_folder,
-    },
+    state::{BATCH_FOLDER, BatchRecord, batch_key, by_chunk, host_key, loss_folder, proven_folder, recording_folder},
 };
 use crate::store::Write;
 use futures_util::future::try_join_all;
@@ -95,7 +92,7 @@ impl<'a> Sweeper<'a> {
         strays.retain(|folder| !named.contains(folder));
         for folder in strays {
             self.prove_lead().await?;
-            self.leader.objects().delete_batch(&folder).await?;
+            self.leader.objects().delete_batch(&self.leader.journal.lease(), &folder).await?;
         }
         Ok(())
     }
@@ -126,7 +123,7 @@ impl<'a> Sweeper<'a> {
             }
         }
         self.prove_lead().await?;
-        self.leader.objects().delete_results(strays.into_iter().collect()).await
+        self.leader.objects().delete_results(&self.leader.journal.lease(), strays.into_iter().collect()).await
     }
 
     /// A commit shows that this still leads, so that nothing that it has read so far is a later leader's.
@@ -138,7 +135,9 @@ impl<'a> Sweeper<'a> {
     /// What a key names goes whatever else fails, since that may be for want of room.
     pub async fn sweep_once(&self) -> Result<()> {
         let (leader, file_dates_s) = (self.leader, self.sure_dates(ago(self.leader.file_life())));
-        let is_old = |date_s: Option<u64>| date_s.is_some_and(|date_s| date_s < ago(self.retention));
+        // Whoever restores results wants to read them.
+        let restored_at_s = leader.journal.state().restored_at_s().unwrap_or(0);
+        let is_old = |date_s: Option<u64>| date_s.is_some_and(|date_s| date_s.max(restored_at_s) < ago(self.retention));
         let (batches, clusters): (Vec<_>, Vec<_>) = {
             let farm = &mut *leader.farm();
             let mut in_use: HashSet<_> = farm.clusters.values().flat_map(|cluster| cluster.hosts()).collect();
@@ -151,17 +150,17 @@ impl<'a> Sweeper<'a> {
             }
             let batches =
                 farm.batches.iter().filter(|(_, batch)| batch.record.removed || is_old(batch.record.ended_at_s));
+            let batches = Vec::from_iter(batches.map(|(id, _)| id.clone()));
+            // One is not found if a caller has removed it already.
+            batches.iter().for_each(|id| drop(Batches::of(leader).hide(farm, id)));
             let clusters = farm.ended.iter().filter(|(_, date_s)| is_old(Some(**date_s)));
-            (batches.map(|(id, _)| id.clone()).collect(), clusters.map(|(id, _)| *id).collect())
+            (batches, clusters.map(|(id, _)| *id).collect())
         };
         for id in clusters {
             leader.discard(&mut leader.farm(), id, Vec::new());
         }
-        let mut deleted = Ok(());
-        for id in batches {
-            deleted = deleted.and(self.delete_batch(&id).await);
-        }
-        leader.objects().delete_unfinished_files(file_dates_s.end).await?;
+        let deleted = self.delete_batches(&batches).await;
+        leader.objects().delete_unfinished_files(&leader.journal.lease(), file_dates_s.end).await?;
         deleted.and(self.delete_files(&file_dates_s).await)
     }
 
@@ -184,7 +183,7 @@ impl<'a> Sweeper<'a> {
                         // A later leader's caller may have stored it again while this one was paused.
                         leader.journal.still_leads().await?;
                         leader.forget_holders(digest);
-                        leader.objects().delete_file(digest).await
+                        leader.objects().delete_file(&leader.journal.lease(), digest).await
                     }
                     _ => Ok(()),
                 }
@@ -194,42 +193,17 @@ impl<'a> Sweeper<'a> {
         Ok(())
     }
 
-    /// The verdicts go last, since they are the list of what to delete if this is cut short.
+    #[cfg(test)]
     pub async fn delete_batch(&self, id: &str) -> Result<()> {
-        let leader = self.leader;
-        // It is not found if a caller has removed it already.
-        let _ = Batches::of(leader).hide(id);
-        leader.journal.durable().await?;
-        let found = leader.farm().batches.get(id).map(|batch| (batch.kept(), batch.folder(id), batch.storing.clone()));
-        let Some((kept, folder, storing)) = found else { return Ok(()) };
-        storing.close();
-        storing.wait().await;
-        let (mut deleted, mut clusters) = (Deleted::default(), Vec::new());
-        for seqs in by_chunk(0..kept) {
-            let verdicts = match Verdicts::of(leader).records(id, seqs).await {
-                // Their results are strays from now on.
-                Err(error) if error.kind == ErrorKind::Damaged => continue,
-                verdicts => verdicts?,
-            };
-            // A later leader may have given the name to a new batch.
-            self.prove_lead().await?;
-            // Only the last two chunks are likely to have writes under way.
-            deleted.clusters =
-                std::mem::replace(&mut clusters, verdicts.iter().map(|verdict| verdict.cluster).collect());
-            leader.objects().delete_results(clusters.clone()).await?;
+        let _ = Batches::of(self.leader).hide(&mut self.leader.farm(), id);
+        self.delete_batches(&[id.to_owned()]).await
+    }
+
+    async fn delete_batches(&self, removed: &[String]) -> Result<()> {
+        for id in removed {
+            self.leader.free_name(id).await?;
         }
-        let runs = Searches::of(leader).kept_runs(id).await?;
-        if !runs.is_empty() {
-            self.prove_lead().await?;
-            leader.objects().delete_results(runs.clone()).await?;
-        }
-        leader.objects().delete_batch(&folder).await?;
-        let mut farm = leader.farm();
-        let is_recent = farm.batches.remove(id).is_some_and(|batch| batch.record.ended_at_s > Some(ago(LATEST_WRITE)));
-        deleted.clusters.extend([clusters, runs].concat());
-        deleted.batches.push(folder);
-        leader.journal.write([Batch::erase(id), if is_recent { deleted.plan() } else { Vec::new() }].concat());
-        Ok(())
+        self.leader.delete_doomed().await
     }
 }
 

@@ -2,6 +2,8 @@
 
 mod backups;
 mod failures;
+mod faulty;
+mod interruptions;
 mod late_writes;
 mod records;
 mod starting;
@@ -28,7 +30,7 @@ use lockstep_api::{
 };
 use lockstep_episode::{Episode, Programs, Source};
 use lockstep_placing::{Demand, Kind};
-use lockstep_state::{Candidate, Records, State};
+use lockstep_state::{Candidate, Lease, Records, State};
 use parking_lot::{RwLock, RwLockReadGuard};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tokio::sync::{mpsc, oneshot};
@@ -83,7 +85,10 @@ impl Backend for Queued {
 impl Stores {
     pub fn new() -> Self {
         let folder = tempfile::tempdir().unwrap();
-        let objects = Objects::in_folder(folder.path(), false).unwrap();
+        Self::on(Objects::in_folder(folder.path(), false).unwrap(), folder)
+    }
+
+    fn on(objects: Objects, folder: tempfile::TempDir) -> Self {
         let (token, url, retention) = ("token".to_owned(), "http://127.0.0.1:1".to_owned(), Duration::MAX);
         let config = Config {
             objects,
@@ -493,10 +498,10 @@ async fn what_a_killed_controller_was_writing_is_deleted_too() {
         std::fs::create_dir_all(path.parent().unwrap()).unwrap();
         std::fs::write(path, "half").unwrap();
     }
-    objects.delete_unfinished_files(1).await.unwrap();
+    objects.delete_unfinished_files(&Lease::UNENDING, 1).await.unwrap();
     assert!(unfinished[0].exists(), "it may still be being written");
-    objects.delete_unfinished_files(super::date().as_secs() + 2).await.unwrap();
-    objects.delete_results(vec![id]).await.unwrap();
+    objects.delete_unfinished_files(&Lease::UNENDING, super::date().as_secs() + 2).await.unwrap();
+    objects.delete_results(&Lease::UNENDING, vec![id]).await.unwrap();
     assert!(!unfinished[0].exists() && stores.results().is_empty());
     assert_eq!(objects.value::<String>(&digest).await.unwrap(), "whole");
 }

@@ -93,6 +93,7 @@ async fn serve_link(leader: Arc<Leader>, socket: WebSocket, seen: Option<Positio
     {
         return leader.deposed.cancel();
     }
+    seen.into_iter().for_each(|seen| leader.revoke_doubted_tokens(seen));
     let (link, mut outbox) = Link::new(agent.name.clone(), leader.deposed.child_token());
     let desk = Desk::open(link.clone());
     link.send(ToAgent::Welcome { controller: *INCARNATION, link: desk.number });

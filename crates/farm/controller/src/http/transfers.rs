@@ -81,7 +81,7 @@ async fn writable(
 }
 
 async fn written(Extension(leader): Leading, Query(writing): Query<Writing>) -> Reply<impl IntoResponse> {
-    let Writing { object, bytes } = writing;
+    let Writing { object, bytes, .. } = writing;
     let is_written = leader.objects().stored_bytes(&object).await.map(|it| it == Some(object.stored_bytes(bytes)));
     if let Object::Part { cluster, .. } = object
         && is_written != Ok(false)
@@ -116,7 +116,7 @@ async fn get_object(State(controller): State<Arc<Controller>>, Path(key): Path<S
 
 /// The request may have been long on its way, so the leader is asked again.
 async fn put_object(State(controller): State<Arc<Controller>>, Path(key): Path<String>, body: Body) -> Reply<()> {
-    let writing = Writing { object: key.try_into()?, bytes: 0 };
+    let writing = Writing { object: key.try_into()?, bytes: 0, md5: None };
     controller.peers.with_server(&leader_of(&controller)?)?.begin_writing(&writing, HeaderMap::new()).await?;
     Ok(controller.config.objects.put_object(&writing.object, body_stream(body), true).await?)
 }

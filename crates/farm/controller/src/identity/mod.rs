@@ -2,21 +2,29 @@
 //!
 //! The store has no second copy, so only others' memory can show that. Each controller and each agent remembers the
 //! last [`Position`] that it has heard of. A store is served only if it has every such position, or if a person has
-//! restored the farm since, or has given it up.
+//! restored the farm since, or has given it up. Nothing tells an empty store from a wrong name or a
+//! bare mount point, so one becomes a farm only if a person says so.
 
 mod mounts;
 mod notes;
 
 pub use notes::Notes;
 
-use crate::{journal::Journal, objects::Mark, store::Write};
+use crate::{farm::revoke, journal::Journal, objects::Mark, store::Write};
 use lockstep_api::{Error, ErrorKind, FarmId, Position, Result};
-use lockstep_state::{Records, State};
+use lockstep_state::{REVOCATIONS, Records, State};
+use notes::Memory;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    convert::Infallible,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 const HALT: &str = "halt";
+pub const FORGOTTEN: &str = "forgotten/";
 const NOTE_GAP: Duration = Duration::from_millis(500);
 pub const GONE_BACK: &str = "Put the right store back, or see `lockstep restore --help`";
 
@@ -28,6 +36,9 @@ pub struct Halt {
     pub farm: Option<FarmId>,
     /// The state is only a stand-in, while a backup's objects are copied.
     pub is_partial: bool,
+    /// What a node has seen and the state lacks, which a restore must give up.
+    #[serde(default)]
+    pub seen: Option<Position>,
 }
 
 impl Halt {
@@ -45,7 +56,7 @@ impl Halt {
 }
 
 fn forgotten_key(farm: FarmId) -> String {
-    format!("forgotten/{farm}")
+    format!("{FORGOTTEN}{farm}")
 }
 
 pub fn forget(farm: FarmId) -> Write {
@@ -57,7 +68,7 @@ pub fn has_forgotten(state: &State, farm: FarmId) -> bool {
 }
 
 pub fn holds_work(records: &Records) -> bool {
-    ["batch/", "cluster/", "ended/"].into_iter().any(|folder| records.has_any(folder))
+    ["batch/", "cluster/", "ended/", "tokens-1/", "shares-1/"].into_iter().any(|folder| records.has_any(folder))
 }
 
 /// Fails unless a state has all that somebody has seen.
@@ -78,7 +89,7 @@ pub async fn hear_agent(journal: &Journal, host: &str, seen: Position) -> Result
     let checked = check_against(&journal.state(), seen, &format!("to host {host}"));
     if let Err(error) = &checked {
         let farm = Some(seen.farm).filter(|farm| *farm != journal.state().farm);
-        journal.write([Halt { why: error.message.clone(), farm, is_partial: false }.begin()]);
+        journal.write([Halt { why: error.message.clone(), farm, is_partial: false, seen: Some(seen) }.begin()]);
         journal.durable().await?;
     }
     checked
@@ -87,9 +98,10 @@ pub async fn hear_agent(journal: &Journal, host: &str, seen: Position) -> Result
 /// What a controller has seen in one place.
 struct Witness {
     notes: Notes,
-    seen: Mutex<Option<Position>>,
+    /// Until it serves a state, what each copy of its note said.
+    seen: Mutex<Vec<Memory>>,
     /// What the notes say. It is locked while they are written.
-    noted: Mutex<Option<Position>>,
+    noted: Mutex<Vec<Memory>>,
 }
 
 impl Witness {
@@ -99,9 +111,9 @@ impl Witness {
 
     fn write(&self) {
         let mut noted = self.noted.lock();
-        let Some(seen) = self.seen.lock().filter(|seen| Some(*seen) != *noted) else { return };
-        let is_first = noted.replace(seen).is_none_or(|noted| noted.nonce != seen.nonce);
-        // A controller that can note nothing begins no farm either.
+        let before = std::mem::replace(&mut *noted, self.seen.lock().clone());
+        let Some(seen) = noted.first().filter(|_| *noted != before) else { return };
+        let is_first = before.first().is_none_or(|before| before.position.nonce != seen.position.nonce);
         if let Some(error) = self.notes.write(seen).err().filter(|_| is_first) {
             tracing::warn!(%error);
         }
@@ -111,23 +123,38 @@ impl Witness {
 pub struct Identity {
     witnesses: Arc<[Witness]>,
     forgotten: Vec<FarmId>,
+    /// Those that were given up by deleting their folder.
+    deleted: Vec<FarmId>,
+    /// Until when a farm may be begun in an empty store.
+    may_begin_until: SystemTime,
     /// A farm that this process has begun, while that has had no work. If another turns up, the mount was only late.
     idle: Mutex<Option<FarmId>>,
 }
 
 impl Identity {
     /// A person may have given up some farms, whose traces then count for nothing.
-    pub fn new(notes: Vec<Notes>, forgotten: Vec<FarmId>) -> Result<Self> {
-        let witness = |notes: Notes| notes.seen().map(|seen| Witness { notes, seen: seen.into(), noted: seen.into() });
+    pub fn new(notes: Vec<Notes>, forgotten: Vec<FarmId>, may_begin_until: SystemTime) -> Result<Self> {
+        let witness =
+            |notes: Notes| notes.seen().map(|seen| Witness { notes, seen: seen.clone().into(), noted: seen.into() });
         Ok(Self {
             witnesses: notes.into_iter().map(witness).collect::<Result<_>>()?,
             forgotten,
+            deleted: Vec::new(),
+            may_begin_until,
             idle: Mutex::default(),
         })
     }
 
+    /// For a farm that is all in one folder, token and all, so that to delete that is to give it up.
+    pub fn giving_up_deleted(mut self) -> Result<Self> {
+        for witness in &*self.witnesses {
+            self.deleted.extend(witness.notes.deleted_farms()?);
+        }
+        Ok(self)
+    }
+
     pub(crate) fn has_given_up(&self, farm: FarmId) -> bool {
-        self.forgotten.contains(&farm)
+        self.forgotten.contains(&farm) || self.deleted.contains(&farm)
     }
 
     /// Whether a farm need not be the one that the store holds.
@@ -136,7 +163,11 @@ impl Identity {
     }
 
     fn seen(&self) -> impl Iterator<Item = (Position, String)> {
-        self.witnesses.iter().filter_map(|witness| Some(((*witness.seen.lock())?, witness.place())))
+        self.memories().map(|(memory, witness)| (memory.position, witness.place()))
+    }
+
+    fn memories(&self) -> impl Iterator<Item = (Memory, &Witness)> {
+        self.witnesses.iter().flat_map(|witness| witness.seen.lock().clone().into_iter().map(move |it| (it, witness)))
     }
 
     /// Fails if a farm has been seen that is not given up, and is not just this one before its import.
@@ -149,7 +180,17 @@ impl Identity {
     /// Fails unless a farm may be begun where there is no store.
     pub fn check_may_be_new(&self) -> Result<()> {
         self.check_nothing_else_was_seen(None)?;
-        self.witnesses.iter().try_for_each(|witness| witness.notes.check_mounted())
+        self.witnesses.iter().try_for_each(|witness| witness.notes.check_mounted())?;
+        // Any farm that was seen here has been given up by name, which asks for another.
+        match SystemTime::now() < self.may_begin_until
+            || self.seen().any(|(seen, _)| self.forgotten.contains(&seen.farm))
+        {
+            true => Ok(()),
+            false => Err(ErrorKind::Unavailable.because(
+                "the store has no farm. Something is not mounted, is wrongly named, or has to be restored. To begin a \
+                 new farm there, add `--new-farm YYYY-MM-DD` with today's date",
+            )),
+        }
     }
 
     pub(crate) fn check_can_note(&self) -> Result<()> {
@@ -178,10 +219,38 @@ impl Identity {
         seen.try_for_each(|(seen, place)| check_against(state, seen, &place))
     }
 
-    /// The writes that begin a term on a state that may be served. Other nodes learn from them what was given up.
+    /// What stops every controller, if this one has seen the same farm get further and nothing stops them yet.
+    pub(crate) fn halt_for(&self, state: &State) -> Option<Halt> {
+        let mut own = self.seen().filter(|(seen, _)| seen.farm == state.farm && !self.has_given_up(seen.farm));
+        let (error, seen) = own.find_map(|(seen, place)| Some((check_against(state, seen, &place).err()?, seen)))?;
+        Halt::of(state).ok()?.is_none().then_some(Halt {
+            why: error.message,
+            farm: None,
+            is_partial: false,
+            seen: Some(seen),
+        })
+    }
+
+    /// The writes that begin a term on a state that may be served. Other nodes learn from them what was given up, and
+    /// a restored state what was revoked after its backup.
     pub(crate) fn opening(&self, state: &State) -> Vec<Write> {
-        let given_up = self.forgotten.iter().copied().chain(*self.idle.lock()).filter(|farm| *farm != state.farm);
-        given_up.map(forget).chain([Halt::end()]).collect()
+        let given_up = self.forgotten.iter().chain(&self.deleted).copied().chain(*self.idle.lock());
+        let given_up = given_up.filter(|farm| *farm != state.farm).map(forget);
+        given_up.chain(self.lost_revocations(state)).chain([Halt::end()]).collect()
+    }
+
+    fn revoked(&self, farm: FarmId) -> BTreeSet<String> {
+        self.memories()
+            .filter(|(memory, _)| memory.position.farm == farm)
+            .flat_map(|(memory, _)| memory.revoked)
+            .collect()
+    }
+
+    /// The writes that revoke what this controller has seen revoked, and a state has not.
+    pub(crate) fn lost_revocations(&self, state: &State) -> Vec<Write> {
+        let mut lost = self.revoked(state.farm);
+        state.records.names(REVOCATIONS).for_each(|hash| _ = lost.remove(hash));
+        lost.iter().flat_map(|hash| revoke(hash)).collect()
     }
 
     pub(crate) fn note_beginning(&self, state: &State) {
@@ -193,7 +262,9 @@ impl Identity {
     /// Takes a state that may be served.
     pub(crate) fn remember(&self, state: &State) {
         self.idle.lock().take_if(|idle| *idle == state.farm && holds_work(&state.records));
-        self.witnesses.iter().for_each(|witness| *witness.seen.lock() = Some(state.position()));
+        let revoked = self.revoked(state.farm).into_iter().chain(state.records.names(REVOCATIONS).map(str::to_owned));
+        let memory = Memory { position: state.position(), revoked: revoked.collect() };
+        self.witnesses.iter().for_each(|witness| *witness.seen.lock() = vec![memory.clone()]);
     }
 
     /// It blocks.

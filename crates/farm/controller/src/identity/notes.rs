@@ -6,6 +6,7 @@ use itertools::Itertools;
 use lockstep_api::{ErrorKind, FarmId, Position, Result};
 use serde::{Deserialize, Serialize};
 use std::{
+    collections::BTreeSet,
     fs::{self, DirBuilder, File},
     io::{self, Write},
     os::unix::fs::{DirBuilderExt, MetadataExt},
@@ -13,22 +14,34 @@ use std::{
 };
 
 const VERSION: u32 = 1;
+/// What a disk writes whole or not at all.
+const SECTOR_BYTES: usize = 512;
 
 #[derive(Serialize, Deserialize)]
 struct Note {
     version: u32,
-    place: String,
     farm: FarmId,
     seen: Option<Position>,
+    place: String,
     /// Where a folder was in its file system.
     origin: Option<String>,
+    #[serde(default)]
+    revoked: BTreeSet<String>,
+}
+
+/// What a controller knows of a farm.
+#[derive(Clone, PartialEq)]
+pub(super) struct Memory {
+    pub position: Position,
+    /// The hashes of the tokens that were revoked.
+    pub revoked: BTreeSet<String>,
 }
 
 /// The note of which farm is in one place.
 pub struct Notes {
     /// A folder's absolute path, or a bucket's URL.
     pub(super) place: String,
-    /// All are read, and the first that can be are written.
+    /// All are read, and kept up to date. The first that can be are given a note if they have none.
     folders: Vec<PathBuf>,
     copies: usize,
 }
@@ -41,6 +54,26 @@ fn is_own(folder: &Path) -> bool {
 fn make(folder: &Path) -> io::Result<tempfile::NamedTempFile> {
     DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
     if is_own(folder) { tempfile::NamedTempFile::new_in(folder) } else { Err(io::ErrorKind::PermissionDenied.into()) }
+}
+
+/// Each commit waits for this, so a note that differs only in its first sector is changed in place, with one flush.
+fn write_note(folder: &Path, path: &Path, note: &Note) -> io::Result<()> {
+    let (json, old) = (serde_json::to_vec(note)?, fs::read(path).unwrap_or_default());
+    // Controllers on one machine may share a note, and a follower is behind its leader.
+    let noted = serde_json::from_slice::<Note>(&old).ok().and_then(|old| old.seen).zip(note.seen);
+    if noted.is_some_and(|(old, new)| (old.farm, old.epoch) == (new.farm, new.epoch) && old.entry > new.entry) {
+        return Ok(());
+    } else if old.len() == json.len() && old.get(SECTOR_BYTES..) == json.get(SECTOR_BYTES..) {
+        let mut file = File::options().write(true).open(path)?;
+        return file.write_all(&json).and_then(|()| file.sync_data());
+    }
+    let mut draft = make(folder)?;
+    draft.write_all(&json)?;
+    draft.as_file().sync_all()?;
+    draft.persist(path)?;
+    let changed = folder.ancestors().take(if old.is_empty() { usize::MAX } else { 1 });
+    changed.filter_map(|folder| File::open(folder).ok()).for_each(|folder| drop(folder.sync_all()));
+    Ok(())
 }
 
 impl Notes {
@@ -57,7 +90,9 @@ impl Notes {
             .collect()
     }
 
-    fn read(&self) -> Result<Option<Note>> {
+    /// Every copy, since any may be on a disk that has gone back.
+    fn read(&self) -> Result<Vec<Note>> {
+        let mut notes = Vec::new();
         for file in self.folders.iter().filter(|folder| is_own(folder)).flat_map(|folder| self.files(folder)) {
             let refuse = |why: String| {
                 let help = "If the farm's disks are mounted, delete it";
@@ -69,14 +104,18 @@ impl Notes {
                 Ok(bytes) => serde_json::from_slice(&bytes).map_err(|error| refuse(error.to_string()))?,
             };
             check_version("it", note.version, VERSION).map_err(|error| refuse(error.message))?;
-            return Ok(Some(note));
+            notes.push(note);
         }
-        Ok(None)
+        Ok(notes)
     }
 
     /// What was last served from the place.
-    pub(super) fn seen(&self) -> Result<Option<Position>> {
-        Ok(self.read()?.map(|Note { farm, seen, .. }| seen.unwrap_or(Position { farm, epoch: 0, entry: 0, nonce: 0 })))
+    pub(super) fn seen(&self) -> Result<Vec<Memory>> {
+        let recall = |Note { farm, seen, revoked, .. }| {
+            let start = Position { farm, epoch: 0, entry: 0, nonce: 0, date_us: 0, revocations: 0 };
+            Memory { position: seen.unwrap_or(start), revoked }
+        };
+        Ok(self.read()?.into_iter().map(recall).collect())
     }
 
     pub(super) fn check_mounted(&self) -> Result<()> {
@@ -98,37 +137,34 @@ impl Notes {
         origin(&self.resolved()?)
     }
 
-    /// That farm, if its whole folder has gone from a file system that is still there. No mount will bring it back.
-    pub fn deleted_farm(&self) -> Result<Option<FarmId>> {
+    /// Those farms, if the whole folder has gone from a file system that is still there. No mount will bring it back.
+    pub(super) fn deleted_farms(&self) -> Result<Vec<FarmId>> {
         let is_gone = fs::symlink_metadata(&self.place).is_err_and(|error| error.kind() == io::ErrorKind::NotFound);
-        let note = self.read()?.filter(|note| is_gone && note.origin.is_some() && note.origin == self.origin());
-        Ok(note.map(|note| note.farm))
+        let notes =
+            self.read()?.into_iter().filter(|note| is_gone && note.origin.is_some() && note.origin == self.origin());
+        Ok(notes.map(|note| note.farm).collect())
     }
 
     pub(super) fn check_writable(&self) -> Result<()> {
         self.folders.iter().find_map(|folder| make(folder).map(drop).ok()).ok_or_else(|| self.unwritable())
     }
 
-    pub(super) fn write(&self, seen: Position) -> Result<()> {
+    pub(super) fn write(&self, memory: &Memory) -> Result<()> {
         let note = Note {
             version: VERSION,
+            farm: memory.position.farm,
+            seen: Some(memory.position),
             place: self.place.clone(),
-            farm: seen.farm,
-            seen: Some(seen),
             origin: self.origin(),
+            revoked: memory.revoked.clone(),
         };
-        let json = serde_json::to_vec(&note)?;
-        let write = |folder: &Path, file: &PathBuf| -> io::Result<()> {
-            let (is_new, mut draft) = (!file.exists(), make(folder)?);
-            draft.write_all(&json)?;
-            draft.as_file().sync_all()?;
-            draft.persist(file)?;
-            let changed = folder.ancestors().take(if is_new { usize::MAX } else { 1 });
-            changed.filter_map(|folder| File::open(folder).ok()).for_each(|folder| drop(folder.sync_all()));
-            Ok(())
-        };
-        let is_written = |folder: &&PathBuf| self.files(folder).iter().all(|file| write(folder, file).is_ok());
-        let copies = self.folders.iter().filter(is_written).take(self.copies).count();
+        let mut copies = 0;
+        for (folder, files) in self.folders.iter().map(|folder| (folder, self.files(folder))) {
+            let is_due = copies < self.copies || files.iter().any(|file| file.exists());
+            let may_be_own = is_own(folder) || !folder.exists();
+            copies +=
+                usize::from(is_due && may_be_own && files.iter().all(|file| write_note(folder, file, &note).is_ok()));
+        }
         (copies > 0).then_some(()).ok_or_else(|| self.unwritable())
     }
 

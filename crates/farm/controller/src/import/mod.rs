@@ -32,7 +32,9 @@ use lockstep_state::{FORMAT, LEASE, Records, State, Write};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use std::{
-    path::PathBuf,
+    fs,
+    io::{self, Write as _},
+    path::{Path, PathBuf},
     sync::{Arc, Weak},
     time::Duration,
 };
@@ -41,6 +43,10 @@ use tokio::time::Instant;
 
 /// For a store that has been imported, and so may be gone.
 const PATIENCE: Duration = Duration::from_secs(2);
+
+/// Takes the place of an embedded store, since earlier releases would begin another farm where they found none.
+const TOMBSTONE: &str =
+    "The farm is in its object store. This file keeps earlier releases from beginning another here.\n";
 
 /// Where an earlier release would have kept the farm's records, if it had been given the same settings.
 pub struct Earlier(Place);
@@ -53,6 +59,12 @@ enum Place {
 impl Earlier {
     pub fn in_file(path: PathBuf) -> Self {
         Self(Place::File(path))
+    }
+
+    /// Whether an earlier release has left a store at this path.
+    pub fn is_in(path: &Path) -> bool {
+        !matches!(path.try_exists(), Ok(false))
+            && !path.metadata().is_ok_and(|file| file.len() == TOMBSTONE.len() as u64)
     }
 
     pub(crate) fn is_one_controllers(&self) -> bool {
@@ -144,7 +156,7 @@ impl<'a> Import<'a> {
         let store = match (&self.lasting.earlier, self.opened.upgrade()) {
             (Some(Earlier(Place::Etcd(store))), _) => store.clone(),
             (_, Some(store)) => store,
-            (Some(Earlier(Place::File(path))), _) if tokio::fs::try_exists(path).await? => {
+            (Some(Earlier(Place::File(path))), _) if Earlier::is_in(path) => {
                 let path = path.clone();
                 OldStore::Embedded(tokio::task::spawn_blocking(move || embedded::Embedded::open(&path)).await??).into()
             }
@@ -273,7 +285,19 @@ impl<'a> Import<'a> {
                 )));
             }
         }
+        if let Some(Earlier(Place::File(path))) = &self.lasting.earlier {
+            leave_tombstone(path).unwrap_or_else(|error| tracing::warn!(%error, "cannot keep earlier releases out"));
+        }
         self.is_settled = true;
         Ok(())
     }
+}
+
+fn leave_tombstone(path: &Path) -> io::Result<()> {
+    if path.metadata().is_ok_and(|file| file.len() > 0) {
+        return Ok(());
+    }
+    fs::create_dir_all(path.parent().expect("it is in the controller's folder"))?;
+    let mut file = fs::File::options().create(true).append(true).open(path)?;
+    file.write_all(TOMBSTONE.as_bytes()).and_then(|()| file.sync_all())
 }

@@ -1,35 +1,103 @@
 //! Copies of all the files and results, for backups.
 
-use super::{MARK, Objects, damage::is_refusal, folder::OBJECTS, found};
+use super::{
+    MARK, Objects, altered,
+    damage::{cannot_read, is_refusal},
+    folder::OBJECTS,
+    found,
+};
 use bytes::Bytes;
-use futures_util::{StreamExt, TryStreamExt, future};
-use lockstep_api::Result;
+use futures_util::{StreamExt, TryStreamExt, future, stream};
+use lockstep_api::{ByteStream, ErrorKind, Result, seal, upload};
+use lockstep_state::Lease;
 use object_store::path::Path;
 use parking_lot::Mutex;
 use std::sync::Arc;
 
+/// One request may break off, or be told that it failed when it has not.
+const TRIES: usize = 3;
+
+/// What came of reading an object to its end.
+pub struct Passed {
+    pub digest: String,
+    pub bytes: u64,
+    /// Whether it is as its seal or its name says. Only then is it copied.
+    pub is_intact: bool,
+}
+
+/// One try at that.
+#[derive(Default)]
+struct Reading {
+    hasher: blake3::Hasher,
+    broke_off: bool,
+    is_altered: bool,
+}
+
 fn path_of(name: &str) -> Result<Path> {
-    Path::parse(name).map_err(|error| lockstep_api::ErrorKind::Damaged.because(error))
+    Path::parse(name).map_err(|error| ErrorKind::Damaged.because(error))
+}
+
+/// The same bytes, which end in an error unless they are intact.
+fn watched(path: &Path, body: ByteStream, reading: &Arc<Mutex<Reading>>) -> ByteStream {
+    let ([hashing, ending, failing], error) = ([(); 3].map(|()| reading.clone()), altered(path));
+    let body = body.inspect(move |chunk| match chunk {
+        Ok(bytes) => _ = hashing.lock().hasher.update(bytes),
+        Err(_) => hashing.lock().broke_off = true,
+    });
+    let fail = move || {
+        failing.lock().is_altered = true;
+        error
+    };
+    if path.extension() == Some(seal::EXTENSION) {
+        return seal::sealing(path.as_ref(), seal::checked(path.as_ref(), body.boxed(), fail));
+    }
+    let digest = path.filename().filter(|name| upload::is_digest(name)).map(str::to_owned);
+    let differs = move || digest.is_some_and(|digest| ending.lock().hasher.finalize().to_string() != digest);
+    body.chain(stream::once(async { differs().then(|| Err(fail().into())) }).filter_map(future::ready)).boxed()
 }
 
 impl Objects {
-    /// The names of all but the mark, which each leader makes, and trunks' snapshots, which are a cache.
-    pub(crate) async fn names(&self) -> Result<Vec<String>> {
-        let names = self.list(&OBJECTS.into()).await?.into_iter().map(|object| object.location.to_string());
-        Ok(names.filter(|name| name != MARK && !name.starts_with("v1/snapshots/")).collect())
+    /// The names of all but the mark, which each leader makes, and trunks' snapshots, which are a cache. With them comes
+    /// a line for each folder that cannot be listed.
+    pub(crate) async fn names(&self) -> Result<(Vec<String>, Vec<String>)> {
+        let (mut objects, mut names, mut unlisted) = (self.walk(OBJECTS), Vec::new(), Vec::new());
+        while let Some(object) = objects.next().await {
+            match object {
+                Err(error) if error.kind == ErrorKind::Damaged => unlisted.push(error.message),
+                object => names.push(object?.location.to_string()),
+            }
+        }
+        names.retain(|name| name != MARK && !name.starts_with("v1/snapshots/"));
+        Ok((names, unlisted))
     }
 
-    /// Reads an object to its end, and copies it if there is a place for that. Gives its digest, unless it is not there.
-    pub(crate) async fn pass_through(&self, name: &str, to: Option<&Self>) -> Result<Option<String>> {
-        let (path, hasher) = (path_of(name)?, Arc::new(Mutex::new(blake3::Hasher::new())));
-        let Some(object) = found(self.get(&path).await)? else { return Ok(None) };
-        let hashing = hasher.clone();
-        let body = self.body(&path, object).inspect_ok(move |chunk| _ = hashing.lock().update(chunk));
-        match to {
-            Some(to) => to.write(path, body.boxed(), false).await?,
-            None => body.try_for_each(|_| future::ok(())).await?,
+    /// Reads an object to its end unless it is not there, and copies it if there is a place for that.
+    pub(crate) async fn pass_through(&self, name: &str, to: Option<&Self>) -> Result<Option<Passed>> {
+        let (path, mut tries) = (path_of(name)?, 0);
+        loop {
+            let Some(object) = found(self.get(&path).await)? else { return Ok(None) };
+            let reading = Arc::default();
+            let body = watched(&path, self.body(&path, object), &reading);
+            let passed = match to {
+                Some(to) => to.write(path.clone(), body, false).await,
+                None => body.try_for_each(|_| future::ok(())).await.map_err(Into::into),
+            };
+            let Reading { hasher, broke_off, is_altered } = std::mem::take(&mut *reading.lock());
+            tries += 1;
+            match passed.err().filter(|_| !is_altered) {
+                None => {
+                    return Ok(Some(Passed {
+                        digest: hasher.finalize().to_string(),
+                        bytes: hasher.count(),
+                        is_intact: !is_altered,
+                    }));
+                }
+                Some(error) if error.kind != ErrorKind::Unavailable => return Err(error),
+                Some(_) if tries < TRIES => {}
+                Some(error) if broke_off && self.works().await => return Err(cannot_read(path, error)),
+                Some(error) => return Err(error),
+            }
         }
-        Ok(Some(hasher.lock().finalize().to_string()))
     }
 
     pub(crate) async fn whole(&self, name: &str) -> Result<Option<Bytes>> {
@@ -38,5 +106,9 @@ impl Objects {
 
     pub(crate) async fn put_whole(&self, name: &str, bytes: Bytes) -> Result<()> {
         self.put(&path_of(name)?, bytes).await
+    }
+
+    pub(crate) async fn delete_named(&self, lease: &Lease, name: &str) -> Result<()> {
+        self.delete(lease, &path_of(name)?).await
     }
 }

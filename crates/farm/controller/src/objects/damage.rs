@@ -47,12 +47,26 @@ pub fn is_refusal(error: &object_store::Error) -> bool {
         || errno(error).is_some_and(|it| REFUSALS.contains(&it))
 }
 
+/// Also an answer that breaks off.
+pub fn is_refusal_or_cut(error: &object_store::Error) -> bool {
+    is_refusal(error) || is_failure(error) && status(error).is_none() && errno(error).is_none()
+}
+
 pub fn is_failure(error: &object_store::Error) -> bool {
     !matches!(error, object_store::Error::NotFound { .. })
 }
 
-fn cannot_read(path: &Path, error: impl std::fmt::Display) -> Error {
+pub fn cannot_read(path: impl std::fmt::Display, error: impl std::fmt::Display) -> Error {
     ErrorKind::Damaged.because(format!("{path} cannot be read from the object store: {error}"))
+}
+
+/// What a file system's error for one path means.
+pub fn refusal_of(path: &std::path::Path, error: &io::Error) -> Error {
+    if errno(error).is_some_and(|it| REFUSALS.contains(&it)) {
+        cannot_read(path.display(), error)
+    } else {
+        super::not_stored(error)
+    }
 }
 
 impl Objects {
@@ -62,7 +76,7 @@ impl Objects {
     }
 
     /// Whether another object can be read.
-    async fn works(&self) -> bool {
+    pub(super) async fn works(&self) -> bool {
         let read = async { self.store.get(&MARK.into()).await?.bytes().await };
         !read.await.is_err_and(|error| is_failure(&error))
     }

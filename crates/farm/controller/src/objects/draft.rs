@@ -62,16 +62,20 @@ impl Draft {
             file.as_file().sync_all()?;
         }
         let draft = file.into_temp_path();
-        match if replaces { draft.persist(&self.path) } else { draft.persist_noclobber(&self.path) } {
-            Ok(()) if self.flush => fs::File::open(self.folder())?.sync_all().map(|()| true),
-            Ok(()) => Ok(true),
-            Err(failed) if !replaces && failed.error.kind() == io::ErrorKind::AlreadyExists => Ok(false),
+        let is_made = match if replaces { draft.persist(&self.path) } else { draft.persist_noclobber(&self.path) } {
+            Ok(()) => true,
+            Err(failed) if !replaces && failed.error.kind() == io::ErrorKind::AlreadyExists => false,
             Err(failed) => {
                 let needs = if replaces { "" } else { ", which needs hard links or RENAME_NOREPLACE" };
                 let why = format!("cannot make {}{needs}: {}", self.path.display(), failed.error);
-                Err(io::Error::new(failed.error.kind(), why))
+                return Err(io::Error::new(failed.error.kind(), why));
             }
+        };
+        // A name may have been taken by a try whose flush failed.
+        if self.flush {
+            fs::File::open(self.folder())?.sync_all()?;
         }
+        Ok(is_made)
     }
 }
 
@@ -83,7 +87,8 @@ pub fn make_folders(top: &Path, folder: &Path, flush: bool) -> io::Result<()> {
         Err(error) if error.kind() != io::ErrorKind::AlreadyExists => {
             Err(io::Error::new(error.kind(), format!("cannot make {}: {error}", folder.display())))
         }
-        _ if flush => fs::File::open(parent)?.sync_all(),
+        // The next try would take one that is left for flushed.
+        _ if flush => fs::File::open(parent).and_then(|it| it.sync_all()).inspect_err(|_| drop(fs::remove_dir(folder))),
         _ => Ok(()),
     }
 }

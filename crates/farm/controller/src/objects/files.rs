@@ -3,10 +3,13 @@
 use super::{
     Objects, altered,
     damage::{is_failure, is_refusal},
-    date_s, found, missing, seal, unless_gone, unreadable,
+    date_s,
+    deleting::delete_on_disk,
+    found, missing, seal, unless_gone, unreadable,
 };
 use futures_util::{StreamExt, TryStreamExt, future, stream};
 use lockstep_api::{ByteStream, ErrorKind, Result, upload};
+use lockstep_state::Lease;
 use object_store::{ObjectMeta, ObjectStoreExt, path::Path};
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::value::RawValue;
@@ -196,15 +199,21 @@ impl Objects {
     }
 
     /// Deletes what a controller was still writing when it was killed, before a date. It is named `<digest>#<n>`.
-    pub(crate) async fn delete_unfinished_files(&self, before_s: u64) -> Result<()> {
-        self.delete_drafts(FILES, upload::is_digest, Duration::from_secs(before_s)).await
+    pub(crate) async fn delete_unfinished_files(&self, lease: &Lease, before_s: u64) -> Result<()> {
+        self.delete_drafts(lease, FILES, upload::is_digest, Duration::from_secs(before_s)).await
     }
 
-    pub(crate) async fn delete_unfinished_snapshots(&self, before: Duration) -> Result<()> {
-        self.delete_drafts("v1/snapshots", |name| name.ends_with(super::seal::EXTENSION), before).await
+    pub(crate) async fn delete_unfinished_snapshots(&self, lease: &Lease, before: Duration) -> Result<()> {
+        self.delete_drafts(lease, "v1/snapshots", |name| name.ends_with(super::seal::EXTENSION), before).await
     }
 
-    async fn delete_drafts(&self, under: &str, is_ours: fn(&str) -> bool, before: Duration) -> Result<()> {
+    async fn delete_drafts(
+        &self,
+        lease: &Lease,
+        under: &str,
+        is_ours: fn(&str) -> bool,
+        before: Duration,
+    ) -> Result<()> {
         let Some(folder) = self.folder.as_ref().map(|folder| folder.path.join(under)) else { return Ok(()) };
         let is_unfinished = |name: &str| name.split_once('#').is_some_and(|(name, _)| is_ours(name));
         let delete = async {
@@ -213,7 +222,7 @@ impl Objects {
                 if file.file_name().to_str().is_some_and(is_unfinished)
                     && file.metadata().await?.modified()? < std::time::UNIX_EPOCH + before
                 {
-                    tokio::fs::remove_file(file.path()).await?;
+                    delete_on_disk(lease, file.path()).await?;
                 }
             }
             Ok(())
@@ -221,9 +230,9 @@ impl Objects {
         unless_gone(delete.await)
     }
 
-    pub(crate) async fn delete_file(&self, digest: &str) -> Result<()> {
+    pub(crate) async fn delete_file(&self, lease: &Lease, digest: &str) -> Result<()> {
         self.checked_files.lock().remove(digest);
-        self.delete(&file(digest)).await
+        self.delete(lease, &file(digest)).await
     }
 }
 
@@ -268,12 +277,12 @@ impl Objects {
         Ok(self.names_from(BATCHES, dates_s).await?.collect())
     }
 
-    pub(crate) async fn delete_in_batch(&self, batch: &str, digest: &str) -> Result<()> {
-        self.delete(&format!("{}/{digest}", folder_of(batch)).into()).await
+    pub(crate) async fn delete_in_batch(&self, lease: &Lease, batch: &str, digest: &str) -> Result<()> {
+        self.delete(lease, &format!("{}/{digest}", folder_of(batch)).into()).await
     }
 
-    pub(crate) async fn delete_batch(&self, batch: &str) -> Result<()> {
-        self.delete_folder(&folder_of(batch)).await?;
+    pub(crate) async fn delete_batch(&self, lease: &Lease, batch: &str) -> Result<()> {
+        self.delete_folder(lease, &folder_of(batch)).await?;
         self.flush_deletions(BATCHES).await
     }
 }

@@ -22,7 +22,7 @@ use tokio::sync::Notify;
 
 pub const OBJECTS: &str = "v1";
 const RESERVE: &str = "reserve";
-/// For entries. Room for two snapshots comes on top.
+/// For entries. Room for two snapshots and their twins comes on top.
 const LEAST_PIECES: usize = 16;
 const PIECE_BYTES: usize = 64 << 10;
 /// Empty files, which hold inodes.
@@ -62,9 +62,15 @@ fn identify(folder: io::Result<fs::Metadata>) -> StateFolder {
     folder.ok().map(|found| (found.dev(), found.ino()))
 }
 
+/// Makes a folder and those above it. With `flush`, each outlasts a power loss.
+pub fn make_folder(path: &Path, flush: bool) -> io::Result<()> {
+    make_folders("".as_ref(), &std::path::absolute(path)?, flush)?;
+    path.read_dir().map(drop)
+}
+
 impl Folder {
     pub fn make(path: &Path, flush: bool) -> io::Result<Self> {
-        fs::create_dir_all(path)?;
+        make_folder(path, flush)?;
         Ok(Self {
             path: path.canonicalize()?,
             flush,
@@ -181,7 +187,7 @@ impl Folder {
 
     /// Has the reserve hold snapshots of this size too, since only those free the room that entries take.
     pub fn size_reserve(&self, snapshot_bytes: usize) {
-        self.reserve_pieces.store(LEAST_PIECES + 2 * snapshot_bytes / PIECE_BYTES, Relaxed);
+        self.reserve_pieces.store(LEAST_PIECES + 4 * snapshot_bytes / PIECE_BYTES, Relaxed);
         self.want_reserve();
     }
 

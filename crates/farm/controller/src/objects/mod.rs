@@ -18,6 +18,7 @@
 mod archive;
 mod copying;
 mod damage;
+mod deleting;
 mod draft;
 mod ending;
 mod files;
@@ -32,10 +33,12 @@ mod state;
 mod streaming;
 mod transfers;
 mod unwritten;
+mod walking;
 
 pub(crate) use archive::Archive;
 pub(crate) use ending::Files;
 pub use files::FILES;
+pub use folder::make_folder;
 pub(crate) use folder::{origin, unescape};
 pub(crate) use mark::Mark;
 pub(crate) use old_log::{Gap, OldListing, OldLog};
@@ -46,7 +49,7 @@ pub use state::STATE;
 use bytes::Bytes;
 use damage::is_refusal;
 use folder::{Expected, Folder, StateFolder};
-use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures_util::{FutureExt, StreamExt, TryStreamExt};
 use lockstep_api::{ByteStream, ClusterId, Error, ErrorKind, Result};
 use object_store::{
     GetResult, GetResultPayload, ObjectMeta, ObjectStore, ObjectStoreExt, local::LocalFileSystem, path::Path,
@@ -130,7 +133,7 @@ impl Objects {
         Ok(Self { signer, ..Self::new(store, None) })
     }
 
-    fn new(store: impl ObjectStore, folder: Option<Folder>) -> Self {
+    pub(crate) fn new(store: impl ObjectStore, folder: Option<Folder>) -> Self {
         let (damaged, checked_files, named_endings, flaw, writes, stopping) = Default::default();
         let (store, folder) = (Arc::new(store), folder.map(Arc::new));
         Self {
@@ -245,43 +248,17 @@ impl Objects {
 
     /// The names in a folder under `v1/` whose objects are all from between two dates.
     async fn names_from(&self, folder: &str, dates_s: &Range<u64>) -> Result<impl Iterator<Item = String>> {
-        let (mut objects, mut names) = (self.store.list(Some(&folder.into())), HashMap::new());
-        while let Some(object) = objects.try_next().await.map_err(failed)? {
+        let (mut objects, mut names) = (self.walk(folder), HashMap::new());
+        while let Some(object) = objects.next().await {
+            let object = match object {
+                Err(error) if error.kind == ErrorKind::Damaged => continue,
+                object => object?,
+            };
             if let Some(name) = object.location.parts().nth(2).filter(|_| object.location.parts().nth(3).is_some()) {
                 *names.entry(name.as_ref().to_owned()).or_insert(true) &= dates_s.contains(&date_s(&object));
             }
         }
         Ok(names.into_iter().filter_map(|(name, is_between)| is_between.then_some(name)))
-    }
-
-    async fn delete(&self, path: &Path) -> Result<()> {
-        self.check_mounted().await?;
-        found(self.store.delete(path).await.map_err(failed)).map(drop)
-    }
-
-    async fn delete_folder(&self, path: &Path) -> Result<()> {
-        if self.unwritten.delete(path) {
-            return Ok(());
-        }
-        if let Some(folder) = &self.folder {
-            self.check_mounted().await?;
-            return unless_gone(tokio::fs::remove_dir_all(folder.path.join(path.as_ref())).await);
-        }
-        self.delete_all(self.list(path).await?.into_iter().map(|object| object.location).collect()).await
-    }
-
-    async fn delete_all(&self, paths: Vec<Path>) -> Result<()> {
-        let mut deleted = self.store.delete_stream(stream::iter(paths).map(Ok).boxed());
-        while let Some(result) = deleted.next().await {
-            found(result.map_err(failed))?;
-        }
-        Ok(())
-    }
-
-    /// Makes deletions in a folder last through a power loss, so that the keys that named the objects can go next.
-    async fn flush_deletions(&self, path: &str) -> Result<()> {
-        let Some(folder) = self.folder.as_ref().filter(|folder| folder.flush) else { return Ok(()) };
-        unless_gone(async { tokio::fs::File::open(folder.path.join(path)).await?.sync_all().await }.await)
     }
 }
 

@@ -11,15 +11,19 @@ use lockstep_api::{
     ByteStream, Cluster, ClusterId, ClusterState, ErrorKind, Object, Record, Result,
     link::{self, Upload, part_of},
 };
+use lockstep_state::Lease;
 use object_store::{ObjectMeta, path::Path};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{
     collections::{BTreeMap, HashMap, HashSet},
     ops::Range,
+    time::Duration,
 };
 
 const RESULTS: &str = "v1/results";
 const CLUSTERS_AT_ONCE: usize = 16;
+/// For an attempt's ending that gives 500 while the store works.
+const ENDING_PATIENCE: Duration = Duration::from_secs(5);
 
 /// How a cluster ended, as it is stored.
 pub struct Ending {
@@ -193,10 +197,25 @@ impl Objects {
 
     /// The last ending that a leader stored whole.
     pub(crate) async fn ending(&self, cluster: ClusterId) -> Result<Option<Ending>> {
+        self.patient().last_ending(cluster).await
+    }
+
+    /// The same for an attempt at an episode. That can be run again, so one that stays unreadable is done without.
+    pub(crate) async fn ending_of_attempt(&self, cluster: ClusterId) -> Result<Option<Ending>> {
+        match self.ending(cluster).await {
+            Err(_) if self.folder.is_none() && self.works().await => {
+                tokio::time::sleep(ENDING_PATIENCE).await;
+                self.last_ending(cluster).await
+            }
+            ending => ending,
+        }
+    }
+
+    async fn last_ending(&self, cluster: ClusterId) -> Result<Option<Ending>> {
         let Some(objects) = self.results_if_readable(cluster).await? else { return Ok(None) };
         let Some((term, _)) = endings(&objects, STATUS).pop_last() else { return Ok(None) };
         let Some(path) = endings(&objects, RECORD).remove(&term) else { return Ok(None) };
-        match self.patient().read_whole(path, RECORD).await {
+        match self.read_whole(path, RECORD).await {
             Err(error) if error.kind == ErrorKind::Damaged => Ok(None),
             record => Ok(Some(Ending { term, record: record?.value })),
         }
@@ -245,6 +264,16 @@ impl Objects {
         let look = async |cluster| {
             let is_lost = lacks(self, cluster).await? && lacks(&self.patient(), cluster).await == Ok(true);
             Ok(is_lost.then_some(cluster))
+        };
+        stream::iter(clusters).map(look).buffered(CLUSTERS_AT_ONCE).try_filter_map(future::ok).try_collect().await
+    }
+
+    /// Those of these clusters that warped and ended well, and have no warp log.
+    pub(crate) async fn lacking_warps(&self, clusters: Vec<ClusterId>) -> Result<Vec<ClusterId>> {
+        let look = async |cluster| {
+            let (status, _, objects) = self.handed_in(cluster).await?;
+            let is_due = status.state == ClusterState::Ended && status.warps > 0;
+            Ok((is_due && numbered(&objects, Upload::Warps.as_str()).is_empty()).then_some(cluster))
         };
         stream::iter(clusters).map(look).buffered(CLUSTERS_AT_ONCE).try_filter_map(future::ok).try_collect().await
     }
@@ -320,14 +349,14 @@ impl Objects {
         if is_of_branch && self.status(cluster).await?.source.is_none() {
             return Ok(());
         }
-        self.delete_results(vec![cluster]).await
+        self.delete_results(&Lease::UNENDING, vec![cluster]).await
     }
 
-    pub(crate) async fn delete_results(&self, clusters: Vec<ClusterId>) -> Result<()> {
+    pub(crate) async fn delete_results(&self, lease: &Lease, clusters: Vec<ClusterId>) -> Result<()> {
         if clusters.is_empty() {
             return Ok(());
         }
-        let delete = async |cluster| self.delete_folder(&folder_of(cluster)).await;
+        let delete = async |cluster| self.delete_folder(lease, &folder_of(cluster)).await;
         // One that cannot be deleted must not keep the rest.
         let deleted: Vec<_> = stream::iter(clusters).map(delete).buffer_unordered(CLUSTERS_AT_ONCE).collect().await;
         deleted.into_iter().collect::<Result<()>>()?;

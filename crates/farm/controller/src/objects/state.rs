@@ -1,6 +1,10 @@
 //! The folder of the object store that holds the farm's state.
 
-use super::{Objects, damage::status, not_stored};
+use super::{
+    Objects,
+    damage::{is_refusal, is_refusal_or_cut, status},
+    found, not_stored,
+};
 use bytes::Bytes;
 use futures_util::{FutureExt, TryStreamExt, future};
 use hyper::StatusCode;
@@ -27,7 +31,8 @@ const RACERS: usize = 2;
 /// A follower whose connection has died must soon try another.
 const LIST_PATIENCE: Duration = Duration::from_secs(8);
 
-struct StateObjects(Objects);
+/// With which failures of a read may be the object's own.
+struct StateObjects(Objects, fn(&object_store::Error) -> bool);
 
 fn path_of(name: &str) -> Path {
     Path::from_iter([STATE, name])
@@ -39,7 +44,12 @@ fn unfit(flaw: &str) -> Error {
 
 impl Objects {
     pub(crate) fn state(&self) -> Arc<dyn Bucket> {
-        Arc::new(StateObjects(self.clone()))
+        Arc::new(StateObjects(self.patient(), is_refusal))
+    }
+
+    /// The same for a restore, which gives up an object that can never be read, and does not wait for it.
+    pub(crate) fn state_as_it_is(&self) -> Arc<dyn Bucket> {
+        Arc::new(StateObjects(self.clone(), is_refusal_or_cut))
     }
 
     /// Makes ready for a first state of this size.
@@ -69,7 +79,7 @@ impl Objects {
     async fn race(self) -> Result<()> {
         let path = Path::from(format!("{PROBE}-{}", lockstep_api::random_name()));
         let results = future::join_all((0..RACERS).map(|_| self.create(&path, Bytes::from_static(b"probe")))).await;
-        let deleted = self.delete(&path).await;
+        let deleted = self.delete_all(vec![path]).await;
         if results.iter().filter(|result| **result == Ok(true)).count() > 1 {
             return Err(unfit("lets several writers win one `If-None-Match`"));
         }
@@ -119,7 +129,7 @@ impl Bucket for StateObjects {
     }
 
     async fn get(&self, name: &str) -> Result<Option<Bytes>> {
-        self.0.whole(path_of(name).as_ref()).await
+        Ok(found(self.0.read_bytes(&path_of(name), self.1).await)?.map(Bytes::from))
     }
 
     async fn list(&self, after: &str) -> Result<Vec<String>> {
@@ -154,6 +164,10 @@ impl Bucket for StateObjects {
         // The reserve gets back what it can, or entries would take the next snapshot's room.
         let _ = folder.fill_reserve().await;
         Ok(())
+    }
+
+    fn date(&self) -> Duration {
+        crate::farm::date()
     }
 
     async fn short_of_room(&self) {

@@ -3,12 +3,13 @@
 use super::{Objects, date_s, found};
 use hyper::{
     Method,
-    header::{HeaderValue, IF_NONE_MATCH},
+    header::{HeaderName, HeaderValue, IF_NONE_MATCH},
 };
 use lockstep_api::{
     ByteStream, Object, Result,
-    object::{URL_LIFE, Writing},
+    object::{MD5_HEADER, URL_LIFE, Writing},
 };
+use lockstep_state::Lease;
 use object_store::{ObjectStoreExt, path::Path, signer::SignedUrlOptions};
 use std::ops::Range;
 
@@ -44,8 +45,8 @@ impl Objects {
         self.check_mounted().await.map(|()| object.map(|object| object.size))
     }
 
-    pub async fn delete_object(&self, object: &Object) -> Result<()> {
-        self.delete(&path(object)).await
+    pub async fn delete_object(&self, lease: &Lease, object: &Object) -> Result<()> {
+        self.delete(lease, &path(object)).await
     }
 
     /// The snapshots that were stored between two dates.
@@ -58,9 +59,12 @@ impl Objects {
         self.sign(Method::GET, object, SignedUrlOptions::new()).await
     }
 
-    /// It is good for one key, and only while nothing has that key.
-    pub(crate) async fn url_to_write(&self, Writing { object, bytes }: &Writing) -> Option<String> {
-        let once = SignedUrlOptions::new().with_signed_header(IF_NONE_MATCH, HeaderValue::from_static("*"));
+    /// It is good for one key, only while nothing has that key, and only for contents of the checksum that was given.
+    pub(crate) async fn url_to_write(&self, Writing { object, bytes, md5 }: &Writing) -> Option<String> {
+        let mut once = SignedUrlOptions::new().with_signed_header(IF_NONE_MATCH, HeaderValue::from_static("*"));
+        if let Some(md5) = md5 {
+            once = once.with_signed_header(HeaderName::from_static(MD5_HEADER), md5.parse().ok()?);
+        }
         if *bytes <= MOST_BYTES_BY_URL { self.sign(Method::PUT, object, once).await } else { None }
     }
 

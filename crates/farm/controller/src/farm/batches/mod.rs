@@ -75,12 +75,11 @@ impl<'a> Batches<'a> {
     }
 
     pub fn remove(self, id: &str) -> Result<()> {
-        self.leader.obey(Subject::Batch(id.to_owned()), || self.hide(id))?
+        self.leader.obey(Subject::Batch(id.to_owned()), || self.hide(&mut self.leader.farm(), id))?
     }
 
     /// Ends a batch, and leaves it to the sweeper.
-    pub(super) fn hide(self, id: &str) -> Result<()> {
-        let farm = &mut *self.leader.farm();
+    pub(super) fn hide(self, farm: &mut Farm, id: &str) -> Result<()> {
         farm.batch(id)?;
         self.end(farm, id, BatchState::Cancelled);
         if let Some(batch) = farm.batches.get_mut(id) {

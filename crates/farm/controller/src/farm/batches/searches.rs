@@ -211,7 +211,7 @@ impl<'a> Searches<'a> {
         let (earlier, uploads) = self.commit(&mut self.leader.farm(), id, (digest, place, status), end);
         self.leader.journal.durable().await?;
         if let Some(earlier) = earlier {
-            self.leader.objects().delete_in_batch(&folder, &earlier).await?;
+            self.leader.objects().delete_in_batch(&self.leader.journal.lease(), &folder, &earlier).await?;
         }
         self.delete_unused(uploads).await
     }
@@ -228,8 +228,9 @@ impl<'a> Searches<'a> {
         }
         let in_use = self.leader.farm().files_in_use();
         self.leader.journal.still_leads().await?;
+        let lease = self.leader.journal.lease();
         let unused = uploads.iter().filter(|digest| !in_use.contains(*digest));
-        try_join_all(unused.map(|digest| self.leader.objects().delete_file(digest))).await.map(drop)
+        try_join_all(unused.map(|digest| self.leader.objects().delete_file(&lease, digest))).await.map(drop)
     }
 
     /// Gives the snapshot and the uploads that are to be deleted once this is durable.

@@ -75,6 +75,7 @@ impl Batches<'_> {
             ended_at_s: None,
             removed: false,
         });
+        self.leader.free_name(id).await?;
         let earlier = self.earlier_digest(id, &batch.record.submission).await?;
         let digest = earlier.unwrap_or_else(|| batch.record.submission.clone());
         let source = &batch.compile_and_open(id, submission).await?.source;

@@ -127,7 +127,7 @@ impl Leader {
     async fn delete_discarded(self: &Arc<Self>) -> Result<()> {
         let orphans = self.farm().orphans.clone();
         for &id in &orphans {
-            match self.objects().ending(id).await? {
+            match self.objects().ending_of_attempt(id).await? {
                 // A later copy of the store may have confirmed it.
                 Some(_) => self.retire(&mut self.farm(), id, Vec::new()),
                 None => self.discard(&mut self.farm(), id, Vec::new()),
@@ -140,7 +140,7 @@ impl Leader {
             storing.close();
             storing.wait().await;
         }
-        self.objects().delete_results(discarded.keys().copied().collect()).await?;
+        self.objects().delete_results(&self.journal.lease(), discarded.keys().copied().collect()).await?;
         let mut deleted = Deleted::default();
         deleted.clusters.extend(discarded.keys());
         if !discarded.is_empty() {

@@ -141,7 +141,10 @@ impl Leader {
 
     /// An ending that the cluster has outlived was never committed.
     pub(super) async fn standing_ending(&self, id: ClusterId, reached_ns: u64) -> Result<Option<Ending>> {
-        Ok(self.objects().ending(id).await?.filter(|ending| ending.record.clock_ns >= reached_ns))
+        let is_callers = self.farm().clusters.get(&id).is_some_and(|cluster| cluster.batch().is_none());
+        let ending =
+            if is_callers { self.objects().ending(id).await } else { self.objects().ending_of_attempt(id).await };
+        Ok(ending?.filter(|ending| ending.record.clock_ns >= reached_ns))
     }
 
     fn end(self: &Arc<Self>, farm: &mut Farm, id: ClusterId) {

@@ -94,8 +94,8 @@ impl Leader {
         self.spawn(async move {
             for gap in DELETION_GAPS {
                 tokio::time::sleep(gap).await;
-                if leader.journal.durable().await.is_ok() && leader.journal.still_leads().await.is_ok() {
-                    let _ = leader.objects().delete_results(vec![id]).await;
+                if leader.journal.durable().await.is_ok() {
+                    let _ = leader.objects().delete_results(&leader.journal.lease(), vec![id]).await;
                 }
             }
         });

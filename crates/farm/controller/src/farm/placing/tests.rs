@@ -514,7 +514,7 @@ async fn a_list_has_a_cluster_whose_results_are_lost() {
         let id = start(leader, &mut agent, 0).await;
         agent.end(id, passed(1));
         Inspector::of(leader).wait(id).await.unwrap();
-        leader.objects().delete_results(vec![id]).await.unwrap();
+        leader.objects().delete_results(&leader.journal.lease(), vec![id]).await.unwrap();
         let listed = Inspector::of(leader).list(&Principal::operator()).try_collect::<Vec<_>>().await.unwrap();
         assert!(listed.iter().map(|cluster| (cluster.id, cluster.state)).eq([(id, ClusterState::Unreadable)]));
     };

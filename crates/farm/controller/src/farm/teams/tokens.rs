@@ -3,21 +3,31 @@
 use crate::{
     credentials::{Shown, wrong_token},
     farm::leader::{Leader, date},
+    identity::Halt,
     principal::Principal,
     store::Write,
 };
 use itertools::Itertools;
 use lockstep_api::{
-    ErrorKind, Result,
+    ErrorKind, Position, Result,
     team::{Grant, NewToken, Token, new_token, token_id},
 };
-use lockstep_state::Records;
-use std::collections::HashMap;
+use lockstep_state::{REVOCATIONS, State};
+use serde::{Deserialize, Serialize};
+use std::collections::{HashMap, HashSet};
 
 const FOLDER: &str = "tokens-1/";
 
 /// By their hashes.
 pub type Tokens = HashMap<String, (Token, Principal)>;
+
+#[derive(Serialize, Deserialize)]
+struct Stored {
+    #[serde(flatten)]
+    about: Token,
+    /// That of the farm's token, with which alone this one works. Earlier releases did not store it.
+    authority: Option<[u8; 32]>,
+}
 
 fn hash(token: &str) -> String {
     blake3::hash(token.as_bytes()).to_string()
@@ -28,20 +38,41 @@ fn with_principal(token: Token) -> (Token, Principal) {
     (token, principal)
 }
 
-/// Keeps a backup from bringing back the tokens that later records no longer have.
-pub fn drop_revoked(records: &mut Records, later: &Records) -> Result<()> {
-    for (hash, _) in records.all::<Token>(FOLDER)? {
-        let key = format!("{FOLDER}{hash}");
-        records.apply(later.get::<Token>(&key)?.is_none().then_some(Write::Delete(key)));
-    }
+/// The writes that revoke a token for good.
+pub fn revoke(hash: &str) -> [Write; 2] {
+    [Write::Delete(format!("{FOLDER}{hash}")), Write::put(format!("{REVOCATIONS}{hash}"), &())]
+}
+
+/// Gives a backup's state the revocations of the state that it replaces.
+pub fn keep_revocations(state: &mut State, replaced: &State) -> Result<()> {
+    // Releases up to 9b1f49ad only deleted the token, so one of theirs that has gone since may have been revoked.
+    let is_later = replaced.follows(state.position()) && !Halt::of(replaced)?.is_some_and(|halt| halt.is_partial);
+    let (left, mut gone) =
+        (HashSet::<_>::from_iter(replaced.records.names(FOLDER)), state.records.all::<Stored>(FOLDER)?);
+    gone.retain(|(hash, token)| is_later && token.authority.is_none() && !left.contains(&**hash));
+    let revoked = replaced.records.names(REVOCATIONS).chain(gone.iter().map(|(hash, _)| &**hash));
+    state.records.apply(revoked.flat_map(revoke));
     Ok(())
 }
 
 impl Leader {
     pub(super) async fn load_tokens(&self) -> Result<()> {
-        let all = self.store().all(FOLDER).await?;
-        *self.tokens.lock() = all.into_iter().map(|(hash, token)| (hash, with_principal(token))).collect();
+        let mut all = self.store().all::<Stored>(FOLDER).await?;
+        all.retain(|(_, token)| token.authority.is_none_or(|its| its == self.controller.credentials.authority.0));
+        *self.tokens.lock() = all.into_iter().map(|(hash, token)| (hash, with_principal(token.about))).collect();
         Ok(())
+    }
+
+    /// If an agent has counted revocations that were lost with the store, any token that the backup had may be one of them.
+    pub fn revoke_doubted_tokens(&self, seen: Position) {
+        let own = self.journal.state().position();
+        let began_s = self.journal.state().began_s;
+        if seen.farm == own.farm && seen.revocations > own.revocations {
+            for token in self.tokens().into_iter().filter(|token| token.created_at_s <= began_s) {
+                tracing::warn!(id = token.id, team = %token.team, "revoking a token that may have been revoked after its backup");
+                let _ = self.revoke_token(&token.id);
+            }
+        }
     }
 
     pub(crate) fn principal(&self, shown: &Shown) -> Result<Principal> {
@@ -58,7 +89,8 @@ impl Leader {
         let token = new_token(self.controller.credentials.authority);
         let about = Token { id: token_id(&token), team, can, created_at_s: date().as_secs() };
         let mut tokens = self.tokens.lock();
-        self.journal.write([Write::put(format!("{FOLDER}{}", hash(&token)), &about)]);
+        let stored = Stored { about: about.clone(), authority: Some(self.controller.credentials.authority.0) };
+        self.journal.write([Write::put(format!("{FOLDER}{}", hash(&token)), &stored)]);
         tokens.insert(hash(&token), with_principal(about.clone()));
         Ok(NewToken { token, about })
     }
@@ -73,7 +105,7 @@ impl Leader {
         let found = tokens.extract_if(|_, (token, _)| token.id == id).next();
         let (hash, (token, principal)) =
             found.ok_or_else(|| ErrorKind::NotFound.because(format!("no token has the id {id:?}")))?;
-        self.journal.write([Write::Delete(format!("{FOLDER}{hash}"))]);
+        self.journal.write(revoke(&hash));
         principal.revoked.cancel();
         Ok(token)
     }

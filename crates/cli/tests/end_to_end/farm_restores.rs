@@ -1,0 +1,118 @@
+//! What a restore keeps, and what it does not excuse.
+
+use crate::farm_forgetting::await_refusal;
+use crate::farm_identity::{batches, refused, submit_and_stop};
+use crate::support::{
+    Farm, eventually,
+    nodes::{Nodes, kill, napper, spawn},
+};
+
+const DATA: &[&str] = &["--data", "data"];
+const BACK_UP: &[&str] = &["backup", "--data", "data", "backup"];
+const RESTORE: &[&str] = &["restore", "--data", "data", "backup"];
+
+fn token_of(nodes: &Nodes, team: &str) -> String {
+    nodes.lockstep(&["token", "create", "--team", team, "--can", "read"]).ok()
+}
+
+#[test]
+fn a_trial_of_a_restore_is_not_taken_for_a_farm_that_has_gone_on() {
+    let nodes = Nodes::new(1);
+    let [live, trial] = ["live", "trial"].map(|objects| ["--data", "data", "--objects", objects]);
+    submit_and_stop(&nodes, &live, "before");
+    nodes.lockstep(&["backup", "--objects", "live", "backup"]).ok();
+    nodes.lockstep(&["restore", "--objects", "trial", "backup"]).ok();
+    submit_and_stop(&nodes, &live, "later");
+    assert!(refused(&nodes, &trial).1.contains("has gone back"));
+    let _controller = nodes.controller(0, &live);
+    assert_eq!(batches(&nodes), ["before", "later"]);
+}
+
+#[test]
+fn a_controller_that_knows_of_its_last_commit_halts_the_others_and_a_backup_says_so() {
+    let mut nodes = Nodes::new(2);
+    let flags = ["--objects", "objects"];
+    submit_and_stop(&nodes, &flags, "before");
+    let mut first = nodes.controller(0, &flags);
+    nodes.leader(&[0]);
+    first.signal(rustix::process::Signal::STOP);
+    nodes.shell("for _ in 1 2 3; do rm -rf old; cp -a objects old && exit; done; false");
+    first.signal(rustix::process::Signal::CONT);
+    nodes.submit("last", &napper("e", 0.0, 0), &[]);
+    kill(&mut first);
+    nodes.shell("rm -r objects; mv old objects");
+    let returning = nodes.command(&[&["controller", "--listen", &nodes.controller_address(0)], &flags[..]].concat());
+    nodes.set_env("XDG_STATE_HOME", &nodes.path("elsewhere").to_string_lossy());
+    let _second = nodes.controller(1, &flags);
+    nodes.leader(&[1]);
+    let _first = spawn(returning);
+    await_refusal(&nodes, 1, "has gone back");
+    assert!(nodes.lockstep(&["backup", "--objects", "objects", "backup"]).exits(3).stderr.contains("has gone back"));
+}
+
+#[test]
+fn a_revocation_outlasts_the_store_if_a_controller_or_an_agent_does() {
+    for lost in ["data a", "data .state"] {
+        let nodes = Nodes::new(1);
+        let controller = nodes.controller(0, DATA);
+        let [kept, revoked] = ["kept", "revoked"].map(|team| token_of(&nodes, team));
+        nodes.lockstep(BACK_UP).ok();
+        nodes.lockstep(&["token", "revoke", &revoked]).ok();
+        let agent = nodes.agent("a", 1);
+        eventually("the agent has noted", || nodes.path("a/last-seen-farm.json").exists().then_some(()));
+        drop((agent, controller));
+        nodes.shell(&format!("rm -r {lost}"));
+        nodes.lockstep(RESTORE).ok();
+        let _running = (nodes.controller(0, DATA), nodes.agent("a", 1));
+        nodes.lockstep(&["batches", "--token", &revoked]).exits(2);
+        // An agent knows only how many there were.
+        nodes.lockstep(&["batches", "--token", &kept]).exits(if lost.ends_with(".state") { 2 } else { 0 });
+    }
+}
+
+#[test]
+fn tokens_of_an_earlier_farms_token_are_not_listed() {
+    let mut nodes = Nodes::new(1);
+    drop((nodes.controller(0, DATA), token_of(&nodes, "earlier")));
+    nodes.set_env("LOCKSTEP_TOKEN", "another");
+    let _controller = nodes.controller(0, DATA);
+    assert!(!nodes.lockstep(&["token", "list"]).ok().contains("earlier"));
+}
+
+#[test]
+fn a_restore_keeps_a_drain_and_the_cluster_that_it_moved() {
+    let nodes = Nodes::new(1);
+    let _running = (nodes.controller(0, DATA), nodes.agent("a", 1));
+    nodes.write("e.toml", "[[member]]\nname = 'm'\nverdict = true\ncommand = ['sleep', '100']");
+    let cluster = nodes.lockstep(&["start", "e.toml", "--until", "20s"]).ok();
+    let _other = nodes.agent("b", 1);
+    nodes.lockstep(BACK_UP).ok();
+    nodes.lockstep(&["resume", &cluster, "--until", "50s"]).ok();
+    nodes.lockstep(&["drain", "a", "--wait"]).ok();
+    nodes.lockstep(RESTORE).ok();
+    nodes.await_host("a", "state", "draining");
+    nodes.lockstep(&["resume", &cluster]).ok();
+    nodes.lockstep(&["wait", &cluster]).ok();
+}
+
+#[test]
+fn a_restore_replaces_neither_a_backup_nor_a_farm_that_has_only_tokens() {
+    let nodes = Nodes::new(1);
+    submit_and_stop(&nodes, &["--data", "other"], "theirs");
+    nodes.lockstep(&["backup", "--data", "other", "backup"]).ok();
+    let _running = (nodes.controller(0, DATA), token_of(&nodes, "ours"));
+    assert!(nodes.lockstep(RESTORE).exits(2).stderr.contains("holds farm"));
+    nodes.shell("cp -r backup copy");
+    for place in ["backup", "copy"] {
+        nodes.lockstep(&["restore", "--objects", place, "backup"]).exits(2);
+    }
+}
+
+#[test]
+fn a_backup_of_up_has_its_token_for_its_owner_alone() {
+    let farm = Farm::up(0);
+    farm.lockstep(&["backup", "--data", "farm", "backup"]).ok();
+    farm.lockstep(RESTORE).ok();
+    assert_eq!(farm.read("data/token"), farm.read("farm/token"));
+    assert_eq!(farm.shell("stat -c %a backup/token data/token"), "600\n600\n");
+}

@@ -1,0 +1,140 @@
+//! A restore's hold on a store.
+//!
+//! It begins with a claim of the log, which halts the farm and names the number of the epoch that will end the halt.
+//! The state stays as it is until then. A restore that finds such a number takes it over, so of all that overlap only one
+//! can begin that epoch, however long any of them is paused.
+
+use crate::{Objects, farm, identity::Halt, store::Write};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use lockstep_api::{Error, ErrorKind, Result};
+use lockstep_state::{Appender, Epoch, Follower, LEASE, LOOK_GAP, State, Writer, is_latest, salvage, stop_any_leader};
+use std::time::Duration;
+use tokio::time::{Instant, sleep};
+
+const NEXT_EPOCH: &str = "next-epoch-1";
+/// For learning whether the last write has landed.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+pub struct Fence<'a> {
+    objects: &'a Objects,
+    /// With all that the farm has confirmed, and the store still has.
+    pub found: State,
+    /// The writes that end the halt, as far as this began it.
+    lifting: Vec<Write>,
+    term: (Appender, Writer),
+}
+
+pub fn restoring(is_partial: bool) -> Halt {
+    let why = "the farm is being restored. If that was cut short, run `lockstep restore` again".to_owned();
+    Halt { why, farm: None, is_partial, seen: None }
+}
+
+fn overtaken() -> Error {
+    ErrorKind::Conflict.because("another restore has overtaken this one, which has not set the farm back")
+}
+
+/// An epoch that every node will accept that has seen these states, or has halted one.
+fn epoch_after<'a>(states: impl IntoIterator<Item = &'a State>) -> Result<Epoch> {
+    states.into_iter().try_fold(Epoch::at(farm::date()), |epoch, state| {
+        Ok(Halt::of(state)?.and_then(|halt| halt.seen).into_iter().fold(epoch.after(state), Epoch::past))
+    })
+}
+
+impl<'a> Fence<'a> {
+    /// Returns once no leader answers or deletes. `vet` is shown each state before that is halted, and gives the one to
+    /// halt where there is none.
+    pub async fn raise(
+        objects: &'a Objects,
+        backup: Option<&State>,
+        vet: impl AsyncFn(Option<State>) -> Result<State>,
+    ) -> Result<Self> {
+        let bucket = objects.state_as_it_is();
+        let (mut follower, mut own_epoch) = (Follower::new(bucket.clone()), None);
+        loop {
+            let stand_in = Epoch::next(&*bucket).await?;
+            let state = match follower.look().await {
+                Ok(Some(state)) if *own_epoch.get_or_insert(state.position().epoch) != state.position().epoch => {
+                    return Err(overtaken());
+                }
+                Ok(Some(state)) => vet(Some(state.clone())).await?,
+                Err(error) if error.kind != ErrorKind::Damaged => return Err(error),
+                // Such a log cannot be claimed, so what is left of it begins another first.
+                unread => {
+                    let damage = unread.err().filter(|_| backup.is_none());
+                    let left = async || match (salvage(&*bucket).await?, &damage) {
+                        (None, Some(error)) => Err(error.clone()),
+                        (left, _) => vet(left).await,
+                    };
+                    left().await?;
+                    objects.begin(0).await?;
+                    stop_any_leader(&*bucket).await?;
+                    let mut left = left().await?;
+                    left.records.apply(Halt::of(&left)?.is_none().then(|| restoring(false).begin()));
+                    stand_in.giving_up(&left).begin(&*bucket, left).await?;
+                    own_epoch = Some(stand_in.number);
+                    continue;
+                }
+            };
+            let (mut writes, mut lifting) = (Vec::new(), Vec::new());
+            if Halt::of(&state)?.is_none_or(|halt| halt.farm.is_some()) {
+                writes.push(restoring(false).begin());
+                lifting.push(Halt::of(&state)?.map_or_else(Halt::end, |halt| halt.begin()));
+            }
+            if state.records.get::<u64>(NEXT_EPOCH)?.is_none_or(|number| number <= state.position().epoch) {
+                writes
+                    .push(Write::put(NEXT_EPOCH.to_owned(), &epoch_after(backup.into_iter().chain([&state]))?.number));
+                lifting.push(Write::Delete(NEXT_EPOCH.to_owned()));
+            }
+            // A claim alone does not stop the leader of a store that ignores `If-None-Match`.
+            stop_any_leader(&*bucket).await?;
+            if let Some(term) = follower.intervene(writes).await? {
+                sleep(LEASE).await;
+                let found = term.0.state().clone();
+                return Ok(Self { objects, found, lifting, term });
+            }
+        }
+    }
+
+    /// Has the farm go on from this state.
+    pub async fn replace(self, mut state: State) -> Result<()> {
+        let (bucket, began) = (self.objects.state(), Instant::now());
+        let mut epoch = epoch_after([&self.found, &state])?;
+        epoch.number = self.found.records.get(NEXT_EPOCH)?.expect("its claim has one");
+        state.term = state.term.max(self.found.term);
+        state.records.apply([Halt::end(), Write::Delete(NEXT_EPOCH.to_owned())]);
+        if !is_latest(&*bucket, &self.found).await? {
+            return Err(overtaken());
+        }
+        // Only the log says whose epoch it is: an answer may be lost, and the name is free again once a leader has trimmed it.
+        let is_own = async || {
+            let written = epoch.begin(&*bucket, state.clone()).await;
+            let is_there = Follower::new(bucket.clone()).look().await?.is_some_and(|state| epoch.is_that_of(state));
+            if is_there { Ok(true) } else { written.map(|_| false) }
+        };
+        loop {
+            match is_own().await {
+                Ok(is_own) => return is_own.then_some(()).ok_or_else(overtaken),
+                Err(_) if began.elapsed() < PATIENCE => sleep(LOOK_GAP).await,
+                Err(error) => {
+                    let help = "Run it again only if the controllers still say that the farm is being restored";
+                    return Err(error
+                        .kind
+                        .because(format!("{error}. The restore may have ended all the same. {help}")));
+                }
+            }
+        }
+    }
+
+    /// Deletes the objects that were added, and leaves the farm as it was found.
+    pub async fn lift(self, added: Vec<String>) -> Result<()> {
+        let (objects, (appender, writer)) = (self.objects, self.term);
+        let (lease, lifting) = (appender.lease(), self.lifting);
+        let undo = async {
+            let delete = async |name: String| objects.delete_named(&lease, &name).await;
+            stream::iter(added).map(Ok).try_for_each_concurrent(super::OBJECTS_AT_ONCE, delete).await?;
+            appender.write(lifting);
+            appender.durable().await
+        };
+        tokio::select! { undone = undo => undone, Err(error) = writer.run() => Err(error) }
+    }
+}

@@ -1,0 +1,92 @@
+//! Backing a farm up, and restoring it. Both work on the object store, whether or not any controller is running.
+//!
+//! A backup is a copy of the intact objects under `v1/`, and then the object `backup`, with the state and a list of them.
+
+mod fence;
+mod restore;
+
+pub use restore::{restore, restore_as_it_is};
+
+use crate::{
+    Objects, farm,
+    identity::{Halt, holds_work},
+};
+use futures_util::{StreamExt, stream};
+use lockstep_api::{Error, ErrorKind, Result};
+use lockstep_state::{Follower, State, seal};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+const CONTENTS: &str = "backup";
+const OBJECTS_AT_ONCE: usize = 32;
+
+#[derive(Serialize, Deserialize)]
+struct Contents {
+    state: State,
+    /// The digest of each object, by its name.
+    objects: BTreeMap<String, String>,
+}
+
+#[derive(Serialize)]
+pub struct Summary {
+    pub farm: String,
+    pub batches: usize,
+    /// How many were copied.
+    pub objects: usize,
+    /// What the farm names and the backup lacks, and why.
+    pub unreadable: Vec<String>,
+}
+
+impl Summary {
+    fn of(state: &State, objects: usize, unreadable: Vec<String>) -> Self {
+        Self { farm: state.farm.to_string(), batches: state.records.names("batch/").count(), objects, unreadable }
+    }
+}
+
+fn no_farm() -> Error {
+    ErrorKind::BadInput.because(
+        "the object store has no farm's state. One of an earlier release gets that when a controller starts on it",
+    )
+}
+
+fn check_whole(state: &State) -> Result<()> {
+    let halt = Halt::of(state)?.filter(|halt| halt.is_partial);
+    halt.map_or(Ok(()), |halt| Err(ErrorKind::Conflict.because(halt.why + ", with its backup")))
+}
+
+pub async fn back_up(objects: &Objects, to: &Objects) -> Result<Summary> {
+    if to.whole(CONTENTS).await?.is_some() || to.mark().await?.is_some() || !to.state().list("").await?.is_empty() {
+        return Err(ErrorKind::BadInput.because("there is a backup or a farm in that place already; choose a new one"));
+    }
+    let mut follower = Follower::new(objects.state());
+    objects.expect_folder(objects.folder_now().await);
+    let mut contents =
+        Contents { state: follower.look().await?.ok_or_else(no_farm)?.clone(), objects: BTreeMap::new() };
+    check_whole(&contents.state)?;
+    let (names, mut damage) = objects.names().await?;
+    let copy = async |name: String| (objects.pass_through(&name, Some(to)).await, name);
+    let (mut copies, mut altered) = (stream::iter(names).map(copy).buffer_unordered(OBJECTS_AT_ONCE), Vec::new());
+    while let Some((copied, name)) = copies.next().await {
+        match copied {
+            Err(error) if error.kind == ErrorKind::Damaged => damage.push(error.message),
+            Ok(Some(passed)) if !passed.is_intact => altered.push(name),
+            passed => contents.objects.extend(passed?.map(|passed| (name, passed.digest))),
+        }
+    }
+    let first = contents.state.position();
+    let later = follower.look().await?.filter(|later| later.follows(first) && later.position().epoch == first.epoch);
+    let later = later.ok_or_else(|| ErrorKind::Conflict.because("the store was replaced or restored meanwhile"))?;
+    if holds_work(&later.records) {
+        objects.check_mounted().await?;
+    }
+    // Objects are deleted only once the state says so, and the copy may lack those.
+    farm::drop_deleted(&mut contents.state.records, &later.records)?;
+    farm::keep_revocations(&mut contents.state, later)?;
+    let lacking = farm::lacking(&contents.state.records, to, &contents.objects).await?;
+    to.put_whole(CONTENTS, seal(CONTENTS, &contents)).await?;
+    // The third part of a name is a file's digest, or the cluster or the batch that it is of.
+    altered.retain(|name| !lacking.iter().any(|line| name.split('/').nth(2).is_some_and(|owner| line.contains(owner))));
+    damage.extend(altered.iter().map(|name| format!("{name} has been altered in the object store")));
+    damage.extend(Halt::of(later)?.map(|halt| format!("whatever the farm is halted for: {}", halt.why)));
+    Ok(Summary::of(&contents.state, contents.objects.len(), [damage, lacking].concat()))
+}

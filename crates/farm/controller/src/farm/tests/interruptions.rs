@@ -1,0 +1,273 @@
+//! Kills, pauses and fails a restore, a backup and a deletion at each of their requests, and runs them again.
+
+use super::{
+    faulty::{Fault, Faulty, Harm},
+    *,
+};
+use crate::{
+    backup::{back_up, restore, restore_as_it_is},
+    identity::Halt,
+};
+use lockstep_api::{
+    FarmId, Result,
+    team::{Grant, Right},
+};
+use lockstep_state::{Follower, REVOCATIONS};
+use object_store::{ObjectStore, ObjectStoreExt, memory::InMemory};
+use std::{collections::BTreeMap, pin::pin};
+
+#[derive(Clone, Default)]
+struct Bucket(Arc<InMemory>);
+
+impl Bucket {
+    fn objects(&self) -> Objects {
+        Objects::new(self.0.clone(), None)
+    }
+
+    fn copy(&self) -> Self {
+        Self(self.0.fork().into())
+    }
+
+    async fn state(&self) -> Option<State> {
+        Follower::new(self.objects().state()).look().await.ok()?.cloned()
+    }
+
+    async fn under(&self, folder: &str) -> BTreeMap<String, bytes::Bytes> {
+        let read = async |object: object_store::ObjectMeta| {
+            Ok((object.location.to_string(), self.0.get(&object.location).await?.bytes().await?))
+        };
+        self.0.list(Some(&folder.into())).and_then(read).try_collect().await.unwrap()
+    }
+
+    /// The lists of what to delete once more are left out, since their keys are random.
+    async fn contents(&self) -> (Option<Records>, BTreeMap<String, bytes::Bytes>) {
+        let mut records = self.state().await.map(|state| state.records);
+        records.iter_mut().for_each(|records| records.apply([Write::delete_under("deleted/")]));
+        (records, self.under("v1").await)
+    }
+}
+
+/// Does the work as the leader of the log among these objects.
+async fn lead<T>(objects: Objects, work: impl AsyncFnOnce(&Arc<Leader>) -> Result<T>) -> Result<T> {
+    let (mut follower, stores) = (Follower::new(objects.state()), Stores::on(objects, tempfile::tempdir()?));
+    let candidate = Candidate { url: "here".to_owned(), lock: rand::random(), home: None, renews: false };
+    follower.look().await?;
+    let (appender, writer) = follower.claim(candidate, Vec::new()).await?.ok_or(ErrorKind::Conflict.because("late"))?;
+    let serve = async {
+        appender.still_leads().await?;
+        let leader = Leader::load(stores.controller, Journal::new(appender)).await?;
+        let _deposed = leader.deposed.clone().drop_guard();
+        let done = work(&leader).await?;
+        leader.journal.durable().await.map(|()| done)
+    };
+    // One that wakes may go on with its work before it finds that it is deposed.
+    tokio::select! { biased; done = serve => done, Err(error) = writer.run() => Err(error) }
+}
+
+fn grant(team: &str) -> Grant {
+    Grant { team: team.parse().unwrap(), can: [Right::Read].into() }
+}
+
+/// A farm with a batch and two tokens, and its backup.
+async fn farm() -> (Bucket, Bucket) {
+    let (store, backup) = <(Bucket, Bucket)>::default();
+    Follower::new(store.objects().state()).begin(State::new(FarmId(1), 0, Records::default(), 0)).await.unwrap();
+    let work = async |leader: &Arc<Leader>| {
+        end(leader, add_trunk(leader).await).await;
+        for team in ["a", "b"] {
+            leader.create_token(grant(team))?;
+        }
+        Verdicts::of(leader).pack(BATCH).await
+    };
+    lead(store.objects(), work).await.unwrap();
+    assert!(back_up(&store.objects(), &backup.objects()).await.unwrap().unreadable.is_empty());
+    (store, backup)
+}
+
+async fn delete(objects: Objects) -> Result<()> {
+    lead(objects, async |leader| Sweeper::of(leader).delete_batch(BATCH).await).await
+}
+
+/// Gives each fault to `case`, which says whether there was such a request.
+async fn at_each_request(case: impl AsyncFn(Fault) -> bool) {
+    let faults =
+        itertools::iproduct!([Harm::Kill, Harm::Pause, Harm::Fail], [false, true]).chain([(Harm::Repeat, true)]);
+    for (harm, is_applied) in faults {
+        for request in 0.. {
+            let fault = Fault { harm, is_applied, request };
+            println!("{fault:?}");
+            if !Box::pin(case(fault)).await {
+                assert!(request > 5);
+                break;
+            }
+        }
+    }
+}
+
+async fn check_restores(store: Bucket, restore: impl AsyncFn(Objects) -> Result<()>) {
+    let undisturbed = store.copy();
+    restore(undisturbed.objects()).await.unwrap();
+    let (before, expected) = (store.contents().await, undisturbed.contents().await);
+    at_each_request(async |fault| {
+        let store = store.copy();
+        let view = Faulty::new(store.0.clone(), fault);
+        let mut first = pin!(restore(Objects::new(view.clone(), None)));
+        let ended = view.stopped.run_until_cancelled(&mut first).await;
+        assert!(fault.harm != Harm::Repeat || ended == Some(Ok(())), "{ended:?}");
+        if let Some(Err(_)) = ended {
+            let serves = store.state().await.is_some_and(|state| Halt::of(&state).unwrap().is_none());
+            assert!(!serves || store.contents().await == before, "it has failed, and yet has changed the farm");
+        }
+        if ended != Some(Ok(())) {
+            restore(store.objects()).await.unwrap();
+        }
+        assert_eq!(store.contents().await, expected);
+        // One that has not yet halted the farm comes after the other, and is meant to set the farm back.
+        if ended.is_none() && fault.harm == Harm::Pause && view.has_claimed() {
+            lead(store.objects(), async |leader| leader.create_token(grant("later"))).await.unwrap();
+            let later = store.contents().await;
+            view.woken.cancel();
+            drop(first.await);
+            assert_eq!(store.contents().await, later);
+        }
+        view.has_struck()
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_over_a_farm_that_has_moved_on_happens_once_and_whole() {
+    let (store, backup) = farm().await;
+    delete(store.objects()).await.unwrap();
+    lead(store.objects(), async |leader| leader.revoke_token(&leader.tokens()[0].id)).await.unwrap();
+    let restore = async |objects| restore(&objects, &backup.objects()).await.map(drop);
+    check_restores(store.clone(), &restore).await;
+    restore(store.objects()).await.unwrap();
+    let records = store.state().await.unwrap().records;
+    assert_eq!(["batch/", "tokens-1/", REVOCATIONS].map(|folder| records.names(folder).count()), [1; 3]);
+    assert_eq!(store.under("v1").await, backup.under("v1").await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_does_one_into_an_empty_store() {
+    let (_, backup) = farm().await;
+    check_restores(Bucket::default(), async |objects| restore(&objects, &backup.objects()).await.map(drop)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn and_one_of_a_store_as_it_is() {
+    for is_damaged in [false, true] {
+        let (store, _) = farm().await;
+        if is_damaged {
+            let last = store.under("state").await.into_keys().rfind(|name| name.contains("entry-")).unwrap();
+            store.0.put(&last.into(), "spoilt".into()).await.unwrap();
+            assert!(store.state().await.is_none());
+        }
+        check_restores(store, async |objects| restore_as_it_is(&objects).await.map(drop)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_is_whole_or_is_none() {
+    let (store, expected) = farm().await;
+    for is_at_source in [true, false] {
+        at_each_request(async |fault| {
+            let backup = Bucket::default();
+            let view = Faulty::new(if is_at_source { &store } else { &backup }.0.clone(), fault);
+            let faulty = Objects::new(view.clone(), None);
+            let (from, to) = if is_at_source { (faulty, backup.objects()) } else { (store.objects(), faulty) };
+            let mut first = pin!(back_up(&from, &to));
+            let ended = view.stopped.run_until_cancelled(&mut first).await;
+            if backup.objects().whole("backup").await.unwrap().is_none() {
+                assert!(!matches!(ended, Some(Ok(_))));
+                back_up(&store.objects(), &backup.objects()).await.unwrap();
+            }
+            if ended.is_none() && fault.harm == Harm::Pause {
+                view.woken.cancel();
+                drop(first.await);
+            }
+            assert_eq!(backup.under("").await, expected.under("").await);
+            view.has_struck()
+        })
+        .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deletion_is_finished_by_the_next_leader_and_takes_nothing_that_is_restored() {
+    let (whole, backup) = farm().await;
+    let undisturbed = whole.copy();
+    delete(undisturbed.objects()).await.unwrap();
+    assert!(undisturbed.under("v1").await.keys().all(|name| name.starts_with("v1/files/")));
+    at_each_request(async |fault| {
+        let store = whole.copy();
+        let view = Faulty::new(store.0.clone(), fault);
+        let mut first = pin!(delete(Objects::new(view.clone(), None)));
+        let ended = view.stopped.run_until_cancelled(&mut first).await;
+        delete(store.objects()).await.unwrap();
+        assert_eq!(store.contents().await, undisturbed.contents().await);
+        // No lease can call back a request that is on its way.
+        if ended.is_none() && fault.harm == Harm::Pause && fault.is_applied && view.has_claimed() {
+            restore(&store.objects(), &backup.objects()).await.unwrap();
+            view.woken.cancel();
+            drop(first.await);
+            assert_eq!(store.contents().await, whole.contents().await);
+        }
+        view.has_struck()
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_that_is_undone_costs_no_token() {
+    let ((store, earlier), later) = (farm().await, Bucket::default());
+    lead(store.objects(), async |leader| leader.create_token(grant("c"))).await.unwrap();
+    back_up(&store.objects(), &later.objects()).await.unwrap();
+    for (backup, tokens) in [(earlier, 2), (later, 3)] {
+        restore(&store.objects(), &backup.objects()).await.unwrap();
+        assert_eq!(lead(store.objects(), async |leader| Ok(leader.tokens().len())).await, Ok(tokens));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_token_stays_revoked_whenever_in_a_restore_that_was_confirmed() {
+    let (whole, backup) = farm().await;
+    for request in 0.. {
+        let store = whole.copy();
+        let view = Faulty::new(store.0.clone(), Fault { harm: Harm::Pause, is_applied: true, request });
+        let (objects, from) = (Objects::new(view.clone(), None), backup.objects());
+        let mut restoring = pin!(restore(&objects, &from));
+        assert!(view.stopped.run_until_cancelled(&mut restoring).await.is_none());
+        if view.has_claimed() {
+            return;
+        }
+        let revoked = lead(store.objects(), async |leader| leader.revoke_token(&leader.tokens()[0].id)).await.unwrap();
+        view.woken.cancel();
+        restoring.await.unwrap();
+        let tokens = lead(store.objects(), async |leader| Ok(leader.tokens())).await.unwrap();
+        assert!(tokens.len() == 1 && tokens[0].id != revoked.id);
+    }
+}
+
+#[tokio::test]
+async fn a_removed_batchs_name_is_free_before_its_results_have_gone() {
+    let stores = Stores::new();
+    let work = async |leader: &Arc<Leader>| {
+        end(leader, add_trunk(leader).await).await;
+        Batches::of(leader).remove(BATCH).unwrap();
+        let id = add_trunk(leader).await;
+        end(leader, id).await;
+        id
+    };
+    let id = stores.lead(work).await;
+    assert_eq!(stores.results().len(), 2);
+    stores.lead(async |leader| Sweeper::of(leader).sweep_once().await.unwrap()).await;
+    assert_eq!((stores.results(), stores.lead(clusters_of_verdicts).await), ([id].into(), vec![id; 3]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_its_backup_ends_a_restore_into_an_empty_store() {
+    let (store, (_, backup)) = (Bucket::default().objects(), farm().await);
+    assert!(tokio::time::timeout(Duration::from_secs(1), restore(&store, &backup.objects())).await.is_err());
+    assert!(restore_as_it_is(&store).await.is_err_and(|error| error.message.contains("with its backup")));
+}
