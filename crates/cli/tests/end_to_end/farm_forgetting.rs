@@ -200,7 +200,8 @@ fn a_restore_changes_nothing_unless_its_backup_is_whole_and_the_farms_own() {
     });
     kill(&mut cut_short);
     await_refusal(&nodes, 0, "is being restored");
-    assert!(nodes.lockstep(&["restore", "--objects", "objects", "--as-it-is"]).stderr.contains("with its backup"));
+    nodes.lockstep(&["restore", "--objects", "objects", "--as-it-is"]).ok();
+    assert_eq!((batches(&nodes), nodes.collect("later", 0).len()), (vec!["later".to_owned()], 1));
     nodes.lockstep(&restore).ok();
     assert_eq!((batches(&nodes), nodes.collect("deleted", 0).len()), (vec!["deleted".to_owned()], 1));
 }

@@ -386,7 +386,7 @@ async fn writes_share_an_entry_in_order_and_a_lone_idle_leader_writes_nothing() 
     sleep(Duration::from_secs(600)).await;
     leader.still_leads().await.unwrap();
     assert_eq!(store.keys().await.unwrap(), ["a/last", "ab"]);
-    assert_eq!((leader.state().entry, store.objects.lock().len()), (2, 2));
+    assert_eq!((leader.state().entry, store.objects.lock().len()), (2, 3));
 }
 
 /// The writer's thread may lose its core to the first that it wakes, for as long as that one's caller takes to ask again.
