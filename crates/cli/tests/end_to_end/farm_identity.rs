@@ -252,3 +252,15 @@ fn a_busy_port_is_no_bad_input() {
     let _busy = std::net::TcpListener::bind(nodes.controller_address(0)).unwrap();
     nodes.lockstep(&["controller", "--data", "data", "--listen", &nodes.controller_address(0)]).exits(3);
 }
+
+#[test]
+fn nobody_leads_on_a_folder_that_cannot_be_flushed() {
+    let nodes = Nodes::new(1);
+    submit_and_stop(&nodes, DATA, "before");
+    let (listen, log) = (nodes.controller_address(0), nodes.path("data/objects/state").canonicalize().unwrap());
+    let trace =
+        ["-D", "-f", "-o", "calls", "-P", log.to_str().unwrap(), "-e", "trace=fsync", "-e", "inject=fsync:error=EIO"];
+    let controller = [BINARY, "controller", "--listen", &listen];
+    let _controller = launch(&nodes, nodes.other_command("strace", &[&trace[..], &controller, DATA].concat()));
+    assert!(refusal(&nodes).contains("Input/output error"));
+}

@@ -41,7 +41,7 @@ enum Step {
     Follow(String),
     LookAgain,
     /// Nobody leads, and the store takes no writes.
-    Read(Error, Unled),
+    Read(Error, Box<Unled>),
 }
 
 pub struct Election<'a> {
@@ -93,7 +93,7 @@ impl<'a> Election<'a> {
                     sleep(LOOK_GAP).await;
                 }
                 Ok(Step::Read(why, _)) | Err(why) if why.kind == ErrorKind::BadInput || !waits => return Err(why),
-                Ok(Step::Read(why, farm)) => self.refuse(why, Some(farm)).await,
+                Ok(Step::Read(why, farm)) => self.refuse(why, Some(*farm)).await,
                 Err(why) => self.refuse(ErrorKind::Unavailable.because(why), None).await,
             }
         }
@@ -189,7 +189,7 @@ impl<'a> Election<'a> {
         };
         Ok(match (claimed.await, self.follower.state()) {
             (Ok(Some((appender, writer))), _) => Step::Lead(appender, writer),
-            (Err(why), Some(state)) => Step::Read(why, Unled::of_log(state.clone())),
+            (Err(why), Some(state)) => Step::Read(why, Unled::of_log(state.clone()).into()),
             _ => Step::LookAgain,
         })
     }
@@ -224,7 +224,7 @@ impl<'a> Election<'a> {
         let state = match fenced.await {
             Ok(state) => state,
             Err(why) if earlier.state.records.is_empty() => return Err(why),
-            Err(why) => return Ok(Step::Read(why, earlier.into_unled())),
+            Err(why) => return Ok(Step::Read(why, earlier.into_unled().into())),
         };
         let own = state.farm;
         self.follower.begin(state).await?;

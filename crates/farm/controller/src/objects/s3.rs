@@ -250,6 +250,41 @@ mod tests {
         }
     }
 
+    #[tokio::test]
+    async fn an_attempt_and_a_restore_do_without_an_object_that_keeps_giving_500_while_the_store_works() {
+        let cluster = lockstep_api::ClusterId(1);
+        let object =
+            format!("<Key>v1/results/{cluster}/ending-1.sealed</Key><LastModified>2026-01-01T00:00:00Z</LastModified>");
+        for others in [StatusCode::NOT_FOUND, StatusCode::INTERNAL_SERVER_ERROR] {
+            let listing = format!("<R><Contents>{object}<Size>9</Size></Contents></R>");
+            let server = axum::Router::new()
+                .route("/b", axum::routing::get(listing))
+                .route("/b/v1/mark", axum::routing::get(others));
+            let objects = serve(server.fallback(StatusCode::INTERNAL_SERVER_ERROR)).await;
+            assert_eq!(matches!(objects.ending_of_attempt(cluster).await, Ok(None)), others.is_client_error());
+            let entry = objects.state_as_it_is().get("entry").await;
+            assert_eq!(entry.unwrap_err().kind == ErrorKind::Damaged, others.is_client_error());
+        }
+    }
+
+    #[tokio::test]
+    async fn a_copy_outlasts_an_upload_whose_completion_is_denied() {
+        let completions = Arc::new(Mutex::new(vec![StatusCode::OK, StatusCode::NOT_FOUND]));
+        let begin_or_end = move |uri: Uri| async move {
+            let status = if uri.query().unwrap().contains("uploadId") {
+                completions.lock().pop().unwrap()
+            } else {
+                StatusCode::OK
+            };
+            (status, "<R><UploadId>1</UploadId><ETag>1</ETag></R>")
+        };
+        let take = async |part: axum::body::Body| ([("etag", "1")], part.into_data_stream().count().await.to_string());
+        let to = serve(axum::Router::new().route("/b/large", post(begin_or_end).put(take))).await;
+        let from = crate::Objects::new(object_store::memory::InMemory::new(), None);
+        from.put_whole("large", vec![0; 11 << 20].into()).await.unwrap();
+        assert_eq!(from.pass_through("large", Some(&to)).await.unwrap().unwrap().bytes, 11 << 20);
+    }
+
     #[tokio::test(start_paused = true)]
     async fn a_large_body_has_minutes_to_go_out_and_a_small_one_does_not() {
         let _ = lockstep_api::tls::provider().install_default();

@@ -87,7 +87,11 @@ impl fmt::Display for Faulty {
 #[async_trait::async_trait]
 impl ObjectStore for Faulty {
     async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
-        let note = |_: &PutResult| path.as_ref().contains("/entry-").then(|| self.claimed.cancel()).unwrap_or_default();
+        let note = |_: &PutResult| {
+            if path.as_ref().contains("/entry-") {
+                self.claimed.cancel()
+            }
+        };
         self.request(|| self.store.put_opts(path, payload.clone(), options.clone()).inspect_ok(note)).await
     }
 
@@ -111,14 +115,14 @@ impl ObjectStore for Faulty {
     }
 
     async fn put_multipart_opts(&self, _: &Path, _: PutMultipartOptions) -> Result<Box<dyn MultipartUpload>> {
-        unimplemented!("the tests' objects are small")
+        unreachable!("the tests' objects are small")
     }
 
     async fn list_with_delimiter(&self, _: Option<&Path>) -> Result<ListResult> {
-        unimplemented!("a farm lists whole trees")
+        unreachable!("a farm lists whole trees")
     }
 
     async fn copy_opts(&self, _: &Path, _: &Path, _: CopyOptions) -> Result<()> {
-        unimplemented!("a farm copies nothing")
+        unreachable!("a farm copies nothing")
     }
 }
