@@ -63,6 +63,7 @@ mod kept_trunks;
 mod kubernetes;
 mod lanes;
 mod late_requests;
+mod ledger;
 mod loose_ends;
 mod lost_output;
 mod members;

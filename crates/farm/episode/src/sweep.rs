@@ -399,8 +399,7 @@ impl Sweep {
             start.action.member().into_iter().flat_map(|member| self.hit_with(member, episode).skip(1)).collect();
         // Only the run can tell how long a shutdown lasts, and so whether there is room after one.
         let shuts_down = self.actions.iter().any(|kind| matches!(kind, SweepAction::Shutdown | SweepAction::Reboot));
-        let optional = start.action.may_find_nothing() || episode.duration_ns.is_some();
-        Span { start: Fault { optional, overlap: shuts_down.then_some(self.overlap), ..start }, end, also }
+        Span { start: Fault { overlap: shuts_down.then_some(self.overlap), ..start }, end, also }
     }
 
     /// From when an action can follow `earlier`, with no more than `overlap` in force and none of them replaced.

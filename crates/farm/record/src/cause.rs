@@ -13,7 +13,7 @@ pub enum Cause {
     Early,
     /// A fault came due, and found nothing to act on.
     MissedFault,
-    /// An assertion or a history could not be read or checked.
+    /// A member or a test did not run, or an assertion or a history could not be read or checked.
     Unchecked,
     /// It reached its limit of real time.
     RealLimit,

@@ -2,6 +2,7 @@
 
 use crate::{Cause, Outcome, Record};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 
 /// How a part ends depends on when the cluster was *done*: the first time at which every verdict member's command stood
 /// exited with 0. That is `u64::MAX` if it never was.
@@ -11,6 +12,17 @@ pub struct Pending {
     pub successes: Vec<Vec<Success>>,
     /// The first that holds is how it ends. With none, it passes.
     pub claims: Vec<Claim>,
+    /// What it has seen, of the things that any one part may see for all.
+    #[serde(default)]
+    pub evidence: BTreeSet<Evidence>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Evidence {
+    /// A member has checked an assertion.
+    Assertion,
+    /// The partition with this line has dropped a packet. A planned one has its time too.
+    Drop(String, Option<u64>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,6 +39,9 @@ pub struct Claim {
     pub cause: Cause,
     pub reason: String,
     pub culprit: Option<u16>,
+    /// It does not hold if any part has this.
+    #[serde(default)]
+    pub unless: Option<Evidence>,
 }
 
 /// When a cluster was done whose verdict members had these successes.
@@ -42,7 +57,8 @@ pub fn done_ns(successes: &[Vec<Success>]) -> Option<u64> {
 impl Pending {
     pub fn claim(self, done_ns: Option<u64>) -> Option<Claim> {
         let done_ns = done_ns.unwrap_or(u64::MAX);
-        self.claims.into_iter().find(|claim| (claim.done_ns[0]..=claim.done_ns[1]).contains(&done_ns))
+        let is_met = |claim: &Claim| claim.unless.as_ref().is_some_and(|needed| self.evidence.contains(needed));
+        self.claims.into_iter().find(|claim| (claim.done_ns[0]..=claim.done_ns[1]).contains(&done_ns) && !is_met(claim))
     }
 }
 
@@ -51,7 +67,9 @@ pub(crate) fn settle(parts: &mut [Record]) {
     let all = Vec::from_iter(parts.iter_mut().map(|part| part.pending.take()));
     let Some(all) = all.into_iter().collect::<Option<Vec<_>>>() else { return };
     let done_ns = done_ns(&Vec::from_iter(all.iter().flat_map(|pending| pending.successes.clone())));
+    let evidence = BTreeSet::from_iter(all.iter().flat_map(|pending| pending.evidence.clone()));
     for (part, pending) in parts.iter_mut().zip(all) {
+        let pending = Pending { evidence: evidence.clone(), ..pending };
         let Some(Claim { cause, reason, culprit, .. }) = pending.claim(done_ns) else {
             (part.outcome, part.cause, part.reason, part.culprit) = (Some(Outcome::Pass), None, None, None);
             continue;

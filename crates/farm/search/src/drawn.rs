@@ -4,19 +4,17 @@
 use crate::{Reach, run::met};
 use lockstep_api::{DrawnFaults, word};
 use lockstep_episode::{Action, Episode, Fault, Partition, SweepAction};
-use lockstep_record::{Outcome, Record};
+use lockstep_record::Record;
 
 /// Adds a run's drawn faults, by their kind and their process, path or port.
-///
-/// Says whether it missed one that needs a process, a file, a request or a packet.
 pub fn note<'a>(
     drawn: &mut DrawnFaults,
     reach: &mut Reach,
     faults: impl Iterator<Item = &'a Fault>,
     episode: &Episode,
     record: &Record,
-) -> bool {
-    let (met, mut has_missed) = (met(episode, record), false);
+) {
+    let met = met(episode, record);
     for fault in faults {
         let Some((kind, members)) = SweepAction::of(&fault.action, episode.latency_ns) else { continue };
         let (name, is_used) = match fault.action.plain() {
@@ -27,23 +25,20 @@ pub fn note<'a>(
             }
             _ => (word(kind), true),
         };
-        has_missed |= !is_used || fault.action.may_find_nothing() && !met(fault);
         for member in members {
             reach.note_fault(&episode.members[usize::from(member)].name, &name, is_used && met(fault));
         }
         drawn.note(name, is_used && met(fault));
     }
-    has_missed
 }
 
-/// What the drawn faults of an episode, or of its branch with this index, came to. It also says whether one was missed.
-pub fn drawn_faults(episode: &Episode, branch: Option<u32>, record: &Record) -> (DrawnFaults, Reach, bool) {
+/// What the drawn faults of an episode, or of its branch with this index, came to.
+pub fn drawn_faults(episode: &Episode, branch: Option<u32>, record: &Record) -> (DrawnFaults, Reach) {
     let (mut drawn, mut reach) = <(DrawnFaults, Reach)>::default();
     let own = branch.into_iter().flat_map(|index| &episode.branches[index as usize].faults);
     let faults = Vec::from_iter(episode.faults.iter().chain(own).filter(|fault| fault.drawn).cloned());
     let spans = crate::run::pair(&faults, episode.latency_ns);
-    let has_missed = note(&mut drawn, &mut reach, spans.iter().map(|span| &span.start), episode, record);
-    let has_met_none = !drawn.is_empty() && !drawn.0.values().any(|has_acted| *has_acted);
+    note(&mut drawn, &mut reach, spans.iter().map(|span| &span.start), episode, record);
     record.outcome.into_iter().filter(|_| !faults.is_empty()).for_each(|outcome| reach.note_outcome(outcome));
-    (drawn, reach, record.outcome == Some(Outcome::Pass) && (has_missed || has_met_none))
+    (drawn, reach)
 }

@@ -105,12 +105,10 @@ impl Search {
         is_best
     }
 
-    /// Says whether some of its drawn faults acted, and it missed none.
-    fn count_branch(&mut self, run: &Run, record: &Record) -> bool {
+    fn count_branch(&mut self, run: &Run, record: &Record) {
         let met_fault = run.faults_that_acted(&self.base, record).next().is_some();
         let happened = run.plan.spans[..run.faults_that_happened()].iter().map(|span| &span.start);
-        let has_missed =
-            crate::drawn::note(&mut self.status.drawn_faults, &mut self.tally.reach, happened, &self.base, record);
+        crate::drawn::note(&mut self.status.drawn_faults, &mut self.tally.reach, happened, &self.base, record);
         self.status.branches += 1;
         self.status.branches_without_faults += u64::from(!met_fault);
         self.assertion_table.add(&record.assertions);
@@ -118,14 +116,12 @@ impl Search {
             assertion.clone().add_to(&mut self.assertions);
             self.assertions.truncate(MAX_ASSERTIONS);
         }
-        met_fault && !has_missed
     }
 
     /// Hears of a branch that passed or failed, and says whether to keep it.
     fn hear_of_verdict(&mut self, elapsed: Duration, sweep: usize, run: Run, record: &Record) -> bool {
-        let is_tried = self.count_branch(&run, record) || run.plan.spans.is_empty();
-        let outcome = record.outcome.filter(|outcome| is_tried || !outcome.is_clean());
-        self.tally.reach.note_outcome(outcome.unwrap_or(Outcome::Untried));
+        self.count_branch(&run, record);
+        self.tally.reach.note_outcome(record.outcome.unwrap_or(Outcome::Untried));
         self.tally.cover(&self.base, &run, record);
         self.tally.note_trees(&self.base, record);
         if matches!(record.outcome, Some(Outcome::Fail | Outcome::Timeout)) {
@@ -138,7 +134,7 @@ impl Search {
             let failed = Failed::new(run.with_faults_of(&self.base), failure, record);
             return self.add_failure(failed, self.explorer.bounds(sweep), elapsed);
         }
-        self.tally.add_pass(record, is_tried && record.outcome == Some(Outcome::Pass));
+        self.tally.add_pass(record, record.outcome == Some(Outcome::Pass));
         let is_state = self.explorer.hear(&self.base, sweep, run, record);
         if is_state {
             let (seconds, branches, signs) = (elapsed.as_secs_f64(), self.status.branches, self.explorer.signs());

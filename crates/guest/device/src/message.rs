@@ -214,11 +214,17 @@ pub enum FromGuest<'a> {
     Buffers {
         bytes: u64,
     },
-    /// Whether a fault found the process or the file that it names. If not, why it did nothing.
+    /// Whether a fault found a process or a file to act on, and if not, why. Of a power loss: what it had to spare.
     Found(Result<(), &'a str>),
-    /// The first read from the disk since a [`ToGuest::DiskFault`], or the first write to it.
+    /// The first request of its kind since a [`ToGuest::DiskFault`]. On a shared volume, the fault does not act on it.
     DiskUsed {
-        is_read: bool,
+        at_ns: u64,
+        request: DiskRequest,
+        is_shared: bool,
+    },
+    /// A shutdown has ended the last process.
+    Stopped {
+        at_ns: u64,
     },
     /// The kernel has switched itself off: at the end of a shutdown, or to fence the member.
     WentOff {
@@ -358,6 +364,20 @@ pub enum FromGuest<'a> {
 pub enum Relayed<'a> {
     FromCaller(#[serde(borrow)] ToGuest<'a>),
     ToCaller(#[serde(borrow)] FromGuest<'a>),
+}
+
+/// What a program asks of a disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DiskRequest {
+    /// Of pages that are not cached.
+    Read,
+    /// A write to the cache, or its write-back.
+    Change,
+    /// One that waits for the disk.
+    Write,
+    Flush,
+    /// For a new block, or for the number of free ones.
+    Room,
 }
 
 /// What is wrong with a disk. Shares are in parts per million.

@@ -83,13 +83,22 @@ pub enum News {
     },
     HookFailed(i32),
     Healthy(bool),
-    Exited(i32),
+    /// It cannot mount its volumes, so its command can never start.
+    CannotMount,
+    Exited {
+        code: i32,
+        by_fault: bool,
+    },
+    /// None of the processes of this name that a fault has stopped is stopped any more, and no fault did that.
+    Resumed(String),
     SetupComplete,
     /// It asks for this long without faults.
     Quiet(u64),
-    /// It has these test commands, each as `TEMPLATE/NAME`.
+    /// It has these files among the templates. A test command is `TEMPLATE/NAME`.
     Tests(Vec<String>),
-    /// It has no code if the member's own end took it along.
+    /// It has no more of them.
+    Listed,
+    /// It has no code if a fault's signal or the member's own end took it along.
     TestEnded {
         id: u32,
         code: Option<i32>,

@@ -139,7 +139,7 @@ async fn no_scribble_breaks_the_agent_or_moves_the_clock_past_its_limit() {
         FromGuest::Unsupported { call: "call", process: "app" },
         FromGuest::MissingFile { at_ns: 0, path: "/proc/file", process: "app" },
         FromGuest::Found(Ok(())),
-        FromGuest::DiskUsed { is_read: true },
+        FromGuest::DiskUsed { at_ns: 0, request: lockstep_device::DiskRequest::Read, is_shared: false },
         FromGuest::Trace { at_ns: NEVER, line: "line" },
         FromGuest::Wakeups { process: "process", owner: "owner", count: u64::MAX, busy_ns: u64::MAX },
         FromGuest::ChannelFile { channel: 1, path: b"../path" },

@@ -1,6 +1,7 @@
 //! Compose files. `crates/farm/compose/tests` has their syntax.
 
 mod flags;
+mod ledger;
 mod named_images;
 mod services;
 mod templates;

@@ -99,15 +99,9 @@ impl Disk {
         [flush_ns > 0, full, fail > 0.0, read_ns > 0, write_ns > 0, fail_reads > 0.0, stall]
     }
 
-    /// Whether it has done nothing until a request [meets](Self::is_met_by) it. Files from before there was such a rule
-    /// have only the first three flaws, and keep their verdicts.
+    /// Whether it had to meet a request in format 3 too.
     pub fn awaits_request(&self) -> bool {
         matches!(self.flaws(), [false, false, false, rest @ ..] if rest.contains(&true))
-    }
-
-    /// Whether a read from the disk meets it, or else a write to it.
-    pub fn is_met_by(&self, is_read: bool) -> bool {
-        self.stall || if is_read { self.read_ns > 0 || self.fail_reads > 0.0 } else { self.write_ns > 0 }
     }
 
     pub(super) fn plus(self, added: &Self) -> Self {

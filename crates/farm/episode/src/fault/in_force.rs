@@ -43,13 +43,6 @@ impl<Note> InForce<Note> {
         ended
     }
 
-    /// Takes out the stops that an action ends, and does not take that in.
-    pub fn end_by(&mut self, action: &Action) {
-        if let Some(held) = action.target().and_then(|target| self.0.get_mut(&target)) {
-            held.retain(|(earlier, _)| action.leaves_off() && earlier.leaves_off() || !outage::ends(action, earlier));
-        }
-    }
-
     /// Those that have the action's target.
     pub fn beside(&self, action: &Action) -> impl Iterator<Item = &Action> + use<'_, Note> {
         action.target().and_then(|target| self.0.get(&target)).into_iter().flatten().map(|(held, _)| held)
@@ -57,6 +50,10 @@ impl<Note> InForce<Note> {
 
     pub fn all(&self) -> impl Iterator<Item = &Action> {
         self.0.values().flatten().map(|(held, _)| held)
+    }
+
+    pub fn noted(&self) -> impl Iterator<Item = &(Action, Note)> {
+        self.0.values().flatten()
     }
 
     pub fn partitions(&self) -> impl Iterator<Item = Partition> {

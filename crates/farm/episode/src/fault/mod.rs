@@ -316,8 +316,8 @@ impl Action {
         matches!(self, Self::Signal(_) | Self::Corrupt(_))
     }
 
-    /// Whether it needs a process, a file or a request of the disk.
-    pub fn may_find_nothing(&self) -> bool {
+    /// Whether it had to find a process, a file or a request of the disk in format 3 too.
+    pub fn always_needed_a_find(&self) -> bool {
         self.names_what_it_needs() || matches!(self.plain(), Self::Disk(disk) if disk.awaits_request())
     }
 
@@ -326,7 +326,12 @@ impl Action {
         matches!(self, Self::Restart { .. } | Self::Shutdown(Shutdown { reboots: true, .. }))
     }
 
-    fn leaves_off(&self) -> bool {
+    /// Whether it ends an earlier stop of the same member.
+    pub fn ends(&self, stop: &Self) -> bool {
+        self.stops_or_starts() && outage::ends(self, stop)
+    }
+
+    pub fn leaves_off(&self) -> bool {
         matches!(self, Self::Kill { .. } | Self::Shutdown(Shutdown { reboots: false, .. }))
     }
 

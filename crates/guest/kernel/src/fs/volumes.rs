@@ -47,6 +47,8 @@ pub fn mount_volumes() -> core::result::Result<(), String> {
         mount(wanted, nth >= FILLED.get()).map_err(|error| format!("cannot mount {}: {error:?}", wanted.path))?;
         FILLED.update(|filled| filled.max(nth + 1));
     }
+    // What a boot writes is durable.
+    vfs::shared::take_unflushed();
     if machine::boot().service.read_only {
         initial_namespace().root().mount.forbid_writes();
     }

@@ -33,6 +33,12 @@ pub(super) fn start() {
 pub(super) fn refuse(why: &str) {
     console::print_line(why.as_bytes());
     outbox::send_in_flight(&FromGuest::Exited { code: 127, at_ns: clock::now(), by_fault: false });
+    service::tell(lockstep_device::service::News::CannotMount);
+}
+
+/// A command that waits for its volumes counts.
+pub(super) fn has_anything_running() -> bool {
+    service::is_mounting() || process::all().iter().any(|process| process.is_alive())
 }
 
 pub(super) fn run() -> u64 {
@@ -63,7 +69,7 @@ fn launch(run: u64) {
             outbox::send_in_flight(&FromGuest::Exited {
                 code,
                 at_ns: clock::now(),
-                by_fault: signal_faults::explain(code),
+                by_fault: signal_faults::explain(code) || code == 0 && signal_faults::have_asked_for_an_end(),
             });
         }
         if !shutdown::has_begun() {

@@ -200,7 +200,12 @@ fn obey(message: ToGuest) {
             durability::set_frozen(is_frozen);
             crate::vfs::shared::settle_all();
         }
-        ToGuest::Crash { relaunch } => command::crash(relaunch),
+        ToGuest::Crash { relaunch } => {
+            if !relaunch && !command::has_anything_running() {
+                outbox::send(&FromGuest::Found(Err("no process was running")));
+            }
+            command::crash(relaunch);
+        }
         ToGuest::Start => command::start(),
         ToGuest::ListTests => super::service::list_tests(),
         ToGuest::RunTest { id, name } => super::service::run_test(id, name.to_owned()),

@@ -25,8 +25,10 @@ pub use outbox::{
     scanned, send_core, send_packet, trace, unsupported,
 };
 pub use power::{boot, branch, is_on};
-pub use requests::{are_reads_sound, await_flush, await_turn, note_disk_use, read_disk, start_flush, write_disk};
+pub use requests::{
+    are_reads_sound, await_flush, await_turn, note_disk_use, note_shared_use, read_disk, start_flush, write_disk,
+};
 pub use service::{set_sysctls, tell};
 pub use shutdown::{CALLS, fence, sysrq_trigger};
-pub use signal_faults::{Sender, note_end};
+pub use signal_faults::{Sender, note_end, note_going_on};
 pub use turn::run;

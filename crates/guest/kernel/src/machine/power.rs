@@ -59,6 +59,9 @@ pub(super) fn switch_on(boot: Boot) {
 }
 
 pub(super) fn switch_off(lose_unsynced: Option<bool>) {
+    if vfs::shared::take_unflushed() && lose_unsynced != Some(false) {
+        outbox::send(&FromGuest::Found(Err("unflushed changes")));
+    }
     cut(lose_unsynced);
     if BOOT.borrow().is_some() {
         fs::show_own_volumes();

@@ -7,7 +7,7 @@ use crate::{
     sched::{self, NEVER, Task, clock},
     vfs::tree::{durability, end_flushes_by},
 };
-use lockstep_device::{DiskFault, FromGuest};
+use lockstep_device::{DiskFault, DiskRequest, FromGuest};
 
 /// With the timer slack of a short wait, a flush takes 200 µs, as on a quick SSD. Programs pace themselves by that time.
 const LEAST_FLUSH_NS: u64 = 150_000;
@@ -41,8 +41,8 @@ struct Requests {
     waiting: RefCell<BTreeMap<u64, Waiter>>,
     last_id: Cell<u64>,
     fault: Cell<Option<DiskFault>>,
-    /// Whether the agent has yet to hear of a write since that came, and of a read.
-    is_unused: [Cell<bool>; 2],
+    /// A bit for each kind of request of which the agent has yet to hear since that came: on the disk, and on shared volumes.
+    untold: [Cell<u8>; 2],
     /// When the last flush ends, and the last request of any kind.
     flushed_ns: Cell<u64>,
     busy_until_ns: Cell<u64>,
@@ -56,7 +56,7 @@ static REQUESTS: Global<Requests> = Global::new(Requests {
     waiting: RefCell::new(BTreeMap::new()),
     last_id: Cell::new(0),
     fault: Cell::new(None),
-    is_unused: [const { Cell::new(false) }; 2],
+    untold: [const { Cell::new(0) }; 2],
     flushed_ns: Cell::new(0),
     busy_until_ns: Cell::new(0),
     moved_ns: Cell::new(0),
@@ -82,18 +82,28 @@ impl Awaited {
 }
 
 /// Tells the agent, if this is the first such request that a fault has had to act on.
-pub fn note_disk_use(is_read: bool) {
-    if REQUESTS.is_unused[usize::from(is_read)].take() {
-        outbox::send(&FromGuest::DiskUsed { is_read });
+pub fn note_disk_use(request: DiskRequest) {
+    note_use(request, false);
+}
+
+/// The same for one that it does not act on, since it is for a shared volume.
+pub fn note_shared_use(request: DiskRequest) {
+    note_use(request, true);
+}
+
+fn note_use(request: DiskRequest, is_shared: bool) {
+    let (untold, bit) = (&REQUESTS.untold[usize::from(is_shared)], 1 << request as u8);
+    if untold.replace(untold.get() & !bit) & bit != 0 {
+        outbox::send(&FromGuest::DiskUsed { at_ns: clock::now(), request, is_shared });
     }
 }
 
 /// Waits until the disk takes a request.
-pub fn await_turn(is_read: bool) -> Result<()> {
-    note_disk_use(is_read);
+pub fn await_turn(request: DiskRequest) -> Result<()> {
+    note_disk_use(request);
     while fault().is_stalled {
         wait(Awaited::Turn, NEVER, drop)?;
-        note_disk_use(is_read);
+        note_disk_use(request);
     }
     Ok(())
 }
@@ -117,7 +127,7 @@ pub fn are_reads_sound() -> bool {
 
 /// Waits for bytes that are not in the cache.
 pub fn read_disk(bytes: u64) -> Result<()> {
-    await_turn(true)?;
+    await_turn(DiskRequest::Read)?;
     let fails = entropy::happens(fault().failing_reads);
     transfer(Awaited::Read, bytes)?;
     if fails { Err(Errno::EIO) } else { Ok(()) }
@@ -125,7 +135,7 @@ pub fn read_disk(bytes: u64) -> Result<()> {
 
 /// Waits for a write that no flush follows. A sound disk takes that into its own cache at once.
 pub fn write_disk() -> Result<()> {
-    await_turn(false)?;
+    await_turn(DiskRequest::Write)?;
     if fault().write_ns > 0 { transfer(Awaited::Write, 0) } else { Ok(()) }
 }
 
@@ -153,7 +163,6 @@ fn keep_busy_until(end_ns: u64) {
 /// It outlasts a power-off. A request in flight ends no later than one that began now.
 pub(super) fn set_fault(fault: DiskFault) {
     REQUESTS.fault.set(Some(fault));
-    REQUESTS.is_unused.iter().for_each(|is_unused| is_unused.set(true));
     let end_ns = |awaited: Awaited| REQUESTS.moved_ns.get().max(clock::now()).saturating_add(awaited.takes_ns());
     REQUESTS.flushed_ns.update(|flushed_ns| flushed_ns.min(end_ns(Awaited::Flush)));
     end_flushes_by(end_ns(Awaited::Flush));
@@ -170,6 +179,7 @@ pub(super) fn set_fault(fault: DiskFault) {
     REQUESTS.busy_until_ns.update(|until_ns| until_ns.min(last_ns));
     REQUESTS.slow_until_ns.update(|until_ns| until_ns.min(last_ns));
     durability::set_fault(fault);
+    REQUESTS.untold.iter().for_each(|untold| untold.set(u8::MAX));
 }
 
 /// How many flushes there have been, and whether a slow one is in flight.

@@ -16,6 +16,8 @@ use lockstep_device::{
 
 const TEMPLATES: &str = "/opt/antithesis/test/v1";
 const TESTS_PER_MESSAGE: usize = 32;
+/// How many names are looked at below the templates' own. Links may lead in circles.
+const MOST_DEEPER_NAMES: usize = 1000;
 
 type Deferred = Vec<Box<dyn FnOnce()>>;
 
@@ -38,6 +40,10 @@ pub(super) fn power_on() {
         });
     }
     list_tests();
+}
+
+pub(super) fn is_mounting() -> bool {
+    DEFERRED.borrow().is_some()
 }
 
 pub(super) fn once_mounted(step: impl FnOnce() + 'static) {
@@ -128,6 +134,11 @@ fn check_health(run: u64, check: &HealthCheck) -> Option<()> {
     }
 }
 
+/// Whether a path among the templates is hidden, or a helper's.
+fn is_set_aside(name: &str) -> bool {
+    name.contains("/helper_") || name.split('/').any(|part| part.starts_with('.'))
+}
+
 pub(super) fn list_tests() {
     if !power::boot().service.sends_news {
         return;
@@ -138,9 +149,20 @@ pub(super) fn list_tests() {
             let entries = find(&below).and_then(|folder| folder.inode().list()).unwrap_or_default();
             entries.into_iter().filter_map(move |entry| Some(format!("{below}{}", str::from_utf8(&entry.name).ok()?)))
         };
+        let is_folder = |name: &String| find(name).is_ok_and(|found| found.inode().is_directory());
         let names = list(String::new()).flat_map(|template| list(format!("{template}/")).chain([template]));
-        let names = Vec::from_iter(names.filter(|name| !find(name).is_ok_and(|found| found.inode().is_directory())));
+        let (mut deeper, mut names): (Vec<_>, Vec<_>) = names.filter(|name| !is_set_aside(name)).partition(is_folder);
+        // One file that lies deeper shows that there were meant to be tests.
+        deeper.retain(|name| name.contains('/'));
+        for _ in 0..MOST_DEEPER_NAMES {
+            let Some(name) = deeper.pop().filter(|_| names.is_empty()) else { break };
+            match is_folder(&name) {
+                true => deeper.extend(list(format!("{name}/")).filter(|name| !is_set_aside(name))),
+                false => names.push(name),
+            }
+        }
         names.chunks(TESTS_PER_MESSAGE).for_each(|some| tell(News::Tests(some.to_vec())));
+        tell(News::Listed);
     });
 }
 
@@ -149,8 +171,10 @@ pub(super) fn run_test(id: u32, name: String) {
         console::print_line(format!("test command {name} starts").as_bytes());
         let (run, command) = (command::run(), vec![format!("{TEMPLATES}/{name}")]);
         let on_exit = Box::new(move |code| {
-            let is_its_own =
-                TESTS.borrow_mut().remove(&id).is_some() && command::run() == run && !super::shutdown::has_begun();
+            let is_its_own = TESTS.borrow_mut().remove(&id).is_some()
+                && command::run() == run
+                && !super::shutdown::has_begun()
+                && !super::signal_faults::explain(code);
             tell(News::TestEnded { id, code: is_its_own.then_some(code) });
         });
         let pid = process::launch(Launch::new(command, [Stream::Stdout, Stream::Stderr].map(console::open), on_exit));

@@ -59,6 +59,9 @@ pub(super) fn begin(grace_ns: u64) {
             command::crash(false);
             first_left_at(NEVER);
         }
+        if power::is_on() {
+            outbox::send(&FromGuest::Stopped { at_ns: clock::now() });
+        }
         // What the disk refuses is lost, as after a failed `sync`.
         let _ = durability::flush_all();
         let last_ns = deadline_after(SENDING_NS);

@@ -4,15 +4,15 @@
 //! code, and a script or a wrapper may then pass the code on. Both take limited time, which does not run out while faults
 //! hold them up.
 
-use super::{channel, inbox, outbox, requests};
+use super::{channel, inbox, outbox, requests, service, shutdown};
 use crate::{
     prelude::*,
     process::{self, Process, State, Status},
     sched::{self, clock},
     signal::{self, Info},
 };
-use linux_raw_sys::general::{SI_TKILL, SI_USER};
-use lockstep_device::FromGuest;
+use linux_raw_sys::general::{SI_TKILL, SI_USER, SIGCONT, SIGINT, SIGKILL, SIGQUIT, SIGSTOP, SIGTERM};
+use lockstep_device::{FromGuest, service::News};
 
 /// The longest shutdown, which is what systemd allows. A process that lives longer has survived the signal.
 const SHUTDOWN_NS: u64 = 90_000_000_000;
@@ -36,6 +36,13 @@ struct End {
     left_ns: u64,
 }
 
+/// A process that a fault has stopped, by this name.
+struct Stop {
+    process: Weak<Process>,
+    name: String,
+}
+
+static STOPS: Global<RefCell<Vec<Stop>>> = Global::new(RefCell::new(Vec::new()));
 static HITS: Global<RefCell<Vec<Hit>>> = Global::new(RefCell::new(Vec::new()));
 static ENDS: Global<RefCell<Vec<End>>> = Global::new(RefCell::new(Vec::new()));
 static COUNTED_UNTIL_NS: Global<Cell<u64>> = Global::new(Cell::new(0));
@@ -65,7 +72,14 @@ pub(super) fn send(name: &str, signal: u32) {
     let mut info = Info::of_kernel(signal);
     info.code = SI_USER as i32;
     HITS.borrow_mut().retain(|hit| hit.process.strong_count() > 0);
+    STOPS.borrow_mut().retain(|stop| stop.name != name || ![SIGSTOP, SIGCONT, SIGKILL].contains(&signal));
+    if signal == SIGSTOP && targets.is_empty() {
+        service::tell(News::Resumed(name.to_owned()));
+    }
     for process in &targets {
+        if signal == SIGSTOP {
+            STOPS.borrow_mut().push(Stop { process: Rc::downgrade(process), name: name.to_owned() });
+        }
         let is_same = |hit: &mut Hit| hit.process.as_ptr() == Rc::as_ptr(process) && hit.signal == signal;
         let earlier: Vec<_> = HITS.borrow_mut().extract_if(.., is_same).collect();
         if !channel::is_callers(process) {
@@ -82,6 +96,22 @@ pub(super) fn send(name: &str, signal: u32) {
     }
 }
 
+/// Sees each process that is continued or ends. Whoever did that may have ended a fault.
+pub fn note_going_on(process: &Process) {
+    let stops = &mut *STOPS.borrow_mut();
+    for Stop { name, .. } in Vec::from_iter(stops.extract_if(.., |stop| core::ptr::eq(stop.process.as_ptr(), process)))
+    {
+        if stops.iter().all(|stop| stop.name != name) && !shutdown::has_begun() {
+            service::tell(News::Resumed(name));
+        }
+    }
+}
+
+/// Whether a process has just been told to end, so that an exit with 0 need not mean that the command's work is done.
+pub(super) fn have_asked_for_an_end() -> bool {
+    HITS.borrow().iter().any(|hit| hit.left_ns > 0 && [SIGTERM, SIGINT, SIGQUIT, SIGKILL].contains(&hit.signal))
+}
+
 /// The command starts, with processes of its own.
 pub(super) fn forget() {
     HITS.take();
@@ -91,6 +121,7 @@ pub(super) fn forget() {
 /// Sees each process end. `fatal` says who sent the signal that killed it, if one did.
 pub fn note_end(process: &Process, status: Status, fatal: Option<Sender>) {
     count_time();
+    note_going_on(process);
     let code = status.shell_code();
     let is_its_hit = |hit: &&Hit| core::ptr::eq(hit.process.as_ptr(), process) && 128 + hit.signal as i32 == code;
     let left_ns = HITS.borrow().iter().find(is_its_hit).map(|hit| hit.left_ns);

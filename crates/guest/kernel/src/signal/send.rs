@@ -20,6 +20,7 @@ pub fn send(process: &Process, thread: Option<&Thread>, info: Info) -> Result<()
         SIGCONT => {
             discard(process, |info| SignalSet::STOPPING.has(info.signal));
             process.go_on();
+            crate::machine::note_going_on(process);
         }
         _ if SignalSet::STOPPING.has(signal) => discard(process, |info| info.signal == SIGCONT),
         _ => {}

@@ -88,6 +88,9 @@ impl Handle {
 
     /// Waits for the disk, after which a range of the file outlasts a power loss.
     pub fn flush(&self, range: &Range<u64>, metadata: Metadata) -> Result<()> {
+        if self.inode().volume.is_shared() {
+            shared::note_flush(self.inode());
+        }
         if !self.inode().volume.is_disk() {
             return Ok(());
         }
@@ -108,6 +111,9 @@ impl Handle {
             shared::sync(self.inode())?;
         }
         let range = start..start.saturating_add(to.remaining() as u64).min(file.size());
+        if !range.is_empty() && to.is_user() && self.inode().volume.is_shared() {
+            machine::note_shared_use(lockstep_device::DiskRequest::Read);
+        }
         if range.is_empty() || !self.inode().volume.is_disk() {
             return Ok(());
         }
@@ -175,6 +181,9 @@ impl Handle {
         let written = file.write(self.inode(), start, room.try_into().unwrap_or(usize::MAX), from)?;
         if offset.is_none() {
             self.position.set(start + written as u64);
+        }
+        if self.inode().volume.is_shared() {
+            shared::note_write(self.inode());
         }
         note_modified(&self.path);
         super::follow::note_written(self.inode(), start..start + written as u64);

@@ -359,7 +359,7 @@ impl Callers {
             Command::Record => {
                 let mut record = books.write_out().map(|()| books.snapshot())?;
                 record.first_failure = books.world.first_failure();
-                record.first_missed_fault = books.world.first_missed_fault();
+                record.first_missed_fault = books.world.first_missed_fault(clock_ns);
                 record.first_unchecked = books.world.first_unchecked(clock_ns);
                 Ok(Answer::Record(Box::new(record)))
             }

@@ -77,7 +77,7 @@ impl Stop<'_> {
     fn tend_services(&mut self) -> Flow {
         self.books.world.tend_services(self.at_ns);
         for action in self.books.world.take_undoings() {
-            self.apply(&Fault::new(self.at_ns, action), FaultSource::Guest)?;
+            self.apply(&Fault { optional: true, ..Fault::new(self.at_ns, action) }, FaultSource::Guest)?;
         }
         self.books.world.tend_services(self.at_ns);
         Ok(())
@@ -122,9 +122,7 @@ impl Stop<'_> {
 
     /// Says what is wrong if the fault found nothing to act on in one of this part's members.
     fn apply(&mut self, fault @ Fault { action, .. }: &Fault, source: FaultSource) -> Flow<Option<String>> {
-        if self.books.world.leaves_stopped(fault, source)
-            || source == FaultSource::Episode && self.books.world.is_hushed(fault)
-        {
+        if source == FaultSource::Episode && self.books.world.leaves_out(fault) {
             return Ok(None);
         }
         let loss = self.books.world.apply(fault, source);
@@ -132,15 +130,16 @@ impl Stop<'_> {
         let Some(slot) = action.member().and_then(|member| self.books.world.slot_of(member)) else { return Ok(None) };
         let member = &self.books.world.members[slot];
         match action {
-            Action::Crash { .. } | Action::Relaunch { .. } => {
-                self.books.output.members[slot].console.end_lines(self.at_ns)
+            Action::Signal(_) | Action::Crash { .. } if member.power == Power::On => {
+                self.turns.still_turn(self.books, slot)?
             }
-            Action::Signal(_) if member.power == Power::On => self.turns.still_turn(self.books, slot)?,
             Action::Corrupt(_) if member.has_booted => self.turns.still_turn(self.books, slot)?,
             _ => {}
         }
-        let world = &mut self.books.world;
-        Ok(world.members[slot].judge(fault, &world.plan.names))
+        if matches!(action, Action::Crash { .. } | Action::Relaunch { .. }) {
+            self.books.output.members[slot].console.end_lines(self.at_ns);
+        }
+        Ok(self.books.world.conclude_fault())
     }
 
     fn see_to(&mut self, PowerLoss { slot, reboots }: PowerLoss) -> Flow {

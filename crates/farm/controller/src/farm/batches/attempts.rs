@@ -161,7 +161,7 @@ impl Batches<'_> {
                 Keep::Run => heard.kept.extend(batch.stored.keep(id, cluster)),
                 Keep::Verdict => {
                     let (outcome, name) = (record.outcome.unwrap_or(Outcome::ClusterFailed), Some(slot.name(&episode)));
-                    let (drawn, reach, _) = lockstep_search::drawn_faults(&episode, slot.branch, record);
+                    let (drawn, reach) = lockstep_search::drawn_faults(&episode, slot.branch, record);
                     let failures = lockstep_search::failure::named(Some(&episode), record);
                     let verdict = VerdictRecord {
                         slot,

@@ -176,11 +176,7 @@ impl Leader {
             retries = lost;
             let episode = farm.queue_mut(&batch).and_then(|queue| queue.open(slot)).map(|open| &open.job.episode);
             if let Some(episode) = episode {
-                let is_untried;
-                (drawn_faults, _, is_untried) = lockstep_search::drawn_faults(episode, slot.branch, &record);
-                if is_untried {
-                    record.end(api::Cause::Untried, "its checks passed, but it missed a drawn fault");
-                }
+                (drawn_faults, _) = lockstep_search::drawn_faults(episode, slot.branch, &record);
             }
         }
         let hosts = status.members.iter().map(|(name, member)| (name.clone(), member.host.clone())).collect();

@@ -134,6 +134,9 @@ fn sync(_: &Thread) -> Result<()> {
 
 fn syncfs(thread: &Thread, fd: i32) -> Result<()> {
     let open = thread.files().get(fd)?;
+    if open.anchor.get().is_some_and(|anchor| anchor.inode.volume.is_shared()) {
+        crate::vfs::shared::take_unflushed();
+    }
     let Some(anchor) = open.anchor.get().filter(|anchor| anchor.inode.volume.writes_to_disk()) else { return Ok(()) };
     let flushed = durability::flush_all();
     Errors::of_disk().report(&anchor.heard_disk_errors).and(flushed)

@@ -114,6 +114,7 @@ impl Replica {
             _ => Change::Remove(entry(names[0].0)?),
         };
         self.unsent.borrow_mut().in_order.push(change);
+        super::unflushed::note_name();
         Some(())
     }
 

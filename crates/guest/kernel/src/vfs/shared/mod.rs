@@ -7,9 +7,11 @@
 mod changes;
 mod lease;
 mod mirror;
+mod unflushed;
 
 pub use changes::{note_attributes, note_closed, note_cut, note_entry, note_locks, note_names, note_written};
 pub use lease::{hear, settle_all};
+pub use unflushed::{note_flush, note_write, take_unflushed};
 
 use super::{
     Dentry, FileSystem, Options, Settings, Storage, Volume,

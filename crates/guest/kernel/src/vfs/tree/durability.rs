@@ -20,7 +20,7 @@ use crate::{
     time::SECOND_NS,
 };
 use core::ops::Range;
-use lockstep_device::DiskFault;
+use lockstep_device::{DiskFault, DiskRequest};
 
 /// In the last part of [`expire_ns`], a file's write-back may have begun.
 const WRITING_NS: u64 = 10 * SECOND_NS;
@@ -29,6 +29,8 @@ const HELD_SHARE: u64 = 5;
 /// What chance draws from for each file.
 const FATES: [Fate; 7] =
     [Fate::Dropped, Fate::Kept, Fate::Zeroed, Fate::Zeroed, Fate::Torn, Fate::Torn, Fate::Scattered];
+/// A change of a name is durable after this long.
+pub const NAMES_EXPIRE_NS: u64 = journal::COMMIT_AFTER_NS;
 pub const WHOLE_FILE: Range<u64> = 0..Extent::BYTES;
 
 struct Disk {
@@ -204,8 +206,12 @@ pub fn await_room(bytes: usize) -> Result<()> {
     if !DISK.is_stalled.get() {
         return Ok(());
     }
-    machine::note_disk_use(false);
-    if DISK.dirty_bytes.get() + bytes as u64 > most_dirty_bytes() { machine::await_turn(false) } else { Ok(()) }
+    machine::note_disk_use(DiskRequest::Change);
+    if DISK.dirty_bytes.get() + bytes as u64 > most_dirty_bytes() {
+        machine::await_turn(DiskRequest::Change)
+    } else {
+        Ok(())
+    }
 }
 
 /// What a power loss drops is not closed or unmounted, so it leaves no chore.
@@ -223,6 +229,7 @@ pub(super) fn require_power() -> Result<()> {
 
 /// Draws whether the disk fails one request.
 pub(super) fn fails() -> bool {
+    machine::note_disk_use(DiskRequest::Change);
     entropy::happens(DISK.fail_ppm.get())
 }
 
@@ -301,7 +308,7 @@ fn write_first(write: impl Fn(&Regular, &Rc<Inode>) -> bool) {
 
 /// A file is durable this long after it became dirty: it expires, the flusher next looks, and 5 s later the journal commits.
 /// A power loss may find it written sooner.
-fn expire_ns() -> u64 {
+pub fn expire_ns() -> u64 {
     // With no interval the flusher never looks.
     let interval = Some(tuned(|it| &it.dirty_writeback_centisecs)).filter(|it| *it > 0).unwrap_or(u32::MAX.into());
     (tuned(|it| &it.dirty_expire_centisecs) + interval) * (SECOND_NS / 100) + 5 * SECOND_NS
@@ -355,6 +362,7 @@ pub fn flush(inode: &Rc<Inode>, range: &Range<u64>, metadata: Metadata) -> Resul
 }
 
 pub fn flush_all() -> Result<()> {
+    crate::vfs::shared::take_unflushed();
     // It does their work, and in the time that this takes.
     DISK.chores.borrow_mut().retain(|(at_ns, chore)| !matches!(chore, Chore::SaveAll) || *at_ns < clock::now());
     flush_with(None, |flush, fails| {
@@ -370,7 +378,7 @@ pub fn flush_all() -> Result<()> {
 /// `gather` is told whether the disk fails the flush. It adds the pages, and says whether the journal is committed.
 fn flush_with(only: Option<&Rc<Inode>>, gather: impl FnOnce(&mut Flush, bool) -> bool) -> Result<()> {
     require_power()?;
-    machine::await_turn(false)?;
+    machine::await_turn(DiskRequest::Flush)?;
     catch_up();
     let (mut flush, fails) = (Flush::default(), fails());
     if gather(&mut flush, fails) {

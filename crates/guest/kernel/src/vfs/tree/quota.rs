@@ -31,6 +31,10 @@ static DISK: Shared = Global::new(LazyCell::new(|| Quota::reported("the disk", "
 static MEMORY: Shared =
     Global::new(LazyCell::new(|| Quota::reported("the space for /dev/shm, /run and memory files", "memory")));
 
+fn note_want_of_room() {
+    crate::machine::note_disk_use(lockstep_device::DiskRequest::Room);
+}
+
 impl Quota {
     pub fn reported(what: &'static str, key: &'static str) -> Rc<Self> {
         Rc::new(Self { words: Some((what, key)).into(), ..Self::default() })
@@ -61,6 +65,7 @@ impl Quota {
 
     pub fn free_bytes(&self) -> u64 {
         if self.is_filled.get() {
+            note_want_of_room();
             return 0;
         }
         self.least(|quota| quota.cap_bytes.get().saturating_sub(quota.used_bytes.get()))
@@ -86,6 +91,7 @@ impl Quota {
 
     pub(super) fn charge(&self, bytes: u64, needs_blocks: impl FnOnce() -> bool) -> Result<()> {
         if self.is_filled.get() && needs_blocks() {
+            note_want_of_room();
             return Err(Errno::ENOSPC);
         }
         self.and_outer()
@@ -102,6 +108,7 @@ impl Quota {
     /// A folder also needs a block.
     pub(super) fn charge_inode(&self, is_folder: bool) -> Result<()> {
         if is_folder && self.is_filled.get() {
+            note_want_of_room();
             return Err(Errno::ENOSPC);
         }
         if self.free_inodes() == 0 && core::ptr::eq(self, &***DISK) {

@@ -111,7 +111,6 @@ impl Channels {
         let (channel, input, output) = Channel::new(id, slot, &self.mailbox);
         self.open.insert(id, channel);
         if let ChannelTarget::Exec { .. } = to {
-            world.members[slot].is_crashed = false;
             self.commands.insert(id);
         } else if visits {
             self.connections.insert(id);

@@ -101,7 +101,7 @@ impl Books {
                 if let Some(reason) = self.world.exited(slot, code, at_ns, by_fault) {
                     self.ask_for_guest(slot, at_ns, reason, None);
                 }
-                self.spread_news(slot, at_ns, News::Exited(code));
+                self.spread_news(slot, at_ns, News::Exited { code, by_fault });
             }
             FromGuest::News { at_ns, news } => self.spread_news(slot, at_ns, news),
             FromGuest::Relay { at_ns, volume, bytes } => {
@@ -126,8 +126,11 @@ impl Books {
             FromGuest::Module { name, edges, is_native } => member.coverage.add_module(name, edges, is_native),
             FromGuest::Hits { at_ns, drawn_ns, bytes } => member.coverage.add_hits([at_ns, drawn_ns], bytes),
             FromGuest::Buffers { bytes } => member.activity.buffered_bytes = bytes,
-            FromGuest::Found(found) => member.misses.latest = found.err().map(str::to_owned),
-            FromGuest::DiskUsed { is_read } => member.note_disk_use(is_read),
+            FromGuest::Found(found) => self.world.hear_found(slot, found),
+            FromGuest::DiskUsed { at_ns, request, is_shared } => {
+                self.world.hear_disk_use(slot, request, is_shared, at_ns)
+            }
+            FromGuest::Stopped { at_ns } => self.world.hear_stopped(slot, false, at_ns),
             // An honest kernel says so once for each boot.
             FromGuest::WentOff { .. } if std::mem::replace(&mut member.is_going_off, true) => {}
             FromGuest::WentOff { at_ns, resets } => {

@@ -130,7 +130,6 @@ impl Stops {
             (_, &Some(Waiter::Guest { slot, id })) => Some((reason.clone(), *when, Some((slot, id)))),
             (
                 StopReason::Succeeded { .. }
-                | StopReason::Killed { .. }
                 | StopReason::Failed(_)
                 | StopReason::WentOff { .. }
                 | StopReason::News { .. }

@@ -29,6 +29,7 @@ pub fn next_message<'a>(outbox: &mut &'a [u8], turn_ns: &RangeInclusive<u64>) ->
         FromGuest::News { news: News::Tests(ref names), .. } => {
             (names.iter().map(|it| it.len() + 1).sum(), MAX_CHUNK_BYTES)
         }
+        FromGuest::News { news: News::Resumed(ref name), .. } => (name.len(), MAX_TEXT_BYTES),
         FromGuest::Fault { line, .. } => (line.len(), MAX_FAULT_BYTES),
         FromGuest::ForPeer { bytes, .. } => (bytes.len(), MAX_FAULT_BYTES),
         FromGuest::ChannelFile { path, .. } => (path.len(), MAX_RESULT_PATH_BYTES),
@@ -54,6 +55,8 @@ pub fn next_message<'a>(outbox: &mut &'a [u8], turn_ns: &RangeInclusive<u64>) ->
     | FromGuest::Fault { at_ns, .. }
     | FromGuest::ForPeer { at_ns, .. }
     | FromGuest::FaultBegun { at_ns }
+    | FromGuest::DiskUsed { at_ns, .. }
+    | FromGuest::Stopped { at_ns }
     | FromGuest::News { at_ns, .. }
     | FromGuest::Relay { at_ns, .. }
     | FromGuest::Exited { at_ns, .. }

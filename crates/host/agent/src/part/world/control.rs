@@ -26,11 +26,6 @@ pub enum StopReason {
         restarts: u32,
         at_ns: u64,
     },
-    /// A fault's signal ended it instead.
-    Killed {
-        member: u16,
-        restarts: u32,
-    },
     Failed(Failure),
     /// What one member's kernel has sent another's.
     ForPeer {
@@ -86,7 +81,6 @@ impl StopReason {
             self,
             Self::Fault(..)
                 | Self::Succeeded { .. }
-                | Self::Killed { .. }
                 | Self::Failed(_)
                 | Self::WentOff { .. }
                 | Self::ForPeer { .. }
@@ -103,7 +97,6 @@ impl StopReason {
             Self::Relay { bytes, .. } => bytes.len() <= lockstep_device::layout::MAX_RELAY_BYTES,
             Self::Succeeded { member, .. }
             | Self::News { member, .. }
-            | Self::Killed { member, .. }
             | Self::WentOff { member, .. }
             | Self::Failed(Failure { member, .. }) => usize::from(*member) < members,
             Self::ForPeer { from, to, .. } => usize::from(*from.max(to)) < members,
@@ -237,7 +230,6 @@ impl Control {
             StopReason::Tick
             | StopReason::Fault(..)
             | StopReason::Succeeded { .. }
-            | StopReason::Killed { .. }
             | StopReason::Failed(_)
             | StopReason::WentOff { .. }
             | StopReason::ForPeer { .. }

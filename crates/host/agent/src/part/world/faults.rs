@@ -1,16 +1,21 @@
 //! What each fault does to the world.
 
-use super::{Member, Power, PowerLoss, World, switch::Conditions};
+use super::{
+    Power, PowerLoss, World,
+    ledger::{Effect, Need},
+    life::{self, Author, Origin},
+    switch::Conditions,
+};
 use crate::Error;
-use lockstep_device::{DRIFT_SHIFT, Damage, DiskFault, ToGuest};
+use lockstep_device::{DRIFT_SHIFT, Damage, Date, DiskFault, ToGuest};
 use lockstep_episode::{
-    Action, Clock, Computing, Corrupt, Disk, Fault, Link, Shutdown, Signalling, Throttle, limits::MAX_DURATION_NS,
-    units::format_duration,
+    Action, Clock, Computing, Corrupt, Disk, Fault, Link, Partition, Shutdown, Signalling, Throttle,
+    limits::MAX_DURATION_NS, units::format_duration,
 };
 use lockstep_record::{Event, EventKind, FaultSource, KILLED_CODE};
 
-/// When a fault came, and who asked for it.
-pub(super) type Origin = (u64, FaultSource);
+const WAS_OFF: &str = "the member was off";
+const NO_EARLIER_DATE: &str = "no date goes back to where the cluster began before 1970";
 
 impl World {
     pub fn check_fault(&self, action: &Action) -> Result<(), Error> {
@@ -33,15 +38,31 @@ impl World {
         source: FaultSource,
     ) -> Option<PowerLoss> {
         let member = action.member();
-        let was_to_boot = member.and_then(|member| self.boots_once_off(member));
-        self.note_fault(action, source != FaultSource::Episode, at_ns);
+        let (slot, by) = (member.and_then(|member| self.slot_of(member)), Author::of(fault, source));
+        if matches!(action, Action::Crash { .. } | Action::Relaunch { .. } | Action::Shutdown(_) | Action::Wipe(_))
+            || action.names_what_it_needs()
+        {
+            slot.into_iter().for_each(|slot| self.boot_if_due(slot, at_ns));
+        }
+        let effect = match slot {
+            Some(slot) => self.effect_on_member(slot, action, by, at_ns),
+            None => self.effect_of_condition(action),
+        };
+        let is_taken =
+            member.is_some_and(|member| action.stops_or_starts() && self.life(member).is_taken_by_draw(action));
         self.note_fault_time(at_ns);
         if self.plan.part == 0 {
             let text = action.to_line(&self.plan.names);
             self.record(Event { at_ns, kind: EventKind::Fault, member, text, source: Some(source) });
         }
-        let ended = self.in_force.apply(action, (at_ns, source));
-        self.tell_of_ended(action, (at_ns, source), &ended);
+        let ended = self.put_in_force(action, (at_ns, by));
+        self.tell_of_ended(action, (at_ns, by), &ended);
+        let effect = match action {
+            Action::Heal if ended.is_empty() => Effect::NothingToUndo("there was no partition"),
+            Action::Remove(_) if ended.is_empty() => Effect::NothingToUndo("no such fault was added"),
+            _ => effect,
+        };
+        self.enter(fault, if is_taken { Author::Draw } else { by }, effect);
         match self.in_force.total(action, self.plan.episode.latency_ns) {
             Action::Partition(_) | Action::Heal
                 if !ended.is_empty() || matches!(action, Action::Heal | Action::Remove(_)) =>
@@ -57,90 +78,134 @@ impl World {
                     episode.zones_latency_ns(from, to).map_or(latency_ns, |ns| (ns + added_ns).min(MAX_DURATION_NS));
                 self.switch.set_link(from, to, Conditions { latency_ns, loss, jitter_ns, duplicate, bits_per_second });
             }
-            total => {
-                let slot = self.slot_of(member?)?;
-                self.members[slot].await_request(fault, &self.plan.names);
-                return self.apply_to_member(slot, &total, was_to_boot, at_ns);
-            }
+            total => return self.apply_to_member(slot?, &total, at_ns),
         }
         None
     }
 
-    /// No fault ends without a word, unless whoever asked for it has ended it in the usual way.
-    fn tell_of_ended(&mut self, action: &Action, (at_ns, source): Origin, ended: &[(Action, Origin)]) {
-        let Some(slot) = self.slot_of(action.member().unwrap_or(0)) else { return };
-        let (member, names, latency_ns) = (&mut self.members[slot], &self.plan.names, self.plan.episode.latency_ns);
-        match action {
-            Action::Heal if ended.is_empty() => member.note_idle_fault(at_ns, action, names, "there was no partition"),
-            Action::Remove(_) if ended.is_empty() => {
-                member.note_idle_fault(at_ns, action, names, "no such fault was added")
-            }
-            _ => {}
+    /// Gives the faults that it ends.
+    fn put_in_force(&mut self, action: &Action, (at_ns, by): Origin) -> Vec<(Action, Origin)> {
+        let named = action.members().into_iter().filter(|_| action.stops_or_starts() || by == Author::Draw);
+        let stops = Vec::from_iter(named.flat_map(|member| self.upset(member, life::Event::Fault(action, by), at_ns)));
+        if action.stops_or_starts() {
+            return stops.into_iter().map(|stop| (stop.action, stop.origin)).collect();
+        } else if action.clashes_with(&Action::Heal) {
+            self.collect_drops();
         }
-        for (earlier, (since_ns, asker)) in ended {
-            member.note_ended(earlier, at_ns);
-            let is_anothers = *asker != source && earlier.undoing(latency_ns).is_some();
-            if *since_ns == at_ns && earlier.needs_time(latency_ns) {
-                member.note_idle_fault(at_ns, earlier, names, &format!("`{}` ended it at once", action.to_line(names)));
+        let ended = self.in_force.apply(action, (at_ns, by));
+        ended.iter().for_each(|(earlier, _)| self.note_ended(earlier, at_ns));
+        ended
+    }
+
+    /// No fault ends without a word, unless whoever asked for it has ended it in the usual way.
+    fn tell_of_ended(&mut self, action: &Action, (at_ns, by): Origin, ended: &[(Action, Origin)]) {
+        let Some(slot) = self.keeper(action) else { return };
+        let plan = self.plan.clone();
+        let (line, latency_ns) = (|action: &Action| action.to_line(&plan.names), plan.episode.latency_ns);
+        for &(ref earlier, origin @ (since_ns, author)) in ended {
+            let is_anothers = author.max(Author::File) != by.max(Author::File) && earlier.undoing(latency_ns).is_some();
+            if since_ns == at_ns && earlier.needs_time(latency_ns) {
+                self.note_undone_early(earlier, origin, &format!("`{}` ended it at once", line(action)));
             } else if is_anothers || action.overrides(earlier, latency_ns) {
-                let (later, earlier, since) =
-                    (action.to_line(names), earlier.to_line(names), format_duration(*since_ns));
-                member
-                    .add_notice(at_ns, &format!("`{later}` ended `{earlier}`, which had been in force since {since}"));
+                let (later, earlier, since) = (line(action), line(earlier), format_duration(since_ns));
+                let text = format!("`{later}` ended `{earlier}`, which had been in force since {since}");
+                self.members[slot].add_notice(at_ns, &text);
             }
         }
     }
 
-    /// `was_to_boot` is set if the member was shutting down.
-    fn apply_to_member(
-        &mut self,
-        slot: usize,
-        action: &Action,
-        was_to_boot: Option<bool>,
-        at_ns: u64,
-    ) -> Option<PowerLoss> {
-        if matches!(action, Action::Crash { .. } | Action::Relaunch { .. } | Action::Shutdown(_) | Action::Wipe(_))
-            || action.names_what_it_needs()
-        {
-            self.boot_if_due(slot, at_ns);
+    /// What a fault of the network, a disk or a CPU is about to do.
+    fn effect_of_condition(&self, action: &Action) -> Effect {
+        match action.plain() {
+            _ if action.undoing(self.plan.episode.latency_ns).is_none() => Effect::Acted,
+            Action::Partition(Partition { port: Some(_), .. }) => Effect::Awaits(vec![Need::Packet]),
+            Action::Disk(disk) => Effect::Awaits(Need::of_disk(&disk)),
+            Action::Throttle(_) if self.plan.episode.computing == Computing::Free => Effect::Idle("computing is free"),
+            _ => Effect::Awaits(vec![Need::Start]),
         }
-        let is_held = self.is_held(self.members[slot].record.index);
+    }
+
+    /// What a fault is about to do to one of this part's members.
+    fn effect_on_member(&self, slot: usize, action: &Action, by: Author, at_ns: u64) -> Effect {
+        let member = &self.members[slot];
+        let (life, is_on, is_off) =
+            (self.life(member.record.index), member.power == Power::On, member.power == Power::Off);
+        let (awaits, was_to_boot) = (|need| Effect::Awaits(vec![need]), life.shutdown().map(|(boots, _)| boots));
+        let starts = action.powers_on() || matches!(action, Action::Relaunch { .. });
+        match *action {
+            Action::Kill { .. } | Action::Crash { .. } | Action::Relaunch { .. } | Action::Freeze { .. } if is_off => {
+                Effect::Moot(WAS_OFF)
+            }
+            Action::Freeze { .. } if member.frozen => Effect::Moot("the member was frozen"),
+            Action::Freeze { .. } => awaits(Need::Start),
+            Action::Thaw { .. } if !member.frozen => Effect::NothingToUndo("the member was not frozen"),
+            Action::Thaw { .. } => Effect::Acted,
+            Action::Signal(_) if !is_on => Effect::NO_PROCESS,
+            Action::Wipe(_) | Action::Corrupt(_) if member.is_blank => {
+                Effect::Idle("the member's disk was still blank")
+            }
+            Action::Signal(_) | Action::Corrupt(_) => awaits(Need::Answer),
+            Action::Clock(ref clock) if clock.behind_ns > 0 && self.date_after(slot, clock, at_ns).1 == 0 => {
+                Effect::Idle(NO_EARLIER_DATE)
+            }
+            Action::Clock(_) => Effect::Acted,
+            Action::Disk(_) | Action::Throttle(_) | Action::Add(_) | Action::Remove(_) => {
+                self.effect_of_condition(action)
+            }
+            Action::Shutdown(Shutdown { reboots: false, .. }) if !is_on => Effect::Idle(WAS_OFF),
+            Action::Shutdown(Shutdown { reboots: false, .. }) if was_to_boot == Some(false) => {
+                Effect::Idle("the member was shutting down")
+            }
+            Action::Shutdown(Shutdown { reboots: true, .. }) if was_to_boot == Some(true) => {
+                Effect::Moot("the member was rebooting")
+            }
+            // These keep a member from starting, and start it.
+            Action::Kill { .. } if life.is_before_start(at_ns) => awaits(Need::Start),
+            _ if starts && life.has_completed() && !self.has_tests_in(member.record.index) => {
+                Effect::Moot("the service had completed")
+            }
+            _ if action.powers_on() && (is_off || by.asks() && !is_on) => Effect::Acted,
+            _ if !life.has_launched(at_ns) => Effect::Idle("the member had yet to start"),
+            Action::Shutdown(Shutdown { reboots, .. }) if is_on => {
+                awaits(if reboots { Need::PowerOff } else { Need::Stop })
+            }
+            Action::Kill { .. }
+            | Action::Restart { .. }
+            | Action::Crash { .. }
+            | Action::Relaunch { .. }
+            | Action::Shutdown(_)
+            | Action::Wipe(_) => Effect::Acted,
+            Action::Partition(_) | Action::Heal | Action::Link(_) => unreachable!("it is no fault of a member"),
+        }
+    }
+
+    /// Tells a member's kernel of a fault that its life has taken in.
+    fn apply_to_member(&mut self, slot: usize, action: &Action, at_ns: u64) -> Option<PowerLoss> {
         let member = &mut self.members[slot];
-        let did_nothing = |member: &mut Member, why: &str| member.note_idle_fault(at_ns, action, &self.plan.names, why);
+        let (life, is_on) = (&self.lives[usize::from(member.record.index)], member.power == Power::On);
         if matches!((action, member.power), (Action::Kill { .. }, Power::Waiting { start_ns }) if start_ns >= at_ns) {
             member.add_notice(at_ns, "it was killed before its `start`, so only a `restart` boots it");
         }
         match *action {
-            Action::Kill { .. } if member.power == Power::Off => did_nothing(member, "the member was off"),
+            Action::Kill { .. } | Action::Freeze { .. } if member.power == Power::Off => {}
             Action::Kill { lose_unsynced, .. } | Action::Restart { lose_unsynced, .. } => {
-                if was_to_boot.is_some() {
+                if member.is_shutting_down {
                     member.add_notice(at_ns, "it lost power before its shutdown had ended");
                 }
                 return Some(self.cut_power(slot, lose_unsynced, action.powers_on(), at_ns));
             }
-            Action::Crash { .. } | Action::Relaunch { .. } if member.power != Power::On => {
-                did_nothing(member, "the member was off");
+            Action::Shutdown(Shutdown { reboots: true, .. }) if !is_on => {
+                return Some(self.cut_power(slot, Some(false), true, at_ns));
             }
-            Action::Freeze { .. } if member.power == Power::Off => did_nothing(member, "the member was off"),
-            Action::Freeze { .. } if member.frozen => did_nothing(member, "the member was frozen"),
-            Action::Thaw { .. } if !member.frozen => did_nothing(member, "the member was not frozen"),
-            Action::Throttle(Throttle { by, .. }) if by > 1.0 && self.plan.episode.computing == Computing::Free => {
-                did_nothing(member, "computing is free");
-            }
-            Action::Relaunch { .. } if is_held => did_nothing(member, "the service had yet to start, or had completed"),
+            Action::Crash { .. } | Action::Relaunch { .. } | Action::Signal(_) | Action::Shutdown(_) if !is_on => {}
             Action::Crash { .. } => {
-                if std::mem::replace(&mut member.is_crashed, true) {
-                    did_nothing(member, "the member had crashed");
-                }
                 member.record.exit_code.get_or_insert(KILLED_CODE);
                 member.inbox.push(at_ns, &ToGuest::Crash { relaunch: false });
             }
+            Action::Relaunch { .. } if !life.is_running() => {}
             Action::Relaunch { .. } => {
-                (member.record.exit_code, member.is_crashed) = (None, false);
+                member.record.exit_code = None;
                 member.inbox.push(at_ns, &ToGuest::Crash { relaunch: true });
-            }
-            Action::Signal(_) if member.power != Power::On => {
-                member.misses.latest = Some("no such process was running".into());
             }
             Action::Signal(Signalling { ref process, signal, .. }) => {
                 member.inbox.push(at_ns, &ToGuest::Signal { process, signal: signal.number() });
@@ -154,29 +219,17 @@ impl World {
                     DiskFault { flush_ns, read_ns, write_ns, is_full, is_stalled, failing_writes, failing_reads };
                 member.inbox.push(at_ns, &ToGuest::DiskFault(fault));
             }
-            Action::Wipe(_) | Action::Corrupt(_) if member.is_blank => {
-                member.misses.latest = Some("the member's disk was still blank".into());
-            }
-            Action::Wipe(ref wipe) => {
-                let loss = self.cut_power(slot, Some(false), self.is_powered(wipe.member, at_ns), at_ns);
+            Action::Wipe(_) | Action::Corrupt(_) if member.is_blank => {}
+            Action::Wipe(_) => {
+                let boots = life.is_powered(at_ns);
+                let loss = self.cut_power(slot, Some(false), boots, at_ns);
                 self.members[slot].is_blank = true;
                 self.members[slot].inbox.push(at_ns, &ToGuest::Wipe);
                 return Some(loss);
             }
             Action::Corrupt(ref corrupt) => self.corrupt(slot, corrupt, at_ns),
-            Action::Shutdown(Shutdown { reboots: true, .. }) if member.power != Power::On => {
-                return Some(self.cut_power(slot, Some(false), true, at_ns));
-            }
-            Action::Shutdown(_) if member.power != Power::On => {
-                member.misses.latest = Some("the member was off".into())
-            }
-            Action::Shutdown(Shutdown { reboots: false, .. }) if was_to_boot == Some(false) => {
-                member.misses.latest = Some("the member was shutting down".into());
-            }
-            Action::Shutdown(Shutdown { reboots: true, .. }) if was_to_boot == Some(true) => {
-                did_nothing(member, "the member was rebooting");
-            }
             Action::Shutdown(Shutdown { grace_ns, .. }) => {
+                member.is_shutting_down = true;
                 member.set_frozen(false, at_ns);
                 member.inbox.push(at_ns, &ToGuest::ShutDown { grace_ns });
             }
@@ -207,21 +260,27 @@ impl World {
         self.members[slot].inbox.push(at_ns, &ToGuest::Corrupt { path, damage, entropy });
     }
 
+    /// A member's date after a fault, and how far that has stepped back.
+    fn date_after(&self, slot: usize, clock: &Clock, at_ns: u64) -> (Date, u64) {
+        let (before, (step_ns, drift)) = (self.members[slot].date.unwrap_or(self.plan.date()), step_and_drift(clock));
+        let after = before.changed(at_ns, step_ns, drift);
+        (after, before.at(at_ns).saturating_sub(after.at(at_ns)))
+    }
+
     fn change_date(&mut self, slot: usize, clock: &Clock, at_ns: u64) {
+        let ((date, back_ns), (step_ns, drift)) = (self.date_after(slot, clock, at_ns), step_and_drift(clock));
         let member = &mut self.members[slot];
-        let step_ns = clock.ahead_ns as i64 - clock.behind_ns as i64;
-        let drift = clock.drift.map(|drift| (drift * (1_u64 << DRIFT_SHIFT) as f64).round() as i64);
-        let before = member.date.unwrap_or(self.plan.date());
-        let after = *member.date.insert(before.changed(at_ns, step_ns, drift));
-        if before.at(at_ns).saturating_sub(after.at(at_ns)) < clock.behind_ns {
-            let why = "no date goes back to where the cluster began before 1970";
-            match before.at(at_ns) == after.at(at_ns) {
-                true => member.misses.latest = Some(why.into()),
-                false => member.add_notice(at_ns, &format!("its date stepped back by less, since {why}")),
-            }
+        member.date = Some(date);
+        if (1..clock.behind_ns).contains(&back_ns) {
+            member.add_notice(at_ns, &format!("its date stepped back by less, since {NO_EARLIER_DATE}"));
         }
         if member.power == Power::On {
             member.inbox.push(at_ns, &ToGuest::ChangeDate { step_ns, drift });
         }
     }
+}
+
+fn step_and_drift(clock: &Clock) -> (i64, Option<i64>) {
+    let drift = clock.drift.map(|drift| (drift * (1_u64 << DRIFT_SHIFT) as f64).round() as i64);
+    (clock.ahead_ns as i64 - clock.behind_ns as i64, drift)
 }

@@ -46,12 +46,14 @@ impl Lineage {
         self.forks_to_come.front().map(|fork| fork.at_ns)
     }
 
-    pub fn has_branched_after(&self, at_ns: u64) -> bool {
-        self.forks.iter().any(|fork| fork.at_ns > at_ns && !fork.unnamed)
+    /// The time of the first fork that a run which ended at this time has missed.
+    pub fn first_fork_after(&self, at_ns: u64) -> Option<u64> {
+        let late = self.forks.iter().find(|fork| fork.at_ns > at_ns && !fork.unnamed);
+        late.map(|fork| fork.at_ns).or(self.next_fork_ns())
     }
 
-    pub fn faults_after(&self, at_ns: u64) -> &[Fault] {
-        &self.faults[self.faults.partition_point(|fault| fault.at_ns <= at_ns)..]
+    pub fn faults_from(&self, at_ns: u64) -> &[Fault] {
+        &self.faults[self.faults.partition_point(|fault| fault.at_ns < at_ns)..]
     }
 
     pub fn note_fault(&mut self, fault: Fault) {

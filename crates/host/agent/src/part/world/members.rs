@@ -1,10 +1,7 @@
 //! This part's members: their power, and what waits for them.
 
 use super::{
-    Ending, MAX_EVENTS, StopReason, World,
-    assertions::AssertionLines,
-    missed::{Misses, UnfinishedFaults},
-    verdict::Failure,
+    Ending, MAX_EVENTS, StopReason, World, assertions::AssertionLines, ledger::UnfinishedFaults, verdict::Failure,
 };
 use crate::guest::Trouble;
 use crate::{
@@ -30,10 +27,10 @@ pub enum Power {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Member {
     pub record: MemberRecord,
+    /// What its kernel has been told. [`Life`](super::life::Life) decides that.
     pub power: Power,
     pub frozen: bool,
-    /// A `crash` has killed its processes, and nothing has been started in it since.
-    pub is_crashed: bool,
+    pub(super) is_shutting_down: bool,
     /// Its kernel has switched itself off since it last booted.
     pub is_going_off: bool,
     /// Until then it has no disk.
@@ -49,7 +46,6 @@ pub struct Member {
     pub inbox: Inbox,
     pub coverage: super::coverage::Coverage,
     pub activity: Activity,
-    pub misses: Misses,
     pub unfinished_faults: UnfinishedFaults,
     pub(super) assertion_lines: AssertionLines,
 }
@@ -60,7 +56,7 @@ impl Member {
             record: MemberRecord { index, name: spec.name.clone(), ..MemberRecord::default() },
             power: Power::Waiting { start_ns: spec.start_ns },
             frozen: false,
-            is_crashed: false,
+            is_shutting_down: false,
             is_going_off: false,
             has_booted: false,
             is_blank: true,
@@ -70,7 +66,6 @@ impl Member {
             inbox: Inbox::default(),
             coverage: Default::default(),
             activity: Activity::default(),
-            misses: Misses::default(),
             unfinished_faults: UnfinishedFaults::default(),
             assertion_lines: AssertionLines::default(),
         }
@@ -112,7 +107,7 @@ impl Member {
     }
 
     fn go_off(&mut self, order: &ToGuest, at_ns: u64) {
-        (self.power, self.frozen, self.is_crashed) = (Power::Off, false, false);
+        (self.power, self.frozen, self.is_shutting_down) = (Power::Off, false, false);
         self.assertion_lines.forget_unfinished(None, at_ns);
         self.inbox.release_withheld();
         self.inbox.push(at_ns, order);
@@ -125,15 +120,20 @@ impl Member {
         }
     }
 
-    pub(super) fn note_idle_fault(&mut self, at_ns: u64, action: &Action, names: &[String], why: &str) {
-        self.add_notice(at_ns, &format!("`{}` did nothing, since {why}", action.to_line(names)));
-        self.count_idle_fault(at_ns, action);
+    pub(super) fn count_idle_fault(&mut self, at_ns: u64, action: &Action) {
+        let idle = &mut self.record.idle_faults;
+        if idle.len() < MAX_EVENTS {
+            idle.insert(
+                idle.partition_point(|it| it.at_ns <= at_ns),
+                IdleFault { at_ns, action: action.name().to_owned() },
+            );
+        }
     }
 
-    pub(super) fn count_idle_fault(&mut self, at_ns: u64, action: &Action) {
-        if self.record.idle_faults.len() < MAX_EVENTS {
-            self.record.idle_faults.push(IdleFault { at_ns, action: action.name().to_owned() });
-        }
+    pub(super) fn uncount_idle_fault(&mut self, at_ns: u64, action: &Action) {
+        let idle = &mut self.record.idle_faults;
+        let its = idle.iter().rposition(|idle| idle.at_ns == at_ns && idle.action == action.name());
+        its.into_iter().for_each(|index| drop(idle.remove(index)));
     }
 
     /// The cluster's failure, for something that this member's kernel did or that befell it.
@@ -214,11 +214,13 @@ impl World {
         self.add_event(at_ns, EventKind::Exit, Some(member), text.clone());
         let spec = &self.plan.episode.members[usize::from(member)];
         if code == 0 {
-            return spec.verdict.then(|| self.findings.succeeded_here(member, at_ns));
+            return spec
+                .verdict
+                .then(|| self.findings.succeeded_here(member, self.lives[usize::from(member)].restarts(), at_ns));
         }
         if by_fault {
             self.members[slot].add_notice(at_ns, &format!("a fault's signal ended its command, with {code}"));
-            return spec.verdict.then(|| StopReason::Killed { member, restarts: self.findings.restarts(member) });
+            return None;
         }
         // A restart policy does not excuse SIGILL, SIGABRT, SIGBUS, SIGFPE or SIGSEGV.
         let has_crashed = matches!(code, 132 | 134 | 135 | 136 | 139);
@@ -272,7 +274,7 @@ impl World {
             follow: spec.follow.clone(),
             date: member.date.unwrap_or(self.plan.date()),
             true_epoch_ns: self.plan.epoch_ns,
-            entropy: self.lineage.entropy(&format!("boot {} of {index}", self.findings.restarts(index))),
+            entropy: self.lineage.entropy(&format!("boot {} of {index}", self.lives[usize::from(index)].restarts())),
             cpu: self.plan.cpus[usize::from(index)],
             cpus: spec.cpus,
             host_base: spec.image.is_none(),

@@ -11,11 +11,11 @@ mod coverage;
 mod faults;
 pub mod footprint;
 mod history;
+mod ledger;
+mod life;
 mod lineage;
 mod lines;
 mod members;
-mod missed;
-mod outages;
 mod plan;
 mod possible;
 mod power;
@@ -25,6 +25,7 @@ mod switch;
 #[cfg(test)]
 mod tests;
 mod verdict;
+mod yielding;
 
 pub use control::{Asked, StopReason};
 pub use lines::Writer;
@@ -36,7 +37,7 @@ pub use verdict::Ending;
 use control::Control;
 use lineage::Lineage;
 use lockstep_device::ToGuest;
-use lockstep_episode::{Branch, Fault, InForce};
+use lockstep_episode::{Action, Branch, Fault, InForce};
 use lockstep_record::{Assertion, Event, EventKind, FaultSource};
 use serde::{Deserialize, Serialize};
 use std::{
@@ -64,8 +65,13 @@ pub struct World {
     pub assertions: Vec<Assertion>,
     /// Those still to come, in order.
     faults: VecDeque<Fault>,
-    in_force: InForce<faults::Origin>,
-    outages: outages::Outages,
+    /// The conditions of links, disks, CPUs and dates.
+    in_force: InForce<life::Origin>,
+    /// The faults that were undone early or left out, whose planned undoings must do nothing.
+    void: Vec<Action>,
+    /// Of every member of the cluster.
+    lives: Vec<life::Life>,
+    ledger: ledger::Ledger,
     /// The pairs of members that have run commands in each other since both last booted, each way round.
     relaying: BTreeSet<(u16, u16)>,
     findings: Findings,
@@ -91,7 +97,9 @@ impl World {
             faults: episode.faults.iter().filter(|_| !episode.after_setup).cloned().collect(),
             services: services::Services::new(episode),
             in_force: InForce::default(),
-            outages: Default::default(),
+            void: Vec::new(),
+            lives: episode.members.iter().map(life::Life::new).collect(),
+            ledger: Default::default(),
             relaying: BTreeSet::new(),
             findings: Findings::new(episode.members.len()),
             lineage,
@@ -147,7 +155,7 @@ impl World {
         [next_fault_ns, self.lineage.next_fork_ns(), self.control.until_ns()]
             .into_iter()
             .flatten()
-            .fold(self.plan.episode.limit_ns.min(self.services.next_tick_ns()), u64::min)
+            .fold(self.plan.episode.limit_ns.min(self.next_service_tick_ns()), u64::min)
     }
 
     pub fn submit(&mut self, mut asked: Asked) {
@@ -167,7 +175,6 @@ impl World {
             StopReason::ForPeer { from, to, at_ns, ref bytes } => self.pass_to_peer(from, to, at_ns, bytes, now_ns),
             StopReason::Resume { .. } => self.take_own_seed(now_ns),
             StopReason::Succeeded { member, restarts, at_ns } => self.findings.succeeded(member, restarts, at_ns),
-            StopReason::Killed { member, restarts } => self.findings.killed(member, restarts),
             StopReason::News { member, restarts, ref news } => self.hear_news(member, restarts, news, now_ns),
             StopReason::Relay { member, volume, ref bytes } => self.relay(member, volume, bytes, now_ns),
             StopReason::Failed(ref failure) => self.findings.failed(failure),

@@ -1,7 +1,9 @@
 //! A member goes off: by a fault, or by its own doing.
 
-use super::{Power, World};
-use lockstep_episode::Action;
+use super::{
+    Power, World,
+    life::{Event, Stop},
+};
 use lockstep_record::{EventKind, KILLED_CODE};
 
 /// A member has lost power. Its kernel must see to that before the cluster goes on, and before it is powered on again.
@@ -21,15 +23,27 @@ impl World {
         let member = &mut self.members[slot];
         member.record.exit_code.get_or_insert(KILLED_CODE);
         member.power_off(lose_unsynced, at_ns);
+        self.hear_stopped(slot, true, at_ns);
         PowerLoss { slot, reboots }
+    }
+
+    /// Takes in what may end all of a member's processes, and gives the stops that it ends.
+    pub(super) fn upset(&mut self, member: u16, event: Event, now_ns: u64) -> Vec<Stop> {
+        let before = self.life(member).ends();
+        let ended = self.step(member, event, now_ns);
+        if self.life(member).ends() > before {
+            if self.life(member).was_switched_at(now_ns) {
+                self.end_relays(member, now_ns);
+            }
+            self.note_outage(member);
+        }
+        ended
     }
 
     /// Every part hears that a member's kernel switched itself off at `off_ns`, unless a fault has cut its power since.
     pub fn went_off(&mut self, member: u16, off_ns: u64, resets: bool, now_ns: u64) -> Option<PowerLoss> {
-        let reboots = self.note_went_off(member, off_ns, resets, now_ns)?;
-        if reboots {
-            self.in_force.end_by(&Action::Restart { member, lose_unsynced: None });
-        }
+        self.life(member).is_on_since(off_ns).then(|| self.upset(member, Event::WentOff { resets }, now_ns))?;
+        let reboots = self.life(member).is_powered(now_ns);
         let slot = self.slot_of(member).filter(|slot| self.members[*slot].power == Power::On)?;
         let text = format!("{} went off", self.members[slot].record.name);
         self.add_event(off_ns, EventKind::Exit, Some(member), text);

@@ -6,7 +6,7 @@ use lockstep_device::ToGuest;
 impl World {
     /// Every part hears of each batch.
     pub(super) fn pass_to_peer(&mut self, from: u16, to: u16, sent_ns: u64, bytes: &[u8], now_ns: u64) {
-        match [from, to].map(|member| self.is_on_since(member, sent_ns)) {
+        match [from, to].map(|member| self.life(member).is_on_since(sent_ns)) {
             [true, true] => {
                 self.relaying.extend([(from, to), (to, from)]);
                 self.tell(to, now_ns, &ToGuest::FromPeer { from, bytes });

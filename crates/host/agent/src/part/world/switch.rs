@@ -148,6 +148,14 @@ struct Cut {
 }
 
 impl Cut {
+    fn new(partition: &Partition, members: usize) -> Self {
+        let mut cut = Self { sides: vec![Vec::new(); members], one_way: partition.one_way, port: partition.port };
+        for (side, members) in partition.sides.iter().enumerate() {
+            members.iter().for_each(|member| cut.sides[usize::from(*member)].push(side));
+        }
+        cut
+    }
+
     fn parts(&self, from: u16, to: u16) -> bool {
         let (from, to) = (&self.sides[usize::from(from)], &self.sides[usize::from(to)]);
         from.first().zip(to.last()).is_some_and(|(first, last)| !self.one_way || first < last)
@@ -165,6 +173,8 @@ pub struct Switch {
     partitions: Vec<Cut>,
     /// Those for which a partition of one port has dropped a packet.
     pub cut_ports: BTreeSet<u16>,
+    /// The sender, receiver and port of those packets, since the partitions last changed.
+    drops: BTreeSet<(u16, u16, u16)>,
     /// By arrival, then by the order sent.
     delayed: BTreeMap<(u64, u64), Delayed>,
     delayed_count: u64,
@@ -190,6 +200,7 @@ impl Switch {
             members,
             partitions: Vec::new(),
             cut_ports: BTreeSet::new(),
+            drops: BTreeSet::new(),
             delayed: BTreeMap::new(),
             delayed_count: 0,
             backlogs: BTreeMap::new(),
@@ -228,6 +239,7 @@ impl Switch {
             && are_countable(&[self.delayed_count, self.changes])
             && self.links.iter().all(is_possible_link)
             && self.partitions.iter().all(|cut| cut.sides.len() == members)
+            && self.drops.iter().all(|(from, to, _)| usize::from(*from.max(to)) < members)
             && self.delayed.iter().all(is_possible_packet)
             && self.backlogs.values().all(adds_up)
     }
@@ -251,10 +263,7 @@ impl Switch {
 
     /// It holds beside the others.
     pub fn partition(&mut self, partition: &Partition) {
-        let mut cut = Cut { sides: vec![Vec::new(); self.members], one_way: partition.one_way, port: partition.port };
-        for (side, members) in partition.sides.iter().enumerate() {
-            members.iter().for_each(|member| cut.sides[usize::from(*member)].push(side));
-        }
+        let cut = Cut::new(partition, self.members);
         if !self.partitions.contains(&cut) {
             self.partitions.push(cut);
         }
@@ -299,7 +308,21 @@ impl Switch {
     pub fn cut(&mut self, from: u16, to: u16, packet: &[u8]) -> bool {
         let has_port = |port| lockstep_netstack::ports(packet).is_some_and(|ports| ports.contains(&port));
         let cuts = self.partitions.iter().filter(|cut| cut.parts(from, to) && cut.port.is_none_or(has_port));
-        cuts.inspect(|cut| self.cut_ports.extend(cut.port)).count() > 0
+        let note = |cut: &&Cut| {
+            self.cut_ports.extend(cut.port);
+            self.drops.extend(cut.port.map(|port| (from, to, port)));
+        };
+        cuts.inspect(note).count() > 0
+    }
+
+    /// Whether a partition of one port has dropped a packet since [`Self::forget_drops`].
+    pub fn has_dropped(&self, partition: &Partition) -> bool {
+        let cut = Cut::new(partition, self.members);
+        self.drops.iter().any(|&(from, to, port)| cut.port == Some(port) && cut.parts(from, to))
+    }
+
+    pub fn forget_drops(&mut self) {
+        self.drops.clear();
     }
 
     /// What arrives of a packet, and when: as a rule all of it, once.

@@ -51,7 +51,7 @@ impl World {
             stdin_open: service.stdin_open,
             health_check: check.command().map(health_check),
             post_start: service.post_start.iter().cloned().map(hook).collect(),
-            is_held: self.is_held(index),
+            is_held: !self.life(index).is_running(),
             ..plain
         }
     }

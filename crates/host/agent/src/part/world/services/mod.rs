@@ -9,7 +9,10 @@ mod setup;
 mod starting;
 mod templates;
 
-use super::{Power, StopReason, World};
+use super::{
+    Power, StopReason, World,
+    life::{Author, Event},
+};
 use lockstep_device::{NEVER, ToGuest, service::News};
 use lockstep_episode::Episode;
 use serde::{Deserialize, Serialize};
@@ -26,6 +29,8 @@ pub struct Services {
     quiet: quiet::Quiet,
     /// When a fault last began or ended.
     last_fault_ns: u64,
+    /// The run has gone on past its verdict, for a service to recover.
+    is_past_verdict: bool,
 }
 
 impl Services {
@@ -36,7 +41,7 @@ impl Services {
         let names = episode.members.iter().flat_map(|member| member.mounts()).flat_map(|mount| &mount.volume);
         let volumes = BTreeSet::from_iter(names).into_iter().map(|name| (name.clone(), episode.sharers(name)));
         Self {
-            states: episode.members.iter().map(starting::State::new).collect(),
+            states: vec![starting::State::default(); episode.members.len()],
             volumes: volumes.filter(|(_, members)| !members.is_empty()).collect(),
             ..Self::default()
         }
@@ -47,44 +52,54 @@ impl Services {
     }
 
     pub fn are_possible(&self, episode: &Episode, now_ns: u64) -> bool {
-        let (new, members) = (Self::new(episode), episode.members.len());
+        let new = Self::new(episode);
         (self.states.len(), &self.volumes) == (new.states.len(), &new.volumes)
             && self.setup.is_possible(now_ns)
             && self.tests.are_possible(self.states.len())
-            && self.quiet.is_possible(members)
-    }
-
-    pub fn next_tick_ns(&self) -> u64 {
-        self.states
-            .iter()
-            .map(starting::State::due_ns)
-            .chain([self.setup.due_ns(), self.tests.due_ns()])
-            .fold(NEVER, u64::min)
     }
 }
 
 impl World {
+    pub(super) fn next_service_tick_ns(&self) -> u64 {
+        let Services { states, setup, tests, .. } = &self.services;
+        let due_ns = states.iter().zip(&self.lives).map(|(state, life)| state.due_ns(life));
+        due_ns.chain([setup.due_ns(), tests.due_ns()]).fold(NEVER, u64::min)
+    }
+
     /// What the cluster must stop for, now that one of this part's members has this to tell.
     pub fn spread_news(&mut self, slot: usize, at_ns: u64, news: News) -> Vec<StopReason> {
-        if !self.services.are_used() {
+        if !self.services.are_used() && !matches!(news, News::Exited { by_fault: true, .. } | News::Resumed(_)) {
             return Vec::new();
         }
         let (member, failure) = (self.members[slot].record.index, self.judge_test(slot, at_ns, &news));
-        failure
-            .into_iter()
-            .chain([StopReason::News { member, restarts: self.findings.restarts(member), news }])
-            .collect()
+        failure.into_iter().chain([StopReason::News { member, restarts: self.life(member).restarts(), news }]).collect()
     }
 
     /// A fault may have started the member again since it spoke.
     pub(super) fn hear_news(&mut self, member: u16, restarts: u32, news: &News, now_ns: u64) {
+        let is_fresh = restarts == self.life(member).restarts();
         match *news {
+            News::Exited { code, by_fault } if is_fresh => {
+                let restart_ns = self.note_exit(member, code, by_fault, now_ns);
+                self.step(member, Event::Exited { code, by_fault, restart_ns }, now_ns);
+            }
+            News::Resumed(ref process) => {
+                self.step(
+                    member,
+                    Event::Resumed { process, at_ns: now_ns.saturating_sub(self.switch.reach_ns()) },
+                    now_ns,
+                );
+            }
             _ if !self.services.are_used() => {}
             News::SetupComplete => self.complete_setup(now_ns),
             News::Quiet(lasting_ns) => self.services.quiet.extend_to(now_ns.saturating_add(lasting_ns)),
             News::Tests(ref names) => self.services.tests.add(member, names),
-            News::TestEnded { id, code } => self.services.tests.note_end(id, code.is_some()),
-            _ if restarts == self.findings.restarts(member) => self.note_progress(member, news, now_ns),
+            News::TestEnded { id, code } => {
+                let is_by_draw = self.life(member).signaller() == Author::Draw;
+                self.services.tests.note_end(id, code.is_some(), is_by_draw);
+            }
+            News::Listed => self.services.tests.note_listed(member, now_ns),
+            _ if is_fresh => self.note_progress(member, news, now_ns),
             _ => {}
         }
     }
@@ -95,6 +110,7 @@ impl World {
             self.start_services(now_ns);
             self.await_setup(now_ns);
             self.run_tests(now_ns);
+            self.go_past_verdict();
         }
     }
 

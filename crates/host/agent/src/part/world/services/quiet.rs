@@ -1,71 +1,58 @@
 //! Quiet spells, in which every fault is undone and planned ones are left out.
 
-use super::World;
-use lockstep_episode::{Action, Fault, units::format_duration};
+use super::{
+    super::life::{Author, Command},
+    World,
+};
+use lockstep_episode::{Action, Fault};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Quiet {
     until_ns: u64,
     /// The faults in force have yet to be undone.
-    is_new: bool,
-    /// The faults that were undone early or left out, whose planned undoings must do nothing.
-    void: Vec<Action>,
+    pub is_new: bool,
 }
 
 impl Quiet {
     pub fn extend_to(&mut self, until_ns: u64) {
         (self.until_ns, self.is_new) = (self.until_ns.max(until_ns), true);
     }
-
-    pub fn is_possible(&self, members: usize) -> bool {
-        self.void.iter().all(|action| action.validate(members).is_ok())
-    }
 }
 
 impl World {
     /// What the caller must apply, if a quiet spell has just begun.
     pub fn take_undoings(&mut self) -> Vec<Action> {
-        let (quiet, mut undoings) = (&mut self.services.quiet, Vec::new());
-        if std::mem::take(&mut quiet.is_new) {
-            for (fault, undoing) in
-                self.in_force.all().filter_map(|it| Some((it, it.undoing(self.plan.episode.latency_ns)?)))
-            {
-                quiet.void.push(fault.clone());
-                undoings.push(undoing);
+        if !std::mem::take(&mut self.services.quiet.is_new) {
+            return Vec::new();
+        }
+        let (plan, is_past_verdict) = (self.plan.clone(), self.services.is_past_verdict);
+        let is_judge = |member: u16| plan.episode.members[usize::from(member)].verdict;
+        let lasting = self
+            .faults_in_force()
+            .filter(|(it, _)| !(is_past_verdict && it.stops_or_starts() && it.member().is_some_and(is_judge)));
+        let mut undoings = Vec::new();
+        for (fault, origin) in Vec::from_iter(lasting.map(|(fault, origin)| (fault.clone(), origin))) {
+            if self.services.tests.forbid_faults() {
+                self.note_undone_early(&fault, origin, "it was undone for the `first_` command, before any driver ran");
             }
+            undoings.extend(fault.undoing(plan.episode.latency_ns));
+            self.void.push(fault);
         }
         undoings.dedup_by(|one, other| (&*one, &*other) == (&Action::Heal, &Action::Heal));
+        let signalled = (0..).zip(&self.lives).filter(|(member, life)| {
+            matches!(life.command(), Command::Exited { by, .. } if by != Author::Itself) && !is_judge(*member)
+        });
+        undoings.extend(signalled.map(|(member, _)| Action::Relaunch { member }));
         undoings
     }
 
-    /// Takes in a planned fault, and says whether it is left out.
-    pub fn is_hushed(&mut self, fault @ Fault { at_ns, action, .. }: &Fault) -> bool {
-        let (quiet, latency_ns) = (&mut self.services.quiet, self.plan.episode.latency_ns);
-        let spares_test = fault.optional && self.services.tests.would_spoil(action);
-        if fault.by_caller {
-            return false;
-        } else if quiet.void.extract_if(.., |void| action.undoes(void, latency_ns)).count() > 0 {
-            return true;
-        } else if *at_ns >= quiet.until_ns && !self.services.tests.forbid_faults() && !spares_test {
-            quiet.void.retain(|void| matches!(void, Action::Add(_)) || !void.clashes_with(action));
-            return false;
+    /// Why a planned fault must be left out for the tests' sake, if it must.
+    pub(in super::super) fn why_hushed(&self, fault: &Fault) -> Option<&'static str> {
+        let tests = &self.services.tests;
+        if (fault.optional || fault.drawn) && tests.would_spoil(&fault.action) {
+            return Some("a test command there had to get to its end");
         }
-        quiet.void.extend(action.undoing(latency_ns).map(|_| action.clone()));
-        if let Some(slot) = self.slot_of(action.member().unwrap_or(0)) {
-            let (member, names) = (&mut self.members[slot], &self.plan.names);
-            let why =
-                if spares_test { "a test command there had to get to its end" } else { "it came in a quiet spell" };
-            member.note_idle_fault(*at_ns, action, names, why);
-            if fault.is_awaited() {
-                let why = format!(
-                    "the fault `{}` at {} came in a quiet spell",
-                    action.to_line(names),
-                    format_duration(*at_ns)
-                );
-                member.misses.first.get_or_insert((*at_ns, why));
-            }
-        }
-        true
+        (fault.at_ns < self.services.quiet.until_ns || tests.forbid_faults()).then_some("it came in a quiet spell")
     }
 }

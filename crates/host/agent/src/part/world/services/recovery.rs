@@ -1,31 +1,68 @@
 //! A restart policy excuses a service's error only if the service then recovers.
 
-use super::World;
+use super::{
+    super::life::{Author, Machine},
+    World,
+};
 use lockstep_device::NEVER;
+use serde::{Deserialize, Serialize};
 
-/// A service has recovered once it has run for this long, or has exited with 0.
-const SOUND_NS: u64 = 60_000_000_000;
+/// A service's exits with errors.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Errors {
+    /// Until it has recovered: when the first came, and the code of the last.
+    failing: Option<(u64, i32)>,
+    /// How long it must run for that.
+    needed_ns: u64,
+    /// Its two longest runs that ended in an error with no fault to blame, the longer first.
+    longest_ns: [u64; 2],
+}
 
-impl World {
-    pub(super) fn sound_ns(&self) -> u64 {
-        SOUND_NS.min(self.plan.episode.limit_ns / 8)
+impl Errors {
+    /// When a run that began at this time shows that the service has recovered.
+    pub fn recovery_ns(&self, since_ns: u64) -> u64 {
+        self.failing.map_or(NEVER, |_| since_ns.saturating_add(self.needed_ns))
     }
 
+    pub fn recover(&mut self) {
+        self.failing = None;
+    }
+}
+
+impl World {
     pub(in super::super) fn note_fault_time(&mut self, at_ns: u64) {
         self.services.last_fault_ns = at_ns;
     }
 
+    /// A run of a service has ended in an error. One that has done so twice must outlast such runs, however slow its loop is.
+    pub(super) fn note_error(&mut self, member: u16, code: i32, [start_ns, now_ns]: [u64; 2]) {
+        let is_its_own = self.services.last_fault_ns <= start_ns && self.faults_in_force().next().is_none();
+        let (sound_ns, errors) =
+            (self.plan.episode.recovery_ns(), &mut self.services.states[usize::from(member)].errors);
+        if is_its_own {
+            let ([longest_ns, second_ns], ran_ns) = (errors.longest_ns, now_ns.saturating_sub(start_ns));
+            errors.longest_ns = [longest_ns.max(ran_ns), longest_ns.min(ran_ns).max(second_ns)];
+        }
+        let since_ns = errors.failing.map_or(now_ns, |(since_ns, _)| since_ns);
+        (errors.failing, errors.needed_ns) =
+            (Some((since_ns, code)), sound_ns.max(errors.longest_ns[1].saturating_mul(2)));
+        self.judge_loop(since_ns, now_ns);
+    }
+
     /// A service that has been failing since a time has failed again. Set-up and faults excuse that, also for a while after
     /// their end, since clients exit while their servers are away.
-    pub(super) fn judge_loop(&mut self, since_ns: u64, now_ns: u64) {
-        let (plan, states) = (self.plan.clone(), &self.services.states);
-        let calm_ns = since_ns.max(self.services.last_fault_ns).max(self.setup_ns().unwrap_or(NEVER));
-        let has_faults = self.in_force.all().any(|fault| fault.undoing(plan.episode.latency_ns).is_some());
-        if has_faults || now_ns < calm_ns.saturating_add(2 * self.sound_ns()) {
+    fn judge_loop(&mut self, since_ns: u64, now_ns: u64) {
+        let plan = self.plan.clone();
+        let setup_ns = self.setup_ns().into_iter().chain(self.verdict_ns()).fold(NEVER, u64::min);
+        let calm_ns = since_ns.max(self.services.last_fault_ns).max(setup_ns);
+        if self.faults_in_force().next().is_some()
+            || now_ns < calm_ns.saturating_add(2 * self.plan.episode.recovery_ns())
+        {
             return;
         }
-        let all = (0..).zip(&plan.episode.members).zip(states);
-        let failing = Vec::from_iter(all.filter_map(|((index, spec), state)| Some((index, spec, state.failure()?))));
+        let failing = Vec::from_iter(
+            self.unrecovered().map(|(index, code)| (index, &plan.episode.members[usize::from(index)], code)),
+        );
         let is_failing = |name: &String| failing.iter().any(|(_, spec, _)| spec.name == *name);
         let first = failing.iter().min_by_key(|(_, spec, _)| spec.dependencies().any(|(name, _)| is_failing(name)));
         let said = failing.iter().map(|(_, spec, code)| format!("{} keeps exiting with {code}", spec.name));
@@ -34,8 +71,27 @@ impl World {
         }
     }
 
+    /// Each with its last exit code. Nothing would boot one that has switched itself off.
+    fn unrecovered(&self) -> impl Iterator<Item = (u16, i32)> {
+        let failing =
+            (0..).zip(&self.services.states).filter_map(|(index, state)| Some((index, state.errors.failing?.1)));
+        failing.filter(|(index, _)| self.life(*index).machine() != Machine::Off { by: Author::Itself })
+    }
+
     /// A run does not end while there is one.
-    pub(super) fn first_unrecovered(&self) -> Option<u16> {
-        self.services.states.iter().position(|state| state.failure().is_some()).map(|index| index as u16)
+    pub(in super::super) fn first_unrecovered(&self) -> Option<u16> {
+        self.unrecovered().next().map(|(index, _)| index)
+    }
+
+    /// Whether a run goes on after its checks have passed.
+    pub(in super::super) fn awaits_recovery(&self) -> bool {
+        self.first_unrecovered().is_some() && self.plan.episode.upgraded_from.is_none()
+    }
+
+    pub(super) fn go_past_verdict(&mut self) {
+        if !self.services.is_past_verdict && self.awaits_recovery() && self.verdict_ns().is_some() {
+            self.services.is_past_verdict = true;
+            self.services.quiet.extend_to(NEVER);
+        }
     }
 }

@@ -1,6 +1,13 @@
 //! Start conditions and restart policies.
 
-use super::{super::verdict::Failure, World};
+use super::{
+    super::{
+        life::{Command, Event, Life},
+        verdict::Failure,
+    },
+    World,
+    recovery::Errors,
+};
 use lockstep_device::{NEVER, ToGuest, service::News};
 use lockstep_episode::{Member, Readiness, Restart};
 use lockstep_record::{Cause, EventKind};
@@ -12,7 +19,7 @@ const SOUND_RUN_NS: u64 = 10_000_000_000;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct State {
-    stage: Stage,
+    /// Its kernel has said so.
     has_started: bool,
     /// Only its own part knows its image, which may have a health check.
     is_checked: bool,
@@ -20,85 +27,42 @@ pub struct State {
     is_healthy: Option<bool>,
     restarts: u32,
     backoff_ns: u64,
-    failing: Option<Failing>,
+    pub errors: Errors,
 }
 
-/// A service has exited with errors, and has yet to recover.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-struct Failing {
-    since_ns: u64,
-    code: i32,
-    /// How long it must run.
-    sound_ns: u64,
-}
-
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-enum Stage {
-    /// By its dependencies.
-    Held,
-    Running {
-        since_ns: u64,
-    },
-    Restarting {
-        at_ns: u64,
-    },
-    Exited(i32),
-    /// By a fault, so only a fault starts it again.
-    Stopped,
-}
-
-impl State {
-    pub fn new(member: &Member) -> Self {
-        let stage = member.dependencies().next().map_or(Stage::Running { since_ns: 0 }, |_| Stage::Held);
+impl Default for State {
+    fn default() -> Self {
         Self {
-            stage,
             has_started: false,
             is_checked: true,
             is_healthy: None,
             restarts: 0,
             backoff_ns: 0,
-            failing: None,
+            errors: Errors::default(),
         }
     }
+}
 
-    pub fn is_running(&self) -> bool {
-        matches!(self.stage, Stage::Running { .. })
-    }
-
-    pub fn has_exited(&self) -> bool {
-        matches!(self.stage, Stage::Exited(_))
-    }
-
+impl State {
     pub fn has_started(&self) -> bool {
         self.has_started
     }
 
-    /// Its last exit code, if it has yet to recover. One that a fault has stopped cannot.
-    pub fn failure(&self) -> Option<i32> {
-        self.failing.filter(|_| self.stage != Stage::Stopped).map(|failing| failing.code)
-    }
-
-    pub fn due_ns(&self) -> u64 {
-        self.restart_ns().min(self.recovery_ns())
-    }
-
-    fn recovery_ns(&self) -> u64 {
-        match (self.stage, self.failing) {
-            (Stage::Running { since_ns }, Some(failing)) => since_ns.saturating_add(failing.sound_ns),
+    /// When it is started again, or has recovered.
+    pub fn due_ns(&self, life: &Life) -> u64 {
+        match life.command() {
+            Command::Running { since_ns } => self.errors.recovery_ns(since_ns),
+            Command::Restarting { at_ns } => at_ns,
             _ => NEVER,
         }
     }
 
-    fn restart_ns(&self) -> u64 {
-        if let Stage::Restarting { at_ns } = self.stage { at_ns } else { NEVER }
-    }
-
     /// Whether those that wait for this may start, or else why they never will.
-    fn is_ready(&self, readiness: Readiness) -> Result<bool, String> {
-        match (readiness, self.stage) {
+    fn is_ready(&self, life: &Life, readiness: Readiness) -> Result<bool, String> {
+        match (readiness, life.command()) {
             (Readiness::Started, _) => Ok(self.has_started),
-            (Readiness::Completed, Stage::Exited(0)) => Ok(true),
-            (_, Stage::Exited(code)) => Err(format!("exited with {code}")),
+            (Readiness::Completed, Command::Exited { code: 0, .. }) => Ok(true),
+            (_, Command::Exited { code, .. }) => Err(format!("exited with {code}")),
             (Readiness::Completed, _) => Ok(false),
             _ if !self.is_checked => Err("has no health check".to_owned()),
             _ if self.is_healthy == Some(false) => Err("is unhealthy".to_owned()),
@@ -117,14 +81,17 @@ impl World {
     }
 
     pub(super) fn note_progress(&mut self, member: u16, news: &News, now_ns: u64) {
-        let restarts = matches!(*news, News::Exited(code) if self.will_restart(member, code));
-        let (sound_ns, may_crash) = (self.sound_ns(), self.plan.episode.members[usize::from(member)].may_crash);
+        if !self.life(member).is_running() && *news != News::CannotMount {
+            return;
+        }
         let (state, name) = (&mut self.services.states[usize::from(member)], &self.plan.names[usize::from(member)]);
-        let Stage::Running { since_ns } = state.stage else { return };
         match *news {
             News::Started { is_checked } => (state.has_started, state.is_checked) = (true, is_checked),
             News::HookFailed(code) => {
                 self.fail_everywhere(member, now_ns, format!("a post_start hook of {name} exited with {code}"))
+            }
+            News::CannotMount => {
+                self.fail_everywhere(member, now_ns, format!("{name} cannot mount its volumes, so it never started"))
             }
             News::Healthy(is_healthy) => {
                 state.is_healthy = Some(is_healthy);
@@ -133,62 +100,72 @@ impl World {
                     self.add_event(now_ns, EventKind::Service, Some(member), text);
                 }
             }
-            News::Exited(code) if restarts => {
-                let doubled_ns =
-                    if now_ns.saturating_sub(since_ns) < SOUND_RUN_NS { state.backoff_ns.saturating_mul(2) } else { 0 };
-                state.backoff_ns = doubled_ns.clamp(BACKOFF_NS[0], BACKOFF_NS[1]);
-                (state.stage, state.is_healthy) = (Stage::Restarting { at_ns: now_ns + state.backoff_ns }, None);
-                state.restarts = state.restarts.saturating_add(1);
-                let since_ns = state.failing.map_or(now_ns, |failing| failing.since_ns);
-                state.failing = (code != 0 && !may_crash).then_some(Failing { since_ns, code, sound_ns });
-                if state.failing.is_some() {
-                    self.judge_loop(since_ns, now_ns);
-                }
-            }
-            News::Exited(code) => (state.stage, state.has_started, state.failing) = (Stage::Exited(code), true, None),
             _ => {}
         }
     }
 
-    /// A fault has ended all of a member's processes. A service that is held, or has done its job, is not started by one.
-    pub(in super::super) fn note_outage(&mut self, member: u16, starts: bool, now_ns: u64) {
-        let Some(state) = self.services.states.get_mut(usize::from(member)) else { return };
-        let spec = &self.plan.episode.members[usize::from(member)];
-        let is_done = state.stage == Stage::Exited(0) && spec.service.is_some() && !spec.verdict;
-        if state.stage != Stage::Held && !is_done {
-            (state.stage, state.is_healthy) =
-                (if starts { Stage::Running { since_ns: now_ns } } else { Stage::Stopped }, None);
+    /// Takes in the end of a member's command, and says when its policy starts that again.
+    pub(super) fn note_exit(&mut self, member: u16, code: i32, by_fault: bool, now_ns: u64) -> Option<u64> {
+        let Command::Running { since_ns } = self.life(member).command() else { return None };
+        let (restarts, may_crash) =
+            (self.will_restart(member, code), self.plan.episode.members[usize::from(member)].may_crash);
+        let state = self.services.states.get_mut(usize::from(member))?;
+        if !restarts || code == 0 && !by_fault {
+            state.errors.recover();
         }
+        if !restarts {
+            state.has_started = true;
+            return None;
+        }
+        let doubled_ns =
+            if now_ns.saturating_sub(since_ns) < SOUND_RUN_NS { state.backoff_ns.saturating_mul(2) } else { 0 };
+        let backoff_ns = doubled_ns.clamp(BACKOFF_NS[0], BACKOFF_NS[1]);
+        (state.backoff_ns, state.is_healthy, state.restarts) = (backoff_ns, None, state.restarts.saturating_add(1));
+        if code != 0 && !may_crash && !by_fault {
+            self.note_error(member, code, [since_ns, now_ns]);
+        }
+        Some(now_ns + backoff_ns)
+    }
+
+    /// A fault or a power-off has ended all of a member's processes.
+    pub(in super::super) fn note_outage(&mut self, member: u16) {
+        self.services.states.get_mut(usize::from(member)).into_iter().for_each(|state| state.is_healthy = None);
         self.services.tests.note_loss_of(member);
     }
 
-    pub(in super::super) fn is_held(&self, member: u16) -> bool {
-        self.services.states.get(usize::from(member)).is_some_and(|state| !state.is_running())
+    /// Whether a member's command has run. Where kernels tell of that, its hooks must have run too, or it must have ended.
+    pub(in super::super) fn has_started(&self, member: u16, now_ns: u64) -> bool {
+        let is_confirmed = |state: &State| state.has_started || state.restarts > 0;
+        self.life(member).has_launched(now_ns) && self.services.states.get(usize::from(member)).is_none_or(is_confirmed)
     }
 
+    /// The first that may yet start, unless a fault holds it.
     pub(super) fn first_unstarted(&self) -> Option<u16> {
-        self.services.states.iter().position(|state| state.stage == Stage::Held).map(|index| index as u16)
+        let mut members = 0..self.services.states.len() as u16;
+        members.find(|member| !self.has_started(*member, NEVER) && !self.life(*member).is_down())
     }
 
     pub(super) fn start_services(&mut self, now_ns: u64) {
         let plan = self.plan.clone();
         for (member, spec) in (0..).zip(&plan.episode.members) {
-            let state = &mut self.services.states[usize::from(member)];
-            state.failing = state.failing.filter(|_| now_ns < state.recovery_ns());
-            let is_due = if state.stage == Stage::Held {
-                self.has_dependencies_ready(spec)
-            } else {
-                Ok(state.restart_ns() <= now_ns)
+            let (life, state) = (&self.lives[usize::from(member)], &mut self.services.states[usize::from(member)]);
+            let is_due = match life.command() {
+                Command::Held => self.has_dependencies_ready(spec),
+                Command::Running { .. } if state.due_ns(life) <= now_ns => {
+                    state.errors.recover();
+                    continue;
+                }
+                _ => Ok(state.due_ns(life) <= now_ns),
             };
             match is_due {
                 Err((other, why)) => {
                     self.fail_everywhere(other, now_ns, format!("{why}, so {} never started", spec.name))
                 }
-                Ok(true) if self.is_powered(member, now_ns) => {
-                    self.services.states[usize::from(member)].stage = Stage::Running { since_ns: now_ns };
+                Ok(true) if self.life(member).is_powered(now_ns) => {
+                    self.step(member, Event::Start, now_ns);
                     self.order(member, now_ns, &ToGuest::Start);
                     if let Some(slot) = self.slot_of(member) {
-                        (self.members[slot].record.exit_code, self.members[slot].is_crashed) = (None, false);
+                        self.members[slot].record.exit_code = None;
                         self.add_event(now_ns, EventKind::Service, Some(member), format!("{} started", spec.name));
                     }
                 }
@@ -200,7 +177,7 @@ impl World {
     fn has_dependencies_ready(&self, member: &Member) -> Result<bool, (u16, String)> {
         member.dependencies().try_fold(true, |so_far, (name, readiness)| {
             let other = self.plan.episode.member_index(name).expect("the episode is valid");
-            let is_ready = self.services.states[usize::from(other)].is_ready(*readiness);
+            let is_ready = self.services.states[usize::from(other)].is_ready(self.life(other), *readiness);
             Ok(is_ready.map_err(|why| (other, format!("{name} {why}")))? && so_far)
         })
     }

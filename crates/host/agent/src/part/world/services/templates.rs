@@ -12,6 +12,8 @@ use std::collections::{BTreeMap, BTreeSet};
 const MAX_COMMANDS: usize = 10_000;
 /// A run draws its mean time between starts from this range, and how many drivers may run at once.
 const PACE_NS: [u64; 2] = [62_500_000, 2_000_000_000];
+const NO_TEMPLATE: &str = "no folder of /opt/antithesis/test/v1 has a driver or an `anytime_` command, so no test ran: \
+    name one as in /opt/antithesis/test/v1/main/parallel_driver_load";
 const MAX_WIDTH: usize = 8;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -53,6 +55,8 @@ enum Phase {
     Driving {
         until_ns: u64,
     },
+    /// Every member is asked for its commands once more, so that none that came late is missed.
+    Listing,
     /// No command starts, and the drivers are waited for.
     Draining,
     Last,
@@ -63,8 +67,19 @@ enum Phase {
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Tests {
+    template: Option<String>,
     /// Once a template has been chosen, only its own.
     commands: BTreeSet<Command>,
+    /// Those of the other templates.
+    passed_over: BTreeSet<Command>,
+    /// The members whose last list is awaited.
+    unlisted: BTreeSet<u16>,
+    /// One that was found when no run could draw it any more.
+    too_late: Option<Command>,
+    /// A driver has run to its own end, or for as long as drivers do.
+    has_driven: bool,
+    /// A command other than a `first_` has got to its own end.
+    has_checked: bool,
     phase: Phase,
     next_ns: Option<u64>,
     /// It starts as soon as it may.
@@ -79,11 +94,16 @@ pub struct Tests {
     forgoes_finally: bool,
     /// Some member has a file among the templates, whatever its name.
     has_files: bool,
-    /// Why the run checks less than its template asks for.
-    unchecked: Option<String>,
+    /// Why the run checks less than its template asks for, so that it need not go on.
+    unchecked: Option<(Cause, String)>,
 }
 
 impl Command {
+    /// Whether a template that has it can be drawn.
+    fn drives(&self) -> bool {
+        DRIVERS.contains(&self.kind) || self.kind == Kind::Anytime
+    }
+
     fn template(&self) -> &str {
         self.name.split('/').next().unwrap_or_default()
     }
@@ -99,8 +119,10 @@ impl Tests {
     }
 
     pub fn are_possible(&self, members: usize) -> bool {
-        let mut all = self.commands.iter().chain(&self.queued).chain(self.running.values());
-        all.all(|command| usize::from(command.member) < members) && self.pace_ns <= PACE_NS[1]
+        let mut all = self.commands.iter().chain(&self.queued).chain(&self.too_late).chain(self.running.values());
+        all.all(|command| usize::from(command.member) < members)
+            && self.unlisted.iter().all(|member| usize::from(*member) < members)
+            && self.pace_ns <= PACE_NS[1]
     }
 
     pub fn forbid_faults(&self) -> bool {
@@ -109,13 +131,46 @@ impl Tests {
 
     pub fn add(&mut self, member: u16, names: &[String]) {
         let command = |name: &String| {
-            let (_, file) = name.split_once('/')?;
+            let (_, file) = name.split_once('/').filter(|(_, file)| !file.contains('/'))?;
             let (_, kind) = PREFIXES.into_iter().find(|(prefix, _)| file.starts_with(prefix))?;
             Some(Command { name: name.clone(), member, kind })
         };
-        if matches!(self.phase, Phase::Setup | Phase::Choosing) && self.commands.len() < MAX_COMMANDS {
-            self.has_files |= names.iter().any(|name| !name.contains("/helper_") && !format!("/{name}").contains("/."));
-            self.commands.extend(names.iter().filter_map(command));
+        self.has_files |= !names.is_empty();
+        for command in names.iter().filter_map(command) {
+            let is_known = self.commands.contains(&command) || self.passed_over.contains(&command);
+            if !is_known && self.commands.len() + self.passed_over.len() < MAX_COMMANDS {
+                self.add_command(command);
+            }
+        }
+    }
+
+    fn add_command(&mut self, command: Command) {
+        let is_driving = matches!(self.phase, Phase::First | Phase::Driving { .. });
+        if matches!(self.phase, Phase::Setup | Phase::Choosing) || is_driving && self.template.is_none() {
+            self.commands.insert(command);
+            return;
+        }
+        let is_in_time = match command.kind {
+            Kind::First | Kind::Singleton => false,
+            Kind::Parallel | Kind::Serial | Kind::Anytime => is_driving,
+            Kind::Eventually | Kind::Finally => is_driving || self.phase == Phase::Listing,
+        };
+        let mut others = self.commands.iter().chain(&self.passed_over);
+        if !others.any(|it| it.name == command.name || is_in_time && it.drives() && it.template() == command.template())
+        {
+            self.too_late.get_or_insert(command);
+        } else if self.template.as_deref() == Some(command.template()) {
+            self.commands.insert(command);
+        } else {
+            self.passed_over.insert(command);
+        }
+    }
+
+    /// A run that has had no template so far draws one now.
+    pub fn note_listed(&mut self, member: u16, now_ns: u64) {
+        self.unlisted.remove(&member);
+        if self.has_files && self.template.is_none() && matches!(self.phase, Phase::Driving { .. }) {
+            (self.phase, self.next_ns) = (Phase::Choosing, Some(now_ns));
         }
     }
 
@@ -125,11 +180,21 @@ impl Tests {
         }
     }
 
-    pub fn note_end(&mut self, id: u32, is_its_own: bool) {
-        let Some(lost) = self.running.remove(&id).filter(|_| !is_its_own) else { return };
-        self.forgoes_finally |= DRIVERS.contains(&lost.kind);
-        if self.is_needed(&lost) {
-            self.unchecked.get_or_insert(format!("the test command {} was cut short by its member's end", lost.name));
+    pub fn note_end(&mut self, id: u32, is_its_own: bool, is_by_draw: bool) {
+        let Some(command) = self.running.remove(&id) else { return };
+        let is_driver = DRIVERS.contains(&command.kind);
+        if is_its_own {
+            self.has_driven |= is_driver;
+            self.has_checked |= command.kind != Kind::First;
+            return;
+        }
+        self.forgoes_finally |= is_driver;
+        if self.is_needed(&command) {
+            let why = format!(
+                "the test command {} was cut short by a signal or its member's end: keep faults from it",
+                command.name
+            );
+            self.unchecked.get_or_insert((if is_by_draw { Cause::Untried } else { Cause::Unchecked }, why));
         }
     }
 
@@ -153,7 +218,7 @@ impl Tests {
 
     pub fn note_loss_of(&mut self, member: u16) {
         let lost = Vec::from_iter(self.running.iter().filter(|(_, it)| it.member == member).map(|(id, _)| *id));
-        lost.into_iter().for_each(|id| self.note_end(id, false));
+        lost.into_iter().for_each(|id| self.note_end(id, false, false));
     }
 
     fn count_running(&self, kinds: &[Kind]) -> usize {
@@ -175,6 +240,39 @@ impl Tests {
 }
 
 impl World {
+    pub(in super::super) fn has_tests(&self) -> bool {
+        self.services.tests.exist()
+    }
+
+    pub(in super::super) fn has_tests_in(&self, member: u16) -> bool {
+        self.services.tests.commands.iter().any(|command| command.member == member)
+    }
+
+    /// Why the members' tests cannot be said to have run, and whether a drawn fault may be to blame.
+    pub(in super::super) fn unrun_tests(&self) -> Option<(String, bool)> {
+        let tests = Some(&self.services.tests).filter(|tests| tests.exist())?;
+        if self.plan.episode.duration_ns.is_none() {
+            let why = "no command of /opt/antithesis/test/v1 ran, since the episode has no `duration`: give it one";
+            return Some((why.to_owned(), false));
+        }
+        let driver = tests.commands.iter().find(|command| DRIVERS.contains(&command.kind));
+        let of = |command: &Command| format!("{} of {}", command.name, self.plan.names[usize::from(command.member)]);
+        let why = if let Some(late) = &tests.too_late {
+            format!("the test command {} was found too late to run: send setup_complete once it is there", of(late))
+        } else if let Some(driver) = driver.filter(|_| !tests.has_driven) {
+            format!(
+                "no driver such as {} ran without being cut short: keep its service up, or raise `duration`",
+                of(driver)
+            )
+        } else if tests.template.is_none() {
+            NO_TEMPLATE.to_owned()
+        } else {
+            (!tests.has_checked)
+                .then(|| "no test command got to its end: add one that ends, or raise `duration`".to_owned())?
+        };
+        Some((why, self.lives.iter().any(|life| life.has_met_draw())))
+    }
+
     /// What the verdict waits for, if that is no verdict member.
     pub(in super::super) fn awaited(&self) -> Option<(Option<u16>, String)> {
         let tests = &self.services.tests;
@@ -208,12 +306,12 @@ impl World {
 
     pub(super) fn run_tests(&mut self, now_ns: u64) {
         let Some(duration_ns) = self.plan.episode.duration_ns else { return };
-        if !self.services.tests.exist() && self.services.states.iter().all(|state| state.has_exited()) {
+        if !self.services.tests.exist() && self.lives.iter().all(|life| life.has_ended_by_itself()) {
             self.end_tests(now_ns);
         }
         loop {
-            if let Some(why) = self.services.tests.unchecked.clone() {
-                self.findings.cut_off.get_or_insert((Cause::Unchecked, why));
+            if let Some(unchecked) = self.services.tests.unchecked.clone() {
+                self.findings.cut_off.get_or_insert(unchecked);
                 return;
             }
             self.start_queued(now_ns);
@@ -227,6 +325,7 @@ impl World {
                     self.stop_driving(now_ns)
                 }
                 Phase::Driving { until_ns } if is_due => self.drive(until_ns, now_ns),
+                Phase::Listing if self.have_all_listed() => self.draw_last(now_ns),
                 Phase::Draining if !has_drivers => self.begin_last(now_ns),
                 Phase::Last if is_idle && self.first_unstarted().is_none() => self.await_recovery(),
                 Phase::Recovering if self.first_unrecovered().is_none() => self.end_tests(now_ns),
@@ -242,8 +341,11 @@ impl World {
     }
 
     fn can_run(&self, command: &Command, now_ns: u64) -> bool {
-        let state = &self.services.states[usize::from(command.member)];
-        state.has_started() && (state.is_running() || state.has_exited()) && self.is_powered(command.member, now_ns)
+        let life = self.life(command.member);
+        let is_up = life.is_powered(now_ns) && !life.is_down() && life.shutdown().is_none();
+        self.services.states[usize::from(command.member)].has_started()
+            && (life.is_running() || life.has_ended_by_itself())
+            && is_up
     }
 
     fn start_test(&mut self, command: Command, now_ns: u64) {
@@ -265,13 +367,15 @@ impl World {
 
     fn choose_template(&mut self, now_ns: u64) {
         let (dice, tests) = (&mut self.dice(now_ns), &mut self.services.tests);
-        let driving = tests.commands.iter().filter(|it| DRIVERS.contains(&it.kind) || it.kind == Kind::Anytime);
+        let driving = tests.commands.iter().filter(|it| it.drives());
         let chosen = BTreeSet::from_iter(driving.map(Command::template)).into_iter().choose(dice).map(str::to_owned);
         if chosen.is_none() && tests.exist() {
-            let why = "no folder of /opt/antithesis/test/v1 has a driver or an `anytime_` command, so no test ran";
-            tests.unchecked = Some(why.to_owned());
+            tests.unchecked = Some((Cause::Unchecked, NO_TEMPLATE.to_owned()));
         }
-        tests.commands.retain(|command| Some(command.template()) == chosen.as_deref());
+        tests
+            .passed_over
+            .extend(tests.commands.extract_if(.., |command| Some(command.template()) != chosen.as_deref()));
+        tests.template = chosen;
         (tests.phase, tests.next_ns, tests.queued) = (Phase::First, None, tests.choose(&[Kind::First], dice));
         if tests.queued.is_some() {
             self.services.quiet.extend_to(0);
@@ -298,13 +402,24 @@ impl World {
         }
     }
 
-    /// An `eventually_` may cut drivers short, but for a singleton, which is a whole test.
     fn stop_driving(&mut self, now_ns: u64) {
-        let (dice, tests) = (&mut self.dice(now_ns), &mut self.services.tests);
-        (tests.phase, tests.next_ns) = (Phase::Draining, None);
+        let (tests, members) = (&mut self.services.tests, 0..self.lives.len() as u16);
+        (tests.phase, tests.next_ns, tests.unlisted) = (Phase::Listing, None, members.clone().collect());
         if tests.exist() {
             self.services.quiet.extend_to(NEVER);
         }
+        members.for_each(|member| self.order(member, now_ns, &ToGuest::ListTests));
+    }
+
+    /// One that is down for good never will.
+    fn have_all_listed(&self) -> bool {
+        !self.services.quiet.is_new && self.services.tests.unlisted.iter().all(|member| self.life(*member).is_down())
+    }
+
+    /// An `eventually_` may cut drivers short, but for a singleton, which is a whole test.
+    fn draw_last(&mut self, now_ns: u64) {
+        let (dice, tests) = (&mut self.dice(now_ns), &mut self.services.tests);
+        tests.phase = Phase::Draining;
         let last = tests.choose(&[Kind::Eventually, Kind::Finally], dice);
         tests.forgoes_finally |= last.as_ref().is_some_and(|last| last.kind == Kind::Eventually);
         if last.is_some_and(|last| last.kind == Kind::Eventually) && !tests.has_singleton {
@@ -315,6 +430,7 @@ impl World {
     fn begin_last(&mut self, now_ns: u64) {
         let (dice, tests) = (&mut self.dice(now_ns), &mut self.services.tests);
         let kind = if tests.forgoes_finally { Kind::Eventually } else { Kind::Finally };
+        tests.has_driven |= tests.running.values().any(|command| DRIVERS.contains(&command.kind));
         (tests.phase, tests.queued) = (Phase::Last, tests.choose(&[kind], dice));
         let members = BTreeSet::from_iter(std::mem::take(&mut tests.running).into_values().map(|it| it.member));
         members.into_iter().for_each(|member| self.order(member, now_ns, &ToGuest::KillTests));

@@ -1,0 +1,200 @@
+//! A pass needs evidence that each service and test ran, that something was checked, and that no service is in a loop.
+
+use super::{SETUP, service};
+use crate::support::{Scratch, TWO_HOSTS};
+use serde_json::{Value, json};
+
+const DRIVER: &str = "t/main/parallel_driver_x";
+
+/// A service that completes set-up, and then runs this script.
+fn setting_up(script: &str, keys: Value) -> Value {
+    service(&format!("{SETUP}; {script}"), keys)
+}
+
+/// The keys of a service that has this folder's templates.
+fn with_tests(folder: &str, mut keys: Value) -> Value {
+    keys["volumes"] = json!([format!("./{folder}:/opt/antithesis/test/v1")]);
+    keys
+}
+
+fn project(services: Value, scripts: &[(&str, &str)]) -> Scratch {
+    let scratch = Scratch::new();
+    for (name, script) in scripts {
+        scratch.write(name, format!("#!/bin/sh -e\n{script}")).shell(&format!("chmod +x {name}"));
+    }
+    scratch.compose(json!({"services": services, "volumes": {"v": null}}));
+    scratch
+}
+
+impl Scratch {
+    /// Runs the project with these keys of an episode.
+    #[track_caller]
+    fn ends(&self, keys: &str, outcome: &str, words: &str) -> &Self {
+        self.write("e.toml", format!("compose = 'c.yaml'\ncomputing = 'free'\nseed = 1\n{keys}"));
+        self.with_images(&[&["run", "e.toml"], TWO_HOSTS].concat()).exits((outcome != "pass").into());
+        let report = self.report("e");
+        let reason = report["reason"].as_str().unwrap_or_default();
+        assert!(report["outcome"] == outcome && reason.contains(words), "{keys}: {} {reason}", report["outcome"]);
+        self
+    }
+}
+
+/// `db` is healthy after 30 s, and these keys wait for that.
+fn slow_db() -> (Value, Value) {
+    let waits = json!({"depends_on": {"db": {"condition": "service_healthy"}}});
+    (setting_up("sleep 1d", json!({"healthcheck": {"test": "true"}})), waits)
+}
+
+#[test]
+fn a_driver_must_run_and_some_command_must_end() {
+    let (db, waits) = slow_db();
+    let services = json!({"db": db, "w": service("sleep 1d", with_tests("t", waits))});
+    project(services, &[(DRIVER, "sleep 1d"), ("t/main/eventually_x", "true")])
+        .ends("duration = '20s'", "incomplete", "no driver such as main/parallel_driver_x of w ran")
+        .ends("duration = '40s'", "pass", "");
+    let restarting = setting_up("sleep 3", with_tests("t", json!({"restart": "always"})));
+    project(json!({"w": restarting, "db": db}), &[(DRIVER, "sleep 1d"), ("t/main/anytime_x", "sleep 1")]).ends(
+        "duration = '10s'",
+        "incomplete",
+        "no driver",
+    );
+    project(
+        json!({"db": db, "w": service("sleep 1d", with_tests("t", json!({})))}),
+        &[("t/main/anytime_x", "sleep 1d")],
+    )
+    .ends("", "incomplete", "no test command got to its end");
+}
+
+#[test]
+fn a_template_that_cannot_run_is_no_pass() {
+    let services =
+        json!({"w": setting_up("sleep 1d", with_tests("t", json!({}))), "smoke": service("sleep 9", json!({}))});
+    project(services.clone(), &[("t/v1/main/parallel_driver_x", "true")]).ends(
+        "duration = '9s'",
+        "incomplete",
+        "no folder of",
+    );
+    project(services.clone(), &[(DRIVER, "true")]).ends("service.smoke.verdict = true", "incomplete", "no `duration`");
+    project(services, &[("t/main/helper_lib/x", "true")]).ends("duration = '9s'", "pass", "");
+}
+
+#[test]
+fn a_late_members_commands_run_or_are_owed() {
+    let workload = setting_up("sleep 1d", with_tests("t", json!({})));
+    let services = json!({"w": workload, "late": service("sleep 1d", with_tests("u", json!({})))});
+    let frozen = "duration = '9s'\nfork_at = '0s'\nfault = [{at = '0s', freeze = 'late'}, {at = '5s', thaw = 'late'}]";
+    for (name, outcome, words) in [
+        ("u/main/finally_x", "fail", "finally_x of late exited with 1"),
+        ("u/main/first_x", "incomplete", "first_x of late was found too late"),
+        ("u/other/parallel_driver_y", "incomplete", "parallel_driver_y of late was found too late"),
+    ] {
+        project(services.clone(), &[(DRIVER, "sleep 3"), (name, "false")]).ends(frozen, outcome, words);
+    }
+    let copies = service(
+        "sleep 2; mkdir -p /opt/antithesis/test; cp -r /u /opt/antithesis/test/v1",
+        json!({"volumes": ["./u:/u"]}),
+    );
+    project(json!({"w": workload, "late": copies}), &[(DRIVER, "sleep 3"), ("u/main/finally_x", "false")]).ends(
+        "duration = '9s'",
+        "fail",
+        "finally_x of late",
+    );
+}
+
+#[test]
+fn each_service_must_start() {
+    let (db, waits) = slow_db();
+    project(json!({"db": db, "app": service("sleep 1d", waits), "tests": service("sleep 20", json!({}))}), &[])
+        .ends("service.tests.verdict = true", "incomplete", "before app had started")
+        .ends("duration = '1m'\nfault = [{at = '9s', relaunch = 'app'}]", "incomplete", "yet to start");
+    let unfit = service("true", json!({"restart": "unless-stopped", "tmpfs": "/tmp:size=64mb"}));
+    project(json!({"db": db, "app": unfit}), &[]).ends("duration = '2m'", "fail", "app cannot mount");
+}
+
+#[test]
+fn the_default_duration_alone_is_no_test() {
+    let line = r#"{"antithesis_assert": {"assert_type": "always", "message": "m", "hit": true, "must_hit": true, "condition": true}}"#;
+    let with =
+        |script: &str| project(json!({"a": setting_up("true", json!({})), "b": service(script, json!({}))}), &[]);
+    let scratch = with("sleep 180; false");
+    scratch.ends("", "incomplete", "nothing gave a verdict").ends("duration = '2m'", "pass", "");
+    scratch.with_images(&["run", "c.yaml", "--duration", "2m"]).exits(0);
+    with(&format!("echo '{line}' > /run/lockstep/assertions; sleep 1d")).ends("", "pass", "");
+    with("sleep 60").ends("", "pass", "");
+}
+
+#[test]
+fn a_fault_that_is_undone_for_the_first_command_is_owed() {
+    let services =
+        json!({"db": service("sleep 1d", json!({})), "w": setting_up("sleep 1d", with_tests("t", json!({})))});
+    let keys = "duration = '9s'\nfault = [{at = '0s', partition = [['db'], ['w']]}, {at = '8s', heal = true}]";
+    project(services, &[(DRIVER, "sleep 3"), ("t/main/first_x", "sleep 1")]).ends(
+        keys,
+        "incomplete",
+        "for the `first_`",
+    );
+}
+
+#[test]
+fn a_fault_that_spares_a_shared_volume_is_owed() {
+    let with = |last: &str| {
+        let db = setting_up(
+            &format!("sleep 9; echo 1 > /own || true; echo 1 > /v/x; {last}; sleep 1d"),
+            json!({"volumes": ["v:/v"]}),
+        );
+        project(json!({"db": db, "backup": service("sleep 1d", json!({"volumes": ["v:/v:ro"]}))}), &[])
+    };
+    let at = |at: u8, fault: &str| format!("duration = '99s'\nfault = [{{at = '{at}s', {fault}}}]");
+    with("true")
+        .ends(&at(10, "restart = 'db'"), "incomplete", "not flushed to a shared volume")
+        .ends(&at(5, "disk = {member = 'db', fail = 1.0}"), "incomplete", "requests for a shared volume")
+        .ends(&at(5, "disk = {member = 'db', full = true}"), "incomplete", "requests for a shared volume")
+        .ends(&at(10, "restart = 'db', lose_unsynced = false"), "pass", "")
+        .ends(&at(60, "restart = 'db'"), "pass", "");
+    with("sync").ends(&at(10, "restart = 'db'"), "pass", "");
+}
+
+#[test]
+fn a_service_that_a_signal_has_ended_has_not_completed() {
+    let db = setting_up("[ ! -e /data ] || exit 3; touch /data; sync; trap 'exit 0' TERM; sleep 1d & wait", json!({}));
+    let term = "{at = '5s', signal = {member = 'db', process = 'sh', signal = 'TERM'}}";
+    project(json!({"db": db, "job": service("true", json!({}))}), &[])
+        .ends(&format!("duration = '1m'\nfault = [{term}, {{at = '9s', restart = 'db'}}]"), "fail", "db exited with 3")
+        .ends("duration = '1m'\nfault = [{at = '9s', restart = 'job'}]", "incomplete", "had completed");
+    project(json!({"db": db, "w": service("sleep 1d", with_tests("t", json!({})))}), &[(DRIVER, "sleep 20")]).ends(
+        &format!("duration = '9s'\nfault = [{term}]"),
+        "fail",
+        "db exited with 3",
+    );
+}
+
+#[test]
+fn a_test_command_that_a_signal_kills_is_cut_short() {
+    let services =
+        json!({"db": service("sleep 1d", json!({})), "w": setting_up("sleep 1d", with_tests("t", json!({})))});
+    let keys = "duration = '30s'\nfault = [{at = '5s', signal = {member = 'w', process = 'usleep', signal = 'KILL'}}]";
+    for (name, outcome, words) in [(DRIVER, "pass", ""), ("t/main/singleton_driver_x", "incomplete", "was cut short")] {
+        project(services.clone(), &[(name, "exec /bin/usleep 20000000")]).ends(keys, outcome, words);
+    }
+}
+
+#[test]
+fn a_crash_loop_fails_however_slow_it_is_and_whatever_cuts_it_short() {
+    let with = |script| {
+        project(
+            json!({"db": service(script, json!({"restart": "always"})), "tests": service("sleep 20", json!({}))}),
+            &[],
+        )
+    };
+    let (judged, killed) = (
+        "fork_at = '0s'\nservice.tests.verdict = true",
+        "fork_at = '0s'\nduration = '1m'\nfault = [{at = '30s', kill = 'db'}]",
+    );
+    let looping = "db keeps exiting with 2";
+    with("sleep 70; exit 2").ends("fork_at = '0s'\nduration = '3m'", "fail", looping);
+    with("sleep 1; exit 2").ends(judged, "fail", looping).ends(killed, "fail", looping);
+    with("echo >> /tries; sync; [ $(wc -l < /tries) -gt 3 ]; sleep 1d")
+        .ends(judged, "pass", "")
+        .ends(killed, "pass", "")
+        .ends(&format!("{judged}\nfault = [{{at = '30s', kill = 'db'}}]"), "incomplete", "came before the fault");
+}

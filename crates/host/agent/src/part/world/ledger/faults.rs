@@ -1,0 +1,346 @@
+//! An entry for each fault that has come due, which only evidence meets.
+
+use super::{super::life::Author, Need, Waiver, World, cause_of, debt};
+use lockstep_device::{DiskRequest, NEVER};
+use lockstep_episode::{Action, Fault, Shutdown, Signal, units::format_duration};
+use lockstep_record::{
+    Cause,
+    pending::{Claim, Evidence},
+};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+/// What a fault has done as it comes due. All but the first two say why that is nothing.
+pub enum Effect {
+    Acted,
+    /// It has acted once each of these is met.
+    Awaits(Vec<Need>),
+    Idle(&'static str),
+    /// Its member was down already.
+    Moot(&'static str),
+    NothingToUndo(&'static str),
+    LeftOut(&'static str),
+}
+
+/// A fault's entry is with its member's part, or else with the first member's. One that awaits a packet is with all.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Ledger {
+    entries: Vec<Entry>,
+    /// How many there were when those that no longer matter were last dropped.
+    kept: usize,
+    /// The last is of the fault that is being carried out, to which its member's kernel may yet answer.
+    is_last_open: bool,
+    drops: BTreeSet<Evidence>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Entry {
+    fault: Fault,
+    /// Who asked for it, or the draw that had taken its member down.
+    by: Author,
+    waiver: Option<Waiver>,
+    /// Each with the time at which it was met.
+    needs: Vec<(Need, Option<u64>)>,
+    /// What became of it and what to change, once no evidence can meet it any more.
+    miss: Option<String>,
+    ended_ns: Option<u64>,
+}
+
+const DID_NOTHING: &str = "did nothing, since";
+
+impl Entry {
+    fn is_of(&self, member: u16) -> bool {
+        self.ended_ns.is_none() && self.fault.action.member() == Some(member)
+    }
+
+    fn is_untouched(&self) -> bool {
+        self.needs.iter().all(|(_, met_ns)| met_ns.is_none())
+    }
+
+    fn awaits_requests(&self) -> bool {
+        matches!(self.needs[..], [(Need::Request(_), _), ..])
+    }
+
+    fn meet(&mut self, is_met: impl Fn(Need) -> bool, at_ns: u64) {
+        self.needs.iter_mut().filter(|(need, _)| is_met(*need)).for_each(|(_, met_ns)| _ = met_ns.get_or_insert(at_ns));
+    }
+
+    fn waive_if_asked(&mut self) {
+        self.waiver = self.waiver.or(self.by.asks().then_some(Waiver::AskedInVain));
+    }
+
+    fn do_nothing(&mut self, why: &str) {
+        self.miss = Some(match self.fault.action {
+            Action::Signal(_) if why == NO_PROCESS => "found no such process: check its name and time".to_owned(),
+            _ => format!("{DID_NOTHING} {why}: check its member and time"),
+        });
+    }
+
+    fn spare(&mut self, what: &str) {
+        self.miss.get_or_insert(format!("does not act on {what} a shared volume: let only this service mount that"));
+    }
+}
+
+const NO_PROCESS: &str = "no such process was running";
+
+impl Effect {
+    pub const NO_PROCESS: Self = Self::Idle(NO_PROCESS);
+
+    /// Whether an episode of format 3 owed a fault with this effect too.
+    fn was_always_owed(&self, action: &Action) -> bool {
+        match (self, action) {
+            (Self::LeftOut(_), _) => true,
+            (Self::Idle(_), Action::Wipe(_) | Action::Clock(_) | Action::Shutdown(Shutdown { reboots: false, .. })) => {
+                true
+            }
+            _ => action.always_needed_a_find(),
+        }
+    }
+}
+
+impl Ledger {
+    pub fn is_possible(&self, members: usize) -> bool {
+        super::super::possible::are_valid(self.entries.iter().map(|entry| &entry.fault), members)
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        (self.entries.capacity() + self.drops.len()) * 2 * size_of::<Entry>()
+    }
+}
+
+impl World {
+    pub(in super::super) fn enter(&mut self, fault @ Fault { at_ns, action, .. }: &Fault, by: Author, effect: Effect) {
+        self.ledger.is_last_open = false;
+        let needs = if let Effect::Awaits(needs) = &effect { &needs[..] } else { &[] };
+        if self.keeper(action).is_none() && needs != [Need::Packet] {
+            return;
+        }
+        // A process that was stopped may have been killed for that.
+        let only_undoes = matches!(effect, Effect::NothingToUndo(_))
+            || matches!(action, Action::Signal(it) if it.signal == Signal::CONT);
+        let waiver = (fault.optional.then_some(Waiver::Optional))
+            .or(only_undoes.then_some(Waiver::NothingToUndo))
+            .or(self.waiver_of_format().filter(|_| !effect.was_always_owed(action) && !fault.drawn));
+        let lasts = !matches!(needs, [] | [Need::Answer]);
+        let is_same = |it: &Entry| it.ended_ns.is_none() && it.waiver == waiver && it.fault.action == *action;
+        if lasts && self.ledger.entries.iter().any(is_same) {
+            return;
+        }
+        let needs = needs.iter().map(|need| (*need, None)).collect();
+        let mut entry =
+            Entry { fault: fault.clone(), by, waiver, needs, miss: None, ended_ns: (!lasts).then_some(*at_ns) };
+        if let Effect::Idle(why) | Effect::Moot(why) | Effect::NothingToUndo(why) | Effect::LeftOut(why) = effect {
+            entry.do_nothing(why);
+            self.note_idle(fault, why);
+        } else if let Some(slot) = self.keeper(action).filter(|_| entry.awaits_requests()) {
+            self.members[slot].count_idle_fault(*at_ns, action);
+        }
+        if matches!(effect, Effect::Moot(_)) {
+            entry.waive_if_asked();
+        }
+        self.forget_what_is_settled(*at_ns);
+        self.ledger.entries.push(entry);
+        self.ledger.is_last_open = !matches!(effect, Effect::LeftOut(_));
+    }
+
+    /// The slot of the member whose record tells of a fault, if that is this part's.
+    pub(in super::super) fn keeper(&self, action: &Action) -> Option<usize> {
+        self.slot_of(action.member().unwrap_or(0))
+    }
+
+    fn note_idle(&mut self, Fault { at_ns, action, .. }: &Fault, why: &str) {
+        if let Some(member) = self.keeper(action).map(|slot| &mut self.members[slot]) {
+            member.add_notice(*at_ns, &format!("`{}` {DID_NOTHING} {why}", action.to_line(&self.plan.names)));
+            member.count_idle_fault(*at_ns, action);
+        }
+    }
+
+    /// A member's kernel says what the fault that is being carried out has found.
+    pub fn hear_found(&mut self, slot: usize, found: Result<(), &str>) {
+        let (Ledger { entries, is_last_open, .. }, member) = (&mut self.ledger, self.members[slot].record.index);
+        let Some(entry) = entries.last_mut().filter(|it| *is_last_open && it.fault.action.member() == Some(member))
+        else {
+            return;
+        };
+        let fault = entry.fault.clone();
+        match (found, &fault.action) {
+            (Ok(()), _) => entry.meet(|need| need == Need::Answer, fault.at_ns),
+            (Err(_), Action::Kill { .. } | Action::Restart { .. }) => entry.spare("what was not flushed to"),
+            (Err(why), action) => {
+                entry.do_nothing(why);
+                if matches!(action, Action::Crash { .. }) {
+                    entry.waive_if_asked();
+                }
+                self.note_idle(&fault, why);
+            }
+        }
+    }
+
+    /// Comes once a fault has been carried out. Says what is wrong, if it is known to keep the run from passing.
+    pub fn conclude_fault(&mut self) -> Option<String> {
+        let is_open = std::mem::take(&mut self.ledger.is_last_open);
+        let entry = self.ledger.entries.last().filter(|_| is_open)?;
+        let is_vain_cont = entry.waiver == Some(Waiver::NothingToUndo) && entry.fault.action.names_what_it_needs();
+        entry.miss.as_ref().filter(|_| entry.waiver.is_none() || is_vain_cont).map(|miss| self.reason(entry, miss))
+    }
+
+    pub fn hear_disk_use(&mut self, slot: usize, request: DiskRequest, is_shared: bool, at_ns: u64) {
+        let (of_format, has_verdict) = (self.waiver_of_format(), self.verdict_ns().is_some());
+        let (index, member) = (self.members[slot].record.index, &mut self.members[slot]);
+        for entry in self.ledger.entries.iter_mut().filter(|entry| entry.is_of(index) && entry.awaits_requests()) {
+            if !is_shared {
+                let was_untouched = entry.is_untouched();
+                entry.meet(|need| need.is_met_by(request), at_ns);
+                if was_untouched && !entry.is_untouched() {
+                    member.uncount_idle_fault(entry.fault.at_ns, &entry.fault.action);
+                    entry.waiver = entry.waiver.or(of_format);
+                }
+            } else if entry.needs.iter().any(|(need, _)| need.is_evaded_by(request))
+                && of_format.is_none()
+                && !has_verdict
+            {
+                entry.spare("the requests for");
+            }
+        }
+    }
+
+    /// A member's processes have all ended, and with `is_off` it has lost power too.
+    pub fn hear_stopped(&mut self, slot: usize, is_off: bool, at_ns: u64) {
+        let member = self.members[slot].record.index;
+        let is_its = |entry: &&mut Entry| entry.is_of(member) && matches!(entry.fault.action, Action::Shutdown(_));
+        for entry in self.ledger.entries.iter_mut().filter(is_its) {
+            entry.meet(|need| need == Need::Stop || is_off, at_ns);
+            entry.ended_ns = is_off.then_some(at_ns);
+        }
+    }
+
+    /// A fault is no longer in force, so no later evidence meets it. A shutdown goes on until its member is off.
+    pub(in super::super) fn note_ended(&mut self, action: &Action, at_ns: u64) {
+        let is_it = |it: &Entry| it.ended_ns.is_none() && it.fault.action == *action;
+        if matches!(action, Action::Shutdown(_)) || self.in_force.beside(action).any(|twin| twin == action) {
+            return;
+        }
+        while let Some(index) = self.ledger.entries.iter().position(is_it) {
+            self.ledger.entries[index].ended_ns = Some(at_ns);
+            let entry = &self.ledger.entries[index];
+            let unmet = self.met_times(entry).find(|(need, met_ns)| met_ns.is_none() && *need != Need::Packet);
+            if let Some(((need, _), slot)) = unmet.zip(self.keeper(action)).filter(|_| entry.fault.at_ns < at_ns) {
+                let notice = self.reason(entry, &need.lack(action));
+                self.members[slot].add_notice(at_ns, &notice);
+                if need == Need::Start {
+                    self.members[slot].count_idle_fault(entry.fault.at_ns, action);
+                }
+            }
+        }
+    }
+
+    /// A fault has been undone before it could do what it was for.
+    pub(in super::super) fn note_undone_early(&mut self, action: &Action, (since_ns, by): (u64, Author), why: &str) {
+        let planned = self.lineage.faults_from(since_ns).iter().find(|it| it.at_ns == since_ns && it.action == *action);
+        let fault = planned.cloned().unwrap_or_else(|| Fault::new(since_ns, action.clone()));
+        self.enter(&fault, by, Effect::Acted);
+        let of_format = self.waiver_of_format();
+        if let Some(entry) = self.ledger.entries.last_mut().filter(|_| std::mem::take(&mut self.ledger.is_last_open)) {
+            entry.do_nothing(why);
+            entry.waiver = entry.waiver.or(of_format);
+            entry.waive_if_asked();
+        }
+        self.note_idle(&fault, why);
+    }
+
+    /// Comes before the partitions change.
+    pub(in super::super) fn collect_drops(&mut self) {
+        let new = Vec::from_iter(self.new_drops());
+        self.ledger.drops.extend(new);
+        self.switch.forget_drops();
+    }
+
+    fn new_drops(&self) -> impl Iterator<Item = Evidence> {
+        let has_dropped = |entry: &&Entry| {
+            entry.ended_ns.is_none()
+                && entry.needs == [(Need::Packet, None)]
+                && matches!(entry.fault.action.plain(), Action::Partition(it) if self.switch.has_dropped(&it))
+        };
+        self.ledger.entries.iter().filter(has_dropped).map(|entry| self.drop_for(entry))
+    }
+
+    pub(super) fn drops(&self) -> impl Iterator<Item = Evidence> {
+        self.ledger.drops.iter().cloned().chain(self.new_drops())
+    }
+
+    /// One that is asked for again and again counts once, so that the evidence stays small.
+    fn drop_for(&self, Entry { fault, by, .. }: &Entry) -> Evidence {
+        Evidence::Drop(fault.action.to_line(&self.plan.names), (!by.asks()).then_some(fault.at_ns))
+    }
+
+    /// From when a fault has members to act on.
+    pub(in super::super) fn reach_ns(&self, action: &Action) -> Option<u64> {
+        let launch_ns = |member: &u16| self.life(*member).launch_ns().unwrap_or(NEVER);
+        let reach_ns = match action.plain() {
+            Action::Kill { member, .. } => self.plan.episode.members[usize::from(member)].start_ns,
+            Action::Partition(partition) => {
+                let mut sides_ns =
+                    Vec::from_iter(partition.sides.iter().flat_map(|side| side.iter().map(launch_ns).min()));
+                *sides_ns.select_nth_unstable(1).1
+            }
+            other => other.members().iter().map(launch_ns).max()?,
+        };
+        (reach_ns < NEVER).then_some(reach_ns)
+    }
+
+    fn met_times(&self, entry: &Entry) -> impl Iterator<Item = (Need, Option<u64>)> {
+        entry.needs.iter().map(|&(need, met_ns)| match need {
+            Need::Start => {
+                (need, self.reach_ns(&entry.fault.action).filter(|ns| *ns < entry.ended_ns.unwrap_or(NEVER)))
+            }
+            _ => (need, met_ns),
+        })
+    }
+
+    fn reason(&self, Entry { fault, .. }: &Entry, lack: &str) -> String {
+        let (line, at) = (fault.action.to_line(&self.plan.names), format_duration(fault.at_ns));
+        match lack.rsplit_once(": ").filter(|_| fault.drawn || fault.optional) {
+            Some((what, _advice)) => format!("the fault `{line}` at {at} {what}"),
+            None => format!("the fault `{line}` at {at} {lack}, or give the fault `optional = true`"),
+        }
+    }
+
+    fn debt_of(&self, entry: &Entry) -> Option<Claim> {
+        let Entry { fault: Fault { at_ns, action, .. }, by, waiver: None, miss, .. } = entry else { return None };
+        let until = |last_ns, is_by_draw, lack: &str| Claim {
+            done_ns: [*at_ns, last_ns],
+            ..debt(cause_of(is_by_draw, Cause::MissedFault), self.reason(entry, lack))
+        };
+        if let Some(miss) = miss {
+            return Some(until(u64::MAX, *by == Author::Draw, miss));
+        }
+        let (need, met_ns) = self.met_times(entry).max_by_key(|(_, met_ns)| met_ns.unwrap_or(NEVER))?;
+        let last_ns =
+            met_ns.map_or(Some(u64::MAX), |met_ns| met_ns.checked_sub(1)).filter(|last_ns| last_ns >= at_ns)?;
+        // A member that a draw has held up may never have got to its request or its packet.
+        let is_by_draw = *by == Author::Draw || action.members().iter().any(|member| self.life(*member).has_met_draw());
+        let unless = (need == Need::Packet).then(|| self.drop_for(entry));
+        Some(Claim { unless, ..until(last_ns, is_by_draw, &need.lack(action)) })
+    }
+
+    pub(super) fn debts_of_faults(&self) -> impl Iterator<Item = Claim> {
+        self.ledger.entries.iter().filter_map(|entry| self.debt_of(entry))
+    }
+
+    /// Drops the entries that were met before any verdict can have come, and those that only repeat an earlier debt.
+    fn forget_what_is_settled(&mut self, now_ns: u64) {
+        if self.ledger.entries.len() <= self.ledger.kept.saturating_mul(2) {
+            return;
+        }
+        let earliest_ns = self.verdict_ns().unwrap_or(now_ns.saturating_sub(self.switch.reach_ns()));
+        let (mut entries, mut lasting) = (std::mem::take(&mut self.ledger.entries), BTreeSet::new());
+        entries.retain(|entry| {
+            entry.ended_ns.is_none()
+                || self.debt_of(entry).is_some_and(|Claim { done_ns: [_, last_ns], cause, unless, .. }| {
+                    last_ns >= earliest_ns
+                        && (last_ns < u64::MAX || lasting.insert((cause, entry.miss.is_some(), unless)))
+                })
+        });
+        (self.ledger.kept, self.ledger.entries) = (entries.len(), entries);
+    }
+}

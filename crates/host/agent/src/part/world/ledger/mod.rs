@@ -1,0 +1,104 @@
+//! What a run owes. Nothing else makes a pass: a run passes if nothing has failed and no debt stands.
+//!
+//! A debt is a [`Claim`], since whether it stands depends on when the verdict came, and on what other parts have seen.
+//! Those of `schedule` follow from what all parts agree on. Those of `faults` are each part's own.
+
+mod faults;
+mod needs;
+mod schedule;
+#[cfg(test)]
+mod tests;
+mod unfinished;
+
+pub use faults::{Effect, Ledger};
+pub use needs::Need;
+pub use unfinished::UnfinishedFaults;
+
+use super::{Ending, Member, World};
+use lockstep_record::{
+    AssertionKind, Cause, Outcome,
+    pending::{Claim, Evidence},
+};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+/// Every reason for which a run may pass without something that it was to do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Waiver {
+    /// The fault says `optional = true`.
+    Optional,
+    /// The fault only undoes another, which was not in force.
+    NothingToUndo,
+    /// A guest or a caller, who can look first, has asked for what was so already or has taken it back at once.
+    AskedInVain,
+    /// The member was killed before its start, and was never booted.
+    KeptOff,
+    /// The episode was stored in a format that did not owe this.
+    EarlierFormat,
+}
+
+/// One that stands whenever the verdict came.
+fn debt(cause: Cause, reason: String) -> Claim {
+    Claim { done_ns: [0, u64::MAX], cause, reason, culprit: None, unless: None }
+}
+
+/// What a draw has cost a run leaves it untried.
+fn cause_of(is_by_draw: bool, otherwise: Cause) -> Cause {
+    if is_by_draw { Cause::Untried } else { otherwise }
+}
+
+impl From<Option<Claim>> for Ending {
+    fn from(standing: Option<Claim>) -> Self {
+        match standing {
+            Some(Claim { cause, reason, culprit, .. }) => Self::new(cause, reason, culprit),
+            None => Self { outcome: Outcome::Pass, cause: None, reason: None, culprit: None },
+        }
+    }
+}
+
+impl World {
+    /// How a run ends whose checks had all passed at this time, by what every part knows.
+    pub(super) fn close(&self, done_ns: u64) -> Ending {
+        self.debts_of_schedule(done_ns).min_by_key(|debt| debt.cause == Cause::Untried).into()
+    }
+
+    /// Those that only this part knows of.
+    pub(super) fn own_debts(&self) -> impl Iterator<Item = Claim> {
+        let from = |cause| move |(at_ns, why)| Claim { done_ns: [at_ns, u64::MAX], ..debt(cause, why) };
+        let unchecked = self.members.iter().filter_map(Member::first_unchecked).map(from(Cause::Unchecked));
+        let unfinished = self.members.iter().filter_map(Member::first_unfinished_fault).map(from(Cause::MissedFault));
+        unchecked.chain(self.debts_of_faults()).chain(unfinished)
+    }
+
+    /// A run in which nothing gives a verdict owes an assertion.
+    pub(super) fn debt_of_a_check(&self) -> Option<Claim> {
+        let episode = &self.plan.episode;
+        let has_check = episode.members.iter().any(|member| member.verdict)
+            || self.has_tests()
+            || self.lives.iter().all(|life| life.has_ended_by_itself());
+        let why = "nothing gave a verdict before the default `duration` was over: give `verdict = true` to the service that \
+            runs the tests, add a test command or an assertion, or set `duration` (or --duration) if lasting that long is the test";
+        (episode.default_duration && !has_check)
+            .then(|| Claim { unless: Some(Evidence::Assertion), ..debt(Cause::Unchecked, why.to_owned()) })
+    }
+
+    /// What this part has seen that meets a debt of any.
+    pub(super) fn evidence(&self) -> BTreeSet<Evidence> {
+        let has_checked =
+            self.assertions.iter().any(|it| it.first_reached_ns.is_some() || it.kind == AssertionKind::Unreachable);
+        self.drops().chain(has_checked.then_some(Evidence::Assertion)).collect()
+    }
+
+    /// The first fault that would keep the run from passing now, with its time.
+    pub fn first_missed_fault(&self, now_ns: u64) -> Option<(u64, String)> {
+        let evidence = self.evidence();
+        let may_be_met = |needed: &Evidence| evidence.contains(needed) || self.plan.is_spread();
+        let stands = |debt: &Claim| debt.done_ns[1] >= now_ns && !debt.unless.as_ref().is_some_and(may_be_met);
+        let missed = self.own_debts().filter(|debt| debt.cause == Cause::MissedFault && stands(debt));
+        missed.map(|debt| (debt.done_ns[0], debt.reason)).min()
+    }
+
+    fn waiver_of_format(&self) -> Option<Waiver> {
+        self.plan.episode.upgraded_from.map(|_| Waiver::EarlierFormat)
+    }
+}

@@ -1,0 +1,86 @@
+//! The evidence that a fault may wait for.
+
+use lockstep_device::DiskRequest;
+use lockstep_episode::{Action, Disk};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Need {
+    /// Its member's kernel has found the process or the file.
+    Answer,
+    /// The members that it names have started while it is in force.
+    Start,
+    /// It has dropped a packet.
+    Packet,
+    /// Its member's processes have all ended.
+    Stop,
+    PowerOff,
+    /// A request has met this key.
+    Request(DiskKey),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DiskKey {
+    Flush,
+    Full,
+    Fail,
+    Read,
+    Write,
+    FailReads,
+    Stall,
+}
+
+impl Need {
+    pub fn of_disk(disk: &Disk) -> Vec<Self> {
+        use DiskKey::*;
+        let Disk { member: _, flush_ns, full, fail, read_ns, write_ns, fail_reads, stall } = *disk;
+        let keys = [
+            (Flush, flush_ns > 0),
+            (Full, full),
+            (Fail, fail > 0.0),
+            (Read, read_ns > 0),
+            (Write, write_ns > 0),
+            (FailReads, fail_reads > 0.0),
+            (Stall, stall),
+        ];
+        keys.into_iter().filter_map(|(key, is_set)| is_set.then_some(Self::Request(key))).collect()
+    }
+
+    pub(super) fn is_met_by(self, request: DiskRequest) -> bool {
+        use DiskRequest::*;
+        let Self::Request(key) = self else { return false };
+        match key {
+            DiskKey::Flush => request == Flush,
+            DiskKey::Full => request == Room,
+            DiskKey::Fail => matches!(request, Change | Flush),
+            DiskKey::Read | DiskKey::FailReads => request == Read,
+            DiskKey::Write => matches!(request, Write | Flush),
+            DiskKey::Stall => request != Room,
+        }
+    }
+
+    /// Whether a request on a shared volume might have met it on a disk.
+    pub(super) fn is_evaded_by(self, request: DiskRequest) -> bool {
+        self.is_met_by(request) || (self, request) == (Self::Request(DiskKey::Full), DiskRequest::Change)
+    }
+
+    /// What became of a fault that went without it, and what to change.
+    pub(super) fn lack(self, action: &Action) -> String {
+        match self {
+            Self::Answer => "got no answer from its member's kernel: run it again".to_owned(),
+            Self::Start => "did nothing, since a member had yet to start: move it later".to_owned(),
+            Self::Packet => "did nothing, since no packet of that port crossed it: check the `port`".to_owned(),
+            Self::Stop | Self::PowerOff => {
+                format!("had not ended its {} by the verdict: lower its `grace`, make the run longer", action.name())
+            }
+            Self::Request(key) => {
+                let cache = if self.is_met_by(DiskRequest::Read) { "; what is cached is not read from it" } else { "" };
+                let key = lockstep_api::word(key);
+                format!(
+                    "did nothing, since the disk had no such request as its `{key}` needs{cache}: make it last longer"
+                )
+            }
+        }
+    }
+}

@@ -1,0 +1,83 @@
+//! What must have come before the verdict: each fork and planned fault, each member's start, the tests, and recoveries.
+
+use super::{
+    super::life::{Author, Command, Machine},
+    Waiver, World, cause_of, debt,
+};
+use lockstep_episode::{Fault, units::format_duration};
+use lockstep_record::{Cause, pending::Claim};
+
+impl World {
+    pub(super) fn debts_of_schedule(&self, done_ns: u64) -> impl Iterator<Item = Claim> {
+        let starts = (0..self.lives.len() as u16).filter_map(move |member| self.debt_of_start(member, done_ns));
+        let tests = self.unrun_tests().map(|(why, is_by_draw)| debt(cause_of(is_by_draw, Cause::Unchecked), why));
+        let recovery = self.first_unrecovered().map(|member| {
+            let name = &self.plan.names[usize::from(member)];
+            debt(Cause::Unchecked, format!("{name} had exited with an error, and had not recovered: raise `limit`"))
+        });
+        let of_services = tests.into_iter().chain(recovery).filter(|_| self.waiver_of_format().is_none());
+        self.debt_of_forks(done_ns)
+            .into_iter()
+            .chain(self.debts_of_late_faults(done_ns))
+            .chain(starts)
+            .chain(of_services)
+    }
+
+    fn came_before(&self, what: &str, advice: &str, is_drawn: bool) -> Claim {
+        let no_setup = "no member had sent setup_complete, so give a `fork_at` such as \"0s\"";
+        let advice = if self.awaits_setup() { no_setup } else { advice };
+        let cause = cause_of(is_drawn && !self.awaits_setup(), Cause::Early);
+        debt(cause, format!("the verdict came before {what}: {advice}"))
+    }
+
+    fn debt_of_forks(&self, done_ns: u64) -> Option<Claim> {
+        let missed_ns = self.lineage.first_fork_after(done_ns);
+        // Without a `fork_at`, a drawn fault brings its own fork.
+        let is_drawn = self.faults_after(done_ns).any(|fault| fault.drawn && Some(fault.at_ns) == missed_ns);
+        if self.branch.is_some() && self.lineage.next_fork_ns().is_some() {
+            let what = "the fork at which its chance was to be drawn afresh";
+            return Some(self.came_before(what, "`lockstep replay` does reach that", is_drawn));
+        }
+        // A caller that starts a cluster forks it itself.
+        let is_trunk = !self.plan.episode.branches.is_empty() && !self.is_branch && !self.plan.steered;
+        let is_unplaced = self.awaits_setup() && !self.plan.episode.as_branch.is_empty();
+        let (what, advice) =
+            ("the fork, so none of the branch's faults happened", "fork sooner, or make the run longer");
+        (is_trunk || is_unplaced || missed_ns.is_some()).then(|| self.came_before(what, advice, is_drawn))
+    }
+
+    fn faults_after(&self, done_ns: u64) -> impl Iterator<Item = &Fault> {
+        let unplaced = self.plan.episode.faults.iter().filter(|_| self.awaits_setup());
+        self.lineage.faults_from(done_ns.saturating_add(1)).iter().chain(&self.faults).chain(unplaced)
+    }
+
+    fn debts_of_late_faults(&self, done_ns: u64) -> Option<Claim> {
+        let Fault { action, at_ns, drawn, .. } =
+            self.faults_after(done_ns).filter(|fault| fault.is_awaited()).min_by_key(|fault| fault.drawn)?;
+        let what = format!("the fault `{}` at {}", action.to_line(&self.plan.names), format_duration(*at_ns));
+        let advice = match drawn {
+            true => "make the run longer, or lower the sweep's `faults` or `gap`",
+            false => "make the run longer, or give the fault `optional = true`",
+        };
+        Some(self.came_before(&what, advice, *drawn))
+    }
+
+    fn debt_of_start(&self, member: u16, done_ns: u64) -> Option<Claim> {
+        let (life, spec) = (self.life(member), &self.plan.episode.members[usize::from(member)]);
+        let is_kept_off = matches!(life.machine(), Machine::Off { by } if by > Author::Draw);
+        let waiver = self.waiver_of_format().or(is_kept_off.then_some(Waiver::KeptOff));
+        if spec.verdict || self.has_started(member, done_ns) || waiver.is_some() {
+            return None;
+        }
+        let why = match life.command() {
+            _ if life.is_down() => "a fault held it: undo that sooner".to_owned(),
+            Command::Held => "it waited for its `depends_on`: make the verdict service depend on it".to_owned(),
+            _ if life.has_launched(done_ns) => "its mounts or `post_start` hooks were not done: wait for it".to_owned(),
+            _ => format!("its `start` is {}: start it sooner, or make the run longer", format_duration(spec.start_ns)),
+        };
+        let is_by_draw = life.is_down() && life.has_met_draw()
+            || life.command() == Command::Held && self.lives.iter().any(|life| life.has_met_draw());
+        let reason = format!("the verdict came before {} had started, since {why}", spec.name);
+        Some(debt(cause_of(is_by_draw, Cause::Unchecked), reason))
+    }
+}
