@@ -213,7 +213,8 @@ fn a_fault_that_can_do_nothing_says_so() {
     let faults = ["kill = 's'", "freeze = 's'", "throttle = { member = 's', by = 10 }"];
     let faults = faults.map(|fault| format!("[[fault]]\nat = '1s'\n{fault}\n")).concat();
     let scratch = Scratch::new();
-    scratch.run(&format!("computing = 'free'\n{}{}{faults}", judge(5), member("s", &["sleep", "99"])), &[]).exits(0);
+    scratch.run(&format!("computing = 'free'\n{}{}{faults}", judge(5), member("s", &["sleep", "99"])), &[]).exits(1);
+    assert_eq!(scratch.report("episode")["outcome"], "incomplete");
     let notices = scratch.report("episode")["notices"].to_string();
     assert_eq!(notices.matches("did nothing").count(), 2, "{notices}");
 }

@@ -373,7 +373,7 @@ fn a_guest_can_ask_for_these_faults_too_and_they_replay_exactly() {
         "link = { from = 'b', to = 'a', jitter = '300ms', duplicate = 0.5, loss = 0.2, bandwidth = '10kbit/s' }",
         "disk = { member = 'c', fail = 0.5 }",
         "relaunch = 'c'",
-        "disk = { member = 'c', full = true }",
+        "disk = { member = 'c', full = true }, optional = true",
         "restart = 'c'",
         "clock = { member = 'b', ahead = '1h' }",
         "throttle = { member = 'b', by = 20 }",

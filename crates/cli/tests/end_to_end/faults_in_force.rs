@@ -185,7 +185,14 @@ fn a_line_acts_only_once_it_has_ended_or_its_file_is_closed() {
         (format!("exec 3> $F; (printf {cut} >&3; exit 1); exec 3>&-"), None),
         ("printf 'kill = \"nobody\"' > $F".to_owned(), None),
     ] {
-        let driver = verdict_member("m", &["sh", "-c", &format!("F=/run/lockstep/fault; {script}; sleep 1")]);
+        let driver = verdict_member(
+            "m",
+            &[
+                "sh",
+                "-c",
+                &format!("F=/run/lockstep/fault; {script}; timeout 1 bash -c ': < /dev/tcp/s/2379'; sleep 1"),
+            ],
+        );
         let scratch = Scratch::new();
         scratch
             .run(&format!("guest_faults = true\n{driver}{}", member("s", &["sleep", "99"])), &[])

@@ -42,7 +42,10 @@ fn a_fault_that_never_happened_makes_the_episode_incomplete_and_the_report_has_t
     let planned = faults(&[(1, "freeze = 'judge'"), (600, "kill = 'asker'")]);
     reports(&format!("guest_faults = true\n{}{asker}{planned}", judge(60)), |_, report| {
         assert_eq!(report["outcome"], "incomplete");
-        assert_eq!(report["reason"], "the verdict came before the fault `kill = \"asker\"` at 10m");
+        assert_eq!(
+            report["reason"],
+            "the verdict came before the fault `kill = \"asker\"` at 10m: make the run longer, or give the fault `optional = true`"
+        );
         let [first, second] = &report["faults"].as_array().unwrap()[..] else { panic!("{report}") };
         assert_eq!(*first, json!({ "at_ns": SECOND_NS, "action": "freeze = \"judge\"", "source": "episode" }));
         assert_eq!([&second["action"], &second["source"]], ["thaw = \"judge\"", "guest"]);
@@ -51,7 +54,7 @@ fn a_fault_that_never_happened_makes_the_episode_incomplete_and_the_report_has_t
 
 #[test]
 fn a_sweep_needs_its_faults_to_happen_but_not_their_undoing() {
-    for (gap, outcome) in [("['5s', '6s']", "pass"), ("['70s', '80s']", "incomplete")] {
+    for (gap, outcome) in [("['5s', '6s']", "pass"), ("['70s', '80s']", "untried")] {
         let sweep = format!("[[sweep]]\ncount = 3\ngap = {gap}\nlasting = ['5m', '6m']\n");
         let episode =
             "fork_at = '1s'\n".to_owned() + &judge(60) + &member("server", &["sleep", "9999"]) + "count = 2\n" + &sweep;

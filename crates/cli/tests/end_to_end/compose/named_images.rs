@@ -54,7 +54,7 @@ fn an_images_own_health_check_serves_unless_the_service_changes_it() {
         let db = service("sleep 5; touch /up; sleep 1d", json!({"healthcheck": own}));
         scratch.write("c.yaml", json!({"services": {"app": app, "db": db}}).to_string());
         scratch
-            .lockstep(&["run", "c.yaml", "--images", "saved.tar", "--computing", "free"])
+            .lockstep(&["run", "c.yaml", "--images", "saved.tar", "--computing", "free", "--duration", "2m"])
             .exits(started.is_none().into());
         assert_eq!(scratch.times_of("c", "app started").first().map(|at| *at as u64), started);
     }

@@ -21,7 +21,7 @@ fn services_start_in_order_and_restart_by_their_policies() {
         "app": service("id -G; ulimit -n", json!({"depends_on": conditions, "group_add": [44], "ulimits": {"nofile": 77}})),
         "shell": {"image": "box", "command": "sh", "stdin_open": true},
     }}));
-    scratch.passes_anywhere("c.yaml");
+    scratch.write("c.toml", "compose = 'c.yaml'\nduration = '2m'").passes_anywhere("c.toml");
     let tenths = |text| Vec::from_iter(scratch.times_of("c", text).iter().map(|at| (at * 10.0) as u64));
     assert_eq!((tenths("app started")[0] / 10, tenths("job started").len()), (8, 2));
     assert_eq!((scratch.stdout("c", "app").as_str(), tenths("shell exited with 0").len()), ("0 44\n77\n", 0));
@@ -50,7 +50,7 @@ fn a_restart_policy_does_not_excuse_an_abort() {
     let db = service("test -e /again && sleep 1d; touch /again; kill -ABRT $$", json!({"restart": "always"}));
     scratch.compose(json!({"services": {"db": db}})).with_images(&["run", "c.yaml"]).exits(1);
     assert_eq!(scratch.report("c")["reason"], "db exited with 134");
-    scratch.write("e.toml", "compose = 'c.yaml'\n[service.db]\nmay_crash = true");
+    scratch.write("e.toml", "compose = 'c.yaml'\nduration = '2m'\n[service.db]\nmay_crash = true");
     scratch.with_images(&["run", "e.toml"]).exits(0);
     assert_eq!(scratch.times_of("e", "db started").len(), 1);
 }
@@ -63,7 +63,7 @@ fn a_restart_policy_excuses_errors_only_if_the_service_recovers() {
         ("exit 2", format!("duration = '10s'\nfault = [{spoil}]"), Some("db keeps exiting with 2")),
         ("sleep 20; exit 2", format!("duration = '50m'\nfault = [{spoil}]"), Some("db keeps exiting with 2")),
         ("exit 2", format!("fault = [{cut}, {spoil}]"), Some("db keeps exiting with 2")),
-        ("exit 2", format!("fault = [{spoil}]\n[service.db]\nmay_crash = true"), None),
+        ("exit 2", format!("duration = '2m'\nfault = [{spoil}]\n[service.db]\nmay_crash = true"), None),
         ("rm /spoilt; exit 2", format!("duration = '10s'\nfault = [{spoil}]"), None),
         ("exit 2", format!("duration = '10m'\nfault = [{cut}]"), None),
     ] {
@@ -90,7 +90,7 @@ fn services_have_their_names_and_addresses_on_their_own_networks() {
         "networks": {"back": {"name": "back", "ipam": {"config": [{"subnet": "10.0.0.0/24"}]}}},
     }));
     let plain = "[[member]]\nname = 'plain'\nimage = 'box:latest'\ncommand = ['sh', '-c', 'sleep 1; nc db 80 && ping -c 1 web.1']";
-    scratch.write("e.toml", format!("compose = 'c.yaml'\n{plain}")).passes_anywhere("e.toml");
+    scratch.write("e.toml", format!("compose = 'c.yaml'\nduration = '2m'\n{plain}")).passes_anywhere("e.toml");
     assert_eq!(scratch.stdout("e", "app"), "h\n".repeat(5));
 }
 
@@ -101,7 +101,7 @@ fn faults_and_forks_count_from_set_up() {
     let faults = "[[fault]]\nat = '5s'\nrestart = 'b'\n[[branch]]\nname = 'x'\nfault = [{ at = '9s', restart = 'b' }]";
     farm.write(
         "e.toml",
-        format!("compose = 'c.yaml'\n{faults}\n[[sweep]]\ncount = 12\nmembers = ['a']\nactions = ['freeze']"),
+        format!("compose = 'c.yaml'\nduration = '2m'\n{faults}\n[[sweep]]\ncount = 12\nmembers = ['a']\nactions = ['freeze']"),
     );
     farm.with_images(&["run", "e.toml"]).exits(0);
     let seconds = |episode, text| Vec::from_iter(farm.times_of(episode, text).iter().map(|at| *at as u64));
@@ -118,7 +118,11 @@ fn a_new_leader_counts_from_set_up_too() {
     nodes.compose(json!({"services": {"a": service(&format!("sleep 100; {SETUP}; sleep 1d"), json!({}))}}));
     let branches =
         (0..16).map(|nth| format!("[[branch]]\nname = 'x{nth}'\nfault = [{{ at = '9s', restart = 'a' }}]\n"));
-    nodes.submit("e", &format!("compose = 'c.yaml'\n{}", String::from_iter(branches)), &["--images", "images"]);
+    nodes.submit(
+        "e",
+        &format!("compose = 'c.yaml'\nduration = '2m'\n{}", String::from_iter(branches)),
+        &["--images", "images"],
+    );
     eventually("a branch has passed", || (nodes.batch("e")["passed"] != 0).then_some(()));
     kill(&mut first);
     let _second = nodes.controller(0, &flags);
@@ -135,7 +139,9 @@ fn a_new_leader_counts_from_set_up_too() {
 fn only_services_with_no_templates_may_do_without_the_event() {
     let scratch = Scratch::new();
     scratch.compose(json!({"services": {"a": service("sleep 1d", json!({})), "b": service("true", json!({}))}}));
-    scratch.write("e.toml", "compose = 'c.yaml'\n[[fault]]\nat = '5s'\nrestart = 'a'").passes_anywhere("e.toml");
+    scratch
+        .write("e.toml", "compose = 'c.yaml'\nduration = '2m'\n[[fault]]\nat = '5s'\nrestart = 'a'")
+        .passes_anywhere("e.toml");
     assert_eq!(scratch.times_of("e", "a booted")[1] as u64, 305);
     scratch
         .run("fork_at = 'setup_complete'\nduration = '1s'\n[[member]]\nname = 'a'\ncommand = ['sleep', '1d']", &[])
@@ -180,7 +186,10 @@ fn a_static_program_gets_the_notice_about_random_numbers_only_if_it_has_an_sdk()
     for (first, is_noted) in [("true", false), (greeting, true)] {
         let scratch = Scratch::new();
         scratch.compose(json!({"services": {"a": service(&format!("{first}; {SETUP}; sleep 1d; true"), json!({}))}}));
-        scratch.write("e.toml", "compose = 'c.yaml'\n[[branch]]\nname = 'x'").with_images(&["run", "e.toml"]).exits(0);
+        scratch
+            .write("e.toml", "compose = 'c.yaml'\nduration = '2m'\n[[branch]]\nname = 'x'")
+            .with_images(&["run", "e.toml"])
+            .exits(0);
         assert_eq!(scratch.report("e.x").to_string().contains("gives the same numbers"), is_noted);
     }
 }

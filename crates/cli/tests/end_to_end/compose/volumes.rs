@@ -96,7 +96,7 @@ fn a_frozen_member_holds_up_no_other_and_a_power_loss_takes_only_its_locks() {
     let other = "sleep 2; cat kept; flock -n lock true || echo locked; flock lock cat kept; echo news > later";
     scratch.compose(sharing(&[("a", &busy), ("b", other)]));
     scratch.shell(ADD_FLOCK);
-    let faults = "fault = [{at = '1s', freeze = 'a'}, {at = '3s', kill = 'a', lose_unsynced = true}, {at = '5s', restart = 'a'}]";
+    let faults = "fault = [{at = '1s', freeze = 'a'}, {at = '3s', kill = 'a', lose_unsynced = true, optional = true}, {at = '5s', restart = 'a'}]";
     scratch.write("e.toml", format!("compose = 'c.yaml'\n{faults}")).passes_anywhere("e.toml");
     assert_eq!([scratch.stdout("e", "a"), scratch.stdout("e", "b")], ["news\n", "unflushed\nlocked\nunflushed\n"]);
 }
