@@ -12,6 +12,14 @@ fn ended(outcome: Outcome, reason: &str) -> Record {
     Record { outcome: Some(outcome), reason: Some(reason.to_owned()), clock_ns: 200 * SECOND, ..Record::default() }
 }
 
+/// As an agent ends a run that has missed a drawn fault.
+fn untried_if(has_missed: bool, mut record: Record) -> Record {
+    if has_missed {
+        record.end(Cause::Untried, "it missed a drawn fault");
+    }
+    record
+}
+
 fn kills(episode: &Episode) -> bool {
     episode.faults.iter().any(|fault| fault.action.name() == "kill")
 }
@@ -25,7 +33,7 @@ fn each_branch_is_counted_once_under_how_it_ended() {
             let (count, record) = match derive_seed(seed, &episode.name) % 8 {
                 0 => (&mut expected.muted, ended(Outcome::Fail, "the known 7 again")),
                 1 => (&mut expected.incomplete, ended(Outcome::Incomplete, "a history is too hard to check")),
-                2 => (&mut expected.passed, ended(Outcome::Incomplete, "the verdict came before the fault `x`")),
+                2 => (&mut expected.untried, ended(Outcome::Incomplete, "the verdict came before the fault `x`")),
                 3 => (&mut expected.lost, ended(Outcome::ClusterFailed, "its kernel died")),
                 4 => (&mut expected.cut_off, ended(Outcome::Incomplete, "it reached its limit of 1s of real time")),
                 _ => (&mut expected.passed, SOUND.run(episode)),
@@ -198,7 +206,7 @@ fn a_branch_that_met_none_of_its_faults_has_not_passed() {
         let mut calm = 0;
         let status = Farm::new(episode(SWEEP), Goal::All, 50, 1).finish(|episode| {
             calm += u64::from(episode.faults.is_empty());
-            run(episode)
+            untried_if(!episode.faults.is_empty(), run(episode))
         });
         assert_eq!((status.outcomes.passed, status.outcomes.untried), (calm, 50 - calm));
     }
@@ -244,8 +252,9 @@ fn a_process_that_never_gets_a_signal_is_no_pass() {
                 record.members[usize::from(to.member)].idle_faults.push(idle);
             }
         }
-        missed += u64::from(record.members.iter().any(|member| !member.idle_faults.is_empty()));
-        record
+        let has_missed = record.members.iter().any(|member| !member.idle_faults.is_empty());
+        missed += u64::from(has_missed);
+        untried_if(has_missed, record)
     });
     assert_eq!((status.outcomes.passed, status.outcomes.untried), (100 - missed, missed));
     assert!(status.drawn_faults.flaw().is_some_and(|flaw| flaw.starts_with("no drawn `signal nod` acted")));
