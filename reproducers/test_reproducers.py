@@ -88,8 +88,8 @@ def test_mended(script: Path, tmp_path: Path) -> None:
 
 
 def test_the_manual_lists_exactly_the_open_bugs() -> None:
-    pages = "".join((HERE.parent / page).read_text() for page in ["README.md", "docs/guests.md"])
-    listed = re.findall(r"^- (.+) \(\[test\]\((?:\.\./)?reproducers/open/(.+)\)\)$", pages, re.MULTILINE)
+    readme = (HERE.parent / "README.md").read_text()
+    listed = re.findall(r"^- (.+) \(\[test\]\(reproducers/open/(.+)\)\)$", readme, re.MULTILINE)
     assert sorted(listed) == sorted((known_issue(it), it.name) for it in scripts("open"))
 
 
