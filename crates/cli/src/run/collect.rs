@@ -263,7 +263,7 @@ fn branch_alone(folder: &Path, submitted: Option<&Episode>, branch: u32) -> Resu
     let Some((submitted, branch)) =
         submitted.and_then(|episode| Some((episode, episode.branches.get(branch as usize)?)))
     else {
-        return Some(ran)
+        return Some(ran.with_one_seed())
             .filter(|ran| ran.as_branch.iter().any(|fork| !fork.is_to_own_seed()))
             .ok_or("it ended before its fork");
     };
@@ -273,5 +273,5 @@ fn branch_alone(folder: &Path, submitted: Option<&Episode>, branch: u32) -> Resu
     alone.as_branch.retain(|fork| !fork.is_to_own_seed());
     alone.as_branch.iter_mut().zip(own).for_each(|(fork, taken)| fork.seed = taken.seed);
     alone.as_branch.splice(..0, shared);
-    Ok(Episode { members: ran.members, seed: ran.seed, date_ns: ran.date_ns, ..alone })
+    Ok(Episode { members: ran.members, seed: ran.seed, date_ns: ran.date_ns, ..alone }.with_one_seed())
 }

@@ -8,7 +8,7 @@ use crate::exit::{Failure, Result};
 use itertools::Itertools;
 pub use lockstep_api::results::RECORD;
 use lockstep_api::{
-    ClusterId, Record, Report,
+    ClusterId, FailureKind, Record, Report,
     results::{self, RECORD_VERSION},
     saved,
 };
@@ -64,10 +64,10 @@ impl ResultFolder {
         self.write(FINDING, serde_json::to_string_pretty(&file)? + "\n")
     }
 
-    /// The test whose failure it is a finding of, if any.
-    pub fn failed_test(&self) -> Option<String> {
-        let file: serde_json::Value = serde_json::from_slice(&std::fs::read(self.0.join(FINDING)).ok()?).ok()?;
-        file["finding"]["failure"]["test"].as_str().map(str::to_owned)
+    /// The failure that it is a finding of, if it is one. Its run may have had others.
+    pub fn found_failure(&self) -> Option<FailureKind> {
+        let mut file: serde_json::Value = serde_json::from_slice(&std::fs::read(self.0.join(FINDING)).ok()?).ok()?;
+        serde_json::from_value(file.pointer_mut("/finding/failure")?.take()).ok()
     }
 
     pub fn is_finding(&self) -> bool {

@@ -9,7 +9,7 @@ use crate::{
     print::{Printer, counted},
 };
 use futures_util::{TryFutureExt, TryStreamExt};
-use lockstep_api::{Client, KeepPasses, Outcome, Submission, Verdict, word};
+use lockstep_api::{Cause, Client, KeepPasses, Outcome, Submission, Verdict, word};
 use lockstep_episode::Episode;
 use lockstep_search::{failure::alike, why::Inquiry};
 use std::path::PathBuf;
@@ -36,7 +36,10 @@ impl Why {
         } else if let Some(why) = &report.not_replayable {
             return refuse(format!("it cannot be replayed: {why}"));
         }
-        let Some(failure) = report.failures.first() else { return refuse("an earlier version recorded it".into()) };
+        let found = if let Results::Folder(folder) = &run { folder.found_failure() } else { None };
+        let Some(failure) = found.as_ref().or(report.failures.first()) else {
+            return refuse("an earlier version recorded it".into());
+        };
         let mut replay = Episode { spread: None, ..interrupt.or(run.replay()).await? };
         let temporary = if self.farm.is_given() { None } else { Some(temporary_farm(None, &[], interrupt).await?) };
         let client = &temporary.as_ref().map_or_else(|| self.farm.client(), |farm| Ok(farm.client().clone()))?;
@@ -48,10 +51,6 @@ impl Why {
             printer.waiting(format_args!("running {}", counted(tries.len() as u64, "fork")));
             let episodes = tries.iter().map(|tried| inquiry.episode(*tried)).collect();
             for Verdict { episode, report, .. } in self.run_round(client, episodes, interrupt).await? {
-                if report.differed || report.outcome == Outcome::ClusterFailed {
-                    let exit = if report.bad_input { Exit::BAD_INPUT } else { Exit::SERVICE };
-                    return Err(exit.because(format!("a fork got no verdict: {}", report.reason.unwrap_or_default())));
-                }
                 inquiry.hear(tries[episode as usize], report.failures.iter().any(|its| alike(&replay, its, failure)));
             }
         }
@@ -68,10 +67,25 @@ impl Why {
         let count = episodes.len();
         let submission = Submission { jobs: self.jobs, keep_passes: KeepPasses::Report, ..Submission::of(episodes) };
         let id = submit(client, None, &submission, interrupt).await?.id;
-        let verdicts = interrupt.or(client.verdicts(&id, true).try_collect::<Vec<_>>().err_into()).await;
+        let judged = client.verdicts(&id, true).err_into().and_then(|verdict| judged(client, verdict));
+        let verdicts = interrupt.or(judged.try_collect::<Vec<_>>()).await;
         interrupt.or(async { Ok(client.remove_batch(&id).await.ok()) }).await?;
         Some(verdicts?)
             .filter(|all| all.len() == count)
             .ok_or_else(|| Exit::SERVICE.because(format!("batch {id} was cancelled")))
     }
+}
+
+/// Refuses a fork whose checks were not made, since it may be one that fails. Others are incomplete only for want of a fault.
+async fn judged(client: &Client, verdict: Verdict) -> Result<Verdict> {
+    let report = &verdict.report;
+    let is_unchecked = report.outcome == Outcome::Incomplete && {
+        let (_, record) = Results::Farm(client.clone(), verdict.cluster).record().await?;
+        !matches!(record.cause(), Some(Cause::Early | Cause::MissedFault))
+    };
+    if report.differed || is_unchecked || report.outcome == Outcome::ClusterFailed {
+        let exit = if report.bad_input { Exit::BAD_INPUT } else { Exit::SERVICE };
+        return Err(exit.because(format!("a fork got no verdict: {}", report.reason.as_deref().unwrap_or_default())));
+    }
+    Ok(verdict)
 }

@@ -21,6 +21,9 @@ pub struct SearchSettings {
 pub struct RetrySettings {
     /// The failed run's record. Its members' signs tell at which lines the faults came.
     pub record: Record,
+    /// Which of that run's failures is meant. Without it a retry is about all that are not muted, and a shrink about the first.
+    #[serde(default)]
+    pub failure: Option<FailureKind>,
     /// How many runs each of the two episodes gets. Without it 30, and up to 300 while the first fails too seldom to tell.
     #[schema(minimum = 1, maximum = 1000)]
     pub runs: Option<u32>,

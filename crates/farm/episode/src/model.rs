@@ -82,6 +82,9 @@ pub struct Episode {
     /// Note in the record when each shape of line was printed, for a search to go by.
     #[serde(default)]
     pub signs: bool,
+    /// Shapes of line, each with a time. No line of that shape near that time is left out of the signs.
+    #[serde(default)]
+    pub cues: Vec<(u32, u64)>,
     /// In time order. At each, the cluster becomes that branch as a copy would, though it is not copied.
     #[serde(default)]
     pub as_branch: Vec<ForkPoint>,
@@ -362,6 +365,7 @@ impl Episode {
             branches: Vec::new(),
             sweeps: Vec::new(),
             signs: false,
+            cues: Vec::new(),
             as_branch: Vec::new(),
             follow: None,
         }
@@ -444,6 +448,7 @@ impl Episode {
             sweeps: Vec::new(),
             as_branch: self.as_branch.iter().cloned().chain([fork]).collect(),
             follow: self.follow.clone(),
+            cues: self.cues.clone(),
             ..*self
         }
     }

@@ -27,6 +27,7 @@ impl Episode {
             sweeps: self.sweeps.clone(),
             as_branch: self.as_branch.clone(),
             follow: self.follow.clone(),
+            cues: self.cues.clone(),
             ..*self
         }
     }

@@ -63,6 +63,7 @@ impl Past {
             branches,
             sweeps,
             signs,
+            cues: Vec::new(),
             as_branch,
             follow,
             mute,

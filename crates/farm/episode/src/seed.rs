@@ -29,3 +29,21 @@ pub fn trunk_seed(seed: u64, trunk: u16) -> u64 {
     let mark = derive_seed(0, &label) & MARK;
     if trunk == 0 || seed & MARK == mark { seed } else { derive_seed(seed, &label) & !MARK | mark }
 }
+
+impl crate::Episode {
+    /// The same run, with all its chance derived from `seed`, so that another seed gives other chance after each fork too.
+    ///
+    /// A branch that grew from another episode's trunk has a seed in its fork, which replaces the run's.
+    pub fn with_one_seed(mut self) -> Self {
+        let mut seed = self.seed.unwrap_or(0);
+        for mut fork in std::mem::take(&mut self.as_branch) {
+            let (next, is_branch) = (fork.next_seed(seed), !fork.is_to_own_seed());
+            let own = fork.seed.take_if(|_| is_branch);
+            self.as_branch
+                .extend(own.map(|own| crate::ForkPoint::to_own_seed([seed, own], fork.at_ns, fork.after_faults)));
+            self.as_branch.push(fork);
+            seed = next;
+        }
+        self
+    }
+}

@@ -28,6 +28,13 @@ impl Episode {
         Some(self.origin_ns(setup_ns)?.saturating_add(at.0))
     }
 
+    pub fn cues_in_cluster_time(&self, setup_ns: Option<u64>) -> Vec<(u32, u64)> {
+        self.cues
+            .iter()
+            .filter_map(|(shape, at_ns)| Some((*shape, self.cluster_time_ns(PlanNs(*at_ns), setup_ns)?)))
+            .collect()
+    }
+
     pub fn fork_time(&self, branch: &Branch) -> PlanNs {
         PlanNs(self.fork_time_ns(branch))
     }
@@ -43,6 +50,7 @@ impl Episode {
             faults.retain(|fault| fault.at_ns < limit_ns);
         };
         self.branches.iter_mut().map(|branch| &mut branch.faults).chain([&mut self.faults]).for_each(delay);
+        self.cues.iter_mut().for_each(|(_, at_ns)| *at_ns = at_ns.saturating_add(setup_ns));
         for at_ns in self.as_branch.iter_mut().map(|fork| &mut fork.at_ns).chain(&mut self.fork_at_ns) {
             *at_ns = (*at_ns + setup_ns).min(limit_ns - 1);
         }

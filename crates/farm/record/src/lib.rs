@@ -18,6 +18,7 @@ mod assertion;
 pub mod cases;
 mod cause;
 pub mod coverage;
+mod focus;
 mod histogram;
 pub mod history;
 mod last_words;

@@ -2,8 +2,11 @@
 //!
 //! A line's shape is its words without its numbers and ids, so the lines of one print statement share a shape.
 
+pub use crate::focus::Focus;
+
 use crate::{
     Complaint, EventKind, Record, cases,
+    focus::Focusing,
     last_words::LastWords,
     output::{Line, Lines},
 };
@@ -54,7 +57,7 @@ pub struct Sign {
 }
 
 /// Gives each of a record's members its signs, from the output in a folder. One with no files there printed nothing.
-pub fn read_all(folder: &Path, record: &mut Record) -> io::Result<()> {
+pub fn read_all(folder: &Path, record: &mut Record, focus: Focus) -> io::Result<()> {
     let faults = record.events.iter().filter(|event| event.kind == EventKind::Fault);
     let faults_ns: Vec<_> = faults.map(|event| event.at_ns).collect();
     for member in &mut record.members {
@@ -64,7 +67,7 @@ pub fn read_all(folder: &Path, record: &mut Record) -> io::Result<()> {
             let lines = opened.into_iter().flatten().map_while(|line| line.map_err(|it| trouble.set(Some(it))).ok());
             lines.map(Line::untagged)
         };
-        let lines = noted(lines, &faults_ns, record.clock_ns);
+        let lines = noted(lines, &faults_ns, record.clock_ns, focus);
         if let Some(error) = trouble.take().filter(|error| error.kind() != io::ErrorKind::NotFound) {
             return Err(unreadable(&member.name, &error));
         }
@@ -169,34 +172,51 @@ impl Seen {
 }
 
 /// Reads a member's lines, twice. `faults_ns` has the times of the cluster's faults, in order.
-fn noted<Lines: Iterator<Item = Line>>(lines: impl Fn() -> Lines, faults_ns: &[u64], end_ns: u64) -> Vec<Sign> {
+fn noted<Lines: Iterator<Item = Line>>(
+    lines: impl Fn() -> Lines,
+    faults_ns: &[u64],
+    end_ns: u64,
+    focus: Focus,
+) -> Vec<Sign> {
     let (shapes, mut seen) = (without_random_words(lines()), HashMap::<u32, Seen>::new());
-    let mut signs = Vec::new();
+    let (mut signs, mut focusing) = (Vec::new(), Focusing::new(focus));
     let faults_by = |at_ns| faults_ns.partition_point(|fault_ns| *fault_ns <= at_ns);
-    let mut lines = lines().filter(|line| !line.text.trim_ascii().is_empty()).peekable();
-    while let Some(line) = lines.next() {
-        let (at_ns, next_ns) = (line.at_ns, lines.peek().map_or(end_ns, |next| next.at_ns));
+    let mut lines = lines().filter(|line| !line.text.trim_ascii().is_empty()).enumerate().peekable();
+    while let Some((number, line)) = lines.next() {
+        let (at_ns, next_ns) = (line.at_ns, lines.peek().map_or(end_ns, |(_, next)| next.at_ns));
         let (words, numbers) = split(&line.text);
         let whole = join(words.iter());
         let shape = shapes.get(&whole).copied().unwrap_or(whole);
         if seen.len() < MAX_REMEMBERED {
             let (seen, faults) = (seen.entry(shape).or_default(), faults_by(at_ns));
             // The last line before a fault tells what the fault interrupted.
-            let wanted = seen.add(faults, &numbers) || faults != faults_by(next_ns);
+            let is_last = faults != faults_by(next_ns);
+            let wanted = seen.add(faults, &numbers) || is_last;
+            let sign = Sign { at_ns, quiet_ns: next_ns.saturating_sub(at_ns), shape, numbers };
+            focusing.add(number, &sign, is_last);
             if wanted && signs.len() < MAX_SIGNS * if seen.lines == 1 { 2 } else { 1 } {
-                signs.push(Sign { at_ns, quiet_ns: next_ns.saturating_sub(at_ns), shape, numbers });
+                signs.push((number, sign));
             }
         }
     }
-    signs
+    focusing.with(signs)
 }
 
 impl Signs {
     /// Those of a member that left only these lines.
     pub fn read<Lines: Iterator<Item = Line>>(lines: impl Fn() -> Lines, faults_ns: &[u64], end_ns: u64) -> Self {
+        Self::read_with(lines, faults_ns, end_ns, Focus::Cues(&[]))
+    }
+
+    pub fn read_with<Lines: Iterator<Item = Line>>(
+        lines: impl Fn() -> Lines,
+        faults_ns: &[u64],
+        end_ns: u64,
+        focus: Focus,
+    ) -> Self {
         let mut last_words = LastWords::default();
         lines().for_each(|line| last_words.add(&line));
-        Self::new(noted(lines, faults_ns, end_ns), last_words.complaints())
+        Self::new(noted(lines, faults_ns, end_ns, focus), last_words.complaints())
     }
 
     fn of_complaints(folder: &Path, member: &str) -> io::Result<Self> {
@@ -259,11 +279,11 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let member = crate::MemberRecord { name: "m".to_owned(), ..Default::default() };
         let mut record = Record { members: vec![member], ..Record::default() };
-        read_all(folder.path(), &mut record).unwrap();
+        read_all(folder.path(), &mut record, Focus::Faults).unwrap();
         for name in Stream::BOTH.map(|it| it.file_name("m")).into_iter().chain([crate::output::index_file_name("m")]) {
             std::fs::write(folder.path().join(name), "not what any of these files begins with").unwrap();
         }
-        read_all(folder.path(), &mut record).unwrap_err();
+        read_all(folder.path(), &mut record, Focus::Faults).unwrap_err();
     }
 
     #[test]

@@ -66,7 +66,7 @@ impl Search {
                 let is_wanted = |own: &_| self.wanted.as_ref().is_none_or(|it| failure::same(&self.base, it, own));
                 let (failure, bounds) = (failure::all(record).into_iter().find(is_wanted), Bounds::of(&run.plan));
                 self.status.other_failures += u64::from(failure.is_none() && !failure::all(record).is_empty());
-                failure.is_some_and(|failure| self.add_failure(Failed::new(run, failure, record), bounds, elapsed))
+                self.add_failures(&run, Vec::from_iter(failure), record, &bounds, elapsed)
             }
             (Purpose::Explore { sweep }, None) => self.hear_of_verdict(elapsed, sweep, run, record),
             (Purpose::Explore { sweep }, Some(lack)) => {
@@ -93,7 +93,7 @@ impl Search {
     /// A try that fails in a new way is a finding of its own, unless it lacks faults that the episode always has.
     fn hear_of_try(&mut self, elapsed: Duration, finding: usize, ticket: Ticket, run: Run, record: &Record) -> bool {
         self.status.shrink_runs += 1;
-        let new = self.tally.first_unmuted(record).filter(|failure| !self.knows(failure));
+        let new = self.tally.unmuted(record).find(|failure| !self.knows(failure));
         let (shrinker, faults) = (&mut self.found[finding].shrinker, Span::flatten(&run.plan.spans));
         let (bounds, is_best) = (shrinker.bounds().clone(), shrinker.hear(&self.base, ticket, run.clone(), record));
         let Some(failure) = new else { return is_best };
@@ -126,13 +126,10 @@ impl Search {
         self.tally.note_trees(&self.base, record);
         if matches!(record.outcome, Some(Outcome::Fail | Outcome::Timeout)) {
             self.explorer.edges.add_failure(record);
-            let Some(failure) = self.tally.sift(record) else { return false };
-            // A test that only fails along with another gets a finding too.
-            let is_new_test = |own: &FailureKind| own.test.is_some() && !self.knows(own) && self.has_room();
-            let failure = self.tally.unmuted(record).find(is_new_test).unwrap_or(failure);
-            self.tally.outcomes.failed += 1;
-            let failed = Failed::new(run.with_faults_of(&self.base), failure, record);
-            return self.add_failure(failed, self.explorer.bounds(sweep), elapsed);
+            let failures = failure::distinct(&self.base, self.tally.sift(record));
+            self.tally.outcomes.failed += u64::from(!failures.is_empty());
+            let run = run.with_faults_of(&self.base);
+            return self.add_failures(&run, failures, record, &self.explorer.bounds(sweep), elapsed);
         }
         self.tally.add_pass(record, record.outcome == Some(Outcome::Pass));
         let is_state = self.explorer.hear(&self.base, sweep, run, record);
@@ -148,20 +145,31 @@ impl Search {
         is_state
     }
 
-    fn add_failure(&mut self, failed: Failed, bounds: Bounds, elapsed: Duration) -> bool {
-        let failure = &failed.failure;
-        if let Some(found) =
-            self.found.iter_mut().find(|found| failure::alike(&self.base, &found.finding.failure, failure))
-        {
-            found.finding.count += 1;
-            return found.shrinker.offer(&self.base, failed);
+    /// Counts each failure of a run, and says whether to keep the run.
+    fn add_failures(
+        &mut self,
+        run: &Run,
+        failures: Vec<FailureKind>,
+        record: &Record,
+        bounds: &Bounds,
+        elapsed: Duration,
+    ) -> bool {
+        let (mut keep, mut is_counted) = (false, failures.is_empty());
+        for failure in failures {
+            let known =
+                self.found.iter().position(|found| failure::alike(&self.base, &found.finding.failure, &failure));
+            let failed = Failed::new(run.clone(), failure, record);
+            is_counted |= known.is_some() || self.has_room();
+            if let Some(found) = known.map(|place| &mut self.found[place]) {
+                found.finding.count += 1;
+                keep |= found.shrinker.offer(&self.base, failed);
+            } else if self.has_room() {
+                self.add_finding(failed, bounds.clone(), elapsed, 1);
+                keep = true;
+            }
         }
-        let has_room = self.has_room();
-        match has_room {
-            true => self.add_finding(failed, bounds, elapsed, 1),
-            false => self.status.other_failures += 1,
-        }
-        has_room
+        self.status.other_failures += u64::from(!is_counted);
+        keep
     }
 
     fn knows(&self, failure: &FailureKind) -> bool {

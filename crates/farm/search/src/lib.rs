@@ -5,6 +5,7 @@
 
 mod conclusion;
 mod drawn;
+mod edits;
 mod explore;
 pub mod failure;
 mod hearing;
@@ -162,11 +163,16 @@ impl Search {
     /// Makes it about the failure that a run of `old` had: a retry with the programs of `new`, or else a shrink.
     pub fn retrying(mut self, old: &Episode, new: &Episode, settings: &RetrySettings) -> Self {
         self.watch.hear_of_verdict(Duration::from_nanos(settings.record.wall_ns));
-        let failure =
-            self.tally.first_unmuted(&settings.record).or_else(|| failure::all(&settings.record).into_iter().next());
-        match self.settings.goal {
-            Goal::Retry => Self { retry: failure.map(|failure| Retry::new(old, new, settings, failure)), ..self },
-            _ => Self { wanted: failure, ..self },
+        let all = failure::all(&settings.record);
+        let named = settings.failure.as_ref().and_then(|named| failure::meant(old, &all, named)).cloned();
+        let choices = [Vec::from_iter(named), self.tally.unmuted(&settings.record).collect(), all];
+        let mut meant =
+            failure::distinct(old, choices.into_iter().find(|it| !it.is_empty()).unwrap_or_default()).into_iter();
+        match (self.settings.goal, meant.next()) {
+            (Goal::Retry, Some(first)) => {
+                Self { retry: Some(Retry::new(old, new, settings, first, meant.collect())), ..self }
+            }
+            (_, wanted) => Self { wanted, ..self },
         }
     }
 

@@ -71,18 +71,14 @@ impl Tally {
         self.muted_passes += 1;
     }
 
-    pub fn first_unmuted(&self, record: &Record) -> Option<FailureKind> {
-        self.unmuted(record).next()
-    }
-
     pub fn unmuted(&self, record: &Record) -> impl Iterator<Item = FailureKind> {
         failure::all(record).into_iter().filter(|failure| self.pattern(&failure::messages(failure)).is_none())
     }
 
     /// The same, but a run that failed only in muted ways is counted as muted.
-    pub fn sift(&mut self, record: &Record) -> Option<FailureKind> {
-        let unmuted = self.first_unmuted(record);
-        if let Some(muted) = failure::all(record).first().filter(|_| unmuted.is_none()) {
+    pub fn sift(&mut self, record: &Record) -> Vec<FailureKind> {
+        let unmuted = Vec::from_iter(self.unmuted(record));
+        if let Some(muted) = failure::all(record).first().filter(|_| unmuted.is_empty()) {
             self.mute(&failure::messages(muted));
         }
         unmuted

@@ -113,16 +113,11 @@ impl Shrink {
             let mut episode = Episode { spread: None, ..folder.replay()? };
             episode.follow.take_if(|_| record.not_replayable.is_some());
             // With no recording to hold it to, a run may fail in some other way. And several tests may fail in one.
-            let must_tell = episode.follow.is_none() || folder.failed_test().is_some();
-            let failed = must_tell.then(|| with_signs(&folder, record)).transpose()?;
+            let must_tell = episode.follow.is_none() || folder.found_failure().is_some();
+            let retry = must_tell.then(|| settings(&folder, record, None)).transpose()?;
             let episodes = vec![destination.spare(folder.path(), episode, "shrunk")?];
             let search = SearchSettings { goal: Goal::Shrink, for_ns: self.for_ns };
-            Ok(Plan {
-                episodes,
-                results: Some(folder),
-                search,
-                retry: failed.map(|record| RetrySettings { record, runs: None }),
-            })
+            Ok(Plan { episodes, results: Some(folder), search, retry })
         };
         self.shared.run(plan, self.out, printer).await
     }
@@ -133,12 +128,12 @@ impl Retry {
         let Self { folder, file, runs, for_ns, out, shared, overrides } = self;
         let plan = async |_: &Destination| {
             let (folder, record) = failed_run(&folder)?;
-            let record = with_signs(&folder, record)?;
+            let retry = Some(settings(&folder, record, runs)?);
             let old = folder.replay()?;
             let old = Episode { spread: None, follow: None, ..old.clone() }.named(&old.name);
             let mut new = plan::load_all(&[file.into()], &overrides, shared.place.programs()).await?.remove(0);
             new.branches.retain(|_| new.sweeps.is_empty());
-            let (search, retry) = (SearchSettings { goal: Goal::Retry, for_ns }, Some(RetrySettings { record, runs }));
+            let search = SearchSettings { goal: Goal::Retry, for_ns };
             Ok(Plan { episodes: vec![old, new], results: Some(folder), search, retry })
         };
         shared.run(plan, out, printer).await
@@ -154,18 +149,10 @@ struct Plan {
     retry: Option<RetrySettings>,
 }
 
-/// A plain run has no lines among its signs, and an earlier version read them by other rules.
-fn with_signs(folder: &ResultFolder, mut record: Record) -> Result<Record> {
-    let is_current = |signs: &signs::Signs| signs.complaints.is_empty() == signs.lines.is_empty();
-    if !record.members.iter().all(|member| member.signs.as_ref().is_some_and(is_current)) {
-        signs::read_all(folder.path(), &mut record).map_err(Failure::bad_path(folder.path()))?;
-    }
-    // The first failure is the one to check.
-    let test = folder.failed_test();
-    for signs in record.members.iter_mut().flat_map(|member| &mut member.signs).filter(|_| test.is_some()) {
-        signs.complaints.sort_by_key(|complaint| complaint.test != test);
-    }
-    Ok(record)
+/// The signs are read anew: a run notes too few lines, and an earlier version read them by other rules.
+fn settings(folder: &ResultFolder, mut record: Record, runs: Option<u32>) -> Result<RetrySettings> {
+    signs::read_all(folder.path(), &mut record, signs::Focus::Faults).map_err(Failure::bad_path(folder.path()))?;
+    Ok(RetrySettings { record, failure: folder.found_failure(), runs })
 }
 
 /// The results of one run that failed.

@@ -2,6 +2,7 @@
 
 use super::Signature;
 use lockstep_api::{ClusterId, FailureGroup, FailureKind};
+use lockstep_episode::Episode;
 use serde::{Deserialize, Serialize};
 use std::{
     cmp::Reverse,
@@ -18,16 +19,32 @@ impl Fingerprint {
         Signature::of_named(failure).fingerprint()
     }
 
+    /// For one that does not name its member's table.
+    pub(crate) fn within(episode: &Episode, failure: &FailureKind) -> Self {
+        Signature::of(episode, failure).fingerprint()
+    }
+
+    pub(crate) fn in_any_build(self) -> Self {
+        Self(self.0, 0)
+    }
+
     /// Whether a failure that is among `now` was among `earlier` too. An edit may have moved its line, but not from a line
-    /// that still fails.
+    /// that still fails. If more lines have come than gone, any of them may be new, so none counts as known.
     pub fn is_in(self, earlier: &BTreeSet<Self>, now: &BTreeSet<Self>) -> bool {
         self.find_in(earlier, now).is_some()
     }
 
     /// Which of them it was.
     pub fn find_in(self, earlier: &BTreeSet<Self>, now: &BTreeSet<Self>) -> Option<Self> {
-        let moved = || earlier.range(Self(self.0, 0)..=Self(self.0, u32::MAX)).find(|old| !now.contains(old));
-        earlier.get(&self).or_else(moved).copied()
+        let only_in = |these: &BTreeSet<Self>, those: &BTreeSet<Self>| {
+            Vec::from_iter(
+                these.range(Self(self.0, 0)..=Self(self.0, u32::MAX)).filter(|it| !those.contains(it)).copied(),
+            )
+        };
+        earlier.get(&self).copied().or_else(|| {
+            let (gone, come) = (only_in(earlier, now), only_in(now, earlier));
+            come.iter().position(|it| *it == self).filter(|_| come.len() <= gone.len()).map(|nth| gone[nth])
+        })
     }
 }
 

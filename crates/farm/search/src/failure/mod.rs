@@ -5,6 +5,7 @@ mod wording;
 
 pub use groups::{Fingerprint, Groups, compare};
 
+use itertools::Itertools;
 use lockstep_api::FailureKind;
 use lockstep_episode::Episode;
 use lockstep_record::{Cause, Complaint, Outcome, Record};
@@ -125,6 +126,17 @@ pub fn alike_in_any_build(episode: &Episode, one: &FailureKind, other: &FailureK
 
 pub fn same(episode: &Episode, one: &FailureKind, other: &FailureKind) -> bool {
     one.member == other.member && alike(episode, one, other)
+}
+
+/// The first of each signature. Subtests may differ only in their values.
+pub(crate) fn distinct(episode: &Episode, failures: Vec<FailureKind>) -> Vec<FailureKind> {
+    failures.into_iter().unique_by(|failure| Signature::of(episode, failure)).collect()
+}
+
+/// Which of a run's failures a finding of that run is about. An earlier version may have worded it otherwise.
+pub fn meant<'a>(episode: &Episode, all: &'a [FailureKind], named: &FailureKind) -> Option<&'a FailureKind> {
+    let of_its_check = all.iter().rev().filter(|own| (&own.test, &own.assertion) == (&named.test, &named.assertion));
+    of_its_check.max_by_key(|own| (alike(episode, own, named), own.message == named.message, own.place == named.place))
 }
 
 /// What a pattern of `mute` is matched against.

@@ -2,24 +2,29 @@
 //!
 //! Other programs, or another seed, reach those moments at other times. So a *trial* goes fault by fault. It runs with the
 //! faults that it has placed, looks in that run for the next one's moment, and follows the run up to there.
+//!
+//! That the old programs fail shows that the aim is good for them, and not that it is for the new ones. So a trial of those
+//! goes on with every other plan that the faults could have, and passes only if all of them do.
 
+mod cues;
+mod side;
 mod target;
 
 use crate::{
-    failure,
+    failure::{self, Fingerprint},
     run::{Ancestor, Job, Plan, Run, could_not_follow, lack_of_verdict},
 };
 use lockstep_api::{ClusterId, Conclusion, FailureKind, Finding, Rate, Retried, RetrySettings};
 use lockstep_episode::{Episode, derive_seed, mutes, units::format_duration};
 use lockstep_record::{Cause, Record};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, VecDeque};
+use side::Side;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use target::{Aimed, Target};
 
 const MAX_RUNS: u32 = 1000;
 /// The least and most runs, unless the user says.
 const DEFAULT_RUNS: [u32; 2] = [30, 300];
-const MAX_OTHER_FAILURES: usize = 20;
 /// A fix is shown if chance would give its figures no more often than this.
 const SIGNIFICANCE: f64 = 0.05;
 const ROUNDING: f64 = 1e-9;
@@ -28,6 +33,15 @@ const ROUNDING: f64 = 1e-9;
 pub struct Retry {
     target: Target,
     failure: FailureKind,
+    /// The run's other failures, if nobody said which is meant.
+    #[serde(default)]
+    also: Vec<FailureKind>,
+    /// The failures that have come in one run with it, and so do not hide it.
+    #[serde(default)]
+    companions: BTreeSet<Fingerprint>,
+    /// The failures of each trial of the new programs that met all its faults, and failed only in other ways.
+    #[serde(default)]
+    otherwise: Vec<BTreeSet<Fingerprint>>,
     /// With the old programs, and with the new.
     sides: [Side; 2],
     /// The least and most that each gets.
@@ -40,25 +54,19 @@ pub struct Retry {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Side {
-    /// With no faults.
-    episode: Episode,
-    rate: Rate,
-    /// One for each way in which it failed.
-    failures: Vec<Finding>,
-    /// By the places of those.
-    #[serde(default)]
-    plans: BTreeMap<usize, Plan>,
-    /// For each fault that has a cue, how often it was placed, and how often on that cue.
-    #[serde(default)]
-    aims: BTreeMap<usize, [u64; 2]>,
-}
-
-#[derive(Serialize, Deserialize)]
 struct Trial {
     aimed: Aimed,
     /// Its last run, and how far the next one is the same.
     follow: Option<Ancestor>,
+    /// The same of the plans that it has yet to go on with.
+    #[serde(default)]
+    later: Vec<(Aimed, Option<Ancestor>)>,
+    /// The other ways in which it has failed.
+    #[serde(default)]
+    others: BTreeSet<Fingerprint>,
+    /// One of those kept a fault from acting.
+    #[serde(default)]
+    was_cut_short: bool,
 }
 
 impl Retry {
@@ -80,9 +88,16 @@ impl Retry {
     }
 
     /// [`Retry::refusal`] must have nothing against them.
-    pub fn new(old: &Episode, new: &Episode, settings: &RetrySettings, failure: FailureKind) -> Self {
+    pub fn new(
+        old: &Episode,
+        new: &Episode,
+        settings: &RetrySettings,
+        failure: FailureKind,
+        also: Vec<FailureKind>,
+    ) -> Self {
         // The old programs must get as far as they did then. Neither side goes past the failure itself.
-        let is_other = |pattern: &String| !failure::messages(&failure).iter().any(|message| mutes(pattern, message));
+        let messages = || also.iter().chain([&failure]).flat_map(failure::messages);
+        let is_other = |pattern: &String| !messages().any(|message| mutes(pattern, message));
         let side = |episode: &Episode, mut mute: Vec<String>| {
             mute.retain(is_other);
             let (faults, branches, sweeps) = Default::default();
@@ -100,12 +115,15 @@ impl Retry {
                 signs: true,
                 ..episode.clone()
             };
-            Side { episode, rate: Rate::default(), failures: Vec::new(), plans: BTreeMap::new(), aims: BTreeMap::new() }
+            Side::new(episode)
         };
         let sides = [side(old, old.mute.clone()), side(new, failure::patterns(new))];
         Self {
             target: Target::new(old, new, &settings.record),
             failure,
+            also,
+            companions: in_any_build(old, &failure::all(&settings.record)).collect(),
+            otherwise: Vec::new(),
             sides,
             runs: settings.runs.map_or(DEFAULT_RUNS, |runs| [runs; 2]),
             trials_begun: 0,
@@ -117,10 +135,14 @@ impl Retry {
     /// A trial's number, and its next run.
     pub fn next(&mut self) -> Option<(u32, Job, Plan)> {
         let number = self.ready.pop_front().or_else(|| self.begin())?;
-        let Trial { aimed, follow } = &self.trials[&number];
+        let Trial { aimed, follow, .. } = &self.trials[&number];
         let plan = self.target.plan(aimed);
         let episode = plan.episode(&self.sides[number as usize % 2].episode, u64::MAX);
-        Some((number, Job { episode, follow: *follow }, plan))
+        Some((
+            number,
+            Job { episode: Episode { cues: self.target.next_cues(aimed), ..episode }, follow: *follow },
+            plan,
+        ))
     }
 
     /// Stopping once the old programs have failed often enough is fair: that many failures in a row would be as unlikely
@@ -139,53 +161,88 @@ impl Retry {
         // and any change might pass with it. So it counts only once.
         let (pair, old) = (number / 2, &self.sides[0].episode);
         let seed = old.seed.map(|seed| if pair == 0 { seed } else { derive_seed(seed, &format!("retry {pair}")) });
-        self.trials.insert(number, Trial { aimed: self.target.start(seed), follow: None });
+        let (aimed, (follow, later, others, was_cut_short)) =
+            (self.target.start(seed, number % 2 == 1), Default::default());
+        self.trials.insert(number, Trial { aimed, follow, later, others, was_cut_short });
         Some(number)
     }
 
-    /// Hears how a trial's run ended. `unmuted` gives a failure of it that the user does not know of.
-    pub fn hear(&mut self, number: u32, run: Run, record: &Record, unmuted: impl FnOnce() -> Option<FailureKind>) {
+    /// Hears how a trial's run ended. `unmuted` gives those of its failures that the user does not know of.
+    pub fn hear(&mut self, number: u32, run: Run, record: &Record, unmuted: impl FnOnce() -> Vec<FailureKind>) {
         let Some(mut trial) = self.trials.remove(&number) else { return };
-        let Side { episode, rate, failures, plans, aims } = &mut self.sides[number as usize % 2];
-        let all = failure::all(record);
-        let is_judged = all.is_empty() && lack_of_verdict(episode, record).is_none();
-        let step = (is_judged || !all.is_empty()).then(|| self.target.place_next(&mut trial.aimed, record)).flatten();
+        let (side, has_failed) = (&mut self.sides[number as usize % 2], !failure::all(record).is_empty());
+        if !has_failed && trial.follow.take().is_some() && could_not_follow(record) {
+            return self.go_on(number, trial);
+        } else if !has_failed && lack_of_verdict(&side.episode, record).is_some() {
+            side.rate.no_verdict += 1;
+            return side.rate.no_verdict_reason.clone_from(&record.reason);
+        }
+        let mut next = self.target.place_next(&trial.aimed, record);
         // A run that fails may only have lacked the next fault, which starts a server again, say. And a killed verdict
         // member ends a run at once if no fault is to start it.
-        let step = step.filter(|step| is_judged || step.at_ns <= run.end_ns || record.cause() == Some(Cause::Killed));
-        if !all.is_empty() && step.is_none() {
-            let it = all.into_iter().find(|failure| failure::alike_in_any_build(episode, failure, &self.failure));
-            let is_it = it.is_some();
-            *if is_it { &mut rate.failed } else { &mut rate.failed_otherwise } += 1;
-            let Some(failure) = it.or_else(unmuted) else { return };
-            if let Some(known) = failures.iter_mut().find(|known| failure::alike(episode, &known.failure, &failure)) {
-                known.count += 1;
-            } else if is_it || failures.len() < MAX_OTHER_FAILURES {
-                failures.push(run.finding(failure));
-                plans.insert(failures.len() - 1, run.plan);
+        let is_late =
+            |(at_ns, _): &mut (u64, Aimed)| has_failed && *at_ns > run.end_ns && record.cause() != Some(Cause::Killed);
+        let has_ended = next.extract_if(.., is_late).count() > 0 || next.is_empty();
+        let goes_on_by_cue = next.iter().any(|(_, aimed)| aimed.is_by_cue());
+        if goes_on_by_cue {
+            let (nth, sightings) = self.target.sightings(&trial.aimed, record);
+            side.note_sightings(nth, &sightings);
+        } else if trial.aimed.is_by_cue() {
+            match self.target.first_missed(&trial.aimed, &side.episode, record) {
+                Some(missed) if !has_failed => {
+                    let (line, at) =
+                        (missed.action.to_line(&side.episode.member_names()), format_duration(missed.at_ns));
+                    side.rate.no_verdict += 1;
+                    side.rate.no_verdict_reason =
+                        Some(format!("the fault `{line}` at {at} came after the verdict, or did nothing"));
+                    return;
+                }
+                missed => trial.was_cut_short = missed.is_some() || !self.target.is_whole(&trial.aimed),
             }
-        } else if trial.follow.take().is_some() && could_not_follow(record) {
-            self.go_on(number, trial);
-        } else if lack_of_verdict(episode, record).is_some() {
-            rate.no_verdict += 1;
-            rate.no_verdict_reason.clone_from(&record.reason);
-        } else if let Some(step) = step {
-            rate.cued_faults += u32::from(step.found_cue.is_some());
-            rate.cues_found += u32::from(step.found_cue == Some(true));
-            if step.found_cue.is_some() {
-                let [placed, on_cue] = aims.entry(step.nth).or_default();
-                (*placed, *on_cue) = (*placed + 1, *on_cue + u64::from(step.is_on_cue));
-            }
-            self.target.place_plain_ones(&mut trial.aimed);
-            trial.follow = run.follow_until(step.at_ns.min(run.end_ns));
-            self.go_on(number, trial);
-        } else if let Some(missed) = self.target.first_missed(&trial.aimed, episode, record) {
-            let (line, at) = (missed.action.to_line(&episode.member_names()), format_duration(missed.at_ns));
-            rate.no_verdict += 1;
-            rate.no_verdict_reason = Some(format!("the fault `{line}` at {at} came after the verdict, or did nothing"));
-        } else {
-            rate.passed += 1;
         }
+        if has_failed && has_ended && self.hear_of_failures(number, &mut trial, &run, record, unmuted()) {
+            return self.sides[number as usize % 2].rate.failed += 1;
+        }
+        trial
+            .later
+            .extend(next.into_iter().rev().map(|(at_ns, aimed)| (aimed, run.follow_until(at_ns.min(run.end_ns)))));
+        let rate = &mut self.sides[number as usize % 2].rate;
+        match trial.later.pop() {
+            Some((aimed, follow)) => self.go_on(number, Trial { aimed, follow, ..trial }),
+            None if trial.others.is_empty() => rate.passed += 1,
+            None => {
+                rate.failed_otherwise += 1;
+                self.otherwise.extend((number % 2 == 1 && !trial.was_cut_short).then_some(trial.others));
+            }
+        }
+    }
+
+    /// Notes each failure of a run, and says whether it failed in the way that the retry is about.
+    fn hear_of_failures(
+        &mut self,
+        number: u32,
+        trial: &mut Trial,
+        run: &Run,
+        record: &Record,
+        unmuted: Vec<FailureKind>,
+    ) -> bool {
+        let side = &mut self.sides[number as usize % 2];
+        let all = failure::distinct(&side.episode, failure::all(record));
+        let mut recurring = 0;
+        for wanted in self.also.iter().chain([&self.failure]) {
+            recurring += usize::from(all.iter().any(|own| failure::alike_in_any_build(&side.episode, own, wanted)));
+        }
+        // Of several, the old programs must show each, and the new ones none.
+        let is_it = recurring > if number % 2 == 1 { 0 } else { self.also.len() };
+        if is_it { &mut self.companions } else { &mut trial.others }.extend(in_any_build(&side.episode, &all));
+        for own in all {
+            let is_wanted =
+                self.also.iter().chain([&self.failure]).any(|it| failure::alike_in_any_build(&side.episode, &own, it));
+            if is_wanted || unmuted.contains(&own) {
+                side.note_failure(run, own, is_wanted);
+            }
+        }
+        is_it
     }
 
     fn go_on(&mut self, number: u32, trial: Trial) {
@@ -221,36 +278,38 @@ impl Retry {
 
     /// The runs whose results it needs.
     pub fn runs(&self) -> impl Iterator<Item = ClusterId> {
-        let followed = self.trials.values().filter_map(|trial| Some(trial.follow?.cluster));
+        let followed = self.trials.values().flat_map(|trial| trial.later.iter().map(|it| it.1).chain([trial.follow]));
+        let followed = followed.flatten().map(|ancestor| ancestor.cluster);
         followed.chain(self.findings().iter().map(|finding| finding.cluster))
-    }
-
-    /// The first fault that came on its cue less than half as often with the new programs. They were not put to that test.
-    fn first_off_cue(&self) -> Option<usize> {
-        let [old, new] = &self.sides;
-        let is_off = |(nth, [placed, on_cue]): &(&usize, &[u64; 2])| {
-            old.aims.get(nth).is_some_and(|[old_placed, old_on_cue]| 2 * on_cue * old_placed < old_on_cue * placed)
-        };
-        new.aims.iter().find(is_off).map(|(nth, _)| *nth)
     }
 
     pub fn status(&self) -> Retried {
         let [old, new] = &self.sides;
         let (before, mut after) = (old.rate.clone(), new.rate.clone());
-        let chance = chance_of_so_few(&before, &after);
-        let is_new = |own: &Finding| {
-            !old.failures.iter().any(|known| failure::alike_in_any_build(&new.episode, &known.failure, &own.failure))
+        // Another failure may have come in its place, unless the two have been seen together.
+        let beside = self.otherwise.iter().filter(|others| others.is_subset(&self.companions)).count() as u32;
+        let chance_with = |more: u32| {
+            // The old programs' runs then count too, or their rate would seem higher than it is.
+            let passed = before.passed + if more > 0 { before.failed_otherwise } else { 0 };
+            chance_of_so_few(&Rate { passed, ..before.clone() }, &Rate { passed: after.passed + more, ..after.clone() })
         };
+        let (chance, could_have_told) =
+            (chance_with(beside), chance_with(after.failed_otherwise) <= SIGNIFICANCE + ROUNDING);
         let conclusion = if after.failed > 0 {
             Conclusion::StillFails
-        } else if new.failures.iter().any(is_new) {
+        } else if new.fails_otherwise_than(old) {
             Conclusion::FailsOtherwise
         } else if after.no_verdict > 0 {
             Conclusion::NoVerdict
+        } else if chance > SIGNIFICANCE + ROUNDING
+            && could_have_told
+            && after.failed_otherwise > after.passed + 2 * beside
+        {
+            after.no_verdict_reason = Some("most of them failed in another way, which may have come first".to_owned());
+            Conclusion::NoVerdict
         } else if chance > SIGNIFICANCE + ROUNDING {
             Conclusion::TooSeldom
-        } else if let Some(nth) = self.first_off_cue() {
-            let why = format!("fault {} seldom found the line that it followed; keep that line's words", nth + 1);
+        } else if let Some(why) = new.missed_aim(old) {
             after.no_verdict_reason = Some(why);
             Conclusion::NoVerdict
         } else if self.trials.keys().any(|number| number % 2 == 1) {
@@ -259,8 +318,16 @@ impl Retry {
         } else {
             Conclusion::Fixed
         };
-        Retried { failure: self.failure.clone(), before, after, chance, conclusion }
+        let recurs = |it: &&FailureKind| {
+            new.failures.iter().any(|own| failure::alike_in_any_build(&new.episode, &own.failure, it))
+        };
+        let failure = [&self.failure].into_iter().chain(&self.also).find(recurs).unwrap_or(&self.failure).clone();
+        Retried { failure, before, after, chance, conclusion }
     }
+}
+
+fn in_any_build(episode: &Episode, failures: &[FailureKind]) -> impl Iterator<Item = Fingerprint> {
+    failures.iter().map(|failure| Fingerprint::within(episode, failure).in_any_build())
 }
 
 /// Fisher's exact test, one-sided. Runs that failed otherwise or got no verdict say nothing, and are left out.

@@ -1,8 +1,9 @@
 //! The moments at which a failure's faults came, and finding them in another run.
 //!
 //! A moment is a delay after a line, its *cue*. Members of one table may have other roles in the other run, such as who
-//! leads. They are matched by the shapes of line that they have printed so far.
+//! leads. They are matched by the shapes of line that they have printed so far. Both are guesses, so there are several [`Way`]s.
 
+use super::cues::{LANDMARKS_OF_A_FAULT, Landmark, MAX_DELAY_NS, cues, landmarks};
 use crate::{
     failure,
     run::{Plan, lines, met},
@@ -10,15 +11,36 @@ use crate::{
 use lockstep_episode::{Episode, Fault, ForkPoint, Span};
 use lockstep_record::{Record, signs::Sign};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::RangeInclusive};
 
-const SECOND_NS: u64 = 1_000_000_000;
-/// A line that is older than this cued nothing.
-const MAX_DELAY_NS: u64 = 5 * SECOND_NS;
-/// A fix may take a line out, so there are others to go by.
-const CUES_OF_A_FAULT: usize = 3;
 /// A line of another member than was expected, or with other numbers, counts as this much further away.
-const MISMATCH_NS: u64 = 5 * SECOND_NS;
+const MISMATCH_NS: u64 = 5_000_000_000;
+/// Aims that differ by less share their runs.
+const ALIKE_NS: u64 = 1_000_000;
+
+/// How faults are aimed.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum Way {
+    /// By the last line before each, on whichever member now has that role. The old programs' rate comes from this alone.
+    Cue,
+    /// By an earlier and rarer line.
+    Landmark(usize),
+    /// By such a line or else the last, on the very members that they hit.
+    SameMembers(Option<usize>),
+    /// Not at all: they are as they were.
+    Unmoved,
+}
+
+impl Way {
+    fn all() -> Vec<Self> {
+        let landmarks = (0..LANDMARKS_OF_A_FAULT).flat_map(|nth| [Self::Landmark(nth), Self::SameMembers(Some(nth))]);
+        [Self::Cue, Self::Unmoved, Self::SameMembers(None)].into_iter().chain(landmarks).collect()
+    }
+
+    fn cue_alone() -> Vec<Self> {
+        vec![Self::Cue]
+    }
+}
 
 #[derive(Serialize, Deserialize)]
 pub struct Target {
@@ -39,6 +61,8 @@ struct Step {
     forks: Vec<ForkPoint>,
     /// The best first.
     cues: Vec<(u16, Sign)>,
+    #[serde(default)]
+    landmarks: Vec<Landmark>,
     /// The shapes that each member had printed by then.
     printed: Vec<BTreeSet<u32>>,
     /// Whether the failure came about without its start, and without its undoing.
@@ -47,22 +71,35 @@ struct Step {
 }
 
 /// The faults that a trial has placed.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Aimed {
     seed: Option<u64>,
     spans: Vec<Span>,
     /// Who plays each member of the failed run.
     cast: Vec<u16>,
+    /// Those that have agreed on these faults.
+    #[serde(default = "Way::cue_alone")]
+    ways: Vec<Way>,
 }
 
-pub struct Placed {
-    pub at_ns: u64,
-    /// Its place among the faults.
-    pub nth: usize,
-    /// Unless it had none.
-    pub found_cue: Option<bool>,
-    /// It came after the very line that it followed in the failure, and not by way of another.
-    pub is_on_cue: bool,
+/// What became of the line that a fault was to follow.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Sighting {
+    /// It had none.
+    Needless,
+    Found,
+    /// Another served for it.
+    Replaced,
+    /// It came, but only at times at which the fault may not.
+    OutOfReach,
+    Missing,
+}
+
+/// When a fault may come in a run.
+struct Room {
+    /// It then keeps its distance from the one before.
+    usual_ns: u64,
+    times_ns: RangeInclusive<u64>,
 }
 
 fn printed(record: &Record, members: usize, before_ns: u64) -> Vec<BTreeSet<u32>> {
@@ -70,30 +107,22 @@ fn printed(record: &Record, members: usize, before_ns: u64) -> Vec<BTreeSet<u32>
     (0..members as u16).map(|member| shapes(member).collect()).collect()
 }
 
-/// The last lines before a fault, one of each shape. Those of the member that it hit come first.
-fn cues(fault: &Fault, record: &Record) -> Vec<(u16, Sign)> {
-    let recent_ns = fault.at_ns.saturating_sub(MAX_DELAY_NS)..fault.at_ns;
-    let all = record.members.iter().flat_map(|own| lines(record, own.index).iter().map(|line| (own.index, line)));
-    let mut recent = Vec::from_iter(all.filter(|(_, line)| recent_ns.contains(&line.at_ns)).rev());
-    recent.sort_by_key(|(member, line)| (Some(*member) != fault.action.member(), std::cmp::Reverse(line.at_ns)));
-    let mut shapes = BTreeSet::new();
-    recent.retain(|(_, line)| shapes.insert(line.shape));
-    recent.into_iter().take(CUES_OF_A_FAULT).map(|(member, line)| (member, line.clone())).collect()
-}
-
 impl Target {
     pub fn new(old: &Episode, new: &Episode, record: &Record) -> Self {
-        let Plan { mut spans, mut forks, .. } = Plan::of(old);
+        let Plan { mut spans, mut forks, .. } = Plan::of(&old.clone().with_one_seed());
         spans.retain(|span| span.start.at_ns <= record.clock_ns);
         let (start_ns, limit_ns) = (new.fork_at_ns.unwrap_or(0), old.limit_ns.min(new.limit_ns));
         let reach_ns = new.sweeps.iter().map(|sweep| start_ns + sweep.reach_ns());
         let last_ns = spans.iter().map(|span| span.end_ns() + MAX_DELAY_NS).chain(reach_ns).max().unwrap_or(0);
         let window_ns = [spans.first().map_or(0, |first| first.start.at_ns.min(start_ns)), last_ns];
         let met = met(old, record);
+        let starts_ns = Vec::from_iter(spans.iter().map(|span| span.start.at_ns));
+        let since_ns = |at_ns| starts_ns.iter().copied().rfind(|start_ns| *start_ns < at_ns).unwrap_or(0);
         let step = |span: Span| Step {
             was_spared: [!met(&span.start), !span.end.as_ref().is_some_and(&met)],
             forks: forks.extract_if(.., |fork| fork.at_ns == span.start.at_ns).collect(),
             cues: cues(&span.start, record),
+            landmarks: landmarks(&span.start, since_ns(span.start.at_ns), record),
             printed: printed(record, old.members.len(), span.start.at_ns),
             span,
         };
@@ -113,18 +142,21 @@ impl Target {
         faults.filter_map(|(fault, was_spared)| fault.filter(|_| !was_spared)).find(|fault| !met(fault))
     }
 
-    pub fn start(&self, seed: Option<u64>) -> Aimed {
-        let mut aimed = Aimed { seed, spans: Vec::new(), cast: (0..self.tables.len() as u16).collect() };
+    pub fn start(&self, seed: Option<u64>, in_every_way: bool) -> Aimed {
+        let ways = if in_every_way { Way::all() } else { Way::cue_alone() };
+        let mut aimed = Aimed { seed, spans: Vec::new(), cast: (0..self.tables.len() as u16).collect(), ways };
         self.place_plain_ones(&mut aimed);
         aimed
     }
 
-    /// Places the next faults for as long as they need no run: they have no cue, and their members have no peers.
-    pub fn place_plain_ones(&self, aimed: &mut Aimed) {
-        let is_alone = |member: &u16| self.peers(*member).count() == 1;
-        let is_plain = |step: &Step| step.cues.is_empty() && step.span.start.action.members().iter().all(is_alone);
-        while self.steps.get(aimed.spans.len()).is_some_and(is_plain) {
-            self.place_next(aimed, &Record::default());
+    /// Places the next faults for as long as they need no run: they follow no line, and their members have no peers.
+    fn place_plain_ones(&self, aimed: &mut Aimed) {
+        let (is_alone, way) = (|member: &u16| self.peers(*member).count() == 1, aimed.ways[0]);
+        let is_plain = |step: &Step| {
+            step.cues.is_empty() && step.landmarks.is_empty() && step.span.start.action.members().iter().all(is_alone)
+        };
+        while self.steps.get(aimed.spans.len()).is_some_and(|step| aimed.ways == [Way::Unmoved] || is_plain(step)) {
+            self.place(aimed, way, &Record::default());
         }
     }
 
@@ -137,47 +169,126 @@ impl Target {
         Plan { seed: aimed.seed, spans: aimed.spans.clone(), forks }
     }
 
-    /// Places the next fault by a run that had those before it, unless all have their place.
-    pub fn place_next(&self, aimed: &mut Aimed, record: &Record) -> Option<Placed> {
-        let step = self.steps.get(aimed.spans.len())?;
+    /// The lines that the next fault will look for, and about when.
+    pub fn next_cues(&self, aimed: &Aimed) -> Vec<(u32, u64)> {
+        let Some(step) = self.steps.get(aimed.spans.len()) else { return Vec::new() };
+        let usual_ns = self.room(aimed, step, u64::MAX).usual_ns;
+        let lines = step.cues.iter().map(|(_, line)| line).chain(step.landmarks.iter().map(|mark| &mark.line));
+        lines.map(|line| (line.shape, usual_ns.saturating_sub(step.delay_ns(line)))).collect()
+    }
+
+    /// Places the next fault by a run that had those before it. It gives each plan that comes of that, with the fault's time.
+    pub fn place_next(&self, aimed: &Aimed, record: &Record) -> Vec<(u64, Aimed)> {
+        let mut plans = Vec::<(u64, Aimed)>::new();
+        for &way in aimed.ways.iter().filter(|_| !self.is_whole(aimed)) {
+            let mut next = Aimed { ways: vec![way], ..aimed.clone() };
+            let (at_ns, _) = self.place(&mut next, way, record);
+            let is_alike = |(other_ns, other): &&mut (u64, Aimed)| {
+                other_ns.abs_diff(at_ns) <= if way == Way::Unmoved { 0 } else { ALIKE_NS } && other.cast == next.cast
+            };
+            match plans.iter_mut().find(is_alike) {
+                Some((_, other)) => other.ways.push(way),
+                None => plans.push((at_ns, next)),
+            }
+        }
+        plans.iter_mut().for_each(|(_, next)| self.place_plain_ones(next));
+        plans
+    }
+
+    /// The next fault's place among the faults, and what each way sees of its line, with [`Way::Cue`] first.
+    pub fn sightings(&self, aimed: &Aimed, record: &Record) -> (usize, Vec<Sighting>) {
+        (aimed.spans.len(), Way::all().into_iter().map(|way| self.place(&mut aimed.clone(), way, record).1).collect())
+    }
+
+    pub fn is_whole(&self, aimed: &Aimed) -> bool {
+        aimed.spans.len() == self.steps.len()
+    }
+
+    /// A fault keeps its order among the starts and undoings of earlier ones.
+    fn room(&self, aimed: &Aimed, step: &Step, end_ns: u64) -> Room {
         let (old_ns, lasting_ns) = (step.span.start.at_ns, step.span.end_ns() - step.span.start.at_ns);
-        // It keeps its order among the starts and undoings of earlier faults, and by default its distance from the last.
-        let edges = self.steps.iter().zip(&aimed.spans).flat_map(|(Step { span: old, .. }, new)| {
-            [(old.start.at_ns, new.start.at_ns), (old.end_ns(), new.end_ns())]
-        });
-        let (before, after): (Vec<_>, Vec<_>) = edges.partition(|(edge_ns, _)| *edge_ns <= old_ns);
+        let (before, after): (Vec<_>, Vec<_>) = self.edges(aimed).partition(|(edge_ns, _)| *edge_ns <= old_ns);
         let usual_ns = before.iter().max().map_or(old_ns, |(edge_ns, new_ns)| new_ns + (old_ns - edge_ns));
         let from_ns = before.iter().map(|(_, new_ns)| new_ns + 1).fold(self.window_ns[0], u64::max);
-        let latest_ns = self.window_ns[1].saturating_sub(lasting_ns).max(usual_ns).min(record.clock_ns);
+        let latest_ns = self.window_ns[1].saturating_sub(lasting_ns).max(usual_ns).min(end_ns);
         let until_ns = after.iter().map(|(_, new_ns)| *new_ns).fold(latest_ns, u64::min);
+        Room { usual_ns: usual_ns.max(from_ns), times_ns: from_ns..=until_ns }
+    }
 
-        self.recast(aimed, step, record, usual_ns.max(from_ns));
+    /// The old and the new time of each start and undoing that has its place.
+    fn edges(&self, aimed: &Aimed) -> impl Iterator<Item = (u64, u64)> {
+        self.steps.iter().zip(&aimed.spans).flat_map(|(Step { span: old, .. }, new)| {
+            [(old.start.at_ns, new.start.at_ns), (old.end_ns(), new.end_ns())]
+        })
+    }
+
+    /// Places the next fault, and all that came at the same time. What had one time keeps one time.
+    fn place(&self, aimed: &mut Aimed, way: Way, record: &Record) -> (u64, Sighting) {
+        let later = &self.steps[aimed.spans.len()..];
+        let old_ns = later[0].span.start.at_ns;
+        let fixed_ns = |aimed: &Aimed, old_ns| self.edges(aimed).find(|edge| edge.0 == old_ns).map(|edge| edge.1);
+        let (at_ns, sighting) = match fixed_ns(aimed, old_ns).or((way == Way::Unmoved).then_some(old_ns)) {
+            Some(at_ns) => (at_ns, Sighting::Needless),
+            None => self.aim(aimed, &later[0], way, record),
+        };
+        for Step { span, .. } in later.iter().take_while(|step| step.span.start.at_ns == old_ns) {
+            let moved = |fault: &Fault| {
+                let own_ns = fixed_ns(aimed, fault.at_ns).unwrap_or(at_ns + (fault.at_ns - old_ns)).max(at_ns);
+                let own = Fault::new(own_ns.min(self.limit_ns - 1), fault.action.clone());
+                aimed.with_cast(Fault { optional: true, ..own })
+            };
+            aimed.spans.push(Span::new(moved(&span.start), span.end.as_ref().map(moved)));
+        }
+        (at_ns.min(self.limit_ns - 1), sighting)
+    }
+
+    /// Chooses a fault's time, and who plays its members.
+    fn aim(&self, aimed: &mut Aimed, step: &Step, way: Way, record: &Record) -> (u64, Sighting) {
+        let room = self.room(aimed, step, record.clock_ns);
+        let may_recast = !matches!(way, Way::SameMembers(_));
+        if may_recast {
+            self.recast(aimed, step, record, room.usual_ns);
+        }
+        let cues = match way {
+            Way::Landmark(nth) | Way::SameMembers(Some(nth)) if let Some(mark) = step.landmarks.get(nth) => {
+                vec![(mark.member, &mark.line, mark.gap_ns.is_none())]
+            }
+            _ => step.cues.iter().map(|(member, line)| (*member, line, false)).collect(),
+        };
+        let mut sighting = if cues.is_empty() { Sighting::Needless } else { Sighting::Missing };
         // A run that failed before the fault was due never got to its cue. An earlier line like it would bring the fault
         // forward, where it may hide that failure.
-        let failed_first = record.clock_ns < usual_ns.min(self.limit_ns - 1) && !failure::all(record).is_empty();
-        let cues = if failed_first { &[][..] } else { &step.cues };
-        let cued = cues.iter().enumerate().find_map(|(rank, (member, cue))| {
-            let (expected, delay_ns) = (aimed.cast[usize::from(*member)], old_ns - cue.at_ns);
-            let peers = self.peers(expected).flat_map(|peer| lines(record, peer).iter().map(move |line| (peer, line)));
-            let distance_ns = |(peer, line): &(u16, &Sign)| {
-                let mismatches = u64::from(*peer != expected) + u64::from(line.numbers != cue.numbers);
-                (line.at_ns + delay_ns).abs_diff(usual_ns) + mismatches * MISMATCH_NS
-            };
-            let fits = |line: &Sign| line.shape == cue.shape && (from_ns..=until_ns).contains(&(line.at_ns + delay_ns));
-            let (peer, line) = peers.filter(|(_, line)| fits(line)).min_by_key(distance_ns)?;
-            Some((rank, *member, peer, line.at_ns + delay_ns))
-        });
-        if let Some((_, member, peer, _)) = cued {
-            aimed.give(member, peer);
+        if record.clock_ns < room.usual_ns.min(self.limit_ns - 1) && !failure::all(record).is_empty() {
+            return (room.usual_ns, sighting);
         }
-        let at_ns = cued.map_or(usual_ns.max(from_ns), |(.., at_ns)| at_ns).min(self.limit_ns - 1);
-        let moved = |fault: &Fault| {
-            let at_ns = (at_ns + (fault.at_ns - old_ns)).min(self.limit_ns - 1);
-            aimed.with_cast(Fault { optional: true, ..Fault::new(at_ns, fault.action.clone()) })
-        };
-        aimed.spans.push(Span::new(moved(&step.span.start), step.span.end.as_ref().map(moved)));
-        let (nth, is_on_cue) = (aimed.spans.len() - 1, matches!(cued, Some((0, ..))));
-        Some(Placed { at_ns, nth, is_on_cue, found_cue: (!step.cues.is_empty()).then_some(cued.is_some()) })
+        let since_ns = aimed.spans.last().map_or(0, |span| span.start.at_ns);
+        for (rank, (role, cue, is_first)) in cues.into_iter().enumerate() {
+            let (expected, delay_ns) = (aimed.cast[usize::from(role)], step.delay_ns(cue));
+            let peers = self.peers(expected).filter(|peer| *peer == expected || may_recast);
+            let mut seen = Vec::from_iter(peers.flat_map(|peer| {
+                let like = lines(record, peer).iter().filter(|line| line.shape == cue.shape);
+                let like = like.filter(move |line| !is_first || line.at_ns >= since_ns);
+                like.take(if is_first { 1 } else { usize::MAX }).map(move |line| (peer, line))
+            }));
+            if rank == 0 && seen.iter().any(|(peer, _)| *peer == expected) {
+                sighting = Sighting::OutOfReach;
+            }
+            seen.retain(|(_, line)| room.times_ns.contains(&(line.at_ns + delay_ns)));
+            seen.sort_by_key(|(peer, line)| {
+                let mismatches = u64::from(*peer != expected) + u64::from(line.numbers != cue.numbers);
+                (line.at_ns + delay_ns).abs_diff(room.usual_ns) + mismatches * MISMATCH_NS
+            });
+            let fits = |(peer, line): &(u16, &Sign)| {
+                let other = aimed.cast.iter().position(|player| player == peer).unwrap_or(role.into()) as u16;
+                let now = || printed(record, self.tables.len(), line.at_ns + delay_ns);
+                *peer == expected || step.gain(aimed, &now(), role, other) >= 0
+            };
+            if let Some((peer, line)) = seen.into_iter().find(fits) {
+                aimed.give(role, peer);
+                return (line.at_ns + delay_ns, if rank == 0 { Sighting::Found } else { Sighting::Replaced });
+            }
+        }
+        (room.usual_ns, sighting)
     }
 
     /// The members of a member's table.
@@ -189,25 +300,37 @@ impl Target {
     /// Has members that no fault has hit change roles, for as long as that makes what they have printed fit better.
     fn recast(&self, aimed: &mut Aimed, step: &Step, record: &Record, at_ns: u64) {
         let now = printed(record, self.tables.len(), at_ns);
-        let shared =
-            |role: u16, player: u16| step.printed[usize::from(role)].intersection(&now[usize::from(player)]).count();
         let hit: BTreeSet<_> = aimed.spans.iter().filter_map(|span| span.start.action.member()).collect();
         let roles = Vec::from_iter((0..).zip(&aimed.cast).filter(|(_, own)| !hit.contains(own)).map(|(role, _)| role));
         for &role in &roles {
-            let player = |role: u16| aimed.cast[usize::from(role)];
-            let gain = |other: u16| {
-                let swapped = shared(role, player(other)) + shared(other, player(role));
-                swapped.saturating_sub(shared(role, player(role)) + shared(other, player(other)))
-            };
             let others = self.peers(role).filter(|other| roles.contains(other));
-            if let Some((1.., other)) = others.map(|other| (gain(other), other)).max() {
+            if let Some((1.., other)) = others.map(|other| (step.gain(aimed, &now, role, other), other)).max() {
                 aimed.cast.swap(role.into(), other.into());
             }
         }
     }
 }
 
+impl Step {
+    fn delay_ns(&self, line: &Sign) -> u64 {
+        self.span.start.at_ns - line.at_ns
+    }
+
+    /// How many more of their shapes of line two roles would find printed, if their players changed places.
+    fn gain(&self, aimed: &Aimed, now: &[BTreeSet<u32>], one: u16, other: u16) -> isize {
+        let shared = |role: u16, played_as: u16| {
+            let player = aimed.cast[usize::from(played_as)];
+            self.printed[usize::from(role)].intersection(&now[usize::from(player)]).count() as isize
+        };
+        shared(one, other) + shared(other, one) - shared(one, one) - shared(other, other)
+    }
+}
+
 impl Aimed {
+    pub fn is_by_cue(&self) -> bool {
+        self.ways.contains(&Way::Cue)
+    }
+
     /// Has a member play a role, and the role's last player take over that member's.
     fn give(&mut self, role: u16, player: u16) {
         let other = self.cast.iter().position(|own| *own == player);

@@ -73,7 +73,7 @@ pub fn follow(
     for later in cues.iter_mut().flatten().filter(|later| [cue.member, peer].contains(&later.member)) {
         later.member = if later.member == peer { cue.member } else { peer };
     }
-    super::shift(spans, old_ns, new_ns);
+    crate::edits::shift(spans, old_ns, new_ns);
     cues[..=missed].fill(None);
     Some(())
 }

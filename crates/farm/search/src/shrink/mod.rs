@@ -9,13 +9,13 @@ mod cues;
 pub use bounds::Bounds;
 
 use crate::{
-    failure,
+    edits, failure,
     run::{Job, Plan, Run, could_not_follow, is_lost},
 };
 use cues::Cue;
 use lockstep_api::FailureKind;
-use lockstep_episode::{Action, Computing, Episode, Fault, Span};
-use lockstep_record::{Outcome, Record};
+use lockstep_episode::{Computing, Episode, Span};
+use lockstep_record::Record;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 
@@ -153,7 +153,9 @@ impl Shrinker {
                 self.waiting.push_front(Edit::Whole(Try { losses: tried.losses + 1, ..tried }));
             }
             (None, Some(mut again)) => {
-                let moved = cues::follow(base, &self.bounds, &mut again.spans, &mut again.cues, record).is_some();
+                let before = again.spans.clone();
+                let moved = cues::follow(base, &self.bounds, &mut again.spans, &mut again.cues, record).is_some()
+                    && !edits::is_harsher(&before, &again.spans, base.latency_ns);
                 if moved && self.bounds.allow(base, &self.best.run.plan.spans, &again.spans) {
                     self.waiting.push_front(Edit::Whole(again));
                 }
@@ -240,13 +242,9 @@ impl Shrinker {
         match edit {
             Edit::Whole(whole) => whole,
             Edit::Drop { first, count, follows_cues } => {
-                let kept = (0..first).chain(first + count..self.best.run.faults_that_happened());
-                let cues = kept.clone().filter(|_| follows_cues).map(|nth| self.best.cues[nth]).collect();
-                let all = &self.best.run.plan.spans;
-                let mut spans = Vec::from_iter(kept.map(|nth| all[nth].clone()));
-                if self.best.failure.outcome == Outcome::Timeout {
-                    keep_undoings(base, &mut spans, first, &all[first..all.len().min(first + count)]);
-                }
+                let stays = |nth| nth < first || (first + count..self.best.run.faults_that_happened()).contains(&nth);
+                let (kept, spans) = edits::keep(&self.best.run.plan.spans, base.latency_ns, stays);
+                let cues = kept.into_iter().filter(|_| follows_cues).map(|nth| self.best.cues[nth]).collect();
                 Try { spans, cues, losses: 0 }
             }
         }
@@ -255,16 +253,22 @@ impl Shrinker {
     /// Later faults may depend on the time, or on what the undoing sets off. So they stay, or move up with it.
     fn shortenings(&self, base: &Episode, span: usize, too_short_ns: u64) -> VecDeque<Edit> {
         let Some(length_ns) = self.length_to_try(span, too_short_ns) else { return VecDeque::new() };
-        let mut alone = self.best.run.plan.spans.clone();
-        let (old_ns, new_ns) = (alone[span].end_ns(), alone[span].start.at_ns + length_ns);
-        alone[span].end.iter_mut().for_each(|end| end.at_ns = new_ns);
+        let best = &self.best.run.plan.spans;
+        let (old_ns, new_ns) = (best[span].end_ns(), best[span].start.at_ns + length_ns);
+        let mut alone = best.clone();
+        edits::shorten(&mut alone[span], new_ns, base.latency_ns);
         let mut together = alone.clone();
-        shift(&mut together, old_ns, new_ns);
-        together.sort_by_key(|span| span.start.at_ns);
-        let mut edits = vec![together, alone];
-        edits.dedup();
-        edits.retain(|spans| self.bounds.allow(base, &self.best.run.plan.spans, spans));
-        edits.into_iter().map(|spans| Edit::Whole(Try { spans, cues: Vec::new(), losses: 0 })).collect()
+        edits::shift(&mut together, old_ns, new_ns);
+        // That takes from the time in which the cluster got over an earlier fault, so then they move only with their cues.
+        let is_between = together != alone && best.iter().any(|other| other.end_ns() < old_ns);
+        let mut tries = if is_between { vec![alone] } else { vec![together, alone] };
+        tries.dedup();
+        tries.retain(|spans| {
+            let is_in_order = spans.is_sorted_by_key(|span| span.start.at_ns);
+            is_in_order && self.bounds.allow(base, best, spans) && !edits::is_harsher(best, spans, base.latency_ns)
+        });
+        let cues = if is_between { &self.best.cues[..] } else { &[] };
+        tries.into_iter().map(|spans| Edit::Whole(Try { spans, cues: cues.to_vec(), losses: 0 })).collect()
     }
 
     /// The next length to try for a fault, unless it is short enough.
@@ -277,31 +281,5 @@ impl Shrinker {
         // Many faults need not last at all. Otherwise the right length may be of any size, so halve the ratio.
         let middle_ns = (u128::from(too_short_ns) * u128::from(length_ns)).isqrt() as u64;
         Some(middle_ns.next_multiple_of(MILLISECOND_NS).max(too_short_ns + SHORTEST_NS))
-    }
-}
-
-/// One `heal` or `restart` may also end an earlier fault that has no undoing of its own. It becomes that, since a fault
-/// that is left for good gives a timeout whatever the bug is. The dropped faults came just before the one at `first`.
-fn keep_undoings(base: &Episode, spans: &mut [Span], first: usize, dropped: &[Span]) {
-    let lasts = |action: &Action| action.undoing(base.latency_ns).is_some() || matches!(action, Action::Signal(_));
-    for nth in (0..first).rev() {
-        let Span { start, end, .. } = &spans[nth];
-        let is_layer = |fault: &Fault| matches!(fault.action, Action::Add(_) | Action::Remove(_));
-        let clashes = |fault: &Fault| start.action.clashes_with(&fault.action) && !is_layer(fault);
-        if end.is_none() && lasts(&start.action) && !spans[nth + 1..].iter().any(|later| clashes(&later.start)) {
-            let mut ends = dropped.iter().map(|span| span.end.as_ref().unwrap_or(&span.start));
-            spans[nth].end = ends
-                .find(|fault| clashes(fault) && !lasts(&fault.action) && !matches!(fault.action, Action::Wipe(_)))
-                .cloned();
-        }
-    }
-}
-
-/// Moves all that happens from one time on, so that it happens from another. Nothing is undone before it has begun.
-fn shift(spans: &mut [Span], old_ns: u64, new_ns: u64) {
-    let moved = |at_ns: u64| at_ns.checked_sub(old_ns).map_or(at_ns, |after_ns| new_ns + after_ns);
-    for Span { start, end, .. } in spans {
-        start.at_ns = moved(start.at_ns);
-        end.iter_mut().for_each(|end| end.at_ns = moved(end.at_ns).max(start.at_ns));
     }
 }

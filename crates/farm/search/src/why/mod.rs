@@ -4,7 +4,7 @@ mod curve;
 
 pub use curve::{Jump, Point};
 
-use crate::run::pair;
+use crate::{edits, run::pair};
 use curve::Curve;
 use lockstep_episode::{Episode, Follow, ForkPoint, Span};
 use serde::Serialize;
@@ -86,7 +86,8 @@ impl Inquiry {
         let mut episode = self.replay.clone();
         let first_later = episode.as_branch.partition_point(|fork| fork.at_ns < at_ns);
         if later_faults == LaterFaults::Dropped {
-            episode.faults = Span::flatten(self.spans.iter().filter(|span| span.start.at_ns < at_ns));
+            let (_, begun) = edits::keep(&self.spans, episode.latency_ns, |nth| self.spans[nth].start.at_ns < at_ns);
+            episode.faults = Span::flatten(&begun);
         }
         // Members still read the later forks' names, which must not bring the run's own chance back.
         for fork in &mut episode.as_branch[first_later..] {

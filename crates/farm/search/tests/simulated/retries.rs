@@ -22,7 +22,7 @@ fn retry_for(runs: Option<u32>, old: impl Fn(&Episode) -> Record, new: impl Fn(&
     let mut search = Farm::new(episode(SWEEP), Goal::First, 10_000, 1);
     let cluster = search.finish(|episode| BROKEN.run(episode)).findings[0].cluster;
     let failed = &search.kept[&cluster];
-    let settings = RetrySettings { record: BROKEN.run(failed), runs };
+    let settings = RetrySettings { failure: None, record: BROKEN.run(failed), runs };
     let mended = Episode { limit_ns: failed.limit_ns + 1, ..episode(SWEEP) };
     let mut farm = Farm::new(mended.clone(), Goal::Retry, 10_000, 1);
     farm.search = farm.search.retrying(failed, &mended, &settings);
@@ -144,7 +144,7 @@ fn no_fault_comes_forward_to_hide_a_failure() {
         record
     };
     let mut farm = Farm::new(new.clone(), Goal::Retry, 10_000, 1);
-    farm.search = farm.search.retrying(&old, &new, &RetrySettings { record: run(&old), runs: Some(6) });
+    farm.search = farm.search.retrying(&old, &new, &RetrySettings { failure: None, record: run(&old), runs: Some(6) });
     let Retried { before, after, conclusion, .. } = farm.finish(run).retry.unwrap();
     assert_eq!((before.failed, after.failed, conclusion), (6, 6, Conclusion::StillFails));
 }

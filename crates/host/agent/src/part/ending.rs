@@ -48,7 +48,10 @@ impl PartRunner {
             own.coverage = member.coverage.modules();
         }
         let read = match ending.outcome {
-            _ if books.world.plan.episode.signs => signs::read_all(&books.output.folder, &mut record),
+            _ if books.world.plan.episode.signs => {
+                let cues = books.world.plan.episode.cues_in_cluster_time(record.setup_ns);
+                signs::read_all(&books.output.folder, &mut record, signs::Focus::Cues(&cues))
+            }
             Outcome::Pass | Outcome::Untried
                 if pending.as_ref().is_none_or(|it| it.claims.iter().all(|it| it.culprit.is_none())) =>
             {

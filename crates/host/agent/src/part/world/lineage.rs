@@ -154,6 +154,7 @@ impl World {
             sweeps: Vec::new(),
             as_branch: forks.iter().chain(forks_to_come).cloned().collect(),
             follow: None,
+            cues: Vec::new(),
             ..*submitted
         };
         if !self.awaits_setup() || !faults.is_empty() || !forks.is_empty() {
