@@ -255,7 +255,8 @@ fn each_test_that_a_runner_names_is_a_failure_of_its_own() {
     let tests = Vec::from_iter(status["findings"].as_array().unwrap().iter().map(|it| &it["failure"]["test"]));
     assert_eq!(tests, ["TestStore", "TestWebhook"]);
     for (tests, is_still) in [("tests=TestWebhook", true), ("tests=TestStore", false)] {
-        let retry = scratch.lockstep(&["retry", "out/e.failure-2", "e.toml", "--runs", "2", "--set", tests]).exits(1);
+        let retry = scratch.lockstep(&["retry", "out/e.failure-2", "e.toml", "--runs", "2", "--set", tests]);
+        let retry = retry.exits(if is_still { 1 } else { 3 });
         assert_eq!(retry.stdout.contains("it still fails that way"), is_still, "{}", retry.stdout);
     }
 }
