@@ -61,6 +61,7 @@ class Failure(BaseModel, frozen=True):
     reason: str
     message: str
     test: str | None = None
+    suite: str | None = None
     place: str | None = None
 
 

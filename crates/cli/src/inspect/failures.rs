@@ -8,9 +8,12 @@ use crate::{
 };
 use indicatif::HumanCount;
 use itertools::Itertools;
-use lockstep_api::{FailureGroup, text::percent};
-use lockstep_search::failure::{self, Groups};
-use std::path::{Path, PathBuf};
+use lockstep_api::{ErrorKind, FailureGroup, FailureKind, Finding, SearchStatus, text::percent};
+use lockstep_search::failure::{self, Fingerprint, Groups};
+use std::{
+    collections::BTreeSet,
+    path::{Path, PathBuf},
+};
 
 const MESSAGE_CHARS: usize = 200;
 
@@ -28,9 +31,9 @@ pub struct Failures {
 
 impl Failures {
     pub async fn run(self, printer: Printer) -> Result<()> {
-        let mut groups = self.groups(&self.source).await?;
+        let mut groups = self.groups(&self.source, printer).await?;
         if let Some(other) = &self.against {
-            failure::compare(&mut groups, &self.groups(other).await?);
+            failure::compare(&mut groups, &self.groups(other, printer).await?);
         }
         match printer.json {
             true => groups.iter().try_for_each(|group| printer.value(group, String::new)),
@@ -39,25 +42,66 @@ impl Failures {
         }
     }
 
-    async fn groups(&self, source: &Path) -> Result<Vec<FailureGroup>> {
-        let (mut groups, mut count) = (Groups::default(), 0);
-        for found in ResultFolder::with_reports(source) {
-            let (folder, mut report) = found?;
-            folder.name_failures(&mut report, || Ok(folder.record()?.1))?;
-            let name = folder.path().file_name().map_or(report.name.as_str().into(), |name| name.to_string_lossy());
-            groups.add(&name, report.id, &report.failures, 1);
-            count += 1;
-        }
-        // A batch may well be named after its folder of episode files.
-        match source.to_str().filter(|name| self.farm.is_given() && !name.contains('/') && !name.starts_with('.')) {
-            _ if count > 0 => Ok(groups.list(count)),
-            Some(batch) => Ok(self.farm.client()?.failures(batch).await?),
-            None => {
+    async fn groups(&self, source: &Path, printer: Printer) -> Result<Vec<FailureGroup>> {
+        let name = source.to_str().filter(|name| self.farm.is_given() && !name.contains('/') && !name.starts_with('.'));
+        // A batch may well be named after its folder of episode files, or of results.
+        let (name, own) = match (name, in_folder(source)?) {
+            (Some(name), Some(own)) => (name, own),
+            (Some(name), None) => return Ok(self.farm.client()?.failures(name).await?),
+            (None, own) => {
                 let why = "it holds no results; name a folder that `lockstep run` wrote, or a batch and its --server";
-                Err(Failure::bad_path(source)(why))
+                return own.ok_or_else(|| Failure::bad_path(source)(why));
             }
+        };
+        let advice = format!("for the folder, write ./{name}");
+        match self.farm.client()?.failures(name).await {
+            Err(error) if matches!(error.kind, ErrorKind::NotFound | ErrorKind::BadInput) => Ok(own),
+            Err(error) => {
+                printer.notice(format_args!("this is of the folder, since the farm did not answer: {error}"));
+                Ok(own)
+            }
+            Ok(all) if own.iter().all(|own| all.iter().any(|it| it.signature == own.signature)) => {
+                printer.notice(format_args!("this is of the batch; {}", harmless(&advice)));
+                Ok(all)
+            }
+            Ok(_) => Err(Failure::bad_path(source)(format!(
+                "a batch has this name too, and other results; {advice}, and for the batch run this in another folder"
+            ))),
         }
     }
+}
+
+/// Unless it holds no results. A search's finding stands for all its branches that failed that way.
+fn in_folder(path: &Path) -> Result<Option<Vec<FailureGroup>>> {
+    let status =
+        |folder: PathBuf| serde_json::from_slice::<SearchStatus>(&std::fs::read(folder.join("search.json")).ok()?).ok();
+    let search = status(path.to_owned()).or_else(|| status(path.join(".."))).unwrap_or_default();
+    let (mut groups, mut found, mut runs, mut branches) = (Groups::default(), BTreeSet::new(), 0, 0);
+    // Each finding is its own group's example, and not another that had that failure too.
+    let mut others = Vec::new();
+    for next in ResultFolder::with_reports(path) {
+        let (folder, mut report) = next?;
+        folder.name_failures(&mut report, || Ok(folder.record()?.1))?;
+        let name = folder.path().file_name().map_or(report.name.clone(), |name| name.to_string_lossy().into_owned());
+        if folder.is_finding() && search.runs().any(|run| Some(run) == report.id) {
+            branches = search.branches;
+            let undecided = search.no_verdict.iter().find(|kind| Some(kind.cluster) == report.id);
+            if let Some(Finding { failure, count, .. }) = folder.finding() {
+                let named = report.failures.iter().find(|it| FailureKind { table: None, ..(*it).clone() } == failure);
+                found.extend(named.map(Fingerprint::of));
+                groups.add(&name, report.id, named.cloned().as_slice(), count.max(1));
+            }
+            others.push((name, report, undecided.map_or(1, |kind| kind.count)));
+        } else {
+            groups.add(&name, report.id, &report.failures, 1);
+            runs += 1;
+        }
+    }
+    for (name, mut report, count) in others {
+        report.failures.retain(|failure| !found.contains(&Fingerprint::of(failure)));
+        groups.add(&name, report.id, &report.failures, count);
+    }
+    Ok((runs + branches > 0).then(|| groups.list(runs + branches)))
 }
 
 /// New failures come first. A column that nothing is known for is left out.

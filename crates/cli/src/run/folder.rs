@@ -8,7 +8,7 @@ use crate::exit::{Failure, Result};
 use itertools::Itertools;
 pub use lockstep_api::results::RECORD;
 use lockstep_api::{
-    ClusterId, FailureKind, Record, Report,
+    ClusterId, FailureKind, Finding, Record, Report,
     results::{self, RECORD_VERSION},
     saved,
 };
@@ -64,10 +64,14 @@ impl ResultFolder {
         self.write(FINDING, serde_json::to_string_pretty(&file)? + "\n")
     }
 
-    /// The failure that it is a finding of, if it is one. Its run may have had others.
-    pub fn found_failure(&self) -> Option<FailureKind> {
+    /// What it is a finding of, if that is a failure. Its run may have had others.
+    pub fn finding(&self) -> Option<Finding> {
         let mut file: serde_json::Value = serde_json::from_slice(&std::fs::read(self.0.join(FINDING)).ok()?).ok()?;
-        serde_json::from_value(file.pointer_mut("/finding/failure")?.take()).ok()
+        serde_json::from_value(file.get_mut("finding")?.take()).ok()
+    }
+
+    pub fn found_failure(&self) -> Option<FailureKind> {
+        self.finding().map(|finding| finding.failure)
     }
 
     pub fn is_finding(&self) -> bool {

@@ -124,12 +124,24 @@ impl Cases {
 
     /// A case for each test that one of an episode's members ran.
     fn add_own_tests(&mut self, Finished { report, folder, title, cluster, .. }: &Finished) -> Result<()> {
-        for (member, code) in report.exit_codes.iter().filter(|(_, code)| **code != KILLED_CODE) {
-            let has_failed = *code != 0 && !report.outcome.is_clean();
-            for test in cases::read(folder.path(), member, has_failed).map_err(Failure::writing(folder.path()))? {
+        for member in &cases::members(folder.path()) {
+            let (code, has_failed) = (report.exit_codes.get(member), !report.outcome.is_clean());
+            // A fault or the episode's end may stop a test that has done nothing wrong.
+            let was_stopped = code.is_none_or(|code| *code == KILLED_CODE) && !has_failed;
+            for test in cases::read(folder.path(), member, has_failed && code != Some(&0))
+                .map_err(Failure::writing(folder.path()))?
+            {
                 let status = match test.status {
                     Status::Passed => TestCaseStatus::success(),
                     Status::Skipped => TestCaseStatus::skipped(),
+                    Status::Unfinished(_) if was_stopped => TestCaseStatus::skipped(),
+                    Status::Unfinished(Complaint { message, .. }) => {
+                        let mut status = TestCaseStatus::non_success(NonSuccessKind::Failure);
+                        status
+                            .set_message(message)
+                            .set_description(format!("it never ended\nits episode's id: {cluster}"));
+                        status
+                    }
                     Status::Failed(Complaint { message, place, .. }, text) => {
                         let said = || place.iter().chain([&message]).join(": ");
                         let text = if text.is_empty() { said() } else { text };

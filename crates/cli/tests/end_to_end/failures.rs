@@ -1,6 +1,6 @@
 //! Failures by cause, their ids, batches' labels, and drivers' own tests.
 
-use crate::support::{Farm, Scratch};
+use crate::support::{Farm, Scratch, members::judge};
 use serde_json::{Value, json};
 
 const GO: &str = r"--- FAIL: TestWebhook (0.%ss)\n    hook_test.go:9: admission was refused\nFAIL";
@@ -113,5 +113,22 @@ fn a_drivers_own_tests_count_one_by_one() {
         {
             assert!(junit.contains(part), "{part}: {junit}");
         }
+    }
+}
+
+#[test]
+fn junit_has_a_members_failed_tests_however_its_command_ended() {
+    let scratch = Scratch::new();
+    let file = "echo \"<testsuite><testcase name='TestGet'><failure/></testcase></testsuite>\" > /junit.xml; sleep 1d";
+    for script in
+        [file, "echo '--- FAIL: TestGet (0.00s)'", "echo '--- FAIL: TestGet (0s)'; echo '=== RUN   TestPut'; sleep 1d"]
+    {
+        let driver = format!(
+            "[[member]]\nname = 'driver'\nresults = ['/junit.xml']\ncommand = {}\n",
+            json!(["sh", "-c", script])
+        );
+        scratch.run(&(driver + &judge(9)), &["--junit", "junit.xml"]).exits(0);
+        let junit = scratch.read("junit.xml");
+        assert!(junit.contains("name=\"TestGet\"") && junit.contains("failures=\"1\""), "{junit}");
     }
 }

@@ -46,6 +46,7 @@ mod farm_trunks;
 mod farm_waiting;
 mod faults;
 mod faults_in_force;
+mod findings;
 mod follow;
 mod fork;
 mod generated_folders;

@@ -287,6 +287,9 @@ pub struct FailureKind {
     /// The test that failed, if a test runner named one.
     #[serde(default)]
     pub test: Option<String>,
+    /// The test's package or file, if its name leaves that out.
+    #[serde(default)]
+    pub suite: Option<String>,
     /// Where the message was raised, as `FILE:LINE`.
     #[serde(default)]
     pub place: Option<String>,
@@ -298,7 +301,7 @@ pub struct FailureKind {
 impl FailureKind {
     /// One of which only the reason is known.
     pub fn new(outcome: Outcome, reason: &str) -> Self {
-        let (member, status, assertion, message, test, place, table) = Default::default();
-        Self { outcome, member, status, assertion, reason: reason.to_owned(), message, test, place, table }
+        let (member, status, assertion, message, test, suite, place, table) = Default::default();
+        Self { outcome, member, status, assertion, reason: reason.to_owned(), message, test, suite, place, table }
     }
 }

@@ -1,17 +1,19 @@
-//! A driver's own tests, from the JUnit files among its results, or else from its output.
+//! A driver's own tests, from the JUnit files among its results and from its output.
 
 use crate::{
     Complaint,
-    last_words::{self, LastWords},
+    last_words::{self, LastWords, MAX_TESTS, Said},
     output::Line,
     seek::Log,
+    signs::shape,
 };
+use itertools::Itertools;
 use quick_xml::{
     Reader, XmlVersion,
-    events::{BytesStart, Event},
+    events::{BytesStart, Event, attributes::Attribute},
 };
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeSet, HashSet},
     fs::File,
     io::{self, BufRead, BufReader, Read},
     path::Path,
@@ -20,7 +22,7 @@ use std::{
 /// Of each file, and of the end of a member's output.
 const BYTES_READ: u64 = 64 << 20;
 const TEXT_BYTES: usize = 16 << 10;
-const MAX_CASES: usize = 100_000;
+const MAX_COMPLAINTS: usize = 100;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Case {
@@ -36,60 +38,99 @@ pub enum Status {
     Skipped,
     /// With all that its JUnit file says of that.
     Failed(Complaint, String),
+    /// It began, and its runner never said how it ended.
+    Unfinished(Complaint),
+}
+
+/// The members that have output or results in a folder.
+pub fn members(folder: &Path) -> BTreeSet<String> {
+    let names =
+        |folder| std::fs::read_dir(folder).into_iter().flatten().flatten().flat_map(|it| it.file_name().into_string());
+    let ending = crate::output::index_file_name("");
+    let printers = names(folder.to_owned()).filter_map(|name| name.strip_suffix(&ending).map(str::to_owned));
+    printers.chain(names(folder.join("results"))).collect()
 }
 
 /// A member's tests. Of those that passed, its output shows only what `go test -v` or `-json` lists.
-pub fn read(folder: &Path, member: &str, has_failed: bool) -> io::Result<Vec<Case>> {
-    let cases = in_files(folder, member)?;
-    if !cases.is_empty() {
-        return Ok(cases);
-    }
-    let (mut statuses, mut words) = (BTreeMap::new(), LastWords::default());
-    for line in last_lines(folder, member)? {
-        let line = line?;
-        statuses.extend(last_words::go_result(&line.text).filter(|_| statuses.len() < MAX_CASES));
-        if has_failed {
-            words.add(&line);
-        }
-    }
-    let failed = |it: Complaint| Some((it.test.clone()?, Status::Failed(it, String::new())));
-    statuses.extend(words.complaints().into_iter().filter_map(failed));
-    Ok(statuses.into_iter().map(|(name, status)| Case { class: None, name, status }).collect())
+///
+/// A server's log may look like the report of another runner, so those count only if it `may_have_failed`.
+pub fn read(folder: &Path, member: &str, may_have_failed: bool) -> io::Result<Vec<Case>> {
+    let (mut cases, Said { go_cases, other_cases, .. }) = (in_files(folder, member)?, in_output(folder, member)?);
+    let is_listed = lists(&cases);
+    let printed = go_cases.into_iter().chain(other_cases.into_iter().filter(|_| may_have_failed));
+    cases.extend(printed.filter(|case| !is_listed(&case.name)));
+    Ok(cases)
 }
 
-/// Why a member ended: the tests that failed, or what it said near its end.
+/// Why a member ended: the tests that failed, and what it said near its end if that is more.
 pub(crate) fn complaints(folder: &Path, member: &str) -> io::Result<Vec<Complaint>> {
+    let (cases, Said { reported, last, .. }) = (in_files(folder, member)?, in_output(folder, member)?);
     let failed = |case: Case| if let Status::Failed(complaint, _) = case.status { Some(complaint) } else { None };
-    let listed = Vec::from_iter(in_files(folder, member)?.into_iter().filter_map(failed).take(last_words::MAX_FAILED));
-    if !listed.is_empty() {
-        return Ok(listed);
+    let (is_listed, mut all) = (lists(&cases), Vec::from_iter(cases.into_iter().filter_map(failed)));
+    // The report of a runner that is not known here may end with anything, and with one of its tests' exceptions.
+    let is_own = |last: &Complaint| last.place.is_some() && all.iter().all(|listed| listed.place != last.place);
+    let last = last.filter(|last| all.is_empty() || !reported.is_empty() || is_own(last));
+    all.extend(reported.into_iter().filter(|it| !it.test.as_deref().is_some_and(&is_listed)));
+    if all.len() > MAX_COMPLAINTS {
+        // One test with many values must not crowd out the others.
+        let kind = |it: &Complaint| {
+            let name = it.test.as_deref().and_then(|test| test.split(['/', '[', ' ']).next()).map(str::to_owned);
+            (it.suite.clone(), name, it.place.clone(), shape(&it.message))
+        };
+        all = all.into_iter().unique_by(kind).collect();
     }
-    let mut words = LastWords::default();
-    last_lines(folder, member)?.try_for_each(|line| line.map(|line| words.add(&line)))?;
-    Ok(words.complaints())
+    if all.len() > MAX_COMPLAINTS {
+        let more = all.split_off(MAX_COMPLAINTS).len();
+        all.push(Complaint::new(format!("{more} more tests failed"), None));
+    }
+    Ok(all.into_iter().chain(last).collect())
+}
+
+/// Tells whether a test that the output names is among these. The two may put other things before and after its own name.
+fn lists(cases: &[Case]) -> impl Fn(&str) -> bool + use<> {
+    fn own(name: &str) -> &str {
+        name.split(['[', '(']).next().and_then(|name| name.trim_end().rsplit(['.', ':', ' ']).next()).unwrap_or(name)
+    }
+    let names: HashSet<_> = cases.iter().map(|case| own(&case.name).to_owned()).collect();
+    move |name| names.contains(own(name))
 }
 
 /// A member with no files printed nothing.
-fn last_lines(folder: &Path, member: &str) -> io::Result<impl Iterator<Item = io::Result<Line>>> {
-    let lines = match Log::open(folder, member) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => None,
-        log => Some(log?.tail(u64::MAX, BYTES_READ)?),
-    };
-    Ok(lines.into_iter().flatten().map(|line| line.map(Line::untagged)))
+fn in_output(folder: &Path, member: &str) -> io::Result<Said> {
+    let mut words = LastWords::default();
+    match Log::open(folder, member) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+        log => {
+            log?.tail(u64::MAX, BYTES_READ)?.try_for_each(|line| line.map(|line| words.add(&Line::untagged(line))))?
+        }
+    }
+    Ok(words.finish())
 }
 
 fn in_files(folder: &Path, member: &str) -> io::Result<Vec<Case>> {
     let mut cases = Vec::new();
     for entry in walkdir::WalkDir::new(folder.join("results").join(member)).sort_by_file_name().into_iter().flatten() {
-        if entry.file_type().is_file() && entry.path().extension().is_some_and(|it| it.eq_ignore_ascii_case("xml")) {
-            parse(BufReader::new(File::open(entry.path())?.take(BYTES_READ)), &mut cases);
+        if entry.file_type().is_file() {
+            let mut file = BufReader::new(File::open(entry.path())?.take(BYTES_READ));
+            let head = file.fill_buf()?;
+            if head.strip_prefix("\u{feff}".as_bytes()).unwrap_or(head).trim_ascii_start().starts_with(b"<") {
+                parse(file, &mut cases);
+            }
         }
     }
     Ok(cases)
 }
 
+/// What is not UTF-8 is read as ISO-8859-1, so that no two names become one.
+fn decoded(bytes: &[u8]) -> String {
+    let chunks = bytes.utf8_chunks();
+    chunks.flat_map(|chunk| chunk.valid().chars().chain(chunk.invalid().iter().copied().map(char::from))).collect()
+}
+
 fn attribute(element: &BytesStart, name: &str) -> Option<String> {
-    let value = element.try_get_attribute(name).ok()??.normalized_value(XmlVersion::Implicit1_0).ok()?;
+    let raw = element.try_get_attribute(name).ok()??;
+    let own = Attribute { key: raw.key, value: decoded(&raw.value).into_bytes().into() };
+    let value = own.normalized_value(XmlVersion::Implicit1_0).ok()?;
     Some(value[..value.floor_char_boundary(last_words::BYTES_KEPT)].to_owned()).filter(|value| !value.is_empty())
 }
 
@@ -99,7 +140,7 @@ fn parse(xml: impl BufRead, cases: &mut Vec<Case>) {
     reader.config_mut().expand_empty_elements = true;
     // The open case, and the message and text of its open failure.
     let (mut case, mut failure) = (Case::default(), None::<(String, String)>);
-    while cases.len() < MAX_CASES {
+    while cases.len() < MAX_TESTS {
         buffer.clear();
         let mut text = None;
         match reader.read_event_into(&mut buffer) {
@@ -125,11 +166,13 @@ fn parse(xml: impl BufRead, cases: &mut Vec<Case>) {
                     let class = case.class.as_ref().and_then(|class| class.rsplit('/').next());
                     let test = class.filter(|class| *class != case.name).map(|class| format!("{class}.{}", case.name));
                     let test = Some(test.unwrap_or_else(|| case.name.clone()));
-                    case.status = Status::Failed(Complaint { test, ..last_words::of_case(&message, &text) }, text);
+                    let suite = case.class.clone().filter(|class| class.contains('/'));
+                    case.status =
+                        Status::Failed(Complaint { test, suite, ..last_words::of_case(&message, &text) }, text);
                 }
             }
-            Ok(Event::Text(piece)) => text = Some(String::from_utf8_lossy(&piece).into_owned()),
-            Ok(Event::CData(piece)) => text = Some(String::from_utf8_lossy(&piece).into_owned()),
+            Ok(Event::Text(piece)) => text = Some(decoded(&piece)),
+            Ok(Event::CData(piece)) => text = Some(decoded(&piece)),
             Ok(Event::GeneralRef(name)) => {
                 text =
                     quick_xml::escape::unescape(&format!("&{};", String::from_utf8_lossy(&name))).ok().map(Into::into);
@@ -179,6 +222,28 @@ mod tests {
             "<testsuite><testcase name='puts' classname='KvTest'><error><![CDATA[java.lang.NullPointerException
 \tat KvTest.puts(KvTest.java:7)]]></error><system-out>noise</system-out></testcase></testsuite>";
         assert_eq!(shown(of_maven), ["KvTest.puts | java.lang.NullPointerException | KvTest.java:7"]);
+    }
+
+    fn folder_with(file: &[u8]) -> tempfile::TempDir {
+        let folder = tempfile::tempdir().unwrap();
+        std::fs::create_dir_all(folder.path().join("results/m")).unwrap();
+        std::fs::write(folder.path().join("results/m/report.junit"), file).unwrap();
+        folder
+    }
+
+    #[test]
+    fn a_file_of_any_name_keeps_its_accents_and_packages() {
+        let folder = folder_with(b"<testsuite><testcase classname='a/kv' name='cl\xe9'><failure/></testcase>");
+        let Complaint { test, suite, .. } = complaints(folder.path(), "m").unwrap().remove(0);
+        assert_eq!([test.unwrap(), suite.unwrap()], ["kv.clé", "a/kv"]);
+    }
+
+    #[test]
+    fn one_test_with_many_values_hides_no_other() {
+        let names = (0..150).map(|nth| format!("test_a[{nth}]")).chain(["test_b".to_owned()]);
+        let cases = names.map(|name| format!("<testcase name='{name}'><failure/></testcase>")).join("");
+        let all = complaints(folder_with(format!("<testsuite>{cases}").as_bytes()).path(), "m").unwrap();
+        assert_eq!(Vec::from_iter(all.into_iter().flat_map(|it| it.test)), ["test_a[0]", "test_b"]);
     }
 
     #[test]

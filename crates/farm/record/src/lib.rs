@@ -35,7 +35,7 @@ mod trail;
 pub use assertion::{Assertion, AssertionCount, AssertionKind, AssertionTable};
 pub use cause::Cause;
 pub use histogram::Histogram;
-pub use last_words::Complaint;
+pub use last_words::{Complaint, without_farewells};
 pub use record::{
     Declined, Event, EventKind, FaultSource, IdleFault, MemberRecord, MissingFile, Notice, Outcome, RealTime, Record,
     Wakeups,

@@ -12,6 +12,8 @@ const THREADS: [(&str, &str); 2] = [("thread '", "main'"), ("Exception in thread
 /// The lines of a panic's report that are not indented.
 const TRACE_LINES: [&str; 3] = ["Caused by: ", "note: ", "stack backtrace:"];
 const FAREWELLS: &str = "exit,shutting down,shutdown,shut down,abort,terminat,stopping,stopped,bye,clean,tear";
+/// After a line with one of these, a farewell is no news.
+const DEATHS: &str = "fatal,panic,critical";
 const ALARMS: &str = "fatal,panic,critical,error,exception,assert,fail,corrupt";
 /// A line with only these words, and numbers, says that something failed and not what.
 const SUMMARY_WORDS: &str = "fail failed failure failures error errors test tests check checks run ran passed skipped \
@@ -31,7 +33,7 @@ const SUMMARIES: [&str; 8] = [
 const FAREWELL_WORDS: &str = "exiting shutting shut shutdown down abort aborted aborting core dumped terminated \
     terminating stopping stopped bye clean cleaning cleaned cleanup up tearing teardown now complete info";
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Ending {
     /// The last lines that are not frames.
     said: VecDeque<Said>,
@@ -45,8 +47,8 @@ pub struct Ending {
     outlived: Vec<Said>,
     last_thrown: Option<Said>,
     sanitizers: Sanitizers,
-    /// The innermost frame so far of a Python traceback that has yet to name its exception.
-    traceback: Option<String>,
+    /// Of a Python traceback that has yet to name its exception.
+    traceback: traces::PythonFrames,
 }
 
 #[derive(Clone)]
@@ -70,6 +72,25 @@ pub fn is_summary(text: &str) -> bool {
     SUMMARIES.iter().any(|opening| text.starts_with(opening)) || has_only(text, &[SUMMARY_WORDS])
 }
 
+/// Whether it begins the report of an exception or a panic.
+pub fn begins_trace(text: &str) -> bool {
+    text.starts_with("Traceback (most") || PANICS.iter().any(|opening| text.starts_with(opening))
+}
+
+/// A complaint's message without its closing lines that say only that the member is going. Those come in some runs only.
+pub fn without_farewells(mut message: &str) -> &str {
+    while let Some((cause, last)) = message.rsplit_once(" ... ") {
+        let words = last.split(' ').filter(|word| !word.contains(char::is_numeric)).join(" ");
+        let is_needless = has_only(&words, &[FAREWELL_WORDS, "exit exited with code status done"])
+            || is_farewell(last) && mentions(cause, DEATHS) && !mentions(last, ALARMS);
+        if !is_needless && !has_only(&words, &["fail failed"]) {
+            break;
+        }
+        message = cause;
+    }
+    message
+}
+
 /// Whether it may only tell of a clean-up.
 pub fn is_farewell(text: &str) -> bool {
     mentions(text, FAREWELLS)
@@ -86,7 +107,7 @@ impl Said {
     }
 
     fn complaint(self) -> Complaint {
-        Complaint { test: None, message: self.text.trim().to_owned(), place: self.place }
+        Complaint::new(self.text.trim().to_owned(), self.place)
     }
 
     fn mentions(&self, words: &str) -> bool {
@@ -118,10 +139,10 @@ impl Ending {
         self.follow_panic(at_ns, &text);
         self.sanitizers.add(&text);
         if let Some(place) = traces::place_of_python_frame(&text) {
-            self.traceback = Some(place);
+            self.traceback.add(&text, place);
         }
         match self.said.back_mut() {
-            _ if is_indented && self.traceback.is_some() => {}
+            _ if is_indented && self.traceback.is_begun() => {}
             Some(last) if traces::is_frame(&text) || is_indented && last.is_thrown && !is_old(last) => {
                 last.trace(traces::place_of_frame(&text));
             }
@@ -189,6 +210,7 @@ impl Ending {
         let all = reported.into_iter().chain(outlived.into_iter().map(Said::complaint)).chain(last);
         all.dedup_by(|one, other| one.place.is_some() && one.place == other.place).reduce(|first, then| Complaint {
             test: None,
+            suite: None,
             message: format!("{} ... {}", first.message, then.message),
             place: first.place.into_iter().chain(then.place).reduce(|first, then| format!("{first}, {then}")),
         })
@@ -218,6 +240,6 @@ impl Ending {
         // A last line that only looks like a farewell or a summary may be what tells two failures apart.
         let mut lines = Vec::from_iter(cause.into_iter().chain([&said, &last]).map(|said| said.text.trim()));
         lines.dedup();
-        Some(Complaint { test: None, message: lines.join(" ... "), place: cause.unwrap_or(&said).place.clone() })
+        Some(Complaint::new(lines.join(" ... "), cause.unwrap_or(&said).place.clone()))
     }
 }

@@ -4,22 +4,32 @@
 //! the cause and then a farewell that is the same for every cause.
 
 mod ending;
+mod go;
 mod runners;
 mod sanitizers;
 mod traces;
 
-use crate::{cases::Status, output::Line};
+pub use ending::without_farewells;
+
+use crate::{
+    cases::{Case, Status},
+    output::{Line, Stream},
+};
 use ending::Ending;
+use go::{Go, Read};
+use itertools::Itertools;
 use runners::Runners;
 use serde::{Deserialize, Serialize, de::IgnoredAny};
 
 /// A crash's message and its stack trace come within this time.
 const LAST_BURST_NS: u64 = 1_000_000_000;
 pub(crate) const BYTES_KEPT: usize = 1000;
-pub(crate) const MAX_FAILED: usize = 100;
+pub(crate) const MAX_TESTS: usize = 100_000;
+/// A program that exits flushes its buffers within this time.
+const FLUSH_NS: u64 = 10_000_000;
 
 /// One thing that a member says went wrong.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Complaint {
     /// The test that failed, as its runner names it.
@@ -27,19 +37,43 @@ pub struct Complaint {
     pub message: String,
     /// Where it was raised, as `FILE:LINE` with no folder.
     pub place: Option<String>,
+    /// The test's package or file, if its name leaves that out.
+    #[serde(default)]
+    pub suite: Option<String>,
+}
+
+impl Complaint {
+    pub(crate) fn new(message: String, place: Option<String>) -> Self {
+        Self { message, place, ..Self::default() }
+    }
 }
 
 #[derive(Default)]
 pub(crate) struct LastWords {
+    go: Go,
     runners: Runners,
     ending: Ending,
     /// When a runner last said that something had failed.
     reported_ns: u64,
+    /// Since then there was an exception or a panic that is no part of its report.
+    has_thrown: bool,
     last_ns: u64,
-    /// The test that the last event of `go test -json` was about.
-    test_of_event: Option<String>,
+    /// The last line of stderr, if it is as `err()` or `perror()` prints them, and only a flush of stdout has followed.
+    before_flush: Option<(u64, String)>,
     /// As cargo-nextest gives the output of its tests.
     is_indented: bool,
+}
+
+/// All that some output says.
+pub(crate) struct Said {
+    /// Each run of a test that `go test` names.
+    pub go_cases: Vec<Case>,
+    /// Other runners name only those that failed.
+    pub other_cases: Vec<Case>,
+    /// What runners say went wrong, in the order of their tests' names.
+    pub reported: Vec<Complaint>,
+    /// The last words, unless they are a part of a runner's report.
+    pub last: Option<Complaint>,
 }
 
 /// A line of `go test -json`.
@@ -48,6 +82,7 @@ pub(crate) struct LastWords {
 struct GoEvent {
     #[serde(rename = "Action")]
     _action: IgnoredAny,
+    package: Option<String>,
     test: Option<String>,
     #[serde(default)]
     output: String,
@@ -58,17 +93,9 @@ fn plain(text: &[u8]) -> String {
 }
 
 fn go_event(line: &[u8]) -> Option<GoEvent> {
-    let may_be_event = line.starts_with(br#"{"Time":"#) || line.starts_with(br#"{"Action":"#);
+    let may_be_event =
+        [&br#"{"Time":"#[..], br#"{"Action":"#, br#"{"ImportPath":"#].iter().any(|it| line.starts_with(it));
     may_be_event.then(|| serde_json::from_slice(line).ok())?
-}
-
-/// The test that a line of `go test` says has passed, or was skipped.
-pub(crate) fn go_result(line: &[u8]) -> Option<(String, Status)> {
-    let event = go_event(line);
-    let text = event.as_ref().map_or(line, |event| event.output.as_bytes()).trim_ascii_start();
-    let text = text.starts_with(b"--- ").then(|| plain(text))?;
-    let named = |(opening, status)| Some((runners::between(&text, opening, " (")?.to_owned(), status));
-    [("--- PASS: ", Status::Passed), ("--- SKIP: ", Status::Skipped)].into_iter().find_map(named)
 }
 
 /// Why a test failed, by the message and the text that a JUnit file has for it.
@@ -76,48 +103,100 @@ pub(crate) fn of_case(message: &str, text: &str) -> Complaint {
     // The text is what its runner would have printed after one of these lines.
     let read = |opening: &str| {
         let mut words = LastWords::default();
-        opening.lines().chain(text.lines()).for_each(|line| words.add_text(0, line.as_bytes()));
+        opening.lines().chain(text.lines()).for_each(|line| words.add_text(0, &None, line.as_bytes()));
         words.complaints().into_iter().max_by_key(|complaint| complaint.place.is_some()).unwrap_or_default()
     };
     let openings = ["--- FAIL: test (0s)", "= FAILURES =\n_ test _"];
     let found = openings.into_iter().map(read).find(|found| found.place.is_some()).unwrap_or_else(|| read(""));
     let message = message.lines().map(|line| plain(line.trim().as_bytes())).find(|line| !ending::is_summary(line));
-    Complaint { test: None, message: message.unwrap_or(found.message), place: found.place }
+    Complaint::new(message.unwrap_or(found.message), found.place)
 }
 
 impl LastWords {
     pub fn add(&mut self, line: &Line) {
-        let Some(GoEvent { test, output, .. }) = go_event(&line.text) else {
-            return self.add_text(line.at_ns, &line.text);
-        };
-        if let Some(test) = test.filter(|test| !output.is_empty() && Some(test) != self.test_of_event.as_ref()) {
-            self.runners.add(&format!("=== NAME {test}"));
-            self.test_of_event = Some(test);
+        self.before_flush
+            .take_if(|(at_ns, _)| line.stream == Stream::Stderr || line.at_ns.saturating_sub(*at_ns) > FLUSH_NS);
+        if line.stream == Stream::Stderr
+            && line.text.split(|byte| *byte == b' ').next().is_some_and(|it| it.ends_with(b":"))
+        {
+            self.before_flush = Some((line.at_ns, plain(&line.text)));
         }
-        self.add_text(line.at_ns, output.as_bytes());
+        let Some(GoEvent { package, test, output, .. }) = go_event(&line.text) else {
+            return self.add_text(line.at_ns, &None, &line.text);
+        };
+        test.into_iter().for_each(|test| self.go.turn_to(&package, &test));
+        self.add_text(line.at_ns, &package, output.as_bytes());
     }
 
-    fn add_text(&mut self, at_ns: u64, text: &[u8]) {
-        let text = plain(text);
-        if text.trim().is_empty() {
+    fn add_text(&mut self, at_ns: u64, package: &Option<String>, whole: &[u8]) {
+        let mut text = plain(whole);
+        if let Some(tail) = whole.len().checked_sub(BYTES_KEPT).map(|cut| plain(&whole[cut..]))
+            && let Some((at, ..)) = go::result(&tail)
+        {
+            text = tail[at..].to_owned();
+        } else if text.trim().is_empty() {
             return;
         }
-        self.last_ns = at_ns;
+        if at_ns.saturating_sub(std::mem::replace(&mut self.last_ns, at_ns)) > LAST_BURST_NS {
+            self.runners.pause();
+        }
+        let of_go = if self.runners.is_quoting() { Read::Other } else { self.go.add(package, &text, &mut self.ending) };
+        if of_go == Read::Failure && self.runners.is_listing_specs() {
+            self.go.excuse_last(package);
+        }
         self.is_indented |= text == "    running 1 test";
-        let reported = text.strip_prefix("    ").filter(|_| self.is_indented).unwrap_or(&text);
-        if self.runners.add(reported) || ending::is_summary(&text) {
+        let names_failure = self.runners.add(text.strip_prefix("    ").filter(|_| self.is_indented).unwrap_or(&text));
+        let is_late = at_ns.saturating_sub(self.reported_ns) > LAST_BURST_NS;
+        if names_failure || of_go != Read::Other {
+            (self.reported_ns, self.has_thrown) = (at_ns, false);
+        } else if ending::begins_trace(&text) && !self.runners.is_reporting() {
+            if !std::mem::replace(&mut self.has_thrown, true) && self.runners.has_failures() {
+                self.ending = Ending::default();
+            }
+        } else if traces::is_frame(&text) && is_late {
+            self.has_thrown = true;
+        } else if text.contains(char::is_alphabetic) && ending::is_summary(&text) {
             self.reported_ns = at_ns;
         }
-        self.ending.add(at_ns, text);
+        if of_go.is_said() {
+            self.ending.add(at_ns, text);
+        }
     }
 
-    /// Each test that failed, in the order of their names. Its last words count too if it went on long after those.
-    pub fn complaints(self) -> Vec<Complaint> {
-        let mut all = self.runners.failures();
-        if all.is_empty() || self.last_ns.saturating_sub(self.reported_ns) > LAST_BURST_NS {
-            all.extend(self.ending.complaint());
+    pub fn finish(mut self) -> Said {
+        self.go.finish(&self.ending);
+        let others = self.runners.failures().into_iter().unique().collect_vec();
+        let case = |it: &Complaint| {
+            let status = Status::Failed(it.clone(), String::new());
+            Case { class: it.suite.clone(), name: it.test.clone().unwrap_or_default(), status }
+        };
+        let other_cases = others.iter().map(case).collect();
+        let reported = self
+            .go
+            .causes
+            .into_iter()
+            .chain(others)
+            .unique()
+            .sorted_by(|one, other| one.test.cmp(&other.test))
+            .collect_vec();
+        let counts =
+            reported.is_empty() || self.has_thrown || self.last_ns.saturating_sub(self.reported_ns) > LAST_BURST_NS;
+        let mut last = self.ending.complaint().filter(|last| {
+            counts && reported.iter().all(|it| (&it.message, &it.place) != (&last.message, &last.place))
+        });
+        // C keeps what it prints to a pipe until it exits, so that comes after its complaint.
+        if let Some((last, (_, cause))) = last.as_mut().zip(self.before_flush)
+            && last.place.is_none()
+            && !last.message.contains(&cause)
+        {
+            last.message = format!("{cause} ... {}", last.message);
         }
-        all
+        Said { go_cases: self.go.cases, other_cases, reported, last }
+    }
+
+    pub fn complaints(self) -> Vec<Complaint> {
+        let Said { reported, last, .. } = self.finish();
+        reported.into_iter().chain(last).collect()
     }
 }
 

@@ -1,24 +1,27 @@
-//! Reads which tests failed, and why, from what test runners print: `go test`, `cargo test`, pytest, unittest, JUnit by
+//! Reads which tests failed, and why, from what test runners other than Go's print: `cargo test`, pytest, unittest, JUnit by
 //! itself or under Maven or Gradle, Node.js's own, Jest, Ginkgo, GoogleTest, and TAP.
 
 use super::{
-    Complaint, MAX_FAILED,
-    ending::{Ending, is_farewell, is_summary},
-    traces::place,
+    Complaint,
+    ending::{Ending, is_summary},
+    traces::{PythonFrames, place},
 };
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, HashMap};
 
 const MAX_NOTES: usize = 1000;
-/// What Go's panics outside any test go by.
-const NO_TEST: &str = "";
+const MAX_FAILED: usize = 10_000;
 /// How the parts of pytest's report begin. A test's own output may have other titles of the same form.
 const PYTEST_PARTS: [&str; 7] =
     ["FAILURES", "ERRORS", "XFAILURES", "PASSES", "warnings summary", "slowest", "short test"];
 
 #[derive(Default)]
 pub struct Runners {
-    failed: BTreeSet<String>,
-    /// What has been said of each test. Some runners say it before they say that it failed.
+    failed: Vec<Complaint>,
+    /// The place of each name's latest failure, until another report begins under that name.
+    latest: HashMap<String, usize>,
+    /// The places of those that pytest has reported and not yet listed with their files, and how each such line begins.
+    unlisted: Vec<(usize, &'static str)>,
+    /// What has been said of the other tests. Some runners say it before they say that it failed.
     notes: BTreeMap<String, Complaint>,
     /// The test that the coming lines are about, and how to read them.
     about: Option<(String, Report)>,
@@ -28,12 +31,10 @@ pub struct Runners {
 }
 
 enum Report {
-    /// Of `t.Log` and its kin. The last says why, unless it is of a clean-up.
-    GoLog,
     /// With an exception or a panic.
     Trace(Box<Ending>),
     /// The last exception, whose lines begin with `E`, and the last place.
-    Pytest,
+    Pytest(PythonFrames),
     /// The line after the first that ends with `Failure`, which has the place.
     GoogleTest,
     /// The first line that begins so, once it is trimmed.
@@ -45,14 +46,15 @@ enum List {
     Cargo,
     Ginkgo,
     Junit,
-    Pytest,
+    /// With the word by which its closing list names them.
+    Pytest(&'static str),
 }
 
 fn first_word(text: &str) -> &str {
     text.split_whitespace().next().unwrap_or_default()
 }
 
-pub fn between<'a>(text: &'a str, opening: &str, closing: &str) -> Option<&'a str> {
+fn between<'a>(text: &'a str, opening: &str, closing: &str) -> Option<&'a str> {
     Some(text.strip_prefix(opening)?.split_once(closing)?.0)
 }
 
@@ -66,7 +68,6 @@ impl Runners {
     /// Says whether the line names a test that failed.
     pub fn add(&mut self, line: &str) -> bool {
         let readers = [
-            Self::go,
             Self::googletest,
             Self::cargo,
             Self::pytest,
@@ -78,34 +79,66 @@ impl Runners {
         ];
         // That list holds whatever its tests have printed.
         let failed = match self.list {
-            Some(List::Pytest) => self.pytest(line),
+            Some(List::Pytest(_)) => self.pytest(line),
             Some(List::Ginkgo) => self.ginkgo(line),
+            _ if line.starts_with("Summarizing ") && (line.ends_with(" Failure:") || line.ends_with(" Failures:")) => {
+                self.close();
+                self.list = Some(List::Ginkgo);
+                None
+            }
             _ => readers.into_iter().find_map(|read| read(self, line)),
         };
-        // A panic's first line is a part of its report.
-        if failed.is_none() || line.starts_with("panic: ") || line.starts_with("fatal error: ") {
-            self.follow(line);
+        match &failed {
+            None => self.follow(line),
+            Some(test) if !self.latest.contains_key(test) && self.failed.len() < MAX_FAILED => {
+                if let Some(List::Pytest(word)) = self.list {
+                    self.unlisted.push((self.failed.len(), word));
+                }
+                self.latest.insert(test.clone(), self.failed.len());
+                self.failed.push(Complaint { test: Some(test.clone()), ..self.notes.remove(test).unwrap_or_default() });
+            }
+            Some(_) => {}
         }
         line.clone_into(&mut self.previous);
-        let is_failure = failed.is_some();
-        self.failed.extend(failed.filter(|_| self.failed.len() < MAX_FAILED));
-        is_failure
+        failed.is_some()
+    }
+
+    /// Whether the coming lines may be whatever a test has printed.
+    pub fn is_quoting(&self) -> bool {
+        matches!(self.list, Some(List::Pytest(_)))
+    }
+
+    pub fn has_failures(&self) -> bool {
+        !self.failed.is_empty()
+    }
+
+    pub fn is_listing_specs(&self) -> bool {
+        self.list == Some(List::Ginkgo)
+    }
+
+    /// Whether the last line was a part of a failed test's report.
+    pub fn is_reporting(&self) -> bool {
+        self.is_quoting() || self.about.as_ref().is_some_and(|(test, _)| self.latest.contains_key(test))
+    }
+
+    /// A stack trace comes at once, so what follows a pause is no part of one.
+    pub fn pause(&mut self) {
+        if matches!(self.about, Some((_, Report::Trace(_)))) {
+            self.close();
+        }
     }
 
     pub fn failures(mut self) -> Vec<Complaint> {
         self.close();
-        // In Go a test fails with its subtests.
-        let is_parent =
-            |test: &str| self.failed.iter().any(|it| it.strip_prefix(test).is_some_and(|it| it.starts_with('/')));
-        let failure = |test: &String| Complaint {
-            test: (test != NO_TEST).then(|| test.clone()),
-            ..self.notes.remove(test).unwrap_or_default()
-        };
-        self.failed.iter().filter(|test| !is_parent(test)).map(failure).collect()
+        self.failed
     }
 
     fn open(&mut self, test: &str, report: Report) -> Option<String> {
         self.close();
+        // Another round, file or package may have a test of the same name.
+        if self.latest.get(test).is_some_and(|nth| self.is_quoting() || !self.failed[*nth].message.is_empty()) {
+            self.latest.remove(test);
+        }
         self.about = Some((test.to_owned(), report));
         Some(test.to_owned())
     }
@@ -118,12 +151,14 @@ impl Runners {
         if let Some((test, Report::Trace(ending))) = self.about.take()
             && let Some(complaint) = ending.of_test()
         {
-            self.note(&test, |note| *note = complaint);
+            self.note(&test, |note| (note.message, note.place) = (complaint.message, complaint.place));
         }
     }
 
     fn note(&mut self, test: &str, edit: impl FnOnce(&mut Complaint)) {
-        if self.notes.len() < MAX_NOTES || self.notes.contains_key(test) || self.failed.contains(test) {
+        if let Some(nth) = self.latest.get(test) {
+            edit(&mut self.failed[*nth]);
+        } else if self.notes.len() < MAX_NOTES || self.notes.contains_key(test) {
             edit(self.notes.entry(test.to_owned()).or_default());
         }
     }
@@ -134,24 +169,12 @@ impl Runners {
         let rest = line.trim_start();
         match &mut report {
             Report::Trace(ending) => ending.add(0, line.to_owned()),
-            Report::GoLog if line.starts_with(' ') => self.note(&test, |note| {
-                if let Some(place) = place(rest).filter(|place| place.contains(".go:")) {
-                    let message = rest.split_once(": ").unzip().1.unwrap_or("");
-                    match note.message.split(" ... ").next().filter(|it| !it.is_empty() && is_farewell(message)) {
-                        Some(cause) => note.message = format!("{cause} ... {message}"),
-                        None => (note.place, note.message) = (Some(place), message.to_owned()),
-                    }
-                } else if let Some(error) = rest.strip_prefix("Error:").filter(|_| note.message.is_empty()) {
-                    // Testify leaves the first line empty.
-                    error.trim().clone_into(&mut note.message);
-                }
-            }),
-            Report::GoLog => {}
-            Report::Pytest => {
+            Report::Pytest(frames) => {
+                let found = place(line).filter(|place| place.contains(".py:")).map(|place| frames.add(line, place));
                 let error = line.strip_prefix("E ").filter(|_| first_word(&self.previous) != "E");
                 self.note(&test, |note| {
                     error.into_iter().for_each(|error| error.trim().clone_into(&mut note.message));
-                    note.place = place(line).filter(|place| place.contains(".py:")).or(note.place.take());
+                    note.place = found.or(note.place.take());
                 });
             }
             Report::GoogleTest if self.previous.ends_with(": Failure") => {
@@ -167,28 +190,6 @@ impl Runners {
             },
         }
         self.about = Some((test, report));
-    }
-
-    fn go(&mut self, line: &str) -> Option<String> {
-        if let Some(test) = ["=== RUN ", "=== CONT ", "=== NAME "].iter().find_map(|it| line.strip_prefix(it)) {
-            self.open(test.trim(), Report::GoLog);
-        } else if line.starts_with("Summarizing ") && (line.ends_with(" Failure:") || line.ends_with(" Failures:")) {
-            self.close();
-            self.list = Some(List::Ginkgo);
-        } else if let Some(test) = between(line.trim_start(), "--- FAIL: ", " (") {
-            return self.open(test, Report::GoLog);
-        } else if let Some(test) =
-            ["--- PASS: ", "--- SKIP: "].iter().find_map(|it| between(line.trim_start(), it, " ("))
-        {
-            self.close();
-            self.notes.retain(|own, _| own != test || self.failed.contains(own));
-        } else if let Some((test, Report::GoLog)) = &self.about
-            && (line.starts_with("panic: ") || line.starts_with("fatal error: "))
-        {
-            let test = if line.contains(" [recovered") { test.clone() } else { NO_TEST.to_owned() };
-            return self.open_trace(&test);
-        }
-        None
     }
 
     /// Its list ends with the failure of the one Go test that runs all the specs, which says nothing more.
@@ -232,26 +233,45 @@ impl Runners {
         let is_part = |part: &&str| PYTEST_PARTS.iter().any(|it| part.starts_with(it)) || is_summary(part);
         if let Some(part) = title(line, '=').filter(is_part) {
             self.close();
-            self.list = matches!(part, "FAILURES" | "ERRORS").then_some(List::Pytest);
-        } else if self.list == Some(List::Pytest) {
+            self.list = match part {
+                "FAILURES" => Some(List::Pytest("FAILED")),
+                "ERRORS" => Some(List::Pytest("ERROR")),
+                _ => None,
+            };
+        } else if self.is_quoting() {
             if title(line, '-').is_some() {
                 self.close();
             }
             let test = title(line, '_')?;
             let of_fixture = test.strip_prefix("ERROR at ").and_then(|it| it.split_once(" of "));
-            return self.open(of_fixture.map_or(test, |it| it.1), Report::Pytest);
-        } else if let Some(summary) = line.strip_prefix("FAILED ").or(line.strip_prefix("ERROR ")) {
-            // It is cut to the terminal's width, so it serves only where there is no traceback.
-            let rest = summary.split_once(".py::")?.1;
-            let (test, message) = rest.split_once(" - ").unwrap_or((rest, ""));
-            let test = test.replace("::", ".");
-            let is_known = |known: &String| *known == test || test.contains('[') && known.starts_with(&test);
-            if !self.failed.iter().any(is_known) {
-                self.note(&test, |note| message.clone_into(&mut note.message));
-                return Some(test);
-            }
+            return self.open(of_fixture.map_or(test, |it| it.1), Report::Pytest(PythonFrames::default()));
+        } else if let Some((word @ ("FAILED" | "ERROR"), listed)) = line.split_once(' ') {
+            return self.pytests_list(word, listed);
         }
         None
+    }
+
+    /// Only this list names a test's file. It has them in the order of their reports.
+    fn pytests_list(&mut self, word: &str, listed: &str) -> Option<String> {
+        let (file, rest) = listed.split_once("::").filter(|(file, _)| file.ends_with(".py"))?;
+        let (path, rest) = rest.split_at(rest.find(['[', ' ']).unwrap_or(rest.len()));
+        let has_values = rest.starts_with('[');
+        let (rest, suite) = (path.replace("::", ".") + rest, Some(file.to_owned()));
+        let is_its = |(nth, own): &mut (usize, &str)| {
+            let after = self.failed[*nth].test.as_ref().and_then(|test| rest.strip_prefix(test));
+            *own == word && after.is_some_and(|after| after.is_empty() || after.starts_with(" - "))
+        };
+        let reported = self.unlisted.extract_if(.., is_its).next();
+        if let Some((nth, _)) = reported {
+            self.failed[nth].suite = suite;
+            return self.failed[nth].test.clone();
+        }
+        // Its message is cut to the terminal's width, so it serves only where there is no report.
+        let end = if has_values { rest.find("] - ").map(|at| at + 1) } else { rest.find(" - ") };
+        let (test, message) = rest.split_at(end.unwrap_or(rest.len()));
+        self.latest.remove(test);
+        self.note(test, |note| (note.suite, note.message) = (suite, message.trim_start_matches(" - ").to_owned()));
+        Some(test.to_owned())
     }
 
     fn unittest(&mut self, line: &str) -> Option<String> {

@@ -2,7 +2,7 @@
 
 use super::{Complaint, traces};
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Sanitizers {
     pub first: Option<Complaint>,
     /// While a race's report has yet to name a place, its last line.
@@ -18,7 +18,7 @@ impl Sanitizers {
             self.call = (text == "WARNING: DATA RACE").then(String::new);
             if self.call.is_some() || text.starts_with("SUMMARY: ") && text.contains("Sanitizer: ") {
                 let place = text.split(' ').find_map(traces::place);
-                self.first = Some(Complaint { test: None, message: text.to_owned(), place });
+                self.first = Some(Complaint::new(text.to_owned(), place));
             }
         }
     }

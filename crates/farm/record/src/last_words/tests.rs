@@ -6,7 +6,8 @@ use proptest::{collection::vec, prelude::*, sample::select};
 fn read_timed<'a>(lines: impl IntoIterator<Item = (u64, &'a str)>) -> Vec<String> {
     let mut last = LastWords::default();
     lines.into_iter().for_each(|(at_ns, text)| last.add(&Line { at_ns, stream: Stream::Stderr, text: text.into() }));
-    let show = |Complaint { test, message, place }| Vec::from_iter([test, Some(message), place].into_iter().flatten());
+    let show =
+        |Complaint { test, message, place, .. }| Vec::from_iter([test, Some(message), place].into_iter().flatten());
     last.complaints().into_iter().map(|complaint| show(complaint).join(" | ")).collect()
 }
 
@@ -253,6 +254,64 @@ fn what_comes_long_after_a_runners_report_counts_too() {
     for (at_ns, count) in [(1, 1), (2 * LAST_BURST_NS, 2)] {
         assert_eq!(read_timed([(0, "--- FAIL: TestA (0.00s)"), (0, "FAIL"), (at_ns, "no leader")]).len(), count);
     }
+}
+
+#[test]
+fn an_exception_after_a_runners_report_counts_whatever_goes_with_it() {
+    let python = "Traceback (most recent call last):\n  File \"d.py\", line 7, in f\n    check()\n    ^^^^^^^\nOSError: lost\nFAILED";
+    let node = "Error: lost\n    at f (/d.js:7:1)\n}\nNode.js v20.20.2";
+    for report in [
+        include_str!("samples/go-test.txt"),
+        include_str!("samples/pytest.txt"),
+        include_str!("samples/unittest.txt"),
+        include_str!("samples/cargo-test.txt"),
+    ] {
+        for (at_ns, thrown) in [(0, python), (60 * LAST_BURST_NS, python), (60 * LAST_BURST_NS, node)] {
+            let mut found = read_timed(report.lines().map(|it| (0, it)).chain(thrown.lines().map(|it| (at_ns, it))));
+            assert!(found.pop().unwrap().contains("Error: lost ... "), "{report}");
+            assert_eq!(found, read(report.lines()));
+        }
+    }
+}
+
+#[test]
+fn each_run_of_a_go_test_keeps_its_own_words() {
+    let cases: [(_, &[&str]); 6] = [
+        (
+            "=== RUN   T\n    a.go:3: lost\n--- FAIL: T (0s)\n=== RUN   T\n    a.go:5: well\n--- PASS: T (0s)\nFAIL",
+            &["T | lost | a.go:3"],
+        ),
+        (
+            "--- FAIL: T (0s)\n    a.go:3: lost\n--- FAIL: T (0s)\n    a.go:5: stale\nFAIL",
+            &["T | lost | a.go:3", "T | stale | a.go:5"],
+        ),
+        (
+            "--- FAIL: T (0s)\n    --- FAIL: T/a (0s)\n        a.go:3: stale\n    a.go:5: lost\nFAIL",
+            &["T | lost | a.go:5", "T/a | stale | a.go:3"],
+        ),
+        ("=== RUN   T\n    a.go:3: lost\nstopping...--- FAIL: T (0.00s)\nFAIL", &["T | lost | a.go:3"]),
+        ("=== RUN   T\n--- FAIL: T (0s)\n=== RUN   U\nlost\nFAIL\tkv\t0.1s", &["T | ", "U | lost"]),
+        ("--- FAIL: T (0s)\nlost\nFAIL\tkv\t0.1s", &["lost", "T | "]),
+    ];
+    for (output, failures) in cases {
+        assert_eq!(read(output.lines()), failures);
+    }
+}
+
+#[test]
+fn a_place_in_python_is_the_programs_own() {
+    let lines =
+        ["  File \"/d.py\", line 7, in f", "  File \"/usr/lib/python3.11/subprocess.py\", line 571, in run", "OSError"];
+    assert_eq!(read(lines), ["OSError | d.py:7"]);
+}
+
+#[test]
+fn what_c_flushes_as_it_exits_hides_no_complaint() {
+    let mut last = LastWords::default();
+    for (stream, text) in [(Stream::Stderr, "driver: lost a write"), (Stream::Stdout, "checking")] {
+        last.add(&Line { at_ns: 0, stream, text: text.into() });
+    }
+    assert_eq!(last.complaints()[0].message, "driver: lost a write ... checking");
 }
 
 const PIECES: [&str; 20] = [

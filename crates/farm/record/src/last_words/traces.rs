@@ -33,6 +33,36 @@ pub fn place_of_python_frame(line: &str) -> Option<String> {
     place(&format!("{path}:{rest}"))
 }
 
+/// Finds the innermost frame that is the program's own. One that is installed as a package has only frames of packages.
+#[derive(Clone, Default)]
+pub struct PythonFrames(Option<(u8, String)>);
+
+impl PythonFrames {
+    /// Takes in a line that names a frame, and gives the best place so far.
+    pub fn add(&mut self, line: &str, place: String) -> String {
+        let distance = match () {
+            () if line.contains("-packages/") => 1,
+            () if line.contains("lib/python")
+                || line.contains("lib64/python")
+                || place.starts_with("lockstep_guest.py") =>
+            {
+                2
+            }
+            () => 0,
+        };
+        self.0.take_if(|(known, _)| *known >= distance);
+        self.0.get_or_insert((distance, place)).1.clone()
+    }
+
+    pub fn is_begun(&self) -> bool {
+        self.0.is_some()
+    }
+
+    pub fn take(&mut self) -> Option<String> {
+        self.0.take().map(|(_, place)| place)
+    }
+}
+
 /// Go prints a call, and its place on the next line.
 pub fn place_of_go_frame(call: &str, line: &str) -> Option<String> {
     let is_own = !GO_LIBRARIES.iter().any(|library| call.starts_with(library));

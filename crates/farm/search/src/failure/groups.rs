@@ -1,6 +1,7 @@
 //! Counts many runs' failures by their signatures, and tells which are new.
 
 use super::Signature;
+use itertools::Itertools;
 use lockstep_api::{ClusterId, FailureGroup, FailureKind};
 use lockstep_episode::Episode;
 use serde::{Deserialize, Serialize};
@@ -11,10 +12,13 @@ use std::{
 };
 
 /// A [`Signature`], short enough to store for every batch: the hash of all but its line, and that of its line.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Fingerprint(pub(super) u64, pub(super) u32);
 
 impl Fingerprint {
+    /// Those that were stored under another rule cannot be compared with these.
+    pub const RULE: u32 = 1;
+
     pub fn of(failure: &FailureKind) -> Self {
         Signature::of_named(failure).fingerprint()
     }
@@ -87,6 +91,11 @@ impl Groups {
     pub fn list(&self, runs: u64) -> Vec<FailureGroup> {
         let rated = |it: &FailureGroup| FailureGroup { rate: it.count as f64 / runs.max(1) as f64, ..it.clone() };
         let mut groups = Vec::from_iter(self.0.values().map(rated));
+        // Only their packages or files may tell two apart.
+        let twins = groups.iter().map(|group| group.message.clone()).duplicates().collect::<BTreeSet<_>>();
+        for FailureGroup { message, failure, .. } in groups.iter_mut().filter(|group| twins.contains(&group.message)) {
+            message.extend(failure.suite.iter().map(|suite| format!(" in {suite}")));
+        }
         groups.sort_by_key(|group| Reverse(group.count));
         groups
     }
@@ -94,10 +103,30 @@ impl Groups {
 
 /// Marks each group as new or not, by whether the others have it, unless that cannot be told.
 pub fn compare(groups: &mut [FailureGroup], others: &[FailureGroup]) {
-    let [now, earlier] = [&*groups, others].map(|all| all.iter().map(|it| Fingerprint::of(&it.failure)).collect());
+    let known = Comparison::of(groups).known_among(&others.iter().map(|it| Fingerprint::of(&it.failure)).collect());
     let are_known = !others.iter().any(|group| group.failure.is_unknown());
-    for group in groups {
-        let is_new = !Fingerprint::of(&group.failure).is_in(&earlier, &now);
-        group.new = Some(is_new).filter(|_| (are_known || !is_new) && !group.failure.is_unknown());
+    for (group, is_known) in groups.iter_mut().zip(known) {
+        group.new = Some(!is_known).filter(|_| (are_known || is_known) && !group.failure.is_unknown());
+    }
+}
+
+/// Some groups' fingerprints, with and without their suites.
+pub struct Comparison([Vec<Fingerprint>; 2]);
+
+impl Comparison {
+    pub fn of(groups: &[FailureGroup]) -> Self {
+        let bare = |it: &FailureGroup| Fingerprint::of(&FailureKind { suite: None, ..it.failure.clone() });
+        Self([groups.iter().map(|it| Fingerprint::of(&it.failure)).collect(), groups.iter().map(bare).collect()])
+    }
+
+    /// For each group, whether it is among earlier failures. One of those may lack its suite, as all did in earlier releases.
+    /// It then stands for the group that is like it, if there is only one.
+    pub fn known_among(&self, earlier: &BTreeSet<Fingerprint>) -> Vec<bool> {
+        let ([whole, bare], [now, bare_now]) = (&self.0, self.0.each_ref().map(|all| all.iter().copied().collect()));
+        let counts = bare.iter().counts();
+        let is_known = |(whole, bare): (&Fingerprint, &Fingerprint)| {
+            whole.is_in(earlier, &now) || counts[bare] == 1 && bare.is_in(earlier, &bare_now)
+        };
+        whole.iter().zip(bare).map(is_known).collect()
     }
 }

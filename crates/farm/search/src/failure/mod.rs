@@ -3,14 +3,14 @@
 mod groups;
 mod wording;
 
-pub use groups::{Fingerprint, Groups, compare};
+pub use groups::{Comparison, Fingerprint, Groups, compare};
 
 use itertools::Itertools;
 use lockstep_api::FailureKind;
 use lockstep_episode::Episode;
-use lockstep_record::{Cause, Complaint, Outcome, Record};
+use lockstep_record::{Cause, Complaint, Outcome, Record, without_farewells};
 use std::collections::BTreeSet;
-use wording::wording;
+use wording::{quotes_values, wording};
 
 const REASON_BYTES: usize = 1000;
 
@@ -26,7 +26,7 @@ pub fn all(record: &Record) -> Vec<FailureKind> {
     let culprit = record.members.iter().find(|member| Some(&member.name) == record.culprit.as_ref());
     let exited = culprit.filter(|member| outcome == Outcome::Fail && !is_assertion && member.exit_code.is_some());
     let signs = exited.and_then(|member| member.signs.as_ref());
-    let own = |Complaint { test, message, place }| FailureKind {
+    let own = |Complaint { test, suite, message, place }| FailureKind {
         outcome,
         member: record.culprit.clone(),
         status: exited.and_then(|member| member.exit_code),
@@ -35,6 +35,7 @@ pub fn all(record: &Record) -> Vec<FailureKind> {
         message: Vec::from_iter([test.as_deref(), Some(&*message)].into_iter().flatten().filter(|it| !it.is_empty()))
             .join(": "),
         test,
+        suite,
         place,
         table: None,
     };
@@ -70,6 +71,7 @@ pub struct Signature {
     assertion: Option<String>,
     /// Its first word. A subtest, parameters or the rest of a description count by their wording.
     test: Option<String>,
+    suite: Option<String>,
     file: Option<String>,
     line: Option<String>,
     words: [String; 2],
@@ -79,28 +81,34 @@ impl Signature {
     /// Members of one table count as one.
     pub fn of(episode: &Episode, failure: &FailureKind) -> Self {
         let table = failure.member.as_deref().map(|member| episode.table_of(member).to_owned());
-        Self { table, ..Self::of_named(failure) }
+        let named = Self::of_named(failure);
+        Self { table: named.table.as_ref().and(table), ..named }
     }
 
     /// Without its episode. A table that is not noted is taken to be its member's name without the number.
     fn of_named(failure: &FailureKind) -> Self {
         let unnumbered = || Some(failure.member.as_ref()?.trim_end_matches(char::is_numeric).to_owned());
         let (file, line) = failure.place.as_ref().and_then(|place| place.split_once(':')).unzip();
+        // An assertion is the same whoever broke it, and whether or not another broke first.
+        let reason = if failure.assertion.is_some() { "" } else { &failure.reason };
+        let message = without_farewells(&failure.message);
         Self {
             outcome: failure.outcome,
-            table: failure.table.clone().or_else(unnumbered),
+            table: failure.table.clone().or_else(unnumbered).filter(|_| failure.assertion.is_none()),
             status: failure.status,
             assertion: failure.assertion.clone(),
             test: failure.test.as_ref().and_then(|test| test.split(['/', '[', ' ']).next()).map(str::to_owned),
+            suite: failure.suite.clone(),
             file: file.map(str::to_owned),
             line: line.map(str::to_owned),
-            words: [wording(&failure.reason, false), wording(&failure.message, file.is_some())],
+            words: [wording(reason, false), wording(message, file.is_some_and(|file| quotes_values(file, message)))],
         }
     }
 
-    /// Batches store these, so a change here makes every known failure new once.
+    /// Batches store these, so a change here or in any of its parts takes another [`Fingerprint::RULE`].
     fn fingerprint(self) -> Fingerprint {
-        let Self { outcome, table, status, assertion, test, file, line, words } = self;
+        let Self { outcome, table, status, assertion, test, suite, file, line, words } = self;
+        let test = suite.into_iter().chain(test).reduce(|suite, test| format!("{suite} {test}"));
         let hash = blake3::hash(
             serde_json::json!([outcome, table, status, assertion, test, file, words]).to_string().as_bytes(),
         );
@@ -125,7 +133,7 @@ pub fn alike_in_any_build(episode: &Episode, one: &FailureKind, other: &FailureK
 }
 
 pub fn same(episode: &Episode, one: &FailureKind, other: &FailureKind) -> bool {
-    one.member == other.member && alike(episode, one, other)
+    (one.member == other.member || one.assertion.is_some()) && alike(episode, one, other)
 }
 
 /// The first of each signature. Subtests may differ only in their values.
@@ -190,6 +198,29 @@ mod tests {
     }
 
     #[test]
+    fn one_line_that_has_gone_does_not_stand_for_two() {
+        let at = |line| Fingerprint::of(&failures(&format!("thread 'main' panicked at a.rs:{line}:5:\nlost"))[0]);
+        let (earlier, now) = (BTreeSet::from([at(5)]), BTreeSet::from([at(6), at(9)]));
+        assert!(!at(9).is_in(&earlier, &now));
+    }
+
+    #[test]
+    fn a_farewell_that_only_sometimes_comes_makes_no_other_cause() {
+        for (cause, farewell) in
+            [("fatal: bad ledger", "I0312 closed 5 connections, shutting down"), ("lost", "FAILED")]
+        {
+            assert_eq!(signature(cause), signature(&format!("{cause}\n{farewell}")));
+        }
+    }
+
+    #[test]
+    fn an_assertion_is_the_same_if_another_broke_first() {
+        let broken = |reason| FailureKind { assertion: Some("a".into()), ..FailureKind::new(Outcome::Fail, reason) };
+        let first = FailureKind { member: Some("m".into()), ..broken("m broke the assertion \"a\"") };
+        assert_eq!(Fingerprint::of(&first), Fingerprint::of(&broken("the assertion \"a\" was broken too")));
+    }
+
+    #[test]
     fn a_run_counts_once_in_a_group() {
         let mut groups = Groups::default();
         groups.add("e", None, &failures("--- FAIL: TestA/1 (0.00s)\n--- FAIL: TestA/2 (0.00s)"), 1);
@@ -230,6 +261,11 @@ mod tests {
             ("Exception in thread \"main\" java.lang.NullPointerException\n\tat a.B.c(B.java:%)", ["3", "4"]),
             ("thread 'main' panicked at a.rs:%:5:\nassertion `left == right` failed", ["3", "4"]),
             ("%\nFAILED", ["lost", "stale"]),
+            ("--- FAIL: TestA (0.00s)\nFAIL\nFAIL\ta.org/%/store\t0.1s", ["client", "server"]),
+            ("FAILED test_%.py::test_a - assert False", ["store", "web"]),
+            ("  File \"a.py\", line 3, in f\nCalledProcessError: Command '['%', 'x']' returned 1", ["grep", "pidof"]),
+            ("  File \"a.py\", line 3, in f\nAttributeError: 'Node' has no attribute '%'", ["term", "log"]),
+            ("error: timed out\n%, exiting", ["lost", "stale"]),
         ] {
             let [one, other] = [one, other].map(|part| signature(&output.replace('%', part)));
             assert_ne!(one, other);

@@ -48,19 +48,27 @@ fn add_phrase(words: &mut Vec<String>, phrase: &str) {
     }
 }
 
-/// If its place in the code is known, that tells it from others, and so any quoted word counts as a value.
-pub fn wording(message: &str, has_place: bool) -> String {
+/// Whether the words that a message from this file quotes are only values, as its place tells it from others.
+///
+/// In Python one call of a library raises for many causes, and the quoted command, attribute or path says which.
+pub fn quotes_values(file: &str, message: &str) -> bool {
+    !file.ends_with(".py") || ["KeyError", "AssertionError", "assert "].iter().any(|kind| message.contains(kind))
+}
+
+/// A list of quoted words may be a command, so it stays even if the message `quotes_values`.
+pub fn wording(message: &str, quotes_values: bool) -> String {
     let in_phrase = |letter: char| letter.is_alphanumeric() || joins(letter);
     let (mut words, mut rest) = (Vec::<String>::new(), message);
-    let mut previous = "";
+    let (mut previous, mut is_in_list) = ("", false);
     while let Some(start) = rest.find(in_phrase) {
         let (before, from) = rest.split_at(start);
         let (phrase, after) = from.split_at(from.find(|letter| !in_phrase(letter)).unwrap_or(from.len()));
+        is_in_list = before.rfind(['[', ']']).map_or(is_in_list, |at| before[at..].starts_with('['));
         let is_quoted = before.ends_with(QUOTES) && after.starts_with(QUOTES);
         let is_name = words.last().is_some_and(|last| is_in(NOUNS, &last.to_lowercase()));
         let is_unit = std::mem::replace(&mut previous, phrase).parse::<f64>().is_ok()
             && is_in(UNITS, phrase.trim_end_matches(joins));
-        if !(is_unit || is_quoted && has_place || (is_quoted || before == "=") && is_name) {
+        if !(is_unit || is_quoted && quotes_values && !is_in_list || (is_quoted || before == "=") && is_name) {
             add_phrase(&mut words, phrase);
         }
         // A list is the same however long it is.

@@ -234,8 +234,8 @@ impl Target {
         for Step { span, .. } in later.iter().take_while(|step| step.span.start.at_ns == old_ns) {
             let moved = |fault: &Fault| {
                 let own_ns = fixed_ns(aimed, fault.at_ns).unwrap_or(at_ns + (fault.at_ns - old_ns)).max(at_ns);
-                let own = Fault::new(own_ns.min(self.limit_ns - 1), fault.action.clone());
-                aimed.with_cast(Fault { optional: true, ..own })
+                let at_ns = own_ns.min(self.limit_ns - 1);
+                aimed.with_cast(Fault { at_ns, optional: true, by_caller: false, ..fault.clone() })
             };
             aimed.spans.push(Span::new(moved(&span.start), span.end.as_ref().map(moved)));
         }

@@ -11,7 +11,7 @@ use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use lockstep_api::{ErrorKind, FailureGroup, Outcome, Result, Team};
 use lockstep_page::episodes::{Query, Row};
-use lockstep_search::failure::{self, Fingerprint, Groups};
+use lockstep_search::failure::{self, Comparison, Fingerprint, Groups};
 use std::{collections::BTreeSet, ops::Range, sync::Arc};
 use tokio::sync::OwnedMutexGuard;
 
@@ -51,32 +51,36 @@ impl<'a> Failures<'a> {
 
     /// Finds the first batch that had each.
     async fn trace(self, id: &str, groups: &mut [FailureGroup]) -> Result<()> {
-        let fingerprints = Vec::from_iter(groups.iter().map(|group| Fingerprint::of(&group.failure)));
-        let now = BTreeSet::from_iter(fingerprints.iter().copied());
         let earlier = {
             let farm = self.leader.farm();
             let (own_ns, team) = (farm.batch(id)?.record.submitted_at_ns, Team::of_batch(id));
             let had_failures = |(other, Batch { record, .. }): (&String, &Batch)| {
                 let has_failed = [Outcome::Fail, Outcome::Timeout].iter().any(|it| record.outcomes.contains_key(it));
+                let is_current = record.fingerprint_rule == Fingerprint::RULE;
+                let stored =
+                    (is_current && record.fingerprints.len() < MAX_FINGERPRINTS).then(|| record.fingerprints.clone());
                 let counts = record.submitted_at_ns < own_ns
                     && !record.removed
-                    && (has_failed || !record.fingerprints.is_empty());
-                (counts && Team::of_batch(other) == team)
-                    .then(|| (record.submitted_at_ns, other.clone(), record.fingerprints.clone()))
+                    && (has_failed || !record.fingerprints.is_empty() || record.search.is_some() && !is_current);
+                (counts && Team::of_batch(other) == team).then(|| {
+                    (record.submitted_at_ns, other.clone(), stored, has_failed && record.fingerprints.is_empty())
+                })
             };
             farm.batches.iter().filter_map(had_failures).collect_vec()
         };
-        let mut open = Vec::from_iter(groups.iter_mut().zip(fingerprints).filter(|(it, _)| !it.failure.is_unknown()));
-        let mut are_known = true;
-        for (_, other, mut known) in earlier.into_iter().sorted_by_key(|(at_ns, ..)| *at_ns) {
-            are_known &= !known.is_empty();
-            if known.len() == MAX_FINGERPRINTS && !open.is_empty() {
-                match self.totals(&other).await {
-                    Err(error) if matches!(error.kind, ErrorKind::NotFound | ErrorKind::Damaged) => {}
-                    totals => known = Arc::new(totals?.groups.fingerprints().collect()),
-                }
-            }
-            for (group, _) in open.extract_if(.., |(_, fingerprint)| fingerprint.is_in(&known, &now)) {
+        let (comparison, mut are_known) = (Comparison::of(groups), true);
+        let mut open = Vec::from_iter(groups.iter_mut().zip(0..).filter(|(it, _)| !it.failure.is_unknown()));
+        for (_, other, stored, kept_no_causes) in earlier.into_iter().sorted_by_key(|(at_ns, ..)| *at_ns) {
+            are_known &= !kept_no_causes;
+            let known = match stored {
+                _ if open.is_empty() || kept_no_causes => continue,
+                Some(stored) => comparison.known_among(&stored),
+                None => match self.own_groups(&other).await {
+                    Err(error) if matches!(error.kind, ErrorKind::NotFound | ErrorKind::Damaged) => continue,
+                    its => comparison.known_among(&self.renew_fingerprints(&other, &its?)),
+                },
+            };
+            for (group, _) in open.extract_if(.., |(_, nth)| known[*nth]) {
                 (group.new, group.first_batch) = (Some(false), Some(other.clone()));
             }
         }
@@ -84,6 +88,18 @@ impl<'a> Failures<'a> {
             (group.new, group.first_batch) = (Some(true), Some(id.to_owned()));
         }
         Ok(())
+    }
+
+    /// Gives those of a batch's groups. One that has ended remembers them, so that it need not be read for each question.
+    fn renew_fingerprints(self, id: &str, groups: &[FailureGroup]) -> BTreeSet<Fingerprint> {
+        let all = BTreeSet::from_iter(groups.iter().map(|group| Fingerprint::of(&group.failure)));
+        if let Some(Batch { record, .. }) =
+            self.leader.farm().batches.get_mut(id).filter(|it| it.record.ended_at_s.is_some())
+        {
+            record.fingerprints = Arc::new(all.iter().copied().take(MAX_FINGERPRINTS).collect());
+            record.fingerprint_rule = Fingerprint::RULE;
+        }
+        all
     }
 
     /// Of all verdicts that had been kept when this was called.

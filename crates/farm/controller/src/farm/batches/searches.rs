@@ -245,6 +245,7 @@ impl<'a> Searches<'a> {
             return Default::default();
         };
         batch.record.snapshot = Some(digest.clone());
+        batch.note_failures(status.findings.iter().map(|finding| &finding.failure));
         (batch.record.snapshot_line, batch.record.snapshot_rank) = place;
         let (end, stored) = (end.map(|state| batch.end_state(state)), &mut batch.stored);
         let mut released = std::mem::take(&mut stored.released);

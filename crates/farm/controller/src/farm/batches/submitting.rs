@@ -66,6 +66,7 @@ impl Batches<'_> {
             conclusion: None,
             untried: 0,
             fingerprints: <_>::default(),
+            fingerprint_rule: lockstep_search::failure::Fingerprint::RULE,
             labels: submission.labels.clone(),
             progress: None,
             snapshot: None,

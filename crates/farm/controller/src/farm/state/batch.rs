@@ -70,6 +70,9 @@ pub struct BatchRecord {
     /// The kinds of their failures, by which later batches tell what is new.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub fingerprints: Arc<BTreeSet<Fingerprint>>,
+    /// The [`Fingerprint::RULE`] by which those were made.
+    #[serde(default)]
+    pub fingerprint_rule: u32,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub labels: BTreeMap<String, String>,
     pub search: Option<SearchSettings>,
@@ -304,13 +307,17 @@ impl Batch {
         write
     }
 
-    pub fn count(&mut self, verdict: &VerdictRecord) {
-        *self.record.outcomes.entry(verdict.outcome).or_default() += 1;
-        for failure in &verdict.failures {
+    pub fn note_failures<'a>(&mut self, failures: impl IntoIterator<Item = &'a api::FailureKind>) {
+        for failure in failures {
             if self.record.fingerprints.len() < MAX_FINGERPRINTS {
                 Arc::make_mut(&mut self.record.fingerprints).insert(Fingerprint::of(failure));
             }
         }
+    }
+
+    pub fn count(&mut self, verdict: &VerdictRecord) {
+        *self.record.outcomes.entry(verdict.outcome).or_default() += 1;
+        self.note_failures(&verdict.failures);
         self.record.sweeps.add(verdict.slot.job % self.record.files, verdict.sweep(), &verdict.drawn, &verdict.reach);
     }
 

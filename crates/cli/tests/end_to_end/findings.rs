@@ -1,0 +1,104 @@
+//! What `retry`, `shrink`, `why` and `failures` say of a search's findings.
+
+use crate::support::{Farm, Scratch};
+use serde_json::{Value, json};
+
+/// One test fails in every run, and two more once the server has lost power.
+const SUITE: &str = r#"
+computing = 'free'
+seed = 1
+vars = { broken = 'TestReads TestWrites' }
+[[member]]
+name = 'server'
+verdict = true
+command = ['sh', '-c', '''
+[ -e /begun ] && broken="{broken}"; : > /begun; sync; sleep 60
+for test in TestBanner $broken; do echo "--- FAIL: $test (0.00s)"; done; exit 1''']
+[[sweep]]
+members = ['server']
+actions = ['restart']
+faults = 1
+gap = ['20s', '20s']
+mute = ['TestBanner']
+"#;
+
+fn groups(scratch: &Scratch, name: &str) -> Vec<Value> {
+    scratch.lockstep(&["failures", name, "--json"]).json_lines()
+}
+
+#[test]
+fn why_and_retry_go_by_the_finding_whatever_is_muted() {
+    let scratch = Scratch::new();
+    scratch.write("e.toml", SUITE).lockstep(&["search", "e.toml", "--first"]).exits(1);
+    let answer = scratch.lockstep(&["why", "out/e.failure-1", "--json"]).json();
+    assert_eq!(answer["moments"][0]["faults"][0]["action"], "restart = \"server\"", "{answer}");
+
+    scratch.write("e.toml", SUITE.replace("['TestBanner']", "['TestBanner', 'TestReads']"));
+    let retry = ["retry", "out/e.failure-1", "e.toml", "--runs", "4", "--set"];
+    for (broken, code) in [("broken=TestReads", 1), ("broken=TestWrites", 0)] {
+        scratch.lockstep(&[&retry[..], &[broken]].concat()).exits(code);
+    }
+}
+
+#[test]
+fn what_a_search_found_is_not_new_the_next_night_and_its_folder_has_its_counts() {
+    let farm = Farm::up(1);
+    farm.write("e.toml", SUITE);
+    for (night, is_new) in [("mon", true), ("tue", false)] {
+        farm.lockstep(&["search", "e.toml", "--first", "--batch", night]).exits(1);
+        let (of_batch, of_folder) = (groups(&farm, night).remove(0), groups(&farm, "out"));
+        assert_eq!([&of_batch["new"], &of_batch["first_batch"]], [&json!(is_new), &json!("mon")]);
+        let own = of_folder.iter().find(|group| group["signature"] == of_batch["signature"]).unwrap();
+        assert_eq!([&own["count"], &own["rate"]], [&of_batch["count"], &of_batch["rate"]]);
+    }
+    let mut status: Value = farm.read("out/search.json").parse().unwrap();
+    status["branches"] = json!(1000);
+    farm.write("out/search.json", status.to_string());
+    assert!(groups(&farm, "out")[0]["rate"].as_f64() < Some(0.5));
+}
+
+#[test]
+fn a_folder_of_a_batchs_name_hides_none_of_its_failures_nor_the_batch_the_folders() {
+    let farm = Farm::up(1);
+    for code in 0..3 {
+        farm.write(
+            &format!("e{code}.toml"),
+            format!("member = [{{ name = 'm', verdict = true, command = ['sh', '-c', 'exit {code}'] }}]"),
+        );
+    }
+    farm.lockstep(&["run", "e0.toml", "e1.toml", "--batch", "night"]).exits(1);
+    farm.lockstep(&["collect", farm.report("e0")["id"].as_str().unwrap(), "--out", "night"]).ok();
+    assert_eq!(["night", "./night"].map(|name| groups(&farm, name).len()), [1, 0]);
+    farm.lockstep(&["run", "e2.toml", "--out", "night"]).exits(1);
+    assert!(farm.lockstep(&["failures", "night"]).exits(2).stderr.contains("./night"));
+}
+
+#[test]
+fn the_file_of_a_branch_that_shared_a_boot_has_its_chance_and_another_with_another_seed() {
+    let scratch = Scratch::new();
+    let episode = "fork_at = '5s'\nsweep = [{ count = 1, actions = [] }]\n[[member]]\nname = 's'\ncommand = ['sleep', '99']\n\
+        [[member]]\nname = 'm'\nstart = '6s'\nverdict = true\ncommand = ['sh', '-c', 'cat /proc/sys/kernel/random/uuid; false']";
+    scratch.write("suite/a.toml", episode).write("suite/b.toml", episode).lockstep(&["run", "suite"]).exits(1);
+    for folder in
+        std::fs::read_dir(scratch.path("out")).unwrap().map(|entry| entry.unwrap().path()).filter(|it| it.is_dir())
+    {
+        let drawn = std::fs::read_to_string(folder.join("m.stdout")).unwrap();
+        for (flags, is_same) in [(&[][..], true), (&["--seed", "7"], false)] {
+            let file = folder.join("branch.toml");
+            let ran = scratch.lockstep(&[&["run", file.to_str().unwrap(), "--json", "--out", "again"], flags].concat());
+            let report: Value = ran.exits(1).stdout.parse().unwrap();
+            assert_eq!(scratch.read(&format!("{}/m.stdout", report["folder"].as_str().unwrap())) == drawn, is_same);
+        }
+    }
+}
+
+#[test]
+fn why_takes_no_fork_whose_checks_were_not_made_for_a_pass() {
+    let scratch = Scratch::new();
+    let script = "sleep 9; cat /proc/sys/kernel/random/uuid | grep -q '^[0-7]' && exit 1; echo '{\"antithesis_assert\": 1}' > /run/lockstep/assertions";
+    let episode = format!("[[member]]\nname = 'm'\nverdict = true\ncommand = {}", json!(["sh", "-c", script]));
+    (0..64)
+        .find(|seed| scratch.run(&episode, &["--seed", &seed.to_string()]).stdout.contains("exited with 1"))
+        .unwrap();
+    assert!(scratch.lockstep(&["why", "out/episode"]).exits(3).stderr.contains("a fork got no verdict"));
+}

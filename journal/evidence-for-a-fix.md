@@ -1,0 +1,38 @@
+# What `fixed` rests on, and which edits a shrink may make
+
+## The problem
+
+Testers, which were models, got `fixed` for a broken program in six ways of plain use, and two shrunk failures that a correct program has too. Each time
+the code had guessed a moment, a member or a failure, and stated the result as a fact.
+
+## Retries
+
+| option | outcome |
+|---|---|
+| Mend each guess: see every line near a cue, check a peer's role, keep one time | Done, and not enough. The nearest line may be a heartbeat, and a program need not print its role |
+| Run the unmoved plan on both sides, and count either failure | Rejected on paper. If only the unmoved plan fails the old programs, a bug that comes a second later looks fixed |
+| Give each seed one other plan in turn | Rejected on paper. A bug that shows in 20% of runs would be missed by seven runs one time in five, far above the stated luck |
+| The old rate from one aim; every other plan as a veto, with every seed | Chosen. A veto can only withhold `fixed`, so Fisher's figure stays an upper bound |
+
+Plans that agree to within 1 ms share their runs, so a trial is a tree. There are at most nine plans, and usually two or three where timing is steady.
+
+To see all lines near a moment, a run must be told what to look for, so an episode has `cues`. Noting the nearest lines of every shape was passed over, since it grows with the
+number of shapes. Marking where lines had been left out would only have said "cannot tell" for every fault after a heartbeat.
+
+A wrong guess: one plan that keeps the old members seemed enough. `planted::no_change_that_keeps_a_bug_is_taken_for_a_fix` then gave `fixed`, with a luck of 8e-18, for a primary that
+does not say its role and works 35 s later: the last line was a heartbeat, and the landmark went to a replica. Now each landmark is also tried on the old members. That test has 60 changed programs, and none is called fixed. Its twin confirms 12 true fixes of 12.
+
+A run that fails in another way may have stopped before the test in question. Assuming that runners go on would be wrong under `-x`. So it counts only if that failure has been seen in one run with ours.
+
+**What is left:** a bug that moves while no line moves with it is called fixed. Nothing in a run shows that. And a true fix that moves a landmark more than 5 s past the last fault gets `no_verdict`, unless the file has a sweep that reaches there.
+
+## Edits
+
+The old rule kept a shared `heal` only for timeouts. Pairing each fault with one undoing cannot say that one `heal` ends two, so `edits.rs` asks what ends each fault, and gives one that stays its own undoing at that time.
+Refusing tries by their notices was passed over: `why` has no tries to refuse, and only one harshness has a notice.
+
+`twins::a_correct_twin_passes_every_plan_that_a_shrink_tries` found a case that nobody had listed, at its 13th seed: dropping a `TERM` turns the `relaunch` after it into a crash.
+
+Forbidding every gap to shrink was rejected: a fault that only delays the others could then never go. Later faults still follow their lines.
+
+**Cost:** a shrink may keep a fault that the bug does not need, such as a `shutdown` before a needed `restart`.
