@@ -9,7 +9,7 @@ use crate::{
     print::{Printer, counted},
 };
 use futures_util::{TryFutureExt, TryStreamExt};
-use lockstep_api::{Cause, Client, KeepPasses, Outcome, Submission, Verdict, word};
+use lockstep_api::{Cause, Client, ErrorKind, FailureKind, KeepPasses, Outcome, Submission, Verdict, word};
 use lockstep_episode::Episode;
 use lockstep_search::{failure::alike, why::Inquiry};
 use std::path::PathBuf;
@@ -36,7 +36,7 @@ impl Why {
         } else if let Some(why) = &report.not_replayable {
             return refuse(format!("it cannot be replayed: {why}"));
         }
-        let found = if let Results::Folder(folder) = &run { folder.found_failure() } else { None };
+        let found = interrupt.or(found_failure(&run)).await?;
         let Some(failure) = found.as_ref().or(report.failures.first()) else {
             return refuse("an earlier version recorded it".into());
         };
@@ -73,6 +73,19 @@ impl Why {
         Some(verdicts?)
             .filter(|all| all.len() == count)
             .ok_or_else(|| Exit::SERVICE.because(format!("batch {id} was cancelled")))
+    }
+}
+
+/// The failure that a run is a search's finding of, if it is one.
+async fn found_failure(run: &Results) -> Result<Option<FailureKind>> {
+    let (client, id) = match run {
+        Results::Folder(folder) => return Ok(folder.found_failure()),
+        Results::Farm(client, id) => (client, *id),
+    };
+    let Some(batch) = client.status(id).await?.batch else { return Ok(None) };
+    match client.search(&batch).await {
+        Err(error) if error.kind == ErrorKind::NotFound => Ok(None),
+        status => Ok(status?.findings.into_iter().find(|it| it.cluster == id).map(|it| it.failure)),
     }
 }
 

@@ -28,10 +28,12 @@ fn groups(scratch: &Scratch, name: &str) -> Vec<Value> {
 
 #[test]
 fn why_and_retry_go_by_the_finding_whatever_is_muted() {
-    let scratch = Scratch::new();
+    let scratch = Farm::up(1);
     scratch.write("e.toml", SUITE).lockstep(&["search", "e.toml", "--first"]).exits(1);
-    let answer = scratch.lockstep(&["why", "out/e.failure-1", "--json"]).json();
-    assert_eq!(answer["moments"][0]["faults"][0]["action"], "restart = \"server\"", "{answer}");
+    for name in ["out/e.failure-1", scratch.report("e.failure-1")["id"].as_str().unwrap()] {
+        let answer = scratch.lockstep(&["why", name, "--json"]).json();
+        assert_eq!(answer["moments"][0]["faults"][0]["action"], "restart = \"server\"", "{answer}");
+    }
 
     scratch.write("e.toml", SUITE.replace("['TestBanner']", "['TestBanner', 'TestReads']"));
     let retry = ["retry", "out/e.failure-1", "e.toml", "--runs", "4", "--set"];
