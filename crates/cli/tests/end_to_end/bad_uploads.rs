@@ -93,3 +93,25 @@ fn a_sparse_recording_an_endless_name_and_a_long_fault_take_little_memory() {
     let after = [&controller, &agent].map(peak_mib);
     assert!(after[0] < before[0] + 80 && after[1] < before[1] + 500, "{before:?}, and then {after:?}");
 }
+
+#[test]
+fn each_limit_of_a_farm_holds_just_past_its_value() {
+    let nodes = Nodes::new(1);
+    let (controller, _agent) = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 1));
+    let id = nodes.write("e.toml", napper("e", 100.0, 0)).lockstep(&["start", "e.toml", "--until", "0s"]).ok();
+    let (episode, long) = (nodes.lockstep(&["check", "--json", "e.toml"]).json(), "n".repeat(101));
+    let owned = |name, lease_ms| json!({ "episode": episode, "owner": { "name": name, "lease_ms": lease_ms } });
+    for (method, path, body, words) in [
+        ("PUT", "batches/b", json!({ "episodes": [episode], "repeat": 1_000_001 }), "1000000"),
+        ("PUT", &format!("batches/{long}"), json!({ "episodes": [episode], "repeat": 1 }), "100"),
+        ("POST", "clusters", owned(&*long, 1000), "100"),
+        ("POST", "clusters", owned("me", 600_001), "lease"),
+        ("POST", &format!("clusters/{id}/forks"), json!({ "count": 1001, "paused": true }), "1000"),
+        ("POST", &format!("clusters/{id}/holds"), json!({ "lease_ms": 600_001 }), "lease"),
+        ("PUT", "hosts/a/drain", json!({ "drain": true, "deadline_ms": 604_800_001 }), "deadline"),
+    ] {
+        assert_refused(&send(&nodes, method, path, body.to_string()), words);
+    }
+    assert_refused(&send(&nodes, "PUT", "batches/b", vec![b' '; (256 << 20) + 1]), "limit");
+    assert!(peak_mib(&controller) < 1024);
+}

@@ -104,6 +104,23 @@ fn many_callers_save_and_record_one_cluster_at_once() {
 }
 
 #[test]
+fn a_team_cannot_take_all_of_an_agents_streams() {
+    let nodes = Nodes::new(1);
+    let (_controller, agent) = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 1));
+    let [(red, reds), (blue, blues)] = ["red", "blue"].map(|team| {
+        let token = new_token(nodes.write("e.toml", TALKER), team, "submit,read");
+        (token.clone(), as_holder(&nodes, &token, &["start", "e.toml", "--until", "5s"]).ok())
+    });
+    let limit = Rlimit { current: Some(1200), maximum: Some(1200) };
+    prlimit(Some(Pid::from_child(&agent.0)), Resource::Nofile, limit).unwrap();
+    let request = format!("GET /v1/clusters/{reds}/logs?follow=true");
+    let call = |_| crowd(&nodes, &red, 1, &request, Default::default()).remove(0);
+    let callers = Vec::from_iter((0..250).map(call).map(|caller| (status(&caller), caller)));
+    assert_eq!(["200", "503"].map(|one| callers.iter().filter(|(status, _)| status == one).count()), [180, 70]);
+    assert!(as_holder(&nodes, &blue, &["logs", &blues]).ok().ends_with("1000"));
+}
+
+#[test]
 fn a_team_is_refused_before_it_has_a_controllers_last_descriptors() {
     let nodes = Nodes::new(1);
     let (controller, _agent) = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 1));

@@ -14,6 +14,7 @@ mod log;
 pub mod moving;
 pub mod object;
 pub mod pipe;
+pub mod portions;
 mod position;
 mod report;
 pub mod results;

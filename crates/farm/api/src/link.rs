@@ -201,6 +201,8 @@ pub enum Request {
     /// Has the agent open a WebSocket under this number, and serve [`crate::socket::Frame`]s on it.
     Open {
         stream: u64,
+        /// Whose share of the agent's streams it counts against.
+        team: crate::Team,
         target: Target,
     },
 }

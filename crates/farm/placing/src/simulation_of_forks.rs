@@ -1,6 +1,6 @@
 //! Plays one host whose cores come free one by one, and compares what branches and repeats get of them.
 
-use crate::{Claim, Demand, Offer, Passed, Quota, Room, Served, Shares, Size, Urgency, Usage};
+use crate::{Claim, Demand, Passed, Quota, Room, Served, Shares, Size, Urgency, Usage, room::tests::offer};
 use lockstep_api::Team;
 use oorandom::Rand32;
 use std::cmp::Reverse;
@@ -23,18 +23,6 @@ const BRANCHES: Batch = Batch { forks: true, ..REPEATS };
 
 /// The cores that each batch has on average.
 fn play(seed: u64, batches: &[Batch]) -> Vec<f64> {
-    let offer = Offer {
-        machine: 0,
-        cores: CORES,
-        memory_bytes: 1 << 30,
-        available_bytes: 1 << 30,
-        descriptors: 20_000,
-        available_processes: 30_000,
-        group_processes: 8192,
-        most_parts: usize::MAX,
-        open: true,
-        expected: true,
-    };
     let demand = |batch: usize| Demand { cores: batches[batch].cores, ..Demand::default() };
     let (mut dice, mut shares, mut running) = (Rand32::new(seed), Shares::default(), Vec::<usize>::new());
     let (mut last, mut served) = (Served::default(), vec![Served::default(); batches.len()]);
@@ -42,7 +30,7 @@ fn play(seed: u64, batches: &[Batch]) -> Vec<f64> {
     for _ in 0..ENDINGS {
         let mut usage = Usage::default();
         running.iter().for_each(|batch| usage.charge(demand(*batch)));
-        let mut room = Room::new([(offer, usage)]);
+        let mut room = Room::new([(offer(0, CORES), usage)]);
         for (claimant, batch) in batches.iter().enumerate() {
             let team: Team = batch.team.parse().unwrap();
             let held = running.iter().filter(|its| batches[**its].team == batch.team).count();

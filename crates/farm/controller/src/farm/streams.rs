@@ -4,7 +4,7 @@ use super::{clusters::inspector::Inspector, leader::Leader};
 use axum::extract::ws::{Message, WebSocket};
 use futures_util::{Stream, StreamExt, future::try_join_all, stream};
 use lockstep_api::{
-    ByteStream, ClusterId, ErrorKind, Result,
+    ByteStream, ClusterId, ErrorKind, Result, Team,
     link::{Answer, Request, SILENCE, Target, part_of},
     socket::{Frame, broken, unless_silent},
     upload,
@@ -21,21 +21,23 @@ pub(super) static UNPACKINGS: Semaphore = Semaphore::const_new(32);
 
 /// Has a part's agent open a stream to this controller. Each has its own connection, so TCP does the flow control.
 async fn open(leader: &Arc<Leader>, id: ClusterId, part: usize, target: Target) -> Result<WebSocket> {
+    let team = leader.farm().team_of(id).unwrap_or_default();
     Inspector::of(leader)
-        .once_started(id, || open_by(leader, target.clone(), |request| leader.call(id, part, request)))
+        .once_started(id, || open_by(leader, team.clone(), target.clone(), |request| leader.call(id, part, request)))
         .await
 }
 
 /// The same, for the part that `call` reaches.
 pub(super) async fn open_by<F: Future<Output = Result<Answer>>>(
     leader: &Leader,
+    team: Team,
     target: Target,
     call: impl FnOnce(Request) -> F,
 ) -> Result<WebSocket> {
     let (stream, (sender, socket)) = (rand::random(), oneshot::channel());
     leader.streams.lock().insert(stream, sender);
     scopeguard::defer!(drop(leader.streams.lock().remove(&stream)));
-    call(Request::Open { stream, target }).await?;
+    call(Request::Open { stream, team, target }).await?;
     tokio::time::timeout(SILENCE, socket).await.map_err(broken)?.map_err(broken)
 }
 

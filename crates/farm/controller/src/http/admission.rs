@@ -5,7 +5,10 @@ use axum::{
     extract::Request,
 };
 use futures_util::{TryStreamExt, stream};
-use lockstep_api::{ErrorKind, Result, Team};
+use lockstep_api::{
+    ErrorKind, Result, Team,
+    portions::{Portion, Portions},
+};
 use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
 use std::{collections::BTreeMap, sync::Arc};
@@ -16,35 +19,24 @@ const DESCRIPTORS_EACH: u64 = 2;
 /// A JSON body up to this size waits for no other.
 const SMALL_BODY_BYTES: usize = 64 << 10;
 
-static TEAMS: Mutex<BTreeMap<Team, Open>> = Mutex::new(BTreeMap::new());
-
-struct Open {
-    requests: u64,
-    json_bytes: Arc<Semaphore>,
-}
+static REQUESTS: Portions = Portions::new(1);
+static JSON_BYTES: Mutex<BTreeMap<Team, Arc<Semaphore>>> = Mutex::new(BTreeMap::new());
 
 /// A request counts as open for as long as this lasts.
 pub struct Admission {
-    team: Team,
+    _open: Portion,
     json_bytes: Arc<Semaphore>,
     room: OnceCell<Option<OwnedSemaphorePermit>>,
 }
 
 impl Admission {
-    /// A team may hold no more than is left, so one has at most half, and however many come they leave some.
     pub fn of(team: &Team) -> Result<Arc<Self>> {
         let most = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / DESCRIPTORS_EACH;
-        let mut teams = TEAMS.lock();
-        let left = most.saturating_sub(teams.values().map(|open| open.requests).sum());
-        let none = || Open { requests: 0, json_bytes: Arc::new(Semaphore::new(super::MAX_JSON_BYTES)) };
-        let Open { requests, json_bytes } = teams.entry(team.clone()).or_insert_with(none);
-        if *requests >= left {
-            return Err(ErrorKind::Unavailable.because(format!(
-                "team {team} has {requests} requests open, which is its share of the controller's limit on open files"
-            )));
-        }
-        *requests += 1;
-        Ok(Arc::new(Self { team: team.clone(), json_bytes: json_bytes.clone(), room: OnceCell::new() }))
+        let why = || format!("team {team} has as many requests open as the controller's limit on open files allows");
+        let _open = REQUESTS.take(team, 1, most).ok_or_else(|| ErrorKind::Unavailable.because(why()))?;
+        let unused = || Arc::new(Semaphore::new(super::MAX_JSON_BYTES));
+        let json_bytes = JSON_BYTES.lock().entry(team.clone()).or_insert_with(unused).clone();
+        Ok(Arc::new(Self { _open, json_bytes, room: OnceCell::new() }))
     }
 
     /// Has a large body, which will be in memory whole, wait at its sender while the team's others fill their room.
@@ -65,12 +57,6 @@ impl Admission {
                 Ok(Some((chunk, (admission, body, read))))
             }))
         })
-    }
-}
-
-impl Drop for Admission {
-    fn drop(&mut self) {
-        TEAMS.lock().entry(self.team.clone()).and_modify(|open| open.requests -= 1);
     }
 }
 

@@ -7,7 +7,7 @@ mod choosing;
 mod host;
 mod index;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 pub use choosing::Allowed;
 pub use host::{Offer, Usage};

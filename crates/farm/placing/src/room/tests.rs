@@ -8,7 +8,7 @@ const BUSY: Demand = Demand { cores: 1.0, memory_bytes: GIB, processes: 10, memb
 const ANY: Size =
     Size { seen_bytes: u64::MAX, wanted_bytes: 0, outgrown_bytes: 0, feared_bytes: 0, starved_bytes: 0, shuffle: 0 };
 
-fn offer(machine: u64, cores: usize) -> Offer {
+pub fn offer(machine: u64, cores: usize) -> Offer {
     Offer {
         machine,
         cores,

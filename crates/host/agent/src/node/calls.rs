@@ -33,7 +33,9 @@ impl Node {
             Request::Fork { lease, copies, lease_ms } => {
                 async move { node.fork(id, lease, copies, lease_ms).await.map(done) }.boxed()
             }
-            Request::Open { stream, target } => async move { node.open(id, stream, target).await.map(done) }.boxed(),
+            Request::Open { stream, team, target } => {
+                async move { node.open(id, stream, &team, target).await.map(done) }.boxed()
+            }
             Request::Restore { digest, lease_ms } => {
                 async move { node.restore_upload(id, &digest, lease_ms).await.map(done) }.boxed()
             }

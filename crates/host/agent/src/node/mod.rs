@@ -108,7 +108,6 @@ pub struct Node {
     unlinked: Notify,
     uploads: Semaphore,
     saves: Semaphore,
-    allowance: Arc<streams::Allowance>,
     inline_budget: Arc<Semaphore>,
 }
 
@@ -208,7 +207,6 @@ impl Node {
             unlinked: Notify::new(),
             uploads: Semaphore::new(UPLOADS_AT_ONCE),
             saves: Semaphore::new(SAVES_AT_ONCE),
-            allowance: streams::Allowance::new(),
             inline_budget: Arc::new(Semaphore::new(uploads::INLINE_BUDGET_BYTES)),
         }))
     }

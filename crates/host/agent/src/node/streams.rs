@@ -14,9 +14,10 @@ use futures_util::{
     stream::{self, BoxStream},
 };
 use lockstep_api::{
-    ByteStream, ClusterId, ErrorKind, KeepPasses, LogQuery, MemberState, Result, WarpRecord,
+    ByteStream, ClusterId, ErrorKind, KeepPasses, LogQuery, MemberState, Result, Team, WarpRecord,
     link::{Answer, Target},
     pipe::{Pieces, in_turns, json_line, pipe},
+    portions::{Portion, Portions},
     socket::{Frame, Message, Socket, unless_silent, with_beats},
     upload,
 };
@@ -36,55 +37,50 @@ use std::{
     },
     time::Duration,
 };
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::sync::{Semaphore, oneshot};
 
 /// How often a log that is being followed is brought up to date. Parts buffer their output, and each flush costs one
 /// of the warp log too.
 const FOLLOW_GAP: Duration = Duration::from_millis(20);
 /// With more followers than this, they take turns, so that together they cost no more.
-const FOLLOWERS_AT_ONCE: usize = 32;
+static FOLLOWERS: Semaphore = Semaphore::const_new(32);
 
-/// What callers' streams may take of an agent.
-pub(super) struct Allowance {
-    descriptors: Arc<Semaphore>,
-    followers: Semaphore,
-}
-
-impl Allowance {
-    pub fn new() -> Arc<Self> {
-        // Clusters have three quarters of the descriptors, and the agent's own work needs some.
-        let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u32::MAX.into()) / 5;
-        Arc::new(Self {
-            descriptors: Arc::new(Semaphore::new(descriptors as usize)),
-            followers: Semaphore::new(FOLLOWERS_AT_ONCE),
-        })
-    }
-
-    fn admit(&self, target: &Target) -> Result<OwnedSemaphorePermit> {
-        let descriptors = match target {
-            // The farm reads these at its own pace.
-            Target::Departure | Target::Recording => 0,
-            Target::Exec { .. } | Target::Port { .. } | Target::Logs(_) | Target::Warps => 1,
-            _ => 2,
-        };
-        let why = "the cluster's host has as many streams open as its agent's limit on open files allows";
-        self.descriptors.clone().try_acquire_many_owned(descriptors).map_err(|_| ErrorKind::NoRoom.because(why))
-    }
+/// Takes the descriptors for one of a team's streams.
+fn admit(team: &Team, target: &Target) -> Result<Portion> {
+    static DESCRIPTORS: Portions = Portions::new(3);
+    let descriptors = match target {
+        // The farm reads these at its own pace.
+        Target::Departure | Target::Recording => 0,
+        Target::Exec { .. } | Target::Port { .. } | Target::Logs(_) | Target::Warps => 1,
+        _ => 2,
+    };
+    // Clusters have three quarters of them, and the agent's own work needs some.
+    let all = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 5;
+    let why = || format!("team {team} has as many streams open on this host as its agent's limit on open files allows");
+    DESCRIPTORS.take(team, descriptors, all).ok_or_else(|| ErrorKind::Unavailable.because(why()))
 }
 
 impl Node {
     /// Opens the target, so that a refusal reaches the caller, and then the WebSocket that carries it.
-    pub(super) async fn open(&self, id: ClusterId, stream: u64, target: Target) -> Result<()> {
+    pub(super) async fn open(&self, id: ClusterId, stream: u64, team: &Team, target: Target) -> Result<()> {
+        let admitted = admit(team, &target)?;
         // The controller takes up a followed log again after a move.
         let is_awaited = !matches!(target, Target::Logs(LogQuery { follow: true, .. }) | Target::Departure);
         let awaited = self.state.lock().parts.get(&id).filter(|_| is_awaited).map(Awaited::of).unwrap_or_default();
         let cut = awaited.cut.clone();
-        cut.run_until_cancelled(self.open_as(awaited, id, stream, target)).await.ok_or_else(cut_by_move)?
+        cut.run_until_cancelled(self.open_as(awaited, admitted, id, stream, target)).await.ok_or_else(cut_by_move)?
     }
 
-    async fn open_as(&self, awaited: Awaited, id: ClusterId, stream: u64, target: Target) -> Result<()> {
+    async fn open_as(
+        &self,
+        awaited: Awaited,
+        admitted: Portion,
+        id: ClusterId,
+        stream: u64,
+        target: Target,
+    ) -> Result<()> {
         let (part, lineage) = self.part(id)?;
-        let (allowance, admitted, mut awaits_caller) = (self.allowance.clone(), self.allowance.admit(&target)?, false);
+        let mut awaits_caller = false;
         let (input, frames) = match target {
             Target::Exec { member, command } if is_running(&part, member).await => {
                 awaits_caller = true;
@@ -109,7 +105,7 @@ impl Node {
                     Target::Logs(query) => {
                         let members = query.members_in(&folder, lineage.members.iter().cloned());
                         match query.follow {
-                            true => follow_log(allowance, part, &folder, members, &query)?,
+                            true => follow_log(part, &folder, members, &query)?,
                             false => in_turns(pipe(move || query.log(&folder, members))),
                         }
                     }
@@ -272,13 +268,7 @@ pub fn warps(folder: &Path) -> ByteStream {
     })
 }
 
-fn follow_log(
-    allowance: Arc<Allowance>,
-    part: Part,
-    folder: &Path,
-    members: Vec<String>,
-    query: &LogQuery,
-) -> io::Result<ByteStream> {
+fn follow_log(part: Part, folder: &Path, members: Vec<String>, query: &LogQuery) -> io::Result<ByteStream> {
     let has_ended = Arc::new(AtomicBool::new(false));
     let may_grow = {
         let has_ended = has_ended.clone();
@@ -286,12 +276,12 @@ fn follow_log(
     };
     let log = Arc::new(Mutex::new(query.growing_log(folder, members, may_grow)?));
     let rounds = stream::unfold(true, move |is_first| {
-        let (allowance, part, log, has_ended) = (allowance.clone(), part.clone(), log.clone(), has_ended.clone());
+        let (part, log, has_ended) = (part.clone(), log.clone(), has_ended.clone());
         async move {
             if has_ended.load(Relaxed) {
                 return None;
             } else if !is_first {
-                let _turn = allowance.followers.acquire().await;
+                let _turn = FOLLOWERS.acquire().await;
                 tokio::time::sleep(FOLLOW_GAP).await;
             }
             let is_gone = part.command(Command::Status).await.is_err();

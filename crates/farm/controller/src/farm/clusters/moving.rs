@@ -262,6 +262,6 @@ impl Leader {
             let call = old.map(|old| farm.call_host(&old.host, id, request));
             async { call.ok_or_else(|| ErrorKind::Conflict.because("the move has been given up"))?.await }
         };
-        streams::open_by(self, Target::Departure, call).await.map(streams::bytes_of)
+        streams::open_by(self, lockstep_api::Team::OPERATOR, Target::Departure, call).await.map(streams::bytes_of)
     }
 }
