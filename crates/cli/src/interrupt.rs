@@ -3,6 +3,11 @@
 use crate::exit::{Exit, Result};
 use futures_util::{FutureExt, future::select_all};
 use lockstep_api::Error;
+use rustix::{
+    event::{PollFd, PollFlags, poll},
+    io::retry_on_intr,
+    process::{Pid, PidfdFlags, getpid, kill_process, pidfd_open},
+};
 use std::time::{Duration, Instant};
 use tokio::{
     signal::unix::{Signal, SignalKind, signal},
@@ -23,6 +28,17 @@ pub struct Interrupt {
 fn is_ignored(kind: SignalKind) -> bool {
     let status = procfs::process::Process::myself().and_then(|own| own.status());
     status.map_or(true, |status| status.sigign & (1 << (kind.as_raw_value() - 1)) != 0)
+}
+
+/// If `LOCKSTEP_CALLER` has a process's id, as it does under the Python client, that one's end is a SIGTERM for this one.
+pub fn end_with_caller() -> std::io::Result<()> {
+    let caller = std::env::var("LOCKSTEP_CALLER").ok().and_then(|pid| Pid::from_raw(pid.parse().ok()?));
+    let Some(caller) = caller.map(|pid| pidfd_open(pid, PidfdFlags::empty())).transpose()? else { return Ok(()) };
+    let watch = move || {
+        retry_on_intr(|| poll(&mut [PollFd::new(&caller, PollFlags::IN)], None))?;
+        kill_process(getpid(), rustix::process::Signal::TERM)
+    };
+    std::thread::Builder::new().name("caller".to_owned()).spawn(watch).map(drop)
 }
 
 impl Interrupt {

@@ -63,6 +63,7 @@ enum ClientCommand {
 
 impl ClientCommand {
     fn run(self, printer: Printer) -> Result<Exit> {
+        interrupt::end_with_caller()?;
         // A temporary farm's controller and the downloads then do not take turns with the saving of results.
         let mut runtime =
             if let Self::Run(_) = self { nodes::threads() } else { tokio::runtime::Builder::new_current_thread() };

@@ -42,21 +42,26 @@ impl Printer {
         }
     }
 
-    /// Tells a person of the sockets and devices that an upload left out.
+    /// Tells of something that the command's answer does not cover, with `--json` too.
+    pub fn notice(self, text: impl Display) {
+        let _ = writeln!(io::stderr(), "notice: {text}");
+    }
+
+    /// Names the sockets and devices that an upload left out.
     pub fn left_out(self, paths: &[PathBuf]) {
-        if let Some(first) = paths.first().filter(|_| !self.json) {
+        if let Some(first) = paths.first() {
             let (count, first) = (paths.len(), first.display());
-            let _ = writeln!(io::stderr(), "notice: sockets and devices are left out ({count}, such as {first})");
+            self.notice(format_args!("sockets and devices are left out ({count}, such as {first})"));
         }
     }
 
-    /// Names what a search for episode files left out, with `--json` too, since a pass says nothing of those.
+    /// Names what a search for episode files left out.
     pub fn skipped(self, paths: &[PathBuf]) {
         const SHOWN: usize = 10;
         if !paths.is_empty() {
             let shown = paths.iter().take(SHOWN).map(|path| path.display()).join(", ");
             let more = if paths.len() > SHOWN { format!(" and {} more", paths.len() - SHOWN) } else { String::new() };
-            let _ = writeln!(io::stderr(), "notice: skipped, as no episode files: {shown}{more}");
+            self.notice(format_args!("skipped, as no episode files: {shown}{more}"));
         }
     }
 

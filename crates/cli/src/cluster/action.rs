@@ -53,7 +53,7 @@ pub fn to_line(arguments: &[String]) -> String {
     /// No argument of a program can hold this.
     const STAND_IN: &str = "\0";
     let typed = arguments.join(" ");
-    let layered = Regex::new(r"^(.*?),?\s+((?:add|remove|replace)\s*=\s*true)\s*$").expect("it is valid");
+    let layered = Regex::new(r"^(.*?),?\s+((?:add|remove|replace|optional)\s*=\s*true(?:,\s*optional\s*=\s*true)?)\s*$").expect("it is valid");
     if let Some((_, [fault, key])) = layered.captures(&typed).map(|found| found.extract()) {
         return format!("{}, {key}", words_to_line(fault).trim_end_matches([',', ' ']));
     }
@@ -112,7 +112,9 @@ fn words_to_line(typed: &str) -> String {
     };
     // Values that come before any key go in this order.
     let is_key = |word: &&str| SWITCHES.contains(word) || NUMBERS.contains(word) || TEXTS.contains(word);
-    let unnamed = given.iter().take_while(|word| !is_key(word)).count().min(needed.len());
+    // A member may have the name of a key.
+    let is_unnamed_member = |key: &&str| ["member", "from", "to"].contains(key) && !given.contains(key);
+    let unnamed = given.iter().zip(needed).take_while(|(word, key)| !is_key(word) || is_unnamed_member(key)).count();
     let named = needed.iter().interleave_shortest(&given[..unnamed]).take(2 * unnamed).chain(&given[unnamed..]);
     format!("{action} = {{ {} }}", pairs(&named.copied().collect_vec()))
 }
@@ -151,6 +153,14 @@ fn pairs(words: &[&str]) -> String {
 #[cfg(test)]
 mod tests {
     use lockstep_episode::{Episode, Member};
+
+    #[test]
+    fn a_member_may_have_the_name_of_a_key() {
+        let line = |typed: &str| super::to_line(&Vec::from_iter(typed.split(' ').map(str::to_owned)));
+        assert_eq!(line("disk seed full"), r#"disk = { member = "seed", full = true }"#);
+        assert_eq!(line("link read seed loss=0.5"), r#"link = { from = "read", to = "seed", loss = 0.5 }"#);
+        assert_eq!(line("disk full member=seed"), r#"disk = { full = true, member = "seed" }"#);
+    }
 
     #[test]
     fn words_mean_what_the_files_syntax_does() {

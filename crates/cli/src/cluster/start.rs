@@ -4,7 +4,7 @@ use crate::{
     connection::Connection,
     exit::{Failure, Result},
     print::Printer,
-    run::Overrides,
+    run::{Overrides, written},
 };
 use lockstep_api::{Cluster, ErrorKind, Owner, StartRequest, saved::is_saved_cluster};
 use lockstep_episode::Programs;
@@ -21,7 +21,10 @@ pub async fn start(
 ) -> Result<Cluster> {
     if !is_saved_cluster(file) {
         let (mut episode, client) = (overrides.load(file, Programs::OnTheFarm).await?, farm.client()?);
-        printer.left_out(&client.upload(std::slice::from_mut(&mut episode)).await?);
+        if !episode.branches.is_empty() && !printer.json {
+            printer.notice("this is the episode's trunk, with no branch's faults; --branch NAME starts a branch");
+        }
+        printer.left_out(&written::left_out_by(&client, []).upload(std::slice::from_mut(&mut episode)).await?);
         return Ok(client.start(&StartRequest { episode, snapshots: Vec::new(), until_ns, owner, fresh }).await?);
     }
     if *overrides != Overrides::default() {

@@ -12,7 +12,7 @@ use lockstep_api::{ErrorKind, LogQuery, Record, Report};
 use lockstep_episode::units;
 use lockstep_record::output::{self, Stream};
 use std::{
-    collections::VecDeque,
+    collections::{BTreeMap, VecDeque},
     io::{self, BufWriter, IsTerminal, Write},
     ops::Range,
     path::PathBuf,
@@ -67,6 +67,8 @@ pub struct Line<'a> {
     pub member: &'a str,
     pub stream: Stream,
     pub text: &'a str,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub continues: bool,
 }
 
 pub trait LineSink {
@@ -75,6 +77,43 @@ pub trait LineSink {
     /// No more lines are ready just now.
     fn pause(&mut self) -> Result<()> {
         Ok(())
+    }
+}
+
+/// Puts the pieces of long lines together again, up to a length that memory surely holds.
+struct Joining<'a, S> {
+    sink: &'a mut S,
+    /// By member and stream, the time of the last piece and the text so far.
+    begun: BTreeMap<(String, usize), (u64, String)>,
+}
+
+impl<S: LineSink> Joining<'_, S> {
+    const MOST_BYTES: usize = 64 << 20;
+
+    fn finish(self) -> Result<()> {
+        for ((member, stream), (at_ns, text)) in &self.begun {
+            self.sink.line(Line { at_ns: *at_ns, member, stream: Stream::BOTH[*stream], text, continues: false })?;
+        }
+        self.sink.pause()
+    }
+}
+
+impl<S: LineSink> LineSink for Joining<'_, S> {
+    fn line(&mut self, line: Line) -> Result<()> {
+        if self.begun.is_empty() && !line.continues {
+            return self.sink.line(line);
+        }
+        let key = (line.member.to_owned(), line.stream as usize);
+        let text = self.begun.remove(&key).unwrap_or_default().1 + line.text;
+        if !line.continues || text.len() >= Self::MOST_BYTES {
+            return self.sink.line(Line { text: &text, ..line });
+        }
+        self.begun.insert(key, (line.at_ns, text));
+        Ok(())
+    }
+
+    fn pause(&mut self) -> Result<()> {
+        self.sink.pause()
     }
 }
 
@@ -89,7 +128,9 @@ impl Results {
     ) -> Result<Option<lockstep_api::Error>> {
         let loss = self.loss(record, query.member.as_deref()).await?;
         let is_any_left = record.members.iter().any(|it| query.member.as_ref().is_none_or(|only| *only == it.name));
-        match self.read_lines(record, query, window, sink).await {
+        let mut joining = Joining { sink, begun: BTreeMap::new() };
+        let read = self.read_lines(record, query, window, &mut joining).await;
+        match joining.finish().and(read) {
             Err(_) if loss.is_some() && !is_any_left => Ok(loss),
             read => read.map(|since_the_record| loss.or(since_the_record)),
         }
@@ -114,18 +155,32 @@ impl Results {
                         Exit::BAD_INPUT.because(format!("there is no member `{name}`, only {}", all.format(", ")))
                     );
                 }
+                let members = all.map(str::to_owned).collect();
+                if let Err(lack) = lockstep_api::check_output_was_kept(folder.path(), members, record.outcome) {
+                    return Ok(Some(lack));
+                }
                 let lines = names.iter().map(|name| folder.lines(name)).map_ok(|lines| lines.since(range_ns.start));
                 for merged in output::merge(lines.try_collect()?) {
-                    let (index, output::Line { at_ns, stream, text }) = merged?;
+                    let (index, line) = merged?;
+                    let (continues, output::Line { at_ns, stream, text }) = (line.continues(), line);
                     if at_ns >= range_ns.end {
                         break;
                     }
-                    sink.line(Line { at_ns, member: names[index], stream, text: &String::from_utf8_lossy(&text) })?;
+                    sink.line(Line {
+                        at_ns,
+                        member: names[index],
+                        stream,
+                        text: &String::from_utf8_lossy(&text),
+                        continues,
+                    })?;
                 }
             }
             Self::Farm(client, id) => {
                 let query = LogQuery { since_ns: range_ns.start, ..query.clone() };
-                let mut lines = client.logs_until(*id, &query, range_ns.end).await?;
+                let mut lines = match client.logs_until(*id, &query, range_ns.end).await {
+                    Err(lack) if lack.kind == ErrorKind::Conflict && record.outcome.is_some() => return Ok(Some(lack)),
+                    lines => lines?,
+                };
                 loop {
                     let next = match lines.try_next().now_or_never() {
                         Some(ready) => ready,
@@ -140,7 +195,13 @@ impl Results {
                         Err(loss) if loss.kind == ErrorKind::Damaged => return sink.pause().map(|()| Some(loss)),
                         Err(error) => return Err(error.into()),
                     };
-                    sink.line(Line { at_ns: line.at_ns, member: &line.member, stream: line.stream, text: &line.text })?;
+                    sink.line(Line {
+                        at_ns: line.at_ns,
+                        member: &line.member,
+                        stream: line.stream,
+                        text: &line.text,
+                        continues: line.continues,
+                    })?;
                 }
             }
         }
@@ -189,7 +250,8 @@ impl LineSink for Terminal {
             }
             self.out.write_all(if self.escape { harmless(line.text) } else { line.text.into() }.as_bytes())?;
         }
-        Ok(self.out.write_all(b"\n")?)
+        let goes_on = line.continues && !self.json && self.name_width.is_none();
+        Ok(self.out.write_all(if goes_on { b"" } else { b"\n" })?)
     }
 
     fn pause(&mut self) -> Result<()> {

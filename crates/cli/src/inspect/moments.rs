@@ -29,9 +29,11 @@ struct Moment {
 }
 
 impl LineSink for Moment {
-    fn line(&mut self, Line { at_ns, member, stream, text }: Line) -> Result<()> {
+    fn line(&mut self, Line { at_ns, member, stream, text, continues }: Line) -> Result<()> {
         match self.lines.len() < MOST_LINES {
-            true => self.lines.push(LogLine { at_ns, member: member.to_owned(), stream, text: text.to_owned() }),
+            true => {
+                self.lines.push(LogLine { at_ns, member: member.to_owned(), stream, text: text.to_owned(), continues })
+            }
             false => self.more_lines += 1,
         }
         Ok(())

@@ -15,13 +15,14 @@ use lockstep_controller::{Config, DiskSharing, Earlier, FILES, Identity, Lasting
 use std::{
     fs,
     io::{self, Write},
-    net::SocketAddr,
+    net::{SocketAddr, TcpListener},
     path::{Path, PathBuf},
     time::SystemTime,
 };
 
 pub const TOKEN_FILE: &str = "token";
 const ENV_START: &str = "export LOCKSTEP_SERVER=";
+const PORT_FILE: &str = "last-port";
 
 #[derive(clap::Args)]
 pub struct Up {
@@ -31,7 +32,7 @@ pub struct Up {
     /// The farm's folder. Its queue and results are still there when it is started again
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
-    /// Where the API listens; port 0 means any. Off loopback it speaks only TLS
+    /// Where the API listens; port 0 means the last one if that is free, or else any. Off loopback it speaks only TLS
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:0")]
     listen: SocketAddr,
     #[command(flatten)]
@@ -41,6 +42,9 @@ pub struct Up {
     /// Be a temporary farm, which is not noted, and ends when standard input, a pipe from the parent, closes
     #[arg(long, hide = true)]
     supervised: bool,
+    /// Remove the farm's folder at the end, which a parent that was killed cannot do
+    #[arg(long, hide = true, requires = "supervised")]
+    remove_data: bool,
     #[command(flatten)]
     page: PageFlags,
 }
@@ -58,6 +62,18 @@ impl Up {
         }
         let (earlier, data) = (Some(Earlier::in_file(self.data.join(STORE_FILE))), Some(self.data.clone()));
         Ok(Lasting { identity, earlier, data, is_alone: true, waits: false })
+    }
+
+    /// Open pages, printed links and other shells' variables all name the last port.
+    fn listen(&self) -> Result<(TcpListener, String)> {
+        let note = self.data.join(PORT_FILE);
+        let last =
+            fs::read_to_string(&note).ok().and_then(|port| port.parse().ok()).filter(|_| self.listen.port() == 0);
+        let again = last.and_then(|port| controller::listen(SocketAddr::new(self.listen.ip(), port)).ok());
+        let (listener, url) = again.map_or_else(|| controller::listen(self.listen), Ok)?;
+        // A farm starts on a full disk too.
+        let _ = fs::write(&note, listener.local_addr()?.port().to_string());
+        Ok((listener, url))
     }
 
     pub fn run(self, printer: Printer) -> Result<Exit> {
@@ -81,7 +97,7 @@ impl Up {
         let folder = self.data.join("objects");
         let objects = Objects::beside_agents(&folder, sharing)?;
         let flags = if self.supervised { Vec::new() } else { vec!["--uploads".into(), folder.join(FILES).into()] };
-        let (listener, url) = controller::listen(self.listen)?;
+        let (listener, url) = self.listen()?;
         let variables = format!("{ENV_START}{url}\nexport LOCKSTEP_TOKEN={}\n", shell_word(&token));
         let (page, code) = (self.page.open(|error| error)?, lockstep_api::random_name());
         let link = format!("{}{}", page.url.as_ref().unwrap_or(&url), lockstep_page::links::with_code(&code));
@@ -117,7 +133,7 @@ impl Up {
                 closed = super::parent_gone(), if self.supervised => Ok(closed?),
             }
         });
-        let _ = fs::remove_file(&env);
+        let _ = if self.remove_data { fs::remove_dir_all(&self.data) } else { fs::remove_file(&env) };
         ended
     }
 }

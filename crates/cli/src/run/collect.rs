@@ -206,8 +206,12 @@ pub async fn one(
     destination.prepare()?;
     let (name, branch) = (format!("{}.{cluster}", report.name), status.source.map(|_| 0));
     let outcome = report.outcome;
+    let warps = match &status.batch {
+        Some(batch) => client.batch(batch).await?.keep_warps,
+        None => false,
+    };
     let ended = Ended { name, cluster, report, episode: None, branch };
-    let (finished, damage) = ended.save(&Saver::new(client, destination, 1, false), false).await?;
+    let (finished, damage) = ended.save(&Saver::new(client, destination, 1, warps), false).await?;
     let mut summary = Summary::new(printer, 1);
     if let Some(finished) = finished {
         cases.add(&finished)?;

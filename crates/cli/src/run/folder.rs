@@ -32,7 +32,7 @@ pub const REPORT: &str = "report.json";
 pub const BRANCH: &str = "branch.toml";
 pub const WARPS: &str = "warps.jsonl";
 /// Marks what a search, a shrink or a retry found. It may have taken hours, so nothing is written over it.
-const FINDING: &str = "finding.json";
+pub const FINDING: &str = "finding.json";
 
 /// `record.json`: all that `explain` and `timeline` need.
 #[derive(Serialize, Deserialize)]

@@ -1,6 +1,6 @@
 //! From folders and lists of names to episode files.
 
-use super::ResultFolder;
+use super::written;
 use crate::{
     exit::{Exit, Failure, Result},
     print::Printer,
@@ -73,10 +73,11 @@ fn read_list(list: &Path) -> io::Result<Vec<PathBuf>> {
 
 /// The episode files below a folder, by name. It notes what a user could have expected among them as `skipped`.
 fn search(folder: &Path, skipped: &mut Vec<PathBuf>) -> Result<Vec<Input>> {
-    let is_wanted = |entry: &DirEntry| {
-        let holds_results = || entry.file_type().is_dir() && ResultFolder::at(entry.path().to_owned()).is_some();
-        !entry.file_name().as_bytes().starts_with(b".") && !holds_results()
-    };
+    let mut written = written::below(folder, &[]);
+    // One run's own folder stands for its `branch.toml`.
+    written.remove(&folder.join(super::folder::BRANCH));
+    let is_wanted =
+        |entry: &DirEntry| !entry.file_name().as_bytes().starts_with(b".") && !written.contains(entry.path());
     let mut inputs = Vec::new();
     for entry in WalkDir::new(folder).min_depth(1).sort_by_file_name().into_iter().filter_entry(is_wanted) {
         let entry = entry.map_err(|error| Exit::BAD_INPUT.because(error))?;

@@ -24,7 +24,7 @@ const CAUSES_NAMED: usize = 5;
 pub struct Junit {
     /// Also write a JUnit XML report
     #[arg(long = "junit", value_name = "FILE")]
-    path: Option<PathBuf>,
+    pub path: Option<PathBuf>,
 }
 
 impl Junit {

@@ -22,6 +22,7 @@ mod search;
 mod summary;
 mod uploads;
 mod why;
+pub mod written;
 
 pub use draft::rename_if_free;
 pub use folder::ResultFolder;
@@ -183,7 +184,7 @@ impl Results {
                 .run(printer, cases, interrupt)
                 .await;
         }
-        let (numbered, brief) = (batch.repeat > 1, self.brief);
+        let (numbered, brief) = (batch.numbered, self.brief);
         Collection {
             client,
             temporary: None,
@@ -220,13 +221,16 @@ impl Run {
         let mut submission = Submission {
             episodes: episodes.clone(),
             repeat,
+            numbered: numbered && repeat == 1,
             fresh,
             keep_warps: self.keep_warps,
             keep_passes: self.keep_passes,
             fail_fast: self.fail_fast,
             ..Submission::default()
         };
-        printer.left_out(&interrupt.or(client.upload(&mut submission.episodes).err_into()).await?);
+        let own = [Some(&*destination.out), self.results.junit.path.as_deref()];
+        let uploader = written::left_out_by(client, own.into_iter().flatten());
+        printer.left_out(&interrupt.or(uploader.upload(&mut submission.episodes).err_into()).await?);
         let batch = self.place.submit(client, submission, interrupt).await?;
         if temporary.is_none() {
             printer.link(&links::Links::new(client, &batch).batch);

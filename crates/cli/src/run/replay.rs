@@ -144,7 +144,7 @@ impl Replay {
             .await?;
         printer.value(&cluster, || cluster.id)?;
         if let Some(words) = show::unchecked(&cluster) {
-            eprintln!("note: the replay is {words}. A later difference would show only if it went on");
+            printer.notice(format_args!("the replay is {words}. A later difference would show only if it went on"));
         }
         check_reached(&cluster, Some(until_ns)).map(|()| Exit::PASSED)
     }

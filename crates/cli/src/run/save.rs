@@ -5,6 +5,7 @@ use super::{
     destination::Destination,
     draft::Draft,
     folder::WARPS,
+    listing,
     uploads::{Lack, Uploads},
 };
 use crate::exit::{Failure, Result};
@@ -117,8 +118,22 @@ impl<'a> Saver<'a> {
         record: Option<Record>,
         report: &Report,
     ) -> Result<ResultFolder> {
-        let (title, report) = (name.to_owned(), report.clone());
-        let draft = on_thread(move || draft.complete(&title, record, &report).map(|()| draft)).await?;
+        let (title, own) = (name.to_owned(), report.clone());
+        let draft = on_thread(move || draft.complete(&title, record, &own).map(|()| draft)).await?;
+        let files = |folder: &Path| listing::earlier(folder).map_err(Failure::writing(folder));
+        // Reports of earlier releases have no id.
+        let has_its_id =
+            |folder: &ResultFolder| folder.report().is_some_and(|it| it.id.is_none() || it.id == report.id);
+        // No copy of a run replaces one that has a file which it lacks.
+        for copy in self.destination.earlier(name)?.filter(|folder| has_its_id(folder) && folder.holds(report)) {
+            let (old, new) = (files(copy.path())?, files(draft.path())?);
+            if !old.is_subset(&new) {
+                let kept = self.destination.keep(copy)?;
+                if new.is_subset(&old) {
+                    return Ok(kept);
+                }
+            }
+        }
         self.destination.place(draft, name)
     }
 }

@@ -327,3 +327,20 @@ fn a_start_or_a_fork_whose_caller_has_gone_leaves_no_cluster() {
     let list = || nodes.lockstep(&["status", "--json"]).ok();
     assert!(eventually("one is left", || Some(list()).filter(|left| left.lines().count() < 2)).contains(&id));
 }
+
+#[test]
+fn a_fork_or_a_removal_whose_reply_is_lost_is_sent_again_and_counts_once() {
+    let nodes = Nodes::new(1);
+    let (_controller, _agent) = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 4));
+    let id = nodes.start(&napper("slow", 999.0, 0));
+    let proxy = Proxy::keeping(&nodes, |request| request.starts_with("DELETE") || request.contains("/forks "));
+    for (command, left) in [("fork", 2), ("rm", 1)] {
+        let mut running = spawn(nodes.command(&[command, &id, "--server", &proxy.url]));
+        assert_eq!(status_of(&nodes, &proxy.next().0), "200");
+        let (request, mut caller) = proxy.next();
+        caller.write_all(deliver(&nodes.controller_address(0), &request).unwrap().as_bytes()).unwrap();
+        assert!(running.0.wait().unwrap().success());
+        let count = || nodes.lockstep(&["status", "--json"]).json_lines().len();
+        eventually("only what was asked for is left", || (count() == left).then_some(()));
+    }
+}

@@ -63,3 +63,21 @@ fn it_needs_guest_faults() {
     scratch.run(&episode(&["sh", "-c", "/run/lockstep/exec db true"]).replace("guest_faults = true", ""), &[]).exits(1);
     assert!(scratch.read("out/episode/driver.stderr").contains("must set `guest_faults = true`"));
 }
+
+#[test]
+fn a_driver_gets_all_the_output_or_no_success() {
+    let driver = r#"on_db() { /run/lockstep/exec db "$@" | (sleep 10; wc -c); echo ${PIPESTATUS[0]}; }
+on_db python3 -c "import fcntl; fcntl.fcntl(1, fcntl.F_SETPIPE_SZ, 1 << 20); print(end='x' * 1000000)"
+on_db sh -c '(for n in 1 2 3 4; do sleep 3; echo; done) &'
+on_db sh -c '(while sleep 3; do echo; done) &' | tail -1"#;
+    let scratch = Scratch::new();
+    scratch.run(&episode(&["bash", "-c", driver]), &[]).ok();
+    assert_eq!(scratch.stdout("episode", "driver"), "1000000\n0\n4\n0\n255\n");
+}
+
+#[test]
+fn an_exit_at_a_shutdown_reaches_the_driver() {
+    let driver = r#"/run/lockstep/exec db sh -c "trap 'echo bye; exit 7' TERM; sleep 100 & wait"; [ $? = 7 ]"#;
+    let episode = format!("latency = '10ms'\n{}{}", episode(&["sh", "-c", driver]), faults(&[(10, "reboot = 'db'")]));
+    Scratch::new().run(&episode, &["--repeat", "5"]).ok();
+}

@@ -20,6 +20,9 @@ pub struct Submission {
     /// How often to run each one.
     #[schema(minimum = 1)]
     pub repeat: u32,
+    /// Have folders of results end in the number of their repeat, even if there is only one.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub numbered: bool,
     /// The most clusters that the batch may have at once.
     #[schema(minimum = 1)]
     pub jobs: Option<u32>,
@@ -137,6 +140,9 @@ pub struct Batch {
     pub priority: i32,
     /// How often each submitted episode runs.
     pub repeat: u32,
+    /// Folders of results end in the number of their repeat.
+    #[serde(default)]
+    pub numbered: bool,
     pub episodes: u64,
     pub queued: u64,
     pub running: u64,

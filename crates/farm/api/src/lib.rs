@@ -35,7 +35,7 @@ pub use batch::{
 };
 pub use client::{
     ByteStream, CLAIM_HEADER, Client, IDLE_CONNECTION_LIFE, LIFELINE_HEADER, LOSS_ALLOWED_HEADER, LOST_MEMBERS_HEADER,
-    MOMENT_HEADER, Movement, TRY_HEADER, json_lines,
+    MOMENT_HEADER, Movement, REQUEST_HEADER, TRY_HEADER, json_lines,
 };
 pub use cluster::{
     Cluster, ClusterId, ClusterState, FaultRequest, ForkRequest, Hold, HoldRequest, MemberState, MemberStatus, Owner,
@@ -47,7 +47,7 @@ pub use failure::FailureGroup;
 pub use host::{DrainRequest, Host, HostState};
 pub use lock::lock_or_give_up;
 pub use lockstep_record::{Cause, Declined, Outcome, RealTime, Record};
-pub use log::{GivenLines, LogLine, LogQuery};
+pub use log::{GivenLines, LogLine, LogQuery, check_output_was_kept};
 pub use object::Object;
 pub use position::{FarmId, Position};
 pub use report::{AppliedFault, DrawnFaults, Notice, Pauses, Report};

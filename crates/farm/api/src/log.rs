@@ -1,6 +1,9 @@
 //! What members print.
 
-use crate::pipe::{Pieces, json_line};
+use crate::{
+    ErrorKind, Outcome,
+    pipe::{Pieces, json_line},
+};
 use lockstep_record::output::{self, Line, Lines, Stream};
 use serde::{Deserialize, Serialize};
 use std::{
@@ -21,6 +24,9 @@ pub struct LogLine {
     pub stream: Stream,
     /// Without its newline.
     pub text: String,
+    /// A line of 64 KiB or more comes in pieces. This one goes on in the next of the same member and stream.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub continues: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
@@ -69,7 +75,15 @@ impl GivenLines {
 impl LogLine {
     pub fn new(member: &str, line: &Line) -> Self {
         let text = String::from_utf8_lossy(&line.text).into_owned();
-        Self { at_ns: line.at_ns, member: member.to_owned(), stream: line.stream, text }
+        Self { at_ns: line.at_ns, member: member.to_owned(), stream: line.stream, text, continues: line.continues() }
+    }
+}
+
+/// Fails if the folder is a pass's, and has no member's output.
+pub fn check_output_was_kept(folder: &Path, members: Vec<String>, outcome: Option<Outcome>) -> crate::Result<()> {
+    match outcome == Some(Outcome::Pass) && LogQuery::default().members_in(folder, members).is_empty() {
+        true => Err(ErrorKind::Conflict.because("its output was not kept: its batch keeps only the reports of passes")),
+        false => Ok(()),
     }
 }
 

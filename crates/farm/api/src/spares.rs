@@ -11,7 +11,7 @@ use std::{
 };
 
 /// Another format would have another name.
-const FOLDER: &str = ".lockstep-uploads";
+pub const FOLDER: &str = ".lockstep-uploads";
 const EXTENSION: &str = "tar.zst";
 const FASTEST_LEVEL: i32 = 1;
 

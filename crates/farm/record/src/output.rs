@@ -14,7 +14,7 @@ use std::{
 
 /// The format's name and version.
 pub const INDEX_HEADER: [u8; 8] = *b"LSINDEX1";
-/// A longer line is given in pieces.
+/// A longer line is given in pieces. Each goes on to the end of its last character.
 pub(crate) const MAX_LINE_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,6 +71,11 @@ pub struct Line {
 }
 
 impl Line {
+    /// Whether it is a piece of a long line, which goes on in the stream's next.
+    pub fn continues(&self) -> bool {
+        self.text.len() >= MAX_LINE_BYTES
+    }
+
     /// What its program said. A followed file's line starts with the file's path, and a pod's then with its runtime's stamp.
     pub fn untagged(mut self) -> Self {
         let tag_bytes = self.text.windows(2).position(|pair| pair == b"] ").filter(|_| self.text.starts_with(b"[/"));
@@ -194,11 +199,22 @@ impl<R: BufRead> Lines<R> {
             }
             let stream = self.chunk.stream;
             let text = &mut self.unfinished[stream as usize];
-            let room = usize::from(self.chunk.len).min(MAX_LINE_BYTES - text.len());
+            if text.len() >= MAX_LINE_BYTES {
+                let next = self.streams[stream as usize].fill_buf()?.first();
+                if text.len() + 1 == MAX_LINE_BYTES + char::MAX.len_utf8()
+                    || next.is_none_or(|byte| byte & 0xc0 != 0x80)
+                {
+                    match self.finish(stream) {
+                        None => continue,
+                        piece => return Ok(piece),
+                    }
+                }
+            }
+            let room = usize::from(self.chunk.len).min(MAX_LINE_BYTES.saturating_sub(text.len()).max(1));
             let read = self.streams[stream as usize].by_ref().take(room as u64).read_until(b'\n', text)?;
             self.bytes_read += read as u64;
             self.chunk.len = if read == 0 { 0 } else { self.chunk.len - read as u16 };
-            if (text.pop_if(|last| *last == b'\n').is_some() || text.len() == MAX_LINE_BYTES)
+            if text.pop_if(|last| *last == b'\n').is_some()
                 && let Some(line) = self.finish(stream)
             {
                 return Ok(Some(line));
@@ -346,6 +362,18 @@ mod tests {
         let text = "x".repeat(50_000);
         let lengths: Vec<_> = lines(&[(1, Stdout, &*text); 2]).map(|line| line.unwrap().text.len()).collect();
         assert_eq!(lengths, [MAX_LINE_BYTES, 100_000 - MAX_LINE_BYTES]);
+    }
+
+    #[test]
+    fn the_pieces_of_a_line_have_whole_characters_and_all_but_the_last_say_that_it_goes_on() {
+        for (lead, count) in (0..8).flat_map(|lead| (0..4).map(move |count| (lead, count))) {
+            let [start, end] = ["x".repeat(MAX_LINE_BYTES - 1 - lead), "😀".repeat(count)];
+            let writes = [(1, Stdout, &*start), (2, Stdout, &*end), (3, Stdout, "\n")];
+            let pieces = Vec::from_iter(lines(&writes).map(Result::unwrap));
+            assert_eq!(pieces.iter().position(|piece| !piece.continues()), Some(pieces.len() - 1));
+            let joined = String::from_iter(pieces.iter().map(|piece| str::from_utf8(&piece.text).unwrap()));
+            assert!(joined == start + &end);
+        }
     }
 
     #[test]

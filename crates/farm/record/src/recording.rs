@@ -103,12 +103,22 @@ pub enum AccountLine {
 
 #[derive(Debug, thiserror::Error)]
 pub enum Unreadable {
-    #[error("the recording is damaged: {0}")]
+    #[error("{DAMAGED}: {0}")]
     Damaged(String),
-    #[error("it was recorded by Lockstep {recorded}, and only that version can replay it; this is {own}")]
+    #[error("it was recorded by Lockstep {recorded}, and {OF_ANOTHER_VERSION}; this is {own}")]
     OtherVersion { recorded: String, own: String },
     #[error("the recording cannot be read: {0}")]
     Io(#[from] io::Error),
+}
+
+const DAMAGED: &str = "the recording is damaged";
+const OF_ANOTHER_VERSION: &str = "only that version can replay it";
+
+impl Unreadable {
+    /// Whether a host's refusal is one that all must give, since they run one version and get the same bytes.
+    pub fn is_so_everywhere(refusal: &str) -> bool {
+        refusal.contains(DAMAGED) || refusal.contains(OF_ANOTHER_VERSION)
+    }
 }
 
 /// Fails unless there is memory to decode a file of this length.

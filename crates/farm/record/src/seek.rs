@@ -15,7 +15,7 @@ use std::{
 const ENTRIES_AT_ONCE: (u64, u64) = (1 << 10, 1 << 19);
 const GROWTH: u64 = 8;
 /// A line begins within this many bytes before its end, unless the other stream wrote in its middle.
-const LEAD_BYTES: u64 = MAX_LINE_BYTES as u64;
+const LEAD_BYTES: u64 = (MAX_LINE_BYTES + char::MAX.len_utf8()) as u64;
 /// How much of each member's output [`before`] looks at.
 const WINDOW_BYTES: u64 = 4 * LEAD_BYTES;
 /// A write that ends a line may be followed by a kill, which ends one more on each stream.

@@ -23,6 +23,9 @@ use lockstep_search::summary;
 use serde_json::{Value, json};
 use std::fs;
 
+/// What a search writes beside its findings.
+pub const FILES: [&str; 2] = ["search.html", "search.json"];
+
 /// `search.json`, and the line of `--json`.
 #[derive(serde::Serialize)]
 struct Saved<'a> {
@@ -108,7 +111,7 @@ impl Findings<'_> {
     async fn save(&self, printer: Printer, cases: &mut Cases) -> Result<Result<Exit>> {
         let (state, status) = (self.client.batch(self.id).await?.state, self.client.search(self.id).await?);
         let (out, is_search) = (&self.destination.out, matches!(status.goal, Goal::All | Goal::First));
-        let (runs, files) = (self.kept_runs(&status).await?, ["search.html", "search.json"]);
+        let (runs, files) = (self.kept_runs(&status).await?, FILES);
         let is_earlier =
             |name: &str, folder: &ResultFolder| match runs.iter().find(|run| folder_name(&run.name) == name) {
                 Some(run) => !run.report.as_ref().is_ok_and(|report| is_saved(folder, report)),

@@ -197,7 +197,9 @@ impl Shared {
         if let Some(folder) = results {
             interrupt.or(client.upload_replay(folder.path(), &mut episodes[0]).err_into()).await?;
         }
-        printer.left_out(&interrupt.or(client.upload(&mut episodes).err_into()).await?);
+        let own = findings::FILES.map(|name| destination.out.join(name));
+        let uploader = super::written::left_out_by(client, own.iter().chain([&destination.out]).map(PathBuf::as_path));
+        printer.left_out(&interrupt.or(uploader.upload(&mut episodes).err_into()).await?);
         let submission = Submission { fresh: self.fresh, search: Some(search), retry, ..Submission::of(episodes) };
         let batch = self.place.submit(client, submission, interrupt).await?;
         if temporary.is_none() {

@@ -1,9 +1,9 @@
 //! Choosing among a farm's controllers. One that is stalled still accepts connections, so only a question shows it.
 
-use super::{CONNECT_TIMEOUT, Client, DEAD_PEER_TIMEOUT};
+use super::{CONNECT_TIMEOUT, Client, DEAD_PEER_TIMEOUT, REQUEST_HEADER};
 use crate::{ErrorKind, Result};
 use futures_util::{StreamExt, future::select_ok, stream::FuturesUnordered};
-use reqwest::{StatusCode, Url};
+use reqwest::{RequestBuilder, Response, StatusCode, Url};
 use std::{
     sync::atomic::Ordering::Relaxed,
     time::{Duration, Instant},
@@ -23,6 +23,27 @@ const CHOICE_GAP: Duration = Duration::from_millis(100);
 /// A controller that keeps a request waiting is asked this often whether it is alive, and must say so in time.
 const WATCH_GAP: Duration = Duration::from_secs(1);
 pub(super) const STALL: Duration = Duration::from_secs(3);
+/// The farm is asked this often whether it has a request that waits, which is lost once it has denied that so often in a row.
+const INQUIRY_GAP: Duration = Duration::from_secs(3);
+const MOST_DENIALS: u32 = 5;
+/// A proxy may take any time to gather a larger body, before it passes the request on.
+const PROMPT_BODY_BYTES: usize = 1 << 20;
+
+/// The number by which the farm knows a request.
+#[derive(Clone, Copy)]
+pub(super) struct RequestId(u64);
+
+/// Where a reply comes from.
+pub(super) struct Origin {
+    pub url: Url,
+    pub request: Option<RequestId>,
+}
+
+impl Origin {
+    pub fn of(response: &Response) -> Self {
+        Self { url: response.url().clone(), request: response.extensions().get().copied() }
+    }
+}
 
 /// When the controller in use was found to work.
 #[derive(Clone, Copy)]
@@ -88,6 +109,51 @@ impl Client {
         let url = self.servers[failures % self.servers.len()].join("/v1/ping").expect("an HTTP URL has a path");
         let answer = self.http.get(url).bearer_auth(&self.token).timeout(STALL).send().await;
         answer.is_ok_and(|answer| answer.status().is_success())
+    }
+
+    /// Sends a request once, and waits for its reply unless the controller stalls or the request is lost.
+    pub(super) async fn send_watched(
+        &self,
+        failures: usize,
+        request: RequestBuilder,
+    ) -> Result<reqwest::Result<Response>> {
+        let (pool, request) = request.build_split();
+        let mut request = request?;
+        let is_prompt = request.body().is_none_or(|it| it.as_bytes().is_some_and(|it| it.len() <= PROMPT_BODY_BYTES));
+        let id = is_prompt.then(|| RequestId(rand::random()));
+        id.map(|id| request.headers_mut().insert(REQUEST_HEADER, id.0.into()));
+        let mut answer = self.unless_lost(failures, id, pool.execute(request)).await?;
+        answer.as_mut().ok().zip(id).map(|(response, id)| response.extensions_mut().insert(id));
+        Ok(answer)
+    }
+
+    /// As [`Self::unless_stalled`], but it also gives up if the farm answers, and does not have the request. That has then
+    /// been left with a stalled controller behind a balancer.
+    pub(super) async fn unless_lost<T>(
+        &self,
+        failures: usize,
+        request: Option<RequestId>,
+        answer: impl Future<Output = T>,
+    ) -> Result<T> {
+        let loss = Box::pin(async {
+            let url = self.servers[failures % self.servers.len()].join(&format!("/v1/requests/{}", request?.0));
+            let (url, mut denials) = (url.expect("an HTTP URL has a path"), 0);
+            while denials < MOST_DENIALS {
+                sleep(INQUIRY_GAP).await;
+                let inquiry = self.http.get(url.clone()).bearer_auth(&self.token).timeout(STALL);
+                match async { inquiry.send().await?.json().await }.await {
+                    Ok(true) => denials = 0,
+                    Ok(false) => denials += 1,
+                    Err(_) => {}
+                }
+            }
+            Some(ErrorKind::Unavailable.because("the controller that had the request has stalled"))
+        });
+        tokio::select! {
+            biased;
+            answer = self.unless_stalled(failures, answer) => answer,
+            Some(error) = loss => Err(error),
+        }
     }
 
     /// Waits for something from the controller that this count picks, unless that stalls while another does not, or

@@ -115,7 +115,13 @@ impl Client {
             }
             Result::<_>::Ok((below, Source::Stored(digest)))
         };
-        let pieces = spawn_blocking(move || Piece::cut(&path, &whole)).await??;
+        // An image or a recording is taken as it is.
+        let unwanted = self.unwanted.clone().filter(|_| whole != [PathBuf::new()]);
+        let cut = move || match unwanted {
+            Some(unwanted) => Piece::cut_without(&path, &whole, &*unwanted),
+            None => Piece::cut(&path, &whole),
+        };
+        let pieces = spawn_blocking(cut).await??;
         let dropped = pieces.iter().flat_map(|piece| piece.dropped.clone()).collect();
         Ok(Uploaded { pieces: stream::iter(pieces).map(upload).buffered(PIECES_AT_ONCE).try_collect().await?, dropped })
     }

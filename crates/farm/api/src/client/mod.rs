@@ -17,9 +17,10 @@ use crate::{
     BATCH_STAMP, Error, ErrorKind, Result,
     socket::{self, FrameSink, FrameStream, Socket},
     tls,
-    upload::{Archive, Shelf},
+    upload::{Archive, Shelf, Unwanted},
 };
 use bytes::Bytes;
+use controllers::Origin;
 use futures_util::{
     Stream, StreamExt, TryStreamExt,
     stream::{self, BoxStream},
@@ -31,7 +32,8 @@ use reqwest::{
 };
 use serde::{Serialize, de::DeserializeOwned};
 use std::{
-    collections::HashMap,
+    collections::{HashMap, HashSet},
+    path::{Path, PathBuf},
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering},
@@ -51,6 +53,8 @@ pub type ByteStream = BoxStream<'static, std::io::Result<Bytes>>;
 
 /// Has `ID.N` for try `N` of one request. The leader refuses a try that a later one has overtaken.
 pub const TRY_HEADER: &str = "lockstep-try";
+/// Has a random number, by which `GET /v1/requests/{id}` says whether the farm is still serving the request.
+pub const REQUEST_HEADER: &str = "lockstep-request";
 /// Says that the caller will claim the clusters that it asks for, once it has their ids.
 pub const CLAIM_HEADER: &str = "lockstep-claim";
 /// Asks that a log which lacks lost members end in good order, so that any cut is a failure.
@@ -102,6 +106,7 @@ pub struct Client {
     shelf: Shelf,
     /// For a farm that reads the shelf itself, the archives that it needs.
     lent: Option<Arc<Mutex<HashMap<String, Archive>>>>,
+    unwanted: Option<Arc<Unwanted>>,
 }
 
 impl Client {
@@ -133,6 +138,7 @@ impl Client {
             token: token.into(),
             shelf: Shelf::default(),
             lent: None,
+            unwanted: None,
         })
     }
 
@@ -159,6 +165,11 @@ impl Client {
     /// For a farm that reads the shelf and root folders in place, so that [`Client::upload`] leaves them there.
     pub fn sharing_files(self) -> Self {
         Self { lent: Some(Arc::default()), ..self }
+    }
+
+    /// Has [`Client::upload`] leave these paths out of each folder that is among a member's `files`.
+    pub fn leaving_out(self, unwanted: impl Fn(&Path) -> HashSet<PathBuf> + Send + Sync + 'static) -> Self {
+        Self { unwanted: Some(Arc::new(unwanted)), ..self }
     }
 
     fn shares_files(&self) -> bool {
@@ -203,7 +214,7 @@ impl Client {
         loop {
             left -= 1;
             let failures = self.choose().await;
-            let error = match self.unless_stalled(failures, request().send()).await? {
+            let error = match self.send_watched(failures, request()).await? {
                 Ok(response) => {
                     // A controller that is cut off from the leader or the store is no use while it stays so.
                     if is_out_of_reach(response.status()) {
@@ -378,21 +389,21 @@ impl Client {
     ) -> Result<(header::HeaderMap, ByteStream)> {
         let request = || self.request(Method::GET, path).query(query).headers(headers.clone());
         let response = self.patiently(|| self.promptly(self.send(request))).await?;
-        let (from, headers) = (response.url().clone(), response.headers().clone());
+        let (from, headers) = (Origin::of(&response), response.headers().clone());
         Ok((headers, self.watched(&from, response.bytes_stream().map_err(Error::from)).map_err(Into::into).boxed()))
     }
 
     /// Ends a stream with an error if the controller that it comes from stalls.
     fn watched<T: Send + 'static>(
         &self,
-        from: &Url,
+        &Origin { ref url, request }: &Origin,
         items: impl Stream<Item = Result<T>> + Send + 'static,
     ) -> BoxStream<'static, Result<T>> {
-        let from = self.servers.iter().position(|server| server.origin() == from.origin()).unwrap_or(0);
+        let from = self.servers.iter().position(|server| server.origin() == url.origin()).unwrap_or(0);
         let items = stream::try_unfold((self.clone(), items.boxed()), move |(client, mut items)| async move {
             let failures = client.failures.load(Ordering::Relaxed);
             let failures = if failures % client.servers.len() == from { failures } else { from };
-            match client.unless_stalled(failures, items.try_next()).await? {
+            match client.unless_lost(failures, request, items.try_next()).await? {
                 Ok(item) => Ok(item.map(|item| (item, (client, items)))),
                 Err(cut) => Err(client.refusal_of_token().await.unwrap_or(cut)),
             }
@@ -410,7 +421,7 @@ impl Client {
     /// Opens a WebSocket that speaks frames, and is cut if its controller stalls.
     async fn frames(&self, path: &[&str], query: &[(&str, &str)]) -> Result<(FrameSink, FrameStream)> {
         let (socket, from) = self.open_socket(path, query).await?;
-        let ((sink, frames), lifeline) = (socket::frames(socket), self.lifeline(&from));
+        let ((sink, frames), lifeline) = (socket::frames(socket), self.lifeline(&from.url));
         let frames = frames.inspect(move |_| {
             let _ = &lifeline;
         });
@@ -422,7 +433,7 @@ impl Client {
         Ok(self.open_socket(path, query).await?.0)
     }
 
-    async fn open_socket(&self, path: &[&str], query: &[(&str, &str)]) -> Result<(Socket, Url)> {
+    async fn open_socket(&self, path: &[&str], query: &[(&str, &str)]) -> Result<(Socket, Origin)> {
         let request = || {
             self.request_by(&self.streaming, Method::GET, path)
                 .query(query)
@@ -433,7 +444,7 @@ impl Client {
                 .header(header::SEC_WEBSOCKET_KEY, generate_key())
         };
         let response = self.send(request).await?;
-        let (from, upgraded) = (response.url().clone(), response.upgrade().await?);
+        let (from, upgraded) = (Origin::of(&response), response.upgrade().await?);
         // The default buffer is zeroed before each read, which costs more than a small message does.
         let config = WebSocketConfig::default().read_buffer_size(16 << 10).max_frame_size(None);
         Ok((Socket::from_raw_socket(upgraded, Role::Client, Some(config)).await, from))

@@ -242,8 +242,11 @@ impl Client {
 
     async fn get_by_follower(&self, object: &Object) -> Result<ByteStream> {
         let (follower, request) = self.ask_follower(Method::GET, object);
-        let answer = self.check(self.unless_stalled(follower, request.send()).await??).await?;
-        Ok(self.watched(&answer.url().clone(), answer.bytes_stream().map_err(Error::from)).map_err(Into::into).boxed())
+        let answer = self.check(self.send_watched(follower, request).await??).await?;
+        Ok(self
+            .watched(&super::Origin::of(&answer), answer.bytes_stream().map_err(Error::from))
+            .map_err(Into::into)
+            .boxed())
     }
 
     /// A request for any controller but the one in use, if there is one, and the count that picks it.

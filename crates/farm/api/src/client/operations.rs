@@ -13,12 +13,27 @@ use serde::{Serialize, de::DeserializeOwned};
 use std::{
     convert::identity,
     path::Path,
-    sync::atomic::AtomicBool,
+    sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
 /// The HTTP libraries take none that is longer.
 const MAX_URL_BYTES: usize = 65_534;
+
+/// A try whose reply was lost may have been obeyed, which changes what the next is told.
+#[derive(Default)]
+struct Tries(AtomicU32);
+
+impl Tries {
+    fn count<T>(&self, attempt: T) -> T {
+        self.0.fetch_add(1, Relaxed);
+        attempt
+    }
+
+    fn are_several(&self) -> bool {
+        self.0.load(Relaxed) > 1
+    }
+}
 
 /// Batches.
 impl Client {
@@ -116,8 +131,12 @@ impl Client {
         &self,
         request: impl Fn() -> reqwest::RequestBuilder,
     ) -> Result<T> {
+        self.outlasting(|| self.ask_at_length(&request)).await
+    }
+
+    async fn outlasting<T, F: Future<Output = Result<T>>>(&self, wait: impl Fn() -> F) -> Result<T> {
         loop {
-            match self.ask_at_length(&request).await {
+            match wait().await {
                 // A long wait can outlast several leaders, so it gives up only if the farm stays away.
                 Err(error) if error.kind == ErrorKind::Unavailable && self.grant().await.is_ok() => {}
                 ended => return ended,
@@ -126,30 +145,45 @@ impl Client {
     }
 
     pub async fn remove(&self, id: ClusterId) -> Result<()> {
-        json(self.send(|| self.request(Method::DELETE, &["clusters", &id.to_string()])).await?).await
+        let (request, tries) = (|| self.request(Method::DELETE, &["clusters", &id.to_string()]), Tries::default());
+        match self.patiently(|| tries.count(async { json(self.send(request).await?).await })).await {
+            // An earlier try has removed it, or has stopped it if it is a batch's.
+            Err(error) if tries.are_several() && matches!(error.kind, ErrorKind::NotFound | ErrorKind::Conflict) => {
+                Ok(())
+            }
+            removed => removed,
+        }
     }
 
     pub async fn pause(&self, id: ClusterId) -> Result<Cluster> {
         self.insist(|| self.request(Method::POST, &["clusters", &id.to_string(), "pause"])).await
     }
 
-    async fn steer<T: DeserializeOwned>(&self, id: ClusterId, how: &str, body: &impl Serialize) -> Result<T> {
-        json(self.order(|| self.request(Method::POST, &["clusters", &id.to_string(), how]).json(body)).await?).await
-    }
-
     pub async fn resume(&self, id: ClusterId, until_ns: Option<u64>) -> Result<Cluster> {
-        self.steer(id, "resume", &ResumeRequest { until_ns }).await
+        let (body, tries) = (ResumeRequest { until_ns }, Tries::default());
+        let request = numbered(|| self.request(Method::POST, &["clusters", &id.to_string(), "resume"]).json(&body));
+        let named_none = AtomicBool::new(false);
+        let order = || tries.count(async { json(self.order_again(&request, &named_none).await?).await });
+        match self.outlasting(|| self.patiently(order)).await {
+            // An earlier try may have run it to its end.
+            Err(error) if tries.are_several() && error.kind == ErrorKind::Conflict => {
+                Some(self.status(id).await?).filter(|cluster| cluster.report.is_some()).ok_or(error)
+            }
+            resumed => resumed,
+        }
     }
 
     /// Makes all the copies or none. Each one's `clock_ns` is the reading at the fork.
     pub async fn fork(&self, id: ClusterId, request: ForkRequest) -> Result<Vec<Cluster>> {
-        let copies: Vec<_> = self.make_clusters(&["clusters", &id.to_string(), "forks"], &request).await?;
+        let path = ["clusters", &id.to_string(), "forks"];
+        let copies: Vec<_> = self.patiently(|| self.make_clusters(&path, &request)).await?;
         self.claim(&copies).await.map(|()| copies)
     }
 
     /// Returns when a fault such as `kill = "etcd3"` is in force.
     pub async fn fault(&self, id: ClusterId, action: &str) -> Result<Reading> {
-        self.steer(id, "faults", &FaultRequest { action: action.to_owned() }).await
+        let (path, body) = (["clusters", &id.to_string(), "faults"], FaultRequest { action: action.to_owned() });
+        json(self.order(|| self.request(Method::POST, &path).json(&body)).await?).await
     }
 
     /// Returns once no warp can begin.

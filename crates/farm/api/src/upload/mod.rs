@@ -5,7 +5,7 @@ mod pieces;
 mod shelf;
 
 pub use arriving::{Arriving, unpack_output};
-pub use pieces::Piece;
+pub use pieces::{Piece, Unwanted};
 pub use shelf::{Archive, Shelf};
 
 use crate::{ByteStream, ErrorKind, Result};

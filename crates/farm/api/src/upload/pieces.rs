@@ -22,13 +22,16 @@ const ENTRY_BYTES: u64 = 8 << 10;
 /// Some file systems keep times to 2 s, so a second change this soon after the first may leave no trace.
 const SETTLING: Duration = Duration::from_secs(2);
 
+/// Gives the paths to leave out of the folder that has this real path.
+pub type Unwanted = dyn Fn(&Path) -> HashSet<PathBuf> + Send + Sync;
+
 /// A file or a folder, without the other pieces that are in it.
 pub struct Piece {
     /// Where it is in the whole. For the first piece this is empty.
     pub below: String,
     path: PathBuf,
     /// As the archive would name them.
-    left_out: Vec<PathBuf>,
+    left_out: HashSet<PathBuf>,
     /// Its sockets and devices, which no archive carries, by their places in the whole.
     pub dropped: Vec<PathBuf>,
     pub(super) weight_bytes: u64,
@@ -53,6 +56,11 @@ impl Listed {
 impl Piece {
     /// Lists a file or folder, and reads no file. Nothing at or under one of the relative paths in `whole` is cut out.
     pub fn cut(source: &Path, whole: &[PathBuf]) -> Result<Vec<Self>> {
+        Self::cut_without(source, whole, &|_| HashSet::new())
+    }
+
+    /// The same, without some of what is in the folder.
+    pub fn cut_without(source: &Path, whole: &[PathBuf], unwanted: &Unwanted) -> Result<Vec<Self>> {
         let cut = || {
             let (root, settled) = (source.canonicalize()?, SystemTime::now() - SETTLING);
             let list = |entry: walkdir::Result<walkdir::DirEntry>| {
@@ -60,7 +68,11 @@ impl Piece {
                 let below = entry.path().strip_prefix(&root).unwrap_or(entry.path()).to_owned();
                 Ok(Listed { below, depth: entry.depth(), metadata: entry.metadata()? })
             };
-            let listed = walkdir::WalkDir::new(&root).sort_by_file_name().into_iter().map(list);
+            let (unwanted, walk) = (unwanted(&root), walkdir::WalkDir::new(&root).sort_by_file_name());
+            let mut left_out = Vec::new();
+            let is_wanted =
+                |entry: &walkdir::DirEntry| unwanted.get(entry.path()).map(|it| left_out.push(it)).is_none();
+            let listed = walk.into_iter().filter_entry(is_wanted).map(list);
             let listed = listed.collect::<io::Result<Vec<_>>>()?;
             let linked_out = linked_out(&listed);
             // An episode file must be able to name a piece, and there braces mark variables.
@@ -71,7 +83,12 @@ impl Piece {
             };
             let tries = std::iter::successors(Some(PIECE_BYTES), |bytes| Some(bytes * 2));
             let tops = tries.map(|bytes| tops(&listed, bytes, may_cut)).find(|tops| tops.len() <= MAX_PIECES);
-            Ok(gather(&root, &listed, &tops.expect("a large enough weight leaves one piece"), settled))
+            let mut pieces = gather(&root, &listed, &tops.expect("a large enough weight leaves one piece"), settled);
+            for piece in &mut pieces {
+                let within = left_out.iter().filter_map(|path| path.strip_prefix(&piece.path).ok());
+                piece.left_out.extend(within.map(|path| Path::new(ROOT).join(path)));
+            }
+            Ok(pieces)
         };
         cut().map_err(cannot_pack(source))
     }
@@ -83,7 +100,7 @@ impl Piece {
 
     /// Writes its archive, and gives the digest.
     pub(super) fn pack_into(&self, file: &File) -> Result<String> {
-        let keep = |name: &Path| !self.left_out.iter().any(|other| other == name);
+        let keep = |name: &Path| !self.left_out.contains(name);
         pack_into(&self.path, keep, file).map_err(cannot_pack(&self.path))
     }
 }
@@ -127,7 +144,7 @@ fn gather(root: &Path, listed: &[Listed], tops: &[usize], settled: SystemTime) -
         let within = |top: usize| entry.below.strip_prefix(&listed[top].below).expect("it is in that piece");
         if tops.contains(&index) {
             if let Some((outer, top)) = open.last() {
-                pieces[*outer].0.left_out.push(Path::new(ROOT).join(within(*top)));
+                pieces[*outer].0.left_out.insert(Path::new(ROOT).join(within(*top)));
             }
             let (below, path) = (entry.below.to_string_lossy().into_owned(), root.join(&entry.below).iter().collect());
             open.push((pieces.len(), index));

@@ -3,6 +3,7 @@
 use super::{
     Failure, Reply,
     admission::Admission,
+    in_hand::InHand,
     listener::{MOST_PROBES, PROBE_GAP, Peer},
 };
 use crate::principal::Principal;
@@ -83,6 +84,7 @@ pub struct Caller {
     pub revoked: CancellationToken,
     /// A WebSocket outlasts its request.
     _admission: Option<Arc<Admission>>,
+    _in_hand: Option<Arc<InHand>>,
 }
 
 impl<S: Send + Sync> FromRequestParts<S> for Caller {
@@ -96,8 +98,8 @@ impl<S: Send + Sync> FromRequestParts<S> for Caller {
             .get(LIFELINE_HEADER)
             .map(|id| id.to_str().ok().and_then(|id| id.parse().ok()).ok_or_else(bad));
         let revoked = parts.extensions.get().map(|who: &Principal| who.revoked.clone()).unwrap_or_default();
-        let _admission = parts.extensions.get().cloned();
-        Ok(Self { peer: peer.address, lifeline: id.transpose()?.map(Lifeline::of), revoked, _admission })
+        let (_admission, _in_hand) = (parts.extensions.get().cloned(), parts.extensions.get().cloned());
+        Ok(Self { peer: peer.address, lifeline: id.transpose()?.map(Lifeline::of), revoked, _admission, _in_hand })
     }
 }
 

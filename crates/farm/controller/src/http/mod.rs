@@ -9,6 +9,7 @@ mod clusters;
 mod failures;
 mod files;
 mod hosts;
+mod in_hand;
 mod listener;
 mod orders;
 mod output;
@@ -122,6 +123,7 @@ pub fn openapi() -> String {
 pub async fn serve(listener: TcpListener, controller: Arc<Controller>) -> Result<()> {
     let own_routes = transfers::own_routes(controller.clone())
         .route("/v1/lifelines/{id}", get(callers::keep_lifeline))
+        .route("/v1/requests/{id}", get(in_hand::tell).with_state(controller.clone()))
         .route("/metrics", get(metrics).with_state(controller.clone()))
         .route_layer(middleware::from_fn_with_state(controller.clone(), rights::authorize_anywhere));
     let page = page::routes(&controller);
@@ -138,6 +140,7 @@ pub async fn serve(listener: TcpListener, controller: Arc<Controller>) -> Result
         .route_layer(middleware::from_fn(rights::authorize))
         .route_layer(middleware::from_fn_with_state(controller.clone(), lead_or_follow))
         .merge(own_routes)
+        .route_layer(middleware::from_fn(in_hand::note))
         .route_layer(middleware::from_fn_with_state(controller.clone(), rights::recognize))
         .route("/healthz", get(alive).with_state(controller.clone()))
         .route("/readyz", get(ready).with_state(controller.clone()))

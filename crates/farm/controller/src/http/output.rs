@@ -121,6 +121,10 @@ pub async fn open_logs(
             }
             let mut unpacking = Box::pin(async move {
                 let folder = SharedOutput::of(id, leader.objects().read_contents(output.archives)).await?;
+                if query.members_in(folder.path(), members.clone()).is_empty() {
+                    let outcome = Inspector::of(&leader).status(id).await?.report.map(|report| report.outcome);
+                    lockstep_api::check_output_was_kept(folder.path(), members.clone(), outcome)?;
+                }
                 Result::<_>::Ok(pipe::in_turns(pipe::pipe(move || {
                     let log = query.log(folder.path(), query.members_in(folder.path(), members))?;
                     Ok(log.inspect(move |_| _ = &folder))
@@ -210,7 +214,7 @@ mod tests {
 
     fn part(lines: &[(u64, &str)]) -> LogLines {
         let line = |&(at_ns, member): &(u64, &str)| {
-            Ok(LogLine { at_ns, member: member.into(), stream: Stream::Stdout, text: String::new() })
+            Ok(LogLine { at_ns, member: member.into(), stream: Stream::Stdout, text: String::new(), continues: false })
         };
         stream::iter(lines.iter().map(line).collect::<Vec<_>>()).boxed()
     }

@@ -34,7 +34,7 @@ fn need(method: &Method, route: &str) -> Need {
     let method = if method == Method::HEAD { "GET" } else { method.as_str() };
     let route = route.strip_prefix("/v1").unwrap_or(route);
     match (method, &Vec::from_iter(route.split('/').skip(1))[..]) {
-        ("GET", ["ping" | "token"] | ["lifelines", _] | ["files", _, "present"]) => Need::Token,
+        ("GET", ["ping" | "token"] | ["lifelines" | "requests", _] | ["files", _, "present"]) => Need::Token,
         ("GET", ["metrics"]) => Need::Right(&[Right::ReadAll]),
         ("GET", ["hosts" | "teams" | "batches" | "clusters"] | ["files" | "batches" | "clusters", _])
         | ("GET", ["batches", _, "verdicts" | "search" | "failures"])
@@ -145,10 +145,7 @@ async fn admit(team: &Team, mut request: Request, next: Next) -> Response {
     };
     request.extensions_mut().insert(admission.clone());
     let response = next.run(if is_upload { request } else { admission.clone().meter(request) }).await;
-    if response.body().size_hint().exact().is_some() {
-        return response;
-    }
-    response.map(|body| Body::from_stream(body.into_data_stream().inspect(move |_| _ = &admission)))
+    super::in_hand::keeping(response, admission)
 }
 
 /// Who has asked, and what the route needs.

@@ -435,6 +435,10 @@ pub fn pair(flags: u32) -> [Rc<OpenFile>; 2] {
     [O_RDONLY, O_WRONLY].map(|access| OpenFile::new(Rc::new(End::new(&pipe, access)), access | flags))
 }
 
+pub fn unread_bytes(end: &OpenFile) -> usize {
+    of(end).map_or(0, |pipe| pipe.len())
+}
+
 pub fn never_signal(end: &OpenFile) {
     of(end).inspect(|pipe| pipe.never_signals.set(true));
 }

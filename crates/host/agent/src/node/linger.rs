@@ -1,28 +1,35 @@
 //! How long a caller waits for the end of a command's output, once the command has exited.
 //!
-//! A child such as `tee` may still be passing it on, and a daemon may hold it for ever. Nothing tells them apart.
+//! A child such as `tee` may still be passing it on, and a daemon may hold it for ever. Only silence tells them apart.
 
 use crate::{Answer, ChannelEvent, ChannelOutput, Part, State};
 use futures_util::future::OptionFuture;
 use std::time::Duration;
 use tokio::time::{Instant, sleep_until};
 
-/// In cluster time, or in real time while the cluster is paused.
+/// For the next output. It is in cluster time, or in real time while the cluster is paused.
 const WAIT: Duration = Duration::from_secs(2);
+/// For all of it.
+const LONGEST_WAIT: Duration = Duration::from_secs(10);
 /// The wait begins anew if the caller has kept the children waiting, until they have written this much.
 const MOST_BYTES: usize = 32 << 20;
 /// How often the cluster's clock is read meanwhile.
 const READING_GAP: Duration = Duration::from_millis(50);
 
-/// A channel's output, which is cut if it outlasts its command by too long.
+/// A channel's output, which is cut if it outlasts its command by too long. Unless it had fallen silent, the command has
+/// then not succeeded.
 pub struct Lingering {
     part: Part,
     output: ChannelOutput,
     wait: Option<Wait>,
+    fell_silent: bool,
+    /// Why it was cut while more may have been on its way.
+    cut: Option<String>,
 }
 
 struct Wait {
     passed: Duration,
+    silent: Duration,
     bytes: usize,
     read_at: Instant,
     reading_ns: Option<u64>,
@@ -30,7 +37,7 @@ struct Wait {
 
 impl Lingering {
     pub fn new(part: Part, output: ChannelOutput) -> Self {
-        Self { part, output, wait: None }
+        Self { part, output, wait: None, fell_silent: false, cut: None }
     }
 
     pub async fn recv(&mut self) -> ChannelEvent {
@@ -47,10 +54,24 @@ impl Lingering {
             match (&event, &mut self.wait) {
                 (ChannelEvent::Exited(_), _) => {
                     self.output.take_backed_up();
-                    self.wait =
-                        Some(Wait { passed: Duration::ZERO, bytes: 0, read_at: Instant::now(), reading_ns: None });
+                    self.wait = Some(Wait {
+                        passed: Duration::ZERO,
+                        silent: Duration::ZERO,
+                        bytes: 0,
+                        read_at: Instant::now(),
+                        reading_ns: None,
+                    });
                 }
-                (ChannelEvent::Output { bytes, .. }, Some(wait)) => wait.bytes += bytes.len(),
+                (ChannelEvent::Output { bytes, .. }, Some(wait)) => {
+                    (wait.bytes, wait.silent) = (wait.bytes + bytes.len(), Duration::ZERO);
+                }
+                (ChannelEvent::Cut(why), _) if !self.fell_silent => self.cut = Some(why.clone()),
+                (ChannelEvent::Closed(Ok(0)), _) if let Some(why) = &self.cut => {
+                    return ChannelEvent::Closed(Err(format!(
+                        "the command exited with 0, but its output is cut off: {why}\n \
+                         help: have it `wait` for a slow child, and start a daemon with `>/dev/null 2>&1 &`"
+                    )));
+                }
                 _ => {}
             }
             return event;
@@ -62,19 +83,26 @@ impl Lingering {
         let (Some(mut wait), Ok(Answer::At { clock_ns })) = (self.wait.take(), self.part.reading().await) else {
             return;
         };
-        wait.passed += match *self.part.state().borrow() {
-            State::Paused { .. } => wait.read_at.elapsed(),
-            _ => Duration::from_nanos(clock_ns.saturating_sub(wait.reading_ns.unwrap_or(clock_ns))),
+        let is_paused = matches!(*self.part.state().borrow(), State::Paused { .. });
+        let step = match is_paused {
+            true => wait.read_at.elapsed(),
+            false => Duration::from_nanos(clock_ns.saturating_sub(wait.reading_ns.unwrap_or(clock_ns))),
         };
+        (wait.passed, wait.silent) = (wait.passed + step, wait.silent + step);
         (wait.read_at, wait.reading_ns) = (Instant::now(), Some(clock_ns));
-        if wait.passed >= WAIT {
-            if wait.bytes > MOST_BYTES {
-                return self.output.close(format!("its children had written over {} MiB more", MOST_BYTES >> 20));
-            }
-            if !self.output.take_backed_up() {
-                return self.output.close(format!("its children still held it after {} s", WAIT.as_secs()));
-            }
-            wait.passed = Duration::ZERO;
+        // A caller that was slow to ask has not heard the latest.
+        if !self.output.events.is_empty() {
+            wait.silent = Duration::ZERO;
+        }
+        if wait.bytes <= MOST_BYTES && self.output.take_backed_up() {
+            (wait.passed, wait.silent) = <_>::default();
+        } else if wait.bytes > MOST_BYTES && wait.passed >= WAIT {
+            return self.output.close(format!("its children had written over {} MiB more", MOST_BYTES >> 20));
+        } else if wait.silent >= WAIT {
+            self.fell_silent = !is_paused;
+            return self.output.close(format!("its children still held it after {} s", WAIT.as_secs()));
+        } else if wait.passed - wait.silent >= LONGEST_WAIT {
+            return self.output.close(format!("its children still wrote after {} s", LONGEST_WAIT.as_secs()));
         }
         self.wait = Some(wait);
     }

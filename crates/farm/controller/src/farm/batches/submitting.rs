@@ -40,6 +40,8 @@ impl Batches<'_> {
         if submission.supersede.as_ref().is_some_and(|key| !(1..=longest).contains(&key.chars().count())) {
             return refuse(format!("the key by which a batch supersedes others has 1 to {longest} characters"));
         }
+        // It changes nothing that runs, so it does not make another submission.
+        let numbered = std::mem::take(&mut submission.numbered);
         check_owner(submission.owner.as_ref())?;
         let accepting = self.leader.accepting.read().await;
         self.leader.check_episodes(&mut submission.episodes).await?;
@@ -51,6 +53,7 @@ impl Batches<'_> {
             submission: self.leader.objects().put_json(json?).await?,
             files: submission.episodes.len() as u32,
             repeat: submission.repeat,
+            numbered,
             keep_warps: submission.keep_warps,
             namesakes: Vec::new(),
             namesake_bits: None,

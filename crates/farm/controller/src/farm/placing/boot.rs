@@ -12,6 +12,7 @@ use crate::{
 };
 use lockstep_api::{ClusterId, Error, ErrorKind, link::Keeping};
 use lockstep_episode::{Episode, Follow, ForkPoint, PlanNs, Source};
+use lockstep_record::recording::Unreadable;
 use lockstep_search::Ancestor;
 use std::{sync::Arc, time::Instant};
 
@@ -123,7 +124,7 @@ impl Boot {
             match self.past {
                 Past::AsSubmitted => {
                     queue.fitness.of(self.file).note_refusal(&hosts, &host);
-                    if self.last_resort {
+                    if self.last_resort || Unreadable::is_so_everywhere(&error.message) {
                         queue.give_up(self.root);
                     }
                 }

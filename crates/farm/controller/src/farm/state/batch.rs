@@ -40,6 +40,8 @@ pub struct BatchRecord {
     /// How many episodes the submission lists.
     pub files: u32,
     pub repeat: u32,
+    #[serde(default)]
+    pub numbered: bool,
     pub slots: u64,
     #[serde(default)]
     pub keep_warps: bool,
@@ -262,6 +264,7 @@ impl Batch {
             priority: self.record.priority,
             episodes: self.record.slots,
             repeat: self.record.repeat,
+            numbered: self.record.numbered || self.record.repeat > 1,
             queued: self.queued(),
             running: self.queue.as_ref().map_or(0, |queue| queue.running(self.record.state)),
             passed: count(Outcome::Pass),

@@ -112,7 +112,7 @@ pub async fn live(leader: &Arc<Leader>, status: &Cluster, query: &Query) -> Resu
     let mut lines = json_lines::<LogLine>(open_logs(leader.clone(), status.id, asked, true).await?.1);
     let mut filling = Filling::new(Page { has_earlier: since_ns > 0, ..Page::default() }, filter(query)?);
     let mut last = Position::default();
-    while let Some(LogLine { at_ns, member, stream, text }) = lines.try_next().await? {
+    while let Some(LogLine { at_ns, member, stream, text, .. }) = lines.try_next().await? {
         let first = Position { at_ns, member: status.members.get(&member).map_or(0, |it| it.index), step: 0 };
         last = first.max(Position { step: last.step + 1, ..last });
         match part {

@@ -1,7 +1,8 @@
 //! A caller's command, between three pipes. Its channel ends once it has exited and both outputs have ended.
 
-use super::{CHANNELS, Channel};
+use super::{CHANNELS, Channel, relay};
 use crate::{
+    file::OpenFile,
     io::pipe,
     prelude::*,
     process::{self, Launch, Process},
@@ -14,6 +15,7 @@ pub(super) struct Command {
     pid: Cell<Option<u32>>,
     exit_code: Cell<Option<i32>>,
     open_outputs: Cell<u32>,
+    outputs: RefCell<Vec<Weak<OpenFile>>>,
 }
 
 impl Command {
@@ -45,6 +47,7 @@ impl Channel {
             // A daemon that logs after its caller has gone gets an error, and lives.
             pipe::never_signal(&written);
             self.command.open_outputs.update(|count| count + 1);
+            self.command.outputs.borrow_mut().push(Rc::downgrade(&output));
             self.spawn(move |channel| {
                 if channel.send_from(&output, stream).is_ok() {
                     channel.command.open_outputs.update(|count| count - 1);
@@ -63,7 +66,10 @@ impl Channel {
     fn note_exit(&self, code: i32) {
         self.command.exit_code.set(Some(code));
         self.say(&FromGuest::CommandExited { channel: self.id, code });
-        self.credit.update(|credit| credit + CHANNEL_WINDOW_BYTES as usize);
+        // A pipe may have been enlarged. Another member takes all of it, and the agent no more than the window.
+        let outputs = self.command.outputs.take().into_iter().filter(|_| relay::caller_of(self.id).is_some());
+        let held: usize = outputs.filter_map(|end| end.upgrade()).map(|end| pipe::unread_bytes(&end)).sum();
+        self.credit.update(|credit| credit + held + CHANNEL_WINDOW_BYTES as usize);
         self.changes.notify(Events::OUT);
         self.finish_if_whole();
     }

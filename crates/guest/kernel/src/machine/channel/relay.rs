@@ -44,6 +44,11 @@ pub(super) fn send(to: u16, message: &Relayed) {
     }
 }
 
+/// Whether another member has yet to hear the end of a command that it runs here.
+pub fn is_sending() -> bool {
+    IS_SENDING.get() || CHANNELS.borrow().keys().any(|id| caller_of(*id).is_some())
+}
+
 fn send_all() {
     let next = || OUTGOING.borrow_mut().pop_front();
     while let Some((to, bytes)) = next() {

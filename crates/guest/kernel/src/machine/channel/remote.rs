@@ -5,7 +5,7 @@ use crate::{
     file::{File, OpenFile, Stat, anonymous_stat},
     prelude::*,
     process,
-    sched::{Events, NEVER, WaitQueue},
+    sched::{Events, NEVER, WaitQueue, clock},
     time::{SECOND_NS, deadline_after},
 };
 use lockstep_device::{
@@ -17,8 +17,11 @@ const USAGE: &str = "usage: /run/lockstep/exec MEMBER COMMAND [ARGUMENT...]";
 /// The exit code if the command's own is not known, as with `ssh`.
 const FAILED: i32 = 255;
 const MAX_ARGUMENT_BYTES: usize = MAX_FAULT_BYTES / 2;
-/// How long the children that a command has left may go on printing.
-const LINGER_NS: u64 = 5 * SECOND_NS;
+/// Children that a command has left are taken for daemons once they have been silent for this long.
+const SILENCE_NS: u64 = 5 * SECOND_NS;
+/// Those that print for longer than this, or more, are cut off. Time spent waiting for the reader does not count.
+const LONGEST_WAIT_NS: u64 = 60 * SECOND_NS;
+const MOST_LATE_BYTES: usize = 32 << 20;
 
 static CALLS: Global<RefCell<BTreeMap<u64, Weak<Call>>>> = Global::new(RefCell::new(BTreeMap::new()));
 
@@ -30,10 +33,19 @@ struct Call {
     /// How much more input may be sent, until it has ended.
     credit: Cell<Option<usize>>,
     output: RefCell<VecDeque<(Stream, Vec<u8>)>>,
-    /// The command's exit code, and until when its children are heard.
-    exit: Cell<Option<(i32, u64)>>,
+    exit: Cell<Option<Exit>>,
     is_open: Cell<bool>,
     changes: WaitQueue,
+}
+
+/// The command's exit, and what has come of its output since.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Exit {
+    code: i32,
+    waited_ns: u64,
+    late_bytes: usize,
+    /// The other member has been told to close, and its answer follows all that it has sent.
+    is_closing: bool,
 }
 
 /// Starts the command that a process's arguments give. Each ends in a NUL.
@@ -80,16 +92,21 @@ fn change(channel: u64, apply: impl FnOnce(&Call)) {
 pub(super) fn hear(news: FromGuest) {
     match news {
         FromGuest::ChannelOutput { channel, stream, bytes } => {
-            change(channel, |call| call.output.borrow_mut().push_back((stream, bytes.into())));
+            change(channel, |call| call.take_output(stream, bytes));
         }
         FromGuest::Credit { channel, bytes } => {
             change(channel, |call| call.credit.update(|credit| Some(credit? + bytes as usize)));
         }
         FromGuest::CommandExited { channel, code } => {
-            change(channel, |call| call.exit.set(Some((code, deadline_after(LINGER_NS)))));
+            change(channel, |call| call.exit.set(Some(Exit { code, ..Exit::default() })));
         }
         FromGuest::Closed { channel, result: Ok(_) } => change(channel, |call| call.is_open.set(false)),
-        FromGuest::Closed { channel, result: Err(why) } => change(channel, |call| call.fail(why)),
+        FromGuest::Closed { channel, result: Err(why) } => change(channel, |call| match call.exit.get() {
+            Some(Exit { is_closing: true, .. }) => {
+                call.end("the command has exited, and what its children print from now on is dropped");
+            }
+            _ => call.fail(why),
+        }),
         _ => {}
     }
 }
@@ -110,7 +127,22 @@ impl Call {
         }
     }
 
+    fn take_output(&self, stream: Stream, bytes: &[u8]) {
+        self.output.borrow_mut().push_back((stream, bytes.into()));
+        self.exit.update(|exit| exit.map(|exit| Exit { late_bytes: exit.late_bytes + bytes.len(), ..exit }));
+        if self.exit.get().is_some_and(|exit| exit.waited_ns > LONGEST_WAIT_NS || exit.late_bytes > MOST_LATE_BYTES) {
+            self.ask(ToGuest::Close { channel: self.channel });
+            self.fail("the command's children kept printing, and are cut off; start a daemon with `>/dev/null 2>&1 &`");
+        }
+    }
+
+    /// A command whose output is not whole has not succeeded.
     fn fail(&self, why: &str) {
+        self.exit.update(|exit| exit.filter(|exit| exit.code != 0));
+        self.end(why);
+    }
+
+    fn end(&self, why: &str) {
         self.is_open.set(false);
         self.output.borrow_mut().push_back((Stream::Stderr, format!("/run/lockstep/exec: {why}\n").into()));
     }
@@ -157,16 +189,21 @@ impl File for Call {
             if let Some((stream, bytes)) = oldest {
                 self.print(stream, bytes)?;
             } else if !self.is_open.get() {
-                return Ok(exit.map_or(FAILED, |(code, _)| code) as usize);
+                return Ok(exit.map_or(FAILED, |exit| exit.code) as usize);
             } else if let Some(credit) = usable_credit() {
                 self.pass_input(input.as_deref(), credit)?;
             } else {
                 let is_quiet = || self.output.borrow().is_empty() && self.is_open.get() && self.exit.get() == exit;
                 let look = || if is_quiet() && usable_credit().is_none() { Err(Errno::EAGAIN) } else { Ok(()) };
-                match self.changes.retry(Events::IN, exit.map_or(NEVER, |(_, until_ns)| until_ns), look) {
+                let (lingers, began_ns) = (exit.is_some_and(|exit| !exit.is_closing), clock::now());
+                let woken =
+                    self.changes.retry(Events::IN, if lingers { deadline_after(SILENCE_NS) } else { NEVER }, look);
+                let took_ns = if lingers { clock::now() - began_ns } else { 0 };
+                self.exit.update(|exit| exit.map(|exit| Exit { waited_ns: exit.waited_ns + took_ns, ..exit }));
+                match woken {
                     Err(Errno::EAGAIN) => {
                         self.ask(ToGuest::Close { channel: self.channel });
-                        self.fail("the command has exited, and what its children print from now on is dropped");
+                        self.exit.update(|exit| exit.map(|exit| Exit { is_closing: true, ..exit }));
                     }
                     woken => woken?,
                 }
