@@ -100,7 +100,10 @@ fn a_daemon_outlives_its_output_and_whole_output_has_no_notice() {
     let farm = Farm::up(1);
     let id = start(&farm);
     let exec = |script: &str| farm.lockstep(&["exec", "--json", &id, "m", "--", "bash", "-c", script]).json();
-    let cut = exec("(while echo tick; do sleep 0.1; done; touch /refused) &");
+    let chatty = "(while echo tick; do sleep 0.1; done; touch /refused) &";
+    let failed = farm.lockstep(&["exec", "--json", &id, "m", "--", "bash", "-c", chatty]).exits(3);
+    assert!(failed.stderr.contains("its output is cut off"), "{}", failed.stderr);
+    let cut = exec("sleep 1d &");
     assert!(cut["cut"].as_str().unwrap().contains(NOTICE) && cut["stderr"] == "", "{cut}");
     let whole = exec("until [ -e /refused ]; do sleep 0.1; done; exec > >(tac); seq 2");
     assert!(whole["cut"].is_null() && whole["stdout"] == "2\n1\n", "{whole}");
@@ -140,4 +143,16 @@ fn a_socket_gets_the_exit_and_the_cut_apart_only_if_it_asks() {
         });
         assert_eq!(Vec::from_iter(kinds), expected);
     }
+}
+
+#[test]
+fn a_child_is_heard_while_it_writes_and_a_cut_of_its_output_is_no_success() {
+    let farm = Farm::up(1);
+    let id = start(&farm);
+    let slow = "seq 20 > >(while read n; do sleep 0.15; echo $n; done)";
+    assert_eq!(farm.lockstep(&["exec", &id, "m", "--", "bash", "-c", slow]).ok().lines().count(), 20);
+    let endless = format!("({AFTER_EXIT}; while echo; do sleep 0.1; done) &");
+    let (mut exec, _) = begun(farm.command(&["exec", &id, "m", "--", "sh", "-c", &endless]));
+    farm.lockstep(&["fault", &id, "kill", "m"]).ok();
+    assert_eq!(exit_code(&mut exec), Some(3));
 }
