@@ -5,15 +5,19 @@ It needs only the standard library. Every member has it in ``/run/lockstep``, so
 
 from __future__ import annotations
 
+import fcntl
+import itertools
 import json
+import os
 import subprocess
 import sys
 import threading
 import time
+import weakref
 from collections import defaultdict
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Generator, Hashable, Iterable, Mapping, Sequence
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, TypeVar, cast
 
 __all__ = ["History", "branch", "exec", "fault", "say", "sleep_until", "wait_for"]
 
@@ -34,7 +38,8 @@ def branch() -> str:
 def fault(**keys: object) -> None:
     """Asks for a fault, with the keys of a ``[[fault]]``, and returns once it is in force.
 
-    For example ``fault(kill="etcd0", lose_unsynced=True)``. The episode must set ``guest_faults``.
+    For example ``fault(kill="etcd0", lose_unsynced=True)``. A key that is ``None`` is left out.
+    The episode must set ``guest_faults``.
     """
     line = _toml_pairs(keys)
     say(line)
@@ -68,7 +73,7 @@ def exec(
 
 
 def _toml_pairs(table: Mapping[str, object]) -> str:
-    return ", ".join(f"{key} = {_toml(value)}" for key, value in table.items())
+    return ", ".join(f"{key} = {_toml(value)}" for key, value in table.items() if value is not None)
 
 
 def _toml(value: object) -> str:
@@ -107,74 +112,163 @@ def wait_for(
 
 
 class History:
-    """Records operations on keys, from any number of threads, to have them checked for linearizability.
+    """Records operations on keys, from any threads and forked processes, to have them checked for linearizability.
 
     Each method takes the function that does the operation. If that raises, the exception passes through, and a write
-    counts as one that may take effect at any later time, or never. Values are whatever JSON holds, and every key
-    starts as ``None``. All writers must use the one history.
+    counts as one that may take effect at any later time, or never. If it gives an awaitable, so does the method.
+    Values are whatever JSON holds, and every key starts as ``None``. All writers must use the one history.
     """
 
     def __init__(self, name: str = "the history") -> None:
         self._name = name
-        self._operations: list[tuple[str, dict[str, Any]]] = []
-        # A check must see the history as it was at one moment, though other threads go on.
-        self._lock = threading.RLock()
+        self._operations: dict[str, tuple[str, dict[str, Any]]] = {}
+        # From the first fork on, every process appends its changes here, and reads the others'.
+        self._shared: int | None = None
+        self._read_bytes = 0
+        # A child that is not forked imports the main module again, and so gets a history that nobody checks.
+        processes = sys.modules.get("multiprocessing")
+        self._is_stray = bool(processes and getattr(processes.current_process(), "_inheriting", False))
+        with _lock:
+            _histories.add(self)
 
-    def write(self, key: str, value: object, do: Callable[[], T]) -> T:
-        operation = self._begin(key, {"write": value})
-        result = do()
-        self._end(operation, operation["action"])
-        return result
+    def write(self, key: Hashable, value: object, do: Callable[[], T]) -> T:
+        action = _frozen({"write": value})
+        end = self._begin(key, action)
+        return _then(do(), lambda _: end(action))
 
-    def compare_and_set(self, key: str, old: object, new: object, do: Callable[[], bool]) -> bool:
+    def compare_and_set(self, key: Hashable, old: object, new: object, do: Callable[[], T]) -> T:
         """``do`` returns whether the value was replaced. A refusal says that the key did not hold ``old``."""
-        operation = self._begin(key, {"compare_and_set": [old, new]})
-        replaced = do()
-        kind = "compare_and_set" if replaced else "refused_compare_and_set"
-        self._end(operation, {kind: operation["action"]["compare_and_set"]})
-        return replaced
+        values = _frozen([old, new])
+        end = self._begin(key, {"compare_and_set": values})
+        return _then(do(), lambda replaced: end({"compare_and_set" if replaced else "refused_compare_and_set": values}))
 
-    def read(self, key: str, do: Callable[[], T]) -> T:
-        call_ns, value = time.monotonic_ns(), do()
-        self._note_reads(call_ns, {key: value})
-        return value
+    def read(self, key: Hashable, do: Callable[[], T]) -> T:
+        call_ns = time.monotonic_ns()
+        return _then(do(), lambda value: self._note_reads(call_ns, {_text(key): value}))
 
-    def read_all(self, do: Callable[[], Mapping[str, T]]) -> Mapping[str, T]:
-        """``do`` returns every key that exists, with its value. This is what finds a lost write."""
-        call_ns, found = time.monotonic_ns(), do()
-        missing = {key: None for key, _ in self._operations.copy()}
-        self._note_reads(call_ns, missing | {str(key): value for key, value in found.items()})
-        return found
+    def read_all(self, do: Callable[[], T]) -> T:
+        """``do`` returns a mapping of every key that exists to its value. This is what finds a lost write."""
+        call_ns = time.monotonic_ns()
+
+        def note(found: Mapping[Hashable, object]) -> None:
+            missing = {key: None for key, _ in self._so_far()}
+            self._note_reads(call_ns, missing | {_text(key): value for key, value in found.items()})
+
+        return _then(do(), note)
 
     def check(self) -> None:
         """Hands the history to Lockstep, which fails the episode if it is not linearizable."""
         by_key = defaultdict(list)
-        with self._lock:
-            for key, operation in self._operations.copy():
-                by_key[key].append(operation.copy())
-        with open(_FOLDER / "assertions", "w") as file:
-            for key, operations in by_key.items():
-                line = json.dumps({"lockstep_history": {"name": self._name, "key": key, "operations": operations}})
-                file.write(line + "\n")
+        for key, operation in self._so_far():
+            by_key[key].append(operation)
+        _report(
+            {"lockstep_history": {"name": self._name, "key": key, "operations": its}} for key, its in by_key.items()
+        )
 
-    def _begin(self, key: str, action: dict[str, object]) -> dict[str, Any]:
-        operation = {"action": _frozen(action), "call_ns": time.monotonic_ns(), "return_ns": None}
-        with self._lock:
-            self._operations.append((str(key), operation))
-        return operation
-
-    def _end(self, operation: dict[str, Any], action: dict[str, object]) -> None:
-        return_ns = time.monotonic_ns()
-        with self._lock:
-            operation.update(action=action, return_ns=return_ns)
+    def _begin(self, key: Hashable, action: object) -> Callable[[object], None]:
+        """Gives the function that ends the operation, as the action that it turned out to be."""
+        id, text = _new_id(), _text(key)
+        begun = {"action": action, "call_ns": time.monotonic_ns(), "return_ns": None}
+        self._note({id: (text, begun)})
+        return lambda done: self._note({id: (text, begun | {"action": done, "return_ns": time.monotonic_ns()})})
 
     def _note_reads(self, call_ns: int, values: Mapping[str, object]) -> None:
         times = {"call_ns": call_ns, "return_ns": time.monotonic_ns()}
-        reads = [(str(key), {"action": _frozen({"read": value}), **times}) for key, value in values.items()]
-        with self._lock:
-            self._operations.extend(reads)
+        self._note({_new_id(): (key, {"action": _frozen({"read": value}), **times}) for key, value in values.items()})
+
+    def _note(self, changes: Mapping[str, tuple[str, dict[str, Any]]]) -> None:
+        if self._is_stray:
+            why = f"{self._name} is used in a process that was not forked; use multiprocessing's start method `fork`"
+            # A driver may well take the exception for a failure of the operation.
+            claim = {"assert_type": "always", "message": why, "hit": True, "must_hit": True, "condition": False}
+            _report([{"antithesis_assert": claim}])
+            raise RuntimeError(why)
+        with _lock:
+            if self._shared is None:
+                self._operations.update(changes)
+            elif os.write(self._shared, line := f"{json.dumps(changes)}\n".encode()) < len(line):
+                raise MemoryError(f"there is no room for {self._name}")
+
+    def _so_far(self) -> Iterable[tuple[str, dict[str, Any]]]:
+        """The history as it was at one moment, though others go on."""
+        with _lock:
+            if self._shared is not None:
+                news = os.pread(self._shared, os.fstat(self._shared).st_size - self._read_bytes, self._read_bytes)
+                for line in news.split(b"\n")[:-1]:
+                    self._operations.update(json.loads(line))
+                    self._read_bytes += len(line) + 1
+            return self._operations.copy().values()
+
+    def _share(self) -> None:
+        if self._shared is None:
+            self._shared = os.memfd_create("lockstep-history")
+            fcntl.fcntl(self._shared, fcntl.F_SETFL, os.O_APPEND)
+            weakref.finalize(self, os.close, self._shared).atexit = False
+
+
+_lock = threading.RLock()
+_histories: weakref.WeakSet[History] = weakref.WeakSet()
+_numbers = itertools.count()
+# Tells this process from an earlier one that had its id.
+_lineage = ""
+
+
+def _before_fork() -> None:
+    _lock.acquire()
+    next(_numbers)
+    for history in _histories:
+        history._share()
+
+
+def _in_child() -> None:
+    global _lineage
+    _lineage = _new_id()
+    _lock.release()
+    for history in _histories:
+        # Python forks even if the sharing has failed.
+        history._is_stray |= history._shared is None
+
+
+os.register_at_fork(before=_before_fork, after_in_parent=_lock.release, after_in_child=_in_child)
+
+
+def _new_id() -> str:
+    return f"{_lineage}/{os.getpid()}.{next(_numbers)}"
+
+
+def _report(values: Iterable[object]) -> None:
+    with open(_FOLDER / "assertions", "w") as file:
+        file.writelines(f"{json.dumps(value)}\n" for value in values)
+
+
+def _then(result: T, note: Callable[[Any], None]) -> T:
+    """Notes an operation's result once there is one."""
+
+    async def later(awaitable: Awaitable[object]) -> object:
+        return _then(await awaitable, note)
+
+    if isinstance(result, Awaitable):
+        return cast(T, later(result))
+    if isinstance(result, Generator) or hasattr(type(result), "add_done_callback"):
+        raise TypeError(f"the function must finish its operation, or give an awaitable, and it gave {result!r}")
+    note(result)
+    return result
+
+
+def _text(key: object) -> str:
+    """A key as its store has it, whichever type a client gives it as. To ``str``, an enum's member is its name."""
+    if isinstance(key, (bytes, bytearray, memoryview)):
+        return bytes(key).decode(errors="backslashreplace")
+    if isinstance(key, int) and not isinstance(key, bool):
+        return int.__repr__(key)
+    return str.__str__(key) if isinstance(key, str) else str(key)
 
 
 def _frozen(value: object) -> Any:
     """A copy that later changes do not reach. A value that JSON cannot hold is refused here, where it is given."""
-    return json.loads(json.dumps(value, allow_nan=False, ensure_ascii=False).encode())
+    return json.loads(json.dumps(value, allow_nan=False, ensure_ascii=False).encode(), parse_float=_exact)
+
+
+def _exact(text: str) -> float:
+    """From 2**53 on, a float's shortest text is another number than its value."""
+    return int(number) if (number := float(text)).is_integer() else number

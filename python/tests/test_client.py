@@ -17,7 +17,7 @@ import pytest
 import redis
 
 from lockstep import Cluster, ClusterEnded, Farm, LockstepError, LogTimeout
-from lockstep.connection import background
+from lockstep.commands import background
 
 boots: list[Cluster] = []
 

@@ -227,3 +227,57 @@ def test_a_fork_that_is_lost_fails_its_own_test_and_no_later_one(
     result.assert_outcomes(failed=2, passed=3)
     unchecked = ["the cluster could not be checked: *"] * 2
     result.stdout.fnmatch_lines([*unchecked, "FAILED *test_lost_host*", "FAILED *test_removed_by_others*"])
+
+
+OTHER_ENDS = """
+import pytest
+
+pytestmark = pytest.mark.episode("free.toml", vars={"act": "exit 7"})
+
+def test_bad_copy(cluster):
+    with cluster.fork() as copy: copy.advance(10)
+
+@pytest.mark.episode("free.toml")
+def test_bad_copy_of_a_copy_that_stays(cluster): cluster.fork().fork().advance(10)
+
+def test_bad_start(lockstep_farm):
+    with lockstep_farm.start("free.toml", until=10): pass
+
+def test_copy_that_reports(cluster):
+    with cluster.fork() as copy: copy.wait()
+
+def test_copy_that_is_removed(cluster):
+    with cluster.fork() as copy: copy.advance(10), copy.remove()
+
+def test_copy_whose_source_reports(cluster):
+    cluster.advance(10)
+    with cluster.fork() as copy: copy.advance(1)
+    cluster.wait()
+
+def test_bad_skip(cluster): cluster.advance(10), pytest.skip()
+def test_bad_xfail(cluster): cluster.advance(10), pytest.xfail()
+
+@pytest.mark.xfail(raises=KeyError, strict=True)
+def test_bad_other_error(cluster): cluster.advance(10), {}[0]
+
+def test_skip(cluster): pytest.skip()
+
+@pytest.mark.xfail(strict=True)
+def test_crash_that_is_expected(cluster): cluster.advance(10)
+"""
+
+
+def test_every_cluster_of_a_test_is_judged_however_the_test_ends(pytester: pytest.Pytester) -> None:
+    pytester.makepyfile(OTHER_ENDS)
+    result = pytester.runpytest_subprocess()
+    result.assert_outcomes(failed=3, errors=3, passed=3, skipped=2, xfailed=3, warnings=0)
+    result.stdout.fnmatch_lines(["FAILED *::test_bad*"] * 3 + ["ERROR *::test_bad*"] * 3)
+
+
+def test_a_linked_episode_has_the_files_beside_its_link(pytester: pytest.Pytester) -> None:
+    sound = pytester.mkdir("sound")
+    (sound / "line.json").write_text("")
+    (sound / "free.toml").write_text(EPISODE)
+    (pytester.path / "linked.toml").symlink_to("sound/free.toml")
+    pytester.makepyfile("import pytest\n@pytest.mark.episode('linked.toml')\ndef test_it(cluster): cluster.advance(10)")
+    pytester.runpytest_subprocess().stdout.fnmatch_lines(["the cluster broke 'one leader'*"])

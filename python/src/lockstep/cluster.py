@@ -14,18 +14,23 @@ import warnings
 from collections.abc import Iterator, Sequence
 from typing import Any, NamedTuple, Self
 
-from .connection import Connection, background, program
+from .connection import RETRY_GAP_S, Connection
 from .errors import ClusterEnded, LockstepError, LogTimeout
 from .models import LogLine, Report, Status, Warp
-from .watch import Findings
 
 # A test process that dies stops warps for at most this long.
 HOLD_LEASE_S = 20
-RETRY_GAP_S = 0.2
+# A longer line is given in pieces.
+MOST_LINE_CHARS = 64 << 20
 
 
 def nanoseconds(seconds: float) -> int:
     return round(seconds * 1e9)
+
+
+def stopped_short(status: Status, until_ns: int) -> LockstepError:
+    at, asked = status.clock_ns / 1e9, until_ns / 1e9
+    return LockstepError(f"another order paused the cluster {status.id} at {at} s, on its way to {asked} s", "conflict")
 
 
 class Address(NamedTuple):
@@ -61,7 +66,9 @@ class Cluster:
 
     def __exit__(self, *_: object) -> None:
         if self._block_pid in (None, os.getpid()):
-            self.remove()
+            if watch := self._connection.watches.all.get(self.id):
+                watch.keep_record()
+            self._remove()
 
     def _call(self, method: str, path: str = "", body: object = None, unless: threading.Event | None = None) -> Any:
         with self._unless_ended():
@@ -84,8 +91,7 @@ class Cluster:
 
     def _tell(self, report: Report) -> Report:
         """Only for a report that goes on to the caller."""
-        for watch in self._connection.watches:
-            watch.tell(self.id, report)
+        self._connection.watches.tell(self.id, report)
         return report
 
     def _record(self) -> Any:
@@ -102,8 +108,11 @@ class Cluster:
 
     def remove(self) -> None:
         """Ends the cluster and deletes its output, unless that has been done."""
-        for watch in self._connection.watches:
-            watch.is_over |= watch.id == self.id
+        if watch := self._connection.watches.all.get(self.id):
+            watch.is_over = True
+        self._remove()
+
+    def _remove(self) -> None:
         try:
             self._call("DELETE")
         except LockstepError as error:
@@ -113,13 +122,11 @@ class Cluster:
     def fork(self, *, keep: bool = False) -> "Cluster":
         """A paused copy of the whole cluster, at the same time. Only with ``keep`` does it outlive this process."""
         owner = None if keep else self._connection.owner()
-        (copy,) = self._call("POST", "/forks", {"count": 1, "paused": True, "owner": owner})
-        fork = Cluster(self._connection, copy["id"], since_ns=copy["clock_ns"])
-        for watch in self._connection.watches:
-            if self.id in watch.copies:
-                watch.copies[fork.id] = watch.copies[self.id]
-            elif self.id == watch.id:
-                watch.copies[fork.id] = Findings(fork._record())
+        connection, body = self._connection, {"count": 1, "paused": True, "owner": owner}
+        with self._unless_ended():
+            (copy,) = connection.with_room(lambda: connection.make_clusters(f"{self._path}/forks", body), self.id)
+        fork = Cluster(connection, copy["id"], since_ns=copy["clock_ns"])
+        connection.watches.note_fork(self.id, fork.id, fork._record)
         return fork
 
     def save(self, path: str | os.PathLike[str]) -> None:
@@ -152,15 +159,16 @@ class Cluster:
             return self._run_to(self._status().clock_ns + nanoseconds(seconds), overruled)
 
     def advance_to(self, time: float) -> Status:
-        """Runs to this cluster time, and pauses."""
+        """Runs to this cluster time, and pauses. It raises if that has passed."""
+        if (now_ns := self._still_going(self._status()).clock_ns) > nanoseconds(time):
+            raise LockstepError(f"the cluster is at {now_ns / 1e9} s, which is past {time} s", "conflict")
         with self._pausing() as overruled:
             return self._run_to(nanoseconds(time), overruled)
 
     def _run_to(self, until_ns: int, overruled: threading.Event) -> Status:
         status = self._still_going(self._resume(until_ns, overruled))
         if status.clock_ns < until_ns:
-            at, asked = status.clock_ns / 1e9, until_ns / 1e9
-            raise LockstepError(f"another order paused the cluster at {at} s, on its way to {asked} s", "conflict")
+            raise stopped_short(status, until_ns)
         return status
 
     def wait(self) -> Report:
@@ -350,9 +358,12 @@ class Cluster:
         return self._logs(member, nanoseconds(since))
 
     def _logs(self, member: str | None, since_ns: int, **rules: bool) -> Iterator[LogLine]:
+        return _joined(self._pieces(member, since_ns, **rules))
+
+    def _pieces(self, member: str | None, since_ns: int, **rules: bool) -> Iterator[LogLine]:
         only = {} if member is None else {"member": member}
         given: collections.Counter[str] = collections.Counter()
-        # The loss of a host breaks the stream, and what is left must then come from the store.
+        # The loss of a leader or a host breaks the stream. What a host has left then comes from the store.
         for is_last_try in (False, True):
             lines = self._connection.lines(f"{self._path}/logs", since_ns=since_ns, **rules, **only)
             read: collections.Counter[str] = collections.Counter()
@@ -364,11 +375,11 @@ class Cluster:
                         yield line
                 return
             except LockstepError as error:
-                if error.kind not in ("unavailable", "damaged") or (status := self._status()).state != "failed":
+                if error.kind not in ("unavailable", "damaged"):
                     raise
-                if error.kind == "damaged":
+                if (status := self._status()).state == "failed" and error.kind == "damaged":
                     self._still_going(status)
-                if is_last_try:
+                if is_last_try or error.kind == "damaged":
                     raise
 
     def warps(self) -> Iterator[Warp]:
@@ -501,8 +512,7 @@ class Cluster:
         """
         with self._hold(yields=True) as hold:
             flags = ["--json", "--supervised", f"--hold={hold}"]
-            command = [program(), "forward", *flags, "--", self.id, f"{member}:{port}"]
-            with background(command, self._connection.env, relay_errors=True) as ready:
+            with self._connection.serving("forward", *flags, "--", self.id, f"{member}:{port}") as ready:
                 host, local_port = ready["address"].rsplit(":", 1)
                 yield Address(host, int(local_port))
 
@@ -520,10 +530,14 @@ class Cluster:
     ) -> subprocess.CompletedProcess[str]:
         """Runs a command in a member, under a hold. With ``check``, an exit code other than 0 raises.
 
-        It warns if it gave up on children that still held the command's output.
+        It warns if it gave up on silent children that held the command's output, and raises if it cut off others.
         """
         with self._unless_ended():
-            output = self._connection.run("exec", "--json", self.id, member, "--", *command, input=input.encode())
+            output = self._connection.run(
+                *["exec", "--json", self.id, member, "--", *command],
+                input=input.encode(),
+                accepts=lambda code, printed: json.loads(printed)["exit_code"] == code,
+            )
         ran = json.loads(output)
         if ran["cut"]:
             warnings.warn(ran["cut"], RuntimeWarning, stacklevel=2)
@@ -535,13 +549,32 @@ class Cluster:
         return done
 
 
+def _joined(pieces: Iterator[LogLine]) -> Iterator[LogLine]:
+    """Puts the pieces of long lines together again."""
+    begun: dict[tuple[str, str], list[LogLine]] = {}
+
+    def whole(parts: list[LogLine], continues: bool) -> LogLine:
+        return parts[-1].model_copy(update={"text": "".join(part.text for part in parts), "continues": continues})
+
+    for piece in pieces:
+        if not (begun or piece.continues):
+            yield piece
+            continue
+        parts = begun.setdefault((piece.member, piece.stream), [])
+        parts.append(piece)
+        if not piece.continues or sum(len(part.text) for part in parts) >= MOST_LINE_CHARS:
+            yield whole(begun.pop((piece.member, piece.stream)), piece.continues)
+    yield from (whole(parts, False) for parts in begun.values())
+
+
 def _lease(run: bool = False) -> dict[str, object]:
     return {"lease_ms": round(HOLD_LEASE_S * 1000), "run": run}
 
 
 def _keys(**values: object) -> str:
     """TOML keys, for the values that are given. These values are written the same way in JSON."""
-    return ", ".join(f"{key} = {json.dumps(value)}" for key, value in values.items() if value is not None)
+    pairs = (f"{key} = {json.dumps(it, ensure_ascii=False)}" for key, it in values.items() if it is not None)
+    return ", ".join(pairs).replace("\x7f", "\\u007f")
 
 
 def _duration(seconds: float) -> str:

@@ -4,23 +4,25 @@ import contextlib
 import ipaddress
 import json
 import os
-import re
 import secrets
-import shutil
 import socket
 import ssl
-import subprocess
 import sys
 import threading
+import time
 import weakref
-from collections.abc import Callable, Iterator
-from typing import IO, Any
+from collections.abc import Callable, Iterator, Sequence
+from typing import Any, TypeVar
 
 import httpx
 
-from .controllers import EXTENSIONS, OUT_OF_REACH, Controllers
+from . import commands
+from .commands import background
+from .controllers import EXTENSIONS, OUT_OF_REACH, REQUEST, Controllers
 from .errors import LockstepError
-from .watch import Watch
+from .watch import Watches
+
+T = TypeVar("T")
 
 # The farm removes a process's clusters this long after it last heard from it.
 OWNER_LEASE_S = 30.0
@@ -30,8 +32,13 @@ ORDERS = ("/pause", "/resume", "/faults")
 # One that is overtaken this often races with other callers, and then takes whatever turn its leader gives it.
 # After as many refusals again its pings must be stale, as from a cache, and it names no moment.
 MOST_OVERTAKINGS = 3
-# As many as Linux follows.
-MOST_LINKS = 40
+# The farm removes the clusters of a request that has this header, unless their caller then claims them.
+CLAIM = "Lockstep-Claim"
+# The requests by `POST` that are safe to repeat, as all by other methods are.
+REPEATABLE = ("/pause", "/resume", "claims")
+# How long such a request waits for another controller to take over.
+FAILOVER_PATIENCE_S = 60.0
+RETRY_GAP_S = 0.2
 # Only probes tell a reply that takes long from a connection whose end was lost on the way.
 KEEP_ALIVE = [
     (socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1),
@@ -41,65 +48,6 @@ KEEP_ALIVE = [
 ]
 
 
-def program() -> str:
-    found = shutil.which(os.environ.get("LOCKSTEP_BINARY", "lockstep"))
-    if found is None:
-        raise LockstepError("the lockstep program is not on the PATH; install it, or set LOCKSTEP_BINARY")
-    return found
-
-
-def _failure(errors: bytes, code: int) -> LockstepError:
-    """What a command that was given ``--json`` said as it failed."""
-    message = errors.decode(errors="replace").strip()
-    said = {"error": message or f"the lockstep program exited with {code}"}
-    with contextlib.suppress(ValueError):
-        said = json.loads(message.rpartition("\n")[2])
-    return LockstepError(said["error"], said.get("kind") or ("bad_input" if code == 2 else "internal"))
-
-
-def _own_descriptor(path: str) -> int | None:
-    """The descriptor of this process that a name such as ``/dev/stdout`` leads to."""
-    own = os.path.realpath("/proc/self")
-    for _ in range(MOST_LINKS):
-        if not os.path.islink(path):
-            break
-        folder = os.path.realpath(os.path.dirname(path))
-        if re.fullmatch(rf"{own}(/task/\d+)?/fd", folder):
-            return int(os.path.basename(path))
-        path = os.path.join(folder, os.readlink(path))
-    return None
-
-
-def _relay(errors: int) -> None:
-    """A file object's lock would stay held in a forked process."""
-    while text := os.read(errors, 4096):
-        with contextlib.suppress(OSError):
-            os.write(2, text)
-
-
-@contextlib.contextmanager
-def ending_with(clean_up: Callable[[], object]) -> Iterator[None]:
-    """A forked process that leaves its parent's block cleans up nothing."""
-    pid = os.getpid()
-    try:
-        yield
-    finally:
-        if os.getpid() == pid:
-            clean_up()
-
-
-_lifelines: weakref.WeakSet[IO[bytes]] = weakref.WeakSet()
-
-
-def _drop_lifelines() -> None:
-    """A forked process that is left behind must not keep its parent's commands alive."""
-    for lifeline in _lifelines:
-        lifeline.close()
-
-
-os.register_at_fork(after_in_child=_drop_lifelines)
-
-
 def _is_loopback(host: str) -> bool:
     try:
         return ipaddress.ip_address(host).is_loopback
@@ -107,43 +55,11 @@ def _is_loopback(host: str) -> bool:
         return host == "localhost"
 
 
-@contextlib.contextmanager
-def background(command: list[str], env: dict[str, str] | None = None, *, relay_errors: bool = False) -> Iterator[Any]:
-    """Runs a command that serves, and gives the JSON line with which it says that it is ready.
-
-    It must end when its input closes, as that does with this process.
-    With ``relay_errors``, its own error is raised if it never is. It must then have no children, and say little first.
-    """
-    pipe, errors = subprocess.PIPE, subprocess.PIPE if relay_errors else None
-    # A terminal signals this process's whole group, and this process may well go on after a Ctrl-C.
-    process = subprocess.Popen(command, env=env, stdin=pipe, stdout=pipe, stderr=errors, start_new_session=True)
-    relays = contextlib.ExitStack()
-
-    def end() -> None:
-        assert process.stdin
-        with process, relays:
-            process.terminate()
-            process.stdin.close()
-            # After a Ctrl-C `Popen` would not wait, and the farm's folder is about to be removed.
-            process.wait()
-
-    with ending_with(end):
-        assert process.stdin and process.stdout
-        _lifelines.add(process.stdin)
-        if not (line := process.stdout.readline()):
-            if process.stderr:
-                raise _failure(process.stderr.read(), process.wait())
-            raise LockstepError(f"{' '.join(command)} exited with {process.wait()}; see its standard error")
-        if process.stderr:
-            relay = threading.Thread(target=_relay, args=[process.stderr.fileno()], name="lockstep-errors", daemon=True)
-            relay.start()
-            relays.callback(relay.join)
-        yield json.loads(line)
-
-
 class Connection:
     def __init__(self, server: str, token: str) -> None:
-        self.env = os.environ | {"LOCKSTEP_SERVER": server, "LOCKSTEP_TOKEN": token}
+        self._variables = {"LOCKSTEP_SERVER": server, "LOCKSTEP_TOKEN": token}
+        # Until the farm has answered, a failure is more likely a wrong address than an outage.
+        self._has_answered = False
         self._servers = servers = [url.strip().rstrip("/") for url in server.split(",")]
         self._trust = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         plain = [url for url in map(httpx.URL, servers) if url.scheme != "https"]
@@ -151,15 +67,22 @@ class Connection:
             if not _is_loopback(url.host):
                 raise LockstepError(f"{url} is not on this machine, so it needs https://", "bad_input")
         if len(plain) < len(servers):
-            self._trust.load_verify_locations(cadata=self.run("controller", "--print-ca").decode())
+            self._trust.load_verify_locations(cadata=commands.run(["controller", "--print-ca"], self.env).decode())
         self._owner = secrets.token_hex(16)
         self.outlasts_farm = False
         """The farm ends with this connection, so its clusters need no lease, which a suspension would let run out."""
-        self.watches: tuple[Watch, ...] = ()
+        self.watches = Watches()
+        self.make_room: Callable[[str | None], bool] = lambda _: False
+        """Removes the clusters that can be made again, but for this one, and says whether there were any."""
         self.holds: dict[str, threading.Event] = {}
         """The holds whose blocks are open, on any cluster, by path. An event says that a pause is to be undone."""
         self._open()
         _OPEN.add(self)
+
+    @property
+    def env(self) -> dict[str, str]:
+        """For a command that starts now."""
+        return os.environ | self._variables
 
     def _open(self) -> None:
         """Makes all that belongs to one process: sockets, locks and threads."""
@@ -203,33 +126,74 @@ class Connection:
             self._renewer.join()
         self._http.close()
 
-    def run(self, *args: str, input: bytes = b"", strict: bool = False) -> bytes:
-        """Runs the ``lockstep`` program against this farm, and gives its output.
+    def run(
+        self, *args: str, input: bytes = b"", verdicts: Sequence[int] = (), accepts: commands.Accepts | None = None
+    ) -> bytes:
+        """``commands.run``, against this farm."""
+        printed = commands.run(args, self.env, input=input, verdicts=verdicts, accepts=accepts)
+        self._has_answered = True
+        return printed
 
-        It raises if it failed with none, and with ``strict`` also if an error followed it.
-        """
-        done = subprocess.run([program(), *args], env=self.env, input=input, capture_output=True)
-        if (done.returncode and not done.stdout) or (strict and b'"error":' in done.stderr):
-            raise _failure(done.stderr, done.returncode)
-        return done.stdout
+    def serving(self, *args: str) -> contextlib.AbstractContextManager[Any]:
+        """``commands.background``, against this farm."""
+        return background([commands.program(), *args], self.env, relay_errors=True)
 
     def download(self, to: str, args: Callable[[str], list[str]]) -> None:
         """Runs a command that writes to the name in its ``args``, which may lead to a descriptor of this process."""
-        descriptor = _own_descriptor(to)
+        descriptor = commands.own_descriptor(to)
         if descriptor is None or os.path.isdir(to):
             self.run(*args(to if descriptor is None else os.path.realpath(to)))
             return
         for stream in (sys.stdout, sys.stderr):
             with contextlib.suppress(AttributeError, ValueError, OSError):
                 stream.flush()
-        command = [program(), *args("/dev/stdout")]
-        done = subprocess.run(command, env=self.env, input=b"", stdout=descriptor, stderr=subprocess.PIPE)
-        if done.returncode or b'"error":' in done.stderr:
-            raise _failure(done.stderr, done.returncode)
+        commands.run(args("/dev/stdout"), self.env, output=descriptor)
+
+    def with_room(self, make: Callable[[], T], source: str | None = None) -> T:
+        """Starts or forks a cluster, and tries again if room can be made for it."""
+        try:
+            return make()
+        except LockstepError as error:
+            if error.kind != "no_room" or not self.make_room(source):
+                raise
+        return make()
+
+    def make_clusters(self, path: str, body: object) -> Any:
+        """What a try whose reply was lost has made is never claimed."""
+        made = self._patiently(lambda: self._ask("POST", path, json=body, headers={CLAIM: "1"})[1])
+        self.call("POST", "claims", [cluster["id"] for cluster in made])
+        return made
 
     def call(self, method: str, path: str, body: object = None, unless: threading.Event | None = None) -> Any:
-        """An order is given up, as a ``conflict``, once ``unless`` is set. Set it before the order that overrules."""
+        """An order is given up, as a ``conflict``, once ``unless`` is set. Set it before the order that overrules.
 
+        What is safe to repeat outlasts a change of leader. Anything else is sent once its cluster is within reach.
+        """
+        if method != "POST" or path.endswith(REPEATABLE):
+            return self._patiently(lambda: self._call(method, path, body, unless))
+        if path.endswith(("/faults", "/holds")) and not self.outlasts_farm:
+            self.call("GET", path.rpartition("/")[0])
+        return self._call(method, path, body, unless)
+
+    def _patiently(self, attempt: Callable[[], T]) -> T:
+        deadline = None
+        while True:
+            began = time.monotonic()
+            try:
+                return attempt()
+            except LockstepError as error:
+                # No other controller takes a temporary farm over.
+                if error.kind != "unavailable" or self.outlasts_farm or not self._has_answered:
+                    raise
+                now = time.monotonic()
+                # A long wait can outlast several leaders.
+                if deadline is None or now - began > FAILOVER_PATIENCE_S / 2 and self._controllers.is_any_alive():
+                    deadline = now + FAILOVER_PATIENCE_S
+                if now > deadline or self._closed.wait(RETRY_GAP_S):
+                    self._has_answered = False
+                    raise
+
+    def _call(self, method: str, path: str, body: object, unless: threading.Event | None) -> Any:
         def ask(moment: dict[str, str]) -> Any:
             # An order that is given after this look comes after the moment too.
             if unless and unless.is_set():
@@ -258,7 +222,7 @@ class Connection:
         return {MOMENT: f"{term}.{2**64 - 1 if term_alone else orders}"} if term else {}
 
     def _ask(self, method: str, path: str, **options: Any) -> tuple[httpx.Headers, Any]:
-        with self._send(method, path, **options) as (headers, chunks):
+        with self._send(method, path, stream=False, **options) as (headers, chunks):
             return headers, json.loads(b"".join(chunks) or b"null")
 
     def lines(self, path: str, **query: object) -> Iterator[bytes]:
@@ -266,7 +230,9 @@ class Connection:
 
         If they lack members that were lost, an error of the kind ``damaged`` follows the last.
         """
-        with self._send("GET", path, params=query, headers={"lockstep-loss-allowed": "1"}) as (headers, chunks):
+        options: dict[str, Any] = {"stream": True, "params": query, "headers": {"lockstep-loss-allowed": "1"}}
+        with contextlib.ExitStack() as reply:
+            headers, chunks = self._patiently(lambda: reply.enter_context(self._send("GET", path, **options)))
             rest = b""
             for chunk in chunks:
                 *whole, rest = (rest + chunk).split(b"\n")
@@ -275,35 +241,39 @@ class Connection:
             raise LockstepError(f"the output of {lost} of the members was lost", "damaged")
 
     @contextlib.contextmanager
-    def _send(self, method: str, path: str, **options: Any) -> Iterator[tuple[httpx.Headers, Iterator[bytes]]]:
+    def _send(
+        self, method: str, path: str, *, stream: bool, **options: Any
+    ) -> Iterator[tuple[httpx.Headers, Iterator[bytes]]]:
         try:
-            server, response = self._reach(method, path, options)
+            server, id, response = self._reach(method, path, stream, options)
             with contextlib.closing(response):
+                self._has_answered = True
                 if response.is_error:
                     raise _refusal(response)
                 chunks = response.iter_bytes()
-                watched = iter(lambda: self._controllers.unless_stalled(server, lambda: next(chunks, b"")), b"")
-                yield response.headers, watched
+                watched = iter(lambda: self._controllers.unless_stalled(server, id, lambda: next(chunks, b"")), b"")
+                yield response.headers, watched if stream else chunks
         except httpx.HTTPError as error:
             if "CERTIFICATE_VERIFY_FAILED" in str(error):
                 raise LockstepError(f"the token is not this farm's: {error}", "unauthorized") from error
             raise LockstepError(f"cannot reach the farm: {error}") from error
 
-    def _reach(self, method: str, path: str, options: dict[str, Any]) -> tuple[str, httpx.Response]:
+    def _reach(self, method: str, path: str, stream: bool, options: dict[str, Any]) -> tuple[str, int, httpx.Response]:
         """Tries again, with another controller if there is one, only if the request never left, or only reads."""
 
-        def send() -> tuple[str, httpx.Response]:
-            server = self._controllers.choose()
+        def send() -> tuple[str, int, httpx.Response]:
+            server, id = self._controllers.choose(), secrets.randbits(64)
             request = self._http.build_request(method, f"{server}/v1/{path}", extensions=EXTENSIONS, **options)
-            with self._controllers.waiting(server):
-                return server, self._controllers.unless_stalled(server, lambda: self._http.send(request, stream=True))
+            request.headers[REQUEST] = str(id)
+            answer = self._controllers.unless_stalled(server, id, lambda: self._http.send(request, stream=stream))
+            return server, id, answer
 
         harmless = (httpx.TransportError,) if method == "GET" else (httpx.ConnectError, httpx.ConnectTimeout)
         for _ in range(max(1, len(self._controllers.urls) - 1)):
             with contextlib.suppress(*harmless):
-                server, response = send()
+                server, id, response = send()
                 if method != "GET" or response.status_code not in OUT_OF_REACH:
-                    return server, response
+                    return server, id, response
                 response.close()
             self._controllers.doubt()
         return send()
@@ -322,6 +292,7 @@ def _reopen_in_child() -> None:
     """Processes that shared a socket would read each other's replies."""
     for connection in _OPEN:
         connection._open()
+        connection.make_room = lambda _: False
 
 
 _OPEN = weakref.WeakSet[Connection]()

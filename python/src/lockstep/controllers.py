@@ -3,7 +3,7 @@
 import contextlib
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from concurrent.futures import Future, as_completed, wait
 from functools import partial
 from typing import TypeVar
@@ -22,6 +22,9 @@ CHOICE_GAP_S = 0.1
 # A controller that keeps a request waiting is asked this often whether it is alive, and must say so in time.
 WATCH_GAP_S = 1.0
 STALL_S = 3.0
+# Has a request's number. The request is lost once the farm has denied so often in a row that it has it.
+REQUEST = "Lockstep-Request"
+MOST_DENIALS = 15
 # A controller or a proxy could not get an answer, which says nothing of the request.
 OUT_OF_REACH = (httpx.codes.BAD_GATEWAY, httpx.codes.SERVICE_UNAVAILABLE, httpx.codes.GATEWAY_TIMEOUT)
 
@@ -33,7 +36,7 @@ def _begin(work: Callable[[], T]) -> Future[T]:
     def run() -> None:
         try:
             future.set_result(work())
-        except Exception as error:
+        except BaseException as error:
             future.set_exception(error)
 
     threading.Thread(target=run, name="lockstep-request", daemon=True).start()
@@ -55,32 +58,29 @@ class Controllers:
             self._chosen, self._trusted_until = url, time.monotonic() + TRUST_S
         return self._chosen
 
-    def unless_stalled(self, url: str, work: Callable[[], T]) -> T:
-        """Waits for something from a controller, unless that stalls while another does not."""
-        if len(self.urls) == 1:
-            return work()
-        answer, others = _begin(work), [other for other in self.urls if other != url]
+    def is_any_alive(self) -> bool:
+        return self._first(self.urls, "healthz") is not None
+
+    def unless_stalled(self, url: str, request: int, work: Callable[[], T]) -> T:
+        """Waits for something from a controller, unless that stalls while another does not, even behind one balancer.
+
+        The questions also let a lone controller hear this caller. While it hears nobody, it reports no host as lost.
+        """
+        answer, others, denials = _begin(work), [other for other in self.urls if other != url], 0
         while not wait([answer], WATCH_GAP_S).done:
-            if not self._first([url], "healthz", STALL_S) and self._first(others, "healthz") and not answer.done():
+            is_alive = self._first([url], "healthz", STALL_S)
+            if is_alive and (has_it := self._has(url, request)) is not None:
+                denials = 0 if has_it else denials + 1
+            if (denials >= MOST_DENIALS if is_alive else self._first(others, "healthz")) and not answer.done():
                 self.doubt()
                 raise httpx.ReadTimeout(f"{url} has stalled")
         return answer.result()
 
-    @contextlib.contextmanager
-    def waiting(self, url: str) -> Iterator[None]:
-        """Lets a lone controller hear this caller meanwhile. While it hears nobody, it reports no host as lost."""
-        done = threading.Event()
-
-        def keep_asking() -> None:
-            while not done.wait(WATCH_GAP_S):
-                self._first([url], "healthz", STALL_S)
-
-        if len(self.urls) == 1:
-            _begin(keep_asking)
-        try:
-            yield
-        finally:
-            done.set()
+    def _has(self, url: str, request: int) -> bool | None:
+        with contextlib.suppress(httpx.HTTPError):
+            answer = self._http.get(f"{url}/v1/requests/{request}", timeout=STALL_S, extensions=EXTENSIONS)
+            return {b"true": True, b"false": False}.get(answer.content)
+        return None
 
     def _first(self, urls: list[str], path: str, patience_s: float = CHOICE_PATIENCE_S) -> str | None:
         """The first of these to give any answer but "unavailable"."""

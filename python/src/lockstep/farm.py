@@ -4,16 +4,23 @@ import contextlib
 import json
 import os
 import shutil
+import tarfile
 import tempfile
 from collections.abc import Iterable, Iterator, Mapping
+from functools import partial
 from pathlib import Path
+from types import EllipsisType
 from typing import Literal, Self
 from urllib.parse import quote
 
-from .cluster import Cluster, nanoseconds
-from .connection import Connection, background, ending_with, program
+from .cluster import Cluster, nanoseconds, stopped_short
+from .commands import background, ending_with, program
+from .connection import Connection
 from .errors import ClusterEnded, LockstepError
 from .models import Batch, FailureGroup, Host, Moment, Report, Retry, Right, Search, Status, Team, Token
+
+# The exit codes that sum up a batch's reports: one has failed, or could not be finished.
+VERDICTS = (1, 3)
 
 
 class Farm:
@@ -32,7 +39,17 @@ class Farm:
         """A temporary farm on this machine. It ends with this process, however that ends."""
         data = tempfile.mkdtemp(prefix="lockstep-")
         with ending_with(lambda: _remove(data)):
-            command = [program(), "up", "--json", "--supervised", "--hosts", str(hosts), "--data", data]
+            command = [
+                program(),
+                "up",
+                "--json",
+                "--supervised",
+                "--remove-data",
+                "--hosts",
+                str(hosts),
+                "--data",
+                data,
+            ]
             with background(command) as ready, cls(ready["server"], ready["token"]) as farm:
                 farm._connection.outlasts_farm = True
                 yield farm
@@ -54,6 +71,7 @@ class Farm:
         computing: Literal["charged", "free"] | None = None,
         real_limit: float | None = None,
         vars: Mapping[str, object] | None = None,
+        images: str | os.PathLike[str] | None = None,
         keep: bool = False,
         fresh: bool = False,
     ) -> Cluster:
@@ -64,8 +82,12 @@ class Farm:
         A file from ``Cluster.save`` takes none of those, and starts at its own clock unless ``until`` is later.
         """
         limit = None if real_limit is None else f"{nanoseconds(real_limit)}ns"
-        flags = _flags(vars, seed=seed, date=date, computing=computing, real_limit=limit)
-        return self._start("start", episode, until, spread, keep, *flags, *["--fresh"] * fresh)
+        flags = _flags(vars, seed=seed, date=date, computing=computing, real_limit=limit, images=images)
+        cluster = self._start("start", episode, until, spread, keep, *flags, *["--fresh"] * fresh)
+        saved_at_ns = _saved_at_ns(episode)
+        cluster._since_ns = saved_at_ns or 0
+        self._connection.watches.note_start(cluster.id, cluster._record, has_past=saved_at_ns is not None)
+        return cluster
 
     def run(
         self,
@@ -79,11 +101,12 @@ class Farm:
         cancel_on_disconnect: bool = False,
         seed: int | None = None,
         vars: Mapping[str, object] | None = None,
+        images: str | os.PathLike[str] | None = None,
         batch: str | None = None,
         labels: Mapping[str, str] | None = None,
     ) -> dict[Path, Report]:
         """Runs episode files, or folders of them, as one batch. It gives each report by its folder in ``out``."""
-        flags = _flags(vars, out=os.fspath(out), repeat=repeat, keep_passes=keep_passes, seed=seed, batch=batch)
+        flags = _flags(vars, out=out, repeat=repeat, keep_passes=keep_passes, seed=seed, batch=batch, images=images)
         flags += [f"--label={name}={value}" for name, value in (labels or {}).items()]
         flags += _flags(None, priority=priority, fail_fast=fail_fast, supersede=supersede)
         flags += ["--cancel-on-disconnect"] * cancel_on_disconnect
@@ -94,7 +117,7 @@ class Farm:
         return self._reports("collect", f"--out={os.fspath(out)}", "--", batch)
 
     def _reports(self, command: str, *args: str) -> dict[Path, Report]:
-        printed = self._connection.run(command, "--json", *args, strict=True)
+        printed = self._connection.run(command, "--json", *args, verdicts=VERDICTS)
         return {Path(said["folder"]): Report.model_validate(said) for said in map(json.loads, printed.splitlines())}
 
     def batches(self) -> list[Batch]:
@@ -104,8 +127,8 @@ class Farm:
         self, batch: str | os.PathLike[str], *, against: str | os.PathLike[str] | None = None
     ) -> list[FailureGroup]:
         """The failures of a batch or of a folder of results by cause, the commonest first."""
-        flags = _flags(None, against=None if against is None else os.fspath(against))
-        printed = self._connection.run("failures", "--json", *flags, "--", os.fspath(batch), strict=True)
+        flags = _flags(None, against=against)
+        printed = self._connection.run("failures", "--json", *flags, "--", os.fspath(batch))
         return [FailureGroup.model_validate_json(line) for line in printed.splitlines()]
 
     def search(
@@ -117,9 +140,14 @@ class Farm:
         first: bool = False,
         seed: int | None = None,
         vars: Mapping[str, object] | None = None,
+        images: str | os.PathLike[str] | None = None,
     ) -> Search:
         """Searches for this much real time, and writes each distinct failure, shrunk, to a folder in ``out``."""
-        flags = [f"--for={nanoseconds(seconds)}ns", *_flags(vars, seed=seed), *(["--first"] if first else [])]
+        flags = [
+            f"--for={nanoseconds(seconds)}ns",
+            *_flags(vars, seed=seed, images=images),
+            *(["--first"] if first else []),
+        ]
         return self._search("search", episode, out, *flags)
 
     def shrink(self, results: str | os.PathLike[str], *, out: str | os.PathLike[str]) -> Path:
@@ -128,7 +156,7 @@ class Farm:
 
     def why(self, results: str | os.PathLike[str]) -> list[Moment]:
         """Forks a failure at earlier times, and gives the moments at which it became likelier."""
-        said = json.loads(self._connection.run("why", "--json", "--", os.fspath(results), strict=True))
+        said = json.loads(self._connection.run("why", "--json", "--", os.fspath(results)))
         return [Moment.model_validate(moment) for moment in said["moments"]]
 
     def retry(
@@ -139,15 +167,21 @@ class Farm:
         out: str | os.PathLike[str],
         runs: int | None = None,
         vars: Mapping[str, object] | None = None,
+        images: str | os.PathLike[str] | None = None,
     ) -> Retry:
         """Aims a failure's faults at the same moments in runs of its old programs, and of the episode file's."""
-        flags = ["--json", f"--out={os.fspath(out)}", *_flags(vars, runs=runs)]
-        said = json.loads(self._connection.run("retry", *flags, "--", os.fspath(results), os.fspath(episode)))
+        flags = ["--json", f"--out={os.fspath(out)}", *_flags(vars, runs=runs, images=images)]
+
+        def concludes(code: int, printed: bytes) -> bool:
+            return code in VERDICTS and json.loads(printed)["retry"]["conclusion"] not in ("fixed", None)
+
+        paths = os.fspath(results), os.fspath(episode)
+        said = json.loads(self._connection.run("retry", *flags, "--", *paths, accepts=concludes))
         return Retry.model_validate(said["retry"] | {"folders": said["folders"]})
 
     def _search(self, command: str, path: str | os.PathLike[str], out: str | os.PathLike[str], *more: str) -> Search:
         args = [command, "--json", f"--out={os.fspath(out)}", *more, "--", os.fspath(path)]
-        return Search.model_validate_json(self._connection.run(*args, strict=True))
+        return Search.model_validate_json(self._connection.run(*args, verdicts=[1]))
 
     def replay(
         self,
@@ -167,11 +201,17 @@ class Farm:
         flags = [*more, f"--until={nanoseconds(until)}ns"] + ([] if spread is None else [f"--spread={spread}"])
         if not keep and (owner := self._connection.owner()):
             flags.append(f"--owner={json.dumps(owner)}")
-        status = Status.model_validate_json(self._connection.run(command, "--json", *flags, "--", os.fspath(path)))
+        args = [command, "--json", *flags, "--", os.fspath(path)]
+        start = partial(self._connection.run, *args, accepts=lambda code, _: code in VERDICTS)
+        status = Status.model_validate_json(self._connection.with_room(start))
         cluster = Cluster(self._connection, status.id)
         if status.report:
             cluster.remove()
             raise ClusterEnded(status.report)
+        if status.clock_ns < nanoseconds(until):
+            if not keep:
+                cluster.remove()
+            raise stopped_short(status, nanoseconds(until))
         return cluster
 
     def cluster(self, id: str) -> Cluster:
@@ -188,7 +228,7 @@ class Farm:
         """Moves a host's clusters to others. Those left after ``deadline`` seconds fail, and ``wait`` raises."""
         limit = None if deadline is None else f"{nanoseconds(deadline)}ns"
         flags = _flags(None, deadline=limit) + ["--wait"] * wait + ["--undo"] * undo
-        return Host.model_validate_json(self._connection.run("drain", "--json", *flags, "--", host, strict=True))
+        return Host.model_validate_json(self._connection.run("drain", "--json", *flags, "--", host))
 
     def create_token(self, team: str, can: Iterable[Right] = ("submit", "read")) -> Token:
         return Token.model_validate(self._connection.call("POST", "tokens", {"team": team, "can": list(can)}))
@@ -202,9 +242,22 @@ class Farm:
     def teams(self) -> list[Team]:
         return [Team.model_validate(team) for team in self._connection.call("GET", "teams")]
 
-    def set_share(self, team: str, *, weight: int = 1, max_cores: int | None = None) -> Team:
-        share = {"weight": weight, "max_cores": max_cores}
+    def set_share(self, team: str, *, weight: int | None = None, max_cores: int | None | EllipsisType = ...) -> Team:
+        """Changes only what is given. A ``max_cores`` of ``None`` lifts the cap."""
+        old = next((listed for listed in self.teams() if listed.name == team), None)
+        share = old.model_dump(include={"weight", "max_cores"}) if old else {"weight": 1, "max_cores": None}
+        share |= {} if weight is None else {"weight": weight}
+        share |= {} if max_cores is ... else {"max_cores": max_cores}
         return Team.model_validate(self._connection.call("PUT", f"teams/{quote(team, safe='')}", share))
+
+
+def _saved_at_ns(path: str | os.PathLike[str]) -> int | None:
+    """The clock of a saved cluster, which is a tar archive of a folder of results. Nothing is taken from a pipe."""
+    if not (os.path.isfile(path) and tarfile.is_tarfile(path)):
+        return None
+    with tarfile.open(path) as archive:
+        record = archive.extractfile("record.json")
+        return int(json.load(record)["record"]["clock_ns"]) if record else None
 
 
 def _remove(folder: str) -> None:
@@ -216,7 +269,8 @@ def _remove(folder: str) -> None:
 
 def _flags(vars: Mapping[str, object] | None, **values: object) -> list[str]:
     """The flags that override an episode file."""
-    flags = [f"--{flag.replace('_', '-')}={value}" for flag, value in values.items() if value is not None]
+    texts = {flag: os.fspath(value) if isinstance(value, os.PathLike) else value for flag, value in values.items()}
+    flags = [f"--{flag.replace('_', '-')}={value}" for flag, value in texts.items() if value is not None]
     return flags + [
         f"--set={name}={str(value).lower() if isinstance(value, bool) else value}"
         for name, value in (vars or {}).items()

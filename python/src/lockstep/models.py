@@ -140,6 +140,8 @@ class LogLine(BaseModel, frozen=True):
     member: str
     stream: Literal["stdout", "stderr"]
     text: str
+    continues: bool = False
+    """It is a piece of a line of over 64 MiB."""
 
     @property
     def at(self) -> float:
@@ -230,6 +232,7 @@ class Batch(BaseModel, frozen=True):
     timed_out: int
     incomplete: int
     cluster_failed: int
+    untested: list[str] = []
     labels: dict[str, str]
     submitted_at: datetime
     ended_at: datetime | None = None

@@ -10,15 +10,16 @@ from pathlib import Path
 import pytest
 
 from .cluster import Cluster
+from .commands import ending_with
 from .errors import ClusterEnded, LockstepError
 from .farm import Farm, _flags
-from .watch import Watch
+from .watch import Watch, Watches
 
 LINES_SHOWN = 40
 _CLUSTER = pytest.StashKey[Cluster]()
-_WATCH = pytest.StashKey[Watch]()
-_IN_BODY = pytest.StashKey[bool]()
-_IS_CLEAN = pytest.StashKey[bool]()
+_WATCHES = pytest.StashKey[Watches]()
+# The test is reported as failed, or its clusters' failure is the one that it expects.
+_HAS_FAILED = pytest.StashKey[bool]()
 
 
 @dataclasses.dataclass(frozen=True)
@@ -31,11 +32,74 @@ class _Prefix:
     spread: int | None = None
     seed: int | None = None
     vars: Mapping[str, object] | None = dataclasses.field(default=None, compare=False)
+    images: Path | None = None
     flags: frozenset[str] = dataclasses.field(init=False)
 
     def __post_init__(self) -> None:
         # Python holds 1, 1.0 and True to be equal, and the episode gets another text for each.
         object.__setattr__(self, "flags", frozenset(_flags(self.vars)))
+
+    @classmethod
+    def of(cls, item: pytest.Item) -> "_Prefix | None":
+        if (mark := item.get_closest_marker("episode")) is None:
+            return None
+        prefix = cls(*mark.args, **mark.kwargs)
+        file, images = item.path.parent / prefix.file, prefix.images and (item.path.parent / prefix.images).resolve()
+        # An episode's files are beside its own name, even if that is a link.
+        return dataclasses.replace(prefix, file=file.parent.resolve() / file.name, images=images)
+
+
+class _Boots:
+    """The clusters that tests get forks of. Each takes room, so it is kept only while a test is still to need it."""
+
+    def __init__(self, farm: Farm, items: list[pytest.Item], fresh: bool) -> None:
+        self._farm, self._fresh = farm, fresh
+        self._booted: dict[_Prefix, Cluster] = {}
+        self._places = {item: place for place, item in enumerate(items)}
+        self._last_uses: dict[_Prefix | None, int] = {}
+        for item, place in self._places.items():
+            # A wrong mark is an error of its own test.
+            with contextlib.suppress(Exception):
+                self._last_uses[_Prefix.of(item)] = place
+
+    def fork(self, prefix: _Prefix) -> Cluster:
+        if prefix in self._booted:
+            try:
+                return self._booted[prefix].fork()
+            except LockstepError as error:
+                # It is paused, so only the loss of its host or of its lease ends it.
+                if not isinstance(error, ClusterEnded) and error.kind != "not_found":
+                    raise
+            self._drop([prefix])
+        with self._farm._connection.watches.off():
+            self._booted[prefix] = self._boot(prefix)
+        return self._booted[prefix].fork()
+
+    def _boot(self, prefix: _Prefix) -> Cluster:
+        overrides = {name: getattr(prefix, name) for name in ("until", "spread", "seed", "vars", "images")}
+        with contextlib.ExitStack() as unless_ready:
+            source = unless_ready.enter_context(self._farm.start(prefix.file, fresh=self._fresh, **overrides))
+            if prefix.setup:
+                prefix.setup(source)
+                source.pause()
+            unless_ready.pop_all()
+        return source
+
+    def drop_those_before(self, item: pytest.Item) -> None:
+        place = self._places.get(item, 0)
+        self._drop([prefix for prefix in self._booted if self._last_uses.get(prefix, place) < place])
+
+    def drop_all_but(self, id: str | None) -> bool:
+        return self._drop([prefix for prefix, source in self._booted.copy().items() if source.id != id])
+
+    def _drop(self, prefixes: list[_Prefix]) -> bool:
+        for prefix in prefixes:
+            if source := self._booted.pop(prefix, None):
+                source.remove()
+        return bool(prefixes)
+
+
+_BOOTS = pytest.StashKey[_Boots]()
 
 
 def pytest_addoption(parser: pytest.Parser) -> None:
@@ -48,7 +112,7 @@ def pytest_addoption(parser: pytest.Parser) -> None:
 def pytest_configure(config: pytest.Config) -> None:
     config.addinivalue_line(
         "markers",
-        "episode(file, until=0, setup=None, spread=None, seed=None, vars=None): "
+        "episode(file, until=0, setup=None, spread=None, seed=None, vars=None, images=None): "
         "the `cluster` fixture is a fork of this episode, "
         "made after it has run to `until` seconds and been passed to `setup`",
     )
@@ -63,89 +127,90 @@ def lockstep_farm(pytestconfig: pytest.Config) -> Iterator[Farm]:
 
 
 @pytest.fixture(scope="session")
-def _lockstep_fork(lockstep_farm: Farm, pytestconfig: pytest.Config) -> Iterator[Callable[[_Prefix], Cluster]]:
-    booted: dict[_Prefix, Cluster] = {}
-    fresh = pytestconfig.getoption("--lockstep-fresh")
+def _lockstep_boots(lockstep_farm: Farm, request: pytest.FixtureRequest) -> Iterator[_Boots]:
+    boots = _Boots(lockstep_farm, request.session.items, request.config.getoption("--lockstep-fresh"))
+    lockstep_farm._connection.make_room = boots.drop_all_but
+    request.session.stash[_BOOTS] = boots
+    with ending_with(lambda: boots.drop_all_but(None)):
+        yield boots
 
-    def boot(prefix: _Prefix) -> Cluster:
-        source = lockstep_farm.start(
-            prefix.file, until=prefix.until, spread=prefix.spread, seed=prefix.seed, vars=prefix.vars, fresh=fresh
-        )
-        clusters.enter_context(source)
-        if prefix.setup:
-            prefix.setup(source)
-            source.pause()
-        return source
 
-    def fork(prefix: _Prefix) -> Cluster:
-        if prefix in booted:
-            try:
-                return booted[prefix].fork()
-            except LockstepError as error:
-                # It is paused, so only the loss of its host or of its lease ends it.
-                if not isinstance(error, ClusterEnded) and error.kind != "not_found":
-                    raise
-        booted[prefix] = boot(prefix)
-        return booted[prefix].fork()
-
-    with contextlib.ExitStack() as clusters:
-        yield fork
+@pytest.fixture(autouse=True)
+def _lockstep_first(request: pytest.FixtureRequest) -> None:
+    """The watch begins before a test's other fixtures and ends after them, and covers none of a wider scope."""
+    if "lockstep_farm" in request.fixturenames:
+        request.getfixturevalue("_lockstep_watches")
 
 
 @pytest.fixture
-def cluster(request: pytest.FixtureRequest, _lockstep_fork: Callable[[_Prefix], Cluster]) -> Iterator[Cluster]:
+def _lockstep_watches(lockstep_farm: Farm, request: pytest.FixtureRequest) -> Iterator[None]:
+    item, connection = request.node, lockstep_farm._connection
+    if boots := request.session.stash.get(_BOOTS, None):
+        boots.drop_those_before(item)
+    item.stash[_WATCHES] = connection.watches = Watches(is_on=True)
+    item.stash[_HAS_FAILED] = False
+    yield
+    connection.watches = Watches()
+    # It may have been skipped or have failed as expected, and other fixtures may have run its clusters since.
+    if not item.stash[_HAS_FAILED]:
+        _judge_all(item)
+
+
+@pytest.fixture
+def cluster(request: pytest.FixtureRequest, _lockstep_boots: _Boots, _lockstep_watches: None) -> Iterator[Cluster]:
     """A paused fork, for this test alone, of the cluster that its ``episode`` mark names."""
-    mark = request.node.get_closest_marker("episode")
-    if mark is None:
+    if (prefix := _Prefix.of(request.node)) is None:
         pytest.fail('the cluster fixture needs a mark, such as @pytest.mark.episode("etcd.toml")', pytrace=False)
-    prefix = _Prefix(*mark.args, **mark.kwargs)
-    with _lockstep_fork(dataclasses.replace(prefix, file=(request.path.parent / prefix.file).resolve())) as fork:
-        watch, connection = Watch(fork.id, lambda: request.node.stash.get(_IN_BODY, False)), fork._connection
-        request.node.stash[_CLUSTER], request.node.stash[_WATCH] = fork, watch
-        connection.watches += (watch,)
+    with _lockstep_boots.fork(prefix) as fork:
+        request.node.stash[_CLUSTER] = fork
         yield fork
-        connection.watches = tuple(each for each in connection.watches if each is not watch)
-        # Other fixtures may have run it since.
-        if request.node.stash.get(_IS_CLEAN, False):
-            _judge(fork, watch)
 
 
-def _judge(fork: Cluster, watch: Watch) -> None:
-    """Fails the test unless the fork is known to have done nothing wrong that the test was not told of."""
+def _judge_all(item: pytest.Item) -> None:
+    own = item.stash.get(_CLUSTER, None)
+    item.stash[_HAS_FAILED] = True
+    for id, watch in item.stash[_WATCHES].all.copy().items():
+        _judge("the cluster" if own and own.id == id else f"the test's cluster {id}", watch)
+    item.stash[_HAS_FAILED] = False
+
+
+def _judge(name: str, watch: Watch) -> None:
+    """Fails the test unless a cluster is known to have done nothing wrong that the test was not told of."""
     if watch.is_over:
         return
     try:
-        untold = watch.untold(fork._record())
+        untold = watch.untold()
     except LockstepError as error:
-        raise pytest.fail.Exception(f"the cluster could not be checked: {error}", pytrace=False) from None
+        raise pytest.fail.Exception(f"{name} could not be checked: {error}", pytrace=False) from None
     advice = "a test that expects that calls wait() in its body, or remove()"
     if broken := untold.broken.values():
         names = ", ".join(f"{each.message!r}{f' at {each.location}' if each.location else ''}" for each in broken)
-        pytest.fail(f"the cluster broke {names}; {advice}", pytrace=False)
+        pytest.fail(f"{name} broke {names}; {advice}", pytrace=False)
     if untold.is_unknown:
-        pytest.fail(f"the cluster could not be checked: {untold.reasons[0]}; {advice}", pytrace=False)
+        pytest.fail(f"{name} could not be checked: {untold.reasons[0]}; {advice}", pytrace=False)
     if untold.reasons:
-        pytest.fail(f"the cluster did not pass: {untold.reasons[0]}; {advice}", pytrace=False)
+        pytest.fail(f"{name} did not pass: {untold.reasons[0]}; {advice}", pytrace=False)
 
 
 @pytest.hookimpl(wrapper=True)
 def pytest_runtest_call(item: pytest.Item) -> Generator[None, None, None]:
-    """Removing a fork deletes its report, so a failure of which the test saw none is told here."""
-    item.stash[_IN_BODY] = True
+    """A failure of which the test saw no report is the test's own."""
+    watches = item.stash.get(_WATCHES, Watches())
+    watches.is_listening = True
     try:
         yield
     finally:
-        item.stash[_IN_BODY] = False
-    if _CLUSTER not in item.stash:
-        return
-    _judge(item.stash[_CLUSTER], item.stash[_WATCH])
-    item.stash[_IS_CLEAN] = True
+        watches.is_listening = False
+    if watches.all:
+        _judge_all(item)
 
 
-@pytest.hookimpl(wrapper=True)
+@pytest.hookimpl(wrapper=True, tryfirst=True)
 def pytest_runtest_makereport(item: pytest.Item) -> Generator[None, pytest.TestReport, pytest.TestReport]:
     """Shows the cluster's last lines under a failed test."""
     report = yield
+    if report.failed:
+        item.stash[_HAS_FAILED] = True
     if report.failed and report.when == "call" and _CLUSTER in item.stash:
         last: collections.deque[object] = collections.deque(maxlen=LINES_SHOWN)
         with contextlib.suppress(LockstepError):

@@ -1,8 +1,11 @@
 """What a cluster's record holds against it, and how much of that its caller has been told."""
 
-from collections.abc import Callable, Iterable
+import contextlib
+import copy
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
+from .errors import LockstepError
 from .models import Assertion, Report
 
 
@@ -32,31 +35,78 @@ class Findings:
 class Watch:
     """Follows one cluster and its copies, until its caller removes it or gets its report while it listens."""
 
-    def __init__(self, id: str, is_listening: Callable[[], bool]) -> None:
+    def __init__(self, id: str, read: Callable[[], Any], past: Findings | None = None) -> None:
+        """``read`` gives the record. Another cluster answers for its ``past``."""
         self.id = id
         self.is_over = False
-        self._is_listening = is_listening
+        self._read, self._past = read, past
+        self._last: Findings | LockstepError | None = None
         self.copies: dict[str, Findings] = {}
         """For each copy, or copy of a copy: what had gone wrong in the cluster when their pasts parted."""
-        self._told_broken: set[tuple[str, str]] = set()
-        self._told_reasons: set[str] = set()
-        self._told_crashes: set[tuple[int, str] | None] = set()
+        self._told_broken: set[tuple[str, str]] = set(past.broken if past else ())
+        self._told_reasons: set[str] = set(past.reasons if past else ())
+        self._told_crashes = {past.last_crash if past else None}
 
     def tell(self, id: str, report: Report) -> None:
         """The caller has got this report. A copy's speaks only of the past that they share."""
-        if not self._is_listening():
-            return
         self.is_over |= id == self.id
         if shared := self.copies.get(id):
             self._told_broken |= shared.broken.keys() & _broken(report.assertions).keys()
             self._told_reasons |= {reason for reason in shared.reasons if reason == report.reason}
             self._told_crashes.add(shared.last_crash)
 
-    def untold(self, record: dict[str, Any]) -> Findings:
-        found = Findings(record)
+    def keep_record(self) -> None:
+        """The cluster is about to be removed, and its record with it."""
+        if not self.is_over and self._last is None:
+            try:
+                self._last = Findings(self._read())
+            except LockstepError as error:
+                self._last = error
+
+    def untold(self) -> Findings:
+        if isinstance(self._last, LockstepError):
+            raise self._last
+        found = copy.copy(self._last) or Findings(self._read())
+        if self._past and self._past.is_unknown and found.reasons[:1] == self._past.reasons[:1]:
+            found.is_unknown = False
         found.broken = {key: each for key, each in found.broken.items() if key not in self._told_broken}
         if not found.is_unknown:
             found.reasons = [reason for reason in found.reasons if reason not in self._told_reasons]
         if found.last_crash and found.last_crash not in self._told_crashes:
-            found.reasons.append(found.last_crash[1])
+            found.reasons = [*found.reasons, found.last_crash[1]]
         return found
+
+
+class Watches:
+    """The clusters that one test has made. Outside a test none is watched."""
+
+    def __init__(self, *, is_on: bool = False) -> None:
+        self.all: dict[str, Watch] = {}
+        self.is_listening = False
+        """Only a report that the test's body gets excuses anything."""
+        self._is_on = is_on
+
+    @contextlib.contextmanager
+    def off(self) -> Iterator[None]:
+        was_on, self._is_on = self._is_on, False
+        try:
+            yield
+        finally:
+            self._is_on = was_on
+
+    def note_start(self, id: str, read: Callable[[], Any], *, has_past: bool) -> None:
+        if self._is_on:
+            self.all[id] = Watch(id, read, Findings(read()) if has_past else None)
+
+    def note_fork(self, source: str, id: str, read: Callable[[], Any]) -> None:
+        if not self._is_on:
+            return
+        past = Findings(read()) if source in self.all else None
+        for watch in list(self.all.values()):
+            if shared := past if watch.id == source else watch.copies.get(source):
+                watch.copies[id] = shared
+        self.all[id] = Watch(id, read, past)
+
+    def tell(self, id: str, report: Report) -> None:
+        for watch in list(self.all.values()) if self.is_listening else []:
+            watch.tell(id, report)

@@ -1,0 +1,64 @@
+"""What ``History`` records is what the driver did."""
+
+from pathlib import Path
+
+import pytest
+
+from lockstep import Farm
+
+EPISODE = """
+guest_faults = true
+[[member]]
+name = 'm'
+verdict = true
+command = ['python3', '/driver.py']
+files = { '/driver.py' = 'driver.py' }
+env = { PYTHONPATH = '/run/lockstep' }
+"""
+DRIVER = """
+import asyncio, enum, multiprocessing
+from lockstep_guest import History, fault
+
+h = History()
+class Key(str, enum.Enum): A = "a"
+
+async def give(value):
+    await asyncio.sleep(1)
+    return value
+
+def write(): h.write("a", 1, lambda: None)
+
+def in_child(method):
+    child = multiprocessing.get_context(method).Process(target=write)
+    child.start()
+    child.join()
+
+if __name__ == "__main__":
+    STEPS
+    h.check()
+"""
+BROKEN = "linearizable"
+
+
+@pytest.mark.parametrize(
+    ("steps", "reason"),
+    [
+        ("h.write(Key.A, 1, int); h.read_all(lambda: {'a': 1}); h.read_all(lambda: {b'a': 1})", None),
+        ("asyncio.run(h.compare_and_set('a', 5, 6, lambda: give(False)))", None),
+        ("asyncio.run(h.write('a', 1, lambda: give(0))); asyncio.run(h.read('a', lambda: give(None)))", BROKEN),
+        ("h.write('a', 2**62, int); h.read('a', lambda: 2.0**62)", None),
+        ("n = 1700000000123456800; h.write('a', n, int); h.read('a', lambda: float(n))", BROKEN),
+        ("in_child('fork'); h.read_all(lambda: {'a': 1})", None),
+        ("in_child('fork'); h.read_all(dict)", BROKEN),
+        ("in_child('spawn'); h.read_all(dict)", "was not forked"),
+        ("in_child('forkserver'); h.read_all(dict)", "was not forked"),
+        ("fault(clock={'member': 'm', 'ahead': '1s', 'drift': None}, optional=None)", None),
+    ],
+)
+def test_a_driver_gets_the_verdict_of_what_it_did(
+    lockstep_farm: Farm, tmp_path: Path, steps: str, reason: str | None
+) -> None:
+    (tmp_path / "e.toml").write_text(EPISODE)
+    (tmp_path / "driver.py").write_text(DRIVER.replace("STEPS", steps))
+    (report,) = lockstep_farm.run(tmp_path / "e.toml", out=tmp_path / "out").values()
+    assert report.outcome == ("fail" if reason else "pass") and (reason or "") in (report.reason or ""), report.failures
