@@ -31,10 +31,6 @@ impl Printer {
         }
     }
 
-    pub fn notice(self, text: impl Display) {
-        let _ = writeln!(io::stderr(), "notice: {text}");
-    }
-
     /// Tells a person where to watch a batch.
     pub fn link(self, url: &str) {
         if !self.json {

@@ -53,7 +53,9 @@ pub fn to_line(arguments: &[String]) -> String {
     /// No argument of a program can hold this.
     const STAND_IN: &str = "\0";
     let typed = arguments.join(" ");
-    let layered = Regex::new(r"^(.*?),?\s+((?:add|remove|replace|optional)\s*=\s*true(?:,\s*optional\s*=\s*true)?)\s*$").expect("it is valid");
+    let layered =
+        Regex::new(r"^(.*?),?\s+((?:add|remove|replace|optional)\s*=\s*true(?:,\s*optional\s*=\s*true)?)\s*$")
+            .expect("it is valid");
     if let Some((_, [fault, key])) = layered.captures(&typed).map(|found| found.extract()) {
         return format!("{}, {key}", words_to_line(fault).trim_end_matches([',', ' ']));
     }

@@ -79,8 +79,13 @@ fn in_folder(path: &Path) -> Result<Option<Vec<FailureGroup>>> {
     let (mut groups, mut found, mut runs, mut branches) = (Groups::default(), BTreeSet::new(), 0, 0);
     // Each finding is its own group's example, and not another that had that failure too.
     let mut others = Vec::new();
+    // A run may have several copies. The branches of a trunk that ended early share its id.
+    let mut seen = BTreeSet::new();
     for next in ResultFolder::with_reports(path) {
         let (folder, mut report) = next?;
+        if report.id.is_some_and(|id| !seen.insert((id, report.name.clone()))) && !folder.is_finding() {
+            continue;
+        }
         folder.name_failures(&mut report, || Ok(folder.record()?.1))?;
         let name = folder.path().file_name().map_or(report.name.clone(), |name| name.to_string_lossy().into_owned());
         if folder.is_finding() && search.runs().any(|run| Some(run) == report.id) {
