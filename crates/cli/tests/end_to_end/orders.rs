@@ -54,7 +54,7 @@ print('saw', sum(early))";
 #[test]
 fn a_command_starts_within_5_ms_of_its_boot_and_before_the_next_start() {
     let judge = verdict_member("judge", &["date", "+saw %s%N"]);
-    let later = member("later", &["true"]) + "start = '2ms'";
+    let later = verdict_member("later", &["true"]) + "start = '2ms'";
     for (episode, bound_ns) in [(judge.clone(), 5 * MILLISECOND_NS), (judge + &later, MILLISECOND_NS)] {
         let (first_ns, last_ns) = seen_by_seed(&episode).concat().into_iter().minmax().into_option().unwrap();
         assert!(last_ns < bound_ns + MILLISECOND_NS / 10 && last_ns - first_ns > bound_ns / 4, "{first_ns} {last_ns}");

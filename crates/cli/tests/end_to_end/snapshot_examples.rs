@@ -72,10 +72,7 @@ fn drawn(mut episode: Episode, seed: u64, latest_ms: u64) -> Episode {
     (episode.seed, episode.date_ns) = (Some(seed), episode.date_ns.or(Some(1_800_000_000_000_000_000)));
     (episode.fork_at_ns, episode.branches, episode.sweeps) = (Some(fork_ms * MILLISECOND_NS), Vec::new(), Vec::new());
     episode.faults.clear();
-    // The others may find a disk blank or idle, and any fault may meet a quiet spell of test templates.
-    let has_others = seed as usize / SEEDS % 2 == 1;
-    let (faults, optional) =
-        (if has_others { &OTHER_FAULTS[..] } else { &FAULTS }, has_others || episode.duration_ns.is_some());
+    let faults = if seed as usize / SEEDS % 2 == 1 { &OTHER_FAULTS[..] } else { &FAULTS };
     for (fault, undoing) in faults.iter().skip(seed as usize % SEEDS).step_by(SEEDS) {
         names.shuffle(&mut dice);
         for (line, span_ms) in [(fault, fork_ms / 2..fork_ms), (undoing, fork_ms + 1..fork_ms + after_ms / 2)] {
@@ -85,7 +82,10 @@ fn drawn(mut episode: Episode, seed: u64, latest_ms: u64) -> Episode {
                 .fold(line.to_string(), |line, (letter, name)| line.replace(letter, &format!("'{name}'")));
             let actions = if line.is_empty() { Vec::new() } else { episode.parse_fault(&line).unwrap() };
             let at_ns = dice.random_range(span_ms) * MILLISECOND_NS;
-            episode.faults.extend(actions.into_iter().map(|action| Fault { optional, ..Fault::new(at_ns, action) }));
+            // Any may find its member down, a disk or a port unused, or a quiet spell.
+            episode
+                .faults
+                .extend(actions.into_iter().map(|action| Fault { optional: true, ..Fault::new(at_ns, action) }));
         }
     }
     episode.faults.sort_by_key(|fault| fault.at_ns);
