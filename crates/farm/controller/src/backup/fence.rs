@@ -49,7 +49,7 @@ impl<'a> Fence<'a> {
         vet: impl AsyncFn(Option<State>) -> Result<State>,
     ) -> Result<Self> {
         let bucket = objects.state_as_it_is();
-        let (mut follower, mut own_epoch) = (Follower::new(bucket.clone()), None);
+        let (mut follower, mut own_epoch, mut has_stopped) = (Follower::new(bucket.clone()), None, false);
         loop {
             let stand_in = Epoch::next(&*bucket).await?;
             let state = match follower.look().await {
@@ -75,6 +75,11 @@ impl<'a> Fence<'a> {
                     continue;
                 }
             };
+            // In a store that ignores `If-None-Match`, a claim would replace an entry that a living leader has confirmed.
+            if !std::mem::replace(&mut has_stopped, true) {
+                stop_any_leader(&*bucket).await?;
+                continue;
+            }
             let (mut writes, mut lifting) = (Vec::new(), Vec::new());
             if Halt::of(&state)?.is_none_or(|halt| halt.farm.is_some()) {
                 writes.push(restoring(false).begin());
@@ -85,8 +90,6 @@ impl<'a> Fence<'a> {
                     .push(Write::put(NEXT_EPOCH.to_owned(), &epoch_after(backup.into_iter().chain([&state]))?.number));
                 lifting.push(Write::Delete(NEXT_EPOCH.to_owned()));
             }
-            // A claim alone does not stop the leader of a store that ignores `If-None-Match`.
-            stop_any_leader(&*bucket).await?;
             if let Some(term) = follower.intervene(writes).await? {
                 sleep(LEASE).await;
                 let found = term.0.state().clone();
