@@ -204,6 +204,11 @@ impl Span {
         std::iter::once(fault.clone()).chain(self.also.iter().filter_map(for_other))
     }
 
+    /// Its start, for each member of the zone.
+    pub fn starts(&self) -> impl Iterator<Item = Fault> {
+        self.for_each_member(&self.start)
+    }
+
     /// When it is undone, or when it happens if nothing undoes it.
     pub fn end_ns(&self) -> u64 {
         self.end.as_ref().unwrap_or(&self.start).at_ns

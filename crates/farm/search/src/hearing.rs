@@ -107,8 +107,8 @@ impl Search {
 
     fn count_branch(&mut self, run: &Run, record: &Record) {
         let met_fault = run.faults_that_acted(&self.base, record).next().is_some();
-        let happened = run.plan.spans[..run.faults_that_happened()].iter().map(|span| &span.start);
-        crate::drawn::note(&mut self.status.drawn_faults, &mut self.tally.reach, happened, &self.base, record);
+        let happened = Vec::from_iter(run.plan.spans[..run.faults_that_happened()].iter().flat_map(Span::starts));
+        crate::drawn::note(&mut self.status.drawn_faults, &mut self.tally.reach, happened.iter(), &self.base, record);
         self.status.branches += 1;
         self.status.branches_without_faults += u64::from(!met_fault);
         self.assertion_table.add(&record.assertions);

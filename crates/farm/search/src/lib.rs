@@ -21,6 +21,7 @@ pub mod summary;
 mod tally;
 mod watch;
 pub mod why;
+mod zones;
 
 pub use conclusion::conclude;
 pub use drawn::drawn_faults;

@@ -109,9 +109,9 @@ impl Run {
         self.faults_by(self.end_ns)
     }
 
-    pub fn faults_that_acted(&self, episode: &Episode, record: &Record) -> impl Iterator<Item = &Span> {
+    pub fn faults_that_acted(&self, episode: &Episode, record: &Record) -> impl Iterator<Item = Fault> {
         let met = met(episode, record);
-        self.plan.spans.iter().filter(move |span| met(&span.start))
+        self.plan.spans.iter().flat_map(Span::starts).filter(met)
     }
 
     pub fn faults_by(&self, at_ns: u64) -> usize {

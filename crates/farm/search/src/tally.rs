@@ -2,7 +2,7 @@
 
 use crate::{Reach, failure, run::Run};
 use lockstep_api::{ClusterId, Coverage, FailureKind, NoVerdict, NoVerdictKind, Outcomes, SignCount, word};
-use lockstep_episode::{Episode, Span, Sweep, SweepAction, mutes};
+use lockstep_episode::{Episode, Fault, Span, Sweep, SweepAction, mutes};
 use lockstep_record::{Record, signs::shape};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -87,8 +87,8 @@ impl Tally {
     /// Counts the drawn faults that a run had after its last fork.
     pub fn cover(&mut self, episode: &Episode, run: &Run, record: &Record) {
         let fork_ns = run.plan.forks.last().map_or(0, |fork| fork.at_ns);
-        let own = run.faults_that_acted(episode, record).filter(|span| span.start.at_ns >= fork_ns);
-        for (action, member) in own.flat_map(|span| hits(episode, span)) {
+        let own = run.faults_that_acted(episode, record).filter(|fault| fault.at_ns >= fork_ns);
+        for (action, member) in own.flat_map(|fault| hits(episode, &fault)) {
             *self.coverage.faults.entry(action).or_default().entry(member.to_owned()).or_default() += 1;
         }
     }
@@ -115,7 +115,7 @@ impl Tally {
         } += 1;
         let busiest = record.members.iter().max_by_key(|member| member.busy_ns);
         let happened = &run.plan.spans[..run.faults_that_happened()];
-        let after = happened.iter().flat_map(|span| hits(episode, span));
+        let after = happened.iter().flat_map(Span::starts).flat_map(|fault| hits(episode, &fault));
         let after: BTreeSet<_> =
             after.map(|(action, member)| format!("{action} of {}", episode.table_of(member))).collect();
         let new = NoVerdict {
@@ -166,7 +166,7 @@ fn name(episode: &Episode, member: u16) -> &str {
 }
 
 /// A fault's kind, with each member that it hit.
-fn hits<'a>(episode: &'a Episode, span: &Span) -> impl Iterator<Item = (String, &'a str)> {
-    let hit = SweepAction::of(&span.start.action, episode.latency_ns).into_iter();
+fn hits<'a>(episode: &'a Episode, fault: &Fault) -> impl Iterator<Item = (String, &'a str)> + use<'a> {
+    let hit = SweepAction::of(&fault.action, episode.latency_ns).into_iter();
     hit.flat_map(move |(kind, members)| members.into_iter().map(move |member| (word(kind), name(episode, member))))
 }

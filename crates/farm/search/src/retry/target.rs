@@ -7,6 +7,7 @@ use super::cues::{LANDMARKS_OF_A_FAULT, Landmark, MAX_DELAY_NS, cues, landmarks}
 use crate::{
     failure,
     run::{Plan, lines, met},
+    zones::Zones,
 };
 use lockstep_episode::{Episode, Fault, ForkPoint, Span};
 use lockstep_record::{Record, signs::Sign};
@@ -48,6 +49,8 @@ pub struct Target {
     /// The forks that came with no fault. They keep their times.
     forks: Vec<ForkPoint>,
     tables: Vec<String>,
+    #[serde(default)]
+    zones: Zones,
     /// Faults stay within the time that the episode leaves to them, since a driver may count on quiet outside it.
     window_ns: [u64; 2],
     limit_ns: u64,
@@ -115,7 +118,7 @@ impl Target {
         let reach_ns = new.sweeps.iter().map(|sweep| start_ns + sweep.reach_ns());
         let last_ns = spans.iter().map(|span| span.end_ns() + MAX_DELAY_NS).chain(reach_ns).max().unwrap_or(0);
         let window_ns = [spans.first().map_or(0, |first| first.start.at_ns.min(start_ns)), last_ns];
-        let met = met(old, record);
+        let (met, zones) = (met(old, record), Zones::of(old, &spans));
         let starts_ns = Vec::from_iter(spans.iter().map(|span| span.start.at_ns));
         let since_ns = |at_ns| starts_ns.iter().copied().rfind(|start_ns| *start_ns < at_ns).unwrap_or(0);
         let step = |span: Span| Step {
@@ -128,7 +131,7 @@ impl Target {
         };
         let steps = spans.into_iter().map(step).collect();
         let tables = old.members.iter().map(|member| member.table.clone()).collect();
-        Self { steps, forks, tables, window_ns, limit_ns }
+        Self { steps, forks, tables, zones, window_ns, limit_ns }
     }
 
     /// The first of a trial's faults and undoings that the failure met, and that a run of it did not.
@@ -278,14 +281,15 @@ impl Target {
                 let mismatches = u64::from(*peer != expected) + u64::from(line.numbers != cue.numbers);
                 (line.at_ns + delay_ns).abs_diff(room.usual_ns) + mismatches * MISMATCH_NS
             });
-            let fits = |(peer, line): &(u16, &Sign)| {
-                let other = aimed.cast.iter().position(|player| player == peer).unwrap_or(role.into()) as u16;
+            let fits = |(peer, line): (u16, &Sign)| {
+                let cast = self.exchanged(&aimed.cast, expected, peer)?;
                 let now = || printed(record, self.tables.len(), line.at_ns + delay_ns);
-                *peer == expected || step.gain(aimed, &now(), role, other) >= 0
+                (peer == expected || step.gain(&aimed.cast, &cast, &now()) >= 0)
+                    .then_some((cast, line.at_ns + delay_ns))
             };
-            if let Some((peer, line)) = seen.into_iter().find(fits) {
-                aimed.give(role, peer);
-                return (line.at_ns + delay_ns, if rank == 0 { Sighting::Found } else { Sighting::Replaced });
+            if let Some((cast, at_ns)) = seen.into_iter().find_map(fits) {
+                aimed.cast = cast;
+                return (at_ns, if rank == 0 { Sighting::Found } else { Sighting::Replaced });
             }
         }
         (room.usual_ns, sighting)
@@ -301,13 +305,26 @@ impl Target {
     fn recast(&self, aimed: &mut Aimed, step: &Step, record: &Record, at_ns: u64) {
         let now = printed(record, self.tables.len(), at_ns);
         let hit: BTreeSet<_> = aimed.spans.iter().filter_map(|span| span.start.action.member()).collect();
-        let roles = Vec::from_iter((0..).zip(&aimed.cast).filter(|(_, own)| !hit.contains(own)).map(|(role, _)| role));
-        for &role in &roles {
-            let others = self.peers(role).filter(|other| roles.contains(other));
-            if let Some((1.., other)) = others.map(|other| (step.gain(aimed, &now, role, other), other)).max() {
-                aimed.cast.swap(role.into(), other.into());
+        for role in 0..self.tables.len() as u16 {
+            let player = |role: u16| aimed.cast[usize::from(role)];
+            let casts = self.peers(role).filter_map(|other| self.exchanged(&aimed.cast, player(role), player(other)));
+            let casts =
+                casts.filter(|cast| cast.iter().zip(&aimed.cast).all(|(new, old)| new == old || !hit.contains(old)));
+            if let Some((1.., cast)) =
+                casts.map(|cast| (step.gain(&aimed.cast, &cast, &now), cast)).max_by_key(|it| it.0)
+            {
+                aimed.cast = cast;
             }
         }
+    }
+
+    /// The cast in which two players have changed places, if they can.
+    fn exchanged(&self, cast: &[u16], one: u16, other: u16) -> Option<Vec<u16>> {
+        let mut successors = Vec::from_iter(0..cast.len() as u16);
+        for (one, other) in self.zones.exchange(one, other, &self.tables)? {
+            successors.swap(one.into(), other.into());
+        }
+        Some(cast.iter().map(|player| successors[usize::from(*player)]).collect())
     }
 }
 
@@ -316,25 +333,18 @@ impl Step {
         self.span.start.at_ns - line.at_ns
     }
 
-    /// How many more of their shapes of line two roles would find printed, if their players changed places.
-    fn gain(&self, aimed: &Aimed, now: &[BTreeSet<u32>], one: u16, other: u16) -> isize {
-        let shared = |role: u16, played_as: u16| {
-            let player = aimed.cast[usize::from(played_as)];
-            self.printed[usize::from(role)].intersection(&now[usize::from(player)]).count() as isize
-        };
-        shared(one, other) + shared(other, one) - shared(one, one) - shared(other, other)
+    /// How many more of their shapes of line the roles find printed with another cast.
+    fn gain(&self, old: &[u16], new: &[u16], now: &[BTreeSet<u32>]) -> isize {
+        let shared =
+            |shapes: &BTreeSet<u32>, player: &u16| shapes.intersection(&now[usize::from(*player)]).count() as isize;
+        let changed = self.printed.iter().zip(old.iter().zip(new)).filter(|(_, (old, new))| old != new);
+        changed.map(|(shapes, (old, new))| shared(shapes, new) - shared(shapes, old)).sum()
     }
 }
 
 impl Aimed {
     pub fn is_by_cue(&self) -> bool {
         self.ways.contains(&Way::Cue)
-    }
-
-    /// Has a member play a role, and the role's last player take over that member's.
-    fn give(&mut self, role: u16, player: u16) {
-        let other = self.cast.iter().position(|own| *own == player);
-        other.into_iter().for_each(|other| self.cast.swap(role.into(), other));
     }
 
     /// Turns a fault of the failed run on those who play its members.

@@ -4,7 +4,7 @@
 //! A fault's *cue* is the line that came just before it. When a try shows that a cue has moved, the faults move with it.
 
 use super::Bounds;
-use crate::run::lines;
+use crate::{run::lines, zones::Zones};
 use lockstep_episode::{Episode, Span};
 use lockstep_record::Record;
 use serde::{Deserialize, Serialize};
@@ -50,6 +50,7 @@ pub fn follow(
         let seen = Cue::before(span.start.at_ns, cue?.member, record);
         seen.is_none_or(|seen| Some(seen.shape) != cue.map(|cue| cue.shape)).then_some((nth, cue?))
     })?;
+    let zones = Zones::of(base, spans);
     let (earlier, later) = spans.split_at_mut(missed);
     let old_ns = later[0].start.at_ns;
     // Faults that did not overlap must not come to.
@@ -60,6 +61,7 @@ pub fn follow(
     let peers = peers.filter(|peer| bounds.has_member(*peer) == bounds.has_member(cue.member));
     // A zone's fault stays on its zone.
     let peers = peers.filter(|peer| *peer == cue.member || later.iter().all(|span| span.also.is_empty()));
+    let peers = peers.filter(|peer| !zones.are_apart(*peer, cue.member));
     let printed = peers.flat_map(|peer| lines(record, peer).iter().map(move |line| (peer, line)));
     let cued =
         printed.filter(|(_, line)| line.shape == cue.shape).map(|(peer, line)| (peer, line.at_ns + cue.delay_ns));

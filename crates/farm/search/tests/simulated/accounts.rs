@@ -259,3 +259,13 @@ fn a_process_that_never_gets_a_signal_is_no_pass() {
     assert_eq!((status.outcomes.passed, status.outcomes.untried), (100 - missed, missed));
     assert!(status.drawn_faults.flaw().is_some_and(|flaw| flaw.starts_with("no drawn `signal nod` acted")));
 }
+
+#[test]
+fn a_zones_fault_counts_for_each_of_its_members() {
+    let mut base = episode("faults = 1\nactions = ['freeze']");
+    base.members.iter_mut().zip(["a", "b", "a"]).for_each(|(member, zone)| member.zone = Some(zone.into()));
+    base.sweeps[0].by_zone = true;
+    let status = Farm::new(base, Goal::All, 50, 1).finish(|episode| PLAIN.run(episode));
+    let frozen = &status.coverage.faults["freeze"];
+    assert!(frozen["node0"] > 0 && frozen["node2"] == frozen["node0"], "{frozen:?}");
+}

@@ -148,3 +148,34 @@ fn no_fault_comes_forward_to_hide_a_failure() {
     let Retried { before, after, conclusion, .. } = farm.finish(run).retry.unwrap();
     assert_eq!((before.failed, after.failed, conclusion), (6, 6, Conclusion::StillFails));
 }
+
+#[test]
+fn the_loss_of_a_zone_follows_the_leader_as_a_whole() {
+    let mut old = episode("");
+    old.members[3].table = "node".to_owned();
+    old.members.iter_mut().zip(["a", "b", "a", "b"]).for_each(|(member, zone)| member.zone = Some(zone.into()));
+    let new = Episode { limit_ns: old.limit_ns + 1, ..old.clone() };
+    old.faults = [1, 3].map(|member| Fault::new(2 * SECOND, Action::Restart { member, lose_unsynced: None })).into();
+    // The old programs keep their second copy in the leader's zone, and the new ones in the other.
+    let run = |episode: &Episode| {
+        let leader = (episode.seed.unwrap() % 4) as u16;
+        let copies = [leader, leader ^ if episode.limit_ns == old.limit_ns { 2 } else { 1 }];
+        let mut record = MENDED.run(episode);
+        for member in &mut record.members {
+            let line = (member.index == leader).then(|| Line {
+                at_ns: SECOND,
+                stream: Stream::Stdout,
+                text: "leading".into(),
+            });
+            member.signs = Some(Signs::read(|| line.clone().into_iter(), &[], SECOND));
+        }
+        if copies.iter().all(|copy| episode.faults.iter().any(|fault| fault.action.member() == Some(*copy))) {
+            record.end(Cause::Exited, "both copies are gone");
+        }
+        record
+    };
+    let mut farm = Farm::new(new.clone(), Goal::Retry, 10_000, 1);
+    farm.search = farm.search.retrying(&old, &new, &RetrySettings { record: run(&old), failure: None, runs: Some(20) });
+    let Retried { before, conclusion, .. } = farm.finish(run).retry.unwrap();
+    assert_eq!((before.failed, conclusion), (20, Conclusion::Fixed));
+}
