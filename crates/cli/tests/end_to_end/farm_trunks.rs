@@ -138,3 +138,17 @@ fn another_host_follows_a_trunk_that_began_as_another_episode() {
     nodes.collect("b", 0);
     assert_eq!(boots(&nodes, 16).len(), 1);
 }
+
+#[test]
+fn metrics_count_a_trunks_warps_once_and_each_branchs_wait() {
+    let nodes = Nodes::new(1);
+    let _nodes = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 2));
+    let branches = String::from_iter((0..10).map(|nth| format!("[[branch]]\nname = 'b{nth}'\n")));
+    let member = "[[member]]\nname = 'm'\nverdict = true\ncommand = ['sleep', '1000']\n";
+    nodes.write("e.toml", format!("fork_at = '990s'\n{member}{branches}")).lockstep(&["run", "e.toml"]).ok();
+    for name in ["cluster", "idle", "skipped"] {
+        let seconds = nodes.metric(0, &format!("lockstep_{name}_seconds_total"));
+        assert!((1050.0..1130.0).contains(&seconds), "{name}: {seconds}");
+    }
+    assert!(nodes.metric(0, "lockstep_queue_wait_seconds_count") >= 10.0);
+}

@@ -47,15 +47,16 @@ impl Metrics {
     /// Counts a cluster that has ended for good.
     pub fn count(&self, record: &Record) {
         self.episodes.get_or_create(&[("outcome", word(record.outcome))]).inc();
-        for (reason, count) in serde_json::json!(record.declined).as_object().into_iter().flatten() {
+        let own = lockstep_record::WarpCounts::own(record);
+        for (reason, count) in serde_json::json!(own.declined).as_object().into_iter().flatten() {
             self.declines.get_or_create(&[("reason", reason.clone())]).inc_by(count.as_u64().unwrap_or(0));
         }
-        self.warps.inc_by(record.warps);
-        self.cluster_seconds.inc_by(record.clock_ns as f64 / 1e9);
-        self.idle_seconds.inc_by(record.idle_ns as f64 / 1e9);
-        self.skipped_seconds.inc_by(record.skipped_ns as f64 / 1e9);
-        self.pauses.0.lock().merge(&record.pauses);
-        self.cross_host_pauses.0.lock().merge(&record.cross_host_pauses);
+        self.warps.inc_by(own.warps);
+        self.cluster_seconds.inc_by(own.clock_ns as f64 / 1e9);
+        self.idle_seconds.inc_by(own.clock_ns.saturating_sub(own.busy_ns) as f64 / 1e9);
+        self.skipped_seconds.inc_by(own.skipped_ns as f64 / 1e9);
+        self.pauses.0.lock().merge(&own.pauses);
+        self.cross_host_pauses.0.lock().merge(&own.cross_host_pauses);
     }
 
     pub fn encode(&self, now: &Gauges) -> String {

@@ -58,7 +58,7 @@ pub fn parse_duration(text: &str) -> Result<u64, UnitError> {
 /// Reads `512MiB` or `2GB` as bytes.
 pub fn parse_size(text: &str) -> Result<u64, UnitError> {
     let error = |what, help| UnitError { message: format!("`{text}` is {what}"), help };
-    let bytes = sum_terms(text, &SIZE_UNITS).ok_or_else(|| {
+    let bytes = sum_terms(text, &SIZE_UNITS).or((text.trim() == "0").then_some(0)).ok_or_else(|| {
         error("not a size", "write a number and a unit (KiB, MiB, GiB, MB or GB), such as \"512MiB\"")
     })?;
     at_most(bytes, MAX_CAP_BYTES).ok_or_else(|| error("too large", "the largest size is 1TiB"))

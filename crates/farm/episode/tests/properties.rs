@@ -168,3 +168,8 @@ fn a_branch_alone_boots_the_same_with_the_submitted_seed_and_the_reported_one() 
     assert_eq!([boot(Some(7), 0), boot(reported, 1)], [Some(7), reported]);
     assert!(reported != Some(7) && reported != boot(Some(8), 1));
 }
+
+#[test]
+fn only_a_size_of_zero_needs_no_unit() {
+    assert_eq!(["0", "1", ""].map(|text| units::parse_size(text).ok()), [Some(0), None, None]);
+}

@@ -43,6 +43,11 @@ impl Histogram {
         self.max_ns = self.max_ns.max(other.max_ns);
     }
 
+    /// Removes samples that it has. Its maximum stays.
+    pub(crate) fn take_out(&mut self, other: &Self) {
+        self.counts.iter_mut().zip(&other.counts).for_each(|(own, other)| *own = own.saturating_sub(*other));
+    }
+
     pub fn count(&self) -> u64 {
         self.counts.iter().sum()
     }

@@ -17,6 +17,7 @@
 mod assertion;
 pub mod cases;
 mod cause;
+mod counts;
 pub mod coverage;
 mod focus;
 mod histogram;
@@ -34,6 +35,7 @@ mod trail;
 
 pub use assertion::{Assertion, AssertionCount, AssertionKind, AssertionTable};
 pub use cause::Cause;
+pub use counts::WarpCounts;
 pub use histogram::Histogram;
 pub use last_words::{Complaint, without_farewells};
 pub use record::{

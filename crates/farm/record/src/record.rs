@@ -100,6 +100,9 @@ pub struct Record {
     pub pauses: Histogram,
     /// The same, for only those warps that needed a message between hosts.
     pub cross_host_pauses: Histogram,
+    /// What it shares of those figures with a cluster that is counted for them, such as its source.
+    #[serde(default)]
+    pub counted_elsewhere: Box<crate::WarpCounts>,
     /// The length of each warp. Slack absorbs those that are shorter than it.
     pub gaps: Histogram,
     /// In address order.
@@ -298,12 +301,16 @@ pub enum EventKind {
 
 impl Declined {
     pub fn merge(&mut self, other: Self) {
-        self.busy += other.busy;
-        self.message += other.message;
-        self.disk += other.disk;
-        self.hold += other.hold;
-        self.short += other.short;
-        self.log += other.log;
+        self.combine(other, u64::saturating_add);
+    }
+
+    pub(crate) fn combine(&mut self, other: Self, by: fn(u64, u64) -> u64) {
+        self.busy = by(self.busy, other.busy);
+        self.message = by(self.message, other.message);
+        self.disk = by(self.disk, other.disk);
+        self.hold = by(self.hold, other.hold);
+        self.short = by(self.short, other.short);
+        self.log = by(self.log, other.log);
     }
 }
 
@@ -384,6 +391,7 @@ impl Record {
         self.paced_ns += other.paced_ns;
         self.idle_ns = self.clock_ns.saturating_sub(self.busy_ns);
         self.declined.merge(other.declined);
+        self.counted_elsewhere.merge(&other.counted_elsewhere);
         self.pauses.merge(&other.pauses);
         self.cross_host_pauses.merge(&other.cross_host_pauses);
         if other.gaps.count() > self.gaps.count() {

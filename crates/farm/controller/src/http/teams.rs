@@ -41,7 +41,8 @@ async fn list_tokens(Extension(leader): Leading) -> Json<Vec<Token>> {
 #[utoipa::path(delete, path = "/v1/tokens/{id}", params(("id" = String, Path)),
     responses((status = 200, body = Token), Failure))]
 async fn revoke_token(Extension(leader): Leading, Path(id): Path<String>) -> Reply<Json<Token>> {
-    Ok(Json(leader.revoke_token(&lockstep_api::team::id_in(&id)?)?))
+    let id = lockstep_api::team::id_in(&id).map_err(|why| lockstep_api::ErrorKind::NotFound.because(why))?;
+    Ok(Json(leader.revoke_token(&id)?))
 }
 
 /// List the teams that the caller can see, with their shares and their use

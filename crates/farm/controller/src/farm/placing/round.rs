@@ -157,6 +157,7 @@ impl<'a> Round<'a> {
             return true;
         }
         self.queue(batch).claim(slot);
+        self.leader.controller.metrics.queue_waits.record(queue_of(self.farm, batch).since.elapsed());
         let (id, origin, trunk) = (ClusterId::random(), origin(batch, slot), &self.farm.clusters[&source]);
         let mut copy =
             Cluster::new(origin, trunk.episode.clone(), trunk.kind, trunk.hosts(), demand).forked_from(source);

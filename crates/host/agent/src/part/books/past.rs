@@ -6,7 +6,7 @@ use super::{
 use crate::{CopySpec, PartSpec, Replay, base::BaseView, capture::Spool, part::world::World, snapshot::Summary};
 use lockstep_barrier::Position;
 use lockstep_episode::{Episode, Member};
-use lockstep_record::Record;
+use lockstep_record::{Record, WarpCounts};
 use serde::{Deserialize, Serialize};
 use std::io;
 
@@ -47,6 +47,7 @@ impl Past {
 
     /// That of a paused copy, which goes its own way from here.
     pub fn into_copy(mut self, spec: &CopySpec) -> Self {
+        *self.record.counted_elsewhere = WarpCounts::of(&self.record);
         let has_siblings = spec.branch.is_some() && self.world.plan.episode.branches.len() > 1;
         if has_siblings || spec.continuation.is_some() {
             // The run so far was another episode's or branch's too.

@@ -62,6 +62,11 @@ impl Fork<'_> {
             (Ok(()), None) => self.copy(&specs)?,
         };
         let start = |mut copies: Vec<NewCopy>| {
+            // A trunk is dropped with no record, so its next branch is counted for its run so far.
+            if let Some(first) = copies.first_mut().filter(|_| specs[0].branch.is_some()) {
+                let (its, own) = (&mut first.runner.books.report.record, &mut self.books.report.record);
+                std::mem::swap(&mut its.counted_elsewhere, &mut own.counted_elsewhere);
+            }
             copies.iter_mut().zip(&specs).try_for_each(|(copy, spec)| copy.begin_continuation(spec))?;
             copies.into_iter().map(|copy| Ok(copy.start(lease_ms)?)).collect()
         };
