@@ -34,7 +34,7 @@ use crate::{
     Host, HostConfig,
     peer::{self, Network},
 };
-use address::own_address;
+use address::{address_for, own_address};
 use cache::Cache;
 use data::DataFolder;
 use disk::Disk;
@@ -163,7 +163,7 @@ impl Node {
         let listener = TcpListener::bind(listen).map_err(refused)?;
         let mut address = listener.local_addr()?;
         if address.ip().is_unspecified() {
-            address.set_ip(own_address(&client)?);
+            address.set_ip(address_for(address.ip(), &client)?);
         }
         let agent = load::describe(name, address, cores, &data.work, ephemeral)?;
         let store = match trunk_shelf {
