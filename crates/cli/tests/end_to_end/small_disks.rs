@@ -216,3 +216,17 @@ fn nor_does_a_long_shortage_cost_a_temporary_farm_one() {
                     rm small/filler; wait $run";
     on_a_disk(&scratch, "100M", commands).exits(0);
 }
+
+#[test]
+fn a_core_or_a_copy_that_does_not_fit_fails_only_its_caller() {
+    let nodes = Nodes::new(1);
+    let _running = (nodes.controller(0, &["--data", "data"]), nodes.agent_on_a_small_disk());
+    let program = "import os, time; x = os.urandom(60 << 20); open('/large', 'wb').write(x); time.sleep(99)";
+    nodes.write("e.toml", verdict_member("m", &["python3", "-c", program]));
+    let id = nodes.lockstep(&["start", "e.toml", "--until", "50s", "--fresh"]).ok();
+    for words in [&["core", &id, "m", "2"][..], &["cp", &format!("{id}:m:/large"), "large"]] {
+        let refused = nodes.lockstep(words);
+        assert!(refused.stderr.contains("MiB for running clusters"), "{refused:?}");
+    }
+    assert_eq!(nodes.finish(&id)["outcome"], "pass");
+}

@@ -24,6 +24,7 @@ pub mod node;
 mod part;
 mod peer;
 mod replay;
+mod room;
 pub mod snapshot;
 mod stand_ins;
 mod state;

@@ -1,5 +1,6 @@
 //! The files that a caller copies out of a member, as a tar archive. The guest chooses their names and sizes.
 
+use crate::room::check_spare;
 use lockstep_device::{
     Copied,
     layout::{MAX_COPIED_BYTES, MAX_COPIED_ENTRIES},
@@ -50,6 +51,7 @@ impl Archive {
             Copied::End { why_not: Some(why) } => return Err(io::Error::other(why.to_owned())),
             Copied::Bytes(bytes) => {
                 self.owed.0 = self.owed.0.checked_sub(bytes.len() as u64).ok_or_else(broken)?;
+                check_spare(self.builder.get_ref().get_ref(), bytes.len() as u64)?;
                 self.builder.get_mut().write_all(bytes)?;
                 return Ok(());
             }

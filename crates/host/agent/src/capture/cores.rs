@@ -1,5 +1,6 @@
 //! The core files of one member's processes.
 
+use crate::room::check_spare;
 use std::{
     fs::File,
     io,
@@ -13,8 +14,8 @@ pub const CORE_EXTENSION: &str = "core";
 pub struct CoreFiles {
     /// The one that is being written.
     open: Option<File>,
-    /// A caller waits for the next one, which does not go among the results.
-    for_caller: bool,
+    /// A caller waits for the next one. It does not go among the results, and only that caller hears of its failure.
+    for_caller: Option<io::Result<File>>,
     written_bytes: u64,
 }
 
@@ -32,28 +33,33 @@ impl CoreFiles {
         bytes: &[u8],
         most_bytes: u64,
     ) -> io::Result<bool> {
-        if !self.for_caller {
-            // A file takes a block, however short it is.
-            self.written_bytes += bytes.len().max(4096) as u64;
-            if self.written_bytes > most_bytes {
-                return Ok(false);
+        if let Some(core) = &mut self.for_caller {
+            if let Some(file) = core.as_ref().ok().filter(|_| offset < most_bytes)
+                && let Err(error) =
+                    check_spare(file, bytes.len() as u64).and_then(|()| file.write_all_at(bytes, offset))
+            {
+                *core = Err(error);
             }
-            if offset == 0 {
-                self.open = Some(File::create(path())?);
-            }
+            return Ok(true);
+        }
+        // A file takes a block, however short it is.
+        self.written_bytes += bytes.len().max(4096) as u64;
+        if self.written_bytes > most_bytes {
+            return Ok(false);
+        }
+        if offset == 0 {
+            self.open = Some(File::create(path())?);
         }
         let file = self.open.as_ref().filter(|_| offset < most_bytes);
         file.map_or(Ok(()), |file| file.write_all_at(bytes, offset)).map(|()| true)
     }
 
-    pub fn begin_for_caller(&mut self, folder: &Path) -> io::Result<()> {
-        (self.open, self.for_caller) = (Some(tempfile::tempfile_in(folder)?), true);
-        Ok(())
+    pub fn begin_for_caller(&mut self, folder: &Path) {
+        self.for_caller = Some(tempfile::tempfile_in(folder));
     }
 
     /// Gives nothing if the kernel sent nothing.
-    pub fn end_for_caller(&mut self) -> Option<File> {
-        self.for_caller = false;
-        self.open.take().filter(|file| file.metadata().is_ok_and(|metadata| metadata.len() > 0))
+    pub fn end_for_caller(&mut self) -> io::Result<Option<File>> {
+        Ok(self.for_caller.take().transpose()?.filter(|file| file.metadata().is_ok_and(|metadata| metadata.len() > 0)))
     }
 }

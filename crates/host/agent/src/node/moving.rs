@@ -10,7 +10,7 @@ use crate::{
     capture::CORE_EXTENSION,
     hooks,
     part::{Fence, Remainder, Role},
-    snapshot::room::sparing,
+    room::sparing,
 };
 use futures_util::{StreamExt, TryStreamExt, stream};
 use lockstep_api::{

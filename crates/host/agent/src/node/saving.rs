@@ -1,10 +1,7 @@
 //! Saving a part for a caller, and making a prepared part from a snapshot.
 
 use super::{Node, stay::Stay, streams};
-use crate::{
-    Command, Part, PartSpec, RestoreAs,
-    snapshot::{Snapshot, room::sparing},
-};
+use crate::{Command, Part, PartSpec, RestoreAs, room::sparing, snapshot::Snapshot};
 use futures_util::{StreamExt, TryStreamExt};
 use lockstep_api::{
     ByteStream, ClusterId, ErrorKind, Result,

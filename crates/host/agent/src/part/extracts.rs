@@ -35,12 +35,16 @@ fn copy_out(books: &mut Books, turns: &mut Turns, slot: usize, path: &str) -> Fl
     if !member.has_booted {
         return Ok(Err(format!("{name} has not started yet")));
     }
-    books.output.archive = Some(Archive::new(&books.output.folder, path)?);
+    let failed = |error| format!("cannot copy {path} from {name}: {error}");
+    match Archive::new(&books.output.folder, path) {
+        Ok(archive) => books.output.archive = Some(archive),
+        Err(error) => return Ok(Err(failed(error))),
+    }
     for _ in 0..MAX_COPYING_TURNS {
         books.world.members[slot].inbox.push(books.barrier.now_ns(), &ToGuest::CopyOut { path });
         turns.still_turn(books, slot)?;
         if let Some(archive) = books.output.archive.take_if(|archive| archive.has_ended) {
-            return Ok(archive.finish().map_err(|error| format!("cannot copy {path} from {name}: {error}")));
+            return Ok(archive.finish().map_err(failed));
         }
     }
     Err(books.world.members[slot].lost("its copy of files has no end"))
@@ -51,10 +55,13 @@ fn dump_core(books: &mut Books, turns: &mut Turns, slot: usize, pid: u32) -> Flo
     let (state, name) = (books.world.members[slot].state(), books.world.members[slot].record.name.clone());
     let mut core = None;
     if matches!(state, MemberState::Running | MemberState::Frozen) {
-        books.output.members[slot].cores.begin_for_caller(&books.output.folder)?;
+        books.output.members[slot].cores.begin_for_caller(&books.output.folder);
         books.world.members[slot].inbox.push(books.barrier.now_ns(), &ToGuest::DumpCore { pid });
         turns.still_turn(books, slot)?;
-        core = books.output.members[slot].cores.end_for_caller();
+        match books.output.members[slot].cores.end_for_caller() {
+            Ok(sent) => core = sent,
+            Err(error) => return Ok(Err(format!("cannot save process {pid} of {name}: {error}"))),
+        }
     }
     let core = core.or_else(|| File::open(crash_core_path(&books.output.folder, &name, pid)).ok());
     Ok(core.ok_or_else(|| {

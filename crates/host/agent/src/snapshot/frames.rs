@@ -1,7 +1,7 @@
 //! The zstd frames that make up a snapshot. Whatever names one has its digest, so the summary's digest covers them all.
 
-use super::{damaged, room::check_spare};
-use crate::Error;
+use super::damaged;
+use crate::{Error, room::check_spare};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::{

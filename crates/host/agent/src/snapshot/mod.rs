@@ -16,7 +16,6 @@
 mod damage_tests;
 mod frames;
 mod pages;
-pub(crate) mod room;
 #[cfg(test)]
 mod tests;
 mod trees;
@@ -169,7 +168,7 @@ impl Snapshot {
     }
 
     pub(crate) fn check_room_for_output(&self, folder: &Path) -> Result<(), Error> {
-        Ok(room::check_spare(&File::open(folder)?, self.contents.output.values().map(Frames::bytes).sum())?)
+        Ok(crate::room::check_spare(&File::open(folder)?, self.contents.output.values().map(Frames::bytes).sum())?)
     }
 
     pub(crate) fn read_output(&self, name: &str, each: impl FnMut(&[u8]) -> io::Result<()>) -> Result<(), Error> {

@@ -1,4 +1,4 @@
-//! A cluster that cannot write its output fails, and a snapshot can be made again. So a snapshot stops short of a full disk.
+//! A cluster that cannot write its output fails, while a snapshot or a caller's copy can be made again. So those stop short of a full disk.
 
 use crate::memory;
 use futures_util::StreamExt;
@@ -18,8 +18,7 @@ pub fn check_spare(beside: &File, bytes: u64) -> io::Result<()> {
         None => ("disk", free_bytes, RESERVE_BYTES.min(total_bytes / 4)),
     };
     if bytes > free_bytes.saturating_sub(reserve_bytes) {
-        let why =
-            format!("the {what} has no room for the snapshot, beside {} MiB for running clusters", reserve_bytes >> 20);
+        let why = format!("the {what} has no room for it, beside {} MiB for running clusters", reserve_bytes >> 20);
         return Err(io::Error::new(io::ErrorKind::StorageFull, why));
     }
     Ok(())
