@@ -9,7 +9,8 @@ use crate::{
     },
 };
 use std::{
-    io::{self, Read},
+    io::{self, BufRead, Read, Write},
+    net::TcpStream,
     process::Stdio,
 };
 
@@ -86,4 +87,19 @@ fn a_snapshot_leaves_a_small_disk_its_reserve_and_its_cluster_finds_another_host
     let _second = nodes.agent("y", 1);
     nodes.await_host("x", "clusters", 0);
     assert_eq!((nodes.host_of(&id, 0).as_str(), sameness(&nodes, &id)), ("y", before));
+}
+
+#[test]
+fn a_paused_cluster_does_not_wait_for_a_connection_that_its_client_has_closed() {
+    let farm = Farm::up(2);
+    let id = farm.start(&verdict_member("m", &["socat", "TCP-LISTEN:7,fork", "PIPE"]), &["--until", "5s"]);
+    let mut forward = Running(farm.command(&["forward", &id, "m:7"]).stdout(Stdio::piped()).spawn().unwrap());
+    let address = io::BufReader::new(forward.0.stdout.as_mut().unwrap()).lines().next().unwrap().unwrap();
+    let mut client = TcpStream::connect(address).unwrap();
+    client.write_all(b"x").and_then(|()| client.read_exact(&mut [0])).unwrap();
+    farm.lockstep(&["pause", &id]).ok();
+    drop(client);
+    let host = farm.host_of(&id, 0);
+    farm.lockstep(&["drain", &host]).ok();
+    eventually("it has moved", || (farm.host_of(&id, 0) != host).then_some(()));
 }

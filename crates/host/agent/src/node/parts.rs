@@ -2,6 +2,7 @@
 
 use super::{
     Node, State,
+    awaited::Streams,
     cache::Entry,
     load::Meter,
     moving::Departure,
@@ -24,11 +25,7 @@ use std::{
     sync::Arc,
     time::{Duration, Instant},
 };
-use tokio_util::{
-    bytes::Bytes,
-    sync::{CancellationToken, DropGuard},
-    task::TaskTracker,
-};
+use tokio_util::{bytes::Bytes, sync::DropGuard};
 
 const DEADLINE_CHECK_GAP: Duration = Duration::from_secs(1);
 
@@ -77,10 +74,7 @@ pub struct Held {
     /// Set if it may be paused to let another have its core.
     pub turn: Option<Turn>,
     pub meter: Meter,
-    /// The streams that a move waits for.
-    pub streams: TaskTracker,
-    /// Cancelled, and replaced, when a move can wait for those no longer.
-    pub cut: CancellationToken,
+    pub streams: Streams,
     /// Set while a move keeps it fenced.
     pub departure: Option<Departure>,
     _ends_stay: DropGuard,
@@ -88,7 +82,7 @@ pub struct Held {
 
 impl Held {
     fn new(stay: Arc<Stay>, lineage: Arc<ForkLineage>) -> Self {
-        let (spec, ties, steps, part, meter, streams, cut, departure) = Default::default();
+        let (spec, ties, steps, part, meter, streams, departure) = Default::default();
         let (state, since) = (PartState::Preparing, Instant::now());
         Self {
             state,
@@ -105,7 +99,6 @@ impl Held {
             turn: None,
             meter,
             streams,
-            cut,
             departure,
             _ends_stay: stay.over.clone().drop_guard(),
             stay,

@@ -38,6 +38,7 @@ use std::{
     time::Duration,
 };
 use tokio::sync::{Semaphore, oneshot};
+use tokio_util::sync::CancellationToken;
 
 /// How often a log that is being followed is brought up to date. Parts buffer their output, and each flush costs one
 /// of the warp log too.
@@ -66,7 +67,8 @@ impl Node {
         let admitted = admit(team, &target)?;
         // The controller takes up a followed log again after a move.
         let is_awaited = !matches!(target, Target::Logs(LogQuery { follow: true, .. }) | Target::Departure);
-        let awaited = self.state.lock().parts.get(&id).filter(|_| is_awaited).map(Awaited::of).unwrap_or_default();
+        let awaited =
+            self.state.lock().parts.get(&id).filter(|_| is_awaited).map(|held| held.streams.add()).unwrap_or_default();
         let cut = awaited.cut.clone();
         cut.run_until_cancelled(self.open_as(awaited, admitted, id, stream, target)).await.ok_or_else(cut_by_move)?
     }
@@ -81,6 +83,7 @@ impl Node {
     ) -> Result<()> {
         let (part, lineage) = self.part(id)?;
         let mut awaits_caller = false;
+        let hung_up = if matches!(target, Target::Port { .. }) { awaited.hung_up.clone() } else { <_>::default() };
         let (input, frames) = match target {
             Target::Exec { member, command } if is_running(&part, member).await => {
                 awaits_caller = true;
@@ -135,7 +138,7 @@ impl Node {
                 if !awaits_caller
                     || unless_silent(&mut socket, "the controller").await.is_ok_and(|first| first.is_ping())
                 {
-                    carry(socket, input, awaited.until_cut(frames)).await;
+                    carry(socket, input, awaited.until_cut(frames), hung_up).await;
                 }
             };
             tokio::select! { () = serve => {}, () = awaited.overdue() => {} }
@@ -146,7 +149,12 @@ impl Node {
 }
 
 /// Returns when the controller has gone. Closing the socket first could reset what is still on its way.
-async fn carry(socket: Socket, opening: Option<Opening>, frames: BoxStream<'static, Frame>) {
+async fn carry(
+    socket: Socket,
+    opening: Option<Opening>,
+    frames: BoxStream<'static, Frame>,
+    input_ended: CancellationToken,
+) {
     let ((mut sink, mut messages), holds, mut input) = (socket.split(), opening.is_some(), None);
     let message =
         |frame: Option<Frame>| Ok(frame.map_or(Message::Ping(<_>::default()), |it| Message::Binary(it.encode())));
@@ -165,7 +173,10 @@ async fn carry(socket: Socket, opening: Option<Opening>, frames: BoxStream<'stat
             let Message::Binary(bytes) = message else { continue };
             match (Frame::decode(&bytes).ok()?, &mut input) {
                 (Frame::Input(bytes), Some(input)) => drop(input.send(&bytes).await),
-                _ => input = None,
+                _ => {
+                    input = None;
+                    input_ended.cancel();
+                }
             }
         }
     };
