@@ -205,6 +205,13 @@ fn nor_does_a_shortage_of_inodes() {
 }
 
 #[test]
+fn nor_does_one_of_inodes_during_which_it_starts_again() {
+    let take = "mkdir many small/filler; touch $(seq -f many/%g 700) $(seq -f small/filler/%g 1400)
+                kill $farm; wait $farm || true; up";
+    outlast_a_shortage(&(shell("ls /many/700") + "files = { '/many' = 'many' }"), take);
+}
+
+#[test]
 fn nor_does_a_long_shortage_cost_a_temporary_farm_one() {
     let scratch = Scratch::new();
     scratch.write("e.toml", format!("warp = 'off'\n{}", shell("sleep 12; head -c 45M /dev/zero")));

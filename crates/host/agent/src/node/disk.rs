@@ -15,6 +15,8 @@ use std::{
 /// Beside the work folder, for an agent that starts during a shortage. It holds the disk's size and its most room.
 /// Another format would have another name.
 const MOST_ROOM_FILE: &str = "most-room.json";
+/// The same for [`Disk::most_inodes`].
+const MOST_INODES_FILE: &str = "most-inodes.json";
 
 pub struct Disk {
     folder: PathBuf,
@@ -42,13 +44,18 @@ fn inodes_of(folder: &Path) -> Option<(u64, u64)> {
 impl Disk {
     pub fn new(folder: PathBuf, uploads: Option<PathBuf>, callers_folders: Vec<PathBuf>) -> Self {
         let space = Space::of(&folder);
-        let saved = fs::read(folder.with_file_name(MOST_ROOM_FILE)).ok();
-        let saved = saved.and_then(|json| serde_json::from_slice::<(u64, u64)>(&json).ok());
-        let of_this_disk = saved.filter(|(size, _)| space.is_some_and(|space| space.total_bytes == *size));
-        let saved_bytes = of_this_disk.map_or(0, |(_, most_bytes)| most_bytes);
+        let saved = |name| {
+            let (size, most): (u64, u64) = serde_json::from_slice(&fs::read(folder.with_file_name(name)).ok()?).ok()?;
+            (space?.total_bytes == size).then_some(most)
+        };
+        let saved_bytes = saved(MOST_ROOM_FILE).unwrap_or(0);
         let room_bytes = space.map_or(0, |space| space.free_bytes) + uploads.as_deref().map_or(0, tree_bytes);
         let (most_bytes, since) = (room_bytes.max(saved_bytes).into(), SystemTime::now());
         let most_inodes = inodes_of(&folder).map_or(u64::MAX, |(used, free)| used.saturating_add(free / 10));
+        let most_inodes = most_inodes.min(saved(MOST_INODES_FILE).unwrap_or(u64::MAX));
+        if let Some(Space { total_bytes, .. }) = space {
+            let _ = fs::write(folder.with_file_name(MOST_INODES_FILE), format!("[{total_bytes},{most_inodes}]"));
+        }
         Self { folder, uploads, callers_folders, since, most_bytes, saved_bytes: Mutex::new(saved_bytes), most_inodes }
     }
 
