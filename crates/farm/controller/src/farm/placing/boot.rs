@@ -14,7 +14,13 @@ use lockstep_api::{ClusterId, Error, ErrorKind, link::Keeping};
 use lockstep_episode::{Episode, Follow, ForkPoint, PlanNs, Source};
 use lockstep_record::recording::Unreadable;
 use lockstep_search::Ancestor;
-use std::{sync::Arc, time::Instant};
+use std::{
+    pin::pin,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+const SLOW_START: Duration = Duration::from_secs(30);
 
 pub struct Boot {
     pub cluster: ClusterId,
@@ -45,7 +51,7 @@ pub enum Past {
 
 impl Boot {
     pub async fn run(self, leader: Arc<Leader>) {
-        match self.launch(&leader).await {
+        match self.launch_and_note_delay(&leader).await {
             Ok(()) => {
                 self.note_start(&leader);
                 leader.controller.metrics.queue_waits.record(self.queued_since.elapsed());
@@ -68,6 +74,17 @@ impl Boot {
                 self.fail(&leader, host, error);
             }
         }
+    }
+
+    /// Starts that are stuck on some hosts must not use up what the leader allows for all.
+    async fn launch_and_note_delay(&self, leader: &Arc<Leader>) -> Result<(), (String, Error)> {
+        let mut launch = pin!(self.launch(leader));
+        if let Ok(launched) = tokio::time::timeout(SLOW_START, &mut launch).await {
+            return launched;
+        }
+        leader.farm().clusters.modify(self.cluster, |cluster| cluster.is_slow_to_start = true);
+        leader.replan.notify_one();
+        launch.await
     }
 
     async fn files_can_be_read(&self, leader: &Leader) -> bool {

@@ -98,6 +98,8 @@ pub struct Cluster {
     pub parts: Vec<Part>,
     pub moves: Moves,
     pub placed: Instant,
+    /// Its start has long been waiting for its hosts, as for their downloads, and so is no load on the leader.
+    pub is_slow_to_start: bool,
     /// What it is charged until it has been measured.
     pub expected: Demand,
     pub reached: Reached,
@@ -139,6 +141,7 @@ impl Cluster {
             parts,
             moves: Moves::default(),
             placed: Instant::now(),
+            is_slow_to_start: false,
             expected,
             reached: Reached::default(),
             saved: Reached::default(),

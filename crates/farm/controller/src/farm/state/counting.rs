@@ -157,7 +157,7 @@ impl Farm {
         };
         usage.charge(demand);
         // What an earlier leader placed counts as preparing until its hosts are heard from.
-        if !part.has_guests() || cluster.is_preparing() && !cluster.inherited {
+        if !part.has_guests() || cluster.is_preparing() && !cluster.inherited && !cluster.is_slow_to_start {
             usage.note_in_transit();
         }
         match cluster.batch() {

@@ -110,3 +110,19 @@ async fn nothing_starts_while_too_many_clusters_are_starting_or_ending_and_batch
     };
     Stores::new().term(usize::MAX, work).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_start_that_is_stuck_on_its_host_holds_others_up_only_for_a_while() {
+    placing(&Stores::new(), async |leader| {
+        let mut agent = FakeAgent::join(leader, "a");
+        submit(leader, BATCH, &[PLAIN], None).await;
+        agent.next_call().await;
+        let in_transit = || lockstep_placing::MOST_IN_TRANSIT - leader.farm().plan().room.allowance();
+        assert_eq!(in_transit(), 1);
+        tokio::time::pause();
+        tokio::time::sleep(Duration::from_secs(31)).await;
+        tokio::time::resume();
+        assert_eq!(in_transit(), 0);
+    })
+    .await;
+}
