@@ -51,6 +51,7 @@ pub struct Leader {
     pub(super) is_cut_off: watch::Sender<bool>,
     /// Told when callers that wait must show that they are still there.
     pub(super) doubts_callers: Notify,
+    pub(super) askers: super::solitude::Askers,
     /// Told when an agent connects.
     pub(super) joined: Notify,
     /// Told when a drain begins, or a move ends.
@@ -93,6 +94,7 @@ impl Leader {
             accepting,
             is_cut_off: Default::default(),
             doubts_callers: Notify::new(),
+            askers: Default::default(),
             joined,
             may_move: Notify::new(),
             streams,

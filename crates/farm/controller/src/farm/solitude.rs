@@ -9,16 +9,21 @@
 
 use super::leader::Leader;
 use crate::store::Write;
-use lockstep_api::{Error, ErrorKind, Result, link::SILENCE};
+use lockstep_api::{
+    Error, ErrorKind, Result,
+    link::{HEARTBEAT, SILENCE},
+};
 use lockstep_state::State;
+use parking_lot::Mutex;
 use std::{convert::Infallible, pin::pin, sync::atomic::Ordering::Relaxed, time::Duration};
 use tokio::time::Instant;
+use tokio_util::task::TaskTracker;
 
 /// It holds the nonce of the term, so that it says nothing of a later one.
 const KEY: &str = "alone";
 const LOOK_GAP: Duration = Duration::from_millis(200);
 /// For agents to find a leader. It is half of their lease.
-const FINDING_TIME: Duration = Duration::from_secs(5);
+pub const FINDING_TIME: Duration = Duration::from_secs(5);
 /// A caller that follows a batch may send nothing, and must hear in the end that all hosts are dead.
 const LONGEST_CUT: Duration = Duration::from_secs(600);
 
@@ -50,6 +55,29 @@ impl Cut {
     }
 }
 
+/// The requests that are about clusters, their owners' renewals included.
+#[derive(Default)]
+pub struct Askers {
+    open: TaskTracker,
+    last: Mutex<Option<Instant>>,
+}
+
+impl Askers {
+    pub fn note_one(&self) {
+        *self.last.lock() = Some(Instant::now());
+    }
+
+    fn enter(&self) -> impl Drop {
+        self.note_one();
+        self.open.token()
+    }
+
+    /// One that has just been answered counts too, since its caller may be polling.
+    pub fn are_any(&self) -> bool {
+        !self.open.is_empty() || self.last.lock().is_some_and(|last| last.elapsed() < HEARTBEAT)
+    }
+}
+
 impl Leader {
     /// Returns once a silence is the fault of whoever is silent.
     pub(super) async fn may_blame(&self) -> Result<()> {
@@ -59,6 +87,7 @@ impl Leader {
 
     /// Gives the answer for a caller that would wait in vain, since its cluster's host is neither heard nor fenced.
     pub async fn doubt_caller(&self) -> Error {
+        let _asking = self.askers.enter();
         self.doubts_callers.notified().await;
         ErrorKind::Unavailable.because("every host has stalled, or the leader is cut off; ask again to find out which")
     }

@@ -4,7 +4,7 @@
 //! its store let it answer, and nothing that the host sent was waiting for it. So an overloaded leader notices a death
 //! late, and never makes one up.
 
-use super::{Hosts, LEASE};
+use super::{EXPIRY, Hosts, LEASE};
 use crate::farm::state::{Farm, Host};
 use std::{convert::Infallible, time::Duration};
 use tokio::time::{Instant, sleep_until};
@@ -59,7 +59,9 @@ impl Hosts<'_> {
                 self.leader.replan.notify_one();
             }
         });
-        expired.iter().for_each(|name| self.lose_host(farm, name, "its lease ran out"));
+        let may_live = !expired.is_empty() && self.may_be_cut_off(farm);
+        expired.iter().for_each(|name| self.lose_host(farm, name, EXPIRY, may_live));
+        self.age_limbo(farm, TICK);
     }
 }
 

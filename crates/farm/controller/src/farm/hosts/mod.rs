@@ -4,6 +4,7 @@
 pub mod fake;
 mod inbox;
 pub mod leases;
+mod limbo;
 
 use super::{
     leader::{Leader, date},
@@ -25,6 +26,8 @@ use std::{
 pub const LEASE: Duration = Duration::from_secs(10);
 /// A living agent whose link has closed is back in well under this.
 const REDIAL_GRACE: Duration = Duration::from_secs(3);
+
+const EXPIRY: &str = "its lease ran out";
 
 impl Farm {
     fn hang_up(&mut self, link: &Arc<Link>) {
@@ -79,7 +82,7 @@ impl<'a> Hosts<'a> {
                 let Agent { pid, address, .. } = old.record.agent;
                 return Err(ErrorKind::Conflict.because(format!("process {pid} at {address} is already named {name}")));
             }
-            self.lose_host(farm, &name, "its agent started again");
+            self.lose_host(farm, &name, "its agent started again", false);
         }
         let mut old = farm.hosts.get_mut(&name);
         old.iter_mut().for_each(|old| old.unlink());
@@ -95,6 +98,7 @@ impl<'a> Hosts<'a> {
             self.leader.journal.write(host.save());
         }
         farm.hosts.insert_in_order(name.clone(), host);
+        farm.limbo.remove(&name);
 
         let mut held: HashMap<_, _> = parts.into_iter().collect();
         farm.stranded.iter_mut().for_each(|(id, (record, _))| record.note_holding(&name, held.contains_key(id)));
@@ -185,8 +189,10 @@ impl<'a> Hosts<'a> {
     }
 
     /// Fences a host: nothing that it holds counts from now on, and it is told to remove all that if it comes back.
-    fn lose_host(self, farm: &mut Farm, name: &str, why: &str) {
-        let Some(host) = farm.hosts.get_mut(name).filter(|host| host.record.lost_at_s.is_none()) else { return };
+    fn lose_host(self, farm: &mut Farm, name: &str, why: &str, may_live: bool) {
+        let Some(host) = farm.hosts.get_mut(name).filter(|host| host.record.lost_at_s.is_none()) else {
+            return self.lose_parts(farm, name, why, may_live);
+        };
         if host.record.drain.only_while.is_some() && farm.clusters.on(name).next().is_none() {
             tracing::info!(host = name, "host left");
         } else {
@@ -196,9 +202,20 @@ impl<'a> Hosts<'a> {
         host.unlink();
         (host.record.lost_at_s, host.record.given_up) = (Some(date().as_secs()), false);
         let saved = host.save();
-        let loss = Loss::new(Cause::LostHost, format!("host {name} was lost: {why}"));
-        farm.clusters_on(name).into_iter().for_each(|id| self.lose_part(farm, id, name, loss.clone()));
+        self.lose_parts(farm, name, why, may_live);
         self.leader.journal.write(saved);
+    }
+
+    /// If the host may live, its callers' clusters go to [limbo].
+    fn lose_parts(self, farm: &mut Farm, name: &str, why: &str, may_live: bool) {
+        farm.limbo.remove(name);
+        for id in farm.clusters_on(name) {
+            if may_live && farm.clusters.get(&id).is_some_and(|cluster| cluster.batch().is_none()) {
+                farm.limbo.insert(name.to_owned(), Duration::ZERO);
+            } else {
+                self.lose_part(farm, id, name, Loss::new(Cause::LostHost, format!("host {name} was lost: {why}")));
+            }
+        }
     }
 
     fn lose_part(self, farm: &mut Farm, id: ClusterId, host: &str, loss: Loss) {

@@ -59,6 +59,8 @@ pub struct Farm {
     pub unsettled: HashMap<String, Vec<(ClusterId, ClusterRecord)>>,
     /// All hosts have fallen silent together, so the leader may well be the one that is cut off.
     pub spares_callers: bool,
+    /// The lost hosts whose callers' clusters are kept for now, and for how long other hosts have been back without them.
+    pub limbo: HashMap<String, Duration>,
     pub demands: lockstep_placing::Demands,
     pub warmth: Warmth,
     /// These two follow from the hosts, the batches and the clusters, as of the last call of [`Farm::plan`].

@@ -149,3 +149,31 @@ async fn hosts_that_fall_silent_together_keep_callers_clusters_for_ten_minutes_w
     let lost_s = Stores::new().term(usize::MAX, work).await.unwrap();
     assert!(matches!(lost_s, [10..15, 600..630]), "{lost_s:?}");
 }
+
+#[tokio::test]
+async fn the_only_host_that_was_lost_brings_a_callers_cluster_back_unless_somebody_has_needed_an_answer() {
+    for (is_asked, incarnation, lives) in [(false, 1, true), (true, 1, false), (false, 2, false)] {
+        let work = async |leader: &Arc<Leader>| {
+            let mut only = FakeAgent::join(leader, "only");
+            let id = start(leader, &mut only, 0).await;
+            only.hang_up();
+            let wait = async {
+                while leader.farm().hosts["only"].record.lost_at_s.is_none() {
+                    tokio::time::sleep(Duration::from_secs(1)).await;
+                    leader.controller.note_request();
+                }
+            };
+            tokio::time::pause();
+            tokio::select! {
+                never = Hosts::of(leader).keep_watching_leases() => match never {},
+                _ = leader.doubt_caller(), if is_asked => {}
+                () = wait => {}
+            }
+            tokio::time::resume();
+            let agent = lockstep_api::link::Agent { incarnation, ..FakeAgent::describe("only") };
+            FakeAgent::join_as(leader, agent, vec![(id, PartState::Paused)]).unwrap();
+            leader.farm().clusters.get(&id).is_some_and(Cluster::is_paused)
+        };
+        assert_eq!(Stores::new().term(usize::MAX, work).await, Some(lives));
+    }
+}
