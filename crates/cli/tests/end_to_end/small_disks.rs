@@ -214,12 +214,12 @@ fn nor_does_one_of_inodes_during_which_it_starts_again() {
 #[test]
 fn nor_does_a_long_shortage_cost_a_temporary_farm_one() {
     let scratch = Scratch::new();
-    scratch.write("e.toml", format!("warp = 'off'\n{}", shell("sleep 12; head -c 45M /dev/zero")));
-    let commands = "TMPDIR=$PWD/small lockstep run e.toml --brief & run=$!
+    scratch.write("a.toml", format!("warp = 'off'\n{}", shell("sleep 12"))).write("e.toml", printer("45M"));
+    let commands = "TMPDIR=$PWD/small lockstep run a.toml e.toml -j 1 --brief & run=$!
                     until ls -d small/*/host0/work/clusters/*; do kill -0 $run; sleep 0.1; done
                     head -c 60M /dev/zero > small/filler
                     seen() { ls small/*/host0/work/clusters >> seen; sort -u seen | wc -l; }
-                    until [ $(seen) -gt 2 ]; do kill -0 $run; sleep 0.1; done
+                    until [ $(seen) -gt 3 ]; do kill -0 $run; sleep 0.1; done
                     rm small/filler; wait $run";
     on_a_disk(&scratch, "100M", commands).exits(0);
 }
