@@ -68,13 +68,12 @@ fn has_open_hosts(farm: &Farm, queue: &Queue, open: &Open, count: usize) -> bool
         == count
 }
 
-/// Whether a replica is to be left alone until a drain has moved it.
-pub fn is_leaving(farm: &Farm, queue: &Queue, open: &Open, Cluster { parts, moves, .. }: &Cluster) -> bool {
-    let is_drained = parts.iter().any(|part| farm.hosts[&part.host].record.draining);
-    !moves.targets.is_empty() || is_drained && has_open_hosts(farm, queue, open, parts.len())
+/// Whether a replica is to be left alone until a drain has moved it, or has given it up.
+pub fn is_leaving(farm: &Farm, Cluster { parts, moves, .. }: &Cluster) -> bool {
+    !moves.targets.is_empty() || parts.iter().any(|part| farm.hosts[&part.host].record.draining)
 }
 
-/// Gives up the idle replicas that a drain cannot move or whose hosts have no disk, if other hosts can take their branches.
+/// Gives up the idle replicas that a drain cannot move, and those whose hosts have no disk if other hosts can take their branches.
 ///
 /// A trunk may be what fills its disk. So it leaves a cramped host only once, and is otherwise forked there. It always
 /// leaves a disk that is quite full.
@@ -95,7 +94,7 @@ fn leave_closed_hosts(leader: &Arc<Leader>, farm: &mut Farm, batch: &str, root: 
                 || queue.retries(open.job.root).iter().any(|loss| loss.cause == Cause::HostFault)
         };
         if host.can_work() {
-            drained.extend((can_move && moves.is_stuck && moves.targets.is_empty()).then_some(replica.cluster));
+            drained.extend((moves.is_stuck && moves.targets.is_empty()).then_some(replica.cluster));
         } else if (!host.is_cramped() || can_move && !has_moved())
             && farm.clusters[&replica.cluster].loss.is_none()
             && farm.is_at_rest(name)

@@ -143,7 +143,7 @@ impl<'a> Round<'a> {
     fn use_replica(&mut self, batch: &str, urgency: Urgency) -> bool {
         let (farm, plan, forks) = (&*self.farm, &mut self.plan, &self.forks);
         let mut take = |open: &Open, replica: &Replica| {
-            let step = Step::of(farm, plan, batch, open, replica).filter(|_| replica.activity == Activity::Idle)?;
+            let step = Step::of(farm, plan, open, replica).filter(|_| replica.activity == Activity::Idle)?;
             let is_needed_here = forks.contains_key(&replica.cluster) || open.recording == Recording::Taking;
             ((step.next.0 == replica.at_ns || !is_needed_here)
                 && plan.take_beside(step.processes, &step.hosts, step.needed, urgency))
@@ -177,7 +177,7 @@ impl<'a> Round<'a> {
         }
         for open in queue_of(farm, batch).waiting() {
             for replica in &open.replicas {
-                let step = Step::of(farm, plan, batch, open, replica);
+                let step = Step::of(farm, plan, open, replica);
                 keeps |= step.is_some_and(|step| plan.keep_beside(step.processes, &step.hosts, step.needed));
             }
         }

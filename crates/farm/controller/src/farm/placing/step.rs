@@ -19,14 +19,14 @@ pub struct Step {
 
 impl Step {
     /// There is none if the replica waits for something other than room.
-    pub fn of(farm: &Farm, plan: &Plan, batch: &str, open: &Open, replica: &Replica) -> Option<Self> {
+    pub fn of(farm: &Farm, plan: &Plan, open: &Open, replica: &Replica) -> Option<Self> {
         let cluster =
             farm.clusters.get(&replica.cluster).filter(|cluster| cluster.is_paused() && replica.is_paused())?;
         let (hosts, now) = (cluster.hosts(), Instant::now());
         // Only its own branches can use up a trunk that fills a disk, so they go on one at a time.
         let can_work =
             |host: &String| farm.hosts[host].can_work() || farm.hosts[host].is_cramped() && farm.is_at_rest(host);
-        if is_leaving(farm, farm.batches[batch].queue.as_ref()?, open, cluster) || !hosts.iter().all(can_work) {
+        if is_leaving(farm, cluster) || !hosts.iter().all(can_work) {
             return None;
         }
         let is_fed = |(_, branch)| !hosts.iter().any(|host| plan.would_starve(host, open.starved_bytes(branch, now)));

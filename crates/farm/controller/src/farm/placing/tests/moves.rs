@@ -177,3 +177,21 @@ async fn the_only_host_that_was_lost_brings_a_callers_cluster_back_unless_somebo
         assert_eq!(Stores::new().term(usize::MAX, work).await, Some(lives));
     }
 }
+
+#[tokio::test]
+async fn the_only_host_starts_no_branch_once_it_is_drained() {
+    draining(&Stores::new(), async |leader| {
+        let mut old = FakeAgent::join(leader, "old");
+        submit(leader, BATCH, &[&forking(&[1; 3])], Some(1)).await;
+        pause_trunk(&mut old).await;
+        let copy = serve_fork(&mut old, SECOND_NS, SECOND_NS).await[0];
+        Hosts::of(leader).drain("old", true).unwrap();
+        old.end(copy, passed(1));
+        tokio::select! {
+            _ = old.next_call() => panic!("it is asked to fork"),
+            () = until(|| leader.farm().clusters.is_empty()) => {}
+        }
+        assert_eq!(Batches::of(leader).describe(BATCH).unwrap().queued, 2);
+    })
+    .await;
+}
