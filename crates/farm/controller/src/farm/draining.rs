@@ -191,21 +191,22 @@ impl Farm {
         }
     }
 
-    /// An agent for each part. Those on hosts that are not being drained stay there.
+    /// An agent for each part, if any can leave a drained host. The others stay, and the nearest deadline chooses first.
     fn choose_agents(&mut self, id: ClusterId) -> Option<Vec<Agent>> {
-        let (Self { clusters, hosts, plan, .. }, mut chosen) = (self, Vec::<Agent>::new());
-        let cluster = &clusters[&id];
+        let Self { clusters, hosts, plan, .. } = self;
+        let (cluster, record_of) = (&clusters[&id], |part: &Part| &hosts[&part.host].record);
         let is_unfit = |agent: &&Agent| hosts.get(&agent.name).is_some_and(|host| host.record.agent == **agent);
-        for part in &cluster.parts {
-            let taken = chosen.iter().chain(cluster.moves.unfit.iter().filter(is_unfit));
-            let excluded = taken.map(|agent| agent.name.clone()).chain(cluster.hosts()).collect();
-            let name = match hosts[&part.host].record.draining {
-                true => &plan.place_part(demand_of(cluster, part), excluded, &cluster.moves.shunned)?,
-                false => &part.host,
-            };
-            chosen.push(hosts[name].record.agent.clone());
+        let unfit = cluster.moves.unfit.iter().filter(is_unfit).map(|agent| agent.name.clone());
+        let (mut chosen, mut excluded) = (cluster.hosts(), Vec::from_iter(unfit.chain(cluster.hosts())));
+        let mut leaving = Vec::from_iter(cluster.parts.iter().enumerate().filter(|(_, part)| record_of(part).draining));
+        leaving.sort_by_cached_key(|(_, part)| record_of(part).drain.time_left().unwrap_or(Duration::MAX));
+        for (nth, part) in leaving {
+            if let Some(name) = plan.place_part(demand_of(cluster, part), excluded.clone(), &cluster.moves.shunned) {
+                excluded.push(name.clone());
+                chosen[nth] = name;
+            }
         }
-        Some(chosen)
+        (chosen != cluster.hosts()).then(|| chosen.iter().map(|name| hosts[name].record.agent.clone()).collect())
     }
 
     /// Why a host that is being drained still has a cluster, if a try at moving one has failed.

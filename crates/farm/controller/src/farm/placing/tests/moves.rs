@@ -195,3 +195,20 @@ async fn the_only_host_starts_no_branch_once_it_is_drained() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn of_two_drained_parts_the_one_with_a_deadline_takes_the_only_free_host() {
+    draining(&Stores::new(), async |leader| {
+        let [_patient, mut old, _free] = ["patient", "old", "free"].map(|name| FakeAgent::join(leader, name));
+        let (episode, hosts) = (Arc::new(episode(PLAIN)), vec!["patient".to_owned(), "old".to_owned()]);
+        let (origin, kind) =
+            (Origin::Caller { episode: String::new(), team: <_>::default() }, lockstep_placing::Kind::of(&episode));
+        let mut cluster = Cluster::new(origin, episode, kind, hosts, kind.first_guess);
+        cluster.parts.iter_mut().for_each(|part| part.standing = crate::farm::state::Standing::Held(PartState::Paused));
+        leader.add_cluster(&mut leader.farm(), ClusterId(1), cluster);
+        Hosts::of(leader).drain("patient", true).unwrap();
+        drain_within(leader, 600_000);
+        assert_eq!(next_target(leader, &mut old).await, "free");
+    })
+    .await;
+}
