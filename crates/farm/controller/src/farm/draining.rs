@@ -107,11 +107,9 @@ impl Leader {
             }
             let why = cluster.moves.setback.as_ref().map(|(why, _)| format!(": {why}")).unwrap_or_default();
             let reason = format!("host {name} was drained, and the cluster had not moved by the deadline{why}");
+            farm.note_unmoved(name, id);
             self.fail(farm, id, Loss { was_drained: true, ..Loss::new(Cause::LostHost, reason) });
-            if let Some(host) = farm.hosts.get_mut(name) {
-                host.record.drain.unmoved += 1;
-                self.journal.write(host.save());
-            }
+            self.journal.write(farm.hosts[name].save());
         }
     }
 
@@ -179,6 +177,15 @@ impl Farm {
     fn is_unused(&self, host: &str) -> bool {
         self.clusters.on(host).next().is_none()
             && !self.stranded.values().any(|(record, _)| record.hosts.iter().any(|own| own == host))
+    }
+
+    /// Takes in that a cluster is about to fail with a host, in case somebody waits for that host's drain.
+    pub(super) fn note_unmoved(&mut self, name: &str, id: ClusterId) {
+        let is_news =
+            |it: &Cluster| it.loss.is_none() && !it.is_trunk() && it.part_on(name).is_some_and(|part| !part.is_over());
+        if let Some(host) = self.hosts.get_mut(name).filter(|host| host.record.draining) {
+            host.record.drain.unmoved += usize::from(self.clusters.get(&id).is_some_and(is_news));
+        }
     }
 
     /// Ends the tries at moving a host's clusters whose drain has been undone, or whose new hosts take no more work.

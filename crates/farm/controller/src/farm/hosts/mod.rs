@@ -201,9 +201,7 @@ impl<'a> Hosts<'a> {
         }
         host.unlink();
         (host.record.lost_at_s, host.record.given_up) = (Some(date().as_secs()), false);
-        let saved = host.save();
         self.lose_parts(farm, name, why, may_live);
-        self.leader.journal.write(saved);
     }
 
     /// If the host may live, its callers' clusters go to [limbo].
@@ -213,9 +211,11 @@ impl<'a> Hosts<'a> {
             if may_live && farm.clusters.get(&id).is_some_and(|cluster| cluster.batch().is_none()) {
                 farm.limbo.insert(name.to_owned(), Duration::ZERO);
             } else {
+                farm.note_unmoved(name, id);
                 self.lose_part(farm, id, name, Loss::new(Cause::LostHost, format!("host {name} was lost: {why}")));
             }
         }
+        farm.hosts.get(name).into_iter().for_each(|host| self.leader.journal.write(host.save()));
     }
 
     fn lose_part(self, farm: &mut Farm, id: ClusterId, host: &str, loss: Loss) {

@@ -101,7 +101,7 @@ pub struct Drain {
     /// Set if it is drained only because this incarnation of its agent is stopping.
     pub only_while: Option<u64>,
     pub deadline_ms: Option<u64>,
-    /// How many clusters have failed at the deadline.
+    /// How many clusters have failed at the deadline, or with the host.
     pub unmoved: usize,
     /// How much of that time leaders have seen pass, before `since`. Dates may be wrong.
     spent_ms: u64,

@@ -212,3 +212,17 @@ async fn of_two_drained_parts_the_one_with_a_deadline_takes_the_only_free_host()
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_cluster_that_dies_with_its_agent_during_a_drain_counts_as_unmoved() {
+    placing(&Stores::new(), async |leader| {
+        let mut old = FakeAgent::join(leader, "old");
+        start(leader, &mut old, 0).await;
+        Hosts::of(leader).drain("old", true).unwrap();
+        old.hang_up();
+        let restarted = lockstep_api::link::Agent { incarnation: 2, ..FakeAgent::describe("old") };
+        FakeAgent::join_as(leader, restarted, Vec::new()).unwrap();
+        assert_eq!(Hosts::of(leader).list()[0].unmoved, 1);
+    })
+    .await;
+}
