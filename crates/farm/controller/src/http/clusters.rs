@@ -176,8 +176,9 @@ async fn fork_cluster(
     Json(mut request): Json<ForkRequest>,
 ) -> Reply<Json<Vec<Cluster>>> {
     request.owner = request.owner.map(|owner| leader.owner_of_copies(id, owner, who.team())).transpose()?;
-    let copies = Steering::of(&leader).fork(id, request).await?;
-    leader.await_claim(copies.iter().map(|copy| copy.id).filter(|_| headers.contains_key(CLAIM_HEADER)));
+    let will_claim = headers.contains_key(CLAIM_HEADER);
+    let copies = Steering::of(&leader).fork(id, request, will_claim).await?;
+    leader.await_claim(copies.iter().map(|copy| copy.id).filter(|_| will_claim));
     Ok(Json(copies))
 }
 

@@ -211,7 +211,7 @@ impl<'a> Steering<'a> {
     }
 
     /// The copies are removed if the caller has gone by the time that they exist.
-    pub async fn fork(self, source: ClusterId, request: ForkRequest) -> Result<Vec<api::Cluster>> {
+    pub async fn fork(self, source: ClusterId, request: ForkRequest, will_claim: bool) -> Result<Vec<api::Cluster>> {
         if !(1..=MAX_COPIES).contains(&request.count) {
             return Err(ErrorKind::BadInput.because(format!("a fork makes 1 to {MAX_COPIES} copies")));
         }
@@ -229,6 +229,7 @@ impl<'a> Steering<'a> {
                 Ok(copies.iter().map(|id| api::Cluster { id: *id, source: Some(source), ..status.clone() }).collect())
             });
             if made.is_ok() && !answer.is_closed() {
+                copies.iter().filter(|_| will_claim).for_each(|copy| leader.expect_claim(&mut leader.farm(), *copy));
                 leader.confirm_copies(&copies);
                 // The reply waits for this anyway, and its caller may go meanwhile.
                 tokio::select! {

@@ -338,7 +338,7 @@ async fn a_fork_or_a_start_whose_caller_goes_while_the_store_stalls_leaves_nothi
     let id = placing(&stores, async |leader| start(leader, &mut FakeAgent::join(leader, "a"), 7).await).await;
     let work = async |leader: &Arc<Leader>| {
         let mut agent = FakeAgent::join_as(leader, FakeAgent::describe("a"), vec![(id, PartState::Paused)]).unwrap();
-        let fork = Steering::of(leader).fork(id, ForkRequest { count: 3, paused: true, owner: None });
+        let fork = Steering::of(leader).fork(id, ForkRequest { count: 3, paused: true, owner: None }, false);
         let stall = Duration::from_millis(200);
         let (forked, _) = tokio::join!(tokio::time::timeout(stall, fork), serve_fork(&mut agent, 7, 7));
         assert!(forked.is_err() && tokio::time::timeout(stall, start(leader, &mut agent, 0)).await.is_err());
@@ -482,7 +482,7 @@ async fn a_fork_keeps_all_of_its_copies_or_none_wherever_its_leader_stops() {
         let fork = async |leader: &Arc<Leader>| {
             let parts = vec![(id, PartState::Paused)];
             let mut agent = FakeAgent::join_as(leader, FakeAgent::describe("a"), parts).unwrap();
-            let fork = Steering::of(leader).fork(id, ForkRequest { count: 3, paused: true, owner: None });
+            let fork = Steering::of(leader).fork(id, ForkRequest { count: 3, paused: true, owner: None }, false);
             tokio::join!(fork, serve_fork(&mut agent, 7, 7)).0.unwrap();
             leader.journal.durable().await.unwrap();
         };
@@ -500,7 +500,7 @@ async fn a_fork_fails_if_its_source_went_on_before_it_was_read() {
     let work = async |leader: &Arc<Leader>| {
         let mut agent = FakeAgent::join(leader, "a");
         let id = start(leader, &mut agent, 0).await;
-        let fork = Steering::of(leader).fork(id, ForkRequest { count: 1, paused: true, owner: None });
+        let fork = Steering::of(leader).fork(id, ForkRequest { count: 1, paused: true, owner: None }, false);
         assert!(tokio::join!(fork, serve_fork(&mut agent, 7, 9)).0.is_err());
         assert_eq!(leader.farm().clusters.len(), 1);
     };

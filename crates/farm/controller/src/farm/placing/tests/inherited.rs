@@ -180,3 +180,23 @@ async fn twins_get_the_same_verdicts_from_the_same_boot_at_whichever_commit_the_
         assert!(trunks_inherited > 0);
     }
 }
+
+#[tokio::test]
+async fn the_copies_that_a_later_leader_keeps_await_their_claim() {
+    for writes in 0.. {
+        let stores = Stores::new();
+        let id = placing(&stores, async |leader| start(leader, &mut FakeAgent::join(leader, "a"), 0).await).await;
+        let fork = async |leader: &Arc<Leader>| {
+            let agent = FakeAgent::join_as(leader, FakeAgent::describe("a"), vec![(id, PartState::Paused)]);
+            let (mut agent, request) = (agent.unwrap(), ForkRequest { count: 2, paused: true, owner: None });
+            tokio::join!(Steering::of(leader).fork(id, request, true), serve_fork(&mut agent, 0, 0)).0.unwrap()
+        };
+        let is_whole = stores.term(writes, fork).await.is_some();
+        let count = |farm: &crate::farm::state::Farm| (farm.clusters.len() - 1, farm.unclaimed.len());
+        let (copies, unclaimed) = placing(&stores, async |leader| count(&leader.farm())).await;
+        assert_eq!(copies, unclaimed, "after {writes} writes");
+        if is_whole {
+            return assert_eq!(copies, 2);
+        }
+    }
+}
