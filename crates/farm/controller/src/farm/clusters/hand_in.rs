@@ -44,13 +44,22 @@ impl Leader {
         Ok(self.store_results(id, cluster, write))
     }
 
+    /// An agent takes a conflict as final, so it hears of one only once no later leader can think otherwise.
+    async fn settled(&self, storing: Result<impl Future<Output = Result<()>>>) -> Result<()> {
+        let stored = async { storing?.await }.await;
+        if stored.as_ref().is_err_and(|error| error.kind == ErrorKind::Conflict) {
+            self.journal.can_answer().await?;
+        }
+        stored
+    }
+
     /// Lets a part write by another route.
     pub async fn expect_hand_in(&self, id: ClusterId, part: u16, kind: Upload) -> Result<()> {
-        self.admit(id, part, kind, |cluster| {
+        let admitted = self.admit(id, part, kind, |cluster| {
             cluster.may_write_late = true;
             async { Ok(()) }
-        })?
-        .await
+        });
+        self.settled(admitted).await
     }
 
     /// Stores what a part hands in. It runs to its end even if the agent hangs up, so that it leaves nothing half made.
@@ -67,10 +76,11 @@ impl Leader {
             });
             let (object, is_batchs) = (Object::Part { cluster: id, kind, part }, cluster.batch().is_some());
             async move { objects.put_object(&object, body.boxed(), is_batchs).await }
-        })?;
-        let stored = tokio::spawn(storing).await?;
-        // One that its agent broke off says nothing of the store.
-        if broken.is_cancelled() { stored } else { self.note_storing(id, stored) }
+        });
+        let is_refused = storing.is_err();
+        let stored = self.settled(storing.map(async |storing| tokio::spawn(storing).await?)).await;
+        // One that was refused, or that its agent broke off, says nothing of the store.
+        if broken.is_cancelled() || is_refused { stored } else { self.note_storing(id, stored) }
     }
 
     /// Has a cluster's batch say why its results wait, if they do.

@@ -200,3 +200,16 @@ async fn the_copies_that_a_later_leader_keeps_await_their_claim() {
         }
     }
 }
+
+#[tokio::test]
+async fn output_is_refused_only_for_a_reason_that_the_next_leader_will_know() {
+    let stores = Stores::new();
+    let id = placing(&stores, async |leader| start(leader, &mut FakeAgent::join(leader, "a"), 0).await).await;
+    let answer = async |leader: &Arc<Leader>, patience| {
+        leader.discard(&mut leader.farm(), id, Vec::new());
+        let asked = leader.expect_hand_in(id, 0, lockstep_api::link::Upload::Output);
+        Some(tokio::time::timeout(patience, asked).await.ok()?.unwrap_err().kind)
+    };
+    stores.stalled_term(async |leader| assert_eq!(answer(leader, Duration::from_millis(50)).await, None)).await;
+    assert_eq!(placing(&stores, async |leader| answer(leader, Duration::MAX).await).await, Some(ErrorKind::Conflict));
+}
