@@ -1,5 +1,7 @@
 # Telling a new farm from a missing store
 
+This was not enough, and a first start now [takes a flag](beginning-a-farm.md).
+
 ## The problem
 
 A controller that found nothing began a farm. On a mount point whose disk was late, it [confirmed work that the mount then hid](bugs/batch-on-a-bare-mount-point-is-lost.md).
