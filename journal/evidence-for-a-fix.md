@@ -14,7 +14,7 @@ the code had guessed a moment, a member or a failure, and stated the result as a
 | Give each seed one other plan in turn | Rejected on paper. A bug that shows in 20% of runs would be missed by seven runs one time in five, far above the stated luck |
 | The old rate from one aim; every other plan as a veto, with every seed | Chosen. A veto can only withhold `fixed`, so Fisher's figure stays an upper bound |
 
-Plans that agree to within 1 ms share their runs, so a trial is a tree. There are at most nine plans, and usually two or three where timing is steady.
+Plans that agree to within 1 ms share their runs, so a trial is a tree. There are at most nine plans.
 
 To see all lines near a moment, a run must be told what to look for, so an episode has `cues`. Noting the nearest lines of every shape was passed over, since it grows with the
 number of shapes. Marking where lines had been left out would only have said "cannot tell" for every fault after a heartbeat.
@@ -23,6 +23,16 @@ A wrong guess: one plan that keeps the old members seemed enough. `planted::no_c
 does not say its role and works 35 s later: the last line was a heartbeat, and the landmark went to a replica. Now each landmark is also tried on the old members. That test has 60 changed programs, and none is called fixed. Its twin confirms 12 true fixes of 12.
 
 A run that fails in another way may have stopped before the test in question. Assuming that runners go on would be wrong under `-x`. So it counts only if that failure has been seen in one run with ours.
+
+On real systems, with four cores of a busy machine and one try each:
+
+| failure | released build | this design, in a debug build |
+|---|---|---|
+| `examples/leases/unfenced.toml` against `leases.toml`, 30 runs | 21 to 0, `fixed`, 20 s | the same, 50 s |
+| etcd 3.4.16 against 3.4.23, 20 runs | not run | 5 to 0, `no_verdict`, 25 s |
+
+The second was a sound fix. Its slow flush had been shrunk to 133 ms, and met no flush in 2 old runs and 5 new ones. So runs that only missed a fault are now left out, if the old programs miss it too. It then gave `fixed`, with 6 to 0 in 56 runs.
+No kubeadm episode was retried.
 
 **What is left:** a bug that moves while no line moves with it is called fixed. Nothing in a run shows that. And a true fix that moves a landmark more than 5 s past the last fault gets `no_verdict`, unless the file has a sweep that reaches there.
 

@@ -5,4 +5,4 @@
 - **Cause:** Signs have only the 8th, 16th, 32nd ... line of a shape, and the nearest of those was taken for the cue, 20 s away.
 - **Fix:** Each run notes every line near the next cue, and the new programs also get the unmoved plan. [The design](../evidence-for-a-fix.md) has what was rejected.
 - **Test:** `planted::no_change_that_keeps_a_bug_is_taken_for_a_fix`.
-- **Cost:** The new programs get up to nine plans for each seed. Not measured on a real system.
+- **Cost:** The new programs get up to nine plans for each seed. The design has one measurement.

@@ -5,4 +5,4 @@
 - **Cause:** Any peer's line won if it was 5 s nearer.
 - **Fix:** A peer takes a fault only if it fits the role as well, and each aim is also tried on the old members. A line that is out of reach gives `no_verdict`. [The design](../evidence-for-a-fix.md) has what was rejected.
 - **Test:** `planted::no_change_that_keeps_a_bug_is_taken_for_a_fix`.
-- **Cost:** The new programs get up to nine plans for each seed. Not measured on a real system.
+- **Cost:** The new programs get up to nine plans for each seed. The design has one measurement.

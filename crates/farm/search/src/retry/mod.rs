@@ -192,7 +192,7 @@ impl Retry {
                 Some(missed) if !has_failed => {
                     let (line, at) =
                         (missed.action.to_line(&side.episode.member_names()), format_duration(missed.at_ns));
-                    side.rate.no_verdict += 1;
+                    (side.rate.no_verdict, side.misses) = (side.rate.no_verdict + 1, side.misses + 1);
                     side.rate.no_verdict_reason =
                         Some(format!("the fault `{line}` at {at} came after the verdict, or did nothing"));
                     return;
@@ -299,7 +299,7 @@ impl Retry {
             Conclusion::StillFails
         } else if new.fails_otherwise_than(old) {
             Conclusion::FailsOtherwise
-        } else if after.no_verdict > 0 {
+        } else if new.may_hide_it(old) {
             Conclusion::NoVerdict
         } else if chance > SIGNIFICANCE + ROUNDING
             && could_have_told

@@ -17,6 +17,9 @@ pub struct Side {
     /// With no faults.
     pub episode: Episode,
     pub rate: Rate,
+    /// How many of those with no verdict passed their checks, and only missed a fault.
+    #[serde(default)]
+    pub misses: u32,
     /// One for each of the first ways in which it failed.
     pub failures: Vec<Finding>,
     /// By the places of those.
@@ -35,8 +38,8 @@ pub struct Side {
 
 impl Side {
     pub fn new(episode: Episode) -> Self {
-        let (rate, failures, plans, seen, aims, reaches) = Default::default();
-        Self { episode, rate, failures, plans, seen, aims, reaches }
+        let (rate, misses, failures, plans, seen, aims, reaches) = Default::default();
+        Self { episode, rate, misses, failures, plans, seen, aims, reaches }
     }
 
     /// `is_it` says that the retry is about this one.
@@ -68,6 +71,15 @@ impl Side {
     fn fingerprints(&self) -> BTreeSet<Fingerprint> {
         let listed = self.failures.iter().map(|finding| Fingerprint::within(&self.episode, &finding.failure));
         listed.chain(self.seen.iter().copied()).collect()
+    }
+
+    /// Whether a run with no verdict could hide the failure. A short fault may find nothing to act on by chance, so misses
+    /// cannot if the old programs had some too, and these met their faults at least half as often.
+    pub fn may_hide_it(&self, old: &Self) -> bool {
+        let met = |side: &Self| side.rate.runs() - side.misses;
+        let are_usual =
+            old.misses > 0 && 2 * met(self) * old.rate.runs() >= met(old) * self.rate.runs() && met(self) > 0;
+        self.rate.no_verdict > if are_usual { self.misses } else { 0 }
     }
 
     pub fn fails_otherwise_than(&self, old: &Self) -> bool {

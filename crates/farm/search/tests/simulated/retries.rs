@@ -179,3 +179,23 @@ fn the_loss_of_a_zone_follows_the_leader_as_a_whole() {
     let Retried { before, conclusion, .. } = farm.finish(run).retry.unwrap();
     assert_eq!((before.failed, conclusion), (20, Conclusion::Fixed));
 }
+
+#[test]
+fn a_fault_that_now_and_then_does_nothing_before_and_after_hides_no_fix() {
+    let missing = |ladder: Ladder, one_in: u64| {
+        move |episode: &Episode| {
+            let misses = episode.seed.unwrap().is_multiple_of(one_in);
+            let mut record = if misses { MENDED } else { ladder }.run(episode);
+            for Fault { at_ns, action, .. } in episode.faults.iter().take(misses.into()) {
+                let idle = IdleFault { at_ns: *at_ns, action: action.name().to_owned() };
+                record.members[usize::from(action.member().unwrap())].idle_faults.push(idle);
+            }
+            record
+        }
+    };
+    for (before, after, conclusion) in
+        [(4, 4, Conclusion::Fixed), (4, 1, Conclusion::NoVerdict), (u64::MAX, 4, Conclusion::NoVerdict)]
+    {
+        assert_eq!(retry(missing(BROKEN, before), missing(MENDED, after)).conclusion, conclusion);
+    }
+}
