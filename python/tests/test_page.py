@@ -7,8 +7,9 @@ import shutil
 import signal
 import socket
 import subprocess
+import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -315,3 +316,146 @@ def test_browsers_get_the_operators_certificate(by_proxy: bool, tmp_path: Path, 
                 expect(page.locator("main")).to_contain_text("No host has joined")
             finally:
                 proxy.terminate()
+
+
+def write(site: Site, name: str, script: str, keys: str = "", member: str = "m") -> str:
+    text = f"{keys}\n[[member]]\nname = '{member}'\nverdict = true\ncommand = ['sh', '-c', '{script}']"
+    (site.folder / f"{name}.toml").write_text(text)
+    return f"{name}.toml"
+
+
+def slow(site: Site) -> str:
+    return write(site, "slow", "echo hello; sleep 30m", "warp = 'off'")
+
+
+def test_what_tested_nothing_is_not_green(site: Site, page: Page) -> None:
+    keys = "sweep = [{ count = 2, actions = ['signal'], processes = ['absent'] }]"
+    file = write(site, "idle", "sleep 60", keys + "\n[[member]]\nname = 'n'\ncommand = ['sleep', '1h']")
+    site.lockstep("run", file, "--batch", "untried")
+    site.lockstep("search", file, "--batch", "vain", "--for", "1h", "--detach")
+    site.open(page, "/batches/vain")
+    expect(page.locator("#summary")).to_contain_text("missed a fault")
+    site.lockstep("cancel", "vain")
+    expect(page.locator("h1")).to_have_text("vain cancelled")
+    expect(page.locator("#summary")).not_to_contain_text("still running")
+    for path, word in [
+        ("/batches/untried", "absent"),
+        ("/batches/untried/episodes", "untried"),
+        ("/history?q=untried", "incomplete"),
+    ]:
+        page.goto(site.ready["server"] + path)
+        expect(page.locator("main")).to_contain_text(word)
+        assert page.locator(".good").count() == 0
+
+
+def test_a_batch_says_what_it_waits_behind_and_is_not_green_once_cancelled(tmp_path: Path, page: Page) -> None:
+    with up(tmp_path, "--hosts=2") as site:
+        token = site.json("token", "create", "--team", "small", "--max-cores", "1")["token"]
+        site.lockstep("run", write(site, "ok", "true"), slow(site), "-j1", "--repeat=3", "--batch=half", "--detach")
+        site.open(page, "/batches/half/episodes")
+        expect(page.locator("tbody th")).to_have_text(["ok-0"])
+        site.lockstep("run", slow(site), "--repeat=2", "--batch=capped", "--detach", token=token)
+        with page.context.new_page() as other:
+            other.goto(site.ready["server"] + "/batches")
+            expect(other.locator("tbody small")).to_contain_text(["is capped at 1", "--jobs allows 1"])
+        assert "--jobs allows 1" in site.lockstep("batches").stdout
+        site.lockstep("cancel", "half")
+        expect(page.locator("tbody th")).to_have_text(["ok-0", "slow-0"])
+        page.goto(site.ready["server"] + "/history")
+        expect(page.locator("#episodes tr")).to_have_text(["Episodes", "slow?", "ok…"])
+        expect(page.locator("thead .badge")).to_have_text("cancelled")
+
+        page.get_by_role("button", name="Sign out").click()
+        page.get_by_label("Token").wait_for()
+        site.open(page, "/", site.json("token", "create", "--team", "onlookers", "--can", "read")["token"])
+        cores = json.loads(site.lockstep("hosts", "--json").stdout.splitlines()[0])["cores"]
+        expect(page.locator(".tile")).to_contain_text([f" of {cores}cores", "1clusters running", "0your team's"])
+
+
+def test_a_log_is_searched_as_it_is_shown_and_fits_a_phone(site: Site, page: Page) -> None:
+    cause = "the follower has lost a write that its leader had acknowledged before the election"
+    script = f'printf "\\033[31merror\\033[0m: {cause}\\n"; exit 1'
+    report = site.json("run", write(site, "red", script, member="replica-in-the-eastern-zone-of-two"), "--batch=red")
+    site.open(page, report["page"] + "?find=error: the")
+    expect(page.locator("mark")).to_have_text(["error: the"])
+    page.set_viewport_size({"width": 390, "height": 800})
+    assert page.locator("#lines samp").evaluate("it => it.clientWidth") > 130
+    page.goto(report["page"] + "?find=31m")
+    expect(page.locator("#lines > div")).to_have_count(0)
+    page.goto(site.ready["server"] + "/history?q=red@operator")
+    assert page.get_by_role("rowheader", name=cause).evaluate("it => it.scrollWidth <= it.clientWidth")
+
+
+def test_a_replay_is_no_recurrence_and_no_reader_is_offered_one(site: Site, page: Page) -> None:
+    id = failure_of(site, "wed")
+    site.lockstep("replay", id, "--out", "replayed")
+    reader = site.json("token", "create", "--team", "readers", "--can", "read,read-all")["token"]
+    site.open(page, f"/history?q={id}", reader)
+    expect(page.locator("thead .badge")).to_have_text("replay")
+    expect(page.locator("#causes .cell")).to_have_class("cell faint")
+    page.goto(f"{site.ready['server']}/episodes/{id}")
+    expect(page.locator(".command code")).to_have_text([f"lockstep collect {id}"])
+
+
+def test_filters_take_the_names_in_view_and_a_typo_costs_no_view(site: Site, page: Page) -> None:
+    site.lockstep("run", write(site, "ok", "true"), "--repeat=4", "--batch=night-2")
+    site.open(page, "/batches/night-2/episodes?name=ok-3")
+    expect(page.locator("tbody th")).to_have_text(["ok-3"])
+    page.goto(site.ready["server"] + "/batches?q=night-2@operator")
+    expect(page.locator("tbody th")).to_have_text(["night-2"])
+    page.goto(site.ready["server"] + "/batches/tue?against=wde")
+    expect(page.locator("h1")).to_have_text("tue failed")
+    expect(page.get_by_role("alert")).to_contain_text("no batch wde")
+    page.goto(site.ready["server"] + "/batch/tue")
+    expect(page.locator("h1")).to_have_text("Not found")
+    assert httpx.get(site.ready["server"] + "/v1/batch").json()["kind"] == "not_found"
+
+
+def test_an_attempt_that_is_lost_stays_in_view_and_leads_to_the_next(tmp_path: Path, page: Page) -> None:
+    with up(tmp_path) as site:
+        site.lockstep("run", slow(site), "--batch=b", "--detach")
+        site.open(page, "/batches/b")
+        page.locator("#running a").click()
+        expect(page.locator("#lines samp")).to_have_text(["hello"])
+        os.kill(site.json("hosts")["pid"], signal.SIGKILL)
+        expect(page.get_by_role("alert")).to_contain_text("is run again in b")
+        expect(page.locator("h1, #lines samp")).to_have_text(["slow", "hello"])
+
+
+def test_an_ended_batch_tells_of_an_outage_and_of_its_expiry(tmp_path: Path, page: Page) -> None:
+    listen = f"--listen=127.82.{os.getpid() // 250 % 250}.{os.getpid() % 250 + 1}:0"
+    with up(tmp_path, listen) as site:
+        site.lockstep("run", write(site, "ok", "true"), "--batch=b")
+        site.open(page, "/batches/b")
+    expect(page.get_by_role("alert")).to_contain_text("does not answer")
+    with up(tmp_path, listen, "--retention=1s") as again:
+        assert again.ready["server"] == site.ready["server"]
+        expect(page.get_by_role("alert")).to_have_count(0)
+        deadline = time.monotonic() + 120
+        while again.lockstep("batches", "--json").stdout and time.monotonic() < deadline:
+            time.sleep(0.1)
+        page.reload()
+        expect(page.locator("main")).to_contain_text("may have expired")
+
+
+def test_a_followers_page_outlasts_a_change_of_leader(tmp_path: Path, page: Page) -> None:
+    host, token = f"127.83.{os.getpid() // 250 % 250}.{os.getpid() % 250 + 1}", os.urandom(16).hex()
+    env = os.environ | {"XDG_STATE_HOME": str(tmp_path), "LOCKSTEP_TOKEN": token}
+    (tmp_path / "objects").mkdir()
+    with ExitStack() as nodes:
+
+        def controller(port: int) -> subprocess.Popen[bytes]:
+            command = ["lockstep", "controller", f"--listen={host}:{port}", f"--objects={tmp_path}/objects"]
+            process = nodes.enter_context(subprocess.Popen(command, env=env))
+            nodes.callback(process.kill)
+            subprocess.run(["curl", "-sf", "--retry", "8", "--retry-connrefused", f"{host}:{port}/readyz"], check=True)
+            return process
+
+        leader, _ = controller(7480), controller(7481)
+        site = Site(tmp_path, {"server": f"http://{host}:7481", "token": token})
+        site.lockstep("run", slow(site), "--batch=b", "--detach")
+        site.open(page, "/batches/b")
+        expect(page.locator("h1")).to_have_text("b running")
+        leader.kill()
+        site.lockstep("cancel", "b")
+        expect(page.locator("h1")).to_have_text("b cancelled")

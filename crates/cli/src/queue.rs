@@ -72,7 +72,7 @@ impl Command {
                         let found = client.batch(&batch).await?;
                         let state =
                             if found.state == BatchState::Running { BatchState::Cancelled } else { found.state };
-                        Batch { state, queued: 0, waiting_for: None, ..found }
+                        Batch { state, queued: 0, waiting_for: None, behind: None, ..found }
                     }
                     cancelled => cancelled?,
                 };
@@ -124,7 +124,7 @@ fn print_batches(printer: Printer, batches: &[Batch]) -> Result<()> {
                   TEAM\tSUBMITTED\tTOOK\tLABELS";
     printer.rows(batches, header, |batch| {
         let Batch { id, team, queued, running, passed, failed, timed_out, cluster_failed, incomplete, .. } = batch;
-        let remark = batch.waiting_for.as_ref().or(batch.untested.first()).map(String::as_str);
+        let remark = batch.why_waiting().or(batch.untested.first()).map(String::as_str);
         let untried = (batch.untried > 0).then(|| format!("{} more missed a fault", batch.untried));
         let remark = remark.or(batch.cancelled_by.map(|by| by.reason())).or(untried.as_deref()).unwrap_or("");
         let (state, remark) = (word(batch.state), crate::print::harmless(remark));

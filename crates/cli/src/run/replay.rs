@@ -111,7 +111,10 @@ impl Replay {
             stream::iter(uploads).buffer_unordered(UPLOADS_AT_ONCE).try_collect::<()>().await
         };
         interrupt.or(upload.err_into()).await?;
-        let label = ("replay".to_owned(), self.source.file_name().unwrap_or_default().display().to_string());
+        let label = (
+            lockstep_api::Batch::REPLAY_LABEL.to_owned(),
+            self.source.file_name().unwrap_or_default().display().to_string(),
+        );
         let submission = Submission { labels: [label].into(), ..Submission::of(episodes) };
         let (batch, episodes) = (submit(client, None, &submission, interrupt).await?, &submission.episodes);
         Collection {

@@ -168,6 +168,9 @@ pub struct Batch {
     pub namesakes: Vec<u32>,
     /// Why nothing is starting, if the reason is not just that the farm is busy.
     pub waiting_for: Option<String>,
+    /// Otherwise what its queued episodes wait behind: its `jobs`, its team's cap or other work.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub behind: Option<String>,
     #[serde(default)]
     pub labels: BTreeMap<String, String>,
     /// As in `2027-01-05T12:00:00Z`.
@@ -181,6 +184,13 @@ pub struct Batch {
 }
 
 impl Batch {
+    /// The label that says what a batch replays.
+    pub const REPLAY_LABEL: &str = "replay";
+
+    pub fn why_waiting(&self) -> Option<&String> {
+        self.waiting_for.as_ref().or(self.behind.as_ref())
+    }
+
     /// The seconds from its submission to its end.
     pub fn took_s(&self) -> Option<u64> {
         let date_s = |date| Some(lockstep_episode::units::parse_date(date).ok()? / 1_000_000_000);

@@ -11,6 +11,7 @@ const sleep = (ms) => new Promise((wake) => setTimeout(wake, ms));
 
 /**
  * Gives a view, or nothing while the farm is down. Any other refusal, or the form to sign in, is shown in place of this page.
+ * A run that has gone stays in view, since nothing else has its log.
  * @param {string} address
  */
 async function load(address) {
@@ -18,6 +19,13 @@ async function load(address) {
     const reply = await fetch(address, { signal: AbortSignal.timeout(PATIENCE_MS) });
     const view = new DOMParser().parseFromString(await reply.text(), "text/html");
     if (reply.ok && !view.getElementById("token")) return view;
+    const gone = document.getElementById("gone");
+    if (reply.status === 404 && gone) {
+      gone.hidden = false;
+      for (const part of document.querySelectorAll("h1 .badge, .command")) part.remove();
+      for (const part of document.querySelectorAll("[data-live]")) part.removeAttribute("data-live");
+      return view;
+    }
     if (reply.status < 500) location.reload();
   } catch {
     // The caller says that the farm is down.
@@ -51,14 +59,14 @@ function replace(old, fresh) {
   if (heir instanceof HTMLElement) heir.focus({ preventScroll: true });
 }
 
-/** A view that is slow to make is asked for less often. */
+/** A view that is slow to make is asked for less often. One that cannot change only asks whether the farm is up. */
 async function keepFresh() {
   let tookMs = 0;
-  while (document.querySelector("[data-live], [data-retry]")) {
+  while (document.querySelector("footer, [data-retry]")) {
     await sleep(Math.max(REFRESH_MS, 10 * tookMs));
     if (document.hidden) continue;
     const began = performance.now();
-    const fresh = await load(location.href);
+    const fresh = await load(document.querySelector("[data-live], [data-retry]") ? location.href : "/alive");
     tookMs = fresh ? performance.now() - began : 0;
     if (document.querySelector("[data-retry]")) {
       if (fresh) location.reload();

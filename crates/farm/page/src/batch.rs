@@ -4,13 +4,13 @@ use crate::{
     Tally, Viewer, episodes,
     frame::Tab,
     history, links,
-    parts::{card, command, count_cell, empty, labels, pager, state, table, tile},
+    parts::{card, command, count_cell, empty, is_live, labels, pager, state, table, tile},
     search,
 };
 use indicatif::HumanCount;
 use itertools::Itertools;
 use lockstep_api::{
-    Batch, BatchState, Cluster, FailureGroup, FailureKind, SearchStatus,
+    Batch, Cluster, FailureGroup, FailureKind, SearchStatus,
     text::{counted, nanoseconds, percent, whole_seconds},
     word,
 };
@@ -34,11 +34,14 @@ pub struct Details {
     /// Those that have run for longest.
     pub running: Vec<Cluster>,
     pub search: Option<SearchStatus>,
+    /// The batch that it was to be compared with does not exist.
+    pub lacks_other: bool,
 }
 
 pub fn view(viewer: &Viewer, query: &Query, details: &Details) -> Markup {
     let Details { batch, running, search, .. } = details;
-    let (name, is_live) = (viewer.batch_name(&batch.id), batch.state == BatchState::Running || batch.running > 0);
+    let (name, is_live) = (viewer.batch_name(&batch.id), is_live(batch));
+    let reason = batch.conclusion.as_ref().and_then(|conclusion| conclusion.reason.as_ref());
     let main = html! {
         div #summary data-live[is_live] {
             div.heading {
@@ -50,8 +53,9 @@ pub fn view(viewer: &Viewer, query: &Query, details: &Details) -> Markup {
                 @if let Some(took_s) = batch.took_s() { ", and took " (whole_seconds(took_s)) }
                 ". " (labels(batch))
             }
-            @if let Some(why) = &batch.waiting_for { p.notice.unsure { "Waiting: " (why) } }
+            @if let Some(why) = batch.why_waiting() { p.notice.unsure { "Waiting: " (why) } }
             @for why in batch.untested.iter().take(EPISODES_SHOWN) { p.notice.unsure { (why) } }
+            @if let Some(why) = reason.filter(|why| !batch.untested.contains(why)) { p.notice.unsure { (why) } }
             @if let Some(status) = search { (search::report(status)) } @else { (progress(batch)) }
         }
         @if search.is_none() { (verdicts(viewer, query, details, is_live)) }
@@ -82,7 +86,7 @@ fn progress(batch: &Batch) -> Markup {
 fn verdicts(
     viewer: &Viewer,
     query: &Query,
-    Details { batch, causes, episodes, .. }: &Details,
+    Details { batch, causes, episodes, lacks_other, .. }: &Details,
     is_live: bool,
 ) -> Markup {
     let history = history::Query { team: Some(batch.team.clone()), ..<_>::default() };
@@ -94,6 +98,9 @@ fn verdicts(
                     input type="search" name="against" value=[&query.against] aria-label="Compare with a batch" placeholder="all earlier batches";
                     button { "Compare" }
                 }
+            }
+            @if let Some(name) = query.against.as_ref().filter(|_| *lacks_other) {
+                p.notice.unsure role="alert" { "There is no batch " (name) ", so this compares with all earlier ones." }
             }
             div #causes data-live[is_live] {
                 @if causes.is_empty() {

@@ -29,11 +29,16 @@ pub struct List {
 
 /// Each word must be `running`, the batch's `@TEAM`, how one of its labels begins, or in its name or a label's value.
 pub fn matches(words: &str, key: &str, state: BatchState, labels: &BTreeMap<String, String>) -> bool {
+    // A name may be as a view has it: shortened, or with its team.
+    let is_in_name = |word: &str| {
+        let (name, team) = word.split_once('@').map_or((word, None), |(name, team)| (name, Some(team)));
+        key.contains(name.trim_end_matches('…')) && team.is_none_or(|team| Team::of_batch(key).as_str() == team)
+    };
     words.split_whitespace().all(|word| match (word.strip_prefix('@'), word.split_once('=')) {
         (Some(team), _) => Team::of_batch(key).as_str() == team,
         (_, Some((name, start))) => labels.get(name).is_some_and(|value| value.starts_with(start)),
         _ if word == "running" && state == BatchState::Running => true,
-        _ => key.contains(word) || labels.values().any(|value| value.contains(word)),
+        _ => is_in_name(word) || labels.values().any(|value| value.contains(word)),
     })
 }
 
@@ -73,7 +78,7 @@ pub(crate) fn rows(viewer: &Viewer, batches: &[Batch]) -> Markup {
             tr {
                 th.batch scope="row" {
                     (viewer.batch_link(&batch.id)) " " (labels(batch))
-                    @if let Some(why) = &batch.waiting_for { small { "Waiting: " (why) } }
+                    @if let Some(why) = batch.why_waiting() { small { "Waiting: " (why) } }
                 }
                 td { (state(batch)) }
                 @if batch.search.is_some() {

@@ -27,19 +27,31 @@ pub struct Episode {
     pub files: Vec<(String, u64)>,
     /// The members whose files went with their host.
     pub lost: Vec<String>,
+    /// The viewer has the right to.
+    pub may_replay: bool,
 }
 
-pub fn view(viewer: &Viewer, query: &log::Query, Episode { status, record, log, files, lost }: &Episode) -> Markup {
+pub fn view(
+    viewer: &Viewer,
+    query: &log::Query,
+    Episode { status, record, log, files, lost, may_replay }: &Episode,
+) -> Markup {
     let (id, is_live) = (status.id, status.report.is_none());
     let report =
         status.report.clone().unwrap_or_else(|| Report::new(String::new(), record, <_>::default(), Vec::new()));
     let members = status.members.iter().sorted_by_key(|(_, member)| member.index).map(|(name, _)| name).collect_vec();
     let main = html! {
         @if let Some(key) = &status.batch { p.crumbs { (viewer.batch_link(key)) } }
+        @if is_live {
+            p #gone .notice.unsure role="alert" hidden {
+                "The farm no longer has this run, and this is what it last said. "
+                @if let Some(key) = &status.batch { "An attempt that is lost is run again in " (viewer.batch_link(key)) "." }
+            }
+        }
         div #summary data-live[is_live] {
             div.heading {
                 h1 { (status.name) " " @if is_live { span.badge.active { (word(status.state)) } } @else { (outcome(report.outcome)) } }
-                @if report.not_replayable.is_none() { (command(&format!("lockstep replay {id}"))) }
+                @if *may_replay && report.not_replayable.is_none() { (command(&format!("lockstep replay {id}"))) }
                 (command(&format!("lockstep {} {id}", if is_live { "logs --follow" } else { "collect" })))
             }
             p.facts {

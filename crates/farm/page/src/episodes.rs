@@ -5,7 +5,7 @@ use crate::{
     batch::cause_words,
     frame::Tab,
     links,
-    parts::{empty, outcome, pager, table},
+    parts::{empty, is_live, outcome, pager, table},
 };
 use lockstep_api::{Batch, ClusterId, FailureKind, Outcome, word};
 use maud::{Markup, html};
@@ -68,7 +68,7 @@ pub fn view(viewer: &Viewer, query: &Query, batch: &Batch, rows: &[Row]) -> Mark
                 button { "Filter" }
             }
         }
-        section.card {
+        section.card #verdicts data-live[is_live(batch)] {
             @if rows.is_empty() { (empty("No verdict matches.")) } @else { (table(&["Episode", "Outcome", "Cause", "Id"], shown)) }
             (pager([("First", query.from.map(|_| page(None))), ("Next", rows.get(SHOWN).map(|next| page(Some(next.seq))))]))
         }

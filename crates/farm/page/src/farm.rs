@@ -15,16 +15,22 @@ const HOSTS_SHOWN: usize = 12;
 
 pub struct Farm {
     pub hosts: Vec<Host>,
+    pub cores: usize,
+    /// Of all teams.
+    pub clusters: u64,
+    /// Otherwise the rest is of the viewer's team alone.
+    pub sees_all: bool,
     pub teams: Vec<TeamStatus>,
     /// The newest of each.
     pub running: batches::List,
     pub ended: batches::List,
 }
 
-pub fn view(viewer: &Viewer, Farm { hosts, teams, running, ended }: &Farm) -> Markup {
+pub fn view(viewer: &Viewer, farm: &Farm) -> Markup {
+    let &Farm { ref hosts, cores, clusters, sees_all, ref teams, ref running, ref ended } = farm;
     let up = || hosts.iter().filter(|host| matches!(host.state, HostState::Up | HostState::Draining));
-    let (cores, busy) = up().fold((0, 0.0), |(cores, busy), host| (cores + host.cores, busy + host.busy_cores));
-    let sum = |count: fn(&TeamStatus) -> u64| HumanCount(teams.iter().map(count).sum());
+    let busy = up().fold(0.0, |busy, host| busy + host.busy_cores).min(cores as f64);
+    let queued = HumanCount(teams.iter().map(|team| team.queued).sum());
     let list = |title, batches: &[Batch], more: Option<&str>| {
         card(title, html! { (batches::rows(viewer, batches)) (pager([("See all", more.map(str::to_owned))])) })
     };
@@ -34,8 +40,8 @@ pub fn view(viewer: &Viewer, Farm { hosts, teams, running, ended }: &Farm) -> Ma
             div.tiles {
                 (tile(format_args!("{} of {}", up().count(), hosts.len()), "hosts up", if up().count() < hosts.len().max(1) { "unsure" } else { "" }))
                 (tile(format_args!("{busy:.0} of {}", HumanCount(cores as u64)), "cores busy", ""))
-                (tile(sum(|team| team.clusters), "clusters running", ""))
-                (tile(sum(|team| team.queued), "episodes queued", ""))
+                (tile(HumanCount(clusters), "clusters running", ""))
+                (tile(queued, if sees_all { "episodes queued" } else { "your team's episodes queued" }, ""))
             }
             @if !running.batches.is_empty() {
                 (list("Running", &running.batches, running.has_more.then_some("/batches?q=running")))

@@ -109,7 +109,10 @@ pub fn sign_in(next: &str, refusal: Option<&str>) -> Markup {
 pub fn error(error: &Error) -> Markup {
     let (title, help) = match error.kind {
         ErrorKind::Unavailable => ("The farm is not answering", "This page loads by itself once it does."),
-        ErrorKind::NotFound => ("Not found", "It may have expired or been deleted, or belong to another team."),
+        ErrorKind::NotFound => (
+            "Not found",
+            "It may have expired or been deleted, or belong to another team. An attempt that was lost runs again under a new id.",
+        ),
         ErrorKind::Forbidden => ("This token cannot see that", "Sign out, and use another."),
         ErrorKind::BadInput => ("That cannot be shown", "Go back, and change what you asked for."),
         _ => ("That cannot be shown", "The farm's operator may know more."),

@@ -6,7 +6,7 @@ use crate::{
     batches, episodes,
     frame::Tab,
     links,
-    parts::{empty, pager},
+    parts::{empty, pager, state},
 };
 use indicatif::HumanCount;
 use itertools::Itertools;
@@ -95,6 +95,11 @@ impl Column {
         self.causes.iter().map(|group| (Fingerprint::of(&group.failure), group)).collect()
     }
 
+    /// Its failures are an earlier batch's over again.
+    fn is_replay(&self) -> bool {
+        self.batch.labels.contains_key(Batch::REPLAY_LABEL)
+    }
+
     fn heading(&self, viewer: &Viewer) -> Markup {
         let labels = self.batch.labels.iter().map(|(name, value)| format!("{name}={value}"));
         let about = [viewer.team.batch_id(&self.batch.id), self.batch.submitted_at.clone()].into_iter().chain(labels);
@@ -104,6 +109,7 @@ impl Column {
                 a href=(links::batch(&self.batch)) { (name.split('@').next().unwrap_or_default()) }
                 @if let Some(commit) = self.batch.labels.get("commit") { small { (String::from_iter(commit.chars().take(7))) } }
                 small { (self.lack.clone().unwrap_or_else(|| self.batch.submitted_at.get(5..16).unwrap_or_default().replace('T', " "))) }
+                small { @if self.is_replay() { span.badge { "replay" } } @else { (state(&self.batch)) } }
             }
         }
     }
@@ -112,10 +118,12 @@ impl Column {
         let Some(tally) = self.episodes.get(name) else { return html! { td {} } };
         let (class, text) = match (tally.failed, tally.runs()) {
             (0, runs) if tally.passed < runs => ("unsure", "?".to_owned()),
+            (0, _) if self.batch.verdicts() < self.batch.episodes => ("faint", "…".to_owned()),
             (0, _) => ("good", "✓".to_owned()),
             (failed, runs) if failed == runs => ("bad solid", "✕".to_owned()),
             (failed, runs) => ("bad", percent(failed as f64 / runs as f64)),
         };
+        let class = if self.is_replay() { "faint" } else { class };
         let words = format!("{} passed, {} failed, {} with no verdict", tally.passed, tally.failed, tally.undecided);
         let words = if tally.untried > 0 { format!("{words}, {} missed a fault", tally.untried) } else { words };
         html! { td { a class={ "cell " (class) } href=(tally.link(&self.batch, name)) title=(words) aria-label=(words) { (text) } } }
@@ -146,7 +154,7 @@ pub fn view(viewer: &Viewer, query: &Query, History { team, teams, columns, has_
             }
         }
         @if names.is_empty() { (empty("There are no verdicts to show.")) }
-        p.legend { span { "✓ all passed" } span { "% the share that failed" } span { "✕ all failed" } span { "? some got no verdict, or missed a fault" } span { "Times are in UTC." } }
+        p.legend { span { "✓ all passed" } span { "… passed so far, in a batch that lacks verdicts" } span { "% the share that failed" } span { "✕ all failed" } span { "? some got no verdict, or missed a fault" } span { "Times are in UTC." } }
     };
     let main = html! {
         div.heading {
@@ -181,7 +189,7 @@ fn cause_row(columns: &[Column], groups: &[Option<&FailureGroup>]) -> Markup {
                 td {
                     @if let Some(group) = group {
                         @let all = episodes::Query { cause: Some(group.signature.clone()), ..<_>::default() };
-                        a.cell.bad href=(all.link(&column.batch)) title={ (percent(group.rate)) " of its episodes" } { (HumanCount(group.count)) }
+                        a.cell.(if column.is_replay() { "faint" } else { "bad" }) href=(all.link(&column.batch)) title={ (percent(group.rate)) " of its episodes" } { (HumanCount(group.count)) }
                     }
                 }
             }

@@ -9,12 +9,13 @@ use lockstep_api::{ClusterId, ErrorKind, Result};
 use lockstep_episode::units::parse_duration;
 use lockstep_record::{
     EventKind, Record,
-    output::{Line, Stream},
+    output::{Line, Stream, uncoloured},
     seek::Position,
 };
 use maud::{Markup, html};
 use regex::bytes::{Regex, RegexBuilder};
 use serde::{Deserialize, Serialize};
+use std::borrow::Cow;
 
 pub const LINES_SHOWN: usize = 200;
 const MAX_FIND_BYTES: usize = 500;
@@ -148,7 +149,7 @@ fn lines(id: ClusterId, query: &Query, members: &[&String], record: &Record, pag
             div.stderr[line.stream == Stream::Stderr].wanted[wanted == Some(*at)] {
                 a href=(Query { around: place(*at), ..plain.clone() }.link(id)) tabindex=[pattern.is_none().then_some(-1)] { (stamp(at.at_ns)) }
                 b class={ "hue" (at.member % 6) } { (members.get(usize::from(at.member)).map_or("", |name| name.as_str())) }
-                samp { (marked(&line.text, pattern.as_ref())) }
+                samp { (marked(&visible(&line.text), pattern.as_ref())) }
             }
         };
         (*at, row)
@@ -179,13 +180,18 @@ fn lines(id: ClusterId, query: &Query, members: &[&String], record: &Record, pag
     }
 }
 
+/// What is shown of a line, and so what is searched.
+pub fn visible(text: &[u8]) -> Cow<'_, [u8]> {
+    if text.contains(&b'\x1b') { uncoloured(text).into_bytes().into() } else { text.into() }
+}
+
 fn marked(text: &[u8], pattern: Option<&Regex>) -> Markup {
     const MARKS: usize = 20;
     let found = Vec::from_iter(pattern.into_iter().flat_map(|pattern| pattern.find_iter(text)).take(MARKS));
     let edges = [0].into_iter().chain(found.iter().flat_map(|found| [found.start(), found.end()])).chain([text.len()]);
     html! {
         @for (nth, (start, end)) in edges.tuple_windows().enumerate() {
-            @let piece = lockstep_record::output::uncoloured(&text[start..end]);
+            @let piece = String::from_utf8_lossy(&text[start..end]);
             @if nth % 2 == 1 { mark { (piece) } } @else { (piece) }
         }
     }

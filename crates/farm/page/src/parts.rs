@@ -122,6 +122,11 @@ pub fn outcome(outcome: Outcome) -> Markup {
     html! { span.badge.(class) { (word(outcome)) } }
 }
 
+/// A cancelled batch has ended only once its clusters have.
+pub fn is_live(batch: &Batch) -> bool {
+    batch.state == BatchState::Running || batch.running > 0
+}
+
 pub fn state(batch: &Batch) -> Markup {
     let is_shrink = batch.search.is_some_and(|search| search.goal == Goal::Shrink);
     let (class, name) = match batch.conclusion.as_ref().map(|conclusion| conclusion.result) {
@@ -129,6 +134,7 @@ pub fn state(batch: &Batch) -> Markup {
         None => ("", word(batch.state)),
         // It has done its job, which says nothing good of the program.
         Some(BatchResult::Passed) if is_shrink => ("", word(batch.state)),
+        Some(BatchResult::Incomplete) if batch.state == BatchState::Cancelled => ("", word(batch.state)),
         Some(result @ BatchResult::Passed) => ("good", word(result)),
         Some(result @ BatchResult::Failed) => ("bad", word(result)),
         Some(result @ (BatchResult::Incomplete | BatchResult::Undecided)) => ("unsure", word(result)),

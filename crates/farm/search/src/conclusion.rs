@@ -14,7 +14,8 @@ pub fn conclude(status: &SearchStatus, state: BatchState) -> BatchConclusion {
     match (&status.retry, &status.last_loss) {
         _ if found && is_search => Failed.into(),
         (Some(Retried { conclusion: Conclusion::StillFails | Conclusion::FailsOtherwise, .. }), _) => Failed.into(),
-        _ if state != BatchState::Finished => Cancelled.because("it was cancelled or is still running"),
+        _ if state == BatchState::Cancelled => Cancelled.because("it was cancelled"),
+        _ if state == BatchState::Running => Cancelled.because("it is still running"),
         (Some(Retried { conclusion: Conclusion::Fixed, .. }), _) => Passed.into(),
         (Some(retried), _) => unsure(&conclusion(retried)),
         _ if found => Passed.into(),

@@ -31,7 +31,7 @@ impl Batches<'_> {
         let newest = farm.batches.iter().filter(is_chosen).k_largest_by_key(most, |(_, it)| it.record.submitted_at_ns);
         let has_more = newest.len() > places.end;
         let page = newest.take(places.end).skip(places.start);
-        List { batches: page.filter_map(|(key, batch)| batch.describe_committed(key)).collect(), has_more }
+        List { batches: page.filter_map(|(key, _)| farm.describe_committed(key)).collect(), has_more }
     }
 
     /// Those of a batch's clusters that have been on hosts for longest.
@@ -39,5 +39,24 @@ impl Batches<'_> {
         let farm = self.leader.farm();
         let running = farm.clusters.of(id).filter(|(_, cluster)| !cluster.is_paused());
         running.k_smallest_by_key(most, |(_, cluster)| cluster.placed).map(|(id, it)| it.describe(id, &[])).collect()
+    }
+}
+
+impl crate::farm::state::Farm {
+    /// A batch as the store has it just now, if that has it, and what its queue waits behind.
+    pub fn describe_committed(&self, id: &str) -> Option<api::Batch> {
+        let batch = self.batches.get(id)?.describe_committed(id)?;
+        let is_unexplained = batch.state == BatchState::Running && batch.queued > 0 && batch.waiting_for.is_none();
+        Some(api::Batch { behind: is_unexplained.then(|| self.what_is_ahead(id)).flatten(), ..batch })
+    }
+
+    fn what_is_ahead(&self, id: &str) -> Option<String> {
+        let (jobs, held) = (self.batches.get(id)?.queue.as_ref()?.jobs, self.plan.running.count(id));
+        if held >= jobs {
+            return Some(format!("its --jobs allows {jobs} at once"));
+        }
+        let is_shut_out = held == 0 && !self.clusters.is_empty();
+        self.why_capped(&Team::of_batch(id), 1)
+            .or_else(|| is_shut_out.then(|| "the farm is busy with other work".into()))
     }
 }

@@ -121,15 +121,20 @@ impl<'a> Failures<'a> {
     pub async fn verdicts(self, id: &str, query: &Query, most: usize) -> Result<Vec<Row>> {
         let (files, repeats, kept) =
             self.leader.farm().batch(id).map(|it| (it.record.files, it.record.repeat, it.kept()))?;
+        let title = |VerdictRecord { slot, cluster, name, .. }: &VerdictRecord| {
+            let name = name.clone().unwrap_or_else(|| cluster.to_string());
+            if repeats > 1 { format!("{name}-{}", slot.job / files) } else { name }
+        };
         let is_chosen = |(verdict, _): &(VerdictRecord, u64)| {
             let has = |cause: &String| verdict.failures.iter().any(|it| Fingerprint::of(it).to_string() == *cause);
             query.outcome.is_none_or(|outcome| outcome == verdict.outcome)
-                && query.name.as_ref().is_none_or(|name| verdict.name.as_ref() == Some(name) || verdict.row() == *name)
+                && query.name.as_ref().is_none_or(|name| {
+                    verdict.name.as_ref() == Some(name) || verdict.row() == *name || title(verdict) == *name
+                })
                 && query.cause.as_ref().is_none_or(has)
         };
-        let row = |(VerdictRecord { slot, outcome, cluster, name, failures, .. }, seq)| {
-            let name = name.unwrap_or_else(|| cluster.to_string());
-            let title = if repeats > 1 { format!("{name}-{}", slot.job / files) } else { name };
+        let row = |(verdict, seq)| {
+            let (title, VerdictRecord { outcome, cluster, failures, .. }) = (title(&verdict), verdict);
             let is_asked = |it: &_| query.cause.as_ref().is_none_or(|cause| Fingerprint::of(it).to_string() == *cause);
             Row { seq, id: cluster, title, outcome, failure: failures.into_iter().find(is_asked) }
         };

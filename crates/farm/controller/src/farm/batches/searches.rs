@@ -102,6 +102,14 @@ impl<'a> Searches<'a> {
     }
 
     pub async fn status(self, id: &str) -> Result<SearchStatus> {
+        let mut status = self.stored_status(id).await?;
+        if self.leader.farm().batch(id)?.record.state == lockstep_api::BatchState::Cancelled {
+            status.outcomes.cut_off += std::mem::take(&mut status.outcomes.running);
+        }
+        Ok(status)
+    }
+
+    async fn stored_status(self, id: &str) -> Result<SearchStatus> {
         let (folder, digest) = {
             let farm = self.leader.farm();
             let batch = farm.batch(id)?;

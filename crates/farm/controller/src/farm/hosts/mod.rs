@@ -250,6 +250,17 @@ impl<'a> Hosts<'a> {
         }
     }
 
+    /// Of the hosts that are up. Those that a controller has started itself all have its machine's.
+    pub fn cores(self) -> usize {
+        let (farm, are_shared) = (self.leader.farm(), self.leader.controller.config.has_own_hosts);
+        let mut machines = std::collections::HashSet::new();
+        let up = farm.hosts.values().filter(|host| matches!(host.state(), HostState::Up | HostState::Draining));
+        up.map(|host| &host.record.agent)
+            .filter(|it| machines.insert(it.machine) || !are_shared)
+            .map(|it| it.cores)
+            .sum()
+    }
+
     pub fn list(self) -> Vec<api::Host> {
         let farm = self.leader.farm();
         let mut work: HashMap<&str, (usize, f64)> = HashMap::new();

@@ -281,6 +281,7 @@ impl Batch {
             submitted_at: date(self.record.submitted_at_ns / 1_000_000_000),
             ended_at: self.record.ended_at_s.map(date),
             page_url: None,
+            behind: None,
             waiting_for: damage
                 .or_else(|| self.queue.as_ref()?.unstored.clone())
                 .or_else(|| self.running_queue()?.waiting_for.clone()),

@@ -27,8 +27,18 @@ pub async fn farm(Extension(leader): Leading, Extension(who): Asking) -> View {
         let choice = Choice { is_running: Some(is_running), ..Choice::default() };
         Batches::of(&leader).newest(&who, choice, 0..page::farm::BATCHES_SHOWN)
     });
-    let teams = leader.teams().into_iter().filter(|team| who.sees(&team.name)).collect();
-    let farm = page::farm::Farm { hosts: Hosts::of(&leader).list(), teams, running, ended };
+    let mut teams = leader.teams();
+    let (cores, clusters) = (Hosts::of(&leader).cores(), teams.iter().map(|team| team.clusters).sum());
+    teams.retain(|team| who.sees(&team.name));
+    let farm = page::farm::Farm {
+        hosts: Hosts::of(&leader).list(),
+        cores,
+        clusters,
+        sees_all: who.sees_all(),
+        teams,
+        running,
+        ended,
+    };
     show(&who, |viewer| page::farm::view(viewer, &farm))
 }
 
@@ -54,21 +64,23 @@ pub async fn batch(
 ) -> View {
     let batch = Batches::of(&leader).describe_committed(&key)?;
     let running = Batches::of(&leader).oldest_clusters(&key, page::batch::RUNNING_SHOWN);
-    let (mut causes, mut episodes, mut search) = Default::default();
+    let (mut causes, mut episodes, mut search, mut lacks_other) = Default::default();
     if batch.search.is_some() {
         search = Some(Searches::of(&leader).status(&key).await?);
     } else {
         // A bare name is of the batch's own team, so that the link means the same to all.
         let other = query.against.as_ref().map(|id| who.team().batch_id(&batch.team.batch_key(id.trim())));
         let other = other.map(|id| BatchKey::of(&who, Need::READ, &id)).transpose()?;
+        lacks_other = other.as_ref().is_some_and(|other| Batches::of(&leader).describe(&other.0).is_err());
+        let other = other.filter(|_| !lacks_other);
         causes = Failures::of(&leader).groups(&key, other.as_ref().map(|other| &*other.0)).await?;
         let all = Failures::of(&leader).totals(&key).await?.episodes.clone();
         let worst = all.iter().k_smallest_by_key(page::batch::EPISODES_SHOWN, |&(name, tally)| {
-            (Reverse((tally.failed, tally.undecided)), name)
+            (Reverse((tally.failed, tally.undecided, tally.untried)), name)
         });
         episodes = worst.map(|(name, tally)| (name.clone(), *tally)).collect();
     }
-    let details = page::batch::Details { batch, causes, episodes, running, search };
+    let details = page::batch::Details { batch, causes, episodes, running, search, lacks_other };
     show(&who, |viewer| page::batch::view(viewer, &query, &details))
 }
 

@@ -5,6 +5,7 @@ use crate::{
     farm::{Inspector, Leader},
     http::{Leading, Reply, clusters::Id, rights::Asking, streamed},
     objects::Archive,
+    principal::Need,
 };
 use axum::{Extension, http::header, response::IntoResponse};
 use axum_extra::extract::Query;
@@ -12,7 +13,7 @@ use futures_util::{
     FutureExt,
     future::{OptionFuture, join},
 };
-use lockstep_api::{ClusterId, ClusterState, ErrorKind, Record, Result};
+use lockstep_api::{ClusterId, ClusterState, ErrorKind, Record, Result, team::Right};
 use lockstep_page::{episode::Episode, log};
 use lockstep_record::recording;
 use lru::LruCache;
@@ -69,7 +70,8 @@ pub async fn episode(
         record = Inspector::of(&leader).record(id).await?;
         log = logs::live(&leader, &status, &query).await;
     }
-    let episode = Episode { status, record, log, files, lost };
+    let may_replay = who.check(Need::Right(&[Right::Submit])).is_ok() && who.may_change(&status.team);
+    let episode = Episode { status, record, log, files, lost, may_replay };
     show(&who, |viewer| lockstep_page::episode::view(viewer, &query, &episode))
 }
 

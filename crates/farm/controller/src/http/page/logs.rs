@@ -7,7 +7,7 @@ use crate::{
 };
 use futures_util::TryStreamExt;
 use lockstep_api::{Cluster, LogLine, LogQuery, Result, json_lines};
-use lockstep_page::log::{LINES_SHOWN, Page, Part, Query};
+use lockstep_page::log::{LINES_SHOWN, Page, Part, Query, visible};
 use lockstep_record::{
     output::{Line, Stream, index_file_name},
     seek::{self, Log, Position},
@@ -64,7 +64,7 @@ impl<F: Fn(&Line) -> bool> Filling<F> {
 
 fn filter(query: &Query) -> Result<impl Fn(&Line) -> bool + use<>> {
     let pattern = query.pattern()?;
-    Ok(move |line: &Line| pattern.as_ref().is_none_or(|pattern| pattern.is_match(&line.text)))
+    Ok(move |line: &Line| pattern.as_ref().is_none_or(|pattern| pattern.is_match(&visible(&line.text))))
 }
 
 pub async fn stored(leader: &Leader, status: &Cluster, archive: Arc<Archive>, query: &Query) -> Result<Page> {

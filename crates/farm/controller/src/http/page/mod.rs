@@ -5,19 +5,20 @@ mod episodes;
 mod logs;
 mod sessions;
 
-use super::{Reply, explain_rejection, lead_or_follow, once_durable};
+use super::{Failure, Reply, explain_rejection, lead_or_follow, once_durable};
 use crate::{Controller, farm::date, principal::Principal};
 use axum::{
     Extension, Router,
     extract::Request,
-    http::{HeaderValue, header},
+    handler::Handler,
+    http::{HeaderValue, StatusCode, header},
     middleware::{self, Next},
     response::{Html, IntoResponse, Response},
     routing::get,
 };
 use lockstep_api::{Error, ErrorKind, Result, tls};
 use lockstep_page::{ASSETS, Markup, POLICY, Viewer};
-use std::{net::TcpListener, sync::Arc};
+use std::{future::ready, net::TcpListener, sync::Arc};
 use tokio_rustls::rustls::{
     ServerConfig,
     pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
@@ -60,6 +61,7 @@ fn show(who: &Principal, view: impl FnOnce(&Viewer) -> Markup) -> View {
 pub fn routes(controller: &Arc<Controller>) -> Router {
     let views = Router::new()
         .route("/", get(batches::farm))
+        .route("/alive", get(Html("")))
         .route("/hosts", get(batches::hosts))
         .route("/batches", get(batches::list))
         .route("/batches/{id}", get(batches::batch))
@@ -82,6 +84,17 @@ pub fn routes(controller: &Arc<Controller>) -> Router {
         .fold(views, with_asset)
         .route_layer(middleware::map_response(explain_rejection))
         .route_layer(middleware::from_fn(dress))
+        .fallback(unknown_path)
+}
+
+/// Only a browser gets a page. Others get the API's error.
+async fn unknown_path(request: Request) -> Response {
+    let wants_page = request.headers().get(header::ACCEPT).is_some_and(|it| it.as_bytes().starts_with(b"text/html"));
+    let error = || ready(Failure::from(ErrorKind::NotFound.because("the farm has no such page")));
+    match wants_page {
+        true => error.layer(middleware::from_fn(dress)).call(request, ()).await,
+        false => StatusCode::NOT_FOUND.into_response(),
+    }
 }
 
 /// Turns the API's errors into pages, and has browsers run nothing but the page's own script.
