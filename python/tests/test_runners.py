@@ -8,7 +8,7 @@ from collections import Counter
 from pathlib import Path
 from xml.etree import ElementTree
 
-from lockstep.connection import program
+from lockstep.commands import program
 
 GO = """
 package store

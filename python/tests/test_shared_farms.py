@@ -31,10 +31,13 @@ def test_more_boots_than_the_teams_cap_fail_no_test(
         def test_in_turns(cluster, seed):
             with cluster.fork() as copy: copy.advance(1)
 
+        @pytest.mark.episode("e.toml", setup=lambda _: 1 / 0)
+        def test_whose_setup_raises(cluster): pass
+
         @pytest.mark.episode("e.toml")
         def test_no_boot_outlasts_its_last_test(cluster, lockstep_farm): assert len(lockstep_farm.clusters()) == 2
     """)
-    pytester.runpytest_subprocess().assert_outcomes(passed=9)
+    pytester.runpytest_subprocess().assert_outcomes(passed=9, errors=1)
 
 
 def test_calls_outlast_a_restart_of_the_controller(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:

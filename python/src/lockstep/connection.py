@@ -170,12 +170,12 @@ class Connection:
         What is safe to repeat outlasts a change of leader. Anything else is sent once its cluster is within reach.
         """
         if method != "POST" or path.endswith(REPEATABLE):
-            return self._patiently(lambda: self._call(method, path, body, unless))
+            return self._patiently(lambda: self._call(method, path, body, unless), is_long=path.endswith("/resume"))
         if path.endswith(("/faults", "/holds")) and not self.outlasts_farm:
             self.call("GET", path.rpartition("/")[0])
         return self._call(method, path, body, unless)
 
-    def _patiently(self, attempt: Callable[[], T]) -> T:
+    def _patiently(self, attempt: Callable[[], T], *, is_long: bool = False) -> T:
         deadline = None
         while True:
             began = time.monotonic()
@@ -187,7 +187,8 @@ class Connection:
                     raise
                 now = time.monotonic()
                 # A long wait can outlast several leaders.
-                if deadline is None or now - began > FAILOVER_PATIENCE_S / 2 and self._controllers.is_any_alive():
+                was_served = is_long and now - began > FAILOVER_PATIENCE_S / 4 and self._controllers.is_any_alive()
+                if deadline is None or was_served:
                     deadline = now + FAILOVER_PATIENCE_S
                 if now > deadline or self._closed.wait(RETRY_GAP_S):
                     self._has_answered = False

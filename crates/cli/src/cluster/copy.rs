@@ -10,7 +10,8 @@ use crate::{
 };
 use futures_util::{TryFutureExt, stream};
 use lockstep_api::{ByteStream, ClusterId};
-use lockstep_archive::{Entry, Reader, Unpacker};
+use lockstep_archive::{Entry, EntryType, Reader, Unpacker};
+use rustix::fs::{CWD, Mode, mkfifoat};
 use std::{
     fs::{self, File},
     io,
@@ -112,10 +113,14 @@ fn unpack(archive: impl io::Read, into: &Path) -> io::Result<()> {
     // The end of the download says whether the archive is whole.
     let (mut archive, mut unpacker, mut folders) = (Reader::joined(archive), Unpacker::new(into, ""), Vec::new());
     let finish = |(entry, path): (Entry, PathBuf)| {
+        if entry.kind == EntryType::Fifo {
+            fs::remove_file(&path)?;
+            mkfifoat(CWD, &path, Mode::RUSR)?;
+        }
         if !path.is_symlink() {
             fs::set_permissions(&path, fs::Permissions::from_mode(entry.mode & 0o1777))?;
         }
-        entry.date(&path)
+        entry.date_with(&path, entry.modified_ns)
     };
     while let Some(made) = unpacker.next(&mut archive)? {
         // What is put in a folder changes its time, and its mode may forbid that.

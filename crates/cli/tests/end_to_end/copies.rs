@@ -86,3 +86,13 @@ fn an_interrupted_copy_leaves_nothing() {
     copy.signal(Signal::INT);
     assert_eq!((copy.0.wait().unwrap().code(), entries().count()), (Some(130), 0));
 }
+
+#[test]
+fn fifos_and_parts_of_seconds_come_out_too() {
+    let farm = Farm::up(1);
+    let long = "n".repeat(150);
+    let script = format!("mkdir /d; cd /d; mkfifo pipe; touch -d @1000.000000012 pipe {long} .; sleep 1h");
+    let id = farm.start(&member("m", &["sh", "-c", &script]), &["--until", "5s"]);
+    farm.lockstep(&["cp", &format!("{id}:m:/d"), "."]).ok();
+    assert_eq!(farm.shell("test -p d/pipe; stat -c %.9Y d d/*"), "1000.000000012\n".repeat(3));
+}

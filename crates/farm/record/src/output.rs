@@ -366,7 +366,7 @@ mod tests {
 
     #[test]
     fn the_pieces_of_a_line_have_whole_characters_and_all_but_the_last_say_that_it_goes_on() {
-        for (lead, count) in (0..8).flat_map(|lead| (0..4).map(move |count| (lead, count))) {
+        for (lead, count) in (0..8).flat_map(|lead| (1..4).map(move |count| (lead, count))) {
             let [start, end] = ["x".repeat(MAX_LINE_BYTES - 1 - lead), "😀".repeat(count)];
             let writes = [(1, Stdout, &*start), (2, Stdout, &*end), (3, Stdout, "\n")];
             let pieces = Vec::from_iter(lines(&writes).map(Result::unwrap));

@@ -444,6 +444,8 @@ pub enum Copied<'a> {
         name: &'a [u8],
         mode: u32,
         modified_s: u64,
+        /// Within that second.
+        modified_ns: u32,
         size: u64,
         target: &'a [u8],
     },

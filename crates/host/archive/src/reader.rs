@@ -27,6 +27,8 @@ pub struct Entry {
     pub mode: u32,
     pub owners: [u64; 2],
     pub modified_s: u64,
+    /// Within that second.
+    pub modified_ns: u32,
     /// What `setcap` gave it, or nothing.
     pub capabilities: Vec<u8>,
     /// With its holes.
@@ -47,6 +49,7 @@ impl Entry {
             mode: entry.mode,
             owners: [entry.uid, entry.gid],
             modified_s: entry.mtime,
+            modified_ns: part_of_second_ns(entry).unwrap_or(0),
             capabilities: capabilities.map(|(_, value)| value.to_vec()).unwrap_or_default(),
             len,
             hole_bytes: len.saturating_sub(stored_bytes),
@@ -58,11 +61,22 @@ impl Entry {
         self.kind == EntryType::Regular && self.hole_bytes == 0
     }
 
-    /// Gives its time to what is at a path, and follows no link.
+    /// Gives its time in whole seconds to what is at a path, and follows no link.
     pub fn date(&self, path: &Path) -> io::Result<()> {
-        let time = Timespec { tv_sec: self.modified_s.cast_signed(), tv_nsec: 0 };
+        self.date_with(path, 0)
+    }
+
+    /// The same, with a part of a second.
+    pub fn date_with(&self, path: &Path, part_ns: u32) -> io::Result<()> {
+        let time = Timespec { tv_sec: self.modified_s.cast_signed(), tv_nsec: part_ns.into() };
         Ok(utimensat(CWD, path, &Timestamps { last_access: time, last_modification: time }, AtFlags::SYMLINK_NOFOLLOW)?)
     }
+}
+
+fn part_of_second_ns(entry: &ParsedEntry) -> Option<u32> {
+    let mut records = tar_core::PaxExtensions::new(entry.pax?).map_while(Result::ok);
+    let (_, digits) = records.find(|it| it.key_bytes() == b"mtime")?.value().ok()?.split_once('.')?;
+    format!("{digits:0<9.9}").parse().ok()
 }
 
 /// The oldest form has no kind for folders, and ends their names with a slash.

@@ -80,7 +80,11 @@ impl Client {
 
     /// Cancels a batch, and deletes its results.
     pub async fn remove_batch(&self, id: &str) -> Result<()> {
-        json(self.order(|| self.request(Method::DELETE, &["batches", id])).await?).await
+        let (request, tries) = (|| self.request(Method::DELETE, &["batches", id]), Tries::default());
+        match self.patiently(|| tries.count(async { json(self.order(request).await?).await })).await {
+            Err(error) if tries.are_several() && error.kind == ErrorKind::NotFound => Ok(()),
+            removed => removed,
+        }
     }
 }
 

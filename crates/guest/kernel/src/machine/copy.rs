@@ -66,6 +66,7 @@ impl Copying {
                     name: &name[self.top_len..],
                     mode: attributes.mode,
                     modified_s: attributes.modified_ns.div_euclid(1_000_000_000) as u64,
+                    modified_ns: attributes.modified_ns.rem_euclid(1_000_000_000) as u32,
                     size,
                     target: if let Body::Symlink(target) = &inode.body { target } else { &[] },
                 });

@@ -65,10 +65,11 @@ pub(super) fn begin(grace_ns: u64) {
         // What the disk refuses is lost, as after a failed `sync`.
         let _ = durability::flush_all();
         let last_ns = deadline_after(SENDING_NS);
-        while (net::is_sending() || super::channel::relay::is_sending())
+        while net::is_sending()
             && clock::now() < last_ns
             && requests::sleep_until(deadline_after(SENDING_NS / 100)).is_ok()
         {}
+        super::channel::relay::await_all_sent(last_ns);
         go_off(false);
     });
 }

@@ -58,7 +58,7 @@ impl Archive {
             _ if self.owed.0 > 0 => return Err(broken()),
             _ => self.builder.get_mut().write_all(&vec![0; std::mem::take(&mut self.owed.1) as usize])?,
         }
-        let Copied::Entry { name, mode, modified_s, size, target } = piece else { return Ok(()) };
+        let Copied::Entry { name, mode, modified_s, modified_ns, size, target } = piece else { return Ok(()) };
         (self.entries, self.bytes) = (self.entries + 1, self.bytes.saturating_add(size));
         if self.entries > MAX_COPIED_ENTRIES || self.bytes > MAX_COPIED_BYTES {
             return Err(broken());
@@ -73,7 +73,13 @@ impl Archive {
             early => header.as_old_mut().mtime.copy_from_slice(&i128::from(early).to_be_bytes()[4..]),
         }
         header.set_size(0);
-        match FileType::from_raw_mode(mode) {
+        let kind = FileType::from_raw_mode(mode);
+        if !matches!(kind, FileType::RegularFile | FileType::Directory | FileType::Symlink | FileType::Fifo) {
+            return Ok(());
+        } else if modified_s.cast_signed() >= 0 && (1..1_000_000_000).contains(&modified_ns) {
+            self.builder.append_pax_extensions([("mtime", format!("{modified_s}.{modified_ns:09}").as_bytes())])?;
+        }
+        match kind {
             FileType::RegularFile => {
                 header.set_size(size);
                 self.owed = (size, size.next_multiple_of(BLOCK_BYTES) - size);
@@ -90,7 +96,7 @@ impl Archive {
                     return self.builder.append_link(&mut header, path, OsStr::from_bytes(target));
                 }
             }
-            _ => return Ok(()),
+            _ => header.set_entry_type(EntryType::Fifo),
         }
         self.builder.append_data(&mut header, path, io::empty())
     }

@@ -6,8 +6,9 @@ use super::{
 };
 use crate::{
     prelude::*,
-    sched::{self, TaskKind, clock},
+    sched::{self, Events, TaskKind, WaitQueue, clock},
 };
+use core::cell::LazyCell;
 use lockstep_device::{FromGuest, Relayed, ToGuest, decode, encode, layout::MAX_FAULT_BYTES};
 
 /// The number of a member's channel has this bit, and then that member's index.
@@ -19,6 +20,7 @@ type Batch = (u16, Vec<u8>);
 
 static OUTGOING: Global<RefCell<VecDeque<Batch>>> = Global::new(RefCell::new(VecDeque::new()));
 static IS_SENDING: Global<Cell<bool>> = Global::new(Cell::new(false));
+static DEPARTURES: Global<LazyCell<WaitQueue>> = Global::new(LazyCell::new(WaitQueue::default));
 
 pub(super) fn new_channel() -> u64 {
     static COUNT: Global<Cell<u64>> = Global::new(Cell::new(0));
@@ -44,15 +46,17 @@ pub(super) fn send(to: u16, message: &Relayed) {
     }
 }
 
-/// Whether another member has yet to hear the end of a command that it runs here.
-pub fn is_sending() -> bool {
-    IS_SENDING.get() || CHANNELS.borrow().keys().any(|id| caller_of(*id).is_some())
+/// Waits until the end of each command that another member runs here is on its way.
+pub fn await_all_sent(deadline_ns: u64) {
+    let is_owed = || !OUTGOING.borrow().is_empty() || CHANNELS.borrow().keys().any(|id| caller_of(*id).is_some());
+    let _ = DEPARTURES.retry(Events::OUT, deadline_ns, || if is_owed() { Err(Errno::EAGAIN) } else { Ok(()) });
 }
 
 fn send_all() {
     let next = || OUTGOING.borrow_mut().pop_front();
     while let Some((to, bytes)) = next() {
         let ask = |id| outbox::send_in_flight(&FromGuest::ForPeer { id, at_ns: clock::now(), to, bytes: &bytes });
+        DEPARTURES.notify(Events::OUT);
         // Only a power-off fails it, and that leaves no other batch.
         let _ = requests::await_agent(ask);
     }
@@ -80,8 +84,10 @@ pub fn lose_peer(member: u16) {
     its.into_iter().for_each(super::close);
     remote::lose_peer(member);
     OUTGOING.borrow_mut().retain(|(to, _)| *to != member);
+    DEPARTURES.notify(Events::OUT);
 }
 
 pub(super) fn power_off() {
     OUTGOING.take();
+    DEPARTURES.notify(Events::OUT);
 }
