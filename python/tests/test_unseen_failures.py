@@ -1,6 +1,7 @@
 """A cluster's failure must not pass for a test's success."""
 
 import json
+import shutil
 
 import pytest
 
@@ -281,3 +282,31 @@ def test_a_linked_episode_has_the_files_beside_its_link(pytester: pytest.Pyteste
     (pytester.path / "linked.toml").symlink_to("sound/free.toml")
     pytester.makepyfile("import pytest\n@pytest.mark.episode('linked.toml')\ndef test_it(cluster): cluster.advance(10)")
     pytester.runpytest_subprocess().stdout.fnmatch_lines(["the cluster broke 'one leader'*"])
+
+
+LAST_MOMENTS = """
+import pytest
+
+@pytest.mark.episode("free.toml")
+def test_bad_last_command(cluster):
+    cluster.advance(1)
+    cluster.exec("m", ["sh", "-c", "(sleep 0.005; kill -9 2) > /dev/null 2>&1 &"])
+
+@pytest.mark.parametrize("tries", [3, 99], ids=["sound", "bad"])
+def test_loop(lockstep_farm, tries):
+    with lockstep_farm.start("c.yaml", images="images", vars={"TRIES": tries}) as cluster: cluster.advance(30)
+"""
+
+
+def test_a_cluster_runs_on_until_its_last_moments_have_shown(pytester: pytest.Pytester) -> None:
+    programs = pytester.path / "images/box/bin"
+    programs.mkdir(parents=True)
+    for name in ["sh", "sleep", "wc"]:
+        shutil.copy("/bin/busybox", programs / name)
+    script = "echo >> /tries; [ $$(wc -l < /tries) = ${TRIES} ] && sleep 1d"
+    service = {"image": "box", "restart": "always", "command": ["sh", "-c", script]}
+    pytester.makefile(".yaml", c=json.dumps({"services": {"db": service}}))
+    pytester.makepyfile(LAST_MOMENTS)
+    result = pytester.runpytest_subprocess()
+    result.assert_outcomes(failed=2, passed=1)
+    result.stdout.fnmatch_lines(["*did not pass: m exited with 137*", "*did not pass: db keeps exiting*"])

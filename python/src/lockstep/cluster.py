@@ -22,6 +22,10 @@ from .models import LogLine, Report, Status, Warp
 HOLD_LEASE_S = 20
 # A longer line is given in pieces.
 MOST_LINE_CHARS = 64 << 20
+# A process that a command has killed may die just after that command has ended.
+_LAST_ACT_NS = 20_000_000
+# Together these outlast the longest wait before a restart, and the run that shows a recovery.
+_RECOVERY_STEPS, _RECOVERY_STEP_NS = 20, 15_000_000_000
 
 
 def nanoseconds(seconds: float) -> int:
@@ -56,6 +60,7 @@ class Cluster:
         self._path = f"clusters/{urllib.parse.quote(id, safe='')}"
         self._since_ns = since_ns
         self._block_pid: int | None = None
+        self._has_just_run_a_command = False
 
     def __repr__(self) -> str:
         return f"Cluster({self.id})"
@@ -94,8 +99,30 @@ class Cluster:
         self._connection.watches.tell(self.id, report)
         return report
 
-    def _record(self) -> Any:
-        return self._connection.call("GET", f"{self._path}/record")
+    def _record(self, *, is_last: bool = False) -> Any:
+        """For the last, it first runs on until a command's last act has shown, and no service is failing."""
+        if is_last and self._has_just_run_a_command:
+            self._run_on(_LAST_ACT_NS)
+        record = self._connection.call("GET", f"{self._path}/record")
+        steps = iter(range(_RECOVERY_STEPS))
+        while is_last and record.get("unrecovered") and not record["first_failure"]:
+            if next(steps, None) is not None and self._run_on(_RECOVERY_STEP_NS):
+                record = self._record()
+            else:
+                record["first_failure"] = (record["clock_ns"], f"{record['unrecovered']} keeps exiting with errors")
+        return record
+
+    def _run_on(self, most_ns: int) -> bool:
+        """Says whether there was room for that, well short of the limit."""
+        status = self._status()
+        step_ns = min(most_ns, (status.limit_ns - status.clock_ns) // 2)
+        if status.report is None and step_ns > 0:
+            try:
+                self._connection.call("POST", f"{self._path}/resume", {"until_ns": status.clock_ns + step_ns})
+            except LockstepError:
+                if self._status().report is None:
+                    raise
+        return step_ns > 0
 
     def status(self) -> Status:
         status = self._status()
@@ -236,6 +263,7 @@ class Cluster:
                 if_owed.clear()
 
     def _resume(self, until_ns: int | None, unless: threading.Event | None = None) -> Status:
+        self._has_just_run_a_command = False
         return Status.model_validate(self._call("POST", "/resume", {"until_ns": until_ns}, unless))
 
     # Faults. Each returns once it is in force, with the cluster time of that.
@@ -538,7 +566,7 @@ class Cluster:
                 input=input.encode(),
                 accepts=lambda code, printed: json.loads(printed)["exit_code"] == code,
             )
-        ran = json.loads(output)
+        ran, self._has_just_run_a_command = json.loads(output), True
         if ran["cut"]:
             warnings.warn(ran["cut"], RuntimeWarning, stacklevel=2)
         done = subprocess.CompletedProcess[str](list(command), ran["exit_code"], ran["stdout"], ran["stderr"])

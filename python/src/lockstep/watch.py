@@ -35,8 +35,8 @@ class Findings:
 class Watch:
     """Follows one cluster and its copies, until its caller removes it or gets its report while it listens."""
 
-    def __init__(self, id: str, read: Callable[[], Any], past: Findings | None = None) -> None:
-        """``read`` gives the record. Another cluster answers for its ``past``."""
+    def __init__(self, id: str, read: Callable[..., Any], past: Findings | None = None) -> None:
+        """``read`` gives the record, and with ``is_last`` the one to judge by. Another cluster answers for ``past``."""
         self.id = id
         self.is_over = False
         self._read, self._past = read, past
@@ -59,14 +59,14 @@ class Watch:
         """The cluster is about to be removed, and its record with it."""
         if not self.is_over and self._last is None:
             try:
-                self._last = Findings(self._read())
+                self._last = Findings(self._read(is_last=True))
             except LockstepError as error:
                 self._last = error
 
     def untold(self) -> Findings:
         if isinstance(self._last, LockstepError):
             raise self._last
-        found = copy.copy(self._last) or Findings(self._read())
+        found = copy.copy(self._last) or Findings(self._read(is_last=True))
         if self._past and self._past.is_unknown and found.reasons[:1] == self._past.reasons[:1]:
             found.is_unknown = False
         found.broken = {key: each for key, each in found.broken.items() if key not in self._told_broken}
@@ -94,11 +94,11 @@ class Watches:
         finally:
             self._is_on = was_on
 
-    def note_start(self, id: str, read: Callable[[], Any], *, has_past: bool) -> None:
+    def note_start(self, id: str, read: Callable[..., Any], *, has_past: bool) -> None:
         if self._is_on:
             self.all[id] = Watch(id, read, Findings(read()) if has_past else None)
 
-    def note_fork(self, source: str, id: str, read: Callable[[], Any]) -> None:
+    def note_fork(self, source: str, id: str, read: Callable[..., Any]) -> None:
         if not self._is_on:
             return
         past = Findings(read()) if source in self.all else None

@@ -124,6 +124,9 @@ pub struct Record {
     /// The same of the first fault that came to nothing, which would keep it from passing.
     #[serde(default)]
     pub first_missed_fault: Option<(u64, String)>,
+    /// Until it ends, a service that has exited with an error and has yet to recover, with no fault in force.
+    #[serde(default)]
+    pub unrecovered: Option<String>,
     /// When a member first gave up an assertion or a history that could not be checked, and why. Its outcome may not show that.
     #[serde(default)]
     pub first_unchecked: Option<(u64, String)>,
@@ -373,6 +376,7 @@ impl Record {
         self.first_failure = self.first_failure.into_iter().chain(other.first_failure).min();
         self.last_crash = self.last_crash.max(other.last_crash);
         self.first_missed_fault = self.first_missed_fault.into_iter().chain(other.first_missed_fault).min();
+        self.unrecovered = self.unrecovered.or(other.unrecovered);
         self.first_unchecked = self.first_unchecked.into_iter().chain(other.first_unchecked).min();
         self.forced |= other.forced;
         self.not_replayable = self.not_replayable.into_iter().chain(other.not_replayable).min();

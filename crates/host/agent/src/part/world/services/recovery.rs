@@ -83,6 +83,12 @@ impl World {
         self.unrecovered().next().map(|(index, _)| index)
     }
 
+    /// The name of such a one, unless a fault may be what keeps it from recovering.
+    pub fn unexcused_service(&self) -> Option<String> {
+        let member = self.first_unrecovered().filter(|_| self.faults_in_force().next().is_none())?;
+        Some(self.plan.names[usize::from(member)].clone())
+    }
+
     /// Whether a run goes on after its checks have passed.
     pub(in super::super) fn awaits_recovery(&self) -> bool {
         self.first_unrecovered().is_some() && self.plan.episode.upgraded_from.is_none()
