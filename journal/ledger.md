@@ -19,7 +19,8 @@ None of the options below was built or measured. They were argued.
 | A Compose run whose services all exit with 0 | It passes: the exits are the verdict. | |
 
 **Wrong guesses.** We first meant a `shutdown` to be met by the power-off. An older test showed, on reading, a sound client that ends on the server's last byte, before that.
-And we expected the older tests to be sound: 12 of them had passed with only the default duration or with a fault that did nothing.
+We also made the file's `freeze` owed if a caller had killed its member, and so broke the manual's own Python example.
+And we expected the older tests to be sound: over a dozen had passed with only the default duration, a member that never started or a fault that did nothing.
 
 **Tests.** `an_episode_with_a_poisoned_obligation_never_passes` draws 300 episodes for each of five poisons against kernels that answer late. Each also runs with no poison, and at least ten of each must pass so, and ten be owed.
 

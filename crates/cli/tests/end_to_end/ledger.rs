@@ -72,11 +72,11 @@ fn a_fault_is_owed_until_it_has_acted_unless_it_is_optional_or_was_stored_before
 
 #[test]
 fn a_guests_fault_is_owed_too_unless_it_is_optional_or_was_so_already() {
-    let episode = |script: &str| driven("", &format!("sleep 1; {script}; sleep 1")) + &shell("db", "sleep 1d");
+    let episode = |script: &str| driven("", &format!("sleep 1; {script}; sleep 9")) + &shell("db", "sleep 1d");
     let (full, kill) = ("disk = { member = 'db', full = true }", ask("kill = 'db'"));
     check_owes(&episode(&ask(full)), "`full` needs");
     let sound = format!("{}; {}; {kill}; {kill}", ask(&format!("{full}, optional = true")), ask("heal = true"));
-    Scratch::new().run(&episode(&sound), &[]).exits(0);
+    Scratch::new().run(&(episode(&sound) + &faults(&[(8, "freeze = 'db'")])), &[]).exits(0);
 }
 
 #[test]

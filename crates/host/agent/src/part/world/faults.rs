@@ -48,8 +48,7 @@ impl World {
             Some(slot) => self.effect_on_member(slot, action, by, at_ns),
             None => self.effect_of_condition(action),
         };
-        let is_taken =
-            member.is_some_and(|member| action.stops_or_starts() && self.life(member).is_taken_by_draw(action));
+        let holder = member.filter(|_| action.stops_or_starts()).and_then(|member| self.life(member).holder(action));
         self.note_fault_time(at_ns);
         if self.plan.part == 0 {
             let text = action.to_line(&self.plan.names);
@@ -62,7 +61,7 @@ impl World {
             Action::Remove(_) if ended.is_empty() => Effect::NothingToUndo("no such fault was added"),
             _ => effect,
         };
-        self.enter(fault, if is_taken { Author::Draw } else { by }, effect);
+        self.enter(fault, holder.filter(|_| by != Author::Draw).unwrap_or(by), effect);
         match self.in_force.total(action, self.plan.episode.latency_ns) {
             Action::Partition(_) | Action::Heal
                 if !ended.is_empty() || matches!(action, Action::Heal | Action::Remove(_)) =>

@@ -342,11 +342,12 @@ impl Life {
         }
     }
 
-    /// Whether a drawn fault of another kind has taken away what an action might have found.
-    pub fn is_taken_by_draw(&self, action: &Action) -> bool {
-        let stops = self.stops.iter().filter(|stop| !stop.is_like(action));
-        let mut authors = stops.flat_map(|stop| stop.authors.last().copied());
-        authors.any(|by| by == Author::Draw) || self.shutdown().is_some_and(|(_, (_, by))| by == Author::Draw)
+    /// Who has taken away what an action might have found, unless the file could have foreseen that: a guest or a caller,
+    /// or else a draw of another kind.
+    pub fn holder(&self, action: &Action) -> Option<Author> {
+        let stops = self.stops.iter().flat_map(|stop| Some((*stop.authors.last()?, stop.is_like(action))));
+        let holders = stops.chain(self.shutdown().map(|(_, (_, by))| (by, false)));
+        holders.filter(|(by, is_like)| by.asks() || *by == Author::Draw && !is_like).map(|(by, _)| by).max()
     }
 }
 

@@ -36,7 +36,7 @@ pub struct Ledger {
 #[derive(Clone, Serialize, Deserialize)]
 struct Entry {
     fault: Fault,
-    /// Who asked for it, or the draw that had taken its member down.
+    /// Who asked for it, or who had taken its member down.
     by: Author,
     waiver: Option<Waiver>,
     /// Each with the time at which it was met.

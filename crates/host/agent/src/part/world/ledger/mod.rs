@@ -29,7 +29,7 @@ enum Waiver {
     Optional,
     /// The fault only undoes another, which was not in force.
     NothingToUndo,
-    /// A guest or a caller, who can look first, has asked for what was so already or has taken it back at once.
+    /// The fault found its member down or was taken back at once, and a guest or a caller had a hand in that.
     AskedInVain,
     /// The member was killed before its start, and was never booted.
     KeptOff,
