@@ -220,7 +220,7 @@ class Session:
 
     def fault(self, cluster: Handle) -> None:
         """It sets what is in force already, so only a replay can tell that it happened."""
-        words = ["disk", f"member={self.draw.choice(PROBES)}", f"flush={FLUSH_NS}ns"]
+        words = ["disk", f"member={self.draw.choice(PROBES)}", f"flush={FLUSH_NS}ns", "optional=true"]
         cluster.resume()
         cluster.record("fault", {}, lambda: self.client.command("fault", cluster.id, *words))
         cluster.pause()

@@ -328,7 +328,8 @@ def test_overrides_and_every_kind_of_fault_reach_the_report(lockstep_farm: Farm,
         cluster.reboot("n1")
         report = cluster.wait()
         assert [line.text for line in cluster.logs()] == ["2031-yes"]
-    assert (report.outcome, report.seed) == ("pass", 7)
+    assert (report.outcome, report.seed) == ("incomplete", 7)
+    assert "the disk had no such request" in str(report.reason)
     assert [fault.action.replace('"', "") for fault in report.faults] == [
         "signal = { member = n1, process = sleep, signal = STOP }",
         "crash = n0",
