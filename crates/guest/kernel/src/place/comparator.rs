@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 /// which jumps into the middle of it traps. As the last byte, the first ones give the shortest distances.
 const INVALID: [u8; 17] =
     [0x06, 0x07, 0x0e, 0x16, 0xea, 0x17, 0x1e, 0x1f, 0x27, 0xd4, 0x2f, 0xce, 0x37, 0x3f, 0x60, 0x61, 0x9a];
-/// The code starts anywhere in the first page. The last holds the program's `rcx`, since a store near code is slow.
+/// The code starts anywhere in the first page. The last holds the program's registers, since a store near code is slow.
 const ROOM_BYTES: usize = 3 * PAGE;
 const RCX: u8 = 1;
 const JRCXZ: u8 = 0xe3;
@@ -31,11 +31,22 @@ pub(super) enum Probe {
     },
     /// Its value is among the place's registers.
     Register(u8),
+    /// Stands for so many words of eight bytes, none of which is known to be the one that counts.
+    Sum {
+        address: usize,
+        words: u16,
+        value: [u8; 8],
+    },
 }
 
 impl Probe {
+    pub fn sum_of(address: usize, words: &[u64]) -> Self {
+        let sum = words.iter().rfold(0_u64, |sum, word| sum.wrapping_mul(9).wrapping_add(*word));
+        Self::Sum { address, words: words.len() as u16, value: sum.to_le_bytes() }
+    }
+
     pub fn is_sound(&self) -> bool {
-        !matches!(self, Self::Register(16..) | Self::Lane { nth: 64.., .. })
+        !matches!(self, Self::Register(16..) | Self::Lane { nth: 64.., .. } | Self::Sum { words: 0 | 513.., .. })
     }
 }
 
@@ -93,7 +104,8 @@ impl Comparator {
             Probe::Register(RCX) => vec![half_of_rcx(0), half_of_rcx(1)],
             probe => vec![*probe],
         };
-        let tests: Vec<_> = probes.iter().flat_map(spelled_out).map(|probe| test(probe, registers)).collect();
+        let scratch = self.saved_rcx() + size_of::<u64>();
+        let tests: Vec<_> = probes.iter().flat_map(spelled_out).map(|probe| test(probe, registers, scratch)).collect();
         let (first, others) = tests.split_first()?;
 
         self.add_relative(SAVE_RCX, self.saved_rcx())?;
@@ -110,12 +122,12 @@ impl Comparator {
         }
         self.add_relative(RESTORE_RCX, self.saved_rcx())?;
         self.code.push(INT3);
-        Some(())
+        (self.here() <= self.saved_rcx()).then_some(())
     }
 }
 
-/// Code that leaves zero in `rcx` if a probe has its value.
-fn test(probe: Probe, registers: &[u64; 16]) -> Vec<u8> {
+/// Code that leaves zero in `rcx` if a probe has its value. It may use three words at `scratch`.
+fn test(probe: Probe, registers: &[u64; 16], scratch: usize) -> Vec<u8> {
     // movabs rcx, constant
     let load = |constant: u64| [&[0x48, 0xb9][..], &constant.to_le_bytes()].concat();
     // lea ecx, [rcx - value]
@@ -134,5 +146,24 @@ fn test(probe: Probe, registers: &[u64; 16]) -> Vec<u8> {
             let add = vec![0x48 | nth >> 3, 0x8d, 0x4c, 0x08 | nth & 7, 0];
             [load(registers[usize::from(nth)].wrapping_neg()), add].concat()
         }
+        Probe::Sum { address, words, value } => [
+            // mov [rcx], rax; mov [rcx + 8], rdx; mov [rcx + 16], rsi
+            &load(scratch as u64)[..],
+            &[0x48, 0x89, 0x01, 0x48, 0x89, 0x51, 8, 0x48, 0x89, 0x71, 16],
+            // movabs rax, address; mov edx, 0; mov ecx, words
+            &[0x48, 0xb8],
+            &address.to_le_bytes(),
+            &[0xba, 0, 0, 0, 0, 0xb9],
+            &u32::from(words).to_le_bytes(),
+            // mov rsi, [rax + rcx * 8 - 8]; lea rdx, [rdx + rdx * 8]; lea rdx, [rdx + rsi]; loop
+            &[0x48, 0x8b, 0x74, 0xc8, 0xf8, 0x48, 0x8d, 0x14, 0xd2, 0x48, 0x8d, 0x14, 0x32, 0xe2, 0xf1],
+            // lea rcx, [rcx + rdx]; movabs rax, scratch
+            &load(u64::from_le_bytes(value).wrapping_neg()),
+            &[0x48, 0x8d, 0x0c, 0x11, 0x48, 0xb8],
+            &scratch.to_le_bytes(),
+            // mov rdx, [rax + 8]; mov rsi, [rax + 16]; mov rax, [rax]
+            &[0x48, 0x8b, 0x50, 8, 0x48, 0x8b, 0x70, 16, 0x48, 0x8b, 0x00],
+        ]
+        .concat(),
     }
 }

@@ -111,6 +111,10 @@ impl Memory {
         memory
     }
 
+    fn bytes(&self) -> usize {
+        self.runs.iter().map(|(_, taken)| taken * PAGE).sum()
+    }
+
     fn pages(&self) -> Vec<usize> {
         let mut end = 0;
         let addresses = |&(passed, taken): &(usize, usize)| {
@@ -121,13 +125,13 @@ impl Memory {
     }
 
     /// How many groups of its `pages` hold something else now, counting up to `most`. If fewer do, the digest is that of all.
-    /// It begins at the `suspect` group, and leaves that at one that differs, with its digest.
-    fn differences(&self, pages: &[usize], most: usize, suspect: &mut (usize, u64)) -> (usize, u64) {
+    /// It begins at the `suspect` group, and leaves that at one that differs.
+    fn differences(&self, pages: &[usize], most: usize, suspect: &mut usize) -> (usize, u64) {
         let (count, mut digests, mut found) = (self.groups.len(), vec![0; self.groups.len()], 0);
-        for nth in (suspect.0..count).chain(0..suspect.0) {
+        for nth in (*suspect..count).chain(0..*suspect) {
             digests[nth] = groups(pages).nth(nth).map_or(0, digest_of);
             if shortened(digests[nth]) != self.groups[nth] {
-                (*suspect, found) = ((nth, digests[nth]), found + 1);
+                (*suspect, found) = (nth, found + 1);
                 if found == most {
                     break;
                 }
@@ -172,6 +176,7 @@ mod tests {
         assert!(is_sound(|_| {}));
         assert!(!is_sound(|place| place.probes.push(Probe::Register(16))));
         assert!(!is_sound(|place| place.probes.push(Probe::Lane { nth: 64, value: 0 })));
+        assert!(!is_sound(|place| place.probes.push(Probe::Sum { address: PAGE, words: 0, value: [0; 8] })));
         assert!(!is_sound(|place| place.site.code.truncate(4)));
         assert!(!is_sound(|place| place.site.address = 2 * PAGE - 4));
         assert!(!is_sound(|place| place.memory.runs.push((0, 1))));

@@ -9,7 +9,7 @@ use super::{
     site::{JUMP_BYTES, Site, code_at, decode, length},
 };
 use crate::{
-    mm::{AddressSpace, Backing, PageCopy},
+    mm::{AddressSpace, Backing, PageCopy, page_floor},
     prelude::*,
     sched::dice::{self, Draw},
 };
@@ -26,6 +26,7 @@ const UNGUARDED_STEPS: u8 = 64;
 const ENOUGH_FAULTS: u64 = 48;
 const MOST_WORDS: usize = 12;
 const MOST_LANES: usize = 4;
+const MOST_SUMS: usize = 6;
 /// How many steps to take in the hope of a site of the first rank, of the second, and of any.
 const STEPS_BY_RANK: [usize; 3] = [24, 48, 160];
 const MOST_ONWARD_STEPS: u64 = 160;
@@ -77,12 +78,16 @@ fn name_after(
     program.stand_at(site.address, program.registers().rflags);
     written.extend(space.written());
 
-    let (registers, mut probes) = (program.snapshot(), changed_words(copies, &site));
+    let (registers, mut probes) = (program.snapshot(), changed_words(&copies, &site));
     let lanes = (0..).zip(program.lanes()).zip(old_lanes).filter(|((_, new), old)| new != old);
     probes.extend(lanes.take(MOST_LANES).map(|((nth, value), _)| Probe::Lane { nth, value }));
     let mut order: Vec<usize> = (0..16).collect();
     order.sort_by_key(|&nth| rank(old_registers[nth], registers.general[nth]));
     probes.extend(order.into_iter().map(|nth| Probe::Register(nth as u8)));
+    // A replay's patch would be part of those.
+    let views = space.writable_views(page_floor(site.address));
+    let unpatched = copies.iter().filter(|(address, _)| !views.contains(&page_floor(*address)));
+    probes.extend(unpatched.filter_map(sum_of_changes).take(MOST_SUMS));
     let memory = Memory::of(written.iter().cloned());
     let Some(onward) = go_onward(program, steps)? else { return give_up(written) };
     Ok(Some(Place { site, registers, probes, memory, onward }))
@@ -132,11 +137,11 @@ fn rank(old: u64, new: u64) -> (bool, bool, bool) {
 }
 
 /// The best of the words that have changed. Each page has its turn, since the one that counts rounds may be on any.
-fn changed_words(copies: Vec<PageCopy>, site: &Site) -> Vec<Probe> {
+fn changed_words(copies: &[PageCopy], site: &Site) -> Vec<Probe> {
     let mut best = Vec::new();
-    for (page, old) in copies {
+    for &(page, ref old) in copies {
         let new = Ptr::<u32>::new(page).read_vec(old.len()).unwrap_or_default();
-        let words = (page..).step_by(4).zip(old.into_iter().zip(new));
+        let words = (page..).step_by(4).zip(old.iter().copied().zip(new));
         let is_fit = |address: usize| !site.contains(address) && !site.contains(address + 3);
         let changed = words.filter(|&(address, (old, new))| old != new && is_fit(address));
         let mut changed: Vec<_> = changed.map(|(at, (old, new))| (rank(old.into(), new.into()), at, new)).collect();
@@ -149,6 +154,15 @@ fn changed_words(copies: Vec<PageCopy>, site: &Site) -> Vec<Probe> {
     }
     best.sort_unstable();
     best.into_iter().take(MOST_WORDS).map(|(_, (_, address, value))| Probe::Word { address, value }).collect()
+}
+
+/// Covers all that has changed in a page, if that is more than a word. The copy is from another point of the loop's round. So
+/// most of those words, such as return addresses, are the same at every visit to the site, and the one that counts is hard to pick.
+fn sum_of_changes(&(page, ref old): &PageCopy) -> Option<Probe> {
+    let new = Ptr::<u64>::new(page).read_vec(old.len() / 2).ok()?;
+    let mut changed = (0..new.len()).filter(|&nth| new[nth].as_bytes() != old[2 * nth..][..2].as_bytes());
+    let (first, last) = (changed.next()?, changed.next_back()?);
+    Some(Probe::sum_of(page + first * size_of::<u64>(), &new[first..=last]))
 }
 
 /// Returns the steps that it took, too.

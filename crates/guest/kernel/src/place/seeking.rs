@@ -2,7 +2,7 @@
 
 use super::{
     Place, Program, Site,
-    comparator::Comparator,
+    comparator::{Comparator, Probe},
     program::Snapshot,
     shadow::{Part, Shadow},
 };
@@ -19,15 +19,18 @@ use rangemap::RangeSet;
 
 /// More than a stack can grow by in a burst.
 const STACK_GROWTH_BYTES: usize = 1 << 30;
-/// A try with a patch keeps copies of what it writes, so it is given up past this much.
-const MOST_UNDONE_BYTES: usize = 32 << 20;
+/// A try with a patch keeps copies of what it writes, at about a nanosecond a byte. It is given up once those have taken as long as
+/// its leg did, within these bounds.
+const UNDONE_BYTES: (usize, usize) = (32 << 20, 1 << 30);
+/// From this many wrong visits on, the whole state is noted whenever they have doubled, to see whether it has come round.
+const VISITS_BEFORE_LOOKS: u64 = 1024;
 /// A page's shadows stand in for an undo until they have had so many traps, which take about a second.
 /// A loop that calls more pages than they can cover would go on thousands of times slower than its run.
 const MOST_ENTRIES: u32 = 200_000;
 
 /// The pages in which a patch has failed, so that only a [`Shadow`] is tried.
 static READ_PAGES: Global<RefCell<BTreeSet<usize>>> = Global::new(RefCell::new(BTreeSet::new()));
-/// The pages whose bursts have been past undoing, which is not tried again. Each has its count of such traps.
+/// The pages whose bursts have been past undoing, which is tried again only for a place that covers little. Each has its count of such traps.
 static ENTRIES: Global<RefCell<BTreeMap<usize, u32>>> = Global::new(RefCell::new(BTreeMap::new()));
 static HAS_TAKEN_NEAREST: Global<Cell<bool>> = Global::new(Cell::new(false));
 
@@ -35,13 +38,13 @@ static HAS_TAKEN_NEAREST: Global<Cell<bool>> = Global::new(Cell::new(false));
 #[derive(Clone, Copy, PartialEq)]
 pub enum Passed {
     Tick,
-    /// One that is wrong in the same way as the last.
-    WrongVisit,
-    /// A trap on the way into a shadowed page. Its time is the search's own, and no sign of a miss.
+    /// One that the search has caused, so its time is no sign of a miss.
+    Trap,
+    /// Such a trap on the way into a shadowed page.
     Entry,
 }
 
-/// Runs a thread to a place, and says whether it got there. Each try has its own copy of `goes_on`.
+/// Runs a thread to a place that its run came to in `used_ns`, and says whether it got there. Each try has its own copy of `goes_on`.
 ///
 /// Another CPU leaves other bytes in memory, so no visit may agree. Given `patience_ns`, it then goes back to the visit whose
 /// registers agreed and whose memory differed least, once the burst has ended or has run for that long since.
@@ -49,6 +52,7 @@ pub enum Passed {
 pub fn seek(
     program: Program,
     place: &Place,
+    used_ns: u64,
     patience_ns: Option<u64>,
     goes_on: impl FnMut(Passed) -> bool + Clone,
 ) -> Result<bool, Trap> {
@@ -75,17 +79,19 @@ pub fn seek(
         let is_found = !is_slow() && goal.seek_in_shadow([own_page.clone()].into(), &mut counting)?;
         Ok::<_, Trap>(is_found || is_slow() && by_patch(&|| true)?)
     };
+    let most_undone_bytes = (used_ns as usize).clamp(UNDONE_BYTES.0, UNDONE_BYTES.1);
+    let is_past_undoing = || ENTRIES.borrow().contains_key(&page) && place.memory.bytes() > most_undone_bytes / 2;
     // A patch is quicker, but the burst may read it and go another way. So it comes first only while there is a way back.
     let is_at_site = if patience_ns.is_some() {
         by_patch(&|| true)?
-    } else if READ_PAGES.borrow().contains(&page) || ENTRIES.borrow().contains_key(&page) || !space.begin_undo() {
+    } else if READ_PAGES.borrow().contains(&page) || is_past_undoing() || !space.begin_undo() {
         by_shadow()?
     } else {
         let start = program.thread.context.borrow_mut().duplicate();
         // What is kept of the site's page must be from before its patch.
         space.watch(&space.writable_views(page));
         space.watch(&[]);
-        let has_room = || space.undo_bytes() <= MOST_UNDONE_BYTES;
+        let has_room = || space.undo_bytes() <= most_undone_bytes;
         let has_missed = !matches!(by_patch(&has_room), Ok(true));
         READ_PAGES.borrow_mut().extend((has_missed && has_room()).then_some(page));
         if space.end_undo(has_missed) {
@@ -156,7 +162,10 @@ impl Goal<'_> {
         goes_on: impl FnMut(Passed) -> bool,
     ) -> Result<bool, Trap> {
         let Self { program, place, space, .. } = self;
-        let Some(comparator) = Comparator::new(space, site, &place.probes, &place.registers.general) else {
+        // A sum may cover bytes that another CPU leaves otherwise.
+        let is_sure = |probe: &Probe| patience_ns.is_none() || !matches!(probe, Probe::Sum { .. });
+        let probes: Vec<_> = place.probes.iter().copied().filter(is_sure).collect();
+        let Some(comparator) = Comparator::new(space, site, &probes, &place.registers.general) else {
             return Ok(false);
         };
         let page = page_floor(place.site.address);
@@ -224,6 +233,12 @@ impl Search<'_> {
         outcome
     }
 
+    /// The digest may cover the site, if that can be written.
+    fn differences(&self, pages: &[usize], most: usize, suspect: &mut usize) -> (usize, u64) {
+        let mut count = || self.goal.place.memory.differences(pages, most, suspect);
+        if self.views.is_empty() { count() } else { self.unpatched(count) }
+    }
+
     /// Runs one instruction that may write the site's page, and says whether the search can go on.
     fn pass_store(&self) -> Result<bool, Trap> {
         let Goal { program, protection, .. } = self.goal;
@@ -244,7 +259,8 @@ impl Search<'_> {
             comparator,
             ..
         } = self;
-        let (pages, mut suspect) = (memory.pages(), (0, 0));
+        let (pages, mut suspect) = (memory.pages(), 0);
+        let (mut wrong_visits, mut states) = (0_u64, BTreeSet::new());
         loop {
             let (trap, rip) = (self.shadow.map_or_else(program.run, |it| it.run(*program, space)), program.rip());
             match trap {
@@ -254,16 +270,14 @@ impl Search<'_> {
                     if !goes_on(Passed::Tick) || nearest.as_ref().is_some_and(|it| it.left_ns == Some(0)) {
                         return Ok(false);
                     }
+                    continue;
                 }
                 Trap::Fault(Fault { trap_number: Fault::BREAKPOINT, .. }) if rip == comparator.breakpoint() + 1 => {
                     // Models differ in the flags that an instruction leaves undefined. So those are set, and not compared.
                     if (Snapshot { flags: registers.flags, ..program.snapshot() }) == *registers {
                         let least = nearest.as_ref().map_or(usize::MAX, |it| it.differences);
                         let most = patience_ns.map_or(1, |_| least.saturating_add(1));
-                        let last_suspect = suspect;
-                        let mut count = || memory.differences(&pages, most, &mut suspect);
-                        // The digest may cover the site, if that can be written.
-                        let (differences, digest) = if views.is_empty() { count() } else { self.unpatched(count) };
+                        let (differences, digest) = self.differences(&pages, most, &mut suspect);
                         if differences == 0 {
                             return Ok(true);
                         }
@@ -276,9 +290,13 @@ impl Search<'_> {
                         {
                             rival.left_ns = None;
                         }
-                        if suspect == last_suspect && !goes_on(Passed::WrongVisit) {
-                            return Ok(false);
-                        }
+                    }
+                    wrong_visits += 1;
+                    if wrong_visits >= VISITS_BEFORE_LOOKS
+                        && wrong_visits.is_power_of_two()
+                        && !states.insert((program.snapshot(), self.differences(&pages, usize::MAX, &mut 0).1))
+                    {
+                        return Ok(false);
                     }
                     program.go_to(comparator.starts[0].1);
                 }
@@ -305,6 +323,7 @@ impl Search<'_> {
                             space.set_shadowed(&shadow.page, true);
                         }
                     }
+                    continue;
                 }
                 Trap::Fault(Fault { signal: SIGSEGV, address, .. })
                     if views.contains(&page_floor(address as usize)) =>
@@ -314,6 +333,9 @@ impl Search<'_> {
                     }
                 }
                 trap => return Err(trap),
+            }
+            if !goes_on(Passed::Trap) {
+                return Ok(false);
             }
         }
     }

@@ -45,10 +45,10 @@ const SPIN_NS: u64 = 4_000_000;
 const MISSED_AFTER: (u64, u64) = (2_000_000_000, 20);
 /// One that may take the nearest visit does so if none is nearer for this long, likewise.
 const NEAREST_AFTER: (u64, u64) = (12_000_000, 6);
-/// What a visit to a place's site counts for there, if its memory is wrong and has not changed.
-const WRONG_VISIT_NS: u64 = 4_000;
-/// How much longer it may run for each trap into a shadowed page.
-const ENTRY_NS: u64 = 10_000;
+/// How much longer it may run for each trap of its search, which its run did not have.
+const TRAP_NS: u64 = 10_000;
+/// No CPU goes round a loop more often than this in a nanosecond.
+const MOST_ROUNDS_PER_NS: u64 = 8;
 
 /// The thread whose leg is under way.
 static UNSETTLED: Global<RefCell<Option<Rc<Task>>>> = Global::new(RefCell::new(None));
@@ -415,8 +415,7 @@ impl Recording<'_> {
 fn follow(program: Program) -> End {
     let (thread, leg): (_, Leg) = (program.thread, measured::follow_leg().unwrap_or_default());
     let after_ns = |(fixed_ns, times): (u64, u64)| leg.used_ns.saturating_mul(times).saturating_add(fixed_ns);
-    // No leg enters a page more often than once a nanosecond.
-    let (mut left_ns, mut entries_left) = (after_ns(MISSED_AFTER), leg.used_ns);
+    let (mut left_ns, mut traps_left) = (after_ns(MISSED_AFTER), after_ns((USUAL_TICK_NS, MOST_ROUNDS_PER_NS)));
     let mut goes_on = move |passed| {
         if passed == Passed::Tick {
             charge::sample();
@@ -424,18 +423,17 @@ fn follow(program: Program) -> End {
         }
         left_ns = match passed {
             Passed::Tick => left_ns.saturating_sub(USUAL_TICK_NS),
-            Passed::Entry if entries_left > 0 => {
-                entries_left -= 1;
-                left_ns.saturating_add(ENTRY_NS)
+            Passed::Trap | Passed::Entry => {
+                traps_left = traps_left.saturating_sub(1);
+                left_ns.saturating_add(TRAP_NS)
             }
-            Passed::WrongVisit | Passed::Entry => left_ns.saturating_sub(WRONG_VISIT_NS),
         };
-        left_ns > 0
+        left_ns > 0 && traps_left > 0
     };
     let ran = match &leg.stop {
         Some(Stop::Place(place)) => {
             let patience_ns = measured::is_loose().then_some(after_ns(NEAREST_AFTER));
-            place::seek(program, place, patience_ns, goes_on)
+            place::seek(program, place, leg.used_ns, patience_ns, goes_on)
         }
         Some(Stop::Store(store)) => store.seek(program, || goes_on(Passed::Tick)),
         Some(Stop::Counted(counted)) => counted.seek(program, || goes_on(Passed::Tick)),
