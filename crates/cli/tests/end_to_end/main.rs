@@ -66,6 +66,7 @@ mod lanes;
 mod late_requests;
 mod ledger;
 mod long_waits;
+mod library_loops;
 mod loose_ends;
 mod lost_output;
 mod members;

@@ -191,3 +191,9 @@ fn a_store_that_rewrites_itself_replays_in_a_loop_that_reads_it() {
     scratch.compile("programs/own_code.c", &["-pthread"]).run(&program_episode("1m", &["store"]), &[]).ok();
     scratch.check_replay("episode", &[]);
 }
+
+#[test]
+fn no_generated_code_reads_the_hosts_counter() {
+    let scratch = Scratch::new();
+    scratch.compile("programs/drawn_readers.c", &[]).run(&program_episode("1h", &["1"]), &[]).ok();
+}

@@ -7,6 +7,7 @@
 //! Listing takes time for each page. But a page is gained or copied only by a fault, and the host counts those. So an old
 //! list and the faults since give a bound, which will do while it is near. A figure that is only shown can go by the host's total instead.
 
+use super::protection::{Access, allow_only};
 use super::{AddressSpace, Backing, Region, window::SharedMemory};
 use crate::{
     file::OpenFile,
@@ -355,7 +356,7 @@ impl AddressSpace {
             });
         }
         if !private.is_empty() {
-            map::protect(range.start, range.len(), PROT_READ)?;
+            allow_only(range, Access::Loads)?;
         }
         for (page, state) in private {
             if self.was_written(page, state)? {
@@ -373,7 +374,7 @@ impl AddressSpace {
             if matches!(part.backing, Backing::Zero) && part.measure_resident_bytes() < part.bytes() {
                 let is_closed = part.protection & (PROT_READ | PROT_WRITE) == 0;
                 if is_closed {
-                    map::protect(part.start, part.bytes(), PROT_READ).expect("it is mapped");
+                    allow_only(part.start..part.end, Access::Loads).expect("it is mapped");
                 }
                 // One in a fold cannot be read, and is lost at the next folding anyway.
                 (part.start..part.end).step_by(PAGE).for_each(|page| _ = Addr::new(page).read_slice(&mut [0_u8]));

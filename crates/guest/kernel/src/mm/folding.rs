@@ -3,6 +3,7 @@
 //! A space that has nearly that many is *folded* now and then: neighbours become one host mapping with no access, which
 //! keeps their private pages. A fault unfolds one region again. No program can tell.
 
+use super::protection::{Access, allow_only};
 use super::{AddressSpace, Backing, Region, region::Regions, view};
 use crate::{prelude::*, sched};
 use core::ops::Range;
@@ -149,7 +150,7 @@ impl AddressSpace {
             Pages::Zero,
         )?;
         copies.iter().try_for_each(|(page, bytes)| Addr::new(*page).write_slice(bytes))?;
-        Ok(map::protect(span.start, span.len(), PROT_NONE)?)
+        allow_only(span, Access::None)
     }
 
     /// Unfolds the regions that a range touches. It says whether any may have been folded.

@@ -9,9 +9,8 @@
 use super::{AddressSpace, Backing, Region, census, patch, space::in_view};
 use crate::{machine, place::code_at, prelude::*};
 use core::ops::Range;
-use linux_raw_sys::general::{PROT_EXEC, PROT_READ, PROT_WRITE};
+use linux_raw_sys::general::PROT_EXEC;
 use lockstep_elf::telltale::{self, Kind};
-use lockstep_platform::map;
 use rangemap::RangeSet;
 
 /// A fault and its search take tens of microseconds, so a space closes pages again only this often.
@@ -27,7 +26,7 @@ static MAY_CLOSE: Global<Cell<bool>> = Global::new(Cell::new(false));
 
 #[derive(Clone, Default)]
 pub(super) struct Generated {
-    closed: RefCell<RangeSet<usize>>,
+    pub closed: RefCell<RangeSet<usize>>,
     /// The pages that are to close again.
     opened: RefCell<Vec<usize>>,
     closings: Cell<u32>,
@@ -38,7 +37,7 @@ pub(super) struct Generated {
     /// The pages that have [seals](super::seals).
     pub sealed: RefCell<RangeSet<usize>>,
     /// Pages of any code that a replay runs from a copy. No fault opens them.
-    shadowed: RefCell<Range<usize>>,
+    pub shadowed: RefCell<Range<usize>>,
 }
 
 impl Region {
@@ -59,7 +58,7 @@ impl Generated {
         self.entered.borrow_mut().remove(range.clone());
     }
 
-    fn note_open(&self, range: &Range<usize>) {
+    pub fn note_open(&self, range: &Range<usize>) {
         self.closed.borrow_mut().remove(range.clone());
     }
 
@@ -86,30 +85,6 @@ impl Generated {
 }
 
 impl AddressSpace {
-    /// Gives pages a protection on the host, less what closed pages and wires lack.
-    pub(super) fn protect_on_host(&self, range: &Range<usize>, protection: u32) {
-        let protect = |run: Range<usize>, protection| {
-            let sealed = self.generated.sealed.borrow();
-            let parts = sealed.overlapping(&run).map(|part| census::common(part, &run));
-            parts
-                .map(|part| map::protect_searched(part.start, part.len(), protection & !PROT_WRITE | PROT_READ))
-                .chain(sealed.gaps(&run).map(|gap| map::protect(gap.start, gap.len(), protection)))
-                .for_each(|outcome| outcome.expect("it is mapped"));
-        };
-        self.unfold_views(range);
-        if protection & PROT_EXEC == 0 {
-            return protect(range.clone(), protection);
-        }
-        let closed = self.generated.closed.borrow();
-        closed.gaps(range).for_each(|run| protect(run, protection));
-        let shadowed = Some(self.generated.shadowed.borrow().clone())
-            .filter(|run| run.start.max(range.start) < run.end.min(range.end));
-        for run in closed.overlapping(range).chain(&shadowed) {
-            protect(run.start.max(range.start)..run.end.min(range.end), protection & !PROT_EXEC | PROT_READ);
-        }
-        self.lay_wires_again(range);
-    }
-
     /// Closes all of a region that the host has just mapped or protected, if it is generated code.
     pub(super) fn close_code(&self, region: &Region) {
         let range = region.start..region.end;
@@ -118,20 +93,6 @@ impl AddressSpace {
             self.protect_anew(region);
         } else if !range.is_empty() {
             self.generated.note_open(&range);
-        }
-    }
-
-    /// Tells the host which pages of a region are closed. Their guards stay, and a shared file's pages open for stores by a fault.
-    pub(super) fn protect_anew(&self, region: &Region) {
-        let range = region.backed();
-        let read_only = region.protection & !PROT_WRITE | PROT_READ;
-        match region.is_shared_file() {
-            _ if range.is_empty() => {}
-            true => self.protect_on_host(&range, read_only),
-            false => {
-                self.protect_on_host(&range, region.protection);
-                self.guards_in(&range).iter().for_each(|run| self.protect_on_host(run, read_only));
-            }
         }
     }
 

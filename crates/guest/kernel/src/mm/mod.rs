@@ -14,6 +14,7 @@ mod limits;
 mod locking;
 pub mod patch;
 mod peak;
+mod protection;
 pub mod reader_stubs;
 mod rebuilding;
 mod region;

@@ -10,13 +10,14 @@
 //!
 //! In the second, the stub holds the `cmp`, and a thread that is to go on at the `int3` is sent there.
 
+use super::protection::{Access, allow_only};
 use super::{
     AddressSpace, Mapping, Placement, page_floor,
     space::{MAPPINGS_TOP, in_view},
 };
 use crate::prelude::*;
 use linux_raw_sys::general::{PROT_EXEC, PROT_READ, PROT_WRITE};
-use lockstep_platform::{Registers, direct_entry_address, map};
+use lockstep_platform::{Registers, direct_entry_address};
 
 /// A patch costs about as much as this many signals. It is prime, so that sites which trap in turn each reach it.
 const TRAPS_BEFORE_PATCH: u8 = 13;
@@ -117,7 +118,7 @@ pub fn overwrite_code(address: usize, bytes: &[u8], protection: u32) -> Result<(
     let space = in_view().ok_or(Errno::EFAULT)?;
     space.unfold_views(&(page..page + PAGE));
     space.break_seals(&(page..page + PAGE));
-    map::protect(page, PAGE, WRITABLE_CODE)?;
+    allow_only(page..page + PAGE, Access::Stores)?;
     Addr::new(address).write_slice(bytes)?;
     space.protect_on_host(&(page..page + PAGE), protection);
     Ok(())

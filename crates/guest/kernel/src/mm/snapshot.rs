@@ -3,6 +3,7 @@
 //! The kernel's record says what each process maps, so only private pages are saved. With them goes a list of
 //! [steps](super::rebuilding), which stays in the kernel's heap. Saving wrecks the processes, so the agent asks it of a fork.
 
+use super::protection::{Access, allow_only};
 use super::{
     AddressSpace, Backing, Region, calls, census, layers,
     rebuilding::{self, Contents, Step, has_private_pages},
@@ -111,7 +112,7 @@ fn save_space(space: Rc<AddressSpace>, saved: &mut SavedPages) -> Result<Content
             });
         }
         if !runs.is_empty() {
-            map::protect(range.start, range.len(), PROT_READ)?;
+            allow_only(range.clone(), Access::Loads)?;
         }
         for run in runs {
             let mut unnamed = RangeSet::from_iter([run.clone()]);
@@ -156,7 +157,7 @@ fn take_step(step: Step) -> Result<()> {
         Step::Move(run, to) => calls::move_pages(&run, to)?,
         Step::Discard(run) => map::advise(run.start, run.len(), MADV_DONTNEED)?,
         Step::Fill(run, offset) => {
-            map::protect(run.start, run.len(), PROT_READ | PROT_WRITE)?;
+            allow_only(run.clone(), Access::Stores)?;
             snapshot::read_pages(offset, Sink::User { address: run.start, len: run.len() })?;
         }
         Step::Read(run) => run.step_by(PAGE).try_for_each(|page| Addr::new(page).read_vec(1).map(drop))?,
@@ -186,11 +187,11 @@ fn finish(space: &AddressSpace, region: &Region) -> Result<()> {
         return space.map_on_host(region);
     }
     if space.is_folded_view(region) {
-        return Ok(map::protect(region.start, region.bytes(), region.protection)?);
+        return space.protect_as_mapped(&(region.start..region.end), region.protection);
     }
     if matches!(&region.backing, Backing::File(extent) if extent.pristine().is_some()) {
         // Its mapping goes on past the file's end.
-        map::protect(region.start, region.bytes(), region.protection)?;
+        space.protect_as_mapped(&(region.backed().end..region.end), region.protection)?;
     }
     space.protect_anew(region);
     Ok(())

@@ -119,6 +119,8 @@ pub struct AddressSpace {
     pub(super) folded_views: RefCell<RangeSet<usize>>,
     /// The ranges that may not be folded just now.
     pub(super) spared: RefCell<Vec<Range<usize>>>,
+    /// What a replay has [borrowed](Self::lend) for its own code.
+    pub(super) lent: RefCell<RangeSet<usize>>,
     pub(super) wires: RefCell<Wires>,
     pub(super) generated: Generated,
     pub(super) traps: super::patch::TrapCounts,
@@ -224,6 +226,7 @@ impl AddressSpace {
             folds: Cell::new(None),
             folded_views: RefCell::default(),
             spared: RefCell::default(),
+            lent: RefCell::default(),
             wires: RefCell::default(),
             generated,
             traps: Default::default(),
@@ -301,22 +304,6 @@ impl AddressSpace {
             && (regions.is_free(range) || regions.at(range.start).is_some_and(is_reserved))
     }
 
-    /// Runs `work` with such a range open to any access, and then leaves it as it was.
-    pub fn lend<T>(&self, range: &Range<usize>, work: impl FnOnce() -> T) -> T {
-        let (start, bytes, open) = (range.start, range.len(), PROT_READ | PROT_WRITE | PROT_EXEC);
-        let lent = || {
-            if self.regions.borrow().is_free(range) {
-                map::map(start, bytes, open, Pages::Zero)?;
-                return Ok((work(), map::unmap(start, bytes)?).0);
-            }
-            map::protect(start, bytes, open)?;
-            let (old, outcome) = (Addr::new(start).read_vec(bytes)?, work());
-            Addr::new(start).write_slice(&old)?;
-            Ok::<_, Errno>((outcome, map::protect(start, bytes, PROT_NONE)?).0)
-        };
-        self.sparing(range, lent).expect("the range is the program's")
-    }
-
     pub fn region_at(&self, address: usize) -> Option<Region> {
         self.regions.borrow().at(address).cloned()
     }
@@ -391,7 +378,7 @@ impl AddressSpace {
         self.forget_pages(&(start..end));
         self.counter.note_mapped(&region);
         match region.extent().filter(|_| self.shows_already(&region)) {
-            Some(extent) => view::present_again(extent, &region).map(|()| self.record(region))?,
+            Some(extent) => view::present_again(self, extent, &region).map(|()| self.record(region))?,
             None => self.install(region)?,
         }
         Ok(start)
@@ -537,11 +524,10 @@ impl AddressSpace {
             if !was_writable {
                 self.check_room(&part).or(Err(Errno::ENOMEM))?;
             }
+            self.generated.note_open(&(part.start..part.end));
             match &part.backing {
-                Backing::File(extent) if borrowed => view::protect_borrowed(extent, &part)?,
-                Backing::File(extent) => view::present(extent, &part)?,
-                _ if part.backed().is_empty() => {}
-                _ => map::protect(part.start, part.backed().len(), protection)?,
+                Backing::File(extent) if !borrowed => view::present(extent, &part)?,
+                _ => self.protect_as_mapped(&part.backed(), protection)?,
             }
             if part.is_own_memory() && !self.census.has_opened(&(part.start..part.end)) {
                 writes::prepare_for_guards(part.start..part.end)?;

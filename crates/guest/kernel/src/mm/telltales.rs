@@ -15,7 +15,7 @@ use crate::{
 use linux_raw_sys::general::{PROT_EXEC, PROT_READ, PROT_WRITE, SIGILL};
 use lockstep_device::FileId;
 use lockstep_elf::telltale::{self, Findings, Kind};
-use lockstep_platform::{Fault, map};
+use lockstep_platform::Fault;
 
 /// Each opcode and its mark. A mark says what it stands for, since a program may move its own code.
 const MARKS: [(u8, u8); 3] = [(0xd9, 0x27), (0xdd, 0x2f), (0x0f, 0x3f)];
@@ -121,10 +121,7 @@ pub(super) fn present_marked(extent: &Extent, region: &Region, present: impl Fn(
             Addr::new(region.address_of(offset)).write(&new)?;
         }
     }
-    let end = extent.mappable_bytes().min(region.offsets().end);
-    map::protect(region.start, (end - region.offset) as usize, region.protection)?;
-    space.lay_wires_again(&(region.start..region.end));
-    Ok(())
+    space.protect_as_mapped(&region.backed(), region.protection)
 }
 
 /// The first byte that is no prefix, with its offset.

@@ -46,11 +46,12 @@ pub(super) fn present(extent: &Rc<Extent>, region: &Region) -> Result<()> {
 }
 
 /// The same for a private region whose pages the host shows already, read-only.
-pub(super) fn present_again(extent: &Rc<Extent>, region: &Region) -> Result<()> {
+pub(super) fn present_again(space: &AddressSpace, extent: &Rc<Extent>, region: &Region) -> Result<()> {
     extent.was_borrowed.update(|before| before || region.borrows);
     telltales::present_marked(extent, region, |protection| match protection {
         PROT_READ => Ok(()),
-        _ => protect(region, &region.offsets(), protection)
+        _ => space
+            .protect_as_mapped(&(region.start..region.end), protection)
             .and_then(|()| prepare_for_guards(extent, region, &region.offsets())),
     })
 }
@@ -106,15 +107,6 @@ fn split_at_end(extent: &Extent, region: &Region) -> (Range<u64>, Range<u64>) {
     let Range { start, end } = region.offsets();
     let middle = extent.mappable_bytes().clamp(start, end);
     (start..middle, middle..end)
-}
-
-fn protect(region: &Region, offsets: &Range<u64>, protection: u32) -> Result<()> {
-    Ok(map::protect(region.address_of(offsets.start), (offsets.end - offsets.start) as usize, protection)?)
-}
-
-/// Gives a borrowing region's pages its protection, and keeps what was stored to them.
-pub(super) fn protect_borrowed(extent: &Extent, region: &Region) -> Result<()> {
-    protect(region, &split_at_end(extent, region).0, region.protection)
 }
 
 /// Calls `each` with every mapping of a range of an extent, cut to that range.
@@ -214,7 +206,7 @@ pub(super) fn present_around_copies(
         present_with(extent, region, PROT_READ | PROT_WRITE)?;
         copies.iter().try_for_each(|(page, bytes)| Addr::new(*page).write_slice(bytes))?;
     }
-    protect_borrowed(extent, region)?;
+    space.protect_as_mapped(&region.backed(), region.protection)?;
     space.lay_wires_again(&(region.start..region.end));
     Ok(())
 }
@@ -262,15 +254,16 @@ pub(super) fn admit_store(space: &AddressSpace, region: &Region, page: usize) ->
         None => overlap(&crate::vfs::admit_stores(file, offset)?, &region.offsets()),
     };
     extent.break_seals(&opened)?;
+    let range = region.address_of(opened.start)..region.address_of(opened.end);
     // To lift it may have folded it.
-    space.unfold_views(&(region.address_of(opened.start)..region.address_of(opened.end)));
+    space.unfold_views(&range);
     for set in [&space.stored, &space.census.stored] {
-        set.borrow_mut().insert(region.address_of(opened.start)..region.address_of(opened.end));
+        set.borrow_mut().insert(range.clone());
     }
-    space.unguard(&(region.address_of(opened.start)..region.address_of(opened.end)));
-    protect(region, &opened, region.protection)?;
+    space.unguard(&range);
+    space.protect_as_mapped(&range, region.protection)?;
     space.openings.update(|count| count + 1);
-    Ok(region.address_of(opened.end))
+    Ok(range.end)
 }
 
 /// Call it before a store is admitted.

@@ -6,12 +6,13 @@
 //!
 //! A fault at a wire ends a burst, and the kernel's own loads leave wires as they are. So a replay has the same ones.
 
+use super::protection::{Access, allow_only};
 use super::{AddressSpace, Region, page_floor, patch};
 use crate::prelude::*;
 use alloc::collections::BTreeSet;
 use core::ops::Range;
-use linux_raw_sys::general::{PROT_NONE, SIGSEGV};
-use lockstep_platform::{Fault, map};
+use linux_raw_sys::general::SIGSEGV;
+use lockstep_platform::Fault;
 use rangemap::RangeSet;
 
 /// The `trap_number` of a fault at a wire. No CPU has it.
@@ -125,15 +126,15 @@ impl AddressSpace {
     /// Call it when the host has given a range its protection anew.
     pub(super) fn lay_wires_again(&self, range: &Range<usize>) {
         for &page in self.wires.borrow().pages.range(range.clone()) {
-            map::protect(page, PAGE, PROT_NONE).expect("it is mapped");
+            allow_only(page..page + PAGE, Access::None).expect("it is mapped");
         }
     }
 
     /// Lets the kernel read a range until [`lay_wires_again`](Self::lay_wires_again), and says whether that changed anything.
     pub(super) fn lift_wires(&self, range: &Range<usize>) -> bool {
         let wires = self.wires.borrow();
-        let regions = wires.pages.range(range.clone()).filter_map(|&page| Some((page, self.region_at(page)?)));
-        regions.map(|(page, region)| map::protect(page, PAGE, region.protection).expect("it is mapped")).count() > 0
+        let pages = wires.pages.range(range.clone());
+        pages.map(|&page| allow_only(page..page + PAGE, Access::Loads).expect("it is mapped")).count() > 0
     }
 }
 
