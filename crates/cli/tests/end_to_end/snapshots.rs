@@ -65,6 +65,13 @@ fn relatives_share_the_pages_that_they_shared_before() {
 }
 
 #[test]
+fn each_thread_keeps_its_segment_registers() {
+    let (scratch, keys) = (Scratch::new(), format!("{FREE}\nseed = 1\nfork_at = '1s'\n"));
+    scratch.compile("programs/segments.c", &[]);
+    check_like_a_plain_fork(&scratch, &(keys + &program_episode("1m", &[]) + BRANCHES), &[]);
+}
+
+#[test]
 fn with_charged_computing_it_replays_from_boot() {
     let mut scratch = Scratch::new();
     scratch.set_env("LOCKSTEP_CORES", CORES);

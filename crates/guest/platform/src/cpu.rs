@@ -3,7 +3,7 @@
 //! The kernel is built for plain x86-64 and has no thread-local storage, so a trap saves only the
 //! integer and XMM registers. The rest stays in the CPU until another thread needs it.
 
-use crate::{Global, fiber::call_by_jumps, layout};
+use crate::{Global, fiber::call_by_jumps, layout, segments::Segments};
 use alloc::{boxed::Box, vec::Vec};
 use core::{
     arch::{asm, naked_asm},
@@ -107,8 +107,9 @@ pub(crate) struct State {
     xmm: [u128; 16],
     kernel_stack_pointer: usize,
     pub trap: Trap,
-    /// These three are stale while this state is the loaded one.
+    /// These four are stale while this state is the loaded one.
     fs_base: u64,
+    segments: Segments,
     /// If MXCSR is all that the thread has beyond the XMM registers, this stands for `extended`.
     only_mxcsr: Option<u32>,
     extended: Extended,
@@ -118,21 +119,13 @@ pub(crate) struct State {
 #[repr(C, align(64))]
 struct Extended([u8; EXTENDED_STATE_BYTES]);
 
-/// The state whose FS base and extended registers are in this process's CPU.
+/// The state whose segments and extended registers are in this process's CPU.
 pub(crate) static LOADED: Global<Cell<*mut State>> = Global::new(Cell::new(ptr::null_mut()));
 /// Whether the CPU can say which of its registers have their first values.
 static TELLS_USE: Global<Cell<bool>> = Global::new(Cell::new(false));
 
 /// One thread's CPU state.
 pub struct UserContext(*mut State);
-
-/// Readies the current host process for a new program. These registers are in no context, so they outlast an earlier one.
-pub fn reset_segments() {
-    // SAFETY: the kernel uses none of them.
-    unsafe {
-        asm!("mov ds, {0:e}", "mov es, {0:e}", "mov gs, {0:e}", "wrgsbase {0}", in(reg) 0_u64, options(nomem, nostack));
-    }
-}
 
 impl UserContext {
     /// The state in which a program starts.
@@ -143,6 +136,7 @@ impl UserContext {
             kernel_stack_pointer: 0,
             trap: Trap::Tick,
             fs_base: 0,
+            segments: Segments::default(),
             only_mxcsr: None,
             extended: Extended::initial(),
         })))
@@ -183,13 +177,18 @@ impl UserContext {
         self.whole_state().fs_base
     }
 
+    pub fn gs_base(&mut self) -> u64 {
+        self.whole_state().segments.gs_base
+    }
+
     /// Returns false for an address outside the lower half.
     pub fn set_fs_base(&mut self, address: u64) -> bool {
-        let valid = address < layout::GUEST_END as u64;
-        if valid {
-            self.whole_state().fs_base = address;
-        }
-        valid
+        set_base(&mut self.whole_state().fs_base, address)
+    }
+
+    /// Likewise.
+    pub fn set_gs_base(&mut self, address: u64) -> bool {
+        set_base(&mut self.whole_state().segments.gs_base, address)
     }
 
     /// The floating-point and vector registers as a standard XSAVE area, for a signal frame.
@@ -264,6 +263,7 @@ impl UserContext {
     fn load(&mut self) {
         let is_clean = unload();
         let state = self.state();
+        state.segments.load();
         // SAFETY: the base is canonical. The area is aligned, and it and MXCSR came from the CPU, `Extended::initial` or
         // `set_extended_state`. The kernel uses neither FS nor floating point, and XMM is declared clobbered.
         unsafe {
@@ -278,6 +278,14 @@ impl UserContext {
         }
         LOADED.set(self.0);
     }
+}
+
+fn set_base(base: &mut u64, address: u64) -> bool {
+    let valid = address < layout::GUEST_END as u64;
+    if valid {
+        *base = address;
+    }
+    valid
 }
 
 impl State {
@@ -337,6 +345,7 @@ pub(crate) fn unload() -> bool {
     unsafe {
         if let Some(state) = state.as_mut() {
             asm!("rdfsbase {}", out(reg) state.fs_base, options(nomem, nostack));
+            state.segments = Segments::in_cpu();
             if is_clean {
                 asm!("stmxcsr [{}]", in(reg) state.only_mxcsr.insert(0), options(nostack));
             } else {

@@ -31,6 +31,7 @@ pub mod meter;
 pub mod pages;
 #[cfg(feature = "runtime")]
 mod runtime;
+mod segments;
 mod signals;
 pub mod snapshot;
 mod space;
@@ -43,7 +44,7 @@ mod vdso;
 
 pub use cpu::{
     EXTENDED_STATE_BYTES, Fault, OFFERED_FEATURES, Registers, TRAP_FLAG, Trap, USER_FLAGS, UserContext,
-    direct_entry_address, reader_stub, reset_segments,
+    direct_entry_address, reader_stub,
 };
 pub use global::Global;
 pub use host::{HostError, host_failed};

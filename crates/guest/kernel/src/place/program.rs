@@ -66,7 +66,8 @@ impl Program<'_> {
 
     pub(super) fn snapshot(self) -> Snapshot {
         let (registers, mut context) = (self.registers(), self.thread.context.borrow_mut());
-        let rest = xxh3_64([xxh3_64(&context.extended_state()), context.fs_base()].as_bytes()).to_le_bytes();
+        let rest = xxh3_64([xxh3_64(&context.extended_state()), context.fs_base(), context.gs_base()].as_bytes())
+            .to_le_bytes();
         Snapshot { general: general(&registers), flags: registers.rflags & USER_FLAGS, rest }
     }
 

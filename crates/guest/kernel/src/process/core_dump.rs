@@ -100,8 +100,18 @@ fn describe(thread: &Thread) -> Option<core_file::Thread> {
     let mut registers = [0; 27];
     let integers =
         [it.r15, it.r14, it.r13, it.r12, it.rbp, it.rbx, it.r11, it.r10, it.r9, it.r8, it.rax, it.rcx, it.rdx];
-    let rest =
-        [it.rsi, it.rdi, u64::MAX, it.rip, USER_CODE_SEGMENT, it.rflags, it.rsp, USER_STACK_SEGMENT, context.fs_base()];
+    let rest = [
+        it.rsi,
+        it.rdi,
+        u64::MAX,
+        it.rip,
+        USER_CODE_SEGMENT,
+        it.rflags,
+        it.rsp,
+        USER_STACK_SEGMENT,
+        context.fs_base(),
+        context.gs_base(),
+    ];
     registers.iter_mut().zip(integers.into_iter().chain(rest)).for_each(|(register, value)| *register = value);
     Some(core_file::Thread { tid: thread.tid(), registers, floating_point: *context.extended_state().first_chunk()? })
 }

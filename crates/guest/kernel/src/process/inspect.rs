@@ -265,7 +265,7 @@ fn integer_registers(thread: &Thread) -> [u64; 27] {
     let Registers { r8, r9, r10, r11, r12, r13, r14, r15, rdi, rsi, rbp, rbx, rdx, rax, rcx, rsp, rip, rflags } =
         *context.registers();
     let general = [r15, r14, r13, r12, rbp, rbx, r11, r10, r9, r8, rax, rcx, rdx, rsi, rdi];
-    let rest = [NO_CALL, rip, CODE_SEGMENT, rflags, rsp, STACK_SEGMENT, context.fs_base()];
+    let rest = [NO_CALL, rip, CODE_SEGMENT, rflags, rsp, STACK_SEGMENT, context.fs_base(), context.gs_base()];
     let mut values = general.into_iter().chain(rest);
     core::array::from_fn(|_| values.next().unwrap_or(0))
 }

@@ -172,7 +172,6 @@ pub(super) fn load(
     let table = [&[args.len() as u64][..], &args, &[0], &env, &[0], auxv.as_flattened()].concat();
     stack.pointer -= (stack.pointer - size_of_val(&*table)) % 16;
     let context = UserContext::new(entry, stack.push(table.as_bytes())?);
-    lockstep_platform::reset_segments();
     space.note_stack_pointer(stack.pointer);
     let (file, args, env) = (executable.file.clone(), args_start..args_end, args_end..env_end);
     Ok((

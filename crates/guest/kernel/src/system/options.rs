@@ -188,10 +188,11 @@ fn arch_prctl(thread: &Thread, option: u32, address: u64) -> Result {
     match option {
         ARCH_SET_FS => context.set_fs_base(address).then_some(0).ok_or(Errno::EPERM),
         ARCH_GET_FS => Ptr::new(address as usize).write(&context.fs_base()).and(Ok(0)),
+        ARCH_SET_GS => context.set_gs_base(address).then_some(0).ok_or(Errno::EPERM),
+        ARCH_GET_GS => Ptr::new(address as usize).write(&context.gs_base()).and(Ok(0)),
         ARCH_GET_CPUID => Ok(1),
         // As on a processor that cannot make `cpuid` fault.
         ARCH_SET_CPUID => Err(Errno::ENODEV),
-        ARCH_SET_GS | ARCH_GET_GS => Err(machine::unsupported("arch_prctl for the GS base", Errno::EINVAL)),
         _ => Err(Errno::EINVAL),
     }
 }
