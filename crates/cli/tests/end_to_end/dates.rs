@@ -38,3 +38,15 @@ fn a_step_to_before_1970_is_no_pass() {
     scratch.run(&format!("date = '1970-01-01T00:00:00Z'\n{}{step}", judge(2)), &[]).exits(1);
     assert_eq!(scratch.report("episode")["outcome"], "incomplete");
 }
+
+#[test]
+fn a_frozen_members_timers_for_one_date_agree() {
+    let scratch = Scratch::new();
+    scratch.compile("programs/one_date.c", &[]);
+    let (ahead, behind) = ("clock = { member = 'guest', ahead = '1h' }", "clock = { member = 'guest', behind = '1h' }");
+    for (steps, thaw, fired) in [(&[(20, ahead), (30, behind)][..], 40, 40), (&[(20, behind)], 200, 3700)] {
+        let planned = faults(&[&[(10, "freeze = 'guest'")], steps, &[(thaw, "thaw = 'guest'")]].concat());
+        scratch.run(&(crate::support::programs::program_episode("2h", &[]) + &planned), &[]).ok();
+        assert_eq!(scratch.stdout("episode", "guest"), format!("{fired}\n").repeat(3));
+    }
+}

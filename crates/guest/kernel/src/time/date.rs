@@ -14,8 +14,13 @@ pub trait FollowsDate {
 }
 
 static TIMERS: Global<RefCell<Vec<Weak<dyn FollowsDate>>>> = Global::new(RefCell::new(Vec::new()));
-/// The threads that wait for a date, by id.
-static SLEEPERS: Global<RefCell<BTreeMap<u32, Rc<Task>>>> = Global::new(RefCell::new(BTreeMap::new()));
+/// The threads that wait for a date, by id. One that a step finds due is taken out, since it may not run until after the next.
+static SLEEPERS: Global<RefCell<BTreeMap<u32, Sleeper>>> = Global::new(RefCell::new(BTreeMap::new()));
+
+struct Sleeper {
+    task: Rc<Task>,
+    date_ns: u64,
+}
 
 /// Tells the timer of every change, for as long as it lives.
 pub fn follow_date(timer: Weak<dyn FollowsDate>) {
@@ -36,7 +41,8 @@ pub(super) fn replace(date: Date) {
     clock::set_date(date);
     let timers = TIMERS.borrow().clone();
     timers.iter().filter_map(Weak::upgrade).for_each(|timer| timer.date_changed(was_ns));
-    SLEEPERS.borrow().values().for_each(|task| task.wake());
+    SLEEPERS.borrow().values().for_each(|sleeper| sleeper.task.wake());
+    SLEEPERS.borrow_mut().retain(|_, sleeper| sleeper.date_ns > was_ns);
 }
 
 /// The end of a thread's wait.
@@ -67,10 +73,13 @@ impl Deadline {
     /// As [`sched::block`]. A step counts as a notification.
     #[inline]
     pub fn block(self, thread: &Thread) -> Woken {
-        let Self::Date(_) = self else { return sched::block(self.ns()) };
-        SLEEPERS.borrow_mut().insert(thread.tid(), sched::current());
+        let Self::Date(date_ns) = self else { return sched::block(self.ns()) };
+        SLEEPERS.borrow_mut().insert(thread.tid(), Sleeper { task: sched::current(), date_ns });
         let woken = sched::block(self.ns());
-        SLEEPERS.borrow_mut().remove(&thread.tid());
-        woken
+        match (woken, SLEEPERS.borrow_mut().remove(&thread.tid())) {
+            (Woken::Notified, None) => Woken::TimedOut,
+            (Woken::TimedOut, Some(_)) if self.ns() > clock::now() => Woken::Notified,
+            _ => woken,
+        }
     }
 }
