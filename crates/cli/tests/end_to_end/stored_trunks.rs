@@ -179,6 +179,17 @@ fn a_second_replay_goes_on_from_where_the_first_came_by_and_is_still_exact() {
 }
 
 #[test]
+fn a_second_replay_has_the_core_files_of_the_first() {
+    let farm = Farm::up(1);
+    farm.run(&DEAR.replacen("od -An", "sh -c \"kill -SEGV \\$\\$\"; od -An", 1), &[]).exits(0);
+    for _ in 0..2 {
+        let id = farm.lockstep(&["replay", "out/e", "--until", "4s"]).ok();
+        farm.lockstep(&["save", &id, "replay.lockstep"]).ok();
+        farm.shell("tar tf replay.lockstep | grep '[.]core$' && cd */host0/work && flock lock-of-saves true");
+    }
+}
+
+#[test]
 fn a_trunk_that_boots_sooner_than_it_would_be_saved_and_restored_is_not_stored() {
     let scratch = Scratch::new();
     let program = "import mmap, time; pages = mmap.mmap(-1, 1 << 30, mmap.MAP_PRIVATE); pages[::4096] = b'x' * (1 << 18); time.sleep(30)";

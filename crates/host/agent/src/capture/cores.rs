@@ -24,6 +24,11 @@ pub fn crash_core_path(folder: &Path, member: &str, pid: u32) -> PathBuf {
     folder.join(format!("{member}.{pid}.{CORE_EXTENSION}"))
 }
 
+pub fn has_crash_cores(folder: &Path) -> bool {
+    let mut entries = folder.read_dir().into_iter().flatten().flatten();
+    entries.any(|entry| entry.path().extension() == Some(CORE_EXTENSION.as_ref()))
+}
+
 impl CoreFiles {
     /// A core's bytes come in order. Returns false once crashes have left more than `most_bytes` in all.
     pub fn write(

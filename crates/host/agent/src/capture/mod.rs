@@ -10,7 +10,7 @@ mod spool;
 
 pub use archive::Archive;
 pub use console::Console;
-pub use cores::{CORE_EXTENSION, CoreFiles, crash_core_path};
+pub use cores::{CORE_EXTENSION, CoreFiles, crash_core_path, has_crash_cores};
 pub use pcap::Pcap;
 pub use results::Results;
 pub use spool::Spool;

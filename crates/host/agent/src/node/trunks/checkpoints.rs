@@ -3,6 +3,7 @@
 use super::{Boot, LEASE_MS, replayed::Past, stored::is_storable, storing::Unstored, worth::is_worth_storing};
 use crate::{
     Answer, Command, Part, PartSpec, State,
+    capture::has_crash_cores,
     node::{Node, parts::ForkLineage},
 };
 use lockstep_api::ClusterId;
@@ -46,7 +47,9 @@ impl Checkpoints {
                 let cost = since.elapsed();
                 // One along a recording is restored many times, so its save counts for little.
                 let pays = self.boot.is_none() || is_worth_storing(&part, cost);
-                let copy = match clock_ns == at_ns && cost >= self.least_cost && pays {
+                // A snapshot has no core files, so a replay that began there would lack them.
+                let is_whole = clock_ns == at_ns && !has_crash_cores(&spec.folder);
+                let copy = match is_whole && cost >= self.least_cost && pays {
                     true => Some(node.copy_to_keep(&part, &spec, &lineage).await),
                     false => None,
                 };
