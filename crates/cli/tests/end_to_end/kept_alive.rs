@@ -92,7 +92,8 @@ fn no_warp_comes_while_a_request_is_unanswered_or_half_answered() {
 fn a_server_that_speaks_on_an_idle_connection_holds_the_cluster_again() {
     let mut session = Session::new();
     let began_ns = session.now_ns();
-    let began_on_server_ns = session.ask("say(); select.select([c], [], [], 1000); say()");
+    let began_on_server_ns =
+        session.ask("import signal; say(); signal.signal(14, lambda *_: say()); signal.alarm(1000)");
     let asked_ns = session.now_ns();
     assert_eq!(exit_code(&mut session.resume_until("1h")), Some(0));
     let waited_ns = session.hear() - began_on_server_ns;
