@@ -42,3 +42,7 @@ Python's `forward` block has a hold of its own, which keeps the cluster running.
 Another model asked whether a warp in a stalled reply breaks the promise that none comes while a message or a hold is in flight. No byte is in flight then, the caller itself has ordered
 the time to pass, and the rest of the reply ends the warp as a packet does. So clocks and verdicts stay right. But the warp does cut across a request, so it is
 [a known issue](bugs/stalled-reply-is-warped-over.md). HTTP/2's last acknowledgement, and a member that is frozen just after a request, only make the cluster decline to warp, which is always correct.
+
+## A third look
+
+That issue has since been [mended](bugs/stalled-reply-is-warped-over.md): to wait to read is no longer enough.

@@ -1,16 +1,16 @@
-# A reply that stalls is warped over on the way to an `--until`
+# A reply that stalled was warped over on the way to an `--until`
 
-**Found by** the model that made [idle connections](../idle-connections.md) stop holding, and shown by another.
+- **Found by:** The model that made [idle connections](../idle-connections.md) stop holding, and shown by another.
+- **Cause:** A connection was idle once its server had spoken last, waited to read, and had been silent for a second. A server that uses epoll does all three in the middle of a reply, or with a second request under way.
+- **Fix:** A connection holds unless something shows that all its requests have been answered. For HTTP/1 and Redis's protocol the kernel counts requests and whole replies.
+  For any other, the thread that wrote last must be blocked in a read of that socket, with no time limit. A server behind NAT, which used to count as finished, now needs the first kind of sign.
+- **Tests:** `kept_alive::nor_while_a_server_that_waits_to_read_owes_the_rest_of_its_answer`, and those in `channel/exchanges.rs`, which cut each reply at every byte.
+- **Cost:** An open connection to an epoll server over TLS, HTTP/2 or PostgreSQL's protocol now keeps the stock clock until it closes. Each `send` and each read of a stream notes its task. Not measured.
+- **Left:** With an unknown protocol, a thread may write part of an answer, hand the rest to another thread, and go back to its read. No kernel can tell that from a server that later speaks unasked.
 
-**Cause.** A connection is idle once its server has spoken last, waits to read, and has been silent for a second. A server that uses epoll does all three in the middle of a reply.
-
-| way out | why not |
+| rejected, on paper | why |
 |---|---|
-| Every open connection holds, as it did | One request with a client that keeps its connection makes each later step take the stock time. |
-| Read HTTP's framing | TLS hides it, and it helps no other protocol. |
-| Ask whether the client waits to read | Go's client always does, and it may be on another machine. |
-| Hold while the server has a timer | Nearly every server always has one. |
-
-These were weighed on paper. The two states are the same in both kernels, so only the protocol can tell them apart.
-
-**What it costs.** The client gets the rest of its reply sooner, and heartbeats that it would have sent meanwhile are missing. `lockstep hold` keeps real time.
+| Every open connection holds. | Redis's and HTTP's clients keep theirs, so each step after one request would take the stock time. |
+| Only the rule about the thread. | Redis uses epoll. |
+| Ask whether the client waits to read. | Go's client always does, and it may be on another machine. |
+| Hold while the server has a timer. | Nearly every server always has one. |

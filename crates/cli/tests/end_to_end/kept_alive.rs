@@ -89,6 +89,20 @@ fn no_warp_comes_while_a_request_is_unanswered_or_half_answered() {
 }
 
 #[test]
+fn nor_while_a_server_that_waits_to_read_owes_the_rest_of_its_answer() {
+    for stall in
+        ["select.select([c], [], [], 2); say()", "threading.Timer(0.1, lambda: [say(), time.sleep(2), say()]).start()"]
+    {
+        let mut session = Session::new();
+        let began_ns = session.now_ns();
+        session.ask(&format!("import threading; say(); {stall}"));
+        let until = format!("{}s", session.now_ns() / SECOND_NS + 3);
+        assert_eq!(exit_code(&mut session.resume_until(&until)), Some(0));
+        assert_eq!(session.skipped_ns(began_ns, began_ns + 2 * SECOND_NS), 0, "{stall}");
+    }
+}
+
+#[test]
 fn a_server_that_speaks_on_an_idle_connection_holds_the_cluster_again() {
     let mut session = Session::new();
     let began_ns = session.now_ns();

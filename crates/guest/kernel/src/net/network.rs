@@ -11,14 +11,22 @@ use lockstep_device::QuietAcks;
 use lockstep_netstack::{Error, SocketId, Stack};
 use lockstep_routing::{Destination, INITIAL, Namespace, NamespaceId, Refusal, Topology};
 
+/// What a network knows of a socket's [file](super::socket::Common).
+#[derive(Clone)]
+pub struct Holder {
+    pub queue: WaitQueue,
+    pub inode: u64,
+    pub sender_waits: Rc<Cell<bool>>,
+}
+
 /// One namespace's stack. Sockets hold on to it, so one that outlives its boot cannot touch the next.
 pub struct Network {
     pub id: NamespaceId,
     pub stack: RefCell<Stack>,
     /// What all of one boot's namespaces share.
     pub topology: Rc<RefCell<Topology>>,
-    /// The waiters and the inode number of each socket that a program holds.
-    held: RefCell<Vec<Option<(WaitQueue, u64)>>>,
+    /// For each socket that a program holds.
+    held: RefCell<Vec<Option<Holder>>>,
     timer: Timer,
     /// Until a flush the timer only moves earlier, since most deadlines are gone again by then.
     timer_ns: Cell<u64>,
@@ -182,8 +190,9 @@ impl Network {
 
     fn next_wake_up(&self) -> Option<(WaitQueue, Events)> {
         let (mut stack, held) = (self.stack.borrow_mut(), self.held.borrow());
-        core::iter::from_fn(|| stack.next_event())
-            .find_map(|(id, ready)| Some((held.get(id)?.clone()?.0, Events::from_bits_retain(ready.bits()))))
+        core::iter::from_fn(|| stack.next_event()).find_map(|(id, ready)| {
+            Some((held.get(id)?.as_ref()?.queue.clone(), Events::from_bits_retain(ready.bits())))
+        })
     }
 
     fn set_timer(&self, deadline_ns: u64) {
@@ -193,8 +202,8 @@ impl Network {
         }
     }
 
-    /// Records who waits on a socket and its inode number, or that it was closed.
-    pub fn set_holder(&self, id: SocketId, holder: Option<(WaitQueue, u64)>) {
+    /// Records who holds a socket, or that it was closed.
+    pub fn set_holder(&self, id: SocketId, holder: Option<Holder>) {
         let mut held = self.held.borrow_mut();
         if held.len() <= id {
             held.resize(id + 1, None);
@@ -202,14 +211,13 @@ impl Network {
         held[id] = holder;
     }
 
-    /// Whether a program waits to read the socket.
-    pub fn has_reader(&self, id: SocketId) -> bool {
-        self.held.borrow().get(id).and_then(Option::as_ref).is_some_and(|(queue, _)| queue.is_watched_for(Events::IN))
+    pub fn does_sender_wait(&self, id: SocketId) -> bool {
+        self.held.borrow().get(id).and_then(Option::as_ref).is_some_and(|holder| holder.sender_waits.get())
     }
 
     /// Zero if no program holds the socket.
     pub fn inode_of(&self, id: SocketId) -> u64 {
-        self.held.borrow().get(id).and_then(Option::as_ref).map_or(0, |&(_, inode)| inode)
+        self.held.borrow().get(id).and_then(Option::as_ref).map_or(0, |holder| holder.inode)
     }
 }
 

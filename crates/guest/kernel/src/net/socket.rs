@@ -69,6 +69,10 @@ pub struct Common {
     pub uid: u32,
     pub queue: WaitQueue,
     pub settings: RefCell<Settings>,
+    /// The address of the task that last sent.
+    sender: Cell<usize>,
+    /// That task is blocked in a read of it, with no time limit.
+    pub sender_waits: Rc<Cell<bool>>,
 }
 
 impl Common {
@@ -85,6 +89,8 @@ impl Common {
             uid: process::try_current().map_or(0, |thread| thread.credentials().uid.fs),
             queue: WaitQueue::default(),
             settings: settings.into(),
+            sender: Cell::new(0),
+            sender_waits: Rc::default(),
         })
     }
 }
@@ -209,7 +215,12 @@ impl SocketFile {
     fn await_stream<T>(&self, deadline_ns: u64, mut attempt: impl FnMut() -> Result<T>) -> Result<T> {
         let before = self.family.dissolutions();
         let attempt = || if self.family.dissolutions() == before { attempt() } else { Err(Errno::EPIPE) };
-        self.retry(Events::IN, deadline_ns, attempt)
+        let is_sender =
+            deadline_ns == NEVER && [0, Rc::as_ptr(&sched::current()).addr()].contains(&self.common.sender.get());
+        self.common.sender_waits.set(is_sender);
+        let outcome = self.retry(Events::IN, deadline_ns, attempt);
+        self.common.sender_waits.set(false);
+        outcome
     }
 
     /// Waits for a connection or a datagram, which wakes only one of those that do.
@@ -263,6 +274,8 @@ impl SocketFile {
         if message.flags & MSG_FASTOPEN != 0 && self.is_tcp() {
             self.connect_by(deadline_ns, &message.to)?;
         }
+        self.common.sender.set(Rc::as_ptr(&sched::current()).addr());
+        self.common.sender_waits.set(false);
         let (is_unix_stream, mut has_waited) = (kind == SOCK_STREAM && !self.is_tcp(), false);
         let result = self.retry(Events::OUT, deadline_ns, || {
             // What ends a wait for room on a Unix stream raises no signal.

@@ -116,12 +116,6 @@ impl WaitQueue {
         }
     }
 
-    /// Whether a task or an epoll set waits for any of these.
-    pub fn is_watched_for(&self, events: Events) -> bool {
-        self.0.watchers.borrow().iter().any(|(interest, _)| interest.intersects(events))
-            || self.0.line.borrow().iter().any(|(interest, _)| interest.intersects(events))
-    }
-
     /// Whether a task sleeps in [`Self::retry_in_turn`].
     pub fn has_sleeper_in_line(&self) -> bool {
         self.0.line.borrow().iter().any(|(_, task)| task.is_blocked())

@@ -1,5 +1,6 @@
 //! Byte streams for outside callers, and for other members. Tasks pump each to and from ordinary files: pipes, a socket or result files.
 
+mod exchanges;
 mod exec;
 mod files;
 mod port;
@@ -57,14 +58,14 @@ fn change(id: u64, events: Events, apply: impl FnOnce(&Channel)) {
 pub(super) fn add_input(id: u64, bytes: &[u8]) {
     change(id, Events::IN, |channel| {
         channel.input.borrow_mut().extend(bytes);
-        channel.note_input();
+        channel.note_input(bytes);
     });
 }
 
 pub(super) fn end_input(id: u64) {
     change(id, Events::IN, |channel| {
         channel.input_ended.set(true);
-        channel.note_input();
+        channel.note_input(&[]);
     });
 }
 

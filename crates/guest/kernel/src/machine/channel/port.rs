@@ -1,6 +1,6 @@
 //! A caller's connection to one of the member's ports.
 
-use super::{Channel, outbox};
+use super::{Channel, exchanges::Exchanges, outbox};
 use crate::{
     file::OpenFile,
     net,
@@ -19,6 +19,7 @@ pub(super) struct Traffic {
     awaits_answer: Cell<bool>,
     /// The agent has been told so, and may let the cluster warp.
     is_idle: Cell<bool>,
+    exchanges: RefCell<Exchanges>,
 }
 
 impl Channel {
@@ -47,9 +48,9 @@ impl Channel {
         self.changes.retry(Events::HUP, NEVER, || sent.get().unwrap_or(Err(Errno::EAGAIN)))
     }
 
-    /// A connection is idle if the caller has had its answer, the server waits for more, and nothing has moved of late.
+    /// A connection is idle if nothing has moved of late, and the caller is known to have had all its answers.
     fn report_idleness(&self, connection: &OpenFile) -> Result<()> {
-        let Traffic { last_ns, awaits_answer, is_idle } = &self.traffic;
+        let Traffic { last_ns, awaits_answer, is_idle, exchanges } = &self.traffic;
         last_ns.set(clock::now());
         loop {
             self.wait_for(Events::PRI, || !is_idle.get() && !awaits_answer.get())?;
@@ -62,7 +63,8 @@ impl Channel {
             if last_ns.get() != seen_ns || awaits_answer.get() {
                 continue;
             }
-            if self.credit.get() == CHANNEL_WINDOW_BYTES as usize && !net::is_server_busy(connection) {
+            let is_answered = exchanges.borrow().are_complete().unwrap_or_else(|| net::has_server_finished(connection));
+            if is_answered && self.credit.get() == CHANNEL_WINDOW_BYTES as usize {
                 is_idle.set(true);
                 outbox::send(&FromGuest::Idle { channel: self.id });
             } else {
@@ -71,12 +73,18 @@ impl Channel {
         }
     }
 
-    pub(super) fn note_input(&self) {
+    pub(super) fn note_input(&self, bytes: &[u8]) {
+        self.traffic.exchanges.borrow_mut().note(true, bytes);
         self.note_traffic(true);
     }
 
     /// Sends output, or the channel's end. No warp may pass what ends an idle spell.
     pub(super) fn tell(&self, message: &FromGuest) {
+        match message {
+            FromGuest::ChannelOutput { bytes: [], .. } => self.traffic.exchanges.borrow_mut().give_up(),
+            FromGuest::ChannelOutput { bytes, .. } => self.traffic.exchanges.borrow_mut().note(false, bytes),
+            _ => {}
+        }
         if self.note_traffic(false) { outbox::send_in_flight(message) } else { self.say(message) }
     }
 
