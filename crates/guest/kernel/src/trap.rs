@@ -2,8 +2,8 @@
 
 use crate::{
     mm::{
-        AddressSpace, close_opened_code, counter, is_first_store, note_mark, note_wire, pass_mark, pass_wire, patch,
-        reader_stubs, serve_fault, serve_fault_late,
+        AT_ABSENT, AddressSpace, close_opened_code, counter, is_first_store, note_absent, note_mark, note_wire,
+        pass_absent, pass_mark, pass_wire, patch, reader_stubs, serve_fault, serve_fault_late,
     },
     prelude::*,
     sched::{self, BurstEnd, clock},
@@ -97,6 +97,7 @@ fn serve(thread: &Thread, fault: Fault) -> Option<Fault> {
     });
     match is_served {
         true => None,
+        false if let Some(absent) = note_absent(&fault) => Some(absent),
         false if is_first_store(&fault) => Some(fault),
         false => {
             let rip = with_registers(thread, |registers| registers.rip);
@@ -108,7 +109,12 @@ fn serve(thread: &Thread, fault: Fault) -> Option<Fault> {
 /// One that `is_early` came with a charge, which must be paid before the clock is read.
 #[cold]
 fn on_fault(thread: &Thread, fault: Fault, is_early: bool) -> Event {
-    let Some(fault) = serve_fault_late(fault, is_early) else { return Event::Interrupted };
+    let refusal = match fault.trap_number {
+        AT_ABSENT if is_early => None,
+        AT_ABSENT => pass_absent(fault),
+        _ => serve_fault_late(fault, is_early),
+    };
+    let Some(fault) = refusal else { return Event::Interrupted };
     if pass_mark(thread, &fault) || pass_wire(&fault) {
         return Event::Interrupted;
     }

@@ -92,6 +92,9 @@ fn mmap(thread: &Thread, address: usize, len: usize, protection: u32, flags: u32
         Some(open) if open.is_readable() => mapping.of_file(&open, offset, shared)?,
         Some(_) => return Err(Errno::EACCES),
     })?;
+    if flags & MAP_ANONYMOUS == 0 {
+        space.close_uncached(&pages(start, len)?);
+    }
     space.fit_stack();
     if wishes.locked || flags & (MAP_POPULATE | MAP_NONBLOCK) == MAP_POPULATE {
         space.fill(&pages(start, len)?);
@@ -152,12 +155,13 @@ fn remap(space: &AddressSpace, mut old: Range<usize>, new_len: usize, flags: u32
     if whole.end < old.end {
         return Err(Errno::EFAULT);
     }
-    let region = whole.clipped(&old);
+    let (region, old_len) = (whole.clipped(&old), old.len());
     let grown = |start: usize| Region { start, end: start + new_len, ..region.clone() };
     let tail_of = |start: usize| grown(start).clipped(&(start + old.len()..usize::MAX));
     space.check_growth(&region, new_len - old.len())?;
     if !fixed && !keeps_old && space.place(Placement::Exactly(old.end), new_len - old.len()).is_ok() {
         space.install(tail_of(address))?;
+        space.close_uncached(&(old.end..address + new_len));
         space.fill_if_locking(&(old.end..address + new_len));
         return Ok(address);
     }
@@ -181,6 +185,7 @@ fn remap(space: &AddressSpace, mut old: Range<usize>, new_len: usize, flags: u32
     }
     space.record(grown(start));
     if keeps_old { space.map_on_host(&region) } else { space.unmap(old) }?;
+    space.close_uncached(&(start + old_len..start + new_len));
     space.fill_if_locking(&(start..start + new_len));
     Ok(start)
 }
@@ -263,8 +268,9 @@ fn madvise(_: &Thread, address: usize, len: usize, advice: u32) -> Result<()> {
                 locking::populate(&Region { protection: PROT_READ, ..part.clone() })?;
             }
             MADV_POPULATE_WRITE if part.is_writable() => locking::populate(&Region { shared: false, ..part.clone() })?,
-            MADV_NORMAL | MADV_RANDOM | MADV_SEQUENTIAL | MADV_WILLNEED | MADV_MERGEABLE | MADV_UNMERGEABLE
-            | MADV_HUGEPAGE | MADV_NOHUGEPAGE | MADV_DONTDUMP | MADV_DODUMP | MADV_COLD | MADV_PAGEOUT => {}
+            MADV_WILLNEED => part.file.iter().for_each(|file| vfs::read_mapped_ahead(file, &part.offsets())),
+            MADV_NORMAL | MADV_RANDOM | MADV_SEQUENTIAL | MADV_MERGEABLE | MADV_UNMERGEABLE | MADV_HUGEPAGE
+            | MADV_NOHUGEPAGE | MADV_DONTDUMP | MADV_DODUMP | MADV_COLD | MADV_PAGEOUT => {}
             _ => return Err(Errno::EINVAL),
         }
     }

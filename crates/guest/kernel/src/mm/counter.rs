@@ -183,7 +183,6 @@ impl AddressSpace {
             let Some(pages) = self.pages_in_doubt() else { return state.earn(-FAILURE_COST) };
             for run in pages {
                 self.within(&run).into_iter().for_each(|part| self.keep_from_running(part));
-                self.lay_wires_again(&run);
             }
             counter::lift();
         });

@@ -11,6 +11,20 @@ pub(super) const PAGE_FAULT: u64 = 14;
 const IS_WRITE: u64 = 1 << 1;
 pub const IS_FETCH: u64 = 1 << 4;
 
+impl Region {
+    pub(super) fn allows(&self, fault: &Fault) -> bool {
+        match fault.error_code & IS_FETCH {
+            _ if fault.error_code & IS_WRITE != 0 => self.is_writable(),
+            0 => self.protection != PROT_NONE,
+            _ => self.protection & PROT_EXEC != 0,
+        }
+    }
+}
+
+pub(super) fn bus_error(fault: Fault) -> Fault {
+    Fault { signal: SIGBUS, code: BUS_ADRERR as i32, trap_number: PAGE_FAULT, ..fault }
+}
+
 /// The region that a store has faulted in, if the program may write there.
 fn stored_to(fault: &Fault) -> Option<Region> {
     let is_store = (fault.signal, fault.trap_number) == (SIGSEGV, PAGE_FAULT) && fault.error_code & IS_WRITE != 0;
@@ -58,11 +72,7 @@ fn serve(space: &AddressSpace, page: usize, fault: Fault, rip: usize) -> Option<
         return space.grow_down_to(page).is_err().then_some(Fault { code: SEGV_MAPERR as i32, ..fault });
     };
     let is_write = fault.error_code & IS_WRITE != 0;
-    let is_allowed = match fault.error_code & IS_FETCH {
-        _ if is_write => region.is_writable(),
-        0 => region.protection != PROT_NONE,
-        _ => region.protection & PROT_EXEC != 0,
-    };
+    let is_allowed = region.allows(&fault);
     let was_folded = is_allowed && !matches!(region.backing, Backing::Zero) && space.unfold(&(page..page + 1));
     // A first store ends a burst, and must do so only once, whether or not a run had folded its page.
     if was_folded && !(is_write && region.is_shared_file()) {
@@ -76,7 +86,7 @@ fn serve(space: &AddressSpace, page: usize, fault: Fault, rip: usize) -> Option<
     if is_write && is_allowed && space.serve_guard_fault(&region, page) {
         return None;
     }
-    let bus_error = Fault { signal: SIGBUS, code: BUS_ADRERR as i32, ..fault };
+    let bus_error = bus_error(fault);
     let is_closed = region.is_generated_code() && space.generated.is_closed(page);
     match &region.backing {
         // A disk with no room for the page gives this too.
@@ -119,6 +129,7 @@ pub fn admit_stores(range: Range<usize>) -> bool {
     let mut page = page_floor(range.start);
     let mut changed = space.region_at(page).is_none() && space.grow_down_to(page).is_ok();
     changed |= space.unfold(&range);
+    changed |= space.open_absent(&(page..page_ceil(range.end)));
     changed |= space.unguard(&(page..page_ceil(range.end)));
     space.sparing(&range, || {
         while let Some(region) = space.region_at(page).filter(|region| page < range.end && region.is_writable()) {
@@ -138,9 +149,9 @@ pub fn admit_stores(range: Range<usize>) -> bool {
 /// Does for the kernel's own loads from a range in view what a program's faults would. If that changed anything, it has `load` try again.
 #[cold]
 pub fn admitting_loads(range: Range<usize>, load: &mut dyn FnMut() -> Result) -> Option<Result> {
-    let (space, pages) = (in_view()?, page_floor(range.start)..range.end);
-    let outcome = (space.unfold(&range) | space.lift_wires(&pages)).then(load);
-    space.lay_wires_again(&pages);
+    let (space, pages) = (in_view()?, page_floor(range.start)..page_ceil(range.end));
+    let outcome = (space.unfold(&range) | space.lift_bars(&pages)).then(load);
+    space.bar_again(&pages);
     outcome
 }
 

@@ -59,7 +59,11 @@ impl AddressSpace {
 
     /// The most host mappings that it has beyond one for each region, but for those of guards.
     pub(super) fn extra_pieces(&self) -> usize {
-        2 * (self.cuts.borrow().len() + self.openings.get() as usize + self.generated.cuts() + self.moved_runs.get())
+        2 * (self.cuts.borrow().len()
+            + self.openings.get() as usize
+            + self.generated.cuts()
+            + self.moved_runs.get()
+            + self.absent.borrow().len())
     }
 
     /// How many changes the host surely has room for.

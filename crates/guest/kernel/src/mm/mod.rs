@@ -1,5 +1,6 @@
 //! Programs' memory.
 
+mod absent;
 mod calls;
 mod census;
 mod chores;
@@ -29,6 +30,7 @@ mod window;
 mod wires;
 mod writes;
 
+pub use absent::{AT_ABSENT, note_absent, pass_absent};
 pub use census::{Precision, held_bytes};
 pub use chores::do_chore;
 pub use extent::{Extent, overlap, parts};

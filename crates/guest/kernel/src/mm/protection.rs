@@ -27,7 +27,7 @@ pub(super) fn allow_only(range: Range<usize>, access: Access) -> Result<()> {
 }
 
 impl AddressSpace {
-    /// Gives pages a protection on the host, less what closed pages, seals, shadows and wires lack.
+    /// Gives pages a protection on the host, less what closed and absent pages, seals, shadows and wires lack.
     pub(super) fn protect_on_host(&self, range: &Range<usize>, protection: u32) {
         self.unfold_views(range);
         self.protect_as_mapped(range, protection).expect("it is mapped");
@@ -55,10 +55,26 @@ impl AddressSpace {
                     protect(run, protection & !PROT_EXEC | PROT_READ)?;
                 }
             }
-            self.lay_wires_again(range);
         }
+        self.bar_again(range);
         let lent = self.lent.borrow();
         Ok(lent.overlapping(range).try_for_each(|run| map::protect(run.start, run.len(), LENT))?)
+    }
+
+    /// Wires and absent pages, which have no access on the host though their programs may read them.
+    fn barred_in(&self, range: &Range<usize>) -> Vec<Range<usize>> {
+        let absent = self.absent_in(range).into_iter().filter(|part| part.protection != PROT_NONE);
+        absent.map(|part| part.start..part.end).chain(self.wires_in(range)).collect()
+    }
+
+    /// Call it when the host has mapped a range anew.
+    pub(super) fn bar_again(&self, range: &Range<usize>) {
+        self.barred_in(range).into_iter().for_each(|run| allow_only(run, Access::None).expect("it is mapped"));
+    }
+
+    /// Lets the kernel read whole pages until [`bar_again`](Self::bar_again), and says whether that changed anything.
+    pub(super) fn lift_bars(&self, range: &Range<usize>) -> bool {
+        self.barred_in(range).into_iter().map(|run| allow_only(run, Access::Loads).expect("it is mapped")).count() > 0
     }
 
     /// Tells the host which pages of a region are closed. Their guards stay, and a shared file's pages open for stores by a fault.

@@ -119,6 +119,8 @@ pub struct AddressSpace {
     pub(super) folded_views: RefCell<RangeSet<usize>>,
     /// The ranges that may not be folded just now.
     pub(super) spared: RefCell<Vec<Range<usize>>>,
+    /// The pages that [wait for the disk](super::absent).
+    pub(super) absent: RefCell<RangeSet<usize>>,
     /// What a replay has [borrowed](Self::lend) for its own code.
     pub(super) lent: RefCell<RangeSet<usize>>,
     pub(super) wires: RefCell<Wires>,
@@ -154,6 +156,7 @@ impl AddressSpace {
         let (heap, writes) = (self.heap.borrow().clone(), self.writes.clone());
         let child = Self::register(self.host.fork()?, regions, heap, writes, census, self.generated.clone());
         child.wires.replace(self.wires.borrow().clone());
+        child.absent.replace(self.absent.borrow().clone());
         child.counter.become_like(&self.counter);
         child.counted_calls.replace(self.counted_calls.borrow().clone());
         child.folded_views.replace(self.folded_views.borrow().clone());
@@ -226,6 +229,7 @@ impl AddressSpace {
             folds: Cell::new(None),
             folded_views: RefCell::default(),
             spared: RefCell::default(),
+            absent: RefCell::default(),
             lent: RefCell::default(),
             wires: RefCell::default(),
             generated,
@@ -375,9 +379,10 @@ impl AddressSpace {
         let region = with_protection(region, protection);
         self.check_room(&region)?;
         self.search_open_code(&(start..end));
+        let was_absent = self.has_absent(&(start..end));
         self.forget_pages(&(start..end));
         self.counter.note_mapped(&region);
-        match region.extent().filter(|_| self.shows_already(&region)) {
+        match region.extent().filter(|_| !was_absent && self.shows_already(&region)) {
             Some(extent) => view::present_again(self, extent, &region).map(|()| self.record(region))?,
             None => self.install(region)?,
         }
@@ -413,7 +418,7 @@ impl AddressSpace {
             writes::prepare_for_guards(region.start..region.end)?;
         }
         self.close_code(region);
-        self.lay_wires_again(&(region.start..region.end));
+        self.bar_again(&(region.start..region.end));
         Ok(())
     }
 
@@ -444,7 +449,7 @@ impl AddressSpace {
             self.forget_wires(range);
             self.generated.forget(range);
             self.note_unfolded(range);
-            self.stored.borrow_mut().remove(range.clone());
+            [&self.stored, &self.absent].into_iter().for_each(|set| set.borrow_mut().remove(range.clone()));
         }
     }
 
@@ -452,7 +457,7 @@ impl AddressSpace {
     pub(super) fn note_moved(&self, from: &Range<usize>, to: usize) {
         self.census.note_moved(from, to);
         self.generated.note_moved(from, to);
-        [&self.stored, &self.cuts].into_iter().for_each(|set| census::copy_within(set, from, to));
+        [&self.stored, &self.cuts, &self.absent].into_iter().for_each(|set| census::copy_within(set, from, to));
     }
 
     pub fn unmap(&self, range: Range<usize>) -> Result<()> {
@@ -502,6 +507,9 @@ impl AddressSpace {
         }
         self.unguard(&range);
         self.withdraw_patches_in(&range);
+        if protection & PROT_EXEC != 0 {
+            self.open_absent(&range);
+        }
         self.search_code_that_will_close(&range);
         let mut next = range.start;
         for part in self.within(&range) {
@@ -526,7 +534,9 @@ impl AddressSpace {
             }
             self.generated.note_open(&(part.start..part.end));
             match &part.backing {
-                Backing::File(extent) if !borrowed => view::present(extent, &part)?,
+                Backing::File(extent) if !borrowed => {
+                    view::present(extent, &part).map(|()| self.bar_again(&part.backed()))?
+                }
                 _ => self.protect_as_mapped(&part.backed(), protection)?,
             }
             if part.is_own_memory() && !self.census.has_opened(&(part.start..part.end)) {

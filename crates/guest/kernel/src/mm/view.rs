@@ -206,9 +206,7 @@ pub(super) fn present_around_copies(
         present_with(extent, region, PROT_READ | PROT_WRITE)?;
         copies.iter().try_for_each(|(page, bytes)| Addr::new(*page).write_slice(bytes))?;
     }
-    space.protect_as_mapped(&region.backed(), region.protection)?;
-    space.lay_wires_again(&(region.start..region.end));
-    Ok(())
+    space.protect_as_mapped(&region.backed(), region.protection)
 }
 
 /// Call it before a process forks. A view of the top layer needs no other when its file changes, and is cheap to give while no

@@ -6,7 +6,6 @@
 //!
 //! A fault at a wire ends a burst, and the kernel's own loads leave wires as they are. So a replay has the same ones.
 
-use super::protection::{Access, allow_only};
 use super::{AddressSpace, Region, page_floor, patch};
 use crate::prelude::*;
 use alloc::collections::BTreeSet;
@@ -123,18 +122,8 @@ impl AddressSpace {
         self.counter.diverted.borrow_mut().retain(|end, _| !range.contains(end));
     }
 
-    /// Call it when the host has given a range its protection anew.
-    pub(super) fn lay_wires_again(&self, range: &Range<usize>) {
-        for &page in self.wires.borrow().pages.range(range.clone()) {
-            allow_only(page..page + PAGE, Access::None).expect("it is mapped");
-        }
-    }
-
-    /// Lets the kernel read a range until [`lay_wires_again`](Self::lay_wires_again), and says whether that changed anything.
-    pub(super) fn lift_wires(&self, range: &Range<usize>) -> bool {
-        let wires = self.wires.borrow();
-        let pages = wires.pages.range(range.clone());
-        pages.map(|&page| allow_only(page..page + PAGE, Access::Loads).expect("it is mapped")).count() > 0
+    pub(super) fn wires_in(&self, range: &Range<usize>) -> Vec<Range<usize>> {
+        self.wires.borrow().pages.range(range.clone()).map(|&page| page..page + PAGE).collect()
     }
 }
 

@@ -42,6 +42,9 @@ pub fn report_crash(thread: &Thread, info: &Info) {
         }
         (SIGSEGV, SEGV_MAPERR) => format!("it {access} {address:#x}, where nothing is mapped"),
         (SIGSEGV, _) => format!("it {access} {address:#x}, which that memory does not allow"),
+        (SIGBUS, _) if crate::mm::AddressSpace::current().is_absent(address as usize) => {
+            format!("it {access} {address:#x}, in a page that the disk failed to read")
+        }
         (SIGBUS, _) => format!("it {access} {address:#x}, past the end of a mapped file"),
         (SIGILL, _) => "it ran an instruction that is invalid, or that this CPU lacks".into(),
         (SIGFPE, FPE_INTDIV) => "it divided by zero".into(),

@@ -31,7 +31,7 @@ mod walk;
 
 pub use access::Credentials;
 pub use anchor::{Anchor, Running, descriptor_closed, is_mounted_with, location_of, path_of};
-pub use calls::contents::{admit_stores, punch_mapped, sync_mapped};
+pub use calls::contents::{admit_stores, cached_around, fetch_mapped, punch_mapped, read_mapped_ahead, sync_mapped};
 pub use capabilities::FileCapabilities;
 pub use context::Context;
 pub use dentry::Dentry;

@@ -118,6 +118,26 @@ pub fn admit_stores(open: &Rc<OpenFile>, page: u64) -> Result<Range<u64>> {
     Ok(pages)
 }
 
+/// Gives nothing unless the file is on the disk.
+fn with_cached<T>(open: &Rc<OpenFile>, work: impl FnOnce(&crate::vfs::tree::Regular) -> T) -> Option<T> {
+    let inode = inode_of(open);
+    inode.regular().filter(|_| inode.volume.is_disk()).map(work)
+}
+
+/// The pages around one that need nothing from the disk. If that one does, they are none.
+pub fn cached_around(open: &Rc<OpenFile>, page: u64) -> Range<u64> {
+    with_cached(open, |file| file.cached_around(page)).unwrap_or(0..u64::MAX)
+}
+
+/// Waits until the cache has some pages of a mapping.
+pub fn fetch_mapped(open: &Rc<OpenFile>, pages: &Range<u64>) -> Result<()> {
+    with_cached(open, |file| file.fetch(pages)).unwrap_or(Ok(()))
+}
+
+pub fn read_mapped_ahead(open: &Rc<OpenFile>, pages: &Range<u64>) {
+    with_cached(open, |file| file.read_ahead(pages));
+}
+
 /// Makes a hole for `MADV_REMOVE`.
 pub fn punch_mapped(open: &Rc<OpenFile>, range: Range<u64>) -> Result<()> {
     let inode = inode_of(open);

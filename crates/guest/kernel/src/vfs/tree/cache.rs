@@ -62,6 +62,14 @@ impl Cache {
         }
     }
 
+    /// It is empty if the page is not cached.
+    pub fn run_around(&self, extent: &Extent, page: u64) -> Range<u64> {
+        let uncached = self.uncached(extent);
+        let (before, after) =
+            (uncached.overlapping(0..page + 1).next_back(), uncached.overlapping(page..u64::MAX).next());
+        before.map_or(0, |run| run.end.min(page))..after.map_or(u64::MAX, |run| run.start.max(page))
+    }
+
     /// The pages that a read must fetch, with what follows if the reader seems to go in order, and how many bytes that takes.
     pub fn missing(&self, extent: &Extent, range: &Range<u64>) -> Option<(Range<u64>, u64)> {
         let (uncached, mut pages) = (self.uncached(extent), pages_around(range));

@@ -248,6 +248,10 @@ impl Regular {
         }
     }
 
+    pub fn cached_around(&self, page: u64) -> Range<u64> {
+        self.cache.run_around(&self.extent, page)
+    }
+
     /// Waits until the cache has a range.
     pub fn fetch(&self, range: &Range<u64>) -> Result<()> {
         let Some((pages, bytes)) = self.cache.missing(&self.extent, range) else { return Ok(()) };

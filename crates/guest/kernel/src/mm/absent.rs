@@ -1,0 +1,91 @@
+//! Lets loads and stores through a mapping wait for the disk, and fail with it.
+//!
+//! A new mapping of a file that is not all in the member's cache starts *absent*, with no access on the host. A fault there ends a
+//! burst and fetches its page, and the cached pages around that are then opened. The kernel's own loads leave absent pages as they are,
+//! so a replay has the same ones. Code is never absent.
+
+use super::{AddressSpace, Region, census::common, fault, page_floor};
+use crate::{prelude::*, vfs};
+use core::ops::Range;
+use linux_raw_sys::general::{PROT_EXEC, SIGSEGV};
+use lockstep_platform::Fault;
+
+/// The `trap_number` of a fault at an absent page. No CPU has it.
+pub const AT_ABSENT: u64 = 259;
+/// They cut the host's mappings into pieces. With more runs than this, a fault fetches its whole run.
+const MOST_RUNS: usize = 4000;
+
+impl AddressSpace {
+    /// Call it when a program has gained these addresses.
+    pub(super) fn close_uncached(&self, range: &Range<usize>) {
+        let Some(part) = self.region_at(range.start).map(|region| region.clipped(range)) else { return };
+        let is_data = part.extent().is_some() && part.protection & PROT_EXEC == 0 && !part.backed().is_empty();
+        if is_data && part.file.as_ref().is_some_and(|it| vfs::cached_around(it, part.offset).end < part.offsets().end)
+        {
+            self.make_room_on_host();
+            self.absent.borrow_mut().insert(part.backed());
+            self.bar_again(range);
+        }
+    }
+
+    #[inline]
+    pub(super) fn has_absent(&self, range: &Range<usize>) -> bool {
+        let absent = self.absent.borrow();
+        !absent.is_empty() && absent.overlaps(range)
+    }
+
+    pub fn is_absent(&self, address: usize) -> bool {
+        address < usize::MAX && !self.absent_in(&(address..address + 1)).is_empty()
+    }
+
+    /// The parts of a range that are absent, and still inside their files.
+    pub(super) fn absent_in(&self, range: &Range<usize>) -> Vec<Region> {
+        let absent = self.absent.borrow();
+        let parts = absent.overlapping(range).flat_map(|run| self.within(&common(run, range)));
+        parts.map(|part| part.clipped(&part.backed())).filter(|part| part.bytes() > 0).collect()
+    }
+
+    /// Opens whole pages with no word to the disk, and says whether any was absent.
+    pub(super) fn open_absent(&self, range: &Range<usize>) -> bool {
+        if range.is_empty() || !self.has_absent(range) {
+            return false;
+        }
+        self.make_room_on_host();
+        let parts = self.absent_in(range);
+        self.absent.borrow_mut().remove(range.clone());
+        parts.iter().for_each(|part| self.protect_anew(part));
+        true
+    }
+
+    /// Waits until the disk has given the absent pages of a range.
+    pub(super) fn fetch(&self, range: &Range<usize>) -> Result<()> {
+        for part in self.absent_in(range) {
+            part.file.iter().try_for_each(|file| vfs::fetch_mapped(file, &part.offsets()))?;
+            // Other threads may have changed the mapping meanwhile.
+            let run = self.absent.borrow().get(&part.start).cloned();
+            let Some(rest) = self.region_at(part.start).zip(run).map(|(region, run)| region.clipped(&run)) else {
+                continue;
+            };
+            let Some(file) = &rest.file else { continue };
+            let cached = super::overlap(&vfs::cached_around(file, rest.offset_of(part.start)), &rest.offsets());
+            self.open_absent(&(rest.address_of(cached.start)..rest.address_of(cached.end)));
+        }
+        Ok(())
+    }
+}
+
+/// Tells a fault at an absent page from any other. That must be done at once, since another thread may open the page.
+pub fn note_absent(fault: &Fault) -> Option<Fault> {
+    ((fault.signal, fault.trap_number) == (SIGSEGV, fault::PAGE_FAULT)).then_some(())?;
+    let (space, address) = (AddressSpace::current(), fault.address as usize);
+    (space.is_absent(address) && space.region_at(address)?.allows(fault))
+        .then_some(Fault { trap_number: AT_ABSENT, ..*fault })
+}
+
+/// Lets a thread go on from such a fault, or gives the one that Linux would raise.
+pub fn pass_absent(fault: Fault) -> Option<Fault> {
+    let (space, page) = (AddressSpace::current(), page_floor(fault.address as usize));
+    let run = space.absent.borrow().get(&page)?.clone();
+    let wanted = if space.absent.borrow().len() > MOST_RUNS { run } else { page..page + PAGE };
+    space.fetch(&wanted).is_err().then(|| fault::bus_error(fault))
+}
