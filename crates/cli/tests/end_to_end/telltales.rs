@@ -197,3 +197,9 @@ fn no_generated_code_reads_the_hosts_counter() {
     let scratch = Scratch::new();
     scratch.compile("programs/drawn_readers.c", &[]).run(&program_episode("1h", &["1"]), &[]).ok();
 }
+
+#[test]
+fn the_dynamic_linker_reads_as_its_file_does() {
+    let scratch = Scratch::new();
+    scratch.compile("programs/linkers_code.c", &[]).run(&program_episode("1m", &[]), &[]).ok();
+}

@@ -5,7 +5,6 @@ extern crate alloc;
 
 pub mod core_file;
 pub mod counter;
-pub mod cpuid;
 mod functions;
 pub mod telltale;
 

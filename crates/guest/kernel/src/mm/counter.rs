@@ -91,7 +91,6 @@ impl Extent {
         if self.findings.take().is_none() {
             return Ok(());
         }
-        self.marks.take();
         view::for_each_mapping(self, &(0..u64::MAX), |space, region| {
             if region.protection & PROT_EXEC != 0 {
                 space.visit(|| space.counter.note_changed_code());

@@ -52,8 +52,6 @@ pub struct Extent {
     pub(super) top_was_mapped: Cell<bool>,
     /// Once it has been mapped as code, and until it changes.
     pub(super) findings: RefCell<Option<Rc<Findings>>>,
-    pub(super) marks: RefCell<Option<Rc<[super::telltales::Mark]>>>,
-    pub(super) is_linker: Cell<bool>,
     /// The pages that may be [sealed](super::seals) in some mapping. None can be stored to without a fault.
     pub(super) sealed: RefCell<RangeSet<u64>>,
 }

@@ -10,7 +10,6 @@ use crate::{
     place::{JUMP_BYTES, Site, code_at, decode},
     prelude::*,
     sched,
-    system::CPUID_MARK,
 };
 use linux_raw_sys::general::{PROT_EXEC, PROT_READ, PROT_WRITE, SIGILL};
 use lockstep_device::FileId;
@@ -24,15 +23,6 @@ const AT_MARK: u64 = 256;
 /// Two stores of eight bytes cover the addresses in a saved x87 environment.
 const ADDRESSES_AT: [i32; 2] = [12, 18];
 const STUB_BYTES: usize = 64;
-
-/// A change to a file's code.
-pub(super) struct Mark {
-    /// The instruction's offset, and that of the byte which changes.
-    offsets: [u64; 2],
-    new: u8,
-    /// What was there, if a reader must not see the change.
-    hidden: Option<u8>,
-}
 
 /// What other members and earlier runs have found.
 static KNOWN: Global<RefCell<BTreeMap<FileId, Findings>>> = Global::new(RefCell::new(BTreeMap::new()));
@@ -63,62 +53,26 @@ impl Extent {
         };
         self.findings.borrow_mut().get_or_insert_with(|| find().into()).clone()
     }
-
-    /// From now on its `cpuid`s get marks too. Each program runs dozens there, and in a VM their own trap takes far longer.
-    pub fn note_use_as_linker(&self) {
-        if !self.is_linker.replace(true) {
-            self.marks.take();
-        }
-    }
-
-    fn marks(&self) -> Rc<[Mark]> {
-        if let Some(marks) = &*self.marks.borrow() {
-            return marks.clone();
-        }
-        let of_telltale = |&(offset, room): &telltale::Telltale| {
-            let (at, opcode) = opcode_of(&self.read_exactly(offset, 4)?)?;
-            let (new, hidden) =
-                (MARKS.iter().find(|it| it.0 == opcode)?.1, (room == telltale::MAY_BE_CHECKED).then_some(opcode));
-            Some(Mark { offsets: [offset, offset + at as u64], new, hidden })
-        };
-        let findings = self.findings();
-        let of_telltales = findings.telltales.iter().filter_map(of_telltale);
-        // A shared mapping could change it unseen.
-        if !self.open.borrow().is_empty() {
-            return of_telltales.collect();
-        }
-        let find = || sched::off_the_clock(|| lockstep_elf::cpuid::find(|offset, len| self.read_exactly(offset, len)));
-        // A mapping has both bytes or neither.
-        let cpuids = self
-            .is_linker
-            .get()
-            .then(find)
-            .flatten()
-            .into_iter()
-            .flatten()
-            .filter(|offset| (offset + 1) % PAGE as u64 != 0);
-        let of_cpuid = |offset: u64| {
-            (offset..).zip(CPUID_MARK).map(move |(at, new)| Mark { offsets: [offset, at], new, hidden: None })
-        };
-        let marks = of_telltales.chain(cpuids.flat_map(of_cpuid)).collect();
-        self.marks.borrow_mut().insert(marks).clone()
-    }
 }
 
 /// Maps a region with `present`, which takes the protection to give, and marks the telltales in it.
 pub(super) fn present_marked(extent: &Extent, region: &Region, present: impl Fn(u32) -> Result<()>) -> Result<()> {
     let is_code = !region.shared && region.protection & PROT_EXEC != 0;
-    let all = is_code.then(|| extent.marks());
-    let is_own = |mark: &&Mark| mark.offsets.iter().all(|offset| region.offsets().contains(offset));
-    let mut own = all.as_deref().unwrap_or_default().iter().filter(is_own).peekable();
+    let all = if is_code { extent.findings() } else { Rc::default() };
+    let mut own = all.telltales.iter().filter(|(offset, _)| region.offsets().contains(offset)).peekable();
     if own.peek().is_none() {
         return present(region.protection);
     }
     present(region.protection | PROT_READ | PROT_WRITE)?;
     let space = in_view().expect("it is being mapped");
-    for &Mark { offsets: [_, offset], new, hidden } in own {
-        if hidden.is_none_or(|old| space.hide_mark(region, region.address_of(offset), new, old)) {
-            Addr::new(region.address_of(offset)).write(&new)?;
+    for (address, room) in own.map(|(offset, room)| (region.address_of(*offset), *room)) {
+        // It is read from the file, since a page that is read and then written takes two faults.
+        let code = extent.read_exactly(region.offset_of(address), 4).unwrap_or_default();
+        let Some((at, opcode)) = opcode_of(&code).filter(|(at, _)| address + at < region.end) else { continue };
+        if let Some((_, mark)) = MARKS.iter().find(|it| it.0 == opcode)
+            && (room != telltale::MAY_BE_CHECKED || space.hide_mark(region, address + at, *mark, opcode))
+        {
+            Addr::new(address + at).write(mark)?;
         }
     }
     space.protect_as_mapped(&region.backed(), region.protection)

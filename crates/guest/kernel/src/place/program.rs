@@ -102,7 +102,7 @@ impl Program<'_> {
         match instruction.opcode() {
             _ if at >= GUEST_END || registers.rflags & TRAP_FLAG != 0 => Ok(false),
             // These show the trap flag, change it or trap by themselves.
-            PUSHF | POPF | SYSCALL | SYSENTER | INT | CPUID | CLI | IRET | IRETD | IRETQ => Ok(false),
+            PUSHF | POPF | SYSCALL | SYSENTER | INT | CPUID | IRET | IRETD | IRETQ => Ok(false),
             _ if is_repeated(&instruction) => self.run_to(&instruction, at + length(&instruction)),
             _ => stepping::run_one(self, &instruction, &code[..length(&instruction)]).map(|()| true),
         }

@@ -4,7 +4,7 @@ use super::{Credentials, usage::TICK_NS};
 use crate::{
     entropy,
     file::OpenFile,
-    mm::{AddressSpace, Backing, Mapping, Placement, STACK_TOP, StackLimits, page_ceil},
+    mm::{AddressSpace, Mapping, Placement, STACK_TOP, StackLimits, page_ceil},
     prelude::*,
     signal::FRAME_BYTES,
     time::SECOND_NS,
@@ -132,9 +132,6 @@ pub(super) fn load(
         let span_bytes = (linker.elf.span.end - linker.elf.span.start) as usize;
         let start = space.place(Placement::Near(0), span_bytes)?.start;
         linker_bias = linker.bias(start as u64);
-        if let (Backing::File(extent), _) = linker.file.file.backing(false)? {
-            extent.note_use_as_linker();
-        }
         linker.map(space, linker_bias)?;
         entry = linker.elf.entry.wrapping_add(linker_bias);
     }

@@ -2,16 +2,14 @@
 
 use crate::{machine, prelude::*, sched};
 use linux_raw_sys::general::{SI_KERNEL, SIGSEGV};
-use lockstep_elf::cpuid::CPUID;
 use lockstep_platform::{Fault, Registers};
 
-/// It faults as a trapped `cpuid` does, but with no exit from a VM. It is `cli`, with a prefix that no assembler gives it.
-pub const CPUID_MARK: [u8; 2] = [0x4f, 0xfa];
+const CPUID: [u8; 2] = [0x0f, 0xa2];
 
 /// Answers `cpuid`, if that is what a fault stands for.
 pub fn emulate_cpuid(fault: &Fault, registers: &mut Registers) -> bool {
     let trapped = (fault.signal, fault.code) == (SIGSEGV, SI_KERNEL as i32);
-    if !trapped || !matches!(Ptr::new(registers.rip as usize).read(), Ok(CPUID | CPUID_MARK)) {
+    if !trapped || Ptr::new(registers.rip as usize).read() != Ok(CPUID) {
         return false;
     }
     // A burst may run before or after its thread changes CPUs, so only a thread that is bound to one is told which.

@@ -11,7 +11,7 @@ pub mod seccomp;
 mod tuning;
 
 pub use buffers::{Buffered, buffered_bytes};
-pub use cpu::{CPUID_MARK, cpu_info, emulate_cpuid};
+pub use cpu::{cpu_info, emulate_cpuid};
 pub use identity::{MAX_NAME_BYTES, RELEASE, VERSION};
 pub use options::Options;
 pub use scheduling::{Scheduling, set_scheduling, set_timer_slack};
