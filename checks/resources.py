@@ -19,6 +19,8 @@ SETTLE_SECONDS = 90
 """An agent offers an upload to its peers for a minute, and holds it open meanwhile."""
 TRUNKS, TRUNK_KEYS, MOST_TRUNKS = "v1/snapshots/", "trunks-1/", 4096
 HOLDER_KEYS = "holders-1/"
+REVOCATION_KEY = re.compile("revoked-1/[0-9a-f]{64}")
+"""One stays for each token that was revoked."""
 REPEAT_SECONDS = 600
 """How long the manual says that deletions are repeated."""
 NEWS_SECONDS = 2
@@ -119,6 +121,7 @@ def measure(farm: Farm, client: Client) -> Resources:
     keys = persist(lambda: keys_in(farm.store))
     uploads = {Path(name).stem for name in sizes if name.startswith("v1/files/")}
     kept = {key for key in keys if key.startswith(TRUNK_KEYS) or is_pending_deletion(key) or is_holder(key, uploads)}
+    kept |= set(filter(REVOCATION_KEY.fullmatch, keys))
     amounts["keys"] = dict.fromkeys(keys - kept, 1)
     return Resources(kind="resources", amounts=amounts, strays=found)
 
