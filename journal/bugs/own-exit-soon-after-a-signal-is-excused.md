@@ -37,3 +37,13 @@ handlers, and two of the project's tests. Their way out would be `may_crash`, wh
 | End the excuse when the process goes back to waiting | A shutdown waits too, for its children or its connections. |
 | Run again without the signal, and excuse only an exit that is then gone | A reload that breaks the server, which later exits with 129, is gone too, and stays excused. With measured computing a race may be gone by chance. |
 | Let the fault say whether it should end its process | A sweep's `TERM` is meant to, and the bug stays for it. For others it is an option and no fix. |
+
+## A third look, with the ledger
+
+[The ledger](../ledger.md) has an answer for what a run cannot show: `incomplete`. So another model looked for a rule that owes such an exit. These were argued, and none was built:
+
+| idea | why it fails |
+|---|---|
+| Owe a late exit after any signal but `TERM`, `INT` and `QUIT` | The script would pass, and the same program with `TERM` and 143 would still be excused. A JVM that is slow to stop on `HUP` would be no pass. |
+| Owe a new start of the member that the signal has ended | To stop one of three servers for good is a sound test. |
+| Take an accepted connection after the signal for survival | A server that drains goes on accepting, and the bug's program has no socket. |
