@@ -13,7 +13,7 @@ Otherwise it is the host's fault, as before. The controller still halves the hos
 Its files go before its end is reported, and its host does not rest, so the next attempt starts at once.
 
 **On the objects' disk.** An object is refused for good if it is larger than the disk. Where agents share that disk it needs twice its size, and several that wait can block each other, so after 5 s a batch's cluster is run again.
-A caller's cluster cannot be, and goes on waiting unless the farm is temporary. A temporary farm's agent forgets its most room after 10 s, since its caller's files take room there for good.
+A caller's cluster cannot be, and goes on waiting unless the farm is temporary. A temporary farm's agent forgot its most room after 10 s, since its caller's files take room there for good. [It now counts those](bugs/temporary-farm-gives-up-in-a-long-shortage.md).
 
 | on a disk of 100 MiB, with a debug build on busy cores | 4f9a60a0, as reported | now, on a farm | now, temporary |
 |---|---|---|---|
@@ -40,6 +40,6 @@ Now the first such host to fail starts nothing for 10 s, and the same two end in
 
 ## The cost
 
-- An agent that first starts during a shortage takes that room for all there is. So does [a temporary farm's](bugs/temporary-farm-gives-up-in-a-long-shortage.md) whose shortage lasts over 10 s, and [at first others did](bugs/long-shortage-of-disk-costs-episodes.md). Both need 32 MiB to be left, or the host just waits.
+- An agent that first starts during a shortage takes that room for all there is. So did [a temporary farm's](bugs/temporary-farm-gives-up-in-a-long-shortage.md) whose shortage lasted over 10 s, and [at first others did](bugs/long-shortage-of-disk-costs-episodes.md). Both need 32 MiB to be left, or the host just waits.
 - A disk that others have slowly filled for good still takes up to 30 attempts.
 - On a farm of many equal hosts, each such episode tries up to 30 of them, though without waiting.

@@ -12,7 +12,7 @@
 ## Inodes
 
 - **How it showed:** Another program held most of the inodes, and an episode that fits failed in two attempts, since all the bytes were free.
-- **Fix:** A full disk is not the episode's doing if others have taken a tenth of the inodes that were free at the agent's start. It goes by those in use, since XFS has fewer free as its bytes fill. That figure is not kept over a restart.
-- **Test:** `small_disks::nor_does_a_shortage_of_inodes`.
+- **Fix:** A full disk is not the episode's doing if others have taken a tenth of the inodes that were free at the agent's start. It goes by those in use, since XFS has fewer free as its bytes fill. That figure was at first not kept over a restart. It now is, in `most-inodes.json`.
+- **Test:** `small_disks::nor_does_a_shortage_of_inodes` and `nor_does_one_of_inodes_during_which_it_starts_again`.
 - **A test that changed:** `a_disk_that_fills_while_an_images_folders_are_made_gives_no_verdict` waited for the words `it tries again`, on a disk that never had the inodes for its image. There the farm is right to give up.
   It now follows the run to its end, and asks for exit code 3, `cluster-failed`, a second attempt, and the folder and the cause in both reasons. The new test has the case in which trying again helps.

@@ -1,7 +1,13 @@
-# A temporary farm gives up in a long shortage of disk
+# A temporary farm gave up in a long shortage of disk
 
-- **Found by:** A model that tried to break [the rule for full disks](../full-disks.md).
-- **How it shows:** Another program holds most of `TMPDIR` for over 10 s. An episode that needs that room is `cluster-failed`, with the reason, and `run` exits with 3. It is never a pass or a failure.
-- **Cause:** The caller's results and shelf may be on the same disk, and nobody will free those. The agent cannot tell their room from another program's.
-- **Argued, and not built:** The [fix for lasting farms](long-shortage-of-disk-costs-episodes.md) would have what can never fit take four minutes again, once results have taken a tenth of the disk.
-  Counting those needs a walk of `--out` at every start. And a disk that is quite full ends the command after 10 s by design, so that it [never waits for itself](temporary-farm-fills-its-disk-with-collected-results.md).
+**Found by** a model that tried to break [the rule for full disks](../full-disks.md).
+
+**How it showed.** Another program held most of `TMPDIR` for over 10 s, and an episode that needed that room was `cluster-failed`.
+
+**Cause.** The caller's files may be on the same disk, and nobody will free those. So the agent forgot its most room after 10 s.
+
+**Fix.** It never forgets. When a disk is full, the files that have been made since its start in the farm's objects and on the caller's shelves count as the episode's own room. Nothing is walked before that.
+
+**Test.** `small_disks::nor_does_a_long_shortage_cost_a_temporary_farm_one`. The unit test of the forgetting went with it.
+
+**Cost.** Results in `--out` are not counted. Once those have taken a tenth of the same disk, what can never fit takes 30 attempts, as on a lasting farm. A disk that is quite full still ends the command after 10 s, so that it [never waits for itself](temporary-farm-fills-its-disk-with-collected-results.md).
