@@ -82,7 +82,7 @@ fn under_every_kind_of_fault_it_has_the_digest_of_an_unmoved_run_and_replays_fro
         (1, "partition = [['m0'], ['m2']]"),
         (1, "disk = { member = 'judge', flush = '50ms' }"),
         (1, "clock = { member = 'm2', ahead = '30s' }"),
-        (1, "throttle = { member = 'judge', by = 2 }"),
+        (1, "throttle = { member = 'judge', by = 2 }\noptional = true"),
         (1, "signal = { member = 'm1', process = 'python3', signal = 'STOP' }"),
         (1, "clock = { member = 'm0', behind = '1h', drift = 0.25 }"),
         (2, "freeze = 'm2'"),
