@@ -6,7 +6,7 @@ use crate::support::{
 };
 
 /// It cannot start a second time. It prints whether it may ask for a quiet spell, which a replay must repeat.
-const DATABASE: &str = r#"test -e /booted && exit 9; touch /booted; sync; ls $ANTITHESIS_STOP_FAULTS; sleep 2
+const DATABASE: &str = r#"test -e /booted && exit 9; touch /booted; sync; ls /run/antithesis; sleep 2
 echo '{"antithesis_setup": {"status": "complete"}}' > /run/lockstep/assertions; exec sleep 1000"#;
 
 fn episode(fork_at: &str) -> String {
