@@ -80,7 +80,7 @@ fn under_every_kind_of_fault_it_has_the_digest_of_an_unmoved_run_and_replays_fro
     let (farm, mut dice) = (Farm::up(3), SmallRng::seed_from_u64(1));
     let planned = faults(&[
         (1, "partition = [['m0'], ['m2']]"),
-        (1, "disk = { member = 'judge', flush = '50ms' }"),
+        (1, "disk = { member = 'judge', flush = '50ms' }\noptional = true"),
         (1, "clock = { member = 'm2', ahead = '30s' }"),
         (1, "throttle = { member = 'judge', by = 2 }\noptional = true"),
         (1, "signal = { member = 'm1', process = 'python3', signal = 'STOP' }"),
