@@ -95,6 +95,10 @@ impl Proxy {
                 scope.spawn(move || drop((pump(from, to), to.shutdown(Shutdown::Both))));
             }
         });
+        // A request that was given up has no answer to hold, so the next one's is.
+        if let Some(alarm) = awaited.lock().unwrap().take() {
+            *self.trap.lock().unwrap() = Some(Trap { spared: 0, is_after: true, alarm });
+        }
     }
 
     fn spring(&self) -> Option<Trap> {
