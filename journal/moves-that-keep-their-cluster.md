@@ -37,7 +37,11 @@ Each leader counted it afresh, so leaders that kept changing kept a drain open. 
 A stalled request is delivered once the cluster has moved. In all 104 cases the cluster is the same afterwards, and ends with the digest of a run that never moved.
 On four cores the kills and breaks take 12 s each, and the stalls 40 s, nearly all of it waiting. It has no spread cluster, and fails no request to the store.
 
+The tests of `move_hindrances`, `tied_batches` and `setup_twins`, and the new ones of `small_disks`, fail on 9b1f49ad. The leader's tests with played agents were not run against the old code. There the testers' scripts, where there are any, show the difference.
+
 ## Left as they were
 
 - A proxy that fails a download for half an hour [still ends an episode](bugs/proxys-lasting-502-has-no-bound-on-attempts.md). The other choice is a batch that never ends.
 - An agent whose very first start is in a shortage [takes that room for all there is](full-disks.md).
+- Retention keeps the record of a host that SIGTERM stopped, as of any drained one. That costs a line in `hosts`.
+- `start FILE` exits with 2 if the only host that could run it is drained.

@@ -4,7 +4,7 @@
 
 **How it showed.** With no Compose services and no `duration`, a failure that needs a restart was reported as shrunk to no fault, and nine branches in ten as having had none.
 
-**Cause.** A run that follows another goes out in cluster time, with `after_setup` cleared. That flag also switched the tracking of set-up on, so the run reported none, and the search took it to have ended before its faults. A replay of such an episode lost the tracking too, and with it `$ANTITHESIS_STOP_FAULTS`.
+**Cause.** A run that follows another goes out in cluster time, with `after_setup` cleared. That flag also switched the tracking of set-up on, so the run reported none, and the search took it to have ended before its faults. A replay of such an episode lost the tracking too, and with it the guests' `stop_faults` program.
 
 **Fix.** `Episode::counting_from_boot` clears the flag, and keeps the tracking by a `setup_wait` that never ends.
 
