@@ -67,6 +67,7 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [Every option acts, or is refused and counted](options-that-act.md): *partly replaced by [settings-and-memory-figures.md](settings-and-memory-figures.md)*
 - [Settings that act, and memory that was only read](settings-and-memory-figures.md)
 - [A host's errors never reach a program](host-faults.md)
+- [One door for page protections](one-door-for-protections.md)
 
 ## Disks and networks
 
@@ -104,6 +105,12 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [Hunting published faults in real systems](real-hunts.md)
 - [Instructions that show the host and do not trap](telltales.md)
 - [Replaying on a host that is installed otherwise](stand-ins.md)
+- [What `fixed` rests on, and which edits a shrink may make](evidence-for-a-fix.md)
+- [A ledger of what a run owes](ledger.md)
+- [One life for each member](members-lives.md)
+- [`untried` as an outcome, and one conclusion for a batch](one-conclusion.md)
+- [A run has a set of failures](sets-of-failures.md)
+- [Time from set-up](time-from-set-up.md)
 
 ## The farm
 
@@ -134,6 +141,12 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [A farm of small hosts](small-hosts.md)
 - [Where fifty kubeadm files spend their time](last-wave.md): *partly replaced by [longest-first.md](longest-first.md)*
 - [Keeping the cores busy to a suite's end](longest-first.md)
+- [Beginning a farm](beginning-a-farm.md)
+- [A restore as one fenced operation](fenced-restores.md)
+- [Forks and paused trunks claim room as boots do](forks-claim-room.md)
+- [Moves that keep their cluster](moves-that-keep-their-cluster.md)
+- [One reader for every archive](one-archive-reader.md)
+- [What one caller may hold](one-caller-against-all.md)
 
 ## Interfaces
 
@@ -143,6 +156,9 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [Real pipes for `exec`, and output that outlasts its command](exec-pipes.md)
 - [Connections that are kept alive](idle-connections.md)
 - [Commands on very large episodes](large-outputs.md)
+- [Output after a command's exit](output-after-an-exit.md)
+- [Python has one way to run a command](python-commands.md)
+- [A long wait asks after its own request](requests-in-hand.md)
 
 ## Checks and old figures
 

@@ -14,6 +14,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [agent-beside-controller-advertises-loopback](agent-beside-controller-advertises-loopback.md) | An agent on the controller's machine gave its peers a loopback address | mended |
 | [agent-ignores-its-memory-limit](agent-ignores-its-memory-limit.md) | An agent did not see its own control group's limit | mended |
 | [agent-keeps-freed-memory](agent-keeps-freed-memory.md) | Idle agents kept 75 to 110 MiB that they had freed | mended |
+| [agent-on-0.0.0.0-advertises-an-ipv6-address](agent-on-0.0.0.0-advertises-an-ipv6-address.md) | An agent on 0.0.0.0 advertised an IPv6 address | mended |
 | [agent-upgraded-first-stays-down](agent-upgraded-first-stays-down.md) | An agent that was upgraded before its controller stayed down | mended |
 | [aio-ring-never-shows-a-completion](aio-ring-never-shows-a-completion.md) | The ring of an AIO context never showed a completion | mended |
 | [altered-upload-is-never-replaced](altered-upload-is-never-replaced.md) | An altered upload was never replaced by a good one | mended |
@@ -24,7 +25,10 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [assertions-are-lost-where-run-is-read-only](assertions-are-lost-where-run-is-read-only.md) | Assertions were lost where `/run` was read-only or closed | mended |
 | [backup-during-a-fork-deletes-its-copies-results](backup-during-a-fork-deletes-its-copies-results.md) | A backup from the middle of a fork deletes its copies' results | mended |
 | [backup-from-before-upgrade-discards-the-log](backup-from-before-upgrade-discards-the-log.md) | Restoring a backup from before the upgrade discarded the log | mended |
+| [backup-of-a-store-that-went-back-exits-0](backup-of-a-store-that-went-back-exits-0.md) | A backup of a store that had gone back exited with 0 | mended |
+| [backup-says-nothing-of-damaged-output](backup-says-nothing-of-damaged-output.md) | A backup said nothing of damaged output | mended |
 | [backup-says-nothing-of-missing-results](backup-says-nothing-of-missing-results.md) | A backup says nothing of missing results | mended |
+| [backup-takes-another-url-for-a-local-folder](backup-takes-another-url-for-a-local-folder.md) | A backup took another URL for a local folder | mended |
 | [backup-under-a-late-mount-takes-results](backup-under-a-late-mount-takes-results.md) | A backup beneath a late mount took results | mended |
 | [backup-under-a-replaced-whole-disk-takes-results](backup-under-a-replaced-whole-disk-takes-results.md) | A backup beneath a replaced whole disk took results | mended |
 | [bare-mount-point-with-the-home-on-it-is-a-new-farm](bare-mount-point-with-the-home-on-it-is-a-new-farm.md) | A bare mount point was a new farm if the home was on it, or by another name | mended |
@@ -36,6 +40,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [bench-passes-a-sweep-whose-faults-never-acted](bench-passes-a-sweep-whose-faults-never-acted.md) | `bench` passed a sweep whose faults never acted | mended |
 | [bench-times-restores-for-boots](bench-times-restores-for-boots.md) | `bench` timed a restore where the other build booted | mended |
 | [bind-mounted-file-loses-its-data](bind-mounted-file-loses-its-data.md) | A bind-mounted file lost its data when its source was replaced | mended |
+| [bit-flipped-in-a-signed-put-loses-a-result](bit-flipped-in-a-signed-put-loses-a-result.md) | A bit that flipped in a signed PUT lost a result | mended |
 | [block-undoes-a-pause-that-cut-an-advance](block-undoes-a-pause-that-cut-an-advance.md) | A Python block undid a `pause()` that cut an `advance` short | mended |
 | [bound-threads-make-up-for-their-past](bound-threads-make-up-for-their-past.md) | Threads that were bound to a CPU made up for their past | mended |
 | [branch-forgets-its-lost-attempts](branch-forgets-its-lost-attempts.md) | A cancelled branch's report forgot its lost attempts | mended |
@@ -45,6 +50,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [branch-with-many-faults-cannot-be-replayed](branch-with-many-faults-cannot-be-replayed.md) | A branch with many faults could not be replayed | mended |
 | [branches-draw-the-same-ports](branches-draw-the-same-ports.md) | Every branch drew the same ports | mended |
 | [branches-escape-memory-cap](branches-escape-memory-cap.md) | Forked branches passed over their memory cap | mended |
+| [brief-collect-deletes-a-whole-copy-of-the-same-run](brief-collect-deletes-a-whole-copy-of-the-same-run.md) | `collect --brief` deleted a whole copy of the same run | mended |
 | [brief-cut-between-agents-loses-episodes](brief-cut-between-agents-loses-episodes.md) | A cut of 3 s between agents failed the whole queue of spread episodes | mended |
 | [briefly-held-lock-looks-always-held](briefly-held-lock-looks-always-held.md) | A lock that was held briefly looked always held (narrowed) | open |
 | [broken-assertion-in-sdk-jsonl-passes](broken-assertion-in-sdk-jsonl-passes.md) | A false assertion in an `sdk.jsonl` of another folder passed | mended |
@@ -52,6 +58,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [broken-core-replaces-the-old-one](broken-core-replaces-the-old-one.md) | A `core` that broke off destroyed the old file | mended |
 | [broken-hand-in-hides-what-a-batch-waits-for](broken-hand-in-hides-what-a-batch-waits-for.md) | A hand-in that its agent broke off hid what the batch waited for | mended |
 | [broken-history-within-bound-is-undecided](broken-history-within-bound-is-undecided.md) | A broken history within the stated bound was `incomplete` | mended |
+| [buffered-output-hides-a-c-drivers-complaint](buffered-output-hides-a-c-drivers-complaint.md) | A C driver's buffered output hid its `errx` message | mended |
 | [busy-connection-jumps-to-stale-address-holder](busy-connection-jumps-to-stale-address-holder.md) | A healthy connection jumped to an address's old holder | mended |
 | [busy-farm-adopts-a-stand-in-for-its-moved-folder](busy-farm-adopts-a-stand-in-for-its-moved-folder.md) | A busy farm adopted a stand-in for its moved folder | mended |
 | [callers-fault-just-after-the-last-exit-spoils-the-pass](callers-fault-just-after-the-last-exit-spoils-the-pass.md) | A caller's fault just after the last exit spoiled the pass | mended |
@@ -64,6 +71,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [cgroup-misses-pages-copied-after-fork](cgroup-misses-pages-copied-after-fork.md) | A control group missed pages that were copied after a fork | mended |
 | [cgroup-misses-private-file-pages](cgroup-misses-private-file-pages.md) | A control group missed the private pages of files | mended |
 | [changes-of-leader-spend-the-reserve-of-inodes](changes-of-leader-spend-the-reserve-of-inodes.md) | Changes of leader spend the log's reserve on a disk with no free inodes | mended |
+| [changes-of-leader-use-up-an-episodes-attempts](changes-of-leader-use-up-an-episodes-attempts.md) | Changes of leader used up an episode's attempts | mended |
 | [cheap-trunk-restores-slower-than-it-boots](cheap-trunk-restores-slower-than-it-boots.md) | A cheap trunk is restored more slowly than it boots | mended |
 | [check-blames-the-service-for-a-name-that-is-not-utf-8](check-blames-the-service-for-a-name-that-is-not-utf-8.md) | `check --json` blamed the service for a name that is not UTF-8 | mended |
 | [check-fails-correct-register-while-threads-run](check-fails-correct-register-while-threads-run.md) | `History.check()` failed a right history while threads still ran | mended |
@@ -74,27 +82,37 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [cleaner-during-a-download-is-sealed-in](cleaner-during-a-download-is-sealed-in.md) | What a cleaner takes during a download is sealed as whole | mended |
 | [clock-step-makes-two-runs-fail-each-other](clock-step-makes-two-runs-fail-each-other.md) | After a step of the clock, two commands fail each other's clusters | mended |
 | [clone-child-enlarges-its-parents-stack](clone-child-enlarges-its-parents-stack.md) | A `CLONE_VM` child's raised stack limit counted for its parent | mended |
+| [closed-connection-blocks-a-paused-clusters-move](closed-connection-blocks-a-paused-clusters-move.md) | A closed connection blocked the move of a paused cluster | mended |
 | [closed-raw-socket-crashes-kernel](closed-raw-socket-crashes-kernel.md) | A raw socket that was bound and closed panicked the guest kernel | mended |
 | [closed-terminal-kills-leaders-children](closed-terminal-kills-leaders-children.md) | Closing a terminal killed a living leader's children | mended |
 | [closing-connections-stalls-a-cluster-with-many-folders](closing-connections-stalls-a-cluster-with-many-folders.md) | Closing forwarded connections stalls a cluster with many folders | mended |
+| [cluster-of-start-until-cannot-move](cluster-of-start-until-cannot-move.md) | A cluster of `start --until` could not move before that time | mended |
+| [cluster-that-moves-back-loses-its-files](cluster-that-moves-back-loses-its-files.md) | A cluster that moved back lost its files | mended |
 | [code-that-reads-itself-spoils-replay](code-that-reads-itself-spoils-replay.md) | Code that read itself saw a replay's patch | mended |
 | [collect-drops-kept-warp-logs](collect-drops-kept-warp-logs.md) | `collect` dropped warp logs that were asked for | mended |
 | [collect-drops-the-warp-logs-of-an-old-batch](collect-drops-the-warp-logs-of-an-old-batch.md) | `collect` dropped the warp logs of a batch that 82a61bc had run | mended |
 | [collect-exits-0-with-lost-upload](collect-exits-0-with-lost-upload.md) | `collect` exited with 0 though an upload was lost | mended |
 | [collect-merges-episodes-of-one-name](collect-merges-episodes-of-one-name.md) | Two episodes of one name shared a folder | mended |
 | [commands-outlast-their-terminal](commands-outlast-their-terminal.md) | SIGHUP left a hold's command running, and `run | head` its batch | mended |
+| [commit-is-confirmed-though-its-flush-failed](commit-is-confirmed-though-its-flush-failed.md) | A commit was confirmed though its flush had failed | mended |
 | [compare-of-own-code-sees-a-breakpoint](compare-of-own-code-sees-a-breakpoint.md) | A compare of a program's own code saw a breakpoint | mended |
 | [compose-override-file-is-left-out](compose-override-file-is-left-out.md) | `compose.override.yaml` was left out | mended |
+| [compose-run-passes-before-its-tests-end](compose-run-passes-before-its-tests-end.md) | A Compose run passed before its tests had ended | mended |
 | [connection-stalls-when-address-moves-to-its-client](connection-stalls-when-address-moves-to-its-client.md) | A connection stalled when its address moved to or from its client | mended |
 | [conntrack-accepts-segments-outside-the-window](conntrack-accepts-segments-outside-the-window.md) | Conntrack accepted segments outside the window | mended |
 | [conntrack-entries-escape-memory-cap](conntrack-entries-escape-memory-cap.md) | Conntrack's entries escaped the memory cap | mended |
 | [conntrack-table-outgrows-a-small-member](conntrack-table-outgrows-a-small-member.md) | The table of tracked connections outgrew a small member | mended |
 | [controller-death-in-a-fork-leaves-its-copies](controller-death-in-a-fork-leaves-its-copies.md) | A controller's death in a fork left its copies listed | mended |
+| [controller-on-a-wrong-bucket-leads-a-second-farm](controller-on-a-wrong-bucket-leads-a-second-farm.md) | A controller on a wrong bucket led a second farm | mended |
 | [controller-on-the-full-etcd-answers-from-the-past](controller-on-the-full-etcd-answers-from-the-past.md) | A controller on a full etcd answered from the past | mended |
+| [controller-restart-fails-a-sound-pytest-test](controller-restart-fails-a-sound-pytest-test.md) | A controller's restart failed a sound pytest test | mended |
+| [controller-that-knows-of-a-rollback-stops-only-itself](controller-that-knows-of-a-rollback-stops-only-itself.md) | A controller that knew of a rollback stopped only itself | mended |
+| [controller-without-its-notes-begins-a-farm-on-a-bare-mount](controller-without-its-notes-begins-a-farm-on-a-bare-mount.md) | A controller without its notes began a farm on a bare mount point | mended |
 | [copied-cookie-outlived-sign-out](copied-cookie-outlived-sign-out.md) | A copy of the cookie worked after Sign out | mended |
 | [copies-of-uploads-crowd-out-later-results](copies-of-uploads-crowd-out-later-results.md) | Copies of uploads took the room that later results needed | mended |
 | [copy-between-processes-fails-whole](copy-between-processes-fails-whole.md) | A copy between processes failed whole at a bad page | mended |
 | [core-changes-the-run](core-changes-the-run.md) | `core` changed the run | mended |
+| [core-that-does-not-fit-destroys-its-cluster](core-that-does-not-fit-destroys-its-cluster.md) | A core that did not fit destroyed its cluster | mended |
 | [cork-stalls-a-writer-with-a-small-buffer](cork-stalls-a-writer-with-a-small-buffer.md) | A corked writer with a small buffer stalls each time that it fills | mended |
 | [corked-tail-waits-for-the-window-probe](corked-tail-waits-for-the-window-probe.md) | A corked tail waits for the window probe | mended |
 | [correct-history-with-timeouts-is-undecided](correct-history-with-timeouts-is-undecided.md) | A right history with time-outs was `incomplete` | mended |
@@ -113,31 +131,49 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [crash-in-a-fork-and-a-late-mount-stop-the-controller](crash-in-a-fork-and-a-late-mount-stop-the-controller.md) | A crash in a fork, and then a late mount, stop the controller | mended |
 | [crash-in-recovery-is-excused-by-the-signal](crash-in-recovery-is-excused-by-the-signal.md) | A second server's own death was excused by the first one's signal | mended |
 | [crash-loop-passes-a-search](crash-loop-passes-a-search.md) | A crash loop passed a search | mended |
+| [crash-loop-passes-a-short-pytest-test](crash-loop-passes-a-short-pytest-test.md) | A crash loop passed a short pytest test | mended |
+| [crash-of-a-member-that-has-not-started-passes](crash-of-a-member-that-has-not-started-passes.md) | A crash of a member that had not started passed | mended |
 | [crash-under-pytest-only-warns](crash-under-pytest-only-warns.md) | A crash or a missed fault under pytest was only a warning | mended |
 | [ctrl-c-ends-pythons-local-farm](ctrl-c-ends-pythons-local-farm.md) | Ctrl-C ended the farm of `Farm.local()` while Python went on | mended |
 | [ctrl-c-of-hold-leaves-its-commands-children](ctrl-c-of-hold-leaves-its-commands-children.md) | Ctrl-C or Ctrl-\ of `hold` left its command's children running | mended |
 | [cut-at-the-end-hangs-episode-for-ever](cut-at-the-end-hangs-episode-for-ever.md) | A cut between agents as an episode ended hung it for ever | mended |
 | [cut-download-looks-whole-behind-nginx](cut-download-looks-whole-behind-nginx.md) | A cut download looked whole behind nginx | mended |
 | [cut-link-defeats-real-limit-and-cancel](cut-link-defeats-real-limit-and-cancel.md) | While a link between agents was cut, neither `real_limit` nor `cancel` ended an episode | mended |
+| [cut-off-controller-with-a-local-caller-loses-every-cluster](cut-off-controller-with-a-local-caller-loses-every-cluster.md) | A controller that was cut off, but heard a caller, lost every cluster | mended |
+| [cut-off-leader-is-never-replaced-on-a-distant-store](cut-off-leader-is-never-replaced-on-a-distant-store.md) | A leader that was cut off was never replaced on a distant store | mended |
 | [cut-off-leader-keeps-the-lead](cut-off-leader-keeps-the-lead.md) | A leader that reached only etcd kept the lead, and failed healthy hosts' clusters | mended |
 | [dead-exec-caller-holds-cluster-for-ever](dead-exec-caller-holds-cluster-for-ever.md) | A dead caller with unread input held its cluster for ever | mended |
+| [dead-python-keeps-its-tied-batch-and-its-hold](dead-python-keeps-its-tied-batch-and-its-hold.md) | A dead Python kept its tied batch and its hold | mended |
 | [deep-result-folder-fails-the-cluster](deep-result-folder-fails-the-cluster.md) | A long path in the results turned a pass into `cluster-failed` | mended |
 | [deep-vfork-chain-outlasts-real-limit](deep-vfork-chain-outlasts-real-limit.md) | A member with a deep chain of `vfork` took minutes to end | mended |
+| [deleted-batchs-name-stays-taken](deleted-batchs-name-stays-taken.md) | A deleted batch's name stayed taken | mended |
 | [deposed-leader-sets-a-spare-back](deposed-leader-sets-a-spare-back.md) | A deposed leader could overwrite a search's spare snapshot | mended |
+| [disk-fault-with-two-keys-passes-unmet](disk-fault-with-two-keys-passes-unmet.md) | A disk fault passed with one of its keys unmet | mended |
 | [dissolved-connection-gives-a-waiter-its-error](dissolved-connection-gives-a-waiter-its-error.md) | A caller who waited on a dissolved connection took its error | mended |
 | [dissolved-connection-leaves-no-error](dissolved-connection-leaves-no-error.md) | `connect(AF_UNSPEC)` on a TCP socket left no error, and kept its port | mended |
 | [doctor-fails-with-a-relative-tmpdir](doctor-fails-with-a-relative-tmpdir.md) | `doctor` failed its trial if `TMPDIR` was relative | mended |
 | [doctor-fails-without-tmpdir](doctor-fails-without-tmpdir.md) | `doctor` gave no finding if `TMPDIR` was missing | mended |
 | [doctor-hangs-with-few-open-files](doctor-hangs-with-few-open-files.md) | `doctor` was silent for four minutes with 256 open files | mended |
 | [drain-is-forgotten-after-retention](drain-is-forgotten-after-retention.md) | A drain was forgotten once its host had been off for `--retention` | mended |
+| [drain-wait-exits-0-though-its-clusters-died](drain-wait-exits-0-though-its-clusters-died.md) | `drain --wait` exited with 0 though its clusters had died | mended |
+| [drain-wait-exits-3-when-an-ephemeral-host-leaves](drain-wait-exits-3-when-an-ephemeral-host-leaves.md) | `drain --wait` could exit with 3 when an ephemeral host left | mended |
 | [drain-while-the-log-is-away-is-undone](drain-while-the-log-is-away-is-undone.md) | A drain while the log was away was undone | mended |
 | [drained-host-fails-episodes-that-need-two](drained-host-fails-episodes-that-need-two.md) | Draining one of two hosts failed an episode that needs both | mended |
 | [drained-host-keeps-taking-queued-branches](drained-host-keeps-taking-queued-branches.md) | A drained host kept taking a sweep's queued branches | mended |
+| [drained-host-starts-branches-when-no-other-is-open](drained-host-starts-branches-when-no-other-is-open.md) | A drained host started branches when no other was open | mended |
+| [drawn-crash-is-never-undone-after-a-watchdog](drawn-crash-is-never-undone-after-a-watchdog.md) | A drawn `crash` was never undone after a watchdog | mended |
+| [drawn-kill-cuts-short-the-files-reboot](drawn-kill-cuts-short-the-files-reboot.md) | A drawn `kill` cut the file's `reboot` short | mended |
+| [drawn-reboot-that-did-nothing-counts-as-passed](drawn-reboot-that-did-nothing-counts-as-passed.md) | A drawn `reboot` that did nothing counted as passed | mended |
+| [drawn-restart-boots-a-member-that-the-driver-killed](drawn-restart-boots-a-member-that-the-driver-killed.md) | A drawn `restart` booted a member that the driver had killed | mended |
+| [drawn-stop-is-never-undone-after-a-drivers-cont](drawn-stop-is-never-undone-after-a-drivers-cont.md) | A drawn `STOP` was never undone after a driver's own `CONT` | mended |
 | [drawn-undoing-ends-a-guests-stop](drawn-undoing-ends-a-guests-stop.md) | The undoing of a drawn stop ended a guest's own | mended |
+| [drivers-exec-cuts-output-and-exits-with-0](drivers-exec-cuts-output-and-exits-with-0.md) | A driver's `exec` cut its output and exited with 0 | mended |
+| [drivers-exec-loses-its-exit-code-at-a-shutdown](drivers-exec-loses-its-exit-code-at-a-shutdown.md) | A driver's `exec` lost its exit code at a shutdown | mended |
 | [duration-flag-times-out-where-the-key-passes](duration-flag-times-out-where-the-key-passes.md) | `--duration` timed out where the key passed | mended |
 | [earlier-backup-changes-the-status-of-a-batchs-cluster](earlier-backup-changes-the-status-of-a-batchs-cluster.md) | An earlier backup changed the status of a batch's cluster | mended |
 | [earlier-backup-turns-a-pass-into-cluster-failed](earlier-backup-turns-a-pass-into-cluster-failed.md) | An earlier backup turned a pass into `cluster-failed` | mended |
 | [earlier-batches-come-from-no-boots](earlier-batches-come-from-no-boots.md) | An earlier release's batches came from 0 boots | mended |
+| [earlier-release-begins-a-second-farm-once-store-redb-has-gone](earlier-release-begins-a-second-farm-once-store-redb-has-gone.md) | An earlier release began a second farm once `store.redb` had gone | mended |
 | [earlier-restore-takes-a-later-backups-search-findings](earlier-restore-takes-a-later-backups-search-findings.md) | Restoring an earlier backup first took a later one's findings | mended |
 | [edge-triggered-epoll-misses-repeats](edge-triggered-epoll-misses-repeats.md) | Edge-triggered epoll missed Linux's repeats of `EPOLLOUT` | mended |
 | [editing-one-result-spoils-the-others](editing-one-result-spoils-the-others.md) | An edit of one folder's upload spoiled all others | mended |
@@ -149,14 +185,19 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [ended-charge-passes-as-busy](ended-charge-passes-as-busy.md) | Idle time after a fault passed as busy, with no warp on record | mended |
 | [ended-cluster-loses-its-files-before-retention](ended-cluster-loses-its-files-before-retention.md) | An ended cluster's uploads were deleted before its results | mended |
 | [ended-disk-stall-goes-on-in-real-time](ended-disk-stall-goes-on-in-real-time.md) | A flush went on after its slow disk was well again | mended |
+| [ended-views-hide-an-outage](ended-views-hide-an-outage.md) | Views of what had ended hid an outage | mended |
+| [ending-that-always-gives-500-holds-its-batch](ending-that-always-gives-500-holds-its-batch.md) | An ending that always gave 500 held its batch | mended |
+| [endless-crash-loop-passes-beside-a-verdict-service](endless-crash-loop-passes-beside-a-verdict-service.md) | An endless crash loop passed beside a verdict service | mended |
 | [episode-that-needs-two-hosts-waits-for-an-empty-one](episode-that-needs-two-hosts-waits-for-an-empty-one.md) | An episode that needs two hosts waited for an empty one | mended |
 | [equal-writes-wait-for-delayed-acks](equal-writes-wait-for-delayed-acks.md) | Equal writes waited for delayed acknowledgements | mended |
 | [etcd-does-not-take-a-member-back](etcd-does-not-take-a-member-back.md) | The fault check fails by chance, since its own backup breaks etcd | mended |
 | [etcd-member-on-old-disk-loses-batch](etcd-member-on-old-disk-loses-batch.md) | One etcd member on an old disk made the farm forget a confirmed batch | mended |
 | [even-clock-stops-fips-programs](even-clock-stops-fips-programs.md) | Go in FIPS mode panicked, since the clock's steps never varied | mended |
+| [every-failed-command-of-a-python-driver-is-one-cause](every-failed-command-of-a-python-driver-is-one-cause.md) | Every failed command of a Python driver was one cause | mended |
 | [exec-at-an-episodes-end-passes-on-a-cleaned-member](exec-at-an-episodes-end-passes-on-a-cleaned-member.md) | `exec` at an episode's end passed on a cleaned member | mended |
 | [exec-cuts-a-childs-large-output-for-a-slow-caller](exec-cuts-a-childs-large-output-for-a-slow-caller.md) | `exec` cut a child's late output with no word | mended |
 | [exec-drops-output-that-goes-through-tee](exec-drops-output-that-goes-through-tee.md) | `exec` dropped output that went through `tee` | mended |
+| [exec-exits-0-with-its-output-cut](exec-exits-0-with-its-output-cut.md) | `exec` exited 0 with its output cut | mended |
 | [exec-hangs-on-a-cluster-paused-after-its-exit](exec-hangs-on-a-cluster-paused-after-its-exit.md) | `exec` waited on a cluster that was paused after its command's exit | mended |
 | [exec-hangs-on-a-member-frozen-after-its-exit](exec-hangs-on-a-member-frozen-after-its-exit.md) | `exec` hung on a member that was frozen after the command's exit | mended |
 | [exec-hangs-when-until-pauses-its-cluster](exec-hangs-when-until-pauses-its-cluster.md) | A command stands still once `--until` pauses its cluster, and the manual said otherwise | manual corrected |
@@ -175,14 +216,19 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [failed-catch-up-empties-etcd](failed-catch-up-empties-etcd.md) | A catch-up from a damaged log emptied etcd | mended |
 | [failed-cluster-clock-goes-back](failed-cluster-clock-goes-back.md) | A cluster that was paused at 500 s was later reported failed at 10 s | mended |
 | [failed-cluster-serves-short-warp-log](failed-cluster-serves-short-warp-log.md) | A failed cluster's warp log lacked warps whose effects were seen | mended |
+| [failed-fork-keeps-its-copies-after-a-change-of-leader](failed-fork-keeps-its-copies-after-a-change-of-leader.md) | A failed fork kept its copies after a change of leader | mended |
 | [failed-fork-keeps-some-copies](failed-fork-keeps-some-copies.md) | A fork that failed in a stall of etcd kept some live copies | mended |
 | [failed-label-loses-the-logs-beginning](failed-label-loses-the-logs-beginning.md) | A log whose label could not be written never noted its beginning | mended |
 | [failed-print-before-a-signal-loses-results](failed-print-before-a-signal-loses-results.md) | A verdict that could not be printed ended the saving of results | mended |
+| [failed-set-up-passes-after-a-change-of-leader](failed-set-up-passes-after-a-change-of-leader.md) | A failed set-up passed after a change of leader | mended |
 | [failure-during-a-shutdown-passes](failure-during-a-shutdown-passes.md) | A failed check or a panic passed if it came during a shutdown | mended |
+| [failure-of-a-go-test-is-lost-behind-its-subtest](failure-of-a-go-test-is-lost-behind-its-subtest.md) | A Go test's own failure was lost behind its subtest's | mended |
 | [fallback-sdk-assertion-passes](fallback-sdk-assertion-passes.md) | A false assertion in the fallback SDK's file passed | mended |
 | [false-assertion-is-dropped-and-episode-passes](false-assertion-is-dropped-and-episode-passes.md) | A false assertion passed if its line was long, split or indented | mended |
+| [farewell-line-splits-one-cause](farewell-line-splits-one-cause.md) | A farewell that only sometimes came split one cause | mended |
 | [farms-on-two-etcds-that-share-objects-become-one](farms-on-two-etcds-that-share-objects-become-one.md) | A new farm on an empty etcd took over another farm, and deleted its results | mended |
 | [farms-that-share-objects-delete-each-others-results](farms-that-share-objects-delete-each-others-results.md) | Two farms on one object store deleted each other's results | mended |
+| [fault-at-set-up-is-undone-at-once-and-passes](fault-at-set-up-is-undone-at-once-and-passes.md) | A fault at set-up was undone at once, and passed | mended |
 | [fault-line-cut-after-a-value-is-another-fault](fault-line-cut-after-a-value-is-another-fault.md) | A fault line that stdio cuts after a value was obeyed as another fault | mended |
 | [fault-line-cut-by-stdio-is-refused](fault-line-cut-by-stdio-is-refused.md) | A fault line that stdio cut in two was refused | mended |
 | [fault-line-that-never-ends-lets-the-episode-pass](fault-line-that-never-ends-lets-the-episode-pass.md) | A fault line that never ended let the episode pass | mended |
@@ -199,9 +245,11 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [flood-to-frozen-member-spoils-replay](flood-to-frozen-member-spoils-replay.md) | A flood to a frozen member spoiled replays | mended |
 | [folded-mappings-spoil-replay](folded-mappings-spoil-replay.md) | A loop among folded mappings did not replay | mended |
 | [folder-has-two-identities-after-undone-rename](folder-has-two-identities-after-undone-rename.md) | A folder had two identities after a power loss undid its rename | mended |
+| [folder-of-a-batchs-name-hides-its-failures](folder-of-a-batchs-name-hides-its-failures.md) | A folder of a batch's name hid the batch's failures | mended |
 | [follow-stalls-the-episode](follow-stalls-the-episode.md) | `follow` of 10,000 files, or over looping links, stalled the episode | mended |
 | [follow-until-drops-lines-of-spread-cluster](follow-until-drops-lines-of-spread-cluster.md) | `logs --follow --until` dropped lines of a spread cluster | mended |
 | [followed-log-ends-when-the-leader-dies](followed-log-ends-when-the-leader-dies.md) | `logs --follow` ended when the leader died | mended |
+| [follower-is-ready-though-nobody-leads](follower-is-ready-though-nobody-leads.md) | A follower was ready though nobody led | mended |
 | [follower-that-fills-its-disk-boots-for-ever](follower-that-fills-its-disk-boots-for-ever.md) | A replica that filled its disk was booted again without end | mended |
 | [following-a-quiet-log-never-ends](following-a-quiet-log-never-ends.md) | `logs --follow --until` did not end on a quiet cluster | mended |
 | [forgotten-multipart-upload-fails-a-pass](forgotten-multipart-upload-fails-a-pass.md) | One 404 from S3 in an upload turned a pass into `cluster-failed` | mended |
@@ -238,9 +286,11 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [full-tcp-pool-times-out-live-connections](full-tcp-pool-times-out-live-connections.md) | A full TCP pool timed out live connections | mended |
 | [full-temporary-folder-stops-collect](full-temporary-folder-stops-collect.md) | A full temporary folder stopped `collect` | mended |
 | [full-unix-sender-hears-of-its-receiver](full-unix-sender-hears-of-its-receiver.md) | A Unix datagram sender with a full buffer got its receiver's errors | mended |
+| [go-failure-is-named-by-a-later-pass](go-failure-is-named-by-a-later-pass.md) | A Go failure was named by a later pass's log line | mended |
 | [go-loop-is-never-preempted](go-loop-is-never-preempted.md) | Go could never preempt some loops | mended |
 | [go-program-under-su-loses-its-assertions](go-program-under-su-loses-its-assertions.md) | A static Go program lost its assertions in a clean environment | mended |
 | [go-sdk-without-cgo-fails-at-boot](go-sdk-without-cgo-fails-at-boot.md) | The Go SDK without cgo failed every episode at its boot | mended |
+| [go-tests-of-one-name-in-two-packages-are-merged](go-tests-of-one-name-in-two-packages-are-merged.md) | Go tests of one name in two packages were one failure | mended |
 | [group-of-tickers-takes-its-siblings-share](group-of-tickers-takes-its-siblings-share.md) | A group of many tickers took its sibling's share | mended |
 | [group-on-another-cpu-cancels-weights](group-on-another-cpu-cancels-weights.md) | A group on another CPU cancelled the weights of the rest | mended |
 | [group-on-two-cpus-outweighs-a-heavier](group-on-two-cpus-outweighs-a-heavier.md) | A group that had a CPU to itself got too much of another | mended |
@@ -254,15 +304,18 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [harmless-exception-merges-failures](harmless-exception-merges-failures.md) | Another thread's harmless exception merges two failures | mended |
 | [heavy-loss-is-kinder-than-on-linux](heavy-loss-is-kinder-than-on-linux.md) | TCP under heavy loss on a short path was kinder than Linux's | mended |
 | [help-for-common-slips-misleads](help-for-common-slips-misleads.md) | The help for slips in an episode file named Rust types, or pointed the wrong way | mended |
+| [history-misjudges-enum-keys-async-calls-and-large-floats](history-misjudges-enum-keys-async-calls-and-large-floats.md) | `History` recorded something else than the driver did | mended |
 | [history-with-large-integers-passes](history-with-large-integers-passes.md) | A stale read passed if its values were over 64 bits | mended |
 | [hold-beside-a-command-stands-still](hold-beside-a-command-stands-still.md) | A hold stood still once another caller's command had ended | mended |
 | [hold-hangs-with-sigchld-blocked](hold-hangs-with-sigchld-blocked.md) | `hold` never ended if its parent had blocked `SIGCHLD` | mended |
 | [hold-ignores-ctrl-c-across-a-cut-link](hold-ignores-ctrl-c-across-a-cut-link.md) | `hold` ignored Ctrl-C across a cut link | mended |
+| [hold-is-lost-on-a-slow-store](hold-is-lost-on-a-slow-store.md) | A hold is lost on a slow store (open) | open |
 | [hold-kills-what-its-command-did-not-start](hold-kills-what-its-command-did-not-start.md) | `hold` killed what its command had not started | mended |
 | [hold-never-reaps-its-commands-daemons](hold-never-reaps-its-commands-daemons.md) | `hold` never reaped its command's daemons | mended |
 | [hold-of-a-running-cluster-ends-well-on-a-cleaned-member](hold-of-a-running-cluster-ends-well-on-a-cleaned-member.md) | A hold of a running cluster ended well on a cleaned member | mended |
 | [hold-replies-give-stale-clock](hold-replies-give-stale-clock.md) | A spread cluster's hold replies were seconds behind its clock | mended |
 | [host-load-flips-verdict](host-load-flips-verdict.md) | The host's load can flip a verdict (narrowed) | open |
+| [host-that-is-short-of-disk-cannot-be-drained](host-that-is-short-of-disk-cannot-be-drained.md) | A host that was short of disk could not be drained | mended |
 | [host-with-a-stranded-cluster-looks-empty](host-with-a-stranded-cluster-looks-empty.md) | `hosts` left out a cluster whose episode could not be read | mended |
 | [idle-connections-get-server-killed-for-memory](idle-connections-get-server-killed-for-memory.md) | Idle connections kept their buffers, so a small server was killed for memory | mended |
 | [idle-connections-to-etcd-stay-for-minutes](idle-connections-to-etcd-stay-for-minutes.md) | Idle connections to etcd stayed for minutes | mended |
@@ -283,7 +336,9 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [java-race-shows-less-often](java-race-shows-less-often.md) | Java's race showed in a tenth fewer runs than at 4f9a60a0 | mended |
 | [jobs-limit-is-passed](jobs-limit-is-passed.md) | Searches and sweeps ran more clusters than `--jobs` | mended |
 | [json-flag-gives-text-for-bad-arguments](json-flag-gives-text-for-bad-arguments.md) | With `--json`, a bad argument's error was plain text | mended |
+| [junit-drops-the-tests-of-a-driver-that-did-not-exit](junit-drops-the-tests-of-a-driver-that-did-not-exit.md) | JUnit dropped the tests of a driver that had not exited | mended |
 | [junit-is-stale-or-missing](junit-is-stale-or-missing.md) | A failed command left an earlier green JUnit file, or none | mended |
+| [junit-leaves-out-go-tests-that-failed](junit-leaves-out-go-tests-that-failed.md) | JUnit left out Go tests that failed | mended |
 | [kept-alive-client-hangs-after-resume-until](kept-alive-client-hangs-after-resume-until.md) | A kept-alive client slowed `resume --until`, and then hung | mended |
 | [kept-trunk-bars-replay-after-edit](kept-trunk-bars-replay-after-edit.md) | An edit while a trunk was kept barred the next run's replay | mended |
 | [kept-trunk-flattens-file-times](kept-trunk-flattens-file-times.md) | On a kept trunk, a late member's new files all had one time | mended |
@@ -295,6 +350,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [killed-child-is-reported-as-stopped](killed-child-is-reported-as-stopped.md) | A child that had just been killed was reported as stopped or continued | mended |
 | [killed-group-of-hold-leaves-a-daemon](killed-group-of-hold-leaves-a-daemon.md) | SIGKILL of `hold`'s whole group left a daemon | mended |
 | [killed-hold-leaves-its-command-running](killed-hold-leaves-its-command-running.md) | SIGKILL or SIGQUIT of `hold` left its command running | mended |
+| [known-failed-test-hides-a-drivers-later-exception](known-failed-test-hides-a-drivers-later-exception.md) | A known failed test hid a driver's later exception | mended |
 | [kubeadm-1.33-fails-preflight](kubeadm-1.33-fails-preflight.md) | kubeadm 1.33 refused a guest in its preflight check | mended |
 | [kubeadm-cannot-promote-a-learner](kubeadm-cannot-promote-a-learner.md) | A second control plane could not join over a slower network | mended in the example |
 | [lanes-excuse-work-after-timers](lanes-excuse-work-after-timers.md) | In lanes, work after a timer was left off the clock | mended |
@@ -311,6 +367,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [large-sweep-breaks-agents-links](large-sweep-breaks-agents-links.md) | A large sweep kept breaking agents' links | mended |
 | [large-sweep-exhausts-the-controller](large-sweep-exhausts-the-controller.md) | A large sweep exhausted the controller's memory | mended |
 | [last-fault-of-a-long-write-is-dropped-silently](last-fault-of-a-long-write-is-dropped-silently.md) | The last fault of a long write was dropped silently | mended |
+| [last-kill-of-a-test-is-not-in-the-record](last-kill-of-a-test-is-not-in-the-record.md) | A test's last `kill -9` was not yet in the record | mended |
 | [last-mark-lies-outside-every-folder](last-mark-lies-outside-every-folder.md) | `last-mark` lay outside every folder | mended |
 | [lasting-500-counts-as-lost-data](lasting-500-counts-as-lost-data.md) | A lasting 500 counted as lost data | mended |
 | [late-ending-brings-a-cluster-back](late-ending-brings-a-cluster-back.md) | An ending that the object store took in late brought a deleted cluster back | mended |
@@ -320,8 +377,10 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [late-mount-goes-unseen-if-a-controller-exports-the-folder](late-mount-goes-unseen-if-a-controller-exports-the-folder.md) | A late mount went unseen if one controller had the objects on its own disk | mended |
 | [late-mount-of-the-data-folder-loses-batches](late-mount-of-the-data-folder-loses-batches.md) | A late mount of the data folder lost the batches that came after it | mended |
 | [late-pause-undoes-a-resume](late-pause-undoes-a-resume.md) | The first try of a `pause` could arrive after the next `resume` | mended |
+| [late-removal-destroys-a-cluster-that-has-just-moved](late-removal-destroys-a-cluster-that-has-just-moved.md) | The leader's own late removal destroyed a cluster that had just moved | mended |
 | [late-segment-corrupts-stream-after-4-gib](late-segment-corrupts-stream-after-4-gib.md) | After 4 GiB, a late TCP segment was read as new data | mended |
 | [late-start-leaves-an-unclaimed-cluster](late-start-leaves-an-unclaimed-cluster.md) | A `start` or `fork` that comes after its caller has gone leaves a cluster | mended |
+| [late-try-at-a-move-deletes-the-moved-clusters-files](late-try-at-a-move-deletes-the-moved-clusters-files.md) | A late try at a move deleted the moved cluster's files | mended |
 | [late-try-outlasts-a-change-of-leader](late-try-outlasts-a-change-of-leader.md) | A first try that outlasted a change of leader was obeyed | mended |
 | [late-try-without-a-moment-outlasts-its-leader](late-try-without-a-moment-outlasts-its-leader.md) | A late try that named no moment was obeyed by the next leader | mended |
 | [late-try-without-a-moment-outlasts-one-that-had-one](late-try-without-a-moment-outlasts-one-that-had-one.md) | A late try with no moment was obeyed by the next leader, if a later try had one | mended |
@@ -329,6 +388,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [late-writes-stay-for-ever](late-writes-stay-for-ever.md) | Writes that landed after their batch was deleted stayed for ever | mended |
 | [later-backup-is-replaced-by-an-earlier-ones-log](later-backup-is-replaced-by-an-earlier-ones-log.md) | A later backup of etcd was replaced by an earlier one's log | mended |
 | [later-episode-is-called-damaged](later-episode-is-called-damaged.md) | A later release's episode was called damaged | mended |
+| [latin-1-junit-file-loses-its-names](latin-1-junit-file-loses-its-names.md) | A JUnit file in ISO-8859-1 lost names with accents | mended |
 | [leader-change-gives-branches-their-trunks-verdict](leader-change-gives-branches-their-trunks-verdict.md) | A change of leader gave branches their trunk's verdict | mended |
 | [leader-cut-off-from-s3-keeps-the-lead](leader-cut-off-from-s3-keeps-the-lead.md) | A leader that had lost the object store kept the lead | mended |
 | [leader-on-the-old-etcd-answers-from-the-past](leader-on-the-old-etcd-answers-from-the-past.md) | While controllers moved to a new etcd, the leader on the old one answered from the past | mended |
@@ -338,10 +398,13 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [light-group-lets-nappers-stall-their-own](light-group-lets-nappers-stall-their-own.md) | A light group let nappers stall the threads of their own group | mended |
 | [light-group-takes-a-heavy-groups-cpus](light-group-takes-a-heavy-groups-cpus.md) | With several CPUs, a light group took a heavy group's | mended |
 | [link-targets-are-rewritten](link-targets-are-rewritten.md) | A link's target was rewritten on its way into a member | mended |
-| [linker-differs-from-its-file](linker-differs-from-its-file.md) | The dynamic linker's code differs from its file | open |
+| [linker-differs-from-its-file](linker-differs-from-its-file.md) | The dynamic linker's code differs from its file | mended |
 | [lock-holder-differs-in-replay](lock-holder-differs-in-replay.md) | Which holder of a lock was met first differed in a replay | mended |
 | [log-copied-under-a-leader-overwrites-its-entries](log-copied-under-a-leader-overwrites-its-entries.md) | A log that was copied back under a leader overwrote its entries unseen | mended |
+| [log-entry-that-always-gives-500-stops-the-farm](log-entry-that-always-gives-500-stops-the-farm.md) | An entry of the log that always gave 500 stopped the farm | mended |
+| [log-search-reads-colour-codes](log-search-reads-colour-codes.md) | The page's search of a log read its colour codes | mended |
 | [logs-are-refused-as-a-host-is-lost](logs-are-refused-as-a-host-is-lost.md) | Logs, warps and output were refused as a host was lost | mended |
+| [logs-breaks-a-long-line-and-its-characters](logs-breaks-a-long-line-and-its-characters.md) | `logs` broke a long line and its characters | mended |
 | [logs-of-a-lost-cluster-look-whole](logs-of-a-lost-cluster-look-whole.md) | The logs of a cluster that lost a host looked whole | mended |
 | [logs-of-large-ended-cluster-never-come](logs-of-large-ended-cluster-never-come.md) | The logs of a large ended cluster never came from a slow store | mended |
 | [logs-since-drops-a-line-that-until-drops-too](logs-since-drops-a-line-that-until-drops-too.md) | A line was in neither `logs --since T` nor `logs --until T` | mended |
@@ -357,6 +420,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [loop-that-reads-itself-and-calls-out-spoils-replay](loop-that-reads-itself-and-calls-out-spoils-replay.md) | A loop that reads itself, calls other pages and cannot be undone spoils its replay | open |
 | [loopback-source-leaves-host](loopback-source-leaves-host.md) | A socket with a loopback source could connect to another member | mended |
 | [loosened-checks](loosened-checks.md) | Four checks had been made gentler, with no second opinion | mended |
+| [lost-attempt-turns-into-not-found](lost-attempt-turns-into-not-found.md) | A watched episode turned into "Not found", and replays looked like recurrences | mended |
 | [lost-hold-leaves-commands-children-running](lost-hold-leaves-commands-children-running.md) | A lost hold left its command's children running | mended |
 | [lost-host-strands-episodes-with-large-caps](lost-host-strands-episodes-with-large-caps.md) | A lost host left an episode with large caps queued beside an idle one | mended |
 | [low-limit-on-address-space-is-not-named](low-limit-on-address-space-is-not-named.md) | A low `ulimit -v` showed only as "exited with status 12" | mended |
@@ -365,15 +429,18 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [many-requests-at-once-hang-the-controller-for-good](many-requests-at-once-hang-the-controller-for-good.md) | Many requests at once hung the controller for good | mended |
 | [many-senders-slow-a-unix-datagram-socket](many-senders-slow-a-unix-datagram-socket.md) | Many senders slowed each read of a Unix datagram socket | mended |
 | [many-small-files-run-out-of-memory](many-small-files-run-out-of-memory.md) | Many small files gave a false kill for memory | mended |
-| [mapped-loads-meet-no-disk-fault](mapped-loads-meet-no-disk-fault.md) | Loads through a mapping meet no fault of the disk | open |
+| [mapped-loads-meet-no-disk-fault](mapped-loads-meet-no-disk-fault.md) | Loads through a mapping meet no fault of the disk | mended |
 | [mapped-store-keeps-old-mtime](mapped-store-keeps-old-mtime.md) | A mapped store changed a file and not its times | mended |
 | [memory-budget-passes-as-peak-reads-zero](memory-budget-passes-as-peak-reads-zero.md) | A memory budget passed, since a child's peak read zero | mended |
 | [memory-caps-spread-a-small-cluster](memory-caps-spread-a-small-cluster.md) | Memory caps alone spread a small cluster | mended |
 | [mended-link-spoils-replay](mended-link-spoils-replay.md) | A link that was faulted, mended and faulted again spoiled replays | mended |
+| [metrics-count-a-trunks-warps-for-each-branch](metrics-count-a-trunks-warps-for-each-branch.md) | The metrics counted a trunk's warps for each branch | mended |
 | [missing-program-is-tried-for-every-file](missing-program-is-tried-for-every-file.md) | A missing program was tried on every host, for every file | mended |
 | [missing-upload-at-takeover-fails-batch](missing-upload-at-takeover-fails-batch.md) | One upload that was restored late failed every episode of its batch | mended |
 | [misspelt-set-is-ignored-for-compose](misspelt-set-is-ignored-for-compose.md) | A misspelt `--set` is ignored for a Compose file | mended |
 | [mount-on-the-assertions-path-fails](mount-on-the-assertions-path-fails.md) | A mount on `/run/lockstep/assertions` failed | mended |
+| [move-or-save-clears-the-gs-base](move-or-save-clears-the-gs-base.md) | A move or a save cleared the GS base | mended |
+| [move-tries-the-same-failing-host-until-the-deadline](move-tries-the-same-failing-host-until-the-deadline.md) | A move tried the same failing host until the deadline | mended |
 | [moved-results-lose-their-only-upload](moved-results-lose-their-only-upload.md) | Results that were moved lost their only upload | mended |
 | [muted-assertion-hides-another](muted-assertion-hides-another.md) | A muted assertion hid one that was not muted | mended |
 | [muted-assertion-hides-later-failure](muted-assertion-hides-later-failure.md) | A muted assertion hid every later failure of its branch | mended |
@@ -391,14 +458,18 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [old-agent-joins-new-farm-and-fails-the-queue](old-agent-joins-new-farm-and-fails-the-queue.md) | An agent of the last release joined an upgraded farm, and failed its spread episodes | mended |
 | [old-copy-with-no-last-mark-takes-results](old-copy-with-no-last-mark-takes-results.md) | An old copy of the objects from before an upgrade took results | mended |
 | [old-data-lost-by-late-close-or-rename](old-data-lost-by-late-close-or-rename.md) | A close, rename or removal kept data unsafe past 40 s | mended |
+| [old-drivers-partitions-add-up-after-the-upgrade](old-drivers-partitions-add-up-after-the-upgrade.md) | A stored driver's partitions added up after the upgrade | mended |
 | [old-etcd-before-late-mount-splits-the-log](old-etcd-before-late-mount-splits-the-log.md) | An old etcd and a late mount together gave the log two histories | mended |
 | [old-shelf-keeps-rewritten-links](old-shelf-keeps-rewritten-links.md) | The shelf of 82a61bc went on giving archives with rewritten links | mended |
 | [one-event-wakes-every-idle-worker](one-event-wakes-every-idle-worker.md) | Each event woke every idle worker, and all of that was charged | mended |
+| [one-flipped-bit-in-the-snapshot-loses-the-farm](one-flipped-bit-in-the-snapshot-loses-the-farm.md) | One flipped bit in the snapshot lost the farm | mended |
+| [one-hung-write-stalls-a-lone-controller](one-hung-write-stalls-a-lone-controller.md) | One hung write stalled a lone controller | mended |
 | [one-large-batch-stops-an-etcd-farm-for-good](one-large-batch-stops-an-etcd-farm-for-good.md) | One large batch stopped an etcd farm for good | mended |
 | [one-large-episode-starves-its-whole-kind-for-ever](one-large-episode-starves-its-whole-kind-for-ever.md) | One large episode kept its whole kind from starting | mended |
 | [one-request-takes-all-the-leaders-memory](one-request-takes-all-the-leaders-memory.md) | One request took all the leader's memory | mended |
 | [one-unreadable-object-keeps-every-controller-from-leading](one-unreadable-object-keeps-every-controller-from-leading.md) | One unreadable object kept the whole farm down | mended |
 | [one-unreadable-result-hangs-collect](one-unreadable-result-hangs-collect.md) | One unreadable result hung `collect` | mended |
+| [one-unreadable-result-stops-every-backup](one-unreadable-result-stops-every-backup.md) | One unreadable result stopped every backup | mended |
 | [opaque-whiteout-makes-no-folder](opaque-whiteout-makes-no-folder.md) | A lone opaque whiteout made no folder | mended |
 | [open-stand-in-has-no-path](open-stand-in-has-no-path.md) | An open stand-in for the assertions' file had no path | mended |
 | [operator-cannot-fork-a-teams-cluster](operator-cannot-fork-a-teams-cluster.md) | The operator could not keep a fork of a team's cluster | mended |
@@ -406,6 +477,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [other-group-starves-a-nicer-thread](other-group-starves-a-nicer-thread.md) | Another group's waiting thread starved a nicer thread | mended |
 | [other-programs-memory-fails-the-queue](other-programs-memory-fails-the-queue.md) | Another program's memory was blamed on episodes | mended |
 | [out-of-memory-kills-the-wrong-process](out-of-memory-kills-the-wrong-process.md) | A small supervisor was killed for its worker's memory | mended |
+| [output-is-refused-by-a-leader-that-then-dies](output-is-refused-by-a-leader-that-then-dies.md) | A short-lived leader refused finished clusters' output | mended |
 | [overlapping-execs-hang-a-spread-cluster](overlapping-execs-hang-a-spread-cluster.md) | Overlapping commands hung a spread cluster, which could then run free | mended |
 | [overlay-fifo-splits-on-copy-up](overlay-fifo-splits-on-copy-up.md) | A FIFO on an overlay split in two at its copy-up | mended |
 | [overlay-grants-one-lock-twice](overlay-grants-one-lock-twice.md) | An overlay granted one exclusive lock twice | mended |
@@ -416,6 +488,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [own-voidstar-library-swallows-assertions](own-voidstar-library-swallows-assertions.md) | A member's own `libvoidstar.so` swallowed its assertions | mended |
 | [package-upgrade-leaves-controllers-down](package-upgrade-leaves-controllers-down.md) | Upgrading the package left the other controllers down | mended |
 | [packaged-agent-unit-serves-stale-trunks](packaged-agent-unit-serves-stale-trunks.md) | Under the packaged unit, no host file was ever seen to change | mended |
+| [page-shows-untested-batches-as-green](page-shows-untested-batches-as-green.md) | The page showed untested and cancelled batches as green | mended |
 | [pages-read-from-a-file-are-in-no-peak](pages-read-from-a-file-are-in-no-peak.md) | Pages that were only read from a mapped file are in no figure of memory | open |
 | [panic-in-a-task-is-ignored](panic-in-a-task-is-ignored.md) | A panic in one of the leader's tasks was ignored | mended |
 | [passing-shortage-makes-a-kind-too-large-for-good](passing-shortage-makes-a-kind-too-large-for-good.md) | A passing shortage made a kind need a whole host for good | mended |
@@ -423,11 +496,13 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [patched-calls-fail-a-self-check](patched-calls-fail-a-self-check.md) | A program that checked its own code saw patched calls (narrowed) | open |
 | [paused-host-hangs-exec-logs-and-forward](paused-host-hangs-exec-logs-and-forward.md) | A paused host hung `exec`, `logs` and `forward` | mended |
 | [paused-leader-and-stalled-s3-lose-every-cluster](paused-leader-and-stalled-s3-lose-every-cluster.md) | A paused leader and a stalled S3 together lost every cluster | mended |
+| [paused-leader-deletes-restored-results](paused-leader-deletes-restored-results.md) | A paused leader deleted restored results | mended |
 | [paused-replay-hides-a-late-difference](paused-replay-hides-a-late-difference.md) | A paused replay hid a late difference | mended |
 | [paused-trunks-fill-the-host](paused-trunks-fill-the-host.md) | More trunks booted while branches waited, until the host had no memory | mended |
 | [pieces-overflow-the-hosts-mappings](pieces-overflow-the-hosts-mappings.md) | The pieces of mapped files overflowed the host's mappings | mended |
 | [pipe-packet-mode-loses-bytes](pipe-packet-mode-loses-bytes.md) | A pipe in packet mode lost bytes | mended |
 | [placement-ignores-the-agents-own-memory](placement-ignores-the-agents-own-memory.md) | Placement left out what the agent itself keeps for a cluster | mended |
+| [planned-cut-of-an-unused-port-passes](planned-cut-of-an-unused-port-passes.md) | A planned cut of an unused port passed | mended |
 | [pods-false-assertion-passes](pods-false-assertion-passes.md) | A pod's false assertion passed | mended |
 | [polling-writer-waits-for-its-own-tail](polling-writer-waits-for-its-own-tail.md) | A writer that used `MSG_MORE` and polled waited for its own tail over loopback | mended |
 | [port-bound-after-a-refusal-is-lost](port-bound-after-a-refusal-is-lost.md) | A port that was bound after a refused `connect` was lost | mended |
@@ -446,15 +521,20 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [proxys-lasting-502-has-no-bound-on-attempts](proxys-lasting-502-has-no-bound-on-attempts.md) | A proxy's lasting 502 had no bound on attempts | mended |
 | [proxys-time-out-ends-forward](proxys-time-out-ends-forward.md) | A proxy's time-out ended `forward` | mended |
 | [psutil-raises-in-a-member](psutil-raises-in-a-member.md) | Some of psutil's functions raised in a member | mended |
+| [pytest-boots-use-up-a-teams-cap](pytest-boots-use-up-a-teams-cap.md) | pytest's boots used up a team's cap | mended |
 | [pytest-excuses-an-assertion-after-an-earlier-failure](pytest-excuses-an-assertion-after-an-earlier-failure.md) | A copy's report excused a later assertion, after any earlier failure | mended |
 | [pytest-is-silent-about-an-incomplete-fork](pytest-is-silent-about-an-incomplete-fork.md) | pytest was silent about a fork that ended as `incomplete` | mended |
 | [pytest-marks-with-unlike-vars-share-a-boot](pytest-marks-with-unlike-vars-share-a-boot.md) | pytest marks whose variables were `1`, `1.0` and `True` shared a boot | mended |
 | [pytest-misses-a-broken-assertion-in-teardown-or-after-a-copy](pytest-misses-a-broken-assertion-in-teardown-or-after-a-copy.md) | pytest missed an assertion that broke in a teardown, or after a copy's report | mended |
+| [pytest-passes-a-broken-assertion-in-a-copy](pytest-passes-a-broken-assertion-in-a-copy.md) | pytest passed a broken assertion in a copy | mended |
 | [pytest-passes-if-a-block-ends-in-an-expected-error](pytest-passes-if-a-block-ends-in-an-expected-error.md) | pytest passed if a block ended in an expected error | mended |
 | [pytest-passes-once-its-forks-host-is-lost](pytest-passes-once-its-forks-host-is-lost.md) | pytest passed once its fork's host was lost | mended |
 | [pytest-passes-once-its-forks-lease-ran-out](pytest-passes-once-its-forks-lease-ran-out.md) | pytest passed once its fork's lease had run out | mended |
 | [pytest-passes-over-a-broken-assertion](pytest-passes-over-a-broken-assertion.md) | A pytest test passed though its cluster had broken an assertion | mended |
 | [pytest-passes-over-an-unfinished-assertion](pytest-passes-over-an-unfinished-assertion.md) | A pytest test passed over an unfinished assertion | mended |
+| [pytest-runs-other-files-for-a-linked-episode](pytest-runs-other-files-for-a-linked-episode.md) | pytest ran other files for a linked episode | mended |
+| [pytest-skip-or-xfail-hides-a-crash](pytest-skip-or-xfail-hides-a-crash.md) | A skip or an `xfail` hid a crash | mended |
+| [pytest-tests-of-one-name-in-two-files-are-merged](pytest-tests-of-one-name-in-two-files-are-merged.md) | Two pytest tests of one name were one failure | mended |
 | [python-advance-after-the-end-has-no-report](python-advance-after-the-end-has-no-report.md) | Python's `advance` after the verdict had no report | mended |
 | [python-block-beside-exec-lets-the-cluster-run-free](python-block-beside-exec-lets-the-cluster-run-free.md) | A Python block beside an `exec` left a paused cluster running free | mended |
 | [python-block-stands-still-after-a-cut-advance](python-block-stands-still-after-a-cut-advance.md) | A Python block stood still after an `advance` that a restart cut | mended |
@@ -464,6 +544,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [python-error-kind-is-unavailable-for-refusals](python-error-kind-is-unavailable-for-refusals.md) | Python called some refusals `unavailable` | mended |
 | [python-forward-block-stops-running](python-forward-block-stops-running.md) | A Python `forward` block stopped running after a wait in it | mended |
 | [python-forward-calls-a-wrong-member-unavailable](python-forward-calls-a-wrong-member-unavailable.md) | Python's `forward` called a wrong member `unavailable` | mended |
+| [python-gives-compose-an-old-environment](python-gives-compose-an-old-environment.md) | Python gave Compose an old environment | mended |
 | [python-hangs-for-ever-after-a-network-cut](python-hangs-for-ever-after-a-network-cut.md) | Python's `wait` never returned after a cut of the client's network | mended |
 | [python-hold-is-never-renewed](python-hold-is-never-renewed.md) | Python never renewed a hold | mended |
 | [python-hundred-waits-lose-every-cluster](python-hundred-waits-lose-every-cluster.md) | A hundred waiting Python threads lost every cluster | mended |
@@ -472,7 +553,10 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [python-refuses-other-loopback-addresses](python-refuses-other-loopback-addresses.md) | Python refused other loopback addresses | mended |
 | [python-renewer-sends-again-and-undoes-a-pause](python-renewer-sends-again-and-undoes-a-pause.md) | Python's renewer sends an overtaken request again, and undoes a pause | mended |
 | [python-request-that-was-given-up-lands-later](python-request-that-was-given-up-lands-later.md) | A request that the Python client had given up landed later | mended |
+| [python-run-gives-only-the-passes-of-a-killed-command](python-run-gives-only-the-passes-of-a-killed-command.md) | `farm.run` gave only the passes of a command that was killed | mended |
+| [python-run-hides-what-a-suite-skipped](python-run-hides-what-a-suite-skipped.md) | `farm.run` hid what a suite had skipped | mended |
 | [python-sends-its-token-in-the-clear](python-sends-its-token-in-the-clear.md) | Python took a remote `http` URL beside an `https` one | mended |
+| [python-start-returns-before-its-until](python-start-returns-before-its-until.md) | `farm.start` returned before its `until` | mended |
 | [python-verdict-in-a-block-has-no-report](python-verdict-in-a-block-has-no-report.md) | A verdict in a Python block came with no report | mended |
 | [python-wait-hangs-beside-exec](python-wait-hangs-beside-exec.md) | Python's `wait` hung beside an `exec` | mended |
 | [python-workers-get-each-others-verdicts](python-workers-get-each-others-verdicts.md) | Forked Python workers got each other's verdicts | mended |
@@ -490,6 +574,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [reading-mapped-holes-runs-out-of-memory](reading-mapped-holes-runs-out-of-memory.md) | Reading holes through a mapping gave a false kill for memory | mended |
 | [reading-verdicts-exhausts-the-controller](reading-verdicts-exhausts-the-controller.md) | Reading large verdicts exhausted the controller's memory | mended |
 | [reboot-needs-force](reboot-needs-force.md) | `reboot` in a guest needs `-f` | open |
+| [reboot-that-never-happened-passes](reboot-that-never-happened-passes.md) | A reboot that never happened passed | mended |
 | [recent-backup-is-not-noticed](recent-backup-is-not-noticed.md) | A recent backup was not noticed, and later results were swept | mended |
 | [reconnect-from-fixed-port-refused](reconnect-from-fixed-port-refused.md) | A client with a fixed port could not connect again for 60 s | mended |
 | [record-is-refused-as-its-cluster-ends](record-is-refused-as-its-cluster-ends.md) | `GET /record` was refused as its cluster ended | mended |
@@ -504,16 +589,22 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [removed-cluster-comes-back-from-a-backup-before-an-upgrade](removed-cluster-comes-back-from-a-backup-before-an-upgrade.md) | A removed cluster came back from a backup before an upgrade | mended |
 | [removed-cluster-comes-back-with-its-backups-mark](removed-cluster-comes-back-with-its-backups-mark.md) | A removed cluster came back with its backup's mark | mended |
 | [removed-parts-folder-comes-back](removed-parts-folder-comes-back.md) | A removed part's folder could come back | mended |
+| [removed-trunk-boots-again-after-a-change-of-leader](removed-trunk-boots-again-after-a-change-of-leader.md) | A removed trunk booted again after a change of leader | mended |
 | [repeated-deletion-spoils-a-restore](repeated-deletion-spoils-a-restore.md) | A repeated deletion spoilt a restore | mended |
 | [repeated-deletion-takes-a-later-copys-results](repeated-deletion-takes-a-later-copys-results.md) | A repeated deletion took a later copy's results | mended |
 | [replaced-etc-file-stays-old](replaced-etc-file-stays-old.md) | Guests kept an old `/etc/passwd` and `ld.so.cache` until the agent restarted | mended |
 | [replaced-late-member-takes-a-turn](replaced-late-member-takes-a-turn.md) | A kept trunk's dropped guest took its replacement's turn | mended |
 | [replaced-placeholder-lacks-functions](replaced-placeholder-lacks-functions.md) | Lockstep's library lacked functions of the placeholder that it replaced | mended |
 | [replay-differs-on-lsl](replay-differs-on-lsl.md) | `lsl` spoiled a replay | mended |
+| [replay-from-a-snapshot-lacks-core-files](replay-from-a-snapshot-lacks-core-files.md) | A replay that began at a snapshot lacked the earlier core files | mended |
 | [replay-goes-back-without-its-memory](replay-goes-back-without-its-memory.md) | Past 10,000 mappings, a replay went back to a visit without its memory | mended |
 | [replay-misses-files-looked-for](replay-misses-files-looked-for.md) | Paths that were only looked for were not recorded | mended |
+| [replay-of-a-busy-loop-often-differs](replay-of-a-busy-loop-often-differs.md) | About one replay in ten of a plain C loop gave up before its place | mended |
+| [replay-of-a-loop-that-writes-much-is-nine-times-slower](replay-of-a-loop-that-writes-much-is-nine-times-slower.md) | A loop that wrote over 32 MiB replayed nine times slower (narrowed) | mended |
+| [replay-of-another-version-waits-for-a-drained-host](replay-of-another-version-waits-for-a-drained-host.md) | A replay of another version waited for a drained host | mended |
 | [replay-of-code-across-a-page-end-takes-minutes](replay-of-code-across-a-page-end-takes-minutes.md) | A replay of code across a page's end took minutes | mended |
 | [replay-on-another-cpu-guesses-its-place](replay-on-another-cpu-guesses-its-place.md) | A replay on a CPU with other vector registers guessed its places, and did not say so | mended |
+| [replay-panics-beside-reserved-addresses](replay-panics-beside-reserved-addresses.md) | A replay panicked if its shadow lay in reserved addresses | mended |
 | [replay-passes-another-failure](replay-passes-another-failure.md) | A replay that broke another assertion counted as exact | mended |
 | [replay-x87-pointer](replay-x87-pointer.md) | Saving the x87 state spoiled a replay on AMD | mended |
 | [replayable-after-host-file-goes](replayable-after-host-file-goes.md) | A run whose host file went or was swapped was called replayable | mended |
@@ -521,28 +612,49 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [rerun-deletes-users-files](rerun-deletes-users-files.md) | A later run deleted the user's `.pcap`, `.core` and `.stdout` files | mended |
 | [restart-after-the-verdict-runs-it-again](restart-after-the-verdict-runs-it-again.md) | A `restart` just after the last exit ran the verdict member again | mended |
 | [restart-of-only-fit-host-fails-the-queue](restart-of-only-fit-host-fails-the-queue.md) | A restart of the only host with a program failed hundreds of episodes | mended |
+| [restore-brings-a-revoked-token-back](restore-brings-a-revoked-token-back.md) | A restore into an empty store brought a revoked token back | mended |
+| [restore-brings-back-a-token-revoked-as-it-began](restore-brings-back-a-token-revoked-as-it-began.md) | A restore brought back a token that was revoked as it began | mended |
+| [restore-destroys-a-cluster-that-has-moved](restore-destroys-a-cluster-that-has-moved.md) | A restore destroyed a cluster that had moved | mended |
 | [restore-gives-queued-branches-a-cancelled-trunks-verdict](restore-gives-queued-branches-a-cancelled-trunks-verdict.md) | A restore gave queued branches a cancelled trunk's verdict | mended |
 | [restore-into-a-folder-sets-back-the-live-farm](restore-into-a-folder-sets-back-the-live-farm.md) | A restore into a folder set back the live farm | mended |
 | [restore-is-refused-after-a-start-on-empty-stores](restore-is-refused-after-a-start-on-empty-stores.md) | A restore was refused if a controller had run on the empty stores first | mended |
 | [restore-keeps-a-verdict-without-its-output](restore-keeps-a-verdict-without-its-output.md) | A restore kept a verdict without its output | mended |
+| [restore-replaces-another-farm-that-has-no-batch](restore-replaces-another-farm-that-has-no-batch.md) | A restore replaced another farm that had no batch | mended |
+| [restore-says-try-again-though-the-farm-serves](restore-says-try-again-though-the-farm-serves.md) | A restore said to try again though the farm served | mended |
+| [restore-that-is-run-again-drops-every-token](restore-that-is-run-again-drops-every-token.md) | A restore that was run again dropped every token | mended |
 | [restore-turns-a-cancelled-search-into-a-clean-one](restore-turns-a-cancelled-search-into-a-clean-one.md) | A restore turned a cancelled search into a clean one | mended |
+| [restore-undoes-a-drain](restore-undoes-a-drain.md) | A restore undid a drain | mended |
 | [restore-with-a-late-mount-runs-episodes-again](restore-with-a-late-mount-runs-episodes-again.md) | A restore with a late mount ran episodes again that had verdicts | mended |
+| [restore-with-no-room-stops-the-farm-for-good](restore-with-no-room-stops-the-farm-for-good.md) | A restore with no room stopped the farm for good | mended |
 | [restored-mark-hides-an-old-store](restored-mark-hides-an-old-store.md) | Copying a backup over the objects hid that the store was old | mended |
+| [restored-results-are-deleted-at-once](restored-results-are-deleted-at-once.md) | Restored results were deleted at once | mended |
+| [restored-up-refuses-every-teams-token](restored-up-refuses-every-teams-token.md) | A restored `up` refused every team's token | mended |
 | [results-hold-edited-image](results-hold-edited-image.md) | An image that was edited in mid-run was saved as edited | mended |
 | [results-on-a-mount-are-silently-lost](results-on-a-mount-are-silently-lost.md) | `results` under a mount were left out with no notice | mended |
 | [results-with-odd-names-overwrite-each-other](results-with-odd-names-overwrite-each-other.md) | Results whose names are not UTF-8 overwrote each other | mended |
 | [resume-that-is-paused-short-exits-with-0](resume-that-is-paused-short-exits-with-0.md) | `resume --until` exited with 0 when another caller paused the cluster first | mended |
+| [resume-until-gives-up-when-the-leader-restarts](resume-until-gives-up-when-the-leader-restarts.md) | `resume --until` gave up when the leader restarted | mended |
 | [resumed-listing-skips-files](resumed-listing-skips-files.md) | A listing that was resumed on a new descriptor skipped files | mended |
+| [retention-forgets-the-host-that-a-batch-waits-for](retention-forgets-the-host-that-a-batch-waits-for.md) | Retention forgot the host that a batch waited for | mended |
 | [retry-calls-a-shifted-draw-a-fix](retry-calls-a-shifted-draw-a-fix.md) | `retry` called a program fixed that only drew its numbers in another order | mended |
 | [retry-fixed-before-the-restart](retry-fixed-before-the-restart.md) | `retry` said `fixed` though no run reached the restart | mended |
 | [retry-fixed-by-rewording-a-line](retry-fixed-by-rewording-a-line.md) | `retry` said `fixed` though no fault found its line | mended |
 | [retry-fixed-though-signal-missed](retry-fixed-though-signal-missed.md) | `retry` said `fixed` though the signal found no process | mended |
 | [retry-judges-runs-with-half-the-faults](retry-judges-runs-with-half-the-faults.md) | `retry` counted the failure of a run that had only the first faults | mended |
+| [retry-makes-one-power-loss-a-rolling-restart](retry-makes-one-power-loss-a-rolling-restart.md) | `retry` made one power loss a rolling restart | mended |
+| [retry-misjudges-a-fix-beside-a-known-failed-test](retry-misjudges-a-fix-beside-a-known-failed-test.md) | `retry` could not confirm a fix beside a known failed test | mended |
 | [retry-moves-a-fault-and-hides-the-failure](retry-moves-a-fault-and-hides-the-failure.md) | `retry` moved a fault to before a failure, and said `fixed` | mended |
+| [retry-of-a-branch-of-a-shared-boot-has-one-seed](retry-of-a-branch-of-a-shared-boot-has-one-seed.md) | All runs of a retry had one chance, if the failure was a branch of a shared boot | mended |
+| [retry-of-a-muted-finding-checks-another-test](retry-of-a-muted-finding-checks-another-test.md) | `retry` of a muted finding checked another test | mended |
+| [retry-says-fixed-of-a-program-that-only-logs-more](retry-says-fixed-of-a-program-that-only-logs-more.md) | `retry` called a program fixed that only logged more | mended |
+| [retry-says-fixed-of-a-regression-behind-a-flaky-test](retry-says-fixed-of-a-regression-behind-a-flaky-test.md) | `retry` missed a regression behind a flaky test | mended |
+| [retry-tears-a-zones-fault-across-zones](retry-tears-a-zones-fault-across-zones.md) | `retry` tore a zone's fault across zones | mended |
+| [retry-turns-its-fault-on-a-replica-and-says-fixed](retry-turns-its-fault-on-a-replica-and-says-fixed.md) | `retry` turned its fault on a replica, and said `fixed` | mended |
 | [reuseport-sends-all-peers-to-one-socket](reuseport-sends-all-peers-to-one-socket.md) | `SO_REUSEPORT` sent all peers with one source port to one socket | mended |
 | [revoked-token-ends-a-stream-with-no-cause](revoked-token-ends-a-stream-with-no-cause.md) | A revoked token ended `exec` and `logs --follow` with an error of TLS | mended |
 | [rewriting-a-scattered-private-mapping-kills-forked-workers](rewriting-a-scattered-private-mapping-kills-forked-workers.md) | Rewriting the file under a scattered private mapping gets forked workers killed for memory | open |
-| [rm-gives-up-when-its-controller-dies](rm-gives-up-when-its-controller-dies.md) | `rm` gives up when its controller dies | open |
+| [rm-gives-up-when-its-controller-dies](rm-gives-up-when-its-controller-dies.md) | `rm` gives up when its controller dies | mended |
+| [rm-of-a-trunk-ends-its-queued-branches](rm-of-a-trunk-ends-its-queued-branches.md) | `rm` of a paused trunk ended its queued branches | mended |
 | [rolling-drains-keep-a-trunk-booting](rolling-drains-keep-a-trunk-booting.md) | Drains that follow a trunk keep it booting | mended |
 | [root-folder-loses-its-fifos](root-folder-loses-its-fifos.md) | A root folder lost its FIFOs | mended |
 | [rules-differ-on-loopback](rules-differ-on-loopback.md) | Rules differed from Linux on loopback | mended |
@@ -550,10 +662,13 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [run-branch-passes-a-fault-that-never-acted](run-branch-passes-a-fault-that-never-acted.md) | `run --branch` passed a branch whose drawn fault never acted | mended |
 | [run-deletes-folders-that-it-did-not-write](run-deletes-folders-that-it-did-not-write.md) | `run -o .` deleted the user's `uploads` and `results` | mended |
 | [run-does-not-pick-up-a-batch-after-the-upgrade](run-does-not-pick-up-a-batch-after-the-upgrade.md) | `run --batch` did not pick up a batch that 82a61bc had accepted | mended |
+| [run-passes-though-no-driver-ran](run-passes-though-no-driver-ran.md) | A run passed though no driver ran | mended |
+| [run-passes-with-only-an-anytime-that-never-ends](run-passes-with-only-an-anytime-that-never-ends.md) | A run passed with only an `anytime_` command that never ended | mended |
 | [run-swallows-users-capture-files](run-swallows-users-capture-files.md) | `run` merged a user's `capture-*.pcap` into its own capture | mended |
 | [run-takes-verdicts-of-another-batch](run-takes-verdicts-of-another-batch.md) | `run` took the verdicts of a later batch of the same name | mended |
 | [run-that-waits-over-a-restore-misses-a-failure](run-that-waits-over-a-restore-misses-a-failure.md) | A `run` that waited over a restore missed a failure | mended |
 | [run-under-a-low-limit-makes-thirty-attempts](run-under-a-low-limit-makes-thirty-attempts.md) | `run` under `ulimit -n 256` made 30 attempts | mended |
+| [run-uploads-its-own-results](run-uploads-its-own-results.md) | `run` uploaded its own results | mended |
 | [running-branch-toml-deletes-it](running-branch-toml-deletes-it.md) | Running a `branch.toml` deleted it, and the failure's recording | mended |
 | [s3-500-for-one-object-stops-the-farm](s3-500-for-one-object-stops-the-farm.md) | One object for which S3 always answered 500 looked like an outage | mended |
 | [sanitized-program-replays-a-hundred-times-slower](sanitized-program-replays-a-hundred-times-slower.md) | A program under AddressSanitizer replayed a hundred times slower | mended |
@@ -564,31 +679,40 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [seal-breaks-by-itself-on-an-overlay](seal-breaks-by-itself-on-an-overlay.md) | A seal breaks by itself on an overlay | mended |
 | [search-across-an-upgrade-loses-runs](search-across-an-upgrade-loses-runs.md) | A search that went on after an upgrade lost runs | mended |
 | [search-awaiting-output-blocks-submissions](search-awaiting-output-blocks-submissions.md) | A search that waited for a run's output could block every submission | mended |
+| [search-by-zone-sees-only-a-zones-first-member](search-by-zone-sees-only-a-zones-first-member.md) | A search by zone saw only each zone's first member | mended |
 | [search-drops-branches-with-leader](search-drops-branches-with-leader.md) | A search dropped its running branches with the leader | narrowed |
 | [search-fails-killed-verdict-member](search-fails-killed-verdict-member.md) | A search failed a right program as "killed and not restarted" | mended |
 | [search-forgets-branches-of-lost-host](search-forgets-branches-of-lost-host.md) | A search forgot the branches of a lost host | mended |
 | [search-forgets-hung-boots](search-forgets-hung-boots.md) | A search exited 0 though boots were still spinning | mended |
+| [search-from-set-up-forgets-its-faults](search-from-set-up-forgets-its-faults.md) | A search that counted from set-up forgot its faults | mended |
 | [search-merges-go-test-failures](search-merges-go-test-failures.md) | A search took all failing Go tests for one failure | mended |
 | [search-on-a-restored-store-forgets-its-latest-snapshot](search-on-a-restored-store-forgets-its-latest-snapshot.md) | After a cold restore, a search's reported failure was gone | mended |
 | [search-overwrites-anothers-summary](search-overwrites-anothers-summary.md) | A search overwrote another episode's `search.json` | mended |
 | [search-passes-branches-with-no-fault](search-passes-branches-with-no-fault.md) | A search counted branches that met no fault as passed | mended |
 | [search-passes-unchecked-history](search-passes-unchecked-history.md) | A search counted unchecked branches as passed | mended |
 | [search-with-many-mutes-stalls-the-leader](search-with-many-mutes-stalls-the-leader.md) | A search with many mutes stalled the leader | mended |
+| [searchs-failure-is-new-every-night](searchs-failure-is-new-every-night.md) | A search's failure was new every night | mended |
 | [second-agent-of-one-name-takes-over-at-restart](second-agent-of-one-name-takes-over-at-restart.md) | A second agent of one name took over at a change of leader | mended |
+| [second-bare-assertion-is-not-new-after-an-edit](second-bare-assertion-is-not-new-after-an-edit.md) | One moved line stood for any number of new failures | mended |
 | [second-collect-destroys-only-good-copy](second-collect-destroys-only-good-copy.md) | A second `collect` destroyed the only good copy | mended |
 | [second-collect-of-a-search-counts-no-lost-members](second-collect-of-a-search-counts-no-lost-members.md) | A second `collect` of a search counted no lost members | mended |
 | [second-crash-gives-no-notice](second-crash-gives-no-notice.md) | A second `crash` did nothing, and did not say so | mended |
 | [second-partition-ends-the-first-silently](second-partition-ends-the-first-silently.md) | A second partition ended the first with no word | mended |
 | [second-restore-reuses-the-gap-and-drops-a-batch](second-restore-reuses-the-gap-and-drops-a-batch.md) | A second restore of one backup reused the first one's numbers | mended |
+| [second-try-at-an-upgrade-stops-the-farm](second-try-at-an-upgrade-stops-the-farm.md) | The runbook's way to undo an upgrade stopped the next one | mended |
 | [second-upgrade-drops-verdicts-of-a-running-batch](second-upgrade-drops-verdicts-of-a-running-batch.md) | A second upgrade dropped the verdicts of a running batch | mended |
 | [second-upgrade-restores-a-stale-log](second-upgrade-restores-a-stale-log.md) | A second upgrade restored the first one's log | mended |
 | [self-check-through-a-pointer-spoils-replay](self-check-through-a-pointer-spoils-replay.md) | A self-check that called through a pointer spoiled a replay | mended |
 | [semaphore-among-other-waits-runs-side-by-side](semaphore-among-other-waits-runs-side-by-side.md) | Short jobs under a semaphore ran side by side if their threads also waited for something else | mended |
 | [semaphore-waiter-misses-its-wake-up](semaphore-waiter-misses-its-wake-up.md) | System V semaphores' waiters missed their wake-up | mended |
 | [sent-message-lost-when-queue-is-removed](sent-message-lost-when-queue-is-removed.md) | A message that was sent to a waiting receiver was lost when its queue was removed | mended |
+| [service-stopped-by-a-signal-is-never-started-again](service-stopped-by-a-signal-is-never-started-again.md) | A service that a signal had stopped was never started again | mended |
+| [service-that-cannot-mount-never-runs-and-passes](service-that-cannot-mount-never-runs-and-passes.md) | A service that could not mount never ran, and passed | mended |
+| [shared-code-reads-the-hosts-counter](shared-code-reads-the-hosts-counter.md) | Code written into a shared, executable mapping read the host's counter | mended |
 | [shared-mapping-counts-twice-in-cgroup](shared-mapping-counts-twice-in-cgroup.md) | A control group counted a split shared mapping twice | mended |
 | [shared-memory-escapes-memory-cap](shared-memory-escapes-memory-cap.md) | Anonymous shared memory escaped the memory cap | mended |
 | [shared-results-lack-the-last-writes](shared-results-lack-the-last-writes.md) | Results from a shared volume lacked another member's last writes | mended |
+| [shared-volume-hides-a-missing-fsync](shared-volume-hides-a-missing-fsync.md) | A shared volume hid a missing `fsync` | mended |
 | [shelf-misses-a-later-mapping-on-tmpfs](shelf-misses-a-later-mapping-on-tmpfs.md) | The shelf missed a later mapping of a file on `tmpfs` | mended |
 | [shelf-misses-stores-through-a-mapping](shelf-misses-stores-through-a-mapping.md) | The shelf gave an old copy of a file that was changed through a mapping | mended |
 | [shelf-shared-with-the-last-release-fails-its-runs](shelf-shared-with-the-last-release-fails-its-runs.md) | A shelf that is shared with the last release fails that release's runs | mended |
@@ -596,32 +720,44 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [short-race-never-shows](short-race-never-shows.md) | A short race never showed (narrowed) | open |
 | [short-task-beats-its-time-out](short-task-beats-its-time-out.md) | A task of a few milliseconds can beat a shorter time-out (narrowed) | open |
 | [shortage-on-second-host-uses-up-attempts](shortage-on-second-host-uses-up-attempts.md) | A full disk on a spread cluster's second host was blamed on the episode | mended |
+| [shrink-drops-a-heal-and-gives-a-failure-of-any-program](shrink-drops-a-heal-and-gives-a-failure-of-any-program.md) | `shrink` dropped the `heal` of a partition that it kept | mended |
 | [shrink-gives-another-failure](shrink-gives-another-failure.md) | `shrink` exited 0 with another failure | mended |
+| [shrink-turns-a-shutdown-into-a-power-loss](shrink-turns-a-shutdown-into-a-power-loss.md) | `shrink` turned a shutdown into a power loss | mended |
 | [shrinking-many-faults-exhausts-the-controller](shrinking-many-faults-exhausts-the-controller.md) | Shrinking 2,000 faults exhausted the controller | mended |
 | [shrunk-fault-before-fork-at](shrunk-fault-before-fork-at.md) | Shrinking moved a fault before `fork_at` | mended |
 | [siblings-events-hide-a-stalled-assertion](siblings-events-hide-a-stalled-assertion.md) | A sibling's events hid a stalled assertion | mended |
 | [signal-during-lease-break-hangs-guest-kernel](signal-during-lease-break-hangs-guest-kernel.md) | A signal during a lease break spun the guest's kernel | mended |
 | [signal-for-an-exited-thread-kills-its-process](signal-for-an-exited-thread-kills-its-process.md) | `SIGKILL` for a first thread that had exited killed the others | mended |
+| [signal-that-kills-a-test-command-fails-the-run](signal-that-kills-a-test-command-fails-the-run.md) | A signal that killed a test command failed the run | mended |
 | [signals-make-polling-work-free](signals-make-polling-work-free.md) | Signals made work that polls a flag free | mended |
+| [sigterm-fails-a-cluster-with-an-open-connection](sigterm-fails-a-cluster-with-an-open-connection.md) | SIGTERM failed a cluster that had an open connection | mended |
 | [silent-peer-with-a-withdrawn-window-is-kept-too-long](silent-peer-with-a-withdrawn-window-is-kept-too-long.md) | A peer that took its TCP window back and fell silent was waited for too long | mended |
 | [simultaneous-close-test-rests-on-the-date](simultaneous-close-test-rests-on-the-date.md) | The test of a simultaneous close failed at some dates | mended |
 | [slack-branches-do-not-replay](slack-branches-do-not-replay.md) | In slack mode a fork changed its source | mended |
 | [slow-backup-loses-a-running-search](slow-backup-loses-a-running-search.md) | A slow backup had no snapshot of a running search | mended |
 | [slow-backup-names-findings-that-it-lacks](slow-backup-names-findings-that-it-lacks.md) | A slow backup of a running search named findings that it lacked | mended |
 | [slow-etcd-member-is-never-left](slow-etcd-member-is-never-left.md) | A slow member of etcd was never left | mended |
+| [slow-fork-is-tried-for-ever](slow-fork-is-tried-for-ever.md) | A fork that always outlasted its lease was tried for ever | mended |
 | [slow-fork-reports-wrong-clock](slow-fork-reports-wrong-clock.md) | A slow fork replied with a clock ahead of its copy's | mended |
 | [slow-link-drops-packets-of-other-links](slow-link-drops-packets-of-other-links.md) | A latency fault on one link dropped packets of others | mended |
 | [slow-link-to-s3-never-stores-a-large-result](slow-link-to-s3-never-stores-a-large-result.md) | A slow link to S3 never stored a large result | mended |
 | [slow-object-store-collect-loops-for-ever](slow-object-store-collect-loops-for-ever.md) | With a slow object store, `collect` looped in silence | mended |
 | [slow-object-store-large-output-never-ends](slow-object-store-large-output-never-ends.md) | With a slow object store, a large output was sent again for ever | mended |
-| [slow-or-cut-short-crash-loop-passes](slow-or-cut-short-crash-loop-passes.md) | A crash loop that is slow or cut short passes | open |
+| [slow-or-cut-short-crash-loop-passes](slow-or-cut-short-crash-loop-passes.md) | A crash loop that is slow or cut short passes | mended |
+| [slow-reader-cancels-a-tied-batch](slow-reader-cancels-a-tied-batch.md) | A slow reader cancelled a tied batch | mended |
 | [slow-reader-cuts-exec-and-logs](slow-reader-cuts-exec-and-logs.md) | A reader that paused for 8 s was cut off | mended |
 | [slow-reader-loses-survivors-last-lines](slow-reader-loses-survivors-last-lines.md) | A slow reader of a lost cluster's logs missed the survivors' last lines | mended |
 | [slow-uploads-of-one-team-hold-up-all-results](slow-uploads-of-one-team-hold-up-all-results.md) | One team's slow uploads held up all results | mended |
 | [small-batch-starves-behind-more-batches-than-places](small-batch-starves-behind-more-batches-than-places.md) | A small batch starved behind more batches than places | mended |
 | [small-files-make-check-run-out-of-memory-or-time](small-files-make-check-run-out-of-memory-or-time.md) | Small files made `check` run out of memory or time | mended |
 | [small-send-buffer-slows-a-writer](small-send-buffer-slows-a-writer.md) | A writer with a small `SO_SNDBUF` was up to 20 times slower than on Linux | mended |
+| [small-slips-in-causes-and-junit](small-slips-in-causes-and-junit.md) | Five small slips in causes and JUnit | mended |
 | [small-slips-of-assertions-and-shares](small-slips-of-assertions-and-shares.md) | Mending an assertion's details changed its message, and four small slips more | mended |
+| [small-slips-of-backups-and-tokens](small-slips-of-backups-and-tokens.md) | Small slips of backups and tokens | mended |
+| [small-slips-of-collect-logs-and-python](small-slips-of-collect-logs-and-python.md) | Seven small answers of the clients were short or wrong | mended |
+| [small-slips-of-cp-faults-and-fixtures](small-slips-of-cp-faults-and-fixtures.md) | Small slips of `cp`, faults in words, and fixtures | mended |
+| [small-slips-of-the-page](small-slips-of-the-page.md) | Six small slips of the page | mended |
+| [snapshot-fills-a-disk-and-fails-other-clusters](snapshot-fills-a-disk-and-fails-other-clusters.md) | A snapshot filled a disk, and failed other clusters | mended |
 | [snapshot-in-a-swapped-bucket-stops-its-farm](snapshot-in-a-swapped-bucket-stops-its-farm.md) | A log's snapshot that landed in a swapped bucket stopped the farm there | mended |
 | [sockets-and-devices-are-dropped-silently](sockets-and-devices-are-dropped-silently.md) | A folder's sockets and devices were left out with no word | mended |
 | [sockets-differ-in-small-ways](sockets-differ-in-small-ways.md) | Sockets differed from Linux in five small ways | mended |
@@ -630,15 +766,20 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [sparse-upload-takes-all-an-agents-memory](sparse-upload-takes-all-an-agents-memory.md) | A sparse upload took all an agent's memory | mended |
 | [spin-wait-takes-milliseconds](spin-wait-takes-milliseconds.md) | A spin-wait took milliseconds (narrowed) | open |
 | [splice-duplicates-and-drops-pipe-data](splice-duplicates-and-drops-pipe-data.md) | `splice` repeated and dropped a pipe's bytes | mended |
+| [spread-cluster-fails-though-its-leaving-part-fits](spread-cluster-fails-though-its-leaving-part-fits.md) | A spread cluster failed though its leaving part fitted | mended |
 | [spread-episode-refused-before-every-host-was-asked](spread-episode-refused-before-every-host-was-asked.md) | A spread episode was bad input before every host was asked | mended |
 | [spread-episode-retries-the-same-cut-pair-for-ever](spread-episode-retries-the-same-cut-pair-for-ever.md) | A spread episode was tried on the same two hosts for ever | mended |
 | [spread-pauses-pass-a-millisecond](spread-pauses-pass-a-millisecond.md) | Spread clusters on crowded cores pause for over 1 ms at p99 | open |
 | [stack-outgrows-the-address-limit](stack-outgrows-the-address-limit.md) | The first stack's growth ignored other mappings under `RLIMIT_AS` | mended |
 | [stack-that-was-only-read-is-taken-back](stack-that-was-only-read-is-taken-back.md) | Stack that a program had only read was taken back under `RLIMIT_AS` | mended |
 | [stale-copy-under-a-late-mount-takes-results](stale-copy-under-a-late-mount-takes-results.md) | An old copy of the objects under a late mount took results | mended |
+| [stale-note-in-the-home-hides-the-one-in-var-tmp](stale-note-in-the-home-hides-the-one-in-var-tmp.md) | A stale note in the home hid the one in `/var/tmp` | mended |
+| [stalled-leader-behind-a-balancer-hangs-commands](stalled-leader-behind-a-balancer-hangs-commands.md) | A leader that stalled behind a balancer hung commands | mended |
 | [stalled-leader-hangs-exec-and-keeps-its-hold](stalled-leader-hangs-exec-and-keeps-its-hold.md) | A stalled leader kept the hold of an `exec` | mended |
 | [stalled-readers-get-a-tcp-sender-killed-for-memory](stalled-readers-get-a-tcp-sender-killed-for-memory.md) | Stalled readers got a TCP sender killed for memory | mended |
-| [stalled-reply-is-warped-over](stalled-reply-is-warped-over.md) | A reply that stalls is warped over on the way to an `--until` | open |
+| [stalled-reply-is-warped-over](stalled-reply-is-warped-over.md) | A reply that stalls is warped over on the way to an `--until` | mended |
+| [stalled-restore-wakes-and-drops-later-work](stalled-restore-wakes-and-drops-later-work.md) | A stalled restore woke and dropped later work | mended |
+| [stalled-transfer-stops-a-moving-cluster-for-good](stalled-transfer-stops-a-moving-cluster-for-good.md) | A stalled transfer stopped a moving cluster for good | mended |
 | [start-fails-when-the-leader-dies](start-fails-when-the-leader-dies.md) | `start --until` failed when the leader died, and left a cluster | mended |
 | [starting-cluster-is-said-to-have-ended](starting-cluster-is-said-to-have-ended.md) | A starting cluster was said to have ended | mended |
 | [static-program-draws-same-numbers-in-branches](static-program-draws-same-numbers-in-branches.md) | A static program's `get_random()` was the same in every branch (narrowed) | open |
@@ -656,13 +797,17 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [stopped-worker-swallows-connection](stopped-worker-swallows-connection.md) | A stopped worker took the only `EPOLLEXCLUSIVE` wake-up | mended |
 | [stopping-controller-prints-a-panic](stopping-controller-prints-a-panic.md) | A controller that was told to stop could print a panic | mended |
 | [store-just-after-a-first-reading-leaves-a-trunk-stale](store-just-after-a-first-reading-leaves-a-trunk-stale.md) | A store just after a guest's first reading left a kept trunk stale | mended |
+| [store-that-loses-its-last-second-is-served](store-that-loses-its-last-second-is-served.md) | A store that lost its last second was served | mended |
 | [stored-partitions-add-up-after-an-upgrade](stored-partitions-add-up-after-an-upgrade.md) | Stored episodes changed their meaning when partitions began to add up | mended |
 | [stray-snapshot-stops-every-controller](stray-snapshot-stops-every-controller.md) | A stray file in the log kept every controller from leading | mended |
 | [stuck-guest-at-the-end-outlasts-real-limit](stuck-guest-at-the-end-outlasts-real-limit.md) | A guest that is stuck as it powers off held the run past `real_limit` | mended |
 | [stuck-part-stalls-the-rota](stuck-part-stalls-the-rota.md) | One stuck part could stall every part that waited for a turn | mended |
+| [stuck-starts-stop-all-launches](stuck-starts-stop-all-launches.md) | Starts that were stuck on 128 hosts stopped all launches | mended |
+| [suite-passes-without-a-folder-that-has-a-record-json](suite-passes-without-a-folder-that-has-a-record-json.md) | A suite passed without a folder that had the user's own `record.json` | mended |
 | [sweep-exits-0-with-no-branch-passed](sweep-exits-0-with-no-branch-passed.md) | A sweep exited 0 though no branch had all its faults | mended |
 | [sweep-gets-one-place-whatever-its-priority](sweep-gets-one-place-whatever-its-priority.md) | A sweep got one place, whatever its priority | mended |
 | [sweep-passes-though-no-fault-acted](sweep-passes-though-no-fault-acted.md) | A sweep passed though none of its faults had acted | mended |
+| [sweep-takes-two-members-down-at-once](sweep-takes-two-members-down-at-once.md) | A sweep took two members down at once | mended |
 | [sweep-undoing-erases-standing-latency](sweep-undoing-erases-standing-latency.md) | Undoing a drawn fault erased the file's own latency, disk, throttle or partition | mended |
 | [sweeps-leave-an-equal-batch-no-turn](sweeps-leave-an-equal-batch-no-turn.md) | Sweeps left an equal batch no turn | mended |
 | [sync-file-range-keeps-stores-past-the-end](sync-file-range-keeps-stores-past-the-end.md) | Stores past a file's end outlasted `sync_file_range` | mended |
@@ -672,27 +817,36 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [task-folders-link-count-crashes-chromium](task-folders-link-count-crashes-chromium.md) | The link count of `/proc/PID/task` did not count threads | mended |
 | [tcp-differs-after-shutdown](tcp-differs-after-shutdown.md) | TCP differed from Linux after `shutdown` | mended |
 | [teams-tokens-get-small-wrong-answers](teams-tokens-get-small-wrong-answers.md) | Teams' tokens got three small wrong answers | mended |
+| [template-beside-a-verdict-service-never-runs](template-beside-a-verdict-service-never-runs.md) | A template beside a verdict service never ran | mended |
+| [template-one-folder-too-deep-passes](template-one-folder-too-deep-passes.md) | A template that lay one folder too deep passed | mended |
 | [temporary-farm-fills-its-disk-with-collected-results](temporary-farm-fills-its-disk-with-collected-results.md) | A temporary farm kept what its caller had, and then waited for disk | mended |
 | [temporary-farm-gives-up-in-a-long-shortage](temporary-farm-gives-up-in-a-long-shortage.md) | A temporary farm gives up in a long shortage of disk | mended |
 | [temporary-farm-hangs-on-output-that-fills-its-disk](temporary-farm-hangs-on-output-that-fills-its-disk.md) | Output waited for the room that it took itself | mended |
 | [temporary-farm-waits-for-a-lent-file](temporary-farm-waits-for-a-lent-file.md) | A temporary farm waited for ever for a file that it had only been lent | mended |
 | [terminal-deadlocks-on-small-input](terminal-deadlocks-on-small-input.md) | A terminal deadlocked at 4 KiB of input | mended |
+| [test-commands-of-a-late-member-are-dropped](test-commands-of-a-late-member-are-dropped.md) | A late member's test commands were dropped | mended |
 | [thawed-member-stalls-for-seconds](thawed-member-stalls-for-seconds.md) | A thawed member stalled for seconds | mended |
 | [threads-assertions-are-mixed](threads-assertions-are-mixed.md) | Assertions that threads wrote side by side were mixed | mended |
 | [threads-outlive-fatal-signal-during-flush](threads-outlive-fatal-signal-during-flush.md) | Threads ran on after a fatal signal during a flush | mended |
-| [threads-share-their-gs-base](threads-share-their-gs-base.md) | The GS base passed from one program to the next, and threads still share it (narrowed) | open |
+| [threads-share-their-gs-base](threads-share-their-gs-base.md) | The GS base passed from one program to the next, and threads still share it (narrowed) | mended |
 | [throttle-outlasts-its-end](throttle-outlasts-its-end.md) | A throttle outlasted its end | mended |
 | [time-daemon-cannot-slew](time-daemon-cannot-slew.md) | A time daemon could not slew the date | mended |
+| [timed-out-python-run-leaves-its-batch-running](timed-out-python-run-leaves-its-batch-running.md) | A `farm.run` that timed out left its batch running | mended |
 | [timed-tests-fail-on-crowded-cores](timed-tests-fail-on-crowded-cores.md) | Three tests of the clock failed on crowded cores | mended |
+| [timers-of-a-frozen-member-disagree-about-its-date](timers-of-a-frozen-member-disagree-about-its-date.md) | A frozen member's timers for one date disagreed | mended |
 | [tiny-receive-buffer-closes-window](tiny-receive-buffer-closes-window.md) | A tiny receive buffer could close a window for good | mended |
 | [toggled-code-runs-twenty-times-slower](toggled-code-runs-twenty-times-slower.md) | Code whose protection was toggled was charged twenty times over | mended |
 | [transit-is-counted-as-short-gaps](transit-is-counted-as-short-gaps.md) | Over half of packets' flights were reported as short gaps | mended |
+| [trial-restore-is-later-taken-for-the-farm](trial-restore-is-later-taken-for-the-farm.md) | A trial of a restore was later taken for the farm | mended |
 | [tries-without-a-log-grow-the-head](tries-without-a-log-grow-the-head.md) | Each failed try to begin a log again grew the head | mended |
+| [trunk-memory-0-is-refused](trunk-memory-0-is-refused.md) | `--trunk-memory 0` was refused | mended |
 | [trunk-of-a-shorter-limit-hides-a-crash-loop](trunk-of-a-shorter-limit-hides-a-crash-loop.md) | A trunk from a shorter `limit` hid a crash loop | mended |
 | [trunk-that-fills-the-only-disk-stops-the-farm](trunk-that-fills-the-only-disk-stops-the-farm.md) | A trunk that filled the only disk stopped the farm | mended |
 | [two-commands-mix-one-folder-of-results](two-commands-mix-one-folder-of-results.md) | Two commands mixed one folder of results | mended |
 | [undone-burst-leaves-a-deeper-stack](undone-burst-leaves-a-deeper-stack.md) | A burst that a replay undid left the stack deeper | mended |
+| [undone-restore-drops-newer-tokens](undone-restore-drops-newer-tokens.md) | Undoing a restore dropped the newer tokens | mended |
 | [undone-upgrade-strands-every-running-search](undone-upgrade-strands-every-running-search.md) | Undoing an upgrade stranded every running search | mended |
+| [unit-leaves-a-controller-down-whose-port-was-busy](unit-leaves-a-controller-down-whose-port-was-busy.md) | The unit left a controller down whose port was busy | mended |
 | [unix-datagram-sender-has-a-buffer-for-each-receiver](unix-datagram-sender-has-a-buffer-for-each-receiver.md) | A Unix datagram sender had a buffer for each receiver | mended |
 | [unix-sockets-in-a-ring-never-close](unix-sockets-in-a-ring-never-close.md) | Unix sockets in a ring never closed | mended |
 | [unmounted-reader-on-old-etcd-denies-batches](unmounted-reader-on-old-etcd-denies-batches.md) | A controller with an old etcd and no mount denied confirmed batches | mended |
@@ -720,6 +874,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [verdict-ignores-exit-just-before-limit-or-kill](verdict-ignores-exit-just-before-limit-or-kill.md) | An exit just before `limit` or a fault got the wrong outcome | mended |
 | [verdict-lacks-its-warp-log-after-a-swapped-store](verdict-lacks-its-warp-log-after-a-swapped-store.md) | A verdict lacked the warp log that its batch had asked to keep | mended |
 | [verdict-near-limit-depends-on-placement](verdict-near-limit-depends-on-placement.md) | A verdict just before `limit` depended on the placement | mended |
+| [verdict-service-passes-though-a-service-never-started](verdict-service-passes-though-a-service-never-started.md) | A verdict passed though another member had never started | mended |
 | [verdicts-end-before-their-batch-does](verdicts-end-before-their-batch-does.md) | A stream of verdicts ended while its batch still read as running | mended |
 | [vfork-child-enlarges-its-parents-stack](vfork-child-enlarges-its-parents-stack.md) | A `vfork` child's raised stack limit stayed with its parent | mended |
 | [voidstar-placeholder-installed-later-swallows-assertions](voidstar-placeholder-installed-later-swallows-assertions.md) | A placeholder library that came after the boot swallowed assertions | mended |
@@ -729,11 +884,16 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [wait-for-log-overshoots-a-last-line-with-no-newline](wait-for-log-overshoots-a-last-line-with-no-newline.md) | `wait_for_log` ran past a last line with no newline | mended |
 | [wait-for-log-runs-on-after-a-pause](wait-for-log-runs-on-after-a-pause.md) | `wait_for_log` ran on after another thread's `pause()` | mended |
 | [wait-for-log-takes-an-old-half-line-at-a-later-kill](wait-for-log-takes-an-old-half-line-at-a-later-kill.md) | `wait_for_log` took an old half line at a later kill | mended |
+| [wait-for-log-takes-an-old-line-of-a-saved-cluster](wait-for-log-takes-an-old-line-of-a-saved-cluster.md) | `wait_for_log` took an old line of a saved cluster | mended |
+| [waiting-batch-gives-no-reason](waiting-batch-gives-no-reason.md) | A batch that waited gave no reason | mended |
 | [waiting-unix-writer-gets-sigpipe](waiting-unix-writer-gets-sigpipe.md) | A writer that waited on a Unix stream got SIGPIPE | mended |
 | [warp-passes-flush-after-freeze](warp-passes-flush-after-freeze.md) | After a freeze, warps passed a flush that was in flight | mended |
 | [watcher-never-hears-of-unmount](watcher-never-hears-of-unmount.md) | inotify said nothing at an unmount | mended |
 | [what-fits-no-disk-takes-minutes-to-fail](what-fits-no-disk-takes-minutes-to-fail.md) | An upload or output that fits no disk took four minutes to fail | mended |
 | [whole-false-assertion-is-held-past-the-verdict](whole-false-assertion-is-held-past-the-verdict.md) | A whole false assertion was held past the verdict | mended |
+| [why-blames-a-harmless-partition](why-blames-a-harmless-partition.md) | `why` blamed a harmless partition | mended |
+| [why-counts-an-unchecked-fork-as-a-pass](why-counts-an-unchecked-fork-as-a-pass.md) | `why` counted a fork whose checks were not made as one that did not fail | mended |
+| [why-examines-the-muted-test-and-not-the-finding](why-examines-the-muted-test-and-not-the-finding.md) | `why` examined a muted test, and not the finding | mended |
 | [why-refuses-every-timeout](why-refuses-every-timeout.md) | `why` refused every timeout | mended |
 | [wild-stack-index-does-not-crash](wild-stack-index-does-not-crash.md) | A bad index into the stack landed in the guest kernel's heap | mended |
 | [wild-write-fails-the-cluster](wild-write-fails-the-cluster.md) | A bad index into the stack failed the cluster | mended |
