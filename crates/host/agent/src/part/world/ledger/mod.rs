@@ -67,7 +67,7 @@ impl World {
         let from = |cause| move |(at_ns, why)| Claim { done_ns: [at_ns, u64::MAX], ..debt(cause, why) };
         let unchecked = self.members.iter().filter_map(Member::first_unchecked).map(from(Cause::Unchecked));
         let unfinished = self.members.iter().filter_map(Member::first_unfinished_fault).map(from(Cause::MissedFault));
-        unchecked.chain(self.debts_of_faults()).chain(unfinished)
+        unchecked.chain(unfinished).chain(self.debts_of_faults())
     }
 
     /// A run in which nothing gives a verdict owes an assertion.
