@@ -154,7 +154,8 @@ fn a_crash_of_a_member_that_is_still_crashed_says_that_it_did_nothing() {
     let faults = (1..).zip(actions).map(|(at, action)| format!("[[fault]]\nat = '{at}s'\n{action} = 's'\n"));
     let members = verdict_member("m", &["sleep", "9"]) + &member("s", &["sleep", "99"]);
     let scratch = Scratch::new();
-    scratch.run(&(members + &String::from_iter(faults)), &[]).ok();
+    scratch.run(&(members + &String::from_iter(faults)), &[]).exits(1);
+    assert_eq!(scratch.report("episode")["outcome"], "incomplete");
     let notices = scratch.report("episode")["notices"].clone();
     assert_eq!(
         Vec::from_iter(notices.as_array().unwrap().iter().map(|it| it["at_ns"].as_u64())),
