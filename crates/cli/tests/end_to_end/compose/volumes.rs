@@ -54,7 +54,7 @@ fn faults_and_results_find_the_volume_of_a_service_that_is_off() {
 #[test]
 fn exclusive_creations_appends_and_locks_each_have_one_winner_across_a_partition() {
     let scratch = Scratch::new();
-    let race = "for n in $(seq 12); do
+    let race = "for n in $(seq 30); do
         if (set -C; echo > claim$n) 2> /dev/null; then echo $n >> won; fi
         flock lock sh -c 'n=$(cat count || echo 0); sleep 0.003; echo $((n + 1)) > new; mv new count'
     done";
@@ -66,7 +66,7 @@ fn exclusive_creations_appends_and_locks_each_have_one_winner_across_a_partition
         "compose = 'c.yaml'\nfork_at = '0s'\n[[fault]]\nat = '0s'\npartition = [['a'], ['b'], ['c', 'd']]",
     );
     scratch.passes_anywhere("e.toml");
-    assert_eq!(scratch.stdout("e", "d"), "12\n12\n36\n");
+    assert_eq!(scratch.stdout("e", "d"), "30\n30\n90\n");
 }
 
 #[test]
