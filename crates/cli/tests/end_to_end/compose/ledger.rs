@@ -107,7 +107,7 @@ fn each_service_must_start() {
     project(json!({"db": db, "app": service("sleep 1d", waits), "tests": service("sleep 20", json!({}))}), &[])
         .ends("service.tests.verdict = true", "incomplete", "before app had started")
         .ends("duration = '1m'\nfault = [{at = '9s', relaunch = 'app'}]", "incomplete", "yet to start");
-    let unfit = service("true", json!({"restart": "unless-stopped", "tmpfs": "/tmp:size=64mb"}));
+    let unfit = service("true", json!({"restart": "unless-stopped", "volumes": ["./c.yaml:/tmp"]}));
     project(json!({"db": db, "app": unfit}), &[]).ends("duration = '2m'", "fail", "app cannot mount");
 }
 
