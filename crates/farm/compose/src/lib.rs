@@ -2,20 +2,27 @@
 //!
 //! A key is carried over, or is known to change nothing inside a cluster, or is refused by name.
 
+mod binds;
 mod files;
+mod keys;
 mod merge;
 mod networks;
 mod node;
 mod privileges;
 mod service;
+mod tmpfs;
 mod variables;
 mod volumes;
+mod words;
 mod yaml;
 
 use lockstep_episode::{ComposeProject, ComposeServices, FaultClass, FileError, Member, Readiness, suggest};
 use networks::Networks;
 use node::{Map, Node, Value, whole_file};
-use std::collections::BTreeSet;
+use std::{
+    collections::BTreeSet,
+    path::{Path, PathBuf},
+};
 use variables::Variables;
 use volumes::Volumes;
 
@@ -35,8 +42,7 @@ struct Project {
 pub fn read(asked: &ComposeProject) -> Result<ComposeServices> {
     let first = asked.files.first().cloned().unwrap_or_default();
     let folder = files::folder_of(&first);
-    let given = Variables::default().over(asked.variables.clone());
-    let mut variables = files::variables(folder, &asked.env_files, &given)?;
+    let mut variables = top_variables(asked, folder)?;
     let empty = || whole_file(&first, "it has no services that are on", "add `services:`, or give a --profile");
     let load = |variables: &Variables| {
         let top = files::load(&asked.files, folder, variables, 0)?;
@@ -58,9 +64,19 @@ pub fn read(asked: &ComposeProject) -> Result<ComposeServices> {
         members.extend(project.members(name, node)?);
     }
     project.networks.attach(&mut members)?;
-    project.volumes.bind(&mut members);
+    project.volumes.binds.attach(&mut members);
     spare_jobs(&mut members);
     Ok(ComposeServices { members, variables: project.variables.used.take() })
+}
+
+fn top_variables(asked: &ComposeProject, folder: &Path) -> Result<Variables> {
+    let (given, mut files) = (Variables::default().over(asked.variables.clone()), asked.env_files.clone());
+    if let Some(usual) = given.get("COMPOSE_ENV_FILES").filter(|_| files.is_empty()) {
+        files.extend(usual.split(',').filter(|path| !path.is_empty()).map(PathBuf::from));
+    }
+    let is_disabled =
+        given.get("COMPOSE_DISABLE_ENV_FILE").is_some_and(|it| ["1", "t", "true"].contains(&&*it.to_lowercase()));
+    if is_disabled && files.is_empty() { Ok(given) } else { files::variables(folder, &files, &given) }
 }
 
 fn project_name(mut top: node::Keys, variables: &Variables) -> Result<String> {

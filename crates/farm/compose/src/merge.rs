@@ -1,76 +1,73 @@
-//! Laying one file or service over another. What has a short and a long form is first put in the long one.
+//! Laying one file or service over another, by the rules of [`crate::keys`].
 
 use crate::{
     Result,
+    keys::{Rule, hosts},
     node::{Map, Node, Tag, Value},
 };
 
-/// Makes a mapping of each of a service's lists whose items replace each other by some key.
-pub fn normalize(service: &mut Node) -> Result<()> {
-    let Value::Map(keys) = &mut service.value else { return Ok(()) };
-    for (key, node) in keys {
-        let entry: fn(&Node) -> Result<(String, Node)> = match (key.as_str(), &node.value) {
-            ("environment" | "labels" | "sysctls", Value::List(_)) => assignment,
-            ("depends_on", Value::List(_)) => |it| Ok((it.string()?, it.with_map([("condition", "service_started")]))),
-            ("networks", Value::List(_)) => |item| Ok((item.string()?, item.with(Value::Null))),
-            ("volumes", Value::List(_)) => volume,
-            ("env_file" | "tmpfs" | "dns_search", Value::Text(_)) => {
-                node.value = Value::List(node.items());
-                continue;
+/// Puts all that a mapping has in its long form.
+pub fn lengthen(map: &mut Map, rule: Rule) -> Result<()> {
+    for (key, node) in map.iter_mut().filter(|(_, node)| node.tag != Some(Tag::Reset) && !node.is_null()) {
+        let items = |item: fn(&Node) -> _, node: &Node| node.items().iter().map(item).collect::<Result<Vec<_>>>();
+        match (rule.of(key), &mut node.value) {
+            (rule @ (Rule::Fields(_) | Rule::Named(..) | Rule::Hosts), Value::Map(inner)) => lengthen(inner, rule)?,
+            (Rule::Named(item, _), Value::List(_)) => {
+                (node.value, node.is_listed) = (Value::Map(Map::from_iter(items(item, node)?)), true)
             }
-            _ => continue,
-        };
-        node.value = Value::Map(node.items().iter().map(entry).collect::<Result<_>>()?);
+            (Rule::Keyed(item), _) => node.value = Value::Keyed(Box::new(items(item, node)?.into_iter().collect())),
+            (Rule::Added, _) => node.value = Value::List(node.items()),
+            (Rule::Hosts, Value::List(lines)) => node.value = Value::Map(hosts(lines)?),
+            _ => {}
+        }
     }
     Ok(())
 }
 
-/// `NAME=VALUE`, or a name alone.
-pub fn assignment(item: &Node) -> Result<(String, Node)> {
-    Ok(match item.text()?.split_once('=') {
-        Some((name, value)) => (name.to_owned(), item.with_text(value)),
-        None => (item.string()?, item.with(Value::Null)),
-    })
-}
-
-fn volume(item: &Node) -> Result<(String, Node)> {
-    let long = if let Value::Text(text) = &item.value { long_volume(item, text)? } else { item.clone() };
-    Ok((long.keys()?.require("target")?.text()?.trim_end_matches('/').to_owned(), long))
-}
-
-fn long_volume(item: &Node, text: &str) -> Result<Node> {
-    let (source, target, options) = match Vec::from_iter(text.split(':'))[..] {
-        [target] => return Ok(item.with_map([("type", "volume"), ("target", target)])),
-        [source, target] if !source.is_empty() => (source, target, ""),
-        [source, target, options] if !source.is_empty() => (source, target, options),
-        _ => return Err(item.error(format!("{text:?} is no mount"), "write SOURCE:TARGET, or SOURCE:TARGET:ro")),
-    };
-    let kind = if source.starts_with(['.', '/', '~']) { "bind" } else { "volume" };
-    let mut long = item.with_map([("type", kind), ("source", source), ("target", target)]).map()?;
-    long.extend(options.split(',').filter_map(|option| match option {
-        "ro" => Some(("read_only".to_owned(), item.with_text("true"))),
-        "nocopy" => Some(("volume".to_owned(), item.with_map([("nocopy", "true")]))),
-        _ => None,
-    }));
-    Ok(item.with(Value::Map(long)))
-}
-
-pub fn merge(under: &mut Map, over: Map) {
+/// The tags of `over` stay in the result, since they also act on whatever that is laid over. Those of `under` are spent.
+pub fn merge(mut under: Map, over: Map, rule: Rule) -> Map {
+    settle(&mut under);
     for (key, mut node) in over {
-        let is_replaced = node.tag.is_some() || ["command", "entrypoint", "test"].contains(&key.as_str());
-        let old =
-            under.remove(&key).filter(|old| node.tag.is_none() && (!is_replaced || matches!(old.value, Value::Map(_))));
-        node.value = match (old.map(|old| old.value), node.value) {
-            _ if node.tag == Some(Tag::Reset) => continue,
-            (old, Value::Map(new)) => {
-                let mut map = if let Some(Value::Map(old)) = old { old } else { Map::new() };
-                merge(&mut map, new);
-                Value::Map(map)
-            }
-            (Some(Value::List(old)), Value::List(new)) => Value::List([old, new].concat()),
-            (Some(old @ (Value::Map(_) | Value::List(_))), Value::Null) => old,
-            (_, new) => new,
-        };
+        if let Some(old) = under.remove(&key).filter(|_| node.tag.is_none()) {
+            (node.value, node.is_listed) = (merged(old.value, node.value, rule.of(&key)), true);
+        }
         under.insert(key, node);
+    }
+    under
+}
+
+fn merged(old: Value, new: Value, rule: Rule) -> Value {
+    match (rule, old, new) {
+        (Rule::Whole, _, new) => new,
+        (_, old, Value::Null) => old,
+        (Rule::Fields(_) | Rule::Named(..) | Rule::Hosts, Value::Map(old), Value::Map(new)) => {
+            Value::Map(merge(old, new, rule))
+        }
+        (_, Value::Keyed(old), Value::Keyed(new)) => Value::Keyed(Box::new(old.into_iter().chain(*new).collect())),
+        (Rule::Added, Value::List(mut items), Value::List(new)) => {
+            for item in new {
+                items.extend(Some(item).filter(|item| !items.contains(item)));
+            }
+            Value::List(items)
+        }
+        (Rule::Pools, Value::List(old), Value::List(mut pools)) => {
+            for pool in &mut pools {
+                if let Some(same) = old.iter().find(|other| other.get("subnet") == pool.get("subnet")) {
+                    pool.value = merged(same.value.clone(), pool.value.clone(), Rule::Fields(&[]));
+                }
+            }
+            Value::List(pools)
+        }
+        (.., new) => new,
+    }
+}
+
+/// Removes what is reset, and all tags.
+pub fn settle(map: &mut Map) {
+    map.retain(|_, node| node.tag.take() != Some(Tag::Reset));
+    for node in map.values_mut() {
+        if let Value::Map(inner) = &mut node.value {
+            settle(inner);
+        }
     }
 }

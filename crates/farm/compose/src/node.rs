@@ -1,6 +1,7 @@
 //! The values of a Compose file, each with its place. Every scalar is text, since a variable may stand for any of them.
 
 use crate::Result;
+use indexmap::IndexMap;
 use lockstep_episode::{FileError, limits::MAX_EPISODE_FILE_BYTES, suggest, units};
 use path_clean::PathClean;
 use std::{
@@ -23,20 +24,30 @@ pub struct Source {
 pub struct Node {
     pub value: Value,
     pub tag: Option<Tag>,
+    /// Compose holds it as a list, since it was written as one or has been merged.
+    pub is_listed: bool,
     pub source: Rc<Source>,
     pub line: usize,
+}
+
+impl PartialEq for Node {
+    fn eq(&self, other: &Self) -> bool {
+        self.value == other.value
+    }
 }
 
 pub type Map = BTreeMap<String, Node>;
 /// Even a map of one entry has room for eleven.
 pub const MAP_BYTES: usize = 11 * size_of::<(String, Node)>();
 
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 pub enum Value {
     Null,
     Text(String),
     List(Vec<Node>),
     Map(Map),
+    /// A list's items by their keys. Of those with one key the last stays, in the place of the first.
+    Keyed(Box<IndexMap<String, Node>>),
 }
 
 /// What a value does to the one that it is laid over, if they are not to be merged.
@@ -69,7 +80,7 @@ impl Source {
     }
 
     pub fn node(self: &Rc<Self>, line: usize) -> Node {
-        Node { value: Value::Null, tag: None, source: self.clone(), line }
+        Node { value: Value::Null, tag: None, is_listed: false, source: self.clone(), line }
     }
 }
 
@@ -107,6 +118,7 @@ impl Node {
             Value::Null => 0,
             Value::Text(text) => text.len(),
             Value::List(items) => items.iter().map(Self::memory_bytes).sum(),
+            Value::Keyed(items) => items.iter().map(|(key, item)| key.len() + item.memory_bytes()).sum(),
             Value::Map(map) => {
                 map.iter().map(|(key, value)| key.len() + value.memory_bytes()).sum::<usize>() + MAP_BYTES
             }
@@ -138,6 +150,7 @@ impl Node {
         match &self.value {
             Value::Null => Vec::new(),
             Value::List(items) => items.clone(),
+            Value::Keyed(items) => items.values().cloned().collect(),
             _ => vec![self.clone()],
         }
     }
@@ -159,8 +172,8 @@ impl Node {
     }
 
     /// Text alone is short for a mapping with this one key.
-    pub fn keys_or(&self, key: &str) -> Result<Keys> {
-        if let Value::Text(text) = &self.value { self.with_map([(key, text.as_str())]).keys() } else { self.keys() }
+    pub fn long(&self, key: &str) -> Self {
+        if let Value::Text(text) = &self.value { self.with_map([(key, text.as_str())]) } else { self.clone() }
     }
 
     pub fn parse<T: FromStr>(&self, what: &str) -> Result<T> {
@@ -199,13 +212,10 @@ impl Node {
         Ok(at_home.unwrap_or_else(|| self.source.folder.join(path)).clean())
     }
 
-    /// A list of words, or text that is split as a shell would, though none reads it.
+    /// A list of words, or text that is split into them.
     pub fn command(&self) -> Result<Vec<String>> {
         let Value::Text(text) = &self.value else { return self.strings() };
-        // Compose knows no comments here. No program can be given a NUL, so that is free to stand in for their sign.
-        let words = shlex::split(&text.replace('#', "\0"));
-        let words = words.ok_or_else(|| self.error("a quote in this command never ends", "write it as a list"))?;
-        Ok(words.iter().map(|word| word.replace('\0', "#")).collect())
+        crate::words::split(text).map_err(|why| self.error(format!("{why} in this command"), "write it as a list"))
     }
 }
 

@@ -2,7 +2,7 @@
 
 use crate::{
     Project, Result,
-    merge::assignment,
+    keys::{self, assignment},
     node::{Keys, Node, Value},
     privileges,
     variables::{self, Values},
@@ -11,27 +11,6 @@ use lockstep_episode::{
     FaultClass, HealthCheck, Hook, Member, Readiness, ResourceLimit, Restart, Service, limits, plain_path, suggest,
 };
 use std::collections::{BTreeMap, BTreeSet};
-
-/// They are about the host, or about a `docker compose down`, or give what every member has.
-const WITHOUT_EFFECT: &[&str] = &[
-    "annotations",
-    "attach",
-    "cpu_shares",
-    "develop",
-    "expose",
-    "init",
-    "logging",
-    "mem_reservation",
-    "mem_swappiness",
-    "memswap_limit",
-    "ports",
-    "pre_stop",
-    "profiles",
-    "pull_policy",
-    "shm_size",
-    "stop_grace_period",
-    "stop_signal",
-];
 
 /// In the order of their numbers.
 const RESOURCES: &str =
@@ -57,7 +36,7 @@ impl Project {
     }
 
     fn member(&mut self, mut member: Member, nth: usize, node: &Node) -> Result<Member> {
-        let (mut keys, table) = (node.keys()?, member.table.clone());
+        let (mut keys, table) = (keys::of_service(node)?, member.table.clone());
         let built = keys.take("build").map(|_| format!("{}-{table}", self.name));
         let lacking = || {
             node.error(
@@ -68,8 +47,11 @@ impl Project {
         let is_built = built.is_some();
         member.image_name = Some(keys.text("image")?.or(built).ok_or_else(lacking)?);
         let entrypoint = keys.read("entrypoint", Node::command)?;
+        // To Docker, one empty word is none.
+        let entrypoint = entrypoint.map(|words| if words == [""] { Vec::new() } else { words });
         member.command = [entrypoint.clone().unwrap_or_default(), keys.or_default("command", Node::command)?].concat();
-        member.env = self.environment(&mut keys)?;
+        let unset_env;
+        (member.env, unset_env) = self.environment(&mut keys)?;
         (member.user, member.working_dir) = (user(&mut keys)?, keys.text("working_dir")?.as_deref().map(plain_path));
         read_resources(&mut member, &mut keys)?;
 
@@ -78,16 +60,19 @@ impl Project {
         let container = keys.text("container_name")?.unwrap_or_else(|| format!("{}-{table}-{nth}", self.name));
         let names = [table, member.name.clone(), container].into_iter().chain(hostname.clone());
         self.networks.join(&member.name, names.collect(), node, &mut keys)?;
+        let (depends_on, optional_dependencies) = self.dependencies(&mut keys)?;
         member.service = Some(Box::new(Service {
             hostname,
             networks: Vec::new(),
             extra_hosts: keys.or_default("extra_hosts", extra_hosts)?,
             resolver: resolver(&mut keys)?,
-            depends_on: self.dependencies(&mut keys)?,
+            depends_on,
+            optional_dependencies,
             health_check: keys.or_default("healthcheck", health_check)?,
             restart,
             is_built,
             replaces_entrypoint: entrypoint.is_some(),
+            unset_env,
             groups: keys.or_default("group_add", Node::strings)?,
             limits: keys.or_default("ulimits", Node::map)?.iter().map(limit).collect::<Result<_>>()?,
             stdin_open: keys.or_default("stdin_open", Node::flag)? | keys.or_default("tty", Node::flag)?,
@@ -96,16 +81,18 @@ impl Project {
             dropped_capabilities: privileges::dropped_capabilities(&mut keys)?,
             no_new_privileges: keys.or_default("security_opt", privileges::forbids_new_privileges)?,
             mounts: self.volumes.mounts(&member.name, &mut keys)?,
+            owners: BTreeMap::new(),
             post_start: keys.or_default("post_start", |all| all.items().iter().map(|it| self.hook(it)).collect())?,
             spared: keys.or_default("labels", spared)?,
         }));
         keys.allow("platform", &["linux/amd64", "linux/x86_64", "amd64", "linux"])?;
-        keys.ignore(WITHOUT_EFFECT);
-        keys.ignore(&["scale"]);
+        // These have said which members there are.
+        keys.ignore(&["profiles", "scale"]);
         keys.finish().map(|()| member)
     }
 
-    fn environment(&self, keys: &mut Keys) -> Result<Values> {
+    /// Also gives the names that are listed and have no value.
+    fn environment(&self, keys: &mut Keys) -> Result<(Values, BTreeSet<String>)> {
         let written = keys.or_default("environment", |node| match &node.value {
             Value::List(items) => items.iter().map(assignment).collect(),
             _ => node.map(),
@@ -113,31 +100,37 @@ impl Project {
         let own = written.iter().filter_map(|(name, node)| Some((name.clone(), node.string().ok()?)));
         let (outer, mut env) = (self.variables.over(own), Values::new());
         for item in keys.take("env_file").iter().flat_map(Node::items) {
-            let mut keys = item.keys_or("path")?;
-            let (path, is_raw) = (keys.require("path")?.path()?, keys.text("format")?.is_some_and(|it| it == "raw"));
+            let mut keys = item.keys()?;
+            let (path, is_raw) =
+                (keys.require("path")?.path()?, item.get("format").is_some_and(|it| it.text() == Ok("raw")));
+            keys.allow("format", &["raw"])?;
             if keys.read("required", Node::flag)? != Some(false) || path.exists() {
                 variables::read_file(&path, is_raw, &outer, &mut env)?;
             }
             keys.finish()?;
         }
+        let mut unset = BTreeSet::new();
         for (name, node) in written {
             match if node.is_null() { self.variables.get(&name).cloned() } else { Some(node.string()?) } {
-                Some(value) => env.insert(name, value),
-                None => env.remove(&name),
-            };
+                Some(value) => _ = env.insert(name, value),
+                None => _ = unset.insert(name),
+            }
         }
-        Ok(env)
+        env.retain(|name, _| !unset.contains(name));
+        Ok((env, unset))
     }
 
     fn hook(&self, node: &Node) -> Result<Hook> {
         let mut keys = node.keys()?;
         let (command, user) = (keys.require("command")?.command()?, user(&mut keys)?);
-        let (working_dir, env) = (keys.text("working_dir")?, self.environment(&mut keys)?);
+        let (working_dir, env) = (keys.text("working_dir")?, self.environment(&mut keys)?.0);
         keys.ignore(&["privileged"]);
         keys.finish().map(|()| Hook { command, user, working_dir, env })
     }
 
-    fn dependencies(&mut self, keys: &mut Keys) -> Result<BTreeMap<String, Readiness>> {
+    /// Also gives those that are not required.
+    fn dependencies(&mut self, keys: &mut Keys) -> Result<(BTreeMap<String, Readiness>, BTreeSet<String>)> {
+        let mut optional = BTreeSet::new();
         let (mut written, mut dependencies) = (keys.or_default("depends_on", Node::map)?, BTreeMap::new());
         for link in keys.take("links").iter().flat_map(Node::items) {
             let text = link.text()?;
@@ -158,7 +151,11 @@ impl Project {
             })?;
             let readiness = readiness.unwrap_or(Readiness::Started);
             match (self.services.get(&name), keys.read("required", Node::flag)?) {
-                (Some(other), _) => dependencies.extend(replicas(&name, other)?.into_iter().map(|it| (it, readiness))),
+                (Some(other), required) => {
+                    let members = replicas(&name, other)?;
+                    optional.extend(members.iter().filter(|_| required == Some(false)).cloned());
+                    dependencies.extend(members.into_iter().map(|it| (it, readiness)));
+                }
                 (None, Some(false)) => {}
                 (None, _) => {
                     let help = suggest::choose_from(&name, self.services.keys().map(String::as_str));
@@ -169,7 +166,7 @@ impl Project {
             keys.ignore(&["restart"]);
             keys.finish()?;
         }
-        Ok(dependencies)
+        Ok((dependencies, optional))
     }
 }
 
@@ -279,15 +276,7 @@ fn resolver(keys: &mut Keys) -> Result<Vec<String>> {
 }
 
 fn extra_hosts(node: &Node) -> Result<Vec<String>> {
-    let entry = |item: &Node| {
-        let (name, address) = item.text()?.split_once(['=', ':']).unwrap_or_default();
-        Ok((name.to_owned(), item.with_text(address)))
-    };
-    let entries: Vec<_> = match &node.value {
-        Value::List(items) => items.iter().map(entry).collect::<Result<_>>()?,
-        _ => node.map()?.into_iter().collect(),
-    };
-    let mut lines = BTreeSet::new();
+    let (entries, mut lines) = (node.map()?, BTreeSet::new());
     for (name, address) in entries.iter().flat_map(|(name, all)| all.items().into_iter().map(move |it| (name, it))) {
         if address.text()? == "host-gateway" {
             return Err(address.unsupported("`host-gateway` in `extra_hosts`", "remove it: no member reaches the host"));

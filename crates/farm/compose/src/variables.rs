@@ -73,6 +73,7 @@ pub fn interpolate(node: &mut Node, variables: &Variables) -> Result<()> {
             filled.map_err(|why| node.error(why, HELP))
         }
         Value::List(items) => items.iter_mut().try_for_each(|item| interpolate(item, variables)),
+        Value::Keyed(items) => items.values_mut().try_for_each(|item| interpolate(item, variables)),
         Value::Map(map) => map.values_mut().try_for_each(|value| interpolate(value, variables)),
     }
 }

@@ -4,7 +4,7 @@ use crate::{
     Result,
     node::{MAP_BYTES, Map, Node, Source, Tag, Value},
 };
-use saphyr_parser::{Event, Parser, ScalarStyle, StrInput};
+use granit_parser::{ErrorKind, Event, Parser, ScalarStyle, StrInput};
 use std::{collections::HashMap, rc::Rc};
 
 const MAX_DEPTH: usize = 64;
@@ -23,21 +23,42 @@ struct Reader<'a> {
 
 /// A file's documents.
 pub fn parse(source: &Rc<Source>) -> Result<Vec<Node>> {
-    let mut reader = Reader {
-        parser: Parser::new_from_str(&source.text),
-        source,
-        anchors: HashMap::new(),
-        bytes: 0,
-        anchored_bytes: 0,
-    };
+    let text = respaced(&source.text);
+    let mut reader = Reader { parser: parser(&text), source, anchors: HashMap::new(), bytes: 0, anchored_bytes: 0 };
     std::iter::from_fn(|| reader.next(0).transpose()).collect()
+}
+
+fn parser(text: &str) -> Parser<'_, StrInput<'_>> {
+    Parser::new_from_str_with_options(text, granit_parser::options! { block_scalar_eof_without_line_feed: true })
+}
+
+/// Compose's parser also takes tabs as indentation inside brackets or quotes, and a comment with no space before it.
+/// So spaces go wherever ours stops at one of those.
+fn respaced(text: &str) -> String {
+    let mut text = text.to_owned();
+    for _ in 0..MAX_BYTES / text.len().max(4096) {
+        let Some(error) = parser(&text).find_map(Result::err) else { break };
+        let at = text.floor_char_boundary(error.marker().byte_offset().unwrap_or_default());
+        let start = text[..at].rfind('\n').map_or(0, |end| end + 1);
+        let indentation = start..text.len() - text[start..].trim_start_matches([' ', '\t']).len();
+        match error.kind() {
+            ErrorKind::CommentNotSeparated if text[at..].starts_with('#') => text.insert(at, ' '),
+            // What comes before the line is not whole, so a bracket or a quote is open.
+            _ if text[indentation.clone()].contains('\t') && parser(&text[..start]).any(|event| event.is_err()) => {
+                text.replace_range(indentation, " ");
+            }
+            _ => break,
+        }
+    }
+    text
 }
 
 impl Reader<'_> {
     /// The next node, unless its list, its mapping or the file ends here.
     fn next(&mut self, depth: usize) -> Result<Option<Node>> {
-        let is_frame =
-            |event: &Event| matches!(event, Event::StreamStart | Event::DocumentStart(_) | Event::DocumentEnd);
+        let is_frame = |event: &Event| {
+            matches!(event, Event::StreamStart { .. } | Event::DocumentStart { .. } | Event::DocumentEnd { .. })
+        };
         let Some(next) = self.parser.find(|next| !next.as_ref().is_ok_and(|(event, _)| is_frame(event))) else {
             return Ok(None);
         };
@@ -50,25 +71,26 @@ impl Reader<'_> {
         self.check_size(&node, depth)?;
         let (anchor, tag);
         (node.value, anchor, tag) = match event {
-            Event::Alias(anchor) => {
+            Event::Alias { anchor_id: anchor, .. } => {
                 let inside = || node.error("this alias is inside its own anchor", "remove it");
                 let (named, bytes) = self.anchors.get(&anchor).ok_or_else(inside)?;
                 self.bytes += bytes;
                 return Ok(Some(named.clone()));
             }
-            Event::Scalar(text, style, anchor, tag) => {
+            Event::Scalar { value: text, style, anchor_id: anchor, tag, .. } => {
                 self.bytes += text.len();
-                let is_plain = style == ScalarStyle::Plain && tag.as_ref().is_none_or(|tag| tag.suffix != "str");
+                let is_plain =
+                    matches!(style, ScalarStyle::Plain { .. }) && tag.as_ref().is_none_or(|tag| tag.suffix() != "str");
                 (if is_plain { plain(&text) } else { Value::Text(text.into()) }, anchor, tag)
             }
-            Event::SequenceStart(anchor, tag) => {
+            Event::SequenceStart { anchor_id: anchor, tag, .. } => {
                 let items = std::iter::from_fn(|| self.next(depth + 1).transpose());
                 (Value::List(items.collect::<Result<_>>()?), anchor, tag)
             }
-            Event::MappingStart(anchor, tag) => (Value::Map(self.mapping(depth + 1)?), anchor, tag),
+            Event::MappingStart { anchor_id: anchor, tag, .. } => (Value::Map(self.mapping(depth + 1)?), anchor, tag),
             _ => return Ok(None),
         };
-        node.tag = match tag.as_ref().map(|tag| tag.suffix.as_str()) {
+        node.tag = match tag.as_ref().map(|tag| tag.suffix()) {
             Some("reset") => Some(Tag::Reset),
             Some("override") => Some(Tag::Override),
             _ => None,

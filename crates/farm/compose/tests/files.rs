@@ -34,6 +34,11 @@ fn what_is_wrong_or_unsupported_is_named() {
         ("deploy: {resources: {reservations: {devices: [x]}}}", "`devices` is not supported"),
         ("volumes: ['/var/run/docker.sock:/s']", "mounting /var/run/docker.sock is not supported"),
         ("volumes: ['data:/data']", "`data` is not declared"),
+        ("tmpfs: /t:mpol=bind", "the `tmpfs` option `mpol=bind` is not supported"),
+        ("tmpfs: /t:size=1gb", "the `tmpfs` option `size=1gb` is not supported"),
+        ("tmpfs: /t\n    volumes: [/t]", "/t is in both `tmpfs` and `volumes`"),
+        ("env_file: [{path: x, format: toml}]", "`format: toml` is not supported"),
+        ("command: a (b)", "a parenthesis has no quotes"),
         ("depends_on: [b]", "there is no service `b`"),
         ("depends_on: [a]", "its dependencies form a cycle"),
         ("extends: a", "leads round in a cycle"),
@@ -41,6 +46,7 @@ fn what_is_wrong_or_unsupported_is_named() {
         ("user: ${WHO%x}", "is no form of variable"),
         ("networks: {default: {ipv4_address: 10.1.1.1}}", "10.1.1.1 is not on the network"),
         ("image: again", "`image` comes twice"),
+        ("command:\n\t- a", "it is not YAML"),
         ("command: [", "it is not YAML"),
         (&format!("x-0: &a0 x{bomb}"), "its aliases make it too large"),
     ] {
@@ -49,4 +55,68 @@ fn what_is_wrong_or_unsupported_is_named() {
         let error = load(&path).unwrap_err().to_string();
         assert!(error.contains(said), "{error}");
     }
+}
+
+/// The environment of the one service of `a.yaml` with `b.yaml` over it. `FOLDER` in a variable stands for their place.
+fn environment(files: &[(&str, &str)], variables: &[(&str, &str)]) -> Vec<String> {
+    let folder = tempfile::tempdir().unwrap();
+    files.iter().for_each(|(name, text)| fs::write(folder.path().join(name), text).unwrap());
+    let place = folder.path().to_str().unwrap();
+    let variables = variables.iter().map(|(name, value)| (name.to_string(), value.replace("FOLDER", place))).collect();
+    let files = ["a.yaml", "b.yaml"].map(|name| folder.path().join(name)).into();
+    let members = lockstep_compose::read(&ComposeProject { files, variables, ..Default::default() }).unwrap().members;
+    members[0].env.iter().map(|(name, value)| format!("{name}={value}")).collect()
+}
+
+#[test]
+fn a_reset_beside_extends_removes_a_variable_of_the_earlier_file_too() {
+    let files = [
+        ("a.yaml", "services: {a: {image: x, environment: {SKIP: 1, KEPT: 1}}}"),
+        ("b.yaml", "services: {a: {extends: {file: c.yaml, service: c}, environment: {SKIP: !reset null}}}"),
+        ("c.yaml", "services: {c: {environment: {SKIP: 2, KEPT: !reset null}}}"),
+    ];
+    assert_eq!(environment(&files, &[]), ["KEPT=1"]);
+}
+
+#[test]
+fn composes_own_variables_say_which_files_have_the_others() {
+    let project = "services: {a: {image: x, environment: [FROM=$FROM]}}";
+    let files = [("a.yaml", project), ("b.yaml", ""), (".env", "FROM=usual"), ("other", "FROM=other")];
+    assert_eq!(environment(&files, &[]), ["FROM=usual"]);
+    assert_eq!(environment(&files, &[("COMPOSE_ENV_FILES", "FOLDER/.env,FOLDER/other")]), ["FROM=other"]);
+    assert_eq!(environment(&files, &[("COMPOSE_DISABLE_ENV_FILE", "true")]), ["FROM="]);
+}
+
+#[test]
+fn yaml_is_read_as_loosely_as_compose_reads_it() {
+    for written in [
+        "[\n      A=b c\n    ]",
+        "[\n\t\tA=b c,\n\t]",
+        "['A=b c']#d",
+        "\n      A: \"b\n    c\"#d",
+        "\n      A: 'b\n\tc'",
+        "{B:, A: b c}",
+        "\n      A: |\n        b c",
+    ] {
+        let project = format!("services:\n  a:\n    image: x\n    environment: {written}");
+        assert_eq!(environment(&[("a.yaml", &project), ("b.yaml", "")], &[]), ["A=b c"], "{written}");
+    }
+}
+
+#[test]
+fn a_damaged_file_is_read_or_refused_without_a_panic() {
+    use rand::prelude::*;
+    let (folder, mut random) = (tempfile::tempdir().unwrap(), StdRng::seed_from_u64(0));
+    let whole = "services:\n  a: &a\n    image: \"x\\u00e9\"\n    user: !!str 1\n    tmpfs: !reset [a, 'b']\n    command: |\n      a\n  b: {<<: *a}\n";
+    let signs = Vec::from_iter("!&*[]{},:|>%?-#'\"\\ \t\n\r\0é\u{2028}".chars());
+    let read = (0..1000).filter(|_| {
+        let mut text = Vec::from_iter(whole.chars().take(random.random_range(1..2 * whole.len())));
+        for _ in 0..random.random_range(0..4) {
+            *text.choose_mut(&mut random).unwrap() = *signs.choose(&mut random).unwrap();
+        }
+        let (path, text) = (folder.path().join("c.yaml"), String::from_iter(text));
+        fs::write(&path, &text).unwrap();
+        std::panic::catch_unwind(|| load(&path).is_ok()).unwrap_or_else(|_| panic!("{text:?}"))
+    });
+    assert!((100..900).contains(&read.count()));
 }

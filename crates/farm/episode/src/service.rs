@@ -28,12 +28,16 @@ pub struct Service {
     pub resolver: Vec<String>,
     /// Its command waits for these members.
     pub depends_on: BTreeMap<String, Readiness>,
+    /// Those of them that it starts without, once they have failed.
+    pub optional_dependencies: BTreeSet<String>,
     pub health_check: HealthCheck,
     pub restart: Restart,
     /// Its image is the user's to build, so no registry is asked for it.
     pub is_built: bool,
     /// Otherwise the member's command takes the place of only the image's `Cmd`.
     pub replaces_entrypoint: bool,
+    /// Variables that it does not get from its image.
+    pub unset_env: BTreeSet<String>,
     /// Its user's further groups, as names or numbers.
     pub groups: Vec<String>,
     pub limits: Vec<ResourceLimit>,
@@ -49,6 +53,8 @@ pub struct Service {
     pub no_new_privileges: bool,
     /// Outer ones come first.
     pub mounts: Vec<Mount>,
+    /// The user and group of its `files` at or under each of these paths. The longest path counts.
+    pub owners: BTreeMap<String, [u32; 2]>,
     /// These run one after the other, each time that its command has started.
     pub post_start: Vec<Hook>,
     /// No such fault is drawn for it.
@@ -123,7 +129,7 @@ pub struct Mount {
     pub volume: Option<String>,
     /// The file or folder of the volume that is mounted, if that is not all of it.
     pub subpath: String,
-    /// Those of a tmpfs.
+    /// Those of a tmpfs, and the flags `noexec`, `nosuid` and `nodev`.
     pub options: String,
     pub read_only: bool,
     /// An empty volume first gets what the image has at `path`.
@@ -230,13 +236,33 @@ impl Member {
 }
 
 impl Episode {
-    /// The members that mount a volume, if there are several and one of them can change it. Otherwise each has its own copy.
+    /// The members that mount a volume, if there are several and one of them can change or fill it. Otherwise each has its own copy.
+    /// They are in the order in which Compose would make their containers: each after those that it depends on.
     pub fn sharers(&self, volume: &str) -> Vec<u16> {
         let is_of = |mount: &&Mount| mount.volume.as_deref() == Some(volume);
         let mounting = (0..).zip(&self.members).filter(|(_, member)| member.mounts().iter().any(|it| is_of(&it)));
-        let mounting = Vec::from_iter(mounting.map(|(index, _)| index));
-        let is_written = self.members.iter().flat_map(Member::mounts).filter(is_of).any(|mount| !mount.read_only);
-        if mounting.len() > 1 && is_written { mounting } else { Vec::new() }
+        let mut mounting = Vec::from_iter(mounting.map(|(index, _)| index));
+        let mut mounts = self.members.iter().flat_map(Member::mounts).filter(is_of);
+        if mounting.len() < 2 || mounts.all(|mount| mount.read_only && !mount.copies_image) {
+            return Vec::new();
+        }
+        let rounds = self.starting_rounds();
+        mounting.sort_by_key(|index| rounds.get(&self.members[usize::from(*index)].name));
+        mounting
+    }
+
+    /// How long each member's longest chain of dependencies is. Those that wait for a cycle are left out.
+    fn starting_rounds(&self) -> BTreeMap<&String, usize> {
+        let (mut rounds, mut waiting) = (BTreeMap::new(), Vec::from_iter(&self.members));
+        for round in 0.. {
+            let is_ready = |member: &mut &Member| member.dependencies().all(|(other, _)| rounds.contains_key(other));
+            let ready = Vec::from_iter(waiting.extract_if(.., is_ready));
+            if ready.is_empty() {
+                break;
+            }
+            rounds.extend(ready.into_iter().map(|member| (&member.name, round)));
+        }
+        rounds
     }
 
     /// Whether any member but this one has `results` on a volume.
@@ -270,12 +296,10 @@ impl Episode {
                 require!(is_known, "service", "`{name}` depends on `{other}`, which is no member", "add that");
             }
         }
-        let mut waiting = Vec::from_iter(self.members.iter().filter(|member| member.dependencies().next().is_some()));
-        while let Some(Member { name, .. }) = waiting.first() {
-            let names = BTreeSet::from_iter(waiting.iter().map(|member| &member.name));
-            waiting.retain(|member| member.dependencies().any(|(other, _)| names.contains(other)));
+        let rounds = self.starting_rounds();
+        for Member { name, .. } in &self.members {
             require!(
-                waiting.len() < names.len(),
+                rounds.contains_key(name),
                 "service",
                 "`{name}` would never start, since its dependencies form a cycle",
                 "remove one from `depends_on`"

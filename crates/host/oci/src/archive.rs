@@ -131,19 +131,14 @@ fn parts(contents: &Tree) -> io::Result<Parts> {
     let is_tagged =
         |entry: &&Descriptor| entry.annotations().as_ref().is_some_and(|it| it.contains_key(ANNOTATION_REF_NAME));
     let tagged: BTreeSet<_> =
-        runnable(&top).into_iter().filter(is_tagged).map(|entry| entry.digest().digest()).collect();
+        runnable(top.manifests()).into_iter().filter(is_tagged).map(|entry| entry.digest().digest()).collect();
     if tagged.len() > 1 {
         return Err(not_one_image(tagged.len()));
     }
-    let manifest = first_manifest(contents, &top, 1)?.ok_or_else(|| not_one_image(0))?;
-    Ok(parts_of(&manifest))
+    first_image(contents, &top, 1)?.ok_or_else(|| not_one_image(0))
 }
 
-fn parts_of(manifest: &ImageManifest) -> Parts {
-    Parts { config: blob(manifest.config()), layers: manifest.layers().iter().map(blob).collect(), repo_tags: None }
-}
-
-/// Every image of an archive. The names of one in an index include its digest.
+/// Every image of an archive. The names of one in an index include the digests of all that leads to it.
 pub fn all_parts(contents: &dyn Contents) -> io::Result<Vec<Parts>> {
     let [has_list, has_index] = ["manifest.json", "index.json"].map(|path| contents.read(path).is_ok());
     let mut all: Vec<Parts> = if has_list { json(contents, "manifest.json")? } else { Vec::new() };
@@ -151,19 +146,32 @@ pub fn all_parts(contents: &dyn Contents) -> io::Result<Vec<Parts>> {
         return Ok(all);
     }
     let top: ImageIndex = json(contents, "index.json")?;
-    for entry in runnable(&top) {
+    for entry in runnable(top.manifests()) {
         let names = [ANNOTATION_REF_NAME, "io.containerd.image.name"].map(|key| entry.annotations().as_ref()?.get(key));
-        let repo_tags = Some(names.into_iter().flatten().cloned().chain([entry.digest().to_string()]).collect());
-        all.extend(manifest_of(contents, entry, 1)?.map(|manifest| Parts { repo_tags, ..parts_of(&manifest) }));
+        all.extend(image_of(contents, entry, 1)?.map(|parts| parts.named(names.into_iter().flatten().cloned())));
     }
     Ok(all)
 }
 
-fn manifest_of(contents: &dyn Contents, entry: &Descriptor, depth: usize) -> io::Result<Option<ImageManifest>> {
-    match is_index(entry) {
-        Some(true) => first_manifest(contents, &json(contents, &blob(entry))?, depth + 1),
-        _ => json(contents, &blob(entry)).map(Some),
+impl Parts {
+    fn named(mut self, names: impl IntoIterator<Item = String>) -> Self {
+        self.repo_tags.get_or_insert_default().extend(names);
+        self
     }
+}
+
+fn image_of(contents: &dyn Contents, entry: &Descriptor, depth: usize) -> io::Result<Option<Parts>> {
+    let parts = if is_index(entry) == Some(true) {
+        first_image(contents, &json(contents, &blob(entry))?, depth + 1)?
+    } else {
+        let manifest: ImageManifest = json(contents, &blob(entry))?;
+        Some(Parts {
+            config: blob(manifest.config()),
+            layers: manifest.layers().iter().map(blob).collect(),
+            repo_tags: None,
+        })
+    };
+    Ok(parts.map(|parts| parts.named([entry.digest().to_string()])))
 }
 
 fn blob(of: &Descriptor) -> String {
@@ -184,23 +192,23 @@ fn is_index(entry: &Descriptor) -> Option<bool> {
 }
 
 /// The entries that may lead to an image for linux/amd64, in order. Those that ask for a later processor come last.
-fn runnable(index: &ImageIndex) -> Vec<&Descriptor> {
+pub fn runnable(entries: &[Descriptor]) -> Vec<&Descriptor> {
     let runs_here = |entry: &&Descriptor| {
         let is_image = entry.artifact_type().as_ref().is_none_or(|kind| *kind == MediaType::ImageConfig);
         let is_ours = |on: &Platform| (on.os(), on.architecture()) == (&Os::Linux, &Arch::Amd64);
         is_index(entry).is_some() && is_image && entry.platform().as_ref().is_none_or(is_ours)
     };
-    let mut entries: Vec<_> = index.manifests().iter().filter(runs_here).collect();
+    let mut entries: Vec<_> = entries.iter().filter(runs_here).collect();
     entries.sort_by_key(|entry| entry.platform().as_ref().and_then(|on| on.variant().clone()).filter(|it| it != "v1"));
     entries
 }
 
-fn first_manifest(contents: &dyn Contents, index: &ImageIndex, depth: usize) -> io::Result<Option<ImageManifest>> {
+fn first_image(contents: &dyn Contents, index: &ImageIndex, depth: usize) -> io::Result<Option<Parts>> {
     if depth > MAX_INDEX_DEPTH {
         return Err(invalid("its indexes are nested too deeply".to_owned()));
     }
-    for entry in runnable(index).into_iter().take(MAX_INDEXES_TRIED) {
-        let found = manifest_of(contents, entry, depth)?;
+    for entry in runnable(index.manifests()).into_iter().take(MAX_INDEXES_TRIED) {
+        let found = image_of(contents, entry, depth)?;
         if found.is_some() {
             return Ok(found);
         }

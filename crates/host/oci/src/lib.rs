@@ -7,8 +7,8 @@ mod tree;
 
 pub use named::Images;
 
-use lockstep_episode::{DEFAULT_PATH, Member, Source, plain_path, plain_user};
-use std::{io, path::Path};
+use lockstep_episode::{DEFAULT_PATH, Member, Mount, Source, plain_path, plain_user};
+use std::{collections::BTreeSet, io, path::Path};
 use tree::Tree;
 
 /// The most that an archive, or all its layers together, may unpack to.
@@ -36,11 +36,14 @@ pub fn prepare(member: &mut Member, cache: &Path) -> io::Result<()> {
                 settings.entrypoint().clone().filter(|_| !std::mem::replace(&mut service.replaces_entrypoint, true));
             let arguments = Some(member.command.clone()).filter(|own| !own.is_empty()).or(settings.cmd().clone());
             member.command = [entrypoint, arguments].into_iter().flatten().flatten().collect();
+            add_volumes(&mut service.mounts, &member.name, settings.volumes().iter().flatten(), &Tree::new(&root));
         } else if member.command.is_empty() {
             member.command = [settings.entrypoint(), settings.cmd()].into_iter().flatten().flatten().cloned().collect();
         }
         for (name, value) in settings.env().iter().flatten().rev().filter_map(|entry| entry.split_once('=')) {
-            member.env.entry(name.to_owned()).or_insert_with(|| value.to_owned());
+            if member.service.as_ref().is_none_or(|service| !service.unset_env.contains(name)) {
+                member.env.entry(name.to_owned()).or_insert_with(|| value.to_owned());
+            }
         }
         let working_dir = settings.working_dir().as_deref().filter(|folder| !folder.is_empty()).map(plain_path);
         member.working_dir = member.working_dir.take().or(working_dir);
@@ -51,6 +54,21 @@ pub fn prepare(member: &mut Member, cache: &Path) -> io::Result<()> {
     check_program(member, &Tree::new(&root))?;
     member.image = Some(Source::Local(root));
     Ok(())
+}
+
+/// Gives a service a volume of its own at each folder that its image declares as one, unless it mounts something there.
+fn add_volumes<'a>(mounts: &mut Vec<Mount>, member: &str, declared: impl Iterator<Item = &'a String>, image: &Tree) {
+    let place = |path: &str| image.find(path.as_ref()).ok().filter(|found| found.is_dir());
+    for (nth, path) in BTreeSet::from_iter(declared.map(|path| plain_path(path))).into_iter().enumerate() {
+        // Images declare these so that the host's are mounted there, and a member has its own.
+        let is_kernels = path == "/" || ["/proc", "/sys", "/dev"].iter().any(|top| Path::new(&path).starts_with(top));
+        let own = place(&path).filter(|_| !is_kernels);
+        if own.is_some() && mounts.iter().all(|mount| place(&mount.path) != own) {
+            let volume = Some(format!("{member}+image-{nth}"));
+            let outer = mounts.partition_point(|mount| mount.path < path);
+            mounts.insert(outer, Mount { path, volume, copies_image: true, ..Mount::default() });
+        }
+    }
 }
 
 fn is_packed(image: &Path) -> bool {

@@ -11,6 +11,7 @@ use lockstep_archive::Reader;
 use lockstep_episode::plain_path;
 use oci_client::Reference;
 use std::{
+    cell::OnceCell,
     collections::HashMap,
     fs::{self, File},
     io::{self, Read, Seek, SeekFrom, Take},
@@ -30,6 +31,8 @@ pub(super) struct Image {
     stem: String,
     /// A root folder has none.
     packed: Option<(Rc<dyn Contents>, Parts)>,
+    /// The one name that its file's name has been taken for.
+    stands_for: OnceCell<String>,
 }
 
 /// A plain tar archive, with the place and the size of each file.
@@ -79,7 +82,12 @@ pub(super) fn list(folder: &Path, cache: &Cache) -> io::Result<Vec<Image>> {
     for path in paths {
         let name = path.file_name().unwrap_or_default().to_string_lossy();
         let stem = ENDINGS.iter().find_map(|ending| name.strip_suffix(ending));
-        let image = |packed| Image { path: path.clone(), stem: stem.unwrap_or(&name).to_owned(), packed };
+        let image = |packed| Image {
+            path: path.clone(),
+            stem: stem.unwrap_or(&name).to_owned(),
+            packed,
+            stands_for: OnceCell::new(),
+        };
         let contents: Rc<dyn Contents> = if is_layout(&path) {
             Rc::new(Tree::new(&path))
         } else if path.is_file() && stem.is_some() {
@@ -94,33 +102,55 @@ pub(super) fn list(folder: &Path, cache: &Cache) -> io::Result<Vec<Image>> {
     Ok(images)
 }
 
-/// By the names that archives give their images, or else by their files' names.
-pub(super) fn choose<'a>(images: &'a [Image], typed: &str, wanted: &Reference) -> io::Result<Option<&'a Image>> {
+/// By its digest, or by the names that archives give their images, or else by their files' names.
+pub(super) fn find(images: &[Image], typed: &str, wanted: &Reference, cache: &Cache) -> io::Result<Option<Found>> {
+    if let Some(pin) = wanted.digest()
+        && let Some(image) = images.iter().find(|it| it.digests().any(|own| own == pin) || it.has_id(pin))
+    {
+        return Ok(Some(Found { digest: Some(pin.to_owned()), ..image.take(cache)? }));
+    }
     let mut found =
         Vec::from_iter(images.iter().filter(|image| image.names().iter().any(|name| is_name_of(name, wanted))));
     if found.is_empty() {
         found.extend(images.iter().filter(|image| image.has_file_name_of(typed, wanted)));
+        for image in &found {
+            let other = image.stands_for.get_or_init(|| wanted.whole());
+            if *other != wanted.whole() {
+                let (path, help) = (image.path.display(), "save each of them under its whole name");
+                return Err(invalid(format!("{path} cannot be both this and `{other}`\n help: {help}")));
+            }
+        }
     }
-    found.dedup_by_key(|image| image.packed.as_ref().map(|(_, parts)| Path::new(&parts.config).file_stem()));
+    // An archive may list one image twice, and only once with its digest.
+    let mut alike =
+        images.iter().filter(|image| found.iter().any(|it| it.path == image.path && it.key() == image.key()));
+    if let Some((image, own)) = wanted.digest().and(alike.find_map(|image| Some((image, image.digests().last()?)))) {
+        let help = format!(
+            "pin that, or run `skopeo copy --all --preserve-digests docker://{} oci:DIR/NAME`",
+            untagged(wanted)
+        );
+        return Err(invalid(format!("the one in {} has the digest {own}\n help: {help}", image.path.display())));
+    }
+    found.dedup_by_key(|image| image.key());
     match found[..] {
         [one, other, ..] => Err(invalid(format!(
             "{} and {} differ on what it is; remove one",
             one.path.display(),
             other.path.display()
         ))),
-        _ => Ok(found.pop()),
+        _ => found.pop().map(|image| image.take(cache)).transpose(),
     }
+}
+
+fn untagged(name: &Reference) -> Reference {
+    name.clone_with_digest(name.digest().unwrap_or_default().to_owned())
 }
 
 fn is_name_of(name: &str, wanted: &Reference) -> bool {
     // Podman puts this before the names of what it builds.
     let mut own = [Some(name), name.strip_prefix("localhost/")].into_iter().flatten().flat_map(parse);
-    let is_same = |own: Reference| {
-        (own.registry(), own.repository()) == (wanted.registry(), wanted.repository())
-            && (own.tag().is_some() && own.tag() == wanted.tag()
-                || own.digest().is_some() && own.digest() == wanted.digest())
-    };
-    Some(name) == wanted.digest() || own.any(is_same)
+    let wanted = (wanted.registry(), wanted.repository(), wanted.tag());
+    own.any(|own| own.tag().is_some() && (own.registry(), own.repository(), own.tag()) == wanted)
 }
 
 impl Image {
@@ -128,15 +158,33 @@ impl Image {
         self.packed.as_ref().and_then(|(_, parts)| parts.repo_tags.as_deref()).unwrap_or_default()
     }
 
-    /// As in `redis_7.tar`, or in `redis.tar` if that gives its image no name but the tag.
+    /// Those of its manifest and of the indexes above that, if its archive has kept any.
+    fn digests(&self) -> impl Iterator<Item = &str> {
+        self.names().iter().filter_map(|name| name.rsplit('@').next()).filter(|name| name.starts_with("sha256:"))
+    }
+
+    fn has_id(&self, id: &str) -> bool {
+        let config =
+            self.packed.as_ref().and_then(|(contents, parts)| archive::small_file(&**contents, &parts.config).ok());
+        config.is_some_and(|config| digest(&config) == id)
+    }
+
+    /// It is the same for two copies of an image.
+    fn key(&self) -> Option<&std::ffi::OsStr> {
+        Path::new(&self.packed.as_ref()?.1.config).file_stem()
+    }
+
+    /// As in `redis_7.tar` or `redis.tar`, if that gives its image no repository and no other tag.
     fn has_file_name_of(&self, typed: &str, wanted: &Reference) -> bool {
         let plain = |name: &str| name.replace(|c: char| !c.is_ascii_alphanumeric(), "_");
         let (tag, last) =
             (wanted.tag().unwrap_or_default(), wanted.repository().rsplit('/').next().unwrap_or_default());
-        let is_unnamed = self.names().iter().all(|name| name == tag || name.starts_with("sha256:"));
+        let has_only = |tags: &[&str]| self.names().iter().all(|it| tags.contains(&&**it) || it.starts_with("sha256:"));
         let untagged = typed.split('@').next().unwrap_or(typed).trim_end_matches(&format!(":{tag}"));
         let is_file = |name: &str| plain(&self.stem) == plain(name);
-        [untagged, last].into_iter().any(|name| is_file(&format!("{name}:{tag}")) || is_unnamed && is_file(name))
+        [untagged, last].into_iter().any(|name| {
+            is_file(&format!("{name}:{tag}")) && has_only(&[tag, "latest"]) || is_file(name) && has_only(&[tag])
+        })
     }
 
     pub(super) fn take(&self, cache: &Cache) -> io::Result<Found> {

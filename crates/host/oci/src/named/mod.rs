@@ -3,6 +3,7 @@
 //! Either way the image becomes an archive of its own, whose bytes depend only on its configuration and its layers.
 
 mod folder;
+mod logins;
 mod registry;
 
 use crate::{about, invalid};
@@ -44,7 +45,7 @@ impl Images {
         Self { folder, listed: None, cache: Cache(cache), found: HashMap::new() }
     }
 
-    /// Gives each member that only names its image the image itself, and adds the digest to that name.
+    /// Gives each member that only names its image the image itself, and puts the digest of what was found in that name.
     pub async fn resolve(&mut self, episode: &mut Episode, note_pull: impl Fn(&str)) -> io::Result<()> {
         let built = episode.members.iter().filter(|it| it.service.as_ref().is_some_and(|service| service.is_built));
         let built = Vec::from_iter(built.filter_map(|member| member.image_name.clone()));
@@ -56,7 +57,8 @@ impl Images {
                 self.found.insert(name.clone(), found);
             }
             let Found { path, digest } = self.found[name].clone();
-            name.extend(digest.filter(|_| !name.contains('@')).map(|digest| format!("@{digest}")));
+            name.truncate(name.find('@').unwrap_or(name.len()));
+            name.extend(digest.map(|digest| format!("@{digest}")));
             member.image = Some(Source::Local(path));
         }
         Ok(())
@@ -79,9 +81,7 @@ impl Images {
             self.listed = Some(folder::list(folder, &self.cache)?);
         }
         let lacking = || invalid(format!("it is not in {}\n help: {}", folder.display(), help(folder)));
-        folder::choose(self.listed.as_deref().unwrap_or_default(), name, &reference)?
-            .ok_or_else(lacking)?
-            .take(&self.cache)
+        folder::find(self.listed.as_deref().unwrap_or_default(), name, &reference, &self.cache)?.ok_or_else(lacking)
     }
 }
 

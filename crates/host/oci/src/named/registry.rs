@@ -1,12 +1,12 @@
-//! Pulling an image, with the credentials that Docker or Podman has stored.
+//! Pulling an image.
 
-use super::{Cache, Found};
-use docker_credential::DockerCredential;
+use super::{Cache, Found, logins::logins};
+use crate::archive::runnable;
 use oci_client::{
     Client, Reference,
-    client::{ClientConfig, ClientProtocol, linux_amd64_resolver},
-    errors::OciDistributionError,
-    manifest::OciDescriptor,
+    client::{ClientConfig, ClientProtocol},
+    errors::{OciDistributionError as PullError, OciErrorCode},
+    manifest::{ImageIndexEntry, OciDescriptor},
     secrets::RegistryAuth,
 };
 use std::{
@@ -17,33 +17,80 @@ use std::{
 };
 
 const PATIENCE: Option<Duration> = Some(Duration::from_secs(30));
+/// Before each further try of a registry that is in trouble.
+const PAUSES_MS: [u64; 4] = [250, 1000, 2000, 4000];
 
-pub(super) async fn pull(reference: &Reference, cache: &Cache, note_pull: impl FnOnce()) -> io::Result<Found> {
-    let (registry, auth) = (reference.resolve_registry(), credentials(reference));
+pub(super) async fn pull(reference: &Reference, cache: &Cache, note_pull: impl Fn()) -> io::Result<Found> {
+    // Each is tried twice, since the library reports trouble in getting a token as a refusal.
+    let logins = logins(reference);
+    let (mut login, mut pauses) = (0, PAUSES_MS.into_iter());
+    loop {
+        let error = match try_pull(reference, &logins[login % logins.len()], cache, &note_pull).await {
+            Ok(found) => return Ok(found),
+            Err(PullError::IoError(error)) => return Err(error),
+            Err(error) => error,
+        };
+        login += usize::from(!may_pass(&error));
+        match pauses.next().filter(|_| login < 2 * logins.len()) {
+            Some(pause) => tokio::time::sleep(Duration::from_millis(pause)).await,
+            None => return Err(explain(&error, reference)),
+        }
+    }
+}
+
+/// Whether the registry is there, and in trouble of its own.
+fn may_pass(error: &PullError) -> bool {
+    match error {
+        PullError::ServerError { code, .. } => matches!(code, 408 | 429 | 500..),
+        PullError::RegistryError { envelope, .. } => {
+            envelope.errors.iter().any(|it| it.code == OciErrorCode::Toomanyrequests)
+        }
+        PullError::RequestError(error) => !error.is_connect() && !error.is_timeout(),
+        _ => false,
+    }
+}
+
+fn explain(error: &PullError, reference: &Reference) -> io::Error {
+    let cause = std::iter::successors(error.source(), |cause| (*cause).source()).last();
+    let cause = cause.map(|cause| format!(": {cause}")).unwrap_or_default();
+    let help = match may_pass(error) {
+        true => "try again later".to_owned(),
+        false => format!("check its name, log in with `docker login {}`", reference.registry()),
+    };
+    io::Error::other(format!("it cannot be pulled: {error}{cause}\n help: {help}, or give --images DIR"))
+}
+
+/// By the same rule as from an archive's index.
+fn choose_platform(entries: &[ImageIndexEntry]) -> Option<String> {
+    let entries =
+        Vec::from_iter(entries.iter().flat_map(|it| serde_json::to_value(it).and_then(serde_json::from_value)));
+    runnable(&entries).first().map(|entry| entry.digest().to_string())
+}
+
+async fn try_pull(
+    reference: &Reference,
+    auth: &RegistryAuth,
+    cache: &Cache,
+    note_pull: impl Fn(),
+) -> Result<Found, PullError> {
+    let registry = reference.resolve_registry();
     let host = registry.split(':').next().unwrap_or(registry);
     let is_local = host == "localhost" || host.parse().is_ok_and(|address: Ipv4Addr| address.is_loopback());
-    let failed = |error: OciDistributionError| {
-        let cause = std::iter::successors(error.source(), |cause| (*cause).source()).last();
-        let cause = cause.map(|cause| format!(": {cause}")).unwrap_or_default();
-        let help = format!("check its name, log in with `docker login {}`, or give --images DIR", reference.registry());
-        io::Error::other(format!("it cannot be pulled: {error}{cause}\n help: {help}"))
-    };
     let ask = async |protocol| {
         let client = Client::try_from(ClientConfig {
             protocol,
-            platform_resolver: Some(Box::new(linux_amd64_resolver)),
+            platform_resolver: Some(Box::new(choose_platform)),
             connect_timeout: PATIENCE,
             read_timeout: PATIENCE,
             ..ClientConfig::default()
         })?;
-        client.pull_manifest_and_config(reference, &auth).await.map(|pulled| (client, pulled))
+        client.pull_manifest_and_config(reference, auth).await.map(|pulled| (client, pulled))
     };
     // As for Docker, a registry on this machine may do without TLS.
-    let asked = match ask(ClientProtocol::Https).await {
-        Err(OciDistributionError::RequestError(_)) if is_local => ask(ClientProtocol::Http).await,
-        asked => asked,
+    let (client, (manifest, digest, config)) = match ask(ClientProtocol::Https).await {
+        Err(PullError::RequestError(_)) if is_local => ask(ClientProtocol::Http).await?,
+        asked => asked?,
     };
-    let (client, (manifest, digest, config)) = asked.map_err(failed)?;
     let path = cache.place(&digest)?;
     if !path.exists() {
         note_pull();
@@ -52,24 +99,11 @@ pub(super) async fn pull(reference: &Reference, cache: &Cache, note_pull: impl F
             let mut file = cache.scratch()?;
             // A manifest is not to send this machine to other hosts.
             let layer = OciDescriptor { urls: None, ..layer };
-            client.pull_blob(reference, &layer, tokio::fs::File::from_std(file.try_clone()?)).await.map_err(failed)?;
+            client.pull_blob(reference, &layer, tokio::fs::File::from_std(file.try_clone()?)).await?;
             let bytes = file.stream_position()?;
             layers.push(file.rewind().map(|()| file.take(bytes))?);
         }
         cache.assemble(&path, config.as_bytes(), layers)?;
     }
-    Ok(Found { path, digest: Some(digest) })
-}
-
-fn credentials(reference: &Reference) -> RegistryAuth {
-    let registry = reference.registry();
-    let server = if registry == "docker.io" { "https://index.docker.io/v1/" } else { registry };
-    match docker_credential::get_credential(server).or_else(|_| docker_credential::get_podman_credential(registry)) {
-        Ok(DockerCredential::UsernamePassword(user, password)) => RegistryAuth::Basic(user, password),
-        // Azure's registry, which issues these, takes one as the password of this user.
-        Ok(DockerCredential::IdentityToken(token)) => {
-            RegistryAuth::Basic("00000000-0000-0000-0000-000000000000".into(), token)
-        }
-        Err(_) => RegistryAuth::Anonymous,
-    }
+    Ok(Found { path, digest: Some(reference.digest().map_or(digest, str::to_owned)) })
 }
