@@ -7,10 +7,14 @@ use serde::{Deserialize, Serialize};
 /// A plain member has the default.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Service {
+    /// It is a service, so `/run` is on its disk, and each start of its command finds its tmpfs mounts empty.
+    pub is_container: bool,
     pub hostname: Option<String>,
     /// Set in a cluster that has any service.
     pub addressing: Option<Addressing>,
     pub mounts: Vec<Mount>,
+    /// The user and group of its `files` at or under each path. Outer ones come first.
+    pub owners: Vec<(String, [u32; 2])>,
     pub read_only: bool,
     /// Further lines for its `/etc/resolv.conf`.
     pub resolver: String,
@@ -46,14 +50,22 @@ pub struct Mount {
     pub path: String,
     /// Where the volume is on the member's disk, or what a shared one begins with. Without it, the mount is a tmpfs.
     pub folder: Option<String>,
-    /// The volume's number, if members share it.
-    pub shared: Option<u32>,
-    /// Its changes cannot wait, since the episode may end at any time, and another member's results must have them.
-    pub is_urgent: bool,
+    pub shared: Option<Sharing>,
     pub subpath: String,
     pub options: String,
     pub read_only: bool,
     pub copies_image: bool,
+}
+
+/// A member's part in a volume that it shares.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sharing {
+    pub volume: u32,
+    /// Its changes cannot wait, since the episode may end at any time, and another member's results must have them.
+    pub is_urgent: bool,
+    /// How many members may fill the volume before this one.
+    pub turn: u16,
+    pub is_last: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

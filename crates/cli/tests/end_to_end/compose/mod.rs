@@ -1,8 +1,11 @@
 //! Compose files. `crates/farm/compose/tests` has their syntax.
 
+mod coherence;
 mod flags;
 mod ledger;
+mod mounts;
 mod named_images;
+mod registries;
 mod services;
 mod templates;
 mod volumes;
@@ -23,6 +26,19 @@ impl Scratch {
     fn compose(&self, project: Value) -> &Self {
         self.shell("mkdir -p images/box/bin; cd images/box/bin; cp /bin/busybox .; /bin/busybox --install -s .; ln -sfn . ../usr");
         self.write("c.yaml", format!("{project:#}"))
+    }
+
+    /// Writes an archive into `images/` as `docker save` would. It has `box`, as a script changes that, and these settings.
+    fn save_image(&self, name: &str, script: &str, settings: Value) -> &Self {
+        let layer = self.shell(&format!(
+            "cp -a images/box root; (cd root; {script}); tar cf layer.tar -C root .; rm -r root; sha256sum layer.tar"
+        ));
+        let rootfs = json!({"type": "layers", "diff_ids": [format!("sha256:{layer:.64}")]});
+        let config = json!({"architecture": "amd64", "os": "linux", "config": settings, "rootfs": rootfs});
+        let manifest = json!([{"Config": "config.json", "RepoTags": [name], "Layers": ["layer.tar"]}]);
+        self.write("config.json", config.to_string()).write("manifest.json", manifest.to_string());
+        self.shell(&format!("tar cf images/{}.tar manifest.json config.json layer.tar", name.replace(':', "_")));
+        self
     }
 
     /// `lockstep ARGS`, which asks no registry.

@@ -93,3 +93,46 @@ fn a_registry_gives_an_image_to_those_who_have_logged_in_and_the_results_pin_it(
     drop(registry);
     scratch.lockstep(&["replay", "out/episode"]).exits(0);
 }
+
+#[test]
+fn a_pinned_digest_wins_over_the_tag_and_the_results_name_what_ran() {
+    let scratch = with_layout();
+    let [first, second] = [1, 2].map(|tag| {
+        scratch.shell(&format!(
+            "skopeo copy -q --digestfile digest oci:layout:{tag} oci:saved{tag}:docker.io/library/app:{tag}; cat digest"
+        ))
+    });
+    let run = |pin: &str| {
+        scratch.write("c.yaml", format!("services: {{a: {{image: 'app:1@{pin}'}}}}")).with_images(&["run", "c.yaml"])
+    };
+    scratch.shell("mv saved1 images");
+    assert!(run(&second).exits(2).stderr.contains(&format!("has the digest {first}")));
+    scratch.shell("mv saved2 images");
+    for (pin, said) in [(&first, "1 usual\n"), (&second, "2 usual\n")] {
+        run(pin).exits(0);
+        assert_eq!(scratch.stdout("c", "a"), said);
+        assert!(scratch.read("out/c/episode.json").contains(pin));
+    }
+    // This format keeps no digest.
+    scratch.shell("rm -r images/*; skopeo copy oci:layout:1 docker-archive:images/any.tar:app:1");
+    run(&second).exits(0);
+    assert!(!scratch.read("out/c/episode.json").contains(&second));
+}
+
+#[test]
+fn a_files_name_stands_for_no_image_that_its_own_names_or_another_service_contradict() {
+    let scratch = Scratch::new();
+    scratch
+        .compose(json!({}))
+        .save_image("redis:7", "true", json!({}))
+        .shell("cp images/redis_7.tar images/redis_8.tar");
+    for (one, other, said) in [
+        ("redis:7", "team/redis:7", "it is not in"),
+        ("redis:7", "redis:8", "it is not in"),
+        ("old/box", "new/box", "cannot be both"),
+    ] {
+        let services = json!({"a": {"image": one, "command": "true"}, "b": {"image": other, "command": "true"}});
+        let refused = scratch.compose(json!({"services": services})).with_images(&["run", "c.yaml"]).exits(2).stderr;
+        assert!(refused.contains(&format!("`{other}` of b")) && refused.contains(said), "{refused}");
+    }
+}

@@ -193,3 +193,20 @@ fn a_static_program_gets_the_notice_about_random_numbers_only_if_it_has_an_sdk()
         assert_eq!(scratch.report("e.x").to_string().contains("gives the same numbers"), is_noted);
     }
 }
+
+#[test]
+fn a_service_can_do_without_its_images_entry_point_or_variable_and_without_a_dependency() {
+    let scratch = Scratch::new();
+    let awaited = json!({"extra": {"condition": "service_healthy", "required": false}});
+    let app = json!({"image": "app:1", "entrypoint": [""], "command": "sh -c 'echo $${MODE-unset} $$KEPT'", "environment": ["MODE"], "depends_on": awaited});
+    let extra = service("sleep 9", json!({"healthcheck": {"test": "exit 1", "interval": "1s"}}));
+    let settings = json!({"Entrypoint": ["false"], "Env": ["MODE=image", "KEPT=image"]});
+    scratch
+        .compose(json!({"services": {"app": app, "extra": extra}}))
+        .save_image("app:1", "true", settings)
+        .passes_anywhere("c.yaml");
+    assert_eq!(
+        (scratch.stdout("c", "app").as_str(), scratch.times_of("c", "app started")[0] as u64),
+        ("unset image\n", 3)
+    );
+}

@@ -1,27 +1,31 @@
 //! The tree that a member boots into: its disk, the usual mounts, and the member's `files`.
 
-use super::{cgroup, dev, devpts, disk, lockstep, proc, sys, tmp::TMPFS};
+use super::{cgroup, dev, devpts, disk, lockstep, proc, run, sys, tmp::TMPFS};
 use crate::{
     entropy, machine,
     prelude::*,
     vfs::{
         Credentials, Dentry, FileSystem, Mount, MountNamespace, Path, Propagation, Walk,
-        tree::{Attributes, Body, Directory, Inode, Lower, Name, Quota, durability, now_ns},
+        tree::{Attributes, Body, Directory, Inode, Lower, Name, Quota, Regular, durability, now_ns},
     },
 };
-use linux_raw_sys::general::{MS_NOATIME, S_IFDIR};
+use linux_raw_sys::general::{MS_NOATIME, S_IFDIR, S_IFMT};
 use lockstep_platform::base::Layer;
 
-/// Each mount's source, path, type and options.
-static MOUNTS: &[(&str, &str, &FileSystem, &str)] = &[
+/// A mount's source, path, type and options.
+type Usual = (&'static str, &'static str, &'static FileSystem, &'static str);
+
+pub(super) static SHARED_MEMORY: Usual = ("shm", "/dev/shm", &TMPFS, "");
+static MOUNTS: &[Usual] = &[
     ("proc", "/proc", &proc::PROC, ""),
     ("sysfs", "/sys", &sys::SYSFS, ""),
     ("cgroup2", "/sys/fs/cgroup", &cgroup::CGROUP2, ""),
     ("tmpfs", "/dev", &TMPFS, "mode=755"),
     ("devpts", "/dev/pts", &devpts::DEVPTS, "gid=5,mode=620"),
-    ("shm", "/dev/shm", &TMPFS, ""),
-    ("tmpfs", "/run", &TMPFS, "mode=755"),
+    SHARED_MEMORY,
 ];
+/// How many links that lead to nothing yet may lead to one another.
+pub(super) const DANGLING_LINKS: u32 = 8;
 
 /// That of the commands that the machine starts. While the member is off, it holds only the disk.
 static NAMESPACE: Global<RefCell<Option<Rc<MountNamespace>>>> = Global::new(RefCell::new(None));
@@ -37,7 +41,7 @@ pub fn initial_namespace() -> Rc<MountNamespace> {
     NAMESPACE.borrow().clone().expect("the member has booted")
 }
 
-fn root() -> Path {
+pub(super) fn root() -> Path {
     initial_namespace().root()
 }
 
@@ -54,22 +58,13 @@ pub fn power_on() {
     proc::BOOT_ID.set(entropy::random());
     let is_first = !IS_FORMATTED.replace(true);
     mount_disk_alone();
-    for (source, path, kind, options) in MOUNTS {
-        let mount = Mount::of(kind, source.as_bytes(), MS_NOATIME, options).expect("the boot's options are valid");
-        if try_make_folders(path.as_bytes(), 0o755).and_then(|at| initial_namespace().add(&mount, at)).is_err() {
-            machine::notice(&format!("{path} was not mounted, since a link leads its path astray"));
-        }
-    }
+    MOUNTS.iter().for_each(mount_usual);
     dev::clear_log();
     let devices = make_folders(b"dev", 0o755);
     for (name, (mode, body)) in dev::nodes() {
         place(&devices, name.as_bytes(), mode, body);
     }
-    copy_run_folder();
-    make_folders(b"run/lock", 0o1777);
-    let files = Body::Directory(Directory::generated(lockstep::Files));
-    place(&make_folders(b"run", 0o755), b"lockstep", S_IFDIR | 0o755, files);
-    lockstep::make_output_folder(&boot);
+    run::power_on(is_first);
     if is_first {
         disk::format(&boot);
         graft(&root(), &Lower::root(Layer::Files));
@@ -81,6 +76,14 @@ pub fn power_on() {
         }
     }
     durability::power_on();
+    super::volumes::offer_shared(&boot.service.mounts);
+}
+
+pub(super) fn mount_usual((source, path, kind, options): &Usual) {
+    let mount = Mount::of(kind, source.as_bytes(), MS_NOATIME, options).expect("the boot's options are valid");
+    if try_make_folders(path.as_bytes(), 0o755).and_then(|at| initial_namespace().add(&mount, at)).is_err() {
+        machine::notice(&format!("{path} was not mounted, since a link leads its path astray"));
+    }
 }
 
 /// Called once every process has gone. It may be called again while the member is off.
@@ -97,20 +100,6 @@ pub fn wipe() {
     disk::discard();
     mount_disk_alone();
     Dentry::forget_recent();
-}
-
-/// Images keep folders for their sockets and locks in `/run`, which container runtimes leave in place.
-fn copy_run_folder() {
-    let (source, folder) = (Lower::root(Layer::Base).join(b"run"), make_folders(b"run", 0o755));
-    let load = |source: Lower| source.load(&folder.inode().volume);
-    let Some(original) = (!machine::boot().host_base).then(|| load(source.clone())).flatten() else { return };
-    if original.is_directory() {
-        let Attributes { mode, uid, gid, .. } = original.attributes();
-        folder.inode().edit(|own| *own = Attributes { mode, uid, gid, ..*own });
-        for (name, _) in source.list() {
-            folder.inode().set_entry(&name, load(source.join(&name)).as_ref());
-        }
-    }
 }
 
 fn mount_disk_alone() {
@@ -137,21 +126,36 @@ fn existing_folder(parent: &Path, name: &[u8]) -> Option<Path> {
     found.inode().is_directory().then_some(found)
 }
 
-/// Like `mkdir -p`, with `permissions` for the last folder. What is in the way is replaced, unless the kernel makes it up.
-fn try_make_folders(path: &[u8], permissions: u32) -> Result<Path> {
+/// Finds what is at a path, or makes an empty folder or file of this mode there, and the folders above it.
+/// It replaces nothing. Where up to so many `links` lead to nothing, it makes what they name, as container runtimes do.
+pub(super) fn make(start: &Path, path: &[u8], mode: u32, links: u32) -> Result<Path> {
     let mut names = path.split(|&byte| byte == b'/').filter(|name| !name.is_empty()).peekable();
-    let mut folder = root();
+    let mut here = if path.starts_with(b"/") { root() } else { start.clone() };
     while let Some(name) = names.next() {
-        let mode = S_IFDIR | if names.peek().is_some() { 0o755 } else { permissions };
-        if existing_folder(&folder, name).is_none() && !is_generated(&folder) {
-            place(&folder, name, mode, Body::Directory(Directory::empty()));
-        }
-        folder = existing_folder(&folder, name).ok_or(Errno::ENOENT)?;
+        let mode = if names.peek().is_some() { S_IFDIR | 0o755 } else { mode };
+        let find = |follow| Walk::new(root(), Credentials::KERNEL).resolve(&here, name, follow);
+        here = find(true).or_else(|error| match find(false).as_ref().map(|entry| &entry.inode().body) {
+            _ if error != Errno::ENOENT || is_generated(&here) => Err(error),
+            Ok(Body::Symlink(target)) => make(&here, target, mode, links.checked_sub(1).ok_or(error)?),
+            _ => {
+                let body = match mode & S_IFMT {
+                    S_IFDIR => Body::Directory(Directory::empty()),
+                    _ => Body::Regular(Regular::empty(&here.inode().volume)),
+                };
+                place(&here, name, mode, body);
+                find(true)
+            }
+        })?;
     }
-    Ok(folder)
+    if here.inode().is_directory() == (mode & S_IFMT == S_IFDIR) { Ok(here) } else { Err(Errno::ENOTDIR) }
 }
 
-/// The same for a folder that a boot needs. If links lead its path astray, it gives one that is in no tree.
+/// Like `mkdir -p`, with `permissions` for the last folder.
+pub(super) fn try_make_folders(path: &[u8], permissions: u32) -> Result<Path> {
+    make(&root(), path, S_IFDIR | permissions, DANGLING_LINKS)
+}
+
+/// The same for a folder that a boot needs. If a file is in the way, or links lead its path astray, it gives one that is in no tree.
 pub(super) fn make_folders(path: &[u8], permissions: u32) -> Path {
     try_make_folders(path, permissions).unwrap_or_else(|_| {
         let root = root();

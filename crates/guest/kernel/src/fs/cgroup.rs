@@ -214,7 +214,7 @@ impl Generator for Folder {
 
 /// The group whose folder is open.
 pub fn cgroup_of(open: &Rc<OpenFile>) -> Result<Group> {
-    Ok(location_of(open).inode().generator::<Folder>().ok_or(Errno::EBADF)?.0.clone())
+    Ok(location_of(open).as_last_seen().inode().generator::<Folder>().ok_or(Errno::EBADF)?.0.clone())
 }
 
 /// `/proc/PID/cgroup`.

@@ -1,6 +1,6 @@
 //! The member's disk: the base, and what Debian's programs expect beside it.
 
-use super::boot::{make_folders, place};
+use super::boot::{self, make, make_folders, place};
 use crate::{
     entropy,
     prelude::*,
@@ -83,12 +83,13 @@ pub(super) fn write_file(folder: &Path, name: &str, contents: impl AsRef<[u8]>) 
 
 /// Fills in a new disk.
 pub fn format(boot: &Boot) {
+    // An image's link may lead into a volume, which is not mounted yet.
+    let unless_taken = |path: &str, permissions| make(&boot::root(), path.as_bytes(), S_IFDIR | permissions, 0).ok();
     for (path, permissions) in FOLDERS {
-        make_folders(path.as_bytes(), *permissions);
+        unless_taken(path, *permissions);
     }
     for (path, name, target) in LINKS {
-        let folder = make_folders(path.as_bytes(), 0o755);
-        if lacks(&folder, name) {
+        if let Some(folder) = unless_taken(path, 0o755).filter(|folder| lacks(folder, name)) {
             place(&folder, name.as_bytes(), S_IFLNK | 0o777, Body::Symlink(target.as_bytes().into()));
         }
     }

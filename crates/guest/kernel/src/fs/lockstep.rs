@@ -1,7 +1,7 @@
 //! `/run/lockstep`, where a guest meets its episode.
 
 use super::{
-    boot::{make_folders, place},
+    boot::{make, make_folders, place},
     disk,
     proc::memory_of,
     tmp::make_memory_file,
@@ -18,7 +18,10 @@ use crate::{
     },
 };
 use core::{cell::LazyCell, ops::Range};
-use linux_raw_sys::{auxvec::AT_BASE, general::S_IFREG};
+use linux_raw_sys::{
+    auxvec::AT_BASE,
+    general::{S_IFDIR, S_IFREG},
+};
 use lockstep_device::{
     Boot, SDK_FOLDER,
     layout::MAX_CHUNK_BYTES,
@@ -48,8 +51,8 @@ pub fn wants_voidstar(boot: &Boot) -> bool {
 /// They find it through a link that only a program that can load libraries can follow, since one that sees the library and
 /// cannot load it gives up.
 pub fn install_voidstar(boot: &Boot) {
-    let libraries = make_folders(b"usr/lib", 0o755);
     if wants_voidstar(boot) {
+        let libraries = make_folders(b"usr/lib", 0o755);
         if !disk::lacks(&libraries, "libvoidstar.so") {
             machine::notice(
                 "Lockstep's /usr/lib/libvoidstar.so took the place of its own, so that its assertions count",
@@ -61,14 +64,20 @@ pub fn install_voidstar(boot: &Boot) {
     }
 }
 
+pub(super) fn output_folder_name() -> &'static str {
+    SDK_FOLDER.strip_prefix("/run/").expect("it is there")
+}
+
 /// Makes the folder that `ANTITHESIS_OUTPUT_DIR` names by default. Anyone may keep other files there too.
-pub fn make_output_folder(boot: &Boot) {
+pub fn make_output_folder(boot: &Boot, run: &Path) {
+    if !boot.service.sends_news && !wants_voidstar(boot) {
+        return;
+    }
+    let Ok(folder) = make(run, output_folder_name().as_bytes(), S_IFDIR | 0o1777, 0) else { return };
     if boot.service.sends_news {
-        let folder = make_folders(SDK_FOLDER.as_bytes(), 0o1777);
         disk::write_file(&folder, "stop_faults", STOP_FAULTS).edit(|file| file.mode |= 0o111);
     }
     if wants_voidstar(boot) {
-        let folder = make_folders(SDK_FOLDER.as_bytes(), 0o1777);
         for name in FALLBACK_FILES {
             let (mode, body) = link("../lockstep/assertions");
             place(&folder, name, mode, body);

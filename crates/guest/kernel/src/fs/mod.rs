@@ -14,6 +14,7 @@ mod netfilter;
 mod network;
 mod overlay;
 mod proc;
+mod run;
 mod sys;
 mod tmp;
 mod volumes;
@@ -24,7 +25,7 @@ pub use devpts::TerminalName;
 pub use proc::machine_files::free_memory_bytes;
 pub use proc::{has_core_pattern, place_of_namespace, process_of_folder};
 pub use tmp::open_memory_file;
-pub use volumes::{mount_volumes, show_own_volumes};
+pub use volumes::{empty_memory_mounts, mount_volumes, show_own_volumes};
 
 use crate::vfs::FileSystem;
 

@@ -1,7 +1,8 @@
 //! A Compose service's mounts.
 
 use super::{
-    boot::{initial_namespace, make_folders, place},
+    boot::{DANGLING_LINKS, SHARED_MEMORY, initial_namespace, make, make_folders, mount_usual, root},
+    run,
     tmp::TMPFS,
 };
 use crate::{
@@ -9,50 +10,74 @@ use crate::{
     prelude::*,
     vfs::{
         self, Mount, Path, find_as_kernel,
-        tree::{Body, Lower, Regular},
+        tree::{Inode, Lower},
     },
 };
-use linux_raw_sys::general::{MS_NOATIME, MS_RDONLY, S_IFREG};
+use linux_raw_sys::general::{MS_NOATIME, MS_NODEV, MS_NOEXEC, MS_NOSUID, MS_RDONLY, S_IFDIR, S_IFREG};
 use lockstep_device::service;
 use lockstep_platform::base::Layer;
 
-/// How many of them have been filled, by this boot or an earlier one.
-static FILLED: Global<Cell<usize>> = Global::new(Cell::new(0));
+/// The latest mount for each of the service's, by its place among them.
+static MOUNTED: Global<RefCell<BTreeMap<usize, Weak<Mount>>>> = Global::new(RefCell::new(BTreeMap::new()));
+
+/// The folder that the image has at a path.
+fn of_image(path: &str) -> Option<Rc<Inode>> {
+    let path = find_as_kernel(path.as_bytes()).ok()?.spell(&root());
+    let names = path.split(|byte| *byte == b'/').filter(|name| !name.is_empty());
+    let source = names.fold(Lower::root(Layer::Base), |lower, name| lower.join(name));
+    source.load(&root().inode().volume).filter(|found| found.is_directory())
+}
 
 /// Gives each volume's folder on a new disk what the image has where it is mounted.
 pub(super) fn format(mounts: &[service::Mount]) {
-    for (mount, folder) in mounts.iter().filter_map(|mount| Some((mount, mount.folder.as_ref()?))) {
+    let volumes = || mounts.iter().filter_map(|mount| Some((mount, mount.folder.as_ref()?)));
+    for (mount, folder) in volumes() {
         let (above, name) = folder.rsplit_once('/').expect("it is absolute");
-        let above = make_folders(above.as_bytes(), 0o755);
-        let covered = find_as_kernel(mount.path.as_bytes()).ok().filter(|_| mount.copies_image);
-        let original = covered.and_then(|covered| {
-            let path = covered.spell(&initial_namespace().root());
-            let names = path.split(|byte| *byte == b'/').filter(|name| !name.is_empty());
-            names.fold(Lower::root(Layer::Base), |lower, name| lower.join(name)).load(&above.inode().volume)
-        });
-        let is_filled = find_as_kernel(folder.as_bytes()).is_ok_and(|it| it.inode().is_empty_folder() == Ok(false));
-        if let Some(original) = original.filter(|original| original.is_directory() && !is_filled) {
-            above.inode().set_entry(&name.as_bytes().into(), Some(&original));
+        let is_empty = make_folders(folder.as_bytes(), 0o755).inode().is_empty_folder() == Ok(true);
+        if let Some(original) = (is_empty && mount.copies_image).then(|| of_image(&mount.path)).flatten() {
+            make_folders(above.as_bytes(), 0o755).inode().set_entry(&name.as_bytes().into(), Some(&original));
         }
-        let mounted = format!("{folder}/{}", mount.subpath);
-        if find_as_kernel(mounted.as_bytes()).is_err() {
-            make_folders(mounted.as_bytes(), 0o755);
-        }
+    }
+    for (mount, folder) in volumes().filter(|(mount, _)| mount.shared.is_none()) {
+        // It may be a file, which stays.
+        let _ = make(&root(), format!("{folder}/{}", mount.subpath).as_bytes(), S_IFDIR | 0o755, 0);
     }
 }
 
-/// It waits for the members that it shares volumes with.
-pub fn mount_volumes() -> core::result::Result<(), String> {
-    for (nth, wanted) in machine::boot().service.mounts.iter().enumerate() {
-        mount(wanted, nth >= FILLED.get()).map_err(|error| format!("cannot mount {}: {error:?}", wanted.path))?;
-        FILLED.update(|filled| filled.max(nth + 1));
+pub(super) fn offer_shared(mounts: &[service::Mount]) {
+    for (sharing, folder) in mounts.iter().filter_map(|mount| mount.shared.zip(mount.folder.as_ref())) {
+        vfs::shared::offer(sharing, find_as_kernel(folder.as_bytes()).ok().map(|found| found.inode().clone()));
     }
-    // What a boot writes is durable.
-    vfs::shared::take_unflushed();
+}
+
+fn mounted(nth: usize) -> Option<Rc<Mount>> {
+    MOUNTED.borrow().get(&nth)?.upgrade().filter(|mount| mount.root().is_within(&root()))
+}
+
+/// Mounts those that are not there. It waits for the members that it shares volumes with.
+pub fn mount_volumes() -> core::result::Result<(), String> {
+    for (nth, wanted) in machine::boot().service.mounts.iter().enumerate().filter(|(nth, _)| mounted(*nth).is_none()) {
+        let mount = mount(wanted).map_err(|error| format!("cannot mount {}: {error:?}", wanted.path))?;
+        MOUNTED.borrow_mut().insert(nth, Rc::downgrade(&mount));
+    }
     if machine::boot().service.read_only {
-        initial_namespace().root().mount.forbid_writes();
+        root().mount.forbid_writes();
     }
     Ok(())
+}
+
+/// Gives a container a new `/dev/shm`, and takes away each tmpfs with what is mounted in it, for [`mount_volumes`] to renew.
+pub fn empty_memory_mounts() {
+    let boot = machine::boot();
+    let in_memory = boot.service.mounts.iter().enumerate().filter(|(_, wanted)| wanted.folder.is_none());
+    in_memory.filter_map(|(nth, _)| mounted(nth)).for_each(|mount| mount.dissolve());
+    while let Some(old) =
+        find_as_kernel(b"/dev").ok().and_then(|devices| devices.child(b"shm").ok()?).map(Path::topmost)
+        && old.is_mount_root()
+    {
+        old.mount.dissolve();
+    }
+    mount_usual(&SHARED_MEMORY);
 }
 
 /// Faults and copies still find the files of a member that is off where its programs had them, unless it shares them.
@@ -60,30 +85,37 @@ pub fn show_own_volumes() {
     let boot = machine::boot();
     let own = boot.service.mounts.iter().filter(|wanted| wanted.folder.is_some() && wanted.shared.is_none());
     // A disk that has been wiped has none.
-    own.for_each(|wanted| _ = mount(wanted, false));
+    own.for_each(|wanted| _ = mount(wanted));
 }
 
-fn mount(wanted: &service::Mount, is_new: bool) -> Result<()> {
+fn mount(wanted: &service::Mount) -> Result<Rc<Mount>> {
     let bits = MS_NOATIME | if wanted.read_only { MS_RDONLY } else { 0 };
     let mount = match (&wanted.folder, wanted.shared) {
-        (None, _) => Mount::of(&TMPFS, b"tmpfs", bits, &wanted.options)?,
+        (None, _) => tmpfs(wanted, bits)?,
         (Some(folder), None) => {
             Mount::part(find_as_kernel(format!("{folder}/{}", wanted.subpath).as_bytes())?.dentry, bits)
         }
-        (Some(folder), Some(number)) => {
-            let original = is_new.then(|| find_as_kernel(folder.as_bytes())).transpose()?;
-            Mount::part(vfs::shared::open(number, original.as_ref().map(Path::inode), &wanted.subpath)?, bits)
-        }
+        (_, Some(sharing)) => Mount::part(vfs::shared::open(sharing.volume, &wanted.subpath)?, bits),
     };
-    let at = find_as_kernel(wanted.path.as_bytes()).or_else(|_| {
-        let (above, name) = wanted.path.rsplit_once('/').expect("it is absolute");
-        if mount.root.inode().is_directory() {
-            make_folders(wanted.path.as_bytes(), 0o755);
-        } else {
-            let above = make_folders(above.as_bytes(), 0o755);
-            place(&above, name.as_bytes(), S_IFREG | 0o644, Body::Regular(Regular::empty(&above.inode().volume)));
+    let mode = if mount.root.inode().is_directory() { S_IFDIR | 0o755 } else { S_IFREG | 0o644 };
+    initial_namespace().add(&mount, make(&root(), wanted.path.as_bytes(), mode, DANGLING_LINKS)?)?;
+    if find_as_kernel(b"/run").is_ok_and(|run| run.is(&mount.root())) {
+        run::show_own_folders();
+    }
+    Ok(mount)
+}
+
+fn tmpfs(wanted: &service::Mount, mut bits: u32) -> Result<Rc<Mount>> {
+    // As with runc, it has the mode of the folder that it covers, unless an option gives another.
+    let mut options =
+        Vec::from_iter(of_image(&wanted.path).map(|covered| format!("mode={:o}", covered.attributes().mode)));
+    for option in wanted.options.split(',') {
+        match option {
+            "noexec" => bits |= MS_NOEXEC,
+            "nosuid" => bits |= MS_NOSUID,
+            "nodev" => bits |= MS_NODEV,
+            _ => options.push(option.to_owned()),
         }
-        find_as_kernel(wanted.path.as_bytes())
-    })?;
-    initial_namespace().add(&mount, at)
+    }
+    Mount::of(&TMPFS, b"tmpfs", bits, &options.join(","))
 }

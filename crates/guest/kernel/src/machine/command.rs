@@ -21,6 +21,7 @@ static ATTENDANT: Global<RefCell<Option<Rc<Task>>>> = Global::new(RefCell::new(N
 
 pub(super) fn start() {
     let run = next_run();
+    service::prepare_start();
     service::once_mounted(move || {
         if is_running(run) {
             launch(run);

@@ -58,7 +58,7 @@ pub(super) fn send_log() {
 }
 
 fn send_from(map: &Rc<OpenFile>) {
-    let inode = vfs::location_of(map).inode().clone();
+    let inode = vfs::location_of(map).as_last_seen().inode().clone();
     let read = |offset, to: &mut [u8]| inode.regular().map(|file| file.read(offset, &mut Writer::kernel(to)));
     let mut logged = 0u64;
     read(0, logged.as_mut_bytes());

@@ -25,21 +25,40 @@ type Deferred = Vec<Box<dyn FnOnce()>>;
 static DEFERRED: Global<RefCell<Option<Deferred>>> = Global::new(RefCell::new(None));
 /// The first process of each test command that runs, by its id.
 static TESTS: Global<RefCell<BTreeMap<u32, u32>>> = Global::new(RefCell::new(BTreeMap::new()));
+/// Whether the command has been started in this boot.
+static HAS_STARTED: Global<Cell<bool>> = Global::new(Cell::new(false));
 /// Whether this boot's have been set.
 static HAS_SYSCTLS: Global<Cell<bool>> = Global::new(Cell::new(false));
 
 pub(super) fn power_on() {
-    let has_mounts = !power::boot().service.mounts.is_empty() || power::boot().service.read_only;
     HAS_SYSCTLS.set(false);
+    HAS_STARTED.set(false);
+    mount_volumes();
+    // What a boot writes is durable.
+    once_mounted(|| _ = vfs::shared::take_unflushed());
+    list_tests();
+}
+
+/// Docker keeps nothing in memory from one start of a container to the next.
+pub(super) fn prepare_start() {
+    if HAS_STARTED.replace(true) && power::boot().service.is_container && !is_mounting() {
+        fs::empty_memory_mounts();
+        mount_volumes();
+    }
+}
+
+fn mount_volumes() {
+    let boot = power::boot();
+    let has_mounts = !boot.service.mounts.is_empty() || boot.service.read_only;
     DEFERRED.replace(has_mounts.then(Vec::new));
+    let lasts = move || power::is_on() && Rc::ptr_eq(&boot, &power::boot());
     if has_mounts {
-        sched::spawn(TaskKind::Service, || match fs::mount_volumes() {
-            _ if !power::is_on() => {}
-            Ok(()) => DEFERRED.take().into_iter().flatten().for_each(|step| step()),
-            Err(why) => command::refuse(&why),
+        sched::spawn(TaskKind::Service, move || match lasts().then(fs::mount_volumes).filter(|_| lasts()) {
+            None => {}
+            Some(Ok(())) => DEFERRED.take().into_iter().flatten().for_each(|step| step()),
+            Some(Err(why)) => command::refuse(&why),
         });
     }
-    list_tests();
 }
 
 pub(super) fn is_mounting() -> bool {

@@ -427,7 +427,8 @@ impl AddressSpace {
     pub fn used_bytes(&self) -> usize {
         self.survey();
         let shared_bytes = self.census.used.borrow().iter().map(Range::len).sum::<usize>();
-        let is_in_memory = |open: &Rc<OpenFile>| vfs::location_of(open).dentry.volume().kind.storage == Storage::Memory;
+        let is_in_memory =
+            |open: &Rc<OpenFile>| vfs::location_of(open).as_last_seen().dentry.volume().kind.storage == Storage::Memory;
         let stored: Vec<_> = self.stored.borrow().iter().flat_map(|run| self.within(run)).collect();
         let in_files = stored.iter().filter(|part| part.file.as_ref().is_some_and(is_in_memory)).map(Region::bytes);
         self.census.listed_bytes() + shared_bytes + in_files.sum::<usize>()

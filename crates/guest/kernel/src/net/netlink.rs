@@ -107,7 +107,7 @@ fn resolve(reference: Reference) -> Result<NamespaceId> {
         Reference::Process(number) => {
             Ok(thread.process.find_thread(number).ok_or(Errno::ESRCH)?.namespaces().net.network.id)
         }
-        Reference::Descriptor(fd) => match &vfs::location_of(&thread.files().get(fd)?).inode().body {
+        Reference::Descriptor(fd) => match &vfs::location_of(&thread.files().get(fd)?).as_last_seen().inode().body {
             Body::Namespace(Namespace::Net(namespace)) => Ok(namespace.network.id),
             _ => Err(Errno::EINVAL),
         },

@@ -56,7 +56,7 @@ pub fn unshared(thread: &Thread, flags: u32, context: &Context, group: &Rc<Cgrou
 /// The namespaces that a descriptor names: its own, or those of a process that `flags` pick.
 fn targets(thread: &Thread, fd: i32, flags: u32) -> Result<Vec<Namespace>> {
     let open = thread.files().get(fd)?;
-    if let Body::Namespace(namespace) = &vfs::location_of(&open).inode().body {
+    if let Body::Namespace(namespace) = &vfs::location_of(&open).as_last_seen().inode().body {
         return [0, namespace.flag()].contains(&flags).then(|| vec![namespace.clone()]).ok_or(Errno::EINVAL);
     }
     let process = process::process_of_pidfd(&open).or(Err(Errno::EINVAL))?;

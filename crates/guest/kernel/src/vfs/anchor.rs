@@ -5,6 +5,7 @@ use super::{
     context::Context,
     inotify,
     locks::{self, Owner},
+    shared::{self, Guarded},
     tree::{Attributes, Body, Errors, Inode},
 };
 use crate::{
@@ -19,7 +20,7 @@ pub struct Anchor {
     /// Holds the locks.
     pub(super) inode: Rc<Inode>,
     /// `None` for a pipe, a socket or the like, whose inode was made up to hold its locks.
-    path: Option<Path>,
+    path: Option<Guarded>,
     /// Owns the description's locks.
     pub(super) id: u64,
     close_event: u32,
@@ -39,20 +40,25 @@ impl Anchor {
         }
         let had_name = !path.dentry.is_removed();
         let (id, heard_disk_errors) = (new_inode_number(), Errors::of_disk().past().into());
-        let anchor = Self { had_name, inode, path: Some(path), id, close_event, heard_disk_errors };
+        let anchor = Self { had_name, inode, path: Some(Guarded::new(path)), id, close_event, heard_disk_errors };
         anchor.count_writer(1);
         open.anchor.get_or_init(|| anchor);
         open
     }
 
+    fn place(&self) -> Option<&Path> {
+        self.path.as_ref().map(Guarded::as_last_seen)
+    }
+
     /// A file that is open for writing keeps its mount from becoming read-only, and cannot be run.
     fn count_writer(&self, change: i32) {
         let writes = |path: &&Path| self.close_event == IN_CLOSE_WRITE && path.inode().kind() == S_IFREG;
-        for path in self.path.iter().filter(writes) {
+        if let Some(path) = self.place().filter(writes) {
             let of_file = path.inode().regular().filter(|_| self.had_name).map(|file| &file.writers);
             for writers in [&path.mount.writers, &path.mount.volume().writers].into_iter().chain(of_file) {
                 writers.update(|count| count.wrapping_add_signed(change));
             }
+            shared::note_uses(path.inode());
         }
     }
 
@@ -74,12 +80,9 @@ impl Anchor {
 impl Drop for Anchor {
     fn drop(&mut self) {
         self.count_writer(-1);
-        if self.close_event == IN_CLOSE_WRITE {
-            super::shared::note_closed(&self.inode);
-        }
         locks::release(&self.inode, Owner::Description(self.id));
         self.inode.extras_if_any().inspect(|extras| extras.leases.note_close());
-        self.path.iter().for_each(|path| inotify::event(&path.dentry, self.close_event));
+        self.place().inspect(|path| inotify::event(&path.dentry, self.close_event));
     }
 }
 
@@ -88,8 +91,9 @@ pub struct Running(Rc<Inode>);
 
 impl Running {
     pub fn new(program: &Rc<OpenFile>) -> Self {
-        let inode = inode_of(program);
+        let inode = location_of(program).as_last_seen().inode().clone();
         inode.regular().inspect(|file| file.runners.update(|count| count + 1));
+        shared::note_uses(&inode);
         Self(inode)
     }
 }
@@ -97,6 +101,7 @@ impl Running {
 impl Drop for Running {
     fn drop(&mut self) {
         self.0.regular().inspect(|file| file.runners.update(|count| count - 1));
+        shared::note_uses(&self.0);
     }
 }
 
@@ -107,22 +112,20 @@ pub fn descriptor_closed(open: &OpenFile, table: &FdTable) {
     }
 }
 
-/// The inode that a file was opened from, or a stand-in if there is none.
-pub fn inode_of(open: &Rc<OpenFile>) -> Rc<Inode> {
-    match open.anchor.get().and_then(|anchor| anchor.path.as_ref()) {
-        Some(path) => path.inode().clone(),
-        None => {
-            let stat = open.file.stat().unwrap_or_default();
-            let attributes =
-                Attributes { uid: super::access::Credentials::effective().uid, ..Attributes::new(stat.mode, 0) };
-            Inode::numbered(stat.inode, Volume::anonymous(), attributes, Body::Foreign(open.clone()))
-        }
-    }
+/// The inode of [`location_of`], up to date.
+pub fn inode_of(open: &Rc<OpenFile>) -> Result<Rc<Inode>> {
+    Ok(location_of(open).current()?.inode().clone())
 }
 
 /// The place that a file was opened at, or a stand-in if there is none.
-pub fn location_of(open: &Rc<OpenFile>) -> Path {
-    open.anchor.get().and_then(|anchor| anchor.path.clone()).unwrap_or_else(|| Path::outside(inode_of(open)))
+pub fn location_of(open: &Rc<OpenFile>) -> Guarded {
+    open.anchor.get().and_then(|anchor| anchor.path.clone()).unwrap_or_else(|| {
+        let stat = open.file.stat().unwrap_or_default();
+        let attributes =
+            Attributes { uid: super::access::Credentials::effective().uid, ..Attributes::new(stat.mode, 0) };
+        let inode = Inode::numbered(stat.inode, Volume::anonymous(), attributes, Body::Foreign(open.clone()));
+        Guarded::new(Path::outside(inode))
+    })
 }
 
 /// What `/proc` shows to the calling thread for a link to this place.
@@ -138,10 +141,10 @@ pub(super) fn describe(path: &Path) -> Vec<u8> {
 
 /// The path of an open file, as the calling thread sees it.
 pub fn path_of(open: &Rc<OpenFile>) -> Vec<u8> {
-    describe(&location_of(open))
+    describe(location_of(open).as_last_seen())
 }
 
 /// Whether a file was opened through a mount that has this flag.
 pub fn is_mounted_with(open: &OpenFile, flag: Flags) -> bool {
-    open.anchor.get().and_then(|anchor| anchor.path.as_ref()).is_some_and(|path| path.mount.has(flag))
+    open.anchor.get().and_then(Anchor::place).is_some_and(|path| path.mount.has(flag))
 }

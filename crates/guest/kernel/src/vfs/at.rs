@@ -4,6 +4,7 @@ use super::{
     Path,
     anchor::location_of,
     context::Context,
+    shared::Guarded,
     walk::{Last, Walk},
 };
 use crate::prelude::*;
@@ -12,10 +13,11 @@ use linux_raw_sys::general::{AT_EMPTY_PATH, AT_FDCWD, AT_SYMLINK_NOFOLLOW};
 
 /// The place of a descriptor, even an `O_PATH` one, or the working folder for `AT_FDCWD`.
 pub fn anchor(fd: i32) -> Result<Path> {
-    match fd {
-        AT_FDCWD => Ok(Context::current().working()),
-        _ => Ok(location_of(&process::current().files().descriptor(fd)?.open)),
-    }
+    let kept = match fd {
+        AT_FDCWD => Guarded::new(Context::current().working()),
+        _ => location_of(&process::current().files().descriptor(fd)?.open),
+    };
+    kept.into_current()
 }
 
 /// Where a path starts. The descriptor is not looked at unless the path is relative.
@@ -52,5 +54,5 @@ pub fn last(fd: i32, path: &[u8]) -> Result<(Walk, Last)> {
 
 /// The place of a descriptor that is really open, which one with `O_PATH` is not.
 pub fn opened(thread: &Thread, fd: i32) -> Result<Path> {
-    Ok(location_of(&thread.files().get(fd)?))
+    location_of(&thread.files().get(fd)?).into_current()
 }

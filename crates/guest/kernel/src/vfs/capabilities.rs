@@ -32,7 +32,7 @@ impl FileCapabilities {
 
     /// Those of a program that is about to run.
     pub fn of(program: &Rc<OpenFile>) -> Option<Self> {
-        let inode = Some(anchor::inode_of(program)).filter(|_| !anchor::is_mounted_with(program, Flags::NO_SET_ID))?;
+        let inode = anchor::inode_of(program).ok().filter(|_| !anchor::is_mounted_with(program, Flags::NO_SET_ID))?;
         Self::parse(inode.extras_if_any()?.xattrs.borrow().get(XATTR)?).ok()?
     }
 }

@@ -7,7 +7,7 @@ use super::{
     generated::{Changes, Text},
     inotify,
     listing::Listing,
-    shared,
+    shared::{self, Guarded},
     tree::{
         Body, Inode, Listed, Regular, SECTOR_BYTES,
         durability::{self, Metadata},
@@ -28,7 +28,7 @@ use core::ops::Range;
 use linux_raw_sys::{general::*, ioctl::FIONREAD};
 
 pub struct Handle {
-    path: Path,
+    path: Guarded,
     /// In bytes, or for a folder as a [`Listing`] gives it.
     position: Cell<u64>,
     /// A generated file's text, as it was when reading began.
@@ -77,13 +77,14 @@ impl Handle {
         path.dentry.count_open(1);
         let (position, text, seen_changes, listing) = Default::default();
         let heard_errors = Cell::new(path.inode().regular().map_or(0, |file| file.errors.past()));
-        let handle = Self { heard_errors, path, position, text, seen_changes, listing };
+        let handle = Self { heard_errors, path: Guarded::new(path), position, text, seen_changes, listing };
         handle.note_changes_seen();
         Rc::new(handle)
     }
 
+    /// Each call that looks at more than its kind begins with [`Guarded::current`].
     fn inode(&self) -> &Rc<Inode> {
-        self.path.inode()
+        self.path.as_last_seen().inode()
     }
 
     /// Waits for the disk, after which a range of the file outlasts a power loss.
@@ -107,9 +108,6 @@ impl Handle {
 
     /// Waits for what a read needs from the disk. The kernel's own reads do not, since their callers may not block.
     fn await_pages(&self, file: &Regular, open: &OpenFile, start: u64, to: &Writer) -> Result<()> {
-        if to.is_user() {
-            shared::sync(self.inode())?;
-        }
         let range = start..start.saturating_add(to.remaining() as u64).min(file.size());
         if !range.is_empty() && to.is_user() && self.inode().volume.is_shared() {
             machine::note_shared_use(lockstep_device::DiskRequest::Read);
@@ -142,17 +140,17 @@ impl Handle {
     /// Offers entries, each with the position after it, until `take` declines one.
     pub fn list(&self, take: impl FnMut(&Listed, u64) -> Result<bool>) -> Result<()> {
         self.inode().directory()?;
-        shared::sync(self.inode())?;
-        if self.path.dentry.is_nameless() {
+        let path = self.path.current()?;
+        if path.dentry.is_nameless() {
             return Err(Errno::ENOENT);
         }
         let begun = self.listing.take().filter(|_| self.position.get() != 0);
-        let mut listing = begun.map_or_else(|| Listing::new(&self.path.dentry).map(Box::new), Ok)?;
-        let offered = listing.offer(&self.path.dentry, &self.position, take);
+        let mut listing = begun.map_or_else(|| Listing::new(&path.dentry).map(Box::new), Ok)?;
+        let offered = listing.offer(&path.dentry, &self.position, take);
         self.listing.set(Some(listing));
         offered?;
-        self.path.note_accessed();
-        inotify::event(&self.path.dentry, IN_ACCESS);
+        path.note_accessed();
+        inotify::event(&path.dentry, IN_ACCESS);
         Ok(())
     }
 
@@ -174,7 +172,7 @@ impl Handle {
         if may_wait {
             durability::await_room(from.remaining())?;
         }
-        shared::sync(self.inode())?;
+        let path = self.path.current()?;
         let start = if open.has_flag(O_APPEND) { file.size() } else { offset.unwrap_or(self.position.get()) };
         let room = size_limit(start.saturating_add(1))? - start;
         let is_direct = self.is_direct(open, start, |bytes| from.is_aligned(bytes))?;
@@ -185,9 +183,9 @@ impl Handle {
         if self.inode().volume.is_shared() {
             shared::note_write(self.inode());
         }
-        note_modified(&self.path);
+        note_modified(path);
         super::follow::note_written(self.inode(), start..start + written as u64);
-        lockstep::overhear(&self.path.dentry, start..start + written as u64)?;
+        lockstep::overhear(&path.dentry, start..start + written as u64)?;
         if open.has_flag(O_DSYNC) {
             let metadata = if open.has_flag(__O_SYNC) { Metadata::All } else { Metadata::Needed };
             self.flush(&(start..start + written as u64), metadata)?;
@@ -203,19 +201,20 @@ impl Handle {
 
 impl Drop for Handle {
     fn drop(&mut self) {
-        self.path.dentry.count_open(-1);
+        self.path.as_last_seen().dentry.count_open(-1);
         self.inode().regular().inspect(|file| file.note_closed(self.inode()));
     }
 }
 
 impl File for Handle {
     fn read(&self, open: &OpenFile, offset: Option<u64>, to: &mut Writer) -> Result {
-        if let Some(file) = self.inode().regular() {
+        let path = self.path.current()?;
+        if let Some(file) = path.inode().regular() {
             self.await_pages(file, open, offset.unwrap_or(self.position.get()), to)?;
         }
         // Another reader may have moved the position meanwhile.
         let start = offset.unwrap_or(self.position.get());
-        let read = match &self.inode().body {
+        let read = match &path.inode().body {
             Body::Regular(file) => file.read(start, to)?,
             Body::Text(text) => self.read_text(text, start, to)?,
             &Body::Device(device) => return dev::read(device, to),
@@ -226,10 +225,10 @@ impl File for Handle {
             self.position.set(start + read as u64);
         }
         if !open.has_flag(O_NOATIME) {
-            self.path.note_accessed();
+            path.note_accessed();
         }
         if read > 0 {
-            inotify::event(&self.path.dentry, IN_ACCESS);
+            inotify::event(&path.dentry, IN_ACCESS);
         }
         Ok(read)
     }
@@ -253,14 +252,12 @@ impl File for Handle {
     fn seek(&self, offset: i64, whence: u32) -> Result<u64> {
         let from =
             |origin: u64| (origin as i64).checked_add(offset).and_then(|to| to.try_into().ok()).ok_or(Errno::EINVAL);
-        if whence > SEEK_CUR {
-            shared::sync(self.inode())?;
-        }
-        let position = match (whence, &self.inode().body) {
+        let inode = if whence > SEEK_CUR { self.path.current()?.inode() } else { self.inode() };
+        let position = match (whence, &inode.body) {
             (..=SEEK_MAX, Body::Device(_)) => 0,
             (SEEK_SET, _) => from(0)?,
             (SEEK_CUR, _) => from(self.position.get())?,
-            (SEEK_END, _) => from(self.inode().regular().map_or(0, Regular::size))?,
+            (SEEK_END, _) => from(inode.regular().map_or(0, Regular::size))?,
             (SEEK_DATA | SEEK_HOLE, Body::Regular(file)) if offset as u64 >= file.size() => return Err(Errno::ENXIO),
             (SEEK_DATA, Body::Regular(file)) => file.next_data(offset as u64).ok_or(Errno::ENXIO)?.start,
             (SEEK_HOLE, Body::Regular(file)) => {
@@ -289,11 +286,11 @@ impl File for Handle {
     }
 
     fn stat(&self) -> Result<Stat> {
-        self.path.stat()
+        self.path.current()?.stat()
     }
 
     fn name(&self) -> Vec<u8> {
-        anchor::describe(&self.path)
+        anchor::describe(self.path.as_last_seen())
     }
 
     fn ioctl(&self, _: &OpenFile, request: u32, argument: Addr) -> Result {
@@ -303,13 +300,14 @@ impl File for Handle {
             Body::Namespace(namespace) => return namespace.control(request, argument),
             _ => {}
         }
-        let file = self.inode().regular().filter(|_| request == FIONREAD).ok_or(Errno::ENOTTY)?;
+        let path = (request == FIONREAD).then(|| self.path.current()).ok_or(Errno::ENOTTY)??;
+        let file = path.inode().regular().ok_or(Errno::ENOTTY)?;
         argument.cast().write(&(file.size().wrapping_sub(self.position.get()) as i32))?;
         Ok(0)
     }
 
     fn backing(&self, shared_write: bool) -> Result<(Backing, bool)> {
-        match &self.inode().body {
+        match &self.path.current()?.inode().body {
             Body::Regular(_) if shared_write && self.inode().volume.is_shared() => {
                 Err(machine::unsupported("a writable shared mapping of a file on a shared volume", Errno::ENODEV))
             }

@@ -249,6 +249,7 @@ fn with_kind(entry: &Dentry, mask: u32) -> u32 {
 
 /// Something happened to a file, of which the watchers of the folder that it was reached through hear too.
 pub fn event(entry: &Dentry, mask: u32) {
+    super::shared::note_event(entry, mask);
     let mask = with_kind(entry, mask);
     if let Some((folder, name)) = entry.place() {
         deliver(folder.own_inode(), mask, 0, Some(&name), entry.is_removed());

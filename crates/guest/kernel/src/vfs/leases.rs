@@ -107,6 +107,10 @@ pub fn lease_command(open: &OpenFile, fd: i32, command: u32, argument: u32) -> R
             let before: u32 = notices.extract_if(.., |(other, _)| is_own(other)).map(|(_, mask)| mask).sum();
             notices.extend((argument & !DN_MULTISHOT != 0).then(|| (Rc::downgrade(holder), before | argument)));
         }
+        // Another member's `open` would not break it.
+        _ if inode.volume.is_shared() => {
+            return Err(crate::machine::unsupported("F_SETLEASE on a shared volume", Errno::EINVAL));
+        }
         _ => {
             let (file, who) = (inode.regular().ok_or(Errno::EINVAL)?, Credentials::effective());
             if who.uid != inode.attributes().uid && !who.can(CAP_LEASE) {

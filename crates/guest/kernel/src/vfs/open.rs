@@ -10,6 +10,7 @@ use super::{
     layers,
     leases::break_leases,
     names,
+    shared::Uses,
     tree::{Body, Inode, Regular},
     walk::Walk,
 };
@@ -139,7 +140,9 @@ fn check(walk: &Walk, found: &Path, flags: u32) -> Result<()> {
         let access = [(reads, DeviceAccess::READ), (writes, DeviceAccess::WRITE)].into_iter().filter(|it| it.0 != 0);
         cgroup::require_device(inode.kind(), device, access.map(|(_, access)| access).collect())?;
     }
-    inode.regular().filter(|_| writes != 0).map_or(Ok(()), Regular::refuse_if_running)?;
+    if writes != 0 && Uses::of(inode).is_run {
+        return Err(Errno::ETXTBSY);
+    }
     if flags & O_NOATIME != 0 { walk.who.require_owner(inode) } else { Ok(()) }
 }
 
@@ -181,7 +184,7 @@ pub fn open_executable(folder_fd: i32, path: &[u8], at_flags: u32) -> Result<Rc<
         Body::Symlink(_) | Body::Portal(_) => return Err(Errno::ELOOP),
         _ => return Err(Errno::EACCES),
     }
-    if found.inode().regular().is_some_and(|file| file.writers.get() > 0) {
+    if Uses::of(found.inode()).is_written {
         return Err(Errno::ETXTBSY);
     }
     open_path(found, O_RDONLY)

@@ -6,6 +6,7 @@ use super::{
     context::Context,
     missing::not_found,
     mount::Flags,
+    shared::Guarded,
     tree::{Body, Name},
 };
 use crate::{fs::lockstep::SdkPath, prelude::*};
@@ -156,7 +157,7 @@ impl Walk {
             }
             Body::Portal(_) if self.limits & RESOLVE_NO_MAGICLINKS != 0 => Err(Errno::ELOOP),
             Body::Portal(_) if self.limits & (RESOLVE_BENEATH | RESOLVE_IN_ROOT) != 0 => Err(Errno::EXDEV),
-            Body::Portal(target) => self.count_link(&found).map(|()| target.clone()),
+            Body::Portal(target) => self.count_link(&found).and_then(|()| Guarded::new(target.clone()).into_current()),
             _ => Ok(found),
         }
     }

@@ -70,7 +70,11 @@ fn heading(space: &AddressSpace, region: &Region) -> Vec<u8> {
     let sharing = if region.shared { 's' } else { 'p' };
     let rights = String::from_iter([letter(PROT_READ, 'r'), letter(PROT_WRITE, 'w'), letter(PROT_EXEC, 'x'), sharing]);
     let (offset, stat, name) = match &region.file {
-        Some(file) => (region.offset, location_of(file).stat().unwrap_or_default(), path_of(file)),
+        Some(file) => (
+            region.offset,
+            location_of(file).as_last_seen().dentry.own_inode().stat().unwrap_or_default(),
+            path_of(file),
+        ),
         None if region.end == STACK_TOP => (0, Default::default(), b"[stack]".into()),
         None if region.start < heap.end && heap.start < region.end => (0, Default::default(), b"[heap]".into()),
         None => Default::default(),

@@ -50,8 +50,8 @@ struct Kernel;
 /// The programs of images log to these, as they would to a container's output.
 const KERNELS_DESCRIPTORS: Table = Table(&[
     ("0", Node::Link("/dev/null")),
-    ("1", Node::Entry(|| portal(location_of(&machine::open_console(Stream::Stdout))))),
-    ("2", Node::Entry(|| portal(location_of(&machine::open_console(Stream::Stderr))))),
+    ("1", Node::Entry(|| portal_to(&machine::open_console(Stream::Stdout)))),
+    ("2", Node::Entry(|| portal_to(&machine::open_console(Stream::Stderr)))),
 ]);
 
 const KERNELS_THREADS: Table = Table(&[("1", Node::Folder(process_files::INIT.0))]);
@@ -130,9 +130,13 @@ impl Generator for Kernel {
     }
 }
 
+fn portal_to(open: &Rc<OpenFile>) -> (u32, Body) {
+    portal(location_of(open).as_last_seen().clone())
+}
+
 /// The process whose folder is open.
 pub fn process_of_folder(open: &Rc<OpenFile>) -> Result<Rc<Process>> {
-    let place = location_of(open);
+    let place = location_of(open).as_last_seen().clone();
     if place.inode().generator::<Kernel>().is_some() {
         return Err(Errno::EPERM);
     }
@@ -190,7 +194,7 @@ impl Generator for Subject {
             b"attr" => folder(process_settings::LABELS),
             b"cwd" => portal(self.living()?.fs().working()),
             b"root" => portal(self.living()?.fs().root()),
-            b"exe" => portal(location_of(&thread.process.program()?.file)),
+            b"exe" => portal_to(&thread.process.program()?.file),
             b"fd" => folder(Descriptors(self.clone(), false)),
             b"fdinfo" => folder(Descriptors(self.clone(), true)),
             b"mountinfo" => self.living().map(|it| it.namespaces().mount.info_file(it.fs().root()))?.entry(),
@@ -271,11 +275,11 @@ impl Generator for Descriptors {
     fn make(&self, name: &[u8]) -> Option<(u32, Body)> {
         let descriptor = self.0.files()?.descriptor(number_in(name)?).ok()?;
         if !self.1 {
-            return Some(portal(location_of(&descriptor.open)));
+            return Some(portal_to(&descriptor.open));
         }
         let position = descriptor.open.file.seek(0, SEEK_CUR).unwrap_or(0);
         let flags = descriptor.open.flags.get() | if descriptor.close_on_exec { O_CLOEXEC } else { 0 };
-        let mount = location_of(&descriptor.open).mount.id;
+        let mount = location_of(&descriptor.open).as_last_seen().mount.id;
         let details = descriptor.open.file.details();
         Some(text(move || Ok(format!("pos:\t{position}\nflags:\t0{flags:o}\nmnt_id:\t{mount}\n{details}").into())))
     }

@@ -10,6 +10,7 @@ use crate::{
         anchor::{inode_of, location_of},
         at,
         handle::{Handle, note_modified, size_limit},
+        shared::Uses,
         tree::{
             Body, Errors, Inode, Regular,
             durability::{self, Metadata, WHOLE_FILE},
@@ -44,7 +45,6 @@ fn resize(target: &Path, size: u64) -> Result<()> {
         return Ok(());
     }
     let file = inode.regular().ok_or(Errno::EINVAL)?;
-    crate::vfs::shared::sync(inode)?;
     if size > file.size() {
         size_limit(size)?;
     }
@@ -59,7 +59,10 @@ fn truncate(_: &Thread, path: Addr, size: i64) -> Result<()> {
     if inode.is_directory() {
         return Err(Errno::EISDIR);
     }
-    inode.regular().ok_or(Errno::EINVAL)?.refuse_if_running()?;
+    inode.regular().ok_or(Errno::EINVAL)?;
+    if Uses::of(inode).is_run {
+        return Err(Errno::ETXTBSY);
+    }
     Credentials::effective().require(inode, WRITE)?;
     crate::vfs::leases::break_leases(target.dentry.own_inode(), true, true)?;
     target.inode_to_change()?;
@@ -68,7 +71,7 @@ fn truncate(_: &Thread, path: Addr, size: i64) -> Result<()> {
 
 fn ftruncate(thread: &Thread, fd: i32, size: i64) -> Result<()> {
     let (size, open) = (position(size)?, thread.files().get(fd)?);
-    if open.is_writable() { resize(&location_of(&open), size) } else { Err(Errno::EINVAL) }
+    if open.is_writable() { resize(location_of(&open).current()?, size) } else { Err(Errno::EINVAL) }
 }
 
 fn fallocate(thread: &Thread, fd: i32, mode: u32, offset: i64, len: i64) -> Result<()> {
@@ -84,20 +87,20 @@ fn fallocate(thread: &Thread, fd: i32, mode: u32, offset: i64, len: i64) -> Resu
     if !open.is_writable() {
         return Err(Errno::EBADF);
     }
-    let inode = inode_of(&open);
+    let target = location_of(&open).into_current()?;
+    let inode = target.inode();
     let file = inode.regular().ok_or(if inode.kind() == S_IFIFO { Errno::ESPIPE } else { Errno::ENODEV })?;
-    crate::vfs::shared::sync(&inode)?;
     if !keep_size && range.end > file.size() {
         size_limit(range.end)?;
     }
-    change(file, &inode, range, keep_size)?;
-    note_modified(&location_of(&open));
+    change(file, inode, range, keep_size)?;
+    note_modified(&target);
     Ok(())
 }
 
 fn fsync(thread: &Thread, fd: i32, metadata: Metadata) -> Result<()> {
     let open = thread.files().get(fd)?;
-    let handle = open.downcast::<Handle>().filter(|_| match &inode_of(&open).body {
+    let handle = open.downcast::<Handle>().filter(|_| match &location_of(&open).as_last_seen().inode().body {
         // To a program, the file of assertions is a log of its own.
         Body::Text(text) => text.is_terminal,
         body => matches!(body, Body::Regular(_) | Body::Directory(_)),
@@ -112,7 +115,8 @@ pub fn sync_mapped(open: &OpenFile, range: Range<u64>) -> Result<()> {
 
 /// Serves a shared mapping's first store to a page, and gives the pages that may now be stored to.
 pub fn admit_stores(open: &Rc<OpenFile>, page: u64) -> Result<Range<u64>> {
-    let inode = inode_of(open);
+    // No such mapping is of a shared volume.
+    let inode = location_of(open).as_last_seen().inode().clone();
     let pages = inode.regular().ok_or(Errno::EFAULT)?.admit_stores(&inode, page)?;
     inode.touch();
     Ok(pages)
@@ -120,7 +124,7 @@ pub fn admit_stores(open: &Rc<OpenFile>, page: u64) -> Result<Range<u64>> {
 
 /// Gives nothing unless the file is on the disk.
 fn with_cached<T>(open: &Rc<OpenFile>, work: impl FnOnce(&crate::vfs::tree::Regular) -> T) -> Option<T> {
-    let inode = inode_of(open);
+    let inode = location_of(open).as_last_seen().inode().clone();
     inode.regular().filter(|_| inode.volume.is_disk()).map(work)
 }
 
@@ -140,9 +144,9 @@ pub fn read_mapped_ahead(open: &Rc<OpenFile>, pages: &Range<u64>) {
 
 /// Makes a hole for `MADV_REMOVE`.
 pub fn punch_mapped(open: &Rc<OpenFile>, range: Range<u64>) -> Result<()> {
-    let inode = inode_of(open);
+    let inode = inode_of(open)?;
     inode.regular().ok_or(Errno::EINVAL)?.punch_hole(&inode, range)?;
-    note_modified(&location_of(open));
+    note_modified(location_of(open).current()?);
     Ok(())
 }
 
@@ -164,7 +168,7 @@ fn syncfs(thread: &Thread, fd: i32) -> Result<()> {
 
 /// As on Linux, this promises nothing about a power loss.
 fn sync_file_range(thread: &Thread, fd: i32, offset: i64, len: i64, flags: u32) -> Result<()> {
-    let inode = inode_of(&thread.files().get(fd)?);
+    let inode = inode_of(&thread.files().get(fd)?)?;
     if offset < 0 || len < 0 || offset.checked_add(len).is_none() || flags & !SYNC_RANGE_FLAGS != 0 {
         return Err(Errno::EINVAL);
     }
@@ -182,7 +186,7 @@ fn sync_file_range(thread: &Thread, fd: i32, offset: i64, len: i64, flags: u32) 
 
 /// Only the advice that a program could tell from none is taken.
 fn fadvise(thread: &Thread, fd: i32, offset: i64, len: i64, advice: u32) -> Result<()> {
-    let inode = inode_of(&thread.files().get(fd)?);
+    let inode = inode_of(&thread.files().get(fd)?)?;
     match inode.regular() {
         _ if inode.kind() == S_IFIFO => Err(Errno::ESPIPE),
         _ if len < 0 || advice > POSIX_FADV_NOREUSE => Err(Errno::EINVAL),
@@ -202,12 +206,12 @@ fn advised(offset: i64, len: i64) -> Range<u64> {
 
 fn readahead(thread: &Thread, fd: i32, offset: i64, len: i64) -> Result<()> {
     let open = Some(thread.files().get(fd)?).filter(|open| open.is_readable()).ok_or(Errno::EBADF)?;
-    inode_of(&open).regular().map(|file| file.read_ahead(&advised(offset, len))).ok_or(Errno::EINVAL)
+    inode_of(&open)?.regular().map(|file| file.read_ahead(&advised(offset, len))).ok_or(Errno::EINVAL)
 }
 
 /// `F_GET_SEALS` and `F_ADD_SEALS`.
 pub fn seal_command(open: &Rc<OpenFile>, command: u32, seals: u32) -> Result {
-    let inode = inode_of(open);
+    let inode = inode_of(open)?;
     let file = inode.regular().filter(|_| !inode.volume.is_disk()).ok_or(Errno::EINVAL)?;
     let held = &file.seals;
     match command {

@@ -153,7 +153,8 @@ fn chdir(_: &Thread, path: Addr) -> Result<()> {
 }
 
 fn fchdir(thread: &Thread, fd: i32) -> Result<()> {
-    Context::current().set_working(enterable(anchor::location_of(&thread.files().descriptor(fd)?.open))?);
+    Context::current()
+        .set_working(enterable(anchor::location_of(&thread.files().descriptor(fd)?.open).into_current()?)?);
     Ok(())
 }
 

@@ -29,7 +29,7 @@ pub const CALLS: &[Call] = calls![
     __NR_readlink => |thread: &Thread, path, to, len| readlinkat(thread, AT_FDCWD, path, to, len),
     __NR_readlinkat => readlinkat,
     __NR_statfs => |_: &Thread, path, to| write_volume(&at::lookup(AT_FDCWD, path, 0, 0)?, to),
-    __NR_fstatfs => |thread: &Thread, fd, to| write_volume(&location_of(&thread.files().descriptor(fd)?.open), to),
+    __NR_fstatfs => |thread: &Thread, fd, to| write_volume(location_of(&thread.files().descriptor(fd)?.open).current()?, to),
     __NR_ustat => ustat,
     __NR_sysfs => sysfs,
     __NR_name_to_handle_at => name_to_handle_at,
@@ -100,7 +100,7 @@ fn subject(fd: i32, path: Addr, flags: u32) -> Result<Path> {
 }
 
 fn fstat(thread: &Thread, fd: i32, to: Ptr<Narrow>) -> Result<()> {
-    write_narrow(location_of(&thread.files().descriptor(fd)?.open).stat()?, to)
+    write_narrow(location_of(&thread.files().descriptor(fd)?.open).current()?.stat()?, to)
 }
 
 fn newfstatat(_: &Thread, fd: i32, path: Addr, to: Ptr<Narrow>, flags: u32) -> Result<()> {

@@ -186,7 +186,7 @@ impl Mount {
     }
 
     /// Unmounts it and all under it. Each lives on alone while a path leads into it.
-    fn dissolve(self: &Rc<Self>) {
+    pub fn dissolve(self: &Rc<Self>) {
         for mount in self.subtree() {
             mount.lift();
             mount.set_propagation(Propagation::Private);

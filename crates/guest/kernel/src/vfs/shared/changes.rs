@@ -5,12 +5,13 @@ use crate::{
     machine,
     prelude::*,
     vfs::{
-        Last, Volume,
-        locks::{self, HeldLock},
+        Dentry, Last, Volume,
+        locks::{self, Claim},
         tree::{Attributes, Body, Directory, Inode, Regular},
     },
 };
 use core::ops::Range;
+use linux_raw_sys::general::{IN_ATTRIB, IN_CLOSE_WRITE, IN_MODIFY};
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
@@ -36,10 +37,11 @@ pub(super) enum Change<'a> {
         size: u64,
         xattrs: BTreeMap<Vec<u8>, Vec<u8>>,
     },
-    /// A writer has closed it, which watchers wait for.
-    Closed(Id),
-    /// All that the sender has on it.
-    Locks(Id, Vec<HeldLock>),
+    /// What watchers are to hear of, and the name by which the inode was reached.
+    Event(Id, Option<Entry>, u32),
+    /// All that the sender has on it, or waits for.
+    Locks(Id, Vec<Claim>),
+    Uses(Id, super::Uses),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -81,7 +83,9 @@ pub(super) struct Unsent {
     in_order: Vec<Change<'static>>,
     /// Those whose status has changed, with what was written to them. Another member may have one open that has no name left.
     inodes: BTreeMap<Id, (Rc<Inode>, RangeSet<u64>)>,
-    closed: alloc::collections::BTreeSet<Id>,
+    /// Each inode's last event since a name changed. Watchers need not hear of it twice.
+    last_events: BTreeMap<Id, (Option<Entry>, u32)>,
+    pub(super) used: alloc::collections::BTreeSet<Id>,
 }
 
 impl Replica {
@@ -97,6 +101,7 @@ impl Replica {
     #[cold]
     fn note_names(&self, names: &[(&Last, Option<&Rc<Inode>>)]) -> Option<()> {
         let entry = |last: &Last| Some((self.note(last.folder.inode(), 0..0)?, last.name.to_vec()));
+        let mut locks = None;
         let change = match *names {
             [(from, swapped), (to, _)] => {
                 Change::Move { from: entry(from)?, to: entry(to)?, exchange: swapped.is_some() }
@@ -106,20 +111,22 @@ impl Replica {
                 let id = known.unwrap_or((machine::boot().index, inode.number));
                 if known.is_none() {
                     self.known.borrow_mut().add(id, inode);
-                    // It may have been written before it had a name.
+                    // It may have been written, locked or run before it had a name.
+                    locks = Some(locks::own(inode)).filter(|own| !own.is_empty()).map(|own| Change::Locks(id, own));
+                    self.unsent.borrow_mut().used.insert(id);
                     self.note(inode, 0..inode.regular().map_or(0, Regular::size));
                 }
                 Change::Add(entry, id, known.is_none().then(|| (inode.attributes().mode, Shape::of(inode))))
             }
             _ => Change::Remove(entry(names[0].0)?),
         };
-        self.unsent.borrow_mut().in_order.push(change);
+        self.unsent.borrow_mut().in_order.extend([change].into_iter().chain(locks));
         super::unflushed::note_name();
         Some(())
     }
 
     pub(super) fn send_changes(&self) {
-        let (Unsent { in_order, inodes, closed }, send) =
+        let (Unsent { in_order, inodes, used, .. }, send) =
             (self.unsent.take(), |change: Change| self.send(&Message::Change(change)));
         in_order.into_iter().for_each(send);
         for (id, (inode, written)) in inodes {
@@ -130,7 +137,7 @@ impl Replica {
             let (attributes, size) = (inode.attributes(), inode.regular().map_or(0, Regular::size));
             send(Change::Status { id, attributes, size, xattrs });
         }
-        closed.into_iter().map(Change::Closed).for_each(send);
+        used.into_iter().for_each(|id| self.send_uses(id));
     }
 }
 
@@ -158,18 +165,25 @@ pub fn note_names(names: &[(&Last, Option<&Rc<Inode>>)]) {
     Replica::of(names[0].0.folder.inode()).and_then(|replica| replica.note_names(names));
 }
 
-pub fn note_closed(inode: &Inode) {
-    if let Some(replica) = Replica::of(inode) {
-        replica.unsent.borrow_mut().closed.extend(replica.id(inode));
-        replica.lease.send_soon();
+/// Called as this member's own watchers are told. Those of the others hear of the events that come with a change.
+#[inline]
+pub fn note_event(entry: &Dentry, mask: u32) {
+    if mask & (IN_MODIFY | IN_ATTRIB | IN_CLOSE_WRITE) != 0
+        && let Some((replica, id)) = Replica::knowing(entry.inode()).filter(|(it, _)| !it.is_mirroring.get())
+    {
+        let name = entry.place().and_then(|(folder, name)| Some((replica.id(folder.inode())?, name.to_vec())));
+        let (unsent, event) = (&mut *replica.unsent.borrow_mut(), (name, mask));
+        if unsent.last_events.get(&id) != Some(&event) {
+            unsent.in_order.push(Change::Event(id, event.0.clone(), mask));
+            unsent.last_events.insert(id, event);
+            replica.lease.send_soon();
+        }
     }
 }
 
 /// Called once a new name has its entry, and once that is removed.
-pub fn note_entry(entry: &Rc<crate::vfs::Dentry>) {
-    if let Some(replica) = Replica::of(entry.inode())
-        && let Some(id) = replica.id(entry.inode())
-    {
+pub fn note_entry(entry: &Rc<Dentry>) {
+    if let Some((replica, id)) = Replica::knowing(entry.inode()) {
         let entries = &mut replica.known.borrow_mut().entries;
         if !entry.is_removed() {
             entries.insert(id, entry.clone());
@@ -181,9 +195,7 @@ pub fn note_entry(entry: &Rc<crate::vfs::Dentry>) {
 
 /// A lock is taken under the lease, and may end at any time. Those who wait for it must hear of that at once.
 pub fn note_locks(inode: &Inode) {
-    if let Some(replica) = Replica::of(inode)
-        && let Some(id) = replica.id(inode)
-    {
+    if let Some((replica, id)) = Replica::knowing(inode) {
         replica.send_changes();
         replica.send(&Message::Change(Change::Locks(id, locks::own(inode))));
         replica.post();

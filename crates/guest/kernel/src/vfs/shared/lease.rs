@@ -19,11 +19,13 @@ const MESSAGE_BYTES: usize = 128 << 10;
 pub(super) enum Message<'a> {
     Request,
     Release,
+    /// The sender has had its turn at [filling](super::filling) the volume, and that is still empty.
+    Pass,
     Change(#[serde(borrow)] Change<'a>),
 }
 
 pub(super) struct Lease {
-    /// The holder, and those who wait. True stands for this member.
+    /// The holder, and those who wait. True stands for this member. The first holder is the filling.
     queue: RefCell<VecDeque<bool>>,
     state: Cell<State>,
     waiting: RefCell<Vec<Rc<Task>>>,
@@ -52,10 +54,16 @@ impl Lease {
             sched::off_the_clock(|| replica.send_changes());
             replica.review();
         });
-        let is_urgent = machine::boot().service.mounts.iter().any(|it| it.shared == Some(number) && it.is_urgent);
+        let boot = machine::boot();
+        let is_urgent =
+            boot.service.mounts.iter().flat_map(|it| it.shared).any(|it| it.volume == number && it.is_urgent);
         let send_after_ns = if is_urgent { 0 } else { SEND_AFTER_NS };
-        let (queue, waiting, outgoing) = Default::default();
+        let (queue, (waiting, outgoing)) = (RefCell::new([false].into()), Default::default());
         Self { queue, state: State::Away.into(), waiting, outgoing, timer, timer_ns: NEVER.into(), send_after_ns }
+    }
+
+    pub(super) fn is_here(&self) -> bool {
+        !matches!(self.state.get(), State::Away | State::Requested)
     }
 
     fn wake_by(&self, at_ns: u64) {
@@ -77,7 +85,7 @@ impl Replica {
         let (lease, Some(task)) = (&self.lease, sched::try_current().filter(|_| machine::is_on())) else {
             return Ok(());
         };
-        while matches!(lease.state.get(), State::Away | State::Requested) {
+        while !lease.is_here() {
             if lease.state.replace(State::Requested) == State::Away {
                 self.send(&Message::Request);
                 self.post();
@@ -139,6 +147,7 @@ pub fn hear(number: u32, from: Option<u16>, mut bytes: &[u8]) {
         match (decode(&mut bytes).expect("another member's kernel sends sound messages"), from) {
             (Message::Change(change), Some(from)) => replica.mirror(change, from),
             (Message::Change(_), None) => {}
+            (Message::Pass, _) => replica.hear_pass(),
             (Message::Release, _) => {
                 lease.queue.borrow_mut().pop_front();
                 if lease.queue.borrow().front() == Some(&true) {

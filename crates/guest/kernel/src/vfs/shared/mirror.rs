@@ -11,7 +11,7 @@ use crate::{
         tree::{Attributes, Inode, NO_CAP},
     },
 };
-use linux_raw_sys::general::{IN_ATTRIB, IN_CLOSE_WRITE, IN_MODIFY};
+use linux_raw_sys::general::IN_ATTRIB;
 
 pub(super) fn last(folder: Rc<Dentry>, name: &[u8]) -> Last {
     Last { folder: Mount::internal().root().with(folder), name: name.into(), slash: false }
@@ -33,7 +33,11 @@ impl Replica {
             self.known.borrow().entries.get(&folder).map(|folder| last(folder.clone(), &name)).ok_or(Errno::ENOENT)
         };
         match change {
-            Change::Add(entry, id, None) => drop(place(entry)?.add(&self.inode(id).ok_or(Errno::ENOENT)?)?),
+            Change::Add(entry, id, None) => {
+                let inode = self.inode(id).ok_or(Errno::ENOENT)?;
+                inotify::own_event(&inode, IN_ATTRIB);
+                place(entry)?.add(&inode)?;
+            }
             Change::Add(entry, id, Some((mode, shape))) => {
                 let volume = self.root.volume();
                 let inode = Inode::charged(volume, Attributes::new(mode, 0), shape.body(volume))?;
@@ -48,11 +52,17 @@ impl Replica {
                 let (from, to) = (place(from)?, place(to)?);
                 names::shift(&from, &to, &from.find()?.ok_or(Errno::ENOENT)?, to.find()?.as_ref(), exchange);
             }
-            Change::Cut(id, _)
-            | Change::Write(id, ..)
-            | Change::Status { id, .. }
-            | Change::Locks(id, _)
-            | Change::Closed(id) => {
+            Change::Event(id, entry, mask) => {
+                // A close needs no lease, so the name may have gone meanwhile.
+                let named = entry.and_then(|entry| place(entry).ok()?.find().ok()?).map(|found| found.dentry);
+                let other = || self.inode(id)?.aliases.in_use().pop();
+                named
+                    .filter(|it| self.id(it.inode()) == Some(id))
+                    .or_else(other)
+                    .inspect(|it| inotify::event(it, mask));
+            }
+            Change::Uses(id, uses) => _ = self.record_uses(id, from, uses),
+            Change::Cut(id, _) | Change::Write(id, ..) | Change::Status { id, .. } | Change::Locks(id, _) => {
                 // One that has no name is here only while a program has it open.
                 self.inode(id).map_or(Ok(()), |inode| change_inode(&inode, change, from))?;
             }
@@ -62,7 +72,6 @@ impl Replica {
 }
 
 fn change_inode(inode: &Rc<Inode>, change: Change, from: u16) -> Result<()> {
-    let announce = |event| inode.aliases.in_use().iter().for_each(|entry| inotify::event(entry, event));
     match (change, inode.regular()) {
         (Change::Cut(_, range), Some(file)) => file.punch_hole(inode, range)?,
         (Change::Write(_, offset, bytes), Some(file)) => {
@@ -70,18 +79,10 @@ fn change_inode(inode: &Rc<Inode>, change: Change, from: u16) -> Result<()> {
         }
         (Change::Status { attributes, size, xattrs, .. }, file) => {
             file.filter(|file| file.size() != size).map_or(Ok(()), |file| file.resize(inode, size))?;
-            let before = inode.attributes();
             inode.edit(|own| *own = Attributes { links: own.links, ..attributes });
             inode.extras().xattrs.replace(xattrs);
-            if file.is_some() && before.modified_ns != attributes.modified_ns {
-                announce(IN_MODIFY);
-            }
-            if (before.mode, before.uid, before.gid) != (attributes.mode, attributes.uid, attributes.gid) {
-                announce(IN_ATTRIB);
-            }
         }
         (Change::Locks(_, held), _) => locks::set_remote(inode, from, held),
-        (Change::Closed(_), _) => announce(IN_CLOSE_WRITE),
         _ => return Err(Errno::EINVAL),
     }
     Ok(())

@@ -5,13 +5,19 @@
 //! order to every kernel, whether its member is on, frozen or cut off. `journal/shared-volumes.md` has the reasons.
 
 mod changes;
+mod filling;
+mod guard;
 mod lease;
 mod mirror;
 mod unflushed;
+mod uses;
 
-pub use changes::{note_attributes, note_closed, note_cut, note_entry, note_locks, note_names, note_written};
+pub use changes::{note_attributes, note_cut, note_entry, note_event, note_locks, note_names, note_written};
+pub use filling::offer;
+pub use guard::Guarded;
 pub use lease::{hear, settle_all};
 pub use unflushed::{note_flush, note_write, take_unflushed};
+pub use uses::{Uses, note_uses};
 
 use super::{
     Dentry, FileSystem, Options, Settings, Storage, Volume,
@@ -37,6 +43,8 @@ struct Replica {
     lease: lease::Lease,
     unsent: RefCell<changes::Unsent>,
     known: RefCell<Known>,
+    uses: RefCell<uses::Told>,
+    filling: filling::Filling,
     /// The changes that are being made are another member's.
     is_mirroring: Cell<bool>,
 }
@@ -91,6 +99,8 @@ impl Replica {
                 lease: lease::Lease::new(number),
                 unsent: RefCell::default(),
                 known: known.into(),
+                uses: RefCell::default(),
+                filling: filling::Filling::default(),
                 is_mirroring: false.into(),
             })
         };
@@ -100,6 +110,12 @@ impl Replica {
     #[inline]
     fn of(inode: &Inode) -> Option<Rc<Self>> {
         inode.volume.is_shared().then(|| Self::numbered(inode.volume.settings::<Number>().expect("it was made so").0))
+    }
+
+    /// The same with the inode's id, if the other members have heard of it.
+    #[inline]
+    fn knowing(inode: &Inode) -> Option<(Rc<Self>, Id)> {
+        Self::of(inode).and_then(|replica| replica.id(inode).map(|id| (replica, id)))
     }
 
     fn id(&self, inode: &Inode) -> Option<Id> {
@@ -113,7 +129,7 @@ impl Replica {
 
 /// Waits until an inode is up to date, if it is on a shared volume. It stays so until the task next gives way.
 #[inline]
-pub fn sync(inode: &Inode) -> Result<()> {
+pub(super) fn sync(inode: &Inode) -> Result<()> {
     Replica::of(inode).map_or(Ok(()), |replica| replica.acquire())
 }
 
@@ -127,14 +143,11 @@ pub fn require_own(inode: &Inode, what: &str, error: Errno) -> Result<()> {
     }
 }
 
-/// Gives the part of a volume that is to be mounted. One that is empty first gets a copy of the `original`.
-pub fn open(number: u32, original: Option<&Rc<Inode>>, subpath: &str) -> Result<Rc<Dentry>> {
+/// Gives the part of a volume that is to be mounted, once the volume has been filled.
+pub fn open(number: u32, subpath: &str) -> Result<Rc<Dentry>> {
     let replica = Replica::numbered(number);
-    replica.root.volume().quota.cap_bytes.set(machine::boot().disk_bytes);
-    replica.acquire()?;
-    if let Some(original) = original.filter(|_| replica.root.inode().is_empty_folder() == Ok(true)) {
-        copy_tree(original, &replica.root)?;
-    }
+    machine::is_on().then(|| replica.acquire()).ok_or(Errno::EIO)??;
+    replica.filling.error.get().map_or(Ok(()), Err)?;
     subpath.split('/').filter(|name| !name.is_empty()).try_fold(replica.root.clone(), |folder, name| {
         let attributes = replica.root.inode().attributes();
         let make = || create(&folder, name.as_bytes(), attributes, Body::Directory(Directory::empty()));
@@ -149,34 +162,10 @@ pub fn add(folder: &Rc<Dentry>, name: &[u8], inode: &Rc<Inode>) -> Result<Rc<Den
     if last.find()?.is_some() || !machine::is_on() { Err(Errno::EEXIST) } else { Ok(last.add(inode)?.dentry) }
 }
 
+/// The name must be free, and it must be this member's turn.
 fn create(folder: &Rc<Dentry>, name: &[u8], attributes: Attributes, body: Body) -> Result<Rc<Dentry>> {
     let inode = Inode::charged(folder.volume(), Attributes { links: 0, ..attributes }, body)?;
-    add(folder, name, &inode)
-}
-
-fn copy_tree(original: &Rc<Inode>, root: &Rc<Dentry>) -> Result<()> {
-    // A folder that was only made to be mounted says nothing of who is to own the volume.
-    let Attributes { mode, uid, gid, .. } = original.attributes();
-    if (mode & 0o7777, uid, gid) != (0o755, 0, 0) {
-        root.inode().change(|own| *own = Attributes { mode, uid, gid, ..*own });
-    }
-    let mut pending = vec![(original.clone(), root.clone())];
-    while let Some((from, to)) = pending.pop() {
-        for entry in from.list()? {
-            let Some(inode) = from.find(&entry.name)? else { continue };
-            let copy = create(&to, &entry.name, inode.attributes(), changes::Shape::of(&inode).body(to.volume()))?;
-            copy.inode().extras().xattrs.replace(inode.extras().xattrs.borrow().clone());
-            if let Some((file, its_copy)) = inode.regular().zip(copy.inode().regular()) {
-                for (offset, bytes) in pieces(file, 0..file.size()) {
-                    its_copy.write(copy.inode(), offset, bytes.len(), &mut Reader::kernel(&bytes))?;
-                }
-                (its_copy.size() == file.size()).then_some(()).ok_or(Errno::ENOSPC)?;
-            } else if inode.is_directory() {
-                pending.push((inode, copy));
-            }
-        }
-    }
-    Ok(())
+    Ok(mirror::last(folder.clone(), name).add(&inode)?.dentry)
 }
 
 /// What a file has of a range, in pieces that fit a message.

@@ -110,6 +110,7 @@ impl Lower {
         // Other volumes load their names anew at each boot, each as a file of its own.
         let (linked, number) =
             if volume.is_disk() { (self.linked(), self.number()) } else { (None, self.number_of(path)) };
+        let [uid, gid] = self.given_owners().unwrap_or([stat.st_uid, stat.st_gid]);
         let body = match FileType::from_raw_mode(stat.st_mode) {
             FileType::Directory => Body::Directory(Directory::over(self)),
             FileType::RegularFile => {
@@ -135,8 +136,7 @@ impl Lower {
             FileType::Socket => Body::Socket,
             _ => Body::Device(stat.st_rdev),
         };
-        let attributes =
-            Attributes { uid: stat.st_uid, gid: stat.st_gid, ..Attributes::new(stat.st_mode, modified_ns) };
+        let attributes = Attributes { uid, gid, ..Attributes::new(stat.st_mode, modified_ns) };
         let inode = Inode::numbered(number, volume, attributes, body);
         if !capabilities.is_empty() {
             inode.extras().xattrs.borrow_mut().insert(crate::vfs::capabilities::XATTR.into(), capabilities);
@@ -145,6 +145,13 @@ impl Lower {
             Some(linked) => linked.load(&stat, inode),
             None => inode,
         })
+    }
+
+    /// An upload has no owners, so a service says whose the paths are that it mounts.
+    fn given_owners(&self) -> Option<[u32; 2]> {
+        let (boot, path) = ((self.layer == Layer::Files).then(machine::boot)?, &self.path.as_bytes()[1..]);
+        let is_within = |top: &str| matches!(path.strip_prefix(top.as_bytes()), Some([] | [b'/', ..]));
+        boot.service.owners.iter().rfind(|(top, _)| is_within(top)).map(|(_, owners)| *owners)
     }
 
     /// A time that is the same on every host. An upload keeps its regular files' times, to the second.

@@ -285,10 +285,6 @@ impl Regular {
         Ok((Backing::File(self.extent.clone()), writable.is_ok()))
     }
 
-    pub fn refuse_if_running(&self) -> Result<()> {
-        if self.runners.get() == 0 { Ok(()) } else { Err(Errno::ETXTBSY) }
-    }
-
     pub fn may_be_stored_to(&self) -> bool {
         self.extent.may_be_stored_to()
     }

@@ -245,8 +245,17 @@ impl World {
     }
 
     pub fn power_on(&mut self, slot: usize, at_ns: u64) {
+        let (boot, member) = (self.boot_of(slot, at_ns), &mut self.members[slot]);
+        member.record.exit_code.take_if(|code| *code != 0 || !boot.service.is_held);
+        member.inbox.push(at_ns, &ToGuest::PowerOn(Box::new(boot)));
+        (member.power, member.has_booted, member.is_blank, member.is_going_off) = (Power::On, true, false, false);
+        let (index, text) = (member.record.index, format!("{} booted", member.record.name));
+        self.add_event(at_ns, EventKind::Boot, Some(index), text);
+    }
+
+    pub(super) fn boot_of(&self, slot: usize, at_ns: u64) -> Boot {
         let service = self.service_boot(self.members[slot].record.index);
-        let (episode, member) = (&self.plan.episode, &mut self.members[slot]);
+        let (episode, member) = (&self.plan.episode, &self.members[slot]);
         let index = member.record.index;
         let spec = &episode.members[usize::from(index)];
         let mut env = spec.env.clone();
@@ -258,11 +267,10 @@ impl World {
         if episode.duration_ns.is_some() || spec.service.is_some() {
             env.insert("ANTITHESIS_STOP_FAULTS".to_owned(), format!("{}/stop_faults", lockstep_device::SDK_FOLDER));
         }
-        let exit_code = member.record.exit_code.filter(|code| *code == 0 && service.is_held);
         // A member with a later `start` is meant to come later.
         let later_ns = episode.members.iter().map(|other| other.start_ns).filter(|start_ns| *start_ns > at_ns);
         let skew_ns = later_ns.map(|start_ns| (start_ns - at_ns) / 2).fold(MOST_SKEW_NS, u64::min);
-        let boot = Boot {
+        Boot {
             skew_ns,
             service,
             index,
@@ -288,12 +296,7 @@ impl World {
             is_spread: self.plan.is_spread(),
             slack_ns: if let Warp::Slack { slack_ns } = episode.warp { slack_ns } else { 0 },
             dumps_cores: episode.follow.as_ref().is_some_and(|follow| follow.until_ns.is_none()),
-        };
-        member.inbox.push(at_ns, &ToGuest::PowerOn(Box::new(boot)));
-        (member.power, member.has_booted, member.record.exit_code) = (Power::On, true, exit_code);
-        (member.is_blank, member.is_going_off) = (false, false);
-        let text = format!("{} booted", spec.name);
-        self.add_event(at_ns, EventKind::Boot, Some(index), text);
+        }
     }
 }
 

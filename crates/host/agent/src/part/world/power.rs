@@ -20,6 +20,9 @@ impl World {
         reboots: bool,
         at_ns: u64,
     ) -> PowerLoss {
+        if matches!(self.members[slot].power, Power::Waiting { .. }) && !reboots {
+            self.join_volumes(slot, at_ns);
+        }
         let member = &mut self.members[slot];
         member.record.exit_code.get_or_insert(KILLED_CODE);
         member.power_off(lose_unsynced, at_ns);

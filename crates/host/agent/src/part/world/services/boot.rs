@@ -1,13 +1,26 @@
 //! What a member's kernel is told of its service as it boots.
 
 use super::World;
-use lockstep_device::service::{self as device, Addressing, Overrides};
+use lockstep_device::{
+    ToGuest,
+    service::{self as device, Addressing, Overrides},
+};
 use lockstep_episode::{Attachment, Episode, HealthCheck, Hook, Member, Mount, VOLUMES_FOLDER, member_address};
 
 /// `RLIMIT_NOFILE` as Docker leaves it.
 const OPEN_FILES: (u32, [u64; 2]) = (7, [1 << 20; 2]);
 
 impl World {
+    /// A service that is killed before its start still has its part in the volumes that it shares. So its kernel is
+    /// powered for an instant, in which nothing runs.
+    pub(in super::super) fn join_volumes(&mut self, slot: usize, at_ns: u64) {
+        let mut boot = Box::new(self.boot_of(slot, at_ns));
+        if boot.service.mounts.iter().any(|mount| mount.shared.is_some()) {
+            (boot.service.is_held, boot.service.sends_news, boot.follow) = (true, false, Vec::new());
+            self.members[slot].inbox.push(at_ns, &ToGuest::PowerOn(boot));
+        }
+    }
+
     pub(in super::super) fn service_boot(&self, index: u16) -> device::Service {
         let episode = &self.plan.episode;
         let plain = device::Service {
@@ -18,10 +31,16 @@ impl World {
         let member = &episode.members[usize::from(index)];
         let Some(service) = &member.service else { return plain };
         let mount = |Mount { path, volume, subpath, options, read_only, copies_image }| {
-            let shared = self.services.volumes.iter().position(|(name, _)| Some(name) == volume.as_ref());
-            let is_urgent = volume.as_ref().is_some_and(|name| episode.is_collected_by_another(name, member));
-            let (folder, shared) = (volume.map(|name| format!("{VOLUMES_FOLDER}/{name}")), shared.map(|it| it as u32));
-            device::Mount { path, folder, shared, is_urgent, subpath, options, read_only, copies_image }
+            let mut volumes = (0..).zip(&self.services.volumes);
+            let shared = volumes.find(|(_, (name, _))| Some(name) == volume.as_ref());
+            let shared = shared.map(|(volume, (name, sharers))| device::Sharing {
+                volume,
+                is_urgent: episode.is_collected_by_another(name, member),
+                turn: sharers.iter().take_while(|other| **other != index).count() as u16,
+                is_last: sharers.last() == Some(&index),
+            });
+            let folder = volume.map(|name| format!("{VOLUMES_FOLDER}/{name}"));
+            device::Mount { path, folder, shared, subpath, options, read_only, copies_image }
         };
         let hook = |Hook { command, user, working_dir, env }| {
             let env = env.iter().map(|(name, value)| format!("{name}={value}")).collect();
@@ -39,8 +58,10 @@ impl World {
             retries,
         };
         device::Service {
+            is_container: true,
             hostname: service.hostname.clone(),
             mounts: service.mounts.iter().cloned().map(mount).collect(),
+            owners: service.owners.clone().into_iter().collect(),
             read_only: service.read_only,
             resolver: service.resolver.iter().map(|line| line.clone() + "\n").collect(),
             sysctls: service.sysctls.iter().map(|(name, value)| (name.replace('.', "/"), value.clone())).collect(),

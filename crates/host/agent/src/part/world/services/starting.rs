@@ -178,6 +178,8 @@ impl World {
         member.dependencies().try_fold(true, |so_far, (name, readiness)| {
             let other = self.plan.episode.member_index(name).expect("the episode is valid");
             let is_ready = self.services.states[usize::from(other)].is_ready(self.life(other), *readiness);
+            let is_optional = member.service.as_ref().is_some_and(|it| it.optional_dependencies.contains(name));
+            let is_ready = if is_optional { is_ready.or(Ok(true)) } else { is_ready };
             Ok(is_ready.map_err(|why| (other, format!("{name} {why}")))? && so_far)
         })
     }

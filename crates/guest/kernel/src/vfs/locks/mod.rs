@@ -1,5 +1,10 @@
 //! Advisory locks: `flock`, POSIX record locks and open file description locks.
 
+mod members;
+mod waits;
+
+pub use members::{Claim, own, set_remote};
+
 use super::{anchor::Anchor, calls::contents::seal_command, tree::Inode};
 use crate::{
     file::{FdTable, OpenFile},
@@ -10,6 +15,7 @@ use crate::{
 use core::ops::Range;
 use linux_raw_sys::general::*;
 use rangemap::RangeMap;
+use waits::{Wait, Waiting};
 
 pub const CALLS: &[Call] = calls![__NR_flock => lock_whole_file];
 
@@ -21,8 +27,8 @@ pub enum Owner {
     /// POSIX locks belong to a descriptor table.
     Table(u64),
     Description(u64),
-    /// All the owners in another member, which shares the volume.
-    Member(u16),
+    /// A table of another member, which shares the volume, or else all its descriptions.
+    Remote(u16, Option<u64>),
 }
 
 impl Owner {
@@ -49,15 +55,6 @@ pub struct Locks {
     changed: WaitQueue,
 }
 
-/// A blocked POSIX request.
-struct Wait {
-    thread: Rc<Thread>,
-    owner: Owner,
-    holder: Owner,
-}
-
-static WAITS: Global<RefCell<Vec<Wait>>> = Global::new(RefCell::new(Vec::new()));
-
 /// Linux's `flock` structure.
 #[derive(FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
@@ -80,35 +77,11 @@ impl Table {
     }
 }
 
-/// Whether it is of `flock`, its range, and whether it is exclusive.
-pub type HeldLock = (bool, Range<u64>, bool);
-
-/// This member's locks on an inode.
-pub fn own(inode: &Inode) -> Vec<HeldLock> {
-    let (locks, mut own) = (&inode.extras().locks, Vec::new());
-    for (is_whole, table) in [(false, &locks.records), (true, &locks.whole_file)] {
-        let owners = table.0.borrow();
-        let held = owners.iter().filter(|(owner, _)| !matches!(owner, Owner::Member(_))).flat_map(|(_, it)| it.iter());
-        own.extend(held.map(|(range, lock)| (is_whole, range.clone(), lock.exclusive)));
-    }
-    own
-}
-
-/// Replaces another member's locks on an inode.
-pub fn set_remote(inode: &Inode, member: u16, held: Vec<HeldLock>) {
-    let (locks, owner) = (&inode.extras().locks, Owner::Member(member));
-    release(inode, owner);
-    for (is_whole, range, exclusive) in held {
-        let table = if is_whole { &locks.whole_file } else { &locks.records };
-        locks.set(inode, table, owner, range, Some(Lock { exclusive, pid: 0 }));
-    }
-}
-
 impl Locks {
     fn set(&self, inode: &Inode, table: &Table, owner: Owner, range: Range<u64>, lock: Option<Lock>) {
         let mut owners = table.0.borrow_mut();
         let held = owners.entry(owner).or_default();
-        let is_news = !matches!(owner, Owner::Member(_)) && (lock.is_some() || held.overlaps(&range));
+        let is_news = !matches!(owner, Owner::Remote(..)) && (lock.is_some() || held.overlaps(&range));
         match lock {
             Some(lock) => held.insert(range, lock),
             None => held.remove(range),
@@ -125,38 +98,35 @@ impl Locks {
 
     fn acquire(
         &self,
-        inode: &Inode,
+        inode: &Rc<Inode>,
         table: &Table,
         owner: Owner,
         range: Range<u64>,
         lock: Lock,
         wait: bool,
     ) -> Result<()> {
-        let thread = process::current();
-        let forget_wait = || WAITS.borrow_mut().retain(|wait| !Rc::ptr_eq(&wait.thread, &thread));
-        let outcome = self.changed.retry(Events::IN, if wait { NEVER } else { 0 }, || {
-            forget_wait();
+        let mut waiting = None;
+        self.changed.retry(Events::IN, if wait { NEVER } else { 0 }, || {
             super::shared::sync(inode)?;
             let Some((holder, ..)) = table.conflict(owner, &range, lock) else { return Ok(()) };
             if wait && matches!(owner, Owner::Table(_)) {
-                if waits_for(holder, owner) {
+                if waits::lead(holder, owner) {
                     return Err(Errno::EDEADLK);
                 }
-                WAITS.borrow_mut().push(Wait { thread: thread.clone(), owner, holder });
+                let wait = || Wait {
+                    thread: Some(process::current()),
+                    owner,
+                    inode: inode.clone(),
+                    range: range.clone(),
+                    lock,
+                };
+                waiting.get_or_insert_with(|| Waiting::begin(wait()));
             }
             Err(Errno::EAGAIN)
-        });
-        forget_wait();
-        outcome.map(|()| self.set(inode, table, owner, range, Some(lock)))
+        })?;
+        self.set(inode, table, owner, range, Some(lock));
+        Ok(())
     }
-}
-
-/// Whether a chain of blocked requests leads from one owner to another.
-fn waits_for(from: Owner, to: Owner) -> bool {
-    let waits = WAITS.borrow();
-    let next =
-        |&owner: &Owner| Some(waits.iter().find(|it| it.owner == owner && !it.thread.task.is_interrupted())?.holder);
-    core::iter::successors(Some(from), next).take(waits.len() + 1).any(|owner| owner == to)
 }
 
 /// Ends all of an owner's locks on an inode.
