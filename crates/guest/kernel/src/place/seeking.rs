@@ -14,13 +14,13 @@ use crate::{
 use alloc::collections::BTreeSet;
 use core::result::Result;
 use linux_raw_sys::general::{SIGILL, SIGSEGV};
-use lockstep_platform::{Fault, Trap, UserContext, timer::USUAL_TICK_NS};
+use lockstep_platform::{Fault, Trap, UserContext, meter::host_now_ns, timer::USUAL_TICK_NS};
 use rangemap::RangeSet;
 
 /// More than a stack can grow by in a burst.
 const STACK_GROWTH_BYTES: usize = 1 << 30;
 /// A try with a patch keeps copies of what it writes, at about a nanosecond a byte. It is given up once those have taken as long as
-/// its leg did, within these bounds.
+/// its leg did, and have used up [`SPARE_BYTES`], within these bounds.
 const UNDONE_BYTES: (usize, usize) = (32 << 20, 1 << 30);
 /// From this many wrong visits on, the whole state is noted whenever they have doubled, to see whether it has come round.
 const VISITS_BEFORE_LOOKS: u64 = 1024;
@@ -32,6 +32,8 @@ const MOST_ENTRIES: u32 = 200_000;
 static READ_PAGES: Global<RefCell<BTreeSet<usize>>> = Global::new(RefCell::new(BTreeSet::new()));
 /// The pages whose bursts have been past undoing, which is tried again only for a place that covers little. Each has its count of such traps.
 static ENTRIES: Global<RefCell<BTreeMap<usize, u32>>> = Global::new(RefCell::new(BTreeMap::new()));
+/// What undos may copy beyond their legs' share. Shadows earn it by their time, so neither way costs much more than the other would have.
+static SPARE_BYTES: Global<Cell<usize>> = Global::new(Cell::new(256 << 20));
 static HAS_TAKEN_NEAREST: Global<Cell<bool>> = Global::new(Cell::new(false));
 
 /// What a search tells of, so that it can be given up.
@@ -76,10 +78,14 @@ pub fn seek(
             add_entries(u32::from(passed == Passed::Entry && !was_read));
             !is_slow() && goes_on(passed)
         };
+        let began_ns = host_now_ns();
         let is_found = !is_slow() && goal.seek_in_shadow([own_page.clone()].into(), &mut counting)?;
+        let lost_ns = host_now_ns().saturating_sub(began_ns).saturating_sub(used_ns);
+        SPARE_BYTES.update(|spare| spare.saturating_add(lost_ns as usize));
         Ok::<_, Trap>(is_found || is_slow() && by_patch(&|| true)?)
     };
-    let most_undone_bytes = (used_ns as usize).clamp(UNDONE_BYTES.0, UNDONE_BYTES.1);
+    let share_bytes = (used_ns as usize).max(UNDONE_BYTES.0);
+    let most_undone_bytes = share_bytes.saturating_add(SPARE_BYTES.get()).min(UNDONE_BYTES.1);
     let is_past_undoing = || ENTRIES.borrow().contains_key(&page) && place.memory.bytes() > most_undone_bytes / 2;
     // A patch is quicker, but the burst may read it and go another way. So it comes first only while there is a way back.
     let is_at_site = if patience_ns.is_some() {
@@ -94,6 +100,7 @@ pub fn seek(
         let has_room = || space.undo_bytes() <= most_undone_bytes;
         let has_missed = !matches!(by_patch(&has_room), Ok(true));
         READ_PAGES.borrow_mut().extend((has_missed && has_room()).then_some(page));
+        SPARE_BYTES.update(|spare| spare.saturating_sub(space.undo_bytes().saturating_sub(share_bytes)));
         if space.end_undo(has_missed) {
             *program.thread.context.borrow_mut() = start;
         }
