@@ -8,8 +8,8 @@
 - **The commit:** 0feaa9d0, by reading and not by bisecting. Both causes are in 4f9a60a0. There the second try, in a shadow, had a trap for each return into the page, and each of those earned time. So it crawled on, which fits the tester's six replays that had not ended. Once a shadow covered the pages that its loop calls, the second try gave up too.
 - **Fix:** No trap that the search causes counts as a sign of a miss. It gives up when the program's own time is spent, when its whole state has come round, or after more traps than the leg could have had rounds.
   And a place now has a sum over all that changed in up to six pages. The comparator adds that up in line, only if every other probe agrees. So it no longer matters which word counts.
-- **Test:** `library_loops::a_loop_that_counts_far_up_its_stack_replays`. Where a tick lands is luck, so it has sixteen stops.
-  Its program was also run 1,000 times with drawn sizes, timers, threads, calls and compiler flags, six at once on three cores, and all replayed. So did five of Java's collectors, Go, Node and ThreadSanitizer, once or twice each.
+- **Test:** `library_loops::a_loop_whose_count_hides_among_changing_words_replays`, which is built to have both causes. The first test, the script's loop with sixteen stops, passed without the fix.
+  `library_loops.c` was also run 1,000 times with drawn sizes, timers, threads, calls and compiler flags, six at once on three cores, and all replayed. So did five of Java's collectors, Go, Node and ThreadSanitizer, once or twice each.
 - **Cost:** Up to about 110 bytes more for a place. A replay that has truly gone astray, in a loop that traps in each round and never repeats, takes longer to say so. Neither was timed.
 - **Rejected on paper:** Stepping a whole round in the run, to compare two visits to the same site. That is hundreds of steps for `snprintf`, at every place.
 - **Wrong guess:** Steps from a copy, and counted calls, since both are new. Neither has a part in it.
