@@ -73,7 +73,8 @@ struct Page {
     limit: Option<usize>,
 }
 
-fn for_caller(leader: &Leader, who: &Principal, batch: Batch) -> Batch {
+fn for_caller(leader: &std::sync::Arc<Leader>, who: &Principal, batch: Batch) -> Batch {
+    let batch = Batches::of(leader).explain_wait(batch);
     Batch { page_url: leader.page_url(), ..who.name_batch(batch) }
 }
 

@@ -31,7 +31,14 @@ impl Batches<'_> {
         let newest = farm.batches.iter().filter(is_chosen).k_largest_by_key(most, |(_, it)| it.record.submitted_at_ns);
         let has_more = newest.len() > places.end;
         let page = newest.take(places.end).skip(places.start);
-        List { batches: page.filter_map(|(key, _)| farm.describe_committed(key)).collect(), has_more }
+        List {
+            batches: page.filter_map(|(key, batch)| Some(farm.explain_wait(batch.describe_committed(key)?))).collect(),
+            has_more,
+        }
+    }
+
+    pub fn explain_wait(self, batch: api::Batch) -> api::Batch {
+        if batch.queued > 0 { self.leader.farm().explain_wait(batch) } else { batch }
     }
 
     /// Those of a batch's clusters that have been on hosts for longest.
@@ -43,11 +50,10 @@ impl Batches<'_> {
 }
 
 impl crate::farm::state::Farm {
-    /// A batch as the store has it just now, if that has it, and what its queue waits behind.
-    pub fn describe_committed(&self, id: &str) -> Option<api::Batch> {
-        let batch = self.batches.get(id)?.describe_committed(id)?;
+    /// Adds what its queue waits behind just now, which is not stored. Its id must be the farm's own key.
+    pub fn explain_wait(&self, batch: api::Batch) -> api::Batch {
         let is_unexplained = batch.state == BatchState::Running && batch.queued > 0 && batch.waiting_for.is_none();
-        Some(api::Batch { behind: is_unexplained.then(|| self.what_is_ahead(id)).flatten(), ..batch })
+        api::Batch { behind: is_unexplained.then(|| self.what_is_ahead(&batch.id)).flatten(), ..batch }
     }
 
     fn what_is_ahead(&self, id: &str) -> Option<String> {

@@ -44,7 +44,12 @@ impl<'a> Batches<'a> {
 
     /// It need not wait for the store.
     pub fn describe_committed(self, id: &str) -> Result<api::Batch> {
-        self.leader.farm().describe_committed(id).ok_or_else(|| unknown_batch(id))
+        self.leader
+            .farm()
+            .batches
+            .get(id)
+            .and_then(|batch| batch.describe_committed(id))
+            .ok_or_else(|| unknown_batch(id))
     }
 
     /// The oldest of those that were submitted after one, as they are committed.
@@ -59,7 +64,8 @@ impl<'a> Batches<'a> {
         let places = farm.batches.iter().map(|(id, batch)| (batch.record.submitted_at_ns, id.as_str()));
         let mut later =
             BinaryHeap::from_iter(places.filter(|place| Some(*place) > after && is_seen(place.1)).map(Reverse));
-        let batches = std::iter::from_fn(|| later.pop()).filter_map(|Reverse((_, id))| farm.describe_committed(id));
+        let batches =
+            std::iter::from_fn(|| later.pop()).filter_map(|Reverse((_, id))| farm.batches[id].describe_committed(id));
         Ok(batches.take(limit).collect())
     }
 

@@ -63,6 +63,7 @@ pub async fn batch(
     Query(query): Query<page::batch::Query>,
 ) -> View {
     let batch = Batches::of(&leader).describe_committed(&key)?;
+    let batch = Batches::of(&leader).explain_wait(batch);
     let running = Batches::of(&leader).oldest_clusters(&key, page::batch::RUNNING_SHOWN);
     let (mut causes, mut episodes, mut search, mut lacks_other) = Default::default();
     if batch.search.is_some() {
