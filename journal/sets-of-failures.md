@@ -19,6 +19,7 @@ Failed tests were kept in a map by their short names, and commands took a run's 
 
 - Naming a Python driver's own line seemed enough for failed commands. But most drivers run them all through one helper, so quoted words now stay for every exception but `KeyError` and assertions.
 - Packages seemed to follow one another in `go test -json`. Real output of Go 1.26 mixed them, and a `log.Fatal` got another package's log line as its cause. `python/tests/test_runners.py` found that, and a pytest parameter with ` - ` in it that was cut.
+- A finding's folder seemed to have its search's id in its report. The test of its counts then failed 3 times of 10: a second search that finds the very same run keeps the folder. `finding.json` has the right id.
 
 ## What is left
 

@@ -88,10 +88,13 @@ fn in_folder(path: &Path) -> Result<Option<Vec<FailureGroup>>> {
         }
         folder.name_failures(&mut report, || Ok(folder.record()?.1))?;
         let name = folder.path().file_name().map_or(report.name.clone(), |name| name.to_string_lossy().into_owned());
-        if folder.is_finding() && search.runs().any(|run| Some(run) == report.id) {
+        // A search that finds the very same run again leaves its report, with the earlier id.
+        let finding = folder.finding();
+        let id = finding.as_ref().map(|finding| finding.cluster).or(report.id);
+        if folder.is_finding() && search.runs().any(|run| Some(run) == id) {
             branches = search.branches;
             let undecided = search.no_verdict.iter().find(|kind| Some(kind.cluster) == report.id);
-            if let Some(Finding { failure, count, .. }) = folder.finding() {
+            if let Some(Finding { failure, count, .. }) = finding {
                 let named = report.failures.iter().find(|it| FailureKind { table: None, ..(*it).clone() } == failure);
                 found.extend(named.map(Fingerprint::of));
                 groups.add(&name, report.id, named.cloned().as_slice(), count.max(1));
