@@ -58,11 +58,6 @@ def digest_output(client: Client, cluster: str, report: Json) -> str:
     return f"{lines.hexdigest()} {digest.hexdigest()}"
 
 
-def fetch_boots(client: Client, cluster: str, members: list[str]) -> dict[str, list[int]]:
-    boots = [(at_ns, member) for at_ns, member, text in fetch_lines(client, cluster) if text.startswith("booted")]
-    return {member: [at_ns for at_ns, booted in boots if booted == member] for member in members}
-
-
 def submission(client: Client, episode: Path) -> Json:
     return {"episodes": [json.loads(client.command("check", "--json", str(episode)))], "repeat": 1}
 
@@ -112,6 +107,7 @@ class Submission:
             readings=[],
             outputs={},
             boots={},
+            deeds={},
             states=[],
             cancelled_at=None,
             stuck=None,
@@ -172,13 +168,22 @@ class Submission:
             self.submit()
             for verdict in (it for it in verdicts if not was_lost_while_cancelled(it["report"])):
                 yield from _traced(self.client, self.episodes[verdict["episode"]], verdict, calm)
-                cluster = verdict["cluster"]
-                witnesses = [member for member in verdict["report"]["hosts"] if member.startswith("witness")]
-                if witnesses and verdict["report"]["outcome"] != "cluster-failed":
-                    fetch = partial(fetch_boots, self.client, cluster, witnesses)
-                    self.entry["boots"][cluster] = persist(fetch, refusals=False)
+                self.hear_witnesses(verdict)
         except Failed as error:
             self.entry["stuck"] = str(error)
+
+    def hear_witnesses(self, verdict: Json) -> None:
+        cluster, report = verdict["cluster"], verdict["report"]
+        witnesses = [member for member in report["hosts"] if member.startswith("witness")]
+        if not witnesses or report["outcome"] == "cluster-failed" or cluster in self.entry["deeds"]:
+            return
+        lines = persist(partial(fetch_lines, self.client, cluster), refusals=False)
+
+        def said(member: str, word: str) -> list[tuple[int, str]]:
+            return [(ns, text.removeprefix(word)) for ns, who, text in lines if who == member and text.startswith(word)]
+
+        self.entry["boots"][cluster] = {member: [at_ns for at_ns, _ in said(member, "booted")] for member in witnesses}
+        self.entry["deeds"][cluster] = {member: said(member, "will ") for member in witnesses}
 
     def collect(self, out: Path) -> None:
         """The command exits with 1 if an episode does not pass."""
@@ -192,7 +197,9 @@ class Submission:
     def close(self, removals: Removals) -> Batch:
         """What was once given out must be there whenever it is asked for again, until it is removed."""
         try:
-            self.read(all_output=True)
+            for verdict in self.read(all_output=True):
+                if not was_lost_while_cancelled(verdict["report"]):
+                    self.hear_witnesses(verdict)
         except Failed as error:
             self.entry["stuck"] = str(error)
         outputs = [f"/clusters/{cluster}/logs" for cluster in self.entry["outputs"]]

@@ -12,6 +12,7 @@ import farm_rules
 import guest_rules
 import history
 import run_rules
+import sweep_rules
 import team_rules
 import trunk_rules
 from guest_rules import Trace
@@ -64,6 +65,7 @@ BATCH_RULES = [
     farm_rules.collect_is_whole,
     run_rules.planned_faults_happen,
     run_rules.faults_are_felt,
+    sweep_rules.untried_is_true,
     run_rules.no_attempt_fails_by_itself,
     run_rules.outage_costs_no_attempt,
 ]
@@ -89,7 +91,7 @@ TRUNK_RULES = [
 ]
 
 MUST_BE_SEEN = ["warps", "timers", "packets", "flushes", "planned faults", "replays", "searches", "free runs repeated"]
-MUST_BE_SEEN += [f"verdicts: {outcome}" for outcome in ("pass", "fail", "timeout", "incomplete")]
+MUST_BE_SEEN += [f"verdicts: {outcome}" for outcome in ("pass", "fail", "timeout", "incomplete", "untried")]
 MUST_BE_SEEN += [f"calls: {op}" for op in ("fork", "release", "exec", "forward", "stream", "cp", "replay", "logs")]
 MUST_BE_SEEN += ["acknowledgements", "branches of a trunk that an earlier batch booted"]
 MUST_BE_SEEN += ["batches collected", "batches told to cancel", "removed batches", "removed clusters"]
@@ -265,6 +267,8 @@ class Checker:
                 self.outcomes[report["name"], report["outcome"]] += 1
             if report["attempts"] == 1:
                 trunks[verdict["episode"], verdict["repeat"], report["seed"]].add(str(report["hosts"]))
+            if report["outcome"] in ("pass", "untried") and verdict["cluster"] in batch["deeds"]:
+                self.seen.update(f"drawn faults: {effect}" for effect in sweep_rules.effects(batch, verdict).values())
             self.seen["planned faults"] += len(report["faults"])
             self.seen[f"verdicts: {report['outcome']}"] += 1
             self.seen["attempts lost and run again"] += len(report["retries"])

@@ -322,8 +322,7 @@ class Episodes:
         (self.folder / setup["payload"]).write_text(setup["payload"])
         # A farm keeps each distinct upload for a day, and a file's time is part of it.
         os.utime(self.folder / setup["payload"], (0, 0))
-        # A probe flushes only by chance.
-        slow_disks = f'{{ at = "0s", disk = {{ member = "probe", flush = "{FLUSH_NS}ns" }}, optional = true }}, '
+        slow_disks = "".join(f'{{ at = "0s", disk = {{ member = "{p}", flush = "{FLUSH_NS}ns" }} }}, ' for p in PROBES)
         timing = f'SECONDS = "{seconds}", LONGEST_GAP_MS = "{longest_gap_ms}"'
         text = f"""{top}
 warp = "{warp}"

@@ -73,7 +73,11 @@ def verdicts_are_right(batch: Batch) -> Iterator[str]:
     for verdict in last_verdicts(batch):
         report = verdict["report"]
         expected = "incomplete" if was_cancelled(batch, verdict) else batch["expected"].get(report["name"])
-        if report["outcome"] == "cluster-failed" or expected not in (None, report["outcome"]):
+        # Which of the two a branch with witnesses must be is for `untried_is_true` to say.
+        outcome = (
+            "pass" if report["outcome"] == "untried" and verdict["cluster"] in batch["deeds"] else report["outcome"]
+        )
+        if outcome == "cluster-failed" or expected not in (None, outcome):
             yield (
                 f"{report['name']} in {verdict['cluster']} is {report['outcome']}, not {expected}: "
                 f"{report['reason']}; lost attempts: {report['retries']}"
@@ -81,8 +85,10 @@ def verdicts_are_right(batch: Batch) -> Iterator[str]:
 
 
 def same_as_stock_clock(outcomes: Counter[tuple[str, str]], references: dict[str, str]) -> Iterator[str]:
+    """Each charged sweep draws other faults, so other branches of it are untried."""
     for (name, outcome), count in outcomes.items():
-        if outcome != references.get(name):
+        both = {outcome, references.get(name)}
+        if len(both) > 1 and not (name.startswith("charged.") and both == {"pass", "untried"}):
             yield f'{name} was {outcome} {count} times, and {references.get(name)} with warp = "off"'
 
 

@@ -69,6 +69,10 @@ class Cluster(TypedDict):
     """The clusters that the farm listed as its forks in the end."""
 
 
+Deeds = dict[str, list[tuple[int, str]]]
+"""What each witness said that it was about to do, and when."""
+
+
 class Batch(TypedDict):
     """A batch that the farm accepted."""
 
@@ -85,6 +89,8 @@ class Batch(TypedDict):
     """A digest of each verdict's lines and one of its files, when it was new and at the end, by its cluster."""
     boots: dict[str, dict[str, list[int]]]
     """When each witness said that it had booted, by its cluster."""
+    deeds: dict[str, Deeds]
+    """By cluster."""
     states: list[str]
     """As read time after time."""
     cancelled_at: int | None

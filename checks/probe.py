@@ -139,6 +139,8 @@ def main() -> int:
     with open("/payload") as payload:
         say("booted", time.time_ns(), payload.read(), ",".join(name for _, name in socket.if_nameindex()))
     pinger = Pinger()
+    # Its slow disk is a fault, which must meet a request for the run to pass.
+    flush()
     for job in sleep_in_many_ways, tell_the_time:
         threading.Thread(target=job, daemon=True).start()
     timer = libc.timerfd_create(time.CLOCK_REALTIME, 0)

@@ -17,6 +17,7 @@ from check import Checker
 from guest_rules import Trace, acknowledgements
 from history import Batch, Cluster, EditedRun, Entry, Evidence, Fault, Json, Replay, Resources, Results, Retry, Search
 from run_rules import CANCELLED, FORCED
+from sweep_rules import effects
 
 SHORT = ["--agents=3", "--batches=1", "--sessions=1", "--seconds=12", "--gap=0.5", "--long-share=0", "--bulk=0"]
 SHORT += ["--no-teams", "--no-moves", "--only=^(?!terminate|spoil-trunks)"]
@@ -256,6 +257,31 @@ def replaced_verdict(record: Record) -> None:
 
 def failure_that_passes(record: Record) -> None:
     record.report("cut")["outcome"] = "pass"
+
+
+def drawn(record: Record, outcome: str, action: str) -> tuple[Json, str]:
+    """The report of a branch, and a fault of it whose effect the witnesses leave in no doubt."""
+    batch, wanted = record.sweep(), "acted" if outcome == "pass" else "missed"
+    return next(
+        (verdict["report"], fault)
+        for verdict in batch["readings"][-1]
+        if verdict["report"]["outcome"] == outcome
+        for fault, effect in effects(batch, verdict).items()
+        if effect == wanted and action in fault
+    )
+
+
+def missed_fault_that_passes(record: Record) -> None:
+    drawn(record, "untried", "disk")[0]["outcome"] = "pass"
+
+
+def felt_fault_that_is_called_missed(record: Record) -> None:
+    report, fault = drawn(record, "pass", "disk")
+    report.update(outcome="untried", reason=f"the fault {fault}did nothing")
+
+
+def untried_run_that_drew_no_fault(record: Record) -> None:
+    record.report("calm")["outcome"] = "untried"
 
 
 def failed_cluster_with_an_old_clock(record: Record) -> None:
@@ -766,6 +792,10 @@ PLANTS = [
     (cancellation_that_nobody_asked_for, "verdicts_are_right"),
     (crash_behind_a_cancellation, "verdicts_are_right"),
     (pass_before_its_fault, "planned_faults_happen"),
+    (missed_fault_that_passes, "untried_is_true"),
+    (felt_fault_that_is_called_missed, "untried_is_true"),
+    (untried_run_that_drew_no_fault, "verdicts_are_right"),
+    (untried_run_that_drew_no_fault, "same_as_stock_clock"),
     (skipped_fault, "planned_faults_happen"),
     (fault_at_another_time, "planned_faults_happen"),
     (restart_that_is_only_reported, "faults_are_felt"),
