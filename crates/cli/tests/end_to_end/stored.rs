@@ -66,7 +66,7 @@ fn the_store_and_queue_of_596ea74_open_whole() {
         if is_first {
             assert!(branches() >= 298);
             eventually("the search goes on", || (branches() > 360).then_some(()));
-            assert!(!status()["last_loss"].to_string().contains("recorded by"), "{}", status());
+            assert_eq!(status()["lost_runs"], 0, "{}", status()["last_loss"]);
             nodes.lockstep(&["cancel", "hunt"]).ok();
         }
         check_the_ended_batch(&nodes);
