@@ -30,6 +30,14 @@ fn a_compilers_guards_lead_a_search_through_twelve_draws() {
     assert!(name.ends_with("gates.c") && has_all, "{files}\n{said}");
 }
 
+/// Without pruning, the way to the crash alone has an edge for each gate, whichever gates a branch ever fails at.
+#[test]
+fn a_search_counts_an_edge_for_each_gate_that_it_passed() {
+    let (files, _) = search_gates("-g -fsanitize-coverage=trace-pc-guard,no-prune -fno-sanitize-link-runtime");
+    let (name, counts) = files.as_object().unwrap().iter().next().unwrap();
+    assert!(name.ends_with("gates.c") && counts["reached"].as_u64() > Some(12), "{files}");
+}
+
 #[test]
 fn so_do_the_calls_of_an_instrumentor() {
     let files = json!({"first.go": {"reached": 1, "edges": 1}, "last.go": {"reached": 1, "edges": 2}});
