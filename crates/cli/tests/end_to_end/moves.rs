@@ -331,15 +331,20 @@ fn with_nowhere_to_go_a_cluster_fails_within_the_notice_and_a_trunk_costs_no_att
     let nodes = Nodes::new(1);
     let (_controller, mut agent) = (nodes.controller(0, &["--data", "c0"]), nodes.mover("a", &["--notice", "4s"]));
     let own = nodes.start_counters("1");
-    let episode = napper("nap", 600.0, 0) + "[[branch]]\nname = 'x'\n[[branch]]\nname = 'y'";
-    nodes.submit("forked", &format!("fork_at = '500s'\n{episode}"), &[]);
+    let branches = "[[branch]]\nname = 'x'\n[[branch]]\nname = 'y'";
+    nodes.submit("long", &format!("fork_at = '500s'\n{}{branches}", napper("nap", 600.0, 0)), &[]);
     nodes.await_host("a", "clusters", 2);
+    nodes.submit("short", &format!("fork_at = '4s'\n{}{branches}", napper("nap", 4.1, 0)), &[]);
+    eventually("it has begun", || {
+        Some(nodes.batch("short")).filter(|batch| batch["running"] != 0 || batch["passed"] != 0)
+    });
     agent.signal(Signal::TERM);
     assert!(agent.0.wait().unwrap().success());
     let reason = nodes.lockstep(&["wait", &own]).exits(3).stdout;
     assert!(reason.contains("by the deadline: no other host"), "{reason}");
 
     let mut agent = nodes.mover("a", &["--ephemeral", "--notice", "1h"]);
+    assert!(nodes.collect("short", 0).iter().map(|report| &report["attempts"]).eq([1, 1]));
     nodes.await_host("a", "clusters", 1);
     assert_eq!(nodes.metric(0, "lockstep_retries_total"), 0.0);
     agent.signal(Signal::INT);
