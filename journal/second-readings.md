@@ -1,0 +1,68 @@
+# Second readings of changed tests
+
+Every change to an existing test since 9b1f49ad, with a ruling. The reader was a model that wrote none of them.
+It took the authors' lists, and then every hunk that removes a line from a test or adds one inside it, test modules and deleted files included.
+Rulings come from reading, unless they name a run.
+
+"Mixed" marks a change that was not in a commit of its own, and "unlisted" one that its author had not put up for a ruling.
+
+## Looser
+
+| commit | test | ruling |
+|---|---|---|
+| def2b1fb | the probes of `checks/` | Their slow disks became `optional`, as a probe flushed only by chance. So a pass no longer had to have those faults. **Made strict again:** each probe flushes as it boots. |
+| ec9753b9 | `snapshot_examples` | All drawn faults became `optional`, where half were. Most may now rightly be owed, but the signal to the timer had to find its process, and always can. **Made strict again** for that. |
+| 5ca6a4f1 | `no_leak` in `checks/` | A revocation is now a record that stays, so the old rule was outdated. The new one excuses any number of keys of that form, and does not compare them with the tokens revoked. **Stands, slightly looser.** |
+| daf1e210 | `a_line_that_the_verdict_cuts_short_is_no_pass_once_it_shows_a_broken_assertion` | Mixed, unlisted. It took out a `NaN` that 8f99a71d had put in, so the test is that of 9b1f49ad again. **Stands.** No test now cuts a line within `NaN`. By the code, that line is unsound, so it errs towards `incomplete`. |
+
+## The old test expected a bug
+
+| commit | test | ruling |
+|---|---|---|
+| 0e13c963 | `the_fallback_sdks_files_take_assertions` | Right. It required a false assertion to pass. It still shows that the file keeps its text, and a new test requires the failure. |
+| 088566a3 | `a_sweep_is_no_pass_if_a_kind_or_a_process_never_acted`, `a_batch_names_its_sweeps_that_are_no_pass` | Right, and stricter. The old sweep stays as a case that must fail. 32 passes became exactly 16 passed and 16 untried. |
+| 39c44b16 | `the_undoing_of_a_drawn_stop_leaves_a_guests_stop` | Right. The replay of an untried branch must exit as its run did. Still an exact code. |
+| b4dcbd78 | `only_a_temporary_farm_gets_used_to_less_room` | Mixed. Rightly deleted with the forgetting that it pinned. `nor_does_a_long_shortage_cost_a_temporary_farm_one` requires the opposite. |
+| d6017575 | `each_test_that_a_runner_names_is_a_failure_of_its_own` | Right. A test that the old programs also fail is no new failure. Still an exact code, though 3 is `no_verdict` as well as `too_seldom`. |
+| e8c0cb8f | `a_daemon_outlives_its_output_and_whole_output_has_no_notice` | Right, and stricter. Cut output must exit with 3, and the notice is still checked, on a silent daemon. |
+| 28cc4bb0 | `a_server_that_speaks_on_an_idle_connection_holds_the_cluster_again` | Right. It required a warp over a server that had stalled in mid-request. Same assertions and times. |
+| 3731efd7 | `a_fault_that_can_do_nothing_says_so` | Right, and stricter: `incomplete`, with the same notices. |
+| def2b1fb | `test_overrides_and_every_kind_of_fault_reach_the_report` | Right. Its disk fault meets nothing. Exact outcome, reason and faults. |
+| ba52d2d8 | `each_branch_is_counted_once_under_how_it_ended` | Right. A run that ended before its fault was counted as passed. |
+
+## Outdated by a change of design, or wrong in itself
+
+| commit | test | ruling |
+|---|---|---|
+| ae9cfd49 | `steered_work.c` | Right. Its two branches do not cost the same, and the bound is still 90%. Nobody has shown that it still catches the planted fault. |
+| 34c77b13 | `writes_share_an_entry_in_order_and_a_lone_idle_leader_writes_nothing` | As strict. A snapshot has a twin, and the count is exact. |
+| 34c77b13 | `a_restore_changes_nothing_unless_its_backup_is_whole_and_the_farms_own` | As strict. A killed restore keeps the state, and the test collects a batch from it. The refusal has a test of its own, for an empty store. |
+| 3731efd7 | seven of `compose::services`, and `an_images_own_health_check_serves_unless_the_service_changes_it` | As strict. They spell out the default duration, which alone is no longer a check. |
+| 3731efd7 | `a_frozen_member_holds_up_no_other_and_a_power_loss_takes_only_its_locks`, `a_guest_can_ask_for_these_faults_too_and_they_replay_exactly` | As strict. One fault in each is `optional`, which waives only what was not owed before. Their assertions are unchanged. |
+| 3731efd7 | `a_line_acts_only_once_it_has_ended_or_its_file_is_closed` | Stricter: the cut must drop a packet. |
+| 3731efd7 | two of `verdicts` | As strict. An exact reason gained its advice, and `incomplete` became `untried` for a sweep. |
+| ba52d2d8 | two more of the simulated search | As strict. The stand-in agent says `untried` as the real one does, and the assertions are unchanged. That decision is now tested only end to end. |
+| ec9753b9 | `a_command_starts_within_5_ms_of_its_boot_and_before_the_next_start` | As strict. The run waits for the later member, within the same bounds. |
+| def2b1fb | a session's fault in `checks/` | As strict. It sets what is in force already, so it is rightly `optional`. |
+| f98d6d7b | `Scratch::command`, `checks/farm.py`, `reproducers/nodes.py`, two mended scripts, a Python test | Mixed, forced by `--new-farm`. Every end-to-end command and every controller of the check now has the flag, so their refusals hold in spite of it. `farm_identity` tests its absence. |
+
+## Tests that were themselves new since 9b1f49ad
+
+| commit | test | ruling |
+|---|---|---|
+| 33320a31 | `nor_does_a_long_shortage_cost_a_temporary_farm_one` | As strict. The shortage still outlasts 10 s, and the large episode still needs three attempts. |
+| 94413048 | `the_pieces_of_a_line_have_whole_characters_and_all_but_the_last_say_that_it_goes_on` | Mixed, unlisted. It drops the cases with an empty write, which have no character to cut. Lines that fit in one piece are still among the rest. Stands. |
+| e981955d, 04d07a4e, 5894b8e8 | `why_and_retry_go_by_the_finding_whatever_is_muted`, `a_guests_fault_is_owed_too_unless_it_is_optional_or_was_so_already`, `readers_of_a_live_cluster_hold_up_nobody_else` | Mixed, unlisted. Each gains a case. |
+
+## No change in what is required
+
+All but one of these are mixed.
+
+| commit | change |
+|---|---|
+| 57f296a1 | The set-up of `a_team_with_a_trunk_in_each_of_many_batches_still_gives_up_cores` moved to a helper, unchanged. |
+| 39272d10, 1cb8bf95, 82bbe098 | Rows or cases were added: to the table of rights, to failures' signatures and to unsound places. The pipe's dying writer became an iterator. |
+| 350ab862, 66045297, 39272d10, ffdf5eee, b4dcbd78, 37473940, 00d0141e, f98d6d7b, d0aae168, 6d9cb831, 2de1385e, 1cb8bf95, 386ebacb, 9993aa2e, 430568fd | Forced by a changed type, a signature or a lint. |
+| 02994638 | In a commit of its own. Known issues must be in the README, which is stricter. |
+| caee131b | Unlisted. `those_of_glibcs_linker_are_found` went with the code that it tested. |
+| b4dcbd78, f98d6d7b, 9993aa2e, f3a5b9b2, ad6ac66a, ba9dbab7, 556f9634, caee131b | Each deletes the script of an open bug that it or a commit beside it mends. The reader did not rerun those scripts. |
