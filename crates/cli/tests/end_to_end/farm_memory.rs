@@ -103,7 +103,7 @@ fn a_cluster_is_as_large_as_its_guests_and_what_the_agent_keeps_for_it() {
     let _agent = spawn(nodes.command(&["agent", "--name", "h", "--data", "h", "--trunk-memory", "50MiB"]));
     let is_kept = |variables: u32| {
         let env: String = (0..variables).map(|nth| format!("V{nth} = 'x'\n")).collect();
-        let late = member("late", &["true"]) + "count = 12\nstart = '1m'\n[member.env]\n" + &env;
+        let late = member("late", &["true"]) + "count = 12\nstart = '1500ms'\n[member.env]\n" + &env;
         let early = verdict_member("m", &["sleep", "2"]);
         let episode = format!("fork_at = '1s'\nseed = {variables}\n{early}{late}[[branch]]\nname = 'b'\n");
         (0..2).for_each(|_| _ = nodes.run(&episode, &[]).exits(0));
