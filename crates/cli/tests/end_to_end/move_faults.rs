@@ -83,7 +83,7 @@ impl Proxy {
                 }
                 if let Some(alarm) = alarm {
                     let (held, released) = mpsc::channel();
-                    alarm.send((near.try_clone()?, held)).unwrap();
+                    drop(alarm.send((near.try_clone()?, held)));
                     released.recv().unwrap_err();
                 }
                 to.write_all(&buffer[..length])?;
@@ -95,10 +95,6 @@ impl Proxy {
                 scope.spawn(move || drop((pump(from, to), to.shutdown(Shutdown::Both))));
             }
         });
-        // A request that was given up has no answer to hold, so the next one's is.
-        if let Some(alarm) = awaited.lock().unwrap().take() {
-            *self.trap.lock().unwrap() = Some(Trap { spared: 0, is_after: true, alarm });
-        }
     }
 
     fn spring(&self) -> Option<Trap> {
@@ -133,10 +129,28 @@ fn run_lane(fault: Fault, lane: usize) {
     for case in (lane..2 * REQUESTS).step_by(LANES) {
         at_ms += dice.random_range(1..3000);
         nodes.lockstep(&["resume", &id, "--until", &format!("{at_ms}ms")]).ok();
-        let (source, before, (alarm, sprung)) = (nodes.host_of(&id, 0), sameness(&nodes, &id), mpsc::channel());
-        *proxy.trap.lock().unwrap() = Some(Trap { spared: case / 2, is_after: case % 2 == 1, alarm });
-        nodes.lockstep(&["drain", &source]).ok();
-        let (connection, held) = eventually(&format!("case {case} is reached"), || sprung.try_recv().ok());
+        let (before, (alarm, sprung)) = (sameness(&nodes, &id), mpsc::channel());
+        let reopen = |host: &str| {
+            nodes.lockstep(&["drain", host, "--undo"]).ok();
+            ["a", "b"].into_iter().for_each(|host| nodes.await_host(host, "state", "up"));
+        };
+        // A host that hears the decision on its link gives up its question, so a move may end with no answer to hold.
+        let (source, (connection, held)) = eventually(&format!("case {case} is reached"), || {
+            let source = nodes.host_of(&id, 0);
+            *proxy.trap.lock().unwrap() =
+                Some(Trap { spared: case / 2, is_after: case % 2 == 1, alarm: alarm.clone() });
+            nodes.lockstep(&["drain", &source]).ok();
+            let has_moved = || nodes.host(&source).is_some_and(|host| host["clusters"] == 0);
+            let caught = eventually("it is held or has moved", || {
+                sprung.try_recv().ok().map(Some).or_else(|| has_moved().then_some(None))
+            });
+            *proxy.trap.lock().unwrap() = None;
+            let caught = caught.or_else(|| sprung.try_recv().ok());
+            if caught.is_none() {
+                reopen(&source);
+            }
+            Some((source, caught?))
+        });
         match fault {
             Fault::LeaderDies => kill(&mut controller),
             Fault::ConnectionBreaks => connection.shutdown(Shutdown::Both).unwrap(),
@@ -154,8 +168,7 @@ fn run_lane(fault: Fault, lane: usize) {
         nodes.await_host(&source, "clusters", 0);
         assert_eq!(sameness(&nodes, &id), before, "case {case}");
         drop(held);
-        nodes.lockstep(&["drain", &source, "--undo"]).ok();
-        ["a", "b"].into_iter().for_each(|host| nodes.await_host(host, "state", "up"));
+        reopen(&source);
     }
     let moved = nodes.finish(&id);
     assert!(moved["outcome"] == "pass" && moved["digest"] == undisturbed["digest"], "{moved}");
