@@ -5,4 +5,4 @@
 - **Cause:** The order was sent once.
 - **Fix:** `resume` and `fork` are sent again. A repeat that finds the cluster ended gives its verdict, and a lost fork is never claimed.
 - **Test:** `long_waits::a_resume_up_to_a_time_outlasts_a_restart`.
-- **Cost:** A repeat undoes a pause that another caller made while the first try's connection was broken.
+- **Cost:** At first [a repeat undid another caller's pause](repeated-resume-undoes-a-later-pause.md).

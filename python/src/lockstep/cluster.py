@@ -71,8 +71,7 @@ class Cluster:
 
     def __exit__(self, *_: object) -> None:
         if self._block_pid in (None, os.getpid()):
-            if watch := self._connection.watches.all.get(self.id):
-                watch.keep_record()
+            self._connection.watches.keep_record(self.id)
             self._remove()
 
     def _call(self, method: str, path: str = "", body: object = None, unless: threading.Event | None = None) -> Any:
@@ -137,6 +136,7 @@ class Cluster:
         """Ends the cluster and deletes its output, unless that has been done."""
         if watch := self._connection.watches.all.get(self.id):
             watch.is_over = True
+        self._connection.watches.keep_record(self.id)
         self._remove()
 
     def _remove(self) -> None:

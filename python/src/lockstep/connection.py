@@ -2,6 +2,7 @@
 
 import contextlib
 import ipaddress
+import itertools
 import json
 import os
 import secrets
@@ -84,6 +85,12 @@ class Connection:
         """For a command that starts now."""
         return os.environ | self._variables
 
+    def _env_once_served(self) -> dict[str, str]:
+        """A new command has had no answer yet, so it would take an outage for a wrong address."""
+        if self._has_answered and not self.outlasts_farm:
+            self.call("GET", "ping")
+        return self.env
+
     def _open(self) -> None:
         """Makes all that belongs to one process: sockets, locks and threads."""
         # Replies to `resume` and `wait` take as long as the cluster does.
@@ -130,13 +137,13 @@ class Connection:
         self, *args: str, input: bytes = b"", verdicts: Sequence[int] = (), accepts: commands.Accepts | None = None
     ) -> bytes:
         """``commands.run``, against this farm."""
-        printed = commands.run(args, self.env, input=input, verdicts=verdicts, accepts=accepts)
+        printed = commands.run(args, self._env_once_served(), input=input, verdicts=verdicts, accepts=accepts)
         self._has_answered = True
         return printed
 
     def serving(self, *args: str) -> contextlib.AbstractContextManager[Any]:
         """``commands.background``, against this farm."""
-        return background([commands.program(), *args], self.env, relay_errors=True)
+        return background([commands.program(), *args], self._env_once_served(), relay_errors=True)
 
     def download(self, to: str, args: Callable[[str], list[str]]) -> None:
         """Runs a command that writes to the name in its ``args``, which may lead to a descriptor of this process."""
@@ -147,7 +154,7 @@ class Connection:
         for stream in (sys.stdout, sys.stderr):
             with contextlib.suppress(AttributeError, ValueError, OSError):
                 stream.flush()
-        commands.run(args("/dev/stdout"), self.env, output=descriptor)
+        commands.run(args("/dev/stdout"), self._env_once_served(), output=descriptor)
 
     def with_room(self, make: Callable[[], T], source: str | None = None) -> T:
         """Starts or forks a cluster, and tries again if room can be made for it."""
@@ -169,11 +176,26 @@ class Connection:
 
         What is safe to repeat outlasts a change of leader. Anything else is sent once its cluster is within reach.
         """
+        if path.endswith("/resume") and not self.outlasts_farm:
+            return self._resume(path, body, unless)
         if method != "POST" or path.endswith(REPEATABLE):
-            return self._patiently(lambda: self._call(method, path, body, unless), is_long=path.endswith("/resume"))
+            return self._patiently(lambda: self._call(method, path, body, unless), is_long=path.endswith("/wait"))
         if path.endswith(("/faults", "/holds")) and not self.outlasts_farm:
             self.call("GET", path.rpartition("/")[0])
         return self._call(method, path, body, unless)
+
+    def _resume(self, path: str, body: object, unless: threading.Event | None) -> Any:
+        cluster, tries = path.rpartition("/")[0], itertools.count()
+        before = self.call("GET", cluster)
+
+        def attempt() -> Any:
+            now = self.call("GET", cluster) if next(tries) else before
+            # One that has run since and is paused again has had a later order, which a repeat would undo.
+            if now["state"] == "paused" and now["clock_ns"] > before["clock_ns"]:
+                return now
+            return self._call("POST", path, body, unless)
+
+        return self._patiently(attempt, is_long=True)
 
     def _patiently(self, attempt: Callable[[], T], *, is_long: bool = False) -> T:
         deadline = None
@@ -187,7 +209,7 @@ class Connection:
                     raise
                 now = time.monotonic()
                 # A long wait can outlast several leaders.
-                was_served = is_long and now - began > FAILOVER_PATIENCE_S / 4 and self._controllers.is_any_alive()
+                was_served = is_long and self._controllers.served_at - began > FAILOVER_PATIENCE_S / 4
                 if deadline is None or was_served:
                     deadline = now + FAILOVER_PATIENCE_S
                 if now > deadline or self._closed.wait(RETRY_GAP_S):

@@ -48,6 +48,8 @@ class Controllers:
         self.urls = urls
         self._http = http
         self._chosen, self._trusted_until = urls[0], 0.0
+        self.served_at = 0.0
+        """When the farm last said that it was at work on a long request."""
 
     def doubt(self) -> None:
         self._trusted_until = 0.0
@@ -57,9 +59,6 @@ class Controllers:
         if len(self.urls) > 1 and time.monotonic() > self._trusted_until and (url := self._first(self.urls, "v1/ping")):
             self._chosen, self._trusted_until = url, time.monotonic() + TRUST_S
         return self._chosen
-
-    def is_any_alive(self) -> bool:
-        return self._first(self.urls, "healthz") is not None
 
     def unless_stalled(self, url: str, request: int, work: Callable[[], T]) -> T:
         """Waits for something from a controller, unless that stalls while another does not, even behind one balancer.
@@ -71,6 +70,7 @@ class Controllers:
             is_alive = self._first([url], "healthz", STALL_S)
             if is_alive and (has_it := self._has(url, request)) is not None:
                 denials = 0 if has_it else denials + 1
+                self.served_at = time.monotonic() if has_it else self.served_at
             if (denials >= MOST_DENIALS if is_alive else self._first(others, "healthz")) and not answer.done():
                 self.doubt()
                 raise httpx.ReadTimeout(f"{url} has stalled")

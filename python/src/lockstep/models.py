@@ -48,6 +48,7 @@ class Assertion(BaseModel, frozen=True):
     first_reached_ns: int | None = None
     first_true_ns: int | None = None
     broken: bool
+    times_false: int = 0
     muted_by: str | None = None
 
 

@@ -65,7 +65,7 @@ class _Boots:
     def fork(self, prefix: _Prefix) -> Cluster:
         if prefix in self._booted:
             try:
-                return self._booted[prefix].fork()
+                return self._fork(self._booted[prefix])
             except LockstepError as error:
                 # It is paused, so only the loss of its host or of its lease ends it.
                 if not isinstance(error, ClusterEnded) and error.kind != "not_found":
@@ -73,7 +73,11 @@ class _Boots:
             self._drop([prefix])
         with self._farm._connection.watches.off():
             self._booted[prefix] = self._boot(prefix)
-        return self._booted[prefix].fork()
+        return self._fork(self._booted[prefix])
+
+    def _fork(self, boot: Cluster) -> Cluster:
+        self._farm._connection.watches.boots.add(boot.id)
+        return boot.fork()
 
     def _boot(self, prefix: _Prefix) -> Cluster:
         overrides = {name: getattr(prefix, name) for name in ("until", "spread", "seed", "vars", "images")}
@@ -152,8 +156,9 @@ def _lockstep_watches(lockstep_farm: Farm, request: pytest.FixtureRequest) -> It
     yield
     connection.watches = Watches()
     # It may have been skipped or have failed as expected, and other fixtures may have run its clusters since.
-    if not item.stash[_HAS_FAILED]:
-        _judge_all(item)
+    with contextlib.closing(item.stash[_WATCHES]):
+        if not item.stash[_HAS_FAILED]:
+            _judge_all(item)
 
 
 @pytest.fixture
@@ -169,7 +174,7 @@ def cluster(request: pytest.FixtureRequest, _lockstep_boots: _Boots, _lockstep_w
 def _judge_all(item: pytest.Item) -> None:
     own = item.stash.get(_CLUSTER, None)
     item.stash[_HAS_FAILED] = True
-    for id, watch in item.stash[_WATCHES].all.copy().items():
+    for id, watch in item.stash[_WATCHES].gather().items():
         _judge("the cluster" if own and own.id == id else f"the test's cluster {id}", watch)
     item.stash[_HAS_FAILED] = False
 

@@ -2,6 +2,10 @@
 
 import contextlib
 import copy
+import io
+import os
+import pickle
+import tempfile
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
@@ -63,13 +67,22 @@ class Watch:
             except LockstepError as error:
                 self._last = error
 
+    def take_in(self, childs: "Watch") -> None:
+        """A forked process has removed the cluster."""
+        self._last, self.is_over = self._last or childs._last, self.is_over or childs.is_over
+
+    def __getstate__(self) -> dict[str, Any]:
+        return self.__dict__ | {"_read": None}
+
     def untold(self) -> Findings:
         if isinstance(self._last, LockstepError):
             raise self._last
         found = copy.copy(self._last) or Findings(self._read(is_last=True))
         if self._past and self._past.is_unknown and found.reasons[:1] == self._past.reasons[:1]:
             found.is_unknown = False
-        found.broken = {key: each for key, each in found.broken.items() if key not in self._told_broken}
+        past = self._past.broken if self._past else {}
+        again = {key for key, each in found.broken.items() if key in past and each.times_false > past[key].times_false}
+        found.broken = {key: each for key, each in found.broken.items() if key not in self._told_broken - again}
         if not found.is_unknown:
             found.reasons = [reason for reason in found.reasons if reason not in self._told_reasons]
         if found.last_crash and found.last_crash not in self._told_crashes:
@@ -85,6 +98,30 @@ class Watches:
         self.is_listening = False
         """Only a report that the test's body gets excuses anything."""
         self._is_on = is_on
+        self.boots: set[str] = set()
+        """A copy of one of these answers for its past too."""
+        self._pid = os.getpid()
+        self._from_children = tempfile.TemporaryFile("a+b", buffering=0) if is_on else None  # noqa: SIM115
+
+    def keep_record(self, id: str) -> None:
+        if watch := self.all.get(id):
+            watch.keep_record()
+            if self._from_children and os.getpid() != self._pid:
+                self._from_children.write(pickle.dumps(watch))
+
+    def gather(self) -> dict[str, Watch]:
+        """All, with those that forked processes have removed at the end of a block."""
+        if self._from_children:
+            descriptor = self._from_children.fileno()
+            kept = io.BytesIO(os.pread(descriptor, os.fstat(descriptor).st_size, 0))
+            with contextlib.suppress(EOFError):
+                while watch := pickle.load(kept):
+                    self.all.setdefault(watch.id, watch).take_in(watch)
+        return self.all.copy()
+
+    def close(self) -> None:
+        if self._from_children:
+            self._from_children.close()
 
     @contextlib.contextmanager
     def off(self) -> Iterator[None]:
@@ -101,7 +138,7 @@ class Watches:
     def note_fork(self, source: str, id: str, read: Callable[..., Any]) -> None:
         if not self._is_on:
             return
-        past = Findings(read()) if source in self.all else None
+        past = None if source in self.boots else Findings(read())
         for watch in list(self.all.values()):
             if shared := past if watch.id == source else watch.copies.get(source):
                 watch.copies[id] = shared

@@ -150,10 +150,14 @@ impl Client {
 
     pub async fn remove(&self, id: ClusterId) -> Result<()> {
         let (request, tries) = (|| self.request(Method::DELETE, &["clusters", &id.to_string()]), Tries::default());
+        // Tries that could reach no leader would say nothing of what an earlier one has done.
+        self.grant().await?;
         match self.patiently(|| tries.count(async { json(self.send(request).await?).await })).await {
             // An earlier try has removed it, or has stopped it if it is a batch's.
-            Err(error) if tries.are_several() && matches!(error.kind, ErrorKind::NotFound | ErrorKind::Conflict) => {
-                Ok(())
+            Err(error) if tries.are_several() && error.kind == ErrorKind::NotFound => Ok(()),
+            Err(error) if tries.are_several() && error.kind == ErrorKind::Conflict => {
+                let report = self.status(id).await.ok().and_then(|cluster| cluster.report);
+                report.filter(|report| report.outcome == crate::Outcome::Incomplete).map(drop).ok_or(error)
             }
             removed => removed,
         }
@@ -167,10 +171,26 @@ impl Client {
         let (body, tries) = (ResumeRequest { until_ns }, Tries::default());
         let request = numbered(|| self.request(Method::POST, &["clusters", &id.to_string(), "resume"]).json(&body));
         let named_none = AtomicBool::new(false);
-        let order = || tries.count(async { json(self.order_again(&request, &named_none).await?).await });
+        let before = match self.status(id).await {
+            Err(error) if error.kind == ErrorKind::Forbidden => None,
+            status => Some(status?),
+        };
+        let order = || {
+            tries.count(async {
+                // One that has run since and is paused again has had a later order, which a repeat would undo.
+                if let Some(before) = before.as_ref().filter(|_| tries.are_several()) {
+                    let now = self.status(id).await?;
+                    if now.state == crate::ClusterState::Paused && now.clock_ns > before.clock_ns {
+                        return Ok(now);
+                    }
+                }
+                json(self.order_again(&request, &named_none).await?).await
+            })
+        };
+        let had_ended = before.as_ref().is_some_and(|before| before.report.is_some());
         match self.outlasting(|| self.patiently(order)).await {
             // An earlier try may have run it to its end.
-            Err(error) if tries.are_several() && error.kind == ErrorKind::Conflict => {
+            Err(error) if tries.are_several() && !had_ended && error.kind == ErrorKind::Conflict => {
                 Some(self.status(id).await?).filter(|cluster| cluster.report.is_some()).ok_or(error)
             }
             resumed => resumed,
