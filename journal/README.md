@@ -159,6 +159,8 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [Output after a command's exit](output-after-an-exit.md)
 - [Python has one way to run a command](python-commands.md)
 - [A long wait asks after its own request](requests-in-hand.md)
+- [One table of Compose's keys, checked against Compose](compose-keys.md)
+- [Mounts as Docker makes them](compose-mounts.md)
 
 ## Checks and old figures
 
@@ -192,3 +194,4 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [Seals for generated code, and jumps for `rdtsc`](seals.md)
 - [What a short process costs](cost-of-a-process.md)
 - [The seeds of property tests](seeds-of-property-tests.md)
+- [Second readings of changed tests](second-readings.md)
