@@ -15,7 +15,7 @@ Callers' chunks share eight turns, and hand-ins need none. A chunk runs as a tas
 
 ## Descriptors and memory
 
-With threads out of the way, descriptors run out next. Callers may have half as many requests open as the controller has descriptors, and a team no more than are left. So one team gets a quarter of the limit, a second an eighth, and there is always some for a newcomer, with no count of teams. Past that a request gets 503 and its connection is closed. Waiting would not do, since a waiting request has a descriptor too. Agents' links and owners' renewals do not count.
+With threads out of the way, descriptors run out next. Callers may have half as many requests open as the controller has descriptors, and a team no more than are left. So one team gets a quarter of the limit, a second an eighth, and there is always some for a newcomer, with no count of teams. Past that a request gets 503 and its connection is closed. Waiting would not do, since a waiting request has a descriptor too. Agents' links, fetches of uploads with the farm's token, and owners' renewals do not count.
 
 A log has three files for each member, so they are opened for each read. Readers of one ended cluster share one unpacked copy. A reply waits in a file from 256 KiB on, since 4 MiB for each of 2,000 stalled readers is 8 GB.
 

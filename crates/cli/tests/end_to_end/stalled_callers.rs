@@ -135,3 +135,18 @@ fn a_team_is_refused_before_it_has_a_controllers_last_descriptors() {
     drop(callers);
     as_holder(&nodes, &red, &["run", "e.toml"]).ok();
 }
+
+#[test]
+fn agents_fetch_uploads_though_the_operators_callers_are_refused() {
+    let nodes = Nodes::new(1);
+    let running = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 1));
+    let red = new_token(&nodes, "red", "submit,read");
+    prlimit(Some(Pid::from_child(&running.0.0)), Resource::Nofile, Rlimit { current: Some(400), maximum: Some(400) })
+        .unwrap();
+    let callers = crowd(&nodes, TOKEN, 120, "GET /v1/lifelines/1", Default::default());
+    assert!(Vec::from_iter(callers.iter().map(status)).contains(&"503".to_owned()));
+    nodes
+        .write("f", "text")
+        .write("e.toml", "[[member]]\nname = 'm'\nverdict = true\nfiles = { '/f' = 'f' }\ncommand = ['cat', '/f']");
+    as_holder(&nodes, &red, &["run", "e.toml"]).ok();
+}

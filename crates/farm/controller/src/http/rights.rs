@@ -136,7 +136,9 @@ pub async fn serve(who: Principal, need: Need, mut request: Request, next: Next)
 async fn admit(team: &Team, mut request: Request, next: Next) -> Response {
     let route = request.extensions().get().map_or("", MatchedPath::as_str);
     let is_upload = matches!(route, "/v1/files/{digest}" | "/v1/snapshots");
-    if agents::is_theirs(request.uri()) || route == "/v1/owners/{name}" {
+    // Agents have the farm's token, and fetch uploads as callers do.
+    let is_fetch = team.is_operator() && request.method() == Method::GET && route == "/v1/files/{digest}";
+    if agents::is_theirs(request.uri()) || is_fetch || route == "/v1/owners/{name}" {
         return next.run(request).await;
     }
     let admission = match Admission::of(team) {
