@@ -15,4 +15,4 @@ A simulation frees four cores one by one. In 20 drawn mixes of teams, priorities
 | Any idle trunk gives way to whoever keeps room. | Not tried. Equals would evict each other, and each branch could cost a boot. |
 | Only to a better right. | Chosen. |
 
-A trunk gives way if its team has more trunks than its cap lets it use, or more clusters for its weight than the other team would have with the room, or to a higher priority of its own team. One goes each second, since a host's figures lag. So two teams that each need a whole host still wait for each other's trunk to be used up, as do equal batches of one team.
+A trunk gives way if its team has more trunks than its cap lets it use, or more clusters for its weight than the other team would have with the room (a trunk and one branch [count as one](bugs/equal-teams-trunks-evict-each-other-after-every-branch.md)), or to a higher priority of its own team. One goes each second, since a host's figures lag. So two teams that each need a whole host still wait for each other's trunk to be used up, as do equal batches of one team.

@@ -5,6 +5,7 @@ use crate::farm::{
     leader::Leader,
     state::{Activity, Farm, Recording},
 };
+use itertools::Itertools;
 use lockstep_api::{ClusterId, Team};
 use lockstep_placing::Quota;
 use std::{collections::HashMap, sync::Arc, time::Duration};
@@ -17,8 +18,21 @@ const MOST_KEEPERS: usize = 8;
 /// What a team's batches have on hosts.
 #[derive(Clone, Copy, Default)]
 struct Holding {
+    /// A trunk and one branch count as one, since whoever gets a trunk's room will have both.
     clusters: usize,
     trunks: usize,
+}
+
+/// Takes the batch of each cluster, and whether it is a trunk.
+fn holdings<'a>(clusters: impl Iterator<Item = (&'a str, bool)>) -> HashMap<Team, Holding> {
+    let mut holdings = HashMap::<Team, Holding>::new();
+    for (batch, kinds) in clusters.into_group_map() {
+        let trunks = kinds.iter().filter(|is_trunk| **is_trunk).count();
+        let holding = holdings.entry(Team::of_batch(batch)).or_default();
+        holding.clusters += trunks.max(kinds.len() - trunks);
+        holding.trunks += trunks;
+    }
+    holdings
 }
 
 /// Follows a round in which room was kept for these batches.
@@ -58,13 +72,10 @@ impl Farm {
 
     /// The youngest that must give way to one of these batches, and that batch.
     fn trunk_in_the_way<'a>(&self, keepers: &'a [String]) -> Option<(ClusterId, &'a str)> {
-        let (trunks, mut holdings) = (self.idle_trunks(), HashMap::<Team, Holding>::new());
+        let trunks = self.idle_trunks();
         trunks.first()?;
-        for (id, cluster) in self.clusters.iter().filter(|(_, cluster)| cluster.batch().is_some()) {
-            let holding = holdings.entry(cluster.origin.team()).or_default();
-            holding.clusters += 1;
-            holding.trunks += usize::from(self.replica(*id).is_some());
-        }
+        let holdings =
+            holdings(self.clusters.iter().filter_map(|(id, it)| Some((it.batch()?, self.replica(*id).is_some()))));
         let standing = |team: &Team| (holdings.get(team).copied().unwrap_or_default(), self.quota(team));
         let gives_way = |batch: &str, keeper: &str| {
             let [team, other] = [batch, keeper].map(Team::of_batch);
@@ -79,5 +90,18 @@ impl Farm {
             let yielding = trunks.iter().filter(|(_, batch)| gives_way(batch, keeper));
             yielding.max_by_key(|(id, _)| self.clusters[id].placed).map(|(id, _)| (*id, &**keeper))
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_trunk_with_one_branch_holds_no_more_than_a_newcomer_would() {
+        let held = |clusters: &[(&str, bool)]| holdings(clusters.iter().copied())[&Team::of_batch("a@red")].clusters;
+        let [trunk, branch, other] = [("a@red", true), ("a@red", false), ("b@red", false)];
+        assert_eq!([held(&[trunk]), held(&[trunk, branch])], [1; 2]);
+        assert_eq!([held(&[trunk, other]), held(&[trunk, trunk, branch]), held(&[trunk, branch, branch])], [2; 3]);
     }
 }
