@@ -46,7 +46,10 @@ pub fn revoke(hash: &str) -> [Write; 2] {
 /// Gives a backup's state the revocations of the state that it replaces.
 pub fn keep_revocations(state: &mut State, replaced: &State) -> Result<()> {
     // Releases up to 9b1f49ad only deleted the token, so one of theirs that has gone since may have been revoked.
-    let is_later = replaced.follows(state.position()) && !Halt::of(replaced)?.is_some_and(|halt| halt.is_partial);
+    // They dated no entry. What a restore has dropped since a later release took over was not revoked.
+    let at = state.position();
+    let may_hide_one = at.date_us == 0 || at.epoch == replaced.position().epoch;
+    let is_later = may_hide_one && replaced.follows(at) && !Halt::of(replaced)?.is_some_and(|halt| halt.is_partial);
     let (left, mut gone) =
         (HashSet::<_>::from_iter(replaced.records.names(FOLDER)), state.records.all::<Stored>(FOLDER)?);
     gone.retain(|(hash, token)| is_later && token.authority.is_none() && !left.contains(&**hash));
@@ -108,5 +111,28 @@ impl Leader {
         self.journal.write(revoke(&hash));
         principal.revoked.cancel();
         Ok(token)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_earlier_releases_token_that_only_a_restore_dropped_is_not_revoked() {
+        let state = |epoch: u64, date_us: u64| {
+            let mut json = serde_json::json!(State::new(lockstep_api::FarmId(1), 0, Default::default(), 9));
+            (json["epoch"], json["changed_at_us"]) = (epoch.into(), date_us.into());
+            serde_json::from_value::<State>(json).unwrap()
+        };
+        let is_kept = |date_us, replaced_epoch| {
+            let about =
+                Token { id: "t".into(), team: "red".parse().unwrap(), can: Default::default(), created_at_s: 0 };
+            let mut backup = state(0, date_us);
+            backup.records.apply([Write::put(format!("{FOLDER}t"), &Stored { about, authority: None })]);
+            keep_revocations(&mut backup, &state(replaced_epoch, 2)).unwrap();
+            backup.records.has_any(FOLDER)
+        };
+        assert_eq!([is_kept(1, 1), is_kept(0, 1), is_kept(1, 0)], [true, false, false]);
     }
 }
