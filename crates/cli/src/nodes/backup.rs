@@ -61,9 +61,9 @@ fn check_apart(store: &Place, backup: &Place) -> Result<()> {
 }
 
 /// Teams' tokens work only with the farm's, which `up` keeps beside its store. Only a folder can keep that to its owner.
-fn copy_token(from: &Path, to: &Path) -> Result<()> {
+fn copy_token(from: &Path, to: &Path, replaces: bool) -> Result<()> {
     let (from, to) = (from.join(TOKEN_FILE), to.join(TOKEN_FILE));
-    if from.exists() && !to.exists() {
+    if from.exists() && (replaces || !to.exists()) {
         write_secret(&to, &fs::read_to_string(&from).map_err(Failure::bad_path(&from))?)
             .map_err(Failure::writing(&to))?;
     }
@@ -77,7 +77,7 @@ impl Backup {
         let (objects, to) = (store.open()?, self.to.make()?);
         let summary = finish(backup::back_up(&objects, &to))?;
         if let (Some(data), Place::Folder(to)) = (&self.farm.data, &self.to) {
-            copy_token(data, to)?;
+            copy_token(data, to, false)?;
         }
         report(printer, "Backed up", summary)
     }
@@ -93,7 +93,8 @@ impl Restore {
         let backup = from.open()?;
         let summary = finish(backup::restore(&store.make()?, &backup))?;
         if let (Some(data), Place::Folder(from)) = (&self.farm.data, &from) {
-            copy_token(from, data)?;
+            // The same farm's token may have been changed on purpose.
+            copy_token(from, data, summary.replaced_another)?;
         }
         report(printer, "Restored", summary)
     }
@@ -104,7 +105,7 @@ fn finish(work: impl Future<Output = lockstep_api::Result<Summary>>) -> Result<S
 }
 
 fn report(printer: Printer, done: &str, summary: Summary) -> Result<Exit> {
-    let Summary { farm, batches, objects, unreadable } = &summary;
+    let Summary { farm, batches, objects, unreadable, .. } = &summary;
     printer.value(&summary, || {
         format!("{done} farm {farm}, with {batches} batch(es). {objects} object(s) were copied.")
     })?;

@@ -115,7 +115,9 @@ impl Controller {
         let own = data.as_deref().filter(|_| etcd.is_none());
         // A folder may be mounted late, so it always has a note of its own.
         let noted = self.objects.as_ref().filter(|place| own.is_none() || matches!(place, Place::Folder(_)));
-        let notes = own.map(notes_of_folder).into_iter().chain(noted.map(Place::notes));
+        let elsewhere = self.objects.as_ref().map(Place::notes).transpose()?;
+        let of_data = own.map(|data| notes_of_folder(data).map(|notes| notes.serving(elsewhere.as_ref())));
+        let notes = of_data.into_iter().chain(noted.map(Place::notes));
         let until = self.choices.may_begin_until();
         let identity = Identity::new(notes.collect::<Result<_>>()?, self.choices.forgotten, until)?;
         let store = self.objects.unwrap_or_else(|| {

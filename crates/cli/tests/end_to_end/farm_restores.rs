@@ -51,6 +51,59 @@ fn a_controller_that_knows_of_its_last_commit_halts_the_others_and_a_backup_says
 }
 
 #[test]
+fn a_refusal_of_an_old_copy_leaves_nothing_in_the_way_of_the_right_store() {
+    let (nodes, flags) = (Nodes::new(1), ["--objects", "objects"]);
+    submit_and_stop(&nodes, &flags, "before");
+    nodes.shell("cp -a objects old");
+    submit_and_stop(&nodes, &flags, "later");
+    nodes.shell("mv objects right; mv old objects");
+    assert!(refused(&nodes, &flags).1.contains("has gone back"));
+    nodes.shell("cp -au right/. objects");
+    let _controller = nodes.controller(0, &flags);
+    assert_eq!(batches(&nodes), ["before", "later"]);
+}
+
+#[test]
+fn a_standby_that_has_served_a_trial_does_not_halt_the_farm() {
+    let nodes = Nodes::new(1);
+    let [live, trial] = ["live", "trial"].map(|objects| ["--data", "standby", "--objects", objects]);
+    submit_and_stop(&nodes, &live[2..], "before");
+    nodes.lockstep(&["backup", "--objects", "live", "backup"]).ok();
+    nodes.lockstep(&["restore", "--objects", "trial", "backup"]).ok();
+    submit_and_stop(&nodes, &trial, "drill");
+    drop(refused(&nodes, &live));
+    let _controller = nodes.controller(0, &live[2..]);
+    assert_eq!(batches(&nodes), ["before"]);
+}
+
+#[test]
+fn a_revocation_outlasts_a_restore_under_another_name() {
+    let nodes = Nodes::new(1);
+    let controller = nodes.controller(0, &["--data", "lost"]);
+    let [kept, revoked] = ["kept", "revoked"].map(|team| token_of(&nodes, team));
+    nodes.lockstep(&["backup", "--data", "lost", "backup"]).ok();
+    nodes.lockstep(&["token", "revoke", &revoked]).ok();
+    drop(controller);
+    nodes.lockstep(RESTORE).ok();
+    let _controller = nodes.controller(0, DATA);
+    nodes.lockstep(&["batches", "--token", &kept]).ok();
+    nodes.lockstep(&["batches", "--token", &revoked]).exits(2);
+}
+
+#[test]
+fn a_restore_replaces_the_token_of_a_farm_that_it_gives_up_and_no_other() {
+    let (farm, anew) = (Farm::up(0), Farm::up(0));
+    farm.lockstep(&["backup", "--data", "farm", &anew.path("backup").to_string_lossy()]).ok();
+    let restored = || {
+        anew.lockstep(&["restore", "--data", "farm", "backup"]).ok();
+        anew.read("farm/token")
+    };
+    assert_eq!(restored(), farm.read("farm/token"));
+    anew.write("farm/token", "changed");
+    assert_eq!(restored(), "changed");
+}
+
+#[test]
 fn a_revocation_outlasts_the_store_if_a_controller_or_an_agent_does() {
     for lost in ["data a", "data .state"] {
         let nodes = Nodes::new(1);

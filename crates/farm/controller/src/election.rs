@@ -3,7 +3,7 @@
 use crate::{
     Controller, Lasting, Role,
     farm::{self, Leader},
-    identity::GONE_BACK,
+    identity::{GONE_BACK, check_against},
     import::{Earlier, Import, Outlook},
     journal::Journal,
     lock::Lock,
@@ -131,20 +131,22 @@ impl<'a> Election<'a> {
     async fn step(&mut self) -> Result<Step> {
         let (crate::Config { objects, url, .. }, identity) = (&self.controller.config, &self.lasting.identity);
         let folder = objects.folder_now().await;
-        let state = match self.follower.look().await {
-            Ok(Some(state)) => state,
+        match self.follower.look().await {
+            Ok(Some(_)) => {}
             Ok(None) => return self.begin().await,
             Err(error) => return self.controller.keep_following(self.followed.clone(), error).await,
-        };
+        }
+        let (state, lacking) = (self.follower.state().expect("it has just been read"), self.follower.lacking());
         if let Err(refusal) = identity.check(state) {
             // Other controllers may know no better.
-            if let Some(halt) = identity.halt_for(state) {
+            if let Some(seen) = identity.lost_from(state).filter(|_| lacking.is_empty()) {
                 objects.expect_folder(folder);
-                let halted = self.follower.intervene(vec![halt.begin()]).await;
-                halted.map(drop).unwrap_or_else(|error| tracing::warn!(%error, "cannot halt the farm"));
+                let halted = self.follower.report(seen).await;
+                halted.unwrap_or_else(|error| tracing::warn!(%error, "cannot halt the farm"));
             }
             return Err(refusal);
         }
+        lacking.into_iter().try_for_each(|seen| check_against(state, seen, "from this store"))?;
         self.import.check_nothing_is_left(state).await?;
         identity.remember(state);
         objects.expect_folder(folder);

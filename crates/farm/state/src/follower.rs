@@ -3,14 +3,14 @@
 use crate::{
     Appender, Bucket, Candidate, LEASE, State, Write, Writer,
     epoch::EPOCH_GAP,
-    format::{Listing, entry_name, put_snapshot, read, read_snapshot, snapshot_name, stop_name, twin_name},
+    format::{Listing, entry_name, put_snapshot, read, read_snapshot, seen_name, snapshot_name, stop_name, twin_name},
     lease::Renewal,
     state::Entry,
     writer,
 };
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
-use lockstep_api::{Error, ErrorKind, FarmId, Result};
+use lockstep_api::{Error, ErrorKind, FarmId, Position, Result};
 use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
 
@@ -31,7 +31,7 @@ pub struct Follower {
     listing: Listing,
 }
 
-fn lacks(state: &State, entry: u64) -> Error {
+pub(crate) fn lacks(state: &State, entry: u64) -> Error {
     ErrorKind::Damaged.because(format!("the state of farm {} has gone back: it lacks entry {entry}", state.farm))
 }
 
@@ -81,6 +81,16 @@ impl Follower {
     /// As of the last look, if that succeeded.
     pub fn state(&self) -> Option<&State> {
         self.state.as_ref().filter(|_| self.silence.is_some())
+    }
+
+    /// Stops every leader of a state that lacks this position. The log is left as it is, so the right one can be copied over it.
+    pub async fn report(&self, seen: Position) -> Result<()> {
+        self.bucket.create(&seen_name(seen), Bytes::new()).await.map(drop)
+    }
+
+    /// What was reported and the state lacks, as of the last look.
+    pub fn lacking(&self) -> Vec<Position> {
+        self.state().map(|state| self.listing.lacked_by(state)).unwrap_or_default()
     }
 
     /// Gives `false` if what it has read before is of no use.
@@ -167,7 +177,7 @@ impl Follower {
             Some(last) if last.renews => LEASE.saturating_sub(since.elapsed()),
             Some(_) => LEASE,
         };
-        let (renews, began) = (candidate.renews, Renewal::now());
+        let (renews, serves, began) = (candidate.renews, !candidate.url.is_empty(), Renewal::now());
         let claim = Entry {
             farm: state.farm,
             nonce: rand::random(),
@@ -177,7 +187,7 @@ impl Follower {
             writes,
             date_us: self.bucket.date().as_micros() as u64,
         };
-        let log = writer::Log::new(self.bucket.clone(), state, renews);
+        let log = writer::Log::new(self.bucket.clone(), state, renews, serves);
         match log.append(claim, None).await {
             Ok(()) => Ok(Some(log.into_term(began, wait))),
             Err(error) => {

@@ -5,10 +5,11 @@
 //! | `entry-<number>-<farm>`, `snapshot-<number>-<nonce>` | a line with its format and a digest of its name and contents, and then JSON |
 //! | `twin-<number>-<nonce>` | that snapshot once more, since nothing else has what it replaced |
 //! | `stop-<number>-<farm>` | nothing. The term that wrote that entry is to end. |
+//! | `seen-<number>-<epoch>-<nonce>-<date>-<farm>` | nothing. That position was served, so no state that lacks it may be. |
 
 use crate::{Bucket, State};
 use bytes::Bytes;
-use lockstep_api::{ErrorKind, FarmId, Result};
+use lockstep_api::{ErrorKind, FarmId, Position, Result};
 use serde::{Serialize, de::DeserializeOwned};
 use std::{collections::BTreeSet, ops::RangeInclusive};
 
@@ -33,6 +34,17 @@ pub fn twin_name((number, nonce): (u64, u64)) -> String {
 
 pub fn stop_name(farm: FarmId, number: u64) -> String {
     format!("stop-{number:020}-{farm}")
+}
+
+pub fn seen_name(Position { farm, epoch, entry, nonce, date_us, .. }: Position) -> String {
+    format!("seen-{entry:020}-{epoch}-{nonce}-{date_us}-{farm}")
+}
+
+fn seen_in(name: &str) -> Option<Position> {
+    let (numbers, farm) = name.strip_prefix("seen-")?.rsplit_once('-')?;
+    let numbers: Vec<u64> = numbers.split('-').map(|number| number.parse().ok()).collect::<Option<_>>()?;
+    let [entry, epoch, nonce, date_us] = numbers.try_into().ok()?;
+    Some(Position { farm: farm.parse().ok()?, epoch, entry, nonce, date_us, revocations: 0 })
 }
 
 pub fn is_snapshot(name: &str) -> bool {
@@ -125,6 +137,7 @@ pub struct Listing {
     pub snapshots: BTreeSet<(u64, u64)>,
     /// The number and the farm of each.
     stops: BTreeSet<(u64, u64)>,
+    seen: Vec<Position>,
 }
 
 impl Listing {
@@ -138,6 +151,7 @@ impl Listing {
                 |as_one: fn(FarmId, u64) -> String| Some((number, farm.filter(|it| name == as_one(*it, number))?.0));
             listing.entries.extend(named(entry_name));
             listing.stops.extend(named(stop_name));
+            listing.seen.extend(seen_in(&name));
             listing.snapshots.extend(snapshot.filter(|it| name == snapshot_name(*it) || name == twin_name(*it)));
         }
         Ok(listing)
@@ -156,6 +170,11 @@ impl Listing {
     /// Whether the term that wrote these entries has been asked to end.
     pub fn stops(&self, farm: FarmId, entries: RangeInclusive<u64>) -> bool {
         self.stops.iter().any(|(number, its)| *its == farm.0 && entries.contains(number))
+    }
+
+    /// The positions that are reported as served, and that a state lacks.
+    pub fn lacked_by(&self, state: &State) -> Vec<Position> {
+        self.seen.iter().copied().filter(|seen| seen.farm == state.farm && !state.follows(*seen)).collect()
     }
 
     pub fn has_last_of(&self, state: &State) -> bool {

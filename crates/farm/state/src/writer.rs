@@ -2,6 +2,7 @@
 
 use crate::{
     Bucket, LEASE, LOOK_GAP, Lease, RENEWAL, State, Write,
+    follower::lacks,
     format::{Listing, entry_name, is_snapshot, number_in, put_snapshot, read, seal},
     lease::Renewal,
     state::Entry,
@@ -61,6 +62,8 @@ pub(crate) struct Log {
     /// When the last listing that showed no rival was asked for.
     checked: Mutex<Renewal>,
     renews: bool,
+    /// A restore does not, and so may write to a log that has gone back.
+    serves: bool,
     /// What reading the entries since the last snapshot would cost.
     backlog_bytes: AtomicUsize,
     /// The writes for the next entry, and how many writes and checks have ever been asked for.
@@ -97,7 +100,7 @@ async fn persist_from<T, F: Future<Output = Result<T>>>(mut late: Duration, requ
 }
 
 impl Log {
-    pub fn new(bucket: Arc<dyn Bucket>, state: State, renews: bool) -> Self {
+    pub fn new(bucket: Arc<dyn Bucket>, state: State, renews: bool, serves: bool) -> Self {
         let (backlog_bytes, queue, queued, hurried) = Default::default();
         let (claim, checked) = (state.entry + 1, Renewal::now().into());
         Self {
@@ -107,6 +110,7 @@ impl Log {
             checked,
             state: state.into(),
             renews,
+            serves,
             backlog_bytes,
             queue,
             queued,
@@ -137,7 +141,11 @@ impl Log {
                     ErrorKind::Conflict.because("a restore or another controller has asked this leader to stop")
                 );
             }
-            if listing.confirms(&self.state.read()) && ends.contains(&listing.last(self.farm).max(entry)) {
+            let state = self.state.read();
+            if let Some(seen) = listing.lacked_by(&state).first().filter(|_| self.serves) {
+                return Err(ErrorKind::Conflict.because(lacks(&state, seen.entry)));
+            }
+            if listing.confirms(&state) && ends.contains(&listing.last(self.farm).max(entry)) {
                 *self.checked.lock() = asked;
                 return Ok(());
             }

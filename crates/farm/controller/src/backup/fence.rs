@@ -6,7 +6,7 @@
 
 use crate::{Objects, farm, identity::Halt, store::Write};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use lockstep_api::{Error, ErrorKind, Result};
+use lockstep_api::{Error, ErrorKind, Position, Result};
 use lockstep_state::{Appender, Epoch, Follower, LEASE, LOOK_GAP, State, Writer, is_latest, salvage, stop_any_leader};
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
@@ -19,6 +19,8 @@ pub struct Fence<'a> {
     objects: &'a Objects,
     /// With all that the farm has confirmed, and the store still has.
     pub found: State,
+    /// What controllers have reported that it lacks.
+    lacking: Vec<Position>,
     /// The writes that end the halt, as far as this began it.
     lifting: Vec<Write>,
     term: (Appender, Writer),
@@ -34,8 +36,9 @@ fn overtaken() -> Error {
 }
 
 /// An epoch that every node will accept that has seen these states, or has halted one.
-fn epoch_after<'a>(states: impl IntoIterator<Item = &'a State>) -> Result<Epoch> {
-    states.into_iter().try_fold(Epoch::at(farm::date()), |epoch, state| {
+fn epoch_after<'a>(states: impl IntoIterator<Item = &'a State>, lacking: &[Position]) -> Result<Epoch> {
+    let least = lacking.iter().copied().fold(Epoch::at(farm::date()), Epoch::past);
+    states.into_iter().try_fold(least, |epoch, state| {
         Ok(Halt::of(state)?.and_then(|halt| halt.seen).into_iter().fold(epoch.after(state), Epoch::past))
     })
 }
@@ -80,20 +83,20 @@ impl<'a> Fence<'a> {
                 stop_any_leader(&*bucket).await?;
                 continue;
             }
-            let (mut writes, mut lifting) = (Vec::new(), Vec::new());
+            let (mut writes, mut lifting, lacking) = (Vec::new(), Vec::new(), follower.lacking());
             if Halt::of(&state)?.is_none_or(|halt| halt.farm.is_some()) {
                 writes.push(restoring(false).begin());
                 lifting.push(Halt::of(&state)?.map_or_else(Halt::end, |halt| halt.begin()));
             }
             if state.records.get::<u64>(NEXT_EPOCH)?.is_none_or(|number| number <= state.position().epoch) {
-                writes
-                    .push(Write::put(NEXT_EPOCH.to_owned(), &epoch_after(backup.into_iter().chain([&state]))?.number));
+                let epoch = epoch_after(backup.into_iter().chain([&state]), &lacking)?;
+                writes.push(Write::put(NEXT_EPOCH.to_owned(), &epoch.number));
                 lifting.push(Write::Delete(NEXT_EPOCH.to_owned()));
             }
             if let Some(term) = follower.intervene(writes).await? {
                 sleep(LEASE).await;
                 let found = term.0.state().clone();
-                return Ok(Self { objects, found, lifting, term });
+                return Ok(Self { objects, found, lacking, lifting, term });
             }
         }
     }
@@ -101,7 +104,7 @@ impl<'a> Fence<'a> {
     /// Has the farm go on from this state.
     pub async fn replace(self, mut state: State) -> Result<()> {
         let (bucket, began) = (self.objects.state(), Instant::now());
-        let mut epoch = epoch_after([&self.found, &state])?;
+        let mut epoch = epoch_after([&self.found, &state], &self.lacking)?;
         epoch.number = self.found.records.get(NEXT_EPOCH)?.expect("its claim has one");
         state.term = state.term.max(self.found.term);
         state.records.apply([Halt::end(), Write::Delete(NEXT_EPOCH.to_owned())]);

@@ -9,7 +9,7 @@ pub use restore::{restore, restore_as_it_is};
 
 use crate::{
     Objects, farm,
-    identity::{Halt, holds_work},
+    identity::{Halt, check_against, holds_work},
 };
 use futures_util::{StreamExt, stream};
 use lockstep_api::{Error, ErrorKind, Result};
@@ -35,11 +35,20 @@ pub struct Summary {
     pub objects: usize,
     /// What the farm names and the backup lacks, and why.
     pub unreadable: Vec<String>,
+    /// Whether a restore has given up a farm that was begun in the store by mistake.
+    #[serde(skip)]
+    pub replaced_another: bool,
 }
 
 impl Summary {
     fn of(state: &State, objects: usize, unreadable: Vec<String>) -> Self {
-        Self { farm: state.farm.to_string(), batches: state.records.names("batch/").count(), objects, unreadable }
+        Self {
+            farm: state.farm.to_string(),
+            batches: state.records.names("batch/").count(),
+            objects,
+            unreadable,
+            replaced_another: false,
+        }
     }
 }
 
@@ -88,5 +97,7 @@ pub async fn back_up(objects: &Objects, to: &Objects) -> Result<Summary> {
     altered.retain(|name| !lacking.iter().any(|line| name.split('/').nth(2).is_some_and(|owner| line.contains(owner))));
     damage.extend(altered.iter().map(|name| format!("{name} has been altered in the object store")));
     damage.extend(Halt::of(later)?.map(|halt| format!("whatever the farm is halted for: {}", halt.why)));
+    let check = |seen| check_against(&contents.state, seen, "from this store").err();
+    damage.extend(follower.lacking().into_iter().find_map(check).map(|why| format!("what the store has lost: {why}")));
     Ok(Summary::of(&contents.state, contents.objects.len(), [damage, lacking].concat()))
 }

@@ -121,7 +121,7 @@ pub async fn restore(objects: &Objects, from: &Objects) -> Result<Summary> {
             lost.push(format!("{name} was damaged before it was backed up"));
         }
     }
-    let summary = Summary::of(&state, kept.len(), lost);
+    let summary = Summary { replaced_another: fence.found.farm != farm, ..Summary::of(&state, kept.len(), lost) };
     fence.replace(state).await.map(|()| summary)
 }
 

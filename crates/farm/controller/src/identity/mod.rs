@@ -72,7 +72,7 @@ pub fn holds_work(records: &Records) -> bool {
 }
 
 /// Fails unless a state has all that somebody has seen.
-fn check_against(state: &State, seen: Position, place: &str) -> Result<()> {
+pub fn check_against(state: &State, seen: Position, place: &str) -> Result<()> {
     let Position { farm, entry, .. } = seen;
     if state.follows(seen) || farm != state.farm && has_forgotten(state, farm) {
         Ok(())
@@ -122,6 +122,8 @@ impl Witness {
 
 pub struct Identity {
     witnesses: Arc<[Witness]>,
+    /// What the notes of any place said at the start, since a farm may be restored under another name.
+    revocations: BTreeSet<(u64, String)>,
     forgotten: Vec<FarmId>,
     /// Those that were given up by deleting their folder.
     deleted: Vec<FarmId>,
@@ -137,6 +139,7 @@ impl Identity {
         let witness =
             |notes: Notes| notes.seen().map(|seen| Witness { notes, seen: seen.clone().into(), noted: seen.into() });
         Ok(Self {
+            revocations: notes.first().map(Notes::all_revocations).unwrap_or_default(),
             witnesses: notes.into_iter().map(witness).collect::<Result<_>>()?,
             forgotten,
             deleted: Vec::new(),
@@ -219,16 +222,11 @@ impl Identity {
         seen.try_for_each(|(seen, place)| check_against(state, seen, &place))
     }
 
-    /// What stops every controller, if this one has seen the same farm get further and nothing stops them yet.
-    pub(crate) fn halt_for(&self, state: &State) -> Option<Halt> {
-        let mut own = self.seen().filter(|(seen, _)| seen.farm == state.farm && !self.has_given_up(seen.farm));
-        let (error, seen) = own.find_map(|(seen, place)| Some((check_against(state, seen, &place).err()?, seen)))?;
-        Halt::of(state).ok()?.is_none().then_some(Halt {
-            why: error.message,
-            farm: None,
-            is_partial: false,
-            seen: Some(seen),
-        })
+    /// What this controller has seen in this very store and the state lacks, unless that is halted anyway.
+    pub(crate) fn lost_from(&self, state: &State) -> Option<Position> {
+        let mut here = self.memories().filter(|(memory, _)| memory.is_of_this_store).map(|(memory, _)| memory.position);
+        let lost = here.find(|seen| seen.farm == state.farm && !self.has_given_up(seen.farm) && !state.follows(*seen));
+        lost.filter(|_| matches!(Halt::of(state), Ok(None)))
     }
 
     /// The writes that begin a term on a state that may be served. Other nodes learn from them what was given up, and
@@ -243,6 +241,7 @@ impl Identity {
         self.memories()
             .filter(|(memory, _)| memory.position.farm == farm)
             .flat_map(|(memory, _)| memory.revoked)
+            .chain(self.revocations.iter().filter(|(its, _)| *its == farm.0).map(|(_, hash)| hash.clone()))
             .collect()
     }
 
@@ -263,7 +262,7 @@ impl Identity {
     pub(crate) fn remember(&self, state: &State) {
         self.idle.lock().take_if(|idle| *idle == state.farm && holds_work(&state.records));
         let revoked = self.revoked(state.farm).into_iter().chain(state.records.names(REVOCATIONS).map(str::to_owned));
-        let memory = Memory { position: state.position(), revoked: revoked.collect() };
+        let memory = Memory { position: state.position(), revoked: revoked.collect(), is_of_this_store: true };
         self.witnesses.iter().for_each(|witness| *witness.seen.lock() = vec![memory.clone()]);
     }
 

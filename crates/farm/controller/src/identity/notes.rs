@@ -25,6 +25,8 @@ struct Note {
     place: String,
     /// Where a folder was in its file system.
     origin: Option<String>,
+    /// The place of the store that was served. Earlier releases did not note it.
+    store: Option<String>,
     #[serde(default)]
     revoked: BTreeSet<String>,
 }
@@ -35,12 +37,16 @@ pub(super) struct Memory {
     pub position: Position,
     /// The hashes of the tokens that were revoked.
     pub revoked: BTreeSet<String>,
+    /// What was seen in another, such as a trial of a restore, does not show that this one has gone back.
+    pub is_of_this_store: bool,
 }
 
 /// The note of which farm is in one place.
 pub struct Notes {
     /// A folder's absolute path, or a bucket's URL.
     pub(super) place: String,
+    /// The same, unless that is the folder of a controller whose store is elsewhere.
+    store: String,
     /// All are read, and kept up to date. The first that can be are given a note if they have none.
     folders: Vec<PathBuf>,
     copies: usize,
@@ -78,7 +84,19 @@ fn write_note(folder: &Path, path: &Path, note: &Note) -> io::Result<()> {
 
 impl Notes {
     pub fn new(place: String, folders: Vec<PathBuf>, copies: usize) -> Self {
-        Self { place, folders, copies }
+        Self { store: place.clone(), place, folders, copies }
+    }
+
+    /// For the folder of a controller, whose store may be elsewhere.
+    pub fn serving(self, store: Option<&Self>) -> Self {
+        Self { store: store.unwrap_or(&self).place.clone(), ..self }
+    }
+
+    /// The farm and the hash of each token that a note of any place has as revoked.
+    pub(super) fn all_revocations(&self) -> BTreeSet<(u64, String)> {
+        let files = self.folders.iter().filter(|folder| is_own(folder)).flat_map(fs::read_dir).flatten().flatten();
+        let notes = files.filter_map(|file| serde_json::from_slice::<Note>(&fs::read(file.path()).ok()?).ok());
+        notes.flat_map(|Note { farm, revoked, .. }| revoked.into_iter().map(move |hash| (farm.0, hash))).collect()
     }
 
     /// A folder is noted as it was named, and as where that leads, so that another name for it finds the note too.
@@ -111,9 +129,12 @@ impl Notes {
 
     /// What was last served from the place.
     pub(super) fn seen(&self) -> Result<Vec<Memory>> {
-        let recall = |Note { farm, seen, revoked, .. }| {
+        let recall = |Note { farm, seen, revoked, place, store, .. }| {
+            // A store's own note may have been written under another of its names.
+            let is_of_this_store =
+                store.is_none_or(|store| store == self.store || store == place && self.store == self.place);
             let start = Position { farm, epoch: 0, entry: 0, nonce: 0, date_us: 0, revocations: 0 };
-            Memory { position: seen.unwrap_or(start), revoked }
+            Memory { position: seen.unwrap_or(start), revoked, is_of_this_store }
         };
         Ok(self.read()?.into_iter().map(recall).collect())
     }
@@ -156,6 +177,7 @@ impl Notes {
             seen: Some(memory.position),
             place: self.place.clone(),
             origin: self.origin(),
+            store: Some(self.store.clone()),
             revoked: memory.revoked.clone(),
         };
         let mut copies = 0;
