@@ -258,7 +258,8 @@ def test_a_team_sees_only_its_own_until_its_token_is_revoked(site: Site, page: P
     for path in ["/", "/hosts", "/batches", "/history", "/history?team=operator"]:
         reply = page.goto(site.ready["server"] + path)
         assert reply and reply.ok and "c0ffee" not in page.content()
-        assert "Sign in to this farm" in httpx.get(site.ready["server"] + path).text
+        form = httpx.get(site.ready["server"] + path)
+        assert form.status_code == (200 if path == "/" else 401) and "Sign in to this farm" in form.text
     site.lockstep("token", "revoke", made["id"])
     expect(page.get_by_role("alert")).to_contain_text("revoked")
     sign_in(page, site.json("token", "create", "--team", "storage", "--can", "submit")["token"])
