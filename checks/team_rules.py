@@ -11,7 +11,9 @@ def tokens_have_their_rights(access: Access) -> Iterator[str]:
     has_failed = access["statuses"][-1]["state"] == "failed"
     for is_own, can, right, request, answer in access["answers"]:
         if is_own or right == "operator" or (right == "read" and "read-all" in can):
-            granted = ("200", "404", "409", "410") if has_failed and "{live}/" in request else ("200",)
+            granted = ["200", "409", "410"] if has_failed and "{live}/" in request else ["200"]
+            # Its warp log was only on its hosts.
+            granted += ["404"] if has_failed and request.endswith("{live}/warps") else []
             if answer not in (granted if right in can else ("403",)):
                 yield f"{request} with {can} got {answer}"
 
