@@ -16,7 +16,7 @@ use std::{fs, process::Stdio};
 
 pub const FREE: &str = "computing = 'free'\ndate = '2030-01-01T00:00:00Z'\nseed = 1";
 /// Each with its flags. `LOCKSTEP_MOVED_EXAMPLES` names others, which take longer.
-const EXAMPLES: &str = "supervisor --branch power-loss --spread 2";
+const EXAMPLES: &str = "etcd, sentinel --branch failover, supervisor --branch power-loss --spread 2";
 const COUNTERS: &str = "limit = '3000d'\n[[member]]\nname = 'm'\ncount = 2\n\
                         command = ['sh', '-c', 'while echo $((n += 1)); do sleep 1h; done']\n";
 
