@@ -86,10 +86,8 @@ fn a_detached_search_of_a_mended_program_finds_nothing_and_names_what_it_missed(
             .parse::<Value>()
             .unwrap()
     };
-    for branches in (10..=100).step_by(10) {
-        eventually("it has looked further", || (collect()["branches"].as_u64() > Some(branches)).then_some(()));
-    }
-    let status = collect();
+    let status =
+        eventually("it has looked", || Some(collect()).filter(|status| status["branches"].as_u64() > Some(100)));
     assert_eq!(status["findings"].as_array().unwrap().len(), 0);
     assert_eq!([&status["never_reached"][0], &status["never_true"][0]], ["my Always", "my Sometimes"]);
     assert!(farm.read("junit.xml").contains("<error"));
