@@ -82,10 +82,9 @@ fn drawn(mut episode: Episode, seed: u64, latest_ms: u64) -> Episode {
                 .fold(line.to_string(), |line, (letter, name)| line.replace(letter, &format!("'{name}'")));
             let actions = if line.is_empty() { Vec::new() } else { episode.parse_fault(&line).unwrap() };
             let at_ns = dice.random_range(span_ms) * MILLISECOND_NS;
-            // Any may find its member down, a disk or a port unused, or a quiet spell.
-            episode
-                .faults
-                .extend(actions.into_iter().map(|action| Fault { optional: true, ..Fault::new(at_ns, action) }));
+            // The others may find a member down or a disk or a port unused, and any may meet a quiet spell of test templates.
+            let optional = !line.contains("'timer'") || episode.duration_ns.is_some();
+            episode.faults.extend(actions.into_iter().map(|action| Fault { optional, ..Fault::new(at_ns, action) }));
         }
     }
     episode.faults.sort_by_key(|fault| fault.at_ns);
