@@ -75,9 +75,15 @@ def start(client: Client, episode: Json) -> Json:
 
 
 def remove_clusters(client: Client) -> None:
-    """All that its team has started, since a request that got no answer may have made one too."""
-    for cluster in persist(lambda: client.call("GET", "/clusters")):
-        if not cluster.get("batch") and cluster["state"] != "unreadable":
+    """All that its team has started, since a request that got no answer may have made one too.
+
+    A cluster may be listed as unreadable only while a fault of the store lasts.
+    """
+    listings = await_reading(
+        lambda: client.call("GET", "/clusters"), lambda listed: all(it["state"] != "unreadable" for it in listed)
+    )
+    for cluster in listings[-1]:
+        if not cluster.get("batch"):
             client.delete(f"/clusters/{cluster['id']}")
 
 
