@@ -1,6 +1,6 @@
 # Second readings of changed tests
 
-Every change to an existing test since 9b1f49ad, with a ruling. The reader was a model that wrote none of them.
+Every change to an existing test from 9b1f49ad to f5a7ae04 but for the reader's own, with a ruling. The reader was a model that wrote none of them.
 It took the authors' lists, and then every hunk that removes a line from a test or adds one inside it, test modules and deleted files included.
 Rulings come from reading, unless they name a run.
 
@@ -28,6 +28,7 @@ Rulings come from reading, unless they name a run.
 | 28cc4bb0 | `a_server_that_speaks_on_an_idle_connection_holds_the_cluster_again` | Right. It required a warp over a server that had stalled in mid-request. Same assertions and times. |
 | 3731efd7 | `a_fault_that_can_do_nothing_says_so` | Right, and stricter: `incomplete`, with the same notices. |
 | def2b1fb | `test_overrides_and_every_kind_of_fault_reach_the_report` | Right. Its disk fault meets nothing. Exact outcome, reason and faults. |
+| b4e69735 | `a_crash_of_a_member_that_is_still_crashed_says_that_it_did_nothing` | Right, and stricter: `incomplete`, with the same notices. |
 | ba52d2d8 | `each_branch_is_counted_once_under_how_it_ended` | Right. A run that ended before its fault was counted as passed. |
 
 ## Outdated by a change of design, or wrong in itself
@@ -43,6 +44,9 @@ Rulings come from reading, unless they name a run.
 | 3731efd7 | two of `verdicts` | As strict. An exact reason gained its advice, and `incomplete` became `untried` for a sweep. |
 | ba52d2d8 | two more of the simulated search | As strict. The stand-in agent says `untried` as the real one does, and the assertions are unchanged. That decision is now tested only end to end. |
 | ec9753b9 | `a_command_starts_within_5_ms_of_its_boot_and_before_the_next_start` | As strict. The run waits for the later member, within the same bounds. |
+| 833fa26a, 66f88745 | `under_every_kind_of_fault_it_has_the_digest_of_an_unmoved_run_and_replays_from_boot` | As strict. Its throttle and slow flush are `optional`, and were not owed before. That shows an old gap: its judge never flushes, so no move meets a slow flush there. |
+| 75036b71 | `a_cluster_is_as_large_as_its_guests_and_what_the_agent_keeps_for_it` | As strict. A pass now needs its late members to start. They still start after the fork, where the size counts. |
+| 6c3d199c | `exclusive_creations_appends_and_locks_each_have_one_winner_across_a_partition` | Stricter. It has its 30 rounds again. |
 | def2b1fb | a session's fault in `checks/` | As strict. It sets what is in force already, so it is rightly `optional`. |
 | f98d6d7b | `Scratch::command`, `checks/farm.py`, `reproducers/nodes.py`, two mended scripts, a Python test | Mixed, forced by `--new-farm`. Every end-to-end command and every controller of the check now has the flag, so their refusals hold in spite of it. `farm_identity` tests its absence. |
 
@@ -52,6 +56,10 @@ Rulings come from reading, unless they name a run.
 |---|---|---|
 | 33320a31 | `nor_does_a_long_shortage_cost_a_temporary_farm_one` | As strict. The shortage still outlasts 10 s, and the large episode still needs three attempts. |
 | 94413048 | `the_pieces_of_a_line_have_whole_characters_and_all_but_the_last_say_that_it_goes_on` | Mixed, unlisted. It drops the cases with an empty write, which have no character to cut. Lines that fit in one piece are still among the rest. Stands. |
+| b33086ad | `setup_twins` | Stricter. It prints the whole folder where it named one file. |
+| 9ff93865, 1fc100e0 | `move_faults` | As strict. It moves again only if a move ended before the fault could be set. Every case must still be reached, and none that fails is tried again. |
+| 91db39da | `each_service_must_start` | As strict. Its old trigger is now refused before the run, which bbb982fd tests. Same outcome and reason. |
+| a35abd32 | `a_loop_that_counts_far_up_its_stack_replays` | Rightly replaced, since by its author's run it passed without the fix. Its case stays in the test beside it, with 4 in place of 16 for one size. |
 | e981955d, 04d07a4e, 5894b8e8 | `why_and_retry_go_by_the_finding_whatever_is_muted`, `a_guests_fault_is_owed_too_unless_it_is_optional_or_was_so_already`, `readers_of_a_live_cluster_hold_up_nobody_else` | Mixed, unlisted. Each gains a case. |
 
 ## No change in what is required
@@ -61,7 +69,7 @@ All but one of these are mixed.
 | commit | change |
 |---|---|
 | 57f296a1 | The set-up of `a_team_with_a_trunk_in_each_of_many_batches_still_gives_up_cores` moved to a helper, unchanged. |
-| 39272d10, 1cb8bf95, 82bbe098 | Rows or cases were added: to the table of rights, to failures' signatures and to unsound places. The pipe's dying writer became an iterator. |
+| 39272d10, 1cb8bf95, 82bbe098, bbb982fd | Rows or cases were added: to the table of rights, failures' signatures, unsound places and refused Compose files. The pipe's dying writer became an iterator. |
 | 350ab862, 66045297, 39272d10, ffdf5eee, b4dcbd78, 37473940, 00d0141e, f98d6d7b, d0aae168, 6d9cb831, 2de1385e, 1cb8bf95, 386ebacb, 9993aa2e, 430568fd | Forced by a changed type, a signature or a lint. |
 | 02994638 | In a commit of its own. Known issues must be in the README, which is stricter. |
 | caee131b | Unlisted. `those_of_glibcs_linker_are_found` went with the code that it tested. |
