@@ -447,6 +447,7 @@ def test_a_followers_page_outlasts_a_change_of_leader(tmp_path: Path, page: Page
 
         def controller(port: int) -> subprocess.Popen[bytes]:
             command = ["lockstep", "controller", f"--listen={host}:{port}", f"--objects={tmp_path}/objects"]
+            command.append(time.strftime("--new-farm=%F"))
             process = nodes.enter_context(subprocess.Popen(command, env=env))
             nodes.callback(process.kill)
             subprocess.run(["curl", "-sf", "--retry", "8", "--retry-connrefused", f"{host}:{port}/readyz"], check=True)

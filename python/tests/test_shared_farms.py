@@ -3,6 +3,7 @@
 import os
 import subprocess
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
@@ -54,7 +55,7 @@ def test_calls_outlast_a_restart_of_the_controller(tmp_path: Path, monkeypatch: 
             nodes.callback(process.kill)
             return process
 
-        controller, _ = node("controller", "--listen", address), node("agent")
+        controller, _ = node("controller", "--new-farm", time.strftime("%F"), "--listen", address), node("agent")
         ready = ["curl", "-sf", "--retry", "8", "--retry-connrefused", "--oauth2-bearer", token]
         subprocess.run([*ready, f"{farm.server}/v1/hosts?up=1"], check=True)
         first, second, third = (farm.start(tmp_path / "e.toml", until=1, keep=True) for _ in range(3))

@@ -12,7 +12,7 @@ broken() { echo "harness: $*"; exit 2; }
 l() { timeout "${TO:-40}" "$L" "$@"; }
 agent() { n=$1; shift; unshare --map-user=1000 --map-group=1000 "$L" agent --name $n --listen 127.0.0.1:0 --data $n "$@" 2>> $n.log & A=$!
     for _ in $(seq 100); do l hosts 2> /dev/null | grep -q "^$n .* up " && return; sleep 0.2; done; broken "no host"; }
-"$L" controller --listen 127.0.0.1:$PORT --data data 2>> c.log & C=$!
+"$L" controller --new-farm "$(date -I)" --listen 127.0.0.1:$PORT --data data 2>> c.log & C=$!
 mkdir lower upper scratch over
 mount -t tmpfs none lower && mount -t overlay none -o lowerdir=lower,upperdir=upper,workdir=scratch,xino=off,userxattr over || broken "no overlay"
 cd over; agent a; cd ..
