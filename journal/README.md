@@ -68,6 +68,7 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [Settings that act, and memory that was only read](settings-and-memory-figures.md)
 - [A host's errors never reach a program](host-faults.md)
 - [One door for page protections](one-door-for-protections.md)
+- [A guard for what is kept of a shared volume](shared-volume-guard.md)
 
 ## Disks and networks
 
@@ -195,3 +196,4 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [What a short process costs](cost-of-a-process.md)
 - [The seeds of property tests](seeds-of-property-tests.md)
 - [Second readings of changed tests](second-readings.md)
+- [How the outside check knows that a branch is untried](untried-in-the-check.md)

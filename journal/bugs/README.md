@@ -148,6 +148,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [dead-python-keeps-its-tied-batch-and-its-hold](dead-python-keeps-its-tied-batch-and-its-hold.md) | A dead Python kept its tied batch and its hold | mended |
 | [deadlock-on-a-shared-volume-hangs](deadlock-on-a-shared-volume-hangs.md) | A deadlock on a shared volume hung | mended |
 | [deep-result-folder-fails-the-cluster](deep-result-folder-fails-the-cluster.md) | A long path in the results turned a pass into `cluster-failed` | mended |
+| [deep-template-beside-a-sound-one-is-ignored](deep-template-beside-a-sound-one-is-ignored.md) | A template one folder too deep is ignored beside a sound one | open |
 | [deep-vfork-chain-outlasts-real-limit](deep-vfork-chain-outlasts-real-limit.md) | A member with a deep chain of `vfork` took minutes to end | mended |
 | [deleted-batchs-name-stays-taken](deleted-batchs-name-stays-taken.md) | A deleted batch's name stayed taken | mended |
 | [deposed-leader-sets-a-spare-back](deposed-leader-sets-a-spare-back.md) | A deposed leader could overwrite a search's spare snapshot | mended |
@@ -192,6 +193,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [ending-that-always-gives-500-holds-its-batch](ending-that-always-gives-500-holds-its-batch.md) | An ending that always gave 500 held its batch | mended |
 | [endless-crash-loop-passes-beside-a-verdict-service](endless-crash-loop-passes-beside-a-verdict-service.md) | An endless crash loop passed beside a verdict service | mended |
 | [episode-that-needs-two-hosts-waits-for-an-empty-one](episode-that-needs-two-hosts-waits-for-an-empty-one.md) | An episode that needs two hosts waited for an empty one | mended |
+| [equal-teams-trunks-evict-each-other-after-every-branch](equal-teams-trunks-evict-each-other-after-every-branch.md) | Equal teams' trunks evicted each other after nearly every branch | mended |
 | [equal-writes-wait-for-delayed-acks](equal-writes-wait-for-delayed-acks.md) | Equal writes waited for delayed acknowledgements | mended |
 | [etcd-does-not-take-a-member-back](etcd-does-not-take-a-member-back.md) | The fault check fails by chance, since its own backup breaks etcd | mended |
 | [etcd-member-on-old-disk-loses-batch](etcd-member-on-old-disk-loses-batch.md) | One etcd member on an old disk made the farm forget a confirmed batch | mended |
@@ -199,6 +201,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [every-failed-command-of-a-python-driver-is-one-cause](every-failed-command-of-a-python-driver-is-one-cause.md) | Every failed command of a Python driver was one cause | mended |
 | [exec-at-an-episodes-end-passes-on-a-cleaned-member](exec-at-an-episodes-end-passes-on-a-cleaned-member.md) | `exec` at an episode's end passed on a cleaned member | mended |
 | [exec-cuts-a-childs-large-output-for-a-slow-caller](exec-cuts-a-childs-large-output-for-a-slow-caller.md) | `exec` cut a child's late output with no word | mended |
+| [exec-drops-output-after-a-childs-silence](exec-drops-output-after-a-childs-silence.md) | `exec` exits with 0 and drops what a child writes after a silence | open |
 | [exec-drops-output-that-goes-through-tee](exec-drops-output-that-goes-through-tee.md) | `exec` dropped output that went through `tee` | mended |
 | [exec-exits-0-with-its-output-cut](exec-exits-0-with-its-output-cut.md) | `exec` exited 0 with its output cut | mended |
 | [exec-hangs-on-a-cluster-paused-after-its-exit](exec-hangs-on-a-cluster-paused-after-its-exit.md) | `exec` waited on a cluster that was paused after its command's exit | mended |
@@ -228,6 +231,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [failure-of-a-go-test-is-lost-behind-its-subtest](failure-of-a-go-test-is-lost-behind-its-subtest.md) | A Go test's own failure was lost behind its subtest's | mended |
 | [fallback-sdk-assertion-passes](fallback-sdk-assertion-passes.md) | A false assertion in the fallback SDK's file passed | mended |
 | [false-assertion-is-dropped-and-episode-passes](false-assertion-is-dropped-and-episode-passes.md) | A false assertion passed if its line was long, split or indented | mended |
+| [false-assertion-through-a-symlink-passes](false-assertion-through-a-symlink-passes.md) | A false assertion passes if `sdk.jsonl` is a link to another name | open |
 | [farewell-line-splits-one-cause](farewell-line-splits-one-cause.md) | A farewell that only sometimes came split one cause | mended |
 | [farms-on-two-etcds-that-share-objects-become-one](farms-on-two-etcds-that-share-objects-become-one.md) | A new farm on an empty etcd took over another farm, and deleted its results | mended |
 | [farms-that-share-objects-delete-each-others-results](farms-that-share-objects-delete-each-others-results.md) | Two farms on one object store deleted each other's results | mended |
@@ -300,7 +304,9 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [group-on-two-cpus-starves-its-sibling](group-on-two-cpus-starves-its-sibling.md) | A group on two CPUs starved its sibling | mended |
 | [grown-shared-memory-has-no-end](grown-shared-memory-has-no-end.md) | Anonymous shared memory grew with its mapping | mended |
 | [guest-output-breaks-junit](guest-output-breaks-junit.md) | A guest's U+FFFF made the JUnit file invalid | mended |
+| [half-a-fault-line-behind-a-pipe-is-obeyed](half-a-fault-line-behind-a-pipe-is-obeyed.md) | Half a fault line is obeyed if its killed writer was behind a pipe | open |
 | [half-written-false-assertion-passes](half-written-false-assertion-passes.md) | A half-written false assertion passed | mended |
+| [halt-spoils-the-right-store-as-it-is-copied-back](halt-spoils-the-right-store-as-it-is-copied-back.md) | A controller's halt spoilt the right store as that was copied back | mended |
 | [hang-up-gives-a-blocked-reader-eof](hang-up-gives-a-blocked-reader-eof.md) | A terminal's hang-up gave a blocked reader the end of its file | mended |
 | [hang-up-saves-only-the-first-running-episode](hang-up-saves-only-the-first-running-episode.md) | A hang-up, or Ctrl-C on `run | tee`, saved only the first running episode | mended |
 | [hard-links-in-the-base-come-apart](hard-links-in-the-base-come-apart.md) | Hard links in images and `files` came apart | mended |
@@ -486,6 +492,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [opaque-whiteout-makes-no-folder](opaque-whiteout-makes-no-folder.md) | A lone opaque whiteout made no folder | mended |
 | [open-stand-in-has-no-path](open-stand-in-has-no-path.md) | An open stand-in for the assertions' file had no path | mended |
 | [operator-cannot-fork-a-teams-cluster](operator-cannot-fork-a-teams-cluster.md) | The operator could not keep a fork of a team's cluster | mended |
+| [operators-open-requests-stop-every-teams-runs](operators-open-requests-stop-every-teams-runs.md) | The operator's open requests stopped every team's runs | mended |
 | [orders-say-that-a-starting-cluster-has-ended](orders-say-that-a-starting-cluster-has-ended.md) | Orders said that a starting cluster had ended | mended |
 | [other-group-starves-a-nicer-thread](other-group-starves-a-nicer-thread.md) | Another group's waiting thread starved a nicer thread | mended |
 | [other-programs-memory-fails-the-queue](other-programs-memory-fails-the-queue.md) | Another program's memory was blamed on episodes | mended |
@@ -634,6 +641,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [replay-passes-another-failure](replay-passes-another-failure.md) | A replay that broke another assertion counted as exact | mended |
 | [replay-x87-pointer](replay-x87-pointer.md) | Saving the x87 state spoiled a replay on AMD | mended |
 | [replayable-after-host-file-goes](replayable-after-host-file-goes.md) | A run whose host file went or was swapped was called replayable | mended |
+| [reply-handed-to-another-thread-is-warped-over](reply-handed-to-another-thread-is-warped-over.md) | A reply that is handed to another thread is warped over | open |
 | [reply-passes-its-own-pause](reply-passes-its-own-pause.md) | `resume --until` gave a later time, or `running`, if another caller ran the cluster at once | mended |
 | [rerun-deletes-users-files](rerun-deletes-users-files.md) | A later run deleted the user's `.pcap`, `.core` and `.stdout` files | mended |
 | [reset-beside-extends-is-ignored](reset-beside-extends-is-ignored.md) | `!reset` beside `extends` did nothing | mended |
@@ -644,8 +652,10 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [restore-destroys-a-cluster-that-has-moved](restore-destroys-a-cluster-that-has-moved.md) | A restore destroyed a cluster that had moved | mended |
 | [restore-gives-queued-branches-a-cancelled-trunks-verdict](restore-gives-queued-branches-a-cancelled-trunks-verdict.md) | A restore gave queued branches a cancelled trunk's verdict | mended |
 | [restore-into-a-folder-sets-back-the-live-farm](restore-into-a-folder-sets-back-the-live-farm.md) | A restore into a folder set back the live farm | mended |
+| [restore-into-a-new-place-brings-a-revoked-token-back](restore-into-a-new-place-brings-a-revoked-token-back.md) | A restore into a new place brought a revoked token back | mended |
 | [restore-is-refused-after-a-start-on-empty-stores](restore-is-refused-after-a-start-on-empty-stores.md) | A restore was refused if a controller had run on the empty stores first | mended |
 | [restore-keeps-a-verdict-without-its-output](restore-keeps-a-verdict-without-its-output.md) | A restore kept a verdict without its output | mended |
+| [restore-of-an-up-that-started-anew-refuses-every-teams-token](restore-of-an-up-that-started-anew-refuses-every-teams-token.md) | A restore of an `up` that had started anew refused every team's token | mended |
 | [restore-replaces-another-farm-that-has-no-batch](restore-replaces-another-farm-that-has-no-batch.md) | A restore replaced another farm that had no batch | mended |
 | [restore-says-try-again-though-the-farm-serves](restore-says-try-again-though-the-farm-serves.md) | A restore said to try again though the farm served | mended |
 | [restore-that-is-run-again-drops-every-token](restore-that-is-run-again-drops-every-token.md) | A restore that was run again dropped every token | mended |
@@ -673,6 +683,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [retry-moves-a-fault-and-hides-the-failure](retry-moves-a-fault-and-hides-the-failure.md) | `retry` moved a fault to before a failure, and said `fixed` | mended |
 | [retry-of-a-branch-of-a-shared-boot-has-one-seed](retry-of-a-branch-of-a-shared-boot-has-one-seed.md) | All runs of a retry had one chance, if the failure was a branch of a shared boot | mended |
 | [retry-of-a-muted-finding-checks-another-test](retry-of-a-muted-finding-checks-another-test.md) | `retry` of a muted finding checked another test | mended |
+| [retry-says-fixed-of-a-bug-that-moves-silently](retry-says-fixed-of-a-bug-that-moves-silently.md) | `retry` says `fixed` of a bug that moves while no line does | open |
 | [retry-says-fixed-of-a-program-that-only-logs-more](retry-says-fixed-of-a-program-that-only-logs-more.md) | `retry` called a program fixed that only logged more | mended |
 | [retry-says-fixed-of-a-regression-behind-a-flaky-test](retry-says-fixed-of-a-regression-behind-a-flaky-test.md) | `retry` missed a regression behind a flaky test | mended |
 | [retry-tears-a-zones-fault-across-zones](retry-tears-a-zones-fault-across-zones.md) | `retry` tore a zone's fault across zones | mended |
@@ -811,10 +822,13 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [stalled-reply-is-warped-over](stalled-reply-is-warped-over.md) | A reply that stalls is warped over on the way to an `--until` | mended |
 | [stalled-restore-wakes-and-drops-later-work](stalled-restore-wakes-and-drops-later-work.md) | A stalled restore woke and dropped later work | mended |
 | [stalled-transfer-stops-a-moving-cluster-for-good](stalled-transfer-stops-a-moving-cluster-for-good.md) | A stalled transfer stopped a moving cluster for good | mended |
+| [standby-from-a-restore-drill-halts-the-real-farm](standby-from-a-restore-drill-halts-the-real-farm.md) | A standby that came back from a restore drill halted the real farm | mended |
+| [start-blames-its-caller-for-a-drained-host](start-blames-its-caller-for-a-drained-host.md) | `start` blames its caller if the only host that fits is drained | open |
 | [start-fails-when-the-leader-dies](start-fails-when-the-leader-dies.md) | `start --until` failed when the leader died, and left a cluster | mended |
 | [starting-cluster-is-said-to-have-ended](starting-cluster-is-said-to-have-ended.md) | A starting cluster was said to have ended | mended |
 | [static-program-draws-same-numbers-in-branches](static-program-draws-same-numbers-in-branches.md) | A static program's `get_random()` was the same in every branch (narrowed) | open |
 | [static-shell-gets-the-sdks-notice](static-shell-gets-the-sdks-notice.md) | A script got the notice about `get_random()` | mended |
+| [status-in-a-cut-from-the-only-host-fails-its-clusters](status-in-a-cut-from-the-only-host-fails-its-clusters.md) | A `status` during a cut from the only host fails callers' clusters | open |
 | [status-omits-ended-clusters-on-store-error](status-omits-ended-clusters-on-store-error.md) | `status` left out ended clusters while the object store failed | mended |
 | [status-or-fault-hangs-as-an-exec-ends](status-or-fault-hangs-as-an-exec-ends.md) | A status or a fault hung as a command ended on a spread cluster | mended |
 | [status-polls-spend-the-reserve-of-a-full-object-disk](status-polls-spend-the-reserve-of-a-full-object-disk.md) | `status` calls used up the reserve of a full object disk | mended |
@@ -864,6 +878,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [time-daemon-cannot-slew](time-daemon-cannot-slew.md) | A time daemon could not slew the date | mended |
 | [timed-out-python-run-leaves-its-batch-running](timed-out-python-run-leaves-its-batch-running.md) | A `farm.run` that timed out left its batch running | mended |
 | [timed-tests-fail-on-crowded-cores](timed-tests-fail-on-crowded-cores.md) | Three tests of the clock failed on crowded cores | mended |
+| [timeouts-of-one-member-are-one-cause](timeouts-of-one-member-are-one-cause.md) | All timeouts of one member are one cause | open |
 | [timers-of-a-frozen-member-disagree-about-its-date](timers-of-a-frozen-member-disagree-about-its-date.md) | A frozen member's timers for one date disagreed | mended |
 | [tiny-receive-buffer-closes-window](tiny-receive-buffer-closes-window.md) | A tiny receive buffer could close a window for good | mended |
 | [tmpfs-outlasts-a-restart-of-its-service](tmpfs-outlasts-a-restart-of-its-service.md) | A tmpfs outlasted a restart of its service | mended |
@@ -877,6 +892,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [two-commands-mix-one-folder-of-results](two-commands-mix-one-folder-of-results.md) | Two commands mixed one folder of results | mended |
 | [undone-burst-leaves-a-deeper-stack](undone-burst-leaves-a-deeper-stack.md) | A burst that a replay undid left the stack deeper | mended |
 | [undone-restore-drops-newer-tokens](undone-restore-drops-newer-tokens.md) | Undoing a restore dropped the newer tokens | mended |
+| [undone-restore-revokes-tokens-of-the-released-build](undone-restore-revokes-tokens-of-the-released-build.md) | An undone restore revoked the tokens that 9b1f49ad had made | mended |
 | [undone-upgrade-strands-every-running-search](undone-upgrade-strands-every-running-search.md) | Undoing an upgrade stranded every running search | mended |
 | [unit-leaves-a-controller-down-whose-port-was-busy](unit-leaves-a-controller-down-whose-port-was-busy.md) | The unit left a controller down whose port was busy | mended |
 | [unix-datagram-sender-has-a-buffer-for-each-receiver](unix-datagram-sender-has-a-buffer-for-each-receiver.md) | A Unix datagram sender had a buffer for each receiver | mended |
@@ -893,6 +909,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [unused-cache-fills-a-small-disk-for-good](unused-cache-fills-a-small-disk-for-good.md) | An agent's cache never gave way to a full disk | mended |
 | [unused-stack-counts-against-address-limit](unused-stack-counts-against-address-limit.md) | The unused part of the first stack counted against `RLIMIT_AS` | mended |
 | [up-accepts-a-short-token](up-accepts-a-short-token.md) | `up` served other machines under a token of one letter | mended |
+| [up-begins-a-farm-beneath-a-bare-mount-point](up-begins-a-farm-beneath-a-bare-mount-point.md) | `up` begins a new farm beneath a bare mount point if it has no note | open |
 | [upgrade-on-a-nearly-full-object-disk-locks-out-both-versions](upgrade-on-a-nearly-full-object-disk-locks-out-both-versions.md) | An upgrade on a nearly full object disk locked out both versions | mended |
 | [upgrade-takes-its-term-from-the-date](upgrade-takes-its-term-from-the-date.md) | An upgraded store's terms went on from the date alone | mended |
 | [upload-makes-an-agent-write-outside-its-folder](upload-makes-an-agent-write-outside-its-folder.md) | An upload made an agent write outside its folder | mended |
