@@ -5,7 +5,7 @@ use crate::exit::{Exit, Failure, Result};
 use itertools::Itertools;
 use lockstep_api::{FailureKind, Outcome, word};
 use lockstep_record::{
-    Complaint, KILLED_CODE,
+    Complaint,
     cases::{self, Status},
 };
 use quick_junit::{NonSuccessKind, Report, TestCase, TestCaseStatus, TestRerun, TestSuite};
@@ -126,15 +126,14 @@ impl Cases {
     fn add_own_tests(&mut self, Finished { report, folder, title, cluster, .. }: &Finished) -> Result<()> {
         for member in &cases::members(folder.path()) {
             let (code, has_failed) = (report.exit_codes.get(member), !report.outcome.is_clean());
-            // A fault or the episode's end may stop a test that has done nothing wrong.
-            let was_stopped = code.is_none_or(|code| *code == KILLED_CODE) && !has_failed;
             for test in cases::read(folder.path(), member, has_failed && code != Some(&0))
                 .map_err(Failure::writing(folder.path()))?
             {
                 let status = match test.status {
                     Status::Passed => TestCaseStatus::success(),
                     Status::Skipped => TestCaseStatus::skipped(),
-                    Status::Unfinished(_) if was_stopped => TestCaseStatus::skipped(),
+                    // A fault or the episode's end may stop a test that has done nothing wrong.
+                    Status::Unfinished(_) if !has_failed => TestCaseStatus::skipped(),
                     Status::Unfinished(Complaint { message, .. }) => {
                         let mut status = TestCaseStatus::non_success(NonSuccessKind::Failure);
                         status

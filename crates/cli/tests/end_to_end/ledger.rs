@@ -139,3 +139,22 @@ fn a_driver_of_format_2_still_ends_each_partition_with_the_next() {
     Scratch::new().run(&episode, &[]).exits(1);
     Scratch::new().run(&format!("# Spelled out by Lockstep.\n{episode}"), &[]).exits(0);
 }
+
+#[test]
+fn a_zones_fault_needs_only_one_of_its_members_up() {
+    let members = judge(30) + &["a", "b"].map(|name| shell(name, "sleep 1d") + "zone = 'east'\n").concat();
+    for first in ["kill = 'a'", "kill = 'b'"] {
+        for second in ["kill = 'east'", "freeze = 'east'", "crash = 'east'", "shutdown = 'east'"] {
+            Scratch::new().run(&(members.clone() + &faults(&[(5, first), (10, second)])), TWO_HOSTS).exits(0);
+        }
+        check_owes(&(members.clone() + &faults(&[(5, first), (10, first)])), "the member was off");
+    }
+    check_owes(&(members + &faults(&[(5, "kill = 'east'"), (10, "kill = 'east'")])), "the member was off");
+}
+
+#[test]
+fn a_disk_whose_writes_all_fail_need_not_run_out_of_room_too() {
+    let writer = shell("writer", "while :; do head -c 9999 /dev/zero >> /data; sleep 1; done");
+    let fault = faults(&[(2, "disk = { member = 'writer', full = true, fail = 1.0 }")]);
+    Scratch::new().run(&(judge(9) + &writer + &fault), &[]).exits(0);
+}

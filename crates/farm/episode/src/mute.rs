@@ -15,6 +15,13 @@ pub fn mutes(pattern: &str, message: &str) -> bool {
     message.contains(pattern) || !pattern.contains(" | ") && compile(pattern).is_ok_and(matches)
 }
 
+/// `reason` quotes the message. A pattern that happens to be in the member's name or in our own words names no assertion.
+pub fn mutes_assertion(pattern: &str, message: &str, reason: &str) -> bool {
+    let (name, rest) = reason.split_once(' ').unwrap_or_default();
+    let is_beside = || rest.split(&format!("{message:?}")).chain([name]).any(|words| mutes(pattern, words.trim()));
+    mutes(pattern, message) || mutes(pattern, reason) && !is_beside()
+}
+
 /// For patterns as people type them. Stored episodes may have any.
 pub(crate) fn check_typed<'a>(mut patterns: impl Iterator<Item = &'a String>) -> Result<(), Invalid> {
     patterns.find(|pattern| compile(pattern).is_ok_and(|regex| regex.is_match(""))).map_or(Ok(()), |pattern| {

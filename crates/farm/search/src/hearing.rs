@@ -74,7 +74,8 @@ impl Search {
                 let took = watched.age.as_secs_f64().min(time.branches);
                 (time.branches, time.no_verdict) = (time.branches - took, time.no_verdict + took);
                 self.count_branch(&run, record);
-                if self.tally.mute(&[record.reason.as_deref().unwrap_or_default()]) {
+                let reason = record.reason.as_deref().unwrap_or_default();
+                if self.tally.mute(&lockstep_api::FailureKind::new(lockstep_record::Outcome::Incomplete, reason)) {
                     return self.kept.contains(&cluster);
                 }
                 let kind = self.tally.add(&self.base, lack, &run, record);

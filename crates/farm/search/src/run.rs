@@ -213,16 +213,17 @@ pub fn is_lost(record: &Record) -> bool {
     record.outcome.is_none_or(|outcome| outcome == Outcome::ClusterFailed)
 }
 
-/// Why a run has no verdict, if it has none. It must reach the faults of `base`.
+/// Why a run has no verdict, if it has none. It must reach the starts and faults of `base`.
 ///
 /// A run whose checks passed before a fault or a fork that was only drawn for it has a verdict, though it is incomplete.
 pub fn lack_of_verdict(base: &Episode, record: &Record) -> Option<NoVerdictKind> {
     let end_ns = checked_until_ns(base, record);
     let is_missed = |fault: &Fault| fault.is_awaited() && fault.at_ns > end_ns;
+    let have_started = base.members.iter().all(|member| member.start_ns <= end_ns);
     match record.cause() {
         _ if is_lost(record) => Some(NoVerdictKind::Lost),
         Some(Cause::RealLimit | Cause::Cancelled) => Some(NoVerdictKind::CutOff),
-        Some(Cause::Early) if !base.faults.iter().any(is_missed) => None,
+        Some(Cause::Early) if have_started && !base.faults.iter().any(is_missed) => None,
         _ => (record.outcome == Some(Outcome::Incomplete)).then_some(NoVerdictKind::Incomplete),
     }
 }

@@ -2,7 +2,7 @@
 
 use crate::{Reach, failure, run::Run};
 use lockstep_api::{ClusterId, Coverage, FailureKind, NoVerdict, NoVerdictKind, Outcomes, SignCount, word};
-use lockstep_episode::{Episode, Fault, Span, Sweep, SweepAction, mutes};
+use lockstep_episode::{Episode, Fault, Span, Sweep, SweepAction};
 use lockstep_record::{Record, signs::shape};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -48,14 +48,13 @@ impl Tally {
         new
     }
 
-    fn pattern(&self, messages: &[&str]) -> Option<&String> {
-        let whole = Vec::from_iter(messages.iter().copied().filter(|message| !message.is_empty())).join(": ");
-        self.muted.keys().find(|pattern| messages.iter().chain([&&*whole]).any(|message| mutes(pattern, message)))
+    fn pattern(&self, failure: &FailureKind) -> Option<&String> {
+        self.muted.keys().find(|pattern| failure::is_muted_by(failure, pattern))
     }
 
-    /// Counts a branch under the first pattern that one of its messages matches, and says whether there was one.
-    pub fn mute(&mut self, messages: &[&str]) -> bool {
-        let Some(pattern) = self.pattern(messages).cloned() else { return false };
+    /// Counts a branch under the first pattern that its failure matches, and says whether there was one.
+    pub fn mute(&mut self, failure: &FailureKind) -> bool {
+        let Some(pattern) = self.pattern(failure).cloned() else { return false };
         *self.muted.entry(pattern).or_default() += 1;
         self.outcomes.muted += 1;
         true
@@ -72,14 +71,14 @@ impl Tally {
     }
 
     pub fn unmuted(&self, record: &Record) -> impl Iterator<Item = FailureKind> {
-        failure::all(record).into_iter().filter(|failure| self.pattern(&failure::messages(failure)).is_none())
+        failure::all(record).into_iter().filter(|failure| self.pattern(failure).is_none())
     }
 
     /// The same, but a run that failed only in muted ways is counted as muted.
     pub fn sift(&mut self, record: &Record) -> Vec<FailureKind> {
         let unmuted = Vec::from_iter(self.unmuted(record));
         if let Some(muted) = failure::all(record).first().filter(|_| unmuted.is_empty()) {
-            self.mute(&failure::messages(muted));
+            self.mute(muted);
         }
         unmuted
     }

@@ -7,7 +7,7 @@ pub use groups::{Comparison, Fingerprint, Groups, compare};
 
 use itertools::Itertools;
 use lockstep_api::FailureKind;
-use lockstep_episode::Episode;
+use lockstep_episode::{Episode, mutes, mutes_assertion};
 use lockstep_record::{Cause, Complaint, Outcome, Record, without_farewells};
 use std::collections::BTreeSet;
 use wording::{quotes_values, wording};
@@ -147,9 +147,12 @@ pub fn meant<'a>(episode: &Episode, all: &'a [FailureKind], named: &FailureKind)
     of_its_check.max_by_key(|own| (alike(episode, own, named), own.message == named.message, own.place == named.place))
 }
 
-/// What a pattern of `mute` is matched against.
-pub fn messages(failure: &FailureKind) -> [&str; 3] {
-    [&failure.reason, &failure.message, failure.assertion.as_deref().unwrap_or_default()]
+pub fn is_muted_by(FailureKind { reason, message, assertion, .. }: &FailureKind, pattern: &str) -> bool {
+    if let Some(assertion) = assertion {
+        return mutes_assertion(pattern, assertion, reason);
+    }
+    let whole = [reason, message].into_iter().filter(|part| !part.is_empty()).join(": ");
+    [reason, message, &whole].into_iter().any(|text| mutes(pattern, text))
 }
 
 /// The patterns of an episode's `mute` and of its sweeps'.

@@ -15,8 +15,8 @@ use crate::{
     run::{Ancestor, Job, Plan, Run, could_not_follow, lack_of_verdict},
 };
 use lockstep_api::{ClusterId, Conclusion, FailureKind, Finding, Rate, Retried, RetrySettings};
-use lockstep_episode::{Episode, derive_seed, mutes, units::format_duration};
-use lockstep_record::{Cause, Record};
+use lockstep_episode::{Episode, derive_seed, units::format_duration};
+use lockstep_record::{Cause, Outcome, Record};
 use serde::{Deserialize, Serialize};
 use side::Side;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -96,8 +96,7 @@ impl Retry {
         also: Vec<FailureKind>,
     ) -> Self {
         // The old programs must get as far as they did then. Neither side goes past the failure itself.
-        let messages = || also.iter().chain([&failure]).flat_map(failure::messages);
-        let is_other = |pattern: &String| !messages().any(|message| mutes(pattern, message));
+        let is_other = |pattern: &String| !also.iter().chain([&failure]).any(|it| failure::is_muted_by(it, pattern));
         let side = |episode: &Episode, mut mute: Vec<String>| {
             mute.retain(is_other);
             let (faults, branches, sweeps) = Default::default();
@@ -171,9 +170,11 @@ impl Retry {
     pub fn hear(&mut self, number: u32, run: Run, record: &Record, unmuted: impl FnOnce() -> Vec<FailureKind>) {
         let Some(mut trial) = self.trials.remove(&number) else { return };
         let (side, has_failed) = (&mut self.sides[number as usize % 2], !failure::all(record).is_empty());
+        // A run that lacks some faults only serves to aim the next, and may be over sooner than one that has them all.
+        let only_aims = !self.target.is_whole(&trial.aimed) && record.cause() == Some(Cause::Early);
         if !has_failed && trial.follow.take().is_some() && could_not_follow(record) {
             return self.go_on(number, trial);
-        } else if !has_failed && lack_of_verdict(&side.episode, record).is_some() {
+        } else if !has_failed && !only_aims && lack_of_verdict(&side.episode, record).is_some() {
             side.rate.no_verdict += 1;
             return side.rate.no_verdict_reason.clone_from(&record.reason);
         }
@@ -192,11 +193,10 @@ impl Retry {
                 Some(missed) if !has_failed => {
                     let (line, at) =
                         (missed.action.to_line(&side.episode.member_names()), format_duration(missed.at_ns));
-                    (side.rate.no_verdict, side.misses) = (side.rate.no_verdict + 1, side.misses + 1);
-                    side.rate.no_verdict_reason =
-                        Some(format!("the fault `{line}` at {at} came after the verdict, or did nothing"));
-                    return;
+                    return side
+                        .note_miss(Some(format!("the fault `{line}` at {at} came after the verdict, or did nothing")));
                 }
+                None if record.outcome == Some(Outcome::Untried) => return side.note_miss(record.reason.clone()),
                 missed => trial.was_cut_short = missed.is_some() || !self.target.is_whole(&trial.aimed),
             }
         }
@@ -230,6 +230,13 @@ impl Retry {
         let all = failure::distinct(&side.episode, failure::all(record));
         let mut recurring = 0;
         for wanted in self.also.iter().chain([&self.failure]) {
+            // Go prints a test's log lines like its errors, so they show nothing while a subtest's failure explains them.
+            if number % 2 == 1
+                && has_subtest(wanted, &all)
+                && has_subtest(wanted, self.also.iter().chain([&self.failure]))
+            {
+                continue;
+            }
             recurring += usize::from(all.iter().any(|own| failure::alike_in_any_build(&side.episode, own, wanted)));
         }
         // Of several, the old programs must show each, and the new ones none.
@@ -295,13 +302,18 @@ impl Retry {
         };
         let (chance, could_have_told) =
             (chance_with(beside), chance_with(after.failed_otherwise) <= SIGNIFICANCE + ROUNDING);
+        // If another failure has grown more common, it may have taken just the runs that would have failed.
+        let share = |failed, of: &Rate| Rate { failed, passed: of.runs() - failed, ..Rate::default() };
+        let has_grown =
+            chance_of_so_few(&share(after.failed_otherwise - beside, &after), &share(before.failed_otherwise, &before))
+                <= SIGNIFICANCE;
         let conclusion = if after.failed > 0 {
             Conclusion::StillFails
         } else if new.fails_otherwise_than(old) {
             Conclusion::FailsOtherwise
         } else if new.may_hide_it(old) {
             Conclusion::NoVerdict
-        } else if chance > SIGNIFICANCE + ROUNDING
+        } else if (chance > SIGNIFICANCE + ROUNDING || has_grown)
             && could_have_told
             && after.failed_otherwise > after.passed + 2 * beside
         {
@@ -319,11 +331,19 @@ impl Retry {
             Conclusion::Fixed
         };
         let recurs = |it: &&FailureKind| {
-            new.failures.iter().any(|own| failure::alike_in_any_build(&new.episode, &own.failure, it))
+            after.failed > 0
+                && new.failures.iter().any(|own| failure::alike_in_any_build(&new.episode, &own.failure, it))
         };
         let failure = [&self.failure].into_iter().chain(&self.also).find(recurs).unwrap_or(&self.failure).clone();
         Retried { failure, before, after, chance, conclusion }
     }
+}
+
+fn has_subtest<'a>(parent: &FailureKind, among: impl IntoIterator<Item = &'a FailureKind>) -> bool {
+    let Some(prefix) = parent.test.as_ref().map(|test| format!("{test}/")) else { return false };
+    among
+        .into_iter()
+        .any(|it| it.suite == parent.suite && it.test.as_ref().is_some_and(|test| test.starts_with(&prefix)))
 }
 
 fn in_any_build(episode: &Episode, failures: &[FailureKind]) -> impl Iterator<Item = Fingerprint> {

@@ -54,6 +54,12 @@ impl Side {
         }
     }
 
+    pub fn note_miss(&mut self, reason: Option<String>) {
+        self.misses += 1;
+        self.rate.no_verdict += 1;
+        self.rate.no_verdict_reason = reason;
+    }
+
     pub fn note_sightings(&mut self, nth: usize, sightings: &[Sighting]) {
         let count =
             |[all, found]: &mut [u64; 2], it| (*all, *found) = (*all + 1, *found + u64::from(it == Sighting::Found));

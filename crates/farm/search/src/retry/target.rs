@@ -5,7 +5,7 @@
 
 use super::cues::{LANDMARKS_OF_A_FAULT, Landmark, MAX_DELAY_NS, cues, landmarks};
 use crate::{
-    failure,
+    edits, failure,
     run::{Plan, lines, met},
     zones::Zones,
 };
@@ -112,8 +112,8 @@ fn printed(record: &Record, members: usize, before_ns: u64) -> Vec<BTreeSet<u32>
 
 impl Target {
     pub fn new(old: &Episode, new: &Episode, record: &Record) -> Self {
-        let Plan { mut spans, mut forks, .. } = Plan::of(&old.clone().with_one_seed());
-        spans.retain(|span| span.start.at_ns <= record.clock_ns);
+        let Plan { spans, mut forks, .. } = Plan::of(&old.clone().with_one_seed());
+        let (_, spans) = edits::keep(&spans, old.latency_ns, |nth| spans[nth].start.at_ns <= record.clock_ns);
         let (start_ns, limit_ns) = (new.fork_at_ns.unwrap_or(0), old.limit_ns.min(new.limit_ns));
         let reach_ns = new.sweeps.iter().map(|sweep| start_ns + sweep.reach_ns());
         let last_ns = spans.iter().map(|span| span.end_ns() + MAX_DELAY_NS).chain(reach_ns).max().unwrap_or(0);

@@ -7,7 +7,7 @@ use super::{
     verdict::Failure,
 };
 use lockstep_device::sdk;
-use lockstep_episode::mutes;
+use lockstep_episode::mutes_assertion;
 use lockstep_record::{Assertion, AssertionKind, Cause};
 use serde::{Deserialize, Serialize, de::IgnoredAny};
 use serde_json::{json, value::RawValue};
@@ -294,10 +294,7 @@ impl World {
         let is_unreachable = assertion.kind == AssertionKind::Unreachable;
         let verb = if is_unreachable { "reached the unreachable" } else { "broke the assertion" };
         let reason = format!("{} {verb} {:?}", member.name, assertion.message);
-        // A pattern that happens to be in the member's name or in our own words names no assertion.
-        let is_in_reason =
-            |pattern: &str| mutes(pattern, &reason) && !mutes(pattern, &member.name) && !mutes(pattern, verb);
-        let matches = |pattern: &&String| mutes(pattern, &assertion.message) || is_in_reason(pattern);
+        let matches = |pattern: &&String| mutes_assertion(pattern, &assertion.message, &reason);
         match self.plan.episode.mute.iter().find(matches) {
             Some(pattern) => (Assertion { broken: false, muted_by: Some(pattern.clone()), ..assertion }, None),
             None => (assertion, Some(Failure { at_ns, member: member.index, reason, cause: Cause::Assertion })),

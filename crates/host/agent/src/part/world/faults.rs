@@ -3,7 +3,7 @@
 use super::{
     Power, PowerLoss, World,
     ledger::{Effect, Need},
-    life::{self, Author, Origin},
+    life::{self, Author, Machine, Origin},
     switch::Conditions,
 };
 use crate::Error;
@@ -150,6 +150,11 @@ impl World {
             Action::Clock(_) => Effect::Acted,
             Action::Disk(_) | Action::Throttle(_) | Action::Add(_) | Action::Remove(_) => {
                 self.effect_of_condition(action)
+            }
+            Action::Shutdown(Shutdown { reboots: false, .. })
+                if by.asks() && life.machine() == (Machine::Off { by: Author::Draw }) =>
+            {
+                Effect::Moot(WAS_OFF)
             }
             Action::Shutdown(Shutdown { reboots: false, .. }) if !is_on => Effect::Idle(WAS_OFF),
             Action::Shutdown(Shutdown { reboots: false, .. }) if was_to_boot == Some(false) => {

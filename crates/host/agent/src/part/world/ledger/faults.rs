@@ -120,6 +120,7 @@ impl World {
             || matches!(action, Action::Signal(it) if it.signal == Signal::CONT);
         let waiver = (fault.optional.then_some(Waiver::Optional))
             .or(only_undoes.then_some(Waiver::NothingToUndo))
+            .or(self.hits_rest_of_zone(fault, &effect).then_some(Waiver::RestOfZone))
             .or(self.waiver_of_format().filter(|_| !effect.was_always_owed(action) && !fault.drawn));
         let lasts = !matches!(needs, [] | [Need::Answer]);
         let is_same = |it: &Entry| it.ended_ns.is_none() && it.waiver == waiver && it.fault.action == *action;
@@ -141,6 +142,24 @@ impl World {
         self.forget_what_is_settled(*at_ns);
         self.ledger.entries.push(entry);
         self.ledger.is_last_open = !matches!(effect, Effect::LeftOut(_));
+    }
+
+    /// Whether a fault that found its member down comes for all of that zone at once, and finds another member up.
+    fn hits_rest_of_zone(&self, Fault { at_ns, action, drawn, .. }: &Fault, effect: &Effect) -> bool {
+        let was_down = matches!((effect, action), (Effect::Moot(_), _) | (Effect::Idle(_), Action::Shutdown(_)));
+        let zone_of = |member: u16| self.plan.episode.members[usize::from(member)].zone.as_ref();
+        let Some(zone) = action.member().and_then(zone_of).filter(|_| was_down && !drawn) else { return false };
+        let mut members = (0..self.lives.len() as u16).filter(|member| zone_of(*member) == Some(zone));
+        let is_named = |member| {
+            let mut due =
+                self.lineage.faults_from(*at_ns).iter().chain(&self.faults).take_while(|it| it.at_ns == *at_ns);
+            due.any(|it| it.action.name() == action.name() && it.action.member() == Some(member))
+        };
+        let was_up = |member| {
+            let life = self.life(member);
+            !life.is_down() || life.stops().iter().any(|stop| stop.origin.0 == *at_ns)
+        };
+        members.clone().all(is_named) && members.any(|member| Some(member) != action.member() && was_up(member))
     }
 
     /// The slot of the member whose record tells of a fault, if that is this part's.

@@ -35,6 +35,8 @@ enum Waiver {
     KeptOff,
     /// The episode was stored in a format that did not owe this.
     EarlierFormat,
+    /// The fault is of a whole zone, and found another of its members up.
+    RestOfZone,
 }
 
 /// One that stands whenever the verdict came.
@@ -59,7 +61,9 @@ impl From<Option<Claim>> for Ending {
 impl World {
     /// How a run ends whose checks had all passed at this time, by what every part knows.
     pub(super) fn close(&self, done_ns: u64) -> Ending {
-        self.debts_of_schedule(done_ns).min_by_key(|debt| debt.cause == Cause::Untried).into()
+        self.debts_of_schedule(done_ns)
+            .min_by_key(|debt| (debt.cause == Cause::Untried, debt.cause == Cause::Early))
+            .into()
     }
 
     /// Those that only this part knows of.

@@ -37,7 +37,8 @@ impl Need {
         let Disk { member: _, flush_ns, full, fail, read_ns, write_ns, fail_reads, stall } = *disk;
         let keys = [
             (Flush, flush_ns > 0),
-            (Full, full),
+            // A write that always fails never comes to need room.
+            (Full, full && fail < 1.0),
             (Fail, fail > 0.0),
             (Read, read_ns > 0),
             (Write, write_ns > 0),

@@ -78,6 +78,7 @@ impl World {
         let is_by_draw = life.is_down() && life.has_met_draw()
             || life.command() == Command::Held && self.lives.iter().any(|life| life.has_met_draw());
         let reason = format!("the verdict came before {} had started, since {why}", spec.name);
-        Some(debt(cause_of(is_by_draw, Cause::Unchecked), reason))
+        let cause = if spec.start_ns > done_ns { Cause::Early } else { Cause::Unchecked };
+        Some(debt(cause_of(is_by_draw, cause), reason))
     }
 }
