@@ -74,3 +74,16 @@ All but one of these are mixed.
 | 02994638 | In a commit of its own. Known issues must be in the README, which is stricter. |
 | caee131b | Unlisted. `those_of_glibcs_linker_are_found` went with the code that it tested. |
 | b4dcbd78, f98d6d7b, 9993aa2e, f3a5b9b2, ad6ac66a, ba9dbab7, 556f9634, caee131b | Each deletes the script of an open bug that it or a commit beside it mends. The reader did not rerun those scripts. |
+
+## The second reader's own changes
+
+Another model, which wrote none of these, read them.
+
+| commit | ruling |
+|---|---|
+| 1001cc94 | The old rule asked for `pass` of branches whose faults met nothing, which was the bug. The new one works that out from the guests' own lines, and has planted faults in both directions. `same_as_stock_clock` no longer tells the two apart for charged sweeps, whose draws differ. Both were `pass` before, so nothing is lost. **Stands.** |
+| d1b35c92, 2e88404f, f4d9e870, 62cca7e0 | Each puts back what had been loosened. **Stricter.** |
+| aeff20c9, 455a1d0d, 77fec175, 0a85cdea, 34cc7751 | Each adds a demand, and drops none. **Stricter.** |
+| 97d45a1f | Tests that measure time get cores of their own, with the same bounds. They no longer try a crowded machine by accident. **Stands.** |
+
+It also read the ruling that the finder's script of `deadlock-on-a-shared-volume-hangs` is wrong to test `errno` after `perror`, but not the test that replaces that script.
