@@ -28,18 +28,23 @@ fn a_trial_of_a_restore_is_not_taken_for_a_farm_that_has_gone_on() {
     assert_eq!(batches(&nodes), ["before", "later"]);
 }
 
-#[test]
-fn a_controller_that_knows_of_its_last_commit_halts_the_others_and_a_backup_says_so() {
-    let mut nodes = Nodes::new(2);
-    let flags = ["--objects", "objects"];
-    submit_and_stop(&nodes, &flags, "before");
-    let mut first = nodes.controller(0, &flags);
+/// The copy is made within a term, between the batches `before` and `last`.
+fn copy_to_old_and_go_on(nodes: &Nodes, flags: &[&str]) {
+    submit_and_stop(nodes, flags, "before");
+    let mut first = nodes.controller(0, flags);
     nodes.leader(&[0]);
     first.signal(rustix::process::Signal::STOP);
     nodes.shell("for _ in 1 2 3; do rm -rf old; cp -a objects old && exit; done; false");
     first.signal(rustix::process::Signal::CONT);
     nodes.submit("last", &napper("e", 0.0, 0), &[]);
     kill(&mut first);
+}
+
+#[test]
+fn a_controller_that_knows_of_its_last_commit_halts_the_others_and_a_backup_says_so() {
+    let mut nodes = Nodes::new(2);
+    let flags = ["--objects", "objects"];
+    copy_to_old_and_go_on(&nodes, &flags);
     nodes.shell("rm -r objects; mv old objects");
     let returning = nodes.command(&[&["controller", "--listen", &nodes.controller_address(0)], &flags[..]].concat());
     nodes.set_env("XDG_STATE_HOME", &nodes.path("elsewhere").to_string_lossy());
@@ -53,14 +58,12 @@ fn a_controller_that_knows_of_its_last_commit_halts_the_others_and_a_backup_says
 #[test]
 fn a_refusal_of_an_old_copy_leaves_nothing_in_the_way_of_the_right_store() {
     let (nodes, flags) = (Nodes::new(1), ["--objects", "objects"]);
-    submit_and_stop(&nodes, &flags, "before");
-    nodes.shell("cp -a objects old");
-    submit_and_stop(&nodes, &flags, "later");
+    copy_to_old_and_go_on(&nodes, &flags);
     nodes.shell("mv objects right; mv old objects");
     assert!(refused(&nodes, &flags).1.contains("has gone back"));
     nodes.shell("cp -au right/. objects");
     let _controller = nodes.controller(0, &flags);
-    assert_eq!(batches(&nodes), ["before", "later"]);
+    assert_eq!(batches(&nodes), ["before", "last"]);
 }
 
 #[test]
