@@ -81,6 +81,7 @@ fn mmap(thread: &Thread, address: usize, len: usize, protection: u32, flags: u32
         _ if flags & MAP_32BIT != 0 => Placement::Below(1 << 31),
         _ => Placement::Near(page_floor(address)),
     };
+    open.as_deref().map_or(Ok(()), crate::vfs::await_current)?;
     let (space, mapping) =
         (AddressSpace::current(), Mapping { wishes, ..Mapping::anonymous(placement, len, protection & ACCESS) });
     if let Placement::Replace(start) = placement {

@@ -83,6 +83,7 @@ impl AddressSpace {
         let read_only = region.protection & !PROT_WRITE | PROT_READ;
         match region.is_shared_file() {
             _ if range.is_empty() => {}
+            _ if region.protection == PROT_NONE => self.protect_on_host(&range, PROT_NONE),
             true => self.protect_on_host(&range, read_only),
             false => {
                 self.protect_on_host(&range, region.protection);

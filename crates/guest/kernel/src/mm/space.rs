@@ -543,7 +543,12 @@ impl AddressSpace {
                 writes::prepare_for_guards(part.start..part.end)?;
             }
             self.close_code(&part);
+            let backed = part.backed();
             self.record(part);
+            // Absent pages are barred by the books, which until now may have had them closed anyway.
+            if self.has_absent(&backed) {
+                self.bar_again(&backed);
+            }
         }
         if next == range.end { Ok(()) } else { Err(Errno::ENOMEM) }
     }

@@ -61,6 +61,11 @@ pub fn note_modified(path: &Path) {
     inotify::event(&path.dentry, IN_MODIFY);
 }
 
+/// Waits until an open file of a shared volume is as its other members have left it.
+pub fn await_current(open: &OpenFile) -> Result<()> {
+    open.downcast::<Handle>().map_or(Ok(()), |handle| handle.path.current().map(drop))
+}
+
 /// Comes before the kernel reads from any kind of file for a program, so that a disk's faults meet that too.
 pub fn await_faulty_disk(open: &OpenFile, offset: Option<u64>, len: usize) -> Result<()> {
     if machine::are_reads_sound() {
@@ -306,8 +311,9 @@ impl File for Handle {
         Ok(0)
     }
 
+    /// It never waits, since a program's loader cannot. That has just read the file, and `mmap` gets the lease first.
     fn backing(&self, shared_write: bool) -> Result<(Backing, bool)> {
-        match &self.path.current()?.inode().body {
+        match &self.inode().body {
             Body::Regular(_) if shared_write && self.inode().volume.is_shared() => {
                 Err(machine::unsupported("a writable shared mapping of a file on a shared volume", Errno::ENODEV))
             }

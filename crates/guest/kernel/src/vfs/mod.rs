@@ -35,7 +35,7 @@ pub use calls::contents::{admit_stores, cached_around, fetch_mapped, punch_mappe
 pub use capabilities::FileCapabilities;
 pub use context::Context;
 pub use dentry::Dentry;
-pub use handle::await_faulty_disk;
+pub use handle::{await_current, await_faulty_disk};
 pub use leases::lease_command;
 pub use locks::{lock_command, table as lock_table};
 pub use mount::{Flags, Mount, MountNamespace, Options, Propagation};
