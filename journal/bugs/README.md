@@ -167,6 +167,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [drained-host-starts-branches-when-no-other-is-open](drained-host-starts-branches-when-no-other-is-open.md) | A drained host started branches when no other was open | mended |
 | [drawn-crash-is-never-undone-after-a-watchdog](drawn-crash-is-never-undone-after-a-watchdog.md) | A drawn `crash` was never undone after a watchdog | mended |
 | [drawn-kill-cuts-short-the-files-reboot](drawn-kill-cuts-short-the-files-reboot.md) | A drawn `kill` cut the file's `reboot` short | mended |
+| [drawn-kill-makes-a-drivers-shutdown-fail-the-sweep](drawn-kill-makes-a-drivers-shutdown-fail-the-sweep.md) | A drawn kill made a driver's `shutdown` fail a sound sweep | mended |
 | [drawn-reboot-that-did-nothing-counts-as-passed](drawn-reboot-that-did-nothing-counts-as-passed.md) | A drawn `reboot` that did nothing counted as passed | mended |
 | [drawn-restart-boots-a-member-that-the-driver-killed](drawn-restart-boots-a-member-that-the-driver-killed.md) | A drawn `restart` booted a member that the driver had killed | mended |
 | [drawn-stop-is-never-undone-after-a-drivers-cont](drawn-stop-is-never-undone-after-a-drivers-cont.md) | A drawn `STOP` was never undone after a driver's own `CONT` | mended |
@@ -204,6 +205,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [exec-drops-output-after-a-childs-silence](exec-drops-output-after-a-childs-silence.md) | `exec` exits with 0 and drops what a child writes after a silence | open |
 | [exec-drops-output-that-goes-through-tee](exec-drops-output-that-goes-through-tee.md) | `exec` dropped output that went through `tee` | mended |
 | [exec-exits-0-with-its-output-cut](exec-exits-0-with-its-output-cut.md) | `exec` exited 0 with its output cut | mended |
+| [exec-from-two-shared-volumes-fails-the-cluster](exec-from-two-shared-volumes-fails-the-cluster.md) | An exec from two shared volumes failed the cluster | mended |
 | [exec-hangs-on-a-cluster-paused-after-its-exit](exec-hangs-on-a-cluster-paused-after-its-exit.md) | `exec` waited on a cluster that was paused after its command's exit | mended |
 | [exec-hangs-on-a-member-frozen-after-its-exit](exec-hangs-on-a-member-frozen-after-its-exit.md) | `exec` hung on a member that was frozen after the command's exit | mended |
 | [exec-hangs-when-until-pauses-its-cluster](exec-hangs-when-until-pauses-its-cluster.md) | A command stands still once `--until` pauses its cluster, and the manual said otherwise | manual corrected |
@@ -226,6 +228,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [failed-fork-keeps-some-copies](failed-fork-keeps-some-copies.md) | A fork that failed in a stall of etcd kept some live copies | mended |
 | [failed-label-loses-the-logs-beginning](failed-label-loses-the-logs-beginning.md) | A log whose label could not be written never noted its beginning | mended |
 | [failed-print-before-a-signal-loses-results](failed-print-before-a-signal-loses-results.md) | A verdict that could not be printed ended the saving of results | mended |
+| [failed-read-opens-a-prot-none-mapping](failed-read-opens-a-prot-none-mapping.md) | A failed read opened a `PROT_NONE` mapping | mended |
 | [failed-set-up-passes-after-a-change-of-leader](failed-set-up-passes-after-a-change-of-leader.md) | A failed set-up passed after a change of leader | mended |
 | [failure-during-a-shutdown-passes](failure-during-a-shutdown-passes.md) | A failed check or a panic passed if it came during a shutdown | mended |
 | [failure-of-a-go-test-is-lost-behind-its-subtest](failure-of-a-go-test-is-lost-behind-its-subtest.md) | A Go test's own failure was lost behind its subtest's | mended |
@@ -240,6 +243,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [fault-line-cut-by-stdio-is-refused](fault-line-cut-by-stdio-is-refused.md) | A fault line that stdio cut in two was refused | mended |
 | [fault-line-that-never-ends-lets-the-episode-pass](fault-line-that-never-ends-lets-the-episode-pass.md) | A fault line that never ended let the episode pass | mended |
 | [fault-lines-from-go-are-not-joined](fault-lines-from-go-are-not-joined.md) | Fault lines that Go's `bufio` cut were not joined | mended |
+| [fault-on-a-member-that-is-off-passes](fault-on-a-member-that-is-off-passes.md) | A partition, link or throttle of a member that is off counts as having acted | open |
 | [fault-refuses-a-process-name-with-a-space](fault-refuses-a-process-name-with-a-space.md) | `fault` refused a process whose name has a space | mended |
 | [few-batches-take-all-hosts-that-join-an-empty-farm](few-batches-take-all-hosts-that-join-an-empty-farm.md) | A few batches took all the hosts that joined an empty farm | mended |
 | [file-calls-read-too-long](file-calls-read-too-long.md) | File calls read longer than on ext4 (open) | open |
@@ -283,6 +287,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [full-conntrack-table-keeps-closed-connections](full-conntrack-table-keeps-closed-connections.md) | A full table of tracked connections kept closed ones | mended |
 | [full-disk-panics-young-cluster](full-disk-panics-young-cluster.md) | A full disk at the first block of warps panicked the agent's thread | mended |
 | [full-disk-refuses-overwrite-of-given-file](full-disk-refuses-overwrite-of-given-file.md) | A full disk refused an overwrite of a file from `files` | mended |
+| [full-disk-whose-writes-all-fail-is-incomplete](full-disk-whose-writes-all-fail-is-incomplete.md) | A full disk whose writes all fail made a sound episode `incomplete` | mended |
 | [full-etcd-lists-live-clusters-as-starting](full-etcd-lists-live-clusters-as-starting.md) | On a full etcd, `status` listed live clusters as `starting` | mended |
 | [full-etcd-refuses-to-delete-a-batch](full-etcd-refuses-to-delete-a-batch.md) | `cancel --delete` did not work on a full etcd | mended |
 | [full-object-disk-is-never-freed](full-object-disk-is-never-freed.md) | A full object store was never freed | mended |
@@ -297,6 +302,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [go-loop-is-never-preempted](go-loop-is-never-preempted.md) | Go could never preempt some loops | mended |
 | [go-program-under-su-loses-its-assertions](go-program-under-su-loses-its-assertions.md) | A static Go program lost its assertions in a clean environment | mended |
 | [go-sdk-without-cgo-fails-at-boot](go-sdk-without-cgo-fails-at-boot.md) | The Go SDK without cgo failed every episode at its boot | mended |
+| [go-tests-log-line-is-a-failure-that-spoils-retry](go-tests-log-line-is-a-failure-that-spoils-retry.md) | A Go test's log line made `retry` say `still_fails` of a true fix | mended |
 | [go-tests-of-one-name-in-two-packages-are-merged](go-tests-of-one-name-in-two-packages-are-merged.md) | Go tests of one name in two packages were one failure | mended |
 | [group-of-tickers-takes-its-siblings-share](group-of-tickers-takes-its-siblings-share.md) | A group of many tickers took its sibling's share | mended |
 | [group-on-another-cpu-cancels-weights](group-on-another-cpu-cancels-weights.md) | A group on another CPU cancelled the weights of the rest | mended |
@@ -350,6 +356,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [jobs-limit-is-passed](jobs-limit-is-passed.md) | Searches and sweeps ran more clusters than `--jobs` | mended |
 | [json-flag-gives-text-for-bad-arguments](json-flag-gives-text-for-bad-arguments.md) | With `--json`, a bad argument's error was plain text | mended |
 | [junit-drops-the-tests-of-a-driver-that-did-not-exit](junit-drops-the-tests-of-a-driver-that-did-not-exit.md) | JUnit dropped the tests of a driver that had not exited | mended |
+| [junit-fails-a-go-test-of-an-episode-that-passed](junit-fails-a-go-test-of-an-episode-that-passed.md) | JUnit failed a Go test of an episode that passed | mended |
 | [junit-is-stale-or-missing](junit-is-stale-or-missing.md) | A failed command left an earlier green JUnit file, or none | mended |
 | [junit-leaves-out-go-tests-that-failed](junit-leaves-out-go-tests-that-failed.md) | JUnit left out Go tests that failed | mended |
 | [kept-alive-client-hangs-after-resume-until](kept-alive-client-hangs-after-resume-until.md) | A kept-alive client slowed `resume --until`, and then hung | mended |
@@ -432,6 +439,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [long-rounds-make-the-leader-fence-healthy-hosts](long-rounds-make-the-leader-fence-healthy-hosts.md) | Long rounds of placing made the leader fence healthy hosts | mended |
 | [long-shortage-of-disk-costs-episodes](long-shortage-of-disk-costs-episodes.md) | A long shortage of disk cost episodes | mended |
 | [loop-of-panics-passes-a-search](loop-of-panics-passes-a-search.md) | A loop of panics passes a search | mended |
+| [loop-over-an-uncached-mapping-does-not-replay](loop-over-an-uncached-mapping-does-not-replay.md) | A loop over an uncached mapping did not replay | mended |
 | [loop-that-reads-itself-and-calls-out-spoils-replay](loop-that-reads-itself-and-calls-out-spoils-replay.md) | A loop that reads itself, calls other pages and cannot be undone spoils its replay | open |
 | [loopback-source-leaves-host](loopback-source-leaves-host.md) | A socket with a loopback source could connect to another member | mended |
 | [loosened-checks](loosened-checks.md) | Four checks had been made gentler, with no second opinion | mended |
@@ -460,6 +468,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [move-or-save-clears-the-gs-base](move-or-save-clears-the-gs-base.md) | A move or a save cleared the GS base | mended |
 | [move-tries-the-same-failing-host-until-the-deadline](move-tries-the-same-failing-host-until-the-deadline.md) | A move tried the same failing host until the deadline | mended |
 | [moved-results-lose-their-only-upload](moved-results-lose-their-only-upload.md) | Results that were moved lost their only upload | mended |
+| [mute-that-matches-a-members-name-hides-its-assertions-in-retry](mute-that-matches-a-members-name-hides-its-assertions-in-retry.md) | A mute that matched a member's name hid its assertions in `search` and `retry` | mended |
 | [muted-assertion-hides-another](muted-assertion-hides-another.md) | A muted assertion hid one that was not muted | mended |
 | [muted-assertion-hides-later-failure](muted-assertion-hides-later-failure.md) | A muted assertion hid every later failure of its branch | mended |
 | [nappers-in-a-control-group-take-seconds](nappers-in-a-control-group-take-seconds.md) | In a control group, many nappers took seconds | mended |
@@ -673,7 +682,10 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [resume-until-gives-up-when-the-leader-restarts](resume-until-gives-up-when-the-leader-restarts.md) | `resume --until` gave up when the leader restarted | mended |
 | [resumed-listing-skips-files](resumed-listing-skips-files.md) | A listing that was resumed on a new descriptor skipped files | mended |
 | [retention-forgets-the-host-that-a-batch-waits-for](retention-forgets-the-host-that-a-batch-waits-for.md) | Retention forgot the host that a batch waited for | mended |
+| [retry-and-why-give-up-on-a-member-that-starts-late](retry-and-why-give-up-on-a-member-that-starts-late.md) | `retry` and `why` gave up on a member that starts late | mended |
 | [retry-calls-a-shifted-draw-a-fix](retry-calls-a-shifted-draw-a-fix.md) | `retry` called a program fixed that only drew its numbers in another order | mended |
+| [retry-counts-untried-runs-as-passed](retry-counts-untried-runs-as-passed.md) | `retry` counted untried runs as passed | mended |
+| [retry-drops-the-relaunch-after-a-signal](retry-drops-the-relaunch-after-a-signal.md) | `retry` dropped the `relaunch` after a signal | mended |
 | [retry-fixed-before-the-restart](retry-fixed-before-the-restart.md) | `retry` said `fixed` though no run reached the restart | mended |
 | [retry-fixed-by-rewording-a-line](retry-fixed-by-rewording-a-line.md) | `retry` said `fixed` though no fault found its line | mended |
 | [retry-fixed-though-signal-missed](retry-fixed-though-signal-missed.md) | `retry` said `fixed` though the signal found no process | mended |
@@ -686,6 +698,8 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [retry-says-fixed-of-a-bug-that-moves-silently](retry-says-fixed-of-a-bug-that-moves-silently.md) | `retry` says `fixed` of a bug that moves while no line does | open |
 | [retry-says-fixed-of-a-program-that-only-logs-more](retry-says-fixed-of-a-program-that-only-logs-more.md) | `retry` called a program fixed that only logged more | mended |
 | [retry-says-fixed-of-a-regression-behind-a-flaky-test](retry-says-fixed-of-a-regression-behind-a-flaky-test.md) | `retry` missed a regression behind a flaky test | mended |
+| [retry-says-fixed-of-runs-that-the-ledger-would-not-pass](retry-says-fixed-of-runs-that-the-ledger-would-not-pass.md) | `retry` says `fixed` of runs that the ledger would not pass | open |
+| [retry-says-fixed-though-most-runs-fail-in-a-known-way-first](retry-says-fixed-though-most-runs-fail-in-a-known-way-first.md) | `retry` said `fixed` though most runs failed in a known way first | mended |
 | [retry-tears-a-zones-fault-across-zones](retry-tears-a-zones-fault-across-zones.md) | `retry` tore a zone's fault across zones | mended |
 | [retry-turns-its-fault-on-a-replica-and-says-fixed](retry-turns-its-fault-on-a-replica-and-says-fixed.md) | `retry` turned its fault on a replica, and said `fixed` | mended |
 | [reuseport-sends-all-peers-to-one-socket](reuseport-sends-all-peers-to-one-socket.md) | `SO_REUSEPORT` sent all peers with one source port to one socket | mended |
@@ -958,3 +972,4 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [young-append-survives-a-power-loss](young-append-survives-a-power-loss.md) | Some seeds keep an unflushed append that is 12 s old (not changed) | mended |
 | [zeroing-on-full-disk-gives-up-blocks](zeroing-on-full-disk-gives-up-blocks.md) | A refused `FALLOC_FL_ZERO_RANGE` gave up the file's blocks | mended |
 | [zombie-keeps-its-mount-busy](zombie-keeps-its-mount-busy.md) | A zombie kept its mounts busy | mended |
+| [zones-fault-is-owed-for-a-member-that-is-down](zones-fault-is-owed-for-a-member-that-is-down.md) | A zone's fault was owed for a member that was down already | mended |
