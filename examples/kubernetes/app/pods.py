@@ -110,6 +110,9 @@ def lose_and_regain_node2() -> None:
         conditions = call("GET", "/api/v1/nodes/node2")["status"]["conditions"]
         return any(it["type"] == "Ready" and it["status"] == "True" for it in conditions)
 
+    def renewal() -> Any:
+        return call("GET", "/apis/coordination.k8s.io/v1/namespaces/kube-node-lease/leases/node2")["spec"]["renewTime"]
+
     lost = serving()["metadata"]["name"]
     is_partition = branch() == "partition"
     if is_partition:
@@ -128,11 +131,15 @@ def lose_and_regain_node2() -> None:
     check("it is on another node", replacement["spec"]["nodeName"] != "node2")
     check_answers(replacement)
 
+    last_renewal = renewal()
     if is_partition:
         fault(heal=True)
+        expect("node2 renews its lease again", (0, 40), lambda: renewal() != last_renewal)
     else:
         fault(restart="node2")
-    expect("node2 is Ready again", (0, 40), is_ready)
+    # A kubelet that was only cut off may go by a cache in which it is Ready. That backs off for up to 60 s, and is
+    # read every 10 s.
+    expect("node2 is Ready again", (0, 75 if is_partition else 40), is_ready)
     expect("it clears the evicted pod away", (0, 120), lambda: not pods(f"fieldSelector=metadata.name={lost}"))
     call("DELETE", f"{PODS}/{replacement['metadata']['name']}")
     again = expect(
