@@ -86,7 +86,9 @@ def check_answers(pod: Any, replaced: Any = None) -> None:
 
     def once_kube_proxy_has_followed() -> str | None:
         answer = fetch("web")
-        is_early = "refused" in answer or (replaced and answer == f"{replaced['spec']['nodeName']}\n")
+        # It drops its rule that refuses before it adds the one that translates, and in between there is no route.
+        has_no_rule = "refused" in answer or "Network is unreachable" in answer
+        is_early = has_no_rule or (replaced and answer == f"{replaced['spec']['nodeName']}\n")
         return None if is_early else answer
 
     check("its Service leads there", expect("it follows", (0, 10), once_kube_proxy_has_followed) == f"{node}\n")
@@ -131,15 +133,16 @@ def lose_and_regain_node2() -> None:
     check("it is on another node", replacement["spec"]["nodeName"] != "node2")
     check_answers(replacement)
 
-    last_renewal = renewal()
+    last_renewal, mended = renewal(), time.monotonic()
     if is_partition:
         fault(heal=True)
         expect("node2 renews its lease again", (0, 40), lambda: renewal() != last_renewal)
     else:
         fault(restart="node2")
-    # A kubelet that was only cut off may go by a cache in which it is Ready. That backs off for up to 60 s, and is
-    # read every 10 s.
-    expect("node2 is Ready again", (0, 75 if is_partition else 40), is_ready)
+    # A kubelet that was only cut off may go by a cache in which it is Ready. Its last dial may take 15 s to fail,
+    # it backs off for up to 60 s, and it is read every 10 s.
+    left = round(mended + 90 - time.monotonic()) if is_partition else 40
+    expect("node2 is Ready again", (0, left), is_ready)
     expect("it clears the evicted pod away", (0, 120), lambda: not pods(f"fieldSelector=metadata.name={lost}"))
     call("DELETE", f"{PODS}/{replacement['metadata']['name']}")
     again = expect(
