@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Expects: a test is not blamed for the past of a wider fixture's cluster, or for a copy that its child process has removed.
 # CONTROL=1 gives the fixture a test's scope, whose cluster the test then removes, and uses no child.
+PATH=$(realpath "$LOCKSTEP_TREE")/.venv/bin:$PATH
 PYTEST=$(command -v pytest) || exit 2
 export LOCKSTEP_BINARY=$(realpath "$LOCKSTEP_BIN") PYTHONPATH=$(realpath "$LOCKSTEP_TREE")/python/src PYTHONDONTWRITEBYTECODE=1
 unset LOCKSTEP_SERVER LOCKSTEP_TOKEN

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Expects: a test fails for an assertion that breaks in its child process's copy, or breaks again in a saved cluster.
 # CONTROL=1 uses no child, and breaks another assertion before the save.
+PATH=$(realpath "$LOCKSTEP_TREE")/.venv/bin:$PATH
 PYTEST=$(command -v pytest) || exit 2
 export LOCKSTEP_BINARY=$(realpath "$LOCKSTEP_BIN") PYTHONPATH=$(realpath "$LOCKSTEP_TREE")/python/src PYTHONDONTWRITEBYTECODE=1
 unset LOCKSTEP_SERVER LOCKSTEP_TOKEN

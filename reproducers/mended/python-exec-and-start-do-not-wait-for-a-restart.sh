@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Expects: Python's calls that run a command wait for a controller that is restarting.
 # CONTROL=1 makes the calls once the controller is back.
+PATH=$(realpath "$LOCKSTEP_TREE")/.venv/bin:$PATH
 PYTHON=python3; $PYTHON -c 'import httpx, pydantic' 2>/dev/null || PYTHON=$(dirname "$(command -v pytest)")/python3
 $PYTHON -c 'import httpx, pydantic' || exit 2
 PYTHONDONTWRITEBYTECODE=1 PYTHONPATH="$LOCKSTEP_TREE/reproducers:$LOCKSTEP_TREE/python/src" exec $PYTHON - <<'PY'

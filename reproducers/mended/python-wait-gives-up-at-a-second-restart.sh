@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Expects: Python's `wait()` and `advance()` outlast two restarts of the controller that are over 60 s apart.
 # CONTROL=1 leaves the first restart out.
+PATH=$(realpath "$LOCKSTEP_TREE")/.venv/bin:$PATH
 PYTHON=python3; $PYTHON -c 'import httpx, pydantic' 2>/dev/null || PYTHON=$(dirname "$(command -v pytest)")/python3
 $PYTHON -c 'import httpx, pydantic' || exit 2
 PYTHONDONTWRITEBYTECODE=1 PYTHONPATH="$LOCKSTEP_TREE/reproducers:$LOCKSTEP_TREE/python/src" exec $PYTHON - <<'PY'

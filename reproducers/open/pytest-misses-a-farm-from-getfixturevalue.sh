@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Known issue: pytest does not judge the clusters of a test that gets `lockstep_farm` only through `request.getfixturevalue`.
 # CONTROL=1 names the fixture.
+PATH=$(realpath "$LOCKSTEP_TREE")/.venv/bin:$PATH
 PYTEST=$(command -v pytest) || exit 2
 export LOCKSTEP_BINARY=$(realpath "$LOCKSTEP_BIN") PYTHONPATH=$(realpath "$LOCKSTEP_TREE")/python/src PYTHONDONTWRITEBYTECODE=1
 unset LOCKSTEP_SERVER LOCKSTEP_TOKEN
