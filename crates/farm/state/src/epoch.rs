@@ -19,6 +19,13 @@ pub struct Epoch {
     gives_up_until_us: u64,
 }
 
+impl State {
+    /// Whether [`Epoch::next`] began its epoch, which may then be numbered below a log that the store has lost.
+    pub(crate) fn is_stand_in(&self) -> bool {
+        self.began_s == 0 && self.gave_up_until_us.is_some()
+    }
+}
+
 impl Epoch {
     /// The store may have lost later epochs and terms than it shows, so the date numbers it: no log gains an entry
     /// each microsecond.

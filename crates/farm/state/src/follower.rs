@@ -37,7 +37,7 @@ pub(crate) fn lacks(state: &State, entry: u64) -> Error {
 
 /// Applies the entries that are listed, or as many as it can.
 async fn replay(bucket: &dyn Bucket, state: &mut State, listing: &Listing) -> Result<()> {
-    let (farm, last) = (state.farm, listing.last(state.farm));
+    let (farm, last) = (state.farm, listing.last(state));
     let entries = stream::iter(state.entry + 1..=last).map(|number| read::<Entry>(bucket, entry_name(farm, number)));
     let mut entries = entries.buffered(ENTRIES_AT_ONCE);
     while let Some(entry) = entries.next().await {
@@ -97,7 +97,7 @@ impl Follower {
     async fn catch_up(&mut self) -> Result<bool> {
         let (bucket, Some(state)) = (&*self.bucket, &mut self.state) else { return Ok(false) };
         let mut listing = Listing::from(bucket, state.entry).await?;
-        if listing.last(state.farm) > state.entry && (state.entry == state.epoch || listing.has_last_of(state)) {
+        if listing.last(state) > state.entry && (state.entry == state.epoch || listing.has_last_of(state)) {
             match replay(bucket, state, &listing).await {
                 Err(error) if error.kind == ErrorKind::Damaged => return Ok(false),
                 replayed => replayed?,
@@ -201,7 +201,7 @@ impl Follower {
 /// Whether nothing has been added to the log since it was in this state.
 pub async fn is_latest(bucket: &dyn Bucket, state: &State) -> Result<bool> {
     let listing = Listing::from(bucket, state.entry).await?;
-    Ok(listing.confirms(state) && listing.last(state.farm) <= state.entry)
+    Ok(listing.confirms(state) && listing.last(state) <= state.entry)
 }
 
 /// The latest state that a damaged log still gives.

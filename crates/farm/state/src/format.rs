@@ -157,13 +157,24 @@ impl Listing {
         Ok(listing)
     }
 
-    pub fn last(&self, farm: FarmId) -> u64 {
-        self.entries.iter().rfind(|(_, its)| *its == farm.0).map_or(0, |(number, _)| *number)
+    /// The last entry of a state's log. One past a gap shows damage, but past a stand-in it is a lost log's late write.
+    pub fn last(&self, state: &State) -> u64 {
+        let farm = state.farm.0;
+        if state.is_stand_in() {
+            let unbroken = (state.entry + 1..).take_while(|number| self.entries.contains(&(*number, farm)));
+            return unbroken.last().unwrap_or(state.entry);
+        }
+        self.entries.iter().rfind(|(_, its)| *its == farm).map_or(0, |(number, _)| *number)
     }
 
     /// Whether a state that was reached before this listing is one that the log has been in.
     pub fn confirms(&self, state: &State) -> bool {
-        self.snapshots.last().is_some_and(|(entry, nonce)| state.has(*entry, *nonce))
+        // One that begins an epoch has no nonce, and whoever trims that away takes the stand-in's too.
+        let is_stray = |&(entry, nonce): &(u64, u64)| state.is_stand_in() && nonce != 0 && entry > self.last(state);
+        self.snapshots
+            .iter()
+            .rfind(|snapshot| !is_stray(snapshot))
+            .is_some_and(|(entry, nonce)| state.has(*entry, *nonce))
             && (state.entry == state.epoch || self.has_last_of(state))
     }
 

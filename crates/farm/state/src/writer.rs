@@ -145,7 +145,7 @@ impl Log {
             if let Some(seen) = listing.lacked_by(&state).first().filter(|_| self.serves) {
                 return Err(ErrorKind::Conflict.because(lacks(&state, seen.entry)));
             }
-            if listing.confirms(&state) && ends.contains(&listing.last(self.farm).max(entry)) {
+            if listing.confirms(&state) && ends.contains(&listing.last(&state).max(entry)) {
                 *self.checked.lock() = asked;
                 return Ok(());
             }

@@ -271,3 +271,32 @@ async fn only_its_backup_ends_a_restore_into_an_empty_store() {
     assert!(tokio::time::timeout(Duration::from_secs(1), restore(&store, &backup.objects())).await.is_err());
     assert!(restore_as_it_is(&store).await.is_err_and(|error| error.message.contains("with its backup")));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_logs_late_write_stops_no_restore() {
+    let (lost, backup) = farm().await;
+    restore_as_it_is(&lost.objects()).await.unwrap();
+    let first = lost.under("state").await;
+    lead(lost.objects(), async |leader| leader.create_token(grant("late"))).await.unwrap();
+    let later = lost.under("state").await;
+    for kind in ["entry-", "snapshot-"] {
+        let (name, bytes) = later.iter().rfind(|(name, _)| name.contains(kind)).unwrap();
+        assert!(!first.contains_key(name));
+        for request in 0.. {
+            println!("{name} lands before request {request}");
+            let store = Bucket::default();
+            let view = Faulty::new(store.0.clone(), Fault { harm: Harm::Pause, is_applied: false, request });
+            let (objects, from) = (Objects::new(view.clone(), None), backup.objects());
+            let mut restoring = pin!(restore(&objects, &from));
+            let ended = view.stopped.run_until_cancelled(&mut restoring).await;
+            store.0.put(&name.as_str().into(), bytes.clone().into()).await.unwrap();
+            view.woken.cancel();
+            if let Some(ended) = ended { ended } else { restoring.await }.unwrap();
+            assert!(Halt::of(&store.state().await.unwrap()).unwrap().is_none());
+            assert_eq!(lead(store.objects(), async |leader| Ok(leader.tokens().len())).await, Ok(2));
+            if !view.has_struck() {
+                break;
+            }
+        }
+    }
+}
