@@ -30,3 +30,7 @@ The last part made two existing tests fail, which took a sweep that could never 
 
 `run` and `collect` make one more request at their end. They need a farm of this release, since an earlier one gives no conclusion.
 A search that ended under an earlier release has none in the API, and `collect` works it out from the status.
+
+## How it was checked
+
+The eight new end-to-end tests of conclusions, assertions, mutes and `--duration` fail on 9b1f49ad, and passed ten times with nine at once on three cores. The unit tests were not run on the old code.

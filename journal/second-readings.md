@@ -86,4 +86,15 @@ Another model, which wrote none of these, read them.
 | aeff20c9, 455a1d0d, 77fec175, 0a85cdea, 34cc7751 | Each adds a demand, and drops none. **Stricter.** |
 | 97d45a1f | Tests that measure time get cores of their own, with the same bounds. They no longer try a crowded machine by accident. **Stands.** |
 
-It also read the ruling that the finder's script of `deadlock-on-a-shared-volume-hangs` is wrong to test `errno` after `perror`, but not the test that replaces that script.
+## Later changes
+
+Two further models, which wrote none of these, read them. They ran none of the tests.
+
+| change | ruling |
+|---|---|
+| c033ade5, the healed node of `pods.py` | The old bound was wrong by Kubernetes' source. The first replacement allowed 115 s, and the reader asked for 90 s from the heal. ff9c39a8 does that. |
+| ff9c39a8, the Service of `pods.py` | The test was wrong, and the right node must still answer within 10 s. The reader corrected the author's reason: the nodes have a default route, and it is the gateway that answers. **Stands.** |
+| 86845c2e | It strengthens a test that had passed without its fix. **Stands.** |
+| the test that replaces the script of `deadlock-on-a-shared-volume-hangs` | The script is wrong: the reader saw `perror` change `errno` on Linux. The test demands exactly one refusal in each of six rounds. **Stricter.** |
+
+Two commits only let tests start, and had no reading: one gives three first controllers `--new-farm`, and 64fbfeb8 finds the project's Python.

@@ -86,7 +86,7 @@ def check_answers(pod: Any, replaced: Any = None) -> None:
 
     def once_kube_proxy_has_followed() -> str | None:
         answer = fetch("web")
-        # It drops its rule that refuses before it adds the one that translates, and in between there is no route.
+        # It drops its rule that refuses before it adds the one that translates. In between, the gateway answers.
         has_no_rule = "refused" in answer or "Network is unreachable" in answer
         is_early = has_no_rule or (replaced and answer == f"{replaced['spec']['nodeName']}\n")
         return None if is_early else answer
