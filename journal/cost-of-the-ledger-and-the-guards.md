@@ -1,0 +1,44 @@
+# What the ledger and the guards cost
+
+All the fixes from 9b1f49ad (old) to f5a7ae04 (new) were measured together. A guest that starts 2,000 processes takes 37% longer, and Redis Sentinel's episode is probably slower.
+The noise was too large to show a change in the kubeadm suite or etcd. Every verdict was right.
+
+## Method
+
+A VM that ran nothing else, on a host with other tenants: 32 AMD EPYC cores, 128 GiB, Linux 6.18. Each commit was built with `cargo build --release -p lockstep`.
+Guests used Debian's etcd and Redis, and what `examples/kubernetes/install.sh` installs. The commits took turns, with no warm-up. Each run began these side by side, under `taskset`:
+
+- On 26 cores, `benches/suite.py --files 24 --seed 13`.
+- On one core each, five times, with an empty `XDG_CACHE_HOME` each time, `lockstep run --fresh` of `etcd.toml` and `sentinel.toml` in `benches/guests/nine-minutes`, and of this file:
+
+```toml
+[[member]]
+name = "m"
+command = ["sh", "-c", "for i in $(seq 2000); do /bin/true; done"]
+verdict = true
+```
+
+## Figures
+
+Real seconds of the whole command, in the order of the runs. All 90 small episodes passed, and the suites lost no attempt.
+
+| commit | suite | right | sum of its episodes | etcd | Sentinel | 2,000 processes | the VM's CPU time | its wait for the host's CPUs |
+|---|---|---|---|---|---|---|---|---|
+| old | 233.9 | 24 | 2,677 | 12.36 14.45 17.14 19.21 22.89 | 2.47 2.34 1.97 2.06 1.95 | 1.77 1.80 1.69 1.70 1.72 | 5,379 | 27.06 |
+| new | 209.5 | 24 | 2,427 | 17.68 19.29 21.07 19.77 15.71 | 2.72 2.82 2.29 2.41 2.68 | 2.46 2.43 2.23 2.35 2.47 | 4,848 | 1.47 |
+| old | 209.3 | 24 | 2,490 | 14.78 17.52 21.02 18.68 19.76 | 2.83 2.99 2.16 2.22 1.97 | 1.93 1.72 1.82 1.91 1.64 | 4,909 | 3.93 |
+| new | 192.4 | 24 | 2,179 | 18.69 18.10 17.45 20.44 14.49 | 2.65 2.96 3.30 2.63 3.20 | 2.60 2.51 2.31 2.49 2.52 | 4,362 | 1.55 |
+| old | 164.7 | 24 | 1,901 | 13.25 11.52 14.19 16.07 15.96 | 2.09 2.29 1.85 1.83 1.86 | 1.74 1.59 1.64 1.57 1.53 | 3,751 | 0.22 |
+| new | 168.8 | 24 | 1,959 | 12.66 13.69 15.16 13.62 14.29 | 2.27 2.23 2.08 1.94 1.92 | 2.08 2.02 2.18 2.23 2.00 | 3,869 | 0.27 |
+
+| median | old | new | reading |
+|---|---|---|---|
+| suite | 209.3 | 192.4 | No gain is shown. The old commit alone went from 234 s to 165 s, and that drift favours whichever runs second. In the quietest pair the new one is 2.5% slower |
+| etcd | 16.07 | 17.45 | 9% slower, well within the noise |
+| Sentinel | 2.09 | 2.63 | 26% slower. The median is worse in each pair, but the ranges overlap |
+| 2,000 processes | 1.72 | 2.35 | 37% slower. Every new run is slower than every old one |
+
+## Not measured
+
+Which change costs what: nothing was profiled. No empty episode was timed, so the added 0.6 s may belong to each process (0.3 ms), to each command, or to both.
+Nor were the suite of 96 files, warm caches, searches, replays, several hosts, stores on etcd or S3, memory, Intel CPUs, or later commits.
