@@ -112,6 +112,7 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [`untried` as an outcome, and one conclusion for a batch](one-conclusion.md)
 - [A run has a set of failures](sets-of-failures.md)
 - [Time from set-up](time-from-set-up.md)
+- [What the ledger and the guards cost](cost-of-the-ledger-and-the-guards.md)
 
 ## The farm
 

@@ -404,6 +404,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [late-try-outlasts-a-change-of-leader](late-try-outlasts-a-change-of-leader.md) | A first try that outlasted a change of leader was obeyed | mended |
 | [late-try-without-a-moment-outlasts-its-leader](late-try-without-a-moment-outlasts-its-leader.md) | A late try that named no moment was obeyed by the next leader | mended |
 | [late-try-without-a-moment-outlasts-one-that-had-one](late-try-without-a-moment-outlasts-one-that-had-one.md) | A late try with no moment was obeyed by the next leader, if a later try had one | mended |
+| [late-write-of-a-lost-log-stops-a-restore](late-write-of-a-lost-log-stops-a-restore.md) | A lost log's late write stopped a restore | mended |
 | [late-write-outlives-its-deleted-batch](late-write-outlives-its-deleted-batch.md) | A late write outlives its deleted batch | mended |
 | [late-writes-stay-for-ever](late-writes-stay-for-ever.md) | Writes that landed after their batch was deleted stayed for ever | mended |
 | [later-backup-is-replaced-by-an-earlier-ones-log](later-backup-is-replaced-by-an-earlier-ones-log.md) | A later backup of etcd was replaced by an earlier one's log | mended |
@@ -536,6 +537,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [placement-ignores-the-agents-own-memory](placement-ignores-the-agents-own-memory.md) | Placement left out what the agent itself keeps for a cluster | mended |
 | [planned-cut-of-an-unused-port-passes](planned-cut-of-an-unused-port-passes.md) | A planned cut of an unused port passed | mended |
 | [podman-login-is-not-found](podman-login-is-not-found.md) | Podman's login was not found | mended |
+| [pods-example-fails-by-chance](pods-example-fails-by-chance.md) | The example of pods failed by chance, in two ways | mended |
 | [pods-false-assertion-passes](pods-false-assertion-passes.md) | A pod's false assertion passed | mended |
 | [polling-writer-waits-for-its-own-tail](polling-writer-waits-for-its-own-tail.md) | A writer that used `MSG_MORE` and polled waited for its own tail over loopback | mended |
 | [port-bound-after-a-refusal-is-lost](port-bound-after-a-refusal-is-lost.md) | A port that was bound after a refused `connect` was lost | mended |
@@ -741,6 +743,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [search-merges-go-test-failures](search-merges-go-test-failures.md) | A search took all failing Go tests for one failure | mended |
 | [search-on-a-restored-store-forgets-its-latest-snapshot](search-on-a-restored-store-forgets-its-latest-snapshot.md) | After a cold restore, a search's reported failure was gone | mended |
 | [search-overwrites-anothers-summary](search-overwrites-anothers-summary.md) | A search overwrote another episode's `search.json` | mended |
+| [search-passes-branches-that-ended-before-their-faults](search-passes-branches-that-ended-before-their-faults.md) | A search passed branches that ended before their faults | mended |
 | [search-passes-branches-with-no-fault](search-passes-branches-with-no-fault.md) | A search counted branches that met no fault as passed | mended |
 | [search-passes-unchecked-history](search-passes-unchecked-history.md) | A search counted unchecked branches as passed | mended |
 | [search-with-many-mutes-stalls-the-leader](search-with-many-mutes-stalls-the-leader.md) | A search with many mutes stalled the leader | mended |
