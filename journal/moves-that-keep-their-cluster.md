@@ -43,5 +43,3 @@ The tests of `move_hindrances`, `tied_batches` and `setup_twins`, and the new on
 
 - A proxy that fails a download for half an hour [still ends an episode](bugs/proxys-lasting-502-has-no-bound-on-attempts.md). The other choice is a batch that never ends.
 - An agent whose very first start is in a shortage [takes that room for all there is](full-disks.md).
-- Retention keeps the record of a host that SIGTERM stopped, as of any drained one. That costs a line in `hosts`.
-- `start FILE` exits with 2 if the only host that could run it is drained.

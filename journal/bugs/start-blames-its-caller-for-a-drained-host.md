@@ -1,7 +1,13 @@
-# `start` blames its caller if the only host that fits is drained
+# `start` blamed its caller if the only host that fitted was drained
 
-- **Found by:** The model that mended [moves](../moves-that-keep-their-cluster.md). Another model showed it.
-- **How it shows:** Of two hosts, the one that can run the program is drained. `start` exits with 2, and gives the other host's advice to `chmod` the program. If the drained host is the only one of all, it exits with 3.
-- **Cause:** The refusals of the open hosts are taken for the whole farm's. This is inferred, and was not read in the code.
-- **Why it stays:** No fix was tried.
-- **Test:** `reproducers/open/start-blames-its-caller-for-a-drained-host.sh`, which is expected to fail.
+**Found by** the model that mended [moves](../moves-that-keep-their-cluster.md). Another model showed it.
+
+**How it showed.** Of two hosts, the one that could run the program was drained. `start` exited with 2, and gave the other's advice to `chmod` the program.
+
+**Cause.** `start FILE` asked one host, and took its refusal for the farm's. So it could fail beside an open host that fitted, too. Only a saved cluster was offered to others.
+
+**Fix.** Both try up to eight hosts. If one that is drained, away or full could not be asked, the error names it, and the exit code is 3.
+
+**Test.** `a_start_is_bad_input_only_once_every_host_has_refused_it`.
+
+**Cost and limits.** A misspelt program gives 3, with the same advice, while a host is drained.

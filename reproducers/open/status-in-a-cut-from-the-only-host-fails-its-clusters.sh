@@ -1,5 +1,5 @@
 #!/bin/bash
-# Known issue: If a farm's only host is cut off for over 10 s, and somebody asks for a cluster's `status` meanwhile, its callers' clusters fail though the host comes back with them.
+# Known issue: If a farm's only host is cut off for over 10 s, and somebody asks for a cluster's `status` meanwhile, that cluster fails though the host comes back with it.
 # The agent reaches the controller through a relay, which stalls. CONTROL=1 has the same cut, and no `status`.
 PYTHONPATH=$LOCKSTEP_TREE/reproducers exec python3 -B - <<'PY'
 import contextlib, threading

@@ -107,6 +107,12 @@ async fn await_empty(client: &Client, mut host: Host, printer: Printer) -> Resul
         }
         match now.state {
             HostState::Up => return Err(ErrorKind::Conflict.because("another order has undone the drain").into()),
+            HostState::Lost if now.clusters > 0 => {
+                let Host { name, clusters, .. } = now;
+                let why =
+                    format!("host {name} is lost, and has {clusters} cluster(s) that go on if it comes back with them");
+                return Err(Exit::SERVICE.because(format!("{why}; `lockstep rm` gives one up")));
+            }
             HostState::Lost => return Err(Exit::SERVICE.because(format!("host {} was lost meanwhile", host.name))),
             _ => host = now,
         }

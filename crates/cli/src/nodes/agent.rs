@@ -64,6 +64,7 @@ impl Agent {
         // A supervised agent is started as /proc/self/exe, which would be its name in `top`.
         let _ = rustix::thread::set_name(c"lockstep");
         super::allow_many_descriptors()?;
+        super::local::check_limits()?;
         let is_temporary = self.supervised && self.uploads.is_none();
         let callers_folders = [Some(self.data.with_file_name("objects")), shelf_folder(), trunk_shelf()];
         let node = Node::new(Config {

@@ -80,8 +80,8 @@ impl Nursery {
     }
 }
 
-/// Agents inherit these limits, under which every attempt at every episode would fail.
-fn check_limits() -> Result<()> {
+/// Under these limits, every attempt of an agent at every episode would fail.
+pub fn check_limits() -> Result<()> {
     let current = |resource| process::getrlimit(resource).current;
     let why = match (current(Resource::Nofile), current(Resource::Fsize)) {
         (Some(files), _) if files < LEAST_OPEN_FILES => {

@@ -4,7 +4,10 @@ use crate::{
     exit::{Exit, Result},
     print::Printer,
 };
-use rustix::process::{Pid, Resource, Signal, getrlimit, kill_process};
+use rustix::{
+    fs::{StatVfsMountFlags, statvfs},
+    process::{Pid, Resource, Signal, getrlimit, kill_process},
+};
 use serde::Serialize;
 use std::{fs, path::Path, pin::pin, process::Stdio, time::Duration};
 
@@ -38,6 +41,9 @@ pub async fn run(printer: Printer) -> Result<Exit> {
     findings.extend(limits);
     findings.push(match tempfile::tempdir() {
         Ok(_) if !has_room => Finding::new(TRIAL, false, "not tried", "raise those limits, and try again"),
+        Ok(folder) if statvfs(folder.path()).is_ok_and(|disk| disk.f_flag.contains(StatVfsMountFlags::NOEXEC)) => {
+            Finding::new("temporary files", false, "mounted noexec", "set TMPDIR to a folder whose programs can be run")
+        }
         Ok(folder) => trial(folder.path())
             .await
             .unwrap_or_else(|error| Finding::new(TRIAL, false, error.message, "fix that, and try again")),

@@ -86,3 +86,17 @@ fn a_folder_that_is_mounted_noexec_is_refused_and_gives_no_verdict() {
         scratch.shell(&format!("mkdir tmp; env -u LOCKSTEP_SERVER unshare -rm sh -c '{run}' 2>&1 || echo $?"));
     assert!(printed.contains("it is mounted noexec") && printed.ends_with("\n3\n"), "{printed}");
 }
+
+#[test]
+fn doctor_names_a_folder_that_is_mounted_noexec() {
+    let run = format!("mount -t tmpfs -o noexec none tmp && TMPDIR=$PWD/tmp \"{BINARY}\" doctor");
+    let printed = Scratch::new().shell(&format!("mkdir tmp; ! unshare -rm sh -c '{run}'"));
+    assert!(printed.contains("set TMPDIR") && !printed.contains("Docker"), "{printed}");
+}
+
+#[test]
+fn an_agent_that_could_start_no_guest_does_not_join() {
+    let agent = format!("\"{BINARY}\" agent --data a --token t --listen 127.0.0.1:0 --server http://127.0.0.1:0");
+    let printed = Scratch::new().shell(&format!("timeout 120 prlimit --nofile=200 {agent} 2>&1 || echo $?"));
+    assert!(printed.contains("limit on open files") && printed.ends_with("\n3\n"), "{printed}");
+}

@@ -216,9 +216,11 @@ impl Client {
     }
 
     /// Starts a hold's lease again. It fails with [`ErrorKind::Conflict`] if the hold was lost.
-    pub async fn renew(&self, id: ClusterId, hold: u64, lease_ms: u32) -> Result<Reading> {
+    async fn renew(&self, id: ClusterId, hold: u64, lease_ms: u32) -> Result<()> {
         let path = ["clusters", &id.to_string(), "holds", &hold.to_string()];
-        self.ask(|| self.request(Method::PUT, &path).json(&HoldRequest { lease_ms, run: false, yields: false })).await
+        let body = HoldRequest { lease_ms, run: false, yields: false };
+        let request = || self.request(Method::PUT, &path).header("prefer", "return=minimal").json(&body);
+        self.patiently(|| self.promptly(self.send(request))).await.map(drop)
     }
 
     /// Ends a hold. Success shows that it lasted until the reading given.
@@ -235,7 +237,7 @@ impl Client {
             tokio::time::sleep(gap).await;
             let asked = Instant::now();
             match tokio::time::timeout_at((renewed + lease).into(), self.renew(id, hold, lease_ms)).await {
-                Ok(Ok(_)) => (renewed, gap) = (asked, lease / 4),
+                Ok(Ok(())) => (renewed, gap) = (asked, (lease / 4).saturating_sub(asked.elapsed())),
                 // Such as a proxy's 500, which says nothing of the hold.
                 Ok(Err(error)) if error.kind == ErrorKind::Internal && renewed.elapsed() + RETRY_GAP < lease => {
                     gap = RETRY_GAP;

@@ -10,12 +10,18 @@
 use super::leader::Leader;
 use crate::store::Write;
 use lockstep_api::{
-    Error, ErrorKind, Result,
+    ClusterId, Error, ErrorKind, Result,
     link::{HEARTBEAT, SILENCE},
 };
 use lockstep_state::State;
 use parking_lot::Mutex;
-use std::{convert::Infallible, pin::pin, sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{
+    collections::{HashMap, HashSet},
+    convert::Infallible,
+    pin::pin,
+    sync::atomic::Ordering::Relaxed,
+    time::Duration,
+};
 use tokio::time::Instant;
 use tokio_util::task::TaskTracker;
 
@@ -57,24 +63,25 @@ impl Cut {
 
 /// The requests that are about clusters, their owners' renewals included.
 #[derive(Default)]
-pub struct Askers {
-    open: TaskTracker,
-    last: Mutex<Option<Instant>>,
-}
+pub struct Askers(Mutex<HashMap<About, (TaskTracker, Instant)>>);
+
+/// One cluster, or all.
+pub type About = Option<ClusterId>;
 
 impl Askers {
-    pub fn note_one(&self) {
-        *self.last.lock() = Some(Instant::now());
-    }
-
-    fn enter(&self) -> impl Drop {
-        self.note_one();
-        self.open.token()
+    /// The request is open until this is dropped.
+    pub fn enter(&self, about: About) -> impl Drop {
+        let mut all = self.0.lock();
+        let (open, last) = all.entry(about).or_insert_with(|| (TaskTracker::new(), Instant::now()));
+        *last = Instant::now();
+        open.token()
     }
 
     /// One that has just been answered counts too, since its caller may be polling.
-    pub fn are_any(&self) -> bool {
-        !self.open.is_empty() || self.last.lock().is_some_and(|last| last.elapsed() < HEARTBEAT)
+    pub fn subjects(&self) -> HashSet<About> {
+        let mut all = self.0.lock();
+        all.retain(|_, (open, last)| !open.is_empty() || last.elapsed() < HEARTBEAT);
+        all.keys().copied().collect()
     }
 }
 
@@ -86,8 +93,8 @@ impl Leader {
     }
 
     /// Gives the answer for a caller that would wait in vain, since its cluster's host is neither heard nor fenced.
-    pub async fn doubt_caller(&self) -> Error {
-        let _asking = self.askers.enter();
+    pub async fn doubt_caller(&self, about: About) -> Error {
+        let _asking = self.askers.enter(about);
         self.doubts_callers.notified().await;
         ErrorKind::Unavailable.because("every host has stalled, or the leader is cut off; ask again to find out which")
     }

@@ -142,7 +142,7 @@ impl<'a> Sweeper<'a> {
             let farm = &mut *leader.farm();
             let mut in_use: HashSet<_> = farm.clusters.values().flat_map(|cluster| cluster.hosts()).collect();
             in_use.extend(farm.stranded.values().flat_map(|(record, _)| record.hosts.clone()));
-            let old = farm.hosts.iter().filter(|(_, host)| is_old(host.record.lost_at_s) && !host.record.draining);
+            let old = farm.hosts.iter().filter(|(_, host)| is_old(host.record.lost_at_s) && !host.stays_drained());
             let is_needless = |name: &&String| !in_use.contains(*name) && !farm.may_wait_for(name);
             for name in Vec::from_iter(old.map(|(name, _)| name).filter(is_needless).cloned()) {
                 farm.hosts.remove_in_order(&name);

@@ -9,7 +9,7 @@ use crate::farm::{Inspector, Steering, unknown_cluster, uploads_of};
 use axum::{
     Extension, Json,
     extract::{FromRequestParts, Path},
-    http::{HeaderMap, Method, request::Parts},
+    http::{HeaderMap, Method, StatusCode, request::Parts},
     response::{IntoResponse, Response},
 };
 use futures_util::TryStreamExt;
@@ -198,22 +198,27 @@ async fn apply_fault(
 /// It answers once no warp can begin.
 #[utoipa::path(post, path = "/v1/clusters/{id}/holds", params(Id), request_body = HoldRequest,
     responses((status = 200, body = Hold), Failure))]
-async fn take_hold(Extension(leader): Leading, Id(id): Id, Json(request): Json<HoldRequest>) -> Reply<Json<Hold>> {
-    Ok(Json(Steering::of(&leader).hold(id, request).await?))
+async fn take_hold(Extension(leader): Leading, Id(id): Id, Json(request): Json<HoldRequest>) -> Reply<Response> {
+    Ok((Extension(Committed), Json(Steering::of(&leader).hold(id, request).await?)).into_response())
 }
 
 /// Start a hold's lease again
 ///
-/// It answers 409 if the hold was lost.
+/// It answers 409 if the hold was lost. With `Prefer: return=minimal` it gives no reading, and so waits for no commit.
 #[utoipa::path(put, path = "/v1/clusters/{id}/holds/{hold}", params(Id, HoldPath), request_body = HoldRequest,
-    responses((status = 200, body = Reading), Failure))]
+    responses((status = 200, body = Reading), (status = 204, description = "It is renewed"), Failure))]
 async fn renew_hold(
     Extension(leader): Leading,
     Id(id): Id,
     Path(path): Path<HoldPath>,
+    headers: HeaderMap,
     Json(request): Json<HoldRequest>,
-) -> Reply<Json<Reading>> {
-    Ok(Json(Steering::of(&leader).renew(id, path.hold, request).await?))
+) -> Reply<Response> {
+    let reading = Steering::of(&leader).renew(id, path.hold, request).await?;
+    Ok(match headers.get("prefer").is_some_and(|wish| wish == "return=minimal") {
+        true => (Extension(Committed), StatusCode::NO_CONTENT).into_response(),
+        false => Json(reading).into_response(),
+    })
 }
 
 /// End a hold

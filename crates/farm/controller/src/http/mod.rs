@@ -36,7 +36,7 @@ use axum::{
     serve::ListenerExt,
 };
 use futures_util::{StreamExt, TryStreamExt};
-use lockstep_api::{ByteStream, Error, ErrorKind, Result};
+use lockstep_api::{ByteStream, ClusterId, Error, ErrorKind, Result};
 use std::{net::TcpListener, sync::Arc, time::Duration};
 use tokio_rustls::rustls::ServerConfig;
 use utoipa::{
@@ -208,10 +208,13 @@ async fn lead_or_follow(
             leader.journal.still_leads().await?;
             request.extensions_mut().insert(leader.clone());
             let needs_host = request.uri().path().starts_with("/v1/clusters");
+            // A start is about a cluster that is yet to be.
+            let new = (request.method() == Method::POST).then(ClusterId::random);
+            let about = request.uri().path().split('/').nth(3).and_then(|id| id.parse().ok()).or(new);
             let response = tokio::select! {
                 biased;
                 response = leader.deposed.run_until_cancelled(next.run(request)) => response.ok_or_else(leader_changed)?,
-                doubt = leader.doubt_caller(), if needs_host => Err(doubt)?,
+                doubt = leader.doubt_caller(about), if needs_host => Err(doubt)?,
             };
             // A submission whose file is missing is bad input.
             if matches!(response.status(), StatusCode::BAD_REQUEST | StatusCode::NOT_FOUND | StatusCode::GONE) {

@@ -18,14 +18,15 @@ use lockstep_api::{
 };
 use lockstep_episode::{Action, Episode, FaultLine, derive_seed};
 use lockstep_placing::{Demand, Kind, Refusal};
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
 const REMOVAL_PATIENCE: Duration = Duration::from_secs(2);
 const MAX_LEASE_MS: u32 = 600_000;
+const LEAST_RENEWAL_GAP: Duration = Duration::from_millis(100);
 const MAX_COPIES: u32 = 1000;
-/// A saved cluster is tried on no more hosts than this.
+/// A cluster is tried on no more hosts than this.
 const MOST_UNFIT: usize = 8;
 
 fn of_a_batch(id: ClusterId, batch: &str) -> Error {
@@ -123,31 +124,46 @@ impl<'a> Steering<'a> {
         // A caller that gets an error, or has gone, never learns the id.
         let discard = |id| self.leader.discard(&mut self.leader.farm(), id, Vec::new());
         let mut unclaimed = scopeguard::guard(first, discard);
-        if snapshots.is_empty() {
-            let own_seed = episode.seed.filter(|_| prefix.is_some() && episode.follow.is_none());
-            let sharing = Sharing { prefix, own_seed, head: None };
-            let launch = self.leader.launch(
-                first,
-                || episode.outline(),
-                until_ns,
-                Keeping::OutputAndWarps(<_>::default()),
-                sharing,
-            );
-            launch.await.map_err(|(_, error)| error)?;
-        } else {
-            // Only some hosts may have the CPU, the files and the room that it needs.
-            while let Err((host, error)) = self.leader.restore(*unclaimed, &episode, &snapshots, until_ns).await {
-                let is_hosts_own = !host.is_empty() && !matches!(error.kind, ErrorKind::NotFound | ErrorKind::Damaged);
-                unfit.push(host);
-                let next = is_hosts_own.then(|| place(&unfit));
-                unclaimed = scopeguard::guard(next.and_then(Result::ok).ok_or(error)?, discard);
+        let own_seed = episode.seed.filter(|_| prefix.is_some() && episode.follow.is_none());
+        let (sharing, episode, snapshots) = (&Sharing { prefix, own_seed, head: None }, &episode, &snapshots);
+        let launch = |id| async move {
+            let keeping = Keeping::OutputAndWarps(<_>::default());
+            match snapshots.is_empty() {
+                true => self.leader.launch(id, || episode.outline(), until_ns, keeping, sharing.clone()).await,
+                false => self.leader.restore(id, episode, snapshots, until_ns).await,
             }
+        };
+        // Only some hosts may have its programs, or the CPU, the files and the room that a saved one needs.
+        while let Err((host, error)) = launch(*unclaimed).await {
+            let is_hosts_own = match error.kind {
+                ErrorKind::BadInput => true,
+                ErrorKind::NotFound | ErrorKind::Damaged => false,
+                _ => !snapshots.is_empty(),
+            };
+            if host.is_empty() || !is_hosts_own {
+                return Err(error);
+            }
+            unfit.push(host);
+            let next = place(&unfit).map_err(|_| self.blame(error, &unfit, episode))?;
+            unclaimed = scopeguard::guard(next, discard);
         }
         let status = self.settle(*unclaimed, until_ns).await?;
         // The reply waits for this anyway, and its caller may go meanwhile.
         self.leader.journal.durable().await?;
         scopeguard::ScopeGuard::into_inner(unclaimed);
         Ok(status)
+    }
+
+    /// A refusal is not the caller's mistake while a host that may do better could not be asked.
+    fn blame(self, refusal: Error, unfit: &[String], episode: &Episode) -> Error {
+        let farm = self.leader.farm();
+        let is_out = |host: &Host| host.is_expected() && (!host.is_open() || episode.spread.is_none_or(|it| it == 1));
+        match farm.hosts.iter().find(|(name, host)| is_out(host) && !unfit.contains(name)) {
+            Some((_, host)) if refusal.kind == ErrorKind::BadInput && unfit.len() < MOST_UNFIT => {
+                ErrorKind::NoRoom.because(format!("{refusal}. There is no place for it on {}", host.why_closed()))
+            }
+            _ => refusal,
+        }
     }
 
     fn place(
@@ -366,7 +382,15 @@ impl<'a> Steering<'a> {
             let release = |_: &Error| drop(self.leader.call(id, 0, Command::Release { lease }));
             self.order_run_for(id, lease).await.inspect_err(release)?;
         }
-        Ok(Hold { id: lease, clock_ns })
+        // The reply waits for the store, and its caller can renew nothing until then.
+        let (mut durable, gap) = (pin!(self.leader.journal.durable()), Duration::from_millis(lease_ms / 4));
+        loop {
+            let stored = tokio::time::timeout(gap.max(LEAST_RENEWAL_GAP), &mut durable).await;
+            drop(self.leader.call(id, 0, Command::Renew { lease, lease_ms }));
+            if let Ok(stored) = stored {
+                return stored.map(|()| Hold { id: lease, clock_ns });
+            }
+        }
     }
 
     pub async fn renew(self, id: ClusterId, lease: u64, request: api::HoldRequest) -> Result<Reading> {

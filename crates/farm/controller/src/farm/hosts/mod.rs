@@ -191,7 +191,7 @@ impl<'a> Hosts<'a> {
     /// Fences a host: nothing that it holds counts from now on, and it is told to remove all that if it comes back.
     fn lose_host(self, farm: &mut Farm, name: &str, why: &str, may_live: bool) {
         let Some(host) = farm.hosts.get_mut(name).filter(|host| host.record.lost_at_s.is_none()) else {
-            return self.lose_parts(farm, name, why, may_live);
+            return self.lose_parts(farm, name, why, |_| may_live);
         };
         if host.record.drain.only_while.is_some() && farm.clusters.on(name).next().is_none() {
             tracing::info!(host = name, "host left");
@@ -201,14 +201,14 @@ impl<'a> Hosts<'a> {
         }
         host.unlink();
         (host.record.lost_at_s, host.record.given_up) = (Some(date().as_secs()), false);
-        self.lose_parts(farm, name, why, may_live);
+        self.lose_parts(farm, name, why, |_| may_live);
     }
 
-    /// If the host may live, its callers' clusters go to [limbo].
-    fn lose_parts(self, farm: &mut Farm, name: &str, why: &str, may_live: bool) {
+    /// Callers' clusters that may live go to [limbo].
+    fn lose_parts(self, farm: &mut Farm, name: &str, why: &str, may_live: impl Fn(ClusterId) -> bool) {
         farm.limbo.remove(name);
         for id in farm.clusters_on(name) {
-            if may_live && farm.clusters.get(&id).is_some_and(|cluster| cluster.batch().is_none()) {
+            if may_live(id) && farm.clusters.get(&id).is_some_and(|cluster| cluster.batch().is_none()) {
                 farm.limbo.insert(name.to_owned(), Duration::ZERO);
             } else {
                 farm.note_unmoved(name, id);

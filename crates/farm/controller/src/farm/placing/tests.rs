@@ -1,5 +1,6 @@
 //! Plays agents against a leader that places batches.
 
+mod callers;
 mod housekeeping;
 mod inherited;
 mod moves;

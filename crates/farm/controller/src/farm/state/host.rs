@@ -61,6 +61,11 @@ impl Host {
         self.link.is_some() && self.silence < SILENCE
     }
 
+    /// A drain that SIGTERM began ends with its agent.
+    pub fn stays_drained(&self) -> bool {
+        self.record.draining && self.record.drain.only_while.is_none()
+    }
+
     pub fn may_be_dialling(&self) -> bool {
         self.link.is_none() && self.record.lost_at_s.is_none()
     }

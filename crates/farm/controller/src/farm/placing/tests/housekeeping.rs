@@ -50,3 +50,22 @@ async fn retention_keeps_a_host_for_as_long_as_a_batch_would_wait_for_it() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn retention_forgets_a_host_that_has_left_and_keeps_one_that_was_drained() {
+    placing(&Stores::new(), async |leader| {
+        ["left", "drained"].into_iter().for_each(|name| FakeAgent::join(leader, name).hang_up());
+        Hosts::of(leader).drain("drained", true).unwrap();
+        for name in ["left", "drained"] {
+            let leaving = lockstep_api::moving::Leaving { incarnation: 1, deadline_ms: 1000 };
+            leader.let_leave(name, leaving).await.unwrap();
+        }
+        for (_, host) in leader.farm().hosts.iter_mut() {
+            assert!(host.record.draining);
+            (host.record.lost_at_s, host.record.given_up) = (Some(0), true);
+        }
+        Sweeper::of(leader).with_retention(Duration::from_secs(60)).sweep_once().await.unwrap();
+        assert_eq!(Vec::from_iter(leader.farm().hosts.keys().cloned()), ["drained"]);
+    })
+    .await;
+}

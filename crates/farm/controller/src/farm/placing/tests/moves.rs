@@ -166,7 +166,7 @@ async fn the_only_host_that_was_lost_brings_a_callers_cluster_back_unless_somebo
             tokio::time::pause();
             tokio::select! {
                 never = Hosts::of(leader).keep_watching_leases() => match never {},
-                _ = leader.doubt_caller(), if is_asked => {}
+                _ = leader.doubt_caller(None), if is_asked => {}
                 () = wait => {}
             }
             tokio::time::resume();
