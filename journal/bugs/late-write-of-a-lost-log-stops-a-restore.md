@@ -12,4 +12,8 @@
 
 **Cost.** None.
 
-**What failed, or was rejected.** To ignore such entries in every epoch could serve a state that has gone back. By reading, a stray can still stop a restore if it has the stand-in's very next number, or if the restoring machine's date is behind.
+**What failed, or was rejected.** To ignore such entries in every epoch could serve a state that has gone back.
+
+**Two more strays** were first read, and then shown on a mock of S3: one with the number after the restore's claim, and one above the new epoch, as when the restoring machine's date is behind. Each left the farm down.
+A restore now reads the entry after its claim, which is a rival's only if it follows that claim, and numbers its epoch above all that it lists. The test is `nor_does_one_with_the_next_number_or_from_after_the_restores_date`.
+With a date that is behind, one that lands after that listing still looks like damage, and needs another restore.

@@ -8,4 +8,4 @@
 
 **Test.** `a_standby_that_has_served_a_trial_does_not_halt_the_farm`.
 
-**Cost and limits.** A bucket under a new name or endpoint counts as another store. A note of an earlier release counts as one of this store. An agent does not know the store's name, so one that has joined a trial with the same `--data`, `--server` and token can still halt the farm.
+**Cost and limits.** A bucket under a new name or endpoint counts as another store. A note of an earlier release counts as one of this store. An agent does not know the store's name, and has [a rule of its own](agent-from-a-trial-restore-halts-the-real-farm.md).

@@ -8,6 +8,8 @@ use crate::{
     exit::{Exit, Failure, Result},
     print::Printer,
 };
+use futures_util::TryFutureExt;
+use lockstep_api::ErrorKind;
 use lockstep_controller::backup::{self, Summary};
 use std::{
     fs,
@@ -61,13 +63,14 @@ fn check_apart(store: &Place, backup: &Place) -> Result<()> {
 }
 
 /// Teams' tokens work only with the farm's, which `up` keeps beside its store. Only a folder can keep that to its owner.
-fn copy_token(from: &Path, to: &Path, replaces: bool) -> Result<()> {
+/// It gives the file, if it has written one.
+fn copy_token(from: &Path, to: &Path, replaces: bool) -> Result<Option<PathBuf>> {
     let (from, to) = (from.join(TOKEN_FILE), to.join(TOKEN_FILE));
-    if from.exists() && (replaces || !to.exists()) {
-        write_secret(&to, &fs::read_to_string(&from).map_err(Failure::bad_path(&from))?)
-            .map_err(Failure::writing(&to))?;
+    if !from.exists() || to.exists() && !replaces {
+        return Ok(None);
     }
-    Ok(())
+    write_secret(&to, &fs::read_to_string(&from).map_err(Failure::bad_path(&from))?).map_err(Failure::writing(&to))?;
+    Ok(Some(to))
 }
 
 impl Backup {
@@ -90,12 +93,18 @@ impl Restore {
             return report(printer, "Restored", finish(backup::restore_as_it_is(&store.open()?))?);
         };
         check_apart(&store, &from)?;
-        let backup = from.open()?;
-        let summary = finish(backup::restore(&store.make()?, &backup))?;
-        if let (Some(data), Place::Folder(from)) = (&self.farm.data, &from) {
-            // The same farm's token may have been changed on purpose.
-            copy_token(from, data, summary.replaced_another)?;
-        }
+        let (backup, objects) = (from.open()?, store.make()?);
+        let copy_token = |replaces| match (&self.farm.data, &from) {
+            (Some(data), Place::Folder(from)) => copy_token(from, data, replaces),
+            _ => Ok(None),
+        };
+        // An `up` that was started meanwhile would draw another.
+        let added = copy_token(false)?;
+        let summary = finish(backup::restore(&objects, &backup).inspect_err(|error| {
+            added.filter(|_| error.kind == ErrorKind::BadInput).map(fs::remove_file);
+        }))?;
+        // The same farm's token may have been changed on purpose.
+        copy_token(summary.replaced_another)?;
         report(printer, "Restored", summary)
     }
 }
@@ -111,8 +120,6 @@ fn report(printer: Printer, done: &str, summary: Summary) -> Result<Exit> {
     })?;
     match unreadable.is_empty() {
         true => Ok(Exit::PASSED),
-        false => {
-            Err(lockstep_api::ErrorKind::Damaged.because(format!("it lacks these:\n{}", unreadable.join("\n"))).into())
-        }
+        false => Err(ErrorKind::Damaged.because(format!("it lacks these:\n{}", unreadable.join("\n"))).into()),
     }
 }

@@ -120,11 +120,7 @@ impl Controller {
         let notes = of_data.into_iter().chain(noted.map(Place::notes));
         let until = self.choices.may_begin_until();
         let identity = Identity::new(notes.collect::<Result<_>>()?, self.choices.forgotten, until)?;
-        let store = self.objects.unwrap_or_else(|| {
-            let data = own.unwrap_or("".as_ref());
-            await_mount(data, &identity);
-            Place::within(data)
-        });
+        let store = self.objects.map_or_else(|| await_mount(own.unwrap_or("".as_ref()), &identity), Ok)?;
         let (listener, url) = listen(self.listen).map_err(may_pass)?;
         let (retention, page) = (self.retention.time, self.page.open(may_pass)?);
         let objects = store.make()?;
@@ -173,14 +169,17 @@ pub fn threads() -> tokio::runtime::Builder {
 }
 
 /// Makes nothing in a folder whose store is missing.
-fn await_mount(data: &Path, identity: &Identity) {
-    let refusal = || identity.check_may_be_new().err().filter(|_| !has_store(data));
-    if let Some(error) = refusal() {
-        tracing::error!(%error, "waiting for the store");
-        while refusal().is_some() {
-            std::thread::sleep(MOUNT_LOOK_GAP);
+fn await_mount(data: &Path, identity: &Identity) -> Result<Place> {
+    let mut has_told = false;
+    while let Some(error) = identity.check_may_be_new().err().filter(|_| !has_store(data)) {
+        if error.kind == lockstep_api::ErrorKind::BadInput {
+            return Err(error.into());
+        } else if !std::mem::replace(&mut has_told, true) {
+            tracing::error!(%error, "waiting for the store");
         }
+        std::thread::sleep(MOUNT_LOOK_GAP);
     }
+    Ok(Place::within(data))
 }
 
 /// Whether a farm that is all in one folder has been begun there, by this release or an earlier one.

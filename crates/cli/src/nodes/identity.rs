@@ -30,9 +30,7 @@ impl Choices {
 /// Today's date in any zone is within a day of that in UTC.
 fn lapse_of(day: &str) -> Result<SystemTime, &'static str> {
     let start = parse_date(&format!("{day}T00:00:00Z")).ok().map(|ns| UNIX_EPOCH + Duration::from_nanos(ns));
-    let start =
-        start.filter(|start| *start <= SystemTime::now() + DAY).ok_or("write today's date, as `date -I` does")?;
-    Ok(start + 2 * DAY)
+    Ok(start.ok_or("write today's date, as `date -I` does")? + 2 * DAY)
 }
 
 /// Its links are kept, since where they lead may depend on what is mounted.

@@ -264,3 +264,12 @@ fn nobody_leads_on_a_folder_that_cannot_be_flushed() {
     let _controller = launch(&nodes, nodes.other_command("strace", &[&trace[..], &controller, DATA].concat()));
     assert!(refusal(&nodes).contains("Input/output error"));
 }
+
+#[test]
+fn a_flag_from_a_day_to_come_changes_nothing_where_there_is_a_farm() {
+    let mut nodes = Nodes::new(1);
+    submit_and_stop(&nodes, DATA, "before");
+    nodes.set_env("LOCKSTEP_NEW_FARM", "2199-01-01");
+    let _controller = nodes.controller(0, DATA);
+    assert_eq!(batches(&nodes), ["before"]);
+}

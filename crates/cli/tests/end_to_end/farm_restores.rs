@@ -172,3 +172,13 @@ fn a_backup_of_up_has_its_token_for_its_owner_alone() {
     assert_eq!(farm.read("data/token"), farm.read("farm/token"));
     assert_eq!(farm.shell("stat -c %a backup/token data/token"), "600\n600\n");
 }
+
+#[test]
+fn the_token_is_in_place_before_a_restore_can_be_cut_short() {
+    let farm = Farm::up(0);
+    farm.lockstep(&["backup", "--data", "farm", "backup"]).ok();
+    let mut restore = spawn(farm.command(RESTORE));
+    eventually("it has begun", || farm.path("data/objects/state").exists().then_some(()));
+    kill(&mut restore);
+    assert_eq!(farm.read("data/token"), farm.read("farm/token"));
+}

@@ -18,6 +18,8 @@ use tokio_util::task::AbortOnDropHandle;
 /// An agent that has no link tries each controller in turn, well within this.
 const DIAL_MEMORY: Duration = Duration::from_secs(5);
 const PROBE_PATIENCE: Duration = Duration::from_secs(1);
+/// For its own disk, if no rival is waiting for its lease to run out.
+const LONE_NOTE_PATIENCE: Duration = Duration::from_secs(20);
 
 pub fn new_farm() -> State {
     State::new(FarmId(rand::random()), 0, Records::default(), farm::date().as_secs())
@@ -251,7 +253,7 @@ impl<'a> Election<'a> {
         };
         let note = || {
             identity.remember(&appender.state());
-            identity.write_notes()
+            identity.write_notes_within(if self.lasting.is_alone { LONE_NOTE_PATIENCE } else { LEASE / 2 })
         };
         let serve = async {
             // Nothing is confirmed before a note says that there is a farm here.

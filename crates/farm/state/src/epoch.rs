@@ -2,9 +2,10 @@
 
 use crate::{
     Bucket, State,
-    format::{Listing, put_snapshot},
+    format::{Listing, entry_name, is_snapshot, number_in, put_snapshot, read},
+    state::Entry,
 };
-use lockstep_api::{Position, Result};
+use lockstep_api::{ErrorKind, Position, Result};
 use std::time::Duration;
 
 /// More entries than a leader makes while another epoch's first snapshot is written.
@@ -35,9 +36,29 @@ impl Epoch {
 
     /// The least that replaces what is there now. It replaces no epoch that is planned later, however late it begins.
     pub async fn next(bucket: &dyn Bucket) -> Result<Self> {
-        let Listing { entries, snapshots, .. } = Listing::from(bucket, 0).await?;
-        let last = entries.last().max(snapshots.last()).map_or(0, |(number, _)| *number);
-        Ok(Self { number: last + EPOCH_GAP, ..Self::at(Duration::ZERO) })
+        Ok(Self { number: Listing::from(bucket, 0).await?.highest() + EPOCH_GAP, ..Self::at(Duration::ZERO) })
+    }
+
+    /// Gives none if the log has gone on from this state. Anything else past that is a lost log's late write, which
+    /// this must outnumber. Nobody serves an epoch that is below one, so two restores still cannot both take effect.
+    pub async fn directly_after(self, bucket: &dyn Bucket, state: &State) -> Result<Option<Self>> {
+        let is_stray = match read::<Entry>(bucket, entry_name(state.farm, state.entry + 1)).await {
+            Err(error) if error.kind == ErrorKind::Damaged => true,
+            next => next?.is_some_and(|next| !state.is_followed_by(&next)),
+        };
+        let listing = Listing::from(bucket, state.entry).await?;
+        let has_gone_on = !is_stray && listing.entries.contains(&(state.entry + 1, state.farm.0));
+        let number = if listing.highest() < self.number { self.number } else { listing.highest() + EPOCH_GAP };
+        Ok((listing.confirms(state) && !has_gone_on).then_some(Self { number, ..self }))
+    }
+
+    /// Deletes the epoch that ends in this state, so that the log that it replaced counts again. Nothing may have trimmed it.
+    pub async fn withdraw(bucket: &dyn Bucket, state: &State) -> Result<()> {
+        let mut names = bucket.list("").await?;
+        names.retain(|name| number_in(name).is_some_and(|number| (state.epoch..=state.entry).contains(&number)));
+        let (snapshots, entries) = names.into_iter().partition(|name| is_snapshot(name));
+        bucket.delete(snapshots).await?;
+        bucket.delete(entries).await
     }
 
     /// Has it follow a position, however far behind this machine's date is.

@@ -140,7 +140,8 @@ impl Follower {
 
     /// Begins a log where it has found none. Another may be first, so only the next look says which farm it is.
     pub async fn begin(&self, state: State) -> Result<()> {
-        put_snapshot(&*self.bucket, state.in_epoch(self.stray.map_or(0, |(last, _)| last + EPOCH_GAP))).await.map(drop)
+        let (epoch, date_us) = (self.stray.map_or(0, |(last, _)| last + EPOCH_GAP), state.led_by_earlier_at_us);
+        put_snapshot(&*self.bucket, state.in_epoch(epoch).led_by_earlier_at(date_us)).await.map(drop)
     }
 
     /// The leader, unless that has been silent for a lease or is known to have stopped.

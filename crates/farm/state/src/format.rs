@@ -93,8 +93,25 @@ async fn read_as<T: DeserializeOwned + Send + 'static>(
     object: &str,
     name: String,
 ) -> Result<Option<T>> {
-    let Some(bytes) = bucket.get(object).await? else { return Ok(None) };
-    compute(bytes.len() > MOST_INLINE_BYTES, move || unseal(&name, &bytes).map(Some)).await?
+    let name = &name;
+    let open = |bytes: Option<Bytes>| async move {
+        let (Some(bytes), name) = (bytes, name.clone()) else { return Ok(None) };
+        compute(bytes.len() > MOST_INLINE_BYTES, move || unseal(&name, &bytes).map(Some)).await?
+    };
+    read_intact(|| bucket.get(object), open).await
+}
+
+/// Fetches an object once more if it seems damaged, since that may have happened on its way.
+pub async fn read_intact<B, T, F, O>(fetch: impl Fn() -> F, open: impl Fn(B) -> O) -> Result<T>
+where
+    F: Future<Output = Result<B>>,
+    O: Future<Output = Result<T>>,
+{
+    match open(fetch().await?).await {
+        Err(error) if error.kind == ErrorKind::Damaged => {}
+        opened => return opened,
+    }
+    open(fetch().await?).await
 }
 
 pub async fn read_snapshot(bucket: &dyn Bucket, snapshot: (u64, u64)) -> Result<Option<State>> {
@@ -155,6 +172,11 @@ impl Listing {
             listing.snapshots.extend(snapshot.filter(|it| name == snapshot_name(*it) || name == twin_name(*it)));
         }
         Ok(listing)
+    }
+
+    /// The highest number of an entry or a snapshot, of any log.
+    pub fn highest(&self) -> u64 {
+        self.entries.last().max(self.snapshots.last()).map_or(0, |(number, _)| *number)
     }
 
     /// The last entry of a state's log. One past a gap shows damage, but past a stand-in it is a lost log's late write.

@@ -47,6 +47,9 @@ pub struct State {
     /// What earlier epochs did until this date was given up then.
     #[serde(default)]
     pub(crate) gave_up_until_us: Option<u64>,
+    /// An earlier release still took work at this date. What was done before it with another import has been given up.
+    #[serde(default)]
+    pub(crate) led_by_earlier_at_us: u64,
     /// The last entry, and the last that had writes.
     pub(crate) entry: u64,
     changed: u64,
@@ -69,6 +72,7 @@ impl State {
             epoch,
             began_s,
             gave_up_until_us,
+            led_by_earlier_at_us: 0,
             entry,
             changed,
             changed_at_us,
@@ -83,6 +87,11 @@ impl State {
     pub(crate) fn in_epoch(self, epoch: u64) -> Self {
         let anew = Self::new(self.farm, self.term.max(epoch), self.records, self.began_s);
         Self { epoch, entry: epoch, changed: epoch, ..anew }
+    }
+
+    /// For an import. None of its own positions gets a date before this one.
+    pub fn led_by_earlier_at(self, date_us: u64) -> Self {
+        Self { led_by_earlier_at_us: date_us, changed_at_us: date_us, ..self }
     }
 
     pub fn restored_at_s(&self) -> Option<u64> {
@@ -127,6 +136,7 @@ impl State {
         let until_us = self.gave_up_until_us.unwrap_or((self.began_s + 1) * 1_000_000);
         seen.farm == self.farm
             && (seen.epoch < self.epoch && seen.date_us <= until_us
+                || (1..self.led_by_earlier_at_us).contains(&seen.date_us)
                 || seen.epoch == self.epoch && self.has(seen.entry, seen.nonce))
     }
 

@@ -512,3 +512,14 @@ async fn an_epoch_gives_up_only_what_came_before_it_or_was_shown_to_it() {
         assert_eq!(seen.map(|seen| found.follows(seen)), follows);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_import_gives_up_only_what_was_done_before_the_earlier_release_last_took_work() {
+    let (state, store) = (State::new(FarmId(7), 0, Records::default(), 0), Store::with_farm(0).await);
+    store.objects.lock().clear();
+    let seen = |date_us| lockstep_api::Position { entry: 9, date_us, ..state.position() };
+    store.follower().begin(state.clone().led_by_earlier_at(5)).await.unwrap();
+    let found = store.follower().look().await.unwrap().unwrap().clone();
+    let dates_us = [0, 4, found.position().date_us, 6];
+    assert_eq!(dates_us.map(|date_us| found.follows(seen(date_us))), [false, true, false, false]);
+}

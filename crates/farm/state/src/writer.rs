@@ -314,7 +314,12 @@ impl Writer {
         self.run_witnessed(|| async {}).await
     }
 
-    /// The same, but each commit is confirmed only once `witness` has noted it outside the store.
+    /// The same, but it deletes nothing of earlier terms and epochs.
+    pub async fn run_untrimmed(self) -> Result<Infallible> {
+        self.keep_committing(|| async {}).await
+    }
+
+    /// Like [`Self::run`], but each commit is confirmed only once `witness` has noted it outside the store.
     pub async fn run_witnessed<F: Future<Output = ()>>(self, witness: impl Fn() -> F) -> Result<Infallible> {
         tokio::select! {
             biased;

@@ -7,13 +7,15 @@
 use crate::{Objects, farm, identity::Halt, store::Write};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use lockstep_api::{Error, ErrorKind, Position, Result};
-use lockstep_state::{Appender, Epoch, Follower, LEASE, LOOK_GAP, State, Writer, is_latest, salvage, stop_any_leader};
+use lockstep_state::{Appender, Epoch, Follower, LEASE, LOOK_GAP, State, Writer, salvage, stop_any_leader};
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
 const NEXT_EPOCH: &str = "next-epoch-1";
 /// For learning whether the last write has landed.
 const PATIENCE: Duration = Duration::from_secs(120);
+/// For an object of the log that S3 refuses.
+const READ_PATIENCE: Duration = Duration::from_secs(60);
 
 pub struct Fence<'a> {
     objects: &'a Objects,
@@ -23,6 +25,8 @@ pub struct Fence<'a> {
     lacking: Vec<Position>,
     /// The writes that end the halt, as far as this began it.
     lifting: Vec<Write>,
+    /// Whether it has begun the epoch that it holds, in place of a log that is missing or damaged.
+    stands_in: bool,
     term: (Appender, Writer),
 }
 
@@ -51,8 +55,9 @@ impl<'a> Fence<'a> {
         backup: Option<&State>,
         vet: impl AsyncFn(Option<State>) -> Result<State>,
     ) -> Result<Self> {
-        let bucket = objects.state_as_it_is();
+        let bucket = objects.state_as_it_is(READ_PATIENCE);
         let (mut follower, mut own_epoch, mut has_stopped) = (Follower::new(bucket.clone()), None, false);
+        let mut stands_in = false;
         loop {
             let stand_in = Epoch::next(&*bucket).await?;
             let state = match follower.look().await {
@@ -73,7 +78,7 @@ impl<'a> Fence<'a> {
                     stop_any_leader(&*bucket).await?;
                     let mut left = left().await?;
                     left.records.apply(Halt::of(&left)?.is_none().then(|| restoring(false).begin()));
-                    stand_in.giving_up(&left).begin(&*bucket, left).await?;
+                    stands_in = stand_in.giving_up(&left).begin(&*bucket, left).await?;
                     own_epoch = Some(stand_in.number);
                     continue;
                 }
@@ -96,7 +101,7 @@ impl<'a> Fence<'a> {
             if let Some(term) = follower.intervene(writes).await? {
                 sleep(LEASE).await;
                 let found = term.0.state().clone();
-                return Ok(Self { objects, found, lacking, lifting, term });
+                return Ok(Self { objects, found, lacking, lifting, stands_in, term });
             }
         }
     }
@@ -108,9 +113,7 @@ impl<'a> Fence<'a> {
         epoch.number = self.found.records.get(NEXT_EPOCH)?.expect("its claim has one");
         state.term = state.term.max(self.found.term);
         state.records.apply([Halt::end(), Write::Delete(NEXT_EPOCH.to_owned())]);
-        if !is_latest(&*bucket, &self.found).await? {
-            return Err(overtaken());
-        }
+        let epoch = epoch.directly_after(&*bucket, &self.found).await?.ok_or_else(overtaken)?;
         // Only the log says whose epoch it is: an answer may be lost, and the name is free again once a leader has trimmed it.
         let is_own = async || {
             let written = epoch.begin(&*bucket, state.clone()).await;
@@ -138,9 +141,10 @@ impl<'a> Fence<'a> {
         let undo = async {
             let delete = async |name: String| objects.delete_named(&lease, &name).await;
             stream::iter(added).map(Ok).try_for_each_concurrent(super::OBJECTS_AT_ONCE, delete).await?;
-            appender.write(lifting);
-            appender.durable().await
+            appender.write(if self.stands_in { Vec::new() } else { lifting });
+            appender.check_store().await
         };
-        tokio::select! { undone = undo => undone, Err(error) = writer.run() => Err(error) }
+        tokio::select! { undone = undo => undone?, Err(error) = writer.run_untrimmed() => return Err(error) }
+        if self.stands_in { Epoch::withdraw(&*objects.state(), &self.found).await } else { Ok(()) }
     }
 }

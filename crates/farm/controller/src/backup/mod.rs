@@ -58,6 +58,11 @@ fn no_farm() -> Error {
     )
 }
 
+/// A file's digest, or the cluster or the batch that an object is of.
+fn owner_of(name: &str) -> Option<&str> {
+    name.split('/').nth(2)
+}
+
 fn check_whole(state: &State) -> Result<()> {
     let halt = Halt::of(state)?.filter(|halt| halt.is_partial);
     halt.map_or(Ok(()), |halt| Err(ErrorKind::Conflict.because(halt.why + ", with its backup")))
@@ -93,8 +98,7 @@ pub async fn back_up(objects: &Objects, to: &Objects) -> Result<Summary> {
     farm::keep_revocations(&mut contents.state, later)?;
     let lacking = farm::lacking(&contents.state.records, to, &contents.objects).await?;
     to.put_whole(CONTENTS, seal(CONTENTS, &contents)).await?;
-    // The third part of a name is a file's digest, or the cluster or the batch that it is of.
-    altered.retain(|name| !lacking.iter().any(|line| name.split('/').nth(2).is_some_and(|owner| line.contains(owner))));
+    altered.retain(|name| !lacking.iter().any(|line| owner_of(name).is_some_and(|owner| line.contains(owner))));
     damage.extend(altered.iter().map(|name| format!("{name} has been altered in the object store")));
     damage.extend(Halt::of(later)?.map(|halt| format!("whatever the farm is halted for: {}", halt.why)));
     let check = |seen| check_against(&contents.state, seen, "from this store").err();

@@ -3,7 +3,7 @@
 use super::{
     CONTENTS, Contents, OBJECTS_AT_ONCE, Summary, check_whole,
     fence::{Fence, restoring},
-    no_farm,
+    no_farm, owner_of,
 };
 use crate::{
     Objects, farm,
@@ -11,7 +11,7 @@ use crate::{
 };
 use futures_util::{StreamExt, TryStreamExt, future, stream};
 use lockstep_api::{ErrorKind, FarmId, Result};
-use lockstep_state::{Records, State, unseal};
+use lockstep_state::{Records, State, read_intact, unseal};
 use parking_lot::Mutex;
 use std::{collections::HashSet, sync::OnceLock};
 
@@ -87,8 +87,9 @@ async fn vet(objects: &Objects, farm: FarmId, found: Option<State>) -> Result<St
 /// It changes nothing unless the backup is whole, and fits.
 pub async fn restore(objects: &Objects, from: &Objects) -> Result<Summary> {
     let unfinished = || ErrorKind::BadInput.because("that place has no backup, or only one that was never finished");
+    let fetch = || async { from.whole(CONTENTS).await?.ok_or_else(unfinished) };
     let Contents { mut state, objects: listed } =
-        unseal(CONTENTS, &from.whole(CONTENTS).await?.ok_or_else(unfinished)?)?;
+        read_intact(fetch, |bytes| future::ready(unseal(CONTENTS, &bytes))).await?;
     if objects.whole(CONTENTS).await?.is_some() && objects.mark().await?.is_none() {
         return Err(ErrorKind::BadInput.because("the place to restore into holds a backup; choose another"));
     }
@@ -99,6 +100,9 @@ pub async fn restore(objects: &Objects, from: &Objects) -> Result<Summary> {
 
     let farm = state.farm;
     let fence = Fence::raise(objects, Some(&state), async |found| vet(objects, farm, found).await).await?;
+    if farm::may_be_deleting(&fence.found.records, &kept.iter().filter_map(|it| owner_of(it.name)).collect()) {
+        objects.outlast_requests().await;
+    }
     if let (added, Err(error)) = copy(from, objects, &kept).await {
         let outcome = match fence.lift(added).await {
             Ok(()) => "The restore has changed nothing".to_owned(),

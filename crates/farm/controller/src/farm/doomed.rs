@@ -13,7 +13,7 @@ use lockstep_state::under;
 use serde::{Deserialize, Serialize};
 
 /// Another format would have another name.
-const FOLDER: &str = "doomed-1/";
+pub const FOLDER: &str = "doomed-1/";
 
 #[derive(Serialize, Deserialize)]
 struct Doomed {

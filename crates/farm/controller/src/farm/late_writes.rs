@@ -5,8 +5,9 @@ use super::leader::{Leader, date};
 use crate::store::Write;
 use itertools::Itertools;
 use lockstep_api::{ClusterId, Result};
+use lockstep_state::Records;
 use serde::{Deserialize, Serialize};
-use std::{convert::Infallible, time::Duration};
+use std::{collections::HashSet, convert::Infallible, time::Duration};
 
 const FOLDER: &str = "deleted/";
 const LOOK_GAP: Duration = Duration::from_secs(5);
@@ -40,6 +41,16 @@ impl Deleted {
         self.key = format!("{}-{}", due_at(now_s + wait_s), rand::random::<u64>());
         vec![Write::put(self.key.clone(), &self)]
     }
+}
+
+/// Whether a deletion of one of these clusters or batches' folders has lately been sent, or may have been.
+pub fn may_be_deleting(records: &Records, owners: &HashSet<&str>) -> bool {
+    let names_one = |(_, list): &(String, Deleted)| {
+        list.clusters.iter().map(ClusterId::to_string).chain(list.batches.clone()).any(|it| owners.contains(&*it))
+    };
+    records.has_any(super::doomed::FOLDER)
+        || records.names(super::clusters::discard::FOLDER).any(|id| owners.contains(id))
+        || records.all(FOLDER).map_or(true, |lists| lists.iter().any(names_one))
 }
 
 impl Leader {

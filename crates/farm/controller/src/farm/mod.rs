@@ -54,6 +54,7 @@ pub use batches::{Batches, browsing::Choice, failures::Failures, searches::Searc
 pub use clusters::{inspector::Inspector, recording::Keeper, steering::Steering};
 pub use hosts::Hosts;
 pub use inventory::lacking;
+pub use late_writes::may_be_deleting;
 pub use leader::{Leader, date};
 pub use orders::{Moment, Sent, Try};
 pub use solitude::hears_no_host;

@@ -19,13 +19,20 @@ use serde::{Deserialize, Serialize};
 use std::{
     collections::BTreeSet,
     convert::Infallible,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::{Duration, SystemTime},
 };
 
 const HALT: &str = "halt";
 pub const FORGOTTEN: &str = "forgotten/";
+/// The epochs of copies of the farm that were served elsewhere.
+const COPIES: &str = "copies-1/";
 const NOTE_GAP: Duration = Duration::from_millis(500);
+/// To begin a farm: until the end of the day after a date, which in some zone is today's.
+const LONGEST_LEAVE: Duration = Duration::from_secs(3 * 86_400);
 pub const GONE_BACK: &str = "Put the right store back, or see `lockstep restore --help`";
 
 /// Why no controller may serve a state. It is kept there, since only one may have heard the reason.
@@ -84,6 +91,25 @@ pub fn check_against(state: &State, seen: Position, place: &str) -> Result<()> {
     }
 }
 
+/// Fails if an agent comes from a copy that was restored while this leader led, as for a trial. This store has not gone
+/// back, so only that agent is turned away. The commit fails if it is this store that was restored.
+pub async fn refuse_copy(journal: &Journal, seen: Position, led_for: Duration) -> Result<()> {
+    let (key, own) = (format!("{COPIES}{}", seen.epoch), journal.state().position());
+    let since_us = crate::farm::date().saturating_sub(led_for).as_micros() as u64;
+    // A restore's date numbers its epoch.
+    let is_new = seen.epoch > own.epoch && seen.epoch.min(seen.date_us) > since_us;
+    let is_known = journal.state().records.get(&key) == Ok(Some(()));
+    if seen.farm != own.farm || journal.state().follows(seen) || !(is_new || is_known) {
+        return Ok(());
+    }
+    journal.write(Vec::from_iter((!is_known).then(|| Write::put(key, &()))));
+    journal.durable().await?;
+    Err(ErrorKind::BadInput.because(
+        "this agent has served a copy of the farm, which was restored elsewhere. If that was a trial, start the agent \
+         with an empty --data",
+    ))
+}
+
 /// Halts the farm if an agent has seen what the store lacks. The commit fails if that is only a later leader's.
 pub async fn hear_agent(journal: &Journal, host: &str, seen: Position) -> Result<()> {
     let checked = check_against(&journal.state(), seen, &format!("to host {host}"));
@@ -131,6 +157,7 @@ pub struct Identity {
     may_begin_until: SystemTime,
     /// A farm that this process has begun, while that has had no work. If another turns up, the mount was only late.
     idle: Mutex<Option<FarmId>>,
+    is_stalled: AtomicBool,
 }
 
 impl Identity {
@@ -145,6 +172,7 @@ impl Identity {
             deleted: Vec::new(),
             may_begin_until,
             idle: Mutex::default(),
+            is_stalled: false.into(),
         })
     }
 
@@ -185,11 +213,13 @@ impl Identity {
         self.check_nothing_else_was_seen(None)?;
         self.witnesses.iter().try_for_each(|witness| witness.notes.check_mounted())?;
         // Any farm that was seen here has been given up by name, which asks for another.
-        match SystemTime::now() < self.may_begin_until
-            || self.seen().any(|(seen, _)| self.forgotten.contains(&seen.farm))
-        {
-            true => Ok(()),
-            false => Err(ErrorKind::Unavailable.because(
+        match self.may_begin_until.duration_since(SystemTime::now()) {
+            _ if self.seen().any(|(seen, _)| self.forgotten.contains(&seen.farm)) => Ok(()),
+            Ok(left) if left <= LONGEST_LEAVE => Ok(()),
+            Ok(_) => Err(ErrorKind::BadInput.because(
+                "the store has no farm, and --new-farm names a day to come; write today's date, as `date -I` does",
+            )),
+            Err(_) => Err(ErrorKind::Unavailable.because(
                 "the store has no farm. Something is not mounted, is wrongly named, or has to be restored. To begin a \
                  new farm there, add `--new-farm YYYY-MM-DD` with today's date",
             )),
@@ -271,9 +301,18 @@ impl Identity {
         self.witnesses.iter().for_each(Witness::write);
     }
 
-    pub(crate) async fn write_notes(&self) {
+    /// Waits no longer than this, and not at all while an earlier write hangs, so that a stalled disk stops no farm.
+    pub(crate) async fn write_notes_within(&self, patience: Duration) {
+        if !self.is_stalled.load(Relaxed) && tokio::time::timeout(patience, self.write_notes()).await.is_err() {
+            tracing::warn!("the disk of this controller's note has stalled, so commits are confirmed without it");
+            self.is_stalled.store(true, Relaxed);
+        }
+    }
+
+    async fn write_notes(&self) {
         let witnesses = self.witnesses.clone();
         let _ = tokio::task::spawn_blocking(move || witnesses.iter().for_each(Witness::write)).await;
+        self.is_stalled.store(false, Relaxed);
     }
 
     pub(crate) async fn keep_noting(&self) -> Infallible {
@@ -297,4 +336,22 @@ pub fn refusal(sign: String, farm: FarmId, held: Option<FarmId>) -> Error {
         "{sign}, but the store {store}. Something is not mounted, is wrongly named, or has to be restored. To give up \
          farm {farm} and {way_on}, add `--forget-farm {farm}`"
     ))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_note_that_hangs_is_waited_for_only_once() {
+        let identity = Identity::new(vec![Notes::new("here".to_owned(), Vec::new(), 1)], Vec::new(), SystemTime::now());
+        let (identity, runtime) = (identity.unwrap(), tokio::runtime::Runtime::new().unwrap());
+        let hanging = identity.witnesses[0].noted.lock();
+        for patience in [Duration::from_millis(1), Duration::MAX] {
+            runtime.block_on(identity.write_notes_within(patience));
+        }
+        drop(hanging);
+        runtime.block_on(identity.write_notes());
+        assert!(!identity.is_stalled.load(Relaxed));
+    }
 }

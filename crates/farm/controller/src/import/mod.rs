@@ -247,7 +247,8 @@ impl<'a> Import<'a> {
             }
         }
         state.records.apply([MARK, "alone"].map(|key| Write::Delete(key.to_owned())));
-        Ok(state)
+        let date_us = last_submission(&state.records)?.as_micros() as u64;
+        Ok(state.led_by_earlier_at(date_us))
     }
 
     pub async fn finish(&self, found: Found, farm: FarmId) {
@@ -291,6 +292,13 @@ impl<'a> Import<'a> {
         self.is_settled = true;
         Ok(())
     }
+}
+
+/// One that lies ahead is from a wrong clock, and shows nothing.
+fn last_submission(records: &Records) -> Result<Duration> {
+    let batches = records.all::<Value>("batch/")?;
+    let dates = batches.iter().filter_map(|(_, batch)| batch["submitted_at_ns"].as_u64()).map(Duration::from_nanos);
+    Ok(dates.filter(|date| *date <= farm::date()).max().unwrap_or_default())
 }
 
 fn leave_tombstone(path: &Path) -> io::Result<()> {

@@ -72,28 +72,34 @@ impl Objects {
     }
 
     /// Reads an object to its end unless it is not there, and copies it if there is a place for that.
+    /// It may be altered on its way, so what no seal or name bears out must be read twice alike.
     pub(crate) async fn pass_through(&self, name: &str, to: Option<&Self>) -> Result<Option<Passed>> {
-        let (path, mut tries) = (path_of(name)?, 0);
+        let (path, mut tries, mut digests) = (path_of(name)?, 0, Vec::new());
+        let has_sum = path.extension() == Some(seal::EXTENSION) || path.filename().is_some_and(upload::is_digest);
         loop {
             let Some(object) = found(self.get(&path).await)? else { return Ok(None) };
             let reading = Arc::default();
             let body = watched(&path, self.body(&path, object), &reading);
-            let passed = match to {
+            let only_checks = !has_sum && digests.len() % 2 == 1;
+            let passed = match to.filter(|_| !only_checks) {
                 Some(to) => to.write(path.clone(), body, false).await,
                 None => body.try_for_each(|_| future::ok(())).await.map_err(Into::into),
             };
             let Reading { hasher, broke_off, is_altered } = std::mem::take(&mut *reading.lock());
-            tries += 1;
             match passed.err().filter(|_| !is_altered) {
                 None => {
-                    return Ok(Some(Passed {
-                        digest: hasher.finalize().to_string(),
-                        bytes: hasher.count(),
-                        is_intact: !is_altered,
-                    }));
+                    let digest = hasher.finalize().to_string();
+                    let is_repeat =
+                        if only_checks { digests.last() == Some(&digest) } else { digests.contains(&digest) };
+                    if has_sum && !is_altered || is_repeat {
+                        return Ok(Some(Passed { digest, bytes: hasher.count(), is_intact: !is_altered }));
+                    } else if digests.len() == TRIES {
+                        return Err(cannot_read(path, "no two readings are alike"));
+                    }
+                    digests.push(digest);
                 }
                 Some(error) if error.kind != ErrorKind::Unavailable => return Err(error),
-                Some(_) if tries < TRIES => {}
+                Some(_) if tries + 1 < TRIES => tries += 1,
                 Some(error) if broke_off && self.works().await => return Err(cannot_read(path, error)),
                 Some(error) => return Err(error),
             }

@@ -56,6 +56,13 @@ impl Objects {
         Ok(())
     }
 
+    /// No lease calls back a request that is on its way to S3, so this waits for as long as its sender would have.
+    pub(crate) async fn outlast_requests(&self) {
+        if self.folder.is_none() {
+            tokio::time::sleep(super::s3::PATIENCE).await;
+        }
+    }
+
     /// Makes deletions in a folder last through a power loss, so that the keys that named the objects can go next.
     pub(super) async fn flush_deletions(&self, path: &str) -> Result<()> {
         let Some(folder) = self.folder.as_ref().filter(|folder| folder.flush) else { return Ok(()) };

@@ -5,6 +5,7 @@ use super::{Objects, check_version, unreadable};
 use crate::budget::{READINGS, Room, UNKNOWN_BYTES};
 use bytes::Bytes;
 use lockstep_api::{Result, link::MAX_INLINE_BYTES};
+use lockstep_state::read_intact;
 use object_store::path::Path;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt, copy_buf, sink};
@@ -71,12 +72,21 @@ impl Objects {
         kind: &str,
         most_bytes: usize,
     ) -> Result<Option<Read<T>>> {
-        let mut body = StreamReader::new(self.read_checked(path.clone()).await?);
+        read_intact(|| self.read_checked(path.clone()), |body| Self::decode_ending(body, &path, kind, most_bytes)).await
+    }
+
+    async fn decode_ending<T: DeserializeOwned>(
+        body: lockstep_api::ByteStream,
+        path: &Path,
+        kind: &str,
+        most_bytes: usize,
+    ) -> Result<Option<Read<T>>> {
+        let mut body = StreamReader::new(body);
         let (mut files, mut extent) = (Files::default(), (0, u64::MAX, 0));
         if path.filename().is_some_and(|name| name.starts_with(ENDING)) {
             let mut line = Vec::new();
             body.read_until(b'\n', &mut line).await?;
-            let head: Head = serde_json::from_slice(&line).map_err(|error| unreadable(&path, error))?;
+            let head: Head = serde_json::from_slice(&line).map_err(|error| unreadable(path, error))?;
             check_version(path.as_ref(), head.version, VERSION)?;
             let (status, record) = (head.status_bytes, head.record_bytes);
             extent = if kind == STATUS { (0, status, record) } else { (status, record, 0) };
@@ -89,7 +99,7 @@ impl Objects {
         // The seal is checked at the end.
         let mut output = Vec::new();
         files.inline = (body.read_to_end(&mut output).await? > 0).then(|| output.into());
-        let value = serde_json::from_slice(&json).map_err(|error| unreadable(&path, error))?;
+        let value = serde_json::from_slice(&json).map_err(|error| unreadable(path, error))?;
         Ok(Some(Read { value, bytes: json.len(), files }))
     }
 }

@@ -9,7 +9,7 @@ use super::{
 };
 use futures_util::{StreamExt, TryStreamExt, future, stream};
 use lockstep_api::{ByteStream, ErrorKind, Result, upload};
-use lockstep_state::Lease;
+use lockstep_state::{Lease, read_intact};
 use object_store::{ObjectMeta, ObjectStoreExt, path::Path};
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::value::RawValue;
@@ -53,11 +53,11 @@ impl Objects {
         digest: &str,
         may_be_own: fn(&object_store::Error) -> bool,
     ) -> Result<T> {
-        let path = Path::from(format!("{folder}/{digest}"));
-        let bytes = found(self.read_bytes(&path, may_be_own).await)?.ok_or_else(|| missing(&path))?;
-        if blake3::hash(&bytes).to_hex().as_str() != digest {
-            return Err(altered(&path));
-        }
+        let path = &Path::from(format!("{folder}/{digest}"));
+        let fetch = || async move { found(self.read_bytes(path, may_be_own).await)?.ok_or_else(|| missing(path)) };
+        let is_intact = |bytes: &Vec<u8>| blake3::hash(bytes).to_hex().as_str() == digest;
+        let check = |bytes| future::ready(Some(bytes).filter(is_intact).ok_or_else(|| altered(path)));
+        let (bytes, path) = (read_intact(fetch, check).await?, path.clone());
         // A large one takes seconds, in which the leader must renew its lease.
         spawn_blocking(move || serde_json::from_slice(&bytes).map_err(|error| unreadable(&path, error))).await?
     }

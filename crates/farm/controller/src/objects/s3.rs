@@ -13,7 +13,7 @@ use object_store::{
 use std::{sync::Arc, time::Duration};
 
 /// For an answer to begin once its request has been sent, and between two pieces of it.
-const PATIENCE: Duration = Duration::from_secs(30);
+pub const PATIENCE: Duration = Duration::from_secs(30);
 /// A request's body gets the time that it takes at this rate, since hundreds may share a slow link.
 const LEAST_BYTES_PER_S: usize = 8 << 10;
 
@@ -262,9 +262,18 @@ mod tests {
                 .route("/b/v1/mark", axum::routing::get(others));
             let objects = serve(server.fallback(StatusCode::INTERNAL_SERVER_ERROR)).await;
             assert_eq!(matches!(objects.ending_of_attempt(cluster).await, Ok(None)), others.is_client_error());
-            let entry = objects.state_as_it_is().get("entry").await;
+            let entry = objects.state_as_it_is(Duration::ZERO).get("entry").await;
             assert_eq!(entry.unwrap_err().kind == ErrorKind::Damaged, others.is_client_error());
         }
+    }
+
+    #[tokio::test]
+    async fn a_restore_waits_for_an_entry_whose_500_passes() {
+        let failures = Arc::new(Mutex::new(vec![StatusCode::INTERNAL_SERVER_ERROR; 3]));
+        let headers = [("etag", "1"), ("last-modified", "Thu, 01 Jan 2026 00:00:00 GMT")];
+        let entry = move || async move { (failures.lock().pop().unwrap_or(StatusCode::OK), headers, "whole") };
+        let objects = serve(axum::Router::new().route("/b/state/entry", axum::routing::get(entry))).await;
+        assert_eq!(objects.state_as_it_is(Duration::MAX).get("entry").await, Ok(Some("whole".into())));
     }
 
     #[tokio::test]

@@ -2,11 +2,15 @@
 
 pub use lockstep_api::seal::{EXTENSION, sealed};
 
-use super::{Objects, altered};
-use futures_util::TryStreamExt;
+use super::{Objects, altered, not_stored};
+use futures_util::{TryStreamExt, future};
 use lockstep_api::{ByteStream, Error, ErrorKind, Result, seal};
 use object_store::path::Path;
 use serde::de::DeserializeOwned;
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
 
 impl Objects {
     pub(super) async fn write_sealed(&self, path: Path, body: ByteStream, can_be_remade: bool) -> Result<()> {
@@ -36,8 +40,28 @@ impl Objects {
         if path.extension() != Some(EXTENSION) {
             return Ok(body);
         }
-        let (objects, key) = (self.clone(), path.to_string());
-        Ok(seal::checked(&key, body, move || objects.note_damage(&path, altered(&path))))
+        let (objects, is_altered) = (self.clone(), Arc::new(AtomicBool::new(false)));
+        let (noting, error) = (is_altered.clone(), altered(&path));
+        let body = seal::checked(path.as_ref(), body, move || {
+            noting.store(true, Relaxed);
+            error
+        });
+        let explain = move |error| {
+            let (objects, path, is_altered) = (objects.clone(), path.clone(), is_altered.load(Relaxed));
+            async move { Err(if is_altered { objects.judge_again(&path).await.into() } else { error }) }
+        };
+        Ok(Box::pin(body.or_else(explain)))
+    }
+
+    /// Why an object did not match its seal.
+    async fn judge_again(&self, path: &Path) -> Error {
+        let (objects, own) = (self.clone(), path.clone());
+        let read = async {
+            let body = self.body(path, self.get(path).await?);
+            let body = seal::checked(path.as_ref(), body, move || objects.note_damage(&own, altered(&own)));
+            Ok(body.try_for_each(|_| future::ok(())).await?)
+        };
+        read.await.err().unwrap_or_else(|| not_stored(format!("{path} was altered on its way")))
     }
 }
 

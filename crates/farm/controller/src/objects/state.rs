@@ -11,7 +11,9 @@ use hyper::StatusCode;
 use lockstep_api::{Error, ErrorKind, Result};
 use lockstep_state::{Bucket, is_snapshot};
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, path::Path};
+use parking_lot::Mutex;
 use std::{
+    collections::HashMap,
     fs,
     io::{
         self,
@@ -20,7 +22,7 @@ use std::{
     sync::Arc,
     time::Duration,
 };
-use tokio::task::spawn_blocking;
+use tokio::{task::spawn_blocking, time::Instant};
 
 /// Its name.
 pub const STATE: &str = "state";
@@ -30,9 +32,32 @@ const RACES: usize = 16;
 const RACERS: usize = 2;
 /// A follower whose connection has died must soon try another.
 const LIST_PATIENCE: Duration = Duration::from_secs(8);
+const RETRY_GAP: Duration = Duration::from_secs(1);
 
-/// With which failures of a read may be the object's own.
-struct StateObjects(Objects, fn(&object_store::Error) -> bool);
+struct StateObjects(Objects, Option<GivingUp>);
+
+/// When to do without an object that S3 refuses. Its trouble may pass, and all later entries go with it.
+struct GivingUp {
+    patience: Duration,
+    /// Since when each has failed.
+    failing: Mutex<HashMap<String, Instant>>,
+}
+
+impl GivingUp {
+    async fn read(&self, objects: &Objects, name: &str) -> Result<Vec<u8>> {
+        loop {
+            let read = objects.read_bytes(&path_of(name), is_refusal_or_cut).await;
+            if objects.folder.is_some() || !read.as_ref().is_err_and(|error| error.kind == ErrorKind::Damaged) {
+                self.failing.lock().remove(name);
+                return read;
+            }
+            if self.failing.lock().entry(name.to_owned()).or_insert_with(Instant::now).elapsed() >= self.patience {
+                return read;
+            }
+            tokio::time::sleep(RETRY_GAP).await;
+        }
+    }
+}
 
 fn path_of(name: &str) -> Path {
     Path::from_iter([STATE, name])
@@ -44,12 +69,12 @@ fn unfit(flaw: &str) -> Error {
 
 impl Objects {
     pub(crate) fn state(&self) -> Arc<dyn Bucket> {
-        Arc::new(StateObjects(self.patient(), is_refusal))
+        Arc::new(StateObjects(self.patient(), None))
     }
 
-    /// The same for a restore, which gives up an object that can never be read, and does not wait for it.
-    pub(crate) fn state_as_it_is(&self) -> Arc<dyn Bucket> {
-        Arc::new(StateObjects(self.clone(), is_refusal_or_cut))
+    /// The same for a restore, which gives up an object that cannot be read for this long.
+    pub(crate) fn state_as_it_is(&self, patience: Duration) -> Arc<dyn Bucket> {
+        Arc::new(StateObjects(self.clone(), Some(GivingUp { patience, failing: Mutex::default() })))
     }
 
     /// Makes ready for a first state of this size.
@@ -129,7 +154,11 @@ impl Bucket for StateObjects {
     }
 
     async fn get(&self, name: &str) -> Result<Option<Bytes>> {
-        Ok(found(self.0.read_bytes(&path_of(name), self.1).await)?.map(Bytes::from))
+        let read = match &self.1 {
+            Some(giving_up) => giving_up.read(&self.0, name).await,
+            None => self.0.read_bytes(&path_of(name), is_refusal).await,
+        };
+        Ok(found(read)?.map(Bytes::from))
     }
 
     async fn list(&self, after: &str) -> Result<Vec<String>> {

@@ -20,7 +20,7 @@ use lockstep_state::Records;
 use std::{collections::hash_map::Entry, convert::Infallible, sync::Arc, time::Duration};
 use tokio_util::task::TaskTracker;
 
-const FOLDER: &str = "discarded/";
+pub const FOLDER: &str = "discarded/";
 const RETRY_GAP: Duration = Duration::from_secs(1);
 
 fn key(id: ClusterId) -> String {

@@ -2,6 +2,7 @@
 
 use crate::{credentials::Shown, farm::leader::Leader, store::Write};
 use lockstep_api::{Result, team::token_id};
+use lockstep_state::Records;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -15,11 +16,32 @@ struct SignedOut {
     later_ns: BTreeSet<u64>,
 }
 
+impl SignedOut {
+    fn add(&mut self, end_ns: u64) {
+        self.later_ns.insert(end_ns);
+        if self.later_ns.len() > MOST_LISTED {
+            self.up_to_ns = self.up_to_ns.max(self.later_ns.pop_first().unwrap_or(0));
+        }
+    }
+}
+
 fn key(shown: &Shown) -> String {
     match shown {
         Shown::Teams(token) => format!("{FOLDER}{}", token_id(token)),
         Shown::Operators => format!("{FOLDER}operator"),
     }
+}
+
+/// Gives a backup's records the sign-outs of those that they replace.
+pub(super) fn keep_sign_outs(records: &mut Records, replaced: &Records) -> Result<()> {
+    for (name, mut all) in replaced.all::<SignedOut>(FOLDER)? {
+        let key = format!("{FOLDER}{name}");
+        let own: SignedOut = records.get(&key)?.unwrap_or_default();
+        all.up_to_ns = all.up_to_ns.max(own.up_to_ns);
+        own.later_ns.into_iter().for_each(|end_ns| all.add(end_ns));
+        records.apply([Write::put(key, &all)]);
+    }
+    Ok(())
 }
 
 impl Leader {
@@ -35,10 +57,7 @@ impl Leader {
     pub(crate) async fn sign_out(&self, shown: &Shown, end_ns: u64) -> Result<()> {
         static ALONE: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
         let (_alone, mut all) = (ALONE.lock().await, self.signed_out(shown).await?);
-        all.later_ns.insert(end_ns);
-        if all.later_ns.len() > MOST_LISTED {
-            all.up_to_ns = all.up_to_ns.max(all.later_ns.pop_first().unwrap_or(0));
-        }
+        all.add(end_ns);
         self.journal.write([Write::put(key(shown), &all)]);
         self.journal.durable().await
     }

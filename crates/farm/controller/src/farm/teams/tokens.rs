@@ -43,7 +43,7 @@ pub fn revoke(hash: &str) -> [Write; 2] {
     [Write::Delete(format!("{FOLDER}{hash}")), Write::put(format!("{REVOCATIONS}{hash}"), &())]
 }
 
-/// Gives a backup's state the revocations of the state that it replaces.
+/// Gives a backup's state the revocations and sign-outs of the state that it replaces.
 pub fn keep_revocations(state: &mut State, replaced: &State) -> Result<()> {
     // Releases up to 9b1f49ad only deleted the token, so one of theirs that has gone since may have been revoked.
     // They dated no entry. What a restore has dropped since a later release took over was not revoked.
@@ -55,7 +55,7 @@ pub fn keep_revocations(state: &mut State, replaced: &State) -> Result<()> {
     gone.retain(|(hash, token)| is_later && token.authority.is_none() && !left.contains(&**hash));
     let revoked = replaced.records.names(REVOCATIONS).chain(gone.iter().map(|(hash, _)| &**hash));
     state.records.apply(revoked.flat_map(revoke));
-    Ok(())
+    super::sessions::keep_sign_outs(&mut state.records, &replaced.records)
 }
 
 impl Leader {

@@ -20,12 +20,14 @@ pub enum Harm {
     Fail,
     /// The library sends it again, as after a 500.
     Repeat,
+    /// A bit of what it reads is flipped on the way.
+    Flip,
 }
 
 #[derive(Clone, Copy, Debug)]
 pub struct Fault {
     pub harm: Harm,
-    /// Whether the store has acted on the request by then.
+    /// Whether the store has acted on the request by then. A flip is then of the last byte, and else of the first.
     pub is_applied: bool,
     pub request: usize,
 }
@@ -69,6 +71,7 @@ impl Faulty {
             _ if !strikes => tokio::time::sleep(Duration::from_millis(ms)).await,
             Harm::Fail => return Err(object_store::Error::Generic { store: "test", source: "it was lost".into() }),
             Harm::Repeat => answer = None,
+            Harm::Flip => {}
             Harm::Kill | Harm::Pause => {
                 self.stopped.cancel();
                 self.woken.cancelled().await;
@@ -96,7 +99,15 @@ impl ObjectStore for Faulty {
     }
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
-        self.request(|| self.store.get_opts(path, options.clone())).await
+        let flips = self.fault.harm == Harm::Flip && self.requests.lock().0 == self.fault.request;
+        let mut object = self.request(|| self.store.get_opts(path, options.clone())).await?;
+        if flips {
+            let mut bytes = Vec::from(self.store.get_opts(path, options).await?.bytes().await?);
+            let place = if self.fault.is_applied { bytes.len() - 1 } else { 0 };
+            bytes[place] ^= 1;
+            object.payload = object_store::GetResultPayload::Stream(stream::iter([Ok(bytes.into())]).boxed());
+        }
+        Ok(object)
     }
 
     fn delete_stream(&self, paths: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {

@@ -300,3 +300,103 @@ async fn a_lost_logs_late_write_stops_no_restore() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn nor_does_one_with_the_next_number_or_from_after_the_restores_date() {
+    let (lost, backup) = farm().await;
+    let (name, bytes) = lost.under("state").await.into_iter().rfind(|(name, _)| name.contains("entry-")).unwrap();
+    let entry: serde_json::Value = lockstep_state::unseal(&name["state/".len()..], &bytes).unwrap();
+    for number in [1_000_002, u64::MAX / 2] {
+        let (store, farm) = (Bucket::default(), name.rsplit('-').next().unwrap());
+        let land = async {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            let name = format!("entry-{number:020}-{farm}");
+            store.0.put(&format!("state/{name}").into(), lockstep_state::seal(&name, &entry).into()).await.unwrap()
+        };
+        let (objects, from) = (store.objects(), backup.objects());
+        tokio::join!(restore(&objects, &from), land).0.unwrap();
+        assert_eq!(lead(objects, async |leader| Ok(leader.tokens().len())).await, Ok(2));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deletion_that_lands_late_takes_nothing_that_is_restored() {
+    let (store, backup) = farm().await;
+    delete(store.objects()).await.unwrap();
+    let land = async {
+        tokio::time::sleep(Duration::from_secs(29)).await;
+        for name in backup.under("v1/results").await.into_keys() {
+            store.0.delete(&name.into()).await.unwrap();
+        }
+    };
+    let (objects, from) = (store.objects(), backup.objects());
+    tokio::join!(restore(&objects, &from), land).0.unwrap();
+    assert_eq!(store.under("v1").await, backup.under("v1").await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_that_says_that_it_changed_nothing_leaves_a_damaged_log_to_be_mended() {
+    let (whole, backup) = farm().await;
+    lead(whole.objects(), async |leader| leader.create_token(grant("last"))).await.unwrap();
+    let (name, bytes) = whole.under("state").await.into_iter().rfind(|(name, _)| name.contains("entry-")).unwrap();
+    let mut undone = 0;
+    for request in 0.. {
+        let store = whole.copy();
+        store.0.put(&name.as_str().into(), "spoilt".into()).await.unwrap();
+        let view = Faulty::new(store.0.clone(), Fault { harm: Harm::Fail, is_applied: false, request });
+        let ended = restore(&Objects::new(view.clone(), None), &backup.objects()).await;
+        if ended.is_err_and(|error| error.message.contains("changed nothing")) {
+            store.0.put(&name.as_str().into(), bytes.clone().into()).await.unwrap();
+            assert_eq!(store.contents().await, whole.contents().await);
+            undone += 1;
+        } else if !view.has_struck() {
+            return assert!(undone > 0);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bit_that_is_flipped_on_its_way_condemns_no_object() {
+    let (store, expected) = farm().await;
+    let id = store.under("v1/results").await.into_keys().next().unwrap().split('/').nth(2).unwrap().parse().unwrap();
+    for is_applied in [false, true] {
+        for request in 0.. {
+            let view = Faulty::new(store.0.clone(), Fault { harm: Harm::Flip, is_applied, request });
+            let (objects, backup) = (Objects::new(view.clone(), None), Bucket::default());
+            assert_eq!(lockstep_state::salvage(&*objects.state()).await, Ok(store.state().await));
+            assert_eq!(back_up(&objects, &backup.objects()).await.unwrap().unreadable, [""; 0]);
+            assert_eq!(backup.under("").await, expected.under("").await);
+            assert!(objects.status(id).await.err().is_none_or(|error| error.kind == ErrorKind::Unavailable));
+            if !view.has_struck() {
+                break;
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_session_stays_signed_out_over_a_restore() {
+    let ((store, backup), shown) = (farm().await, crate::credentials::Shown::Operators);
+    lead(store.objects(), async |leader| leader.sign_out(&shown, 7).await).await.unwrap();
+    restore(&store.objects(), &backup.objects()).await.unwrap();
+    for (session, is_out) in [(7, true), (8, false)] {
+        assert_eq!(
+            lead(store.objects(), async |leader| leader.has_signed_out(&shown, session).await).await,
+            Ok(is_out)
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_agent_from_a_copy_is_turned_away_only_if_a_leader_has_led_since_before_that_began() {
+    let (store, _) = farm().await;
+    let (own, now_us) = (store.state().await.unwrap().position(), crate::farm::date().as_micros() as u64);
+    let seen = lockstep_api::Position { epoch: now_us, entry: now_us + 1, date_us: now_us, ..own };
+    // The last leader knows of it from the one before.
+    for (led_s, is_refused) in [(0, false), (86_400, true), (0, true)] {
+        let hear = async |leader: &Arc<Leader>| {
+            Ok(crate::identity::refuse_copy(&leader.journal, seen, Duration::from_secs(led_s)).await.is_err())
+        };
+        assert_eq!(lead(store.objects(), hear).await, Ok(is_refused));
+    }
+}
