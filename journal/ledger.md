@@ -16,7 +16,7 @@ None of the options below was built or measured. They were argued.
 | Guests' and callers' faults | Owed, and their lines now take `optional`. A repeated stop is waived, since a driver that draws its own faults repeats them. | To waive them all would leave a driver's typo in a port a pass. |
 | A partition or a link with no traffic | Met once its members have started. | A cut that a quiet protocol never tries has still held. And members drop such packets by themselves, so evidence would cost the fast path. |
 | The file's fault, kept from its request by a drawn one | `untried` | `incomplete` would make sound sweeps exit with 1. If it never acts, every branch is untried, and that is no pass. |
-| A Compose run whose services all exit with 0 | It passes: the exits are the verdict. | |
+| A Compose run whose services all exit with 0 | It passes if they are [jobs](bugs/server-that-exits-at-once-passes.md): the exits are the verdict. | To owe a verdict member there too would refuse every set-up of one-shot tests. |
 
 **Wrong guesses.** We first meant a `shutdown` to be met by the power-off. An older test showed, on reading, a sound client that ends on the server's last byte, before that.
 We also made the file's `freeze` owed if a caller had killed its member, and so broke the manual's own Python example.

@@ -1,7 +1,7 @@
 # A command's own exit soon after a signal is excused
 
 This is what is left of [own-death-after-signal-is-excused](own-death-after-signal-is-excused.md), which has who found it, the cause and the attempts.
-The test is `reproducers/open/own-exit-soon-after-a-signal-is-excused.sh`.
+It is [mended](#the-fix-for-signals-that-ask-for-no-end) but for `TERM`, `INT` and `QUIT`.
 
 **Why it stays.** No rule on what a guest does can end it. Two programs handle `HUP` by setting a flag, and finish a sleep. One then exits with 129
 whatever the flag is, which is the bug's case. The other does so only if the flag is set, which is a shutdown, and is what a shell does with a `trap` and a
@@ -47,3 +47,22 @@ handlers, and two of the project's tests. Their way out would be `may_crash`, wh
 | Owe a late exit after any signal but `TERM`, `INT` and `QUIT` | The script would pass, and the same program with `TERM` and 143 would still be excused. A JVM that is slow to stop on `HUP` would be no pass. |
 | Owe a new start of the member that the signal has ended | To stop one of three servers for good is a sound test. |
 | Take an accepted connection after the signal for survival | A server that drains goes on accepting, and the bug's program has no socket. |
+
+## The fix, for signals that ask for no end
+
+The two programs above do make the same run, so neither may pass. The earlier looks missed that most slow shutdowns make *another* run, which is evidence.
+At the signal the kernel notes where each thread waits, by the call and the stack pointer. A shutdown shows if a thread begins, or goes to wait elsewhere, within 2 s, and neither comes back nor ends before its process does.
+An exit with the signal's code after those 2 s, with no such thread, makes the run `incomplete`. `may_crash` or a restart policy waives that.
+
+| the command gets `HUP`, and exits with 129 | outcome |
+|---|---|
+| a Python loop goes on, also after a handler that sleeps; a shell's `trap :` | `incomplete` |
+| a handler that takes 30 s; a new thread that does, as in a JVM; a `trap` that does | pass |
+| a `trap` that waits for a `sleep 0.7` | pass |
+
+**Test.** `signal_faults::a_late_exit_after_a_signal_that_asks_for_no_end_is_excused_only_by_a_shutdown`.
+
+**Cost.** An event loop that takes over 2 s to stop on `HUP` waits where it always did, and is `incomplete`. A reload that starts a lasting thread, or after which a thread waits elsewhere for good, is still excused.
+
+**What stays.** `TERM`, `INT` and `QUIT` keep their excuse. A server that drains goes back to its event loop, and a worker finishes its job. Sweeps draw `TERM`, so by argument the rule would take the pass from those sound systems
+in order to catch a program that is told to end, ends in time with that very code, and means something else. `reproducers/open/own-exit-soon-after-a-term-is-excused.sh` shows it.

@@ -507,3 +507,34 @@ fn a_static_go_program_keeps_its_assertions_in_a_clean_environment_and_others_ge
     assert_eq!(scratch.report("episode")["reason"], "m broke the assertion \"no loss\"");
     scratch.lockstep(&["replay", "out/episode"]).exits(1);
 }
+
+#[test]
+fn a_false_assertion_counts_by_any_name_of_its_file_and_through_a_mapping() {
+    let scratch = Scratch::new();
+    let store = |rest: &str| {
+        format!(
+            "truncate -s 4096 sdk.jsonl; python3 -c 'import mmap, os, sys, time; m = mmap.mmap(0, 0); \
+            m.write(sys.argv[1].encode()); {rest}' \"$LINE\" <> sdk.jsonl"
+        )
+    };
+    for script in [
+        "ln -s log sdk.jsonl; echo $LINE >> sdk.jsonl",
+        "ln -s log sdk.jsonl; echo $LINE >> log",
+        "echo $LINE > log; ln -s log sdk.jsonl",
+        "ln -s log sdk.jsonl; echo $LINE > draft; mv draft log",
+        "touch sdk.jsonl; ln sdk.jsonl log; echo $LINE >> log",
+        "echo $LINE > log; ln log sdk.jsonl",
+        "exec 3> sdk.jsonl; mv sdk.jsonl old; echo $LINE >&3",
+        &store("os._exit(0)"),
+        &(store("m.close(); time.sleep(999)") + " & sleep 99"),
+    ] {
+        with_false_always(&scratch, "no fork", &format!("cd /tmp; {script}"), "", 1);
+        assert_eq!(scratch.report("episode")["reason"], "m broke the assertion \"no fork\"", "{script}");
+    }
+    let server = member("m", &["sh", "-c", &store("time.sleep(999)")]);
+    scratch.run(&(server + &crate::support::members::judge(99)), &[]).exits(1);
+    assert_eq!(scratch.report("episode")["outcome"], "incomplete");
+    let sound = format!("LINE=$(echo $LINE | sed s/false/true/); {}; ln -s sdk.jsonl sdk.json", store("os._exit(0)"));
+    with_false_always(&scratch, "m", &sound, "", 0);
+    assert_eq!(scratch.report("episode")["assertions"][0]["times_true"], 1);
+}

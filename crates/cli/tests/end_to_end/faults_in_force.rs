@@ -210,3 +210,24 @@ fn the_drivers_library_asks_once_for_a_fault_that_is_refused() {
     scratch.run(&format!("guest_faults = true\n{driver}"), &[]).ok();
     assert_eq!(listed(&scratch, "notices", "text").len(), 1);
 }
+
+#[test]
+fn a_line_that_was_cut_before_a_pipe_is_not_obeyed() {
+    let (half, whole) = ("sh -c 'printf \"$0\"; kill -9 $$' \"$L\"", "printf \"$L\"");
+    for (script, acts) in [
+        (format!("{half} | cat > $F"), false),
+        (format!("{half} | tr x y | cat | tee $F"), false),
+        (format!("{half} | grep kill > $F"), false),
+        (format!("{whole} | cat | grep kill > $F"), true),
+        (format!("{whole} | cat > $F"), true),
+        ("(echo \"$L\"; exit 1) | cat > $F".to_owned(), true),
+        (format!("other=$({half}); {whole} > $F"), true),
+    ] {
+        let script = format!("F=/run/lockstep/fault L='kill = \"s\"'; sleep 1; {script}; sleep 1");
+        let (scratch, members) =
+            (Scratch::new(), verdict_member("m", &["sh", "-c", &script]) + &member("s", &["sleep", "99"]));
+        scratch.run(&format!("guest_faults = true\n{members}"), &[]);
+        assert_eq!(scratch.report("episode")["outcome"], if acts { "pass" } else { "incomplete" }, "{script}");
+        assert_eq!(listed(&scratch, "faults", "action").len(), usize::from(acts), "{script}");
+    }
+}

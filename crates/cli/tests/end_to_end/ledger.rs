@@ -158,3 +158,38 @@ fn a_disk_whose_writes_all_fail_need_not_run_out_of_room_too() {
     let fault = faults(&[(2, "disk = { member = 'writer', full = true, fail = 1.0 }")]);
     Scratch::new().run(&(judge(9) + &writer + &fault), &[]).exits(0);
 }
+
+#[test]
+fn a_condition_is_owed_unless_its_members_are_up_while_it_lasts() {
+    let members = judge(30) + &shell("a", "sleep 1d") + "count = 2\n" + &shell("b", "sleep 1d");
+    let plan = |begin_s, begin: &str, end_s, end: &str| {
+        members.clone() + &faults(&[(begin_s, begin), (5, "kill = 'a0'"), (20, "restart = 'a0'"), (end_s, end)])
+    };
+    for (begin, end) in [
+        ("partition = [['a0'], ['b']]", "heal = true"),
+        ("partition = [['a0', 'judge'], ['judge', 'b']]", "heal = true"),
+        ("link = { from = 'b', to = 'a0', loss = 0.5 }", "link = { from = 'b', to = 'a0' }"),
+        ("throttle = { member = 'a0', by = 2 }", "throttle = { member = 'a0', by = 1 }"),
+    ] {
+        check_owes(&plan(10, begin, 15, end), "a member was down");
+        check_owes(&plan(5, begin, 20, end), "a member was down");
+        let of_table = plan(10, &begin.replace("a0", "a"), 15, &end.replace("a0", "a"));
+        for sound in [plan(4, begin, 15, end), plan(10, begin, 21, end), of_table] {
+            Scratch::new().run(&sound, &[]).exits(0);
+        }
+    }
+    let [stop, cont] =
+        ["STOP", "CONT"].map(|it| format!("signal = {{ member = 'b', process = 'sleep', signal = '{it}' }}"));
+    Scratch::new().run(&plan(25, &stop, 25, &cont), &[]).exits(2);
+}
+
+#[test]
+fn the_files_restart_is_not_taken_for_the_undoing_of_a_drawn_fault_that_was_left_out() {
+    let (drawn, undoing) = ("shutdown = 'db'\ndrawn = true", "reboot = 'db'\ndrawn = true\noptional = true");
+    let planned = faults(&[(2, "kill = 'db'"), (5, drawn), (20, "restart = 'db'"), (40, undoing)]);
+    let scratch = Scratch::new();
+    scratch.run(&(shell("db", "sleep 1d") + &judge(99) + &planned), &[]);
+    let report = scratch.report("episode");
+    let actions = Vec::from_iter(report["faults"].as_array().unwrap().iter().map(|it| it["action"].as_str().unwrap()));
+    assert_eq!(actions, ["kill = \"db\"", "restart = \"db\""]);
+}

@@ -141,3 +141,28 @@ fn a_second_signal_that_is_ignored_leaves_a_shutdown_excused() {
     let hit = signal("m", "bash", "TERM");
     Scratch::new().run(&(judge(20) + &server + &faults(&[(2, &hit), (4, &hit)])), &[]).exits(0);
 }
+
+#[test]
+fn a_late_exit_after_a_signal_that_asks_for_no_end_is_excused_only_by_a_shutdown() {
+    let python = |handler: &str, rest: &str| {
+        format!(
+            "exec python3 -c 'import os, signal, threading, time; end = lambda *_: (time.sleep(30), os._exit(129))\nsignal.signal(1, {handler})\n{rest}'"
+        )
+    };
+    let (own_exit, work) = ("for _ in range(9): time.sleep(1)\nos._exit(129)", "while True: time.sleep(1)");
+    for (script, process, expected) in [
+        (python("print", own_exit), "python3", "later exited with 129"),
+        (python("lambda *_: time.sleep(1)", own_exit), "python3", "later exited with 129"),
+        ("trap : HUP; sleep 9; exit 129".to_owned(), "sh", "later exited with 129"),
+        (python("end", work), "python3", "pass"),
+        (python("lambda *_: threading.Thread(target=end).start()", work), "python3", "pass"),
+        ("trap 'sleep 30; exit 129' HUP; sleep 1d & wait".to_owned(), "sh", "pass"),
+        ("trap 'exit 129' HUP; while sleep 0.7; do :; done".to_owned(), "sh", "pass"),
+    ] {
+        let (scratch, hit) = (Scratch::new(), faults(&[(3, &signal("m", process, "HUP"))]));
+        scratch.run(&(judge(60) + &member("m", &["sh", "-c", &script]) + &hit), &["--computing", "free"]);
+        let report = scratch.report("episode");
+        let reason = report["reason"].as_str().or(report["outcome"].as_str()).unwrap();
+        assert!(reason.contains(expected), "{script}: {reason}");
+    }
+}

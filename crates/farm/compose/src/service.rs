@@ -75,6 +75,7 @@ impl Project {
             unset_env,
             groups: keys.or_default("group_add", Node::strings)?,
             limits: keys.or_default("ulimits", Node::map)?.iter().map(limit).collect::<Result<_>>()?,
+            has_ports: ["ports", "expose"].map(|key| keys.take(key)).iter().flatten().any(|it| !it.items().is_empty()),
             stdin_open: keys.or_default("stdin_open", Node::flag)? | keys.or_default("tty", Node::flag)?,
             read_only: keys.or_default("read_only", Node::flag)?,
             sysctls: docker_sysctls().chain(keys.or_default("sysctls", sysctls)?).collect(),

@@ -59,6 +59,8 @@ pub struct Service {
     pub post_start: Vec<Hook>,
     /// No such fault is drawn for it.
     pub spared: BTreeSet<FaultClass>,
+    /// It publishes or exposes a port, so it is a server, whose exit is no test.
+    pub has_ports: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, schemars::JsonSchema)]

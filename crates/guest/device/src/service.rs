@@ -115,4 +115,45 @@ pub enum News {
         id: u32,
         code: Option<i32>,
     },
+    /// Its command is ending before its health checks have decided, with processes left behind, or after a fault's signal.
+    NoJob,
+    /// This has begun to hold, or has ended. Only its own part hears of it.
+    Doubt(Doubt, bool),
+}
+
+/// Something that a kernel cannot judge, and that may hide a failure.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Doubt {
+    /// A file of assertions can be stored to through a mapping.
+    MappedAssertions,
+    /// A command went on after a fault's signal, and later ended with this, which is that signal's code.
+    Exit(u8),
+}
+
+/// What the names of test commands begin with.
+const TEST_PREFIXES: [(&str, TestKind); 7] = [
+    ("first_", TestKind::First),
+    ("parallel_driver_", TestKind::Parallel),
+    ("serial_driver_", TestKind::Serial),
+    ("singleton_driver_", TestKind::Singleton),
+    ("anytime_", TestKind::Anytime),
+    ("eventually_", TestKind::Eventually),
+    ("finally_", TestKind::Finally),
+];
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum TestKind {
+    First,
+    Parallel,
+    Serial,
+    Singleton,
+    Anytime,
+    Eventually,
+    Finally,
+}
+
+impl TestKind {
+    pub fn of(file: &str) -> Option<Self> {
+        TEST_PREFIXES.into_iter().find_map(|(prefix, kind)| file.starts_with(prefix).then_some(kind))
+    }
 }

@@ -155,6 +155,7 @@ pub fn dispatch(thread: &Thread, number: u64, arguments: &Arguments) -> Result {
             surcharge::add(surcharge::of_call_ns(call.number).min(most_ns));
             crate::vfs::tree::durability::catch_up();
             vfs::follow::catch_up();
+            vfs::sdk_files::catch_up();
             outcome
         }
         None => Err(machine::unsupported(&name_of(number), Errno::ENOSYS)),

@@ -198,3 +198,66 @@ fn a_crash_loop_fails_however_slow_it_is_and_whatever_cuts_it_short() {
         .ends(killed, "pass", "")
         .ends(&format!("{judged}\nfault = [{{at = '30s', kill = 'db'}}]"), "incomplete", "came before the fault");
 }
+
+#[test]
+fn a_misplaced_command_is_owed_beside_a_sound_template_but_its_sources_are_not() {
+    let services =
+        json!({"w": setting_up("sleep 1d", with_tests("t", json!({}))), "db": service("sleep 1d", json!({}))});
+    for (name, outcome) in [
+        ("t/more/other/parallel_driver_x", "incomplete"),
+        ("t/main/checks/finally_x", "incomplete"),
+        ("t/eventually_x", "incomplete"),
+        ("t/main/src/parallel_driver_x.py", "pass"),
+        ("t/main/helper_old/finally_x", "pass"),
+    ] {
+        let words = if outcome == "pass" { "" } else { "of w can never run" };
+        project(services.clone(), &[(DRIVER, "sleep 3"), (name, "false")]).ends("duration = '9s'", outcome, words);
+    }
+}
+
+#[test]
+fn only_jobs_give_a_verdict_by_their_exits() {
+    let (job, no_job) = (service("sleep 9", json!({})), "db was no job");
+    let signal = |at, name| format!("{{at = '{at}s', signal = {{member = 'db', process = 'sh', signal = '{name}'}}}}");
+    let hang_up = format!("fork_at = '0s'\nfault = [{}]", signal(1, "HUP"));
+    let daemon = service("sleep 1d &", json!({}));
+    for (db, keys) in [
+        (daemon.clone(), ""),
+        (service("true", json!({"ports": ["80:80"]})), ""),
+        (service("true", json!({"healthcheck": {"test": "true"}})), ""),
+        (service("false", json!({})), "service.db.may_crash = true"),
+        (service("trap 'exit 0' HUP; while sleep 1; do :; done", json!({})), &hang_up),
+    ] {
+        project(json!({"db": db, "job": job}), &[]).ends(keys, "incomplete", no_job);
+    }
+    project(json!({"db": daemon, "other": daemon}), &[]).ends("duration = '1m'", "incomplete", no_job);
+    let paused = format!("fork_at = '0s'\nfault = [{}, {}]", signal(1, "STOP"), signal(2, "CONT"));
+    project(json!({"db": service("sleep 5 & wait", json!({})), "job": job}), &[]).ends(&paused, "pass", "");
+}
+
+#[test]
+fn the_files_restart_is_not_taken_for_the_undoing_of_a_guests_fault() {
+    let db = service("[ ! -e /data ] || exit 3; touch /data; sync; sleep 1d", json!({}));
+    let asker = setting_up(
+        r#"sleep 1; echo 'crash = "db"' > /run/lockstep/fault; /run/lockstep/exec db rm /data; /run/antithesis/stop_faults 1; sleep 1d"#,
+        json!({}),
+    );
+    let keys = "guest_faults = true\nduration = '30s'\nfault = [{at = '20s', restart = 'db'}]";
+    project(json!({"db": db, "w": asker}), &[]).ends(keys, "fail", "db exited with 3");
+}
+
+#[test]
+fn set_up_says_what_it_waits_for() {
+    let server = service("sleep 1d", json!({}));
+    project(json!({"db": server, "spare": server, "tests": service("sleep 9", json!({}))}), &[])
+        .ends(
+            "service.tests.verdict = true\nfault = [{at = '1s', kill = 'db'}]",
+            "incomplete",
+            "`setup_wait` of 5m was not over",
+        )
+        .ends(
+            "fork_at = '0s'\nduration = '9s'\nfault = [{at = '0s', kill = 'spare'}]",
+            "timeout",
+            "spare had not started",
+        );
+}

@@ -380,7 +380,8 @@ impl Action {
 
     /// Whether it would have done nothing at all, if it were ended at once.
     pub fn needs_time(&self, latency_ns: u64) -> bool {
-        let is_state = matches!(self, Self::Freeze { .. } | Self::Clock(_)) || self.plain().condition().is_some();
+        let is_state = matches!(self, Self::Freeze { .. } | Self::Signal(_) | Self::Clock(_))
+            || self.plain().condition().is_some();
         is_state && self.undoing(latency_ns).is_some()
     }
 

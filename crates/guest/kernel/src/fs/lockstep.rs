@@ -12,19 +12,18 @@ use crate::{
     prelude::*,
     process::{self, Process},
     vfs::{
-        Credentials, Dentry, Last, Path, Volume, Walk,
+        Credentials, Last, Path, Volume, Walk,
         generated::{Generator, Text, link, text},
         tree::{Attributes, Body, Inode, Name, Regular},
     },
 };
-use core::{cell::LazyCell, ops::Range};
+use core::cell::LazyCell;
 use linux_raw_sys::{
     auxvec::AT_BASE,
     general::{S_IFDIR, S_IFREG},
 };
 use lockstep_device::{
     Boot, SDK_FOLDER,
-    layout::MAX_CHUNK_BYTES,
     sdk::{self, FALLBACK_FILES},
 };
 
@@ -104,29 +103,6 @@ fn is_fallback_file(path: &[u8]) -> bool {
 pub fn is_fallback_name(walk: &Walk, Last { folder, name, .. }: &Last) -> bool {
     let path = || [&folder.spell(walk.root()), &b"/"[..], name].concat();
     FALLBACK_FILES.contains(&&**name) && walk.sdk_path(&path()).is_some()
-}
-
-/// Sees each part of a file that is written, or that gets a new name.
-///
-/// No rule can know every folder that a program takes for `ANTITHESIS_OUTPUT_DIR`. So in any other folder a file with one of
-/// those names is a plain file, and its lines count all the same.
-pub fn overhear(dentry: &Dentry, part: Range<u64>) -> Result<()> {
-    let is_sdks = dentry.has_name(|name| FALLBACK_FILES.contains(&name)) && wants_voidstar(&machine::boot());
-    let Some(file) = dentry.inode().regular().filter(|_| is_sdks && process::try_current().is_some()) else {
-        return Ok(());
-    };
-    let (mut buffer, end) = (vec![0; MAX_CHUNK_BYTES], part.end.min(file.size()));
-    for offset in (part.start..end).step_by(MAX_CHUNK_BYTES) {
-        let room = &mut buffer[..MAX_CHUNK_BYTES.min((end - offset) as usize)];
-        let read = file.read(offset, &mut Writer::kernel(room))?;
-        machine::report_assertions(&mut Reader::kernel(&room[..read]))?;
-    }
-    Ok(())
-}
-
-pub fn overhear_renamed(Last { folder, name, .. }: &Last) -> Result<()> {
-    let found = FALLBACK_FILES.contains(&&**name).then(|| folder.dentry.child(name).ok()?).flatten();
-    found.map_or(Ok(()), |dentry| overhear(&dentry, 0..u64::MAX))
 }
 
 /// A dynamic linker that is run by itself can too.

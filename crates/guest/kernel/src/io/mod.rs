@@ -2,6 +2,7 @@
 
 mod aio;
 mod aio_ring;
+pub mod cuts;
 mod descriptors;
 mod epoll;
 mod eventfd;

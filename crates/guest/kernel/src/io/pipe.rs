@@ -1,5 +1,6 @@
 //! Pipes and FIFOs.
 
+use super::cuts::LastWrite;
 use crate::{
     file::{File, OpenFile, Stat, new_inode_number, no_offset},
     prelude::*,
@@ -37,6 +38,7 @@ pub struct Pipe {
     queue: WaitQueue,
     /// A write with no reader fails with no `SIGPIPE`.
     never_signals: Cell<bool>,
+    last_write: LastWrite,
 }
 
 /// Those who wait for a splice to let go of any pipe, which is rare.
@@ -80,9 +82,9 @@ impl Side {
 
 impl Default for Pipe {
     fn default() -> Self {
-        let (bytes, pages, buffered, user, readers, writers, queue, never_signals) = Default::default();
+        let (bytes, pages, buffered, user, readers, writers, queue, never_signals, last_write) = Default::default();
         let (capacity, inode) = (Cell::new(DEFAULT_CAPACITY), new_inode_number());
-        Self { bytes, pages, buffered, capacity, user, readers, writers, inode, queue, never_signals }
+        Self { bytes, pages, buffered, capacity, user, readers, writers, inode, queue, never_signals, last_write }
     }
 }
 
@@ -165,6 +167,7 @@ impl Pipe {
             0 if self.writers.open.get() > 0 => Err(Errno::EAGAIN),
             len => Ok(len),
         })
+        .inspect(|len| self.last_write.note_read(*len == 0))
     }
 
     /// Waits until at least this many pages are free, and gives how many are.
@@ -206,6 +209,7 @@ impl Pipe {
 
     /// Adds bytes, and the new pages that they take.
     fn push(&self, bytes: &[u8], pages: impl IntoIterator<Item = Page>) {
+        self.last_write.note_write(bytes);
         self.bytes.borrow_mut().extend(bytes);
         self.pages.borrow_mut().extend(pages);
         self.buffered.set(self.len().next_multiple_of(PAGE));
@@ -453,6 +457,7 @@ fn create(thread: &Thread, to: Ptr<[i32; 2]>, flags: u32) -> Result<()> {
     }
     let (files, ends) = (thread.files(), pair(flags & O_NONBLOCK));
     ends[1].flags.update(|own| own | flags & O_DIRECT);
+    of(&ends[0]).inspect(|pipe| pipe.last_write.maker.set(thread.process.pid));
     let who = thread.credentials();
     of(&ends[0]).filter(|_| !who.can(CAP_SYS_RESOURCE)).inspect(|pipe| pipe.count_against(who.uid.real));
     let fds = ends.map(|end| files.install(end, flags & O_CLOEXEC != 0));

@@ -8,10 +8,12 @@ use crate::{
     sched::{self, Task, TaskKind, clock},
 };
 use linux_raw_sys::general::{SIGKILL, SIGTERM};
-use lockstep_device::{FromGuest, Stream};
+use lockstep_device::{FromGuest, Stream, service::News};
 
 /// Counts the command's starts and ends. An exit is the command's own only if this has not moved since its start.
 static RUN: Global<Cell<u64>> = Global::new(Cell::new(0));
+
+static FIRST_PROCESS: Global<Cell<u32>> = Global::new(Cell::new(0));
 
 /// The command's thread, until its skew has passed.
 static STARTING: Global<RefCell<Option<Rc<Task>>>> = Global::new(RefCell::new(None));
@@ -34,7 +36,7 @@ pub(super) fn start() {
 pub(super) fn refuse(why: &str) {
     console::print_line(why.as_bytes());
     outbox::send_in_flight(&FromGuest::Exited { code: 127, at_ns: clock::now(), by_fault: false });
-    service::tell(lockstep_device::service::News::CannotMount);
+    service::tell(News::CannotMount);
 }
 
 /// A command that waits for its volumes counts.
@@ -67,6 +69,12 @@ fn launch(run: u64) {
         crate::vfs::shared::settle_all();
         let is_as_asked = shutdown::has_begun() && [0, 128 + SIGTERM as i32].contains(&code);
         if !is_as_asked {
+            let is_left = |process: &Rc<process::Process>| process.launch == FIRST_PROCESS.get() && process.is_alive();
+            if power::boot().service.sends_news
+                && (service::awaits_health() || signal_faults::have_hit() || process::all().iter().any(is_left))
+            {
+                service::tell(News::NoJob);
+            }
             outbox::send_in_flight(&FromGuest::Exited {
                 code,
                 at_ns: clock::now(),
@@ -80,7 +88,11 @@ fn launch(run: u64) {
         }
     });
     let (command, outputs) = (power::boot().command.clone(), [Stream::Stdout, Stream::Stderr].map(console::open));
-    process::launch(Launch { stdin, prelude: wait_out_skew, ..Launch::new(command, outputs, on_exit) });
+    FIRST_PROCESS.set(process::launch(Launch {
+        stdin,
+        prelude: wait_out_skew,
+        ..Launch::new(command, outputs, on_exit)
+    }));
 }
 
 /// Machines that are switched on together do not start together, so the seed says who is first.

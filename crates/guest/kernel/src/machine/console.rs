@@ -51,7 +51,7 @@ fn send_in_pieces(from: &mut Reader, send: impl Fn(&[u8])) -> Result {
     let wanted = from.remaining();
     while from.remaining() > 0 && super::power::is_on() {
         send(&from.read_vec(MAX_CHUNK_BYTES)?);
-        if from.remaining() > 0 {
+        if from.remaining() > 0 && !crate::process::try_current().is_some_and(|thread| thread.is_ending()) {
             sched::preempt_point();
         }
     }

@@ -3,18 +3,14 @@
 //! A line acts once it has its newline, or its file is closed. The agent counts one that gets neither as a missed fault.
 
 use super::{notice, outbox, requests::request_fault};
-use crate::{
-    prelude::*,
-    process::{self, Process, State, Status},
-    sched::clock,
-};
+use crate::{io::cuts::Cuts, prelude::*, process, sched::clock};
 use lockstep_device::{FromGuest, layout::MAX_FAULT_BYTES};
 
 /// The line so far of one opening of the file. Its pieces may come from any thread or process.
 #[derive(Default)]
 pub struct FaultLines {
     start: RefCell<Vec<u8>>,
-    last_writer: RefCell<Option<Rc<Process>>>,
+    last_writer: RefCell<Option<Rc<Cuts>>>,
 }
 
 /// Its writer may have died before it wrote the rest, so what there is must not be obeyed.
@@ -37,21 +33,20 @@ impl FaultLines {
             return Err(Errno::EINVAL);
         }
         bytes.extend(from.read_vec(len)?);
+        let writer = process::try_current().map(|thread| thread.process.cuts.clone());
+        let is_cut = writer.as_ref().is_some_and(|writer| writer.has_ended_cut_input(&bytes));
+        bytes.truncate(bytes.len() - usize::from(is_cut));
         let ended = bytes.iter().rposition(|byte| *byte == b'\n').map_or(0, |at| at + 1);
         request_faults(&bytes[..ended])?;
         self.hold(bytes[ended..].trim_ascii_start());
-        self.last_writer.replace(process::try_current().map(|thread| thread.process.clone()));
+        self.last_writer.replace(writer);
         Ok(len)
     }
 
     /// Asks for the last line as it stands. If that is refused, and its writer is not told, it is missed.
     pub fn close(&self, is_told: bool) -> Result<()> {
         // A shell closes the file for its command, however that ended.
-        let has_failed = |writer: Rc<Process>| match writer.state() {
-            State::Dying(status) => status != Status::Exited(0),
-            _ => writer.has_failed.get(),
-        };
-        if self.last_writer.take().is_some_and(has_failed) {
+        if self.last_writer.take().is_some_and(|writer| writer.is_cut_short()) {
             return Ok(());
         }
         let start = self.take_start();

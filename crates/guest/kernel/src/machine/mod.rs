@@ -10,6 +10,7 @@ mod inbox;
 mod jitter;
 mod outbox;
 mod power;
+mod reactions;
 mod requests;
 mod service;
 mod shutdown;
@@ -30,5 +31,5 @@ pub use requests::{
 };
 pub use service::{set_sysctls, tell};
 pub use shutdown::{CALLS, fence, sysrq_trigger};
-pub use signal_faults::{Sender, note_end, note_going_on};
+pub use signal_faults::{Sender, note_end, note_going_on, note_thread_end, note_wait};
 pub use turn::run;

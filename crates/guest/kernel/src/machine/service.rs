@@ -8,16 +8,17 @@ use crate::{
     sched::{self, NEVER, TaskKind, clock},
     vfs,
 };
-use linux_raw_sys::general::{O_WRONLY, SIGKILL};
+use linux_raw_sys::general::{O_WRONLY, S_IFREG, SIGKILL};
 use lockstep_device::{
     FromGuest, Stream,
-    service::{HealthCheck, News, Overrides},
+    layout::MAX_CHUNK_BYTES,
+    service::{HealthCheck, News, Overrides, TestKind},
 };
 
 const TEMPLATES: &str = "/opt/antithesis/test/v1";
 const TESTS_PER_MESSAGE: usize = 32;
-/// How many names are looked at below the templates' own. Links may lead in circles.
-const MOST_DEEPER_NAMES: usize = 1000;
+/// How many folders are looked at below the templates' own, the shallowest first.
+const MOST_DEEPER_FOLDERS: usize = 1000;
 
 type Deferred = Vec<Box<dyn FnOnce()>>;
 
@@ -27,6 +28,8 @@ static DEFERRED: Global<RefCell<Option<Deferred>>> = Global::new(RefCell::new(No
 static TESTS: Global<RefCell<BTreeMap<u32, u32>>> = Global::new(RefCell::new(BTreeMap::new()));
 /// Whether the command has been started in this boot.
 static HAS_STARTED: Global<Cell<bool>> = Global::new(Cell::new(false));
+/// Whether the command's health checks have yet to decide.
+static AWAITS_HEALTH: Global<Cell<bool>> = Global::new(Cell::new(false));
 /// Whether this boot's have been set.
 static HAS_SYSCTLS: Global<Cell<bool>> = Global::new(Cell::new(false));
 
@@ -93,6 +96,7 @@ pub(super) fn attend(run: u64) {
     if !boot.service.sends_news {
         return;
     }
+    AWAITS_HEALTH.set(boot.service.health_check.is_some());
     let attendant = sched::spawn(TaskKind::Service, move || {
         for (command, overrides) in &boot.service.post_start {
             match run_unseen(run, command, overrides.clone(), NEVER) {
@@ -106,6 +110,10 @@ pub(super) fn attend(run: u64) {
         }
     });
     command::wake_at_end(attendant);
+}
+
+pub(super) fn awaits_health() -> bool {
+    AWAITS_HEALTH.get()
 }
 
 /// Waits until a time, or until `is_done`. It gives nothing once that run of the member's command is over.
@@ -148,6 +156,7 @@ fn check_health(run: u64, check: &HealthCheck) -> Option<()> {
         let has_passed = run_unseen(run, &check.command, Overrides::default(), clock::now() + check.timeout_ns)? == 0;
         failures = if has_passed { 0 } else { failures + u64::from(counts) };
         if (has_passed || failures >= check.retries) && health.replace(has_passed) != Some(has_passed) {
+            AWAITS_HEALTH.set(false);
             tell(News::Healthy(has_passed));
         }
     }
@@ -158,28 +167,43 @@ fn is_set_aside(name: &str) -> bool {
     name.contains("/helper_") || name.split('/').any(|part| part.starts_with('.'))
 }
 
+/// The files of the templates, and deeper programs that are named as test commands. With none of those, any one deeper file
+/// shows that there were meant to be tests.
+fn find_tests() -> Vec<String> {
+    let find = |below: &str| vfs::find_as_kernel(format!("{TEMPLATES}/{below}").as_bytes());
+    let (mut folders, mut seen) = (VecDeque::from([(String::new(), 0)]), Vec::new());
+    let (mut names, mut deeper_file, mut deeper_folders) = (Vec::new(), None, 0);
+    while let Some((below, depth)) = folders.pop_front().filter(|_| deeper_folders < MOST_DEEPER_FOLDERS) {
+        let is_deeper = depth > 1;
+        // Links may lead in circles.
+        let is_new = |folder: &vfs::Path| !seen.iter().any(|other: &vfs::Path| other.is(folder));
+        let Some(folder) = find(&below).ok().filter(|folder| !is_deeper || is_new(folder)) else { continue };
+        for entry in folder.inode().list().unwrap_or_default() {
+            let Ok(file) = str::from_utf8(&entry.name) else { continue };
+            let name = format!("{below}{file}");
+            let is_program = || find(&name).is_ok_and(|found| found.inode().attributes().mode & 0o111 != 0);
+            if is_set_aside(&name) || name.len() >= MAX_CHUNK_BYTES / TESTS_PER_MESSAGE {
+                continue;
+            } else if entry.kind != S_IFREG && find(&name).is_ok_and(|found| found.inode().is_directory()) {
+                folders.push_back((name + "/", depth + 1));
+            } else if !is_deeper || TestKind::of(file).is_some() && is_program() {
+                names.push(name);
+            } else {
+                deeper_file = Some(name);
+            }
+        }
+        deeper_folders += usize::from(is_deeper);
+        seen.push(folder);
+    }
+    if names.is_empty() { Vec::from_iter(deeper_file) } else { names }
+}
+
 pub(super) fn list_tests() {
     if !power::boot().service.sends_news {
         return;
     }
     once_mounted(|| {
-        let find = |below: &str| vfs::find_as_kernel(format!("{TEMPLATES}/{below}").as_bytes());
-        let list = |below: String| {
-            let entries = find(&below).and_then(|folder| folder.inode().list()).unwrap_or_default();
-            entries.into_iter().filter_map(move |entry| Some(format!("{below}{}", str::from_utf8(&entry.name).ok()?)))
-        };
-        let is_folder = |name: &String| find(name).is_ok_and(|found| found.inode().is_directory());
-        let names = list(String::new()).flat_map(|template| list(format!("{template}/")).chain([template]));
-        let (mut deeper, mut names): (Vec<_>, Vec<_>) = names.filter(|name| !is_set_aside(name)).partition(is_folder);
-        // One file that lies deeper shows that there were meant to be tests.
-        deeper.retain(|name| name.contains('/'));
-        for _ in 0..MOST_DEEPER_NAMES {
-            let Some(name) = deeper.pop().filter(|_| names.is_empty()) else { break };
-            match is_folder(&name) {
-                true => deeper.extend(list(format!("{name}/")).filter(|name| !is_set_aside(name))),
-                false => names.push(name),
-            }
-        }
+        let names = find_tests();
         names.chunks(TESTS_PER_MESSAGE).for_each(|some| tell(News::Tests(some.to_vec())));
         tell(News::Listed);
     });

@@ -2,9 +2,9 @@
 //!
 //! That end has the code 128 plus the signal's number. A process that got the signal may die of it or shut down with that
 //! code, and a script or a wrapper may then pass the code on. Both take limited time, which does not run out while faults
-//! hold them up.
+//! hold them up. If the signal does not ask for an end, a late end is in doubt unless a [`Reaction`] shows the shutdown.
 
-use super::{channel, inbox, outbox, requests, service, shutdown};
+use super::{channel, inbox, outbox, reactions::Reaction, requests, service, shutdown};
 use crate::{
     prelude::*,
     process::{self, Process, State, Status},
@@ -12,10 +12,16 @@ use crate::{
     signal::{self, Info},
 };
 use linux_raw_sys::general::{SI_TKILL, SI_USER, SIGCONT, SIGINT, SIGKILL, SIGQUIT, SIGSTOP, SIGTERM};
-use lockstep_device::{FromGuest, service::News};
+use lockstep_device::{
+    FromGuest,
+    service::{Doubt, News},
+};
 
 /// The longest shutdown, which is what systemd allows. A process that lives longer has survived the signal.
 const SHUTDOWN_NS: u64 = 90_000_000_000;
+/// A process reacts to a signal within this time, even if it looks only once a second.
+const PROMPT_NS: u64 = 2_000_000_000;
+const ASKING_FOR_AN_END: [u32; 4] = [SIGTERM, SIGINT, SIGQUIT, SIGKILL];
 /// A code is passed on within this time.
 const PASSED_ON_NS: u64 = 1_000_000_000;
 
@@ -25,12 +31,25 @@ struct Hit {
     signal: u32,
     /// What is left of the time for its shutdown.
     left_ns: u64,
+    /// Unless the signal asks for an end.
+    reaction: Option<Reaction>,
+}
+
+impl Hit {
+    fn is_recent(&self) -> bool {
+        self.left_ns > SHUTDOWN_NS - PROMPT_NS
+    }
+
+    fn seems_survived(&self) -> bool {
+        !self.is_recent() && self.reaction.as_ref().is_some_and(|reaction| !reaction.is_shutdown())
+    }
 }
 
 /// A process has just ended for a fault.
 struct End {
     code: i32,
     at_ns: u64,
+    is_doubtful: bool,
     /// Those that may pass the code on, and what is left of the time for that.
     ancestors: Vec<Weak<Process>>,
     left_ns: u64,
@@ -45,6 +64,7 @@ struct Stop {
 static STOPS: Global<RefCell<Vec<Stop>>> = Global::new(RefCell::new(Vec::new()));
 static HITS: Global<RefCell<Vec<Hit>>> = Global::new(RefCell::new(Vec::new()));
 static ENDS: Global<RefCell<Vec<End>>> = Global::new(RefCell::new(Vec::new()));
+static HAVE_HIT: Global<Cell<bool>> = Global::new(Cell::new(false));
 static COUNTED_UNTIL_NS: Global<Cell<u64>> = Global::new(Cell::new(0));
 
 /// Takes the time that has passed from what is left. Call it before a change to what holds processes up.
@@ -83,7 +103,9 @@ pub(super) fn send(name: &str, signal: u32) {
         let is_same = |hit: &mut Hit| hit.process.as_ptr() == Rc::as_ptr(process) && hit.signal == signal;
         let earlier: Vec<_> = HITS.borrow_mut().extract_if(.., is_same).collect();
         if !channel::is_callers(process) {
-            HITS.borrow_mut().push(Hit { process: Rc::downgrade(process), signal, left_ns: SHUTDOWN_NS });
+            let is_ambiguous = !ASKING_FOR_AN_END.contains(&signal) && !only_pauses(signal);
+            let reaction = is_ambiguous.then(|| Reaction::new(process));
+            HITS.borrow_mut().push(Hit { process: Rc::downgrade(process), signal, left_ns: SHUTDOWN_NS, reaction });
         }
         // Only a real-time signal can be refused.
         let _ = signal::send(process, None, info);
@@ -94,6 +116,7 @@ pub(super) fn send(name: &str, signal: u32) {
             hits.extend(earlier);
         }
     }
+    HAVE_HIT.update(|before| before || HITS.borrow().iter().any(|hit| !only_pauses(hit.signal)));
 }
 
 /// Sees each process that is continued or ends. Whoever did that may have ended a fault.
@@ -109,12 +132,47 @@ pub fn note_going_on(process: &Process) {
 
 /// Whether a process has just been told to end, so that an exit with 0 need not mean that the command's work is done.
 pub(super) fn have_asked_for_an_end() -> bool {
-    HITS.borrow().iter().any(|hit| hit.left_ns > 0 && [SIGTERM, SIGINT, SIGQUIT, SIGKILL].contains(&hit.signal))
+    HITS.borrow().iter().any(|hit| hit.left_ns > 0 && ASKING_FOR_AN_END.contains(&hit.signal))
+}
+
+/// Whether a signal may have brought on the command's end, however late and with whatever code.
+pub(super) fn have_hit() -> bool {
+    HAVE_HIT.get()
+}
+
+fn only_pauses(signal: u32) -> bool {
+    [SIGSTOP, SIGCONT].contains(&signal)
+}
+
+/// Sees each thread begin to wait.
+#[inline]
+pub fn note_wait() {
+    if HITS.borrow().iter().any(|hit| hit.reaction.is_some() && hit.left_ns > 0)
+        && let Some(thread) = process::try_current()
+    {
+        count_time();
+        each_reaction(&thread, |reaction, is_recent| reaction.note_wait(&thread, is_recent));
+    }
+}
+
+/// Sees each thread end.
+pub fn note_thread_end(thread: &Thread) {
+    if thread.process.is_alive() {
+        each_reaction(thread, |reaction, _| reaction.note_end(thread));
+    }
+}
+
+fn each_reaction(thread: &Thread, note: impl Fn(&mut Reaction, bool)) {
+    for hit in HITS.borrow_mut().iter_mut().filter(|hit| hit.process.as_ptr() == Rc::as_ptr(&thread.process)) {
+        let is_recent = hit.is_recent();
+        hit.reaction.iter_mut().for_each(|reaction| note(reaction, is_recent));
+    }
 }
 
 /// The command starts, with processes of its own.
 pub(super) fn forget() {
     HITS.take();
+    HAVE_HIT.take();
     ENDS.take();
 }
 
@@ -125,6 +183,8 @@ pub fn note_end(process: &Process, status: Status, fatal: Option<Sender>) {
     let code = status.shell_code();
     let is_its_hit = |hit: &&Hit| core::ptr::eq(hit.process.as_ptr(), process) && 128 + hit.signal as i32 == code;
     let left_ns = HITS.borrow().iter().find(is_its_hit).map(|hit| hit.left_ns);
+    let is_doubtful = !matches!(fatal, Some(Sender::Outside))
+        && HITS.borrow().iter().find(is_its_hit).is_some_and(Hit::seems_survived);
     let is_newer = ENDS.borrow().iter().any(|end| end.code == code && process.loaded_ns() >= end.at_ns);
     let is_by_fault = match (status, fatal) {
         (Status::Exited(_), _) | (_, Some(Sender::Itself)) if left_ns > Some(0) => true,
@@ -142,13 +202,17 @@ pub fn note_end(process: &Process, status: Status, fatal: Option<Sender>) {
     if is_by_fault {
         let ancestors = core::iter::successors(process.parent(), |child| child.parent());
         let ancestors = ancestors.map(|ancestor| Rc::downgrade(&ancestor)).collect();
-        ends.push(End { code, at_ns: clock::now(), ancestors, left_ns: PASSED_ON_NS });
+        ends.push(End { code, at_ns: clock::now(), is_doubtful, ancestors, left_ns: PASSED_ON_NS });
     }
 }
 
-/// Whether the command, which has just ended with this code, did so for a fault.
+/// Whether the command, which has just ended with this code, may have done so for a fault. It tells of any doubt.
 pub(super) fn explain(code: i32) -> bool {
-    ENDS.borrow().iter().any(|end| end.code == code && end.left_ns > 0)
+    let is_doubtful = ENDS.borrow().iter().find(|end| end.code == code && end.left_ns > 0).map(|end| end.is_doubtful);
+    if is_doubtful == Some(true) {
+        service::tell(News::Doubt(Doubt::Exit(code as u8), true));
+    }
+    is_doubtful.is_some()
 }
 
 /// Who sent a process a signal.

@@ -33,6 +33,9 @@ pub fn kill(process: &Process, status: Status) {
     if process.is_alive() {
         process.state.set(State::Dying(status));
         process.unreported.set(None);
+        if status != Status::Exited(0) {
+            process.cuts.note_failure();
+        }
         process.threads.borrow().iter().for_each(|thread| thread.condemn());
     }
 }
@@ -71,12 +74,14 @@ impl Thread {
 pub(super) fn end_thread(thread: &Thread) {
     let process = &thread.process;
     thread.leave_space();
+    crate::machine::note_thread_end(thread);
     if process.threads.borrow().len() == 1 {
         process.keep_peaks(thread);
     }
     thread.files.replace(FdTable::new(0));
     thread.fs.replace(Rc::new(vfs::Context::nowhere()));
     thread.task.set_space(None);
+    vfs::sdk_files::catch_up();
     process.ended_threads_cpu_ns.update(|total| total + thread.task.cpu_ns());
     process.threads.borrow_mut().retain(|other| !core::ptr::eq(&**other, thread));
     if thread.tid() != process.pid {
@@ -165,7 +170,6 @@ fn release_init(namespace: &PidNamespace) {
 
 fn become_zombie(process: &Process, status: Status) {
     process.state.set(State::Zombie);
-    process.has_failed.set(status != Status::Exited(0));
     crate::machine::end_assertions(process.pid);
     crate::machine::note_end(process, status, process.killer.get());
     process.leader().inspect(|leader| leader.report_death(status));

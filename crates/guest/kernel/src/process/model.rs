@@ -85,8 +85,7 @@ pub struct Process {
     pub cgroup: RefCell<Option<Rc<Cgroup>>>,
     pub oom_adjustment: Cell<Adjustment>,
     pub state: Cell<State>,
-    /// It has ended, and not by an exit with 0.
-    pub has_failed: Cell<bool>,
+    pub cuts: Rc<crate::io::cuts::Cuts>,
     /// The latest change, until the parent has waited for it.
     pub unreported: Cell<Option<Status>>,
     /// Those that have not ended, oldest first.

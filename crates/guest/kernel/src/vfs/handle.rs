@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     file::{File, OpenFile, Stat},
-    fs::{dev, lockstep},
+    fs::dev,
     io::pty,
     machine,
     mm::{Backing, pages_around},
@@ -190,7 +190,7 @@ impl Handle {
         }
         note_modified(path);
         super::follow::note_written(self.inode(), start..start + written as u64);
-        lockstep::overhear(&path.dentry, start..start + written as u64)?;
+        super::sdk_files::note_written(self.inode(), start..start + written as u64)?;
         if open.has_flag(O_DSYNC) {
             let metadata = if open.has_flag(__O_SYNC) { Metadata::All } else { Metadata::Needed };
             self.flush(&(start..start + written as u64), metadata)?;
@@ -313,6 +313,7 @@ impl File for Handle {
 
     /// It never waits, since a program's loader cannot. That has just read the file, and `mmap` gets the lease first.
     fn backing(&self, shared_write: bool) -> Result<(Backing, bool)> {
+        super::sdk_files::note_mapped(self.inode());
         match &self.inode().body {
             Body::Regular(_) if shared_write && self.inode().volume.is_shared() => {
                 Err(machine::unsupported("a writable shared mapping of a file on a shared volume", Errno::ENODEV))

@@ -24,6 +24,7 @@ mod number;
 mod open;
 mod path;
 mod protection;
+pub mod sdk_files;
 pub mod shared;
 pub mod tree;
 mod volume;

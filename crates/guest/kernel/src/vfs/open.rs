@@ -148,6 +148,9 @@ fn check(walk: &Walk, found: &Path, flags: u32) -> Result<()> {
 
 /// Opens what is at a place, with no permission check.
 pub fn open_path(path: Path, flags: u32) -> Result<Rc<OpenFile>> {
+    if flags & O_ACCMODE != O_RDONLY && path.inode().regular().is_some() {
+        super::sdk_files::note_used(&path);
+    }
     let inode = path.inode();
     let file: Rc<dyn File> = match &inode.body {
         _ if flags & O_PATH != 0 => Handle::new(path.clone()),

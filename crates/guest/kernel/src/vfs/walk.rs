@@ -166,6 +166,7 @@ impl Walk {
         self.who.require_may_follow(link)?;
         self.links += 1;
         link.note_accessed();
+        super::sdk_files::note_link(self, link);
         let is_forbidden = self.limits & RESOLVE_NO_SYMLINKS != 0 || link.mount.has(Flags::NO_SYMLINKS);
         if self.links > MAX_LINKS || is_forbidden { Err(Errno::ELOOP) } else { Ok(()) }
     }

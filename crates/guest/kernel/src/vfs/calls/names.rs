@@ -1,11 +1,11 @@
 //! Making, removing and moving names.
 
 use crate::{
-    fs::lockstep::{SdkPath, is_fallback_name, overhear_renamed},
+    fs::lockstep::{SdkPath, is_fallback_name},
     machine,
     prelude::*,
     vfs::{
-        Volume, at, names,
+        Volume, at, names, sdk_files,
         tree::{Body, Directory, Regular},
     },
 };
@@ -50,7 +50,8 @@ fn mknodat(_: &Thread, fd: i32, path: Addr, mode: u32, device: u32) -> Result<()
 fn symlinkat(_: &Thread, target: Addr, fd: i32, path: Addr) -> Result<()> {
     let target = Some(target.read_path()?).filter(|target| !target.is_empty()).ok_or(Errno::ENOENT)?;
     let (walk, last) = at::last(fd, &path.read_path()?)?;
-    names::create(&walk, &last, S_IFLNK | 0o777, |_| Body::Symlink(target.into())).map(drop)
+    names::create(&walk, &last, S_IFLNK | 0o777, |_| Body::Symlink(target.into()))?;
+    sdk_files::note_named(&walk, &last)
 }
 
 fn linkat(_: &Thread, from_fd: i32, from: Addr, to_fd: i32, to: Addr, flags: u32) -> Result<()> {
@@ -60,7 +61,9 @@ fn linkat(_: &Thread, from_fd: i32, from: Addr, to_fd: i32, to: Addr, flags: u32
     let stay = if flags & AT_SYMLINK_FOLLOW == 0 { AT_SYMLINK_NOFOLLOW } else { 0 };
     let source = at::find(from_fd, &from.read_path()?, flags | stay)?;
     let (walk, last) = at::last(to_fd, &to.read_path()?)?;
-    names::link(&walk, &source, &last)
+    names::link(&walk, &source, &last)?;
+    sdk_files::note_used(&source);
+    sdk_files::note_named(&walk, &last)
 }
 
 fn unlinkat(_: &Thread, fd: i32, path: Addr, flags: u32) -> Result<()> {
@@ -88,5 +91,6 @@ fn renameat2(_: &Thread, from_fd: i32, from: Addr, to_fd: i32, to: Addr, flags: 
         return Err(Errno::EXDEV);
     }
     names::rename(&walk, &from, &to, flags)?;
-    overhear_renamed(&to)
+    sdk_files::note_named(&walk, &to)?;
+    if flags == RENAME_EXCHANGE { sdk_files::note_named(&walk, &from) } else { Ok(()) }
 }

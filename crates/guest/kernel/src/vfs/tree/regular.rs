@@ -53,6 +53,8 @@ pub struct Regular {
     pub seals: Cell<u32>,
     /// It was made with `O_TMPFILE`, and may yet be given a name.
     pub linkable: Cell<bool>,
+    /// Its lines [count as assertions](crate::vfs::sdk_files).
+    pub is_heard: Cell<bool>,
     /// A recording must carry it once its size has been seen.
     pub(super) size_is_a_use: Cell<bool>,
 }
@@ -77,6 +79,7 @@ impl Regular {
             runners: Cell::new(0),
             seals: Cell::new(F_SEAL_SEAL),
             linkable: Cell::new(false),
+            is_heard: Cell::new(false),
             size_is_a_use: Cell::new(false),
         }
     }

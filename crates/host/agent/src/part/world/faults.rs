@@ -46,7 +46,7 @@ impl World {
         }
         let effect = match slot {
             Some(slot) => self.effect_on_member(slot, action, by, at_ns),
-            None => self.effect_of_condition(action),
+            None => self.effect_of_condition(action, by),
         };
         let holder = member.filter(|_| action.stops_or_starts()).and_then(|member| self.life(member).holder(action));
         self.note_fault_time(at_ns);
@@ -114,13 +114,14 @@ impl World {
     }
 
     /// What a fault of the network, a disk or a CPU is about to do.
-    fn effect_of_condition(&self, action: &Action) -> Effect {
+    fn effect_of_condition(&self, action: &Action, by: Author) -> Effect {
         match action.plain() {
             _ if action.undoing(self.plan.episode.latency_ns).is_none() => Effect::Acted,
             Action::Partition(Partition { port: Some(_), .. }) => Effect::Awaits(vec![Need::Packet]),
             Action::Disk(disk) => Effect::Awaits(Need::of_disk(&disk)),
             Action::Throttle(_) if self.plan.episode.computing == Computing::Free => Effect::Idle("computing is free"),
-            _ => Effect::Awaits(vec![Need::Start]),
+            _ if by.asks() => Effect::Awaits(vec![Need::Start]),
+            _ => Effect::Awaits(vec![Need::Start, Need::Up]),
         }
     }
 
@@ -149,7 +150,7 @@ impl World {
             }
             Action::Clock(_) => Effect::Acted,
             Action::Disk(_) | Action::Throttle(_) | Action::Add(_) | Action::Remove(_) => {
-                self.effect_of_condition(action)
+                self.effect_of_condition(action, by)
             }
             Action::Shutdown(Shutdown { reboots: false, .. })
                 if by.asks() && life.machine() == (Machine::Off { by: Author::Draw }) =>

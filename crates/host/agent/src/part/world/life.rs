@@ -304,8 +304,8 @@ impl Life {
         self.is_powered(since_ns) && self.switched_ns <= since_ns
     }
 
-    pub fn was_switched_at(&self, now_ns: u64) -> bool {
-        self.switched_ns == now_ns
+    pub fn switched_ns(&self) -> u64 {
+        self.switched_ns
     }
 
     /// If it is shutting down: whether it is to boot again, and how that began.
@@ -357,6 +357,7 @@ impl World {
     }
 
     pub(super) fn step(&mut self, member: u16, event: Event, now_ns: u64) -> Vec<Stop> {
+        self.collect_uptimes(now_ns);
         let ended = self.lives[usize::from(member)].step(event, now_ns);
         ended.iter().for_each(|stop| self.note_ended(&stop.action, now_ns));
         ended

@@ -67,8 +67,8 @@ pub struct World {
     faults: VecDeque<Fault>,
     /// The conditions of links, disks, CPUs and dates.
     in_force: InForce<life::Origin>,
-    /// The faults that were undone early or left out, whose planned undoings must do nothing.
-    void: Vec<Action>,
+    /// The faults that were undone early or left out, whose planned undoings must do nothing. Each says whether it was drawn.
+    void: Vec<(Action, bool)>,
     /// Of every member of the cluster.
     lives: Vec<life::Life>,
     ledger: ledger::Ledger,

@@ -49,7 +49,7 @@ impl World {
             ("requests", control.is_possible(count)),
             ("events", events.len() <= MAX_EVENTS && events.iter().all(|event| is_member(event.member))),
             ("faults", are_valid(faults, count) && in_force.is_possible(count) && ledger.is_possible(count)),
-            ("faults", void.iter().all(|action| action.validate(count).is_ok())),
+            ("faults", void.iter().all(|(action, _)| action.validate(count).is_ok())),
             ("members", lives.len() == count && (0..).zip(lives).all(|(index, life)| life.is_possible(index, count))),
             ("findings", findings.are_possible(count)),
             ("services", services.are_possible(&plan.episode, now_ns)),

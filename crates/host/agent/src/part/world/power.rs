@@ -35,7 +35,7 @@ impl World {
         let before = self.life(member).ends();
         let ended = self.step(member, event, now_ns);
         if self.life(member).ends() > before {
-            if self.life(member).was_switched_at(now_ns) {
+            if self.life(member).switched_ns() == now_ns {
                 self.end_relays(member, now_ns);
             }
             self.note_outage(member);

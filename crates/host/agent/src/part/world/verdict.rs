@@ -163,7 +163,12 @@ impl World {
 
     /// A line that is still being written does not count.
     pub fn first_unchecked(&self, now_ns: u64) -> Option<(u64, String)> {
-        self.members.iter().filter_map(Member::first_unchecked).min().filter(|(at_ns, _)| *at_ns <= now_ns)
+        self.members
+            .iter()
+            .filter_map(Member::first_unchecked)
+            .chain(self.first_doubt())
+            .min()
+            .filter(|(at_ns, _)| *at_ns <= now_ns)
     }
 
     /// Those that all parts have heard of, and the others that came before a time.

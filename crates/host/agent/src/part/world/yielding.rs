@@ -14,18 +14,28 @@ impl World {
         let latency_ns = self.plan.episode.latency_ns;
         if fault.by_caller {
             return false;
-        } else if self.void.extract_if(.., |void| action.undoes(void, latency_ns)).count() > 0 {
+        } else if self.undoes_only_void(fault) {
             return true;
         }
         let stopped = action.member().filter(|_| action.stops_or_starts()).map(|member| self.life(member));
         let why = self.why_hushed(fault).or_else(|| stopped?.why_it_yields(fault)).or_else(|| self.why_no_room(fault));
         let Some(why) = why else {
-            self.void.retain(|void| matches!(void, Action::Add(_)) || !void.clashes_with(action));
+            self.void.retain(|(void, drawn)| {
+                *drawn != fault.drawn || matches!(void, Action::Add(_)) || !void.clashes_with(action)
+            });
             return false;
         };
-        self.void.extend(action.undoing(latency_ns).map(|_| action.clone()));
+        self.void.extend(action.undoing(latency_ns).map(|_| (action.clone(), fault.drawn)));
         self.enter(fault, if fault.drawn { Author::Draw } else { Author::File }, Effect::LeftOut(why));
         true
+    }
+
+    /// The file undoes its faults, and draws undo theirs. The file's undoing also ends what a guest or a caller has in force.
+    fn undoes_only_void(&mut self, Fault { action, drawn, .. }: &Fault) -> bool {
+        let latency_ns = self.plan.episode.latency_ns;
+        let undoes = |earlier: &Action| action.undoes(earlier, latency_ns);
+        self.void.extract_if(.., |(void, was_drawn)| was_drawn == drawn && undoes(void)).count() > 0
+            && (*drawn || !self.faults_in_force().any(|(earlier, (_, by))| by.asks() && undoes(earlier)))
     }
 
     /// A drawn shutdown or reboot is in force until its member is off, which no draw can foresee.

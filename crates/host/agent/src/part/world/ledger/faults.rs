@@ -1,14 +1,14 @@
 //! An entry for each fault that has come due, which only evidence meets.
 
 use super::{super::life::Author, Need, Waiver, World, cause_of, debt};
-use lockstep_device::{DiskRequest, NEVER};
+use lockstep_device::{DiskRequest, NEVER, service::Doubt};
 use lockstep_episode::{Action, Fault, Shutdown, Signal, units::format_duration};
 use lockstep_record::{
     Cause,
     pending::{Claim, Evidence},
 };
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// What a fault has done as it comes due. All but the first two say why that is nothing.
 pub enum Effect {
@@ -31,6 +31,8 @@ pub struct Ledger {
     /// The last is of the fault that is being carried out, to which its member's kernel may yet answer.
     is_last_open: bool,
     drops: BTreeSet<Evidence>,
+    /// By member: from when each has held, and until when.
+    pub(super) doubts: BTreeMap<(u16, Doubt), [u64; 2]>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -117,6 +119,9 @@ impl World {
         }
         // A process that was stopped may have been killed for that.
         let only_undoes = matches!(effect, Effect::NothingToUndo(_))
+            || matches!(action, Action::Heal | Action::Thaw { .. } | Action::Remove(_))
+            || matches!(action, Action::Link(_) | Action::Disk(_) | Action::Throttle(_))
+                && action.undoing(self.plan.episode.latency_ns).is_none()
             || matches!(action, Action::Signal(it) if it.signal == Signal::CONT);
         let waiver = (fault.optional.then_some(Waiver::Optional))
             .or(only_undoes.then_some(Waiver::NothingToUndo))
@@ -240,13 +245,14 @@ impl World {
             return;
         }
         while let Some(index) = self.ledger.entries.iter().position(is_it) {
+            self.collect_uptime(index, at_ns);
             self.ledger.entries[index].ended_ns = Some(at_ns);
             let entry = &self.ledger.entries[index];
             let unmet = self.met_times(entry).find(|(need, met_ns)| met_ns.is_none() && *need != Need::Packet);
             if let Some(((need, _), slot)) = unmet.zip(self.keeper(action)).filter(|_| entry.fault.at_ns < at_ns) {
                 let notice = self.reason(entry, &need.lack(action));
                 self.members[slot].add_notice(at_ns, &notice);
-                if need == Need::Start {
+                if matches!(need, Need::Start | Need::Up) {
                     self.members[slot].count_idle_fault(entry.fault.at_ns, action);
                 }
             }
@@ -292,19 +298,23 @@ impl World {
         Evidence::Drop(fault.action.to_line(&self.plan.names), (!by.asks()).then_some(fault.at_ns))
     }
 
-    /// From when a fault has members to act on.
-    pub(in super::super) fn reach_ns(&self, action: &Action) -> Option<u64> {
-        let launch_ns = |member: &u16| self.life(*member).launch_ns().unwrap_or(NEVER);
-        let reach_ns = match action.plain() {
-            Action::Kill { member, .. } => self.plan.episode.members[usize::from(member)].start_ns,
-            Action::Partition(partition) => {
-                let mut sides_ns =
-                    Vec::from_iter(partition.sides.iter().flat_map(|side| side.iter().map(launch_ns).min()));
-                *sides_ns.select_nth_unstable(1).1
+    /// Comes before a member's life changes. What has had its members up for some time has acted.
+    pub(in super::super) fn collect_uptimes(&mut self, now_ns: u64) {
+        for index in 0..self.ledger.entries.len() {
+            let entry = &self.ledger.entries[index];
+            if entry.ended_ns.is_none() && entry.fault.at_ns < now_ns {
+                self.collect_uptime(index, now_ns);
             }
-            other => other.members().iter().map(launch_ns).max()?,
-        };
-        (reach_ns < NEVER).then_some(reach_ns)
+        }
+    }
+
+    fn collect_uptime(&mut self, index: usize, now_ns: u64) {
+        let entry = &self.ledger.entries[index];
+        if entry.needs.contains(&(Need::Up, None))
+            && let Some(up_ns) = self.up_ns(&entry.fault).filter(|up_ns| *up_ns < now_ns)
+        {
+            self.ledger.entries[index].meet(|need| need == Need::Up, up_ns);
+        }
     }
 
     fn met_times(&self, entry: &Entry) -> impl Iterator<Item = (Need, Option<u64>)> {
@@ -312,6 +322,7 @@ impl World {
             Need::Start => {
                 (need, self.reach_ns(&entry.fault.action).filter(|ns| *ns < entry.ended_ns.unwrap_or(NEVER)))
             }
+            Need::Up if entry.ended_ns.is_none() => (need, met_ns.or_else(|| self.up_ns(&entry.fault))),
             _ => (need, met_ns),
         })
     }
@@ -333,7 +344,8 @@ impl World {
         if let Some(miss) = miss {
             return Some(until(u64::MAX, *by == Author::Draw, miss));
         }
-        let (need, met_ns) = self.met_times(entry).max_by_key(|(_, met_ns)| met_ns.unwrap_or(NEVER))?;
+        let (need, met_ns) =
+            self.met_times(entry).max_by_key(|(need, met_ns)| (met_ns.unwrap_or(NEVER), *need != Need::Up))?;
         let last_ns =
             met_ns.map_or(Some(u64::MAX), |met_ns| met_ns.checked_sub(1)).filter(|last_ns| last_ns >= at_ns)?;
         // A member that a draw has held up may never have got to its request or its packet.

@@ -3,8 +3,10 @@
 //! A debt is a [`Claim`], since whether it stands depends on when the verdict came, and on what other parts have seen.
 //! Those of `schedule` follow from what all parts agree on. Those of `faults` are each part's own.
 
+mod doubts;
 mod faults;
 mod needs;
+mod reach;
 mod schedule;
 #[cfg(test)]
 mod tests;
@@ -71,19 +73,33 @@ impl World {
         let from = |cause| move |(at_ns, why)| Claim { done_ns: [at_ns, u64::MAX], ..debt(cause, why) };
         let unchecked = self.members.iter().filter_map(Member::first_unchecked).map(from(Cause::Unchecked));
         let unfinished = self.members.iter().filter_map(Member::first_unfinished_fault).map(from(Cause::MissedFault));
-        unchecked.chain(unfinished).chain(self.debts_of_faults())
+        unchecked.chain(self.debts_of_doubts()).chain(unfinished).chain(self.debts_of_faults())
     }
 
-    /// A run in which nothing gives a verdict owes an assertion.
+    /// A run in which nothing gives a verdict owes an assertion. Jobs give one by getting to their ends, and servers by
+    /// lasting for a `duration` of the user's own.
     pub(super) fn debt_of_a_check(&self) -> Option<Claim> {
-        let episode = &self.plan.episode;
-        let has_check = episode.members.iter().any(|member| member.verdict)
-            || self.has_tests()
-            || self.lives.iter().all(|life| life.has_ended_by_itself());
-        let why = "nothing gave a verdict before the default `duration` was over: give `verdict = true` to the service that \
-            runs the tests, add a test command or an assertion, or set `duration` (or --duration) if lasting that long is the test";
-        (episode.default_duration && !has_check)
-            .then(|| Claim { unless: Some(Evidence::Assertion), ..debt(Cause::Unchecked, why.to_owned()) })
+        let (episode, mut members) = (&self.plan.episode, 0..self.lives.len() as u16);
+        let server = members.clone().find(|member| !self.has_done_a_job(*member))?;
+        let has_lasted = !self.services.has_ended_early
+            || members.any(|member| self.has_done_a_job(member))
+            || self.waiver_of_format().is_some();
+        if episode.members.iter().any(|it| it.verdict) || self.has_tests() || !episode.default_duration && has_lasted {
+            return None;
+        }
+        let checks = "give `verdict = true` to the service that runs the tests, add a test command or an assertion";
+        let why = match self.services.has_ended_early {
+            true => format!(
+                "nothing gave a verdict before every service had exited, and {} was no job that got to its own end: \
+                {checks}, or keep a server in the foreground and set `duration`",
+                self.plan.names[usize::from(server)]
+            ),
+            false => format!(
+                "nothing gave a verdict before the default `duration` was over: \
+                {checks}, or set `duration` (or --duration) if lasting that long is the test"
+            ),
+        };
+        Some(Claim { unless: Some(Evidence::Assertion), ..debt(Cause::Unchecked, why) })
     }
 
     /// What this part has seen that meets a debt of any.

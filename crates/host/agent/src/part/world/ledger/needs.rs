@@ -17,6 +17,8 @@ pub enum Need {
     PowerOff,
     /// A request has met this key.
     Request(DiskKey),
+    /// The members that it names have been up together while it is in force.
+    Up,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,6 +73,7 @@ impl Need {
         match self {
             Self::Answer => "got no answer from its member's kernel: run it again".to_owned(),
             Self::Start => "did nothing, since a member had yet to start: move it later".to_owned(),
+            Self::Up => "did nothing, since a member was down for as long as it lasted: check its time".to_owned(),
             Self::Packet => "did nothing, since no packet of that port crossed it: check the `port`".to_owned(),
             Self::Stop | Self::PowerOff => {
                 format!("had not ended its {} by the verdict: lower its `grace`, make the run longer", action.name())

@@ -24,8 +24,8 @@ impl World {
     }
 
     fn came_before(&self, what: &str, advice: &str, is_drawn: bool) -> Claim {
-        let no_setup = "no member had sent setup_complete, so give a `fork_at` such as \"0s\"";
-        let advice = if self.awaits_setup() { no_setup } else { advice };
+        let no_setup = format!("{}, so send that sooner, or give a `fork_at` such as \"0s\"", self.why_no_setup());
+        let advice = if self.awaits_setup() { &no_setup } else { advice };
         let cause = cause_of(is_drawn && !self.awaits_setup(), Cause::Early);
         debt(cause, format!("the verdict came before {what}: {advice}"))
     }

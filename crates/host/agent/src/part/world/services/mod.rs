@@ -31,6 +31,8 @@ pub struct Services {
     last_fault_ns: u64,
     /// The run has gone on past its verdict, for a service to recover.
     is_past_verdict: bool,
+    /// Every command had ended before the `duration` was over.
+    pub has_ended_early: bool,
 }
 
 impl Services {
@@ -68,7 +70,10 @@ impl World {
 
     /// What the cluster must stop for, now that one of this part's members has this to tell.
     pub fn spread_news(&mut self, slot: usize, at_ns: u64, news: News) -> Vec<StopReason> {
-        if !self.services.are_used() && !matches!(news, News::Exited { by_fault: true, .. } | News::Resumed(_)) {
+        if let News::Doubt(doubt, holds) = news {
+            self.hear_doubt(slot, doubt, holds, at_ns);
+            return Vec::new();
+        } else if !self.services.are_used() && !matches!(news, News::Exited { by_fault: true, .. } | News::Resumed(_)) {
             return Vec::new();
         }
         let (member, failure) = (self.members[slot].record.index, self.judge_test(slot, at_ns, &news));

@@ -37,7 +37,7 @@ impl World {
                 self.note_undone_early(&fault, origin, "it was undone for the `first_` command, before any driver ran");
             }
             undoings.extend(fault.undoing(plan.episode.latency_ns));
-            self.void.push(fault);
+            self.void.extend((!origin.1.asks()).then_some((fault, origin.1 == Author::Draw)));
         }
         undoings.dedup_by(|one, other| (&*one, &*other) == (&Action::Heal, &Action::Heal));
         let signalled = (0..).zip(&self.lives).filter(|(member, life)| {

@@ -2,7 +2,7 @@
 
 use super::World;
 use lockstep_device::{NEVER, ToGuest};
-use lockstep_episode::Episode;
+use lockstep_episode::{Episode, units::format_duration};
 use lockstep_record::EventKind;
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +35,25 @@ impl World {
     /// The episode's faults and forks have no cluster time yet.
     pub(in super::super) fn awaits_setup(&self) -> bool {
         self.plan.episode.after_setup && self.setup_ns().is_none()
+    }
+
+    /// What set-up is waiting for.
+    pub(in super::super) fn why_no_setup(&self) -> String {
+        let unsent = "no member had sent setup_complete";
+        match (self.plan.episode.setup_wait_ns.filter(|_| !self.has_tests()), self.first_awaited_start()) {
+            (None, _) => unsent.to_owned(),
+            (Some(_), Some(member)) => {
+                format!("{} had not started, and {unsent}", self.plan.names[member])
+            }
+            (Some(wait_ns), None) => {
+                format!("{unsent}, and its `setup_wait` of {} was not over", format_duration(wait_ns))
+            }
+        }
+    }
+
+    /// `setup_wait` begins once there is none.
+    fn first_awaited_start(&self) -> Option<usize> {
+        self.services.states.iter().position(|state| !state.has_started())
     }
 
     /// The cluster time from which the episode's own times count.
@@ -78,11 +97,11 @@ impl World {
     }
 
     pub(super) fn await_setup(&mut self, now_ns: u64) {
-        let (episode, states) = (&self.plan.episode, &self.services.states);
+        let episode = &self.plan.episode;
         if self.services.tests.exist() {
             self.services.setup.given_up_ns = None;
         } else if let Some(wait_ns) = episode.setup_wait_ns.filter(|_| self.setup_ns().is_none())
-            && states.iter().all(|state| state.has_started())
+            && self.first_awaited_start().is_none()
             && *self.services.setup.given_up_ns.get_or_insert(now_ns + wait_ns) <= now_ns
         {
             if let Some(slot) = self.slot_of(0).filter(|_| episode.after_setup) {

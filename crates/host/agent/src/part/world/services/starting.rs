@@ -2,7 +2,7 @@
 
 use super::{
     super::{
-        life::{Command, Event, Life},
+        life::{Author, Command, Event, Life},
         verdict::Failure,
     },
     World,
@@ -28,6 +28,8 @@ pub struct State {
     restarts: u32,
     backoff_ns: u64,
     pub errors: Errors,
+    /// Its command last ended as a server does.
+    is_no_job: bool,
 }
 
 impl Default for State {
@@ -39,6 +41,7 @@ impl Default for State {
             restarts: 0,
             backoff_ns: 0,
             errors: Errors::default(),
+            is_no_job: false,
         }
     }
 }
@@ -86,7 +89,10 @@ impl World {
         }
         let (state, name) = (&mut self.services.states[usize::from(member)], &self.plan.names[usize::from(member)]);
         match *news {
-            News::Started { is_checked } => (state.has_started, state.is_checked) = (true, is_checked),
+            News::Started { is_checked } => {
+                (state.has_started, state.is_checked, state.is_no_job) = (true, is_checked, false)
+            }
+            News::NoJob => state.is_no_job = true,
             News::HookFailed(code) => {
                 self.fail_everywhere(member, now_ns, format!("a post_start hook of {name} exited with {code}"))
             }
@@ -137,6 +143,14 @@ impl World {
     pub(in super::super) fn has_started(&self, member: u16, now_ns: u64) -> bool {
         let is_confirmed = |state: &State| state.has_started || state.restarts > 0;
         self.life(member).has_launched(now_ns) && self.services.states.get(usize::from(member)).is_none_or(is_confirmed)
+    }
+
+    /// Whether a member's command was a job, and has got to its own end.
+    pub(in super::super) fn has_done_a_job(&self, member: u16) -> bool {
+        let service = &self.plan.episode.members[usize::from(member)].service;
+        self.life(member).command() == Command::Exited { code: 0, by: Author::Itself }
+            && self.services.states.get(usize::from(member)).is_some_and(|state| !state.is_no_job)
+            && !service.as_ref().is_some_and(|service| service.has_ports)
     }
 
     /// The first that may yet start, unless a fault holds it.

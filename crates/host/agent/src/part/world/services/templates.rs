@@ -1,7 +1,10 @@
 //! Choosing and timing the commands of a test template. Every choice comes from the run's present seed, so each fork has its own.
 
 use super::{super::verdict::Failure, StopReason, World};
-use lockstep_device::{NEVER, ToGuest, service::News};
+use lockstep_device::{
+    NEVER, ToGuest,
+    service::{News, TestKind as Kind},
+};
 use lockstep_episode::{Action, mutes};
 use lockstep_record::{Assertion, AssertionKind, Cause};
 use rand::{Rng, SeedableRng, seq::IteratorRandom};
@@ -16,26 +19,6 @@ const NO_TEMPLATE: &str = "no folder of /opt/antithesis/test/v1 has a driver or 
     name one as in /opt/antithesis/test/v1/main/parallel_driver_load";
 const MAX_WIDTH: usize = 8;
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-enum Kind {
-    First,
-    Parallel,
-    Serial,
-    Singleton,
-    Anytime,
-    Eventually,
-    Finally,
-}
-
-const PREFIXES: [(&str, Kind); 7] = [
-    ("first_", Kind::First),
-    ("parallel_driver_", Kind::Parallel),
-    ("serial_driver_", Kind::Serial),
-    ("singleton_driver_", Kind::Singleton),
-    ("anytime_", Kind::Anytime),
-    ("eventually_", Kind::Eventually),
-    ("finally_", Kind::Finally),
-];
 const DRIVERS: &[Kind] = &[Kind::Parallel, Kind::Serial, Kind::Singleton];
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -72,6 +55,8 @@ pub struct Tests {
     commands: BTreeSet<Command>,
     /// Those of the other templates.
     passed_over: BTreeSet<Command>,
+    /// Those that lie above or below the templates' own folders.
+    misplaced: BTreeSet<Command>,
     /// The members whose last list is awaited.
     unlisted: BTreeSet<u16>,
     /// One that was found when no run could draw it any more.
@@ -107,6 +92,11 @@ impl Command {
     fn template(&self) -> &str {
         self.name.split('/').next().unwrap_or_default()
     }
+
+    /// Its template, and its file's name with no extension.
+    fn stem(&self) -> (&str, Option<&str>) {
+        (self.template(), self.name.rsplit('/').next().and_then(|file| file.split('.').next()))
+    }
 }
 
 impl Tests {
@@ -119,7 +109,13 @@ impl Tests {
     }
 
     pub fn are_possible(&self, members: usize) -> bool {
-        let mut all = self.commands.iter().chain(&self.queued).chain(&self.too_late).chain(self.running.values());
+        let mut all = self
+            .commands
+            .iter()
+            .chain(&self.misplaced)
+            .chain(&self.queued)
+            .chain(&self.too_late)
+            .chain(self.running.values());
         all.all(|command| usize::from(command.member) < members)
             && self.unlisted.iter().all(|member| usize::from(*member) < members)
             && self.pace_ns <= PACE_NS[1]
@@ -130,13 +126,14 @@ impl Tests {
     }
 
     pub fn add(&mut self, member: u16, names: &[String]) {
-        let command = |name: &String| {
-            let (_, file) = name.split_once('/').filter(|(_, file)| !file.contains('/'))?;
-            let (_, kind) = PREFIXES.into_iter().find(|(prefix, _)| file.starts_with(prefix))?;
-            Some(Command { name: name.clone(), member, kind })
-        };
+        let command =
+            |name: &String| Some(Command { name: name.clone(), member, kind: Kind::of(name.rsplit('/').next()?)? });
         self.has_files |= !names.is_empty();
         for command in names.iter().filter_map(command) {
+            if command.name.matches('/').count() != 1 {
+                self.misplaced.extend((self.misplaced.len() < MAX_COMMANDS).then_some(command));
+                continue;
+            }
             let is_known = self.commands.contains(&command) || self.passed_over.contains(&command);
             if !is_known && self.commands.len() + self.passed_over.len() < MAX_COMMANDS {
                 self.add_command(command);
@@ -221,6 +218,12 @@ impl Tests {
         lost.into_iter().for_each(|id| self.note_end(id, false, false));
     }
 
+    /// One that is named after a command of its template is that one's source, or what that one runs.
+    fn first_misplaced(&self) -> Option<&Command> {
+        let stems = BTreeSet::from_iter(self.commands.iter().chain(&self.passed_over).map(Command::stem));
+        self.misplaced.iter().find(|command| !stems.contains(&command.stem()))
+    }
+
     fn count_running(&self, kinds: &[Kind]) -> usize {
         self.running.values().chain(&self.queued).filter(|command| kinds.contains(&command.kind)).count()
     }
@@ -259,6 +262,11 @@ impl World {
         let of = |command: &Command| format!("{} of {}", command.name, self.plan.names[usize::from(command.member)]);
         let why = if let Some(late) = &tests.too_late {
             format!("the test command {} was found too late to run: send setup_complete once it is there", of(late))
+        } else if let Some(misplaced) = tests.first_misplaced() {
+            format!(
+                "the test command {} can never run: put it right in a folder of /opt/antithesis/test/v1, or begin its name with `helper_`",
+                of(misplaced)
+            )
         } else if let Some(driver) = driver.filter(|_| !tests.has_driven) {
             format!(
                 "no driver such as {} ran without being cut short: keep its service up, or raise `duration`",
@@ -287,8 +295,8 @@ impl World {
             Some(Command { name, member, .. }) => {
                 Some((Some(*member), format!("the test command {name} had not ended")))
             }
-            None => (self.services.are_used() && self.setup_ns().is_none())
-                .then(|| (None, "no member had sent setup_complete".to_owned())),
+            None => (self.awaits_setup() || self.plan.episode.duration_ns.is_some() && self.setup_ns().is_none())
+                .then(|| (None, self.why_no_setup())),
         }
     }
 
@@ -307,6 +315,8 @@ impl World {
     pub(super) fn run_tests(&mut self, now_ns: u64) {
         let Some(duration_ns) = self.plan.episode.duration_ns else { return };
         if !self.services.tests.exist() && self.lives.iter().all(|life| life.has_ended_by_itself()) {
+            self.services.has_ended_early |=
+                matches!(self.services.tests.phase, Phase::Setup | Phase::Choosing | Phase::Driving { .. });
             self.end_tests(now_ns);
         }
         loop {

@@ -1,0 +1,49 @@
+//! What members' kernels have seen and cannot judge.
+
+use super::{World, debt};
+use lockstep_device::{NEVER, service::Doubt};
+use lockstep_record::{Cause, pending::Claim};
+
+impl World {
+    pub(in super::super) fn hear_doubt(&mut self, slot: usize, doubt: Doubt, holds: bool, at_ns: u64) {
+        let (member, spec) = (self.members[slot].record.index, self.spec(slot));
+        let is_harmless = matches!(doubt, Doubt::Exit(code) if spec.may_crash || self.will_restart(member, code.into()))
+            && !spec.verdict
+            && !self.has_tests_in(member);
+        if is_harmless || self.waiver_of_format().is_some() {
+            return;
+        }
+        let [since_ns, until_ns] = self.ledger.doubts.entry((member, doubt)).or_insert([at_ns; 2]);
+        // Spells that a verdict may lie between are one.
+        if holds && until_ns.saturating_add(self.switch.reach_ns()) < at_ns {
+            *since_ns = at_ns;
+        }
+        *until_ns = if holds { NEVER } else { at_ns };
+    }
+
+    pub(super) fn debts_of_doubts(&self) -> impl Iterator<Item = Claim> {
+        self.ledger.doubts.iter().filter_map(|(&(member, doubt), &[since_ns, until_ns])| {
+            let name = self.plan.names.get(usize::from(member))?;
+            let why = match doubt {
+                Doubt::MappedAssertions => format!(
+                    "what {name} stored in a mapped file of assertions was not checked: \
+                    write to that file, or keep it under 16 MiB and unmap it before the verdict"
+                ),
+                Doubt::Exit(code) => format!(
+                    "a command of {name} went on after a fault's signal, and later exited with {code}, which may be a failure \
+                    of its own: if the signal is to end it, use TERM, or give the member `may_crash = true`"
+                ),
+            };
+            let last_ns = if until_ns == NEVER { u64::MAX } else { until_ns.checked_sub(1)? };
+            Some(Claim { done_ns: [since_ns, last_ns], ..debt(Cause::Unchecked, why) })
+        })
+    }
+
+    /// The first that still holds, with its time.
+    pub(in super::super) fn first_doubt(&self) -> Option<(u64, String)> {
+        self.debts_of_doubts()
+            .filter(|debt| debt.done_ns[1] == u64::MAX)
+            .map(|debt| (debt.done_ns[0], debt.reason))
+            .min()
+    }
+}
