@@ -72,7 +72,7 @@ fn a_quiet_spell_undoes_faults_and_holds_off_new_ones() {
     let scratch =
         with_commands(&[("t/singleton_driver_x", "sleep 2; $ANTITHESIS_STOP_FAULTS 10; ping -c 1 db; sleep 30")]);
     let episode = |optional| {
-        let faults = "{at = '1s', kill = 'db'}, {at = '1s', partition = [['db'], ['client']]}, {at = '20s', restart = 'db'}, {at = '25s', restart = 'db'}";
+        let faults = "{at = '1001ms', kill = 'db'}, {at = '1s', partition = [['db'], ['client']]}, {at = '20s', restart = 'db'}, {at = '25s', restart = 'db'}";
         scratch.write(
             "e.toml",
             format!("compose = 'c.yaml'\nfault = [{faults}, {{at = '5s', freeze = 'db', optional = {optional}}}]"),
