@@ -19,6 +19,19 @@ install_packages() {
     as_root "${apt[@]}" install --yes --no-install-recommends "${missing[@]}" >&2
 }
 
+# Prints how many cores to keep busy with tests. That is half, since each test is several processes. A VM on a crowded host
+# gets fewer cores than it shows, so it is less if less is left of them after two busy seconds, down to a quarter.
+cores_for_tests() {
+    local shown before after left
+    shown=$(nproc)
+    read -r _ _ _ _ _ _ _ _ before _ < /proc/stat
+    seq "$shown" | xargs --max-procs 0 --replace timeout 2 sh -c 'while :; do :; done' || true
+    read -r _ _ _ _ _ _ _ _ after _ < /proc/stat
+    left=$((shown - (after - before) / (2 * $(getconf CLK_TCK))))
+    left=$((left > shown / 2 ? shown / 2 : left < shown / 4 ? shown / 4 : left))
+    echo $((left < 2 ? 2 : left))
+}
+
 # Runs each command, one more at once for every eight cores, and fails if any did. Each one's output comes whole, at its end.
 side_by_side() {
     # shellcheck disable=SC2016
