@@ -86,8 +86,11 @@ fn a_detached_search_of_a_mended_program_finds_nothing_and_names_what_it_missed(
             .parse::<Value>()
             .unwrap()
     };
-    let status =
-        eventually("it has looked", || Some(collect()).filter(|status| status["branches"].as_u64() > Some(100)));
+    let mut status = collect();
+    while status["branches"].as_u64() <= Some(100) {
+        let has_more = |next: &Value| next["branches"].as_u64() > status["branches"].as_u64();
+        status = eventually("another branch has ended", || Some(collect()).filter(has_more));
+    }
     assert_eq!(status["findings"].as_array().unwrap().len(), 0);
     assert_eq!([&status["never_reached"][0], &status["never_true"][0]], ["my Always", "my Sometimes"]);
     assert!(farm.read("junit.xml").contains("<error"));
