@@ -13,11 +13,14 @@ fn search_gates(flags: &str) -> (Value, String) {
     scratch.write("symbols", "# language = Go\nfile\taddress\nfirst.go\t1\nlast.go\t12\nlast.go\t13\n");
     let episode = program_episode("1h", &[]).replace("files = {", "files = { '/symbols/gates.tsv' = 'symbols',");
     scratch.write("e.toml", format!("{episode}[[sweep]]\nactions = []"));
-    let said = scratch.lockstep(&["search", "e.toml", "--first", "--for", "2m", "--batch", "b"]).exits(1).stdout;
+    let said = scratch.lockstep(&["search", "e.toml", "--first", "--for", "1h", "--batch", "b"]).exits(1).stdout;
     assert!(said.contains("REACHED  EDGES  FILE"), "{said}");
     let status = scratch.lockstep(&["collect", "b", "--out", "later", "--json"]).exits(1).stdout;
+    let mut status: Value = status.parse().unwrap();
+    // It takes about 900.
+    assert!(status["branches"].as_u64().unwrap() < 10_000, "{said}");
     scratch.lockstep(&["replay", "out/e.failure-1"]).exits(1);
-    (serde_json::from_str::<Value>(&status).unwrap()["edges_by_file"].take(), said)
+    (status["edges_by_file"].take(), said)
 }
 
 #[test]
