@@ -1,6 +1,7 @@
 //! A fault in the farm may cost time, but never changes a verdict or loses an accepted episode.
 
 use crate::support::nodes::{Nodes, SPREAD_TICKERS, kill, napper, spawn};
+use crate::support::processes::{guests_under, signal_each};
 use crate::support::{BINARY, Running, eventually};
 use rustix::process::Signal;
 use serde_json::Value;
@@ -46,11 +47,15 @@ fn a_paused_host_stops_its_clusters_time_and_is_fenced() {
     let (_controller, paused) = (nodes.controller(0, &["--data", "data"]), nodes.agent("paused", 4));
     nodes.submit("batch", &napper("batch", 4.0, 0), &[]);
     eventually("it is running", || (nodes.metric(0, "lockstep_queue_wait_seconds_count") == 1.0).then_some(()));
+    // The nap must not end while the rest is set up, however long that takes.
+    let nap = eventually("it has a guest", || Some(guests_under(&paused)).filter(|guests| !guests.is_empty()));
+    signal_each(&nap, Signal::STOP);
     let _other = nodes.agent("other", 4);
     let spread = nodes.start(SPREAD_TICKERS);
     let before_ns =
         eventually("it warps", || nodes.status(&spread)["clock_ns"].as_u64().filter(|ns| *ns > 10_000_000_000));
     paused.signal(Signal::STOP);
+    signal_each(&nap, Signal::CONT);
 
     let report = nodes.collect("batch", 0).remove(0);
     assert_eq!((&report["attempts"], &report["hosts"]["m"]), (&2.into(), &"other".into()));

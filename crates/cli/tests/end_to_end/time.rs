@@ -3,12 +3,12 @@
 use crate::support::{
     FOUR_HOSTS, Running, Scratch, TWO_HOSTS, eventually,
     members::{MILLISECOND_NS, UDP_ECHO, faults, judge, member, on_one_host_and_on, rows, script, verdict_member},
-    processes::{crowd_one_core, guests_under},
+    processes::{crowd_one_core, guests_under, signal_each},
     programs::program_episode,
     repository,
 };
 use lockstep_record::Record;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::Signal;
 use std::{process::Stdio, thread::sleep, time::Duration};
 
 const SPIN: [&str; 3] = ["sh", "-c", "while :; do :; done"];
@@ -67,17 +67,11 @@ fn guests_that_the_host_stops_in_mid_burst_lose_no_time() {
     scratch.compile("programs/work.c", &[]).write("episode.toml", program_episode("1m", &PLAIN_WORK));
     let mut run =
         Running(scratch.command(&["run", "episode.toml", "--out", "out"]).stdout(Stdio::null()).spawn().unwrap());
-    let signal_guests = |run: &Running, signal| {
-        for pid in guests_under(run) {
-            // It may have ended meanwhile.
-            let _ = kill_process(Pid::from_raw(pid).unwrap(), signal);
-        }
-    };
     let status = eventually("the episode has ended", || {
         sleep(Duration::from_millis(30));
-        signal_guests(&run, Signal::STOP);
+        signal_each(&guests_under(&run), Signal::STOP);
         sleep(Duration::from_millis(200));
-        signal_guests(&run, Signal::CONT);
+        signal_each(&guests_under(&run), Signal::CONT);
         run.0.try_wait().unwrap()
     });
     assert!(status.success());

@@ -26,6 +26,13 @@ pub fn kill(pid: i32) {
     kill_process(Pid::from_raw(pid).unwrap(), Signal::KILL).unwrap();
 }
 
+/// Signals those of the processes that have not ended meanwhile.
+pub fn signal_each(pids: &[i32], signal: Signal) {
+    for pid in pids {
+        let _ = kill_process(Pid::from_raw(*pid).unwrap(), signal);
+    }
+}
+
 /// Confines this thread, and all that it starts from now on, to one core, and sets busy loops to compete for it.
 pub fn crowd_one_core(loops: usize) -> Vec<Running> {
     let mut only = CpuSet::new();
