@@ -13,6 +13,7 @@ use std::{process::Stdio, thread::sleep, time::Duration};
 
 const SPIN: [&str; 3] = ["sh", "-c", "while :; do :; done"];
 const PLAIN_WORK: [&str; 4] = ["burst", "bursts", "children", "requests"];
+const TRIES: usize = 3;
 
 /// For each kind of `work.c`, its time in the guest over its CPU time on Linux.
 fn work_ratios(scratch: &Scratch, kinds: &[&str]) -> Vec<f64> {
@@ -20,24 +21,31 @@ fn work_ratios(scratch: &Scratch, kinds: &[&str]) -> Vec<f64> {
     kinds.iter().map(|kind| rows(&guest, kind)[0][0] as f64 / rows(&linux, kind)[0][1] as f64).collect()
 }
 
-/// A core's speed changes from one moment to the next, so the bounds are wide. Sharing a CPU would give four or more.
+/// A crowded host only ever adds to CPU time, on Linux too, and now and then triples it. So no try may be much quicker than
+/// undisturbed work, and the quickest not much slower than Linux's quickest. Sharing a CPU would give four times or more.
 #[track_caller]
-fn check_work(scratch: &Scratch, kinds: &[&str]) {
-    let ratios = work_ratios(scratch, kinds);
-    assert!(
-        ratios.iter().all(|ratio| (0.6..1.7).contains(ratio)),
-        "{kinds:?} took {ratios:?} times as long as on Linux"
-    );
+fn check_work(scratch: &Scratch) {
+    let linux = scratch.shell(&format!("./program undisturbed {}", PLAIN_WORK.repeat(TRIES).join(" ")));
+    let guest = scratch.stdout("episode", "guest");
+    let least = |output: &str, kind, column: usize| rows(output, kind).iter().map(|row| row[column]).min().unwrap() as f64;
+    for kind in PLAIN_WORK {
+        let bounds = 0.8 * least(&linux, "undisturbed", 0)..1.7 * least(&linux, kind, 1);
+        assert!(bounds.contains(&least(&guest, kind, 0)), "{kind} is not in {bounds:?}:\n{guest}\nOn Linux:\n{linux}");
+    }
+}
+
+fn plain_work() -> String {
+    program_episode("1m", &PLAIN_WORK.repeat(TRIES))
 }
 
 #[test]
 fn work_takes_its_cpu_time_beside_busy_members_on_any_hosts() {
     let scratch = Scratch::new();
-    let episode = program_episode("1m", &PLAIN_WORK) + &member("busy", &SPIN) + "count = 3";
+    let episode = plain_work() + &member("busy", &SPIN) + "count = 3";
     scratch.compile("programs/work.c", &[]);
     for flags in [&[][..], FOUR_HOSTS] {
         scratch.run(&episode, flags).exits(0);
-        check_work(&scratch, &PLAIN_WORK);
+        check_work(&scratch);
     }
 }
 
@@ -48,8 +56,8 @@ fn work_takes_its_cpu_time_on_a_crowded_core_and_beside_traffic() {
         + &member("load", &["sh", "-c", "until redis-benchmark -h redis -c 1 -t ping_inline -l -q; do :; done"]);
     scratch.compile("programs/work.c", &[]);
     let _loops = crowd_one_core(3);
-    scratch.run(&(program_episode("1m", &PLAIN_WORK) + &traffic), &[]).exits(0);
-    check_work(&scratch, &PLAIN_WORK);
+    scratch.run(&(plain_work() + &traffic), &[]).exits(0);
+    check_work(&scratch);
 }
 
 /// The kernel's speed depends on how it was built, so there is only a lower bound.
@@ -64,18 +72,20 @@ fn system_calls_take_time() {
 #[test]
 fn guests_that_the_host_stops_in_mid_burst_lose_no_time() {
     let scratch = Scratch::new();
-    scratch.compile("programs/work.c", &[]).write("episode.toml", program_episode("1m", &PLAIN_WORK));
+    scratch.compile("programs/work.c", &[]).write("episode.toml", plain_work());
     let mut run =
         Running(scratch.command(&["run", "episode.toml", "--out", "out"]).stdout(Stdio::null()).spawn().unwrap());
-    let status = eventually("the episode has ended", || {
+    let status = loop {
         sleep(Duration::from_millis(30));
         signal_each(&guests_under(&run), Signal::STOP);
         sleep(Duration::from_millis(200));
         signal_each(&guests_under(&run), Signal::CONT);
-        run.0.try_wait().unwrap()
-    });
+        if let Some(status) = run.0.try_wait().unwrap() {
+            break status;
+        }
+    };
     assert!(status.success());
-    check_work(&scratch, &PLAIN_WORK);
+    check_work(&scratch);
 }
 
 #[test]

@@ -12,7 +12,20 @@ static void compute(long steps) {
     TIMES(steps) asm volatile("imul %0, %0" : "+r"(value));
 }
 
+// What the steps of a burst take at the speed of their quickest thousandth, in which nothing got in their way.
+static long long undisturbed_ns(void) {
+    long long least_ns = SECOND;
+    TIMES(1000) {
+        long long began_ns = now_ns(CLOCK_MONOTONIC);
+        compute(100000);
+        long long took_ns = now_ns(CLOCK_MONOTONIC) - began_ns;
+        if (took_ns < least_ns) least_ns = took_ns;
+    }
+    return 1000 * least_ns;
+}
+
 static long long work(const char *kind) {
+    if (!strcmp(kind, "undisturbed")) return undisturbed_ns();
     static char buffer[16 << 20];
     long long began_ns = now_ns(CLOCK_MONOTONIC), slept_ms = 0;
     if (!strcmp(kind, "burst")) compute(100000000);
