@@ -137,3 +137,12 @@ fn a_shared_volume_is_filled_for_all_in_the_order_of_dependencies_before_any_sta
         );
     }
 }
+
+#[test]
+fn a_mount_through_a_link_hides_no_deeper_one() {
+    let scratch = Scratch::new();
+    let a = service("cat /run/secrets/key", json!({"tmpfs": "/var/run", "volumes": ["./key:/run/secrets/key"]}));
+    scratch.write("key", "kept").compose(alone(a)).shell("cd images/box; mkdir var run; ln -s /run var/run");
+    scratch.with_images(&["run", "c.yaml"]).exits(0);
+    assert_eq!(scratch.stdout("c", "a"), "kept");
+}

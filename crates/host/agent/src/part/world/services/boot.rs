@@ -42,6 +42,9 @@ impl World {
             let folder = volume.map(|name| format!("{VOLUMES_FOLDER}/{name}"));
             device::Mount { path, folder, shared, subpath, options, read_only, copies_image }
         };
+        let mut mounts = Vec::from_iter(service.mounts.iter().cloned().map(mount));
+        // Docker's order. By name, a mount at `/var/run` would follow its link and hide one at `/run/secrets/a`.
+        mounts.sort_by_key(|mount| std::path::Path::new(&mount.path).components().count());
         let hook = |Hook { command, user, working_dir, env }| {
             let env = env.iter().map(|(name, value)| format!("{name}={value}")).collect();
             (command, Overrides { user, working_dir, env })
@@ -60,7 +63,7 @@ impl World {
         device::Service {
             is_container: true,
             hostname: service.hostname.clone(),
-            mounts: service.mounts.iter().cloned().map(mount).collect(),
+            mounts,
             owners: service.owners.clone().into_iter().collect(),
             read_only: service.read_only,
             resolver: service.resolver.iter().map(|line| line.clone() + "\n").collect(),
