@@ -147,8 +147,10 @@ pub fn all_parts(contents: &dyn Contents) -> io::Result<Vec<Parts>> {
     }
     let top: ImageIndex = json(contents, "index.json")?;
     for entry in runnable(top.manifests()) {
-        let names = [ANNOTATION_REF_NAME, "io.containerd.image.name"].map(|key| entry.annotations().as_ref()?.get(key));
-        all.extend(image_of(contents, entry, 1)?.map(|parts| parts.named(names.into_iter().flatten().cloned())));
+        // Beside the first of these, the second is a bare tag, which could pass for another image's name.
+        let keys = ["io.containerd.image.name", ANNOTATION_REF_NAME];
+        let name = keys.into_iter().find_map(|key| entry.annotations().as_ref()?.get(key).cloned());
+        all.extend(image_of(contents, entry, 1)?.map(|parts| parts.named(name)));
     }
     Ok(all)
 }

@@ -136,3 +136,15 @@ fn a_files_name_stands_for_no_image_that_its_own_names_or_another_service_contra
         assert!(refused.contains(&format!("`{other}` of b")) && refused.contains(said), "{refused}");
     }
 }
+
+#[test]
+fn one_images_tag_is_not_taken_for_anothers_name() {
+    let scratch = Scratch::new();
+    let project = |image: &str| json!({"services": {"a": {"image": image, "command": ["true"]}}});
+    scratch.compose(project("nginx:alpine")).save_image("saved:1", "true", json!({}));
+    scratch.shell("skopeo --insecure-policy copy -q docker-archive:images/saved_1.tar oci:images/all:alpine");
+    let mut index: serde_json::Value = scratch.read("images/all/index.json").parse().unwrap();
+    index["manifests"][0]["annotations"]["io.containerd.image.name"] = json!("docker.io/library/nginx:alpine");
+    scratch.write("images/all/index.json", index.to_string()).with_images(&["run", "c.yaml"]).exits(0);
+    scratch.write("c.yaml", project("alpine").to_string()).with_images(&["run", "c.yaml"]).exits(2);
+}
