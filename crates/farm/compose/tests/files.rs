@@ -120,3 +120,19 @@ fn a_damaged_file_is_read_or_refused_without_a_panic() {
     });
     assert!((100..900).contains(&read.count()));
 }
+
+#[test]
+fn a_project_equals_what_version_3_made_of_it_but_for_what_that_could_not_say() {
+    let folder = tempfile::tempdir().unwrap();
+    let without_marks = |keys: &str| {
+        let path = folder.path().join("compose.yaml");
+        fs::write(&path, format!("services:\n  b: {{image: b}}\n  a: {{image: a, {keys}}}")).unwrap();
+        let mut episode = load(&path).unwrap();
+        episode.forget_marks();
+        episode
+    };
+    let old = without_marks("tmpfs: '/t:size=1m', depends_on: [b]");
+    let optional = "depends_on: {b: {condition: service_started, required: false}}";
+    assert_eq!(old, without_marks(&format!("tmpfs: '/t:exec,size=1m', environment: [NOT_SET_HERE], {optional}")));
+    assert!(old.members.iter().flat_map(|member| member.mounts()).map(|mount| &mount.options).eq(["size=1m"]));
+}

@@ -1,6 +1,6 @@
 //! Reading episodes of earlier format versions, wherever they are stored.
 
-use crate::{Action, Episode, FORMAT_VERSION, FaultLine, InForce, Member};
+use crate::{Action, Branch, Episode, FORMAT_VERSION, FaultLine, InForce, Member};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
 impl Serialize for Episode {
@@ -48,6 +48,19 @@ pub fn guess_tables(members: &mut [Member]) {
     }
 }
 
+fn numbered(branch: &Branch) -> Option<(&str, usize)> {
+    branch.name.rsplit_once('-').and_then(|(stem, number)| Some((stem, number.parse::<u16>().ok()?.into())))
+}
+
+/// The sweeps' branches come after those that were written, and each sweep numbers its own from 0.
+fn before_last_sweep(branches: &[Branch]) -> &[Branch] {
+    let before = branches.last().and_then(numbered).and_then(|(stem, last)| {
+        let (before, own) = branches.split_at(branches.len().checked_sub(last + 1)?);
+        own.iter().enumerate().all(|(number, branch)| numbered(branch) == Some((stem, number))).then_some(before)
+    });
+    before.unwrap_or(branches)
+}
+
 impl Episode {
     pub(crate) fn upgrade_from(&mut self, version: u32) {
         if version == 2 {
@@ -76,14 +89,21 @@ impl Episode {
         for fault in self.branches.iter_mut().flat_map(|branch| &mut branch.faults) {
             (fault.drawn, fault.overlap) = (false, None);
         }
+        for service in self.members.iter_mut().flat_map(|member| &mut member.service) {
+            (service.optional_dependencies, service.unset_env, service.owners) = Default::default();
+            for mount in &mut service.mounts {
+                let is_kept = |option: &&str| !["exec", "suid", "dev"].contains(&option.trim_start_matches("no"));
+                mount.options = Vec::from_iter(mount.options.split(',').filter(is_kept)).join(",");
+            }
+        }
     }
 
-    /// Version 3 knew a sweep's branch by its name, and made drawn faults optional if they might find nothing.
+    /// Version 3 did not mark drawn faults, and made them optional if they might find nothing.
     fn upgrade_from_version_3(&mut self) {
-        for branch in &mut self.branches {
-            let stem = branch.name.rsplit_once('-').filter(|(_, number)| number.parse::<u16>().is_ok());
-            // Version 1 did not keep its sweeps.
-            if stem.is_some_and(|(stem, _)| stem == "sweep" || !self.sweeps.is_empty()) {
+        let written = self.sweeps.iter().fold(&self.branches[..], |branches, _| before_last_sweep(branches)).len();
+        for (index, branch) in self.branches.iter_mut().enumerate() {
+            // Version 1 did not keep its sweeps, and `--branch` leaves only some of one's branches.
+            if index >= written || numbered(branch).is_some_and(|(stem, _)| stem == "sweep") {
                 let mut in_force = InForce::default();
                 for fault in &mut branch.faults {
                     fault.optional &= !in_force.apply(&fault.action, ()).is_empty()

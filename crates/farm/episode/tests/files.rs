@@ -330,3 +330,18 @@ fn a_loader_measures_a_folder_once_for_all_its_files() {
     let mut later = Loader::new(Programs::OnTheFarm, &[]);
     assert!((0..2).all(|_| later.load(&path).is_err_and(|error| error.to_string().contains("holds over"))));
 }
+
+#[test]
+fn a_written_branch_of_version_3_is_not_taken_for_a_drawn_one() {
+    let written = ["case-0", "case-1", "lose-7"].map(|name| {
+        format!("[[branch]]\nname = '{name}'\nfault = [{{ at = '5s', freeze = 'm0', optional = true }}]\n")
+    });
+    let sweeps = "[[sweep]]\nname = 'a'\ncount = 2\n[[sweep]]\nname = 'b-1'\ncount = 1\n";
+    let members = "[[member]]\nname = 'm'\ncount = 3\ncommand = ['true']\n";
+    let today = read(&format!("duration = '10m'\n{members}{}{sweeps}", written.concat())).unwrap();
+    let mut old = Episode { version: 3, ..today.clone() };
+    old.forget_marks();
+    let stored: Episode = serde_json::from_str(&serde_json::to_string(&old).unwrap()).unwrap();
+    assert_eq!(stored.branches[..3], today.branches[..3]);
+    assert!(stored.branches[3..].iter().all(|branch| branch.faults[0].drawn));
+}

@@ -13,8 +13,10 @@ use lockstep_api::{ErrorKind, FarmId, Position, Result};
 use serde::{Serialize, de::DeserializeOwned};
 use std::{collections::BTreeSet, ops::RangeInclusive};
 
-/// The version of the log and of every record in it. Formats 1 to 4 were kept in etcd or in a file.
-pub const FORMAT: u32 = 5;
+/// The version of the log and of every record in it. It goes up whenever the last release could not read a new record.
+const FORMAT: u32 = 6;
+/// Earlier formats were kept in etcd or in a file.
+pub const FIRST_FORMAT: u32 = 5;
 /// More than this is read or written on another thread, so that the lease is renewed meanwhile.
 const MOST_INLINE_BYTES: usize = 1 << 20;
 const MOST_INLINE_RECORDS: usize = 1000;

@@ -23,7 +23,7 @@ mod writer;
 
 pub use epoch::Epoch;
 pub use follower::{Follower, LOOK_GAP, is_latest, salvage, stop_any_leader};
-pub use format::{FORMAT, is_snapshot, read_intact, seal, unseal};
+pub use format::{FIRST_FORMAT, is_snapshot, read_intact, seal, unseal};
 pub use lease::{LEASE, Lease, RENEWAL};
 pub use records::{Records, Write, under};
 pub use state::{Candidate, REVOCATIONS, State};

@@ -28,7 +28,7 @@ use crate::{
 };
 use history::{History, Logged};
 use lockstep_api::{ErrorKind, FarmId, Result};
-use lockstep_state::{FORMAT, LEASE, Records, State, Write};
+use lockstep_state::{FIRST_FORMAT, LEASE, Records, State, Write};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use std::{
@@ -138,7 +138,7 @@ pub struct Import<'a> {
 async fn edit_head(store: &OldStore, old: Option<&[u8]>, imported: Option<FarmId>) -> Result<()> {
     let empty = || Ok(json!({"leader": "", "term": 0, "process": 0, "commits": 0}));
     let mut head: Value = old.map_or_else(empty, serde_json::from_slice)?;
-    (head["format"], head["imported"]) = (FORMAT.into(), json!(imported));
+    (head["format"], head["imported"]) = (FIRST_FORMAT.into(), json!(imported));
     let head = serde_json::to_vec(&head)?;
     // Another controller may have done the same, or a try whose answer was lost.
     match store.swap(old, &head).await? || store.head().await? == Some(head) {
@@ -186,7 +186,7 @@ impl<'a> Import<'a> {
             match head.imported {
                 Some(farm) if identity.has_given_up(farm) => {}
                 Some(farm) => return Err(refusal(format!("farm {farm} has moved to its object store"), farm, None)),
-                None if history.is_some() && (1..FORMAT).contains(&head.format) && since.elapsed() < LEASE => {
+                None if history.is_some() && (1..FIRST_FORMAT).contains(&head.format) && since.elapsed() < LEASE => {
                     return Ok(Outlook::Led(head.leader));
                 }
                 None => {
@@ -267,7 +267,7 @@ impl<'a> Import<'a> {
         let unfenced = async {
             let store = self.open().await.ok()??;
             let head = Head::read(tokio::time::timeout(PATIENCE, store.head()).await.ok()?.ok()?.as_deref()).ok()?;
-            (head.format < FORMAT).then_some(store)
+            (head.format < FIRST_FORMAT).then_some(store)
         };
         let records = if let Some(store) = unfenced.await { store.records().await? } else { Records::default() };
         if holds_work(&records) {
