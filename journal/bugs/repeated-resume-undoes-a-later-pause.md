@@ -12,4 +12,4 @@
 
 **Cost.** One more request for each `resume`.
 
-**What failed, or was rejected.** A pause can still fall between that look and the repeat, and a token without `read` cannot look. To close both, agents would have to remember the orders that they took. That was not tried.
+**What failed, or was rejected.** A pause can still fall between that look and the repeat, and a token without `read` cannot look. To close both, agents would have to remember the orders that they took. [That replaced this fix](waiting-resume-undoes-a-later-resume.md).

@@ -28,6 +28,7 @@ T = TypeVar("T")
 # The farm removes a process's clusters this long after it last heard from it.
 OWNER_LEASE_S = 30.0
 # The farm refuses an order that has this header from a ping, if its cluster has had another since.
+TRY = "lockstep-try"
 MOMENT = "Lockstep-Moment"
 ORDERS = ("/pause", "/resume", "/faults")
 # One that is overtaken this often races with other callers, and then takes whatever turn its leader gives it.
@@ -185,17 +186,9 @@ class Connection:
         return self._call(method, path, body, unless)
 
     def _resume(self, path: str, body: object, unless: threading.Event | None) -> Any:
-        cluster, tries = path.rpartition("/")[0], itertools.count()
-        before = self.call("GET", cluster)
-
-        def attempt() -> Any:
-            now = self.call("GET", cluster) if next(tries) else before
-            # One that has run since and is paused again has had a later order, which a repeat would undo.
-            if now["state"] == "paused" and now["clock_ns"] > before["clock_ns"]:
-                return now
-            return self._call("POST", path, body, unless)
-
-        return self._patiently(attempt, is_long=True)
+        """Its tries are numbered, so that the cluster obeys only one of them."""
+        order, tries = secrets.randbits(64), itertools.count()
+        return self._patiently(lambda: self._call("POST", path, body, unless, f"{order}.{next(tries)}"), is_long=True)
 
     def _patiently(self, attempt: Callable[[], T], *, is_long: bool = False) -> T:
         deadline = None
@@ -216,12 +209,12 @@ class Connection:
                     self._has_answered = False
                     raise
 
-    def _call(self, method: str, path: str, body: object, unless: threading.Event | None) -> Any:
+    def _call(self, method: str, path: str, body: object, unless: threading.Event | None, as_try: str = "") -> Any:
         def ask(moment: dict[str, str]) -> Any:
             # An order that is given after this look comes after the moment too.
             if unless and unless.is_set():
                 raise LockstepError("another thread paused the cluster on its way to a later time", "conflict")
-            return self._ask(method, path, json=body, headers=moment)[1]
+            return self._ask(method, path, json=body, headers=moment | ({TRY: as_try} if as_try else {}))[1]
 
         runs_for_hold = isinstance(body, dict) and body.get("run")
         is_order = runs_for_hold or (method == "POST" and path.endswith(ORDERS))

@@ -344,3 +344,54 @@ fn a_fork_or_a_removal_whose_reply_is_lost_is_sent_again_and_counts_once() {
         eventually("only what was asked for is left", || (count() == left).then_some(()));
     }
 }
+
+#[test]
+fn a_resume_that_is_sent_again_undoes_no_later_order() {
+    let nodes = Nodes::new(1);
+    let (_controller, _agent) = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 4));
+    let (id, proxy) = (nodes.start(&napper("slow", 999.0, 0)), Proxy::new(&nodes));
+    for (first, later, state) in [(&["--until", "0s"][..], "resume", "running"), (&[], "pause", "paused")] {
+        let mut running = spawn(nodes.command(&[&["resume", &id, "--server", &proxy.url], first].concat()));
+        assert_eq!(status_of(&nodes, &proxy.next().0), "200");
+        nodes.lockstep(&[later, &id]).ok();
+        let (request, mut caller) = proxy.next();
+        let controller = nodes.controller_address(0);
+        let repeat = std::thread::spawn(move || caller.write_all(deliver(&controller, &request).unwrap().as_bytes()));
+        let since_ns = nodes.status(&id)["clock_ns"].as_u64().unwrap();
+        eventually("it is answered, or the cluster has run on", || {
+            let has_run_on = nodes.status(&id)["clock_ns"].as_u64().unwrap() > since_ns + 1_000_000_000;
+            (repeat.is_finished() || has_run_on).then_some(())
+        });
+        assert_eq!(nodes.status(&id)["state"], state);
+        nodes.lockstep(&["pause", &id]).ok();
+        assert!(running.0.wait().unwrap().success());
+    }
+}
+
+#[test]
+fn a_start_or_a_fork_is_not_refused_for_the_room_that_its_own_lost_try_takes() {
+    let nodes = Nodes::new(1);
+    let (_controller, _agent) = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 4));
+    let id = nodes.start(&napper("slow", 999.0, 0));
+    nodes.lockstep(&["teams", "operator", "--max-cores", "3"]).ok();
+    let lost = [["fork", &id], ["start", "started.toml"]].map(|args| {
+        let proxy = Proxy::keeping(&nodes, |request| request.starts_with("POST /v1/clusters"));
+        let running = spawn(nodes.command(&[&args[..], &["--server", &proxy.url]].concat()));
+        assert_eq!(status_of(&nodes, &proxy.next().0), "200");
+        (running, proxy)
+    });
+    std::thread::scope(|scope| {
+        for (mut running, proxy) in lost {
+            let controller = nodes.controller_address(0);
+            scope.spawn(move || {
+                let (request, mut caller) = proxy.next();
+                caller.write_all(deliver(&controller, &request).unwrap().as_bytes()).unwrap();
+                assert!(running.0.wait().unwrap().success());
+            });
+        }
+    });
+    eventually("only what was asked for is left", || {
+        (nodes.lockstep(&["status", "--json"]).json_lines().len() == 3).then_some(())
+    });
+    assert!(nodes.lockstep(&["fork", &id]).exits(3).stderr.contains("cap"));
+}

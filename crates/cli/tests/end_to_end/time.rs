@@ -1,7 +1,7 @@
 //! Every member has a CPU of its own, and nothing of the host shows on its clock.
 
 use crate::support::{
-    FOUR_HOSTS, Running, Scratch, TWO_HOSTS, eventually,
+    FOUR_HOSTS, Running, Scratch, TWO_HOSTS,
     members::{MILLISECOND_NS, UDP_ECHO, faults, judge, member, on_one_host_and_on, rows, script, verdict_member},
     processes::{crowd_one_core, guests_under, signal_each},
     programs::program_episode,
@@ -27,7 +27,8 @@ fn work_ratios(scratch: &Scratch, kinds: &[&str]) -> Vec<f64> {
 fn check_work(scratch: &Scratch) {
     let linux = scratch.shell(&format!("./program undisturbed {}", PLAIN_WORK.repeat(TRIES).join(" ")));
     let guest = scratch.stdout("episode", "guest");
-    let least = |output: &str, kind, column: usize| rows(output, kind).iter().map(|row| row[column]).min().unwrap() as f64;
+    let least =
+        |output: &str, kind, column: usize| rows(output, kind).iter().map(|row| row[column]).min().unwrap() as f64;
     for kind in PLAIN_WORK {
         let bounds = 0.8 * least(&linux, "undisturbed", 0)..1.7 * least(&linux, kind, 1);
         assert!(bounds.contains(&least(&guest, kind, 0)), "{kind} is not in {bounds:?}:\n{guest}\nOn Linux:\n{linux}");

@@ -217,6 +217,8 @@ pub enum Command {
     Pause,
     /// Answers [`Answer::At`] once running. With `until_ns` it pauses there, or at once if that is past.
     Resume { until_ns: Option<u64> },
+    /// The same for a caller that may repeat its `order`. A repeat changes nothing, since it could undo a later order.
+    ResumeOnce { order: u64, until_ns: Option<u64> },
     /// Answers [`Answer::At`] once every part has stopped for the fault, so that no guest runs without it.
     Fault(FaultLine),
     /// Answers [`Answer::Lease`] once no warp can begin. None does until the lease is released or runs out.

@@ -175,18 +175,8 @@ impl Client {
             Err(error) if error.kind == ErrorKind::Forbidden => None,
             status => Some(status?),
         };
-        let order = || {
-            tries.count(async {
-                // One that has run since and is paused again has had a later order, which a repeat would undo.
-                if let Some(before) = before.as_ref().filter(|_| tries.are_several()) {
-                    let now = self.status(id).await?;
-                    if now.state == crate::ClusterState::Paused && now.clock_ns > before.clock_ns {
-                        return Ok(now);
-                    }
-                }
-                json(self.order_again(&request, &named_none).await?).await
-            })
-        };
+        // The cluster obeys only one of the tries.
+        let order = || tries.count(async { json(self.order_again(&request, &named_none).await?).await });
         let had_ended = before.as_ref().is_some_and(|before| before.report.is_some());
         match self.outlasting(|| self.patiently(order)).await {
             // An earlier try may have run it to its end.

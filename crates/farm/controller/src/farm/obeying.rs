@@ -22,6 +22,11 @@ impl Leader {
         Ok(SENT.scope(sent, work).await)
     }
 
+    /// What all tries of the present request have in common, if its caller numbers them.
+    pub(super) fn present_order() -> Option<u64> {
+        Some(SENT.try_get().ok()?.as_try?.id)
+    }
+
     /// Makes a change, unless its request has been overtaken by now. No other order comes in between.
     /// The farm must not be locked.
     pub(super) fn obey<T>(&self, subject: Subject, change: impl FnOnce() -> T) -> Result<T> {

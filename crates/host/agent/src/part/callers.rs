@@ -15,7 +15,7 @@ use lockstep_episode::limits::MAX_COMMAND_BYTES;
 use lockstep_record::{Cause, FaultSource};
 use serde::{Deserialize, Serialize};
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     mem,
 };
 
@@ -46,6 +46,8 @@ pub struct Callers {
     last_id: u64,
     /// The status at the cluster's pause, for as long as it runs for nothing but visitors.
     at_pause: Option<PartStatus>,
+    /// The latest orders to resume, newest first.
+    obeyed: VecDeque<u64>,
 }
 
 /// What becomes of a hold once its caller has been told the reading.
@@ -77,6 +79,7 @@ pub struct Holds {
     visitors: BTreeSet<u64>,
     last_id: u64,
     at_pause: Option<PartStatus>,
+    obeyed: VecDeque<u64>,
 }
 
 impl Holds {
@@ -236,11 +239,17 @@ impl Callers {
 
     pub fn holds(&self) -> Holds {
         let (leases, visitors, at_pause) = (self.leases.clone(), self.visitors.clone(), self.at_pause.clone());
-        Holds { leases, visitors, last_id: self.last_id, at_pause }
+        Holds { leases, visitors, last_id: self.last_id, at_pause, obeyed: self.obeyed.clone() }
     }
 
     pub fn take_over(&mut self, holds: Holds) {
-        Holds { leases: self.leases, visitors: self.visitors, last_id: self.last_id, at_pause: self.at_pause } = holds;
+        Holds {
+            leases: self.leases,
+            visitors: self.visitors,
+            last_id: self.last_id,
+            at_pause: self.at_pause,
+            obeyed: self.obeyed,
+        } = holds;
     }
 
     /// The leader has answered renewals while the part was fenced.
@@ -298,6 +307,15 @@ impl Callers {
             Command::Pause => return stop_for(books, StopReason::Pause, Waiter::Caller(answer)),
             Command::Resume { until_ns } => {
                 return stop_for(books, StopReason::Resume { until_ns }, Waiter::Caller(answer));
+            }
+            // Its first try may still be on its way to a stop.
+            Command::ResumeOnce { order, .. } if self.obeyed.contains(&order) => {
+                return stop_for(books, StopReason::Tick, Waiter::Caller(answer));
+            }
+            Command::ResumeOnce { order, until_ns } => {
+                self.obeyed.push_front(order);
+                self.obeyed.truncate(MAX_CALLERS);
+                return self.obey(books, turns, Command::Resume { until_ns }, answer);
             }
             Command::Commit { resume } => {
                 return stop_for(books, StopReason::Commit { resume }, Waiter::Caller(answer));

@@ -75,6 +75,28 @@ impl Leader {
         }
     }
 
+    /// What takes a team's room may be a lost try of this very request. So a refusal for room counts only once each cluster
+    /// that was unclaimed has been claimed or removed.
+    pub(super) async fn despite_unclaimed<T, F: Future<Output = Result<T>>>(
+        &self,
+        team: Option<&Team>,
+        make: impl Fn() -> F,
+    ) -> Result<T> {
+        let unclaimed = {
+            let farm = self.farm();
+            let awaited = farm.unclaimed.iter().filter(|(_, waited)| waited.is_some()).map(|(id, _)| *id);
+            Vec::from_iter(awaited.filter(|id| farm.team_of(*id).as_ref() == team))
+        };
+        match make().await {
+            Err(error) if error.kind == ErrorKind::NoRoom && !unclaimed.is_empty() => {}
+            made => return made,
+        }
+        while unclaimed.iter().any(|id| self.farm().unclaimed.contains_key(id)) {
+            tokio::time::sleep(TICK).await;
+        }
+        make().await
+    }
+
     pub fn claim(&self, clusters: &[ClusterId], who: &Principal) -> Result<()> {
         let mut farm = self.farm();
         let own =

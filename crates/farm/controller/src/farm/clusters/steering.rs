@@ -105,6 +105,10 @@ impl<'a> Steering<'a> {
 
     /// A caller's cluster is mostly paused or held, and its caller is waiting, so only memory can keep it out.
     pub async fn start(self, request: StartRequest, team: Team, will_claim: bool) -> Result<api::Cluster> {
+        self.leader.despite_unclaimed(Some(&team), || self.try_start(request.clone(), team.clone(), will_claim)).await
+    }
+
+    async fn try_start(self, request: StartRequest, team: Team, will_claim: bool) -> Result<api::Cluster> {
         let StartRequest { mut episode, snapshots, until_ns, owner, fresh } = request;
         check_owner(owner.as_ref())?;
         self.leader.await_links().await;
@@ -228,6 +232,11 @@ impl<'a> Steering<'a> {
 
     /// The copies are removed if the caller has gone by the time that they exist.
     pub async fn fork(self, source: ClusterId, request: ForkRequest, will_claim: bool) -> Result<Vec<api::Cluster>> {
+        let team = self.leader.farm().team_of(source);
+        self.leader.despite_unclaimed(team.as_ref(), || self.try_fork(source, request.clone(), will_claim)).await
+    }
+
+    async fn try_fork(self, source: ClusterId, request: ForkRequest, will_claim: bool) -> Result<Vec<api::Cluster>> {
         if !(1..=MAX_COPIES).contains(&request.count) {
             return Err(ErrorKind::BadInput.because(format!("a fork makes 1 to {MAX_COPIES} copies")));
         }
@@ -300,7 +309,7 @@ impl<'a> Steering<'a> {
             self.leader.farm().clusters.get(&id).map(|cluster| (cluster.batch().is_some(), cluster.gone.clone()));
         let batch = match live {
             Some((true, gone)) => {
-                self.leader.farm().stop_for_caller(id);
+                self.leader.farm().stop_for_caller(id)?;
                 self.leader.replan.notify_one();
                 gone.cancelled().await;
                 return Ok(());
@@ -346,7 +355,9 @@ impl<'a> Steering<'a> {
 
     pub async fn resume(self, id: ClusterId, until_ns: Option<u64>) -> Result<api::Cluster> {
         self.check_steerable(id).await?;
-        self.leader.obey(Subject::Cluster(id), || self.leader.call(id, 0, Command::Resume { until_ns }))?.await?;
+        let once = Leader::present_order().map(|order| Command::ResumeOnce { order, until_ns });
+        let command = once.unwrap_or(Command::Resume { until_ns });
+        self.leader.obey(Subject::Cluster(id), || self.leader.call(id, 0, command))?.await?;
         self.settle(id, until_ns).await
     }
 

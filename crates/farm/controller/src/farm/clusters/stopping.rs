@@ -1,11 +1,8 @@
 //! Telling a cluster's hosts to end it.
 
-use crate::farm::{
-    leader::Leader,
-    state::{Cluster, Farm},
-};
+use crate::farm::{leader::Leader, state::Farm};
 use lockstep_api::{
-    ClusterId,
+    ClusterId, Result,
     link::{Command, ToAgent},
 };
 use std::sync::Arc;
@@ -33,14 +30,20 @@ impl Farm {
 
     /// Stops a batch's cluster. A trunk that has reached its fork, or only repeats another, stands for no branch's run.
     /// So it gives no verdict, and is made again for those that are queued.
-    pub(super) fn stop_for_caller(&mut self, id: ClusterId) {
-        let is_paused = self.clusters.get(&id).is_some_and(Cluster::is_paused);
+    pub(super) fn stop_for_caller(&mut self, id: ClusterId) -> Result<()> {
+        let cluster = self.cluster(id)?;
+        // A new leader learns a trunk's state as its hosts join.
+        if cluster.inherited && cluster.is_trunk() && cluster.is_preparing() {
+            cluster.parts.iter().try_for_each(|part| self.link(&part.host).map(drop))?;
+        }
+        let is_paused = cluster.is_paused();
         match self.replica_mut(id) {
             Some(trunk) if trunk.horizon_ns.is_some() || is_paused => {
                 trunk.must_relocate = true;
             }
             _ => self.cut_off(id, "it was removed"),
         }
+        Ok(())
     }
 
     /// This is done again with each report of a part's state, since the cluster may not have started, or a link be lost.

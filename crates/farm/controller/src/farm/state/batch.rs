@@ -254,7 +254,9 @@ impl Batch {
         let damage = self.damage.as_ref().filter(|_| self.is_stranded()).or(lack.as_ref());
         let damage = damage.map(|error| format!("it cannot go on: {error}"));
         let date = |date_s: u64| format_date(date_s * 1_000_000_000);
-        let flaws = (self.record.state == BatchState::Finished).then(|| self.record.sweeps.flaws());
+        // A cancel may come when nothing is left to stop.
+        let has_all_verdicts = self.record.outcomes.values().sum::<u64>() >= self.record.slots;
+        let flaws = (self.record.state == BatchState::Finished || has_all_verdicts).then(|| self.record.sweeps.flaws());
         let batch = api::Batch {
             conclusion: self.record.conclusion.clone(),
             id: id.to_owned(),

@@ -69,3 +69,37 @@ async fn retention_forgets_a_host_that_has_left_and_keeps_one_that_was_drained()
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_trunk_is_not_removed_before_its_host_has_told_a_new_leader_of_its_state() {
+    let stores = Stores::new();
+    let begin = async |leader: &Arc<Leader>| {
+        submit(leader, BATCH, &[&forking(&[1; 4])], Some(1)).await;
+        pause_trunk(&mut FakeAgent::join(leader, "a")).await
+    };
+    let trunk = placing(&stores, begin).await;
+    placing(&stores, async |leader| {
+        let removed = futures_util::FutureExt::now_or_never(Steering::of(leader).remove(trunk));
+        assert_eq!(removed.unwrap().unwrap_err().kind, ErrorKind::Unavailable);
+        assert_eq!(leader.farm().cluster(trunk).unwrap().cut_off, None);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_cancel_that_finds_nothing_left_to_stop_makes_no_pass_of_an_untried_sweep() {
+    let batch = placing(&Stores::new(), async |leader| {
+        let mut agent = FakeAgent::join(leader, "a");
+        let sweep = "[[member]]\nname = 'db'\ncommand = ['true']\n[[sweep]]\ncount = 1\nactions = ['freeze']";
+        submit(leader, BATCH, &[&format!("fork_at = '1s'\n{PLAIN}{sweep}")], None).await;
+        pause_trunk(&mut agent).await;
+        let branch = serve_fork(&mut agent, SECOND_NS, SECOND_NS).await[0];
+        let _ = futures_util::poll!(std::pin::pin!(Batches::of(leader).cancel(BATCH)));
+        agent.end(branch, Record { outcome: Some(Outcome::Untried), ..passed(2 * SECOND_NS) });
+        reports(leader).await;
+        Batches::of(leader).describe(BATCH).unwrap()
+    })
+    .await;
+    assert_eq!((batch.state, batch.untried), (BatchState::Cancelled, 1));
+    assert_eq!(batch.conclusion.unwrap().result, lockstep_api::BatchResult::Incomplete);
+}
