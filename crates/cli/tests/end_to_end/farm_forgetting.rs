@@ -86,20 +86,26 @@ fn the_store_goes_back_while_no_controller_runs() {
 #[test]
 fn an_idle_leader_neither_denies_a_result_nor_confirms_a_file_before_it_has_noticed() {
     let nodes = Nodes::new(1);
-    let _running = (nodes.controller(0, &["--data", "."]), nodes.agent("a", 1));
+    let (controller, _agent) = (nodes.controller(0, &["--data", "."]), nodes.agent("a", 1));
+    // A leader that saw half of the files would go on with those.
+    let at_once = |moves| {
+        controller.signal(Signal::STOP);
+        nodes.shell(moves);
+        controller.signal(Signal::CONT);
+    };
     submit(&nodes, "b");
     let result = format!("/v1/clusters/{}", nodes.collect("b", 0)[0]["cluster"].as_str().unwrap());
     let file = format!("/v1/files/{}", blake3::hash(b""));
     nodes.shell("mkdir -p away/state away/v1");
     for (method, path) in [("GET", &*result), ("GET", "/v1/batches/b/verdicts"), ("PUT", &file)] {
         nodes.await_host("a", "state", "up");
-        nodes.shell("mv objects/state/* away/state; mv objects/v1/results away/v1");
+        at_once("mv objects/state/* away/state; mv objects/v1/results away/v1");
         let answer = nodes.ask(0, method, path).unwrap_or_default();
         assert!(
             answer.contains("503 Service") || path.ends_with("verdicts") && !answer.contains("missing"),
             "{answer}"
         );
-        nodes.shell("mv away/v1/results objects/v1; mv away/state/* objects/state");
+        at_once("mv away/v1/results objects/v1; mv away/state/* objects/state");
     }
 }
 
