@@ -6,7 +6,7 @@
 
 **Fix.** A pin is looked up first, among the digests of manifests and indexes and the images' ids. If it is not there and the tag's image has any digest, the run is refused. The results name what ran.
 
-**What is left.** The old `docker save` format and root folders keep no digest, so there the tag still decides, and only the results show the id. Refusing those was rejected, since no such archive could then serve a file with pins.
+**With no digest.** The old `docker save` format and root folders keep none, and at first the tag still decided there, so that they could serve a file with pins. That could run another image too. They are now refused, unless the user has put the digest in the file's name.
 
 **Test.** `a_pinned_digest_wins_over_the_tag_and_the_results_name_what_ran`.
 

@@ -109,6 +109,10 @@ pub(super) fn find(images: &[Image], typed: &str, wanted: &Reference, cache: &Ca
     {
         return Ok(Some(Found { digest: Some(pin.to_owned()), ..image.take(cache)? }));
     }
+    let named = Vec::from_iter(images.iter().filter(|it| wanted.digest().is_some_and(|pin| it.is_said_to_be(pin))));
+    if let [image] = named[..] {
+        return image.take(cache).map(Some);
+    }
     let mut found =
         Vec::from_iter(images.iter().filter(|image| image.names().iter().any(|name| is_name_of(name, wanted))));
     if found.is_empty() {
@@ -124,12 +128,17 @@ pub(super) fn find(images: &[Image], typed: &str, wanted: &Reference, cache: &Ca
     // An archive may list one image twice, and only once with its digest.
     let mut alike =
         images.iter().filter(|image| found.iter().any(|it| it.path == image.path && it.key() == image.key()));
-    if let Some((image, own)) = wanted.digest().and(alike.find_map(|image| Some((image, image.digests().last()?)))) {
-        let help = format!(
-            "pin that, or run `skopeo copy --all --preserve-digests docker://{} oci:DIR/NAME`",
-            untagged(wanted)
-        );
-        return Err(invalid(format!("the one in {} has the digest {own}\n help: {help}", image.path.display())));
+    if let (Some(pin), Some(first)) = (wanted.digest(), found.first()) {
+        let (image, what, help) = match alike.find_map(|image| Some((image, image.digests().last()?))) {
+            Some((image, own)) => (image, format!("has the digest {own}"), "pin that".into()),
+            None => (
+                *first,
+                "has kept no digest".into(),
+                format!("if it is that image, put {} in its file's name", hex_of(pin)),
+            ),
+        };
+        let copy = format!("skopeo copy --all --preserve-digests docker://{} oci:DIR/NAME", untagged(wanted));
+        return Err(invalid(format!("the one in {} {what}\n help: {help}, or run `{copy}`", image.path.display())));
     }
     found.dedup_by_key(|image| image.key());
     match found[..] {
@@ -140,6 +149,10 @@ pub(super) fn find(images: &[Image], typed: &str, wanted: &Reference, cache: &Ca
         ))),
         _ => found.pop().map(|image| image.take(cache)).transpose(),
     }
+}
+
+fn hex_of(digest: &str) -> &str {
+    digest.split_once(':').map_or(digest, |(_, hex)| hex)
 }
 
 fn untagged(name: &Reference) -> Reference {
@@ -161,6 +174,11 @@ impl Image {
     /// Those of its manifest and of the indexes above that, if its archive has kept any.
     fn digests(&self) -> impl Iterator<Item = &str> {
         self.names().iter().filter_map(|name| name.rsplit('@').next()).filter(|name| name.starts_with("sha256:"))
+    }
+
+    /// Only the user can know the digest of one that has kept none.
+    fn is_said_to_be(&self, digest: &str) -> bool {
+        self.digests().next().is_none() && self.stem.contains(hex_of(digest))
     }
 
     fn has_id(&self, id: &str) -> bool {
