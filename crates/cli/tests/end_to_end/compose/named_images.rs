@@ -115,6 +115,8 @@ fn a_pinned_digest_wins_over_the_tag_and_the_results_name_what_ran() {
     }
     // This format keeps no digest.
     scratch.shell("rm -r images/*; skopeo copy oci:layout:1 docker-archive:images/any.tar:app:1");
+    assert!(run(&second).exits(2).stderr.contains("has kept no digest"));
+    scratch.shell(&format!("mv images/any.tar images/app@{second}.tar"));
     run(&second).exits(0);
     assert!(!scratch.read("out/c/episode.json").contains(&second));
 }
