@@ -91,11 +91,34 @@ impl ComposeProject {
     }
 }
 
+/// The files of a guest's `/proc/sys` that can be written. A `*` is any link. An end-to-end test keeps this true.
+const SYSCTLS: &str = include_str!("sysctls.txt");
+
+fn check_sysctls(member: &Member) -> Result<(), Invalid> {
+    for name in member.service.iter().flat_map(|service| service.sysctls.keys()) {
+        let mut parts = Vec::from_iter(name.split(['.', '/']));
+        if let ["net", _, "conf", link, _] = &mut parts[..] {
+            *link = "*";
+        }
+        if !SYSCTLS.lines().any(|known| known.split('.').eq(parts.iter().copied())) {
+            let help = suggest::nearest(name, SYSCTLS.lines())
+                .map_or("leave it out".into(), |it| format!("did you mean `{it}`?"));
+            return Err(Invalid::new(
+                "compose",
+                format!("`{}` sets the sysctl `{name}`, which guests do not have", member.table),
+                help,
+            ));
+        }
+    }
+    Ok(())
+}
+
 /// Lays the file's `[service.NAME]` tables over the services.
 pub fn adjust(file: &EpisodeFile, services: &mut [Member]) -> Result<(), Problem> {
     if file.compose.is_none() && !file.profiles.is_empty() {
         return Err(Problem::at_top(Invalid::new("profiles", "there is no Compose file", "name one with `compose`")));
     }
+    services.iter().try_for_each(check_sysctls).map_err(Problem::at_top)?;
     for (name, table) in &file.service {
         if services.iter().all(|member| member.table != *name) {
             let help = suggest::choose_from(name, services.iter().map(|member| member.table.as_str()));
