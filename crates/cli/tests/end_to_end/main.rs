@@ -87,6 +87,7 @@ mod own_results;
 mod paying_afterwards;
 mod power_loss;
 mod preemption;
+mod private_views;
 mod programs;
 mod remote_commands;
 mod replay;
