@@ -15,4 +15,4 @@ These were argued, and not built.
 
 - **Test:** `time_jitter.c`, which Linux judges. The Go program passes and replays, charged and free. Other such libraries were not run.
 - **Cost:** Five instructions in each reading, and 3.5 ns of cluster time on average.
-- **Left:** A library that reads the clock by a system call still sees equal steps.
+- **By a system call:** `clock_gettime` still had equal steps there. It now costs a reading as well as a call, 20 to 27 ns more, and the same test has it.

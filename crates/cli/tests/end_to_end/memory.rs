@@ -110,6 +110,22 @@ assert [os.wait()[1] for _ in range(4)] == [0] * 4";
 }
 
 #[test]
+fn so_does_rewriting_the_file_under_one_that_was_opened_read_only() {
+    let rewriter = "import mmap, os, time
+table = mmap.mmap(os.open('/table', os.O_RDONLY), 96 << 20, mmap.MAP_PRIVATE)
+table[4096::8192] = b'e' * 12288
+for _ in range(4):
+    if not os.fork(): time.sleep(50); os._exit(table[::4096 * 101] != b'se' * 122)
+file = os.open('/table', os.O_WRONLY)
+for _ in range(96): os.write(file, b's' * (1 << 20))
+assert [os.wait()[1] for _ in range(4)] == [0] * 4";
+    let scratch = Scratch::new();
+    scratch.shell("yes | head -c 96M > table");
+    let member = verdict_member("m", &["python3", "-c", rewriter]);
+    scratch.run(&format!("{member}memory = '96MiB'\nfiles = {{ '/table' = 'table' }}\n"), &[]).exits(0);
+}
+
+#[test]
 fn so_does_saving_one_whose_pages_lie_in_more_runs_than_the_host_has_mappings_for() {
     // With `rewrites` the pages between them change too. Otherwise the file is opened for writing only after the fork.
     let saver = "import mmap, os, sys, time

@@ -110,6 +110,26 @@ fn a_member_fences_itself_and_does_nothing_more() {
 }
 
 #[test]
+fn a_member_goes_down_cleanly_when_a_command_asks_its_init() {
+    for (request, later) in [
+        ("busybox reboot", "bye\nboot\n"),
+        ("ln -s $(which busybox) /halt; /halt", "bye\n"),
+        ("busybox poweroff", "bye\n"),
+        (r"printf 'i\31\11\3\1\0\0\0%s\0\0\0' 6 > /dev/initctl", "bye\nboot\n"),
+        ("kill 1; busybox kill -USR1 1; sleep 1; echo on", "on\n"),
+        ("echo c > /proc/sysrq-trigger", ""),
+        ("echo 1 > /proc/sys/kernel/panic; echo c > /proc/sysrq-trigger", "boot\n"),
+    ] {
+        let script = format!(
+            "trap 'echo bye; exit' TERM; echo boot; mkdir /booted && sync && {{ {request}; }} & sleep 1h & wait"
+        );
+        let scratch = Scratch::new();
+        scratch.run(&format!("{FREE}{}{}", judge(20), member("db", &["sh", "-c", &script])), &[]).exits(0);
+        assert_eq!(scratch.stdout("episode", "db"), format!("boot\n{later}"), "{request}");
+    }
+}
+
+#[test]
 fn a_fork_or_a_fault_may_come_before_the_news_of_a_reset() {
     let db = member("db", &["sh", "-c", "echo boot; mkdir /booted && sync && sleep 5 && busybox reboot -nf; sleep 1h"]);
     let start = format!("{FREE}latency = '10ms'\n{}{db}", judge(9));

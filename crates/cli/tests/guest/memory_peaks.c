@@ -111,7 +111,35 @@ static void stores_to_a_file_count_until_it_loses_them(void) {
     }
 }
 
+static void load_and_lose(int file, int way) {
+    for (int at = 0; at < HELD; at += 4096) EQ(pwrite(file, "x", 1, at), 1);
+    char *held = OK(mmap(NULL, HELD, PROT_READ, way % 2 ? MAP_SHARED : MAP_PRIVATE, file, 0));
+    NEAR(status_kib("VmHWM:"), 0);
+    for (int at = 0; at < HELD; at += 4096) EQ(((volatile char *)held)[at], 'x');
+    if (way == 0) OK(madvise(held, HELD, MADV_DONTNEED)), fill(reserve(HELD), HELD / 2);
+    if (way == 1) OK(munmap(held, HELD));
+    if (way == 2) OK(mprotect(held, HELD, PROT_READ | PROT_WRITE)), fill(held, HELD / 2);
+    if (way == 3) OK(ftruncate(file, 0));
+    if (way == 4) reserve(MIB), NEAR(status_kib("VmRSS:"), HELD), NEAR(status_kib("RssAnon:"), 0);
+}
+
+static void loads_from_a_file_count_too(void) {
+    int file = OK(open(".", O_RDWR | O_TMPFILE, 0600));
+    for (int way = 0; way < 5; way++) NEAR(peak_of(CHILD(load_and_lose(file, way))), HELD);
+}
+
+static void the_most_that_was_mapped_is_kept(void) {
+    long size_kib = status_kib("VmSize:"), data_kib = status_kib("VmData:");
+    char *held = reserve(HELD);
+    NEAR(status_kib("VmData:") - data_kib, HELD);
+    OK(munmap(held, HELD));
+    NEAR(status_kib("VmPeak:") - size_kib, HELD);
+    NEAR(status_kib("VmData:") - data_kib, 0);
+}
+
 int main(void) {
+    RUN_APART(loads_from_a_file_count_too);
+    RUN_APART(the_most_that_was_mapped_is_kept);
     RUN_APART(what_was_given_back_counts_once);
     RUN_APART(a_parent_learns_the_peak_of_its_largest_descendant);
     RUN_APART(a_peak_can_be_forgotten_and_is_not_inherited);

@@ -19,6 +19,27 @@ static void memory_is_read_and_written_at_its_addresses(void) {
     EQ(read(fd, text, 1), 0);
 }
 
+__attribute__((naked, noipa)) static int answer(void) { __asm__("mov $1, %eax; ret"); }
+
+static void protections_give_way_and_then_hold_again(void) {
+    char path[32], byte, *closed = OK(mmap(NULL, 4096, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+    char *shared = OK(mmap(NULL, 4096, PROT_NONE, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
+    pid_t child = CHILD(while (answer() == 1) sleep_ms(1));
+    for (int own = 1; own >= 0; own--) {
+        sprintf(path, "/proc/%d/mem", own ? getpid() : child);
+        int fd = OK(open(path, O_RDWR));
+        EQ(pwrite(fd, "x", 1, (off_t)closed), 1);
+        CHECK(pread(fd, &byte, 1, (off_t)closed) == 1 && byte == 'x');
+        CHECK(pread(fd, &byte, 1, (off_t)shared) == 1 && byte == 0);
+        FAILS(pwrite(fd, "x", 1, (off_t)shared), EIO);
+        EQ(pwrite(fd, "\2", 1, (off_t)memchr(answer, 0xb8, 8) + 1), 1);
+    }
+    EQ(answer(), 2);
+    EQ(wait_status(child), 0);
+    FAILS(access(closed, F_OK), EFAULT);
+    FAILS(syscall(SYS_getcwd, answer, 4096), EFAULT);
+}
+
 static void the_page_map_has_what_was_touched(void) {
     uint64_t entries[4];
     int fd = OK(open("/proc/self/pagemap", O_RDONLY));
@@ -45,4 +66,5 @@ int main(void) {
     RUN(memory_is_read_and_written_at_its_addresses);
     RUN(the_page_map_has_what_was_touched);
     RUN(each_mapping_has_its_figures);
+    RUN(protections_give_way_and_then_hold_again);
 }

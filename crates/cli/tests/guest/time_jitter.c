@@ -6,6 +6,11 @@ enum { STEPS = 4096 };
 
 static long long by_clock(void) { return now_ns(CLOCK_MONOTONIC); }
 
+static long long by_call(void) {
+    struct timespec now;
+    return OK(syscall(SYS_clock_gettime, CLOCK_MONOTONIC, &now)), now.tv_sec * SECOND + now.tv_nsec;
+}
+
 static long long by_counter(void) { return __rdtsc(); }
 
 // The bounds are those of SP 800-90B's health tests, for half a bit in each step.
@@ -21,4 +26,4 @@ static void check_steps(long long (*read)(void)) {
     }
 }
 
-int main(void) { check_steps(by_clock), check_steps(by_counter); }
+int main(void) { check_steps(by_clock), check_steps(by_counter), check_steps(by_call); }

@@ -112,6 +112,7 @@ static void tasks_are_limited(void) {
     READS("few/pids.events", "max 2\n");
     wait_status(zombie);
     wait_status(CHILD());
+    READS("few/pids.peak", "3\n");
 }
 
 static void freezing(void) {

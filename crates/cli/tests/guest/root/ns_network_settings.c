@@ -156,7 +156,15 @@ static void another_host_gets_only_a_burst_of_errors(void) {
     CHECK(is_refused("10.9.0.1"));
 }
 
+static void fast_open_can_be_switched_off(void) {
+    isolate(), listener();
+    struct sockaddr_in to = port_7("127.0.0.1");
+    PUT(NET "ipv4/tcp_fastopen", "2");
+    FAILS(sendto(stream(0), "x", 1, MSG_FASTOPEN, (void *)&to, sizeof to), EOPNOTSUPP);
+}
+
 int main(void) {
+    RUN_APART(fast_open_can_be_switched_off);
     RUN_APART(defaults_and_bad_values);
     RUN_APART(new_sockets_take_their_namespaces_settings);
     RUN_APART(the_limit_on_buffers_can_be_raised);

@@ -64,6 +64,13 @@ static void the_loop_corrects_phase_and_frequency(void) {
     printf("%x %ld %ld %ld\n", now.status, now.offset, now.freq, now.maxerror);
 }
 
+static void a_small_correction_outlasts_many_calls(void) {
+    ADJUST(.modes = ADJ_STATUS | ADJ_FREQUENCY);
+    long long before = lead();
+    for (int nth = 0; nth < 20000; nth++) ADJUST(.modes = ADJ_FREQUENCY, .freq = 1 << 15), usleep(1000);
+    CHECK(lead() - before > 5000);
+}
+
 static void settings_are_bounded_and_need_root(void) {
     struct timex now = ADJUST(.modes = ADJ_STATUS | ADJ_FREQUENCY | ADJ_TIMECONST | ADJ_MAXERROR, .freq = 1L << 30, .constant = 3, .maxerror = 15999000);
     printf("%x %ld %ld\n", now.status, now.freq, now.constant);
@@ -80,5 +87,6 @@ int main(void) {
     RUN(timers_and_files_follow_a_drift_which_is_no_step);
     RUN(adjtime_gains_half_a_millisecond_each_second);
     RUN(the_loop_corrects_phase_and_frequency);
+    RUN(a_small_correction_outlasts_many_calls);
     RUN_APART(settings_are_bounded_and_need_root);
 }

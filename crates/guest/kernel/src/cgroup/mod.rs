@@ -79,6 +79,7 @@ pub struct Cpuset {
 #[derive(Default)]
 pub struct TaskLimit {
     pub max: Cell<Option<u64>>,
+    pub peak: Cell<u64>,
     pub refusals: Cell<u64>,
     pub changes: Rc<Changes>,
 }
@@ -226,6 +227,7 @@ impl Cgroup {
         }
         if controllers.contains(Controllers::PIDS) {
             self.pids.max.take();
+            self.pids.peak.take();
         }
         self.review_bounds();
     }
@@ -272,6 +274,14 @@ impl Cgroup {
             1 + process.survey_threads(|all| all.iter().filter(|it| it.tid() != process.pid).count()) as u64
         };
         self.subtree().iter().flat_map(|group| group.members()).map(count).sum()
+    }
+
+    /// Call it when it has gained a thread.
+    pub fn raise_task_peaks(self: &Rc<Self>) {
+        let groups = core::iter::successors(Some(self), |group| group.parent.as_ref());
+        for group in groups.filter(|it| !it.is_root() && it.controllers().contains(Controllers::PIDS)) {
+            group.pids.peak.update(|peak| peak.max(sched::off_the_clock(|| group.task_count())));
+        }
     }
 
     /// Refuses a new thread that `pids.max` has no room for.

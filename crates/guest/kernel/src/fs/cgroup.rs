@@ -165,7 +165,8 @@ static CONTROLS: &[Control] = &[
         let (anonymous, files) = (group.anonymous_bytes(), group.memory.file_bytes.get());
         let lists =
             [("inactive_anon", 0), ("active_anon", anonymous + files), ("inactive_file", 0), ("active_file", 0)];
-        table([("anon", anonymous), ("file", files), ("shmem", files)].into_iter().chain(lists))
+        let zeroes = NEVER_COUNTED.split(' ').map(|name| (name, 0));
+        table([("anon", anonymous), ("file", files), ("shmem", files)].into_iter().chain(lists).chain(zeroes))
     })
     .also_in_root(),
     Control::new("memory.swap.current", MEMORY, |_| line(0)),
@@ -178,7 +179,16 @@ static CONTROLS: &[Control] = &[
         group.pids.max.set(parse_limit(text, |text| parse_number(text, 0..=MAX_TASKS).or(Err(Errno::EINVAL)))?);
         Ok(())
     }),
+    Control::new("pids.peak", PIDS, |group| {
+        group.raise_task_peaks();
+        line(group.pids.peak.get())
+    }),
 ];
+
+/// The rows of `memory.stat` for swap, huge pages and reclaim, of which a guest has none.
+const NEVER_COUNTED: &str = "zswap zswapped swapcached anon_thp file_thp shmem_thp workingset_refault_anon workingset_activate_anon \
+    workingset_restore_anon pgscan pgsteal pgscan_kswapd pgscan_direct pgsteal_kswapd pgsteal_direct zswpin zswpout thp_fault_alloc \
+    thp_collapse_alloc";
 
 impl Generator for Folder {
     fn links(&self) -> u32 {
@@ -299,6 +309,7 @@ fn admit(group: &Group, text: &str) -> Result<()> {
     group.require_welcome()?;
     if matches!(process.state(), State::Running | State::Stopped) {
         group.admit(&process);
+        group.raise_task_peaks();
     }
     Ok(())
 }

@@ -63,7 +63,7 @@ const NEIGHBOURS: Node = Folder(&[(
         hint!("gc_stale_time", 60),
         hint!("gc_thresh1", 128),
         hint!("gc_thresh2", 512),
-        hint!("gc_thresh3", 1024),
+        within!("gc_thresh3", 1024, 1024..=INT_MAX),
     ]),
 )]);
 
@@ -120,8 +120,8 @@ pub const SETTINGS: &[(&str, Node)] = &[
             // No link marks a packet in place of dropping it.
             hint!("tcp_ecn", 2),
             hint!("tcp_fack", 0),
-            // No server gives out cookies.
-            hint!("tcp_fastopen", 1),
+            // No server gives out cookies, so only the bit that lets clients ask acts.
+            within!("tcp_fastopen", 1, 0..=INT_MAX),
             ("tcp_fin_timeout", number!(tcp_fin_timeout, 0..=INT_MAX)),
             ("tcp_keepalive_intvl", number!(tcp_keepalive_intvl, 0..=INT_MAX)),
             ("tcp_keepalive_probes", number!(tcp_keepalive_probes, 0..=255)),

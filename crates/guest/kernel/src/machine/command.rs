@@ -44,6 +44,10 @@ pub(super) fn has_anything_running() -> bool {
     service::is_mounting() || process::all().iter().any(|process| process.is_alive())
 }
 
+pub(super) fn process() -> Option<Rc<process::Process>> {
+    process::find(FIRST_PROCESS.get())
+}
+
 pub(super) fn run() -> u64 {
     RUN.get()
 }

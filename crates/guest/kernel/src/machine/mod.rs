@@ -7,6 +7,7 @@ mod copy;
 pub mod coverage;
 mod fault_lines;
 mod inbox;
+mod init;
 mod jitter;
 mod outbox;
 mod power;
@@ -21,6 +22,7 @@ pub use channel::run_remotely;
 pub use console::{end_assertions, open as open_console, print_line, report_assertions};
 pub use fault_lines::FaultLines;
 pub use inbox::is_frozen;
+pub use init::{heir_of_init, init_requests, signal_init};
 pub use outbox::{
     astray, base_opened, base_seen, base_used, missing_file, not_replayable, notice, panicked, relay, report_buffers,
     scanned, send_core, send_packet, trace, unsupported,

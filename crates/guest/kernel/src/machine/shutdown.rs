@@ -39,8 +39,8 @@ pub(super) fn has_begun() -> bool {
     STAGE.get() != Stage::Running
 }
 
-/// Does as the last stage of an init system's shutdown does.
-pub(super) fn begin(grace_ns: u64) {
+/// Does as the last stage of an init system's shutdown does. If a fault asks for one too, that decides whether it `reboots`.
+pub(super) fn begin(grace_ns: u64, reboots: bool) {
     if has_begun() {
         return;
     }
@@ -70,7 +70,7 @@ pub(super) fn begin(grace_ns: u64) {
             && requests::sleep_until(deadline_after(SENDING_NS / 100)).is_ok()
         {}
         super::channel::relay::await_all_sent(last_ns);
-        go_off(false);
+        go_off(reboots);
     });
 }
 
@@ -130,10 +130,13 @@ fn reboot(thread: &Thread, magic: u32, second_magic: u32, command: u32) -> Resul
     Ok(())
 }
 
-/// `/proc/sysrq-trigger`. A kernel that is made to panic boots again, as with `kernel.panic` set.
+/// `/proc/sysrq-trigger`.
 pub fn sysrq_trigger() -> (u32, Body) {
     let file = Text::new(|| Err(Errno::EIO)).writable(|keys| match keys.bytes().next() {
-        Some(key @ (b'b' | b'c' | b'o')) => fence_for_good(key != b'o', "a write to /proc/sysrq-trigger"),
+        Some(key @ (b'b' | b'c' | b'o')) => fence_for_good(
+            key == b'b' || key == b'c' && crate::fs::reboots_at_panic(),
+            "a write to /proc/sysrq-trigger",
+        ),
         Some(b's') => durability::flush_all().or(Ok(())),
         _ => {
             unsupported("this key of /proc/sysrq-trigger", Errno::EINVAL);

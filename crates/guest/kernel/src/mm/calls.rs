@@ -85,7 +85,7 @@ fn mmap(thread: &Thread, address: usize, len: usize, protection: u32, flags: u32
     let (space, mapping) =
         (AddressSpace::current(), Mapping { wishes, ..Mapping::anonymous(placement, len, protection & ACCESS) });
     if let Placement::Replace(start) = placement {
-        space.before_release(&pages(start, len)?);
+        space.before_replacement(&pages(start, len)?);
     }
     let start = space.map(match open {
         None => Mapping { shared, ..mapping },
@@ -252,7 +252,10 @@ fn madvise(_: &Thread, address: usize, len: usize, advice: u32) -> Result<()> {
             MADV_DONTNEED | MADV_FREE | MADV_REMOVE | MADV_COLD | MADV_PAGEOUT if part.wishes.locked => {
                 return Err(Errno::EINVAL);
             }
-            MADV_DONTNEED | MADV_DONTNEED_LOCKED if part.borrows => AddressSpace::current().map_on_host(&part)?,
+            MADV_DONTNEED | MADV_DONTNEED_LOCKED if part.borrows => {
+                space.census.note_discarded(&(part.start..part.end));
+                space.map_on_host(&part)?;
+            }
             MADV_DONTNEED | MADV_DONTNEED_LOCKED => space.discard(&part)?,
             // Lazily freed pages would count against the member's cap.
             MADV_FREE if anonymous => space.discard(&part)?,

@@ -9,12 +9,7 @@
 
 use super::protection::{Access, allow_only};
 use super::{AddressSpace, Backing, Region, window::SharedMemory};
-use crate::{
-    file::OpenFile,
-    prelude::*,
-    user::Sink,
-    vfs::{self, Storage},
-};
+use crate::{prelude::*, user::Sink};
 use core::ops::Range;
 use linux_raw_sys::general::{PROT_READ, PROT_WRITE};
 use lockstep_platform::{
@@ -82,8 +77,9 @@ pub(super) struct Census {
     unnamed: RefCell<RangeSet<usize>>,
     /// The pages of shared memory that it has been seen to use.
     used: RefCell<RangeSet<usize>>,
-    /// The pages that it has stored to in shared mappings of files, whether or not they have been written back since.
-    pub stored: RefCell<RangeSet<usize>>,
+    /// The [pages of files](super::file_pages) that it has been seen to use, and the host's count of faults at the last look.
+    pub of_files: RefCell<RangeSet<usize>>,
+    pub faults_at_loads: Cell<Option<usize>>,
     era: Cell<u64>,
     /// The host's count of faults at the last listing.
     faults: Cell<Option<usize>>,
@@ -99,6 +95,8 @@ pub(super) struct Census {
 struct Gained {
     most_bytes: usize,
     estimate_bytes: Option<usize>,
+    /// Its loads from files have been listed too.
+    has_loads: bool,
 }
 
 fn new_era() -> u64 {
@@ -133,7 +131,8 @@ impl Default for Census {
             private: RefCell::default(),
             unnamed: RefCell::default(),
             used: RefCell::default(),
-            stored: RefCell::default(),
+            of_files: RefCell::default(),
+            faults_at_loads: Cell::new(None),
             era: Cell::new(new_era()),
             faults: Cell::new(None),
             gained: Cell::new(None),
@@ -160,18 +159,21 @@ impl Census {
         self.opened.borrow().overlaps(range)
     }
 
-    pub fn stored_bytes_in(&self, range: &Range<usize>) -> usize {
-        self.stored.borrow().overlapping(range).map(|run| common(run, range).len()).sum()
+    pub fn file_bytes_in(&self, range: &Range<usize>) -> usize {
+        self.of_files.borrow().overlapping(range).map(|run| common(run, range).len()).sum()
     }
 
     /// Call it when the space may have another host process.
     pub fn forget_count(&self) {
+        self.faults_at_loads.set(None);
         self.faults.set(None);
     }
 
     /// Call it before listing only a part. That lets a copy of the process count faults again, from another start.
-    fn forget_count_if_copied(&self) {
-        self.faults.set(self.faults.get().filter(|_| pages::has_asked()));
+    pub fn forget_count_if_copied(&self) {
+        if !pages::has_asked() {
+            self.forget_count();
+        }
     }
 
     /// The private pages of a range of the space in view. A part that cannot be listed counts in full.
@@ -201,6 +203,11 @@ impl Census {
         bytes
     }
 
+    /// In how many runs its listed pages lie in a range.
+    pub fn private_runs_in(&self, range: &Range<usize>) -> usize {
+        self.private.borrow().overlapping(range).count()
+    }
+
     /// The parts of a range that are on its list.
     pub fn named_in(&self, range: &Range<usize>) -> Vec<(Range<usize>, Origin)> {
         self.private.borrow().overlapping(range).map(|(run, origin)| (common(run, range), *origin)).collect()
@@ -222,11 +229,15 @@ impl Census {
     pub fn note_discarded(&self, range: &Range<usize>) {
         self.note_emptied(range);
         self.used.borrow_mut().remove(range.clone());
+        // The kernel does not hear of the next stores there, so only a listing would find them again.
+        if super::file_pages::loads_count() {
+            self.of_files.borrow_mut().remove(range.clone());
+        }
     }
 
     pub fn note_unmapped(&self, range: &Range<usize>) {
         self.note_discarded(range);
-        [&self.opened, &self.stored].into_iter().for_each(|set| set.borrow_mut().remove(range.clone()));
+        [&self.opened, &self.of_files].into_iter().for_each(|set| set.borrow_mut().remove(range.clone()));
     }
 
     /// The pages of a range are now at `to`, where there was nothing.
@@ -237,7 +248,9 @@ impl Census {
         };
         let runs: Vec<_> = private.overlapping(from).map(moved).collect();
         private.extend(runs);
-        [&self.opened, &self.unnamed, &self.used, &self.stored].into_iter().for_each(|set| copy_within(set, from, to));
+        [&self.opened, &self.unnamed, &self.used, &self.of_files]
+            .into_iter()
+            .for_each(|set| copy_within(set, from, to));
         self.era.set(new_era());
     }
 
@@ -297,7 +310,11 @@ impl Census {
         let gained = || {
             let most_bytes = pages::faults()?.checked_sub(self.faults.get()?)? * PAGE;
             let estimate_bytes = (precision == Precision::Estimate && most_bytes > 0).then(|| self.estimate_bytes());
-            Some(Gained { most_bytes, estimate_bytes: estimate_bytes.flatten().map(|bytes| bytes.min(most_bytes)) })
+            Some(Gained {
+                most_bytes,
+                estimate_bytes: estimate_bytes.flatten().map(|bytes| bytes.min(most_bytes)),
+                has_loads: false,
+            })
         };
         gained().filter(|gained| self.judge(*gained, precision).is_some()).unwrap_or_else(|| {
             self.list();
@@ -412,12 +429,6 @@ impl AddressSpace {
         })
     }
 
-    /// In how many runs its private pages lie in a range.
-    pub(super) fn private_runs_in(&self, range: &Range<usize>) -> usize {
-        self.unlisted_bytes(Precision::Exact);
-        self.census.private.borrow().overlapping(range).count()
-    }
-
     /// Its private pages, whoever has them too.
     pub fn private_bytes(&self, precision: Precision) -> usize {
         self.unlisted_bytes(precision) + self.census.listed_bytes()
@@ -427,14 +438,12 @@ impl AddressSpace {
     pub fn used_bytes(&self) -> usize {
         self.survey();
         let shared_bytes = self.census.used.borrow().iter().map(Range::len).sum::<usize>();
-        let is_in_memory =
-            |open: &Rc<OpenFile>| vfs::location_of(open).as_last_seen().dentry.volume().kind.storage == Storage::Memory;
         let stored: Vec<_> = self.stored.borrow().iter().flat_map(|run| self.within(run)).collect();
-        let in_files = stored.iter().filter(|part| part.file.as_ref().is_some_and(is_in_memory)).map(Region::bytes);
+        let in_files = stored.iter().filter(|part| part.is_of_memory_file()).map(Region::bytes);
         self.census.listed_bytes() + shared_bytes + in_files.sum::<usize>()
     }
 
-    /// The shared memory that it has used. A read may make the host map the pages around it too, so only the blocks
+    /// The shared memory and files that it has used. A read may make the host map the pages around it too, so only the blocks
     /// in which it has any page count, up to what the memory holds.
     pub(super) fn used_shared_bytes(&self) -> u64 {
         let shared = |it: &Region| if let Backing::Shared(memory) = &it.backing { Some(memory.clone()) } else { None };
@@ -442,13 +451,18 @@ impl AddressSpace {
         if !regions.is_empty() {
             self.visit(|| self.list_shared());
         }
+        let gained = self.census.gained.get();
+        if !gained.is_some_and(|it| it.has_loads) {
+            self.list_loads();
+            self.census.gained.set(gained.map(|it| Gained { has_loads: true, ..it }).filter(|_| !self.is_entered()));
+        }
         let used_in = |region: &Region| {
             let (used, range) = (self.census.used.borrow(), region.start..region.end);
             let block = |run: &Range<usize>| run.start & !(BLOCK_BYTES - 1)..run.end.next_multiple_of(BLOCK_BYTES);
             let blocks: RangeSet<_> = used.overlapping(&range).map(|run| common(&block(run), &range)).collect();
             Some(shared(region)?.bytes_in(region.offsets()).min(blocks.iter().map(|run| run.len() as u64).sum()))
         };
-        regions.iter().filter_map(used_in).sum::<u64>() + self.census.stored_bytes_in(&(0..GUEST_END)) as u64
+        regions.iter().filter_map(used_in).sum::<u64>() + self.census.file_bytes_in(&(0..GUEST_END)) as u64
     }
 
     fn list_shared(&self) {
@@ -469,6 +483,7 @@ impl AddressSpace {
         self.visit(|| {
             census.refresh(Precision::Exact);
             self.list_shared();
+            self.list_loads();
         });
         census.is_surveyed.set(!self.is_entered());
     }

@@ -5,6 +5,7 @@ use super::{
     space::{MAPPINGS_TOP, spaces},
 };
 use crate::{
+    file::OpenFile,
     machine,
     prelude::*,
     sched,
@@ -12,7 +13,7 @@ use crate::{
     vfs::tree::Quota,
 };
 use core::ops::Range;
-use linux_raw_sys::general::{PROT_NONE, RLIMIT_AS, RLIMIT_DATA, RLIMIT_STACK};
+use linux_raw_sys::general::{PROT_EXEC, PROT_NONE, RLIMIT_AS, RLIMIT_DATA, RLIMIT_STACK};
 
 /// How near a mapping that grows down may come to the one below it.
 const STACK_GAP_BYTES: usize = 1 << 20;
@@ -61,12 +62,34 @@ fn is_promised(region: &Region) -> bool {
     is_memory && (!region.wishes.unreserved || never_overcommits()) && region.end <= MAPPINGS_TOP
 }
 
+fn is_stack(region: &Region) -> bool {
+    region.wishes.grows_down || region.end > MAPPINGS_TOP
+}
+
+fn is_data(region: &Region) -> bool {
+    region.is_writable() && !region.shared && !is_stack(region)
+}
+
 /// How far a stack above this region may grow.
 pub(super) fn end_of_gap(below: &Region) -> usize {
     below.end + if below.protection == PROT_NONE || below.wishes.grows_down { 0 } else { STACK_GAP_BYTES }
 }
 
 impl AddressSpace {
+    /// How much it maps as data, as stack, as its program's code and as other code.
+    pub fn bytes_by_use(&self, program: &Rc<OpenFile>) -> [usize; 4] {
+        let bytes =
+            |counts: &dyn Fn(&Region) -> bool| self.regions.borrow().sum(|it| if counts(it) { it.bytes() } else { 0 });
+        let is_code = |it: &Region| it.protection & PROT_EXEC != 0 && !it.is_writable() && !is_stack(it);
+        let own_code = bytes(&|it| is_code(it) && it.file.as_ref().is_some_and(|file| Rc::ptr_eq(file, program)));
+        [
+            bytes(&is_data),
+            bytes(&is_stack).saturating_sub(self.unused_stack_bytes()),
+            own_code,
+            bytes(&is_code) - own_code,
+        ]
+    }
+
     /// Whether with this many regions it may have no more.
     pub(super) fn are_too_many(&self, regions: usize) -> bool {
         let (regions, allowed) = (regions as u64, tuned(|it| &it.max_map_count));
@@ -96,9 +119,6 @@ impl AddressSpace {
     }
 
     fn check_limits(&self, region: &Region, replaced: &Range<usize>, len: usize) -> Result<()> {
-        let is_data = |region: &Region| {
-            region.is_writable() && !region.shared && !region.wishes.grows_down && region.end <= MAPPINGS_TOP
-        };
         let freed = || self.within(replaced).iter().filter(|it| is_promised(it)).map(Region::bytes).sum();
         let added = || if never_overcommits() { len.saturating_sub(freed()) } else { len };
         if is_data(region) && self.exceeds(RLIMIT_DATA, is_data, replaced, len)

@@ -8,6 +8,7 @@ pub mod counted_calls;
 pub mod counter;
 mod extent;
 mod fault;
+mod file_pages;
 mod folding;
 mod generated;
 mod layers;

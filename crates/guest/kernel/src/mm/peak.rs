@@ -1,4 +1,4 @@
-//! The most memory that a space has had at once, apart from the pages of files that it has only read.
+//! The most memory that a space has had at once.
 //!
 //! Programs take pages without the kernel's knowledge, but can give them back only by a call. So the peak is the size
 //! now, or the size before one of those calls. To measure takes time for each page, so small releases are left to add up first.
@@ -77,24 +77,41 @@ impl AddressSpace {
     /// Call it before a file gives up the pages that a region of any space maps.
     pub(super) fn before_truncation(&self, region: &Region) {
         let range = region.start..region.end;
-        let bytes = if region.borrows { region.bytes() } else { self.census.stored_bytes_in(&range) };
+        let bytes = if region.borrows {
+            region.bytes()
+        } else {
+            self.census.file_bytes_in(&range).max(region.loadable_bytes())
+        };
         if machine::is_on() && self.peak.note_release(bytes as u64) {
             self.peak_bytes();
         }
-        self.census.stored.borrow_mut().remove(range);
+        self.census.of_files.borrow_mut().remove(range);
     }
 
     /// Call it before a call takes the pages of a range of the running space away.
     pub fn before_release(&self, range: &Range<usize>) {
+        self.peak.note_release(self.within(range).iter().map(Region::loadable_bytes).sum::<usize>() as u64);
+        self.before_replacement(range);
+    }
+
+    /// The most that it has had mapped.
+    pub fn peak_mapped_bytes(&self) -> usize {
+        self.most_mapped_bytes.update(|most| most.max(self.mapped_bytes()));
+        self.most_mapped_bytes.get()
+    }
+
+    /// As [`before_release`](Self::before_release), but it does not look for loads, since a dynamic linker maps over each library.
+    pub(super) fn before_replacement(&self, range: &Range<usize>) {
         if range.is_empty() {
             return;
         }
+        self.peak_mapped_bytes();
         let shared = if self.has_shared_memory() { self.within(range) } else { Vec::new() };
         let shared_bytes =
             shared.iter().filter(|it| matches!(it.backing, Backing::Shared(_))).map(Region::bytes).sum::<usize>();
         let list = || sched::off_the_clock(|| self.census.private_bytes_in(range)) as u64;
         let bytes = if self.census.has_opened(range) { list() } else { 0 };
-        if self.peak.note_release(bytes + (shared_bytes + self.census.stored_bytes_in(range)) as u64) {
+        if self.peak.note_release(bytes + (shared_bytes + self.census.file_bytes_in(range)) as u64) {
             self.peak_bytes();
             process::current().process.cgroup().measure_peaks();
         }

@@ -102,6 +102,7 @@ pub struct AddressSpace {
     pub(super) writes: Writes,
     pub(super) census: Census,
     pub peak: super::Peak,
+    pub(super) most_mapped_bytes: Cell<usize>,
     /// Mappings of files that must be presented anew when the space is next entered.
     outdated: RefCell<RangeSet<usize>>,
     /// The flags of the `mlockall` that has asked for new mappings to be locked.
@@ -151,6 +152,7 @@ impl AddressSpace {
         regions.unlock_all();
         let census = sched::off_the_clock(|| {
             self.join_pieces();
+            self.private_bytes(super::Precision::Exact);
             view::prepare_views_for_relatives(self).map(|()| self.census.fork())
         })?;
         let (heap, writes) = (self.heap.borrow().clone(), self.writes.clone());
@@ -187,6 +189,7 @@ impl AddressSpace {
     /// Empties the running task's space, for an exec that reuses it.
     pub fn clear(&self) -> Result<()> {
         self.peak.reset();
+        self.most_mapped_bytes.set(0);
         self.stub_rooms.take();
         self.counted_calls.take();
         self.unused_stack.take();
@@ -220,6 +223,7 @@ impl AddressSpace {
             writes,
             census,
             peak: Default::default(),
+            most_mapped_bytes: Cell::new(0),
             outdated: RefCell::default(),
             locks_new_mappings: Cell::new(None),
             openings: Cell::new(0),
@@ -500,6 +504,16 @@ impl AddressSpace {
         if parts.iter().map(Region::bytes).sum::<usize>() == range.len() { Ok(parts) } else { Err(Errno::ENOMEM) }
     }
 
+    /// Runs `work` with a right to one page in view, as a debugger has it. Only stores to shared pages stay refused.
+    pub fn overriding<T>(&self, address: usize, right: u32, work: impl FnOnce() -> Result<T>) -> Result<T> {
+        let is_barred = |it: &Region| it.protection & right == 0 && !(it.shared && right == PROT_WRITE);
+        let Some(Region { protection, .. }) = self.region_at(address).filter(is_barred) else { return work() };
+        let page = super::page_floor(address)..page_ceil(address + 1);
+        self.protect(page.clone(), PROT_READ | right)?;
+        let outcome = work();
+        self.protect(page, protection).and(outcome)
+    }
+
     /// As on Linux, what comes before a hole or a refusal is changed all the same.
     pub fn protect(&self, range: Range<usize>, protection: u32) -> Result<()> {
         for end in [range.start, range.end] {
@@ -535,6 +549,7 @@ impl AddressSpace {
             self.generated.note_open(&(part.start..part.end));
             match &part.backing {
                 Backing::File(extent) if !borrowed => {
+                    self.keep_loads(&part);
                     view::present(extent, &part).map(|()| self.bar_again(&part.backed()))?
                 }
                 _ => self.protect_as_mapped(&part.backed(), protection)?,

@@ -30,6 +30,8 @@ use rangemap::RangeSet;
 const OPENINGS_BEFORE_RESET: u32 = 12_000;
 /// So may each gap between a borrower's copies that is mapped anew by itself.
 const MOST_CUTS: usize = 8000;
+/// A library's relocations make fewer runs of copies than this.
+const LEAST_SCATTERED_RUNS: usize = 64;
 /// So many runs of pages that have been stored to may stay writable through a fork.
 const MOST_FORKED_RUNS: usize = 32;
 /// A borrower's copies pass through the kernel's memory in pieces of this size.
@@ -209,12 +211,18 @@ pub(super) fn present_around_copies(
     space.protect_as_mapped(&region.backed(), region.protection)
 }
 
-/// Call it before a process forks. A view of the top layer needs no other when its file changes, and is cheap to give while no
-/// copy is shared. That copies the file's pages, so it is only for scattered copies of a file that was opened for writing.
+/// Call it before a process forks, once its pages are listed. A view of the top layer needs no other when its file changes, and is cheap to give while no
+/// copy is shared. That copies the file's pages, so it is only for scattered copies, and for a file that was opened read-only
+/// only up to the size of the member's memory.
 pub(super) fn prepare_views_for_relatives(space: &AddressSpace) -> Result<()> {
-    let is_at_stake = |it: &Region| it.borrows && it.file.as_ref().is_some_and(|open| open.is_writable());
-    let regions = space.regions_where(is_at_stake);
-    if regions.iter().map(|it| space.private_runs_in(&(it.start..it.end))).sum::<usize>() < MOST_CUTS / 2 {
+    let runs_in = |it: &Region| space.census.private_runs_in(&(it.start..it.end));
+    let mut room = crate::machine::boot().memory_bytes as usize;
+    let mut fits = |it: &Region| room.checked_sub(it.backed().len()).map(|left| room = left).is_some();
+    let regions = space.regions_where(|it| {
+        let is_for_writing = it.file.as_ref().is_some_and(|open| open.is_writable());
+        it.borrows && (is_for_writing || runs_in(it) >= LEAST_SCATTERED_RUNS && !it.is_plain_code() && fits(it))
+    });
+    if regions.iter().map(runs_in).sum::<usize>() < MOST_CUTS / 2 {
         return Ok(());
     }
     regions.iter().try_for_each(|region| match &region.backing {
@@ -255,7 +263,7 @@ pub(super) fn admit_store(space: &AddressSpace, region: &Region, page: usize) ->
     let range = region.address_of(opened.start)..region.address_of(opened.end);
     // To lift it may have folded it.
     space.unfold_views(&range);
-    for set in [&space.stored, &space.census.stored] {
+    for set in [&space.stored, &space.census.of_files] {
         set.borrow_mut().insert(range.clone());
     }
     space.unguard(&range);

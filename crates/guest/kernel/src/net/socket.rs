@@ -21,6 +21,7 @@ use linux_raw_sys::{
     ioctl::{FIONREAD, SIOCATMARK, TIOCOUTQ},
     net::*,
 };
+use lockstep_routing::settings::Scope;
 
 const MSG_FASTOPEN: u32 = 0x2000_0000;
 const SIOCGSTAMP_OLD: u32 = 0x8906;
@@ -272,6 +273,10 @@ impl SocketFile {
         self.kept_error.take().map_or(Ok(()), Err)?;
         let (deadline_ns, before) = (self.deadline_ns(open, message.flags, Events::OUT), data.done());
         if message.flags & MSG_FASTOPEN != 0 && self.is_tcp() {
+            let setting = self.common.namespace.network.tables().setting(Scope::All, "tcp_fastopen");
+            if setting.is_some_and(|bits| bits & 1 == 0) {
+                return Err(Errno::EOPNOTSUPP);
+            }
             self.connect_by(deadline_ns, &message.to)?;
         }
         self.common.sender.set(Rc::as_ptr(&sched::current()).addr());

@@ -108,6 +108,7 @@ fn start(thread: &Thread, request: Request) -> Result<u32> {
         if request.has(CLONE_THREAD) { thread.process.clone() } else { new_process(thread, &pid, &request, &group)? };
     let told = if request.has(CLONE_CHILD_SETTID) { request.child_tid } else { Ptr::NULL };
     let child = Thread::spawn(pid, process, inheritance, move |_| _ = told.write_optional(&own_tid));
+    group.raise_task_peaks();
     crate::system::set_scheduling(&child, thread.scheduling.get().for_child(thread.task.timer_slack_ns.get()));
     child.seccomp.replace(thread.seccomp.borrow().clone());
     child.keyrings.replace(thread.keyrings.borrow().inherited(request.has(CLONE_THREAD)));

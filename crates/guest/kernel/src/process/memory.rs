@@ -17,9 +17,23 @@ const KERNEL_BYTES: u64 = 384 << 20;
 #[derive(Clone, Copy)]
 pub(super) struct Sample {
     mapped_bytes: usize,
-    resident_bytes: usize,
+    resident: Resident,
     cpu_ns: u64,
     at_ns: u64,
+}
+
+/// What a process has in memory, in bytes.
+#[derive(Clone, Copy, Default)]
+pub struct Resident {
+    pub private: usize,
+    pub of_files: usize,
+    pub shared: usize,
+}
+
+impl Resident {
+    pub fn bytes(self) -> usize {
+        self.private + self.of_files + self.shared
+    }
 }
 
 /// What some processes hold together. This leaves no trace.
@@ -45,10 +59,20 @@ pub fn shown(measure: impl FnOnce(Precision) -> u64) -> u64 {
     sched::measured(|| sched::off_the_clock(|| measure(Precision::of_shown_figures())))
 }
 
+/// For a program to see.
+fn resident(space: &mm::AddressSpace) -> Resident {
+    let private = shown(|precision| space.private_bytes(precision) as u64) as usize;
+    let backed = core::cell::LazyCell::new(|| space.backed_bytes());
+    let [of_files, shared] = [0, 1].map(|kind| shown(|_| backed[kind]) as usize);
+    let resident = Resident { private, of_files, shared };
+    space.peak.raise(resident.bytes() as u64);
+    resident
+}
+
 impl Process {
     /// Its mapped and its resident bytes. Redis asks ten times a second, so an answer stands while little can have changed.
-    pub fn recent_memory_bytes(&self) -> (usize, usize) {
-        let Some(space) = self.space() else { return (0, 0) };
+    pub fn recent_memory_bytes(&self) -> (usize, Resident) {
+        let Some(space) = self.space() else { return Default::default() };
         let mapped_bytes = space.mapped_bytes();
         let (cpu_ns, at_ns) = (self.survey_threads(|_| self.cpu_ns()), sched::clock::now());
         let stands = |old: &Sample| {
@@ -57,18 +81,11 @@ impl Process {
         };
         let take = || {
             space.measure_stack();
-            Sample { mapped_bytes: space.mapped_bytes(), resident_bytes: self.resident_bytes(), cpu_ns, at_ns }
+            Sample { mapped_bytes: space.mapped_bytes(), resident: resident(&space), cpu_ns, at_ns }
         };
         let sample = self.memory_sample.get().filter(stands).unwrap_or_else(take);
         self.memory_sample.set(Some(sample));
-        (sample.mapped_bytes, sample.resident_bytes)
-    }
-
-    /// Its private memory that is in use, for a program to see.
-    fn resident_bytes(&self) -> usize {
-        let bytes = shown(|precision| self.space().map_or(0, |space| space.private_bytes(precision) as u64)) as usize;
-        self.space().inspect(|space| space.peak.raise(bytes as u64));
-        bytes
+        (sample.mapped_bytes, sample.resident)
     }
 
     /// Its size as a victim of a kill for memory. This leaves no trace.

@@ -30,7 +30,7 @@ impl Process {
     /// From 0 to 1333, as `/proc` gives it.
     pub fn oom_score(&self) -> i64 {
         let total = machine::boot().memory_bytes;
-        let score = (1000 + self.badness(self.recent_memory_bytes().1, total) * 1000 / total as i64) * 2 / 3;
+        let score = (1000 + self.badness(self.recent_memory_bytes().1.private, total) * 1000 / total as i64) * 2 / 3;
         if self.may_be_killed_for_memory() { score } else { 0 }
     }
 

@@ -5,6 +5,7 @@ use super::{
     state::{Action, Effect},
 };
 use crate::{
+    machine,
     prelude::*,
     process::{self, INIT_PID, Process},
     sched::{self, NEVER, Woken},
@@ -140,11 +141,17 @@ fn send_as(sender: &Thread, process: &Process, thread: Option<&Thread>, mut info
     if info.signal == 0 || is_spared || is_lost { Ok(()) } else { send::send(process, thread, info) }
 }
 
+/// Those that Docker's init does not pass on.
+const KEPT_BY_INIT: [u32; 12] =
+    [SIGKILL, SIGSTOP, SIGCHLD, SIGFPE, SIGILL, SIGSEGV, SIGBUS, SIGABRT, SIGTRAP, SIGSYS, SIGTTIN, SIGTTOU];
+
 fn kill(sender: &Thread, pid: i32, signal: u32) -> Result<()> {
     let caller = &sender.process;
     let mut targets = match pid {
-        // Like any init, the kernel ignores what it has no handler for.
-        _ if caller.names_kernel(pid as u32) => return sender.credentials().require(CAP_KILL),
+        _ if caller.names_kernel(pid as u32) => match machine::heir_of_init() {
+            Some(command) if !KEPT_BY_INIT.contains(&signal) => vec![command],
+            _ => return machine::signal_init(sender, signal),
+        },
         1.. => vec![sender.or_other(pid)?.process.clone()],
         0 => process::in_group(caller.group()),
         -1 => caller.pid_namespace().processes(),

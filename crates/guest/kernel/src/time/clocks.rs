@@ -58,6 +58,8 @@ pub(super) fn read(id: i32) -> Result<u64> {
 }
 
 fn clock_gettime(_: &Thread, id: i32, to: Ptr<Timespec>) -> Result<()> {
+    // A call's cost is fixed, and libraries that take entropy from the clock's steps refuse equal ones.
+    crate::sched::spend(clock::reading_ns());
     to.write(&Timespec::from_ns(read(id)?))
 }
 

@@ -97,6 +97,8 @@ struct Discipline {
     /// That of the phase-locked loop, and when it was last given an offset.
     phase: Slew,
     sampled_ns: u64,
+    /// What the date has gained beyond its whole nanoseconds, in the unit of drifts.
+    fraction: i64,
     timer: Timer,
 }
 
@@ -117,6 +119,7 @@ impl Discipline {
             single: Slew::default(),
             phase: Slew::default(),
             sampled_ns: 0,
+            fraction: 0,
             timer: Timer::new(|| note_change(false, None)),
         };
         if Clock::Real.now_ns() != machine::boot().true_epoch_ns + clock::now() {
@@ -186,7 +189,10 @@ impl Discipline {
         self.timer.set(if slews_ns == [0; 2] { NEVER } else { deadline_after(SECOND_NS) });
         let second_ns = SECOND / TICK_US * self.tick_us + self.frequency * 1000 / PPM + slews_ns[0] + slews_ns[1];
         let rate = i128::from((1 << DRIFT_SHIFT) + self.drift) * i128::from(second_ns) / i128::from(SECOND);
-        date::replace(clock::date().changed(clock::now(), 0, Some(rate as i64 - (1 << DRIFT_SHIFT))));
+        let (old, part) = (clock::date(), (1 << DRIFT_SHIFT) - 1);
+        let gained = self.fraction + (((clock::now() - old.since_ns) as i64).wrapping_mul(old.drift) & part);
+        self.fraction = gained & part;
+        date::replace(old.changed(clock::now(), gained >> DRIFT_SHIFT, Some(rate as i64 - (1 << DRIFT_SHIFT))));
     }
 
     fn describe(&self, modes: u32) -> Timex {

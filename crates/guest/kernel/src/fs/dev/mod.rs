@@ -63,7 +63,8 @@ pub fn nodes() -> impl Iterator<Item = (&'static str, (u32, Body))> {
     let devices = DEVICES.iter().map(|&(name, device)| (name, (S_IFCHR | 0o666, Body::Device(device))));
     let roots = [("kmsg", 0o644, KMSG), ("watchdog", 0o600, WATCHDOG), ("watchdog0", 0o600, FIRST_WATCHDOG)];
     let roots = roots.map(|(name, permissions, device)| (name, (S_IFCHR | permissions, Body::Device(device))));
-    devices.chain(roots).chain(LINKS.iter().map(|&(name, target)| (name, link(target))))
+    let init = crate::machine::init_requests().map(|file| ("initctl", file));
+    devices.chain(roots).chain(LINKS.iter().map(|&(name, target)| (name, link(target)))).chain(init)
 }
 
 /// Whether a device has no state, so that [`read`] and [`write()`] serve it.

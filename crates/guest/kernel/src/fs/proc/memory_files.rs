@@ -2,7 +2,6 @@
 
 use crate::{
     file::{File, OpenFile, Stat, new_inode_number},
-    machine,
     mm::{AddressSpace, Backing, Region, STACK_TOP, page_floor},
     prelude::*,
     process, sched,
@@ -186,14 +185,8 @@ fn page_entries(space: &AddressSpace, address: usize, most: usize) -> Result<Vec
     Ok(space.visit(|| region.residency(address, most))?.into_iter().map(|page| u64::from(page) * entry).collect())
 }
 
-/// Why memory could not be reached. Linux would have overridden a mapping's protection.
-fn refusal(space: &AddressSpace, address: usize, right: u32) -> Errno {
-    match space.region_at(address) {
-        Some(region) if region.protection & right == 0 && !region.shared => {
-            machine::unsupported("/proc/PID/mem against a mapping's protection", Errno::EIO)
-        }
-        _ => Errno::EIO,
-    }
+fn reach<T>(space: &AddressSpace, address: usize, right: u32, work: impl FnOnce(Addr) -> Result<T>) -> Result<T> {
+    space.visit(|| space.overriding(address, right, || work(Addr::new(address)))).or(Err(Errno::EIO))
 }
 
 fn to_page_end(address: usize) -> usize {
@@ -205,8 +198,8 @@ impl File for Opened {
         self.transfer(offset, |space, at| match self.kind {
             _ if to.remaining() == 0 => Ok(0),
             Addressed::Contents => {
-                let bytes = space.visit(|| Addr::new(at).read_vec(to.remaining().min(to_page_end(at))));
-                to.write(&bytes.map_err(|_| refusal(space, at, PROT_READ))?)
+                let bytes = reach(space, at, PROT_READ, |it| it.read_vec(to.remaining().min(to_page_end(at))))?;
+                to.write(&bytes)
             }
             Addressed::Pages if !(at | to.remaining()).is_multiple_of(ENTRY_BYTES) => Err(Errno::EINVAL),
             Addressed::Pages => {
@@ -222,8 +215,7 @@ impl File for Opened {
             Addressed::Contents if from.remaining() == 0 => Ok(0),
             Addressed::Contents => {
                 let bytes = from.read_vec(to_page_end(at))?;
-                let written = space.visit(|| Addr::new(at).write_slice(&bytes));
-                written.map(|()| bytes.len()).map_err(|_| refusal(space, at, PROT_WRITE))
+                reach(space, at, PROT_WRITE, |it| it.write_slice(&bytes)).map(|()| bytes.len())
             }
         })
     }

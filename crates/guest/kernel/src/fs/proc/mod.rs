@@ -9,8 +9,8 @@ mod settings;
 
 pub use namespaces::place_of_namespace;
 pub use process_files::memory_of;
-pub use settings::has_core_pattern;
 pub(super) use settings::{BOOT_ID, HUGE_PAGES, hint};
+pub use settings::{has_core_pattern, reboots_at_panic};
 
 use crate::{
     file::{FdTable, OpenFile},

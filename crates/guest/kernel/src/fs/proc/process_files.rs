@@ -68,7 +68,11 @@ pub const FILES: &[(&str, Describe)] = &[
     ("stat", stat),
     ("statm", |thread, _| {
         let (mapped, resident) = thread.process.recent_memory_bytes();
-        format!("{} {} 0 0 0 0 0\n", mapped / PAGE, resident / PAGE).into()
+        let [data, stack, code, _] = sizes(thread);
+        let [mapped, all, backed, code, data] =
+            [mapped, resident.bytes(), resident.of_files + resident.shared, code, data + stack]
+                .map(|bytes| bytes / PAGE);
+        format!("{mapped} {all} {backed} {code} 0 {data} 0\n").into()
     }),
     ("status", |thread, view| status(thread, view).into()),
     ("timerslack_ns", |thread, _| format!("{}\n", thread.task.timer_slack_ns.get()).into()),
@@ -121,6 +125,14 @@ pub fn memory_of(thread: &Thread, part: fn(&Program) -> &Range<usize>) -> Vec<u8
     space.visit(|| Addr::new(part(&program).start).read_vec(part(&program).len())).unwrap_or_default()
 }
 
+fn sizes(thread: &Thread) -> [usize; 4] {
+    thread
+        .process
+        .space()
+        .zip(thread.process.program())
+        .map_or([0; 4], |(space, program)| space.bytes_by_use(&program.file))
+}
+
 fn login(thread: &Thread) -> [u32; 2] {
     thread.process.options.login.get().unwrap_or([u32::MAX; 2])
 }
@@ -153,7 +165,7 @@ fn stat(thread: &Thread, view: &View) -> Vec<u8> {
          {stack} 0 0 0 0 0 0 0 0 0 {SIGCHLD} {} 0 {} 0 0 0 0 0 0 0 0 0 0 0\n",
         &state(thread)[..1],
         nice + 20,
-        resident / PAGE,
+        resident.bytes() / PAGE,
         process.limit(RLIMIT_RSS).soft,
         crate::sched::cpu_of(&thread.task),
         scheduling.policy & !SCHED_RESET_ON_FORK,
@@ -164,7 +176,8 @@ fn stat(thread: &Thread, view: &View) -> Vec<u8> {
 fn status(thread: &Thread, view: &View) -> String {
     let (process, who) = (&thread.process, thread.credentials());
     let (mapped, resident) = process.recent_memory_bytes();
-    let peak_bytes = process.space().map_or(0, |space| space.peak_bytes()).max(resident as u64);
+    let peak_bytes = process.space().map_or(0, |space| space.peak_bytes()).max(resident.bytes() as u64);
+    let [data, stack, code, libraries] = sizes(thread);
     let ids = |ids: Ids| format!("{}\t{}\t{}\t{}", ids.real, ids.effective, ids.saved, ids.fs);
     let (kib, bits) = (|bytes: usize| format!("{:>8} kB", bytes >> 10), |bits: u64| format!("{bits:016x}"));
     let number = |id| view.namespace.number_of(id).to_string();
@@ -188,11 +201,21 @@ fn status(thread: &Thread, view: &View) -> String {
         ("NSpid", at_each_level(thread.tid())),
         ("NSpgid", at_each_level(process.group())),
         ("NSsid", at_each_level(process.session())),
+        ("VmPeak", kib(process.space().map_or(0, |space| space.peak_mapped_bytes()))),
         ("VmSize", kib(mapped)),
         ("VmLck", kib(process.space().map_or(0, |space| space.locked_bytes()))),
+        ("VmPin", kib(0)),
         ("VmHWM", kib(crate::process::shown(|_| peak_bytes) as usize)),
-        ("VmRSS", kib(resident)),
+        ("VmRSS", kib(resident.bytes())),
+        ("RssAnon", kib(resident.private)),
+        ("RssFile", kib(resident.of_files)),
+        ("RssShmem", kib(resident.shared)),
+        ("VmData", kib(data)),
+        ("VmStk", kib(stack)),
+        ("VmExe", kib(code)),
+        ("VmLib", kib(libraries)),
         ("VmSwap", kib(0)),
+        ("HugetlbPages", kib(0)),
         ("Threads", process.shown_threads().to_string()),
         ("SigPnd", bits(thread.signals.pending().0)),
         ("ShdPnd", bits(process.signals.pending().0)),

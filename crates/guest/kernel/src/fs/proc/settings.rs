@@ -327,6 +327,11 @@ pub fn has_core_pattern() -> bool {
     ns::current().user.tuning.texts.borrow().get(CORE_PATTERN).is_some_and(|pattern| pattern != "|/bin/false")
 }
 
+/// With `kernel.panic` at zero, a machine that has panicked stays down.
+pub fn reboots_at_panic() -> bool {
+    ns::current().user.tuning.texts.borrow().get("panic").is_some_and(|seconds| seconds != "0")
+}
+
 /// A file that takes a number as an order, and gives nothing back. `obey` gives `None` for one that is out of range.
 fn command(obey: fn(u32) -> Option<Result<()>>) -> (u32, Body) {
     let accept = move |text: &str| vfs::parse_integer(text.trim()).and_then(obey).ok_or(Errno::EINVAL)?;

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Known issue: Pages that a process has only read from a mapped file, its own code among them, are in none of its figures of memory, so it can pass a budget that it fails on Linux.
+# Known issue: With free computing, pages that a process has only read from a mapped file, its own code among them, are in none of its figures of memory, so it can pass a budget that it fails on Linux.
 # Expects: a process that has read 64 MiB through a mapping has a peak of at least that, as on Linux. CONTROL=1 stores to those pages.
 # Exits 1 if the fault shows, 0 if not, and 2 if the harness failed.
 case $LOCKSTEP_BIN in */*) LOCKSTEP_BIN=$(realpath "$LOCKSTEP_BIN");; esac
@@ -23,7 +23,7 @@ int main(void) {
 }
 END
 gcc -O1 -w -DCONTROL="${CONTROL:-0}" a.c -o a || { echo 'harness: cannot compile'; exit 2; }
-printf '[[member]]\nname = "m"\ncommand = ["/a"]\nfiles = { "/a" = "a" }\nverdict = true\n' > e.toml
+printf 'computing = "free"\n[[member]]\nname = "m"\ncommand = ["/a"]\nfiles = { "/a" = "a" }\nverdict = true\n' > e.toml
 timeout 60 "$LOCKSTEP_BIN" run e.toml --out out > log 2>&1 || { cat log; echo 'harness: the episode did not pass'; exit 2; }
 [ "$(./a)" -gt 60000 ] || { echo 'harness: Linux itself gives a lower peak'; exit 2; }
 peak=$(cat out/e/m.stdout); echo "the peak is $peak kB"

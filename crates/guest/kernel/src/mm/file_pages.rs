@@ -1,0 +1,75 @@
+//! The pages of files that a space has used. They are in the figures that programs see, and decide no kill.
+//!
+//! The kernel hears of each first store. Only the host knows of loads, and it maps the pages around one by what its own cache holds.
+//! So those count only where the host may show, which is when computing is charged.
+
+use super::{AddressSpace, Precision, Region, census::parts_to_list};
+use crate::vfs::{self, Storage};
+use lockstep_platform::pages::{self, State};
+
+/// A process that maps less, as a shell does, is not made to ask the sandbox for its page map just for this.
+const LEAST_ASKED_FOR_BYTES: usize = 4 << 20;
+
+pub(super) fn loads_count() -> bool {
+    Precision::of_shown_figures() != Precision::Exact
+}
+
+impl Region {
+    pub(super) fn is_of_memory_file(&self) -> bool {
+        let storage = |open| vfs::location_of(open).as_last_seen().dentry.volume().kind.storage;
+        self.file.as_ref().map(storage) == Some(Storage::Memory)
+    }
+
+    /// The most that loads from it can add to its space's figures.
+    pub(super) fn loadable_bytes(&self) -> usize {
+        if self.extent().is_some() && loads_count() { self.backed().len() } else { 0 }
+    }
+}
+
+impl AddressSpace {
+    /// Learns of the loads so far. The host forgets them at a fork of the member, and when a range is mapped anew.
+    pub(super) fn list_loads(&self) {
+        if !loads_count() {
+            return;
+        }
+        self.visit(|| {
+            let is_due = match pages::faults() {
+                None => self.regions.borrow().sum(Region::loadable_bytes) >= LEAST_ASKED_FOR_BYTES,
+                faults => faults != self.census.faults_at_loads.get(),
+            };
+            if is_due {
+                self.regions_where(|it| it.loadable_bytes() > 0).iter().for_each(|it| self.list_loads_in(it));
+                self.census.faults_at_loads.set(pages::faults());
+            }
+        });
+    }
+
+    /// Call it before a region in view is given the same pages anew.
+    pub(super) fn keep_loads(&self, region: &Region) {
+        if region.loadable_bytes() >= LEAST_ASKED_FOR_BYTES {
+            crate::sched::off_the_clock(|| self.list_loads_in(region));
+        }
+    }
+
+    fn list_loads_in(&self, region: &Region) {
+        self.census.forget_count_if_copied();
+        let mut used = self.census.of_files.borrow_mut();
+        for part in parts_to_list(region.backed()).into_iter().flatten() {
+            pages::list(part, |run, state| match state {
+                State::Absent => {}
+                State::Backed => used.insert(run),
+                State::Exclusive | State::Common | State::Swapped => used.remove(run),
+            });
+        }
+    }
+
+    /// What it has used of files on a disk, and of shared memory and files in memory. This leaves no trace.
+    pub fn backed_bytes(&self) -> [u64; 2] {
+        let all = self.used_shared_bytes();
+        let on_disk = self.regions.borrow().sum(|it| match self.census.file_bytes_in(&(it.start..it.end)) {
+            bytes @ 1.. if !it.is_of_memory_file() => bytes,
+            _ => 0,
+        }) as u64;
+        [on_disk, all - on_disk]
+    }
+}
