@@ -175,9 +175,33 @@ fn a_service_is_confined_as_its_keys_say() {
     let said = "0000000000000001\n0000000000000001\n1\n77\n0\nsearch example\noptions ndots:0 attempts:1\n";
     assert_eq!(["a", "b"].map(|it| scratch.stdout("c", it)), [said, "00000000a80405fb\n00000000a80405fb\n0\n"]);
 
-    scratch.compose(json!({"services": {"a": service("true", json!({"sysctls": {"net.nothing": 1}}))}}));
+    scratch.compose(json!({"services": {"a": service("true", json!({"sysctls": {"net.core.somaxconn": "x"}}))}}));
     let said = scratch.with_images(&["run", "c.yaml"]).exits(1).stdout;
-    assert!(said.contains("cannot set /proc/sys/net/nothing"), "{said}");
+    assert!(said.contains("cannot set /proc/sys/net/core/somaxconn"), "{said}");
+}
+
+#[test]
+fn a_containers_init_passes_signals_on_to_the_command() {
+    let script = "trap 'echo stopped; exit 0' TERM; kill -KILL 1; busybox reboot & sleep 9 & wait";
+    let scratch = Scratch::new();
+    scratch.compose(json!({"services": {"a": service(script, json!({}))}})).with_images(&["run", "c.yaml"]).exits(0);
+    assert_eq!(scratch.stdout("c", "a"), "stopped\n");
+}
+
+#[test]
+fn just_the_sysctls_that_guests_lack_are_refused_before_the_run() {
+    let scratch = Scratch::new();
+    let list = "cd /proc/sys; busybox find * -type f -perm -200";
+    let run = |name: &str| {
+        scratch
+            .compose(json!({"services": {"a": service(list, json!({"sysctls": {name: 1}}))}}))
+            .with_images(&["run", "c.yaml"])
+    };
+    let said = run("net.core.somaxcon").exits(2).stderr;
+    assert!(said.contains("`a` sets the sysctl `net.core.somaxcon`") && said.contains("somaxconn`?"), "{said}");
+    run("net.ipv4.conf.lo.rp_filter").exits(0);
+    let names = scratch.shell("sed -E 's,/conf/[^/]+/,/conf/*/,; s,/,.,g' out/c/a.stdout | LC_ALL=C sort -u");
+    assert_eq!(names, include_str!("../../../../farm/episode/src/file/sysctls.txt"));
 }
 
 #[test]
