@@ -24,7 +24,7 @@ use tokio::sync::oneshot;
 #[derive(Serialize, Deserialize)]
 pub struct Remainder {
     fork_stop: u64,
-    holds: Holds,
+    holds: Box<Holds>,
     log_start: Position,
     warps: Vec<Warp>,
     is_following: bool,
@@ -132,7 +132,7 @@ impl PartRunner {
         Ok(saving.and_then(|saving| {
             let warp_log::Log { start: log_start, warps, .. } =
                 warp_log::read(&books.output.folder.join(WARPS_FOLDER))?;
-            let (holds, is_following) = (callers.holds(), books.recorder.is_following());
+            let (holds, is_following) = (callers.holds().into(), books.recorder.is_following());
             Ok((saving, Remainder { fork_stop, holds, log_start, warps, is_following }))
         }))
     }
@@ -142,7 +142,7 @@ impl PartRunner {
         let Remainder { fork_stop, holds, log_start, warps, is_following } = remainder;
         self.books.log.prepend(log_start, &warps)?;
         self.books.recorder.go_on_following(replay.filter(|_| is_following));
-        self.callers.take_over(holds);
+        self.callers.take_over(*holds);
         // Whoever waits for a pause must not take the move for one.
         if !self.books.world.control.paused {
             endpoint.state.send_replace(State::Running);
