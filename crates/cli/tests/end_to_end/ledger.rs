@@ -193,3 +193,17 @@ fn the_files_restart_is_not_taken_for_the_undoing_of_a_drawn_fault_that_was_left
     let actions = Vec::from_iter(report["faults"].as_array().unwrap().iter().map(|it| it["action"].as_str().unwrap()));
     assert_eq!(actions, ["kill = \"db\"", "restart = \"db\""]);
 }
+
+#[test]
+fn a_drawn_fault_of_format_3_owes_only_what_it_did() {
+    let episode = |keys: &str| {
+        shell("db", "sleep 1d")
+            + &judge(9)
+            + &faults(&[(2, &format!("disk = {{ member = 'db', {keys} }}\ndrawn = true"))])
+    };
+    for (keys, outcome) in [("flush = '1s'", "pass"), ("read = '1s'", "untried")] {
+        let scratch = Scratch::new();
+        scratch.run(&format!("# Spelled out by Lockstep, in format 3.\n{}", episode(keys)), &[]);
+        assert_eq!(scratch.report("episode")["outcome"], outcome);
+    }
+}

@@ -41,7 +41,10 @@ pub fn prepare(member: &mut Member, cache: &Path) -> io::Result<()> {
             member.command = [settings.entrypoint(), settings.cmd()].into_iter().flatten().flatten().cloned().collect();
         }
         for (name, value) in settings.env().iter().flatten().rev().filter_map(|entry| entry.split_once('=')) {
-            if member.service.as_ref().is_none_or(|service| !service.unset_env.contains(name)) {
+            // An image names that file for runs with no test platform, and it would turn the member's assertions off.
+            if name != "ANTITHESIS_SDK_LOCAL_OUTPUT"
+                && member.service.as_ref().is_none_or(|service| !service.unset_env.contains(name))
+            {
                 member.env.entry(name.to_owned()).or_insert_with(|| value.to_owned());
             }
         }

@@ -261,3 +261,33 @@ fn set_up_says_what_it_waits_for() {
             "spare had not started",
         );
 }
+
+#[test]
+fn a_member_that_is_off_shows_its_shared_volume_and_a_wipe_that_spares_that_is_owed() {
+    let db = setting_up("echo new > /data/row; sync; sleep 1d", json!({"volumes": ["v:/data"], "tmpfs": "/state"}));
+    let mut services = json!({"db": db, "backup": service("sleep 1d", json!({"volumes": ["v:/data:ro"]}))});
+    services["db"]["image"] = json!("seeded");
+    let scratch = project(services, &[]);
+    scratch.save_image("seeded", "mkdir data state; echo old > data/row; echo old > state/row", json!({}));
+    let off = |then: &str| {
+        format!(
+            "duration = '99s'\nservice.db.results = ['/data']\nfault = [{{at = '50s', kill = 'db'}}, {{at = '51s', {then}}}]"
+        )
+    };
+    scratch
+        .ends(&off("corrupt = {member = 'db', path = '/data/row', bits = 1}"), "incomplete", "on a shared volume")
+        .ends(&off("corrupt = {member = 'db', path = '/state/row', bits = 1}"), "incomplete", "no file had that path")
+        .ends(&off("wipe = 'db'"), "incomplete", "what was written to a shared volume")
+        .ends(&off("wipe = 'backup'"), "pass", "");
+    assert_eq!(scratch.read("out/e/results/db/data/row"), "new\n");
+}
+
+#[test]
+fn an_image_cannot_turn_assertions_off() {
+    let line = r#"{"antithesis_assert": {"assert_type": "always", "message": "m", "hit": true, "must_hit": true, "condition": false}}"#;
+    let mut app = service(&format!("echo '{line}' >> $ANTITHESIS_SDK_LOCAL_OUTPUT"), json!({}));
+    app["image"] = json!("app");
+    let scratch = project(json!({"app": app, "job": service("true", json!({}))}), &[]);
+    scratch.save_image("app", "true", json!({"Env": ["ANTITHESIS_SDK_LOCAL_OUTPUT=/local.json"]}));
+    scratch.ends("", "fail", "broke the assertion");
+}

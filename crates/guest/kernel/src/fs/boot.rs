@@ -98,6 +98,7 @@ pub fn wipe() {
     IS_FORMATTED.set(false);
     VOLATILE_FILES.take();
     disk::discard();
+    super::volumes::forget();
     mount_disk_alone();
     Dentry::forget_recent();
 }

@@ -25,7 +25,7 @@ pub use devpts::TerminalName;
 pub use proc::machine_files::free_memory_bytes;
 pub use proc::{has_core_pattern, memory_of, place_of_namespace, process_of_folder, reboots_at_panic};
 pub use tmp::open_memory_file;
-pub use volumes::{empty_memory_mounts, mount_volumes, show_own_volumes};
+pub use volumes::{empty_memory_mounts, mount_volumes, show_volumes};
 
 use crate::vfs::FileSystem;
 

@@ -80,16 +80,31 @@ pub fn empty_memory_mounts() {
     mount_usual(&SHARED_MEMORY);
 }
 
-/// Faults and copies still find the files of a member that is off where its programs had them, unless it shares them.
-pub fn show_own_volumes() {
+/// Faults and copies still find the files of a member that is off where its programs had them, and none that a mount hid.
+pub fn show_volumes() {
     let boot = machine::boot();
-    let own = boot.service.mounts.iter().filter(|wanted| wanted.folder.is_some() && wanted.shared.is_none());
-    // A disk that has been wiped has none.
-    own.for_each(|wanted| _ = mount(wanted));
+    let had =
+        boot.service.mounts.iter().enumerate().filter(|(nth, it)| is_own(it) || MOUNTED.borrow().contains_key(nth));
+    for (_, wanted) in had {
+        // Nothing can be made in a shared volume without its lease.
+        let is_outer = |it: &service::Mount| it.shared.is_some() && wanted.path.starts_with(&format!("{}/", it.path));
+        if find_as_kernel(wanted.path.as_bytes()).is_ok() || !boot.service.mounts.iter().any(is_outer) {
+            // A disk that has been wiped has none.
+            _ = mount(wanted);
+        }
+    }
+}
+
+pub(super) fn forget() {
+    MOUNTED.take();
+}
+
+fn is_own(wanted: &service::Mount) -> bool {
+    wanted.folder.is_some() && wanted.shared.is_none()
 }
 
 fn mount(wanted: &service::Mount) -> Result<Rc<Mount>> {
-    let bits = MS_NOATIME | if wanted.read_only { MS_RDONLY } else { 0 };
+    let bits = MS_NOATIME | if wanted.read_only || !machine::is_on() && !is_own(wanted) { MS_RDONLY } else { 0 };
     let mount = match (&wanted.folder, wanted.shared) {
         (None, _) => tmpfs(wanted, bits)?,
         (Some(folder), None) => {

@@ -219,7 +219,7 @@ fn obey(message: ToGuest) {
             sched::throttle(percent);
         }
         ToGuest::DiskFault(fault) => requests::set_fault(fault),
-        ToGuest::Wipe => crate::fs::wipe(),
+        ToGuest::Wipe => super::power::wipe(),
         ToGuest::Corrupt { path, damage, entropy } => outbox::send(&FromGuest::Found(corrupt(path, damage, entropy))),
         ToGuest::Packet { .. } => unreachable!("packets have a queue of their own"),
         ToGuest::FaultAnswered { id, accepted } => requests::answer(id, accepted),

@@ -64,8 +64,15 @@ pub(super) fn switch_off(lose_unsynced: Option<bool>) {
     }
     cut(lose_unsynced);
     if BOOT.borrow().is_some() {
-        fs::show_own_volumes();
+        fs::show_volumes();
     }
+}
+
+pub(super) fn wipe() {
+    if vfs::shared::has_changed_any() {
+        outbox::send(&FromGuest::Found(Err("changes to a shared volume")));
+    }
+    fs::wipe();
 }
 
 fn cut(lose_unsynced: Option<bool>) {

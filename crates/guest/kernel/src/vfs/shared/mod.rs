@@ -16,7 +16,7 @@ pub use changes::{note_attributes, note_cut, note_entry, note_event, note_locks,
 pub use filling::offer;
 pub use guard::Guarded;
 pub use lease::{hear, settle_all};
-pub use unflushed::{note_flush, note_write, take_unflushed};
+pub use unflushed::{has_changed_any, note_flush, note_write, take_unflushed};
 pub use uses::{Uses, note_uses};
 
 use super::{
@@ -143,15 +143,15 @@ pub fn require_own(inode: &Inode, what: &str, error: Errno) -> Result<()> {
     }
 }
 
-/// Gives the part of a volume that is to be mounted, once the volume has been filled.
+/// Gives the part of a volume that is to be mounted, once the volume has been filled. A member that is off gets its copy as it is.
 pub fn open(number: u32, subpath: &str) -> Result<Rc<Dentry>> {
     let replica = Replica::numbered(number);
-    machine::is_on().then(|| replica.acquire()).ok_or(Errno::EIO)??;
+    replica.acquire()?;
     replica.filling.error.get().map_or(Ok(()), Err)?;
     subpath.split('/').filter(|name| !name.is_empty()).try_fold(replica.root.clone(), |folder, name| {
         let attributes = replica.root.inode().attributes();
         let make = || create(&folder, name.as_bytes(), attributes, Body::Directory(Directory::empty()));
-        folder.child(name.as_bytes())?.map_or_else(make, Ok)
+        folder.child(name.as_bytes())?.map_or_else(|| machine::is_on().then(make).ok_or(Errno::EIO)?, Ok)
     })
 }
 

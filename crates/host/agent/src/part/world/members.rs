@@ -8,7 +8,7 @@ use crate::{
     MemberState,
     part::turns::{Activity, Inbox},
 };
-use lockstep_device::{BASE_LATENCY_NS, Boot, Date, NEVER, Route, ToGuest};
+use lockstep_device::{BASE_LATENCY_NS, Boot, Date, NEVER, Route, ToGuest, sdk};
 use lockstep_episode::{Action, Computing, DEFAULT_PATH, Warp};
 use lockstep_record::{Cause, EventKind, IdleFault, MemberRecord, Notice};
 use serde::{Deserialize, Serialize};
@@ -245,6 +245,11 @@ impl World {
     }
 
     pub fn power_on(&mut self, slot: usize, at_ns: u64) {
+        let output = self.spec(slot).env.get(sdk::OUTPUT_VARIABLE);
+        if output.is_some_and(|file| !file.is_empty() && !sdk::is_heard(file)) && !self.members[slot].has_booted {
+            let text = format!("its SDKs' assertions do not count, since it sets {}", sdk::OUTPUT_VARIABLE);
+            self.members[slot].add_notice(at_ns, &text);
+        }
         let (boot, member) = (self.boot_of(slot, at_ns), &mut self.members[slot]);
         member.record.exit_code.take_if(|code| *code != 0 || !boot.service.is_held);
         member.inbox.push(at_ns, &ToGuest::PowerOn(Box::new(boot)));

@@ -59,6 +59,10 @@ impl Entry {
         self.needs.iter().all(|(_, met_ns)| met_ns.is_none())
     }
 
+    fn is_of_earlier_format(&self) -> bool {
+        self.waiver == Some(Waiver::EarlierFormat)
+    }
+
     fn awaits_requests(&self) -> bool {
         matches!(self.needs[..], [(Need::Request(_), _), ..])
     }
@@ -88,9 +92,11 @@ const NO_PROCESS: &str = "no such process was running";
 impl Effect {
     pub const NO_PROCESS: Self = Self::Idle(NO_PROCESS);
 
-    /// Whether an episode of format 3 owed a fault with this effect too.
-    fn was_always_owed(&self, action: &Action) -> bool {
+    /// Whether an episode of format 3 owed a fault with this effect too. A drawn one that was known to be idle left it untried.
+    fn was_always_owed(&self, Fault { action, drawn, .. }: &Fault) -> bool {
         match (self, action) {
+            (Self::Idle(_) | Self::Moot(_), _) | (_, Action::Crash { .. }) if *drawn => true,
+            (Self::Awaits(needs), _) if *drawn && needs[..] == [Need::Packet] => true,
             (Self::LeftOut(_), _) => true,
             (Self::Idle(_), Action::Wipe(_) | Action::Clock(_) | Action::Shutdown(Shutdown { reboots: false, .. })) => {
                 true
@@ -126,7 +132,7 @@ impl World {
         let waiver = (fault.optional.then_some(Waiver::Optional))
             .or(only_undoes.then_some(Waiver::NothingToUndo))
             .or(self.hits_rest_of_zone(fault, &effect).then_some(Waiver::RestOfZone))
-            .or(self.waiver_of_format().filter(|_| !effect.was_always_owed(action) && !fault.drawn));
+            .or(self.waiver_of_format().filter(|_| !effect.was_always_owed(fault)));
         let lasts = !matches!(needs, [] | [Need::Answer]);
         let is_same = |it: &Entry| it.ended_ns.is_none() && it.waiver == waiver && it.fault.action == *action;
         if lasts && self.ledger.entries.iter().any(is_same) {
@@ -138,7 +144,9 @@ impl World {
         if let Effect::Idle(why) | Effect::Moot(why) | Effect::NothingToUndo(why) | Effect::LeftOut(why) = effect {
             entry.do_nothing(why);
             self.note_idle(fault, why);
-        } else if let Some(slot) = self.keeper(action).filter(|_| entry.awaits_requests()) {
+        } else if let Some(slot) =
+            self.keeper(action).filter(|_| entry.awaits_requests() && !entry.is_of_earlier_format())
+        {
             self.members[slot].count_idle_fault(*at_ns, action);
         }
         if matches!(effect, Effect::Moot(_)) {
@@ -190,6 +198,7 @@ impl World {
         match (found, &fault.action) {
             (Ok(()), _) => entry.meet(|need| need == Need::Answer, fault.at_ns),
             (Err(_), Action::Kill { .. } | Action::Restart { .. }) => entry.spare("what was not flushed to"),
+            (Err(_), Action::Wipe(_)) => entry.spare("what was written to"),
             (Err(why), action) => {
                 entry.do_nothing(why);
                 if matches!(action, Action::Crash { .. }) {
@@ -252,7 +261,7 @@ impl World {
             if let Some(((need, _), slot)) = unmet.zip(self.keeper(action)).filter(|_| entry.fault.at_ns < at_ns) {
                 let notice = self.reason(entry, &need.lack(action));
                 self.members[slot].add_notice(at_ns, &notice);
-                if matches!(need, Need::Start | Need::Up) {
+                if matches!(need, Need::Start | Need::Up) && !entry.is_of_earlier_format() {
                     self.members[slot].count_idle_fault(entry.fault.at_ns, action);
                 }
             }
