@@ -51,7 +51,7 @@ def test_a_command_that_dies_after_a_pass_raises(
 
 def test_what_a_suite_skips_is_a_warning(lockstep_farm: Farm) -> None:
     episode("true", "suite/good.toml")
-    Path("suite/common").symlink_to(Path(episode("false", "common/bad.toml")).parent.absolute())
+    Path("suite/common").symlink_to(".")
     with pytest.warns(RuntimeWarning, match="suite/common"):
         lockstep_farm.run("suite", out="out")
 

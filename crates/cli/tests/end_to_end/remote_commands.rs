@@ -28,7 +28,7 @@ assert exec("driver", ["printf", "%s|", "", "a b"]).stdout == "|a b|"
 raises(subprocess.CalledProcessError, "127", "db", ["no-such-program"])
 raises(ConnectionError, "no member `bd`", "bd", "true")
 raises(subprocess.TimeoutExpired, "", "db", "sleep 5; touch /late", timeout=1)
-assert "dropped" in exec("db", "(sleep 20; touch /daemon) &").stderr
+assert "dropped" in exec("db", "nohup sh -c 'sleep 20; touch /daemon' &").stderr
 time.sleep(30)
 exec("db", "[ -e /daemon -a ! -e /late ]")
 threading.Timer(1, lambda: fault(restart="db")).start()
