@@ -6,6 +6,8 @@
 
 **Cause.** The plugin begins to watch only if the fixture is in the test's `fixturenames`.
 
-**Open.** No fix was tried. The watch would have to begin for every test, and be handed to a farm that is made later, also by a user's own `lockstep_farm`.
+**Fix.** Every test has a watch, and any `lockstep_farm` joins it as it is made. Fixtures of a wider scope stay outside it, even if a test's body asks for them.
 
-**Test.** [Its script](../../reproducers/open/pytest-misses-a-farm-from-getfixturevalue.sh), which is expected to fail.
+**Test.** `test_a_farm_that_a_test_asks_for_late_is_watched_and_an_optional_fault_need_not_act` in `python/tests/test_unseen_failures.py`.
+
+**Cost.** An empty temporary file for each test. Not measured.

@@ -136,3 +136,23 @@ def test_a_temporary_farms_folder_goes_with_a_killed_process(tmp_path: Path) -> 
     env = os.environ | {"TMPDIR": str(tmp_path)}
     assert b"lockstep-" in subprocess.run([sys.executable, "-c", script], env=env, stdout=subprocess.PIPE).stdout
     until(lambda: not os.listdir())
+
+
+def test_a_terminals_interrupt_reaches_a_run_in_a_thread(lockstep_farm: Farm) -> None:
+    script = """if True:
+        import concurrent.futures, lockstep, signal, sys
+        signal.signal(signal.SIGINT, signal.default_int_handler)
+        concurrent.futures.ThreadPoolExecutor().submit(lockstep.Farm().run, sys.argv[1], out="out").result()
+    """
+    command = [sys.executable, "-c", script, slow("threaded.toml")]
+
+    def is_running() -> bool:
+        return any((it.name, it.state) == ("threaded", "running") for it in lockstep_farm.clusters())
+
+    with subprocess.Popen(command, env=lockstep_farm._connection.env, start_new_session=True) as caller:
+        try:
+            until(is_running)
+            os.killpg(caller.pid, signal.SIGINT)
+            until(lambda: caller.poll() is not None and not is_running())
+        finally:
+            caller.kill()

@@ -310,3 +310,32 @@ def test_a_cluster_runs_on_until_its_last_moments_have_shown(pytester: pytest.Py
     result = pytester.runpytest_subprocess()
     result.assert_outcomes(failed=2, passed=1)
     result.stdout.fnmatch_lines(["*did not pass: m exited with 137*", "*did not pass: db keeps exiting*"])
+
+
+LAZY = """
+import pytest
+
+@pytest.fixture(scope="module")
+def shared(lockstep_farm):
+    with lockstep_farm.start("free.toml", until=10) as cluster: yield cluster
+
+@pytest.mark.parametrize("nth", range(2))
+def test_bad(request, nth):
+    with request.getfixturevalue("lockstep_farm").start("free.toml") as cluster: cluster.advance(10)
+
+def test_of_a_wider_scope(request): request.getfixturevalue("shared")
+
+@pytest.mark.parametrize("optional", [True, False], ids=["sound", "bad"])
+def test_idle_faults(lockstep_farm, optional):
+    with lockstep_farm.start("free.toml", vars={"act": "true"}, until=5) as cluster:
+        cluster.slow_disk("m", flush=1, optional=optional)
+"""
+
+
+def test_a_farm_that_a_test_asks_for_late_is_watched_and_an_optional_fault_need_not_act(
+    pytester: pytest.Pytester,
+) -> None:
+    pytester.makepyfile(LAZY)
+    result = pytester.runpytest_subprocess()
+    result.assert_outcomes(failed=3, passed=2)
+    result.stdout.fnmatch_lines(["FAILED *::*bad*"] * 3)

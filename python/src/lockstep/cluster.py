@@ -268,47 +268,55 @@ class Cluster:
 
     # Faults. Each returns once it is in force, with the cluster time of that.
 
-    def fault(self, action: str) -> float:
-        """Any action as an episode file has it, such as ``kill = "etcd0"``."""
+    def fault(self, action: str, *, optional: bool = False) -> float:
+        """Any action as an episode file has it, such as ``kill = "etcd0"``. An ``optional`` one need not act."""
+        action += ", optional = true" * optional
         self._since_ns = int(self._call("POST", "/faults", {"action": action})["clock_ns"])
         return self._since_ns / 1e9
 
-    def kill(self, member: str, *, lose_unsynced: bool | None = None) -> float:
+    def kill(self, member: str, *, lose_unsynced: bool | None = None, optional: bool = False) -> float:
         """A power loss. The seed chooses which recent writes it keeps, unless ``lose_unsynced`` says none or all."""
-        return self.fault(_keys(kill=member, lose_unsynced=lose_unsynced))
+        return self.fault(_keys(kill=member, lose_unsynced=lose_unsynced), optional=optional)
 
-    def restart(self, member: str, *, lose_unsynced: bool | None = None) -> float:
-        return self.fault(_keys(restart=member, lose_unsynced=lose_unsynced))
+    def restart(self, member: str, *, lose_unsynced: bool | None = None, optional: bool = False) -> float:
+        return self.fault(_keys(restart=member, lose_unsynced=lose_unsynced), optional=optional)
 
-    def shutdown(self, member: str, *, grace: float = 90) -> float:
+    def shutdown(self, member: str, *, grace: float = 90, optional: bool = False) -> float:
         """Begins a graceful stop. Processes get ``TERM``, and are killed after ``grace`` seconds."""
-        return self.fault(_keys(shutdown=member, grace=_duration(grace)))
+        return self.fault(_keys(shutdown=member, grace=_duration(grace)), optional=optional)
 
-    def reboot(self, member: str, *, grace: float = 90) -> float:
+    def reboot(self, member: str, *, grace: float = 90, optional: bool = False) -> float:
         """A ``shutdown`` if the member is on, and a boot once it is off."""
-        return self.fault(_keys(reboot=member, grace=_duration(grace)))
+        return self.fault(_keys(reboot=member, grace=_duration(grace)), optional=optional)
 
-    def crash(self, member: str) -> float:
+    def crash(self, member: str, *, optional: bool = False) -> float:
         """Kills the member's processes. Its kernel stays up, so peers get resets and no write is lost."""
-        return self.fault(_keys(crash=member))
+        return self.fault(_keys(crash=member), optional=optional)
 
-    def relaunch(self, member: str) -> float:
-        return self.fault(_keys(relaunch=member))
+    def relaunch(self, member: str, *, optional: bool = False) -> float:
+        return self.fault(_keys(relaunch=member), optional=optional)
 
-    def freeze(self, member: str) -> float:
-        return self.fault(_keys(freeze=member))
+    def freeze(self, member: str, *, optional: bool = False) -> float:
+        return self.fault(_keys(freeze=member), optional=optional)
 
     def thaw(self, member: str) -> float:
         return self.fault(_keys(thaw=member))
 
     def partition(
-        self, *sides: list[str], one_way: bool = False, port: int | None = None, replace: bool = False
+        self,
+        *sides: list[str],
+        one_way: bool = False,
+        port: int | None = None,
+        replace: bool = False,
+        optional: bool = False,
     ) -> float:
         """Loses only what a side sends to the sides after it with ``one_way``, and only that port's with ``port``.
 
         It holds beside earlier partitions, unless it is to ``replace`` them.
         """
-        return self.fault(_keys(partition=sides, one_way=one_way, port=port, replace=replace or None))
+        return self.fault(
+            _keys(partition=sides, one_way=one_way, port=port, replace=replace or None), optional=optional
+        )
 
     def heal(self) -> float:
         return self.fault(_keys(heal=True))
@@ -323,10 +331,13 @@ class Cluster:
         jitter: float = 0,
         duplicate: float = 0,
         bandwidth: str | None = None,
+        optional: bool = False,
     ) -> float:
         """Replaces the conditions of one direction. A bandwidth is written as ``"10Mbit/s"``."""
         ends, delays = {"from": source, "to": to}, {"latency": _duration(latency), "jitter": _duration(jitter)}
-        return self._table("link", **ends, **delays, loss=loss, duplicate=duplicate, bandwidth=bandwidth)
+        return self._table(
+            "link", **ends, **delays, loss=loss, duplicate=duplicate, bandwidth=bandwidth, optional=optional
+        )
 
     def disk(
         self,
@@ -339,42 +350,58 @@ class Cluster:
         write: float = 0,
         fail_reads: float = 0,
         stall: bool = False,
+        optional: bool = False,
     ) -> float:
         """Replaces the conditions of a disk, so with none it is sound again."""
         delays = {"flush": _duration(flush), "read": _duration(read), "write": _duration(write)}
-        return self._table("disk", member=member, **delays, full=full, fail=fail, fail_reads=fail_reads, stall=stall)
+        return self._table(
+            "disk", member=member, **delays, full=full, fail=fail, fail_reads=fail_reads, stall=stall, optional=optional
+        )
 
-    def wipe(self, member: str) -> float:
+    def wipe(self, member: str, *, optional: bool = False) -> float:
         """Gives the member a blank disk. If it is on, it loses power and boots again."""
-        return self.fault(_keys(wipe=member))
+        return self.fault(_keys(wipe=member), optional=optional)
 
     def corrupt(
-        self, member: str, path: str, *, bits: int | None = None, offset: int | None = None, cut: int | None = None
+        self,
+        member: str,
+        path: str,
+        *,
+        bits: int | None = None,
+        offset: int | None = None,
+        cut: int | None = None,
+        optional: bool = False,
     ) -> float:
         """Flips bits in the files at a path with ``*``, or cuts bytes off one of them. It raises if there is none."""
         size = None if cut is None else f"{cut}B"
-        return self._table("corrupt", member=member, path=path, bits=bits, offset=offset, cut=size)
+        return self._table("corrupt", member=member, path=path, bits=bits, offset=offset, cut=size, optional=optional)
 
-    def slow_disk(self, member: str, *, flush: float) -> float:
-        return self.disk(member, flush=flush)
+    def slow_disk(self, member: str, *, flush: float, optional: bool = False) -> float:
+        return self.disk(member, flush=flush, optional=optional)
 
     def clock(
-        self, member: str, *, ahead: float | None = None, behind: float | None = None, drift: float | None = None
+        self,
+        member: str,
+        *,
+        ahead: float | None = None,
+        behind: float | None = None,
+        drift: float | None = None,
+        optional: bool = False,
     ) -> float:
         """Steps the member's date, or has it gain ``drift`` seconds each second from now on."""
         steps = {key: _duration(step) for key, step in {"ahead": ahead, "behind": behind}.items() if step is not None}
-        return self._table("clock", member=member, **steps, drift=drift)
+        return self._table("clock", member=member, **steps, drift=drift, optional=optional)
 
-    def throttle(self, member: str, *, by: float) -> float:
+    def throttle(self, member: str, *, by: float, optional: bool = False) -> float:
         """Makes the member's CPU this many times slower than usual."""
-        return self._table("throttle", member=member, by=by)
+        return self._table("throttle", member=member, by=by, optional=optional)
 
-    def signal(self, member: str, process: str, signal: str) -> float:
+    def signal(self, member: str, process: str, signal: str, *, optional: bool = False) -> float:
         """Sends a signal such as ``"KILL"`` to the member's processes of this name, and raises if it has none."""
-        return self._table("signal", member=member, process=process, signal=signal)
+        return self._table("signal", member=member, process=process, signal=signal, optional=optional)
 
-    def _table(self, action: str, **settings: object) -> float:
-        return self.fault(f"{action} = {{ {_keys(**settings)} }}")
+    def _table(self, action: str, *, optional: bool, **settings: object) -> float:
+        return self.fault(f"{action} = {{ {_keys(**settings)} }}", optional=optional)
 
     # Output
 

@@ -99,8 +99,10 @@ def run(
     """
     pipe, env = subprocess.PIPE, env | {"LOCKSTEP_CALLER": str(os.getpid())}
     # A terminal's Ctrl-C and the signal below would be two interrupts, and the second means "leave at once".
+    # But only the main thread hears of a Ctrl-C, so another thread's command must get it from the terminal.
+    is_main = threading.current_thread() is threading.main_thread()
     with subprocess.Popen(
-        [program(), *args], env=env, stdin=pipe, stdout=output, stderr=pipe, start_new_session=True
+        [program(), *args], env=env, stdin=pipe, stdout=output, stderr=pipe, start_new_session=is_main
     ) as process:
         try:
             printed, errors = process.communicate(input)

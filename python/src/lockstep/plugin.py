@@ -4,6 +4,7 @@ import collections
 import contextlib
 import dataclasses
 import os
+import weakref
 from collections.abc import Callable, Generator, Iterator, Mapping
 from pathlib import Path
 
@@ -18,6 +19,7 @@ from .watch import Watch, Watches
 LINES_SHOWN = 40
 _CLUSTER = pytest.StashKey[Cluster]()
 _WATCHES = pytest.StashKey[Watches]()
+_FARMS = pytest.StashKey[weakref.WeakSet[Farm]]()
 # The test is reported as failed, or its clusters' failure is the one that it expects.
 _HAS_FAILED = pytest.StashKey[bool]()
 
@@ -139,22 +141,37 @@ def _lockstep_boots(lockstep_farm: Farm, request: pytest.FixtureRequest) -> Iter
         yield boots
 
 
+@pytest.hookimpl(wrapper=True)
+def pytest_fixture_setup(
+    fixturedef: pytest.FixtureDef[object], request: pytest.FixtureRequest
+) -> Generator[None, object, object]:
+    """A test may ask for a fixture at any time. A farm joins its watch then, and no fixture of a wider scope does."""
+    stash = request.config.stash
+    watches = stash.get(_WATCHES, Watches())
+    with contextlib.nullcontext() if fixturedef.scope == "function" else watches.off():
+        value = yield
+    if fixturedef.argname == "lockstep_farm" and isinstance(value, Farm):
+        stash.setdefault(_FARMS, weakref.WeakSet()).add(value)
+        value._connection.watches = watches
+    return value
+
+
+def _watch_with(config: pytest.Config, watches: Watches) -> None:
+    config.stash[_WATCHES] = watches
+    for farm in config.stash.get(_FARMS, ()):
+        farm._connection.watches = watches
+
+
 @pytest.fixture(autouse=True)
-def _lockstep_first(request: pytest.FixtureRequest) -> None:
-    """The watch begins before a test's other fixtures and ends after them, and covers none of a wider scope."""
-    if "lockstep_farm" in request.fixturenames:
-        request.getfixturevalue("_lockstep_watches")
-
-
-@pytest.fixture
-def _lockstep_watches(lockstep_farm: Farm, request: pytest.FixtureRequest) -> Iterator[None]:
-    item, connection = request.node, lockstep_farm._connection
+def _lockstep_watches(request: pytest.FixtureRequest) -> Iterator[None]:
+    """The watch begins before a test's other fixtures, and ends after them."""
+    item = request.node
     if boots := request.session.stash.get(_BOOTS, None):
         boots.drop_those_before(item)
-    item.stash[_WATCHES] = connection.watches = Watches(is_on=True)
-    item.stash[_HAS_FAILED] = False
+    item.stash[_WATCHES], item.stash[_HAS_FAILED] = Watches(is_on=True), False
+    _watch_with(request.config, item.stash[_WATCHES])
     yield
-    connection.watches = Watches()
+    _watch_with(request.config, Watches())
     # It may have been skipped or have failed as expected, and other fixtures may have run its clusters since.
     with contextlib.closing(item.stash[_WATCHES]):
         if not item.stash[_HAS_FAILED]:

@@ -73,28 +73,7 @@ fn read_list(list: &Path) -> io::Result<Vec<PathBuf>> {
 
 /// The episode files below a folder, by name. It notes what a user could have expected among them as `skipped`.
 fn search(folder: &Path, skipped: &mut Vec<PathBuf>) -> Result<Vec<Input>> {
-    let mut written = written::below(folder, &[]);
-    // One run's own folder stands for its `branch.toml`.
-    written.remove(&folder.join(super::folder::BRANCH));
-    let is_wanted =
-        |entry: &DirEntry| !entry.file_name().as_bytes().starts_with(b".") && !written.contains(entry.path());
-    let mut inputs = Vec::new();
-    for entry in WalkDir::new(folder).min_depth(1).sort_by_file_name().into_iter().filter_entry(is_wanted) {
-        let entry = entry.map_err(|error| Exit::BAD_INPUT.because(error))?;
-        let path = entry.path();
-        if entry.path_is_symlink() && path.is_dir() {
-            skipped.push(entry.into_path());
-        } else if path.extension() == Some("toml".as_ref()) && !entry.file_type().is_dir() {
-            // Reading a pipe could wait for ever. A broken link is left for loading to refuse.
-            if path.metadata().is_ok_and(|it| !it.is_file()) || lockstep_episode::is_other_toml(path) {
-                skipped.push(entry.into_path());
-                continue;
-            }
-            let subfolders = path.iter().rev().skip(1).take(entry.depth() - 1);
-            let prefix = subfolders.fold(String::new(), |inner, name| format!("{}.{inner}", name.display()));
-            inputs.push(Input { path: entry.into_path(), prefix });
-        }
-    }
+    let mut inputs = walk(folder, &mut Vec::new(), skipped)?;
     let parts = BTreeSet::from_iter(inputs.iter().flat_map(|input| lockstep_episode::included_parts(&input.path)));
     let is_part =
         |input: &mut Input| !parts.is_empty() && input.path.canonicalize().is_ok_and(|it| parts.contains(&it));
@@ -103,4 +82,47 @@ fn search(folder: &Path, skipped: &mut Vec<PathBuf>) -> Result<Vec<Input>> {
         return Err(Failure::bad_path(folder)("it has no episode file\n help: their names must end in .toml"));
     }
     Ok(inputs)
+}
+
+/// `roots` has the real paths of the folders whose walks have begun.
+fn walk(folder: &Path, roots: &mut Vec<PathBuf>, skipped: &mut Vec<PathBuf>) -> Result<Vec<Input>> {
+    roots.push(folder.canonicalize().map_err(Failure::bad_path(folder))?);
+    let mut written = written::below(folder, &[]);
+    // One run's own folder stands for its `branch.toml`.
+    written.remove(&folder.join(super::folder::BRANCH));
+    let is_wanted = |entry: &DirEntry| !is_hidden(entry.file_name()) && !written.contains(entry.path());
+    let mut inputs = Vec::new();
+    for entry in WalkDir::new(folder).min_depth(1).sort_by_file_name().into_iter().filter_entry(is_wanted) {
+        let entry = entry.map_err(|error| Exit::BAD_INPUT.because(error))?;
+        let path = entry.path();
+        let subfolders = path.iter().rev().skip(1).take(entry.depth() - 1);
+        let prefix = subfolders.fold(String::new(), |inner, name| format!("{}.{inner}", name.display()));
+        let is_linked = entry.path_is_symlink() && path.is_dir();
+        if is_linked && leads_back(path, roots) {
+            skipped.push(entry.into_path());
+        } else if is_linked {
+            let within =
+                |it: Input| Input { prefix: format!("{prefix}{}.{}", entry.file_name().display(), it.prefix), ..it };
+            inputs.extend(walk(path, roots, skipped)?.into_iter().map(within));
+        } else if path.extension() == Some("toml".as_ref()) && !entry.file_type().is_dir() {
+            // Reading a pipe could wait for ever. A broken link is left for loading to refuse.
+            if path.metadata().is_ok_and(|it| !it.is_file()) || lockstep_episode::is_other_toml(path) {
+                skipped.push(entry.into_path());
+                continue;
+            }
+            inputs.push(Input { path: entry.into_path(), prefix });
+        }
+    }
+    Ok(inputs)
+}
+
+fn is_hidden(name: &OsStr) -> bool {
+    name.as_bytes().starts_with(b".")
+}
+
+/// Whether a link leads to a folder that a walk meets anyway, or above the first.
+fn leads_back(link: &Path, roots: &[PathBuf]) -> bool {
+    let Ok(target) = link.canonicalize() else { return false };
+    let is_within = |root| target.strip_prefix(root).is_ok_and(|rest| !rest.iter().any(is_hidden));
+    roots[0].starts_with(&target) || roots.iter().any(is_within)
 }

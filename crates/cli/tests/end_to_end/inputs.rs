@@ -91,3 +91,11 @@ fn a_folder_runs_again_without_the_branches_in_its_own_results() {
         assert!(scratch.path("out/fails.only/branch.toml").exists());
     }
 }
+
+#[test]
+fn a_linked_folder_gives_its_episodes_once() {
+    let scratch = with_episodes(&["s/x/a.toml", "common/y/b.toml", "beside.toml"]);
+    scratch
+        .shell("ln -s ../../common s/x/c; ln -s ../common s/z; ln -s x s/twin; ln -s ../s common/back; ln -s .. s/up");
+    assert_eq!(names(scratch.lockstep(&["check", "--json", "s"])), ["x.a", "x.c.y.b"]);
+}
