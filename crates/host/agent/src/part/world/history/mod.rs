@@ -8,7 +8,7 @@ mod tests;
 
 use lockstep_record::history::{BrokenHistory, Role, ShownOperation};
 use operation::{Action, Operation, Value};
-use order::is_linearizable;
+use order::{is_linearizable, sound_until_ns};
 use serde::{Deserialize, Serialize};
 
 const MAX_SHOWN: usize = 24;
@@ -46,7 +46,14 @@ impl History {
         let mut returns: Vec<_> = self.operations.iter().filter_map(|it| Some((it.return_ns?, it))).collect();
         // A write is never impossible, so of those that return together it is named last.
         returns.sort_by_key(|(at_ns, operation)| (*at_ns, matches!(operation.action, Action::Write(_))));
-        let place = returns.partition_point(|(at_ns, _)| is_linearizable(&self.operations, *at_ns) != Some(false));
+        // Each look costs as much as the whole check, so they begin where the answer is likeliest.
+        let holds = |(at_ns, _): &(i64, &Operation)| is_linearizable(&self.operations, *at_ns) != Some(false);
+        let sound_ns = sound_until_ns(&self.operations);
+        let (mut first, mut stride) = (returns.partition_point(|(at_ns, _)| *at_ns < sound_ns), 0);
+        while returns.get(first + stride).is_some_and(holds) {
+            (first, stride) = (first + stride + 1, 4 * stride + 3);
+        }
+        let place = first + returns[first..returns.len().min(first + stride)].partition_point(holds);
         returns[place.min(returns.len() - 1)].1
     }
 

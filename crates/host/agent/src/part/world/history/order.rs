@@ -32,7 +32,13 @@ pub fn is_linearizable(operations: &[Operation], until_ns: i64) -> Option<bool> 
 
 pub fn sweep_with(register: &Register, rigour: Rigour) -> Option<bool> {
     let search = Search::new(register, rigour, SWEEP_BYTES);
-    search.conclude(sweep(register, &search))
+    search.conclude(sweep(register, &search).is_ok())
+}
+
+/// A time before which the operations are surely linearizable. Most often they are not from then on.
+pub fn sound_until_ns(operations: &[Operation]) -> i64 {
+    let register = &Register::new(operations, i64::MAX);
+    sweep(register, &Search::new(register, Rigour::Frugal(1), SWEEP_BYTES)).err().unwrap_or(i64::MAX)
 }
 
 #[derive(Clone)]
@@ -84,26 +90,32 @@ struct Open {
 /// The explanations so far, by which of the open operations have taken effect in them.
 type Front = BTreeMap<u128, Vec<Way>>;
 
-fn sweep(register: &Register, search: &Search) -> bool {
+/// Fails with the time of the return that it could not explain.
+fn sweep(register: &Register, search: &Search) -> Result<(), i64> {
     let (mut steps, mut open, mut called) = (register.steps.iter().peekable(), Vec::<Open>::new(), 0);
     let mut front = Front::from([(0, vec![Way::default()])]);
+    let mut now_ns = i64::MIN;
     while !front.is_empty() {
         let first = open.iter().min_by_key(|it| it.return_ns).copied();
         match (steps.next_if(|(call_ns, ..)| first.is_none_or(|first| *call_ns <= first.return_ns)), first) {
             (Some((.., Step::Call(_))), _) => called += 1,
             (Some(&(_, return_ns, Step::Certain(need, after))), _) => {
                 let taken = open.iter().fold(0, |taken, it| taken | it.bit);
-                let Some(bit) = 1u128.checked_shl(taken.trailing_ones()) else { return search.give_up() };
+                let Some(bit) = 1u128.checked_shl(taken.trailing_ones()) else {
+                    search.give_up();
+                    break;
+                };
                 open.push(Open { bit, return_ns, need, after });
             }
             (None, Some(first)) => {
                 front = pass_return(front, first.bit, &open, called, search);
                 open.retain(|it| it.bit != first.bit);
+                now_ns = first.return_ns;
             }
-            (None, None) => return true,
+            (None, None) => return Ok(()),
         }
     }
-    false
+    Err(now_ns)
 }
 
 /// Has the operation with this bit take effect, after any of the other open ones.

@@ -178,6 +178,10 @@ proptest! {
         let history = history([(write(0), -9, Some(-9))].into_iter().chain(operations));
         let expected = fits(&Value::null(), &history.operations.iter().collect::<Vec<_>>());
         assert_eq!(is_linearizable(&history.operations, i64::MAX), Some(expected));
+        if let Finding::NotLinearizable(named) = history.check() {
+            let returns_ns = history.operations.iter().filter_map(|it| it.return_ns);
+            assert_eq!(named.return_ns, returns_ns.filter(|ns| is_linearizable(&history.operations, *ns) == Some(false)).min());
+        }
         for rigour in [Rigour::Exact, Rigour::Generous, Rigour::Frugal(1)] {
             let swept = order::sweep_with(&Register::new(&history.operations, i64::MAX), rigour);
             assert!(swept == Some(expected) || swept.is_none() && rigour != Rigour::Exact, "{rigour:?}");
