@@ -34,7 +34,21 @@ On real systems, with four cores of a busy machine and one try each:
 The second was a sound fix. Its slow flush had been shrunk to 133 ms, and met no flush in 2 old runs and 5 new ones. So runs that only missed a fault are now left out, if the old programs miss it too. It then gave `fixed`, with 6 to 0 in 56 runs.
 No kubeadm episode was retried.
 
-**What is left:** a bug that moves while no line moves with it is called fixed. Nothing in a run shows that. And a true fix that moves a landmark more than 5 s past the last fault gets `no_verdict`, unless the file has a sweep that reaches there.
+**What is left:** a true fix that moves a landmark more than 5 s past the last fault gets `no_verdict`, unless the file has a sweep that reaches there.
+
+## Shifts
+
+A bug that moved while no line moved with it was still called fixed.
+
+| option | outcome |
+|---|---|
+| Aim by flushes or packets as by lines | Not built. It finds only bugs that have such a mark |
+| Shift the faults only as far as a sweep allows | Rejected on paper. A file with no sweep allows 5 s, and the case in hand had moved by 40 |
+| Shift them all over the run, and count any failure | Rejected on paper. A restart during a driver's last check fails a correct program |
+| The same, but count only this failure, and only if the old programs do not have it with that plan | Chosen |
+
+Each time halves one of the longest gaps left, so a retry that goes on gets finer. The control is one run, so a correct program that fails in the same words
+at an unfair time, and only now and then, can get `still_fails`. Its folder then shows that run.
 
 ## Edits
 

@@ -6,10 +6,12 @@ A command may leave a filter that has yet to write its output, or a daemon that 
 |---|---|
 | Wait for the pipes, as `ssh` does | `sh -c 'daemon &'` hangs |
 | Fail at every cut | A quiet daemon, which loses nothing and works today, fails its test |
-| Wait while output comes, and fail at any cut but after silence | chosen |
-| Have the kernel look for a child whose input is a pipe with no writer | It would know a silent `sort` from a daemon. Not built: it needs a new message, and `daemon | logger` needs a rule too |
+| Wait while output comes, and fail at any cut but after silence | Chosen at first. `(sleep 8; echo last) &` lost its line with 0, and so did any child of a frozen member |
+| Have the kernel look for a child whose input is a pipe with no writer | Not built. It knows a silent `sort`, and no other child that has more to say |
+| Have the kernel look for signs of a daemon, wait for all else, and fail at any other cut | chosen |
 
 The silence is the earlier wait: 2 s for a caller, and 5 s for a driver. The bounds of 10 s and 60 s were chosen and not measured; a caller's is real time, and a driver's is skipped.
 A code other than 0 stands, since it is no success anyway. The agent makes the error, so callers of the API get it too.
 
-A child that pauses for longer than the silence is still taken for a daemon. Its later output is dropped, with a notice.
+The signs are a listening socket, a session of its own, and an ignored `SIGHUP`. A miss now costs an error that says what to do, where it cost output.
+What a daemon prints after its silence is still dropped, with a notice, and so is what the script that started it prints. Released drivers start servers that way.

@@ -8,4 +8,9 @@
 
 **Test.** `reproducers/mended/go-tests-log-line-is-a-failure-that-spoils-retry.sh`, which the tester saw fail three times of three.
 
-**What is left.** A mute of the subtest does not cover the parent's line, which needs a pattern too. Muting both could hide a real `t.Error`. And a real error of the parent that comes only beside a known failure of a subtest is not seen to recur.
+**That fix could give a false `fixed`,** for a real error of the parent that comes only beside a subtest's known failure. Such a run is now no evidence either way.
+`planted::a_parents_line_beside_a_known_subtest_shows_no_fix` shows it.
+
+**Where Go says which it is.** Later versions give events an `OutputType`, and there a log line is no failure. Go 1.26 has none, so its unit test has events written after published samples, and no real run.
+
+**What is left.** In any other output the two are the same bytes. The line is then listed as a failure, and needs a mute of its own, since muting it with the subtest could hide a real `t.Error`.

@@ -8,4 +8,8 @@
 
 **Test.** `reproducers/mended/retry-says-fixed-though-most-runs-fail-in-a-known-way-first.sh`, which the tester saw fail three times of three.
 
-**What is left.** A known failure that takes the bug's place in half of the runs or fewer still gives `fixed`. The counts cannot tell it from one that a true fix has uncovered.
+**The same with half of the runs or fewer.** The first fix left that, since counts cannot tell a hidden bug from a known failure that a true fix has uncovered. But then neither may be called fixed.
+Now the test is made a second time, with every run that another failure may have cut short counted as a failure on both sides, and the higher luck stands.
+`evidence::a_known_failure_in_the_bugs_place_is_no_fix_but_one_beside_it_hides_none` shows it.
+
+**Cost.** A true fix of a rare bug beside a common flaky failure takes more runs.

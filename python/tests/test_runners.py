@@ -131,3 +131,31 @@ def test_pytest(tmp_path: Path) -> None:
         own = Counter(f"{owner}.{name}" for owner, name in failed_cases(tmp_path / "own.xml").elements())
         assert Counter(f"{file.removesuffix('.py')}.{name}" for file, name in cases.elements()) == own
         assert len(causes) == own.total() == 10
+
+
+SUBTESTS = """
+import unittest
+
+def test_both(subtests):
+    for key in "ab":
+        with subtests.test("get", key=key): assert False, "stale"
+    assert False, "no quorum"
+
+class TestOld(unittest.TestCase):
+    def test_put(self):
+        with self.subTest(key="a"): self.fail("lost")
+"""
+
+
+def test_pytests_subtests(tmp_path: Path) -> None:
+    for name in ["test_a.py", "test_b.py"]:
+        (tmp_path / name).write_text(SUBTESTS)
+    for flag in ["-v", "--tb=no"]:
+        cases, _ = read(tmp_path, printed(tmp_path, sys.executable, "-m", "pytest", flag, "--junitxml=own.xml"))
+        own = Counter(f"{owner}.{name}" for owner, name in failed_cases(tmp_path / "own.xml").elements())
+        assert Counter(f"{file.removesuffix('.py')}.{name.split()[0]}" for file, name in cases.elements()) == own
+    (tmp_path / "e.toml").write_text(
+        "member = [{ name = 'm', verdict = true, files = { '/o' = 'own.xml' }, results = ['/o'], command = ['false'] }]"
+    )
+    causes = json.loads(printed(tmp_path, program(), "run", "e.toml", "--json"))["failures"]
+    assert {it["message"].split(": ")[-1] for it in causes} == {"stale", "no quorum", "lost"}

@@ -28,7 +28,7 @@ pub struct Saver<'a> {
 /// What the farm has of a run.
 pub struct Fetched {
     pub draft: Draft,
-    record: Record,
+    pub record: Record,
     /// What it has lost, though the output is intact.
     pub lack: Option<String>,
     /// How many members' files went with their host.

@@ -156,3 +156,10 @@ fn a_child_is_heard_while_it_writes_and_a_cut_of_its_output_is_no_success() {
     farm.lockstep(&["fault", &id, "kill", "m"]).ok();
     assert_eq!(exit_code(&mut exec), Some(3));
 }
+
+#[test]
+fn a_silent_child_that_is_no_daemon_is_waited_for() {
+    let farm = Farm::up(1);
+    let script = "echo first; (sleep 2.5; echo last) &";
+    assert_eq!(farm.lockstep(&["exec", &start(&farm), "m", "--", "sh", "-c", script]).ok(), "first\nlast");
+}

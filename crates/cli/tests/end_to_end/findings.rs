@@ -104,3 +104,82 @@ fn why_takes_no_fork_whose_checks_were_not_made_for_a_pass() {
         .unwrap();
     assert!(scratch.lockstep(&["why", "out/episode"]).exits(3).stderr.contains("a fork got no verdict"));
 }
+
+/// Each program has its bug before and after, but with `v = 1` its fault does only a part of what it did.
+#[test]
+fn a_fault_that_does_less_than_it_did_shows_no_fix() {
+    let reboot = r#"member = [{ name = 'c', verdict = true, command = ['sleep', '30'] },
+        { name = 's', command = ['sh', '-c', '[ -e /pid ] && exit 1; : > /pid; [ {v} = 1 ] && trap "" TERM; sleep 999'] }]
+        fault = [{ at = '5s', reboot = 's' }]"#;
+    let port = r#"member = [{ name = 's', command = ['sleep', '99'] }, { name = 'c', verdict = true, command = ['bash', '-c',
+        'sleep 6; timeout 1 bash -c ": > /dev/tcp/s/$((7000 + {v} % 2))"; [ $? != 124 -o {v} = 2 ] && sleep 9'] }]
+        fault = [{ at = '5s', partition = [['s'], ['c']], port = 7000 }, { at = '10s', heal = true }]
+        spread = 2"#;
+    let disk = r#"member = [{ name = 's', verdict = true, command = ['sh', '-c',
+        'echo a > /f; sleep 7; sync /f; [ {v} = 1 ] && sleep 5; head -c 99999 /dev/zero > /g || [ {v} = 2 ] && sleep 9'] }]
+        fault = [{ at = '5s', disk = { member = 's', full = true, flush = '10ms', read = '1ms' } }, { at = '10s', disk = { member = 's' } }]"#;
+    let farm = Farm::up(2);
+    for (episode, lack) in [(reboot, "had not ended"), (port, "no packet"), (disk, "its `full` needs")] {
+        farm.write("e.toml", format!("computing = 'free'\nvars = {{ v = 0 }}\n{episode}"))
+            .lockstep(&["run", "e.toml"])
+            .exits(1);
+        let retry = |value| farm.lockstep(&["retry", "out/e", "e.toml", "--runs", "3", "--set", value]);
+        let unsure = retry("v=1").exits(3);
+        assert!(format!("{unsure:?}").contains(lack), "{unsure:?}");
+        if episode != reboot {
+            retry("v=2").ok();
+        }
+    }
+}
+
+#[test]
+fn a_bug_that_has_moved_in_silence_still_fails() {
+    let farm = Farm::up(1);
+    let episode = "computing = 'free'\nvars = { begins = 60 }\nfault = [{ at = '65s', restart = 's' }]
+        member = [{ name = 'c', verdict = true, command = ['sleep', '150'] }, { name = 's', command = ['sh', '-c',
+        '[ -e /torn ] && exit 1; sleep {begins}; : > /torn; sync; sleep 20; rm /torn; sync; sleep 999'] }]";
+    farm.write("e.toml", episode).lockstep(&["run", "e.toml"]).exits(1);
+    farm.lockstep(&["retry", "out/e", "e.toml", "--runs", "3", "--set", "begins=100"]).exits(1);
+    farm.lockstep(&["run", "retried/e.retry-1/branch.toml"]).exits(1);
+}
+
+#[test]
+fn a_hang_at_another_step_is_new() {
+    let farm = Farm::up(1);
+    let episode = "limit = '1m'\nvars = { step = '' }
+        member = [{ name = 'm', verdict = true, command = ['sh', '-c', 'echo begun; echo awaiting {step}; sleep 1d'] }]";
+    for step in ["election 1", "election 2", "backup"] {
+        farm.write("e.toml", episode)
+            .lockstep(&["run", "e.toml", "--set", &format!("step={step}"), "--out", step])
+            .exits(1);
+    }
+    let is_new = |step| farm.lockstep(&["failures", step, "--against", "election 1", "--json"]).json()["new"].take();
+    assert_eq!(["election 2", "backup"].map(is_new), [false, true]);
+}
+
+#[test]
+fn a_steered_failure_comes_back_however_long_its_program_takes_to_draw() {
+    let farm = Farm::up(1);
+    let source =
+        "unsigned long fuzz_get_random(void), init_coverage_module(long, char *), notify_coverage(long), sleep(int);
+        int main(int count, char **words) {
+            long first = init_coverage_module(9, \"gates\");
+            sleep(words[1][0] - '0');
+            for (int gate = 1; gate <= 8; notify_coverage(first + gate++)) if (fuzz_get_random() % 4) return 0;
+            return 1;
+        }";
+    farm.write("gates.c", source).shell(
+        "printf 'void %s(void) {}\n' fuzz_get_random init_coverage_module notify_coverage | cc -shared -o libvoidstar.so -xc -
+         cc -o gates gates.c -L. -lvoidstar",
+    );
+    let episode = "computing = 'free'\nseed = 1\nsweep = [{ actions = [] }]
+        member = [{ name = 'm', verdict = true, command = ['/gates', '1 second'], files = { '/gates' = 'gates' } }]";
+    farm.write("e.toml", episode).lockstep(&["search", "e.toml", "--first"]).exits(1);
+    let (file, found) = ("out/e.failure-1/branch.toml", farm.read("out/e.failure-1/branch.toml"));
+    for delay in ["0", "5"] {
+        let ran = farm.write(file, found.replace("1 second", delay)).lockstep(&["run", file, "--out", "again"]);
+        assert!(ran.stdout.contains("m exited with 1"), "{ran:?}");
+    }
+    farm.write("e.toml", episode.replace("1 second", "5"));
+    farm.lockstep(&["retry", "out/e.failure-1", "e.toml", "--runs", "2"]).exits(1);
+}

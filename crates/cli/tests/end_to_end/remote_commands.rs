@@ -81,3 +81,18 @@ fn an_exit_at_a_shutdown_reaches_the_driver() {
     let episode = format!("latency = '10ms'\n{}{}", episode(&["sh", "-c", driver]), faults(&[(10, "reboot = 'db'")]));
     Scratch::new().run(&episode, &["--repeat", "5"]).ok();
 }
+
+#[test]
+fn only_a_daemons_silence_leaves_a_success() {
+    let driver = r#"on_db() { /run/lockstep/exec db sh -c "$1"; echo $?; }
+on_db '(sleep 2; echo thawed) &'
+on_db '(sleep 30; echo last) &'
+on_db '(sleep 99; echo cut) &'
+on_db 'sleep 99 | sort &'
+for way in nohup setsid; do on_db "$way sh -c 'while sleep 9; do :; done' &"; done
+on_db 'python3 -c "import socket; socket.create_server((str(), 80)).accept()" 2>&1 | cat &'"#;
+    let scratch = Scratch::new();
+    let frozen = faults(&[(1, "freeze = 'db'"), (9, "thaw = 'db'")]);
+    scratch.run(&format!("computing = 'free'\n{}{frozen}", episode(&["sh", "-c", driver])), &[]).ok();
+    assert_eq!(scratch.stdout("episode", "driver"), "thawed\n0\nlast\n0\n255\n255\n0\n0\n0\n");
+}

@@ -40,7 +40,7 @@ pub use model::{
 pub use mute::{MAX_MUTES, mutes, mutes_assertion};
 pub use patterns::HeldPatterns;
 pub use prefix::PrefixKey;
-pub use seed::{branch_seed, derive_seed, repeat_seed, trunk_seed};
+pub use seed::{branch_seed, derive_seed, draw_key, repeat_seed, trunk_seed};
 pub use service::{
     Attachment, FaultClass, HealthCheck, Hook, Mount, Readiness, ResourceLimit, Restart, Service, VOLUMES_FOLDER,
     plain_path, plain_user,

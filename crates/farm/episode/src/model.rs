@@ -120,6 +120,9 @@ pub struct ForkPoint {
     /// The seed from which the branch derives its own, if that is not the one that the run had until then.
     #[serde(default)]
     pub seed: Option<u64>,
+    /// With it, the fork changes `get_random()` only for the members that it names, once each has drawn so many numbers.
+    #[serde(default)]
+    pub draws: Option<BTreeMap<String, u64>>,
 }
 
 impl ForkPoint {
@@ -129,7 +132,14 @@ impl ForkPoint {
     /// Where a run that began as another episode goes from one seed to its own. That makes it no branch.
     /// It has the bits in which the two differ, so that another seed at the boot gives other chance from here on too.
     pub fn to_own_seed([from, own]: [u64; 2], at_ns: u64, after_faults: u32) -> Self {
-        Self { at_ns, name: Self::OWN_SEED.to_owned(), after_faults, unnamed: true, seed: Some(from ^ own) }
+        Self {
+            at_ns,
+            name: Self::OWN_SEED.to_owned(),
+            after_faults,
+            unnamed: true,
+            seed: Some(from ^ own),
+            draws: None,
+        }
     }
 
     pub fn is_to_own_seed(&self) -> bool {
@@ -435,7 +445,8 @@ impl Episode {
         faults.sort_by_key(|fault| fault.at_ns);
         let at_ns = self.fork_time_ns(branch);
         let after_faults = self.faults.iter().filter(|fault| fault.at_ns == at_ns).count() as u32;
-        let fork = ForkPoint { at_ns, name: branch.name.clone(), after_faults, unnamed: false, seed: None };
+        let fork =
+            ForkPoint { at_ns, name: branch.name.clone(), after_faults, unnamed: false, seed: None, draws: None };
         Self {
             name: self.branch_name(branch),
             seed: self.seed.map(|seed| trunk_seed(seed, branch.trunk)),

@@ -1,5 +1,7 @@
 //! Seeds that come from other seeds.
 
+use std::collections::BTreeMap;
+
 /// Seeds that Lockstep chooses stay below 2^53, since many readers of JSON round larger numbers.
 const BITS: u32 = 53;
 
@@ -30,7 +32,27 @@ pub fn trunk_seed(seed: u64, trunk: u16) -> u64 {
     if trunk == 0 || seed & MARK == mark { seed } else { derive_seed(seed, &label) & !MARK | mark }
 }
 
+/// What a member's `get_random()` goes by while its run has this seed.
+pub fn draw_key(seed: u64, member: u16) -> u64 {
+    derive_seed(seed, &format!("draws of {member}"))
+}
+
 impl crate::Episode {
+    /// Ties its forks to the counts of draws at which they came in a run, since a new run takes other times to get there.
+    ///
+    /// For each member, `keys` has each [`draw_key`] that it used, after the count of its draws before that.
+    pub fn with_draws<'a>(mut self, keys: impl Iterator<Item = &'a [(u64, u64)]>) -> Self {
+        let counts = BTreeMap::from_iter(keys.flatten().map(|(count, key)| (*key, *count)));
+        let mut seed = self.seed.unwrap_or(0);
+        for fork in self.as_branch.iter_mut().filter(|_| !counts.is_empty()) {
+            seed = fork.next_seed(seed);
+            let own =
+                |(index, it): (u16, &crate::Member)| Some((it.name.clone(), *counts.get(&draw_key(seed, index))?));
+            fork.draws = Some((0..).zip(&self.members).filter_map(own).collect());
+        }
+        self
+    }
+
     /// The same run, with all its chance derived from `seed`, so that another seed gives other chance after each fork too.
     ///
     /// A branch that grew from another episode's trunk has a seed in its fork, which replaces the run's.

@@ -94,6 +94,12 @@ impl Episode {
         for fork in &self.as_branch {
             check_name(&fork.name, MAX_NAME_BYTES)?;
             self.check_within_limit("as_branch", fork.at_ns)?;
+            require!(
+                fork.draws.iter().flatten().all(|(name, _)| self.members.iter().any(|member| member.name == *name)),
+                "as_branch",
+                "the `draws` of an `as_branch` name a member that the episode lacks",
+                "rename it there too"
+            );
         }
         self.duration_ns.map_or(Ok(()), |duration_ns| self.check_within_limit("duration", duration_ns))?;
         check_duration("setup_wait", self.setup_wait_ns.unwrap_or(0))?;

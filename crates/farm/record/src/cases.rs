@@ -152,7 +152,9 @@ fn parse(xml: impl BufRead, cases: &mut Vec<Case>) {
                     case = Case { class: attribute(&element, "classname"), name, status: Status::Passed };
                 }
                 b"skipped" if case.status == Status::Passed => case.status = Status::Skipped,
-                b"failure" | b"error" if !matches!(case.status, Status::Failed(..)) => {
+                b"failure" | b"error" => {
+                    // Each of its subtests may have one.
+                    cases.extend(matches!(case.status, Status::Failed(..)).then(|| case.clone()));
                     failure = Some((attribute(&element, "message").unwrap_or_default(), String::new()));
                 }
                 _ => {}

@@ -20,6 +20,7 @@ mod cause;
 mod counts;
 pub mod coverage;
 mod focus;
+pub mod hang;
 mod histogram;
 pub mod history;
 mod last_words;
@@ -32,6 +33,7 @@ pub mod seek;
 pub mod signs;
 mod timeline;
 mod trail;
+mod unmet;
 
 pub use assertion::{Assertion, AssertionCount, AssertionKind, AssertionTable};
 pub use cause::Cause;
@@ -44,6 +46,7 @@ pub use record::{
 };
 pub use timeline::Timeline;
 pub use trail::{Difference, Trail};
+pub use unmet::UnmetNeed;
 
 /// The exit code of a member that was powered off, as of a process that got SIGKILL.
 pub const KILLED_CODE: i32 = 137;

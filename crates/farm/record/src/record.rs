@@ -124,6 +124,9 @@ pub struct Record {
     /// The same of the first fault that came to nothing, which would keep it from passing.
     #[serde(default)]
     pub first_missed_fault: Option<(u64, String)>,
+    /// What its faults went without by the verdict, waived or not. Results of 9b1f49ad and earlier do not say.
+    #[serde(default)]
+    pub unmet_needs: Option<Vec<crate::UnmetNeed>>,
     /// Until it ends, a service that has exited with an error and has yet to recover, with no fault in force.
     #[serde(default)]
     pub unrecovered: Option<String>,
@@ -229,6 +232,12 @@ pub struct MemberRecord {
     /// A program has used an SDK's `get_random()`.
     #[serde(default)]
     pub draws: bool,
+    /// Each key from which those numbers came, after how many had been drawn before it.
+    #[serde(default)]
+    pub draw_keys: Vec<(u64, u64)>,
+    /// If it was still running at the episode's limit, the line that tells where.
+    #[serde(default)]
+    pub hung_after: Option<String>,
     /// The first of its histories that was not linearizable.
     #[serde(default)]
     pub broken_history: Option<crate::history::BrokenHistory>,
@@ -376,6 +385,7 @@ impl Record {
         self.first_failure = self.first_failure.into_iter().chain(other.first_failure).min();
         self.last_crash = self.last_crash.max(other.last_crash);
         self.first_missed_fault = self.first_missed_fault.into_iter().chain(other.first_missed_fault).min();
+        self.unmet_needs = self.unmet_needs.zip(other.unmet_needs).map(|(own, its)| crate::UnmetNeed::join(own, its));
         self.unrecovered = self.unrecovered.or(other.unrecovered);
         self.first_unchecked = self.first_unchecked.into_iter().chain(other.first_unchecked).min();
         self.forced |= other.forced;

@@ -84,7 +84,7 @@ pub fn read_complaints(folder: &Path, record: &mut Record) -> io::Result<()> {
     Ok(())
 }
 
-fn unreadable(member: &str, error: &io::Error) -> io::Error {
+pub(crate) fn unreadable(member: &str, error: &io::Error) -> io::Error {
     io::Error::new(error.kind(), format!("the output of {member} cannot be read: {error}"))
 }
 

@@ -180,6 +180,10 @@ pub fn conclusion(Retried { before, after, chance, conclusion, .. }: &Retried) -
         Conclusion::TooSeldom if before.no_verdict * 2 > before.runs() => {
             format!("the old programs failed too seldom to tell, since most runs got no verdict: {}", why(before))
         }
+        Conclusion::TooSeldom if after.failed_otherwise > 0 && before.failed > 0 => {
+            "the old programs failed too seldom to tell, beside other failures that could hide it. Raise --runs"
+                .to_owned()
+        }
         Conclusion::TooSeldom => {
             "the old programs failed too seldom to tell. Raise --runs. If they are the host's own, \
                                   check that they are still the old ones"

@@ -8,6 +8,11 @@ use alloc::{boxed::Box, string::String, vec::Vec};
 use lockstep_elf::telltale::Findings;
 use serde::{Deserialize, Serialize, Serializer};
 
+/// The most that [`ToGuest::DrawKeys`] has, and that a record keeps for a member.
+pub const MAX_DRAW_KEYS: usize = 1000;
+/// Why a command's channel ends before its output has, in the one case in which the command has succeeded all the same.
+pub const LEFT_TO_DAEMONS: &str = "its children still held it, and are daemons";
+
 /// A message and the cluster time at which it takes effect.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Delivery<'a> {
@@ -82,6 +87,8 @@ pub enum ToGuest<'a> {
     FaultAnswered { id: u64, accepted: bool },
     /// The run goes its own way from here, as the branch of this name if it has one. A replay gets it too, with no copy.
     Branched { entropy: [u8; 32], name: Option<&'a str> },
+    /// The keys for `get_random()`, each after the count of draws from which it serves. The last that is due holds.
+    DrawKeys(Vec<(u64, u64)>),
     /// The member is over its memory cap: its largest process is killed.
     OutOfMemory,
     /// Asks for a process as [`FromGuest::Core`]s.
@@ -337,8 +344,11 @@ pub enum FromGuest<'a> {
         #[serde(serialize_with = "whole")]
         bytes: &'a [u8],
     },
-    /// A program has used an SDK's `get_random()`.
-    Draws,
+    /// A program has used an SDK's `get_random()` for the first time with this key, after so many draws with others.
+    Draws {
+        count: u64,
+        key: u64,
+    },
     /// An instrumented program or library has been loaded for the first time. Its edges come after those of the last.
     Module {
         name: &'a str,

@@ -243,7 +243,11 @@ impl Findings<'_> {
                 };
                 match results::read_episode(fetched.draft.path()) {
                     Err(_) if !run.is_failure => {}
-                    episode => fetched.draft.folder.write_episode(&episode?.named(name))?,
+                    episode => {
+                        let members = &fetched.record.members;
+                        let episode = episode?.named(name).with_draws(members.iter().map(|it| &it.draw_keys[..]));
+                        fetched.draft.folder.write_episode(&episode)?;
+                    }
                 }
                 fetched.draft.folder.mark_as_finding(&run.finding)?;
                 lost_members = fetched.lost_members;

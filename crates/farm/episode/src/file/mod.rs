@@ -195,6 +195,7 @@ fn resolve(
             after_faults: fork.after_faults,
             unnamed: fork.unnamed,
             seed: fork.seed,
+            draws: fork.draws.clone(),
         })
         .collect();
     episode.warp = warp(file)?;

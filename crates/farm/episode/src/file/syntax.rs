@@ -109,6 +109,8 @@ pub struct ForkPointTable {
     pub unnamed: bool,
     /// The seed from which the branch derives its own, if its trunk was booted for another episode.
     pub seed: Option<u64>,
+    /// For each member, how many numbers it gets from `get_random()` before this fork changes them, whenever that is.
+    pub draws: Option<BTreeMap<String, u64>>,
 }
 
 #[derive(Clone, Copy, Default, Deserialize, JsonSchema)]

@@ -163,6 +163,14 @@ impl Episode {
             keys.set("name", fork.name.as_str());
             keys.set_if(fork.after_faults > 0, "after_faults", i64::from(fork.after_faults));
             keys.set_if(fork.unnamed, "unnamed", true);
+            if let Some(draws) = &fork.draws {
+                keys.set(
+                    "draws",
+                    toml::Table::from_iter(
+                        draws.iter().map(|(member, count)| (member.clone(), count.cast_signed().into())),
+                    ),
+                );
+            }
             keys.0.extend(fork.seed.map(|seed| format!("seed = {seed}")));
         }
         keys.0.extend(members.0);

@@ -14,6 +14,8 @@ const MAX_OPEN_PACKAGES: usize = 1000;
 pub struct Go {
     /// Events name their package, and may alternate. Plain text names it only at its end.
     open: BTreeMap<Option<String>, Package>,
+    /// Its events tell `t.Error` from `t.Log`.
+    marks_errors: bool,
     pub cases: Vec<Case>,
     pub causes: Vec<Complaint>,
 }
@@ -44,6 +46,8 @@ struct Package {
     latest: HashMap<String, usize>,
     /// Whose the coming lines of `t.Log` are: the last of these whose own line was indented less.
     about: Vec<(usize, usize)>,
+    /// The coming line is known to be no error.
+    is_only_logging: bool,
     /// The one that is being printed, with the test that it is blamed on.
     panic: Option<(Option<usize>, Ending)>,
     /// Its own last lines, where events tell them from those of other packages.
@@ -62,6 +66,8 @@ struct Test {
     note: Complaint,
     /// A subtest of its has failed, or has not ended, and so it needs no cause of its own.
     is_explained: bool,
+    /// It has printed a line that is not known to be of `t.Log`.
+    may_have_erred: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -84,10 +90,12 @@ pub fn result(line: &str) -> Option<(usize, &str, &str)> {
 
 impl Go {
     /// An event says whose line comes next.
-    pub fn turn_to(&mut self, package: &Option<String>, test: &str) {
+    pub fn turn_to(&mut self, package: &Option<String>, test: &str, is_marked: bool) {
         if let Some(package) = self.open.get_mut(package) {
+            package.is_only_logging = self.marks_errors && !is_marked;
             package.about = Vec::from_iter(package.latest.get(test).map(|test| (0, *test)));
         }
+        self.marks_errors |= is_marked;
     }
 
     /// `ending` has the lines before this one, and loses them once they have served as a cause.
@@ -141,9 +149,9 @@ impl Go {
             panics.last().cloned().or_else(|| own.unwrap_or_else(|| ending.clone()).complaint()).unwrap_or_default();
         let (suite, mut is_told) = (name.map(str::to_owned), is_whole || !panics.is_empty());
         let (needs_culprit, mut causes) = (!is_told, panics);
-        for Test { name, state, note, is_explained } in tests {
+        for Test { name, state, note, is_explained, may_have_erred } in tests {
             let is_cause = match state {
-                State::Failed => !is_explained || !note.message.is_empty(),
+                State::Failed => !is_explained || may_have_erred && !note.message.is_empty(),
                 state => state == State::Running && !is_explained && needs_culprit,
             };
             is_told |= is_cause && state == State::Running;
@@ -204,7 +212,11 @@ impl Package {
             panic.add(0, line.to_owned());
             return if is_panic { Read::Panic } else { Read::Other };
         } else if let Some((_, test)) = self.about.iter().rfind(|(own, _)| *own < depth) {
-            log(&mut self.tests[*test].note, rest);
+            let test = &mut self.tests[*test];
+            if !self.is_only_logging || !test.may_have_erred {
+                log(&mut test.note, rest);
+            }
+            test.may_have_erred |= !self.is_only_logging;
         } else if !self.tests.is_empty() && !self.has_said_more {
             self.has_said_more = !is_summary(line);
         }
@@ -222,7 +234,13 @@ impl Package {
                 return None;
             }
             self.latest.insert(name.to_owned(), test);
-            self.tests.push(Test { name: name.to_owned(), state, note: Complaint::default(), is_explained: false });
+            self.tests.push(Test {
+                name: name.to_owned(),
+                state,
+                note: Complaint::default(),
+                is_explained: false,
+                may_have_erred: false,
+            });
         }
         self.tests[test].state = state;
         if state == State::Failed {
@@ -240,7 +258,7 @@ impl Package {
 
     fn end_panic(&mut self) {
         match self.panic.take().map(|(test, panic)| (test, panic.of_test().unwrap_or_default())) {
-            Some((Some(test), said)) => self.tests[test].note = said,
+            Some((Some(test), said)) => (self.tests[test].note, self.tests[test].may_have_erred) = (said, true),
             Some((None, said)) if self.panics.len() < MAX_TESTS => self.panics.push(said),
             _ => {}
         }

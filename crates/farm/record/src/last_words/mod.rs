@@ -86,6 +86,8 @@ struct GoEvent {
     test: Option<String>,
     #[serde(default)]
     output: String,
+    /// Later versions of Go mark their own lines and those of `t.Error`, and leave those of `t.Log` bare.
+    output_type: Option<IgnoredAny>,
 }
 
 fn plain(text: &[u8]) -> String {
@@ -96,6 +98,11 @@ fn go_event(line: &[u8]) -> Option<GoEvent> {
     let may_be_event =
         [&br#"{"Time":"#[..], br#"{"Action":"#, br#"{"ImportPath":"#].iter().any(|it| line.starts_with(it));
     may_be_event.then(|| serde_json::from_slice(line).ok())?
+}
+
+/// A line as its program printed it.
+pub(crate) fn without_event(line: &[u8]) -> String {
+    go_event(line).map_or_else(|| plain(line), |event| plain(event.output.as_bytes()))
 }
 
 /// Why a test failed, by the message and the text that a JUnit file has for it.
@@ -118,13 +125,14 @@ impl LastWords {
             .take_if(|(at_ns, _)| line.stream == Stream::Stderr || line.at_ns.saturating_sub(*at_ns) > FLUSH_NS);
         if line.stream == Stream::Stderr
             && line.text.split(|byte| *byte == b' ').next().is_some_and(|it| it.ends_with(b":"))
+            && !ending::is_aside(&plain(&line.text))
         {
             self.before_flush = Some((line.at_ns, plain(&line.text)));
         }
-        let Some(GoEvent { package, test, output, .. }) = go_event(&line.text) else {
+        let Some(GoEvent { package, test, output, output_type, .. }) = go_event(&line.text) else {
             return self.add_text(line.at_ns, &None, &line.text);
         };
-        test.into_iter().for_each(|test| self.go.turn_to(&package, &test));
+        test.into_iter().for_each(|test| self.go.turn_to(&package, &test, output_type.is_some()));
         self.add_text(line.at_ns, &package, output.as_bytes());
     }
 

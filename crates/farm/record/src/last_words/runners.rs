@@ -247,6 +247,11 @@ impl Runners {
             return self.open(of_fixture.map_or(test, |it| it.1), Report::Pytest(PythonFrames::default()));
         } else if let Some((word @ ("FAILED" | "ERROR"), listed)) = line.split_once(' ') {
             return self.pytests_list(word, listed);
+        } else if let Some(listed) = line.strip_prefix("SUBFAILED") {
+            // A subtest's own words come before its test here, and after it in its report.
+            let (own, listed) = listed.split_at(listed[..listed.find(".py::")?].rfind(' ')?);
+            let (test, message) = listed.split_at(listed.find(" - ").unwrap_or(listed.len()));
+            return self.pytests_list("FAILED", &format!("{} {own}{message}", test.trim_start()));
         }
         None
     }

@@ -345,3 +345,42 @@ proptest! {
         prop_assert!(!read(pieces.concat().lines().chain(["word"])).is_empty());
     }
 }
+
+#[test]
+fn a_warning_is_no_part_of_a_cause() {
+    let cause = |aside: &str| {
+        let mut words = LastWords::default();
+        words.add(&Line { at_ns: 0, stream: Stream::Stderr, text: aside.into() });
+        words.add(&Line { at_ns: 0, stream: Stream::Stdout, text: "lost 3 writes".into() });
+        words.complaints().remove(0).message
+    };
+    for aside in
+        ["warning: a dial failed", "WARNING: slow", "driver: note: retrying", "a.py:3: DeprecationWarning: old"]
+    {
+        assert_eq!(cause(aside), "lost 3 writes");
+    }
+    assert_eq!(cause("error: trace: no file"), "error: trace: no file ... lost 3 writes");
+    assert_eq!(read(["warning: a dial failed", "lost 3 writes", "exiting"]), ["lost 3 writes ... exiting"]);
+}
+
+#[test]
+fn a_go_tests_log_line_is_no_failure_where_events_mark_errors() {
+    let causes = |parents: Option<&str>| {
+        let events = [
+            ("TestA", "=== RUN   TestA", Some("frame")),
+            ("TestA", "    a_test.go:3: starting", parents),
+            ("TestA/b", "=== RUN   TestA/b", Some("frame")),
+            ("TestA/b", "    a_test.go:5: lost", Some("error")),
+            ("TestA/b", "    a_test.go:6: read 3 keys", None),
+            ("TestA/b", "--- FAIL: TestA/b (0.00s)", Some("frame")),
+            ("TestA", "--- FAIL: TestA (0.00s)", Some("frame")),
+        ];
+        let lines = events.map(|(test, output, kind)| {
+            let kind = kind.map(|kind| format!(r#","OutputType":"{kind}""#)).unwrap_or_default();
+            format!(r#"{{"Action":"output","Package":"p","Test":"{test}","Output":"{output}\n"{kind}}}"#)
+        });
+        read(lines.iter().map(String::as_str))
+    };
+    assert_eq!(causes(None), ["TestA/b | lost | a_test.go:5"]);
+    assert_eq!(causes(Some("error")), ["TestA | starting | a_test.go:3", "TestA/b | lost | a_test.go:5"]);
+}

@@ -22,7 +22,7 @@ pub fn all(record: &Record) -> Vec<FailureKind> {
     let broken = record.assertions.iter().filter(|assertion| assertion.broken).map(|assertion| &assertion.message);
     let (named, others): (Vec<_>, Vec<_>) =
         broken.partition(|message| is_assertion && reason.ends_with(&format!(" {message:?}")));
-    // What a member printed last says nothing of why it hangs, or of which assertion it broke.
+    // What a member printed last says nothing of which assertion it broke.
     let culprit = record.members.iter().find(|member| Some(&member.name) == record.culprit.as_ref());
     let exited = culprit.filter(|member| outcome == Outcome::Fail && !is_assertion && member.exit_code.is_some());
     let signs = exited.and_then(|member| member.signs.as_ref());
@@ -46,7 +46,9 @@ pub fn all(record: &Record) -> Vec<FailureKind> {
         reason: format!("the assertion {message:?} was broken too"),
         ..own(Complaint::default())
     };
-    let complaints = signs.map_or_else(|| vec![Complaint::default()], |signs| signs.complaints());
+    let message = culprit.and_then(|member| member.hung_after.clone()).filter(|_| outcome == Outcome::Timeout);
+    let hang = Complaint { message: message.unwrap_or_default(), ..Complaint::default() };
+    let complaints = signs.map_or_else(|| vec![hang], |signs| signs.complaints());
     complaints.into_iter().map(own).chain(others.into_iter().map(other)).collect()
 }
 
@@ -116,8 +118,11 @@ impl Signature {
         Fingerprint(u64::from_le_bytes(std::array::from_fn(|nth| hash.as_bytes()[nth])), line)
     }
 
-    /// To compare failures of different builds, since an edit moves lines.
-    pub fn in_any_build(self) -> Self {
+    /// To compare failures of different builds, since an edit moves lines, and may add some before a hang.
+    pub fn in_any_build(mut self) -> Self {
+        if self.outcome == Outcome::Timeout {
+            self.words[1].clear();
+        }
         Self { line: None, ..self }
     }
 }
@@ -147,12 +152,14 @@ pub fn meant<'a>(episode: &Episode, all: &'a [FailureKind], named: &FailureKind)
     of_its_check.max_by_key(|own| (alike(episode, own, named), own.message == named.message, own.place == named.place))
 }
 
-pub fn is_muted_by(FailureKind { reason, message, assertion, .. }: &FailureKind, pattern: &str) -> bool {
+pub fn is_muted_by(FailureKind { outcome, reason, message, assertion, .. }: &FailureKind, pattern: &str) -> bool {
     if let Some(assertion) = assertion {
         return mutes_assertion(pattern, assertion, reason);
     }
     let whole = [reason, message].into_iter().filter(|part| !part.is_empty()).join(": ");
-    [reason, message, &whole].into_iter().any(|text| mutes(pattern, text))
+    // A member that has printed a known failure has no excuse to hang after it.
+    mutes(pattern, reason)
+        || if mutes(pattern, message) { *outcome != Outcome::Timeout } else { mutes(pattern, &whole) }
 }
 
 /// The patterns of an episode's `mute` and of its sweeps'.

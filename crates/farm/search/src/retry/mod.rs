@@ -7,6 +7,7 @@
 //! goes on with every other plan that the faults could have, and passes only if all of them do.
 
 mod cues;
+mod shifts;
 mod side;
 mod target;
 
@@ -15,9 +16,10 @@ use crate::{
     run::{Ancestor, Job, Plan, Run, could_not_follow, lack_of_verdict},
 };
 use lockstep_api::{ClusterId, Conclusion, FailureKind, Finding, Rate, Retried, RetrySettings};
-use lockstep_episode::{Episode, derive_seed, units::format_duration};
+use lockstep_episode::{Episode, Span, derive_seed};
 use lockstep_record::{Cause, Outcome, Record};
 use serde::{Deserialize, Serialize};
+use shifts::Shift;
 use side::Side;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use target::{Aimed, Target};
@@ -27,6 +29,8 @@ const MAX_RUNS: u32 = 1000;
 const DEFAULT_RUNS: [u32; 2] = [30, 300];
 /// A fix is shown if chance would give its figures no more often than this.
 const SIGNIFICANCE: f64 = 0.05;
+/// Going on until the figures look good gives chance so many tries.
+const LOOKS: f64 = 8.0;
 const ROUNDING: f64 = 1e-9;
 
 #[derive(Serialize, Deserialize)]
@@ -42,6 +46,12 @@ pub struct Retry {
     /// The failures of each trial of the new programs that met all its faults, and failed only in other ways.
     #[serde(default)]
     otherwise: Vec<BTreeSet<Fingerprint>>,
+    /// For each side, the trials whose aimed run failed only in other ways: those ways, and whether it met all its faults.
+    #[serde(default)]
+    diverted: [Vec<(BTreeSet<Fingerprint>, bool)>; 2],
+    /// From when and until when the new episode's sweeps allow faults, if it has any.
+    #[serde(default)]
+    allowed_ns: Option<(u64, u64)>,
     /// With the old programs, and with the new.
     sides: [Side; 2],
     /// The least and most that each gets.
@@ -67,6 +77,14 @@ struct Trial {
     /// One of those kept a fault from acting.
     #[serde(default)]
     was_cut_short: bool,
+    /// One of those may have been the failure itself.
+    #[serde(default)]
+    is_doubtful: bool,
+    /// What it goes on with after those plans, the last first.
+    #[serde(default)]
+    shifts: Vec<Shift>,
+    #[serde(default)]
+    is_shifting: bool,
 }
 
 impl Retry {
@@ -123,6 +141,8 @@ impl Retry {
             also,
             companions: in_any_build(old, &failure::all(&settings.record)).collect(),
             otherwise: Vec::new(),
+            diverted: Default::default(),
+            allowed_ns: shifts::allowed_ns(new),
             sides,
             runs: settings.runs.map_or(DEFAULT_RUNS, |runs| [runs; 2]),
             trials_begun: 0,
@@ -134,7 +154,11 @@ impl Retry {
     /// A trial's number, and its next run.
     pub fn next(&mut self) -> Option<(u32, Job, Plan)> {
         let number = self.ready.pop_front().or_else(|| self.begin())?;
-        let Trial { aimed, follow, .. } = &self.trials[&number];
+        let Trial { aimed, follow, shifts, is_shifting, .. } = &self.trials[&number];
+        if let Some(Shift { plan, follow, failed }) = shifts.last().filter(|_| *is_shifting) {
+            let episode = plan.episode(&self.sides[usize::from(failed.is_none())].episode, u64::MAX);
+            return Some((number, Job { episode, follow: *follow }, plan.clone()));
+        }
         let plan = self.target.plan(aimed);
         let episode = plan.episode(&self.sides[number as usize % 2].episode, u64::MAX);
         Some((
@@ -160,15 +184,19 @@ impl Retry {
         // and any change might pass with it. So it counts only once.
         let (pair, old) = (number / 2, &self.sides[0].episode);
         let seed = old.seed.map(|seed| if pair == 0 { seed } else { derive_seed(seed, &format!("retry {pair}")) });
-        let (aimed, (follow, later, others, was_cut_short)) =
+        let (aimed, (follow, later, others, was_cut_short, is_doubtful, shifts, is_shifting)) =
             (self.target.start(seed, number % 2 == 1), Default::default());
-        self.trials.insert(number, Trial { aimed, follow, later, others, was_cut_short });
+        self.trials
+            .insert(number, Trial { aimed, follow, later, others, was_cut_short, is_doubtful, shifts, is_shifting });
         Some(number)
     }
 
     /// Hears how a trial's run ended. `unmuted` gives those of its failures that the user does not know of.
     pub fn hear(&mut self, number: u32, run: Run, record: &Record, unmuted: impl FnOnce() -> Vec<FailureKind>) {
         let Some(mut trial) = self.trials.remove(&number) else { return };
+        if trial.is_shifting {
+            return self.hear_of_shift(number, trial, run, record);
+        }
         let (side, has_failed) = (&mut self.sides[number as usize % 2], !failure::all(record).is_empty());
         // A run that lacks some faults only serves to aim the next, and may be over sooner than one that has them all.
         let only_aims = !self.target.is_whole(&trial.aimed) && record.cause() == Some(Cause::Early);
@@ -190,31 +218,70 @@ impl Retry {
             side.note_sightings(nth, &sightings);
         } else if trial.aimed.is_by_cue() {
             match self.target.first_missed(&trial.aimed, &side.episode, record) {
-                Some(missed) if !has_failed => {
-                    let (line, at) =
-                        (missed.action.to_line(&side.episode.member_names()), format_duration(missed.at_ns));
-                    return side
-                        .note_miss(Some(format!("the fault `{line}` at {at} came after the verdict, or did nothing")));
-                }
+                missed @ Some(_) if !has_failed => return side.note_miss(missed),
                 None if record.outcome == Some(Outcome::Untried) => return side.note_miss(record.reason.clone()),
                 missed => trial.was_cut_short = missed.is_some() || !self.target.is_whole(&trial.aimed),
             }
+            if number % 2 == 1 && self.target.is_whole(&trial.aimed) {
+                trial.shifts = shifts::of_trial(&run, number / 2, self.runs[0], self.target.window_ns()[0]);
+            }
         }
         if has_failed && has_ended && self.hear_of_failures(number, &mut trial, &run, record, unmuted()) {
+            self.target.hear_of_recurrence(&trial.aimed, &self.sides[number as usize % 2].episode, record);
             return self.sides[number as usize % 2].rate.failed += 1;
+        } else if has_failed && trial.aimed.is_by_cue() && !goes_on_by_cue {
+            let was_tried = !trial.was_cut_short && !trial.is_doubtful;
+            self.diverted[number as usize % 2].push((trial.others.clone(), was_tried));
         }
         trial
             .later
             .extend(next.into_iter().rev().map(|(at_ns, aimed)| (aimed, run.follow_until(at_ns.min(run.end_ns)))));
-        let rate = &mut self.sides[number as usize % 2].rate;
         match trial.later.pop() {
             Some((aimed, follow)) => self.go_on(number, Trial { aimed, follow, ..trial }),
-            None if trial.others.is_empty() => rate.passed += 1,
-            None => {
-                rate.failed_otherwise += 1;
-                self.otherwise.extend((number % 2 == 1 && !trial.was_cut_short).then_some(trial.others));
-            }
+            None => self.shift_or_end(number, trial),
         }
+    }
+
+    /// Shifts can only withhold `fixed`, so there are none once the failure has come again.
+    fn shift_or_end(&mut self, number: u32, trial: Trial) {
+        let rate = &mut self.sides[number as usize % 2].rate;
+        if !trial.shifts.is_empty() && rate.failed == 0 {
+            self.go_on(number, Trial { is_shifting: true, follow: None, ..trial });
+        } else if trial.others.is_empty() {
+            rate.passed += 1;
+        } else {
+            rate.failed_otherwise += 1;
+            let may_count = number % 2 == 1 && !trial.was_cut_short && !trial.is_doubtful;
+            self.otherwise.extend(may_count.then_some(trial.others));
+        }
+    }
+
+    /// Only the failure in question counts in such a run.
+    fn hear_of_shift(&mut self, number: u32, mut trial: Trial, run: Run, record: &Record) {
+        let Some(Shift { plan, follow, failed }) = trial.shifts.pop() else { return };
+        let (new, all) = (&mut self.sides[1], failure::all(record));
+        let wanted = || self.also.iter().chain([&self.failure]);
+        let is_it = |own: &&FailureKind| {
+            wanted().any(|it| failure::alike_in_any_build(&new.episode, own, it))
+                && !(has_subtest(own, &all) && has_subtest(own, wanted()))
+        };
+        let is_allowed = |span: &Span| {
+            span.start.drawn
+                && self.allowed_ns.is_some_and(|(from_ns, to_ns)| from_ns <= span.start.at_ns && span.end_ns() <= to_ns)
+        };
+        let found = match (failed, all.iter().find(is_it).cloned()) {
+            (failed @ Some(_), of_old) => failed.filter(|_| of_old.is_none()),
+            (None, Some(own)) if plan.spans.iter().all(is_allowed) => Some((run, own)),
+            (None, own) => {
+                if own.is_some() || follow.is_some() && could_not_follow(record) {
+                    trial.shifts.push(Shift { plan, follow: None, failed: own.map(|own| (run, own)) });
+                }
+                None
+            }
+        };
+        let Some((run, failure)) = found else { return self.shift_or_end(number, trial) };
+        new.note_failure(&run, failure, true);
+        new.rate.failed += 1;
     }
 
     /// Notes each failure of a run, and says whether it failed in the way that the retry is about.
@@ -230,14 +297,16 @@ impl Retry {
         let all = failure::distinct(&side.episode, failure::all(record));
         let mut recurring = 0;
         for wanted in self.also.iter().chain([&self.failure]) {
-            // Go prints a test's log lines like its errors, so they show nothing while a subtest's failure explains them.
+            let recurs = all.iter().any(|own| failure::alike_in_any_build(&side.episode, own, wanted));
+            // Go prints a test's log lines like its errors, so beside a subtest's failure they show neither a bug nor a fix.
             if number % 2 == 1
                 && has_subtest(wanted, &all)
                 && has_subtest(wanted, self.also.iter().chain([&self.failure]))
             {
+                trial.is_doubtful |= recurs;
                 continue;
             }
-            recurring += usize::from(all.iter().any(|own| failure::alike_in_any_build(&side.episode, own, wanted)));
+            recurring += usize::from(recurs);
         }
         // Of several, the old programs must show each, and the new ones none.
         let is_it = recurring > if number % 2 == 1 { 0 } else { self.also.len() };
@@ -286,7 +355,9 @@ impl Retry {
     /// The runs whose results it needs.
     pub fn runs(&self) -> impl Iterator<Item = ClusterId> {
         let followed = self.trials.values().flat_map(|trial| trial.later.iter().map(|it| it.1).chain([trial.follow]));
-        let followed = followed.flatten().map(|ancestor| ancestor.cluster);
+        let shifts = || self.trials.values().flat_map(|trial| &trial.shifts);
+        let followed = followed.chain(shifts().map(|it| it.follow)).flatten().map(|ancestor| ancestor.cluster);
+        let followed = followed.chain(shifts().filter_map(|it| Some(it.failed.as_ref()?.0.cluster)));
         followed.chain(self.findings().iter().map(|finding| finding.cluster))
     }
 
@@ -300,24 +371,31 @@ impl Retry {
             let passed = before.passed + if more > 0 { before.failed_otherwise } else { 0 };
             chance_of_so_few(&Rate { passed, ..before.clone() }, &Rate { passed: after.passed + more, ..after.clone() })
         };
-        let (chance, could_have_told) =
-            (chance_with(beside), chance_with(after.failed_otherwise) <= SIGNIFICANCE + ROUNDING);
-        // If another failure has grown more common, it may have taken just the runs that would have failed.
-        let share = |failed, of: &Rate| Rate { failed, passed: of.runs() - failed, ..Rate::default() };
-        let has_grown =
-            chance_of_so_few(&share(after.failed_otherwise - beside, &after), &share(before.failed_otherwise, &before))
-                <= SIGNIFICANCE;
+        let could_have_told = chance_with(after.failed_otherwise) <= SIGNIFICANCE + ROUNDING;
+        // Another failure may have taken just the runs that would have failed. So those count as failures on both sides too.
+        let [hidden_before, hidden] = self.diverted.each_ref().map(|trials| {
+            trials.iter().filter(|(others, was_tried)| !was_tried || !others.is_subset(&self.companions)).count() as u32
+        });
+        let share = |failed: u32, of: &Rate| Rate {
+            failed,
+            passed: (of.runs() - of.no_verdict).saturating_sub(failed),
+            ..Rate::default()
+        };
+        let looks = if self.trials_begun / 2 > self.runs[0] { LOOKS } else { 1.0 };
+        let at_worst = looks * chance_of_so_few(&share(before.failed + hidden_before, &before), &share(hidden, &after));
+        let chance = chance_with(beside).max(if hidden > 0 { at_worst.min(1.0) } else { 0.0 });
+        let has_grown = chance_of_so_few(&share(hidden, &after), &share(hidden_before, &before)) <= SIGNIFICANCE;
         let conclusion = if after.failed > 0 {
             Conclusion::StillFails
         } else if new.fails_otherwise_than(old) {
             Conclusion::FailsOtherwise
         } else if new.may_hide_it(old) {
             Conclusion::NoVerdict
-        } else if (chance > SIGNIFICANCE + ROUNDING || has_grown)
+        } else if chance > SIGNIFICANCE + ROUNDING
             && could_have_told
-            && after.failed_otherwise > after.passed + 2 * beside
+            && (has_grown || after.failed_otherwise > after.passed + 2 * beside)
         {
-            after.no_verdict_reason = Some("most of them failed in another way, which may have come first".to_owned());
+            after.no_verdict_reason = Some("many failed in another way, which may have come first".to_owned());
             Conclusion::NoVerdict
         } else if chance > SIGNIFICANCE + ROUNDING {
             Conclusion::TooSeldom

@@ -9,8 +9,8 @@ use crate::{
     run::{Plan, lines, met},
     zones::Zones,
 };
-use lockstep_episode::{Episode, Fault, ForkPoint, Span};
-use lockstep_record::{Record, signs::Sign};
+use lockstep_episode::{Episode, Fault, ForkPoint, Span, units::format_duration};
+use lockstep_record::{Record, UnmetNeed, signs::Sign};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, ops::RangeInclusive};
 
@@ -71,6 +71,9 @@ struct Step {
     /// Whether the failure came about without its start, and without its undoing.
     #[serde(default)]
     was_spared: [bool; 2],
+    /// The needs of each without which it came about, once that is known.
+    #[serde(default)]
+    spared_needs: Option<[BTreeSet<String>; 2]>,
 }
 
 /// The faults that a trial has placed.
@@ -110,9 +113,26 @@ fn printed(record: &Record, members: usize, before_ns: u64) -> Vec<BTreeSet<u32>
     (0..members as u16).map(|member| shapes(member).collect()).collect()
 }
 
+fn unmet_needs<'a>(fault: &Fault, episode: &Episode, record: &'a Record) -> Vec<&'a UnmetNeed> {
+    let of_its_time = record.unmet_needs.iter().flatten().filter(|it| it.at_ns == fault.at_ns);
+    of_its_time.filter(|it| it.fault == fault.action.to_line(&episode.member_names())).collect()
+}
+
+/// What a fault and its undoing went without, if the record says.
+fn unmet_by(span: &Span, episode: &Episode, record: &Record) -> Option<[BTreeSet<String>; 2]> {
+    let of = |fault: Option<&Fault>| {
+        fault.into_iter().flat_map(|fault| unmet_needs(fault, episode, record)).map(|it| it.need.clone()).collect()
+    };
+    record.unmet_needs.is_some().then(|| [Some(&span.start), span.end.as_ref()].map(of))
+}
+
 impl Target {
     pub fn new(old: &Episode, new: &Episode, record: &Record) -> Self {
-        let Plan { spans, mut forks, .. } = Plan::of(&old.clone().with_one_seed());
+        let Plan { spans, mut forks, .. } = Plan::of(&match old.faults.is_empty() {
+            // With faults, the runs that aim them would lack some forks, and so draw other numbers.
+            true => old.clone().with_one_seed().with_draws(record.members.iter().map(|it| &it.draw_keys[..])),
+            false => old.clone().with_one_seed(),
+        });
         let (_, spans) = edits::keep(&spans, old.latency_ns, |nth| spans[nth].start.at_ns <= record.clock_ns);
         let (start_ns, limit_ns) = (new.fork_at_ns.unwrap_or(0), old.limit_ns.min(new.limit_ns));
         let reach_ns = new.sweeps.iter().map(|sweep| start_ns + sweep.reach_ns());
@@ -123,6 +143,7 @@ impl Target {
         let since_ns = |at_ns| starts_ns.iter().copied().rfind(|start_ns| *start_ns < at_ns).unwrap_or(0);
         let step = |span: Span| Step {
             was_spared: [!met(&span.start), !span.end.as_ref().is_some_and(&met)],
+            spared_needs: unmet_by(&span, old, record),
             forks: forks.extract_if(.., |fork| fork.at_ns == span.start.at_ns).collect(),
             cues: cues(&span.start, record),
             landmarks: landmarks(&span.start, since_ns(span.start.at_ns), record),
@@ -134,15 +155,30 @@ impl Target {
         Self { steps, forks, tables, zones, window_ns, limit_ns }
     }
 
-    /// The first of a trial's faults and undoings that the failure met, and that a run of it did not.
-    pub fn first_missed<'a>(&self, aimed: &'a Aimed, episode: &Episode, record: &Record) -> Option<&'a Fault> {
-        let faults = self
-            .steps
-            .iter()
-            .zip(&aimed.spans)
-            .flat_map(|(step, span)| [Some(&span.start), span.end.as_ref()].into_iter().zip(step.was_spared));
+    /// Tells of the first of a trial's faults and undoings that did less in a run than it did in the failure.
+    pub fn first_missed(&self, aimed: &Aimed, episode: &Episode, record: &Record) -> Option<String> {
         let met = met(episode, record);
-        faults.filter_map(|(fault, was_spared)| fault.filter(|_| !was_spared)).find(|fault| !met(fault))
+        let mut edges = self.steps.iter().zip(&aimed.spans).flat_map(|(step, span)| {
+            [&span.start].into_iter().chain(&span.end).enumerate().map(move |(nth, fault)| (step, nth, fault))
+        });
+        edges.find_map(|(step, nth, fault)| {
+            let is_needed =
+                |it: &&UnmetNeed| step.spared_needs.as_ref().is_some_and(|all| !all[nth].contains(&it.need));
+            let lack = match () {
+                () if step.was_spared[nth] => return None,
+                () if !met(fault) => "came after the verdict, or did nothing",
+                () => &unmet_needs(fault, episode, record).into_iter().find(is_needed)?.lack,
+            };
+            let (line, at) = (fault.action.to_line(&episode.member_names()), format_duration(fault.at_ns));
+            Some(format!("the fault `{line}` at {at} {lack}"))
+        })
+    }
+
+    /// If an earlier version recorded the failure, only another run that fails so tells what it can do without.
+    pub fn hear_of_recurrence(&mut self, aimed: &Aimed, episode: &Episode, record: &Record) {
+        for (step, span) in self.steps.iter_mut().zip(&aimed.spans).filter(|(step, _)| step.spared_needs.is_none()) {
+            step.spared_needs = unmet_by(span, episode, record);
+        }
     }
 
     pub fn start(&self, seed: Option<u64>, in_every_way: bool) -> Aimed {
@@ -201,6 +237,10 @@ impl Target {
     /// The next fault's place among the faults, and what each way sees of its line, with [`Way::Cue`] first.
     pub fn sightings(&self, aimed: &Aimed, record: &Record) -> (usize, Vec<Sighting>) {
         (aimed.spans.len(), Way::all().into_iter().map(|way| self.place(&mut aimed.clone(), way, record).1).collect())
+    }
+
+    pub fn window_ns(&self) -> [u64; 2] {
+        self.window_ns
     }
 
     pub fn is_whole(&self, aimed: &Aimed) -> bool {

@@ -96,7 +96,7 @@ impl Inquiry {
         }
         let name = format!("why-{number}");
         episode.follow = episode.follow.filter(|_| at_ns > 0).map(|it| Follow { until_ns: Some(at_ns), ..it });
-        let fork = ForkPoint { at_ns, name: name.clone(), after_faults: 0, unnamed: true, seed: None };
+        let fork = ForkPoint { at_ns, name: name.clone(), after_faults: 0, unnamed: true, seed: None, draws: None };
         episode.as_branch.insert(first_later, fork);
         Episode { name, ..episode }
     }

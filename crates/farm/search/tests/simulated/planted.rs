@@ -124,8 +124,14 @@ impl Program {
         old.faults =
             old.parse_fault(line).unwrap().into_iter().map(|it| Fault::new(self.work_ns + after_ns, it)).collect();
         let fails = |seed| {
-            old.as_branch =
-                vec![ForkPoint { at_ns: SECOND, name: "b".into(), after_faults: 0, unnamed: false, seed: Some(seed) }];
+            old.as_branch = vec![ForkPoint {
+                at_ns: SECOND,
+                name: "b".into(),
+                after_faults: 0,
+                unnamed: false,
+                seed: Some(seed),
+                draws: None,
+            }];
             Some(self.run(&old, Focus::Faults))
                 .filter(|it| failure::all(it).iter().any(|it| it.message == "TestWrites"))
         };
@@ -215,4 +221,32 @@ fn the_fix_of_another_test_of_its_run_is_no_fix() {
         let Retried { conclusion, failure, .. } = old.retry(PROGRAM, sweep, test);
         assert_eq!((conclusion, &*failure.message), (Conclusion::StillFails, "TestWrites"));
     }
+}
+
+#[test]
+fn a_parents_line_beside_a_known_subtest_shows_no_fix() {
+    let file = Episode { mute: vec!["slow".into()], ..episode("") };
+    let old = Episode { limit_ns: file.limit_ns + 1, ..file.clone() };
+    let run = |episode: &Episode| {
+        let said = [
+            "--- FAIL: TestA (0s)",
+            "    a_test.go:3: lost",
+            "    --- FAIL: TestA/b (0s)",
+            "        a_test.go:5: slow",
+            "    --- FAIL: TestA/mended (0s)",
+        ];
+        let lines = || {
+            said.iter().take(if episode.limit_ns == file.limit_ns { 4 } else { 5 }).map(|text| Line {
+                at_ns: 0,
+                stream: Stream::Stdout,
+                text: (*text).into(),
+            })
+        };
+        let mut record = Program { others: &[("TestA", 1)], ..PROGRAM }.run(episode, Focus::Faults);
+        record.members[3].signs = Some(Signs::read(lines, &[], 0));
+        record
+    };
+    let mut farm = Farm::new(file.clone(), Goal::Retry, 1000, 1);
+    farm.search = farm.search.retrying(&old, &file, &RetrySettings { record: run(&old), failure: None, runs: Some(6) });
+    assert_eq!(farm.finish(run).retry.unwrap().conclusion, Conclusion::NoVerdict);
 }

@@ -39,11 +39,9 @@ pub fn add_module(edges: u64, symbols: Addr, guards: usize) -> Result {
 }
 
 /// A program is about to get a random number. A search must be able to fork between what led here and that.
-pub fn note_draw() {
+pub(super) fn note_draw() {
     send_log();
-    if DRAWN_NS.replace(stamp_ns()) == 0 {
-        outbox::send(&FromGuest::Draws);
-    }
+    DRAWN_NS.set(stamp_ns());
 }
 
 fn stamp_ns() -> u64 {

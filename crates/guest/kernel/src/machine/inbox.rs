@@ -231,6 +231,7 @@ fn obey(message: ToGuest) {
             crate::fs::lockstep::note_copied_generators();
             name.into_iter().for_each(power::set_branch);
         }
+        ToGuest::DrawKeys(keys) => super::draws::set_keys(keys),
         ToGuest::Recorded(bytes) => sched::add_to_follow(bytes),
         ToGuest::RecordedOnOtherCpu => sched::follow_loosely(),
         ToGuest::Telltales(files) => mm::learn_telltales(files),

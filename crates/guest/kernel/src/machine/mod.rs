@@ -5,6 +5,7 @@ mod command;
 mod console;
 mod copy;
 pub mod coverage;
+mod draws;
 mod fault_lines;
 mod inbox;
 mod init;
@@ -20,6 +21,7 @@ mod turn;
 
 pub use channel::run_remotely;
 pub use console::{end_assertions, open as open_console, print_line, report_assertions};
+pub use draws::draw;
 pub use fault_lines::FaultLines;
 pub use inbox::is_frozen;
 pub use init::{heir_of_init, init_requests, signal_init};

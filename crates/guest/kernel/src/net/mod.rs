@@ -81,3 +81,7 @@ pub fn reset_on_close(connection: &OpenFile, resets: bool) {
         socket.family.set_option((net::SOL_SOCKET, net::SO_LINGER), [u32::from(resets), 0].as_bytes());
     }
 }
+
+pub fn is_listening(open: &crate::file::OpenFile) -> bool {
+    open.downcast::<socket::SocketFile>().is_some_and(|socket| socket.family.is_listening())
+}

@@ -175,6 +175,11 @@ impl Process {
         self.session.borrow().id()
     }
 
+    pub fn is_or_descends_from(&self, other: &Self) -> bool {
+        let mut elders = core::iter::successors(self.parent.borrow().upgrade(), |it| it.parent.borrow().upgrade());
+        self.pid == other.pid || elders.any(|elder| elder.pid == other.pid)
+    }
+
     /// Its live threads.
     pub fn threads(&self) -> Vec<Rc<Thread>> {
         self.threads.borrow().clone()

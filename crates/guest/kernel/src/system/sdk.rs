@@ -71,10 +71,7 @@ fn serve(thread: &Thread, key: u64, first: usize, second: usize, third: usize) -
             machine::report_assertions(&mut Reader::kernel(b"\n")).and(Ok(0))
         }
         QUIET_KEY if machine::boot().service.sends_news => ask_for_quiet(Addr::new(first)).and(Ok(0)),
-        RANDOM_KEY => {
-            coverage::note_draw();
-            crate::entropy::write_to(&mut Writer::user(Addr::new(first), size_of::<u64>()))
-        }
+        RANDOM_KEY => Writer::user(Addr::new(first), size_of::<u64>()).write(machine::draw().as_bytes()),
         MAP_KEY => coverage::open_map(thread),
         MODULE_KEY => coverage::add_module(first as u64, Addr::new(second), third),
         _ => Err(Errno::ENOSYS),

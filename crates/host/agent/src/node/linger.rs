@@ -1,28 +1,28 @@
 //! How long a caller waits for the end of a command's output, once the command has exited.
 //!
-//! A child such as `tee` may still be passing it on, and a daemon may hold it for ever. Only silence tells them apart.
+//! A child such as `tee` may still be passing it on, and a daemon may hold it for ever. The member's kernel tells them apart.
 
 use crate::{Answer, ChannelEvent, ChannelOutput, Part, State};
 use futures_util::future::OptionFuture;
+use lockstep_device::LEFT_TO_DAEMONS;
 use std::time::Duration;
 use tokio::time::{Instant, sleep_until};
 
-/// For the next output. It is in cluster time, or in real time while the cluster is paused.
+/// For the next output of a cluster that is paused.
 const WAIT: Duration = Duration::from_secs(2);
-/// For all of it.
+/// For all of it, in cluster time.
 const LONGEST_WAIT: Duration = Duration::from_secs(10);
 /// The wait begins anew if the caller has kept the children waiting, until they have written this much.
 const MOST_BYTES: usize = 32 << 20;
 /// How often the cluster's clock is read meanwhile.
 const READING_GAP: Duration = Duration::from_millis(50);
 
-/// A channel's output, which is cut if it outlasts its command by too long. Unless it had fallen silent, the command has
+/// A channel's output, which is cut if it outlasts its command by too long. Unless it was left to daemons, the command has
 /// then not succeeded.
 pub struct Lingering {
     part: Part,
     output: ChannelOutput,
     wait: Option<Wait>,
-    fell_silent: bool,
     /// Why it was cut while more may have been on its way.
     cut: Option<String>,
 }
@@ -30,6 +30,8 @@ pub struct Lingering {
 struct Wait {
     passed: Duration,
     silent: Duration,
+    /// The last part of that, in which the cluster was paused.
+    paused: Duration,
     bytes: usize,
     read_at: Instant,
     reading_ns: Option<u64>,
@@ -37,7 +39,7 @@ struct Wait {
 
 impl Lingering {
     pub fn new(part: Part, output: ChannelOutput) -> Self {
-        Self { part, output, wait: None, fell_silent: false, cut: None }
+        Self { part, output, wait: None, cut: None }
     }
 
     pub async fn recv(&mut self) -> ChannelEvent {
@@ -57,6 +59,7 @@ impl Lingering {
                     self.wait = Some(Wait {
                         passed: Duration::ZERO,
                         silent: Duration::ZERO,
+                        paused: Duration::ZERO,
                         bytes: 0,
                         read_at: Instant::now(),
                         reading_ns: None,
@@ -65,7 +68,7 @@ impl Lingering {
                 (ChannelEvent::Output { bytes, .. }, Some(wait)) => {
                     (wait.bytes, wait.silent) = (wait.bytes + bytes.len(), Duration::ZERO);
                 }
-                (ChannelEvent::Cut(why), _) if !self.fell_silent => self.cut = Some(why.clone()),
+                (ChannelEvent::Cut(why), _) if why != LEFT_TO_DAEMONS => self.cut = Some(why.clone()),
                 (ChannelEvent::Closed(Ok(0)), _) if let Some(why) = &self.cut => {
                     return ChannelEvent::Closed(Err(format!(
                         "the command exited with 0, but its output is cut off: {why}\n \
@@ -94,13 +97,13 @@ impl Lingering {
         if !self.output.events.is_empty() {
             wait.silent = Duration::ZERO;
         }
+        wait.paused = if is_paused { wait.silent.min(wait.paused + step) } else { Duration::ZERO };
         if wait.bytes <= MOST_BYTES && self.output.take_backed_up() {
             (wait.passed, wait.silent) = <_>::default();
         } else if wait.bytes > MOST_BYTES && wait.passed >= WAIT {
             return self.output.close(format!("its children had written over {} MiB more", MOST_BYTES >> 20));
-        } else if wait.silent >= WAIT {
-            self.fell_silent = !is_paused;
-            return self.output.close(format!("its children still held it after {} s", WAIT.as_secs()));
+        } else if wait.paused >= WAIT || wait.silent >= LONGEST_WAIT {
+            return self.output.close(format!("its children still held it after {} s", wait.silent.as_secs()));
         } else if wait.passed - wait.silent >= LONGEST_WAIT {
             return self.output.close(format!("its children still wrote after {} s", LONGEST_WAIT.as_secs()));
         }

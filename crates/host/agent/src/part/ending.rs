@@ -9,7 +9,7 @@ use super::{
     world::Ending,
 };
 use crate::{Answer, ChannelEvent, ChannelTarget, Command, State, capture::Results};
-use lockstep_record::{Outcome, signs};
+use lockstep_record::{Outcome, hang, signs};
 use std::sync::atomic::Ordering;
 
 /// A kernel that takes this many turns in a row to read files without a word is stuck.
@@ -32,6 +32,7 @@ impl PartRunner {
             ending = finished.err().unwrap_or(ending);
         }
         let pending = books.world.pending(&ending);
+        let is_at_limit = ending.outcome == Outcome::Timeout;
         ending = books.world.settle(ending);
         books.output.finish();
         // A verdict rests on the warps before it, so it does not leave unless they are durable.
@@ -59,12 +60,14 @@ impl PartRunner {
             }
             _ => signs::read_complaints(&books.output.folder, &mut record),
         };
+        let read = read.and_then(|()| if is_at_limit { hang::read(&books.output.folder, &mut record) } else { Ok(()) });
         if let Err(error) = read
             && ending.outcome != Outcome::ClusterFailed
         {
             ending = error.into();
         }
         record.first_unchecked = first_unchecked;
+        record.unmet_needs = Some(books.world.unmet_needs());
         record.pending = pending.filter(|_| ending.outcome != Outcome::ClusterFailed);
         record.culprit = ending.culprit.map(|index| books.world.plan.names[usize::from(index)].clone());
         (record.outcome, record.cause, record.reason) = (Some(ending.outcome), ending.cause, ending.reason);

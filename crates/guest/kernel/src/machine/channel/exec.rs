@@ -1,24 +1,37 @@
-//! A caller's command, between three pipes. Its channel ends once it has exited and both outputs have ended.
+//! A caller's command, between three pipes. Its channel ends once it has exited and both outputs have ended,
+//! or are left to silent daemons.
 
-use super::{CHANNELS, Channel, relay};
+use super::{CHANNELS, Channel, daemons, relay};
 use crate::{
     file::OpenFile,
     io::pipe,
     prelude::*,
     process::{self, Launch, Process},
-    sched::Events,
+    sched::{Events, clock},
+    time::SECOND_NS,
 };
-use lockstep_device::{FromGuest, Stream, layout::CHANNEL_WINDOW_BYTES};
+use lockstep_device::{
+    FromGuest, LEFT_TO_DAEMONS, Stream,
+    layout::{CHANNEL_WINDOW_BYTES, MAX_CHUNK_BYTES},
+};
+
+/// How long daemons must have been silent for an outside caller to leave them, and for another member.
+const SILENCES_NS: [u64; 2] = [2 * SECOND_NS, 5 * SECOND_NS];
 
 #[derive(Default)]
 pub(super) struct Command {
     pid: Cell<Option<u32>>,
     exit_code: Cell<Option<i32>>,
     open_outputs: Cell<u32>,
+    silent_since_ns: Cell<u64>,
     outputs: RefCell<Vec<Weak<OpenFile>>>,
 }
 
 impl Command {
+    pub(super) fn note_output(&self) {
+        self.silent_since_ns.set(clock::now());
+    }
+
     /// What a command has left behind is a daemon, and stays.
     pub(super) fn kill_unless_exited(&self) {
         self.pid.get().filter(|_| self.exit_code.get().is_none()).into_iter().for_each(process::kill_session);
@@ -63,15 +76,43 @@ impl Channel {
     }
 
     /// What the pipes hold goes out now on a second window, so that no pause or power-off finds it still here.
-    fn note_exit(&self, code: i32) {
+    fn note_exit(self: &Rc<Self>, code: i32) {
         self.command.exit_code.set(Some(code));
         self.say(&FromGuest::CommandExited { channel: self.id, code });
         // A pipe may have been enlarged. Another member takes all of it, and the agent no more than the window.
-        let outputs = self.command.outputs.take().into_iter().filter(|_| relay::caller_of(self.id).is_some());
-        let held: usize = outputs.filter_map(|end| end.upgrade()).map(|end| pipe::unread_bytes(&end)).sum();
+        let outputs = self.outputs().into_iter().filter(|_| relay::caller_of(self.id).is_some());
+        let held: usize = outputs.map(|end| pipe::unread_bytes(&end)).sum();
         self.credit.update(|credit| credit + held + CHANNEL_WINDOW_BYTES as usize);
         self.changes.notify(Events::OUT);
         self.finish_if_whole();
+        if !self.closed.get() {
+            self.spawn(|channel| channel.leave_to_daemons());
+        }
+    }
+
+    fn outputs(&self) -> Vec<Rc<OpenFile>> {
+        self.command.outputs.borrow().iter().filter_map(Weak::upgrade).collect()
+    }
+
+    fn leave_to_daemons(&self) {
+        let silence_ns = SILENCES_NS[usize::from(relay::caller_of(self.id).is_some())];
+        let due_ns = || self.command.silent_since_ns.get() + silence_ns;
+        self.command.note_output();
+        while self.changes.retry(Events::HUP, due_ns(), || Err::<(), _>(Errno::EAGAIN)) == Err(Errno::EAGAIN)
+            && !self.closed.get()
+        {
+            if clock::now() < due_ns() {
+                continue;
+            }
+            // Output that waits for a slow caller is no silence.
+            let outputs = self.outputs();
+            let is_drained =
+                self.credit.get() >= MAX_CHUNK_BYTES && outputs.iter().all(|end| pipe::unread_bytes(end) == 0);
+            if is_drained && daemons::alone_hold(&outputs) {
+                return self.finish(Err(LEFT_TO_DAEMONS));
+            }
+            self.command.note_output();
+        }
     }
 
     fn finish_if_whole(&self) {

@@ -1,5 +1,6 @@
 //! Byte streams for outside callers, and for other members. Tasks pump each to and from ordinary files: pipes, a socket or result files.
 
+mod daemons;
 mod exchanges;
 mod exec;
 mod files;
@@ -70,7 +71,10 @@ pub(super) fn end_input(id: u64) {
 }
 
 pub(super) fn add_credit(id: u64, bytes: u32) {
-    change(id, Events::OUT, |channel| channel.credit.update(|credit| credit + bytes as usize));
+    change(id, Events::OUT, |channel| {
+        channel.credit.update(|credit| credit + bytes as usize);
+        channel.command.note_output();
+    });
 }
 
 /// The caller has gone, or waits no longer.
@@ -135,6 +139,7 @@ impl Channel {
             }
             self.wait_for(Events::OUT, || !self.closed.get() && self.credit.get() >= len)?;
             self.credit.update(|credit| credit - len);
+            self.command.note_output();
             self.tell(&FromGuest::ChannelOutput { channel: self.id, stream, bytes: &buffer[..len] });
         }
     }

@@ -9,7 +9,7 @@ use crate::{
     time::{SECOND_NS, deadline_after},
 };
 use lockstep_device::{
-    Channel, FromGuest, Relayed, Stream, ToGuest,
+    Channel, FromGuest, LEFT_TO_DAEMONS, Relayed, Stream, ToGuest,
     layout::{CHANNEL_WINDOW_BYTES, MAX_CHUNK_BYTES, MAX_FAULT_BYTES},
 };
 
@@ -17,9 +17,7 @@ const USAGE: &str = "usage: /run/lockstep/exec MEMBER COMMAND [ARGUMENT...]";
 /// The exit code if the command's own is not known, as with `ssh`.
 const FAILED: i32 = 255;
 const MAX_ARGUMENT_BYTES: usize = MAX_FAULT_BYTES / 2;
-/// Children that a command has left are taken for daemons once they have been silent for this long.
-const SILENCE_NS: u64 = 5 * SECOND_NS;
-/// Those that print for longer than this, or more, are cut off. Time spent waiting for the reader does not count.
+/// Children that hold a command's output for longer than this, or print more, are cut off. Time spent waiting for the reader does not count.
 const LONGEST_WAIT_NS: u64 = 60 * SECOND_NS;
 const MOST_LATE_BYTES: usize = 32 << 20;
 
@@ -44,8 +42,6 @@ struct Exit {
     code: i32,
     waited_ns: u64,
     late_bytes: usize,
-    /// The other member has been told to close, and its answer follows all that it has sent.
-    is_closing: bool,
 }
 
 /// Starts the command that a process's arguments give. Each ends in a NUL.
@@ -101,12 +97,10 @@ pub(super) fn hear(news: FromGuest) {
             change(channel, |call| call.exit.set(Some(Exit { code, ..Exit::default() })));
         }
         FromGuest::Closed { channel, result: Ok(_) } => change(channel, |call| call.is_open.set(false)),
-        FromGuest::Closed { channel, result: Err(why) } => change(channel, |call| match call.exit.get() {
-            Some(Exit { is_closing: true, .. }) => {
-                call.end("the command has exited, and what its children print from now on is dropped");
-            }
-            _ => call.fail(why),
+        FromGuest::Closed { channel, result: Err(LEFT_TO_DAEMONS) } => change(channel, |call| {
+            call.end("the command has exited, and what its children print from now on is dropped");
         }),
+        FromGuest::Closed { channel, result: Err(why) } => change(channel, |call| call.fail(why)),
         _ => {}
     }
 }
@@ -131,9 +125,13 @@ impl Call {
         self.output.borrow_mut().push_back((stream, bytes.into()));
         self.exit.update(|exit| exit.map(|exit| Exit { late_bytes: exit.late_bytes + bytes.len(), ..exit }));
         if self.exit.get().is_some_and(|exit| exit.waited_ns > LONGEST_WAIT_NS || exit.late_bytes > MOST_LATE_BYTES) {
-            self.ask(ToGuest::Close { channel: self.channel });
-            self.fail("the command's children kept printing, and are cut off; start a daemon with `>/dev/null 2>&1 &`");
+            self.cut_off("kept printing");
         }
+    }
+
+    fn cut_off(&self, what: &str) {
+        self.ask(ToGuest::Close { channel: self.channel });
+        self.fail(&format!("the command's children {what}, and are cut off; start a daemon with `>/dev/null 2>&1 &`"));
     }
 
     /// A command whose output is not whole has not succeeded.
@@ -195,16 +193,13 @@ impl File for Call {
             } else {
                 let is_quiet = || self.output.borrow().is_empty() && self.is_open.get() && self.exit.get() == exit;
                 let look = || if is_quiet() && usable_credit().is_none() { Err(Errno::EAGAIN) } else { Ok(()) };
-                let (lingers, began_ns) = (exit.is_some_and(|exit| !exit.is_closing), clock::now());
+                let (lingers, began_ns) = (exit.is_some(), clock::now());
                 let woken =
-                    self.changes.retry(Events::IN, if lingers { deadline_after(SILENCE_NS) } else { NEVER }, look);
+                    self.changes.retry(Events::IN, if lingers { deadline_after(LONGEST_WAIT_NS) } else { NEVER }, look);
                 let took_ns = if lingers { clock::now() - began_ns } else { 0 };
                 self.exit.update(|exit| exit.map(|exit| Exit { waited_ns: exit.waited_ns + took_ns, ..exit }));
                 match woken {
-                    Err(Errno::EAGAIN) => {
-                        self.ask(ToGuest::Close { channel: self.channel });
-                        self.exit.update(|exit| exit.map(|exit| Exit { is_closing: true, ..exit }));
-                    }
+                    Err(Errno::EAGAIN) => self.cut_off("still held its output"),
                     woken => woken?,
                 }
             }

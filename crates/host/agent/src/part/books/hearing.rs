@@ -122,7 +122,11 @@ impl Books {
                 heard.news.into_iter().for_each(|reason| self.ask_for_guest(slot, at_ns, reason, None));
             }
             FromGuest::AsserterEnded { process, at_ns } => self.world.hear_writer_end(slot, process, at_ns),
-            FromGuest::Draws => member.record.draws = true,
+            FromGuest::Draws { count, key } => {
+                member.record.draws = true;
+                member.record.draw_keys.push((count, key));
+                member.record.draw_keys.truncate(lockstep_device::MAX_DRAW_KEYS);
+            }
             FromGuest::Module { name, edges, is_native } => member.coverage.add_module(name, edges, is_native),
             FromGuest::Hits { at_ns, drawn_ns, bytes } => member.coverage.add_hits([at_ns, drawn_ns], bytes),
             FromGuest::Buffers { bytes } => member.activity.buffered_bytes = bytes,

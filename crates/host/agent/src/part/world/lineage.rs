@@ -1,8 +1,8 @@
 //! Where a run's chance comes from, and the forks and faults that have made it what it is.
 
 use super::{Power, World};
-use lockstep_device::ToGuest;
-use lockstep_episode::{Branch, Episode, Fault, ForkPoint, Member};
+use lockstep_device::{MAX_DRAW_KEYS, ToGuest};
+use lockstep_episode::{Branch, Episode, Fault, ForkPoint, Member, draw_key};
 use lockstep_record::EventKind;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
@@ -86,7 +86,7 @@ impl World {
         let name = branch.map_or(cluster, |branch| &branch.name).to_owned();
         let after_faults = self.lineage.faults_at(at_ns);
         let seed = self.seed_to_take();
-        self.take_fork(ForkPoint { at_ns, name, after_faults, unnamed: branch.is_none(), seed });
+        self.take_fork(ForkPoint { at_ns, name, after_faults, unnamed: branch.is_none(), seed, draws: None });
     }
 
     /// Its own, while it still runs with that of the episode whose trunk it grew from.
@@ -135,7 +135,30 @@ impl World {
             let text = if fork.unnamed { "forked".to_owned() } else { format!("forked for {}", fork.name) };
             self.add_event(fork.at_ns, EventKind::Fork, None, text);
         }
+        let at_ns = fork.at_ns;
         self.lineage.forks.push(fork);
+        for slot in 0..self.members.len() {
+            if self.members[slot].power == Power::On {
+                self.send_draw_keys(slot, at_ns);
+            }
+        }
+    }
+
+    /// Tells a member what `get_random()` goes by: the last fork that came at a time, and those after it that come at counts.
+    pub(super) fn send_draw_keys(&mut self, slot: usize, at_ns: u64) {
+        let (Lineage { forks, forks_to_come, .. }, member) = (&self.lineage, &mut self.members[slot]);
+        let mut seed = self.plan.episode.seed.unwrap_or(0);
+        let mut keys = vec![(0, draw_key(seed, member.record.index))];
+        for fork in forks.iter().chain(forks_to_come.iter().filter(|fork| fork.draws.is_some())) {
+            seed = fork.next_seed(seed);
+            let key = draw_key(seed, member.record.index);
+            match &fork.draws {
+                Some(draws) => keys.extend(draws.get(&member.record.name).map(|count| (*count, key))),
+                None => keys = vec![(0, key)],
+            }
+        }
+        keys.truncate(MAX_DRAW_KEYS);
+        member.inbox.push(at_ns, &ToGuest::DrawKeys(keys));
     }
 
     /// The episode that gives this run from the start, with no copy and no caller, and with these members.

@@ -250,6 +250,7 @@ impl World {
             let text = format!("its SDKs' assertions do not count, since it sets {}", sdk::OUTPUT_VARIABLE);
             self.members[slot].add_notice(at_ns, &text);
         }
+        self.send_draw_keys(slot, at_ns);
         let (boot, member) = (self.boot_of(slot, at_ns), &mut self.members[slot]);
         member.record.exit_code.take_if(|code| *code != 0 || !boot.service.is_held);
         member.inbox.push(at_ns, &ToGuest::PowerOn(Box::new(boot)));

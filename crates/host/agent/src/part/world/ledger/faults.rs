@@ -4,7 +4,7 @@ use super::{super::life::Author, Need, Waiver, World, cause_of, debt};
 use lockstep_device::{DiskRequest, NEVER, service::Doubt};
 use lockstep_episode::{Action, Fault, Shutdown, Signal, units::format_duration};
 use lockstep_record::{
-    Cause,
+    Cause, UnmetNeed,
     pending::{Claim, Evidence},
 };
 use serde::{Deserialize, Serialize};
@@ -289,13 +289,14 @@ impl World {
         self.switch.forget_drops();
     }
 
+    fn is_dropping(&self, entry: &Entry) -> bool {
+        entry.ended_ns.is_none()
+            && entry.needs == [(Need::Packet, None)]
+            && matches!(entry.fault.action.plain(), Action::Partition(it) if self.switch.has_dropped(&it))
+    }
+
     fn new_drops(&self) -> impl Iterator<Item = Evidence> {
-        let has_dropped = |entry: &&Entry| {
-            entry.ended_ns.is_none()
-                && entry.needs == [(Need::Packet, None)]
-                && matches!(entry.fault.action.plain(), Action::Partition(it) if self.switch.has_dropped(&it))
-        };
-        self.ledger.entries.iter().filter(has_dropped).map(|entry| self.drop_for(entry))
+        self.ledger.entries.iter().filter(|entry| self.is_dropping(entry)).map(|entry| self.drop_for(entry))
     }
 
     pub(super) fn drops(&self) -> impl Iterator<Item = Evidence> {
@@ -367,6 +368,28 @@ impl World {
         self.ledger.entries.iter().filter_map(|entry| self.debt_of(entry))
     }
 
+    /// What an entry had gone without by a time: each need's name, and what became of the fault.
+    fn lacks(&self, entry: &Entry, by_ns: u64) -> Vec<(String, String)> {
+        let has_dropped = || self.ledger.drops.contains(&self.drop_for(entry)) || self.is_dropping(entry);
+        let unmet = self.met_times(entry).filter(|(_, met_ns)| met_ns.is_none_or(|met_ns| met_ns > by_ns));
+        let unmet = unmet.filter(|(need, _)| *need != Need::Packet || !has_dropped());
+        let miss = entry.miss.clone().map(|miss| ("effect".to_owned(), miss));
+        miss.into_iter().chain(unmet.map(|(need, _)| (need.name(), need.lack(&entry.fault.action)))).collect()
+    }
+
+    pub fn unmet_needs(&self) -> Vec<UnmetNeed> {
+        let (mut all, done_ns) = (Vec::new(), self.verdict_ns().unwrap_or(u64::MAX));
+        for entry in &self.ledger.entries {
+            for (need, lack) in self.lacks(entry, done_ns) {
+                let lack = lack.rsplit_once(": ").map_or(&*lack, |(what, _advice)| what).to_owned();
+                let (at_ns, fault) = (entry.fault.at_ns, entry.fault.action.to_line(&self.plan.names));
+                all.push(UnmetNeed { at_ns, fault, need, lack });
+            }
+        }
+        all.sort();
+        all
+    }
+
     /// Drops the entries that were met before any verdict can have come, and those that only repeat an earlier debt.
     fn forget_what_is_settled(&mut self, now_ns: u64) {
         if self.ledger.entries.len() <= self.ledger.kept.saturating_mul(2) {
@@ -375,7 +398,9 @@ impl World {
         let earliest_ns = self.verdict_ns().unwrap_or(now_ns.saturating_sub(self.switch.reach_ns()));
         let (mut entries, mut lasting) = (std::mem::take(&mut self.ledger.entries), BTreeSet::new());
         entries.retain(|entry| {
+            // The record tells of those that were planned, whose number has a bound.
             entry.ended_ns.is_none()
+                || !entry.by.asks() && !self.lacks(entry, earliest_ns).is_empty()
                 || self.debt_of(entry).is_some_and(|Claim { done_ns: [_, last_ns], cause, unless, .. }| {
                     last_ns >= earliest_ns
                         && (last_ns < u64::MAX || lasting.insert((cause, entry.miss.is_some(), unless)))

@@ -68,6 +68,15 @@ impl Need {
         self.is_met_by(request) || (self, request) == (Self::Request(DiskKey::Full), DiskRequest::Change)
     }
 
+    /// Records store it.
+    pub(super) fn name(self) -> String {
+        match self {
+            Self::Request(key) => lockstep_api::word(key),
+            Self::Packet => lockstep_record::UnmetNeed::PACKET.to_owned(),
+            other => format!("{other:?}").to_lowercase(),
+        }
+    }
+
     /// What became of a fault that went without it, and what to change.
     pub(super) fn lack(self, action: &Action) -> String {
         match self {

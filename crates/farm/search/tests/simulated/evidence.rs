@@ -1,0 +1,77 @@
+//! What a retry may conclude of programs whose output shows nothing.
+
+use super::*;
+use lockstep_api::{Conclusion, Retried};
+use lockstep_episode::derive_seed;
+use lockstep_record::MemberRecord;
+
+/// `fails` gets whether the programs are the new ones, a draw below 100, and the seconds of the restarts so far.
+fn retry(seed: u64, seconds: &[u64], fails: impl Fn(bool, u64, &[u64]) -> Option<&'static str>) -> Retried {
+    let mut old = Episode { sweeps: Vec::new(), branches: Vec::new(), mute: vec!["known".into()], ..episode("") };
+    let (new, restart) =
+        (Episode { limit_ns: old.limit_ns + 1, ..old.clone() }, Action::Restart { member: 3, lose_unsynced: None });
+    old.faults = seconds.iter().map(|at| Fault::new(at * SECOND, restart.clone())).collect();
+    let run = |episode: &Episode| {
+        let member = |(index, name)| MemberRecord { index, name, ..MemberRecord::default() };
+        let members = (0..).zip(episode.member_names()).map(member).collect();
+        let mut record = Record { outcome: Some(Outcome::Pass), clock_ns: 200 * SECOND, members, ..Record::default() };
+        let seconds = Vec::from_iter(episode.faults.iter().map(|fault| fault.at_ns / SECOND));
+        if let Some(reason) =
+            fails(episode.limit_ns == new.limit_ns, derive_seed(episode.seed.unwrap(), "") % 100, &seconds)
+        {
+            record.end(Cause::Exited, reason);
+        }
+        record
+    };
+    let mut seeded = (seed << 16..).map(|seed| Episode { seed: Some(seed), ..old.clone() });
+    let old = seeded.find(|it| run(it).reason.as_deref() == Some("lost")).unwrap();
+    let mut farm = Farm::new(new.clone(), Goal::Retry, 100_000, 1);
+    farm.search = farm.search.retrying(&old, &new, &RetrySettings { record: run(&old), failure: None, runs: None });
+    while farm.step(run) {
+        if farm.runs.is_multiple_of(97) {
+            farm.change_leader();
+        }
+    }
+    farm.status().retry.unwrap()
+}
+
+#[test]
+fn a_bug_that_moves_with_no_line_is_found_wherever_it_goes() {
+    for from in [3, 31, 100, 127, 190] {
+        let fails = |is_new, _, seconds: &[u64]| {
+            let from = if is_new { from } else { 60 };
+            (from..from + 5).contains(&seconds[0]).then_some("lost")
+        };
+        assert_eq!(retry(0, &[62], fails).conclusion, Conclusion::StillFails, "{from}");
+    }
+    let recovers_later = |is_new, _, seconds: &[u64]| {
+        if is_new { 70..80 } else { 5..15 }.contains(&(seconds[1] - seconds[0])).then_some("lost")
+    };
+    assert_eq!(retry(0, &[20, 30], recovers_later).conclusion, Conclusion::StillFails);
+}
+
+#[test]
+fn a_time_at_which_no_program_survives_a_fault_spoils_no_fix() {
+    let fails = |is_new: bool, _, seconds: &[u64]| match seconds[0] {
+        ..20 => Some("not set up"),
+        60..65 if !is_new => Some("lost"),
+        170.. => Some("lost"),
+        _ => None,
+    };
+    assert_eq!(retry(0, &[62], fails).conclusion, Conclusion::Fixed);
+}
+
+#[test]
+fn a_known_failure_in_the_bugs_place_is_no_fix_but_one_beside_it_hides_none() {
+    for (bug, flaky) in [(40, 0), (15, 0), (15, 25)] {
+        let count_fixed = |is_hidden: bool| {
+            let fails = |is_new: bool, draw, _: &[u64]| match draw < bug {
+                true if !is_new => Some("lost"),
+                is_met => (is_met && is_hidden || draw >= 100 - flaky).then_some("known"),
+            };
+            (0..20).filter(|seed| retry(*seed, &[], fails).conclusion == Conclusion::Fixed).count()
+        };
+        let fixed = [true, false].map(count_fixed);
+        assert!(fixed[0] <= 2 && fixed[1] >= 17, "{bug} {flaky}: {fixed:?}");
+    }
+}
