@@ -166,3 +166,10 @@ fn a_late_exit_after_a_signal_that_asks_for_no_end_is_excused_only_by_a_shutdown
         assert!(reason.contains(expected), "{script}: {reason}");
     }
 }
+
+#[test]
+fn a_second_hang_up_leaves_a_shutdown_shown() {
+    let server = member("m", &["sh", "-c", "trap 'sleep 9; exit 129' HUP; sleep 999 & wait"]);
+    let hit = signal("m", "sh", "HUP");
+    Scratch::new().run(&(judge(60) + &server + &faults(&[(2, &hit), (6, &hit)])), &["--computing", "free"]).exits(0);
+}

@@ -9,6 +9,7 @@ use alloc::collections::BTreeSet;
 type Wait = [u64; 2];
 
 /// Threads are given by their ids.
+#[derive(Clone)]
 pub(super) struct Reaction {
     /// Where each waited when the signal came, if it did.
     before: BTreeMap<u32, Option<Wait>>,

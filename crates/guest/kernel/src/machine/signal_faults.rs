@@ -104,7 +104,8 @@ pub(super) fn send(name: &str, signal: u32) {
         let earlier: Vec<_> = HITS.borrow_mut().extract_if(.., is_same).collect();
         if !channel::is_callers(process) {
             let is_ambiguous = !ASKING_FOR_AN_END.contains(&signal) && !only_pauses(signal);
-            let reaction = is_ambiguous.then(|| Reaction::new(process));
+            let begun = earlier.iter().flat_map(|hit| &hit.reaction).find(|reaction| reaction.is_shutdown());
+            let reaction = is_ambiguous.then(|| begun.cloned().unwrap_or_else(|| Reaction::new(process)));
             HITS.borrow_mut().push(Hit { process: Rc::downgrade(process), signal, left_ns: SHUTDOWN_NS, reaction });
         }
         // Only a real-time signal can be refused.

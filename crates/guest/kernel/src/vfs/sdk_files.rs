@@ -48,7 +48,9 @@ fn begin_to_hear(inode: &Inode) -> bool {
 }
 
 pub(super) fn note_link(walk: &Walk, link: &Path) {
-    if has_sdks_name(&link.dentry) {
+    let may_lead_to_file =
+        || matches!(&link.inode().body, Body::Symlink(target) if !target.ends_with(b"/lockstep/assertions"));
+    if has_sdks_name(&link.dentry) && may_lead_to_file() {
         let (mut links, path) = (LINKS.borrow_mut(), link.spell(walk.root()));
         links.retain(|known| *known != path);
         links.push_front(path);
@@ -74,7 +76,7 @@ pub(super) fn note_used(file: &Path) {
 pub(super) fn note_named(walk: &Walk, Last { folder, name, .. }: &Last) -> Result<()> {
     let named = FALLBACK_FILES.contains(&&**name).then(|| folder.child(name).ok()?).flatten();
     let named = named.filter(|path| has_sdks_name(&path.dentry));
-    named.iter().filter(|path| matches!(path.inode().body, Body::Symlink(_))).for_each(|link| note_link(walk, link));
+    named.iter().for_each(|link| note_link(walk, link));
     let mut new = named.into_iter().chain(targets_of_links()).filter(|path| begin_to_hear(path.inode()));
     new.try_for_each(|path| note_written(path.inode(), 0..u64::MAX))
 }
