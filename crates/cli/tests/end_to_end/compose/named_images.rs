@@ -150,3 +150,13 @@ fn one_images_tag_is_not_taken_for_anothers_name() {
     scratch.write("images/all/index.json", index.to_string()).with_images(&["run", "c.yaml"]).exits(0);
     scratch.write("c.yaml", project("alpine").to_string()).with_images(&["run", "c.yaml"]).exits(2);
 }
+
+#[test]
+fn two_images_of_one_name_are_refused_and_two_copies_of_one_are_not() {
+    let scratch = Scratch::new();
+    scratch.compose(json!({"services": {"a": {"image": "app:1", "command": "true"}}}));
+    scratch.save_image("app:1", "true", json!({})).shell("cp images/app_1.tar images/old.tar");
+    scratch.with_images(&["run", "c.yaml"]).exits(0);
+    let said = scratch.save_image("app:1", "touch new", json!({})).with_images(&["run", "c.yaml"]).exits(2).stderr;
+    assert!(said.contains("differ on what it is"), "{said}");
+}

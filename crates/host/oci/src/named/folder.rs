@@ -105,7 +105,8 @@ pub(super) fn list(folder: &Path, cache: &Cache) -> io::Result<Vec<Image>> {
 /// By its digest, or by the names that archives give their images, or else by their files' names.
 pub(super) fn find(images: &[Image], typed: &str, wanted: &Reference, cache: &Cache) -> io::Result<Option<Found>> {
     if let Some(pin) = wanted.digest()
-        && let Some(image) = images.iter().find(|it| it.digests().any(|own| own == pin) || it.has_id(pin))
+        && let Some(image) =
+            images.iter().find(|it| it.digests().any(|own| own == pin) || it.id().as_deref() == Some(pin))
     {
         return Ok(Some(Found { digest: Some(pin.to_owned()), ..image.take(cache)? }));
     }
@@ -181,15 +182,14 @@ impl Image {
         self.digests().next().is_none() && self.stem.contains(hex_of(digest))
     }
 
-    fn has_id(&self, id: &str) -> bool {
-        let config =
-            self.packed.as_ref().and_then(|(contents, parts)| archive::small_file(&**contents, &parts.config).ok());
-        config.is_some_and(|config| digest(&config) == id)
+    fn id(&self) -> Option<String> {
+        let (contents, parts) = self.packed.as_ref()?;
+        Some(digest(&archive::small_file(&**contents, &parts.config).ok()?))
     }
 
     /// It is the same for two copies of an image.
-    fn key(&self) -> Option<&std::ffi::OsStr> {
-        Path::new(&self.packed.as_ref()?.1.config).file_stem()
+    fn key(&self) -> Option<PathBuf> {
+        self.id().map(PathBuf::from).or_else(|| self.path.canonicalize().ok())
     }
 
     /// As in `redis_7.tar` or `redis.tar`, if that gives its image no repository and no other tag.
