@@ -115,6 +115,7 @@ impl AddressSpace {
 
     /// What lies below the deepest page of the stack in view that has been touched. As on Linux, a load counts as a store does.
     pub(super) fn untouched_stack(&self) -> Range<usize> {
+        self.census.forget_count_if_copied();
         let (unused, mut deepest) = (self.unused_stack.borrow().clone(), None);
         for part in census::parts_to_list(unused.clone()).unwrap_or_default() {
             pages::list(part, |run, state| deepest = deepest.or((state != State::Absent).then_some(run.start)));
@@ -129,6 +130,7 @@ impl AddressSpace {
 
     /// Reads whole pages in view, of which the program may not have touched all. The stack seems no deeper for that.
     pub(super) fn read_unnoticed(&self, run: &Range<usize>) -> Result<Vec<u8>> {
+        self.census.forget_count_if_copied();
         let (mut bytes, mut untouched) = (vec![0; run.len()], RangeSet::new());
         for part in self.stack_in(&census::common(run, &self.unused_stack.borrow())) {
             pages::list(part.start..part.end, |run, state| untouched.extend((state == State::Absent).then_some(run)));
