@@ -146,3 +146,18 @@ fn a_mount_through_a_link_hides_no_deeper_one() {
     scratch.with_images(&["run", "c.yaml"]).exits(0);
     assert_eq!(scratch.stdout("c", "a"), "kept");
 }
+
+#[test]
+fn a_volume_keeps_just_the_hard_links_within_it() {
+    let script = "cat /seed; for v in own shared; do echo $v >> /$v/one; echo x > /$v/lone; echo $(cat /$v/sub/two) $(stat -c %h /$v/one /$v/lone); done
+        cat /seed /other; test ! /seed -ef /own/one";
+    let a = of_image("db:1", script, json!({"volumes": ["/own", "v:/shared"]}));
+    let b = service("sleep 5; cat /v/sub/two; stat -c %h /v/one", json!({"volumes": ["v:/v"]}));
+    let links = "echo seed > seed; echo other > other
+        for v in own shared; do mkdir -p $v/sub; ln seed $v/one; ln seed $v/sub/two; ln other $v/lone; done";
+    let scratch = Scratch::new();
+    scratch.compose(json!({"services": {"a": a, "b": b}, "volumes": {"v": {}}})).save_image("db:1", links, json!({}));
+    scratch.with_images(&["run", "c.yaml"]).exits(0);
+    let said = ["a", "b"].map(|name| scratch.stdout("c", name));
+    assert_eq!(said, ["seed\nseed own 2 1\nseed shared 2 1\nseed\nother\n", "seed\nshared\n2\n"]);
+}

@@ -181,6 +181,19 @@ fn a_service_is_confined_as_its_keys_say() {
 }
 
 #[test]
+fn each_start_has_new_namespaces_and_devices() {
+    let script = "cd /proc/sys; echo $(cat net/core/somaxconn kernel/msgmax kernel/hostname) $(wc -l < /proc/net/tcp)
+        ip addr add 10.9.9.9/32 dev lo; hostname changed; echo 100 > kernel/msgmax; mkfifo /dev/own
+        nc -l -p 80 -e echo hi; test -e /again || { touch /again; exit 1; }";
+    let keys =
+        json!({"restart": "on-failure:1", "privileged": true, "hostname": "h", "sysctls": ["net.core.somaxconn=77"]});
+    let client = service("sleep 1; nc a 80; sleep 2; nc a 80", json!({}));
+    let scratch = Scratch::new();
+    scratch.compose(json!({"services": {"a": service(script, keys), "b": client}})).passes_anywhere("c.yaml");
+    assert_eq!(["a", "b"].map(|name| scratch.stdout("c", name)), ["77 8192 h 1\n", "hi\n"].map(|line| line.repeat(2)));
+}
+
+#[test]
 fn a_containers_init_passes_signals_on_to_the_command() {
     let script = "trap 'echo stopped; exit 0' TERM; kill -KILL 1; busybox reboot & sleep 9 & wait";
     let scratch = Scratch::new();

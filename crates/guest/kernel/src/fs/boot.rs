@@ -15,14 +15,15 @@ use lockstep_platform::base::Layer;
 /// A mount's source, path, type and options.
 type Usual = (&'static str, &'static str, &'static FileSystem, &'static str);
 
-pub(super) static SHARED_MEMORY: Usual = ("shm", "/dev/shm", &TMPFS, "");
 static MOUNTS: &[Usual] = &[
     ("proc", "/proc", &proc::PROC, ""),
     ("sysfs", "/sys", &sys::SYSFS, ""),
     ("cgroup2", "/sys/fs/cgroup", &cgroup::CGROUP2, ""),
+];
+static DEVICE_MOUNTS: &[Usual] = &[
     ("tmpfs", "/dev", &TMPFS, "mode=755"),
     ("devpts", "/dev/pts", &devpts::DEVPTS, "gid=5,mode=620"),
-    SHARED_MEMORY,
+    ("shm", "/dev/shm", &TMPFS, ""),
 ];
 /// How many links that lead to nothing yet may lead to one another.
 pub(super) const DANGLING_LINKS: u32 = 8;
@@ -60,10 +61,7 @@ pub fn power_on() {
     mount_disk_alone();
     MOUNTS.iter().for_each(mount_usual);
     dev::clear_log();
-    let devices = make_folders(b"dev", 0o755);
-    for (name, (mode, body)) in dev::nodes() {
-        place(&devices, name.as_bytes(), mode, body);
-    }
+    mount_devices();
     run::power_on(is_first);
     if is_first {
         disk::format(&boot);
@@ -77,6 +75,14 @@ pub fn power_on() {
     }
     durability::power_on();
     super::volumes::offer_shared(&boot.service.mounts);
+}
+
+pub(super) fn mount_devices() {
+    DEVICE_MOUNTS.iter().for_each(mount_usual);
+    let devices = make_folders(b"dev", 0o755);
+    for (name, (mode, body)) in dev::nodes() {
+        place(&devices, name.as_bytes(), mode, body);
+    }
 }
 
 pub(super) fn mount_usual((source, path, kind, options): &Usual) {

@@ -1,7 +1,7 @@
 //! A Compose service's mounts.
 
 use super::{
-    boot::{DANGLING_LINKS, SHARED_MEMORY, initial_namespace, make, make_folders, mount_usual, root},
+    boot::{DANGLING_LINKS, initial_namespace, make, make_folders, mount_devices, root},
     run,
     tmp::TMPFS,
 };
@@ -20,21 +20,21 @@ use lockstep_platform::base::Layer;
 /// The latest mount for each of the service's, by its place among them.
 static MOUNTED: Global<RefCell<BTreeMap<usize, Weak<Mount>>>> = Global::new(RefCell::new(BTreeMap::new()));
 
-/// The folder that the image has at a path.
-fn of_image(path: &str) -> Option<Rc<Inode>> {
+/// The folder that the image has at a path, or a numbered copy of it.
+fn of_image(path: &str, copy: Option<u16>) -> Option<Rc<Inode>> {
     let path = find_as_kernel(path.as_bytes()).ok()?.spell(&root());
     let names = path.split(|byte| *byte == b'/').filter(|name| !name.is_empty());
     let source = names.fold(Lower::root(Layer::Base), |lower, name| lower.join(name));
-    source.load(&root().inode().volume).filter(|found| found.is_directory())
+    copy.into_iter().fold(source, Lower::copied).load(&root().inode().volume).filter(|found| found.is_directory())
 }
 
 /// Gives each volume's folder on a new disk what the image has where it is mounted.
 pub(super) fn format(mounts: &[service::Mount]) {
     let volumes = || mounts.iter().filter_map(|mount| Some((mount, mount.folder.as_ref()?)));
-    for (mount, folder) in volumes() {
+    for (nth, (mount, folder)) in (0..).zip(volumes()) {
         let (above, name) = folder.rsplit_once('/').expect("it is absolute");
         let is_empty = make_folders(folder.as_bytes(), 0o755).inode().is_empty_folder() == Ok(true);
-        if let Some(original) = (is_empty && mount.copies_image).then(|| of_image(&mount.path)).flatten() {
+        if let Some(original) = (is_empty && mount.copies_image).then(|| of_image(&mount.path, Some(nth))).flatten() {
             make_folders(above.as_bytes(), 0o755).inode().set_entry(&name.as_bytes().into(), Some(&original));
         }
     }
@@ -66,18 +66,17 @@ pub fn mount_volumes() -> core::result::Result<(), String> {
     Ok(())
 }
 
-/// Gives a container a new `/dev/shm`, and takes away each tmpfs with what is mounted in it, for [`mount_volumes`] to renew.
+/// Gives a container a new `/dev`, and takes away each tmpfs with what is mounted in it, for [`mount_volumes`] to renew.
 pub fn empty_memory_mounts() {
     let boot = machine::boot();
     let in_memory = boot.service.mounts.iter().enumerate().filter(|(_, wanted)| wanted.folder.is_none());
     in_memory.filter_map(|(nth, _)| mounted(nth)).for_each(|mount| mount.dissolve());
-    while let Some(old) =
-        find_as_kernel(b"/dev").ok().and_then(|devices| devices.child(b"shm").ok()?).map(Path::topmost)
+    while let Some(old) = root().child(b"dev").ok().flatten().map(Path::topmost)
         && old.is_mount_root()
     {
         old.mount.dissolve();
     }
-    mount_usual(&SHARED_MEMORY);
+    mount_devices();
 }
 
 /// Faults and copies still find the files of a member that is off where its programs had them, and none that a mount hid.
@@ -123,7 +122,7 @@ fn mount(wanted: &service::Mount) -> Result<Rc<Mount>> {
 fn tmpfs(wanted: &service::Mount, mut bits: u32) -> Result<Rc<Mount>> {
     // As with runc, it has the mode of the folder that it covers, unless an option gives another.
     let mut options =
-        Vec::from_iter(of_image(&wanted.path).map(|covered| format!("mode={:o}", covered.attributes().mode)));
+        Vec::from_iter(of_image(&wanted.path, None).map(|covered| format!("mode={:o}", covered.attributes().mode)));
     for option in wanted.options.split(',') {
         match option {
             "noexec" => bits |= MS_NOEXEC,

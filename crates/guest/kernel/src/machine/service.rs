@@ -45,6 +45,8 @@ pub(super) fn power_on() {
 /// Docker keeps nothing in memory from one start of a container to the next.
 pub(super) fn prepare_start() {
     if HAS_STARTED.replace(true) && power::boot().service.is_container && !is_mounting() {
+        crate::ns::renew_for_container();
+        HAS_SYSCTLS.set(false);
         fs::empty_memory_mounts();
         mount_volumes();
     }

@@ -59,9 +59,20 @@ pub fn current() -> Rc<Namespaces> {
     process::try_current().map_or_else(initial, |thread| thread.namespaces())
 }
 
+fn own_names() -> Rc<UtsNamespace> {
+    UtsNamespace::new(machine::boot().hostname().as_bytes(), b"(none)")
+}
+
+/// Replaces those that Docker makes anew for each start of a container. A caller's commands, which live on, come along.
+pub fn renew_for_container() {
+    crate::net::power_off();
+    let (old, net) = (initial(), Rc::new(NetNamespace::of_machine()));
+    INITIAL.replace(Some(Rc::new(Namespaces { ipc: Rc::default(), net, uts: own_names(), ..(*old).clone() })));
+    let threads = process::all().into_iter().flat_map(|process| process.threads());
+    threads.filter(|it| Rc::ptr_eq(&it.namespaces(), &old)).for_each(|it| it.set_namespaces(initial()));
+}
+
 pub fn power_on() {
-    let boot = machine::boot();
-    let uts = UtsNamespace::new(boot.hostname().as_bytes(), b"(none)");
     let net = Rc::new(NetNamespace::of_machine());
     if LAST_ID.get() > 0 && crate::entropy::below(BOOTS_PER_FRESH_COUNT) == 0 {
         LAST_ID.set(0);
@@ -73,7 +84,7 @@ pub fn power_on() {
         net,
         pid: Rc::new(PidNamespace::initial(LAST_ID.get())),
         user: Rc::default(),
-        uts,
+        uts: own_names(),
     })));
 }
 

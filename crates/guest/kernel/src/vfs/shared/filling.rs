@@ -4,7 +4,7 @@
 //! lease first goes from member to member in that order, until one has filled the volume. A kernel takes its turn even
 //! while its member is frozen or off.
 
-use super::{Replica, changes::Shape, create, lease::Message, pieces};
+use super::{Replica, changes::Shape, create, lease::Message, mirror, pieces};
 use crate::{
     machine,
     prelude::*,
@@ -62,11 +62,19 @@ fn copy_tree(original: &Rc<Inode>, root: &Rc<Dentry>) -> Result<()> {
     if (mode & 0o7777, uid, gid) != (0o755, 0, 0) {
         root.inode().change(|own| *own = Attributes { mode, uid, gid, ..*own });
     }
+    let mut linked = BTreeMap::new();
     let mut pending = vec![(original.clone(), root.clone())];
     while let Some((from, to)) = pending.pop() {
         for entry in from.list()? {
             let Some(inode) = from.find(&entry.name)? else { continue };
+            if let Some(copy) = linked.get(&inode.number) {
+                mirror::last(to.clone(), &entry.name).add(copy)?;
+                continue;
+            }
             let copy = create(&to, &entry.name, inode.attributes(), Shape::of(&inode).body(to.volume()))?;
+            if !inode.is_directory() && inode.attributes().links > 1 {
+                linked.insert(inode.number, copy.inode().clone());
+            }
             copy.inode().extras().xattrs.replace(inode.extras().xattrs.borrow().clone());
             if let Some((file, its_copy)) = inode.regular().zip(copy.inode().regular()) {
                 for (offset, bytes) in pieces(file, 0..file.size()) {

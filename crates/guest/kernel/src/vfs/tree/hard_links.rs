@@ -14,21 +14,38 @@ pub(super) struct Linked {
     loaded: Cell<Option<(u64, Rc<Inode>)>>,
 }
 
-/// Whether it is in the base, and a path as that layer takes it.
-type Key = (bool, Vec<u8>);
+/// Which [copy](copy_links) it is in, whether it is of the base, and a path as that layer takes it.
+type Key = (u16, bool, Vec<u8>);
 
 static BY_PATH: Global<RefCell<BTreeMap<Key, Rc<Linked>>>> = Global::new(RefCell::new(BTreeMap::new()));
 
 pub fn add_hard_link(is_in_base: bool, path: &[u8], first: &[u8]) {
-    let ([path, first], mut all) = ([path, first].map(|path| [b"./", path].concat()), BY_PATH.borrow_mut());
+    let [path, first] = [path, first].map(|path| [b"./", path].concat());
+    add((0, is_in_base, path), first);
+}
+
+/// Gives a numbered copy of a folder of the base just the links within that folder.
+pub(super) fn copy_links(copy: u16, folder: &[u8]) {
+    let inside = (0, true, [folder, b"/"].concat())..(0, true, [folder, &[b'/' + 1]].concat());
+    let names =
+        Vec::from_iter(BY_PATH.borrow().range(inside).map(|((.., path), file)| (path.clone(), file.first.clone())));
+    let mut firsts = BTreeMap::new();
+    for (path, file) in names {
+        add((copy, true, path.clone()), firsts.entry(file).or_insert(path).clone());
+    }
+}
+
+fn add((copy, is_in_base, path): Key, first: Vec<u8>) {
+    let mut all = BY_PATH.borrow_mut();
     let new = || Rc::new(Linked { first: first.clone(), unloaded_names: 0.into(), loaded: None.into() });
-    let file = all.entry((is_in_base, first.clone())).or_insert_with(new).clone();
+    let file = all.entry((copy, is_in_base, first.clone())).or_insert_with(new).clone();
     file.unloaded_names.update(|count| count + 1);
-    all.insert((is_in_base, path), file);
+    all.insert((copy, is_in_base, path), file);
 }
 
 /// The disk is new, so no folder has any of their names.
 pub fn unload_hard_links() {
+    BY_PATH.borrow_mut().retain(|(copy, ..), _| *copy == 0);
     for file in BY_PATH.borrow().values() {
         file.unloaded_names.set(0);
         file.loaded.take();
@@ -38,7 +55,7 @@ pub fn unload_hard_links() {
 
 /// Takes the numbers that a restored member's files have on this host.
 pub(super) fn find_again() {
-    for ((is_in_base, path), file) in BY_PATH.borrow().iter().filter(|((_, path), file)| *path == file.first) {
+    for ((_, is_in_base, path), file) in BY_PATH.borrow().iter().filter(|((.., path), file)| *path == file.first) {
         let layer = if *is_in_base { Layer::Base } else { Layer::Files };
         let number = || Some(layer.describe(&CString::new(path.clone()).ok()?).ok()?.0.st_ino);
         file.loaded.set(file.loaded.take().map(|(before, inode)| (number().unwrap_or(before), inode)));
@@ -46,9 +63,9 @@ pub(super) fn find_again() {
 }
 
 impl Linked {
-    pub fn at(layer: Layer, path: &[u8]) -> Option<Rc<Self>> {
+    pub fn at(copy: u16, layer: Layer, path: &[u8]) -> Option<Rc<Self>> {
         let all = BY_PATH.borrow();
-        if all.is_empty() { None } else { all.get(&(layer == Layer::Base, path.into())).cloned() }
+        if all.is_empty() { None } else { all.get(&(copy, layer == Layer::Base, path.into())).cloned() }
     }
 
     /// The inode for one more of its names, which the caller puts in a folder. `fresh` was just made for that name.

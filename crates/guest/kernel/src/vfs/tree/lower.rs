@@ -45,16 +45,24 @@ pub fn find_files_again() {
 pub struct Lower {
     layer: Layer,
     path: CString,
+    /// Zero for the layer itself.
+    copy: u16,
 }
 
 impl Lower {
     pub fn root(layer: Layer) -> Self {
-        Self { layer, path: c".".into() }
+        Self { layer, path: c".".into(), copy: 0 }
     }
 
     pub fn join(&self, name: &[u8]) -> Self {
         let path = [self.path.as_bytes(), b"/", name].concat();
-        Self { layer: self.layer, path: CString::new(path).expect("names hold no NUL") }
+        Self { layer: self.layer, path: CString::new(path).expect("names hold no NUL"), copy: self.copy }
+    }
+
+    /// A folder of the base as if it had been copied, so that it shares no inode. Each copy on a disk needs its own number.
+    pub fn copied(self, nth: u16) -> Self {
+        super::hard_links::copy_links(nth + 1, self.path.as_bytes());
+        Self { copy: nth + 1, ..self }
     }
 
     /// It comes from the path, so that what else a host's folders hold never shows. It is above all that are counted out,
@@ -65,11 +73,13 @@ impl Lower {
     }
 
     fn number_of(&self, path: &[u8]) -> u64 {
-        1 << 52 | hash_name(self.layer as u64 + 1, path).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 12
+        1 << 52
+            | hash_name(u64::from(self.copy) << 8 | (self.layer as u64 + 1), path).wrapping_mul(0x9e37_79b9_7f4a_7c15)
+                >> 12
     }
 
     fn linked(&self) -> Option<Rc<Linked>> {
-        Linked::at(self.layer, self.path.as_bytes())
+        Linked::at(self.copy, self.layer, self.path.as_bytes())
     }
 
     /// A folder's names and their types. One that the host does not let us read is empty.
