@@ -195,7 +195,7 @@ fn each_start_has_new_namespaces_and_devices() {
 
 #[test]
 fn a_containers_init_passes_signals_on_to_the_command() {
-    let script = "trap 'echo stopped; exit 0' TERM; kill -KILL 1; busybox reboot & sleep 9 & wait";
+    let script = "trap 'echo stopped; exit 0' TERM; kill -KILL 1; busybox reboot; exit 9";
     let scratch = Scratch::new();
     scratch.compose(json!({"services": {"a": service(script, json!({}))}})).with_images(&["run", "c.yaml"]).exits(0);
     assert_eq!(scratch.stdout("c", "a"), "stopped\n");
