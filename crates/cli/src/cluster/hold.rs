@@ -39,15 +39,20 @@ impl Hold {
 async fn during<T>(client: &Client, id: ClusterId, work: impl Future<Output = Result<T>>) -> Result<(T, Range<u64>)> {
     let hold = client.hold(id, LEASE_MS).await?;
     let mut interrupt = Interrupt::catch()?;
+    let mut keeping = std::pin::pin!(client.keep_hold(id, hold.id, LEASE_MS));
     let done = tokio::select! {
         done = interrupt.or(work) => done,
-        lost = client.keep_hold(id, hold.id, LEASE_MS) => {
+        lost = &mut keeping => {
             return Err(Exit::SERVICE.because(format!("{lost}; the command was stopped, since warps may have happened")));
         }
     };
-    // The answer waits for every host of the cluster.
-    let released =
-        interrupt.or(async { client.release(id, hold.id).await.map_err(|lost| Exit::SERVICE.because(lost)) });
+    // The answer waits for the store and for every host of the cluster, and only it says whether the hold has lasted.
+    let released = interrupt.or(async {
+        tokio::select! {
+            released = client.release(id, hold.id) => released.map_err(|lost| Exit::SERVICE.because(lost)),
+            never = async { keeping.await; std::future::pending().await } => never,
+        }
+    });
     match done {
         Ok(done) => Ok((done, hold.clock_ns..released.await?.clock_ns)),
         Err(failure) => {

@@ -172,3 +172,15 @@ fn a_late_members_file_that_is_newer_than_the_fork_boots_again_unless_the_date_i
     let dated = ["--date", "2025-01-01T00:00:00Z"];
     assert_eq!(["now", "1 hour"].map(|time| is_shared_after(time, &dated)), [false, true]);
 }
+
+#[test]
+fn kept_trunks_give_their_descriptors_to_a_cluster() {
+    let nodes = Nodes::new(1);
+    let agent = ["--nofile=300", crate::support::BINARY, "agent", "--name", "a", "--data", "a"];
+    let _running = (nodes.controller(0, &["--data", "data"]), spawn(nodes.other_command("prlimit", &agent)));
+    for (nth, count) in [6, 6, 6, 6, 6, 6, 6, 30].into_iter().enumerate() {
+        let member = format!("name = 'm{nth}x'\ncount = {count}\nverdict = true\ncommand = ['sleep', '2']");
+        nodes.write("e.toml", format!("name = 'e{nth}'\nfork_at = '1s'\n[[member]]\n{member}"));
+        nodes.lockstep(&["run", "e.toml"]).ok();
+    }
+}

@@ -330,6 +330,11 @@ pub fn part_of(member: usize, parts: usize) -> usize {
     member % parts
 }
 
+/// The most that an agent keeps open for one with so many members.
+pub fn descriptors_of_part(members: u64) -> u64 {
+    8 + 6 * members
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Target {
     Exec {

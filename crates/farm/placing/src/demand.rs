@@ -38,8 +38,7 @@ impl Demand {
         }
     }
 
-    /// The most descriptors that an agent keeps open for a part.
     pub(crate) fn descriptors(self) -> u64 {
-        8 + 6 * self.members as u64
+        lockstep_api::link::descriptors_of_part(self.members as u64)
     }
 }

@@ -205,6 +205,12 @@ pub async fn is_latest(bucket: &dyn Bucket, state: &State) -> Result<bool> {
     Ok(listing.confirms(state) && listing.last(state) <= state.entry)
 }
 
+/// Whether its last entry has been replaced, as it can be in a store that ignores `If-None-Match`.
+pub async fn is_overwritten(bucket: &dyn Bucket, state: &State) -> Result<bool> {
+    let last = read::<Entry>(bucket, entry_name(state.farm, state.entry)).await?;
+    Ok(last.is_some_and(|last| last.nonce != state.nonce()))
+}
+
 /// The latest state that a damaged log still gives.
 pub async fn salvage(bucket: &dyn Bucket) -> Result<Option<State>> {
     let listing = Listing::from(bucket, 0).await?;

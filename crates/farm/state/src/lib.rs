@@ -22,7 +22,7 @@ mod tests;
 mod writer;
 
 pub use epoch::Epoch;
-pub use follower::{Follower, LOOK_GAP, is_latest, salvage, stop_any_leader};
+pub use follower::{Follower, LOOK_GAP, is_latest, is_overwritten, salvage, stop_any_leader};
 pub use format::{FIRST_FORMAT, is_snapshot, read_intact, seal, unseal};
 pub use lease::{LEASE, Lease, RENEWAL};
 pub use records::{Records, Write, under};

@@ -7,7 +7,9 @@
 use crate::{Objects, farm, identity::Halt, store::Write};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use lockstep_api::{Error, ErrorKind, Position, Result};
-use lockstep_state::{Appender, Epoch, Follower, LEASE, LOOK_GAP, State, Writer, salvage, stop_any_leader};
+use lockstep_state::{
+    Appender, Epoch, Follower, LEASE, LOOK_GAP, State, Writer, is_overwritten, salvage, stop_any_leader,
+};
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
@@ -101,7 +103,9 @@ impl<'a> Fence<'a> {
             if let Some(term) = follower.intervene(writes).await? {
                 sleep(LEASE).await;
                 let found = term.0.state().clone();
-                return Ok(Self { objects, found, lacking, lifting, stands_in, term });
+                if is_overwritten(&*objects.state(), &found).await != Ok(true) {
+                    return Ok(Self { objects, found, lacking, lifting, stands_in, term });
+                }
             }
         }
     }

@@ -97,6 +97,8 @@ impl Inventory<'_> {
     ) -> Result<()> {
         let mut clusters = Vec::from_iter(clusters);
         let mut lacking = self.objects.lacking_results(clusters.clone()).await?;
+        clusters.retain(|cluster| !lacking.contains(cluster));
+        lacking.extend(self.objects.lacking_named(clusters.clone()).await?);
         clusters.retain(|cluster| keeps_warps && !lacking.contains(cluster));
         lacking.extend(self.objects.lacking_warps(clusters).await?);
         let describe = |cluster| format!("{owner}: the results of cluster {cluster} are missing or damaged");

@@ -46,7 +46,7 @@ mod swarms;
 mod sweeper;
 mod teams;
 #[cfg(test)]
-mod tests;
+pub mod tests;
 mod uploads;
 mod whereabouts;
 

@@ -124,6 +124,10 @@ async fn serve_link(leader: Arc<Leader>, socket: WebSocket, seen: Option<Positio
 }
 
 async fn keep_telling(leader: &Leader, link: &Link) {
+    // The agent forgets what it has seen, so whatever was revoked on its word must be stored first.
+    if leader.journal.durable().await.is_err() {
+        return;
+    }
     let mut told = None;
     loop {
         let position = leader.journal.state().position();
@@ -183,4 +187,20 @@ async fn part_of_file(
     Path((digest, start, end)): Path<(String, u64, u64)>,
 ) -> Reply<bytes::Bytes> {
     Ok(leader.objects().part_of_file(FilePath { digest }.digest()?, start..end).await?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use futures_util::FutureExt;
+
+    #[tokio::test]
+    async fn an_agent_is_told_no_position_while_what_its_joining_changed_is_not_stored() {
+        let tell = async |leader: &Arc<Leader>| {
+            let (link, mut outbox) = Link::new("a".to_owned(), <_>::default());
+            leader.journal.write(crate::farm::revoke("doubted"));
+            assert!(keep_telling(leader, &link).now_or_never().is_none() && outbox.try_recv().is_err());
+        };
+        crate::farm::tests::Stores::new().stalled_term(tell).await;
+    }
 }

@@ -8,7 +8,7 @@ use super::{
 use crate::farm::{Inspector, Steering, unknown_cluster, uploads_of};
 use axum::{
     Extension, Json,
-    extract::{FromRequestParts, Path},
+    extract::{FromRequestParts, MatchedPath, Path, Request},
     http::{HeaderMap, Method, StatusCode, request::Parts},
     response::{IntoResponse, Response},
 };
@@ -214,11 +214,26 @@ async fn renew_hold(
     headers: HeaderMap,
     Json(request): Json<HoldRequest>,
 ) -> Reply<Response> {
+    if request.run {
+        leader.journal.still_leads().await?;
+    }
     let reading = Steering::of(&leader).renew(id, path.hold, request).await?;
-    Ok(match headers.get("prefer").is_some_and(|wish| wish == "return=minimal") {
+    Ok(match wants_no_reading(&headers) {
         true => (Extension(Committed), StatusCode::NO_CONTENT).into_response(),
         false => Json(reading).into_response(),
     })
+}
+
+fn wants_no_reading(headers: &HeaderMap) -> bool {
+    headers.get("prefer").is_some_and(|wish| wish == "return=minimal")
+}
+
+/// Its success is the agent's word alone, and so need not wait until a slow store shows who leads.
+pub fn is_bare_renewal(request: &Request) -> bool {
+    let route = request.extensions().get().map(MatchedPath::as_str);
+    request.method() == Method::PUT
+        && route == Some("/v1/clusters/{id}/holds/{hold}")
+        && wants_no_reading(request.headers())
 }
 
 /// End a hold

@@ -205,7 +205,10 @@ async fn lead_or_follow(
         }
         Role::Refusing { why, .. } => Err(why)?,
         Role::Leading(leader) => {
-            leader.journal.still_leads().await?;
+            let is_bare = clusters::is_bare_renewal(&request);
+            if !is_bare {
+                leader.journal.still_leads().await?;
+            }
             request.extensions_mut().insert(leader.clone());
             let needs_host = request.uri().path().starts_with("/v1/clusters");
             // A start is about a cluster that is yet to be.
@@ -216,6 +219,9 @@ async fn lead_or_follow(
                 response = leader.deposed.run_until_cancelled(next.run(request)) => response.ok_or_else(leader_changed)?,
                 doubt = leader.doubt_caller(about), if needs_host => Err(doubt)?,
             };
+            if is_bare && response.status() != StatusCode::NO_CONTENT {
+                leader.journal.still_leads().await?;
+            }
             // A submission whose file is missing is bad input.
             if matches!(response.status(), StatusCode::BAD_REQUEST | StatusCode::NOT_FOUND | StatusCode::GONE) {
                 leader.journal.check_store().await?;

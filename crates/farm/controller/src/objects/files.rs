@@ -261,6 +261,21 @@ impl Objects {
         Ok((blake3::hash(spare.get().as_bytes()).to_string(), spare))
     }
 
+    pub(crate) async fn snapshot_or_its_spare(&self, batch: &str, digest: &str) -> Result<Box<RawValue>> {
+        let damage = match self.in_batch(batch, digest).await {
+            Err(error) if error.kind == ErrorKind::Damaged => error,
+            read => return read,
+        };
+        for name in self.snapshots(batch).await?.1 {
+            match self.snapshot(batch, &name).await {
+                Ok((its, spare)) if its == digest => return Ok(spare),
+                Err(error) if error.kind != ErrorKind::Damaged => return Err(error),
+                _ => {}
+            }
+        }
+        Err(damage)
+    }
+
     pub(crate) async fn in_batch<T: DeserializeOwned + Send + 'static>(&self, batch: &str, digest: &str) -> Result<T> {
         self.read_by_digest(&folder_of(batch), digest, is_refusal).await
     }

@@ -268,6 +268,19 @@ impl Objects {
         stream::iter(clusters).map(look).buffered(CLUSTERS_AT_ONCE).try_filter_map(future::ok).try_collect().await
     }
 
+    /// Those of these clusters that lack an object which their ending names, as that of a failed one does.
+    pub(crate) async fn lacking_named(&self, clusters: Vec<ClusterId>) -> Result<Vec<ClusterId>> {
+        let look = async |cluster| {
+            let objects = self.list(&folder_of(cluster)).await?;
+            let names = self.latest::<Cluster>(cluster, &objects, STATUS).await?.files.handed_in.unwrap_or_default();
+            let is_upload =
+                |name: &&String| [Upload::Output, Upload::Warps].iter().any(|it| name.starts_with(it.as_str()));
+            let is_gone = |name: &String| objects.iter().all(|object| object.location.filename() != Some(name));
+            Ok(names.iter().filter(is_upload).any(is_gone).then_some(cluster))
+        };
+        stream::iter(clusters).map(look).buffered(CLUSTERS_AT_ONCE).try_filter_map(future::ok).try_collect().await
+    }
+
     /// Those of these clusters that warped and ended well, and have no warp log.
     pub(crate) async fn lacking_warps(&self, clusters: Vec<ClusterId>) -> Result<Vec<ClusterId>> {
         let look = async |cluster| {

@@ -176,6 +176,7 @@ impl Node {
             let submitted = episode.members.clone();
             let replay = node.fetch_recording(&mut episode, &here, until_ns).await.map_err(on_this_host)?;
             let files = node.fetch_files(&mut episode, &here).await.map_err(on_this_host)?;
+            node.free_descriptors(1, here.len()).await;
             let members = here.iter().map(|member| episode.members[*member].name.clone()).collect();
             let parts = agents.len();
             let takes_turns = !steered && parts == 1 && keeping != Keeping::Failures && episode.warp != Warp::Off;
@@ -304,6 +305,7 @@ impl Node {
         lease_ms: u64,
     ) -> Result<()> {
         let (part, lineage) = self.part(source)?;
+        self.free_descriptors(copies.len(), lineage.members.len()).await;
         let stays: Vec<_> = copies.iter().map(|(id, _)| self.stays.begin(*id)).collect();
         let spec = |((id, branch), stay): ((ClusterId, _), &Arc<Stay>)| CopySpec {
             cluster: id.to_string(),

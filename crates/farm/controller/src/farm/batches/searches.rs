@@ -122,7 +122,7 @@ impl<'a> Searches<'a> {
                 }
             }
         };
-        status_in(&self.leader.objects().in_batch::<Box<RawValue>>(&folder, &digest).await?)
+        status_in(&self.leader.objects().snapshot_or_its_spare(&folder, &digest).await?)
     }
 
     /// Has a batch's source go on from what was stored. If the store does not name the latest snapshot, as an older copy

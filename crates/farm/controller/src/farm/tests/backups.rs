@@ -503,3 +503,27 @@ async fn a_warp_log_that_the_store_lacks_is_handed_in_again() {
         assert_eq!(stores.lead(is_asked).await, keep_warps);
     }
 }
+
+#[tokio::test]
+async fn a_search_that_has_ended_is_read_from_its_spare() {
+    let stores = Stores::new();
+    let (_, found) = stores.search_and_find(true).await;
+    stores.keep_only_spares();
+    assert_eq!(stores.lead(findings).await, Some(vec![found]));
+}
+
+#[tokio::test]
+async fn a_backup_misses_the_output_that_a_failed_cluster_handed_in() {
+    let stores = Stores::new();
+    let fail = async |leader: &Arc<Leader>| {
+        let id = add_callers(leader).await;
+        lose(leader, id);
+        until(leader, |farm| farm.clusters.is_empty()).await;
+        id
+    };
+    let (id, records) = (stores.lead(fail).await, stores.backup().await);
+    let lacking = async || crate::farm::lacking(&records, &stores.controller.config.objects, &[].into()).await.unwrap();
+    assert_eq!(lacking().await, [""; 0]);
+    fs::remove_file(stores.path(&format!("v1/results/{id}/output-0.sealed"))).unwrap();
+    assert!(lacking().await.concat().contains(&id.to_string()));
+}

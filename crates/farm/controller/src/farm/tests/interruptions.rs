@@ -400,3 +400,22 @@ async fn an_agent_from_a_copy_is_turned_away_only_if_a_leader_has_led_since_befo
         assert_eq!(lead(store.objects(), hear).await, Ok(is_refused));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_whose_claim_is_overwritten_claims_again() {
+    let (store, backup) = farm().await;
+    delete(store.objects()).await.unwrap();
+    let (ahead, before) = (store.copy(), store.under("state").await);
+    let mut follower = Follower::new(ahead.objects().state());
+    follower.look().await.unwrap();
+    follower.intervene(Vec::new()).await.unwrap();
+    let (name, bytes) = ahead.under("state").await.into_iter().find(|(name, _)| !before.contains_key(name)).unwrap();
+    let overwrite = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        store.0.put(&name.into(), bytes.into()).await.unwrap();
+        tokio::time::sleep(Duration::from_secs(10)).await;
+        assert!(Halt::of(&store.state().await.unwrap()).unwrap().is_some());
+    };
+    let (objects, from) = (store.objects(), backup.objects());
+    tokio::join!(restore(&objects, &from), overwrite).0.unwrap();
+}

@@ -5,6 +5,7 @@
 mod boot;
 mod checkpoints;
 mod dated;
+mod descriptors;
 mod launch;
 mod points;
 mod replayed;
@@ -300,7 +301,8 @@ impl Node {
 
     /// A search leaves many trunks that nothing else can use, so those make room for each other first.
     fn keep(&self, new: Trunk) {
-        let trunks = &mut self.state.lock().trunks;
+        let mut state = self.state.lock();
+        let trunks = &mut state.trunks;
         trunks.push(new);
         while trunks.iter().map(|trunk| trunk.memory_bytes).sum::<u64>() > self.trunk_bytes
             || trunks.iter().map(|trunk| trunk.paused.lineage.members.len()).sum::<usize>() > MAX_MEMBERS
@@ -308,6 +310,7 @@ impl Node {
             let earlier = &trunks[..trunks.len() - 1];
             trunks.remove(earlier.iter().position(|trunk| trunk.past.is_some()).unwrap_or(0));
         }
+        while state.drop_trunk_beyond(self.agent.descriptors).is_some() {}
     }
 
     pub(super) fn keeps_trunks(&self) -> bool {
