@@ -84,7 +84,7 @@ def await_passes(count: int) -> None:
     assert batch["state"] == "running", f"the batch has ended before a fault: {batch}"
 
 
-def differences(folders: filecmp.dircmp) -> list[str]:  # type: ignore[type-arg]
+def differences(folders: "filecmp.dircmp[str]") -> list[str]:
     _, unlike, odd = filecmp.cmpfiles(folders.left, folders.right, folders.common_files, shallow=False)
     own = [f"{folders.left}/{name}" for name in folders.left_only + folders.right_only + unlike + odd]
     return own + [name for inner in folders.subdirs.values() for name in differences(inner)]
