@@ -524,6 +524,7 @@ fn a_false_assertion_counts_by_any_name_of_its_file_and_through_a_mapping() {
         "ln -s log sdk.jsonl; echo $LINE > draft; mv draft log",
         "touch sdk.jsonl; ln sdk.jsonl log; echo $LINE >> log",
         "echo $LINE > log; ln log sdk.jsonl",
+        "touch log sdk.jsonl; mount --bind log sdk.jsonl; echo $LINE >> sdk.jsonl",
         "exec 3> sdk.jsonl; mv sdk.jsonl old; echo $LINE >&3",
         &store("os._exit(0)"),
         &(store("m.close(); time.sleep(999)") + " & sleep 99"),

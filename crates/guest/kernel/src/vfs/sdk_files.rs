@@ -4,7 +4,7 @@
 //! led, in any folder, is heard for as long as it lives, by whatever name it is written.
 
 use super::{
-    Dentry, Last, Path, Walk,
+    Last, Path, Walk,
     tree::{Body, Inode},
 };
 use crate::{fs::lockstep::wants_voidstar, machine, prelude::*, process};
@@ -32,8 +32,11 @@ struct Mapped {
     before: Option<Vec<u8>>,
 }
 
-fn has_sdks_name(dentry: &Dentry) -> bool {
-    dentry.has_name(|name| FALLBACK_FILES.contains(&name))
+/// Or is mounted at such a name.
+fn has_sdks_name(path: &Path) -> bool {
+    let beneath = |path: &Path| path.is_mount_root().then(|| path.mount.point())?;
+    core::iter::successors(Some(path.clone()), beneath)
+        .any(|it| it.dentry.has_name(|name| FALLBACK_FILES.contains(&name)))
         && process::try_current().is_some()
         && wants_voidstar(&machine::boot())
 }
@@ -50,7 +53,7 @@ fn begin_to_hear(inode: &Inode) -> bool {
 pub(super) fn note_link(walk: &Walk, link: &Path) {
     let may_lead_to_file =
         || matches!(&link.inode().body, Body::Symlink(target) if !target.ends_with(b"/lockstep/assertions"));
-    if has_sdks_name(&link.dentry) && may_lead_to_file() {
+    if has_sdks_name(link) && may_lead_to_file() {
         let (mut links, path) = (LINKS.borrow_mut(), link.spell(walk.root()));
         links.retain(|known| *known != path);
         links.push_front(path);
@@ -68,14 +71,14 @@ fn targets_of_links() -> impl Iterator<Item = Path> {
 
 /// Sees each file that is opened for writing, or has got a further name. What it holds is old.
 pub(super) fn note_used(file: &Path) {
-    let named = Some(file).filter(|file| has_sdks_name(&file.dentry)).cloned();
+    let named = Some(file).filter(|file| has_sdks_name(file)).cloned();
     named.into_iter().chain(targets_of_links()).for_each(|path| _ = begin_to_hear(path.inode()));
 }
 
 /// Sees each name that a link or a move has made. What it newly leads to counts whole.
 pub(super) fn note_named(walk: &Walk, Last { folder, name, .. }: &Last) -> Result<()> {
     let named = FALLBACK_FILES.contains(&&**name).then(|| folder.child(name).ok()?).flatten();
-    let named = named.filter(|path| has_sdks_name(&path.dentry));
+    let named = named.filter(has_sdks_name);
     named.iter().for_each(|link| note_link(walk, link));
     let mut new = named.into_iter().chain(targets_of_links()).filter(|path| begin_to_hear(path.inode()));
     new.try_for_each(|path| note_written(path.inode(), 0..u64::MAX))
