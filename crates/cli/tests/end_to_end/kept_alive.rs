@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-/// A server on the last of two hosts, which runs each line that it is sent, and a client of it.
+/// A server on the last of two hosts, which runs each command that it is sent, and a client of it. They speak Redis's protocol.
 struct Session {
     client: BufReader<TcpStream>,
     _forward: Running,
@@ -21,10 +21,14 @@ struct Session {
 impl Session {
     fn new() -> Self {
         let farm = Farm::up(2);
-        let say = "def say(): c.sendall(b'%d\\n' % time.monotonic_ns())";
+        let say = "def say(first=b''): c.sendall(first + b':%d\\r\\n' % time.monotonic_ns())\n\
+            def say_half(): say(b'*2\\r\\n')";
         let episode = "limit = '30d'\n".to_owned()
             + &member("ticker", &["sh", "-c", "while sleep 100; do :; done"])
-            + &server(&format!("import select\n{say}"), "for line in c.makefile(): exec(line)\nc.close()");
+            + &server(
+                &format!("import select\n{say}"),
+                "for line in c.makefile(): line[0] in '*$' or exec(line)\nc.close()",
+            );
         let id = farm.start(&episode, &["--spread", "2", "--until", "10s"]);
         let (_forward, address) = begun(farm.command(&["forward", &id, "m:80"]));
         let client = TcpStream::connect(address).unwrap();
@@ -36,14 +40,16 @@ impl Session {
 
     /// Gives the server's clock at the first line of its answer.
     fn ask(&mut self, line: &str) -> u64 {
-        writeln!(self.client.get_mut(), "{line}").unwrap();
+        self.send(line);
         self.hear()
     }
 
+    fn send(&mut self, line: &str) {
+        self.client.get_mut().write_all(format!("*1\r\n${}\r\n{line}\r\n", line.len()).as_bytes()).unwrap();
+    }
+
     fn hear(&mut self) -> u64 {
-        let mut line = String::new();
-        self.client.read_line(&mut line).unwrap();
-        line.trim().parse().unwrap()
+        (&mut self.client).lines().find_map(|line| line.unwrap().strip_prefix(':')?.parse().ok()).unwrap()
     }
 
     fn resume_until(&self, time: &str) -> Running {
@@ -81,7 +87,7 @@ fn no_warp_comes_while_a_request_is_unanswered_or_half_answered() {
     let mut session = Session::new();
     let began_ns = session.now_ns();
     // It watches its connection during the first wait, as Go's servers do.
-    writeln!(session.client.get_mut(), "select.select([c], [], [], 2); say(); time.sleep(2); say()").unwrap();
+    session.send("select.select([c], [], [], 2); say_half(); time.sleep(2); say()");
     let mut resume = session.resume_until("1h");
     assert_eq!(exit_code(&mut resume), Some(0));
     assert_eq!(session.skipped_ns(began_ns, began_ns + 5 * SECOND_NS), 0);
@@ -90,12 +96,13 @@ fn no_warp_comes_while_a_request_is_unanswered_or_half_answered() {
 
 #[test]
 fn nor_while_a_server_that_waits_to_read_owes_the_rest_of_its_answer() {
-    for stall in
-        ["select.select([c], [], [], 2); say()", "threading.Timer(0.1, lambda: [say(), time.sleep(2), say()]).start()"]
-    {
+    for stall in [
+        "select.select([c], [], [], 2); say()",
+        "threading.Timer(0.1, lambda: [say_half(), time.sleep(2), say()]).start()",
+    ] {
         let mut session = Session::new();
         let began_ns = session.now_ns();
-        session.ask(&format!("import threading; say(); {stall}"));
+        session.ask(&format!("import threading; say_half(); {stall}"));
         let until = format!("{}s", session.now_ns() / SECOND_NS + 3);
         assert_eq!(exit_code(&mut session.resume_until(&until)), Some(0));
         assert_eq!(session.skipped_ns(began_ns, began_ns + 2 * SECOND_NS), 0, "{stall}");
@@ -106,8 +113,9 @@ fn nor_while_a_server_that_waits_to_read_owes_the_rest_of_its_answer() {
 fn a_server_that_speaks_on_an_idle_connection_holds_the_cluster_again() {
     let mut session = Session::new();
     let began_ns = session.now_ns();
-    let began_on_server_ns =
-        session.ask("import signal; say(); signal.signal(14, lambda *_: say()); signal.alarm(1000)");
+    let began_on_server_ns = session.ask(
+        "import signal; say(); signal.signal(14, lambda *_: [say(), c.shutdown(socket.SHUT_WR)]); signal.alarm(1000)",
+    );
     let asked_ns = session.now_ns();
     assert_eq!(exit_code(&mut session.resume_until("1h")), Some(0));
     let waited_ns = session.hear() - began_on_server_ns;
@@ -123,7 +131,7 @@ fn an_idle_connection_still_holds_a_cluster_that_runs_free_and_a_pause_lasts() {
     eventually("time passes", || (session.now_ns() > began_ns + 2 * SECOND_NS).then_some(()));
     session.farm.lockstep(&["pause", &session.id]).ok();
     let paused_ns = session.now_ns();
-    writeln!(session.client.get_mut(), "say()").unwrap();
+    session.send("say()");
     assert_eq!(session.skipped_ns(began_ns, u64::MAX), 0);
     assert_eq!(session.now_ns(), paused_ns);
     session.farm.lockstep(&["resume", &session.id]).ok();
