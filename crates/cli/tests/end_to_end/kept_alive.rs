@@ -137,3 +137,15 @@ fn an_idle_connection_still_holds_a_cluster_that_runs_free_and_a_pause_lasts() {
     session.farm.lockstep(&["resume", &session.id]).ok();
     session.hear();
 }
+
+#[test]
+fn no_warp_passes_an_unknown_protocol_whose_reader_leaves_the_rest_to_another_thread() {
+    let mut session = Session::new();
+    let began_ns = session.now_ns();
+    writeln!(session.client.get_mut(), "import threading; say(); threading.Timer(1000, say).start()").unwrap();
+    session.hear();
+    session.farm.lockstep(&["pause", &session.id]).ok();
+    let until = format!("{}s", session.now_ns() / SECOND_NS + 3);
+    assert_eq!(exit_code(&mut session.resume_until(&until)), Some(0));
+    assert_eq!(session.skipped_ns(began_ns, u64::MAX), 0);
+}

@@ -61,20 +61,6 @@ pub fn shut_down_writing(connection: &OpenFile) {
     }
 }
 
-/// Whether the other end of such a connection can write no more, or the thread that last wrote there now only waits to read.
-/// One behind NAT is not found.
-pub fn has_server_finished(connection: &OpenFile) -> bool {
-    let network = ns::current().net.network.clone();
-    let inode = connection.file.stat().map_or(0, |stat| stat.inode);
-    let sockets: Vec<_> = network.stack.borrow_mut().summaries(crate::sched::clock::now()).collect();
-    let Some(own) = sockets.iter().find(|socket| network.inode_of(socket.id) == inode) else { return true };
-    let plain = |address: SocketAddr| (address.ip().to_canonical(), address.port());
-    let ends = (own.peer.map(plain), Some(plain(own.local)));
-    let server = sockets.iter().find(|socket| (Some(plain(socket.local)), socket.peer.map(plain)) == ends);
-    own.state != lockstep_netstack::State::Established
-        || server.is_some_and(|server| network.does_sender_wait(server.id))
-}
-
 /// Says whether the last close of such a connection resets it.
 pub fn reset_on_close(connection: &OpenFile, resets: bool) {
     if let Some(socket) = connection.downcast::<SocketFile>() {

@@ -11,22 +11,14 @@ use lockstep_device::QuietAcks;
 use lockstep_netstack::{Error, SocketId, Stack};
 use lockstep_routing::{Destination, INITIAL, Namespace, NamespaceId, Refusal, Topology};
 
-/// What a network knows of a socket's [file](super::socket::Common).
-#[derive(Clone)]
-pub struct Holder {
-    pub queue: WaitQueue,
-    pub inode: u64,
-    pub sender_waits: Rc<Cell<bool>>,
-}
-
 /// One namespace's stack. Sockets hold on to it, so one that outlives its boot cannot touch the next.
 pub struct Network {
     pub id: NamespaceId,
     pub stack: RefCell<Stack>,
     /// What all of one boot's namespaces share.
     pub topology: Rc<RefCell<Topology>>,
-    /// For each socket that a program holds.
-    held: RefCell<Vec<Option<Holder>>>,
+    /// The waiters and the inode number of each socket that a program holds.
+    held: RefCell<Vec<Option<(WaitQueue, u64)>>>,
     timer: Timer,
     /// Until a flush the timer only moves earlier, since most deadlines are gone again by then.
     timer_ns: Cell<u64>,
@@ -190,9 +182,8 @@ impl Network {
 
     fn next_wake_up(&self) -> Option<(WaitQueue, Events)> {
         let (mut stack, held) = (self.stack.borrow_mut(), self.held.borrow());
-        core::iter::from_fn(|| stack.next_event()).find_map(|(id, ready)| {
-            Some((held.get(id)?.as_ref()?.queue.clone(), Events::from_bits_retain(ready.bits())))
-        })
+        core::iter::from_fn(|| stack.next_event())
+            .find_map(|(id, ready)| Some((held.get(id)?.clone()?.0, Events::from_bits_retain(ready.bits()))))
     }
 
     fn set_timer(&self, deadline_ns: u64) {
@@ -202,8 +193,8 @@ impl Network {
         }
     }
 
-    /// Records who holds a socket, or that it was closed.
-    pub fn set_holder(&self, id: SocketId, holder: Option<Holder>) {
+    /// Records who waits on a socket and its inode number, or that it was closed.
+    pub fn set_holder(&self, id: SocketId, holder: Option<(WaitQueue, u64)>) {
         let mut held = self.held.borrow_mut();
         if held.len() <= id {
             held.resize(id + 1, None);
@@ -211,13 +202,9 @@ impl Network {
         held[id] = holder;
     }
 
-    pub fn does_sender_wait(&self, id: SocketId) -> bool {
-        self.held.borrow().get(id).and_then(Option::as_ref).is_some_and(|holder| holder.sender_waits.get())
-    }
-
     /// Zero if no program holds the socket.
     pub fn inode_of(&self, id: SocketId) -> u64 {
-        self.held.borrow().get(id).and_then(Option::as_ref).map_or(0, |holder| holder.inode)
+        self.held.borrow().get(id).and_then(Option::as_ref).map_or(0, |&(_, inode)| inode)
     }
 }
 

@@ -70,10 +70,6 @@ pub struct Common {
     pub uid: u32,
     pub queue: WaitQueue,
     pub settings: RefCell<Settings>,
-    /// The address of the task that last sent.
-    sender: Cell<usize>,
-    /// That task is blocked in a read of it, with no time limit.
-    pub sender_waits: Rc<Cell<bool>>,
 }
 
 impl Common {
@@ -90,8 +86,6 @@ impl Common {
             uid: process::try_current().map_or(0, |thread| thread.credentials().uid.fs),
             queue: WaitQueue::default(),
             settings: settings.into(),
-            sender: Cell::new(0),
-            sender_waits: Rc::default(),
         })
     }
 }
@@ -216,12 +210,7 @@ impl SocketFile {
     fn await_stream<T>(&self, deadline_ns: u64, mut attempt: impl FnMut() -> Result<T>) -> Result<T> {
         let before = self.family.dissolutions();
         let attempt = || if self.family.dissolutions() == before { attempt() } else { Err(Errno::EPIPE) };
-        let is_sender =
-            deadline_ns == NEVER && [0, Rc::as_ptr(&sched::current()).addr()].contains(&self.common.sender.get());
-        self.common.sender_waits.set(is_sender);
-        let outcome = self.retry(Events::IN, deadline_ns, attempt);
-        self.common.sender_waits.set(false);
-        outcome
+        self.retry(Events::IN, deadline_ns, attempt)
     }
 
     /// Waits for a connection or a datagram, which wakes only one of those that do.
@@ -279,8 +268,6 @@ impl SocketFile {
             }
             self.connect_by(deadline_ns, &message.to)?;
         }
-        self.common.sender.set(Rc::as_ptr(&sched::current()).addr());
-        self.common.sender_waits.set(false);
         let (is_unix_stream, mut has_waited) = (kind == SOCK_STREAM && !self.is_tcp(), false);
         let result = self.retry(Events::OUT, deadline_ns, || {
             // What ends a wait for room on a Unix stream raises no signal.

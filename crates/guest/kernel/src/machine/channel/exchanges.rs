@@ -1,6 +1,7 @@
 //! Counts the requests and replies of a connection that speaks HTTP/1 or Redis's protocol.
 //!
-//! A server that watches its sockets looks the same between two requests as in the middle of a reply. Only the protocol can tell.
+//! A server can look the same between two requests as in the middle of a reply. Only the protocol can tell, so with any other
+//! a request is taken to be under way until the server has closed.
 
 use crate::prelude::*;
 use httparse::{EMPTY_HEADER, Header, Request, Response, Status};
@@ -8,8 +9,18 @@ use httparse::{EMPTY_HEADER, Header, Request, Response, Status};
 const LONGEST_HEAD_BYTES: usize = 16 << 10;
 const MOST_HEADERS: usize = 100;
 const MOST_UNANSWERED: usize = 1 << 20;
-/// Redis answers these without end.
-const WATCHES: [&str; 6] = ["subscribe", "psubscribe", "ssubscribe", "monitor", "sync", "psync"];
+/// Redis may answer these more than once.
+const WATCHES: [&str; 9] = [
+    "subscribe",
+    "psubscribe",
+    "ssubscribe",
+    "unsubscribe",
+    "punsubscribe",
+    "sunsubscribe",
+    "monitor",
+    "sync",
+    "psync",
+];
 
 /// What a direction's next line is.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -47,24 +58,31 @@ pub(super) struct Exchanges {
     directions: [Direction; 2],
     /// The requests whose replies have not begun.
     unanswered: VecDeque<Asked>,
+    /// Until then the caller may be waiting for a greeting.
+    has_begun: bool,
     is_unknown: bool,
+    /// The server has ended its output, and the caller has sent nothing since.
+    has_ended: bool,
 }
 
 impl Exchanges {
+    /// Whether every request is known to have had all the reply that it will get.
+    pub fn are_complete(&self) -> bool {
+        self.has_ended || self.are_answered() == Some(true)
+    }
+
     /// Whether every request has had its whole reply, if the protocol says.
-    pub fn are_complete(&self) -> Option<bool> {
+    fn are_answered(&self) -> Option<bool> {
         let rests = |it: &Direction| it.next == Next::Start && it.payload_bytes == 0 && it.text.is_empty();
-        (!self.is_unknown).then(|| self.unanswered.is_empty() && self.directions.iter().all(rests))
+        (self.has_begun && !self.is_unknown).then(|| self.unanswered.is_empty() && self.directions.iter().all(rests))
     }
 
+    /// With no bytes, that side has ended its output.
     pub fn note(&mut self, is_callers: bool, bytes: &[u8]) {
-        if !self.is_unknown && self.follow(is_callers, bytes).is_none() {
-            self.give_up();
+        if bytes.is_empty() || !self.is_unknown && self.follow(is_callers, bytes).is_none() {
+            *self = Self { is_unknown: true, ..Self::default() };
         }
-    }
-
-    pub fn give_up(&mut self) {
-        *self = Self { is_unknown: true, ..Self::default() };
+        (self.has_begun, self.has_ended) = (true, !is_callers && bytes.is_empty());
     }
 
     fn follow(&mut self, is_callers: bool, mut bytes: &[u8]) -> Option<()> {
@@ -179,7 +197,7 @@ mod tests {
         for (is_callers, text) in [(true, requests), (false, replies)] {
             text.as_bytes().chunks(piece_bytes).for_each(|piece| exchanges.note(is_callers, piece));
         }
-        exchanges.are_complete()
+        exchanges.are_answered()
     }
 
     #[test]
@@ -208,16 +226,29 @@ mod tests {
     fn other_protocols_and_replies_with_no_end_say_nothing() {
         for (request, reply) in [
             ("request", "half"),
+            ("", ""),
             ("", "220 Hello\r\n"),
             ("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", ""),
             (GET, "HTTP/1.1 101 Switching Protocols\r\n\r\n"),
             (GET, "HTTP/1.0 200 OK\r\n\r\n"),
             ("CONNECT a:1 HTTP/1.1\r\n\r\n", "HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n"),
             ("*1\r\n$7\r\nMONITOR\r\n", "+OK\r\n"),
+            ("*1\r\n$11\r\nUNSUBSCRIBE\r\n", ":1\r\n"),
             (PING, "+PONG\r\n+PONG\r\n"),
             (PING, "%18446744073709551615\r\n"),
         ] {
             assert_eq!(after(request, reply, 3), None, "{request:?} {reply:?}");
         }
+    }
+
+    #[test]
+    fn any_protocol_is_complete_once_the_server_has_closed_but_not_once_the_caller_has() {
+        let mut exchanges = Exchanges::default();
+        let steps = [(true, "request"), (true, ""), (false, "half"), (false, ""), (true, "more")];
+        let told = steps.map(|(is_callers, text)| {
+            exchanges.note(is_callers, text.as_bytes());
+            exchanges.are_complete()
+        });
+        assert_eq!(told, [false, false, false, true, false]);
     }
 }

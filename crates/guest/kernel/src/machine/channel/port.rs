@@ -2,7 +2,6 @@
 
 use super::{Channel, exchanges::Exchanges, outbox};
 use crate::{
-    file::OpenFile,
     net,
     prelude::*,
     sched::{Events, NEVER, clock},
@@ -15,8 +14,6 @@ const IDLE_AFTER_NS: u64 = 1_000_000_000;
 #[derive(Default)]
 pub(super) struct Traffic {
     last_ns: Cell<u64>,
-    /// The caller spoke last.
-    awaits_answer: Cell<bool>,
     /// The agent has been told so, and may let the cluster warp.
     is_idle: Cell<bool>,
     exchanges: RefCell<Exchanges>,
@@ -37,8 +34,7 @@ impl Channel {
             outcome.set(Some(pumped));
             channel.changes.notify(Events::HUP);
         });
-        let watched = connection.clone();
-        self.spawn(move |channel| _ = channel.report_idleness(&watched));
+        self.spawn(|channel| _ = channel.report_idleness());
         self.send_from(&connection, Stream::Stdout)?;
         // A socket tells only one call of a reset, and a read that comes after that finds an end.
         if let Some(Err(error)) = sent.get().filter(|sent| *sent != Err(Errno::EPIPE)) {
@@ -49,22 +45,21 @@ impl Channel {
     }
 
     /// A connection is idle if nothing has moved of late, and the caller is known to have had all its answers.
-    fn report_idleness(&self, connection: &OpenFile) -> Result<()> {
-        let Traffic { last_ns, awaits_answer, is_idle, exchanges } = &self.traffic;
+    fn report_idleness(&self) -> Result<()> {
+        let Traffic { last_ns, is_idle, exchanges } = &self.traffic;
         last_ns.set(clock::now());
         loop {
-            self.wait_for(Events::PRI, || !is_idle.get() && !awaits_answer.get())?;
+            self.wait_for(Events::PRI, || !is_idle.get() && exchanges.borrow().are_complete())?;
             let seen_ns = last_ns.get();
             if let error @ Err(Errno::ERESTARTSYS) =
                 self.changes.retry(Events::empty(), seen_ns + IDLE_AFTER_NS, || Err(Errno::EAGAIN))
             {
                 return error;
             }
-            if last_ns.get() != seen_ns || awaits_answer.get() {
+            if last_ns.get() != seen_ns || !exchanges.borrow().are_complete() {
                 continue;
             }
-            let is_answered = exchanges.borrow().are_complete().unwrap_or_else(|| net::has_server_finished(connection));
-            if is_answered && self.credit.get() == CHANNEL_WINDOW_BYTES as usize {
+            if self.credit.get() == CHANNEL_WINDOW_BYTES as usize {
                 is_idle.set(true);
                 outbox::send(&FromGuest::Idle { channel: self.id });
             } else {
@@ -75,23 +70,20 @@ impl Channel {
 
     pub(super) fn note_input(&self, bytes: &[u8]) {
         self.traffic.exchanges.borrow_mut().note(true, bytes);
-        self.note_traffic(true);
+        self.note_traffic();
     }
 
     /// Sends output, or the channel's end. No warp may pass what ends an idle spell.
     pub(super) fn tell(&self, message: &FromGuest) {
-        match message {
-            FromGuest::ChannelOutput { bytes: [], .. } => self.traffic.exchanges.borrow_mut().give_up(),
-            FromGuest::ChannelOutput { bytes, .. } => self.traffic.exchanges.borrow_mut().note(false, bytes),
-            _ => {}
+        if let FromGuest::ChannelOutput { bytes, .. } = message {
+            self.traffic.exchanges.borrow_mut().note(false, bytes);
         }
-        if self.note_traffic(false) { outbox::send_in_flight(message) } else { self.say(message) }
+        if self.note_traffic() { outbox::send_in_flight(message) } else { self.say(message) }
     }
 
     /// Returns whether the channel was idle.
-    fn note_traffic(&self, is_callers: bool) -> bool {
+    fn note_traffic(&self) -> bool {
         self.traffic.last_ns.set(clock::now());
-        self.traffic.awaits_answer.set(is_callers);
         self.changes.notify(Events::PRI);
         self.traffic.is_idle.replace(false)
     }

@@ -73,8 +73,7 @@ fn may_ping([first, last]: [u32; 2]) -> bool {
 
 impl Inet {
     fn adopt(common: Rc<Common>, network: Rc<Network>, id: SocketId) -> Rc<SocketFile> {
-        let (queue, sender_waits) = (common.queue.clone(), common.sender_waits.clone());
-        network.set_holder(id, Some(super::network::Holder { queue, inode: common.inode, sender_waits }));
+        network.set_holder(id, Some((common.queue.clone(), common.inode)));
         let who = crate::process::try_current().map(|thread| thread.credentials());
         network.stack.borrow_mut().set_owner(id, who.map(|who| [who.uid.fs, who.gid.fs]));
         let (unsent, dissolutions) = Default::default();
