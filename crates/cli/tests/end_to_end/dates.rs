@@ -50,3 +50,13 @@ fn a_frozen_members_timers_for_one_date_agree() {
         assert_eq!(scratch.stdout("episode", "guest"), format!("{fired}\n").repeat(3));
     }
 }
+
+#[test]
+fn a_slew_does_not_run_past_its_end_in_a_freeze() {
+    let scratch = Scratch::new();
+    scratch.compile("programs/slewing.c", &[]);
+    let planned = faults(&[(10, "freeze = 'guest'"), (600, "thaw = 'guest'")]);
+    scratch.run(&(crate::support::programs::program_episode("1h", &[]) + &planned), &[]).ok();
+    let gains_ms = Vec::from_iter(scratch.stdout("episode", "guest").lines().map(|line| line.parse::<i64>().unwrap()));
+    assert!(matches!(gains_ms[..], [0..=100, 100]), "{gains_ms:?}");
+}

@@ -197,6 +197,7 @@ fn obey(message: ToGuest) {
             sched::end_slices();
             super::signal_faults::count_time();
             INBOX.is_frozen.set(is_frozen);
+            crate::time::note_freeze();
             durability::set_frozen(is_frozen);
             crate::vfs::shared::settle_all();
         }

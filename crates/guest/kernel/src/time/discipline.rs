@@ -71,11 +71,11 @@ struct Slew {
 }
 
 impl Slew {
+    /// It waits while the member is frozen, since no timer could end it then.
     fn of(owed_ns: i64, each_second_ns: i64) -> Self {
-        Self { since_ns: clock::now(), owed_ns, each_second_ns }
+        Self { since_ns: clock::now(), owed_ns, each_second_ns: if machine::is_frozen() { 0 } else { each_second_ns } }
     }
 
-    /// One that went on while the member was frozen has gone too far, and comes back.
     fn left_ns(self) -> i64 {
         let gained_ns = i128::from(self.each_second_ns) * i128::from(clock::now() - self.since_ns) / i128::from(SECOND);
         self.owed_ns - gained_ns as i64
@@ -229,6 +229,11 @@ pub(super) fn note_change(is_step: bool, drift: Option<i64>) {
     }
     discipline.drift = drift.unwrap_or(discipline.drift);
     discipline.steer();
+}
+
+/// The member has been frozen or thawed.
+pub fn note_freeze() {
+    note_change(false, None);
 }
 
 pub fn power_off() {

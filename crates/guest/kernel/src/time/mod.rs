@@ -10,7 +10,7 @@ mod units;
 
 pub use clocks::Clock;
 pub use date::{Deadline, FollowsDate, change_date, follow_date};
-pub use discipline::power_off;
+pub use discipline::{note_freeze, power_off};
 pub use sleep::deadline_after;
 pub use units::{Itimerspec, SECOND_NS, Timespec, Timeval};
 
