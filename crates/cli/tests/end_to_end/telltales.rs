@@ -117,6 +117,18 @@ fn code_for_cryptography_reads_as_it_was_built() {
 }
 
 #[test]
+fn its_telltales_are_still_named_after_it_has_checked_itself() {
+    let scratch = compiled(&["-DPADDING=\"100000\"", "-DTAIL", "-lm"]);
+    for page in ["cold", "warm", "last"] {
+        scratch.run(&program_episode("1m", &["checks", page, "draws"]), &[]).ok();
+        let reason = scratch.report("episode")["not_replayable"].to_string();
+        assert!(reason.contains("lsl"), "{page}: {reason}");
+        scratch.run(&program_episode("1m", &["checks", page]), &[]).ok();
+        scratch.check_replay("episode", &[]);
+    }
+}
+
+#[test]
 fn a_loop_that_reads_its_own_code_replays() {
     let scratch = Scratch::new();
     scratch.compile("programs/own_code.c", &["-pthread"]);
@@ -142,6 +154,16 @@ fn so_does_one_with_such_stores_that_calls_other_pages() {
     scratch.compile("programs/own_code.c", &["-pthread"]);
     for way in ["far", "many"] {
         scratch.run(&program_episode("1m", &["reads and calls", way]), &[]).ok();
+        scratch.check_replay("episode", &[]);
+    }
+}
+
+#[test]
+fn so_does_one_that_calls_generated_code_on_more_pages_than_a_shadow_covers() {
+    let scratch = Scratch::new();
+    scratch.compile("programs/own_code.c", &["-pthread"]);
+    for pages in ["1", "40"] {
+        scratch.run(&program_episode("1m", &["reads and calls generated", pages]), &[]).ok();
         scratch.check_replay("episode", &[]);
     }
 }

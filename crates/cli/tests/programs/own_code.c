@@ -75,6 +75,23 @@ static void take_checksums_through_other_pages(const char *way) {
     printf("%lx\n", sum);
 }
 
+// It calls so many pages of generated code in turn. No shadow covers more than 16.
+static __attribute__((noipa)) void take_checksums_through_generated(int pages) {
+    long mask;
+    awkward_heap("many", &mask);
+    char *callees = mmap(NULL, pages * 8192, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    for (int page = 0; page < pages; page++) memcpy(callees + page * 8192, "\x48\x89\xf8\xc3", 4);
+    const volatile unsigned char *code = (void *)take_checksums_through_generated;
+    unsigned long sum = 0;
+    pthread_t thread;
+    pthread_create(&thread, NULL, tick, NULL);
+    for (long round = 0; round < 260000; round++) {
+        sum = ((unsigned long (*)(unsigned long))(callees + round % pages * 8192))(sum);
+        for (int offset = round % 4; offset < 1024; offset += 4) sum = sum * 31 + code[offset];
+    }
+    printf("%lx\n", sum);
+}
+
 static unsigned long (*volatile step)(unsigned long, unsigned char) = mix;
 __asm__(".pushsection .text; rotate: rol $7, %rax; ret; .popsection");
 extern void rotate(void);
@@ -205,6 +222,7 @@ int main(int count, char **arguments) {
     else if (!strcmp(arguments[1], "store")) take_checksums_of_a_store();
     else if (!strcmp(arguments[1], "calls")) call_other_pages(arguments[2]);
     else if (!strcmp(arguments[1], "reads and calls")) take_checksums_through_other_pages(arguments[2]);
+    else if (!strcmp(arguments[1], "reads and calls generated")) take_checksums_through_generated(atoi(arguments[2]));
     else if (!strcmp(arguments[1], "busy")) add_to_busy_page(arguments[2], arguments[3]);
     else if (!strcmp(arguments[1], "compare")) return compare(*arguments[2] == '1');
     else if (!strcmp(arguments[1], "generated")) take_checksums_of_generated(arguments[2]);

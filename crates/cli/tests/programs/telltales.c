@@ -48,6 +48,9 @@ static void __attribute__((noinline)) save_without_room(void *to) {
 // As in a library for cryptography, which may hash its own bytes. Nothing runs the padding.
 __attribute__((used)) static void encrypt(void) { __asm__ volatile("aesenc %xmm1, %xmm0"); }
 __asm__(".text; padded: .fill " PADDING ", 1, 0x90; .type draw, @function; draw: lsl %eax, %eax; ret; .size draw, . - draw");
+#ifdef TAIL
+__asm__(".fill 100000, 1, 0x90");
+#endif
 extern const volatile unsigned char padded[], draw[];
 
 static int reads_as_built(void) {
@@ -82,6 +85,14 @@ int main(int count, char **arguments) {
 #ifdef PADDING
     } else if (!strcmp(arguments[1], "check")) {
         return !reads_as_built();
+    } else if (!strcmp(arguments[1], "checks")) {
+        // Once its page has run, a mark lies behind a wire of the page before.
+        if (!strcmp(arguments[2], "warm")) ((void (*)(void))(draw + 3))();
+        for (int round = 0; round < 3; round++) {
+            if (!reads_as_built()) return 1;
+            for (int offset = 0; strcmp(arguments[2], "last") && offset < 50000; offset++) value += draw[offset];
+        }
+        if (count > 3) ((void (*)(void))draw)();
 #endif
     } else if (!strcmp(arguments[1], "lsl")) {
         __asm__ volatile("lsl %k1, %k0" : "+r"(value) : "r"(0x7b));

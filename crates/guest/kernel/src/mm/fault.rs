@@ -8,7 +8,7 @@ use lockstep_platform::{Fault, HostError, host_failed, meter};
 
 pub(super) const PAGE_FAULT: u64 = 14;
 /// Bits of a page fault's error code.
-const IS_WRITE: u64 = 1 << 1;
+pub const IS_WRITE: u64 = 1 << 1;
 pub const IS_FETCH: u64 = 1 << 4;
 
 impl Region {
@@ -104,7 +104,11 @@ fn serve(space: &AddressSpace, page: usize, fault: Fault, rip: usize) -> Option<
             None
         }
         _ if is_allowed && !(is_write && space.is_guarded(page)) && space.unfold(&(page..page + 1)) => None,
-        _ if is_allowed && fault.error_code & IS_FETCH != 0 && !space.is_shadowed(page) && !space.is_wire(page) => {
+        _ if is_allowed
+            && fault.error_code & IS_FETCH != 0
+            && !space.is_shadowed(page)
+            && !space.is_wire_to_fetch(page) =>
+        {
             off_the_clock(true, || space.open_page_in_doubt(&region, page));
             None
         }

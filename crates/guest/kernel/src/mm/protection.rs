@@ -69,12 +69,21 @@ impl AddressSpace {
 
     /// Call it when the host has mapped a range anew.
     pub(super) fn bar_again(&self, range: &Range<usize>) {
+        self.unmarked_in(range).into_iter().for_each(|page| allow_only(page, Access::Loads).expect("it is mapped"));
         self.barred_in(range).into_iter().for_each(|run| allow_only(run, Access::None).expect("it is mapped"));
     }
 
     /// Lets the kernel read whole pages until [`bar_again`](Self::bar_again), and says whether that changed anything.
     pub(super) fn lift_bars(&self, range: &Range<usize>) -> bool {
         self.barred_in(range).into_iter().map(|run| allow_only(run, Access::Loads).expect("it is mapped")).count() > 0
+    }
+
+    /// Runs `work` with no access to some pages.
+    pub fn barring<T>(&self, pages: &Range<usize>, work: impl FnOnce() -> T) -> T {
+        allow_only(pages.clone(), Access::None).expect("it is mapped");
+        let outcome = work();
+        self.within(pages).iter().for_each(|part| self.protect_anew(part));
+        outcome
     }
 
     /// Tells the host which pages of a region are closed. Their guards stay, and a shared file's pages open for stores by a fault.

@@ -78,6 +78,11 @@ pub(super) fn present_marked(extent: &Extent, region: &Region, present: impl Fn(
     space.protect_as_mapped(&region.backed(), region.protection)
 }
 
+/// Whether a patch is the mark of a telltale.
+pub(super) fn is_mark(new: &[u8], old: &[u8]) -> bool {
+    matches!((old, new), (&[opcode], &[mark]) if MARKS.contains(&(opcode, mark)))
+}
+
 /// The first byte that is no prefix, with its offset.
 fn opcode_of(code: &[u8]) -> Option<(usize, u8)> {
     code.iter().copied().enumerate().find(|(_, byte)| !matches!(byte, 0x40..=0x4f | 0x64..=0x67 | 0xf3))

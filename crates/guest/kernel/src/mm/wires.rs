@@ -4,9 +4,12 @@
 //! page below each patch is a *wire*, with no access on the host. If it turns out to run, the wire moves down. If it is read,
 //! that mapping's patches above it go for good. So do all those of a small mapping that has no page left for a wire.
 //!
+//! Only the marks of telltales come back, since no replay is safe without them. That is when the reader comes to a wire above them,
+//! or when their page first runs.
+//!
 //! A fault at a wire ends a burst, and the kernel's own loads leave wires as they are. So a replay has the same ones.
 
-use super::{AddressSpace, Region, page_floor, patch};
+use super::{AddressSpace, IS_FETCH, Region, page_floor, patch};
 use crate::prelude::*;
 use alloc::collections::BTreeSet;
 use core::ops::Range;
@@ -18,6 +21,11 @@ use rangemap::RangeSet;
 const AT_WIRE: u64 = 257;
 /// A longer mapping keeps a patch that can have no wire. Go makes most calls from its first pages, and would be charged for a signal at each.
 const LONGEST_SMALL_BYTES: usize = 64 << 10;
+/// A reader is past a page when it comes to the first bytes of the second after it. One load can span two.
+const PASSED_BYTES: usize = 2 * PAGE;
+const FIRST_BYTES: usize = 256;
+/// A space's marks come back only so often, since code with a table on each side of one would fault at both for ever.
+const MOST_RETURNS: u32 = 64;
 
 #[derive(Clone, Default)]
 pub(super) struct Wires {
@@ -30,6 +38,9 @@ pub(super) struct Wires {
     patches: BTreeMap<usize, [Vec<u8>; 2]>,
     /// The addresses of patches that have gone. A thread may still stand in one.
     withdrawn: BTreeSet<usize>,
+    /// Those of them that are to come back, and how often some have.
+    lifted: BTreeMap<usize, [Vec<u8>; 2]>,
+    returns: u32,
 }
 
 impl Region {
@@ -41,10 +52,11 @@ impl Region {
 impl AddressSpace {
     /// Sees to it that a reader meets a wire before this page, which runs, and says whether the page may have a patch.
     pub(super) fn lay_wire(&self, region: &Region, page: usize) -> bool {
+        !self.wires.borrow().barred.contains(&page) && self.lay_wire_below(region, page)
+    }
+
+    fn lay_wire_below(&self, region: &Region, page: usize) -> bool {
         let mut wires = self.wires.borrow_mut();
-        if wires.barred.contains(&page) {
-            return false;
-        }
         wires.running.insert(page..page + PAGE);
         let below = wires.running.get(&page).map(|run| run.start - PAGE).filter(|below| *below >= region.start);
         let (was_wire, is_new) = (wires.pages.remove(&page), below.is_some_and(|below| wires.pages.insert(below)));
@@ -87,6 +99,23 @@ impl AddressSpace {
         self.wires.borrow().pages.contains(&page_floor(address))
     }
 
+    /// The pages that lack their marks and have yet to run. They can only be read.
+    pub(super) fn unmarked_in(&self, range: &Range<usize>) -> Vec<Range<usize>> {
+        let wires = self.wires.borrow();
+        let pages = wires.lifted.range(range.clone()).map(|(address, _)| page_floor(*address));
+        pages.filter(|page| !wires.running.contains(page)).map(|page| page..page + PAGE).collect()
+    }
+
+    pub(super) fn is_wire_to_fetch(&self, address: usize) -> bool {
+        let page = page_floor(address);
+        self.is_wire(page) || !self.unmarked_in(&(page..page.saturating_add(PAGE))).is_empty()
+    }
+
+    fn is_at_wire(&self, fault: &Fault) -> bool {
+        let address = fault.address as usize;
+        if fault.error_code & IS_FETCH == 0 { self.is_wire(address) } else { self.is_wire_to_fetch(address) }
+    }
+
     fn withdraw_patches(&self, region: &Region) {
         let range = region.start..region.end;
         self.wires.borrow_mut().barred.insert(range.clone());
@@ -97,7 +126,56 @@ impl AddressSpace {
             // Its page may have been dropped since.
             if Addr::new(address).read_vec(new.len()).as_ref() == Ok(&new) {
                 patch::withdraw(address, &new, &old, region.protection);
-                self.wires.borrow_mut().withdrawn.insert(address);
+                let wires = &mut *self.wires.borrow_mut();
+                wires.withdrawn.insert(address);
+                wires.lifted.extend(super::telltales::is_mark(&new, &old).then_some((address, [new, old])));
+            }
+        }
+    }
+
+    fn add_wire(&self, region: &Region, page: usize) {
+        if self.wires.borrow_mut().pages.insert(page) {
+            self.protect_on_host(&(page..page + PAGE), region.protection);
+        }
+    }
+
+    fn lay_wires_above_lifted(&self, region: &Region) {
+        let (wires, end) = (self.wires.borrow(), region.backed().end);
+        let starts = wires.lifted.range(region.start..end).map(|(address, _)| page_floor(*address) + PASSED_BYTES);
+        let gaps = starts.filter(|start| *start < end).filter_map(|start| wires.running.gaps(&(start..end)).next());
+        let pages = Vec::from_iter(gaps.map(|gap| gap.start));
+        drop(wires);
+        pages.into_iter().for_each(|page| self.add_wire(region, page));
+    }
+
+    /// A program has read this address of a wire.
+    fn make_way_for_reader(&self, region: &Region, address: usize) {
+        let page = page_floor(address);
+        self.withdraw_patches(&region.clipped(&(page..region.end)));
+        self.bar_again(&(page..region.end));
+        let mut wires = self.wires.borrow_mut();
+        let behind = region.start..(page + PAGE - PASSED_BYTES).max(region.start);
+        if wires.lifted.range(behind.clone()).next().is_none() {
+            return;
+        }
+        if address - page >= FIRST_BYTES || wires.returns == MOST_RETURNS {
+            // It holds a table, so it can be no wire.
+            return wires.running.insert(page..page + PAGE);
+        }
+        wires.returns += 1;
+        drop(wires);
+        self.bring_marks_back(region, behind);
+    }
+
+    fn bring_marks_back(&self, region: &Region, range: Range<usize>) {
+        let marks: Vec<_> = self.wires.borrow_mut().lifted.extract_if(range, |_, _| true).collect();
+        for (at, [mark, opcode]) in marks {
+            patch::overwrite_code(at, &mark, region.protection).expect("it was written before");
+            self.note_patch(at, &mark, &opcode);
+            if self.wires.borrow().running.contains(&at) {
+                self.lay_wire_below(region, page_floor(at));
+            } else {
+                self.add_wire(region, page_floor(at));
             }
         }
     }
@@ -108,7 +186,10 @@ impl AddressSpace {
             || self.wires.borrow().pages.range(range.clone()).next().is_some()
         {
             let wholes = self.within(range).into_iter().filter_map(|part| self.region_at(part.start));
-            wholes.for_each(|region| self.withdraw_patches(&region));
+            for region in wholes {
+                self.withdraw_patches(&region);
+                self.wires.borrow_mut().lifted.extract_if(region.start..region.end, |_, _| true).for_each(drop);
+            }
         }
     }
 
@@ -118,7 +199,9 @@ impl AddressSpace {
         for set in [&mut wires.pages, &mut wires.withdrawn] {
             set.extract_if(range.clone(), |_| true).for_each(drop);
         }
-        wires.patches.extract_if(range.clone(), |_, _| true).for_each(drop);
+        for patches in [&mut wires.patches, &mut wires.lifted] {
+            patches.extract_if(range.clone(), |_, _| true).for_each(drop);
+        }
         self.counter.diverted.borrow_mut().retain(|end, _| !range.contains(end));
     }
 
@@ -130,17 +213,21 @@ impl AddressSpace {
 /// Tells a fault at a wire from any other. That must be done at once, since another thread may move the wire.
 pub fn note_wire(fault: &Fault) -> Option<Fault> {
     let is_at_wire = (fault.signal, fault.trap_number) == (SIGSEGV, super::fault::PAGE_FAULT)
-        && AddressSpace::current().is_wire(fault.address as usize);
+        && AddressSpace::current().is_at_wire(fault);
     is_at_wire.then_some(Fault { trap_number: AT_WIRE, ..*fault })
 }
 
 /// Lets a thread go on from a wire, if that is what has ended its burst.
 pub fn pass_wire(fault: &Fault) -> bool {
     let (space, page) = (AddressSpace::current(), page_floor(fault.address as usize));
-    match space.region_at(page).filter(|_| fault.trap_number == AT_WIRE && space.is_wire(page)) {
-        Some(region) if fault.error_code & super::fault::IS_FETCH != 0 => _ = space.lay_wire(&region, page),
-        Some(region) => space.withdraw_patches(&region.clipped(&(page..region.end))),
-        None => {}
+    if let Some(region) = space.region_at(page).filter(|_| fault.trap_number == AT_WIRE && space.is_at_wire(fault)) {
+        if fault.error_code & IS_FETCH != 0 {
+            space.lay_wire_below(&region, page);
+            space.bring_marks_back(&region, page..page + PAGE);
+        } else {
+            space.make_way_for_reader(&region, fault.address as usize);
+        }
+        space.lay_wires_above_lifted(&region);
     }
     fault.trap_number == AT_WIRE
 }

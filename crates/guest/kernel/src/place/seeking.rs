@@ -8,7 +8,7 @@ use super::{
 };
 use crate::{
     machine,
-    mm::{AddressSpace, IS_FETCH, Region, page_floor, patch::overwrite_code},
+    mm::{AddressSpace, IS_FETCH, IS_WRITE, Region, page_floor, patch::overwrite_code},
     prelude::*,
 };
 use alloc::collections::BTreeSet;
@@ -27,8 +27,11 @@ const VISITS_BEFORE_LOOKS: u64 = 1024;
 /// A page's shadows stand in for an undo until they have had so many traps, which take about a second.
 /// A loop that calls more pages than they can cover would go on thousands of times slower than its run.
 const MOST_ENTRIES: u32 = 200_000;
+/// From this many on, each load from the page is a trap too. A loop that reads its site then keeps its shadow, however slow.
+const ENTRIES_BEFORE_BAR: u32 = MOST_ENTRIES / 2;
+const WIDEST_LOAD_BYTES: usize = 32;
 
-/// The pages in which a patch has failed, so that only a [`Shadow`] is tried.
+/// The pages in which a patch has failed or would have been read, so that only a [`Shadow`] is tried.
 static READ_PAGES: Global<RefCell<BTreeSet<usize>>> = Global::new(RefCell::new(BTreeSet::new()));
 /// The pages whose bursts have been past undoing, which is tried again only for a place that covers little. Each has its count of such traps.
 static ENTRIES: Global<RefCell<BTreeMap<usize, u32>>> = Global::new(RefCell::new(BTreeMap::new()));
@@ -42,7 +45,7 @@ pub enum Passed {
     Tick,
     /// One that the search has caused, so its time is no sign of a miss.
     Trap,
-    /// Such a trap on the way into a shadowed page.
+    /// Such a trap that only a shadow has.
     Entry,
 }
 
@@ -71,11 +74,11 @@ pub fn seek(
         space.sparing(&own_page, || goal.seek_at(&place.site, None, patience_ns, |it| may_go_on() && goes_on(it)))
     };
     let by_shadow = || {
-        let (mut goes_on, was_read) = (goes_on.clone(), READ_PAGES.borrow().contains(&page));
+        let (mut goes_on, was_read) = (goes_on.clone(), || READ_PAGES.borrow().contains(&page));
         let add_entries = |more| *ENTRIES.borrow_mut().entry(page).and_modify(|count| *count += more).or_default();
-        let is_slow = || !was_read && add_entries(0) > MOST_ENTRIES;
+        let is_slow = || !was_read() && add_entries(0) > MOST_ENTRIES;
         let mut counting = |passed| {
-            add_entries(u32::from(passed == Passed::Entry && !was_read));
+            add_entries(u32::from(passed == Passed::Entry && !was_read()));
             !is_slow() && goes_on(passed)
         };
         let began_ns = host_now_ns();
@@ -215,6 +218,14 @@ struct Search<'a> {
 }
 
 impl Search<'_> {
+    fn page(&self) -> usize {
+        page_floor(self.goal.place.site.address)
+    }
+
+    fn is_barred(&self) -> bool {
+        ENTRIES.borrow().get(&self.page()) > Some(&ENTRIES_BEFORE_BAR) && !READ_PAGES.borrow().contains(&self.page())
+    }
+
     fn swap_code(&self, old: &[u8], new: &[u8]) {
         let address = self.site.address;
         if Addr::new(address).read_vec(old.len()).is_ok_and(|now| now == old) {
@@ -269,7 +280,9 @@ impl Search<'_> {
         let (pages, mut suspect) = (memory.pages(), 0);
         let (mut wrong_visits, mut states) = (0_u64, BTreeSet::new());
         loop {
-            let (trap, rip) = (self.shadow.map_or_else(program.run, |it| it.run(*program, space)), program.rip());
+            let is_barred = self.is_barred();
+            let trap = self.shadow.map_or_else(program.run, |it| it.run(*program, space, is_barred));
+            let (rip, mut passed) = (program.rip(), Passed::Trap);
             match trap {
                 Trap::Tick => {
                     let left_ns = nearest.as_mut().and_then(|it| it.left_ns.as_mut());
@@ -332,16 +345,28 @@ impl Search<'_> {
                     }
                     continue;
                 }
+                Trap::Fault(Fault { signal: SIGSEGV, address, error_code, .. })
+                    if is_barred && error_code & IS_WRITE == 0 && page_floor(address as usize) == self.page() =>
+                {
+                    let own = &self.goal.place.site;
+                    let reach = own.address + 1 - WIDEST_LOAD_BYTES..own.address + own.code.len();
+                    READ_PAGES.borrow_mut().extend(reach.contains(&(address as usize)).then_some(self.page()));
+                    program.trap_after_one()?;
+                    passed = Passed::Entry;
+                }
                 Trap::Fault(Fault { signal: SIGSEGV, address, .. })
                     if views.contains(&page_floor(address as usize)) =>
                 {
+                    if self.shadow.is_some_and(|it| it.parts.len() > 1) {
+                        passed = Passed::Entry;
+                    }
                     if !self.pass_store()? {
                         return Ok(false);
                     }
                 }
                 trap => return Err(trap),
             }
-            if !goes_on(Passed::Trap) {
+            if !goes_on(passed) {
                 return Ok(false);
             }
         }

@@ -76,14 +76,14 @@ impl Shadow {
         Some((Self { page, site, parts, wanted, entries, steps_left, is_outgrown }, codes))
     }
 
-    /// Runs a thread to its next trap.
-    pub fn run(&self, program: Program, space: &AddressSpace) -> Trap {
+    /// Runs a thread to its next trap. If the site's page `is_barred`, a load from there is one.
+    pub fn run(&self, program: Program, space: &AddressSpace, is_barred: bool) -> Trap {
         while let Some(left) = self.steps_left.get().checked_sub(1) {
             self.steps_left.set(left);
             let rip = program.rip();
             let ends = [rip, rip + decode(&code_at(rip)).map_or(0, |it| length(&it) - 1)].map(page_floor);
             let is_own = program.is_in_own_code();
-            let pages = ends.into_iter().filter(|page| is_own && self.can_cover(space, *page));
+            let pages = ends.into_iter().filter(|page| is_own && space.can_fetch(*page));
             self.wanted.borrow_mut().extend(pages.map(|page| page..page + PAGE));
             match program.step() {
                 Ok(true) => {}
@@ -91,12 +91,7 @@ impl Shadow {
                 Err(trap) => return trap,
             }
         }
-        (program.run)()
-    }
-
-    /// Every store to a page that is covered is a trap, which is worth it only for a loop that lies across an edge.
-    fn can_cover(&self, space: &AddressSpace, page: usize) -> bool {
-        space.can_fetch(page) && (page.abs_diff(self.page.start) == PAGE || space.writable_views(page).is_empty())
+        if is_barred { space.barring(&self.page, program.run) } else { (program.run)() }
     }
 
     /// A thread has trapped on its way into the page. Gives where it goes on, unless it must run one instruction there.
