@@ -1,4 +1,4 @@
-//! Members that compute together run side by side, on cores that nobody else wants.
+//! With free computing, members that compute together run side by side, on cores that nobody else wants.
 
 use crate::support::{
     Farm, Scratch, eventually,
@@ -16,26 +16,49 @@ fn cores_of(pid: Option<Pid>) -> impl Iterator<Item = usize> {
     (0..CpuSet::MAX_CPU).filter(move |core| set.is_set(*core))
 }
 
-#[test]
-fn a_free_core_is_borrowed_and_goes_back_to_a_newcomer_and_at_a_pause() {
+const SPIN: [&str; 3] = ["sh", "-c", "while :; do i=$((i + 1)); done"];
+
+/// Two cores with two busy members, which are paused. Gives their cluster, and a count of the cores that they are on.
+fn pair(computing: &str) -> (Farm, String, impl Fn() -> usize + use<>) {
     let mut two = CpuSet::new();
     cores_of(None).take(2).for_each(|core| two.set(core));
     sched_setaffinity(None, &two).unwrap();
     assert_eq!(std::thread::available_parallelism().unwrap().get(), 2, "this test needs two cores");
     let mut scratch = Scratch::new();
     scratch.set_env("LOCKSTEP_OWN_CORES", &format!("lockstep-test-{}", std::process::id()));
-    let (farm, spin) = (Farm::up_in(scratch, 1), ["sh", "-c", "while :; do i=$((i + 1)); done"]);
-    let pair =
-        farm.start(&format!("limit = '2h'\n{}count = 2\n{}", member("m", &spin), judge(3600)), &["--until", "1s"]);
+    let (farm, busy) = (Farm::up_in(scratch, 1), member("m", &["sh", "-c", "while [ -d / ]; do i=$((i + 1)); done"]));
+    let episode = format!("limit = '2h'\ncomputing = '{computing}'\n{busy}count = 2\n{}", judge(3600));
+    let pair = farm.start(&episode, &["--until", "1s"]);
     // A launcher's process is not pinned.
     let is_pinned = |pid: &i32| cores_of(Pid::from_raw(*pid)).count() == 1;
     let guests: Vec<_> = guests_under(&farm.up).into_iter().filter(is_pinned).collect();
-    let used = || guests.iter().flat_map(|pid| cores_of(Pid::from_raw(*pid))).collect::<BTreeSet<_>>().len();
+    let used = move || guests.iter().flat_map(|pid| cores_of(Pid::from_raw(*pid))).collect::<BTreeSet<_>>().len();
+    (farm, pair, used)
+}
+
+#[test]
+fn members_that_are_charged_keep_to_one_core_however_many_are_idle() {
+    let (farm, pair, used) = pair("charged");
+    farm.lockstep(&["resume", &pair]).ok();
+    eventually("they have worked for as long as lanes need", || {
+        // A part that is moving to the other core is on both for a moment, in which its clock stands still.
+        let (since_ns, mut is_apart) = (farm.clock_ns(&pair), used() == 2);
+        while is_apart && farm.clock_ns(&pair) < since_ns + 500_000_000 {
+            is_apart = used() == 2;
+        }
+        assert!(!is_apart || used() == 1);
+        (since_ns > 2_500_000_000).then_some(())
+    });
+}
+
+#[test]
+fn a_free_core_is_borrowed_and_goes_back_to_a_newcomer_and_at_a_pause() {
+    let (farm, pair, used) = pair("free");
     assert_eq!(used(), 1);
 
     farm.lockstep(&["resume", &pair]).ok();
     eventually("the pair borrows a core", || (used() == 2).then_some(()));
-    let newcomer = farm.start(&format!("limit = '2h'\n{}{}", member("m", &spin), judge(3600)), &[]);
+    let newcomer = farm.start(&format!("limit = '2h'\n{}{}", member("m", &SPIN), judge(3600)), &[]);
     eventually("it gives that back", || (used() == 1).then_some(()));
     let since_ns = farm.clock_ns(&pair);
     eventually("it goes on with one", || {
@@ -60,17 +83,12 @@ for hashes in [1000, 2000, 60_000] * 6:
     print(time.monotonic(), digest.hex(), flush=True)";
 
 #[test]
-fn bursts_that_are_paid_in_strides_replay_through_a_fork_and_a_kill() {
+fn long_bursts_of_several_members_replay_through_a_fork_and_a_kill() {
     let branches = "[[branch]]\nname = 'calm'\n[[branch]]\nname = 'killed'\n\
         fault = [{ at = '121ms', kill = 'm1' }, { at = '133ms', restart = 'm1' }]";
     let members = member("m", &["python3", "-S", "-c", BURSTS]);
     let episode = format!("fork_at = '105ms'\n{members}count = 3\nverdict = true\n{branches}");
-    let mut scratch = Scratch::new();
-    scratch.set_env("LOCKSTEP_FORCE_LANES", "1");
+    let scratch = Scratch::new();
     scratch.run(&episode, &[]).exits(0);
-    let recording = std::fs::read(scratch.path("out/episode.calm/recording/0")).unwrap();
-    let whole_stride = postcard::to_stdvec(&1_000_000_u64).unwrap();
-    let strides = recording.windows(whole_stride.len()).filter(|bytes| *bytes == whole_stride).count();
-    assert!(strides > 20, "only {strides} charges were of one stride");
     ["episode.calm", "episode.killed"].into_iter().for_each(|name| scratch.check_replay(name, &[]));
 }
