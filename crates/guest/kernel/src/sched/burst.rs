@@ -9,7 +9,7 @@ use super::{
     exposure::Exposure,
     lap::Lap,
     measured::{self, Entry},
-    spinning, splitting, strides,
+    spinning, splitting,
     task::pay_charge,
 };
 use crate::{
@@ -59,7 +59,6 @@ static IS_HURRIED: Global<Cell<bool>> = Global::new(Cell::new(false));
 pub(super) struct Habits {
     pub spins: beside::Spins,
     pub exposure: Exposure,
-    long_bursts: strides::Expected,
     /// These two are for free computing.
     has_spun: Cell<bool>,
     is_endless: Cell<bool>,
@@ -128,9 +127,6 @@ pub fn run(thread: &Thread, sift: impl Fn(Trap) -> Option<Trap>) -> End {
         && let Some(end) = beside::run(program)
     {
         return end;
-    }
-    if thread.task.habits.long_bursts.begins() {
-        return run_in_strides(program);
     }
     match run_on() {
         Trap::Tick => run_long(program),
@@ -268,14 +264,6 @@ pub(super) fn settle_now(program: Program, used_ns: u64) -> End {
     end_leg(program, &recording.leg, trap, 0)
 }
 
-#[cold]
-fn run_in_strides(program: Program) -> End {
-    match Lap::run(program, strides::next_ns()) {
-        Lap { ran: Ok(()), used_ns, .. } => Recording { program, leg: Leg { used_ns, ..Leg::default() } }.run(),
-        Lap { ran: Err(trap), .. } => end(program.thread, trap, false),
-    }
-}
-
 /// Pays for part of a leg.
 fn progress(thread: &Thread, charge_ns: u64) {
     thread.task.charge_ns.update(|total| total + charge_ns);
@@ -306,7 +294,6 @@ impl Recording<'_> {
         self.leg.percent = charge::present_throttle().percent;
         self.leg.recount();
         measured::end_leg(&self.leg);
-        thread.task.habits.long_bursts.note_leg(self.leg.used_ns);
         if is_out_of_turn {
             fiber::suspend();
         }
@@ -320,12 +307,8 @@ impl Recording<'_> {
     }
 
     fn take_progress_ns(&mut self) -> u64 {
-        let charge_ns = match strides::are_wanted() {
-            // The clock must not show how far the host has come.
-            _ if charge::is_free() => SPIN_NS,
-            true => strides::take_charge_ns(),
-            false => charge::take_progress_ns(),
-        };
+        // With free computing, the clock must not show how far the host has come.
+        let charge_ns = if charge::is_free() { SPIN_NS } else { charge::take_progress_ns() };
         self.leg.charged_ns += charge_ns;
         charge_ns
     }
@@ -362,9 +345,7 @@ impl Recording<'_> {
                     return Ok(());
                 }
             }
-            if strides::are_wanted() {
-                self.run_a_lap(strides::next_ns())?;
-            } else if let due_ns @ 1..USUAL_TICK_NS = cpu::rival_due_ns() {
+            if let due_ns @ 1..USUAL_TICK_NS = cpu::rival_due_ns() {
                 self.run_a_lap(charge::unthrottled(due_ns) + PAST_DUE_NS)?;
             } else {
                 self.run_a_tick()?;

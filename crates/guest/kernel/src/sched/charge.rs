@@ -115,11 +115,6 @@ pub(super) fn is_measuring() -> bool {
     !is_free() && !measured::is_following()
 }
 
-/// Whether the next step would be charged all that is measured: not rounded to the grid, and with no allowance for waking up.
-pub(super) fn is_paid_as_measured() -> bool {
-    is_measuring() && !BOOKS.on_grid.get() && !is_waking(&cpu::current())
-}
-
 fn is_waking(task: &Task) -> bool {
     task.timer_step.get() == Some(measured::step())
 }
@@ -350,16 +345,12 @@ pub(super) fn debt_ns() -> u64 {
 
 /// Takes the debt off the books, for the running thread to pay.
 pub(super) fn take_debt_ns() -> u64 {
-    take_ns(debt_ns())
+    with_debt(|debt| debt.take(debt.owed())).0
 }
 
 /// As [`take_debt_ns`], in a burst that goes on, and whose end pays any rest.
 pub(super) fn take_progress_ns() -> u64 {
     if BOOKS.on_grid.get() { with_debt(|debt| debt.take_to_grid(ClusterNs(clock::now()))).0 } else { take_debt_ns() }
-}
-
-pub(super) fn take_ns(most_ns: u64) -> u64 {
-    with_debt(|debt| debt.take(ClusterNs(most_ns))).0
 }
 
 /// Sets the deadline for the steps of the program that is about to run.

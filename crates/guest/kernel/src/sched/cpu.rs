@@ -120,11 +120,6 @@ fn free_cpus(slices: &[Slice]) -> CpuSet {
     CpuSet(slices.iter().fold(all_cpus().0, |free, slice| free & !(1 << slice.cpu)))
 }
 
-/// Whether the running thread is the only one that has a CPU.
-pub(super) fn has_one_running() -> bool {
-    CPUS.slices.borrow().len() == 1
-}
-
 /// The CPU that a thread has, or else the first that it could.
 pub fn cpu_of(task: &Task) -> u32 {
     let held = CPUS.slices.borrow().iter().find(|slice| core::ptr::eq(&*slice.task, task)).map(|slice| slice.cpu);

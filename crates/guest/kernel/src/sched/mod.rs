@@ -13,7 +13,6 @@ mod measured;
 pub mod receiving;
 mod spinning;
 mod splitting;
-mod strides;
 pub mod surcharge;
 mod task;
 pub mod timer;

@@ -1,14 +1,13 @@
 //! When members should run side by side, and in which lanes. It does no I/O and reads no clock.
 //!
-//! Lanes keep other cores busy, and moving members there takes time. So a part tries them while its members are charged
-//! together in long turns, or once it has worked without a rest for seconds. It keeps them only while they save time.
+//! Lanes keep other cores busy, and moving members there takes time. So a part tries them once it has worked without a rest
+//! for seconds. It keeps them only while they save time.
 
 use std::{cmp::Reverse, mem};
 
 /// What members did is judged after an eighth of the real time in windows since the part last rested, within these limits.
 const PERIODS_NS: (u64, u64) = (8_000_000, 256_000_000);
 const LONG_WORK_NS: u64 = 2_000_000_000;
-const LEAST_TURN_NS: u64 = 60_000;
 /// Lanes may lose this much real time before they end, or an eighth of a period, and at most this much more of what they have
 /// saved. Members that compute together still have long spells in which one runs alone.
 const LEAST_TRIAL_NS: u64 = 3_000_000;
@@ -22,9 +21,8 @@ const MOST_HAND_OFFS: f64 = 0.15;
 #[derive(Clone, Copy)]
 pub struct Work {
     pub slot: usize,
-    /// The host's CPU time, and the cluster time that it was charged.
+    /// The host's CPU time.
     pub used_ns: u64,
-    pub busy_ns: u64,
     pub turns: u64,
 }
 
@@ -39,8 +37,6 @@ pub enum Advice {
 #[derive(Default)]
 struct Period {
     took_ns: u64,
-    busy_ns: u64,
-    turns: u64,
     used_ns: Vec<u64>,
     had_lanes: bool,
 }
@@ -55,8 +51,6 @@ pub struct Lanes {
     worked_ns: u64,
     /// What hand-offs added to the members' own time in the last period with one lane, as a share of that.
     hand_offs: f64,
-    /// The cluster time that had passed without warps when the period began.
-    lived_ns: Option<u64>,
     saved_ns: i64,
     /// The real time in windows before the next try, and what that was set to.
     wait_ns: u64,
@@ -80,14 +74,12 @@ impl Lanes {
         LEAST_TRIAL_NS.max(self.period_ns() / 8).cast_signed()
     }
 
-    /// A window has taken `took_ns` of real time, and by now `lived_ns` of cluster time has passed without warps.
-    pub fn judge(&mut self, works: &[Work], took_ns: u64, lived_ns: u64) -> Advice {
+    /// A window has taken `took_ns` of real time.
+    pub fn judge(&mut self, works: &[Work], took_ns: u64) -> Advice {
         let period = &mut self.period;
         for work in works {
             period.used_ns.resize(period.used_ns.len().max(work.slot + 1), 0);
             period.used_ns[work.slot] += work.used_ns;
-            period.busy_ns = period.busy_ns.saturating_add(work.busy_ns);
-            period.turns = period.turns.saturating_add(work.turns);
         }
         period.took_ns += took_ns;
         self.worked_ns += took_ns;
@@ -96,7 +88,7 @@ impl Lanes {
             self.put_off();
             return Advice::Gather;
         }
-        if self.period.took_ns < self.period_ns() { Advice::Stay } else { self.end_period(lived_ns) }
+        if self.period.took_ns < self.period_ns() { Advice::Stay } else { self.end_period() }
     }
 
     /// Books a window with several lanes, and says whether they are still worth their cores.
@@ -111,15 +103,13 @@ impl Lanes {
         self.saved_ns >= -self.trial_ns()
     }
 
-    fn end_period(&mut self, lived_ns: u64) -> Advice {
-        let Period { took_ns, busy_ns, turns, used_ns, had_lanes } = mem::take(&mut self.period);
+    fn end_period(&mut self) -> Advice {
+        let Period { took_ns, used_ns, had_lanes } = mem::take(&mut self.period);
         let (all_ns, most_ns) = (used_ns.iter().sum::<u64>().max(1), used_ns.iter().copied().fold(1, u64::max));
         self.used_ns = used_ns;
         if !had_lanes {
             self.hand_offs = (took_ns.saturating_sub(all_ns) as f64 / all_ns as f64).min(MOST_HAND_OFFS);
         }
-        let passed_ns = lived_ns - self.lived_ns.replace(lived_ns).unwrap_or(0);
-        let are_together = busy_ns / 3 > passed_ns / 2 && all_ns / turns.max(1) >= LEAST_TURN_NS;
         // The busiest has a lane, and the others fill theirs to two thirds of that.
         let others = (3 * (all_ns - most_ns)).saturating_sub(most_ns / 2).div_ceil(2 * most_ns) as usize;
         let count = self.used_ns.iter().filter(|own_ns| **own_ns > most_ns / 16).count().min(1 + others);
@@ -127,7 +117,7 @@ impl Lanes {
             // One lane would have had hardly a hand-off.
             self.saved_ns -= (all_ns as f64 * self.hand_offs) as i64;
         }
-        if (are_together || self.worked_ns >= LONG_WORK_NS) && self.wait_ns == 0 && count > 1 {
+        if self.worked_ns >= LONG_WORK_NS && self.wait_ns == 0 && count > 1 {
             Advice::Spread(count)
         } else {
             Advice::Stay
@@ -167,7 +157,7 @@ impl Lanes {
         self.wait_ns = self.wait_ns.max(20 * cost_ns);
     }
 
-    /// The part has had time to spare. Returns whether its lanes may have been for long work alone.
+    /// The part has had time to spare. Returns whether it may have had lanes.
     pub fn note_rest(&mut self) -> bool {
         mem::take(&mut self.worked_ns) >= LONG_WORK_NS
     }
@@ -188,22 +178,15 @@ mod tests {
     const EVEN: [u64; 4] = [1000, 4 * MS, 4 * MS, 4 * MS];
 
     fn works(used_ns: &[u64], turns: u64) -> Vec<Work> {
-        let work = |(slot, &used_ns)| Work { slot, used_ns, busy_ns: used_ns, turns };
+        let work = |(slot, &used_ns)| Work { slot, used_ns, turns };
         used_ns.iter().enumerate().map(work).collect()
-    }
-
-    #[test]
-    fn a_part_at_first_spreads_only_long_turns_that_are_charged_together() {
-        let judge = |turns, lived_ns| Lanes::default().judge(&works(&EVEN, turns), 12 * MS, lived_ns);
-        assert_eq!(judge(16, 4 * MS), Advice::Spread(3));
-        assert_eq!([judge(16, 12 * MS), judge(400, 4 * MS)], [Advice::Stay, Advice::Stay]);
     }
 
     #[test]
     fn after_long_work_a_part_asks_for_as_many_lanes_as_its_work_can_fill() {
         let judge = |used_ms: &[u64]| {
             let works = works(&Vec::from_iter(used_ms.iter().map(|ms| ms * MS)), 100_000);
-            Lanes::default().judge(&works, LONG_WORK_NS, 10 * LONG_WORK_NS)
+            Lanes::default().judge(&works, LONG_WORK_NS)
         };
         assert_eq!(judge(&[800, 200, 200, 200, 200, 200, 200]), Advice::Spread(3));
         assert_eq!(judge(&[280; 7]), Advice::Spread(7));
@@ -226,11 +209,11 @@ mod tests {
     #[test]
     fn lanes_stay_while_they_save_time_and_those_that_never_do_cost_little() {
         let run = |speed_up: f64| {
-            let (mut lanes, mut total_ns) = (Lanes::default(), 0);
-            for window in 1..=10_000 {
+            let (mut lanes, mut total_ns) = (Lanes { worked_ns: LONG_WORK_NS, ..Lanes::default() }, 0);
+            for _ in 0..10_000 {
                 let took_ns = (12e6 / if lanes.are_several() { speed_up } else { 1.0 }) as u64;
                 total_ns += took_ns;
-                match lanes.judge(&works(&EVEN, 16), took_ns, window * 4 * MS) {
+                match lanes.judge(&works(&EVEN, 16), took_ns) {
                     Advice::Spread(count) => drop(lanes.spread(count)),
                     Advice::Gather => drop(lanes.gather()),
                     Advice::Stay => {}

@@ -13,6 +13,7 @@ use crate::{
 };
 use lanes::{Advice, Lanes};
 use lockstep_device::MAX_LANES;
+use lockstep_episode::Computing;
 use std::{io, mem, sync::Arc, time::Duration};
 use urgency::Urgency;
 
@@ -38,6 +39,8 @@ pub struct Seating {
     waited_ns: u64,
     /// How long the part had been idle at the last review.
     idle: Duration,
+    /// Only free computing has lanes. Charges and the budgets for splits are measured, so they would depend on the host's idle cores.
+    computing: Computing,
     lanes: Lanes,
     /// The cores of the other lanes.
     borrowed: Vec<BorrowedCore>,
@@ -46,7 +49,7 @@ pub struct Seating {
 }
 
 impl Seating {
-    pub fn new(host: &Host, mailbox: &Arc<Mailbox>) -> Self {
+    pub fn new(host: &Host, mailbox: &Arc<Mailbox>, computing: Computing) -> Self {
         let claim = CoreClaim::take(&host.0.cores);
         Self {
             host: host.clone(),
@@ -58,6 +61,7 @@ impl Seating {
             is_afloat: false,
             waited_ns: 0,
             idle: Duration::ZERO,
+            computing,
             lanes: Lanes::default(),
             borrowed: Vec::new(),
             asked_real_ns: 0,
@@ -138,14 +142,14 @@ impl Seating {
         self.sit()
     }
 
-    /// A window has taken `took_ns` of real time, and by now `lived_ns` of cluster time has passed without warps.
-    pub fn after_window(&mut self, slots: &[Slot], works: &[Work], took_ns: u64, lived_ns: u64) -> io::Result<()> {
+    /// A window has taken `took_ns` of real time.
+    pub fn after_window(&mut self, slots: &[Slot], works: &[Work], took_ns: u64) -> io::Result<()> {
         let needed_ns = |work: &Work| work.turns.saturating_mul(HANDOFF_NS).saturating_add(work.used_ns);
         let waited_ns = works.iter().map(needed_ns).fold(took_ns, u64::saturating_sub);
         if waited_ns > SLOW_HANDOFF_NS && !self.lanes.are_several() {
             self.waited_ns += waited_ns;
         }
-        match self.lanes.judge(works, took_ns, lived_ns) {
+        match self.lanes.judge(works, took_ns) {
             Advice::Gather if hooks::own_cores().is_none() => self.give_back(slots),
             _ if self.is_borrowed_core_wanted() => self.give_back(slots),
             Advice::Spread(count) if self.may_borrow() => self.spread(slots, count),
@@ -155,7 +159,9 @@ impl Seating {
 
     /// Idle cores go to the parts that other episodes wait for, if there are any.
     fn may_borrow(&self) -> bool {
-        self.host.0.lends_cores && (self.mailbox.awaited.count() > 0 || self.host.0.awaited.count() == 0)
+        self.computing == Computing::Free
+            && self.host.0.lends_cores
+            && (self.mailbox.awaited.count() > 0 || self.host.0.awaited.count() == 0)
     }
 
     fn is_borrowed_core_wanted(&mut self) -> bool {

@@ -74,7 +74,7 @@ impl Turns {
     pub fn new(host: &Host, mailbox: &Arc<Mailbox>, books: &Books) -> io::Result<Self> {
         Ok(Self {
             slots: Vec::new(),
-            seating: Seating::new(host, mailbox),
+            seating: Seating::new(host, mailbox, books.world.plan.episode.computing),
             page: Mapped::new(books.log.page_file())?,
             called_real_ns: super::real_ns(),
             mailbox: mailbox.clone(),

@@ -105,21 +105,16 @@ impl Turns {
         for &(slot, status) in &ran {
             let member = &books.world.members[slot];
             let used_ns = status.used_ns.wrapping_sub(member.activity.used_ns).min(took_ns);
-            let (busy_before_ns, turns) = (member.record.busy_ns, status.turns.wrapping_sub(member.record.turns));
+            let turns = status.turns.wrapping_sub(member.record.turns);
             self.take_in(books, slot, TurnKind::Running, status)?;
             self.scratch.lead_of_counters += if status.has_counter != 0 { 1 } else { -1 };
-            works.push(Work {
-                slot,
-                used_ns,
-                turns,
-                busy_ns: books.world.members[slot].record.busy_ns - busy_before_ns,
-            });
+            works.push(Work { slot, used_ns, turns });
             // No guest can put off being measured by saying that it used nothing.
             self.check_memory(books, slot, used_ns.max(took_ns / ran.len() as u64))?;
         }
-        let (used_ns, position) = (works.iter().map(|work| work.used_ns).sum::<u64>(), books.barrier.position());
+        let used_ns = works.iter().map(|work| work.used_ns).sum();
         books.report.note_window(took_ns, used_ns);
-        self.seating.after_window(&self.slots, &works, took_ns, position.now_ns - position.offset_ns)?;
+        self.seating.after_window(&self.slots, &works, took_ns)?;
         if self.stall_watch.is_stalled(now_ns, took_ns) {
             return Err(blame(&books.world, &ran, "a kernel keeps the clock from moving"));
         }
