@@ -5,6 +5,7 @@ crowd:   many clusters of 8 at spread 4, each paced by slow flushes, optionally 
 outside: one cluster that only sleeps. It times the warps as they appear in the logs, to check the reported pauses.
 profile: the profile at spread 4 and on one host, in turn: its speed and all its pauses.
 shared:  the profile at spread 4, with as many parts to a core as on a full farm; and a ring beside spinning programs.
+beats:   many short, busy clusters at spread 4, as many at once as the farm admits.
 hops:    rings whose pauses all take one hop, or all two. It uses the farm that LOCKSTEP_SERVER names, if any.
 
 --delay-us delays every packet one way, in a network namespace of its own. That takes root, and the first of the cores.
@@ -27,7 +28,7 @@ from itertools import accumulate, pairwise
 from pathlib import Path
 from typing import Any
 
-from harness import REPOSITORY, Scratch, flags, member, scratch_for
+from harness import GUESTS, REPOSITORY, Scratch, flags, member, scratch_for
 
 MEMBERS = 8
 SPREAD = 4
@@ -224,6 +225,16 @@ def shared(options: argparse.Namespace) -> None:
                 spinner.wait()
 
 
+def beats(options: argparse.Namespace) -> None:
+    command, files = ["python3", "-S", "/beats.py", "{index}"], {"/beats.py": str(GUESTS / "beats.py")}
+    with scratch_for(options.lockstep) as scratch:
+        episode = scratch.write(member("m", command, files, count=MEMBERS, verdict=True))
+        at_once = ["--spread", SPREAD, "--hosts", SPREAD, "--repeat", options.clusters]
+        reports = map(json.loads, scratch.lockstep("run", episode, "--json", *at_once).splitlines())
+        p99 = [report["pause_us"]["p99"] for report in reports]
+        print(f"pause p99 in us: {statistics.median(p99):.0f} in the median cluster, {max(p99):.0f} in the worst")
+
+
 def hops(options: argparse.Namespace) -> None:
     with scratch_for(options.lockstep) as scratch:
         scratch.env["LOCKSTEP_SERVER"] = os.environ.get("LOCKSTEP_SERVER", "")
@@ -252,6 +263,9 @@ def main() -> None:
     command.add_argument("--spread", type=int, nargs="+", default=[SPREAD, 1])
     command.set_defaults(run=profile)
     commands.add_parser("shared").set_defaults(run=shared)
+    command = commands.add_parser("beats")
+    command.add_argument("--clusters", type=int, default=60)
+    command.set_defaults(run=beats)
     command = commands.add_parser("hops")
     command.add_argument("--warps", type=int, default=8000)
     command.add_argument("--clusters", type=int, default=1)

@@ -14,14 +14,20 @@ pub struct Demand {
 }
 
 impl Demand {
+    /// Each part needs as much of a core as the whole. They take turns, and one that finds its core taken makes all wait.
     pub fn share(self, parts: usize) -> Self {
         Self {
-            cores: self.cores / parts as f64,
+            cores: self.cores.min(1.0),
             memory_bytes: self.memory_bytes / parts as u64,
             processes: self.processes.div_ceil(parts as u64),
             members: self.members.div_ceil(parts),
             branch_bytes: self.branch_bytes / parts as u64,
         }
+    }
+
+    /// What one of so many parts needs of a core, if it has been busy for this share of the time.
+    pub fn cores_of_part(busy_cores: f64, parts: usize) -> f64 {
+        Self { cores: busy_cores * parts as f64, ..Self::default() }.share(parts).cores
     }
 
     /// A share of it, with no room to grow.

@@ -168,13 +168,6 @@ impl CoreClaim {
         self.socket = None;
     }
 
-    /// The part has slept, and woken on this core.
-    pub fn drift_to(&mut self, core: usize) {
-        if self.socket.is_none() {
-            self.core = core;
-        }
-    }
-
     /// Claims the same core again, or a free one if another part has that by now. If none is free it shares its own,
     /// and looks again in a while, since such claims last only for milliseconds.
     pub fn renew(&mut self, cores: &[usize], real_ns: u64) {

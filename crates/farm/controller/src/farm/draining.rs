@@ -158,7 +158,7 @@ fn has_gone_for_good(host: &Host) -> bool {
 
 fn demand_of(cluster: &Cluster, Part { load, .. }: &Part) -> Demand {
     Demand {
-        cores: load.busy_cores.unwrap_or(1.0),
+        cores: Demand::cores_of_part(load.busy_cores.unwrap_or(1.0), cluster.parts.len()),
         memory_bytes: load.memory_bytes,
         processes: load.processes,
         branch_bytes: 0,

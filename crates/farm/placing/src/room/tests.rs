@@ -42,6 +42,13 @@ fn agents_on_one_machine_share_its_cores_evenly() {
 }
 
 #[test]
+fn each_part_of_a_busy_spread_cluster_gets_a_core_and_those_of_paced_ones_share() {
+    let fitting = |offers, cores| fill(&mut empty(offers), Demand { cores, ..BUSY }, 4).len();
+    assert_eq!(fitting(vec![offer(7, 8); 4], 1.0), 2);
+    assert_eq!([1.7, 1.0, 0.125].map(|cores| fitting((0..4).map(|nth| offer(nth, 5)).collect(), cores)), [5, 5, 42]);
+}
+
+#[test]
 fn idle_clusters_are_limited_by_memory_or_descriptors() {
     let idle = Demand { cores: 0.001, ..BUSY };
     assert_eq!(fill(&mut empty(vec![offer(0, 1)]), idle, 1).len(), 90);

@@ -147,7 +147,8 @@ impl Farm {
                 cores: if paused {
                     0.0
                 } else {
-                    part.load.busy_cores.unwrap_or(expected.cores).max(LEAST_WORKING_CORES)
+                    let measured = part.load.busy_cores.map(|busy| Demand::cores_of_part(busy, cluster.parts.len()));
+                    measured.unwrap_or(expected.cores).max(LEAST_WORKING_CORES)
                 },
                 memory_bytes: expected.memory_bytes.saturating_sub(part.load.memory_bytes),
                 processes: expected.processes.saturating_sub(part.load.processes),

@@ -20,8 +20,6 @@ use urgency::Urgency;
 /// A hand-off takes less than this. Hand-offs that took this much more waited for the core.
 const HANDOFF_NS: u64 = 10_000;
 const SLOW_HANDOFF_NS: u64 = 200_000;
-/// Moving more processes than this to another core would take longer than waiting for their own.
-const LIGHT_PROCESSES: u64 = 16;
 /// How often a part asks whether another wants a core that it has borrowed.
 const ASK_EVERY_NS: u64 = 2_000_000;
 
@@ -33,9 +31,6 @@ pub struct Seating {
     pub urgency: Urgency,
     /// Given up while the cluster is paused.
     claim: Option<CoreClaim>,
-    /// Whether its members have few enough processes to follow the thread, and whether that may now be on any core.
-    is_light: bool,
-    is_afloat: bool,
     waited_ns: u64,
     /// How long the part had been idle at the last review.
     idle: Duration,
@@ -57,8 +52,6 @@ impl Seating {
             home: claim.core,
             urgency: Urgency::default(),
             claim: Some(claim),
-            is_light: true,
-            is_afloat: false,
             waited_ns: 0,
             idle: Duration::ZERO,
             computing,
@@ -95,25 +88,18 @@ impl Seating {
     }
 
     /// A part of a spread cluster is often idle, so its core counts as free until its members run again.
-    /// The host may wake it on any core, since only the host knows what else is running on each.
+    /// It wakes on the same one, since its members would have to follow it in the middle of a pause.
     pub fn before_sleep(&mut self) -> io::Result<()> {
         self.claim.iter_mut().for_each(CoreClaim::release);
-        if self.is_light && !mem::replace(&mut self.is_afloat, true) {
-            rustix::thread::sched_setaffinity(None, &cores::set_of(&self.host.0.cores))?;
-        }
         self.urgency.before_sleep()
     }
 
     pub fn before_window(&mut self, slots: &[Slot], real_ns: u64) -> io::Result<()> {
         self.urgency.hurry(slots)?;
         if let Some(claim) = &mut self.claim {
-            if self.is_afloat {
-                claim.drift_to(rustix::thread::sched_getcpu());
-            }
             claim.renew(&self.host.0.cores, real_ns);
         }
-        self.follow_claim(slots)?;
-        if mem::take(&mut self.is_afloat) { self.sit() } else { Ok(()) }
+        self.follow_claim(slots)
     }
 
     /// Comes once in each `period_ns` of real time.
@@ -125,7 +111,6 @@ impl Seating {
             self.give_back(slots)?;
         }
         self.urgency.review()?;
-        self.is_light = slots.iter().map(|slot| slot.guest.process_count()).sum::<u64>() <= LIGHT_PROCESSES;
         self.claim.take_if(|_| is_paused);
         if let Some(claim) = &mut self.claim {
             claim.rebalance(&self.host.0.cores, contended);
@@ -135,7 +120,7 @@ impl Seating {
 
     fn follow_claim(&mut self, slots: &[Slot]) -> io::Result<()> {
         let Some(claim) = self.claim.as_ref().filter(|claim| claim.core != self.home) else { return Ok(()) };
-        (self.home, self.is_afloat) = (claim.core, false);
+        self.home = claim.core;
         self.lanes.gather();
         self.borrowed.clear();
         self.pin(slots, 0..slots.len())?;
