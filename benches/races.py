@@ -43,9 +43,9 @@ def build_programs(scratch: Scratch) -> None:
     subprocess.run(["javac", app / "Window.java"], check=True)
 
 
-def found(scratch: Scratch, cpus: int, command: str, seed: int, in_lanes: bool) -> int:
+def found(scratch: Scratch, cpus: int, command: str, seed: int, beside_busy: bool = False) -> int:
     episode = f"seed = {seed}\n" + member("guest", command.split(), {"/app": "app"}, cpus=cpus, verdict=True)
-    if in_lanes:
+    if beside_busy:
         episode += member("busy", ["sh", "-c", "while :; do i=$((i + 1)); done"], count=2)
     if (cpus, command) in RACES.values():
         scratch.run(episode)
@@ -61,7 +61,6 @@ def main() -> None:
     parser.add_argument("--beside", type=os.path.abspath, action="append", default=[], help="another build")
     parser.add_argument("--runs", type=int, default=40)
     parser.add_argument("--only", default="", help="the cases whose names start so")
-    parser.add_argument("--lanes", action="store_true", help="add two busy members, for lanes on three idle cores")
     args = parser.parse_args()
     builds = [args.lockstep, *args.beside]
     print("case", *builds, sep=" | ")
@@ -69,10 +68,7 @@ def main() -> None:
         build_programs(scratch)
         for name, case in (RACES | TIME_OUTS).items():
             if name.startswith(args.only):
-                runs = [
-                    [found(replace(scratch, binary=it), *case, seed, args.lanes) for it in builds]
-                    for seed in range(args.runs)
-                ]
+                runs = [[found(replace(scratch, binary=it), *case, seed) for it in builds] for seed in range(args.runs)]
                 cells = [f"{sum(map(bool, counts))}, {sum(counts)}" for counts in zip(*runs, strict=True)]
                 print(name, *cells, sep=" | ", flush=True)
 
