@@ -1,6 +1,6 @@
 #!/bin/bash
-# Known issue: `rdrand` or its like spoils a replay, and the report does not say so, if it is in code that no search can find: a function with neither unwinding table nor symbol, or generated code that is overwritten again between two searches.
-# Expects: a run replays exactly, or its report says why not (B10). A program generates code, runs it between 1,100 calls, replaces it with
+# Known issue: `rdrand` or its like spoils a replay, and the report does not say so, if it is in code that no search can find: a function with neither unwinding table nor symbol, or generated code that is erased again from a page whose stores are not watched, as after 2,000 rewrites.
+# Expects: a run replays exactly, or its report says why not (B10). A program generates code, rewrites and runs it 2,100 times, replaces it with
 # code that takes a number from `rdrand` without asking `cpuid`, and erases that. Any of these would do: the replay is exact, the
 # report says that it cannot be replayed, or the program gets SIGILL as on a CPU without that instruction.
 # CONTROL=1 takes the number from getrandom.
@@ -28,7 +28,7 @@ int main(void) {
     unsigned long long seed; signal(SIGILL, absent);
     unsigned long long (*generated)(void) = mmap(0, 4096, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     static volatile char code[] = "\x48\x0f\xc7\xf0\xc3";
-    *(volatile char *)generated = 0xc3; for (int nth = 0; nth < 1100; nth++) generated(), getppid();
+    for (int nth = 0; nth < 2100; nth++) *(volatile char *)generated = 0xc3, generated(), getppid();
     memcpy(generated, code, 5);
     if (atoi(getenv("CONTROL"))) getrandom(&seed, 8, 0); else seed = generated();
     memset(generated, 0xc3, 5);

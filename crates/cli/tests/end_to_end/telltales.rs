@@ -96,7 +96,7 @@ fn so_does_one_that_adds_code_to_a_page_which_has_run_often() {
     let scratch = Scratch::new();
     scratch.compile("programs/own_code.c", &["-pthread"]);
     for name in ["none"].into_iter().chain(is_x86_feature_detected!("rdrand").then_some("rdrand")) {
-        for end in ["exit", "munmap", "mprotect", "exec", "never"] {
+        for end in ["exit", "munmap", "mprotect", "exec", "erase", "never"] {
             let finished = scratch.run(&program_episode("1s", &["busy", end, name]), &[]);
             finished.exits((end == "never").into());
             let reason = scratch.report("episode")["not_replayable"].take();

@@ -211,6 +211,7 @@ static void add_to_busy_page(const char *end, const char *name) {
     ((void (*)(void))strcpy(page + 65, strcmp(name, "none") ? "\x48\x0f\xc7\xf0\xc3" : "\xc3"))();
     if (!strcmp(end, "munmap")) munmap(page, 4096);
     if (!strcmp(end, "mprotect")) mprotect(page, 4096, PROT_NONE);
+    if (!strcmp(end, "erase")) memset(page, 0xc3, 4096);
     if (!strcmp(end, "exec")) execl("/bin/true", "true", NULL);
     if (!strcmp(end, "never")) puts("ran"), fflush(stdout), pause();
 }

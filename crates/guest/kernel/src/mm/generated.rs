@@ -4,6 +4,7 @@
 //! right to run on the host. A fault opens it, and the code is followed from where the thread came in. The first pages to
 //! be opened close again at the next call, since they may gain code or be entered elsewhere. Since the same can happen
 //! to a page that is open, all its bytes are searched as it closes, and when its mapping or its process ends.
+//! An open page is [sealed](super::seals), and closes before a store to it, so no code is erased unseen.
 //! Nothing is changed, so no program can tell.
 
 use super::{AddressSpace, Backing, Region, census, patch, space::in_view};
@@ -18,6 +19,8 @@ const MOST_CLOSINGS: u32 = 1000;
 /// Once so many faults have been at pages that had been open, a range that has run is never closed again. A JIT may
 /// change the protection of all its code for each function that it adds.
 const MOST_REOPENINGS: u32 = 2 * MOST_CLOSINGS;
+/// Stores close one page only this often. It may hold a trampoline beside busy data, or an instruction that writes it.
+const MOST_STORES: u32 = 2000;
 /// Closed pages cut the host's mappings into pieces. With more runs than this, a fault opens its whole region.
 const MOST_RUNS: usize = 2000;
 
@@ -33,6 +36,8 @@ pub(super) struct Generated {
     /// The pages that have ever been opened.
     entered: RefCell<RangeSet<usize>>,
     reopenings: Cell<u32>,
+    /// How often a store has closed each page.
+    stores: RefCell<BTreeMap<usize, u32>>,
     has_told: Cell<bool>,
     /// The pages that have [seals](super::seals).
     pub sealed: RefCell<RangeSet<usize>>,
@@ -56,6 +61,7 @@ impl Generated {
     pub fn forget(&self, range: &Range<usize>) {
         self.note_open(range);
         self.entered.borrow_mut().remove(range.clone());
+        self.stores.borrow_mut().extract_if(range.clone(), |_, _| true).for_each(drop);
     }
 
     pub fn note_open(&self, range: &Range<usize>) {
@@ -64,6 +70,18 @@ impl Generated {
 
     fn may_close(&self, range: &Range<usize>) -> bool {
         self.reopenings.get() < MOST_REOPENINGS || !self.entered.borrow().overlaps(range)
+    }
+
+    fn closes_at_store(&self, page: usize) -> bool {
+        self.stores.borrow().get(&page) < Some(&MOST_STORES)
+    }
+
+    /// Call it for pages that have lost their seals, before they are protected anew.
+    pub fn close_for_store(&self, pages: Range<usize>) {
+        for page in pages.step_by(PAGE).filter(|page| self.closes_at_store(*page)) {
+            *self.stores.borrow_mut().entry(page).or_default() += 1;
+            self.closed.borrow_mut().insert(page..page + PAGE);
+        }
     }
 
     /// The most runs of closed or sealed pages that can cut a region.
@@ -131,8 +149,8 @@ impl AddressSpace {
         self.unfold(&range);
         let opened = if generated.closed.borrow().len() > MOST_RUNS { region.clone() } else { region.clipped(&range) };
         generated.note_open(&(opened.start..opened.end));
-        if opened.bytes() == PAGE {
-            self.seal_to_keep_counter(&opened);
+        if opened.bytes() == PAGE && !self.seal_to_keep_counter(&opened) && generated.closes_at_store(page) {
+            self.seal(&opened);
         }
         self.protect_anew(&opened);
         if patch::is_in_stub(self, page) {
@@ -184,7 +202,8 @@ impl AddressSpace {
     }
 
     fn bar_replay(&self, kind: Kind) {
-        let name = String::from_utf8_lossy(&crate::process::current().name()).into_owned();
+        let name = crate::process::try_current().map(|it| String::from_utf8_lossy(&it.name()).into_owned());
+        let name = name.as_deref().unwrap_or("a program");
         self.generated.has_told.set(true);
         machine::not_replayable(&match kind {
             Kind::SavesX87 => format!("{name} ran generated code that saves the x87 state"),
