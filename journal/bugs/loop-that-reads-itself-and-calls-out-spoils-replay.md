@@ -17,3 +17,13 @@ Another model built the second idea. It narrows the bug, and the script now call
 - **Left:** A loop that calls more pages, or a writable one that is not next to its own: each store there would be a trap, and a trampoline on the stack would make that every push.
 - **The fork was only argued.** It would not cover shared memory, and its copies on write would cost a loop over 512 MiB about what [the larger undo](sanitized-program-replays-a-hundred-times-slower.md) did, at every place of every such program.
   Replaying again with shadows alone, after a miss, has no such cost. But a second try could hide a true difference, which is why the farm gives a replay none.
+
+## Telling a loop that reads itself
+
+A third model found that something does tell such a loop from the others: the shadow, in which the site's page need not be readable.
+
+- **Fix:** For the second 100,000 of a page's traps, a load from that page is a trap too. One that reaches the site keeps the loop in its shadow for good, however slow. Any other loop goes back to the patch as before.
+  A shadow also covers writable pages now, so a call of generated code costs no trap. Stores there count towards the 200,000.
+- **Test:** `telltales::so_does_one_that_calls_generated_code_on_more_pages_than_a_shadow_covers`, with one page and with 40. The script passed five times of five, in 2 to 11 s each.
+- **Cost:** Two more `mprotect`s at each of those traps, which was not measured. A loop that reads itself and calls over 16 pages pays a trap for every call.
+- **Left, by reading:** Such a loop that first reads its site after the 200,000. It was not written.

@@ -33,3 +33,20 @@
   The first costs two faults for each inline cache that a JIT fills, and a thousandfold for a trampoline on the stack. The second leaves single steps, or a translated copy with a fault at each return into it.
   Both together are a binary translator for all code, which is no longer an unmodified program on the host's CPU. Debug registers would do, but there are four, and they need `ptrace` or `perf_event_open`.
   The replay itself still says that it differs.
+
+## Trapping stores after all
+
+Twice we had argued that a trap at each store to code is too dear. A third model built it on [seals](../seals.md), and it is not.
+
+- **Fix:** Every page of generated code is sealed as it opens. Before a store breaks the seal, through any mapping or `write`, all its bytes are searched, and it closes again.
+- **Test:** The case `erase` of `telltales::so_does_one_that_adds_code_to_a_page_which_has_run_often`. The third reproducer passed too.
+- **Left:** A page closes for stores only 2,000 times, or a trampoline beside busy data would take two faults a call for ever. The first stack, shared anonymous memory and a page with the bytes of `rdtsc` have no seals.
+  A function with neither table nor symbol is still not searched. The reproducer now rewrites its page 2,100 times first, and stays open.
+
+These are seconds of real time on one core of a crowded VM, with debug builds in turn, and with no such limit. All stayed replayable.
+
+| | before | with every page sealed |
+|---|---|---|
+| `javac` of one file | 2.44, 2.23, 3.42 | 2.48, 2.96, 3.42 |
+| Node, which compiles 400 functions | 3.69, 3.81, 3.98 | 3.55, 3.94, 3.72 |
+| Erlang's start | 0.50, 0.51, 0.49 | 0.51, 0.51, 0.50 |

@@ -6,7 +6,7 @@
   For any other, the thread that wrote last must be blocked in a read of that socket, with no time limit. A server behind NAT, which used to count as finished, now needs the first kind of sign.
 - **Tests:** `kept_alive::nor_while_a_server_that_waits_to_read_owes_the_rest_of_its_answer`, and those in `channel/exchanges.rs`, which cut each reply at every byte.
 - **Cost:** An open connection to an epoll server over TLS, HTTP/2 or PostgreSQL's protocol now keeps the stock clock until it closes. Each `send` and each read of a stream notes its task. Not measured.
-- **Left:** With an unknown protocol, a thread may write part of an answer, hand the rest to another thread, and go back to its read. No kernel can tell that from a server that later speaks unasked.
+- **Later:** The rule about the thread [was wrong too](reply-handed-to-another-thread-is-warped-over.md), and is gone.
 
 | rejected, on paper | why |
 |---|---|
