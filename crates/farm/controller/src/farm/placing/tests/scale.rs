@@ -52,7 +52,7 @@ async fn batches_that_stand_aside_start_once_what_they_lack_has_come() {
         for nth in 0..BATCHES {
             waits_for(leader, &format!("b{nth}"), "needs 2 host(s)").await;
         }
-        let _others = Vec::from_iter((1..20).map(|machine| join(leader, machine)));
+        let _others = Vec::from_iter((1..40).map(|machine| join(leader, machine)));
         until(|| leader.farm().clusters.len() == BATCHES).await;
     };
     // No host reports anything, so only the rotation leads to further rounds.
