@@ -8,6 +8,7 @@ use std::{
     io::{BufWriter, Write},
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 const FILE_HEADER_BYTES: u64 = 24;
@@ -25,8 +26,10 @@ pub fn join_parts(folder: &Path) -> Result<(), Box<dyn Error>> {
     for (part, file) in parts.iter().enumerate() {
         let (mut reader, mut offset) = (PcapReader::new(file)?, FILE_HEADER_BYTES);
         header = Some(reader.header());
-        while let Some(packet) = reader.next_packet().transpose()? {
-            places.push((packet.timestamp, sender(&packet.data), part, offset + PACKET_HEADER_BYTES, packet.orig_len));
+        while let Some(packet) = reader.next_raw_packet().transpose()? {
+            let (time, member) =
+                (Duration::new(packet.ts_sec.into(), packet.ts_frac), packet.orig_len.saturating_sub(packet.incl_len));
+            places.push((time, (sender(&packet.data), member), part, offset + PACKET_HEADER_BYTES, packet.incl_len));
             offset += PACKET_HEADER_BYTES + packet.data.len() as u64;
         }
     }
@@ -44,7 +47,7 @@ pub fn join_parts(folder: &Path) -> Result<(), Box<dyn Error>> {
     Ok(paths.iter().try_for_each(fs::remove_file)?)
 }
 
-/// The end of an IP packet's source address, which tells members apart.
+/// The end of an IP packet's source address, which several members may have.
 fn sender(packet: &[u8]) -> Option<[u8; 4]> {
     let at = if packet.first()? >> 4 == 4 { 12 } else { 20 };
     packet.get(at..)?.first_chunk().copied()

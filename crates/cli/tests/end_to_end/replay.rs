@@ -66,6 +66,20 @@ fn a_replay_is_the_same_traced_captured_and_on_any_hosts() {
 }
 
 #[test]
+fn so_is_the_capture_of_members_that_send_from_one_address_at_one_time() {
+    let send = "import ctypes, os, socket
+os.system('ip addr add 10.0.0.100/32 dev eth0')
+s = socket.socket(type=socket.SOCK_DGRAM)
+s.bind(('10.0.0.100', 7))
+ctypes.CDLL(None).clock_nanosleep(1, 1, (ctypes.c_long * 2)(1, 0), None)
+s.sendto(socket.gethostname().encode(), ('10.0.0.5', 9))";
+    let (scratch, senders) = (Scratch::new(), member("m", &["python3", "-S", "-c", send]));
+    scratch.run(&format!("computing = 'free'\n{senders}count = 4\n{}", judge(2)), &["--pcap"]).ok();
+    scratch.check_replay("episode", &["--spread", "2"]);
+    scratch.shell("grep -qa m3 out/episode/capture.pcap && cmp out/episode/capture.pcap replays/episode/capture.pcap");
+}
+
+#[test]
 fn with_free_computing_the_seed_and_date_name_the_run() {
     let (scratch, episode) = (Scratch::new(), chatter("computing = 'free'\ndate = '2030-01-01T00:00:00Z'"));
     let digest = |seed: &str, flags: &[&str]| {

@@ -9,7 +9,7 @@
 //! | `<member>.strace` | its system calls, if traced |
 //! | `<member>.histories` | the [`history`] of each key that it had checked, if any |
 //! | `results/<member>/<path>` | the files that it names as results |
-//! | `capture-<part>.pcap` | the packets that the part's members sent, if captured |
+//! | `capture-<part>.pcap` | the packets that the part's members sent, if captured, with each sender's index added to the original length |
 //! | `<member>.<pid>.core` | a process that crashed in a replay |
 //! | `recording/<part>` | its share of the [`recording`] |
 //! | `episode.json` | the episode as it ran, from part 0 |

@@ -28,12 +28,13 @@ impl Pcap {
     }
 
     /// The stamp is cluster time itself, so that tools show the same seconds as the episode file and the logs.
-    /// Returns whether this packet filled the capture.
-    pub fn add(&mut self, at_ns: u64, packet: &[u8]) -> bool {
+    /// The original length has the sender's index added, until the parts are joined. Returns whether this packet filled the capture.
+    pub fn add(&mut self, from: u16, at_ns: u64, packet: &[u8]) -> bool {
         let had_room = self.bytes < MAX_BYTES;
         if had_room {
             let length = packet.len() as u32;
-            let header = [(at_ns / 1_000_000_000) as u32, (at_ns % 1_000_000_000) as u32, length, length];
+            let header =
+                [(at_ns / 1_000_000_000) as u32, (at_ns % 1_000_000_000) as u32, length, length + u32::from(from)];
             self.spool.pending.extend_from_slice(header.map(u32::to_le_bytes).as_flattened());
             self.spool.pending.extend_from_slice(packet);
             self.bytes += size_of_val(&header) + packet.len();

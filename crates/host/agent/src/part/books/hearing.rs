@@ -60,7 +60,7 @@ impl Books {
             FromGuest::Packet { to, .. } if usize::from(to) >= self.world.plan.homes.len() => {}
             FromGuest::Packet { to, sent_ns, letter, bytes } => {
                 member.record.packets_sent += 1;
-                if self.output.capture(sent_ns, bytes) {
+                if self.output.capture(index, sent_ns, bytes) {
                     member.add_notice(sent_ns, "its host's packet capture is full, and ends here");
                 }
                 if !letter.map_or(Ok(false), |letter| self.check_letter(shortcuts, slot, to, sent_ns, letter))? {

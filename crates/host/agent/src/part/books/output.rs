@@ -86,10 +86,10 @@ impl Output {
     }
 
     /// Returns whether this packet has filled the capture.
-    pub(super) fn capture(&mut self, sent_ns: u64, packet: &[u8]) -> bool {
+    pub(super) fn capture(&mut self, from: u16, sent_ns: u64, packet: &[u8]) -> bool {
         self.pcap.as_mut().is_some_and(|pcap| {
             self.unwritten_bytes += packet.len();
-            pcap.add(sent_ns, packet)
+            pcap.add(from, sent_ns, packet)
         })
     }
 
