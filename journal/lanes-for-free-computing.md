@@ -1,0 +1,13 @@
+# Lanes only for free computing
+
+**Problem.** [A verdict could depend on the host's idle cores](bugs/lanes-change-what-guests-see.md).
+
+| option | outcome |
+|---|---|
+| Mend the rules that differ in lanes. | [One was mended](bugs/lanes-excuse-work-after-timers.md), and a trace showed no other. What is left is the hardware. |
+| Lanes only for long turns, and for members with one CPU. | Argued. A turn ends at the lookahead, so members that compute all the time still empty each other's caches on one core, and not in lanes. Threads on one CPU race too. |
+| Scale charges and budgets by a factor. | Argued. The measured factors go from 0.5 for etcd to 1.4 for hashing. |
+| Delete lanes. | With free computing they cannot show, and tests compare the digests. |
+| **Keep them for free computing alone.** | Chosen. The rule that members be charged together went too, so lanes begin after 2 s of work. |
+
+**Cost.** By the earlier entries, on an idle machine: a [cold kubeadm boot](lanes-in-step.md#the-result) takes 1.2 times as long, etcd 1.5 times, and [seven members that hash](lanes.md) 3.3 times. We had no idle machine to time them again. A full host had no lanes before.
