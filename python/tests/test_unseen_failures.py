@@ -298,14 +298,28 @@ def test_loop(lockstep_farm, tries):
 """
 
 
-def test_a_cluster_runs_on_until_its_last_moments_have_shown(pytester: pytest.Pytester) -> None:
+def write_service(pytester: pytest.Pytester, script: str) -> None:
     programs = pytester.path / "images/box/bin"
     programs.mkdir(parents=True)
     for name in ["sh", "sleep", "wc"]:
         shutil.copy("/bin/busybox", programs / name)
-    script = "echo >> /tries; [ $$(wc -l < /tries) = ${TRIES} ] && sleep 1d"
     service = {"image": "box", "restart": "always", "command": ["sh", "-c", script]}
     pytester.makefile(".yaml", c=json.dumps({"services": {"db": service}}))
+
+
+def test_a_recovery_that_outlasts_the_default_duration_fails_nothing(pytester: pytest.Pytester) -> None:
+    setup = json.dumps({"antithesis_setup": {"status": "complete"}})
+    write_service(
+        pytester, f"echo '{setup}' > /run/lockstep/assertions; [ -e /x ] && sleep 1d; : > /x; sleep 80; exit 1"
+    )
+    pytester.makepyfile(
+        "import pytest\n@pytest.mark.episode('c.yaml', images='images')\ndef test_it(cluster): cluster.advance(83)"
+    )
+    pytester.runpytest_subprocess().assert_outcomes(passed=1)
+
+
+def test_a_cluster_runs_on_until_its_last_moments_have_shown(pytester: pytest.Pytester) -> None:
+    write_service(pytester, "echo >> /tries; [ $$(wc -l < /tries) = ${TRIES} ] && sleep 1d")
     pytester.makepyfile(LAST_MOMENTS)
     result = pytester.runpytest_subprocess()
     result.assert_outcomes(failed=2, passed=1)

@@ -26,6 +26,7 @@ MOST_LINE_CHARS = 64 << 20
 _LAST_ACT_NS = 20_000_000
 # Together these outlast the longest wait before a restart, and the run that shows a recovery.
 _RECOVERY_STEPS, _RECOVERY_STEP_NS = 20, 15_000_000_000
+_NO_CHECK = "nothing gave a verdict before the default `duration`"
 
 
 def nanoseconds(seconds: float) -> int:
@@ -109,6 +110,9 @@ class Cluster:
                 record = self._record()
             else:
                 record["first_failure"] = (record["clock_ns"], f"{record['unrecovered']} keeps exiting with errors")
+        if is_last and (record["reason"] or "").startswith(_NO_CHECK):
+            # The test was the check. A run names this lack only if it owes nothing else.
+            record |= {"outcome": "pass", "cause": None, "reason": None}
         return record
 
     def _run_on(self, most_ns: int) -> bool:

@@ -337,9 +337,26 @@ impl Summary {
             let any = if done < self.expected { format!(": {lacking}") } else { String::new() };
             writeln!(io::stdout(), "the batch was cancelled, since {}{any}", by.reason())?;
         }
-        let exit = Exit::of_batch(conclusion)?;
+        // A restored farm runs episodes again, and may then hold other verdicts than those that were saved here.
+        let count = |outcome| self.counts.get(&outcome).copied().unwrap_or(0);
+        let saved = Batch {
+            passed: count(Outcome::Pass),
+            untried: count(Outcome::Untried),
+            failed: count(Outcome::Fail),
+            timed_out: count(Outcome::Timeout),
+            incomplete: count(Outcome::Incomplete),
+            cluster_failed: count(Outcome::ClusterFailed),
+            ..batch.clone()
+        };
+        let exit = Exit::of_batch(&saved.conclude())?;
+        if exit == Exit::PASSED && conclusion.result != lockstep_api::BatchResult::Passed {
+            return Err(Exit::SERVICE.because(format!(
+                "the farm was restored, and not all passed as it ran them again\n help: `lockstep collect {}` gets those runs",
+                batch.id
+            )));
+        }
         // Of several episodes' codes the highest stands, so a lost one outranks a failed one.
-        self.unless_refused(if batch.cluster_failed > 0 { Exit::SERVICE } else { exit })
+        self.unless_refused(if saved.cluster_failed > 0 { Exit::SERVICE } else { exit })
     }
 
     pub fn unless_refused(&self, exit: Exit) -> Result<Exit> {

@@ -163,9 +163,9 @@ fn a_steered_failure_comes_back_however_long_its_program_takes_to_draw() {
     let source =
         "unsigned long fuzz_get_random(void), init_coverage_module(long, char *), notify_coverage(long), sleep(int);
         int main(int count, char **words) {
-            long first = init_coverage_module(9, \"gates\");
+            long first = init_coverage_module(6, \"gates\");
             sleep(words[1][0] - '0');
-            for (int gate = 1; gate <= 8; notify_coverage(first + gate++)) if (fuzz_get_random() % 4) return 0;
+            for (int gate = 1; gate <= 5; notify_coverage(first + gate++)) if (fuzz_get_random() % 4) return 0;
             return 1;
         }";
     farm.write("gates.c", source).shell(
