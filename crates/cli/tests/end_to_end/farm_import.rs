@@ -56,6 +56,18 @@ fn so_is_an_empty_one() {
 }
 
 #[test]
+fn keys_of_a_farm_with_a_longer_prefix_are_neither_imported_nor_changed() {
+    let (nodes, _etcd, flags) = on_etcd("etcd/keys");
+    let (etcdctl, key) = (etcdctl(&nodes), "/lockstep/staging/head");
+    let _controller = controller(&nodes, &format!("{etcdctl} put {key} theirs"), &flags);
+    assert_eq!(batches(&nodes), ALL);
+    assert_eq!(
+        nodes.shell(&format!("grep -rsl staging/ objects/state || {etcdctl} get --print-value-only {key}")),
+        "theirs\n"
+    );
+}
+
+#[test]
 fn an_empty_etcd_gets_no_log_of_another_token_nor_one_of_two_with_work() {
     let (nodes, _etcd, flags) = on_etcd("/dev/null");
     let line = format!("controller --listen {} --token another {flags}", nodes.controller_address(0));

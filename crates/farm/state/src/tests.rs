@@ -436,6 +436,21 @@ async fn a_snapshot_that_is_lost_or_altered_costs_nothing() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn files_that_only_look_like_the_logs_stop_nobody() {
+    let store = Store::with_farm(0).await;
+    let (leader, writing) = store.lead(1, false).await;
+    put(&leader, "a").await.unwrap();
+    writing.abort();
+    let ahead = format!("{:020}", 999);
+    let strays =
+        ["snapshot-999-1".into(), format!("snapshot-{ahead}-1.bak"), format!("entry-{ahead}"), "seen-1".into()];
+    store.objects.lock().extend(strays.map(|name| (name, "stray".into())));
+    let (leader, _writing) = store.lead(2, false).await;
+    put(&leader, "b").await.unwrap();
+    assert_eq!(store.keys().await.unwrap(), ["a", "b"]);
+}
+
 /// The same store from afar. It can be told never to answer the next write.
 struct Distant(Store, Duration, Mutex<bool>);
 
