@@ -198,3 +198,5 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [The seeds of property tests](seeds-of-property-tests.md)
 - [Second readings of changed tests](second-readings.md)
 - [How the outside check knows that a branch is untried](untried-in-the-check.md)
+- [Tests on a starved machine](tests-on-a-starved-machine.md)
+- [The tests that went with etcd](tests-that-went-with-etcd.md)

@@ -12,9 +12,12 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [advance-beside-a-new-block-passes-its-time](advance-beside-a-new-block-passes-its-time.md) | Python's `advance_to` gave a later time if another thread began a block | mended |
 | [advance-in-a-forward-block-hangs-beside-new-connections](advance-in-a-forward-block-hangs-beside-new-connections.md) | `advance` in a `forward` block hung if a client connected as it ended | mended |
 | [agent-beside-controller-advertises-loopback](agent-beside-controller-advertises-loopback.md) | An agent on the controller's machine gave its peers a loopback address | mended |
+| [agent-forgets-revocations-before-the-restored-farm-has-them](agent-forgets-revocations-before-the-restored-farm-has-them.md) | An agent forgot revocations before the restored farm had them | mended |
+| [agent-from-a-trial-restore-halts-the-real-farm](agent-from-a-trial-restore-halts-the-real-farm.md) | An agent that had joined a trial of a restore halted the real farm | mended |
 | [agent-ignores-its-memory-limit](agent-ignores-its-memory-limit.md) | An agent did not see its own control group's limit | mended |
 | [agent-keeps-freed-memory](agent-keeps-freed-memory.md) | Idle agents kept 75 to 110 MiB that they had freed | mended |
 | [agent-on-0.0.0.0-advertises-an-ipv6-address](agent-on-0.0.0.0-advertises-an-ipv6-address.md) | An agent on 0.0.0.0 advertised an IPv6 address | mended |
+| [agent-that-starts-in-a-shortage-of-disk-gives-up](agent-that-starts-in-a-shortage-of-disk-gives-up.md) | An agent that first starts in a shortage of disk gives good episodes up | open |
 | [agent-upgraded-first-stays-down](agent-upgraded-first-stays-down.md) | An agent that was upgraded before its controller stayed down | mended |
 | [aio-ring-never-shows-a-completion](aio-ring-never-shows-a-completion.md) | The ring of an AIO context never showed a completion | mended |
 | [altered-upload-is-never-replaced](altered-upload-is-never-replaced.md) | An altered upload was never replaced by a good one | mended |
@@ -25,6 +28,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [assertions-are-lost-where-run-is-read-only](assertions-are-lost-where-run-is-read-only.md) | Assertions were lost where `/run` was read-only or closed | mended |
 | [backslash-in-a-command-is-misread](backslash-in-a-command-is-misread.md) | A backslash in a command was misread | mended |
 | [backup-during-a-fork-deletes-its-copies-results](backup-during-a-fork-deletes-its-copies-results.md) | A backup from the middle of a fork deletes its copies' results | mended |
+| [backup-exits-0-without-an-ended-searchs-findings](backup-exits-0-without-an-ended-searchs-findings.md) | A backup exited with 0 without an ended search's findings | mended |
 | [backup-from-before-upgrade-discards-the-log](backup-from-before-upgrade-discards-the-log.md) | Restoring a backup from before the upgrade discarded the log | mended |
 | [backup-of-a-store-that-went-back-exits-0](backup-of-a-store-that-went-back-exits-0.md) | A backup of a store that had gone back exited with 0 | mended |
 | [backup-says-nothing-of-damaged-output](backup-says-nothing-of-damaged-output.md) | A backup said nothing of damaged output | mended |
@@ -41,6 +45,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [bench-passes-a-sweep-whose-faults-never-acted](bench-passes-a-sweep-whose-faults-never-acted.md) | `bench` passed a sweep whose faults never acted | mended |
 | [bench-times-restores-for-boots](bench-times-restores-for-boots.md) | `bench` timed a restore where the other build booted | mended |
 | [bind-mounted-file-loses-its-data](bind-mounted-file-loses-its-data.md) | A bind-mounted file lost its data when its source was replaced | mended |
+| [bit-flipped-in-a-read-condemns-an-intact-object](bit-flipped-in-a-read-condemns-an-intact-object.md) | A bit that was flipped in a read condemned an intact object | mended |
 | [bit-flipped-in-a-signed-put-loses-a-result](bit-flipped-in-a-signed-put-loses-a-result.md) | A bit that flipped in a signed PUT lost a result | mended |
 | [block-undoes-a-pause-that-cut-an-advance](block-undoes-a-pause-that-cut-an-advance.md) | A Python block undid a `pause()` that cut an `advance` short | mended |
 | [boot-replaces-an-images-file-or-link](boot-replaces-an-images-file-or-link.md) | A boot replaced an image's file or link with an empty folder | mended |
@@ -69,9 +74,11 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [cancelled-thread-skips-destructors](cancelled-thread-skips-destructors.md) | A cancelled thread skipped its destructors | mended |
 | [cancelled-trunk-is-not-counted-as-running](cancelled-trunk-is-not-counted-as-running.md) | A cancelled batch got one more verdict than it had episodes running | mended |
 | [capped-teams-paused-trunks-starve-other-teams](capped-teams-paused-trunks-starve-other-teams.md) | A capped team's paused trunks starved other teams | mended |
+| [captures-differ-between-equal-runs](captures-differ-between-equal-runs.md) | Captures of equal runs differed in order | mended |
 | [cgroup-kills-for-pages-only-read](cgroup-kills-for-pages-only-read.md) | A control group killed for pages that were only read | mended |
 | [cgroup-misses-pages-copied-after-fork](cgroup-misses-pages-copied-after-fork.md) | A control group missed pages that were copied after a fork | mended |
 | [cgroup-misses-private-file-pages](cgroup-misses-private-file-pages.md) | A control group missed the private pages of files | mended |
+| [chains-of-saves-seem-not-to-end](chains-of-saves-seem-not-to-end.md) | Two chains of 42 saves had not ended after 100 s | mended |
 | [changes-of-leader-spend-the-reserve-of-inodes](changes-of-leader-spend-the-reserve-of-inodes.md) | Changes of leader spend the log's reserve on a disk with no free inodes | mended |
 | [changes-of-leader-use-up-an-episodes-attempts](changes-of-leader-use-up-an-episodes-attempts.md) | Changes of leader used up an episode's attempts | mended |
 | [cheap-trunk-restores-slower-than-it-boots](cheap-trunk-restores-slower-than-it-boots.md) | A cheap trunk is restored more slowly than it boots | mended |
@@ -120,8 +127,10 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [correct-history-with-timeouts-is-undecided](correct-history-with-timeouts-is-undecided.md) | A right history with time-outs was `incomplete` | mended |
 | [corrupt-makes-a-cached-read-wait](corrupt-makes-a-cached-read-wait.md) | After a `corrupt`, a cached read waited for a stalled disk | mended |
 | [corrupt-misses-the-volume-of-a-service-that-is-off](corrupt-misses-the-volume-of-a-service-that-is-off.md) | `corrupt` missed the volume of a service that was off | mended |
+| [corrupt-of-a-hidden-file-passes](corrupt-of-a-hidden-file-passes.md) | A `corrupt` passed that hit a file beneath a mount | mended |
 | [cp-and-core-panic-on-a-name-that-is-not-utf-8](cp-and-core-panic-on-a-name-that-is-not-utf-8.md) | `cp` and `core` panicked on a name that is not UTF-8 | mended |
 | [cp-loses-times-and-modes](cp-loses-times-and-modes.md) | `cp` kept neither times nor all modes | mended |
+| [cp-of-a-shared-volume-gives-the-images-old-files](cp-of-a-shared-volume-gives-the-images-old-files.md) | `cp` and `results` of a shared volume gave the image's old files | mended |
 | [cp-of-run-folder-destroys-cluster](cp-of-run-folder-destroys-cluster.md) | `cp` of `/run` panicked the guest's kernel | mended |
 | [cp-replaces-a-pipe-or-device](cp-replaces-a-pipe-or-device.md) | `cp` replaced a pipe, a device or a link with a plain file | mended |
 | [cp-replaces-an-empty-folder](cp-replaces-an-empty-folder.md) | `cp` replaced an empty folder | mended |
@@ -148,9 +157,11 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [dead-python-keeps-its-tied-batch-and-its-hold](dead-python-keeps-its-tied-batch-and-its-hold.md) | A dead Python kept its tied batch and its hold | mended |
 | [deadlock-on-a-shared-volume-hangs](deadlock-on-a-shared-volume-hangs.md) | A deadlock on a shared volume hung | mended |
 | [deep-result-folder-fails-the-cluster](deep-result-folder-fails-the-cluster.md) | A long path in the results turned a pass into `cluster-failed` | mended |
-| [deep-template-beside-a-sound-one-is-ignored](deep-template-beside-a-sound-one-is-ignored.md) | A template one folder too deep is ignored beside a sound one | open |
+| [deep-template-beside-a-sound-one-is-ignored](deep-template-beside-a-sound-one-is-ignored.md) | A template one folder too deep is ignored beside a sound one | mended |
 | [deep-vfork-chain-outlasts-real-limit](deep-vfork-chain-outlasts-real-limit.md) | A member with a deep chain of `vfork` took minutes to end | mended |
 | [deleted-batchs-name-stays-taken](deleted-batchs-name-stays-taken.md) | A deleted batch's name stayed taken | mended |
+| [deletion-on-its-way-lands-after-a-restore](deletion-on-its-way-lands-after-a-restore.md) | A deletion that was on its way landed after a restore | mended |
+| [deletion-that-is-held-up-outlasts-a-restore](deletion-that-is-held-up-outlasts-a-restore.md) | A deletion that is held up for over half a minute outlasts a restore | open |
 | [deposed-leader-sets-a-spare-back](deposed-leader-sets-a-spare-back.md) | A deposed leader could overwrite a search's spare snapshot | mended |
 | [disk-fault-with-two-keys-passes-unmet](disk-fault-with-two-keys-passes-unmet.md) | A disk fault passed with one of its keys unmet | mended |
 | [dissolved-connection-gives-a-waiter-its-error](dissolved-connection-gives-a-waiter-its-error.md) | A caller who waited on a dissolved connection took its error | mended |
@@ -202,7 +213,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [every-failed-command-of-a-python-driver-is-one-cause](every-failed-command-of-a-python-driver-is-one-cause.md) | Every failed command of a Python driver was one cause | mended |
 | [exec-at-an-episodes-end-passes-on-a-cleaned-member](exec-at-an-episodes-end-passes-on-a-cleaned-member.md) | `exec` at an episode's end passed on a cleaned member | mended |
 | [exec-cuts-a-childs-large-output-for-a-slow-caller](exec-cuts-a-childs-large-output-for-a-slow-caller.md) | `exec` cut a child's late output with no word | mended |
-| [exec-drops-output-after-a-childs-silence](exec-drops-output-after-a-childs-silence.md) | `exec` exits with 0 and drops what a child writes after a silence | open |
+| [exec-drops-output-after-a-childs-silence](exec-drops-output-after-a-childs-silence.md) | `exec` exits with 0 and drops what a child writes after a silence | mended |
 | [exec-drops-output-that-goes-through-tee](exec-drops-output-that-goes-through-tee.md) | `exec` dropped output that went through `tee` | mended |
 | [exec-exits-0-with-its-output-cut](exec-exits-0-with-its-output-cut.md) | `exec` exited 0 with its output cut | mended |
 | [exec-from-two-shared-volumes-fails-the-cluster](exec-from-two-shared-volumes-fails-the-cluster.md) | An exec from two shared volumes failed the cluster | mended |
@@ -229,12 +240,14 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [failed-label-loses-the-logs-beginning](failed-label-loses-the-logs-beginning.md) | A log whose label could not be written never noted its beginning | mended |
 | [failed-print-before-a-signal-loses-results](failed-print-before-a-signal-loses-results.md) | A verdict that could not be printed ended the saving of results | mended |
 | [failed-read-opens-a-prot-none-mapping](failed-read-opens-a-prot-none-mapping.md) | A failed read opened a `PROT_NONE` mapping | mended |
+| [failed-restore-says-untruly-that-it-changed-nothing](failed-restore-says-untruly-that-it-changed-nothing.md) | A restore that failed on a damaged log said untruly that it had changed nothing | mended |
 | [failed-set-up-passes-after-a-change-of-leader](failed-set-up-passes-after-a-change-of-leader.md) | A failed set-up passed after a change of leader | mended |
 | [failure-during-a-shutdown-passes](failure-during-a-shutdown-passes.md) | A failed check or a panic passed if it came during a shutdown | mended |
 | [failure-of-a-go-test-is-lost-behind-its-subtest](failure-of-a-go-test-is-lost-behind-its-subtest.md) | A Go test's own failure was lost behind its subtest's | mended |
 | [fallback-sdk-assertion-passes](fallback-sdk-assertion-passes.md) | A false assertion in the fallback SDK's file passed | mended |
+| [false-assertion-in-a-mounted-file-passes](false-assertion-in-a-mounted-file-passes.md) | A false assertion passed if `sdk.jsonl` was a mount of another file | mended |
 | [false-assertion-is-dropped-and-episode-passes](false-assertion-is-dropped-and-episode-passes.md) | A false assertion passed if its line was long, split or indented | mended |
-| [false-assertion-through-a-symlink-passes](false-assertion-through-a-symlink-passes.md) | A false assertion passes if `sdk.jsonl` is a link to another name | open |
+| [false-assertion-through-a-symlink-passes](false-assertion-through-a-symlink-passes.md) | A false assertion passes if `sdk.jsonl` is a link to another name | mended |
 | [farewell-line-splits-one-cause](farewell-line-splits-one-cause.md) | A farewell that only sometimes came split one cause | mended |
 | [farms-on-two-etcds-that-share-objects-become-one](farms-on-two-etcds-that-share-objects-become-one.md) | A new farm on an empty etcd took over another farm, and deleted its results | mended |
 | [farms-that-share-objects-delete-each-others-results](farms-that-share-objects-delete-each-others-results.md) | Two farms on one object store deleted each other's results | mended |
@@ -243,12 +256,13 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [fault-line-cut-by-stdio-is-refused](fault-line-cut-by-stdio-is-refused.md) | A fault line that stdio cut in two was refused | mended |
 | [fault-line-that-never-ends-lets-the-episode-pass](fault-line-that-never-ends-lets-the-episode-pass.md) | A fault line that never ended let the episode pass | mended |
 | [fault-lines-from-go-are-not-joined](fault-lines-from-go-are-not-joined.md) | Fault lines that Go's `bufio` cut were not joined | mended |
-| [fault-on-a-member-that-is-off-passes](fault-on-a-member-that-is-off-passes.md) | A partition, link or throttle of a member that is off counts as having acted | open |
+| [fault-on-a-member-that-is-off-passes](fault-on-a-member-that-is-off-passes.md) | A partition, link or throttle of a member that is off counts as having acted | mended |
 | [fault-refuses-a-process-name-with-a-space](fault-refuses-a-process-name-with-a-space.md) | `fault` refused a process whose name has a space | mended |
 | [few-batches-take-all-hosts-that-join-an-empty-farm](few-batches-take-all-hosts-that-join-an-empty-farm.md) | A few batches took all the hosts that joined an empty farm | mended |
 | [file-calls-read-too-long](file-calls-read-too-long.md) | File calls read longer than on ext4 (open) | open |
 | [file-lock-outlives-its-process](file-lock-outlives-its-process.md) | A file lock outlived its process | mended |
 | [files-entry-fails-the-cluster](files-entry-fails-the-cluster.md) | Some entries of `files` failed the cluster | mended |
+| [files-restart-is-taken-for-anothers-undoing](files-restart-is-taken-for-anothers-undoing.md) | A file's `restart` was dropped as the undoing of another's fault | mended |
 | [first-name-of-a-large-folder-costs-all](first-name-of-a-large-folder-costs-all.md) | Reading a folder's first names was charged for all of them | mended |
 | [first-request-is-not-repeated-after-a-reset](first-request-is-not-repeated-after-a-reset.md) | A command with one URL gave up if its first request was reset | mended |
 | [fixtures-report-excuses-its-test](fixtures-report-excuses-its-test.md) | A report that a pytest fixture got excused the test's broken assertion | mended |
@@ -262,6 +276,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [followed-log-ends-when-the-leader-dies](followed-log-ends-when-the-leader-dies.md) | `logs --follow` ended when the leader died | mended |
 | [follower-is-ready-though-nobody-leads](follower-is-ready-though-nobody-leads.md) | A follower was ready though nobody led | mended |
 | [follower-that-fills-its-disk-boots-for-ever](follower-that-fills-its-disk-boots-for-ever.md) | A replica that filled its disk was booted again without end | mended |
+| [follower-whose-own-disk-stalls-takes-the-lead-and-serves-nothing](follower-whose-own-disk-stalls-takes-the-lead-and-serves-nothing.md) | A follower whose own disk stalled took the lead and served nothing | mended |
 | [following-a-quiet-log-never-ends](following-a-quiet-log-never-ends.md) | `logs --follow --until` did not end on a quiet cluster | mended |
 | [forgotten-multipart-upload-fails-a-pass](forgotten-multipart-upload-fails-a-pass.md) | One 404 from S3 in an upload turned a pass into `cluster-failed` | mended |
 | [fork-charges-copied-pages](fork-charges-copied-pages.md) | After a fork, the host's page copies were charged | mended |
@@ -280,9 +295,11 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [forward-resets-a-reply-that-was-whole](forward-resets-a-reply-that-was-whole.md) | `forward` reset a reply that was whole | mended |
 | [forward-turns-reset-into-clean-end](forward-turns-reset-into-clean-end.md) | `forward` turned a reset into a clean end | mended |
 | [forwarded-reply-test-fails-by-chance](forwarded-reply-test-fails-by-chance.md) | The test of a forwarded reply failed once | mended |
+| [free-computing-counts-no-page-read-from-a-file](free-computing-counts-no-page-read-from-a-file.md) | With free computing, pages that were only read from a mapped file are in no figure | open |
 | [free-kubeadm-boots-differ](free-kubeadm-boots-differ.md) | With free computing, one seed gave each kubeadm boot another digest | mended |
 | [free-wait-that-counts-its-rounds-differs](free-wait-that-counts-its-rounds-differs.md) | With free computing, a wait that counts its rounds gives another digest each time | open |
 | [freeze-makes-a-signals-death-a-failure](freeze-makes-a-signals-death-a-failure.md) | Other faults used up a wrapper's time to pass a signal's code on | mended |
+| [frequent-adjtimex-undoes-a-small-correction](frequent-adjtimex-undoes-a-small-correction.md) | Frequent calls of `adjtimex` undid a small correction | mended |
 | [frozen-member-still-writes-back](frozen-member-still-writes-back.md) | A frozen member's disk still wrote back | mended |
 | [full-conntrack-table-keeps-closed-connections](full-conntrack-table-keeps-closed-connections.md) | A full table of tracked connections kept closed ones | mended |
 | [full-disk-panics-young-cluster](full-disk-panics-young-cluster.md) | A full disk at the first block of warps panicked the agent's thread | mended |
@@ -310,7 +327,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [group-on-two-cpus-starves-its-sibling](group-on-two-cpus-starves-its-sibling.md) | A group on two CPUs starved its sibling | mended |
 | [grown-shared-memory-has-no-end](grown-shared-memory-has-no-end.md) | Anonymous shared memory grew with its mapping | mended |
 | [guest-output-breaks-junit](guest-output-breaks-junit.md) | A guest's U+FFFF made the JUnit file invalid | mended |
-| [half-a-fault-line-behind-a-pipe-is-obeyed](half-a-fault-line-behind-a-pipe-is-obeyed.md) | Half a fault line is obeyed if its killed writer was behind a pipe | open |
+| [half-a-fault-line-behind-a-pipe-is-obeyed](half-a-fault-line-behind-a-pipe-is-obeyed.md) | Half a fault line is obeyed if its killed writer was behind a pipe | mended |
 | [half-written-false-assertion-passes](half-written-false-assertion-passes.md) | A half-written false assertion passed | mended |
 | [halt-spoils-the-right-store-as-it-is-copied-back](halt-spoils-the-right-store-as-it-is-copied-back.md) | A controller's halt spoilt the right store as that was copied back | mended |
 | [hang-up-gives-a-blocked-reader-eof](hang-up-gives-a-blocked-reader-eof.md) | A terminal's hang-up gave a blocked reader the end of its file | mended |
@@ -324,7 +341,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [hold-beside-a-command-stands-still](hold-beside-a-command-stands-still.md) | A hold stood still once another caller's command had ended | mended |
 | [hold-hangs-with-sigchld-blocked](hold-hangs-with-sigchld-blocked.md) | `hold` never ended if its parent had blocked `SIGCHLD` | mended |
 | [hold-ignores-ctrl-c-across-a-cut-link](hold-ignores-ctrl-c-across-a-cut-link.md) | `hold` ignored Ctrl-C across a cut link | mended |
-| [hold-is-lost-on-a-slow-store](hold-is-lost-on-a-slow-store.md) | A hold is lost on a slow store (open) | open |
+| [hold-is-lost-on-a-slow-store](hold-is-lost-on-a-slow-store.md) | A hold is lost on a slow store (open) | mended |
 | [hold-kills-what-its-command-did-not-start](hold-kills-what-its-command-did-not-start.md) | `hold` killed what its command had not started | mended |
 | [hold-never-reaps-its-commands-daemons](hold-never-reaps-its-commands-daemons.md) | `hold` never reaped its command's daemons | mended |
 | [hold-of-a-running-cluster-ends-well-on-a-cleaned-member](hold-of-a-running-cluster-ends-well-on-a-cleaned-member.md) | A hold of a running cluster ended well on a cleaned member | mended |
@@ -345,6 +362,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [image-volume-is-read-only-or-hidden](image-volume-is-read-only-or-hidden.md) | An image's `VOLUME` was read-only or hidden | mended |
 | [image-workdir-with-slash-fails](image-workdir-with-slash-fails.md) | An image's `WorkingDir` of `/app/` was `cluster-failed` | mended |
 | [image-zstd-layer-with-leading-frame-refused](image-zstd-layer-with-leading-frame-refused.md) | A zstd layer that starts with a skippable frame was refused | mended |
+| [images-variable-silently-drops-every-assertion](images-variable-silently-drops-every-assertion.md) | An image's variable dropped every assertion of its member | mended |
 | [included-file-loses-its-own-env](included-file-loses-its-own-env.md) | An included file lost its own `.env` | mended |
 | [inheriting-mutex-is-not-handed-over](inheriting-mutex-is-not-handed-over.md) | A priority-inheriting mutex was not handed over | mended |
 | [inotify-misses-a-write-that-keeps-its-time](inotify-misses-a-write-that-keeps-its-time.md) | `inotify` missed a write that kept its time | mended |
@@ -365,6 +383,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [kept-trunk-has-an-old-date](kept-trunk-has-an-old-date.md) | A kept trunk's old date made a new certificate not yet valid | mended |
 | [kept-trunk-misses-stores-through-a-mapping](kept-trunk-misses-stores-through-a-mapping.md) | A kept trunk outlived a store through a mapping to a host's file | mended |
 | [kept-trunk-on-a-cleaned-root-folder-passes](kept-trunk-on-a-cleaned-root-folder-passes.md) | A kept trunk on a cleaned root folder goes on serving | mended |
+| [kept-trunks-use-up-an-agents-descriptors](kept-trunks-use-up-an-agents-descriptors.md) | Kept trunks used up an agent's descriptors | mended |
 | [kernel-tables-escape-memory-cap](kernel-tables-escape-memory-cap.md) | A program that grew its kernel's tables failed the cluster | mended |
 | [kill-before-start-panics-kernel](kill-before-start-panics-kernel.md) | Killing a member before its `start` panicked its kernel at the end | mended |
 | [killed-child-is-reported-as-stopped](killed-child-is-reported-as-stopped.md) | A child that had just been killed was reported as stopped or continued | mended |
@@ -373,6 +392,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [known-failed-test-hides-a-drivers-later-exception](known-failed-test-hides-a-drivers-later-exception.md) | A known failed test hid a driver's later exception | mended |
 | [kubeadm-1.33-fails-preflight](kubeadm-1.33-fails-preflight.md) | kubeadm 1.33 refused a guest in its preflight check | mended |
 | [kubeadm-cannot-promote-a-learner](kubeadm-cannot-promote-a-learner.md) | A second control plane could not join over a slower network | mended in the example |
+| [lanes-change-what-guests-see](lanes-change-what-guests-see.md) | A host's idle cores changed how long work read, and how often races showed | mended |
 | [lanes-excuse-work-after-timers](lanes-excuse-work-after-timers.md) | In lanes, work after a timer was left off the clock | mended |
 | [large-blocking-read-hangs](large-blocking-read-hangs.md) | A blocking read that waited for more than the buffers hold hung | mended |
 | [large-cluster-goes-to-hosts-that-are-too-small](large-cluster-goes-to-hosts-that-are-too-small.md) | An episode failed on small hosts while a large one was idle | mended |
@@ -390,6 +410,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [last-kill-of-a-test-is-not-in-the-record](last-kill-of-a-test-is-not-in-the-record.md) | A test's last `kill -9` was not yet in the record | mended |
 | [last-mark-lies-outside-every-folder](last-mark-lies-outside-every-folder.md) | `last-mark` lay outside every folder | mended |
 | [lasting-500-counts-as-lost-data](lasting-500-counts-as-lost-data.md) | A lasting 500 counted as lost data | mended |
+| [late-cancel-makes-an-untested-sweep-pass](late-cancel-makes-an-untested-sweep-pass.md) | A late `cancel` made a pass of a sweep whose faults never acted | mended |
 | [late-ending-brings-a-cluster-back](late-ending-brings-a-cluster-back.md) | An ending that the object store took in late brought a deleted cluster back | mended |
 | [late-hold-undoes-a-pause](late-hold-undoes-a-pause.md) | A hold with `run` that came late ran a cluster that had been paused since | mended |
 | [late-log-after-pre-upgrade-backup-drops-a-batch](late-log-after-pre-upgrade-backup-drops-a-batch.md) | A late log replaced what a backup from before the upgrade had accepted | mended |
@@ -413,6 +434,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [leader-change-gives-branches-their-trunks-verdict](leader-change-gives-branches-their-trunks-verdict.md) | A change of leader gave branches their trunk's verdict | mended |
 | [leader-cut-off-from-s3-keeps-the-lead](leader-cut-off-from-s3-keeps-the-lead.md) | A leader that had lost the object store kept the lead | mended |
 | [leader-on-the-old-etcd-answers-from-the-past](leader-on-the-old-etcd-answers-from-the-past.md) | While controllers moved to a new etcd, the leader on the old one answered from the past | mended |
+| [leader-whose-own-disk-stalls-keeps-its-agents](leader-whose-own-disk-stalls-keeps-its-agents.md) | A leader whose own disk stalled kept its agents | mended |
 | [lease-stops-in-a-suspend](lease-stops-in-a-suspend.md) | The leader's lease stood still in a suspend | mended |
 | [lifeline-on-a-follower-outlived-its-token](lifeline-on-a-follower-outlived-its-token.md) | A lifeline on a follower outlived its token | mended |
 | [light-group-is-starved-for-its-past](light-group-is-starved-for-its-past.md) | A control group that only ticked was starved for its past | mended |
@@ -441,7 +463,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [long-shortage-of-disk-costs-episodes](long-shortage-of-disk-costs-episodes.md) | A long shortage of disk cost episodes | mended |
 | [loop-of-panics-passes-a-search](loop-of-panics-passes-a-search.md) | A loop of panics passes a search | mended |
 | [loop-over-an-uncached-mapping-does-not-replay](loop-over-an-uncached-mapping-does-not-replay.md) | A loop over an uncached mapping did not replay | mended |
-| [loop-that-reads-itself-and-calls-out-spoils-replay](loop-that-reads-itself-and-calls-out-spoils-replay.md) | A loop that reads itself, calls other pages and cannot be undone spoils its replay | open |
+| [loop-that-reads-itself-and-calls-out-spoils-replay](loop-that-reads-itself-and-calls-out-spoils-replay.md) | A loop that reads itself, calls other pages and cannot be undone spoils its replay | mended |
 | [loopback-source-leaves-host](loopback-source-leaves-host.md) | A socket with a loopback source could connect to another member | mended |
 | [loosened-checks](loosened-checks.md) | Four checks had been made gentler, with no second opinion | mended |
 | [lost-attempt-turns-into-not-found](lost-attempt-turns-into-not-found.md) | A watched episode turned into "Not found", and replays looked like recurrences | mended |
@@ -463,6 +485,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [missing-upload-at-takeover-fails-batch](missing-upload-at-takeover-fails-batch.md) | One upload that was restored late failed every episode of its batch | mended |
 | [misspelt-set-is-ignored-for-compose](misspelt-set-is-ignored-for-compose.md) | A misspelt `--set` is ignored for a Compose file | mended |
 | [mount-at-run-hides-stop-faults](mount-at-run-hides-stop-faults.md) | A mount at `/run` hid `$ANTITHESIS_STOP_FAULTS` | mended |
+| [mount-at-var-run-hides-secrets](mount-at-var-run-hides-secrets.md) | A mount at `/var/run` hid a service's secrets | mended |
 | [mount-on-the-assertions-path-fails](mount-on-the-assertions-path-fails.md) | A mount on `/run/lockstep/assertions` failed | mended |
 | [mount-through-a-link-is-empty](mount-through-a-link-is-empty.md) | A mount through a link was empty | mended |
 | [mounted-folder-loses-its-owner](mounted-folder-loses-its-owner.md) | A mounted folder lost its owner | mended |
@@ -475,6 +498,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [nappers-in-a-control-group-take-seconds](nappers-in-a-control-group-take-seconds.md) | In a control group, many nappers took seconds | mended |
 | [napping-threads-ignore-niceness](napping-threads-ignore-niceness.md) | Threads that napped took the CPU whatever their niceness or weight | mended |
 | [new-batches-starve-an-old-one](new-batches-starve-an-old-one.md) | A stream of new batches starved an old one | mended |
+| [new-farm-flag-stops-a-farm-whose-clock-is-behind](new-farm-flag-stops-a-farm-whose-clock-is-behind.md) | `--new-farm` stopped an existing farm whose clock was behind | mended |
 | [new-leader-forgets-the-only-fit-host](new-leader-forgets-the-only-fit-host.md) | A new leader forgot the only host that could run an episode | mended |
 | [new-leader-that-is-cut-off-keeps-the-lead-longer](new-leader-that-is-cut-off-keeps-the-lead-longer.md) | A leader that was cut off before any host had found it was replaced 2 s late | mended |
 | [new-threads-starve-old-ones](new-threads-starve-old-ones.md) | Threads that each started the next kept older ones off the CPU | mended |
@@ -489,6 +513,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [old-drivers-partitions-add-up-after-the-upgrade](old-drivers-partitions-add-up-after-the-upgrade.md) | A stored driver's partitions added up after the upgrade | mended |
 | [old-etcd-before-late-mount-splits-the-log](old-etcd-before-late-mount-splits-the-log.md) | An old etcd and a late mount together gave the log two histories | mended |
 | [old-shelf-keeps-rewritten-links](old-shelf-keeps-rewritten-links.md) | The shelf of 82a61bc went on giving archives with rewritten links | mended |
+| [older-of-two-archives-runs-silently](older-of-two-archives-runs-silently.md) | The older of two archives of one name ran with no word | mended |
 | [one-503-ends-a-pull](one-503-ends-a-pull.md) | One 503 from a registry ended a pull | mended |
 | [one-event-wakes-every-idle-worker](one-event-wakes-every-idle-worker.md) | Each event woke every idle worker, and all of that was charged | mended |
 | [one-flipped-bit-in-the-snapshot-loses-the-farm](one-flipped-bit-in-the-snapshot-loses-the-farm.md) | One flipped bit in the snapshot lost the farm | mended |
@@ -516,13 +541,14 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [override-of-a-tmpfs-or-secret-mounts-both](override-of-a-tmpfs-or-secret-mounts-both.md) | An override of a tmpfs or a secret mounted both | mended |
 | [overwriting-given-file-runs-out-of-memory](overwriting-given-file-runs-out-of-memory.md) | Scattered overwrites of a given file gave a false kill for memory | mended |
 | [own-death-after-signal-is-excused](own-death-after-signal-is-excused.md) | A command's own death was excused after a `signal` fault | narrowed |
-| [own-exit-soon-after-a-signal-is-excused](own-exit-soon-after-a-signal-is-excused.md) | A command's own exit soon after a signal is excused | open |
+| [own-exit-soon-after-a-signal-is-excused](own-exit-soon-after-a-signal-is-excused.md) | A command's own exit soon after a signal is excused | mended |
 | [own-voidstar-library-swallows-assertions](own-voidstar-library-swallows-assertions.md) | A member's own `libvoidstar.so` swallowed its assertions | mended |
 | [package-upgrade-leaves-controllers-down](package-upgrade-leaves-controllers-down.md) | Upgrading the package left the other controllers down | mended |
 | [packaged-agent-unit-serves-stale-trunks](packaged-agent-unit-serves-stale-trunks.md) | Under the packaged unit, no host file was ever seen to change | mended |
 | [page-shows-untested-batches-as-green](page-shows-untested-batches-as-green.md) | The page showed untested and cancelled batches as green | mended |
-| [pages-read-from-a-file-are-in-no-peak](pages-read-from-a-file-are-in-no-peak.md) | Pages that were only read from a mapped file are in no figure of memory | open |
+| [pages-read-from-a-file-are-in-no-peak](pages-read-from-a-file-are-in-no-peak.md) | Pages that were only read from a mapped file are in no figure of memory | mended |
 | [panic-in-a-task-is-ignored](panic-in-a-task-is-ignored.md) | A panic in one of the leader's tasks was ignored | mended |
+| [passing-500-makes-a-restore-drop-later-work](passing-500-makes-a-restore-drop-later-work.md) | A passing 500 made `restore --as-it-is` drop later work | mended |
 | [passing-shortage-makes-a-kind-too-large-for-good](passing-shortage-makes-a-kind-too-large-for-good.md) | A passing shortage made a kind need a whole host for good | mended |
 | [pasted-mute-with-an-or-mutes-every-failure](pasted-mute-with-an-or-mutes-every-failure.md) | A pasted mute with two bars in it muted every failure | mended |
 | [patched-calls-fail-a-self-check](patched-calls-fail-a-self-check.md) | A program that checked its own code saw patched calls (narrowed) | open |
@@ -545,10 +571,13 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [power-loss-rewrites-flushed-robust-mutex](power-loss-rewrites-flushed-robust-mutex.md) | The kernel stored into a flushed file after the power was cut | mended |
 | [preemption-exhausts-host-mappings](preemption-exhausts-host-mappings.md) | Preemption used up the host's mappings | mended |
 | [private-copy-is-overwritten-by-write](private-copy-is-overwritten-by-write.md) | A private page that was stored to was overwritten by a later `write` | mended |
+| [private-mapping-differs-after-a-fork](private-mapping-differs-after-a-fork.md) | A private mapping once showed other data after a fork of the cluster | mended |
 | [private-mapping-keeps-truncated-bytes](private-mapping-keeps-truncated-bytes.md) | A private mapping kept truncated bytes for good | mended |
 | [private-mapping-misses-shared-stores](private-mapping-misses-shared-stores.md) | A private mapping missed stores through a shared one | mended |
 | [probe-passes-s3-that-lets-racing-writers-win](probe-passes-s3-that-lets-racing-writers-win.md) | The probe passed S3 servers that let racing writers both win | mended |
 | [probes-of-s3-are-left-behind](probes-of-s3-are-left-behind.md) | The probes of S3 left objects behind | mended |
+| [proc-and-cgroups-lack-figures](proc-and-cgroups-lack-figures.md) | `/proc` and control groups lacked figures that programs read | mended |
+| [proc-mem-obeys-protections](proc-mem-obeys-protections.md) | `/proc/PID/mem` refused what a mapping's protection refuses | mended |
 | [profile-puts-all-time-on-clock-readings](profile-puts-all-time-on-clock-readings.md) | A profile puts all of a loop's time on its clock readings | open |
 | [protected-results-are-half-deleted](protected-results-are-half-deleted.md) | Results that could not be replaced were half deleted | mended |
 | [proxy-time-out-on-the-lifeline-kills-a-living-exec](proxy-time-out-on-the-lifeline-kills-a-living-exec.md) | A proxy's time-out on the lifeline killed a living `exec` | mended |
@@ -562,17 +591,19 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [pytest-is-silent-about-an-incomplete-fork](pytest-is-silent-about-an-incomplete-fork.md) | pytest was silent about a fork that ended as `incomplete` | mended |
 | [pytest-marks-with-unlike-vars-share-a-boot](pytest-marks-with-unlike-vars-share-a-boot.md) | pytest marks whose variables were `1`, `1.0` and `True` shared a boot | mended |
 | [pytest-misses-a-broken-assertion-in-teardown-or-after-a-copy](pytest-misses-a-broken-assertion-in-teardown-or-after-a-copy.md) | pytest missed an assertion that broke in a teardown, or after a copy's report | mended |
-| [pytest-misses-a-farm-from-getfixturevalue](pytest-misses-a-farm-from-getfixturevalue.md) | pytest misses a farm from `getfixturevalue` | open |
+| [pytest-misses-a-farm-from-getfixturevalue](pytest-misses-a-farm-from-getfixturevalue.md) | pytest misses a farm from `getfixturevalue` | mended |
 | [pytest-passes-a-broken-assertion-in-a-copy](pytest-passes-a-broken-assertion-in-a-copy.md) | pytest passed a broken assertion in a copy | mended |
 | [pytest-passes-if-a-block-ends-in-an-expected-error](pytest-passes-if-a-block-ends-in-an-expected-error.md) | pytest passed if a block ended in an expected error | mended |
 | [pytest-passes-once-its-forks-host-is-lost](pytest-passes-once-its-forks-host-is-lost.md) | pytest passed once its fork's host was lost | mended |
 | [pytest-passes-once-its-forks-lease-ran-out](pytest-passes-once-its-forks-lease-ran-out.md) | pytest passed once its fork's lease had run out | mended |
 | [pytest-passes-over-a-broken-assertion](pytest-passes-over-a-broken-assertion.md) | A pytest test passed though its cluster had broken an assertion | mended |
 | [pytest-passes-over-an-unfinished-assertion](pytest-passes-over-an-unfinished-assertion.md) | A pytest test passed over an unfinished assertion | mended |
+| [pytest-runs-a-sound-test-into-the-default-duration](pytest-runs-a-sound-test-into-the-default-duration.md) | pytest ran a sound test into the default duration, and failed it | mended |
 | [pytest-runs-other-files-for-a-linked-episode](pytest-runs-other-files-for-a-linked-episode.md) | pytest ran other files for a linked episode | mended |
 | [pytest-skip-or-xfail-hides-a-crash](pytest-skip-or-xfail-hides-a-crash.md) | A skip or an `xfail` hid a crash | mended |
 | [pytest-still-passes-some-broken-assertions](pytest-still-passes-some-broken-assertions.md) | pytest passed a child's copy, and an assertion that broke again | mended |
 | [pytest-tests-of-one-name-in-two-files-are-merged](pytest-tests-of-one-name-in-two-files-are-merged.md) | Two pytest tests of one name were one failure | mended |
+| [pytests-subtests-hide-behind-each-other](pytests-subtests-hide-behind-each-other.md) | pytest's subtests hid behind each other | mended |
 | [python-advance-after-the-end-has-no-report](python-advance-after-the-end-has-no-report.md) | Python's `advance` after the verdict had no report | mended |
 | [python-block-beside-exec-lets-the-cluster-run-free](python-block-beside-exec-lets-the-cluster-run-free.md) | A Python block beside an `exec` left a paused cluster running free | mended |
 | [python-block-stands-still-after-a-cut-advance](python-block-stands-still-after-a-cut-advance.md) | A Python block stood still after an `advance` that a restart cut | mended |
@@ -600,11 +631,12 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [python-wait-gives-up-at-a-second-restart](python-wait-gives-up-at-a-second-restart.md) | Python's `wait` gave up at a second restart | mended |
 | [python-wait-hangs-beside-exec](python-wait-hangs-beside-exec.md) | Python's `wait` hung beside an `exec` | mended |
 | [python-workers-get-each-others-verdicts](python-workers-get-each-others-verdicts.md) | Forked Python workers got each other's verdicts | mended |
+| [queued-sweep-of-the-last-release-owes-more-after-the-upgrade](queued-sweep-of-the-last-release-owes-more-after-the-upgrade.md) | A sweep that the last release had queued owed more after the upgrade | mended |
 | [raised-map-count-is-not-honoured](raised-map-count-is-not-honoured.md) | A raised `vm.max_map_count` was taken and not honoured | mended |
 | [raised-weight-keeps-its-old-debt](raised-weight-keeps-its-old-debt.md) | A group or thread whose weight was raised kept the debt from its old weight | mended |
 | [rare-calls-answer-unlike-linux](rare-calls-answer-unlike-linux.md) | Some rare calls answered as Linux would not | mended |
 | [rare-job-reads-as-no-time](rare-job-reads-as-no-time.md) | A rare job between two readings read as no time | mended |
-| [rdrand-after-a-self-check-spoils-replay-silently](rdrand-after-a-self-check-spoils-replay-silently.md) | `rdrand` in a file whose marks were taken back spoils a replay, and the report does not say so | open |
+| [rdrand-after-a-self-check-spoils-replay-silently](rdrand-after-a-self-check-spoils-replay-silently.md) | `rdrand` in a file whose marks were taken back spoils a replay, and the report does not say so | mended |
 | [rdrand-beside-aes-spoils-replay-silently](rdrand-beside-aes-spoils-replay-silently.md) | `rdrand` in a file with AES instructions spoiled a replay, and the report did not say so | mended |
 | [rdrand-in-go-assembly-spoils-replay-silently](rdrand-in-go-assembly-spoils-replay-silently.md) | `rdrand` in Go assembly spoiled a replay, and the report did not say so | mended |
 | [rdrand-spoils-replay-silently](rdrand-spoils-replay-silently.md) | `rdrand` spoiled a replay, and the report did not say so (narrowed) | open |
@@ -614,7 +646,8 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [read-only-volume-differs-between-services](read-only-volume-differs-between-services.md) | A read-only volume differed between services | mended |
 | [reading-mapped-holes-runs-out-of-memory](reading-mapped-holes-runs-out-of-memory.md) | Reading holes through a mapping gave a false kill for memory | mended |
 | [reading-verdicts-exhausts-the-controller](reading-verdicts-exhausts-the-controller.md) | Reading large verdicts exhausted the controller's memory | mended |
-| [reboot-needs-force](reboot-needs-force.md) | `reboot` in a guest needs `-f` | open |
+| [reason-blames-a-missing-setup-complete](reason-blames-a-missing-setup-complete.md) | A reason blamed a missing `setup_complete` that nothing needed | mended |
+| [reboot-needs-force](reboot-needs-force.md) | `reboot` in a guest needs `-f` | mended |
 | [reboot-that-never-happened-passes](reboot-that-never-happened-passes.md) | A reboot that never happened passed | mended |
 | [recent-backup-is-not-noticed](recent-backup-is-not-noticed.md) | A recent backup was not noticed, and later results were swept | mended |
 | [reconnect-from-fixed-port-refused](reconnect-from-fixed-port-refused.md) | A client with a fixed port could not connect again for 60 s | mended |
@@ -652,12 +685,13 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [replay-passes-another-failure](replay-passes-another-failure.md) | A replay that broke another assertion counted as exact | mended |
 | [replay-x87-pointer](replay-x87-pointer.md) | Saving the x87 state spoiled a replay on AMD | mended |
 | [replayable-after-host-file-goes](replayable-after-host-file-goes.md) | A run whose host file went or was swapped was called replayable | mended |
-| [reply-handed-to-another-thread-is-warped-over](reply-handed-to-another-thread-is-warped-over.md) | A reply that is handed to another thread is warped over | open |
+| [reply-handed-to-another-thread-is-warped-over](reply-handed-to-another-thread-is-warped-over.md) | A reply that is handed to another thread is warped over | mended |
 | [reply-passes-its-own-pause](reply-passes-its-own-pause.md) | `resume --until` gave a later time, or `running`, if another caller ran the cluster at once | mended |
 | [rerun-deletes-users-files](rerun-deletes-users-files.md) | A later run deleted the user's `.pcap`, `.core` and `.stdout` files | mended |
 | [reset-beside-extends-is-ignored](reset-beside-extends-is-ignored.md) | `!reset` beside `extends` did nothing | mended |
 | [restart-after-the-verdict-runs-it-again](restart-after-the-verdict-runs-it-again.md) | A `restart` just after the last exit ran the verdict member again | mended |
 | [restart-of-only-fit-host-fails-the-queue](restart-of-only-fit-host-fails-the-queue.md) | A restart of the only host with a program failed hundreds of episodes | mended |
+| [restarted-service-keeps-its-network-stack](restarted-service-keeps-its-network-stack.md) | A restarted service kept its network stack | mended |
 | [restore-brings-a-revoked-token-back](restore-brings-a-revoked-token-back.md) | A restore into an empty store brought a revoked token back | mended |
 | [restore-brings-back-a-token-revoked-as-it-began](restore-brings-back-a-token-revoked-as-it-began.md) | A restore brought back a token that was revoked as it began | mended |
 | [restore-destroys-a-cluster-that-has-moved](restore-destroys-a-cluster-that-has-moved.md) | A restore destroyed a cluster that had moved | mended |
@@ -669,6 +703,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [restore-of-an-up-that-started-anew-refuses-every-teams-token](restore-of-an-up-that-started-anew-refuses-every-teams-token.md) | A restore of an `up` that had started anew refused every team's token | mended |
 | [restore-replaces-another-farm-that-has-no-batch](restore-replaces-another-farm-that-has-no-batch.md) | A restore replaced another farm that had no batch | mended |
 | [restore-says-try-again-though-the-farm-serves](restore-says-try-again-though-the-farm-serves.md) | A restore said to try again though the farm served | mended |
+| [restore-signs-a-signed-out-session-in-again](restore-signs-a-signed-out-session-in-again.md) | A restore signed a session in again | mended |
 | [restore-that-is-run-again-drops-every-token](restore-that-is-run-again-drops-every-token.md) | A restore that was run again dropped every token | mended |
 | [restore-turns-a-cancelled-search-into-a-clean-one](restore-turns-a-cancelled-search-into-a-clean-one.md) | A restore turned a cancelled search into a clean one | mended |
 | [restore-undoes-a-drain](restore-undoes-a-drain.md) | A restore undid a drain | mended |
@@ -697,17 +732,19 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [retry-moves-a-fault-and-hides-the-failure](retry-moves-a-fault-and-hides-the-failure.md) | `retry` moved a fault to before a failure, and said `fixed` | mended |
 | [retry-of-a-branch-of-a-shared-boot-has-one-seed](retry-of-a-branch-of-a-shared-boot-has-one-seed.md) | All runs of a retry had one chance, if the failure was a branch of a shared boot | mended |
 | [retry-of-a-muted-finding-checks-another-test](retry-of-a-muted-finding-checks-another-test.md) | `retry` of a muted finding checked another test | mended |
-| [retry-says-fixed-of-a-bug-that-moves-silently](retry-says-fixed-of-a-bug-that-moves-silently.md) | `retry` says `fixed` of a bug that moves while no line does | open |
+| [retry-says-fixed-of-a-bug-that-moves-silently](retry-says-fixed-of-a-bug-that-moves-silently.md) | `retry` says `fixed` of a bug that moves while no line does | mended |
 | [retry-says-fixed-of-a-program-that-only-logs-more](retry-says-fixed-of-a-program-that-only-logs-more.md) | `retry` called a program fixed that only logged more | mended |
 | [retry-says-fixed-of-a-regression-behind-a-flaky-test](retry-says-fixed-of-a-regression-behind-a-flaky-test.md) | `retry` missed a regression behind a flaky test | mended |
-| [retry-says-fixed-of-runs-that-the-ledger-would-not-pass](retry-says-fixed-of-runs-that-the-ledger-would-not-pass.md) | `retry` says `fixed` of runs that the ledger would not pass | open |
+| [retry-says-fixed-of-runs-that-the-ledger-would-not-pass](retry-says-fixed-of-runs-that-the-ledger-would-not-pass.md) | `retry` says `fixed` of runs that the ledger would not pass | mended |
 | [retry-says-fixed-though-most-runs-fail-in-a-known-way-first](retry-says-fixed-though-most-runs-fail-in-a-known-way-first.md) | `retry` said `fixed` though most runs failed in a known way first | mended |
 | [retry-tears-a-zones-fault-across-zones](retry-tears-a-zones-fault-across-zones.md) | `retry` tore a zone's fault across zones | mended |
 | [retry-turns-its-fault-on-a-replica-and-says-fixed](retry-turns-its-fault-on-a-replica-and-says-fixed.md) | `retry` turned its fault on a replica, and said `fixed` | mended |
 | [reuseport-sends-all-peers-to-one-socket](reuseport-sends-all-peers-to-one-socket.md) | `SO_REUSEPORT` sent all peers with one source port to one socket | mended |
 | [revoked-token-ends-a-stream-with-no-cause](revoked-token-ends-a-stream-with-no-cause.md) | A revoked token ended `exec` and `logs --follow` with an error of TLS | mended |
-| [rewriting-a-scattered-private-mapping-kills-forked-workers](rewriting-a-scattered-private-mapping-kills-forked-workers.md) | Rewriting the file under a scattered private mapping gets forked workers killed for memory | open |
+| [rewriting-a-scattered-mapping-in-a-branch-kills-workers](rewriting-a-scattered-mapping-in-a-branch-kills-workers.md) | Rewriting the file under a scattered private mapping in a branch gets workers killed | open |
+| [rewriting-a-scattered-private-mapping-kills-forked-workers](rewriting-a-scattered-private-mapping-kills-forked-workers.md) | Rewriting the file under a scattered private mapping gets forked workers killed for memory | mended |
 | [rm-gives-up-when-its-controller-dies](rm-gives-up-when-its-controller-dies.md) | `rm` gives up when its controller dies | mended |
+| [rm-of-a-paused-trunk-under-a-new-leader-ends-its-branches](rm-of-a-paused-trunk-under-a-new-leader-ends-its-branches.md) | `rm` of a paused trunk under a new leader ended its queued branches | mended |
 | [rm-of-a-trunk-ends-its-queued-branches](rm-of-a-trunk-ends-its-queued-branches.md) | `rm` of a paused trunk ended its queued branches | mended |
 | [rolling-drains-keep-a-trunk-booting](rolling-drains-keep-a-trunk-booting.md) | Drains that follow a trunk keep it booting | mended |
 | [root-folder-loses-its-fifos](root-folder-loses-its-fifos.md) | A root folder lost its FIFOs | mended |
@@ -716,6 +753,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [run-branch-passes-a-fault-that-never-acted](run-branch-passes-a-fault-that-never-acted.md) | `run --branch` passed a branch whose drawn fault never acted | mended |
 | [run-deletes-folders-that-it-did-not-write](run-deletes-folders-that-it-did-not-write.md) | `run -o .` deleted the user's `uploads` and `results` | mended |
 | [run-does-not-pick-up-a-batch-after-the-upgrade](run-does-not-pick-up-a-batch-after-the-upgrade.md) | `run --batch` did not pick up a batch that 82a61bc had accepted | mended |
+| [run-exits-0-with-a-failure-after-a-restore](run-exits-0-with-a-failure-after-a-restore.md) | `run` exited with 0 beside a failure after a restore | mended |
 | [run-passes-though-no-driver-ran](run-passes-though-no-driver-ran.md) | A run passed though no driver ran | mended |
 | [run-passes-with-only-an-anytime-that-never-ends](run-passes-with-only-an-anytime-that-never-ends.md) | A run passed with only an `anytime_` command that never ended | mended |
 | [run-swallows-users-capture-files](run-swallows-users-capture-files.md) | `run` merged a user's `capture-*.pcap` into its own capture | mended |
@@ -726,6 +764,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [running-branch-toml-deletes-it](running-branch-toml-deletes-it.md) | Running a `branch.toml` deleted it, and the failure's recording | mended |
 | [running-program-on-a-shared-volume-can-be-overwritten](running-program-on-a-shared-volume-can-be-overwritten.md) | A running program on a shared volume could be overwritten | mended |
 | [s3-500-for-one-object-stops-the-farm](s3-500-for-one-object-stops-the-farm.md) | One object for which S3 always answered 500 looked like an outage | mended |
+| [same-compose-run-is-refused-after-the-upgrade](same-compose-run-is-refused-after-the-upgrade.md) | The same `run` of a Compose file was refused after the upgrade | mended |
 | [sanitized-program-replays-a-hundred-times-slower](sanitized-program-replays-a-hundred-times-slower.md) | A program under AddressSanitizer replayed a hundred times slower | mended |
 | [saving-a-private-mapping-kills-forked-workers](saving-a-private-mapping-kills-forked-workers.md) | Saving a private mapping to its file got forked workers killed for memory | narrowed |
 | [saving-a-scattered-private-mapping-kills-forked-workers](saving-a-scattered-private-mapping-kills-forked-workers.md) | Saving a scattered private mapping got forked workers killed for memory | mended |
@@ -762,6 +801,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [semaphore-among-other-waits-runs-side-by-side](semaphore-among-other-waits-runs-side-by-side.md) | Short jobs under a semaphore ran side by side if their threads also waited for something else | mended |
 | [semaphore-waiter-misses-its-wake-up](semaphore-waiter-misses-its-wake-up.md) | System V semaphores' waiters missed their wake-up | mended |
 | [sent-message-lost-when-queue-is-removed](sent-message-lost-when-queue-is-removed.md) | A message that was sent to a waiting receiver was lost when its queue was removed | mended |
+| [server-that-exits-at-once-passes](server-that-exits-at-once-passes.md) | A Compose run passed whose servers had exited at once | mended |
 | [service-stopped-by-a-signal-is-never-started-again](service-stopped-by-a-signal-is-never-started-again.md) | A service that a signal had stopped was never started again | mended |
 | [service-that-cannot-mount-never-runs-and-passes](service-that-cannot-mount-never-runs-and-passes.md) | A service that could not mount never ran, and passed | mended |
 | [shared-code-reads-the-hosts-counter](shared-code-reads-the-hosts-counter.md) | Code written into a shared, executable mapping read the host's counter | mended |
@@ -788,11 +828,13 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [signal-during-lease-break-hangs-guest-kernel](signal-during-lease-break-hangs-guest-kernel.md) | A signal during a lease break spun the guest's kernel | mended |
 | [signal-for-an-exited-thread-kills-its-process](signal-for-an-exited-thread-kills-its-process.md) | `SIGKILL` for a first thread that had exited killed the others | mended |
 | [signal-that-kills-a-test-command-fails-the-run](signal-that-kills-a-test-command-fails-the-run.md) | A signal that killed a test command failed the run | mended |
+| [signal-to-process-1-is-dropped](signal-to-process-1-is-dropped.md) | A signal to process 1 of a service was dropped | mended |
 | [signals-make-polling-work-free](signals-make-polling-work-free.md) | Signals made work that polls a flag free | mended |
 | [sigterm-fails-a-cluster-with-an-open-connection](sigterm-fails-a-cluster-with-an-open-connection.md) | SIGTERM failed a cluster that had an open connection | mended |
 | [silent-peer-with-a-withdrawn-window-is-kept-too-long](silent-peer-with-a-withdrawn-window-is-kept-too-long.md) | A peer that took its TCP window back and fell silent was waited for too long | mended |
 | [simultaneous-close-test-rests-on-the-date](simultaneous-close-test-rests-on-the-date.md) | The test of a simultaneous close failed at some dates | mended |
 | [slack-branches-do-not-replay](slack-branches-do-not-replay.md) | In slack mode a fork changed its source | mended |
+| [slew-runs-on-through-a-freeze](slew-runs-on-through-a-freeze.md) | A slew of 0.1 s ran on through a freeze, to 15 s | mended |
 | [slow-backup-loses-a-running-search](slow-backup-loses-a-running-search.md) | A slow backup had no snapshot of a running search | mended |
 | [slow-backup-names-findings-that-it-lacks](slow-backup-names-findings-that-it-lacks.md) | A slow backup of a running search named findings that it lacked | mended |
 | [slow-etcd-member-is-never-left](slow-etcd-member-is-never-left.md) | A slow member of etcd was never left | mended |
@@ -815,6 +857,8 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [small-slips-of-backups-and-tokens](small-slips-of-backups-and-tokens.md) | Small slips of backups and tokens | mended |
 | [small-slips-of-collect-logs-and-python](small-slips-of-collect-logs-and-python.md) | Seven small answers of the clients were short or wrong | mended |
 | [small-slips-of-cp-faults-and-fixtures](small-slips-of-cp-faults-and-fixtures.md) | Small slips of `cp`, faults in words, and fixtures | mended |
+| [small-slips-of-hosts](small-slips-of-hosts.md) | Small slips of hosts | mended |
+| [small-slips-of-suites-causes-and-python](small-slips-of-suites-causes-and-python.md) | Small slips of suites, causes and the Python client | mended |
 | [small-slips-of-the-page](small-slips-of-the-page.md) | Six small slips of the page | mended |
 | [snapshot-fills-a-disk-and-fails-other-clusters](snapshot-fills-a-disk-and-fails-other-clusters.md) | A snapshot filled a disk, and failed other clusters | mended |
 | [snapshot-in-a-swapped-bucket-stops-its-farm](snapshot-in-a-swapped-bucket-stops-its-farm.md) | A log's snapshot that landed in a swapped bucket stopped the farm there | mended |
@@ -828,7 +872,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [spread-cluster-fails-though-its-leaving-part-fits](spread-cluster-fails-though-its-leaving-part-fits.md) | A spread cluster failed though its leaving part fitted | mended |
 | [spread-episode-refused-before-every-host-was-asked](spread-episode-refused-before-every-host-was-asked.md) | A spread episode was bad input before every host was asked | mended |
 | [spread-episode-retries-the-same-cut-pair-for-ever](spread-episode-retries-the-same-cut-pair-for-ever.md) | A spread episode was tried on the same two hosts for ever | mended |
-| [spread-pauses-pass-a-millisecond](spread-pauses-pass-a-millisecond.md) | Spread clusters on crowded cores pause for over 1 ms at p99 | open |
+| [spread-pauses-pass-a-millisecond](spread-pauses-pass-a-millisecond.md) | Spread clusters on crowded cores pause for over 1 ms at p99 | mended |
 | [stack-outgrows-the-address-limit](stack-outgrows-the-address-limit.md) | The first stack's growth ignored other mappings under `RLIMIT_AS` | mended |
 | [stack-that-was-only-read-is-taken-back](stack-that-was-only-read-is-taken-back.md) | Stack that a program had only read was taken back under `RLIMIT_AS` | mended |
 | [stale-copy-under-a-late-mount-takes-results](stale-copy-under-a-late-mount-takes-results.md) | An old copy of the objects under a late mount took results | mended |
@@ -840,8 +884,10 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [stalled-restore-wakes-and-drops-later-work](stalled-restore-wakes-and-drops-later-work.md) | A stalled restore woke and dropped later work | mended |
 | [stalled-transfer-stops-a-moving-cluster-for-good](stalled-transfer-stops-a-moving-cluster-for-good.md) | A stalled transfer stopped a moving cluster for good | mended |
 | [standby-from-a-restore-drill-halts-the-real-farm](standby-from-a-restore-drill-halts-the-real-farm.md) | A standby that came back from a restore drill halted the real farm | mended |
-| [start-blames-its-caller-for-a-drained-host](start-blames-its-caller-for-a-drained-host.md) | `start` blames its caller if the only host that fits is drained | open |
+| [standby-of-the-last-release-keeps-the-lead-and-serves-nothing](standby-of-the-last-release-keeps-the-lead-and-serves-nothing.md) | A standby of the last release kept the lead, and served nothing | mended |
+| [start-blames-its-caller-for-a-drained-host](start-blames-its-caller-for-a-drained-host.md) | `start` blames its caller if the only host that fits is drained | mended |
 | [start-fails-when-the-leader-dies](start-fails-when-the-leader-dies.md) | `start --until` failed when the leader died, and left a cluster | mended |
+| [start-is-refused-for-its-own-lost-try](start-is-refused-for-its-own-lost-try.md) | A `start` was refused for the room that its own lost try took | mended |
 | [starting-cluster-is-said-to-have-ended](starting-cluster-is-said-to-have-ended.md) | A starting cluster was said to have ended | mended |
 | [static-program-draws-same-numbers-in-branches](static-program-draws-same-numbers-in-branches.md) | A static program's `get_random()` was the same in every branch (narrowed) | open |
 | [static-shell-gets-the-sdks-notice](static-shell-gets-the-sdks-notice.md) | A script got the notice about `get_random()` | mended |
@@ -850,7 +896,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [status-or-fault-hangs-as-an-exec-ends](status-or-fault-hangs-as-an-exec-ends.md) | A status or a fault hung as a command ended on a spread cluster | mended |
 | [status-polls-spend-the-reserve-of-a-full-object-disk](status-polls-spend-the-reserve-of-a-full-object-disk.md) | `status` calls used up the reserve of a full object disk | mended |
 | [statuses-starve-spread-cluster](statuses-starve-spread-cluster.md) | Eight callers who polled a spread cluster's status stopped it | mended |
-| [steered-failure-comes-back-only-in-a-replay](steered-failure-comes-back-only-in-a-replay.md) | A steered failure comes back only in a replay | open |
+| [steered-failure-comes-back-only-in-a-replay](steered-failure-comes-back-only-in-a-replay.md) | A steered failure comes back only in a replay | mended |
 | [stepping-slows-every-warp](stepping-slows-every-warp.md) | Each `resume --until` left a stop on the schedule | mended |
 | [stopped-and-continued-hold-never-ends](stopped-and-continued-hold-never-ends.md) | A `hold` that was stopped and continued as it began never ended | mended |
 | [stopped-command-keeps-the-shelf-locked](stopped-command-keeps-the-shelf-locked.md) | A held lock on the shelf hung every run with a `fork_at` | mended |
@@ -875,6 +921,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [sync-file-range-keeps-stores-past-the-end](sync-file-range-keeps-stores-past-the-end.md) | Stores past a file's end outlasted `sync_file_range` | mended |
 | [syncfs-confirms-lost-data](syncfs-confirms-lost-data.md) | `syncfs` confirmed data whose write-back had failed | mended |
 | [table-name-takes-in-another-member](table-name-takes-in-another-member.md) | The table `db` took in a separate member `db3` | mended |
+| [tag-of-one-image-is-taken-for-anothers-name](tag-of-one-image-is-taken-for-anothers-name.md) | One image's tag was taken for another's name | mended |
 | [taken-over-guest-changes-its-forks](taken-over-guest-changes-its-forks.md) | A guest that took over its kernel could change its forks | mended |
 | [task-folders-link-count-crashes-chromium](task-folders-link-count-crashes-chromium.md) | The link count of `/proc/PID/task` did not count threads | mended |
 | [tcp-differs-after-shutdown](tcp-differs-after-shutdown.md) | TCP differed from Linux after `shutdown` | mended |
@@ -891,11 +938,12 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [threads-assertions-are-mixed](threads-assertions-are-mixed.md) | Assertions that threads wrote side by side were mixed | mended |
 | [threads-outlive-fatal-signal-during-flush](threads-outlive-fatal-signal-during-flush.md) | Threads ran on after a fatal signal during a flush | mended |
 | [threads-share-their-gs-base](threads-share-their-gs-base.md) | The GS base passed from one program to the next, and threads still share it (narrowed) | mended |
+| [three-settings-were-only-read-back](three-settings-were-only-read-back.md) | Three settings that could change a verdict were only read back | mended |
 | [throttle-outlasts-its-end](throttle-outlasts-its-end.md) | A throttle outlasted its end | mended |
 | [time-daemon-cannot-slew](time-daemon-cannot-slew.md) | A time daemon could not slew the date | mended |
 | [timed-out-python-run-leaves-its-batch-running](timed-out-python-run-leaves-its-batch-running.md) | A `farm.run` that timed out left its batch running | mended |
 | [timed-tests-fail-on-crowded-cores](timed-tests-fail-on-crowded-cores.md) | Three tests of the clock failed on crowded cores | mended |
-| [timeouts-of-one-member-are-one-cause](timeouts-of-one-member-are-one-cause.md) | All timeouts of one member are one cause | open |
+| [timeouts-of-one-member-are-one-cause](timeouts-of-one-member-are-one-cause.md) | All timeouts of one member are one cause | mended |
 | [timers-of-a-frozen-member-disagree-about-its-date](timers-of-a-frozen-member-disagree-about-its-date.md) | A frozen member's timers for one date disagreed | mended |
 | [tiny-receive-buffer-closes-window](tiny-receive-buffer-closes-window.md) | A tiny receive buffer could close a window for good | mended |
 | [tmpfs-outlasts-a-restart-of-its-service](tmpfs-outlasts-a-restart-of-its-service.md) | A tmpfs outlasted a restart of its service | mended |
@@ -927,7 +975,9 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [unused-stack-counts-against-address-limit](unused-stack-counts-against-address-limit.md) | The unused part of the first stack counted against `RLIMIT_AS` | mended |
 | [up-accepts-a-short-token](up-accepts-a-short-token.md) | `up` served other machines under a token of one letter | mended |
 | [up-begins-a-farm-beneath-a-bare-mount-point](up-begins-a-farm-beneath-a-bare-mount-point.md) | `up` begins a new farm beneath a bare mount point if it has no note | open |
+| [up-started-during-its-restore-loses-every-teams-token](up-started-during-its-restore-loses-every-teams-token.md) | An `up` that was started during its restore lost every team's token | mended |
 | [upgrade-on-a-nearly-full-object-disk-locks-out-both-versions](upgrade-on-a-nearly-full-object-disk-locks-out-both-versions.md) | An upgrade on a nearly full object disk locked out both versions | mended |
+| [upgrade-takes-a-hand-written-branch-for-drawn-and-passes-it](upgrade-takes-a-hand-written-branch-for-drawn-and-passes-it.md) | The upgrade took a written branch for a drawn one, and passed its batch | mended |
 | [upgrade-takes-its-term-from-the-date](upgrade-takes-its-term-from-the-date.md) | An upgraded store's terms went on from the date alone | mended |
 | [upload-makes-an-agent-write-outside-its-folder](upload-makes-an-agent-write-outside-its-folder.md) | An upload made an agent write outside its folder | mended |
 | [upload-that-cannot-be-unpacked-is-blamed-on-the-hosts](upload-that-cannot-be-unpacked-is-blamed-on-the-hosts.md) | An upload that could not be unpacked was blamed on the hosts | mended |
@@ -945,6 +995,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [verdicts-end-before-their-batch-does](verdicts-end-before-their-batch-does.md) | A stream of verdicts ended while its batch still read as running | mended |
 | [vfork-child-enlarges-its-parents-stack](vfork-child-enlarges-its-parents-stack.md) | A `vfork` child's raised stack limit stayed with its parent | mended |
 | [voidstar-placeholder-installed-later-swallows-assertions](voidstar-placeholder-installed-later-swallows-assertions.md) | A placeholder library that came after the boot swallowed assertions | mended |
+| [volume-keeps-hard-links-into-the-image](volume-keeps-hard-links-into-the-image.md) | A volume kept hard links into its image | mended |
 | [vsyscall-fails-the-cluster](vsyscall-fails-the-cluster.md) | A call into the vsyscall page failed the cluster | mended |
 | [wait-for-log-gives-half-a-line](wait-for-log-gives-half-a-line.md) | `wait_for_log` gave half a line | mended |
 | [wait-for-log-matches-output-from-before-fault](wait-for-log-matches-output-from-before-fault.md) | `wait_for_log` matched output from before the fault | mended |
@@ -953,6 +1004,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [wait-for-log-takes-an-old-half-line-at-a-later-kill](wait-for-log-takes-an-old-half-line-at-a-later-kill.md) | `wait_for_log` took an old half line at a later kill | mended |
 | [wait-for-log-takes-an-old-line-of-a-saved-cluster](wait-for-log-takes-an-old-line-of-a-saved-cluster.md) | `wait_for_log` took an old line of a saved cluster | mended |
 | [waiting-batch-gives-no-reason](waiting-batch-gives-no-reason.md) | A batch that waited gave no reason | mended |
+| [waiting-resume-undoes-a-later-resume](waiting-resume-undoes-a-later-resume.md) | A waiting `resume` undid a later `resume` | mended |
 | [waiting-unix-writer-gets-sigpipe](waiting-unix-writer-gets-sigpipe.md) | A writer that waited on a Unix stream got SIGPIPE | mended |
 | [warp-passes-flush-after-freeze](warp-passes-flush-after-freeze.md) | After a freeze, warps passed a flush that was in flight | mended |
 | [watcher-never-hears-of-unmount](watcher-never-hears-of-unmount.md) | inotify said nothing at an unmount | mended |
@@ -964,6 +1016,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [why-refuses-every-timeout](why-refuses-every-timeout.md) | `why` refused every timeout | mended |
 | [wild-stack-index-does-not-crash](wild-stack-index-does-not-crash.md) | A bad index into the stack landed in the guest kernel's heap | mended |
 | [wild-write-fails-the-cluster](wild-write-fails-the-cluster.md) | A bad index into the stack failed the cluster | mended |
+| [wipe-that-spares-a-shared-volume-passes](wipe-that-spares-a-shared-volume-passes.md) | A `wipe` that spared a shared volume passed | mended |
 | [work-after-timers-is-free](work-after-timers-is-free.md) | Work after a timer was free | mended |
 | [work-between-spins-is-left-off-the-clock](work-between-spins-is-left-off-the-clock.md) | Work between two spins was left off the clock | mended |
 | [work-on-an-idle-cpu-makes-a-nice-timer-late](work-on-an-idle-cpu-makes-a-nice-timer-late.md) | Work on an idle CPU made a nice thread's timer late | mended |
