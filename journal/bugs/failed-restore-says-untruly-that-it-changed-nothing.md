@@ -2,7 +2,7 @@
 
 **Found by** a model, by reading. Another then showed it with separate processes.
 
-**How it showed.** An entry was spoilt, and S3 refused the restore's copies. The entry was then put back, and the farm stayed down.
+**How it showed.** An entry was spoilt, and S3 refused the restore's copies. The entry was then put back, and the farm stayed down. The tester of the operator's tools found the same, and that `--as-it-is` then dropped all later work.
 
 **Cause.** What is left of a damaged log first begins a halted epoch. The undoing left that in place, and its writer could trim the old entries away.
 

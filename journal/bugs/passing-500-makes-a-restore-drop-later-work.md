@@ -6,7 +6,7 @@
 
 **Cause.** Two failed reads in a row counted as damage, and every later entry goes with a damaged one.
 
-**Fix.** A restore gives an object of the log up only once S3 has refused it, and answered for another, for 60 s. Each object has its own count, which any other answer ends.
+**Fix.** A restore gives an object of the log up only once S3 has given 500 or broken off for it, and answered for another, for 60 s. A 403 still counts at once. Each object has its own count, which any other answer ends.
 
 **Test.** `a_restore_waits_for_an_entry_whose_500_passes`.
 

@@ -8,4 +8,4 @@
 
 **Test.** `a_restore_replaces_the_token_of_a_farm_that_it_gives_up_and_no_other`.
 
-**Cost and limits.** An `up` that is running has the other token until it is restarted. If the restore is killed between its epoch and that copy, the file must be copied by hand.
+**Cost and limits.** An `up` that is running [starts over](running-up-that-started-anew-refuses-restored-tokens.md). If the restore is killed between its epoch and that copy, the file must be copied by hand.

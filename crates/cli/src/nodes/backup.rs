@@ -2,7 +2,7 @@
 
 use super::{
     place::Place,
-    up::{TOKEN_FILE, write_secret},
+    up::{ENV_FILE, TOKEN_FILE, is_farms_env, write_secret},
 };
 use crate::{
     exit::{Exit, Failure, Result},
@@ -104,7 +104,8 @@ impl Restore {
             added.filter(|_| error.kind == ErrorKind::BadInput).map(fs::remove_file);
         }))?;
         // The same farm's token may have been changed on purpose.
-        copy_token(summary.replaced_another)?;
+        let env = copy_token(summary.replaced_another)?.map(|token| token.with_file_name(ENV_FILE));
+        let _ = env.filter(|env| is_farms_env(env)).map(fs::remove_file);
         report(printer, "Restored", summary)
     }
 }

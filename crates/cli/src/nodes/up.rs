@@ -16,11 +16,15 @@ use std::{
     fs,
     io::{self, Write},
     net::{SocketAddr, TcpListener},
+    os::unix::process::CommandExt,
     path::{Path, PathBuf},
-    time::SystemTime,
+    process::Command,
+    time::{Duration, SystemTime},
 };
 
 pub const TOKEN_FILE: &str = "token";
+pub const ENV_FILE: &str = "env";
+const TOKEN_LOOK_GAP: Duration = Duration::from_millis(500);
 const ENV_START: &str = "export LOCKSTEP_SERVER=";
 const PORT_FILE: &str = "last-port";
 
@@ -83,8 +87,8 @@ impl Up {
         let lock = lock.map_err(Failure::bad_path(&self.data))?;
         let taken = |_| Exit::BAD_INPUT.because(format!("cannot use {}: another farm has it", self.data.display()));
         lock.try_lock().map_err(taken)?;
-        let (env, token_file) = (self.data.join("env"), self.data.join(TOKEN_FILE));
-        if env.exists() && !fs::read(&env).is_ok_and(|text| text.starts_with(ENV_START.as_bytes())) {
+        let (env, token_file) = (self.data.join(ENV_FILE), self.data.join(TOKEN_FILE));
+        if env.exists() && !is_farms_env(&env) {
             return Err(Exit::BAD_INPUT.because(format!("{} is not a farm's; choose another --data", env.display())));
         }
         let _ = fs::remove_file(&env);
@@ -101,6 +105,7 @@ impl Up {
         let variables = format!("{ENV_START}{url}\nexport LOCKSTEP_TOKEN={}\n", shell_word(&token));
         let (page, code) = (self.page.open(|error| error)?, lockstep_api::random_name());
         let link = format!("{}{}", page.url.as_ref().unwrap_or(&url), lockstep_page::links::with_code(&code));
+        let mut starts_over = false;
         let ended = super::serve(controller::threads(), async {
             let starting = Starting::agents(self.hosts.into(), &url, &token, &self.data, flags)?;
             let client = Client::new(&url, &token)?;
@@ -131,10 +136,28 @@ impl Up {
             tokio::select! {
                 ended = tasks.join_next() => Ok(ended.transpose().map_err(lockstep_api::Error::from)?.unwrap_or(Ok(()))?),
                 closed = super::parent_gone(), if self.supervised => Ok(closed?),
+                () = await_restored_token(&env, &token_file, &token), if !self.supervised => {
+                    starts_over = true;
+                    Ok(())
+                }
             }
         });
         let _ = if self.remove_data { fs::remove_dir_all(&self.data) } else { fs::remove_file(&env) };
+        if starts_over {
+            return Err(Command::new(std::env::current_exe()?).args(std::env::args_os().skip(1)).exec().into());
+        }
         ended
+    }
+}
+
+pub fn is_farms_env(file: &Path) -> bool {
+    fs::read(file).is_ok_and(|text| text.starts_with(ENV_START.as_bytes()))
+}
+
+/// A restore that puts another farm in this one's place brings its token, and deletes the variables that name the old one.
+async fn await_restored_token(env: &Path, file: &Path, token: &str) {
+    while env.exists() || !fs::read_to_string(file).is_ok_and(|text| text.trim() != token) {
+        tokio::time::sleep(TOKEN_LOOK_GAP).await;
     }
 }
 

@@ -182,3 +182,40 @@ fn the_token_is_in_place_before_a_restore_can_be_cut_short() {
     kill(&mut restore);
     assert_eq!(farm.read("data/token"), farm.read("farm/token"));
 }
+
+#[test]
+fn an_up_that_started_anew_serves_a_restored_farm_with_its_tokens_and_revocations() {
+    let nodes = Nodes::new(1);
+    nodes.shell("mkdir data");
+    nodes.write("data/token", crate::support::nodes::TOKEN);
+    let up =
+        || spawn(nodes.command(&["up", "--hosts", "1", "--data", "data", "--listen", &nodes.controller_address(0)]));
+    let await_env = || eventually("it is up", || nodes.path("data/env").exists().then_some(()));
+    let first = nodes.controller(0, DATA);
+    let [kept, revoked] = ["kept", "revoked"].map(|team| token_of(&nodes, team));
+    nodes.lockstep(BACK_UP).ok();
+    nodes.lockstep(&["token", "revoke", &revoked]).ok();
+    drop(first);
+    nodes.shell("rm -r data");
+    let _anew = up();
+    await_env();
+    nodes.lockstep(RESTORE).ok();
+    await_env();
+    nodes.lockstep(&["batches", "--token", &kept]).ok();
+    nodes.lockstep(&["batches", "--token", &revoked]).exits(2);
+}
+
+#[test]
+fn one_restore_mends_a_store_that_has_gone_back_to_within_another() {
+    let (nodes, flags) = (Nodes::new(1), ["--objects", "objects"]);
+    let restore = || nodes.lockstep(&["restore", "--objects", "objects", "--as-it-is"]).ok();
+    submit_and_stop(&nodes, &flags, "before");
+    restore();
+    nodes.shell("cp -a objects old; cd old/state; rm $(ls snapshot-* | tail -1) $(ls twin-* | tail -1)");
+    submit_and_stop(&nodes, &flags, "later");
+    nodes.shell("rm -r objects; mv old objects");
+    assert!(refused(&nodes, &flags).1.contains("is being restored"));
+    restore();
+    let _controller = nodes.controller(0, &flags);
+    assert_eq!(batches(&nodes), ["before"]);
+}

@@ -111,6 +111,7 @@ impl Follower {
     async fn load(&mut self) -> Result<Option<State>> {
         let bucket = &*self.bucket;
         let mut listing = Listing::from(bucket, 0).await?;
+        let last_at_call = listing.highest();
         while let Some(&snapshot) = listing.snapshots.last() {
             let load = async {
                 let gone = || ErrorKind::Unavailable.because("the log's snapshot has gone");
@@ -120,13 +121,20 @@ impl Follower {
                     delete_if_misplaced(bucket, &state, &listing).await?;
                     return Err(lacks(&state, state.entry));
                 }
-                replay(bucket, &mut state, &listing).await.map(|()| Some(state))
+                // A slow reader would never get to the end of a busy log.
+                if state.entry < last_at_call {
+                    replay(bucket, &mut state, &listing).await?;
+                }
+                Ok(state)
             };
             let loaded = load.await;
             listing = Listing::from(bucket, if loaded.is_ok() { snapshot.0 } else { 0 }).await?;
-            if listing.snapshots.last() == Some(&snapshot) {
+            let is_of_its_term = |&(entry, nonce): &(u64, u64)| {
+                nonce != 0 && loaded.as_ref().is_ok_and(|state| state.nonce() == nonce && state.entry <= entry)
+            };
+            if listing.snapshots.last().is_some_and(|newest| *newest == snapshot || is_of_its_term(newest)) {
                 self.listing = listing;
-                return loaded;
+                return loaded.map(Some);
             }
         }
         self.stray = listing.entries.last().copied();
@@ -171,6 +179,9 @@ impl Follower {
 
     /// Begins a term with these writes, unless the log has moved on since the last look. That is safe at any time.
     pub async fn claim(&mut self, candidate: Candidate, writes: Vec<Write>) -> Result<Option<(Appender, Writer)>> {
+        if self.state().is_some_and(|state| self.listing.last(state) > state.entry) {
+            return Ok(None);
+        }
         let (Some((_, since)), Some(state)) = (self.silence, self.state.take()) else { return Ok(None) };
         let wait = match &state.leader {
             None => Duration::ZERO,

@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep};
 const NEXT_EPOCH: &str = "next-epoch-1";
 /// For learning whether the last write has landed.
 const PATIENCE: Duration = Duration::from_secs(120);
-/// For an object of the log that S3 refuses.
+/// For an object of the log that S3 fails to give.
 const READ_PATIENCE: Duration = Duration::from_secs(60);
 
 pub struct Fence<'a> {
@@ -95,7 +95,9 @@ impl<'a> Fence<'a> {
                 writes.push(restoring(false).begin());
                 lifting.push(Halt::of(&state)?.map_or_else(Halt::end, |halt| halt.begin()));
             }
-            if state.records.get::<u64>(NEXT_EPOCH)?.is_none_or(|number| number <= state.position().epoch) {
+            // The store may have gone back to within a restore that has ended.
+            let latest = lacking.iter().map(|seen| seen.epoch).fold(state.position().epoch, u64::max);
+            if state.records.get::<u64>(NEXT_EPOCH)?.is_none_or(|number| number <= latest) {
                 let epoch = epoch_after(backup.into_iter().chain([&state]), &lacking)?;
                 writes.push(Write::put(NEXT_EPOCH.to_owned(), &epoch.number));
                 lifting.push(Write::Delete(NEXT_EPOCH.to_owned()));

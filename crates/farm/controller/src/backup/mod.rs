@@ -96,7 +96,9 @@ pub async fn back_up(objects: &Objects, to: &Objects) -> Result<Summary> {
     // Objects are deleted only once the state says so, and the copy may lack those.
     farm::drop_deleted(&mut contents.state.records, &later.records)?;
     farm::keep_revocations(&mut contents.state, later)?;
-    let lacking = farm::lacking(&contents.state.records, to, &contents.objects).await?;
+    // An earlier try may have left more, which no restore would copy.
+    let listed = to.only(|name| contents.objects.contains_key(name)).await?;
+    let lacking = farm::lacking(&contents.state.records, &listed, &contents.objects).await?;
     to.put_whole(CONTENTS, seal(CONTENTS, &contents)).await?;
     altered.retain(|name| !lacking.iter().any(|line| owner_of(name).is_some_and(|owner| line.contains(owner))));
     damage.extend(altered.iter().map(|name| format!("{name} has been altered in the object store")));

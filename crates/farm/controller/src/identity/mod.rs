@@ -252,11 +252,10 @@ impl Identity {
         seen.try_for_each(|(seen, place)| check_against(state, seen, &place))
     }
 
-    /// What this controller has seen in this very store and the state lacks, unless that is halted anyway.
+    /// What this controller has seen in this very store and the state lacks.
     pub(crate) fn lost_from(&self, state: &State) -> Option<Position> {
         let mut here = self.memories().filter(|(memory, _)| memory.is_of_this_store).map(|(memory, _)| memory.position);
-        let lost = here.find(|seen| seen.farm == state.farm && !self.has_given_up(seen.farm) && !state.follows(*seen));
-        lost.filter(|_| matches!(Halt::of(state), Ok(None)))
+        here.find(|seen| seen.farm == state.farm && !self.has_given_up(seen.farm) && !state.follows(*seen))
     }
 
     /// The writes that begin a term on a state that may be served. Other nodes learn from them what was given up, and

@@ -17,7 +17,7 @@ const VERSION: u32 = 1;
 /// What a disk writes whole or not at all.
 const SECTOR_BYTES: usize = 512;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Note {
     version: u32,
     farm: FarmId,
@@ -65,8 +65,17 @@ fn make(folder: &Path) -> io::Result<tempfile::NamedTempFile> {
 /// Each commit waits for this, so a note that differs only in its first sector is changed in place, with one flush.
 fn write_note(folder: &Path, path: &Path, note: &Note) -> io::Result<()> {
     let (json, old) = (serde_json::to_vec(note)?, fs::read(path).unwrap_or_default());
+    let earlier = serde_json::from_slice::<Note>(&old).ok();
+    // A farm that is given up may yet be restored.
+    if let Some(earlier) = earlier.as_ref().filter(|it| it.farm != note.farm && !it.revoked.is_empty()) {
+        write_note(
+            folder,
+            &path.with_extension(format!("{}.json", earlier.farm)),
+            &Note { seen: None, ..earlier.clone() },
+        )?;
+    }
     // Controllers on one machine may share a note, and a follower is behind its leader.
-    let noted = serde_json::from_slice::<Note>(&old).ok().and_then(|old| old.seen).zip(note.seen);
+    let noted = earlier.and_then(|old| old.seen).zip(note.seen);
     if noted.is_some_and(|(old, new)| (old.farm, old.epoch) == (new.farm, new.epoch) && old.entry > new.entry) {
         return Ok(());
     } else if old.len() == json.len() && old.get(SECTOR_BYTES..) == json.get(SECTOR_BYTES..) {

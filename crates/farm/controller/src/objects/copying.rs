@@ -71,6 +71,12 @@ impl Objects {
         Ok((names, unlisted))
     }
 
+    /// The same objects, as if there were only those with these names.
+    pub(crate) async fn only(&self, is_shown: impl Fn(&str) -> bool) -> Result<Self> {
+        let hidden = self.names().await?.0.into_iter().filter(|name| !is_shown(name));
+        Ok(Self { hidden: Arc::new(hidden.collect()), ..self.clone() })
+    }
+
     /// Reads an object to its end unless it is not there, and copies it if there is a place for that.
     /// It may be altered on its way, so what no seal or name bears out must be read twice alike.
     pub(crate) async fn pass_through(&self, name: &str, to: Option<&Self>) -> Result<Option<Passed>> {

@@ -91,6 +91,9 @@ impl Objects {
     where
         F: Future<Output = object_store::Result<T>>,
     {
+        if self.hidden.contains(path.as_ref()) {
+            return Err(ErrorKind::NotFound.because(path));
+        }
         let may_be_own = |error: &object_store::Error| may_be_own(error) && !(self.is_patient && may_pass(error));
         match read().await {
             Err(error) if may_be_own(&error) && self.works().await => match read().await {

@@ -57,7 +57,13 @@ use object_store::{
 };
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
-use std::{collections::HashMap, io, ops::Range, sync::Arc, time::Duration};
+use std::{
+    collections::{HashMap, HashSet},
+    io,
+    ops::Range,
+    sync::Arc,
+    time::Duration,
+};
 use tokio::{
     sync::{OnceCell, Semaphore},
     time::Instant,
@@ -92,6 +98,8 @@ pub struct Objects {
     /// Whether an object that keeps giving 500 is waited for.
     is_patient: bool,
     is_temporary: bool,
+    /// Objects that count as missing.
+    hidden: Arc<HashSet<String>>,
     unwritten: Arc<unwritten::Unwritten>,
     writes: TaskTracker,
     stopping: CancellationToken,
@@ -150,6 +158,7 @@ impl Objects {
             flaw,
             is_patient: false,
             is_temporary: false,
+            hidden: Arc::default(),
             unwritten: Arc::default(),
             writes,
             stopping,
@@ -243,7 +252,10 @@ impl Objects {
         if let Some(object) = self.unwritten.list(folder) {
             return Ok(vec![object]);
         }
-        self.patient().reading(folder, is_refusal, || self.store.list(Some(folder)).try_collect()).await
+        let is_shown = |object: &ObjectMeta| std::future::ready(!self.hidden.contains(object.location.as_ref()));
+        self.patient()
+            .reading(folder, is_refusal, || self.store.list(Some(folder)).try_filter(is_shown).try_collect())
+            .await
     }
 
     /// The names in a folder under `v1/` whose objects are all from between two dates.

@@ -36,7 +36,7 @@ const RETRY_GAP: Duration = Duration::from_secs(1);
 
 struct StateObjects(Objects, Option<GivingUp>);
 
-/// When to do without an object that S3 refuses. Its trouble may pass, and all later entries go with it.
+/// When to do without an object for which S3 gives 500, or breaks off. Its trouble may pass, and all later entries go with it.
 struct GivingUp {
     patience: Duration,
     /// Since when each has failed.
@@ -45,6 +45,12 @@ struct GivingUp {
 
 impl GivingUp {
     async fn read(&self, objects: &Objects, name: &str) -> Result<Vec<u8>> {
+        if !self.failing.lock().contains_key(name) {
+            match objects.patient().read_bytes(&path_of(name), is_refusal).await {
+                Err(error) if error.kind == ErrorKind::Unavailable => {}
+                read => return read,
+            }
+        }
         loop {
             let read = objects.read_bytes(&path_of(name), is_refusal_or_cut).await;
             if objects.folder.is_some() || !read.as_ref().is_err_and(|error| error.kind == ErrorKind::Damaged) {

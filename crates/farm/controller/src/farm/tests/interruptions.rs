@@ -419,3 +419,29 @@ async fn a_restore_whose_claim_is_overwritten_claims_again() {
     let (objects, from) = (store.objects(), backup.objects());
     tokio::join!(restore(&objects, &from), overwrite).0.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn what_an_earlier_try_has_left_hides_no_loss_from_a_backup() {
+    let (store, backup) = farm().await;
+    backup.0.delete(&"backup".into()).await.unwrap();
+    store.0.delete(&store.under("v1/results").await.into_keys().next().unwrap().into()).await.unwrap();
+    assert_eq!(back_up(&store.objects(), &backup.objects()).await.unwrap().unreadable.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_from_afar_ends_while_the_farm_stays_busy() {
+    use object_store::throttle::{ThrottleConfig, ThrottledStore};
+    let ((store, _), wait) = (farm().await, Duration::from_secs(3));
+    let config = ThrottleConfig { wait_get_per_call: wait, wait_list_per_call: wait, ..<_>::default() };
+    let (far, to) = (Objects::new(ThrottledStore::new(store.0.clone(), config), None), Bucket::default().objects());
+    let work = async |leader: &Arc<Leader>| {
+        let commit = async {
+            for nth in 0..3000 {
+                leader.journal.write([Write::put("busy".to_owned(), &nth)]);
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+        };
+        tokio::select! { () = commit => panic!("it does not end"), ended = back_up(&far, &to) => ended }
+    };
+    assert!(lead(store.objects(), work).await.unwrap().unreadable.is_empty());
+}
