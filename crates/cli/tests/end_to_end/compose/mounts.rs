@@ -161,3 +161,40 @@ fn a_volume_keeps_just_the_hard_links_within_it() {
     let said = ["a", "b"].map(|name| scratch.stdout("c", name));
     assert_eq!(said, ["seed\nseed own 2 1\nseed shared 2 1\nseed\nother\n", "seed\nshared\n2\n"]);
 }
+
+#[test]
+fn volumes_are_reached_only_through_their_mounts() {
+    let script = "echo >> /var/log/own; sync; wc -l < /var/log/own; find / -name own -o -name given | sort; sleep 1d";
+    let volumes = |first| json!([first, "/var/log", "./source:/x/y/z:ro"]);
+    let services = json!({
+        "a": service(script, json!({"volumes": volumes("/var/lib")})),
+        "b": service(script, json!({"volumes": volumes("v:/var/lib/db"), "tmpfs": "/var"})),
+        "c": service(&format!("ls /var/lib; {script}"), json!({"volumes": volumes("v:/v")})),
+    });
+    let scratch = Scratch::new();
+    scratch.write("source/given", "").compose(json!({"services": services, "volumes": {"v": null}}));
+    let faults = "fault = [{at = '9s', restart = 'a'}, {at = '9s', relaunch = 'b'}, {at = '9s', wipe = 'c'}]";
+    scratch.write("e.toml", format!("compose = 'c.yaml'\nfork_at = '0s'\nduration = '2m'\n{faults}"));
+    scratch.with_images(&["run", "e.toml"]).exits(0);
+    let said = [2, 2, 1].map(|last| [1, last].map(|count| format!("{count}\n/var/log/own\n/x/y/z/given\n")).concat());
+    assert_eq!(["a", "b", "c"].map(|name| scratch.stdout("e", name)), said);
+}
+
+#[test]
+fn a_mounted_folder_hides_none_of_the_files_that_a_container_is_given() {
+    let script = "sleep 1; ping -c 1 a > /dev/null; grep -q localhost /etc/hosts; test -x $ANTITHESIS_STOP_FAULTS; cat /etc/hostname";
+    let all = [
+        ("a", json!({"tmpfs": "/etc"})),
+        ("b", json!({"volumes": ["v:/etc"]})),
+        ("c", json!({"volumes": ["v:/etc:ro"], "read_only": true})),
+        ("d", json!({"volumes": ["/etc", "./name:/etc/hostname"], "hostname": "hidden"})),
+        ("e", json!({"volumes": ["/run/antithesis"]})),
+    ];
+    let services = Value::from_iter(all.clone().map(|(name, keys)| (name, service(script, keys))));
+    let scratch = Scratch::new();
+    scratch
+        .write("name", "d\n")
+        .compose(json!({"services": services, "volumes": {"v": null}}))
+        .passes_anywhere("c.yaml");
+    all.iter().for_each(|(name, _)| assert_eq!(scratch.stdout("c", name).trim(), *name));
+}

@@ -1,7 +1,7 @@
 //! A Compose service's mounts.
 
 use super::{
-    boot::{DANGLING_LINKS, initial_namespace, make, make_folders, mount_devices, root},
+    boot::{DANGLING_LINKS, initial_namespace, make, mount_devices, root},
     run,
     tmp::TMPFS,
 };
@@ -9,14 +9,19 @@ use crate::{
     machine,
     prelude::*,
     vfs::{
-        self, Mount, Path, find_as_kernel,
-        tree::{Inode, Lower},
+        self, Credentials, Dentry, Mount, Path, Walk, find_as_kernel,
+        tree::{Directory, Inode, Lower},
     },
 };
 use linux_raw_sys::general::{MS_NOATIME, MS_NODEV, MS_NOEXEC, MS_NOSUID, MS_RDONLY, S_IFDIR, S_IFREG};
 use lockstep_device::service;
 use lockstep_platform::base::Layer;
 
+/// These stay in sight under a mount of a folder above them. Docker mounts the first three over any volume.
+const KEPT_FILES: [&str; 4] = ["/etc/hostname", "/etc/hosts", "/etc/resolv.conf", "/run/antithesis/stop_faults"];
+
+/// A second root on the disk, which has the volumes' folders. No path leads there, so no mount covers them.
+static STORE: Global<RefCell<Option<Rc<Dentry>>>> = Global::new(RefCell::new(None));
 /// The latest mount for each of the service's, by its place among them.
 static MOUNTED: Global<RefCell<BTreeMap<usize, Weak<Mount>>>> = Global::new(RefCell::new(BTreeMap::new()));
 
@@ -28,25 +33,49 @@ fn of_image(path: &str, copy: Option<u16>) -> Option<Rc<Inode>> {
     copy.into_iter().fold(source, Lower::copied).load(&root().inode().volume).filter(|found| found.is_directory())
 }
 
-/// Gives each volume's folder on a new disk what the image has where it is mounted.
+/// Moves what a new disk has for each volume out of its tree. An empty one gets what the image has where it is mounted.
 pub(super) fn format(mounts: &[service::Mount]) {
     let volumes = || mounts.iter().filter_map(|mount| Some((mount, mount.folder.as_ref()?)));
+    let store = || {
+        let new = || root().dentry.volume().root(0o755, Directory::empty());
+        root().with(STORE.borrow_mut().get_or_insert_with(new).clone())
+    };
+    let make_stored = |path: &str| make(&store(), &path.as_bytes()[1..], S_IFDIR | 0o755, 0);
     for (nth, (mount, folder)) in (0..).zip(volumes()) {
         let (above, name) = folder.rsplit_once('/').expect("it is absolute");
-        let is_empty = make_folders(folder.as_bytes(), 0o755).inode().is_empty_folder() == Ok(true);
-        if let Some(original) = (is_empty && mount.copies_image).then(|| of_image(&mount.path, Some(nth))).flatten() {
-            make_folders(above.as_bytes(), 0o755).inode().set_entry(&name.as_bytes().into(), Some(&original));
+        let is_empty = make_stored(folder).is_ok_and(|made| made.inode().is_empty_folder() == Ok(true));
+        let copy = || (is_empty && mount.copies_image).then(|| of_image(&mount.path, Some(nth))).flatten();
+        if let (Some(original), Ok(above)) = (take_out(folder).or_else(copy), make_stored(above)) {
+            above.inode().set_entry(&name.as_bytes().into(), Some(&original));
         }
     }
     for (mount, folder) in volumes().filter(|(mount, _)| mount.shared.is_none()) {
         // It may be a file, which stays.
-        let _ = make(&root(), format!("{folder}/{}", mount.subpath).as_bytes(), S_IFDIR | 0o755, 0);
+        let _ = make_stored(&format!("{folder}/{}", mount.subpath));
     }
+}
+
+/// Takes a folder out of the tree, with those of Lockstep's above it that hold nothing else.
+fn take_out(folder: &str) -> Option<Rc<Inode>> {
+    let (above, name) = folder.rsplit_once('/')?;
+    let parent = find_as_kernel(above.as_bytes()).ok()?;
+    let taken = parent.child(name.as_bytes()).ok()??;
+    parent.inode().set_entry(&name.as_bytes().into(), None);
+    taken.dentry.note_removed();
+    if above.contains("/lockstep") && parent.inode().is_empty_folder() == Ok(true) {
+        take_out(above);
+    }
+    Some(taken.inode().clone())
+}
+
+fn find_stored(path: &str) -> Result<Rc<Dentry>> {
+    let store = root().with(STORE.borrow().clone().ok_or(Errno::ENOENT)?);
+    Ok(Walk::new(root(), Credentials::KERNEL).resolve(&store, &path.as_bytes()[1..], true)?.dentry)
 }
 
 pub(super) fn offer_shared(mounts: &[service::Mount]) {
     for (sharing, folder) in mounts.iter().filter_map(|mount| mount.shared.zip(mount.folder.as_ref())) {
-        vfs::shared::offer(sharing, find_as_kernel(folder.as_bytes()).ok().map(|found| found.inode().clone()));
+        vfs::shared::offer(sharing, find_stored(folder).ok().map(|found| found.inode().clone()));
     }
 }
 
@@ -96,6 +125,7 @@ pub fn show_volumes() {
 
 pub(super) fn forget() {
     MOUNTED.take();
+    STORE.take();
 }
 
 fn is_own(wanted: &service::Mount) -> bool {
@@ -106,17 +136,32 @@ fn mount(wanted: &service::Mount) -> Result<Rc<Mount>> {
     let bits = MS_NOATIME | if wanted.read_only || !machine::is_on() && !is_own(wanted) { MS_RDONLY } else { 0 };
     let mount = match (&wanted.folder, wanted.shared) {
         (None, _) => tmpfs(wanted, bits)?,
-        (Some(folder), None) => {
-            Mount::part(find_as_kernel(format!("{folder}/{}", wanted.subpath).as_bytes())?.dentry, bits)
-        }
+        (Some(folder), None) => Mount::part(find_stored(&format!("{folder}/{}", wanted.subpath))?, bits),
         (_, Some(sharing)) => Mount::part(vfs::shared::open(sharing.volume, &wanted.subpath)?, bits),
     };
     let mode = if mount.root.inode().is_directory() { S_IFDIR | 0o755 } else { S_IFREG | 0o644 };
-    initial_namespace().add(&mount, make(&root(), wanted.path.as_bytes(), mode, DANGLING_LINKS)?)?;
+    let kept = KEPT_FILES.map(|path| Some((path, find_as_kernel(path.as_bytes()).ok()?)));
+    initial_namespace().stack(&mount, make(&root(), wanted.path.as_bytes(), mode, DANGLING_LINKS)?)?;
     if find_as_kernel(b"/run").is_ok_and(|run| run.is(&mount.root())) {
         run::show_own_folders();
     }
+    for (path, file) in kept.into_iter().flatten() {
+        if keep_in_sight(path, file, &mount).is_err() && machine::is_on() {
+            machine::notice(&format!("{path} was not mounted, since {} has something in the way", wanted.path));
+        }
+    }
     Ok(mount)
+}
+
+/// Mounts the file that was at a path there again, if a new mount of a folder has hidden it.
+fn keep_in_sight(path: &str, file: Path, new: &Rc<Mount>) -> Result<()> {
+    let at = match find_as_kernel(path.as_bytes()) {
+        Ok(seen) if seen.dentry.is(&file.dentry) || seen.is(&new.root()) => return Ok(()),
+        Err(_) if machine::is_on() => make(&root(), path.as_bytes(), S_IFREG | 0o644, DANGLING_LINKS)?,
+        seen => seen?,
+    };
+    let bits = MS_NOATIME | if machine::boot().service.read_only { MS_RDONLY } else { 0 };
+    initial_namespace().stack(&Mount::part(file.dentry, bits), at)
 }
 
 fn tmpfs(wanted: &service::Mount, mut bits: u32) -> Result<Rc<Mount>> {

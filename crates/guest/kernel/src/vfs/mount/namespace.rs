@@ -94,6 +94,11 @@ impl MountNamespace {
         graft(mount, &at)
     }
 
+    /// Like a bind mount, it may also go over the root of a mount of its own volume.
+    pub fn stack(&self, mount: &Rc<Mount>, at: Path) -> Result<()> {
+        graft(mount, &self.site_for(&mount.root, at)?)
+    }
+
     pub(super) fn bind(&self, source: &Path, at: Path, recursive: bool) -> Result<()> {
         let at = self.site_for(&source.dentry, at)?;
         if source.dentry.volume().kind.magic != NSFS_MAGIC {
