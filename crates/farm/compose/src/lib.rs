@@ -9,6 +9,7 @@ mod merge;
 mod networks;
 mod node;
 mod privileges;
+mod scalars;
 mod service;
 mod tmpfs;
 mod variables;

@@ -10,6 +10,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     path::Path,
     rc::Rc,
+    str::Chars,
 };
 
 pub type Values = BTreeMap<String, String>;
@@ -139,7 +140,7 @@ pub fn read_file(path: &Path, is_raw: bool, outer: &Variables, own: &mut Values)
         let refuse = |why: String, help| source.node(before.matches('\n').count() + 1).error(why, help);
         let lookup = |name: &str| outer.copy(outer.get(name).or(own.get(name)));
         let (line, next) = rest.split_once('\n').unwrap_or((rest, ""));
-        let (name, value, next) = match line.split_once(['=', ':']) {
+        let (name, value, next) = match line.split_once(|c| c == '=' || c == ':' && !is_raw) {
             _ if line.starts_with('#') => ("", None, next),
             None => (line, lookup(line.trim()), next),
             Some((name, value)) if is_raw => (name, Some(value.to_owned()), next),
@@ -149,7 +150,9 @@ pub fn read_file(path: &Path, is_raw: bool, outer: &Variables, own: &mut Values)
             }
         };
         let name = name.strip_prefix("export ").unwrap_or(name).trim();
-        if name.contains(|c: char| !c.is_alphanumeric() && !"_.-[]".contains(c)) {
+        if name
+            .contains(|c: char| if is_raw { c.is_whitespace() } else { !c.is_alphanumeric() && !"_.-[]".contains(c) })
+        {
             return Err(refuse(format!("{name:?} cannot be the name of a variable"), "write NAME=VALUE"));
         }
         own.extend(value.map(|value| (name.to_owned(), value)));
@@ -166,12 +169,17 @@ fn value<'a>(text: &'a str, lookup: Lookup) -> Result<(String, &'a str), String>
         let (line, rest) = text.split_once('\n').unwrap_or((text, ""));
         return Ok((fill(line.split(" #").next().unwrap_or(line).trim_end(), lookup)?, rest));
     };
-    let (mut value, mut next) = (String::new(), || chars.next().ok_or("a quote never ends"));
+    let (mut value, next) = (String::new(), |chars: &mut Chars| chars.next().ok_or("a quote never ends"));
     loop {
-        match next()? {
-            '\\' => match (quote, next()?) {
+        match next(&mut chars)? {
+            '\\' => match (quote, next(&mut chars)?) {
                 (_, escaped) if escaped == quote => value.push(quote),
                 ('"', '$') => value.push_str("$$"),
+                ('"', '0') => {
+                    let digits = chars.as_str().get(..3).filter(|digits| !digits.starts_with('+'));
+                    let byte = digits.and_then(|digits| u8::from_str_radix(digits, 8).ok());
+                    value.push(byte.inspect(|_| _ = chars.nth(2)).map_or('\\', char::from));
+                }
                 ('"', escaped) if let Some(nth) = "abfnrtv\\".find(escaped) => {
                     value.push(b"\x07\x08\x0c\n\r\t\x0b\\"[nth].into());
                 }

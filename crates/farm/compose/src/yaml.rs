@@ -3,6 +3,7 @@
 use crate::{
     Result,
     node::{MAP_BYTES, Map, Node, Source, Tag, Value},
+    scalars::{plain, timestamp},
 };
 use granit_parser::{ErrorKind, Event, Parser, ScalarStyle, StrInput};
 use std::{collections::HashMap, rc::Rc};
@@ -25,7 +26,7 @@ struct Reader<'a> {
 pub fn parse(source: &Rc<Source>) -> Result<Vec<Node>> {
     let text = respaced(&source.text);
     let mut reader = Reader { parser: parser(&text), source, anchors: HashMap::new(), bytes: 0, anchored_bytes: 0 };
-    std::iter::from_fn(|| reader.next(0).transpose()).collect()
+    std::iter::from_fn(|| reader.next(0, false).transpose()).collect()
 }
 
 fn parser(text: &str) -> Parser<'_, StrInput<'_>> {
@@ -54,8 +55,8 @@ fn respaced(text: &str) -> String {
 }
 
 impl Reader<'_> {
-    /// The next node, unless its list, its mapping or the file ends here.
-    fn next(&mut self, depth: usize) -> Result<Option<Node>> {
+    /// The next node, unless its list, its mapping or the file ends here. Compose takes a date only if it `is_keyed`.
+    fn next(&mut self, depth: usize, is_keyed: bool) -> Result<Option<Node>> {
         let is_frame = |event: &Event| {
             matches!(event, Event::StreamStart { .. } | Event::DocumentStart { .. } | Event::DocumentEnd { .. })
         };
@@ -81,10 +82,11 @@ impl Reader<'_> {
                 self.bytes += text.len();
                 let is_plain =
                     matches!(style, ScalarStyle::Plain { .. }) && tag.as_ref().is_none_or(|tag| tag.suffix() != "str");
-                (if is_plain { plain(&text) } else { Value::Text(text.into()) }, anchor, tag)
+                let date = (is_plain && is_keyed).then(|| timestamp(&text)).flatten().map(Value::Text);
+                (date.unwrap_or_else(|| if is_plain { plain(&text) } else { Value::Text(text.into()) }), anchor, tag)
             }
             Event::SequenceStart { anchor_id: anchor, tag, .. } => {
-                let items = std::iter::from_fn(|| self.next(depth + 1).transpose());
+                let items = std::iter::from_fn(|| self.next(depth + 1, false).transpose());
                 (Value::List(items.collect::<Result<_>>()?), anchor, tag)
             }
             Event::MappingStart { anchor_id: anchor, tag, .. } => (Value::Map(self.mapping(depth + 1)?), anchor, tag),
@@ -113,8 +115,8 @@ impl Reader<'_> {
     fn mapping(&mut self, depth: usize) -> Result<Map> {
         self.bytes += MAP_BYTES;
         let (mut own, mut merged) = (Map::new(), Vec::new());
-        while let Some(key) = self.next(depth)? {
-            let (name, value) = (key.text()?, self.next(depth)?.unwrap_or_else(|| key.with(Value::Null)));
+        while let Some(key) = self.next(depth, false)? {
+            let (name, value) = (key.text()?, self.next(depth, true)?.unwrap_or_else(|| key.with(Value::Null)));
             if name == "<<" {
                 merged.extend(value.items());
             } else if own.insert(name.to_owned(), Node { line: key.line, ..value }).is_some() {
@@ -126,30 +128,4 @@ impl Reader<'_> {
         }
         Ok(own)
     }
-}
-
-/// What has no quotes may be a number, which Compose then spells in its own way: `1.10` reaches a program as `1.1`.
-fn plain(text: &str) -> Value {
-    match text {
-        "" | "~" | "null" | "Null" | "NULL" => Value::Null,
-        "True" | "TRUE" | "False" | "FALSE" => Value::Text(text.to_lowercase()),
-        _ => Value::Text(number(text).unwrap_or_else(|| text.to_owned())),
-    }
-}
-
-fn number(text: &str) -> Option<String> {
-    let sign = if text.starts_with('-') { "-" } else { "" };
-    let digits = Some(text.strip_prefix(['-', '+']).unwrap_or(text));
-    let digits = digits.filter(|it| it.starts_with(|c: char| c.is_ascii_digit() || c == '.'))?.replace('_', "");
-    let in_base = |(prefix, base)| u64::from_str_radix(digits.strip_prefix(prefix)?, base).ok();
-    if let Some(whole) = [("0x", 16), ("0o", 8), ("0b", 2), ("0", 8), ("", 10)].into_iter().find_map(in_base) {
-        return Some(format!("{sign}{whole}"));
-    }
-    let real = digits.parse::<f64>().ok()?;
-    let scientific = format!("{real:e}");
-    let (mantissa, exponent) = scientific.split_once('e')?;
-    Some(match exponent.parse::<i32>().ok()? {
-        -4..6 => format!("{sign}{real}"),
-        exponent => format!("{sign}{mantissa}e{exponent:+03}"),
-    })
 }

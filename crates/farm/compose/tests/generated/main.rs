@@ -39,6 +39,23 @@ fn drawn_projects_mean_what_they_mean_to_docker_compose() {
     }
 }
 
+#[test]
+fn odd_values_are_spelled_as_by_docker_compose() {
+    let values = "2024-01-01;2024-1-2;2024-02-30;'2024-01-01';!!str 2024-01-01;2024-01-01T10:00:00Z;2024-01-01T10:00:00;\
+        2024-01-01t1:2:3.500-02:30;2024-01-01  10:00:00,25;2024-01-01 10:00:10.0;2024-01-01 10:00:00Z;2024-01-01 24:00:00;0X1F;0B11";
+    let lines = String::from_iter(values.split(';').enumerate().map(|(nth, value)| format!("\n   K{nth}: {value}")));
+    let project =
+        format!("services:\n a:\n  image: x\n  env_file: [e, {{path: r, format: raw}}]\n  environment:{lines}");
+    let (folder, escapes) = (tempfile::tempdir().unwrap(), r#"A="\01011 \01 \0 \0351 \0400 \c""#);
+    for (name, text) in [("compose.yaml", &*project), ("override.yaml", "{}"), ("e", escapes), ("r", "C:d=1\nE/f= x ")]
+    {
+        std::fs::write(folder.path().join(name), text).unwrap();
+    }
+    let files = vec![folder.path().join("compose.yaml")];
+    let ours = lockstep_compose::read(&ComposeProject { files, ..ComposeProject::default() }).unwrap();
+    assert_eq!(json!(ours.members[0].env), config(folder.path())["services"]["a"]["environment"]);
+}
+
 fn config(folder: &Path) -> Value {
     let mut command = Command::new("docker-compose");
     command.args(["-f", "compose.yaml", "-f", "override.yaml", "config", "--format", "json"]).current_dir(folder);
