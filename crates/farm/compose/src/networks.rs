@@ -5,7 +5,7 @@ use crate::{
     node::{Keys, Map, Node, Value},
 };
 use ipnet::Ipv4Net;
-use lockstep_episode::{Attachment, Member};
+use lockstep_episode::{Attachment, BRIDGE_NETWORK, Member};
 use std::{
     collections::{BTreeMap, BTreeSet},
     net::Ipv4Addr,
@@ -16,8 +16,6 @@ pub struct Networks {
     declared: Map,
     /// Those that are in use, by their full names.
     used: BTreeMap<String, Network>,
-    /// Services' further names, from `links`.
-    aliases: Vec<(String, String)>,
 }
 
 struct Network {
@@ -29,6 +27,12 @@ struct Network {
     joined: Vec<Joined>,
 }
 
+impl Network {
+    fn new(node: Node) -> Self {
+        Self { node, subnet: None, range: None, gateway: None, joined: Vec::new() }
+    }
+}
+
 struct Joined {
     member: String,
     fixed: Option<(Ipv4Addr, Node)>,
@@ -38,20 +42,25 @@ struct Joined {
 impl Networks {
     pub fn new(project: &str, top: &mut Keys) -> Result<Self> {
         let declared = top.or_default("networks", Node::map)?;
-        Ok(Self { project: project.to_owned(), declared, used: BTreeMap::new(), aliases: Vec::new() })
-    }
-
-    pub fn add_alias(&mut self, service: &str, alias: &str) {
-        self.aliases.push((service.to_owned(), alias.to_owned()));
+        Ok(Self { project: project.to_owned(), declared, used: BTreeMap::new() })
     }
 
     /// Takes a service's keys about networks, for a member that has these names on each.
     pub fn join(&mut self, member: &str, names: Vec<String>, service: &Node, keys: &mut Keys) -> Result<()> {
-        let is_cut_off = service.get("network_mode").is_some_and(|mode| mode.text() == Ok("none"));
         keys.allow("network_mode", &["bridge", "none"])?;
         let mut wanted = keys.or_default("networks", Node::map)?;
-        if wanted.is_empty() && !is_cut_off {
-            wanted.insert("default".to_owned(), service.with(Value::Null));
+        match service.get("network_mode").map(|mode| (mode, mode.text())) {
+            Some((mode, Ok("bridge" | "none"))) if !wanted.is_empty() => {
+                return Err(mode.error("a service cannot have both `network_mode` and `networks`", "remove one"));
+            }
+            Some((mode, Ok("bridge"))) => {
+                let bridge = self.used.entry(BRIDGE_NETWORK.to_owned()).or_insert_with(|| Network::new(mode.clone()));
+                let names = names.iter().cloned().collect();
+                bridge.joined.push(Joined { member: member.to_owned(), fixed: None, names });
+            }
+            Some((_, Ok("none"))) => {}
+            _ if wanted.is_empty() => _ = wanted.insert("default".to_owned(), service.with(Value::Null)),
+            _ => {}
         }
         for (key, node) in wanted {
             let mut keys = node.keys()?;
@@ -71,7 +80,7 @@ impl Networks {
         let node = node
             .ok_or_else(|| user.error(format!("there is no network `{key}`"), "add it to the top-level `networks`"))?;
         let mut keys = node.keys()?;
-        let mut network = Network { node, subnet: None, range: None, gateway: None, joined: Vec::new() };
+        let mut network = Network::new(node);
         let name = keys.text("name")?.unwrap_or_else(|| format!("{}_{key}", self.project));
         if let Some(mut ipam) = keys.read("ipam", Node::keys)? {
             for pool in ipam.take("config").iter().flat_map(Node::items) {
@@ -96,17 +105,23 @@ impl Networks {
     /// Hands out subnets and addresses much as Docker does.
     pub fn attach(self, members: &mut [Member]) -> Result<()> {
         let fixed = Vec::from_iter(self.used.values().filter_map(|network| network.subnet));
-        let pool = (18..=255).map(|second| Ipv4Net::new_assert(Ipv4Addr::new(172, second, 0, 0), 16));
-        let mut pool = pool.filter(|free| fixed.iter().all(|taken| !taken.contains(free) && !free.contains(taken)));
+        let if_free = |second| {
+            let subnet = Ipv4Net::new_assert(Ipv4Addr::new(172, second, 0, 0), 16);
+            fixed.iter().all(|taken| !taken.contains(&subnet) && !subnet.contains(taken)).then_some(subnet)
+        };
+        let mut pool = (18..=255).filter_map(if_free);
         for (network, Network { node, subnet, range, gateway, joined }) in self.used {
             let full =
                 || node.error(format!("the network `{network}` has no address left"), "give it a larger `subnet`");
-            let subnet = subnet.or_else(|| pool.next()).ok_or_else(full)?;
+            let subnet = subnet
+                .or(if_free(17).filter(|_| network == BRIDGE_NETWORK))
+                .or_else(|| pool.next())
+                .ok_or_else(full)?;
             let taken =
                 joined.iter().filter_map(|it| Some(it.fixed.as_ref()?.0)).chain(gateway.or(subnet.hosts().next()));
             let taken = BTreeSet::from_iter(taken);
             let mut free = range.unwrap_or(subnet).hosts().filter(|address| !taken.contains(address));
-            for Joined { member, fixed, mut names } in joined {
+            for Joined { member, fixed, names } in joined {
                 let address = match fixed {
                     None => free.next().ok_or_else(full)?,
                     Some((address, _)) if subnet.contains(&address) => address,
@@ -116,7 +131,6 @@ impl Networks {
                     }
                 };
                 let member = members.iter_mut().find(|it| it.name == member).expect("it has joined");
-                names.extend(self.aliases.iter().filter(|(of, _)| *of == member.table).map(|(_, alias)| alias.clone()));
                 let (network, prefix, names) = (network.clone(), subnet.prefix_len(), names.into_iter().collect());
                 member.service.get_or_insert_default().networks.push(Attachment { network, address, prefix, names });
             }

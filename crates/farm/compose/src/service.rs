@@ -3,7 +3,7 @@
 use crate::{
     Project, Result,
     keys::{self, assignment},
-    node::{Keys, Node, Value},
+    node::{Keys, Map, Node, Value},
     privileges,
     variables::{self, Values},
 };
@@ -60,10 +60,13 @@ impl Project {
         let container = keys.text("container_name")?.unwrap_or_else(|| format!("{}-{table}-{nth}", self.name));
         let names = [table, member.name.clone(), container].into_iter().chain(hostname.clone());
         self.networks.join(&member.name, names.collect(), node, &mut keys)?;
-        let (depends_on, optional_dependencies) = self.dependencies(&mut keys)?;
+        let mut awaited = keys.or_default("depends_on", Node::map)?;
+        let links = self.links(&mut keys, &mut awaited)?;
+        let (depends_on, optional_dependencies) = self.dependencies(awaited)?;
         member.service = Some(Box::new(Service {
             hostname,
             networks: Vec::new(),
+            links,
             extra_hosts: keys.or_default("extra_hosts", extra_hosts)?,
             resolver: resolver(&mut keys)?,
             depends_on,
@@ -129,16 +132,23 @@ impl Project {
         keys.finish().map(|()| Hook { command, user, working_dir, env })
     }
 
-    /// Also gives those that are not required.
-    fn dependencies(&mut self, keys: &mut Keys) -> Result<(BTreeMap<String, Readiness>, BTreeSet<String>)> {
-        let mut optional = BTreeSet::new();
-        let (mut written, mut dependencies) = (keys.or_default("depends_on", Node::map)?, BTreeMap::new());
+    /// Their targets are `awaited` too.
+    fn links(&self, keys: &mut Keys, awaited: &mut Map) -> Result<BTreeMap<String, Vec<String>>> {
+        let mut links = BTreeMap::new();
         for link in keys.take("links").iter().flat_map(Node::items) {
             let text = link.text()?;
             let (name, alias) = text.split_once(':').unwrap_or((text, text));
-            self.networks.add_alias(name, alias);
-            written.entry(name.to_owned()).or_insert_with(|| link.with(Value::Null));
+            if let Some(target) = self.services.get(name) {
+                links.insert(alias.to_owned(), replicas(name, target)?);
+            }
+            awaited.entry(name.to_owned()).or_insert_with(|| link.with(Value::Null));
         }
+        Ok(links)
+    }
+
+    /// Also gives those that are not required.
+    fn dependencies(&self, written: Map) -> Result<(BTreeMap<String, Readiness>, BTreeSet<String>)> {
+        let (mut dependencies, mut optional) = (BTreeMap::new(), BTreeSet::new());
         for (name, node) in written {
             let mut keys = node.keys()?;
             let readiness = keys.read("condition", |condition| match condition.text()? {

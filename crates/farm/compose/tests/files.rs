@@ -136,3 +136,17 @@ fn a_project_equals_what_version_3_made_of_it_but_for_what_that_could_not_say() 
     assert_eq!(old, without_marks(&format!("tmpfs: '/t:exec,size=1m', environment: [NOT_SET_HERE], {optional}")));
     assert!(old.members.iter().flat_map(|member| member.mounts()).map(|mount| &mount.options).eq(["size=1m"]));
 }
+
+#[test]
+fn version_3_had_a_link_as_an_alias_of_its_target() {
+    let folder = tempfile::tempdir().unwrap();
+    let [old, new] =
+        [("depends_on: [b]", "networks: {default: {aliases: [db]}}"), ("links: [b, 'b:db']", "")].map(|(a, b)| {
+            let path = folder.path().join("compose.yaml");
+            fs::write(&path, format!("services:\n  a: {{image: a, {a}}}\n  b: {{image: b, {b}}}")).unwrap();
+            let mut episode = load(&path).unwrap();
+            episode.forget_marks();
+            episode
+        });
+    assert_eq!(old, new);
+}

@@ -42,8 +42,8 @@ pub use patterns::HeldPatterns;
 pub use prefix::PrefixKey;
 pub use seed::{branch_seed, derive_seed, draw_key, repeat_seed, trunk_seed};
 pub use service::{
-    Attachment, FaultClass, HealthCheck, Hook, Mount, Readiness, ResourceLimit, Restart, Service, VOLUMES_FOLDER,
-    plain_path, plain_user,
+    Attachment, BRIDGE_NETWORK, FaultClass, HealthCheck, Hook, Mount, Readiness, ResourceLimit, Restart, Service,
+    VOLUMES_FOLDER, plain_path, plain_user,
 };
 pub use setup::PlanNs;
 pub use sharing::{Share, SharedPoint, plan_sharing};

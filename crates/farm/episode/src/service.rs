@@ -10,6 +10,8 @@ use std::{
 
 /// A volume begins with what a member's `files` have under its name in this folder.
 pub const VOLUMES_FOLDER: &str = "/var/lib/lockstep/volumes";
+/// Docker's own network, on which services know each other by no names but those of their links.
+pub const BRIDGE_NETWORK: &str = "bridge";
 /// All that a service has, as JSON. Every member is told of every other's names as it boots.
 const MAX_BYTES: usize = 128 << 10;
 const MAX_NAMES_BYTES: usize = 2 << 10;
@@ -22,6 +24,8 @@ pub struct Service {
     pub hostname: Option<String>,
     /// It reaches the members that are on one of these too.
     pub networks: Vec<Attachment>,
+    /// Names that only it knows, each with the members that it stands for in place of any others.
+    pub links: BTreeMap<String, Vec<String>>,
     /// Further lines of its `/etc/hosts`.
     pub extra_hosts: Vec<String>,
     /// And of its `/etc/resolv.conf`.
@@ -55,7 +59,7 @@ pub struct Service {
     pub mounts: Vec<Mount>,
     /// The user and group of its `files` at or under each of these paths. The longest path counts.
     pub owners: BTreeMap<String, [u32; 2]>,
-    /// These run one after the other, each time that its command has started.
+    /// These run one after the other, once its command has started. One that has run to its end runs again only after a wipe.
     pub post_start: Vec<Hook>,
     /// No such fault is drawn for it.
     pub spared: BTreeSet<FaultClass>,
@@ -314,8 +318,9 @@ impl Episode {
 impl Service {
     fn check(&self, name: &str) -> Result<(), Invalid> {
         let names = self.networks.iter().flat_map(|it| it.names.iter().chain([&it.network]));
+        let links_bytes: usize = self.links.iter().map(|(alias, members)| alias.len() * members.len()).sum();
         require!(
-            serde_json::to_vec(self).is_ok_and(|json| json.len() <= MAX_BYTES)
+            serde_json::to_vec(self).is_ok_and(|json| json.len() + links_bytes * self.networks.len() <= MAX_BYTES)
                 && names.map(|name| name.len() + 8).sum::<usize>() <= MAX_NAMES_BYTES,
             "service",
             "`{name}` has too many settings",

@@ -96,6 +96,16 @@ impl Episode {
                 mount.options = Vec::from_iter(mount.options.split(',').filter(is_kept)).join(",");
             }
         }
+        // It had a link's name among those of the link's target.
+        let services = self.members.iter_mut().flat_map(|member| &mut member.service);
+        for (alias, targets) in Vec::from_iter(services.flat_map(|service| std::mem::take(&mut service.links))) {
+            let targets = self.members.iter_mut().filter(|member| targets.contains(&member.name));
+            for attachment in targets.flat_map(|member| &mut member.service).flat_map(|service| &mut service.networks) {
+                if let Err(place) = attachment.names.binary_search(&alias) {
+                    attachment.names.insert(place, alias.clone());
+                }
+            }
+        }
     }
 
     /// Version 3 did not mark drawn faults, and made them optional if they might find nothing.

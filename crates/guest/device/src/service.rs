@@ -51,6 +51,8 @@ pub struct Mount {
     /// Where the volume is on the member's disk, or what a shared one begins with. Without it, the mount is a tmpfs.
     pub folder: Option<String>,
     pub shared: Option<Sharing>,
+    /// What other members mount of a shared one, as absolute paths in it.
+    pub others_parts: Vec<String>,
     pub subpath: String,
     pub options: String,
     pub read_only: bool,

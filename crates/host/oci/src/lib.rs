@@ -30,15 +30,16 @@ pub fn prepare(member: &mut Member, cache: &Path) -> io::Result<()> {
                 io::Error::new(blame(&error), format!("the image of {} cannot be used: {error}", member.name))
             })?;
         root = unpacked;
+        // To Docker, one empty word is none.
+        let entrypoint = settings.entrypoint().clone().filter(|words| *words != [""]);
         if let Some(service) = &mut member.service {
             service.health_check = service.health_check.or(&health_check.unwrap_or_default().into());
-            let entrypoint =
-                settings.entrypoint().clone().filter(|_| !std::mem::replace(&mut service.replaces_entrypoint, true));
+            let entrypoint = entrypoint.filter(|_| !std::mem::replace(&mut service.replaces_entrypoint, true));
             let arguments = Some(member.command.clone()).filter(|own| !own.is_empty()).or(settings.cmd().clone());
             member.command = [entrypoint, arguments].into_iter().flatten().flatten().collect();
             add_volumes(&mut service.mounts, &member.name, settings.volumes().iter().flatten(), &Tree::new(&root));
         } else if member.command.is_empty() {
-            member.command = [settings.entrypoint(), settings.cmd()].into_iter().flatten().flatten().cloned().collect();
+            member.command = [&entrypoint, settings.cmd()].into_iter().flatten().flatten().cloned().collect();
         }
         for (name, value) in settings.env().iter().flatten().rev().filter_map(|entry| entry.split_once('=')) {
             // An image names that file for runs with no test platform, and it would turn the member's assertions off.

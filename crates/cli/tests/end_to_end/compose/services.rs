@@ -247,3 +247,82 @@ fn a_service_can_do_without_its_images_entry_point_or_variable_and_without_a_dep
         ("unset image\n", 3)
     );
 }
+
+#[test]
+fn each_hook_runs_to_its_end_once_in_a_container() {
+    let hook = |script| json!({"command": ["sh", "-ec", script]});
+    let hooks = [hook("echo first >> /log; sync"), hook("usleep 5000000; echo second >> /log; sync")];
+    let script = format!(
+        "{SETUP}; trap 'sleep 1; exit 0' TERM; sleep 30 & wait; test -e /again || {{ touch /again; exit 0; }}; cat /log; sleep 1d"
+    );
+    let scratch = Scratch::new();
+    scratch.compose(json!({"services": {"db": service(&script, json!({"post_start": hooks, "restart": "always"}))}}));
+    for faults in [
+        "{at = '2s', reboot = 'db'}",
+        "{at = '2s', signal = {member = 'db', process = 'usleep', signal = 'TERM'}}",
+        "{at = '9s', restart = 'db'}",
+        "{at = '9s', wipe = 'db'}",
+    ] {
+        scratch.write("e.toml", format!("compose = 'c.yaml'\nduration = '2m'\nfault = [{faults}]"));
+        scratch.with_images(&["run", "e.toml"]).exits(0);
+        assert_eq!(scratch.stdout("e", "db"), "first\nsecond\n", "{faults}");
+    }
+}
+
+#[test]
+fn a_links_name_is_known_only_to_the_service_that_has_the_link() {
+    let server = || service("nc -ll -p 80 -e hostname", json!({}));
+    let ask = |links| {
+        let script = "sleep 1; for name in db db db db db db other; do nc $name 80 || echo none; done | uniq";
+        service(script, json!({"links": links}))
+    };
+    let (a, b, c) = (ask(json!(["one:db"])), ask(json!(["db:other", "db"])), ask(json!([])));
+    let scratch = Scratch::new();
+    scratch.compose(json!({"services": {"a": a, "b": b, "c": c, "db": server(), "one": server()}}));
+    scratch.with_images(&["run", "c.yaml", "--duration", "1m"]).exits(0);
+    assert_eq!(["a", "b", "c"].map(|name| scratch.stdout("c", name)), ["one\nnone\n", "db\n", "db\nnone\n"]);
+}
+
+#[test]
+fn dockers_own_bridge_is_a_network_apart_with_no_names() {
+    let server = |keys| service("nc -ll -p 80 -e hostname", keys);
+    let ask = "sleep 1; echo $(for to in b linked 172.17.0.3 c 172.18.0.2; do nc -w 1 $to 80 || echo none; done)";
+    let scratch = Scratch::new();
+    scratch.compose(json!({"services": {
+        "a": service(ask, json!({"network_mode": "bridge", "links": ["b:linked"]})),
+        "b": server(json!({"network_mode": "bridge"})),
+        "c": server(json!({})),
+        "d": service(ask, json!({})),
+    }}));
+    let plain = format!("[[member]]\nname = 'plain'\nimage = 'box:latest'\ncommand = ['sh', '-c', '{ask}']");
+    scratch.write("e.toml", format!("compose = 'c.yaml'\nduration = '1m'\n{plain}"));
+    scratch.with_images(&["run", "e.toml"]).exits(0);
+    let said = ["none b b none none\n", "none none none c c\n", "b none b c c\n"];
+    assert_eq!(["a", "d", "plain"].map(|name| scratch.stdout("e", name)), said);
+}
+
+#[test]
+fn a_condition_that_has_held_stays_met() {
+    let (healthy, done) =
+        (json!({"condition": "service_healthy"}), json!({"condition": "service_completed_successfully"}));
+    let check = json!({"healthcheck": {"test": "test -e /ok", "interval": "1s"}});
+    let scratch = Scratch::new();
+    scratch.compose(json!({"services": {
+        "db": service("touch /ok; sleep 3; rm /ok; sleep 9; touch /ok; sleep 30", check),
+        "job": service("sleep 20", json!({})),
+        "app": service("true", json!({"depends_on": {"db": healthy, "job": done}})),
+        "last": service("true", json!({"depends_on": {"db": healthy, "app": done}})),
+    }}));
+    scratch.passes_anywhere("c.yaml");
+    assert_eq!(["app started", "last started"].map(|text| scratch.times_of("c", text)[0] as u64), [20, 20]);
+}
+
+#[test]
+fn an_images_entry_point_of_one_empty_word_is_none() {
+    let scratch = Scratch::new();
+    scratch.compose(json!({"services": {"a": {"image": "app:1"}, "b": {"image": "app:1", "command": "echo own"}}}));
+    scratch.save_image("app:1", "true", json!({"Entrypoint": [""], "Cmd": ["echo", "image"]}));
+    scratch.write("e.toml", "compose = 'c.yaml'\n[[member]]\nname = 'plain'\nimage = 'app:1'");
+    scratch.with_images(&["run", "e.toml"]).exits(0);
+    assert_eq!(["a", "b", "plain"].map(|name| scratch.stdout("e", name)), ["image\n", "own\n", "image\n"]);
+}

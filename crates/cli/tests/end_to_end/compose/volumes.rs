@@ -125,3 +125,19 @@ fn results_have_what_another_member_wrote_just_before_the_end() {
         .passes_anywhere("e.toml");
     assert_eq!(scratch.read("out/e/results/a/v/log"), "last\n");
 }
+
+#[test]
+fn a_file_that_no_other_service_reaches_can_be_stored_to() {
+    let app = "store own; cat own; store conf || echo refused; store out/new || echo refused
+        mkdir made; store made/file; mv made out; store linked; ln linked out; store linked || echo refused
+        store held out/held || echo refused; mv out moved; store moved/late || echo refused";
+    let proxy =
+        service("sleep 5; cat /out/made/file /out/linked", json!({"volumes": ["./p/conf:/conf:ro", "./p/out:/out"]}));
+    let app = service(app, json!({"volumes": ["./p:/app"], "working_dir": "/app"}));
+    let scratch = Scratch::new();
+    scratch.write("p/conf", "").write("p/out/old", "").compose(json!({"services": {"app": app, "proxy": proxy}}));
+    scratch.compile("programs/store.c", &["-static"]).shell("mv program images/box/bin/store");
+    scratch.passes_anywhere("c.yaml");
+    let said = ["stored\n".to_owned() + &"refused\n".repeat(5), "stored\n".repeat(2)];
+    assert_eq!(["app", "proxy"].map(|name| scratch.stdout("c", name)), said);
+}

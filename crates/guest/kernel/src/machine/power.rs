@@ -73,6 +73,7 @@ pub(super) fn wipe() {
         outbox::send(&FromGuest::Found(Err("changes to a shared volume")));
     }
     fs::wipe();
+    super::service::wipe();
 }
 
 fn cut(lose_unsynced: Option<bool>) {

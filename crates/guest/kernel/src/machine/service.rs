@@ -6,6 +6,7 @@ use crate::{
     prelude::*,
     process::{self, Launch, Status},
     sched::{self, NEVER, TaskKind, clock},
+    time::SECOND_NS,
     vfs,
 };
 use linux_raw_sys::general::{O_WRONLY, S_IFREG, SIGKILL};
@@ -32,6 +33,13 @@ static HAS_STARTED: Global<Cell<bool>> = Global::new(Cell::new(false));
 static AWAITS_HEALTH: Global<Cell<bool>> = Global::new(Cell::new(false));
 /// Whether this boot's have been set.
 static HAS_SYSCTLS: Global<Cell<bool>> = Global::new(Cell::new(false));
+/// How many have run to their ends. Compose runs them, so Docker knows nothing of them when it starts a container again.
+static HOOKS_DONE: Global<Cell<usize>> = Global::new(Cell::new(0));
+
+/// The next start is a new container's.
+pub(super) fn wipe() {
+    HOOKS_DONE.take();
+}
 
 pub(super) fn power_on() {
     HAS_SYSCTLS.set(false);
@@ -100,9 +108,10 @@ pub(super) fn attend(run: u64) {
     }
     AWAITS_HEALTH.set(boot.service.health_check.is_some());
     let attendant = sched::spawn(TaskKind::Service, move || {
-        for (command, overrides) in &boot.service.post_start {
+        while let Some((command, overrides)) = boot.service.post_start.get(HOOKS_DONE.get()) {
             match run_unseen(run, command, overrides.clone(), NEVER) {
-                Some(0) => {}
+                Some(0) => HOOKS_DONE.update(|count| count + 1),
+                Some(code) if super::signal_faults::explain(code) => _ = wait(run, clock::now() + SECOND_NS, || false),
                 failure => return failure.map(News::HookFailed).into_iter().for_each(tell),
             }
         }
@@ -118,18 +127,23 @@ pub(super) fn awaits_health() -> bool {
     AWAITS_HEALTH.get()
 }
 
-/// Waits until a time, or until `is_done`. It gives nothing once that run of the member's command is over.
+/// A shutdown signals hooks and checks too, so from then on their ends say nothing.
+fn is_attended(run: u64) -> bool {
+    command::is_running(run) && !super::shutdown::has_begun()
+}
+
+/// Waits until a time, or until `is_done`. It gives nothing once that run of the member's command is over, or is shut down.
 fn wait(run: u64, until_ns: u64, is_done: impl Fn() -> bool) -> Option<()> {
-    while command::is_running(run) && clock::now() < until_ns && !is_done() {
+    while is_attended(run) && clock::now() < until_ns && !is_done() {
         sched::block_uninterruptibly(until_ns);
     }
-    command::is_running(run).then_some(())
+    is_attended(run).then_some(())
 }
 
 /// Gives a command's exit code, and drops its output. It is killed at the deadline.
 fn run_unseen(run: u64, command: &[String], overrides: Overrides, deadline_ns: u64) -> Option<i32> {
     let (exit, task, null) =
-        command::is_running(run).then(|| (Rc::new(Cell::new(None)), sched::current(), vfs::open_null()))?;
+        is_attended(run).then(|| (Rc::new(Cell::new(None)), sched::current(), vfs::open_null()))?;
     let noted = exit.clone();
     let on_exit = Box::new(move |code| {
         noted.set(Some(code));

@@ -315,8 +315,8 @@ impl File for Handle {
     fn backing(&self, shared_write: bool) -> Result<(Backing, bool)> {
         super::sdk_files::note_mapped(self.inode());
         match &self.inode().body {
-            Body::Regular(_) if shared_write && self.inode().volume.is_shared() => {
-                Err(machine::unsupported("a writable shared mapping of a file on a shared volume", Errno::ENODEV))
+            Body::Regular(file) if shared_write && self.inode().volume.is_shared() => {
+                super::shared::allow_stores(&self.path.as_last_seen().dentry).and_then(|()| file.backing(true))
             }
             Body::Regular(file) if self.inode().volume.is_shared() => Ok((file.backing(false)?.0, false)),
             Body::Regular(file) => file.backing(shared_write),

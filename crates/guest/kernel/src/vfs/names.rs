@@ -105,6 +105,7 @@ pub fn link(walk: &Walk, source: &Path, last: &Last) -> Result<()> {
     }
     source.inode_to_change()?;
     last.folder.inode_to_change()?;
+    super::shared::prepare_link(inode)?;
     inotify::own_event(source.dentry.own_inode(), IN_ATTRIB);
     last.add(source.dentry.own_inode()).map(drop)
 }
@@ -204,6 +205,9 @@ pub fn rename(walk: &Walk, from: &Last, to: &Last, flags: u32) -> Result<()> {
     }?;
     for path in swapped.into_iter().chain([&moved, &to.folder]) {
         path.inode_to_change()?;
+    }
+    for (path, to) in swapped.map(|swapped| (swapped, from)).into_iter().chain([(&moved, to)]) {
+        super::shared::prepare_move(&path.dentry, to)?;
     }
     shift(from, to, &moved, displaced.as_ref(), exchange);
     Ok(())

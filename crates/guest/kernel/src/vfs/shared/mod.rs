@@ -8,6 +8,7 @@ mod changes;
 mod filling;
 mod guard;
 mod lease;
+mod mapped;
 mod mirror;
 mod unflushed;
 mod uses;
@@ -16,6 +17,7 @@ pub use changes::{note_attributes, note_cut, note_entry, note_event, note_locks,
 pub use filling::offer;
 pub use guard::Guarded;
 pub use lease::{hear, settle_all};
+pub use mapped::{allow_stores, prepare_link, prepare_move};
 pub use unflushed::{has_changed_any, note_flush, note_write, take_unflushed};
 pub use uses::{Uses, note_uses};
 
@@ -45,6 +47,7 @@ struct Replica {
     known: RefCell<Known>,
     uses: RefCell<uses::Told>,
     filling: filling::Filling,
+    mapped: RefCell<mapped::Mapped>,
     /// The changes that are being made are another member's.
     is_mirroring: Cell<bool>,
 }
@@ -101,6 +104,7 @@ impl Replica {
                 known: known.into(),
                 uses: RefCell::default(),
                 filling: filling::Filling::default(),
+                mapped: RefCell::default(),
                 is_mirroring: false.into(),
             })
         };

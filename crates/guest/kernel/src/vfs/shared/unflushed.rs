@@ -53,5 +53,5 @@ pub fn note_flush(inode: &Rc<Inode>) {
 
 /// Forgets it all, and says whether there was any.
 pub fn take_unflushed() -> bool {
-    (clock::now() < NAMES_NS.take()) | FILES.take().values().any(is_at_risk)
+    (clock::now() < NAMES_NS.take()) | FILES.take().values().any(is_at_risk) | super::mapped::has_any()
 }

@@ -5,10 +5,15 @@ use lockstep_device::{
     ToGuest,
     service::{self as device, Addressing, Overrides},
 };
-use lockstep_episode::{Attachment, Episode, HealthCheck, Hook, Member, Mount, VOLUMES_FOLDER, member_address};
+use lockstep_episode::{
+    Attachment, BRIDGE_NETWORK, Episode, HealthCheck, Hook, Member, Mount, VOLUMES_FOLDER, member_address, plain_path,
+};
+use std::collections::BTreeSet;
 
 /// `RLIMIT_NOFILE` as Docker leaves it.
 const OPEN_FILES: (u32, [u64; 2]) = (7, [1 << 20; 2]);
+/// For all of a member's mounts together.
+const MAX_PARTS_BYTES: usize = 32 << 10;
 
 impl World {
     /// A service that is killed before its start still has its part in the volumes that it shares. So its kernel is
@@ -39,8 +44,11 @@ impl World {
                 turn: sharers.iter().take_while(|other| **other != index).count() as u16,
                 is_last: sharers.last() == Some(&index),
             });
+            let others = episode.members.iter().filter(|other| shared.is_some() && other.name != member.name);
+            let others = others.flat_map(Member::mounts).filter(|other| other.volume == volume);
+            let others_parts = parts(others, MAX_PARTS_BYTES / service.mounts.len());
             let folder = volume.map(|name| format!("{VOLUMES_FOLDER}/{name}"));
-            device::Mount { path, folder, shared, subpath, options, read_only, copies_image }
+            device::Mount { path, folder, shared, others_parts, subpath, options, read_only, copies_image }
         };
         let mut mounts = Vec::from_iter(service.mounts.iter().cloned().map(mount));
         // Docker's order. By name, a mount at `/var/run` would follow its link and hide one at `/run/secrets/a`.
@@ -81,6 +89,13 @@ impl World {
     }
 }
 
+/// The parts of a volume that these mounts show. If a boot has no room for them, all of it counts.
+fn parts<'a>(mounts: impl Iterator<Item = &'a Mount>, room_bytes: usize) -> Vec<String> {
+    let parts = BTreeSet::from_iter(mounts.map(|mount| plain_path(&mount.subpath)));
+    let fit = parts.iter().map(String::len).sum::<usize>() <= room_bytes;
+    if fit { parts.into_iter().collect() } else { vec!["/".to_owned()] }
+}
+
 /// Services reach each other on the networks that they share. A plain member reaches all, and all reach it.
 fn addressing(episode: &Episode, index: u16) -> Addressing {
     let own = &episode.members[usize::from(index)];
@@ -95,16 +110,22 @@ fn addressing(episode: &Episode, index: u16) -> Addressing {
     let is_reached = |it: &&Attachment| {
         own.service.is_none() || own.networks().iter().any(|own| it.network.is_empty() || own.network == it.network)
     };
+    let names = |member: &Member, attachment: &Attachment| {
+        let Some(service) = &own.service else { return attachment.names.clone() };
+        let is_known = |name: &&String| {
+            attachment.network != BRIDGE_NETWORK && !service.links.keys().any(|alias| alias.eq_ignore_ascii_case(name))
+        };
+        let links = service.links.iter().filter(|(_, targets)| targets.contains(&member.name));
+        attachment.names.iter().filter(is_known).chain(links.map(|(alias, _)| alias)).cloned().collect()
+    };
+    let reached = episode.members.iter().zip(&all).flat_map(|(member, its)| {
+        its.iter().filter(is_reached).map(move |it| (it.address, it.network.clone(), names(member, it)))
+    });
     let own_lines = all[usize::from(index)].iter().map(|it| format!("{}\t{}", it.address, own.hostname()));
     let lines = own.service.iter().flat_map(|service| service.extra_hosts.clone()).chain(own_lines);
     Addressing {
         members: all.iter().map(|its| its.iter().map(|it| (it.address, it.prefix)).collect()).collect(),
-        names: all
-            .iter()
-            .flatten()
-            .filter(is_reached)
-            .map(|it| (it.address, it.network.clone(), it.names.clone()))
-            .collect(),
+        names: reached.collect(),
         hosts: lines.map(|line| line + "\n").collect(),
     }
 }

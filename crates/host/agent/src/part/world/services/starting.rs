@@ -9,9 +9,10 @@ use super::{
     recovery::Errors,
 };
 use lockstep_device::{NEVER, ToGuest, service::News};
-use lockstep_episode::{Member, Readiness, Restart};
+use lockstep_episode::{Readiness, Restart};
 use lockstep_record::{Cause, EventKind};
 use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Docker's: the wait before a restart doubles from the least to the most, and begins anew after a run of some length.
 const BACKOFF_NS: [u64; 2] = [100_000_000, 60_000_000_000];
@@ -30,6 +31,8 @@ pub struct State {
     pub errors: Errors,
     /// Its command last ended as a server does.
     is_no_job: bool,
+    /// The services that it waits for no longer.
+    met: BTreeSet<String>,
 }
 
 impl Default for State {
@@ -42,6 +45,7 @@ impl Default for State {
             backoff_ns: 0,
             errors: Errors::default(),
             is_no_job: false,
+            met: BTreeSet::new(),
         }
     }
 }
@@ -164,7 +168,7 @@ impl World {
         for (member, spec) in (0..).zip(&plan.episode.members) {
             let (life, state) = (&self.lives[usize::from(member)], &mut self.services.states[usize::from(member)]);
             let is_due = match life.command() {
-                Command::Held => self.has_dependencies_ready(spec),
+                Command::Held => self.await_dependencies(member),
                 Command::Running { .. } if state.due_ns(life) <= now_ns => {
                     state.errors.recover();
                     continue;
@@ -188,14 +192,24 @@ impl World {
         }
     }
 
-    fn has_dependencies_ready(&self, member: &Member) -> Result<bool, (u16, String)> {
-        member.dependencies().try_fold(true, |so_far, (name, readiness)| {
-            let other = self.plan.episode.member_index(name).expect("the episode is valid");
-            let is_ready = self.services.states[usize::from(other)].is_ready(self.life(other), *readiness);
-            let is_optional = member.service.as_ref().is_some_and(|it| it.optional_dependencies.contains(name));
-            let is_ready = if is_optional { is_ready.or(Ok(true)) } else { is_ready };
-            Ok(is_ready.map_err(|why| (other, format!("{name} {why}")))? && so_far)
-        })
+    /// As Compose does, it watches each service only until all of that one's members are ready.
+    fn await_dependencies(&mut self, member: u16) -> Result<bool, (u16, String)> {
+        let (episode, states) = (&self.plan.episode, &self.services.states);
+        let (spec, met) = (&episode.members[usize::from(member)], &states[usize::from(member)].met);
+        let mut services = BTreeMap::new();
+        for (name, readiness) in spec.dependencies() {
+            let other = episode.member_index(name).expect("the episode is valid");
+            let table = &episode.members[usize::from(other)].table;
+            let is_ready = match states[usize::from(other)].is_ready(self.life(other), *readiness) {
+                _ if met.contains(table) => continue,
+                Err(_) if spec.service.as_ref().is_some_and(|it| it.optional_dependencies.contains(name)) => true,
+                is_ready => is_ready.map_err(|why| (other, format!("{name} {why}")))?,
+            };
+            *services.entry(table).or_insert(true) &= is_ready;
+        }
+        let ready = services.extract_if(.., |_, is_ready| *is_ready).map(|(table, _)| table.clone());
+        self.services.states[usize::from(member)].met.extend(ready);
+        Ok(services.is_empty())
     }
 
     /// Every part finds this failure at the same stop, so none has to be told.
