@@ -50,6 +50,8 @@ A bug that moved while no line moved with it was still called fixed.
 Each time halves one of the longest gaps left, so a retry that goes on gets finer. The control is one run, so a correct program that fails in the same words
 at an unfair time, and only now and then, can get `still_fails`. Its folder then shows that run.
 
+The leases' true fix still gives `fixed`, with 26 to 0. It took 168 s on three crowded cores in a debug build, against the 50 s above, which was not measured again.
+
 ## Edits
 
 The old rule kept a shared `heal` only for timeouts. Pairing each fault with one undoing cannot say that one `heal` ends two, so `edits.rs` asks what ends each fault, and gives one that stays its own undoing at that time.

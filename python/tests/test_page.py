@@ -461,3 +461,15 @@ def test_a_followers_page_outlasts_a_change_of_leader(tmp_path: Path, page: Page
         leader.kill()
         site.lockstep("cancel", "b")
         expect(page.locator("h1")).to_have_text("b cancelled")
+
+
+def test_a_long_line_is_searched_across_its_cuts_and_paged_without_a_gap(site: Site, page: Page) -> None:
+    report = site.json("run", write(site, "wide", 'seq -s "" -f %09g, 70000; exit 1'))
+    site.open(page, report["page"] + "?find=000006554,")
+    expect(page.locator("mark")).to_have_text(["000006554,"])
+    page.goto(report["page"] + "?find=,")
+    first = "".join(page.locator("#lines samp").all_text_contents())
+    with page.expect_navigation():
+        page.get_by_role("link", name="Later").first.click()
+    whole = first + "".join(page.locator("#lines samp").all_text_contents())
+    assert (len(whole), whole[-10:]) == (700_000, "000070000,")

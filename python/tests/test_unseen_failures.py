@@ -353,3 +353,37 @@ def test_a_farm_that_a_test_asks_for_late_is_watched_and_an_optional_fault_need_
     result = pytester.runpytest_subprocess()
     result.assert_outcomes(failed=3, passed=2)
     result.stdout.fnmatch_lines(["FAILED *::*bad*"] * 3)
+
+
+SOUND_ENDS = """
+import pytest
+
+def slow_down(cluster): cluster.disk("m", read=1)
+
+@pytest.mark.episode("slow.toml")
+def test_of_the_file(cluster): cluster.advance(1.5)
+
+@pytest.mark.episode("free.toml", until=1, setup=slow_down)
+def test_of_the_setup(cluster): pass
+
+@pytest.mark.episode("free.toml", until=1)
+def test_bad_own(cluster): slow_down(cluster)
+
+@pytest.fixture
+def held(cluster):
+    with cluster.hold():
+        yield cluster
+        assert cluster.status().state == "running"
+
+@pytest.mark.episode("long.toml", until=1, vars={"act": "true"})
+def test_held(held): held.exec("m", ["true"])
+"""
+
+
+def test_the_check_spares_faults_that_others_have_in_force_and_a_fixtures_hold(pytester: pytest.Pytester) -> None:
+    slow = EPISODE + "[[fault]]\nat = '1s'\ndisk = { member = 'm', flush = '1s' }"
+    pytester.makefile(".toml", slow=slow, long=EPISODE.replace("'1m'", "'50m'"))
+    pytester.makepyfile(SOUND_ENDS)
+    result = pytester.runpytest_subprocess()
+    result.assert_outcomes(failed=1, passed=3)
+    result.stdout.fnmatch_lines(["FAILED *::test_bad_own*"])

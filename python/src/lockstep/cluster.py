@@ -121,7 +121,8 @@ class Cluster:
         step_ns = min(most_ns, (status.limit_ns - status.clock_ns) // 2)
         if status.report is None and step_ns > 0:
             try:
-                self._connection.call("POST", f"{self._path}/resume", {"until_ns": status.clock_ns + step_ns})
+                with self._pausing():
+                    self._connection.call("POST", f"{self._path}/resume", {"until_ns": status.clock_ns + step_ns})
             except LockstepError:
                 if self._status().report is None:
                     raise

@@ -18,6 +18,8 @@ const GROWTH: u64 = 8;
 const LEAD_BYTES: u64 = (MAX_LINE_BYTES + char::MAX.len_utf8()) as u64;
 /// How much of each member's output [`before`] looks at.
 const WINDOW_BYTES: u64 = 4 * LEAD_BYTES;
+/// A long line is cut into the same pieces wherever a reading begins, up to this length.
+const ALIGNED_BYTES: u64 = 16 << 20;
 /// A write that ends a line may be followed by a kill, which ends one more on each stream.
 const STEPS_PER_BYTE: u64 = 3;
 
@@ -138,6 +140,22 @@ impl<R: BufRead + Seek> Log<R> {
         Ok(Lines::resume(self.index, self.streams))
     }
 
+    /// The offset at which a stream's line begins that is open at this one, unless that is too far back.
+    fn line_start(&mut self, stream: usize, offset: u64) -> io::Result<Option<u64>> {
+        let (mut end, mut block) = (offset, Vec::new());
+        while offset - end < ALIGNED_BYTES {
+            let from = end.saturating_sub((offset - end).max(1 << 10));
+            block.resize((end - from) as usize, 0);
+            self.streams[stream].seek(SeekFrom::Start(from))?;
+            self.streams[stream].read_exact(&mut block)?;
+            match block.iter().rposition(|byte| *byte == b'\n') {
+                None if from > 0 => end = from,
+                newline => return Ok(Some(newline.map_or(0, |at| from + at as u64 + 1))),
+            }
+        }
+        Ok(None)
+    }
+
     /// Its lines from at least so many bytes before a position, and whether those are all.
     fn near(
         mut self,
@@ -145,15 +163,21 @@ impl<R: BufRead + Seek> Log<R> {
         bytes: u64,
     ) -> io::Result<(impl Iterator<Item = io::Result<(Position, Line)>>, bool)> {
         let (member, found) = (self.member, self.find(position)?);
-        let start = self.back_while(found, |_, at| found.bytes() - at.bytes() < bytes + LEAD_BYTES)?;
+        let mut start = self.back_while(found, |_, at| found.bytes() - at.bytes() < bytes + LEAD_BYTES)?;
+        let is_all = start.writes == 0;
+        let first_whole = if is_all { 0 } else { (start.bytes() + LEAD_BYTES) * STEPS_PER_BYTE };
+        for (stream, offset) in start.offsets.into_iter().enumerate().filter(|(nth, at)| *at < found.offsets[*nth]) {
+            let begins = self.line_start(stream, offset)?.unwrap_or(offset);
+            let is_within = |_, at: Cursor| at.offsets[stream] > begins && found.bytes() - at.bytes() < ALIGNED_BYTES;
+            start = self.back_while(start, is_within)?;
+        }
         let (mut lines, mut step) = (self.lines_at(start)?, 0);
         let numbered = std::iter::from_fn(move || {
             let line = lines.next()?;
             step = (step + 1).max((start.bytes() + lines.bytes_read()) * STEPS_PER_BYTE);
             Some(line.map(|line| (Position { at_ns: line.at_ns, member, step }, line)))
         });
-        let first_whole = if start.writes == 0 { 0 } else { (start.bytes() + LEAD_BYTES) * STEPS_PER_BYTE };
-        Ok((numbered.filter_ok(move |(at, _)| at.step >= first_whole), start.writes == 0))
+        Ok((numbered.filter_ok(move |(at, _)| at.step >= first_whole), is_all))
     }
 }
 

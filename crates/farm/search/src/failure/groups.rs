@@ -17,7 +17,7 @@ pub struct Fingerprint(pub(super) u64, pub(super) u32);
 
 impl Fingerprint {
     /// Those that were stored under another rule cannot be compared with these.
-    pub const RULE: u32 = 1;
+    pub const RULE: u32 = 2;
 
     pub fn of(failure: &FailureKind) -> Self {
         Signature::of_named(failure).fingerprint()

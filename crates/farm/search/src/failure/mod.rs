@@ -271,6 +271,7 @@ mod tests {
             ("Exception in thread \"main\" java.lang.NullPointerException\n\tat a.B.c(B.java:%)", ["3", "4"]),
             ("thread 'main' panicked at a.rs:%:5:\nassertion `left == right` failed", ["3", "4"]),
             ("%\nFAILED", ["lost", "stale"]),
+            ("got status %", ["404", "500"]),
             ("--- FAIL: TestA (0.00s)\nFAIL\nFAIL\ta.org/%/store\t0.1s", ["client", "server"]),
             ("FAILED test_%.py::test_a - assert False", ["store", "web"]),
             ("  File \"a.py\", line 3, in f\nCalledProcessError: Command '['%', 'x']' returned 1", ["grep", "pidof"]),

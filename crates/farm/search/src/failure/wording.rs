@@ -4,6 +4,8 @@
 const WORDS_KEPT: usize = 60;
 /// A quoted word after one of these is the name of an object, and says nothing of the cause.
 const NOUNS: &str = "key keys value id name user client session pod pods node member peer file path table topic bucket";
+/// A small number after one of these names an error, and is no value.
+const CODES: &str = "status code errno signal http";
 const DATES: &str = "Mon Tue Wed Thu Fri Sat Sun Jan Feb Mar Apr May Jun Jul Aug Sep Oct Nov Dec";
 /// Which of them follows a number depends on its size.
 const UNITS: &str = "ns us µs ms s B kB KB MB GB KiB MiB GiB";
@@ -66,6 +68,9 @@ pub fn wording(message: &str, quotes_values: bool) -> String {
         is_in_list = before.rfind(['[', ']']).map_or(is_in_list, |at| before[at..].starts_with('['));
         let is_quoted = before.ends_with(QUOTES) && after.starts_with(QUOTES);
         let is_name = words.last().is_some_and(|last| is_in(NOUNS, &last.to_lowercase()));
+        let code = phrase.trim_end_matches(joins).parse::<u16>().ok().filter(|code| *code < 1000);
+        let code = code.filter(|_| is_in(CODES, &previous.trim_end_matches(joins).to_lowercase()));
+        words.extend(code.map(|code| code.to_string()));
         let is_unit = std::mem::replace(&mut previous, phrase).parse::<f64>().is_ok()
             && is_in(UNITS, phrase.trim_end_matches(joins));
         if !(is_unit || is_quoted && quotes_values && !is_in_list || (is_quoted || before == "=") && is_name) {

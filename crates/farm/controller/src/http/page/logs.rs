@@ -13,6 +13,7 @@ use lockstep_record::{
     seek::{self, Log, Position},
 };
 use std::{
+    collections::HashMap,
     io,
     sync::Arc,
     time::{Duration, Instant},
@@ -23,6 +24,8 @@ const READING_TIME: Duration = Duration::from_millis(500);
 const PAGE_BYTES: usize = 512 << 10;
 /// How many lines come before the one that a link names.
 const LEAD_LINES: usize = 8;
+/// So much on each side of a long line's cut is searched as one. It is more than any text to find, with its colours.
+const SEAM_BYTES: usize = 4 << 10;
 /// Searching takes a core, which the leader needs too.
 static READINGS: Semaphore = Semaphore::const_new(4);
 
@@ -33,15 +36,21 @@ struct Filling<F> {
     bytes: usize,
     seen: u64,
     began: Instant,
+    /// The end of each long line's last piece, by its member and stream.
+    ends: HashMap<(u16, usize), Vec<u8>>,
 }
 
 impl<F: Fn(&Line) -> bool> Filling<F> {
     fn new(page: Page, is_wanted: F) -> Self {
-        Self { page, is_wanted, bytes: 0, seen: 0, began: Instant::now() }
+        Self { page, is_wanted, bytes: 0, seen: 0, began: Instant::now(), ends: HashMap::new() }
     }
 
     /// Says whether it takes more.
     fn add(&mut self, at: Position, line: Line) -> bool {
+        if let Some(seam) = self.wanted_seam(at.member, &line) {
+            self.bytes += seam.text.len();
+            self.page.lines.push((at, seam));
+        }
         self.seen += 1;
         self.page.is_cut_short = self.seen.is_multiple_of(1024) && self.began.elapsed() > READING_TIME;
         if self.page.is_cut_short || self.page.lines.len() >= LINES_SHOWN || self.bytes >= PAGE_BYTES {
@@ -51,6 +60,19 @@ impl<F: Fn(&Line) -> bool> Filling<F> {
             self.page.lines.push((at, line));
         }
         self.page.next.is_none()
+    }
+
+    /// The text around the cut before a piece, if what is wanted lies across that.
+    fn wanted_seam(&mut self, member: u16, line: &Line) -> Option<Line> {
+        let (key, text) = ((member, line.stream as usize), &line.text);
+        let before = match line.continues() {
+            true => self.ends.insert(key, text[text.len() - SEAM_BYTES..].to_vec()),
+            false if self.ends.is_empty() => None,
+            false => self.ends.remove(&key),
+        }?;
+        let after = text[..text.len().min(SEAM_BYTES)].to_vec();
+        let [seam, sides @ ..] = [[&*before, &after].concat(), before, after].map(|text| Line { text, ..*line });
+        ((self.is_wanted)(&seam) && !sides.iter().any(&self.is_wanted)).then_some(seam)
     }
 
     /// Makes room for one more line, by dropping the first ones.

@@ -56,6 +56,13 @@ impl Lineage {
         &self.faults[self.faults.partition_point(|fault| fault.at_ns < at_ns)..]
     }
 
+    pub fn is_since_fork(&self, fault: &Fault) -> bool {
+        self.forks.last().is_none_or(|fork| {
+            let mut later = self.faults_from(fork.at_ns).iter().skip(fork.after_faults as usize);
+            later.any(|it| it.at_ns == fault.at_ns && it.action == fault.action)
+        })
+    }
+
     pub fn note_fault(&mut self, fault: Fault) {
         self.faults.push(fault);
     }

@@ -368,6 +368,16 @@ impl World {
         self.ledger.entries.iter().filter_map(|entry| self.debt_of(entry))
     }
 
+    /// Without those that may still act, unless a caller has asked for them since the last fork.
+    pub(super) fn debts_of_faults_so_far(&self) -> impl Iterator<Item = Claim> {
+        let is_due = |it: &&Entry| {
+            it.miss.is_some()
+                || it.ended_ns.is_some()
+                || it.by == Author::Caller && self.lineage.is_since_fork(&it.fault)
+        };
+        self.ledger.entries.iter().filter(is_due).filter_map(|entry| self.debt_of(entry))
+    }
+
     /// What an entry had gone without by a time: each need's name, and what became of the fault.
     fn lacks(&self, entry: &Entry, by_ns: u64) -> Vec<(String, String)> {
         let has_dropped = || self.ledger.drops.contains(&self.drop_for(entry)) || self.is_dropping(entry);

@@ -70,10 +70,14 @@ impl World {
 
     /// Those that only this part knows of.
     pub(super) fn own_debts(&self) -> impl Iterator<Item = Claim> {
+        self.debts_of_members().chain(self.debts_of_faults())
+    }
+
+    fn debts_of_members(&self) -> impl Iterator<Item = Claim> {
         let from = |cause| move |(at_ns, why)| Claim { done_ns: [at_ns, u64::MAX], ..debt(cause, why) };
         let unchecked = self.members.iter().filter_map(Member::first_unchecked).map(from(Cause::Unchecked));
         let unfinished = self.members.iter().filter_map(Member::first_unfinished_fault).map(from(Cause::MissedFault));
-        unchecked.chain(self.debts_of_doubts()).chain(unfinished).chain(self.debts_of_faults())
+        unchecked.chain(self.debts_of_doubts()).chain(unfinished)
     }
 
     /// A run in which nothing gives a verdict owes an assertion. Jobs give one by getting to their ends, and servers by
@@ -109,12 +113,13 @@ impl World {
         self.drops().chain(has_checked.then_some(Evidence::Assertion)).collect()
     }
 
-    /// The first fault that would keep the run from passing now, with its time.
+    /// The first fault that has come to nothing, or that is this cluster's caller's and has yet to act, with its time.
     pub fn first_missed_fault(&self, now_ns: u64) -> Option<(u64, String)> {
         let evidence = self.evidence();
         let may_be_met = |needed: &Evidence| evidence.contains(needed) || self.plan.is_spread();
         let stands = |debt: &Claim| debt.done_ns[1] >= now_ns && !debt.unless.as_ref().is_some_and(may_be_met);
-        let missed = self.own_debts().filter(|debt| debt.cause == Cause::MissedFault && stands(debt));
+        let debts = self.debts_of_members().chain(self.debts_of_faults_so_far());
+        let missed = debts.filter(|debt| debt.cause == Cause::MissedFault && stands(debt));
         missed.map(|debt| (debt.done_ns[0], debt.reason)).min()
     }
 
