@@ -10,7 +10,14 @@ use futures_util::{StreamExt, TryStreamExt};
 use itertools::Itertools;
 use lockstep_api::{Client, ClusterId, ErrorKind, socket::Frame};
 use rustix::net::sockopt;
-use std::{io, net::SocketAddr, os::fd::AsFd, sync::Arc, time::Duration};
+use std::{
+    collections::HashMap,
+    io,
+    net::{IpAddr, SocketAddr},
+    os::fd::AsFd,
+    sync::{Arc, Mutex},
+    time::{Duration, Instant},
+};
 use tokio::{
     io::Interest,
     net::{TcpListener, TcpStream},
@@ -102,32 +109,47 @@ impl Forward {
 }
 
 /// With no descriptor left, new clients wait, and the others are still served.
-async fn accept(listener: &TcpListener) -> TcpStream {
+async fn accept(listener: &TcpListener) -> (TcpStream, Instant) {
     loop {
         match listener.accept().await {
-            Ok((local, _)) => return local,
+            Ok((local, _)) => return (local, Instant::now()),
             Err(error) => eprintln!("cannot take a connection now: {error}"),
         }
         tokio::time::sleep(PROBE_GAP).await;
     }
 }
 
-/// The user whose socket is the other end of a connection within this machine. One that has been closed has none.
-fn peer_user(stream: &TcpStream) -> io::Result<Option<u32>> {
-    let plain = |address: SocketAddr| (address.ip().to_canonical(), address.port());
-    let ends = (plain(stream.peer_addr()?), plain(stream.local_addr()?));
+/// The user of each of this machine's open sockets, by its own end and the other.
+type Users = HashMap<[(IpAddr, u16); 2], u32>;
+
+fn plain(address: SocketAddr) -> (IpAddr, u16) {
+    (address.ip().to_canonical(), address.port())
+}
+
+fn read_users() -> procfs::ProcResult<Users> {
     // A machine with no IPv6 has no table for it.
     let over_ipv6 = match procfs::net::tcp6() {
-        Err(procfs::ProcError::NotFound(_)) => Ok(Vec::new()),
-        table => table,
+        Err(procfs::ProcError::NotFound(_)) => Vec::new(),
+        table => table?,
     };
-    let sockets = procfs::net::tcp().map_err(io::Error::other)?.into_iter().chain(over_ipv6.map_err(io::Error::other)?);
-    let mut open = sockets.filter(|socket| socket.inode != 0);
-    Ok(open.find(|socket| (plain(socket.local_address), plain(socket.remote_address)) == ends).map(|socket| socket.uid))
+    let open = procfs::net::tcp()?.into_iter().chain(over_ipv6).filter(|socket| socket.inode != 0);
+    Ok(open.map(|socket| ([socket.local_address, socket.remote_address].map(plain), socket.uid)).collect())
+}
+
+/// The user whose socket is the other end of a connection within this machine. One that has been closed has none.
+fn peer_user(stream: &TcpStream, accepted: Instant) -> io::Result<Option<u32>> {
+    /// A reading can take a tenth of a second, so it serves all connections that were accepted before it began.
+    static LAST: Mutex<Option<(Instant, Users)>> = Mutex::new(None);
+    let mut last = LAST.lock().expect("no reader panics");
+    let (_, users) = match &mut *last {
+        Some(reading) if reading.0 > accepted => reading,
+        stale => stale.insert((Instant::now(), read_users().map_err(io::Error::other)?)),
+    };
+    Ok(users.get(&[stream.peer_addr()?, stream.local_addr()?].map(plain)).copied())
 }
 
 async fn serve(
-    mut local: TcpStream,
+    (mut local, accepted): (TcpStream, Instant),
     is_private: bool,
     client: Client,
     id: ClusterId,
@@ -135,7 +157,7 @@ async fn serve(
     port: u16,
     hold: Option<u64>,
 ) -> Result<()> {
-    if is_private && peer_user(&local)? != Some(rustix::process::geteuid().as_raw()) {
+    if is_private && peer_user(&local, accepted)? != Some(rustix::process::geteuid().as_raw()) {
         return Err(Exit::BAD_INPUT.because("it was refused, since no program of yours has it open"));
     }
     local.set_nodelay(true)?;
@@ -183,9 +205,19 @@ mod tests {
             let mut command = tokio::process::Command::new("bash");
             let mut client = command.args(["-c", &connect]).uid(user).stdin(Stdio::piped()).spawn().unwrap();
             let (stream, _) = listener.accept().await.unwrap();
-            assert_eq!(peer_user(&stream).unwrap(), Some(user));
+            assert_eq!(peer_user(&stream, Instant::now()).unwrap(), Some(user));
             client.wait().await.unwrap();
-            assert_eq!(peer_user(&stream).unwrap(), None);
+            assert_eq!(peer_user(&stream, Instant::now()).unwrap(), None);
         }
+    }
+
+    #[tokio::test]
+    async fn connections_that_have_waited_together_share_one_reading() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let clients = [(); 2].map(|()| std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap());
+        let (first, second) = (accept(&listener).await, accept(&listener).await);
+        let user = peer_user(&first.0, first.1).unwrap().unwrap();
+        drop(clients);
+        assert_eq!(peer_user(&second.0, second.1).unwrap(), Some(user));
     }
 }
