@@ -198,3 +198,14 @@ fn a_trunk_that_boots_sooner_than_it_would_be_saved_and_restored_is_not_stored()
     // On a crowded host this boot is worth storing.
     assert!(snapshots(&scratch, SHELF).is_empty() || took > 5.0);
 }
+
+#[test]
+fn on_a_shelf_that_is_open_to_all_no_other_user_can_read_a_snapshot_or_supply_one() {
+    let scratch = Scratch::new();
+    scratch.shell(&format!("mkdir -p {SHELF}; chmod 777 {SHELF}"));
+    let boot = || boot_of(&scratch, "e", &plain("e"), &[]);
+    let first = boot();
+    let [file] = snapshots(&scratch, SHELF).try_into().unwrap();
+    assert_eq!(scratch.shell(&format!("stat -c %a {file:?}; chmod 666 {file:?}")).trim(), "600");
+    assert_ne!(boot(), first);
+}

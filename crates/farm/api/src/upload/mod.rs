@@ -6,7 +6,7 @@ mod shelf;
 
 pub use arriving::{Arriving, unpack_output};
 pub use pieces::{Piece, Unwanted};
-pub use shelf::{Archive, Shelf};
+pub use shelf::{Archive, Shelf, is_own};
 
 use crate::{ByteStream, ErrorKind, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};

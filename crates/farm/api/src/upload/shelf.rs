@@ -17,7 +17,7 @@ use lockstep_stamps::Seal;
 use std::{
     fs::{self, DirBuilder, File},
     io,
-    os::unix::fs::{DirBuilderExt, symlink},
+    os::unix::fs::{DirBuilderExt, MetadataExt, symlink},
     path::{Path, PathBuf},
     time::{Duration, SystemTime},
 };
@@ -68,11 +68,19 @@ fn date_of(path: &Path) -> Option<SystemTime> {
     path.metadata().and_then(|found| found.modified()).ok()
 }
 
+/// Whether no other user but root can have written to a file or a folder.
+pub fn is_own(found: &fs::Metadata) -> bool {
+    found.uid() == rustix::process::geteuid().as_raw() && found.mode() & 0o022 == 0
+}
+
 impl Shelf {
-    /// The shelf in this folder, or one that keeps nothing if the folder cannot be made.
+    /// The shelf in this folder, or one that keeps nothing if the folder cannot be made, or others can write to it.
     pub fn at(folder: PathBuf) -> Self {
-        let make = |name| DirBuilder::new().recursive(true).mode(0o700).create(folder.join(name)).is_ok();
-        let is_made = [ARCHIVES, FINGERPRINTS, DRAFTS].into_iter().all(make);
+        let make = |name| {
+            let made = DirBuilder::new().recursive(true).mode(0o700).create(folder.join(name));
+            made.and_then(|()| folder.join(name).metadata()).is_ok_and(|found| is_own(&found))
+        };
+        let is_made = ["", ARCHIVES, FINGERPRINTS, DRAFTS].into_iter().all(make);
         Self(boot_date().filter(|_| is_made).map(|boot| (folder, boot)))
     }
 
@@ -239,5 +247,14 @@ mod tests {
         let (used, unused) = (shelve(&shelf, folder.path(), 1), shelve(&shelf, folder.path(), 2).digest);
         tidy(&folder.path().join("shelf"), 0).unwrap();
         assert_eq!([&used.digest, &unused].map(|digest| shelf.find(digest).is_some()), [true, false]);
+    }
+
+    #[test]
+    fn a_shelf_that_others_can_write_to_is_not_used() {
+        let folder = tempfile::tempdir().unwrap();
+        let is_used = || Shelf::at(folder.path().join("shelf")).0.is_some();
+        assert!(is_used());
+        rustix::fs::chmod(folder.path().join("shelf").join(FINGERPRINTS), 0o777.into()).unwrap();
+        assert!(!is_used());
     }
 }

@@ -6,12 +6,13 @@ use lockstep_api::{
     ClusterId, Space,
     catalog::{Caps, Catalog, Request, StoredTrunk},
     lock_or_give_up,
+    upload::is_own,
 };
 use rustix::fs::{Mode, OFlags};
 use std::{
     fs::{self, DirBuilder, File},
     io,
-    os::unix::fs::DirBuilderExt,
+    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
     path::PathBuf,
     time::SystemTime,
 };
@@ -29,7 +30,14 @@ impl TrunkShelf {
 
     /// Opening a pipe would wait for its writer.
     pub fn open(&self, id: ClusterId) -> io::Result<File> {
-        Ok(rustix::fs::open(self.snapshot(id), OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty())?.into())
+        let flags = OFlags::NONBLOCK | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+        let file = File::from(rustix::fs::open(self.snapshot(id), flags, Mode::empty())?);
+        is_own(&file.metadata()?).then_some(file).ok_or_else(|| io::Error::other("another user may have written it"))
+    }
+
+    /// It will hold the guests' secrets, and the folder may be open to others.
+    pub fn create(&self, id: ClusterId) -> io::Result<File> {
+        File::options().read(true).write(true).create_new(true).mode(0o600).open(self.snapshot(id))
     }
 
     pub fn answer(&self, request: Request) -> io::Result<Vec<StoredTrunk>> {

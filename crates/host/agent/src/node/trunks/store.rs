@@ -63,7 +63,7 @@ impl Store {
                 let named = NamedTempFile::new_in(drafts)?;
                 Draft { file: named.reopen()?, upload: Some(named) }
             }
-            Self::Shelf(shelf) => Draft { file: File::create_new(shelf.snapshot(id))?, upload: None },
+            Self::Shelf(shelf) => Draft { file: shelf.create(id)?, upload: None },
         })
     }
 
