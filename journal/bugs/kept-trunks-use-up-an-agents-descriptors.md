@@ -10,4 +10,4 @@
 
 **Test.** `kept_trunks_give_their_descriptors_to_a_cluster`.
 
-**Cost and limits.** Under a low limit fewer are kept. Their processes are already left out of the offer, so by reading a batch can wait for them under a low `pids.max`. That was not run, or changed.
+**Cost and limits.** Under a low limit fewer are kept. [Their processes](kept-trunks-use-up-an-agents-processes.md) have a cap of their own.

@@ -184,3 +184,33 @@ fn kept_trunks_give_their_descriptors_to_a_cluster() {
         nodes.lockstep(&["run", "e.toml"]).ok();
     }
 }
+
+#[test]
+fn kept_trunks_have_only_processes_that_are_not_offered_to_clusters() {
+    let nodes = Nodes::new(1);
+    // In a namespace of its own, the limit counts no other test's processes.
+    let agent = [
+        "--map-user=1000",
+        "--map-group=1000",
+        "prlimit",
+        "--nproc=120",
+        crate::support::BINARY,
+        "agent",
+        "--name",
+        "a",
+        "--data",
+        "a",
+    ];
+    let (_controller, agent) =
+        (nodes.controller(0, &["--data", "data"]), spawn(nodes.other_command("unshare", &agent)));
+    for nth in 0..3 {
+        let member = format!("name = 'm{nth}x'\ncount = 6\nverdict = true\ncommand = ['sleep', '2']");
+        nodes
+            .write("e.toml", format!("name = 'e{nth}'\nfork_at = '1s'\n[[member]]\n{member}"))
+            .lockstep(&["run", "e.toml"])
+            .ok();
+    }
+    eventually("they have gone", || {
+        (crate::support::processes::descendants(agent.0.id() as i32).len() < 15).then_some(())
+    });
+}

@@ -1,6 +1,6 @@
 //! Measures the machine and its parts, for the controller's placement.
 
-use super::{Node, State, parts::Held};
+use super::{Node, State, parts::Held, trunks::processes_of};
 use crate::Gauges;
 use lockstep_api::{
     ClusterId,
@@ -92,9 +92,8 @@ pub fn describe(
     })
 }
 
-/// How many more processes fit under the tightest of the machine's limits, its control groups' and its user's. An
-/// eighth of each is left for programs that start more than they were seen to have.
-fn available_processes(own_processes: u64) -> u64 {
+/// The machine's limits on processes, its control groups' and its user's, each with how many count against it.
+fn process_limits(own_processes: u64) -> Vec<(u64, u64)> {
     let number = |path: &Path| fs::read_to_string(path).ok()?.trim().parse::<u64>().ok();
     // Its fourth field is `runnable/all`.
     let averages = fs::read_to_string("/proc/loadavg").unwrap_or_default();
@@ -106,8 +105,19 @@ fn available_processes(own_processes: u64) -> u64 {
         Path::new("/sys/fs/cgroup").join(groups.lines().find_map(|line| line.strip_prefix("0::/")).unwrap_or(""));
     let of_group = |group: &Path| Some((number(&group.join("pids.max"))?, number(&group.join("pids.current"))?));
     let of_user = getrlimit(Resource::Nproc).current.zip(Some(own_processes));
-    let limits = of_machine.into_iter().chain(group.ancestors().map(of_group)).chain([of_user]).flatten();
-    limits.map(|(most, used)| (most - most / 8).saturating_sub(used)).min().unwrap_or(u64::MAX)
+    of_machine.into_iter().chain(group.ancestors().map(of_group)).chain([of_user]).flatten().collect()
+}
+
+/// How many more processes clusters may have. An eighth of each limit is left for kept trunks, and for programs that start
+/// more than they were seen to have.
+fn available_processes(of_parts: u64, of_trunks: u64) -> u64 {
+    let left = |(most, used): (u64, u64)| (most - most / 8).saturating_sub(used.saturating_sub(of_trunks));
+    process_limits(of_parts + of_trunks).into_iter().map(left).min().unwrap_or(u64::MAX)
+}
+
+/// Half of what is not offered to clusters.
+pub(super) fn processes_for_trunks() -> u64 {
+    process_limits(0).into_iter().map(|(most, _)| most / 16).min().unwrap_or(u64::MAX)
 }
 
 fn takes_writes(folder: &Path) -> bool {
@@ -134,7 +144,7 @@ impl Node {
         Load {
             available_memory_bytes: crate::memory::measure().free_bytes + idle_trunk_bytes,
             available_disk_bytes: if state.doubts_disk { 0 } else { self.disk.free_bytes() },
-            available_processes: available_processes(own_processes),
+            available_processes: available_processes(own_processes, processes_of(&state.trunks)),
             group_processes: lockstep_sandbox::MAX_GROUP_PROCESSES,
             parts,
             trunks,

@@ -23,6 +23,7 @@ pub use worth::SharingCosts;
 
 use super::{
     Node, State,
+    load::processes_for_trunks,
     parts::{ForkLineage, remove_folder, remove_part},
 };
 use crate::{Answer, Command, CopySpec, Error, Part, PartSpec};
@@ -83,6 +84,11 @@ impl Drop for Paused {
         // With no runtime the agent is ending, and its folder goes at its next start.
         drop(tokio::runtime::Handle::try_current().map(|runtime| runtime.spawn(remove)));
     }
+}
+
+/// With each one's thread.
+pub(super) fn processes_of(trunks: &[Trunk]) -> u64 {
+    trunks.iter().map(|trunk| trunk.paused.part.gauges().processes.load(Relaxed) + 1).sum()
 }
 
 impl State {
@@ -301,11 +307,12 @@ impl Node {
 
     /// A search leaves many trunks that nothing else can use, so those make room for each other first.
     fn keep(&self, new: Trunk) {
-        let mut state = self.state.lock();
+        let (most_processes, mut state) = (processes_for_trunks(), self.state.lock());
         let trunks = &mut state.trunks;
         trunks.push(new);
         while trunks.iter().map(|trunk| trunk.memory_bytes).sum::<u64>() > self.trunk_bytes
             || trunks.iter().map(|trunk| trunk.paused.lineage.members.len()).sum::<usize>() > MAX_MEMBERS
+            || processes_of(trunks) > most_processes
         {
             let earlier = &trunks[..trunks.len() - 1];
             trunks.remove(earlier.iter().position(|trunk| trunk.past.is_some()).unwrap_or(0));
