@@ -315,3 +315,33 @@ fn signing_out_of_the_page_ends_every_copy_of_that_cookie_and_no_other_session()
     curl(format!("-b one -X POST {page}/sign-out"));
     assert_eq!(statuses(), ["401", "200"]);
 }
+
+#[test]
+fn streams_of_an_earlier_term_of_the_same_controller_miss_no_revocation_and_no_move() {
+    let nodes = Nodes::new(1);
+    let _nodes = (nodes.controller(0, &["--objects", "objects"]), nodes.agent("a", 1), nodes.agent("b", 1));
+    let token = new_token(&nodes, "red", ALL);
+    let member = crate::support::members::verdict_member("m", &["sh", "-c", "echo up; sleep 1h; echo after"]);
+    nodes.write("e.toml", format!("limit = '1d'\n{member}"));
+    let id = as_holder(&nodes, &token, &["start", "e.toml", "--until", "1s"]).ok();
+    let begun = |mut command: std::process::Command| {
+        let mut running = Running(command.stdout(Stdio::piped()).spawn().unwrap());
+        let mut lines = BufReader::new(running.0.stdout.take().unwrap()).lines().map(Result::unwrap);
+        assert_eq!(lines.next().unwrap(), "up");
+        (running, lines)
+    };
+    let (_follower, followed) = begun(nodes.command(&["logs", &id, "m", "--follow"]));
+    let (mut shell, _output) =
+        begun(command(&nodes, &token, &["exec", &id, "m", "--", "sh", "-c", "echo up; sleep 1h"]));
+
+    nodes.shell("mv objects away");
+    crate::support::eventually("the end of the term", || nodes.get(0, "/readyz").filter(|said| said.contains(" 503 ")));
+    nodes.shell("mv -T away objects");
+    nodes.leader(&[0]);
+    nodes.lockstep(&["token", "revoke", &token]).ok();
+    crate::support::eventually("the shell is cut", || shell.0.try_wait().unwrap());
+    ["a", "b"].into_iter().for_each(|host| nodes.await_host(host, "state", "up"));
+    nodes.lockstep(&["drain", &nodes.host_of(&id, 0), "--wait"]).ok();
+    assert_eq!(nodes.finish(&id)["outcome"], "pass");
+    assert_eq!(Vec::from_iter(followed), ["after"]);
+}

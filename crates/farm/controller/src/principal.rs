@@ -24,13 +24,22 @@ impl Need {
 #[derive(Clone)]
 pub struct Principal {
     pub grant: Arc<Grant>,
-    /// Ends all that the token has open.
+    /// Ends all that the token has open. The end of its term cancels it too, since no later revocation would.
     pub revoked: CancellationToken,
+    term: CancellationToken,
 }
 
 impl Principal {
     pub fn new(grant: Grant) -> Self {
-        Self { grant: Arc::new(grant), revoked: CancellationToken::new() }
+        Self::for_term(grant, CancellationToken::new())
+    }
+
+    pub fn for_term(grant: Grant, term: CancellationToken) -> Self {
+        Self { grant: Arc::new(grant), revoked: term.child_token(), term }
+    }
+
+    pub fn has_outlived_term(&self) -> bool {
+        self.term.is_cancelled()
     }
 
     /// Whoever holds the farm's token, which may be a caller or a node.

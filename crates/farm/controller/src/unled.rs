@@ -5,13 +5,14 @@ use lockstep_api::{Error, Result};
 use lockstep_state::{State, is_latest};
 use std::sync::Arc;
 use tokio::sync::OnceCell;
+use tokio_util::sync::DropGuard;
 
 pub struct Unled {
     state: State,
     /// The store that it is yet to be imported from, and that one's head.
     earlier: Option<(Arc<OldStore>, Option<Vec<u8>>)>,
-    /// It is loaded when a caller first asks.
-    farm: OnceCell<Arc<Leader>>,
+    /// It is loaded when a caller first asks, and its term ends with this.
+    farm: OnceCell<(Arc<Leader>, DropGuard)>,
 }
 
 impl Unled {
@@ -32,8 +33,11 @@ impl Unled {
         if !is_current {
             return Err(why);
         }
-        let load = || Leader::load(controller.clone(), Journal::read_only(self.state.clone(), why));
-        self.farm.get_or_try_init(load).await.cloned()
+        let load = || async {
+            let leader = Leader::load(controller.clone(), Journal::read_only(self.state.clone(), why)).await?;
+            Result::<_>::Ok((leader.clone(), leader.deposed.clone().drop_guard()))
+        };
+        Ok(self.farm.get_or_try_init(load).await?.0.clone())
     }
 
     pub fn is_like(&self, other: &Self) -> bool {

@@ -35,10 +35,11 @@ use axum::{
     routing::get,
     serve::ListenerExt,
 };
-use futures_util::{StreamExt, TryStreamExt};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use lockstep_api::{ByteStream, ClusterId, Error, ErrorKind, Result};
 use std::{net::TcpListener, sync::Arc, time::Duration};
 use tokio_rustls::rustls::ServerConfig;
+use tokio_util::sync::CancellationToken;
 use utoipa::{
     IntoResponses, OpenApi,
     openapi::security::{Http, HttpAuthScheme, SecurityScheme},
@@ -315,6 +316,17 @@ fn streamed(kind: &'static str, bytes: ByteStream) -> Response {
     ([(header::CONTENT_TYPE, kind)], Body::from_stream(bytes)).into_response()
 }
 
+/// Has a streamed response fail if this is cancelled before its end.
+fn cut_by(cut: CancellationToken, why: impl FnOnce() -> Error + Send + 'static, response: Response) -> Response {
+    if response.body().size_hint().exact().is_some() {
+        return response;
+    }
+    let cancelled = cut.clone().cancelled_owned();
+    let failure = stream::once(async move { cut.is_cancelled().then(|| Err(axum::Error::new(why()))) });
+    let failure = failure.filter_map(std::future::ready);
+    response.map(|body| Body::from_stream(body.into_data_stream().take_until(cancelled).chain(failure)))
+}
+
 fn body_stream(body: Body) -> ByteStream {
     body.into_data_stream().map_err(|error| ErrorKind::Unavailable.because(error).into()).boxed()
 }
@@ -322,7 +334,6 @@ fn body_stream(body: Body) -> ByteStream {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use futures_util::stream;
     use tokio::{
         io::{AsyncReadExt, AsyncWriteExt},
         net::TcpSocket,

@@ -1,6 +1,6 @@
 //! Streams into and out of a cluster. A live part's come from its agent, and an ended cluster's from the object store.
 
-use super::{Failure, JSON_LINES, Leading, Reply, clusters::Id, streamed, transfers::Routes};
+use super::{Failure, JSON_LINES, Leading, Reply, clusters::Id, cut_by, leader_changed, streamed, transfers::Routes};
 use crate::{
     farm::{
         Inspector, Leader,
@@ -45,12 +45,15 @@ async fn get_logs(
     headers: HeaderMap,
 ) -> Reply<Response> {
     let (moved, is_loss_allowed) = (leader.next_move(id), headers.contains_key(LOSS_ALLOWED_HEADER));
-    let (lost, mut lines) = open_logs(leader.clone(), id, query.clone(), is_loss_allowed).await?;
-    if query.follow {
-        let reopen = move || (leader.next_move(id), open_logs(leader.clone(), id, query.clone(), false));
-        lines = encoded(across_moves(moved, lines, reopen));
+    let (lost, lines) = open_logs(leader.clone(), id, query.clone(), is_loss_allowed).await?;
+    if !query.follow {
+        return Ok(lacking(lost, streamed(JSON_LINES, lines)));
     }
-    Ok(lacking(lost, streamed(JSON_LINES, lines)))
+    // It would hear of no later term's moves.
+    let deposed = leader.deposed.clone();
+    let reopen = move || (leader.next_move(id), open_logs(leader.clone(), id, query.clone(), false));
+    let response = streamed(JSON_LINES, encoded(across_moves(moved, lines, reopen)));
+    Ok(lacking(lost, cut_by(deposed, leader_changed, response)))
 }
 
 /// A followed log is opened again after each move, without the lines that it has given.

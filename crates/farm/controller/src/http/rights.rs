@@ -1,6 +1,6 @@
 //! What each route asks of a token. Whose batch or cluster a path names is checked as that is extracted.
 
-use super::{Failure, Leading, Reply, admission::Admission, agents};
+use super::{Failure, Leading, Reply, admission::Admission, agents, cut_by, leader_changed};
 use crate::{
     Controller, Role,
     credentials::{Shown, wrong_token},
@@ -8,13 +8,11 @@ use crate::{
 };
 use axum::{
     Extension,
-    body::{Body, HttpBody},
     extract::{MatchedPath, Request, State},
     http::{HeaderMap, Method, header, request::Parts},
     middleware::Next,
     response::{IntoResponse, Response},
 };
-use futures_util::{StreamExt, stream};
 use lockstep_api::{
     Error, ErrorKind, Result, Team,
     team::{Grant, Right},
@@ -114,22 +112,15 @@ async fn await_revocation(controller: Arc<Controller>, token: String, open: Weak
 /// Answers for as long as the token holds.
 pub async fn serve(who: Principal, need: Need, mut request: Request, next: Next) -> Reply<Response> {
     who.check(need)?;
-    let revoked = (!who.is_operator()).then(|| who.revoked.clone());
-    let grant = who.grant.clone();
-    request.extensions_mut().insert(who);
+    request.extensions_mut().insert(who.clone());
     request.extensions_mut().insert(need);
-    let Some(revoked) = revoked else { return Ok(admit(&grant.team, request, next).await) };
-    let response = revoked.run_until_cancelled(admit(&grant.team, request, next)).await.ok_or_else(wrong_token)?;
-    if response.body().size_hint().exact().is_some() {
-        return Ok(response);
+    let (team, revoked) = (who.team().clone(), who.revoked.clone());
+    if who.is_operator() {
+        return Ok(admit(&team, request, next).await);
     }
-    let cut = revoked.clone().cancelled_owned();
-    let failure = stream::once(async move {
-        drop(grant);
-        revoked.is_cancelled().then(|| Err(axum::Error::new(wrong_token())))
-    });
-    let failure = failure.filter_map(std::future::ready);
-    Ok(response.map(|body| Body::from_stream(body.into_data_stream().take_until(cut).chain(failure))))
+    let why = move || if who.has_outlived_term() { leader_changed() } else { wrong_token() };
+    let response = revoked.run_until_cancelled(admit(&team, request, next)).await.ok_or_else(&why)?;
+    Ok(cut_by(revoked, why, response))
 }
 
 /// Answers within what a team may have open. Agents' own requests never wait for callers', and nor do owners' renewals.

@@ -33,11 +33,6 @@ fn hash(token: &str) -> String {
     blake3::hash(token.as_bytes()).to_string()
 }
 
-fn with_principal(token: Token) -> (Token, Principal) {
-    let principal = Principal::new(Grant { team: token.team.clone(), can: token.can.clone() });
-    (token, principal)
-}
-
 /// The writes that revoke a token for good.
 pub fn revoke(hash: &str) -> [Write; 2] {
     [Write::Delete(format!("{FOLDER}{hash}")), Write::put(format!("{REVOCATIONS}{hash}"), &())]
@@ -59,10 +54,15 @@ pub fn keep_revocations(state: &mut State, replaced: &State) -> Result<()> {
 }
 
 impl Leader {
+    fn with_principal(&self, token: Token) -> (Token, Principal) {
+        let grant = Grant { team: token.team.clone(), can: token.can.clone() };
+        (token, Principal::for_term(grant, self.deposed.clone()))
+    }
+
     pub(super) async fn load_tokens(&self) -> Result<()> {
         let mut all = self.store().all::<Stored>(FOLDER).await?;
         all.retain(|(_, token)| token.authority.is_none_or(|its| its == self.controller.credentials.authority.0));
-        *self.tokens.lock() = all.into_iter().map(|(hash, token)| (hash, with_principal(token.about))).collect();
+        *self.tokens.lock() = all.into_iter().map(|(hash, token)| (hash, self.with_principal(token.about))).collect();
         Ok(())
     }
 
@@ -94,7 +94,7 @@ impl Leader {
         let mut tokens = self.tokens.lock();
         let stored = Stored { about: about.clone(), authority: Some(self.controller.credentials.authority.0) };
         self.journal.write([Write::put(format!("{FOLDER}{}", hash(&token)), &stored)]);
-        tokens.insert(hash(&token), with_principal(about.clone()));
+        tokens.insert(hash(&token), self.with_principal(about.clone()));
         Ok(NewToken { token, about })
     }
 
