@@ -4,7 +4,7 @@ use crate::support::eventually;
 use crate::support::nodes::{Nodes, TOKEN, kill, napper, spawn};
 use rustix::process::Signal;
 use std::{
-    io::{self, Read, Write},
+    io::{self, BufRead, Read, Write},
     net::{Shutdown, TcpListener, TcpStream},
     sync::{Arc, Mutex},
     thread,
@@ -144,4 +144,31 @@ fn outlast_a_cut(hosts: &[&str]) {
     relay.mend();
     hosts.iter().for_each(|host| nodes.await_host(host, "state", "up"));
     assert_eq!(nodes.status(&id)["state"], "paused");
+}
+
+#[test]
+fn an_agent_that_leaves_a_quiet_link_closes_it_only_once_it_has_another() {
+    let nodes = Nodes::new(1);
+    let _controller = nodes.controller(1, &["--data", "data"]);
+    let front = TcpListener::bind(nodes.controller_address(0)).unwrap();
+    let _agent = spawn(nodes.command(&["agent", "--name", "a", "--data", "a"]));
+    // Of all that the leader sends, only the head of its reply gets through.
+    let upward = eventually("a link", || {
+        let (mut near, far) = (front.accept().unwrap().0, TcpStream::connect(nodes.controller_address(1)).unwrap());
+        let pass_head = |from: &TcpStream, mut to: &TcpStream| {
+            let lines = io::BufReader::new(from).lines().map_while(Result::ok).take_while(|line| !line.is_empty());
+            to.write_all((Vec::from_iter(lines).join("\r\n") + "\r\n\r\n").as_bytes()).ok()
+        };
+        pass_head(&near, &far).and_then(|()| pass_head(&far, &near))?;
+        near.peek(&mut [0]).ok().filter(|bytes| *bytes > 0)?;
+        Some(thread::spawn(move || {
+            let _ = io::copy(&mut near, &mut &far);
+            let _ = io::copy(&mut near, &mut io::sink());
+        }))
+    });
+    (0..3).for_each(|_| drop(front.accept()));
+    assert!(!upward.is_finished());
+    drop(front);
+    let _relay = Relay::new(&nodes.controller_address(0), nodes.controller_address(1));
+    eventually("it is closed", || upward.is_finished().then_some(()));
 }

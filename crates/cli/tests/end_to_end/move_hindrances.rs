@@ -103,3 +103,17 @@ fn a_paused_cluster_does_not_wait_for_a_connection_that_its_client_has_closed() 
     farm.lockstep(&["drain", &host]).ok();
     eventually("it has moved", || (farm.host_of(&id, 0) != host).then_some(()));
 }
+
+#[test]
+fn moves_leave_no_streams_that_a_part_could_take_for_its_own_later() {
+    let nodes = Nodes::new(1);
+    let _running = (nodes.controller(0, &["--data", "data"]), ["a", "b", "c"].map(|name| nodes.agent(name, 1)));
+    nodes.write("e.toml", crate::support::nodes::SPREAD_TICKERS);
+    let id = nodes.lockstep(&["start", "e.toml", "--until", "1s"]).ok();
+    (0..4).for_each(|_| nodes.move_paused(&id, 1));
+    let staying = nodes.host(&nodes.host_of(&id, 0)).unwrap();
+    let sockets =
+        procfs::net::tcp().unwrap().into_iter().filter(|it| staying["address"] == it.local_address.to_string());
+    let open = std::collections::BTreeSet::from_iter(sockets.map(|socket| socket.inode).filter(|inode| *inode != 0));
+    assert!(open.len() <= 2, "it needs its listener and one stream, and has {open:?}");
+}

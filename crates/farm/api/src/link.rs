@@ -46,6 +46,8 @@ pub enum ToController {
         cluster: ClusterId,
         answer: Result<Answer>,
     },
+    /// The last message on a link that has gone quiet. The agent lives, and so keeps its whole lease.
+    Redialling,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -26,6 +26,8 @@ pub struct Move {
 pub enum Step {
     /// Answers with the spec from which another host can prepare this part.
     Describe,
+    /// Is refused if this host cannot connect to that one just now.
+    Reach(Agent),
     /// Answers once the part has no open stream, or is refused after a moment.
     AwaitStreams,
     /// The same, but after that moment it cuts them.

@@ -3,7 +3,7 @@
 use super::{
     clusters::moving::Mover,
     leader::Leader,
-    state::{Cluster, Drain, Farm, Host, Loss, Part, host_key},
+    state::{Cluster, Drain, Farm, Host, Loss, MovingPart, Part, host_key},
 };
 use crate::store::Write;
 use lockstep_api::{
@@ -208,7 +208,9 @@ impl Farm {
         let mut leaving = Vec::from_iter(cluster.parts.iter().enumerate().filter(|(_, part)| record_of(part).draining));
         leaving.sort_by_cached_key(|(_, part)| record_of(part).drain.time_left().unwrap_or(Duration::MAX));
         for (nth, part) in leaving {
-            if let Some(name) = plan.place_part(demand_of(cluster, part), excluded.clone(), &cluster.moves.shunned) {
+            let (demand, is_callers) = (demand_of(cluster, part), cluster.batch().is_none());
+            let part = MovingPart { demand, excluded: excluded.clone(), is_callers };
+            if let Some(name) = plan.place_part(part, &cluster.moves.shunned) {
                 excluded.push(name.clone());
                 chosen[nth] = name;
             }

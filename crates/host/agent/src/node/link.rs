@@ -2,16 +2,17 @@
 
 use super::{Node, parcels::Line, parts::Held};
 use futures_util::{
-    SinkExt, StreamExt, TryStreamExt,
+    FutureExt, SinkExt, StreamExt, TryStreamExt,
     future::BoxFuture,
-    stream::{self, PollNext},
+    stream::{self, PollNext, SplitSink},
 };
 use lockstep_api::{
     ClusterId, Error, ErrorKind, Result,
     link::{self, Answer, HEARTBEAT, PartState, SILENCE, ToAgent, ToController},
-    socket::{Message, broken},
+    socket::{Message, Socket, broken},
 };
 use std::{
+    collections::VecDeque,
     convert::Infallible,
     future::ready,
     sync::{
@@ -29,6 +30,11 @@ use tokio_util::sync::CancellationToken;
 /// How soon after a part starts its load is reported, so that the controller can admit more.
 const EARLY_REPORT: Duration = Duration::from_millis(200);
 const MAX_REDIAL_GAP_MS: u64 = 400;
+/// So many links take far longer than a lease to go quiet.
+const MOST_QUIET_LINKS: usize = 8;
+
+/// Links that have gone quiet, the latest first. They stay open until another works, since a leader takes a close for a death.
+type QuietLinks = VecDeque<SplitSink<Socket, Message>>;
 
 impl Node {
     /// Serves the farm. It returns only if the farm refuses the agent's token before ever taking it in. A controller of
@@ -46,9 +52,9 @@ impl Node {
     }
 
     async fn keep_linked(self: &Arc<Self>) -> Result<Infallible> {
-        let (joined, mut last_error) = (AtomicBool::new(false), None);
+        let (joined, mut last_error, mut quiet) = (AtomicBool::new(false), None, QuietLinks::new());
         loop {
-            let Err(error) = self.serve_link(&joined).await;
+            let Err(error) = self.serve_link(&joined, &mut quiet).await;
             let was_linked = self.state.lock().outbox.take().is_some();
             if error.kind == ErrorKind::Unauthorized && !joined.load(Ordering::Relaxed) {
                 return Err(error);
@@ -67,13 +73,13 @@ impl Node {
         }
     }
 
-    async fn serve_link(self: &Arc<Self>, joined: &AtomicBool) -> Result<Infallible> {
+    async fn serve_link(self: &Arc<Self>, joined: &AtomicBool, quiet: &mut QuietLinks) -> Result<Infallible> {
         let (version, seen) = (link::VERSION.to_string(), self.seen.as_json());
         let Ok(socket) = timeout(SILENCE, self.client.socket(&["link", &version], &[("seen", &seen)])).await else {
             self.client.fail_over();
             return Err(broken("the controller does not answer"));
         };
-        let (sink, mut incoming) = socket?.split();
+        let (mut sink, mut incoming) = socket?.split();
         let (outbox, mut outgoing) = mpsc::unbounded_channel();
         let line = Line { outbox, number: <_>::default(), closed: CancellationToken::new() };
         let _open = line.closed.clone().drop_guard();
@@ -99,13 +105,14 @@ impl Node {
         let outgoing = stream::select_with_strategy(news, records, |(): &mut ()| PollNext::Left);
         let outgoing =
             stream::once(ready(hello)).chain(outgoing).filter_map(|message| ready(self.encode(&line, message)));
-        let send = outgoing.map(|bytes| Ok(Message::Binary(bytes))).forward(sink.sink_map_err(broken));
+        let send = outgoing.map(|bytes| Ok(Message::Binary(bytes))).forward((&mut sink).sink_map_err(broken));
         let heard = AtomicBool::new(false);
         let receive = async {
             while let Some(message) = incoming.try_next().await.map_err(broken)? {
                 let Message::Binary(bytes) = message else { continue };
                 self.obey(link::decode(&bytes)?, &line)?;
                 heard.store(true, Ordering::Relaxed);
+                quiet.clear();
                 if !joined.swap(true, Ordering::Relaxed) {
                     tracing::info!(host = self.agent.name, address = %self.agent.address, "joined the farm");
                 }
@@ -115,7 +122,13 @@ impl Node {
         tokio::select! {
             ended = send => ended?,
             ended = receive => ended?,
-            () = self.report_until_silence(&line.outbox, &heard) => return Err(broken("the controller has gone quiet")),
+            () = self.report_until_silence(&line.outbox, &heard) => {
+                let notice = sink.send(Message::Binary(link::encode(&ToController::Redialling)));
+                tokio::task::unconstrained(notice).now_or_never();
+                quiet.push_front(sink);
+                quiet.truncate(MOST_QUIET_LINKS);
+                return Err(broken("the controller has gone quiet"));
+            }
         }
         Err(broken("the controller closed it"))
     }

@@ -15,7 +15,7 @@ use crate::{
 use futures_util::{StreamExt, TryStreamExt, stream};
 use lockstep_api::{
     ByteStream, ClusterId, ErrorKind, Result,
-    link::{self, Answer, LaunchSpec},
+    link::{self, Agent, Answer, LaunchSpec},
     moving::{Move, Placement, Step},
     pipe::pipe,
     saved, upload,
@@ -29,7 +29,10 @@ use std::{
     time::Duration,
 };
 use tempfile::TempDir;
-use tokio::time::{sleep, timeout};
+use tokio::{
+    net::TcpStream,
+    time::{sleep, timeout},
+};
 
 const SNAPSHOT_FILE: &str = "snapshot";
 const REMAINDER_FILE: &str = "remainder";
@@ -63,10 +66,18 @@ async fn unless_stalled<T>(patience: Duration, next: impl Future<Output = T>) ->
     timeout(patience, next).await.map_err(stalled)
 }
 
+async fn reach(Agent { name, address, .. }: &Agent) -> Result<()> {
+    let dial = async { timeout(link::SILENCE, TcpStream::connect(address)).await? };
+    dial.await
+        .map(drop)
+        .map_err(|error| ErrorKind::Unavailable.because(format!("host {name} is out of reach: {error}")))
+}
+
 impl Node {
     pub(super) async fn take_step(self: &Arc<Self>, id: ClusterId, step: Step) -> Result<Answer> {
         match step {
             Step::Describe => return self.spec_of(id).map(|spec| Answer::Spec(Box::new(spec))),
+            Step::Reach(peer) => reach(&peer).await?,
             Step::AwaitStreams => self.await_streams(id).await?,
             Step::CutStreams => self.cut_streams(id).await?,
             Step::Fence { lease, from, attempt } => return self.fence(id, lease, from, attempt).await,
@@ -103,6 +114,9 @@ impl Node {
     /// `from` is the placement under which the part has run. One that neither placement has stays fenced until it is removed.
     fn await_decision(self: &Arc<Self>, stay: &Stay, fence: Fence, from: Option<Placement>, Move { to, agents }: Move) {
         let (node, id) = (self.clone(), stay.id);
+        // Its peers may hear of the decision, and dial, long before it does.
+        let name = format!("{id}-{:x}", to.0).into();
+        self.host.0.network.iter().for_each(|network| network.reserve(&name));
         tokio::spawn(stay.over.clone().run_until_cancelled_owned(async move {
             let placement = node.placement_after(id, to).await;
             node.state.lock().parts.entry(id).and_modify(|held| _ = held.departure.take_if(|it| it.to == to));
@@ -110,7 +124,7 @@ impl Node {
                 fence.lift();
             } else if placement == Some(to) && agents.contains(&node.agent) {
                 hooks::move_step("decided").await;
-                fence.lift_among(format!("{id}-{:x}", to.0), agents.into_iter().map(peer).collect());
+                fence.lift_among(name, agents.into_iter().map(peer).collect());
             }
         }));
     }

@@ -10,7 +10,7 @@ use super::{
     handle::{Mailbox, PartEndpoint, Responder},
     world::StopReason,
 };
-use crate::{Error, PeerHost, Replay, Saving, State, WARPS_FOLDER, warp_log};
+use crate::{Error, PeerHost, Replay, Saving, State, WARPS_FOLDER, peer::LONGEST_CUT, warp_log};
 use lockstep_api::moving::Fenced;
 use lockstep_barrier::{Position, Warp};
 use serde::{Deserialize, Serialize};
@@ -45,7 +45,7 @@ pub(crate) struct FenceRequest {
 enum Order {
     Save(File, Responder<(Saving, Remainder)>),
     /// The cluster's new hosts and its name among them, if it has moved.
-    Lift(Option<(String, Vec<PeerHost>)>),
+    Lift(Option<(Arc<str>, Vec<PeerHost>)>),
 }
 
 /// The only way to a fenced part.
@@ -74,7 +74,7 @@ impl Fence {
     }
 
     /// Each of these hosts' parts must be given the same name, which no other cluster has had.
-    pub fn lift_among(self, name: String, hosts: Vec<PeerHost>) {
+    pub fn lift_among(self, name: Arc<str>, hosts: Vec<PeerHost>) {
         self.order(Order::Lift(Some((name, hosts))));
     }
 }
@@ -109,7 +109,7 @@ impl PartRunner {
         };
         if let Some((name, hosts)) = moved {
             self.books.change_hosts(hosts, fork_stop);
-            self.peering = Peering::connect(&self.host, &name, &self.books.world.plan)?;
+            self.peering = Peering::connect(&self.host, &name, &self.books.world.plan, LONGEST_CUT)?;
             self.books.ask_next_tick();
         }
         self.callers.restart_holds();

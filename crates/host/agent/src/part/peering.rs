@@ -23,13 +23,19 @@ pub struct Peering {
 }
 
 impl Peering {
-    pub fn connect(host: &Host, cluster: &str, plan: &Plan) -> io::Result<Self> {
+    /// For a part that is moving here, which meets its peers only once the move is decided.
+    pub fn none() -> Self {
+        Self { peers: Peers::none(), spin_wait: SpinWait::default(), is_spread: false }
+    }
+
+    /// A dial that fails is repeated for `patience`. A cluster that has yet to start needs none: it can start elsewhere.
+    pub fn connect(host: &Host, cluster: &str, plan: &Plan, patience: Duration) -> io::Result<Self> {
         let peers = if plan.hosts.len() <= 1 {
             Peers::none()
         } else {
             let network =
                 host.0.network.as_ref().ok_or_else(|| io::Error::other("this agent has no link to others"))?;
-            Peers::connect(network, cluster, &plan.hosts, plan.part.into()).map_err(io::Error::other)?
+            Peers::connect(network, cluster, &plan.hosts, plan.part.into(), patience).map_err(io::Error::other)?
         };
         Ok(Self { peers, spin_wait: SpinWait::default(), is_spread: plan.is_spread() })
     }

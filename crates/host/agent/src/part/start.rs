@@ -8,7 +8,7 @@ use super::{
 };
 use crate::{Host, PartSpec, State, base::BaseView};
 use lockstep_record::Record;
-use std::{io, path::PathBuf, sync::Arc};
+use std::{io, path::PathBuf, sync::Arc, time::Duration};
 
 /// Starts the thread of a part, which `make` builds there.
 pub(crate) fn spawn(
@@ -58,7 +58,8 @@ impl PartRunner {
         // A view may be made just now, and what is made after the run has begun counts as changed.
         let base = host.0.digests.view()?;
         let past = Past::new(&cluster, world, submitted);
-        let mut runner = Self::without_guests(host, &cluster, &mailbox, past, base, folder)?;
+        let peering = Peering::connect(&host, &cluster, &past.world.plan, Duration::ZERO)?;
+        let mut runner = Self::without_guests(host, peering, &mailbox, past, base, folder)?;
         replay.into_iter().for_each(|replay| runner.books.recorder.follow(&mut runner.books.world, replay, 0));
         let Self { host, books, turns, .. } = &runner;
         let group = host.0.sandbox.sandbox_group()?;
@@ -82,16 +83,15 @@ impl PartRunner {
         Ok(())
     }
 
-    /// Gives a new part, or a copy, its own peers, core, clock and log.
+    /// Gives a new part, or a copy, its own core, clock and log.
     pub(super) fn without_guests(
         host: Host,
-        cluster: &str,
+        peering: Peering,
         mailbox: &Arc<Mailbox>,
         past: Past,
         base: BaseView,
         folder: PathBuf,
     ) -> io::Result<Self> {
-        let peering = Peering::connect(&host, cluster, &past.world.plan)?;
         let books = Books::new(&host, mailbox, past, base, folder)?;
         let turns = Turns::new(&host, mailbox, &books)?;
         Ok(Self { host, books, turns, peering, upkeep: Upkeep::new(mailbox), callers: Callers::default() })

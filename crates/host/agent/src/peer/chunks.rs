@@ -16,7 +16,7 @@ use std::{
     os::unix::fs::FileExt,
     sync::{Arc, Weak},
     thread,
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 const PREFIX: &str = "chunk ";
@@ -72,7 +72,8 @@ impl Network {
     pub fn fetch_chunk(&self, from: Spool, bytes: Range<u64>, into: &File) -> io::Result<()> {
         let to = End { part: 0, incarnation: from.incarnation };
         let route = Route { cluster: format!("{PREFIX}{} {} {}", from.id, bytes.start, bytes.end), from: to, to };
-        let (mut stream, mut greeting) = (self.dial(from.address)?.into_blocking(patience(1))?, Vec::new());
+        let (mut stream, mut greeting) =
+            (self.dial(from.address, Duration::ZERO)?.into_blocking(patience(1))?, Vec::new());
         frame::encode(&Frame::Greeting(self.key().greet(route)), &mut greeting);
         stream.write_all(&greeting)?;
         by_buffer(bytes, |buffer, at| {

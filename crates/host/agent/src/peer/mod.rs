@@ -6,6 +6,7 @@
 //! knowledge of the farm's token. Off loopback, streams are inside TLS with certificates on both sides.
 
 mod chunks;
+mod dialling;
 mod frame;
 mod greeting;
 mod network;
@@ -15,6 +16,7 @@ mod stream;
 #[cfg(test)]
 mod tests;
 
+pub use dialling::LONGEST_CUT;
 pub use network::{Network, Settings};
 pub use peers::{Lost, Peers};
 pub use spin_wait::SpinWait;

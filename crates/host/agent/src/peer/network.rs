@@ -56,6 +56,7 @@ struct Lobby {
     arrivals: Vec<(Route, Stream, Instant)>,
     /// One for each cluster that expects streams.
     bells: HashMap<String, Weak<Bell>>,
+    reserved: Vec<Weak<str>>,
 }
 
 impl Network {
@@ -92,14 +93,14 @@ impl Network {
         self.0.settings.always_tls || !listener.ip().to_canonical().is_loopback()
     }
 
-    pub(super) fn dial(&self, address: SocketAddr) -> io::Result<Stream> {
+    pub(super) fn dial(&self, address: SocketAddr, patience: Duration) -> io::Result<Stream> {
         let start_tls = || {
             let config =
                 self.0.client.get_or_init(|| tls::client_config(&tls::Keys::from_token(&self.0.settings.token)));
             ClientConnection::new(config.clone(), tls::SERVER_NAME.try_into().expect("it is a valid name"))
         };
         let tls = self.needs_tls(address).then(start_tls).transpose().map_err(io::Error::other)?;
-        Stream::dial(address, tls.map(Into::into))
+        Stream::dial(address, patience, tls.map(Into::into))
     }
 
     fn accept(&self, listener: &TcpListener) -> io::Result<Stream> {
@@ -107,7 +108,7 @@ impl Network {
         let config =
             || self.0.server.get_or_init(|| tls::server_config(&tls::Keys::from_token(&self.0.settings.token))).clone();
         let tls = self.needs_tls(socket.local_addr()?).then(|| ServerConnection::new(config()));
-        Stream::new(socket, tls.transpose().map_err(io::Error::other)?.map(Into::into))
+        Stream::accepted(socket, tls.transpose().map_err(io::Error::other)?.map(Into::into))
     }
 
     /// A bell that rings whenever a stream comes for the cluster.
@@ -119,10 +120,20 @@ impl Network {
         Ok(bell)
     }
 
+    /// Streams for a cluster of this name wait for it for as long as the name that is given lives.
+    pub fn reserve(&self, cluster: &Arc<str>) {
+        self.lobby().reserved.push(Arc::downgrade(cluster));
+    }
+
     pub(super) fn claim(&self, route: &Route) -> Option<Stream> {
         let arrivals = &mut self.lobby().arrivals;
         let place = arrivals.iter().position(|(arrived, ..)| arrived == route)?;
         Some(arrivals.swap_remove(place).1)
+    }
+
+    #[cfg(test)]
+    pub(super) fn unclaimed(&self) -> usize {
+        self.lobby().arrivals.len()
     }
 
     /// The stream's route, once it has greeted.
@@ -150,10 +161,13 @@ impl Network {
         }
     }
 
-    fn sweep(&self) {
-        let Lobby { arrivals, bells } = &mut *self.lobby();
+    pub(super) fn sweep(&self, patience: Duration) {
+        let Lobby { arrivals, bells, reserved } = &mut *self.lobby();
         bells.retain(|_, bell| bell.strong_count() > 0);
-        arrivals.retain(|(route, _, since)| since.elapsed() < PATIENCE || bells.contains_key(&route.cluster));
+        reserved.retain(|name| name.strong_count() > 0);
+        let is_awaited =
+            |name: &str| bells.contains_key(name) || reserved.iter().filter_map(Weak::upgrade).any(|it| *it == *name);
+        arrivals.retain(|(route, _, since)| since.elapsed() < patience || is_awaited(&route.cluster));
     }
 }
 
@@ -179,6 +193,6 @@ fn listen(listener: &TcpListener, network: &Weak<Inner>) {
             Err(_) => thread::sleep(Duration::from_millis(10)),
         }
         strangers.drain(..strangers.len().saturating_sub(MAX_STRANGERS));
-        network.sweep();
+        network.sweep(PATIENCE);
     }
 }

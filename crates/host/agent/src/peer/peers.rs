@@ -130,14 +130,20 @@ impl Peers {
         Self::default()
     }
 
-    /// Starts to connect, and returns at once. Messages wait until their stream is up.
-    pub fn connect(network: &Network, cluster: &str, hosts: &[PeerHost], part: usize) -> Result<Self, Lost> {
+    /// Starts to connect, and returns at once. Messages wait until their stream is up. A dial that fails is repeated for `patience`.
+    pub fn connect(
+        network: &Network,
+        cluster: &str,
+        hosts: &[PeerHost],
+        part: usize,
+        patience: Duration,
+    ) -> Result<Self, Lost> {
         let end = |part: usize| End { part: part as u16, incarnation: hosts[part].incarnation };
         let mut peers = Self { network: Some(network.clone()), ..Self::default() };
         for (other, host) in hosts.iter().enumerate().filter(|(other, _)| *other != part) {
             let lost = |cause| Lost { host: host.name.clone(), cause };
             let route = Route { cluster: cluster.to_owned(), from: end(part), to: end(other) };
-            let stream = (other < part).then(|| network.dial(host.address)).transpose().map_err(lost)?;
+            let stream = (other < part).then(|| network.dial(host.address, patience)).transpose().map_err(lost)?;
             if stream.is_none() && peers.bell.is_none() {
                 peers.bell = Some(network.expect(cluster).map_err(lost)?);
             }

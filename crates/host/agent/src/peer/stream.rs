@@ -1,11 +1,10 @@
 //! One non-blocking stream of frames, plain or inside TLS.
 
-use super::frame::{self, Frame};
-use rustix::{
-    event::{PollFd, PollFlags},
-    io::Errno,
-    net::{self, AddressFamily, SocketFlags, SocketType, sockopt},
+use super::{
+    dialling::{self, Dialling},
+    frame::{self, Frame},
 };
+use rustix::event::{PollFd, PollFlags};
 use std::{
     io::{self, ErrorKind, Read, Write},
     net::{SocketAddr, TcpStream},
@@ -15,12 +14,10 @@ use std::{
 /// The most that one call to [`Stream::fill`] reads, so that a fast peer cannot keep the thread to itself.
 const FILL_BYTES: usize = 1 << 20;
 const READ_BYTES: usize = 16 << 10;
-const PROBE_GAP: Duration = Duration::from_secs(3);
-/// A cut that lasts longer breaks the stream. A part may itself be stuck for two minutes before it gives up on a guest.
-const MOST_SILENCE_MS: u32 = 150_000;
 
 pub struct Stream {
     socket: TcpStream,
+    dialling: Option<Dialling>,
     tls: Option<Box<rustls::Connection>>,
     /// What has been read is `input[taken..filled]`.
     input: Vec<u8>,
@@ -43,25 +40,29 @@ fn ready<T>(result: io::Result<T>) -> io::Result<Option<T>> {
 }
 
 impl Stream {
-    pub fn new(socket: TcpStream, tls: Option<rustls::Connection>) -> io::Result<Self> {
-        socket.set_nonblocking(true)?;
-        socket.set_nodelay(true)?;
-        // A part that is bound by its vote sends nothing, and would never learn that its peer has closed.
-        sockopt::set_socket_keepalive(&socket, true)?;
-        sockopt::set_tcp_keepidle(&socket, PROBE_GAP)?;
-        sockopt::set_tcp_keepintvl(&socket, PROBE_GAP)?;
-        sockopt::set_tcp_user_timeout(&socket, MOST_SILENCE_MS)?;
-        Ok(Self { socket, tls: tls.map(Box::new), input: Vec::new(), taken: 0, filled: 0, blocked: false })
+    fn new(socket: TcpStream, dialling: Option<Dialling>, tls: Option<rustls::Connection>) -> Self {
+        Self { socket, dialling, tls: tls.map(Box::new), input: Vec::new(), taken: 0, filled: 0, blocked: false }
     }
 
-    /// Starts to connect. A failure shows in a later read or write.
-    pub fn dial(address: SocketAddr, tls: Option<rustls::Connection>) -> io::Result<Self> {
-        let family = if address.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
-        let socket = net::socket_with(family, SocketType::STREAM, SocketFlags::NONBLOCK | SocketFlags::CLOEXEC, None)?;
-        match net::connect(&socket, &address) {
-            Ok(()) | Err(Errno::INPROGRESS) => Self::new(socket.into(), tls),
-            Err(error) => Err(error.into()),
+    pub fn accepted(socket: TcpStream, tls: Option<rustls::Connection>) -> io::Result<Self> {
+        socket.set_nonblocking(true)?;
+        dialling::set_options(&socket)?;
+        Ok(Self::new(socket, None, tls))
+    }
+
+    /// Starts to connect. A failure that outlasts `patience` shows in a later read or write.
+    pub fn dial(address: SocketAddr, patience: Duration, tls: Option<rustls::Connection>) -> io::Result<Self> {
+        let (dialling, socket) = Dialling::start(address, patience)?;
+        Ok(Self::new(socket, Some(dialling), tls))
+    }
+
+    fn is_connected(&mut self) -> io::Result<bool> {
+        if let Some(dialling) = &mut self.dialling
+            && dialling.advance(&mut self.socket)?
+        {
+            self.dialling = None;
         }
+        Ok(self.dialling.is_none())
     }
 
     /// The connection itself, for bytes that are not frames. Each call on it then waits, for at most this long.
@@ -81,6 +82,9 @@ impl Stream {
     }
 
     pub fn poll_fd(&self) -> PollFd<'_> {
+        if let Some(dialling) = &self.dialling {
+            return dialling.poll_fd(&self.socket);
+        }
         PollFd::new(&self.socket, if self.blocked { PollFlags::IN | PollFlags::OUT } else { PollFlags::IN })
     }
 
@@ -88,6 +92,10 @@ impl Stream {
     pub fn send(&mut self, bytes: &[u8]) -> io::Result<usize> {
         // A failed stream has nothing to wait for.
         self.blocked = false;
+        if !self.is_connected()? {
+            self.blocked = true;
+            return Ok(0);
+        }
         let Some(tls) = &mut self.tls else {
             let sent = if bytes.is_empty() { 0 } else { ready(self.socket.write(bytes))?.unwrap_or(0) };
             self.blocked = sent < bytes.len();
@@ -108,6 +116,9 @@ impl Stream {
 
     /// Reads what has arrived. Frames that came before an error or the end can still be taken.
     pub fn fill(&mut self) -> io::Result<()> {
+        if !self.is_connected()? {
+            return Ok(());
+        }
         if self.taken > 0 {
             self.input.copy_within(self.taken..self.filled, 0);
             self.filled -= std::mem::take(&mut self.taken);

@@ -24,7 +24,8 @@ fn agent(settings: Settings) -> (Network, PeerHost) {
 /// Part 1 dials before part 0 has started.
 fn pair(first: Settings, second: Settings) -> [Peers; 2] {
     let (networks, hosts): (Vec<_>, Vec<_>) = [first, second].into_iter().map(agent).unzip();
-    let [dialler, listener] = [1, 0].map(|part| Peers::connect(&networks[part], "c", &hosts, part).unwrap());
+    let [dialler, listener] =
+        [1, 0].map(|part| Peers::connect(&networks[part], "c", &hosts, part, Duration::ZERO).unwrap());
     [listener, dialler]
 }
 
@@ -138,10 +139,51 @@ fn a_stranger_is_cut_off_and_a_silent_one_holds_nobody_up() {
     noisy.set_read_timeout(Some(PATIENCE)).unwrap();
     noisy.write_all(b"GET / HTTP/1.1\r\n\r\n").unwrap();
     assert_eq!(noisy.read(&mut [0]).unwrap(), 0);
-    let [mut first, mut second] = [0, 1].map(|part| Peers::connect(&networks[part], "c", &hosts, part).unwrap());
+    let [mut first, mut second] =
+        [0, 1].map(|part| Peers::connect(&networks[part], "c", &hosts, part, Duration::ZERO).unwrap());
     second.send(0, &messages()[0]);
     receive(&mut second, 0).unwrap();
     receive(&mut first, 1).unwrap();
+}
+
+#[test]
+fn a_dial_that_fails_is_repeated_for_as_long_as_was_asked() {
+    use rustix::net::{AddressFamily, SocketType, bind, socket};
+    for always_tls in [false, true] {
+        let settings = Settings { always_tls, ..settings() };
+        let unready = TcpListener::from(socket(AddressFamily::INET, SocketType::STREAM, None).unwrap());
+        bind(&unready, &std::net::SocketAddr::from(([127, 0, 0, 1], 0))).unwrap();
+        let (network, own) = agent(settings.clone());
+        let hosts = [PeerHost { address: unready.local_addr().unwrap(), ..own.clone() }, own];
+        let [mut patient, mut hasty] = [LONGEST_CUT, Duration::from_millis(100)]
+            .map(|patience| Peers::connect(&network, "c", &hosts, 1, patience).unwrap());
+        assert_eq!(receive(&mut hasty, 1).unwrap_err().cause.kind(), std::io::ErrorKind::ConnectionRefused);
+
+        let message = messages().swap_remove(0);
+        patient.send(0, &message);
+        receive(&mut patient, 0).unwrap();
+        let mut late = Peers::connect(&Network::new(unready, settings).unwrap(), "c", &hosts, 0, LONGEST_CUT).unwrap();
+        thread::scope(|scope| {
+            scope.spawn(|| patient.close(|| true));
+            assert!(receive(&mut late, 1).unwrap() == [message] && late.close(|| true));
+        });
+    }
+}
+
+#[test]
+fn a_stream_waits_for_a_part_that_has_reserved_its_name() {
+    let (networks, hosts): (Vec<_>, Vec<_>) = [settings(), settings()].into_iter().map(agent).unzip();
+    let name = "c".into();
+    networks[0].reserve(&name);
+    let mut dialler = Peers::connect(&networks[1], "c", &hosts, 1, LONGEST_CUT).unwrap();
+    while networks[0].unclaimed() == 0 {
+        receive(&mut dialler, 0).unwrap();
+        thread::sleep(Duration::from_millis(1));
+    }
+    let unclaimed = || (networks[0].sweep(Duration::ZERO), networks[0].unclaimed()).1;
+    assert_eq!(unclaimed(), 1);
+    drop(name);
+    assert_eq!(unclaimed(), 0);
 }
 
 proptest! {

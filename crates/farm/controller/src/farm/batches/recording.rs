@@ -12,6 +12,7 @@ use std::sync::Arc;
 /// Stores the recording of a head that is paused or has ended.
 pub fn take_recording(leader: &Arc<Leader>, batch: &str, open: &mut Open, head: ClusterId, until_ns: PlanNs) {
     let before = std::mem::replace(&mut open.recording, Recording::Taking);
+    open.recorded = Some(head);
     let (task, batch, root) = (leader.clone(), batch.to_owned(), open.job.root);
     leader.spawn(async move {
         let take = async || -> Result<_> {
@@ -45,7 +46,9 @@ pub fn take_recording(leader: &Arc<Leader>, batch: &str, open: &mut Open, head: 
         };
         let farm = &mut *task.farm();
         farm.agenda.add_job(&batch, root);
-        if let Some(open) = farm.queue_mut(&batch).and_then(|queue| queue.open_mut(root)) {
+        // By now the name may be another batch's.
+        let open = farm.queue_mut(&batch).and_then(|queue| queue.open_mut(root));
+        if let Some(open) = open.filter(|open| open.recorded == Some(head)) {
             open.recording = recording;
             task.journal.write([open.save_recording(&batch)]);
         }

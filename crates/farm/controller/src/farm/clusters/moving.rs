@@ -2,7 +2,7 @@
 //!
 //! | step | if anything fails here, or the leader changes |
 //! |---|---|
-//! | The new hosts prepare their parts. | Nothing has changed. |
+//! | The new hosts prepare their parts, and each new pair of hosts is seen to connect. | Nothing has changed. |
 //! | Calls wait at a [`Gate`]. Every part is fenced at one reading. | The old parts go on. |
 //! | Each old host takes a snapshot. Each new one restores it as the leader relays it, and fences that too. | The old parts go on. |
 //! | The record names the new hosts and a new [`Placement`]. | The record decides. |
@@ -14,7 +14,8 @@ use crate::farm::{
     state::{Cluster, Drain, Gate},
     streams,
 };
-use futures_util::future::try_join_all;
+use futures_util::{TryFutureExt, future::try_join_all};
+use itertools::Itertools;
 use lockstep_api::{
     ByteStream, ClusterId, Error, ErrorKind, Result,
     link::{Agent, Answer, Command, LaunchSpec, Request, Target, ToAgent},
@@ -97,6 +98,7 @@ impl Mover {
     async fn run(&self) -> Result<()> {
         self.clear_targets();
         self.unless_given_up(try_join_all(self.arrivals().map(|(part, agent)| self.prepare(part, agent)))).await?;
+        self.unless_given_up(self.check_pairs()).await?;
         self.close_gate()?;
         let is_pressing = self.drains().iter().any(Drain::is_pressing);
         self.call_old_parts(if is_pressing { Step::CutStreams } else { Step::AwaitStreams }).await?;
@@ -118,6 +120,25 @@ impl Mover {
         timeout(patience, self.ask_target(agent, Request::Prepare(Box::new(spec)))).await.unwrap_or_else(|_| {
             Err(self.blame(agent, ErrorKind::Conflict.because("it is still fetching the cluster's files")))
         })
+    }
+
+    /// The later part of each pair is the one that will dial.
+    async fn check_pairs(&self) -> Result<()> {
+        let is_new = |name: &String| !self.old_hosts.contains(name);
+        // A moved cluster outlasts a short cut, which is its last hope if time is short and only these hosts have room.
+        let shunned = self.leader.farm().cluster(self.id)?.moves.shunned.clone();
+        if !shunned.is_empty() && shunned.iter().all(is_new) && self.drains().iter().any(Drain::is_pressing) {
+            return Ok(());
+        }
+        let pairs = self.attempt.agents.iter().array_combinations();
+        let checks = Vec::from_iter(pairs.filter_map(|[earlier, later]| {
+            let new = [later, earlier].into_iter().find(|agent| is_new(&agent.name))?;
+            let from = |error: Error| error.kind.because(format!("from host {}, {error}", later.name));
+            Some(
+                self.call(&later.name, Step::Reach(earlier.clone())).map_err(move |error| self.blame(new, from(error))),
+            )
+        }));
+        try_join_all(checks).await.map(drop)
     }
 
     async fn transfer(&self, part: usize, agent: &Agent, failures: u32) -> Result<()> {

@@ -68,7 +68,7 @@ impl FakeAgent {
         Hosts::of(&self.leader).take_in([(self.link, Mail::HangUp)]);
     }
 
-    fn send(&self, message: ToController) {
+    pub fn send(&self, message: ToController) {
         Hosts::of(&self.leader).hear(&self.link, message);
     }
 

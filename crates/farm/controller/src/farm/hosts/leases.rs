@@ -46,7 +46,9 @@ impl Hosts<'_> {
             if !host.is_expected() {
                 return;
             }
-            let is_spared = farm.spares_callers && farm.clusters.on(name).any(|(_, cluster)| cluster.batch().is_none());
+            let is_spared = farm.spares_callers
+                && !host.has_successor()
+                && farm.clusters.on(name).any(|(_, cluster)| cluster.batch().is_none());
             if !is_spared && !host.link.as_ref().is_some_and(|link| link.has_unheard()) {
                 host.silence += TICK;
             }
@@ -88,6 +90,19 @@ mod tests {
             assert_eq!(leader.inbox.lock().len(), 1);
             (0..100).for_each(|_| Hosts::of(leader).tick(farm));
             assert_eq!(["speaking", "quiet"].map(|name| farm.hosts[name].state()), [HostState::Up, HostState::Lost]);
+        };
+        Stores::new().term(usize::MAX, work).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn a_host_that_says_that_it_lives_as_it_leaves_its_link_keeps_its_whole_lease() {
+        let work = async |leader: &Arc<Leader>| {
+            let agents = ["living", "dead"].map(|name| FakeAgent::join(leader, name));
+            agents[0].send(lockstep_api::link::ToController::Redialling);
+            agents.into_iter().for_each(FakeAgent::hang_up);
+            let farm = &mut *leader.farm();
+            (1..LEASE.as_millis() / TICK.as_millis()).for_each(|_| Hosts::of(leader).tick(farm));
+            assert_eq!(["living", "dead"].map(|name| farm.hosts[name].state()), [HostState::Silent, HostState::Lost]);
         };
         Stores::new().term(usize::MAX, work).await.unwrap();
     }

@@ -24,7 +24,7 @@ use std::{
 
 /// A host that is silent for this long is lost. It outlasts a stall of a few seconds, which should cost only that.
 pub const LEASE: Duration = Duration::from_secs(10);
-/// A living agent whose link has closed is back in well under this.
+/// An agent that leaves a quiet link says so, and does not close it. After any other close, a living one is back in well under this.
 const REDIAL_GRACE: Duration = Duration::from_secs(3);
 
 const EXPIRY: &str = "its lease ran out";
@@ -80,6 +80,7 @@ impl<'a> Hosts<'a> {
             let may_live = old.record.agent.home != agent.home && old.record.lost_at_s.is_none();
             if old.is_heard() || may_live && !farm.clusters_on(&name).is_empty() {
                 let Agent { pid, address, .. } = old.record.agent;
+                farm.hosts.get_mut(&name).into_iter().for_each(|old| _ = old.namesakes.entry(agent.home).or_default());
                 return Err(ErrorKind::Conflict.because(format!("process {pid} at {address} is already named {name}")));
             }
             self.lose_host(farm, &name, "its agent started again", false);
@@ -154,8 +155,10 @@ impl<'a> Hosts<'a> {
         let name = &*link.host;
         let Some(host) = farm.hosts.get_mut(name).filter(|host| host.is_on(link)) else { return };
         host.silence = Duration::ZERO;
+        host.namesakes.values_mut().for_each(|was_heard_since| *was_heard_since = true);
         match message {
             ToController::Hello { .. } => link.closed.cancel(),
+            ToController::Redialling => host.unlink(),
             ToController::Load(load) => self.take_load(farm, name, load),
             ToController::Changed { cluster, state } => self.leader.part_changed(farm, name, cluster, state),
             ToController::Answer { call, cluster: id, answer } => {

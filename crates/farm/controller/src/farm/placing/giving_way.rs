@@ -1,5 +1,6 @@
 //! A paused trunk uses no core, so it counts against no share. But it holds memory, processes and descriptors, and gives
-//! those up to a batch that has the better right to them. It boots again when its own turn comes.
+//! those up to a batch that has the better right to them, or to a caller's cluster that must move.
+//! It boots again when its own turn comes.
 
 use crate::farm::{
     leader::Leader,
@@ -37,10 +38,14 @@ fn holdings<'a>(clusters: impl Iterator<Item = (&'a str, bool)>) -> HashMap<Team
 
 /// Follows a round in which room was kept for these batches.
 pub fn make_way(leader: &Arc<Leader>, farm: &mut Farm, keepers: &[String]) {
-    if keepers.is_empty() || farm.agenda.is_making_way {
+    if keepers.is_empty() && farm.plan.kept_for_caller.is_empty() || farm.agenda.is_making_way {
         return;
     }
-    if let Some((trunk, keeper)) = farm.trunk_in_the_way(keepers) {
+    let before_caller = farm.idle_trunks(farm.plan.kept_for_caller.iter().copied()).into_iter().map(|(trunk, _)| trunk);
+    if let Some(trunk) = before_caller.max_by_key(|trunk| farm.clusters[trunk].placed) {
+        tracing::info!(cluster = %trunk, "a paused trunk gives way to a caller's cluster that must move");
+        leader.discard(farm, trunk, Vec::new());
+    } else if let Some((trunk, keeper)) = farm.trunk_in_the_way(keepers) {
         tracing::info!(cluster = %trunk, batch = keeper, "a paused trunk gives way");
         leader.discard(farm, trunk, Vec::new());
     }
@@ -54,9 +59,8 @@ pub fn make_way(leader: &Arc<Leader>, farm: &mut Farm, keepers: &[String]) {
 }
 
 impl Farm {
-    /// Those on crowded hosts, with their batches. A trunk that has several branches at work is not idle: their ends bring room.
-    fn idle_trunks(&self) -> Vec<(ClusterId, &str)> {
-        let hosts = (0..self.plan.names.len()).filter(|host| self.plan.room.is_crowded(*host));
+    /// Those on these hosts, with their batches. A trunk that has several branches at work is not idle: their ends bring room.
+    fn idle_trunks(&self, hosts: impl Iterator<Item = usize>) -> Vec<(ClusterId, &str)> {
         let trunks = hosts.flat_map(|host| &self.plan.parts[host]).filter(|part| part.is_trunk);
         let idle = |id: ClusterId| {
             let batch = self.clusters.get(&id)?.batch()?;
@@ -72,7 +76,7 @@ impl Farm {
 
     /// The youngest that must give way to one of these batches, and that batch.
     fn trunk_in_the_way<'a>(&self, keepers: &'a [String]) -> Option<(ClusterId, &'a str)> {
-        let trunks = self.idle_trunks();
+        let trunks = self.idle_trunks((0..self.plan.names.len()).filter(|host| self.plan.room.is_crowded(*host)));
         trunks.first()?;
         let holdings =
             holdings(self.clusters.iter().filter_map(|(id, it)| Some((it.batch()?, self.replica(*id).is_some()))));

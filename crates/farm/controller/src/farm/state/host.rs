@@ -8,7 +8,7 @@ use lockstep_api::{
 };
 use lockstep_placing::Offer;
 use serde::{Deserialize, Serialize};
-use std::{sync::Arc, time::Duration};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 pub const HOST_FOLDER: &str = "host/";
 
@@ -32,6 +32,8 @@ pub struct Host {
     pub silence: Duration,
     /// It closed its link while it was still heard, as an agent that is killed does.
     pub has_hung_up: bool,
+    /// The homes of the agents that were refused its name, and whether it has been heard since each first asked.
+    pub namesakes: HashMap<u64, bool>,
     /// Its last report, without the parts and the trunks.
     pub load: Load,
     pub crowding: Crowding,
@@ -48,6 +50,7 @@ impl Host {
             link: None,
             silence: Duration::ZERO,
             has_hung_up: false,
+            namesakes: HashMap::new(),
             load: Load::default(),
             crowding: Crowding::default(),
         }
@@ -59,6 +62,11 @@ impl Host {
 
     pub fn is_heard(&self) -> bool {
         self.link.is_some() && self.silence < SILENCE
+    }
+
+    /// Whether another agent has come in its place, as after a reboot. Then no cut explains its silence.
+    pub fn has_successor(&self) -> bool {
+        self.namesakes.values().any(|was_heard_since| !was_heard_since)
     }
 
     /// A drain that SIGTERM began ends with its agent.

@@ -5,6 +5,7 @@ use crate::{
     source::{Job, Slot, Source},
     store::Write,
 };
+use lockstep_api::ClusterId;
 use lockstep_episode::PlanNs;
 use lockstep_placing::Kind;
 use std::{
@@ -25,6 +26,8 @@ pub struct Open {
     /// The clusters that run its trunk.
     pub replicas: Vec<Replica>,
     pub recording: Recording,
+    /// The head whose recording was last asked for.
+    pub recorded: Option<ClusterId>,
     /// The hosts that could not follow that recording.
     pub refused: HashSet<String>,
     /// For each slot that has starved, the memory that it waits for, and until when.
@@ -47,6 +50,7 @@ impl Open {
             pending,
             replicas: Vec::new(),
             recording: Recording::None,
+            recorded: None,
             refused: HashSet::new(),
             starved: HashMap::new(),
             cuts: 0,

@@ -43,7 +43,7 @@ pub use kept::{digest_of, kept_folder, kept_key};
 pub use link::{Heard, Link, Mail, out_of_reach};
 pub use loss::Loss;
 pub use moves::{Drain, Gate};
-pub use plan::{Allowed, Plan};
+pub use plan::{Allowed, MovingPart, Plan};
 pub use queue::{Queue, loss_folder, proven_folder};
 pub use reached::Reached;
 pub use record::{

@@ -51,8 +51,17 @@ pub struct Plan {
     /// The same clusters, by their teams.
     pub running_by_team: Groups,
     pub backlog: Backlog,
-    /// The first moving part that has found no room, and the hosts that it cannot go to.
-    pub unplaced_part: Option<(Demand, Vec<String>)>,
+    /// The first moving part that has found no room.
+    pub unplaced_part: Option<MovingPart>,
+    /// The hosts whose room the last round kept for a caller's cluster that must move.
+    pub kept_for_caller: Vec<usize>,
+}
+
+pub struct MovingPart {
+    pub demand: Demand,
+    /// The hosts that it cannot go to.
+    pub excluded: Vec<String>,
+    pub is_callers: bool,
 }
 
 impl Plan {
@@ -141,7 +150,8 @@ impl Plan {
 
     /// Chooses a host for a part that is moving. It cannot wait for a core, so if none is free, one is drawn by lot.
     /// Those that are `shunned` come after all others, in that order.
-    pub fn place_part(&mut self, demand: Demand, excluded: Vec<String>, shunned: &[String]) -> Option<String> {
+    pub fn place_part(&mut self, part: MovingPart, shunned: &[String]) -> Option<String> {
+        let MovingPart { demand, ref excluded, .. } = part;
         let size = Size { seen_bytes: demand.memory_bytes, ..Size::default() };
         let wishes = [(demand, size), (Demand { cores: 0.0, ..demand }, Size { shuffle: rand::random(), ..size })];
         let hosts = (0..=shunned.len()).find_map(|pardoned| {
@@ -149,16 +159,22 @@ impl Plan {
             wishes.into_iter().find_map(|(demand, size)| self.room.try_take(demand, (size, 1), Some(&allowed)))
         });
         if hosts.is_none() {
-            self.unplaced_part.get_or_insert((wishes[1].0, excluded));
+            self.unplaced_part.get_or_insert(MovingPart { demand: wishes[1].0, ..part });
         }
         self.names_of(hosts?).pop()
     }
 
     /// Comes first in a round, or a long queue would take all the room that a moving part waits for.
     pub fn keep_room_for_move(&mut self) {
-        let Some((demand, excluded)) = &self.unplaced_part else { return };
+        self.kept_for_caller.clear();
+        let Some(MovingPart { demand, excluded, is_callers }) = &self.unplaced_part else { return };
         let size = Size { seen_bytes: demand.memory_bytes, ..Size::default() };
-        self.room.keep(*demand, (size, 1), Some(&|host| !excluded.contains(&self.names[host])));
+        let allowed = |host: usize| !excluded.contains(&self.names[host]);
+        self.room.keep(*demand, (size, 1), Some(&allowed));
+        if *is_callers {
+            self.kept_for_caller
+                .extend((0..self.names.len()).filter(|host| allowed(*host) && self.room.is_crowded(*host)));
+        }
     }
 
     /// If the farm is full, no later cluster of this round gets the room that this one waits for.

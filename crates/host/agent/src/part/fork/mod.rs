@@ -104,7 +104,10 @@ impl Fork<'_> {
             if let Some(continuation) = &spec.continuation {
                 past.check_continuation(continuation, &base, &self.host.0.digests.view()?).map_err(Error::Refused)?;
             }
-            Ok(NewCopy::new(self.host, past.into_copy(spec), base, spec)?)
+            let past = past.into_copy(spec);
+            let peering =
+                super::Peering::connect(self.host, &spec.cluster, &past.world.plan, crate::peer::LONGEST_CUT)?;
+            Ok(NewCopy::new(self.host, past, base, spec, peering)?)
         };
         match specs.iter().map(new_copy).collect::<Result<Vec<_>, _>>() {
             Ok(mut copies) => Ok(self.copy_guests(&mut copies)?.map(|()| copies).map_err(Error::from)),

@@ -4,7 +4,7 @@ use crate::{
     CopySpec, Host, Part, State,
     base::BaseView,
     part::{
-        PartRunner,
+        PartRunner, Peering,
         books::{MemberOutput, Past},
         callers::expiry_after,
         handle::PartEndpoint,
@@ -24,18 +24,12 @@ pub struct NewCopy {
 
 impl NewCopy {
     /// It has no guests yet.
-    pub fn new(host: &Host, mut past: Past, base: BaseView, spec: &CopySpec) -> io::Result<Self> {
+    pub fn new(host: &Host, mut past: Past, base: BaseView, spec: &CopySpec, peering: Peering) -> io::Result<Self> {
         let now_ns = past.position.now_ns;
         let anew = std::mem::take(&mut past.anew);
         let (part, endpoint) = Part::new(State::Paused { clock_ns: now_ns })?;
-        let runner = PartRunner::without_guests(
-            host.clone(),
-            &spec.cluster,
-            &endpoint.mailbox,
-            past,
-            base,
-            spec.folder.clone(),
-        )?;
+        let runner =
+            PartRunner::without_guests(host.clone(), peering, &endpoint.mailbox, past, base, spec.folder.clone())?;
         Ok(Self { part, endpoint, runner, anew })
     }
 

@@ -4,12 +4,12 @@ use super::{Fork, NewCopy, saving::add_trees};
 use crate::{
     CopySpec, Error, Host, Part, PartSpec, cores, files,
     guest::Guest,
-    part::{Flow, PartRunner, books::Saved, turns::Slot},
+    part::{Flow, PartRunner, Peering, books::Saved, turns::Slot},
     snapshot::{Snapshot, Trees, unfit},
 };
 use lockstep_stamps::Seal;
 use rayon::prelude::*;
-use std::{fs::File, os::fd::AsFd};
+use std::{fs::File, os::fd::AsFd, time::Duration};
 
 /// What a restored part is to the one that was saved.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,7 +51,11 @@ impl NewCopy {
             let mut past = snapshot.state::<Saved>()?.take_up(spec, &base, copy.continuation.is_some())?;
             past.world.tell_all(&host.0.telltales.message());
             let past = if is_same { past.into_same() } else { past.into_copy(copy) };
-            let mut new = Self::new(host, past, base, copy)?;
+            let peering = match is_same {
+                true => Peering::none(),
+                false => Peering::connect(host, &copy.cluster, &past.world.plan, Duration::ZERO)?,
+            };
+            let mut new = Self::new(host, past, base, copy, peering)?;
             new.runner.books.output.fill_from(snapshot)?;
             new.restore_guests(snapshot).map(|()| new)
         })

@@ -103,3 +103,34 @@ async fn a_cancel_that_finds_nothing_left_to_stop_makes_no_pass_of_an_untried_sw
     assert_eq!((batch.state, batch.untried), (BatchState::Cancelled, 1));
     assert_eq!(batch.conclusion.unwrap().result, lockstep_api::BatchResult::Incomplete);
 }
+
+#[tokio::test]
+async fn a_late_recording_is_not_given_to_a_new_batch_of_the_same_name() {
+    placing(&Stores::new(), async |leader| {
+        let mut agent = FakeAgent::join(leader, "a");
+        submit(leader, BATCH, &[&forking(&[1])], None).await;
+        agent.launch().await;
+        let job = crate::source::Job {
+            root: ROOT,
+            episode: episode(PLAIN).into(),
+            file: 0,
+            seed: 0,
+            date_ns: 0,
+            branches: Vec::new(),
+            rank: 0,
+            points: Vec::new(),
+            stops_ns: None,
+            ancestor: None,
+        };
+        let mut of_deleted_batch = crate::farm::state::Open::new(job);
+        let holding_it_up = leader.accepting.write().await;
+        crate::farm::batches::recording::take_recording(leader, BATCH, &mut of_deleted_batch, ClusterId(1), PlanNs(1));
+        tokio::time::pause();
+        tokio::time::sleep(Duration::from_millis(1)).await;
+        tokio::time::resume();
+        drop(holding_it_up);
+        drop(leader.accepting.write().await);
+        assert_eq!(leader.farm().queue_mut(BATCH).unwrap().open_mut(ROOT).unwrap().recording, Recording::None);
+    })
+    .await;
+}

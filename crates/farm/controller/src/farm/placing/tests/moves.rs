@@ -39,6 +39,15 @@ async fn draining<T>(stores: &Stores, work: impl AsyncFnOnce(&Arc<Leader>) -> T)
     .await
 }
 
+fn add_spread(leader: &Arc<Leader>, hosts: [&str; 2]) {
+    let (episode, hosts) = (Arc::new(episode(PLAIN)), hosts.map(String::from).into());
+    let (origin, kind) =
+        (Origin::Caller { episode: String::new(), team: <_>::default() }, lockstep_placing::Kind::of(&episode));
+    let mut cluster = Cluster::new(origin, episode, kind, hosts, kind.first_guess);
+    cluster.parts.iter_mut().for_each(|part| part.standing = crate::farm::state::Standing::Held(PartState::Paused));
+    leader.add_cluster(&mut leader.farm(), ClusterId(1), cluster);
+}
+
 fn drain_within(leader: &Arc<Leader>, deadline_ms: u32) {
     let request = lockstep_api::DrainRequest { drain: true, deadline_ms: Some(deadline_ms) };
     Hosts::of(leader).set_drain("old", request).unwrap();
@@ -200,12 +209,7 @@ async fn the_only_host_starts_no_branch_once_it_is_drained() {
 async fn of_two_drained_parts_the_one_with_a_deadline_takes_the_only_free_host() {
     draining(&Stores::new(), async |leader| {
         let [_patient, mut old, _free] = ["patient", "old", "free"].map(|name| FakeAgent::join(leader, name));
-        let (episode, hosts) = (Arc::new(episode(PLAIN)), vec!["patient".to_owned(), "old".to_owned()]);
-        let (origin, kind) =
-            (Origin::Caller { episode: String::new(), team: <_>::default() }, lockstep_placing::Kind::of(&episode));
-        let mut cluster = Cluster::new(origin, episode, kind, hosts, kind.first_guess);
-        cluster.parts.iter_mut().for_each(|part| part.standing = crate::farm::state::Standing::Held(PartState::Paused));
-        leader.add_cluster(&mut leader.farm(), ClusterId(1), cluster);
+        add_spread(leader, ["patient", "old"]);
         Hosts::of(leader).drain("patient", true).unwrap();
         drain_within(leader, 600_000);
         assert_eq!(next_target(leader, &mut old).await, "free");
@@ -223,6 +227,87 @@ async fn a_cluster_that_dies_with_its_agent_during_a_drain_counts_as_unmoved() {
         let restarted = lockstep_api::link::Agent { incarnation: 2, ..FakeAgent::describe("old") };
         FakeAgent::join_as(leader, restarted, Vec::new()).unwrap();
         assert_eq!(Hosts::of(leader).list()[0].unmoved, 1);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_silent_host_is_not_spared_once_another_agent_has_come_in_its_place() {
+    for was_there_before in [false, true] {
+        let work = async |leader: &Arc<Leader>| {
+            let [mut holder, _other] = ["holder", "other"].map(|name| FakeAgent::join(leader, name));
+            Hosts::of(leader).drain("other", true).unwrap();
+            start(leader, &mut holder, 0).await;
+            let namesake = lockstep_api::link::Agent { incarnation: 2, home: 2, ..FakeAgent::describe("holder") };
+            let is_refused = || FakeAgent::join_as(leader, namesake.clone(), Vec::new()).is_err();
+            if was_there_before {
+                assert!(is_refused());
+                holder.report_memory(MEMORY_BYTES);
+            }
+            tokio::time::pause();
+            let began = tokio::time::Instant::now();
+            let join = async {
+                while is_refused() {
+                    tokio::time::sleep(Duration::from_secs(1)).await;
+                    leader.controller.note_request();
+                }
+            };
+            tokio::select! {
+                never = Hosts::of(leader).keep_watching_leases() => match never {},
+                never = leader.keep_listening() => match never {},
+                () = join => tokio::time::resume(),
+            }
+            began.elapsed().as_secs()
+        };
+        let waited_s = Stores::new().term(usize::MAX, work).await.unwrap();
+        assert!(matches!((was_there_before, waited_s), (false, 10..60) | (true, 600..)), "{waited_s}");
+    }
+}
+
+#[tokio::test]
+async fn a_paused_trunk_gives_way_to_a_callers_cluster_that_must_move() {
+    draining(&Stores::new(), async |leader| {
+        let mut old = FakeAgent::join(leader, "old");
+        let large = start(leader, &mut old, 0).await;
+        old.report_disk(0);
+        let mut new = FakeAgent::join(leader, "new");
+        submit(leader, BATCH, &[&forking(&[1; 3])], Some(1)).await;
+        let trunk = pause_trunk(&mut new).await;
+        serve_fork(&mut new, SECOND_NS, SECOND_NS).await;
+        for id in [large, trunk] {
+            leader.farm().clusters.modify(id, |cluster| cluster.parts[0].load.memory_bytes = MEMORY_BYTES / 2);
+        }
+        new.report_memory(MEMORY_BYTES / 2);
+        Hosts::of(leader).drain("old", true).unwrap();
+        assert_eq!(new.next_removal().await, trunk);
+        new.report_memory(MEMORY_BYTES);
+        assert_eq!(next_target(leader, &mut old).await, "new");
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_part_goes_to_a_host_that_cannot_reach_its_peer_only_as_its_last_hope() {
+    draining(&Stores::new(), async |leader| {
+        let [mut staying, mut old, mut new] = ["staying", "old", "new"].map(|name| FakeAgent::join(leader, name));
+        add_spread(leader, ["staying", "old"]);
+        tokio::time::pause();
+        let began = tokio::time::Instant::now();
+        drain_within(leader, 60_000);
+        let refuse = async {
+            loop {
+                tokio::select! {
+                    _ = next_target(leader, &mut old) => {}
+                    call = new.next_call() => new.answer(&call, match &call.request {
+                        Request::Move(Step::Reach(peer)) if peer.name == "staying" => Err(ErrorKind::Unavailable.because("cut")),
+                        _ => Ok(Answer::Done),
+                    }),
+                }
+            }
+        };
+        tokio::select! { () = refuse => {}, _ = staying.next_call() => {} }
+        assert!((30..35).contains(&began.elapsed().as_secs()), "{:?}", began.elapsed());
+        tokio::time::resume();
     })
     .await;
 }
