@@ -4,6 +4,7 @@ use crate::{
     Result,
     node::{Keys, Map, Node, Value},
 };
+use indexmap::IndexSet;
 use ipnet::Ipv4Net;
 use lockstep_episode::{Attachment, BRIDGE_NETWORK, Member};
 use std::{
@@ -36,7 +37,7 @@ impl Network {
 struct Joined {
     member: String,
     fixed: Option<(Ipv4Addr, Node)>,
-    names: BTreeSet<String>,
+    names: IndexSet<String>,
 }
 
 impl Networks {
@@ -66,7 +67,7 @@ impl Networks {
             let mut keys = node.keys()?;
             let fixed =
                 keys.read("ipv4_address", |address| Ok((address.parse("an IPv4 address")?, address.clone())))?;
-            let names = keys.or_default("aliases", Node::strings)?.into_iter().chain(names.clone()).collect();
+            let names = names.iter().cloned().chain(keys.or_default("aliases", Node::strings)?).collect();
             keys.ignore(&["priority", "gw_priority"]);
             keys.finish()?;
             let (name, network) = self.declaration(&key, &node)?;

@@ -58,7 +58,7 @@ impl Project {
         let (hostname, mut restart) = (keys.text("hostname")?, keys.or_default("restart", restart)?);
         keys.read("deploy", |deploy| read_deploy(&mut member, &mut restart, deploy))?;
         let container = keys.text("container_name")?.unwrap_or_else(|| format!("{}-{table}-{nth}", self.name));
-        let names = [table, member.name.clone(), container].into_iter().chain(hostname.clone());
+        let names = [container, table, member.name.clone()].into_iter().chain(hostname.clone());
         self.networks.join(&member.name, names.collect(), node, &mut keys)?;
         let mut awaited = keys.or_default("depends_on", Node::map)?;
         let links = self.links(&mut keys, &mut awaited)?;

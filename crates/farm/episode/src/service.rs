@@ -76,7 +76,7 @@ pub struct Attachment {
     pub address: Ipv4Addr,
     /// The length of the subnet's prefix.
     pub prefix: u8,
-    /// What it is called on this network. Several members may share a name.
+    /// What it is called on this network. Several members may share a name. A reverse lookup gives the first.
     pub names: Vec<String>,
 }
 

@@ -91,6 +91,7 @@ impl Episode {
         }
         for service in self.members.iter_mut().flat_map(|member| &mut member.service) {
             (service.optional_dependencies, service.unset_env, service.owners) = Default::default();
+            service.networks.iter_mut().for_each(|attachment| attachment.names.sort());
             for mount in &mut service.mounts {
                 let is_kept = |option: &&str| !["exec", "suid", "dev"].contains(&option.trim_start_matches("no"));
                 mount.options = Vec::from_iter(mount.options.split(',').filter(is_kept)).join(",");

@@ -1,19 +1,31 @@
 //! A name server that knows the members and nothing else, for programs that do not read `/etc/hosts`.
 //! It also makes any other name fail at once and for good, where silence would mean a time-out.
 
-use alloc::{string::String, vec::Vec};
+use alloc::{format, string::String, vec::Vec};
 use core::net::Ipv4Addr;
 use smoltcp::wire::{DnsFlags, DnsPacket, DnsQueryType, DnsQuestion};
 
 const NO_SUCH_NAME: u16 = 3;
-/// An `A` record up to its address: the question's name by reference, class `IN`, and an hour to live.
-const ADDRESS_RECORD: [u8; 12] = [0xc0, 12, 0, 1, 0, 1, 0, 0, 0x0e, 0x10, 0, 4];
+const POINTER: u16 = 12;
 
 /// More would not fit a plain reply.
 const MAX_ADDRESSES: usize = 14;
 
 /// An address, its domain, and its names, which hold with that domain and without.
 pub type Host = (Ipv4Addr, String, Vec<String>);
+
+/// What a name under `in-addr.arpa` points to: the first name of that address, in its domain if it has one.
+fn pointer(hosts: &[Host], name: &[u8]) -> Option<Vec<u8>> {
+    let reversed: Ipv4Addr =
+        str::from_utf8(name).ok()?.to_ascii_lowercase().strip_suffix(".in-addr.arpa")?.parse().ok()?;
+    let (_, domain, names) = hosts.iter().find(|(address, ..)| address.to_bits() == reversed.to_bits().swap_bytes())?;
+    let mut encoded = Vec::new();
+    for label in format!("{}.{domain}", names.first()?).split('.').filter(|label| !label.is_empty()).chain([""]) {
+        encoded.push(u8::try_from(label.len()).ok().filter(|length| *length < 64)?);
+        encoded.extend(label.bytes());
+    }
+    (encoded.len() < 256).then_some(encoded)
+}
 
 pub fn answer(hosts: &[Host], query: &[u8]) -> Option<Vec<u8>> {
     let packet = DnsPacket::new_checked(query).ok().filter(|packet| !packet.flags().contains(DnsFlags::RESPONSE))?;
@@ -27,14 +39,19 @@ pub fn answer(hosts: &[Host], query: &[u8]) -> Option<Vec<u8>> {
         splits.any(|(own, (first, rest))| first.eq_ignore_ascii_case(own) && (rest.is_empty() || is_domain(rest)))
     };
     let named = hosts.iter().filter(is_named).map(|(address, ..)| *address).take(MAX_ADDRESSES);
-    let addresses = Vec::from_iter(named.clone().filter(|_| question.type_ == DnsQueryType::A));
+    let (kind, pointer) = (u16::from(question.type_), pointer(hosts, &name));
+    let outcome = if named.clone().count() > 0 || pointer.is_some() { 0 } else { NO_SUCH_NAME };
+    let addresses = named.filter(|_| question.type_ == DnsQueryType::A).map(|address| address.octets().to_vec());
+    let records = Vec::from_iter(addresses.chain(pointer.filter(|_| kind == POINTER)));
 
     let flags = DnsFlags::RESPONSE | DnsFlags::AUTHORITATIVE | DnsFlags::RECURSION_AVAILABLE;
     let flags = (flags | packet.flags() & DnsFlags::RECURSION_DESIRED).bits();
-    let outcome = if named.count() > 0 { 0 } else { NO_SUCH_NAME };
-    let header = [packet.transaction_id(), flags | outcome, 1, addresses.len() as u16, 0, 0];
+    let header = [packet.transaction_id(), flags | outcome, 1, records.len() as u16, 0, 0];
     let mut reply = header.map(u16::to_be_bytes).concat();
     reply.extend_from_slice(&packet.payload()[..question.buffer_len()]);
-    reply.extend(addresses.into_iter().flat_map(|address| ADDRESS_RECORD.into_iter().chain(address.octets())));
+    for data in records {
+        // The question's name by reference, class `IN`, and an hour to live.
+        reply.extend([0xc00c, kind, 1, 0, 3600, data.len() as u16].into_iter().flat_map(u16::to_be_bytes).chain(data));
+    }
     Some(reply)
 }

@@ -326,3 +326,16 @@ fn an_images_entry_point_of_one_empty_word_is_none() {
     scratch.with_images(&["run", "e.toml"]).exits(0);
     assert_eq!(["a", "b", "plain"].map(|name| scratch.stdout("e", name)), ["image\n", "own\n", "image\n"]);
 }
+
+#[test]
+fn an_address_leads_back_to_its_containers_name() {
+    let ask = "for at in 3 4 5; do nslookup 172.18.0.$at | grep -o 'name = .*' || echo none; done";
+    let b = service("true", json!({"networks": {"default": {"aliases": ["alias"]}}}));
+    let (a, c) = (service(ask, json!({"links": ["c:z"]})), service("true", json!({"container_name": "z"})));
+    let scratch = Scratch::new();
+    scratch
+        .compose(json!({"name": "p", "services": {"a": a, "b": b, "c": c}}))
+        .with_images(&["run", "c.yaml"])
+        .exits(0);
+    assert_eq!(scratch.stdout("c", "a"), "name = p-b-1.p_default\nname = z.p_default\nnone\n");
+}

@@ -112,11 +112,11 @@ fn addressing(episode: &Episode, index: u16) -> Addressing {
     };
     let names = |member: &Member, attachment: &Attachment| {
         let Some(service) = &own.service else { return attachment.names.clone() };
+        let (its, others): (Vec<_>, _) = service.links.iter().partition(|(_, targets)| targets.contains(&member.name));
         let is_known = |name: &&String| {
-            attachment.network != BRIDGE_NETWORK && !service.links.keys().any(|alias| alias.eq_ignore_ascii_case(name))
+            attachment.network != BRIDGE_NETWORK && !others.iter().any(|(alias, _)| alias.eq_ignore_ascii_case(name))
         };
-        let links = service.links.iter().filter(|(_, targets)| targets.contains(&member.name));
-        attachment.names.iter().filter(is_known).chain(links.map(|(alias, _)| alias)).cloned().collect()
+        attachment.names.iter().filter(is_known).chain(its.iter().map(|(alias, _)| *alias)).cloned().collect()
     };
     let reached = episode.members.iter().zip(&all).flat_map(|(member, its)| {
         its.iter().filter(is_reached).map(move |it| (it.address, it.network.clone(), names(member, it)))
