@@ -13,5 +13,5 @@ A command may leave a filter that has yet to write its output, or a daemon that 
 The silence is the earlier wait: 2 s for a caller, and 5 s for a driver. The bounds of 10 s and 60 s were chosen and not measured; a caller's is real time, and a driver's is skipped.
 A code other than 0 stands, since it is no success anyway. The agent makes the error, so callers of the API get it too.
 
-The signs are a listening socket, a session of its own, and an ignored `SIGHUP`. A miss now costs an error that says what to do, where it cost output.
+The signs are a socket that serves, a session that it leads, a standard output in a file, and an ignored `SIGHUP`. A miss now costs an error that says what to do, where it cost output.
 What a daemon prints after its silence is still dropped, with a notice, and so is what the script that started it prints. Released drivers start servers that way.

@@ -355,6 +355,25 @@ def test_a_farm_that_a_test_asks_for_late_is_watched_and_an_optional_fault_need_
     result.stdout.fnmatch_lines(["FAILED *::*bad*"] * 3)
 
 
+OWN_FARMS = """
+import pytest
+from lockstep import Farm
+
+@pytest.fixture
+def lockstep_farm():
+    with Farm.local(1) as farm: yield farm
+
+def test_sound(lockstep_farm): lockstep_farm.start("free.toml", vars={"act": "true"}).advance(10)
+
+def test_bad(lockstep_farm): lockstep_farm.start("free.toml").advance(10)
+"""
+
+
+def test_a_farm_of_one_test_is_judged_before_it_closes(pytester: pytest.Pytester) -> None:
+    pytester.makepyfile(OWN_FARMS)
+    pytester.runpytest_subprocess().assert_outcomes(failed=1, passed=1)
+
+
 SOUND_ENDS = """
 import pytest
 

@@ -153,6 +153,8 @@ def pytest_fixture_setup(
     if fixturedef.argname == "lockstep_farm" and isinstance(value, Farm):
         stash.setdefault(_FARMS, weakref.WeakSet()).add(value)
         value._connection.watches = watches
+        if fixturedef.scope == "function":
+            request.addfinalizer(lambda: _end_watch(request.node))
     return value
 
 
@@ -171,7 +173,14 @@ def _lockstep_watches(request: pytest.FixtureRequest) -> Iterator[None]:
     item.stash[_WATCHES], item.stash[_HAS_FAILED] = Watches(is_on=True), False
     _watch_with(request.config, item.stash[_WATCHES])
     yield
-    _watch_with(request.config, Watches())
+    _end_watch(item)
+
+
+def _end_watch(item: pytest.Item) -> None:
+    """It comes before the end of a farm of the test's own, and counts once."""
+    if item.config.stash[_WATCHES] is not item.stash.get(_WATCHES, None):
+        return
+    _watch_with(item.config, Watches())
     # It may have been skipped or have failed as expected, and other fixtures may have run its clusters since.
     with contextlib.closing(item.stash[_WATCHES]):
         if not item.stash[_HAS_FAILED]:

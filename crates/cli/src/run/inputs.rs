@@ -74,7 +74,9 @@ fn read_list(list: &Path) -> io::Result<Vec<PathBuf>> {
 /// The episode files below a folder, by name. It notes what a user could have expected among them as `skipped`.
 fn search(folder: &Path, skipped: &mut Vec<PathBuf>) -> Result<Vec<Input>> {
     let mut inputs = walk(folder, &mut Vec::new(), skipped)?;
-    let parts = BTreeSet::from_iter(inputs.iter().flat_map(|input| lockstep_episode::included_parts(&input.path)));
+    inputs.sort_by(|one, other| one.path.cmp(&other.path));
+    skipped.sort();
+    let parts = parts_of(&inputs);
     let is_part =
         |input: &mut Input| !parts.is_empty() && input.path.canonicalize().is_ok_and(|it| parts.contains(&it));
     skipped.extend(inputs.extract_if(.., is_part).map(|input| input.path));
@@ -91,19 +93,15 @@ fn walk(folder: &Path, roots: &mut Vec<PathBuf>, skipped: &mut Vec<PathBuf>) -> 
     // One run's own folder stands for its `branch.toml`.
     written.remove(&folder.join(super::folder::BRANCH));
     let is_wanted = |entry: &DirEntry| !is_hidden(entry.file_name()) && !written.contains(entry.path());
-    let mut inputs = Vec::new();
+    let (mut inputs, mut links) = (Vec::new(), BTreeSet::new());
     for entry in WalkDir::new(folder).min_depth(1).sort_by_file_name().into_iter().filter_entry(is_wanted) {
         let entry = entry.map_err(|error| Exit::BAD_INPUT.because(error))?;
         let path = entry.path();
         let subfolders = path.iter().rev().skip(1).take(entry.depth() - 1);
         let prefix = subfolders.fold(String::new(), |inner, name| format!("{}.{inner}", name.display()));
-        let is_linked = entry.path_is_symlink() && path.is_dir();
-        if is_linked && leads_back(path, roots) {
-            skipped.push(entry.into_path());
-        } else if is_linked {
-            let within =
-                |it: Input| Input { prefix: format!("{prefix}{}.{}", entry.file_name().display(), it.prefix), ..it };
-            inputs.extend(walk(path, roots, skipped)?.into_iter().map(within));
+        if entry.path_is_symlink() && path.is_dir() {
+            let prefix = format!("{prefix}{}.", entry.file_name().display());
+            links.insert((path.canonicalize().map_err(Failure::bad_path(path))?, entry.into_path(), prefix));
         } else if path.extension() == Some("toml".as_ref()) && !entry.file_type().is_dir() {
             // Reading a pipe could wait for ever. A broken link is left for loading to refuse.
             if path.metadata().is_ok_and(|it| !it.is_file()) || lockstep_episode::is_other_toml(path) {
@@ -113,7 +111,21 @@ fn walk(folder: &Path, roots: &mut Vec<PathBuf>, skipped: &mut Vec<PathBuf>) -> 
             inputs.push(Input { path: entry.into_path(), prefix });
         }
     }
+    // A folder that is linked for its parts holds no episodes of this suite. Outer folders come first.
+    let parts = if links.is_empty() { BTreeSet::new() } else { parts_of(&inputs) };
+    for (target, link, prefix) in links {
+        if leads_back(&target, roots) || parts.iter().any(|part| part.starts_with(&target)) {
+            skipped.push(link);
+        } else {
+            let within = |it: Input| Input { prefix: format!("{prefix}{}", it.prefix), ..it };
+            inputs.extend(walk(&link, roots, skipped)?.into_iter().map(within));
+        }
+    }
     Ok(inputs)
+}
+
+fn parts_of(inputs: &[Input]) -> BTreeSet<PathBuf> {
+    inputs.iter().flat_map(|input| lockstep_episode::included_parts(&input.path)).collect()
 }
 
 fn is_hidden(name: &OsStr) -> bool {
@@ -121,8 +133,7 @@ fn is_hidden(name: &OsStr) -> bool {
 }
 
 /// Whether a link leads to a folder that a walk meets anyway, or above the first.
-fn leads_back(link: &Path, roots: &[PathBuf]) -> bool {
-    let Ok(target) = link.canonicalize() else { return false };
+fn leads_back(target: &Path, roots: &[PathBuf]) -> bool {
     let is_within = |root| target.strip_prefix(root).is_ok_and(|rest| !rest.iter().any(is_hidden));
-    roots[0].starts_with(&target) || roots.iter().any(is_within)
+    roots[0].starts_with(target) || roots.iter().any(is_within)
 }

@@ -99,3 +99,13 @@ fn a_linked_folder_gives_its_episodes_once() {
         .shell("ln -s ../../common s/x/c; ln -s ../common s/z; ln -s x s/twin; ln -s ../s common/back; ln -s .. s/up");
     assert_eq!(names(scratch.lockstep(&["check", "--json", "s"])), ["x.a", "x.c.y.b"]);
 }
+
+#[test]
+fn a_folder_that_is_linked_for_its_parts_is_skipped_and_nested_links_count_once() {
+    let scratch = with_episodes(&["lib/sub/c.toml"]);
+    let part = "[[member]]\nname = 'db'\ncommand = ['true']";
+    scratch.write("parts/used.toml", part).write("parts/unused.toml", part);
+    scratch.write("s/z.toml", format!("include = 'parts/used.toml'\n{PASSES}"));
+    scratch.shell("ln -s ../parts s/parts; ln -s ../lib/sub s/a; ln -s ../lib s/b");
+    assert_eq!(names(scratch.lockstep(&["check", "--json", "s"])), ["b.sub.c", "z"]);
+}

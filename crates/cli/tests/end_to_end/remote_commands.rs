@@ -96,3 +96,14 @@ on_db 'python3 -c "import socket; socket.create_server((str(), 80)).accept()" 2>
     scratch.run(&format!("computing = 'free'\n{}{frozen}", episode(&["sh", "-c", driver])), &[]).ok();
     assert_eq!(scratch.stdout("episode", "driver"), "thawed\n0\nlast\n0\n255\n255\n0\n0\n0\n");
 }
+
+#[test]
+fn a_server_of_datagrams_and_a_loop_with_a_log_are_daemons_and_a_child_of_su_is_none() {
+    let driver = r#"on_db() { /run/lockstep/exec db sh -c "$1"; echo $?; }
+on_db 'python3 -c "import socket; socket.socket(type=socket.SOCK_DGRAM).recv(1)" 2>&1 | cat | cat &'
+on_db 'while sleep 1; do date; done > /log &'
+on_db 'su nobody -s /bin/sh -c "(sleep 8; echo last) &"'"#;
+    let scratch = Scratch::new();
+    scratch.run(&episode(&["sh", "-c", driver]), &[]).ok();
+    assert_eq!(scratch.stdout("episode", "driver"), "0\n0\nlast\n0\n");
+}

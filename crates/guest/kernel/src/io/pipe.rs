@@ -443,6 +443,10 @@ pub fn unread_bytes(end: &OpenFile) -> usize {
     of(end).map_or(0, |pipe| pipe.len())
 }
 
+pub fn is_one(end: &OpenFile) -> bool {
+    of(end).is_some()
+}
+
 pub fn are_joined(one: &OpenFile, other: &OpenFile) -> bool {
     of(one).zip(of(other)).is_some_and(|(one, other)| Rc::ptr_eq(&one, &other))
 }

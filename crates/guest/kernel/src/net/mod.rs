@@ -68,6 +68,10 @@ pub fn reset_on_close(connection: &OpenFile, resets: bool) {
     }
 }
 
-pub fn is_listening(open: &crate::file::OpenFile) -> bool {
-    open.downcast::<socket::SocketFile>().is_some_and(|socket| socket.family.is_listening())
+/// Whether it is a socket that waits for anybody's connections or datagrams.
+pub fn is_serving(open: &crate::file::OpenFile) -> bool {
+    open.downcast::<socket::SocketFile>().is_some_and(|socket| {
+        let takes_datagrams = socket.common.kind.kind == linux_raw_sys::net::SOCK_DGRAM;
+        socket.family.is_listening() || takes_datagrams && socket.family.peer_address().is_err()
+    })
 }

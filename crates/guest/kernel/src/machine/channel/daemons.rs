@@ -11,29 +11,48 @@ use linux_raw_sys::general::SIGHUP;
 
 /// Whether all that can write to these pipes are daemons. Silence does not show that, so each needs a sign of it.
 pub(super) fn alone_hold(outputs: &[Rc<OpenFile>]) -> bool {
-    let files = |process: &Process| {
-        let table = process.threads().first().map(|thread| thread.files());
-        Vec::from_iter(table.iter().flat_map(|table| table.numbers().into_iter().flat_map(|fd| table.get(fd))))
-    };
     let all = process::all();
-    let shows_sign = |process: &&Rc<Process>| {
-        process.session() != process.launch
-            || process.signals.ignored().has(SIGHUP)
-            || files(process).iter().any(|it| net::is_listening(it))
+    let holders = Vec::from_iter(all.iter().filter(|it| outputs.iter().any(|end| has_end_of(it, end))));
+    let kin = all.iter().filter(|it| holders.iter().any(|holder| holder.launch == it.launch));
+    let (signed, mut others): (Vec<_>, Vec<_>) = kin.partition(|it| shows_sign(it));
+    // Its workers and the script that waits for it go with a daemon, and then each filter of their logs.
+    let is_related = |it: &&Rc<Process>| {
+        signed.iter().any(|daemon| it.is_or_descends_from(daemon) || daemon.is_or_descends_from(it))
     };
-    let holds =
-        |process: &&Rc<Process>| files(process).iter().any(|it| outputs.iter().any(|end| pipe::are_joined(it, end)));
-    let holders = Vec::from_iter(all.iter().filter(holds));
-    let is_kin = |process: &&Rc<Process>| holders.iter().any(|holder| holder.launch == process.launch);
-    let daemons = Vec::from_iter(all.iter().filter(is_kin).filter(shows_sign));
-    // Its workers, the script that waits for it, and a filter of its log go with a daemon.
-    let goes_with = |holder: &Rc<Process>, daemon: &Rc<Process>| {
-        let input = holder.threads().first().and_then(|thread| thread.files().get(0).ok());
-        holder.is_or_descends_from(daemon)
-            || daemon.is_or_descends_from(holder)
-            || input.is_some_and(|input| files(daemon).iter().any(|it| pipe::are_joined(it, &input)))
+    others.retain(|it| !is_related(it));
+    let mut writers = signed.clone();
+    while let Some(writer) = writers.pop() {
+        writers.extend(others.extract_if(.., |it| file(it, 0).is_some_and(|input| feeds(writer, &input))));
+    }
+    // `sleep` has nothing to print, and one whose standard output is a file prints there.
+    let is_mute = |holder: &Process| {
+        holder.threads().iter().all(|thread| thread.name() == b"sleep")
+            || file(holder, 1).is_some_and(|output| !pipe::is_one(&output))
     };
-    // `sleep` has nothing to print.
-    let is_mute = |holder: &Process| holder.threads().iter().all(|thread| thread.name() == b"sleep");
-    !holders.is_empty() && holders.iter().all(|it| is_mute(it) || daemons.iter().any(|daemon| goes_with(it, daemon)))
+    !holders.is_empty() && holders.iter().all(|it| is_mute(it) || others.iter().all(|other| other.pid != it.pid))
+}
+
+/// A session counts only while its leader lives, since `su` too makes one for the command that it runs.
+fn shows_sign(process: &Process) -> bool {
+    process.session() == process.pid && process.pid != process.launch
+        || process.signals.ignored().has(SIGHUP)
+        || files(process).iter().any(|it| net::is_serving(it))
+}
+
+/// Its own input does not count, which its siblings may have too.
+fn feeds(process: &Process, end: &OpenFile) -> bool {
+    [1, 2].into_iter().filter_map(|number| file(process, number)).any(|it| pipe::are_joined(&it, end))
+}
+
+fn has_end_of(process: &Process, end: &OpenFile) -> bool {
+    files(process).iter().any(|it| pipe::are_joined(it, end))
+}
+
+fn file(process: &Process, number: i32) -> Option<Rc<OpenFile>> {
+    process.threads().first()?.files().get(number).ok()
+}
+
+fn files(process: &Process) -> Vec<Rc<OpenFile>> {
+    let table = process.threads().first().map(|thread| thread.files());
+    Vec::from_iter(table.iter().flat_map(|table| table.numbers().into_iter().flat_map(|fd| table.get(fd))))
 }
