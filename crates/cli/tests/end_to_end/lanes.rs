@@ -18,8 +18,8 @@ fn cores_of(pid: Option<Pid>) -> impl Iterator<Item = usize> {
 
 const SPIN: [&str; 3] = ["sh", "-c", "while :; do i=$((i + 1)); done"];
 
-/// Two cores with two busy members, which are paused. Gives their cluster, and a count of the cores that they are on.
-fn pair(computing: &str) -> (Farm, String, impl Fn() -> usize + use<>) {
+/// Two cores with two busy members, which are paused. Gives their cluster, and their processes.
+fn pair(computing: &str) -> (Farm, String, Vec<i32>) {
     let mut two = CpuSet::new();
     cores_of(None).take(2).for_each(|core| two.set(core));
     sched_setaffinity(None, &two).unwrap();
@@ -32,28 +32,39 @@ fn pair(computing: &str) -> (Farm, String, impl Fn() -> usize + use<>) {
     // A launcher's process is not pinned.
     let is_pinned = |pid: &i32| cores_of(Pid::from_raw(*pid)).count() == 1;
     let guests: Vec<_> = guests_under(&farm.up).into_iter().filter(is_pinned).collect();
-    let used = move || guests.iter().flat_map(|pid| cores_of(Pid::from_raw(*pid))).collect::<BTreeSet<_>>().len();
-    (farm, pair, used)
+    (farm, pair, guests)
+}
+
+fn count_cores(guests: &[i32]) -> usize {
+    guests.iter().flat_map(|pid| cores_of(Pid::from_raw(*pid))).collect::<BTreeSet<_>>().len()
 }
 
 #[test]
 fn members_that_are_charged_keep_to_one_core_however_many_are_idle() {
-    let (farm, pair, used) = pair("charged");
+    let (farm, pair, guests) = pair("charged");
+    let ticks_of = |pid| {
+        let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).unwrap_or_default();
+        stat.split(' ').skip(13).take(2).map(|ticks| ticks.parse::<u64>().unwrap()).sum::<u64>()
+    };
+    let used_ms = || 10 * guests.iter().map(ticks_of).sum::<u64>();
+    let began_ms = used_ms();
     farm.lockstep(&["resume", &pair]).ok();
+    // A part that is moving to the other core is on both for a moment, in which no member runs.
+    let mut apart_at_ms = BTreeSet::new();
     eventually("they have worked for as long as lanes need", || {
-        // A part that is moving to the other core is on both for a moment, in which its clock stands still.
-        let (since_ns, mut is_apart) = (farm.clock_ns(&pair), used() == 2);
-        while is_apart && farm.clock_ns(&pair) < since_ns + 500_000_000 {
-            is_apart = used() == 2;
+        if count_cores(&guests) == 1 {
+            apart_at_ms.clear();
         }
-        assert!(!is_apart || used() == 1);
-        (since_ns > 2_500_000_000).then_some(())
+        apart_at_ms.insert(used_ms());
+        assert!(apart_at_ms.len() < 8, "they run side by side");
+        (used_ms() > began_ms + 3000).then_some(())
     });
 }
 
 #[test]
 fn a_free_core_is_borrowed_and_goes_back_to_a_newcomer_and_at_a_pause() {
-    let (farm, pair, used) = pair("free");
+    let (farm, pair, guests) = pair("free");
+    let used = || count_cores(&guests);
     assert_eq!(used(), 1);
 
     farm.lockstep(&["resume", &pair]).ok();
