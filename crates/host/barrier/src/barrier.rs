@@ -136,6 +136,11 @@ impl Barrier {
         self.meter.open_pause.is_some()
     }
 
+    /// Whether that pause has waited for a message.
+    pub fn is_pausing_across_hosts(&self) -> bool {
+        self.meter.open_pause.is_some_and(|pause| pause.crosses_hosts)
+    }
+
     /// Whether [`Local::held`] is in force: no warp can begin on any host until it is cleared.
     pub fn hold_granted(&self) -> bool {
         self.protocol.hold_granted()

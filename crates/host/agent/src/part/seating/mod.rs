@@ -91,7 +91,7 @@ impl Seating {
     /// It wakes on the same one, since its members would have to follow it in the middle of a pause.
     pub fn before_sleep(&mut self) -> io::Result<()> {
         self.claim.iter_mut().for_each(CoreClaim::release);
-        self.urgency.before_sleep()
+        self.urgency.note_wait()
     }
 
     pub fn before_window(&mut self, slots: &[Slot], real_ns: u64) -> io::Result<()> {

@@ -1,7 +1,7 @@
 //! Keeps whoever shares a part's core from holding up a spread cluster.
 //!
 //! The host shares a core out in slices that end at its ticks, up to 4 ms apart. So each hand-off to or from a member could
-//! wait that long for another cluster's guest. From a sleep on, a part's thread is therefore *urgent*: it takes the core
+//! wait that long for another cluster's guest. Once it waits for a peer, a part's thread is therefore *urgent*: it takes the core
 //! when woken. It stops being so for any work that could take long.
 
 use crate::part::turns::Slot;
@@ -15,14 +15,14 @@ const MOST_NUDGES: usize = 8;
 #[derive(Default)]
 pub struct Urgency {
     is_urgent: bool,
-    has_slept: bool,
+    has_waited: bool,
     /// How many members have been given short time slices.
     hurried: usize,
 }
 
 impl Urgency {
-    pub fn before_sleep(&mut self) -> io::Result<()> {
-        self.has_slept = true;
+    pub fn note_wait(&mut self) -> io::Result<()> {
+        self.has_waited = true;
         self.set(true)
     }
 
@@ -30,9 +30,9 @@ impl Urgency {
         self.set(false)
     }
 
-    /// A part that has not slept since the last review waits for no peer, and only takes more than its share.
+    /// A part that has waited for no peer since the last review only takes more than its share.
     pub(super) fn review(&mut self) -> io::Result<()> {
-        if mem::take(&mut self.has_slept) { Ok(()) } else { self.relax() }
+        if mem::take(&mut self.has_waited) { Ok(()) } else { self.relax() }
     }
 
     /// Puts members that have booted ahead of those that are booting, and of other programs, in the queue for a core.

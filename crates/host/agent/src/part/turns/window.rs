@@ -68,6 +68,10 @@ impl Turns {
         (terms.limit_ns, terms.loan_until_ns) = (terms.limit_ns.min(own_ns), terms.loan_until_ns.min(own_ns));
         (0..self.slots.len()).try_for_each(|slot| self.load(books, slot))?;
         self.shortcuts.prepare(&books.world, &self.page.post);
+        // A part that waits long for its core finds each message there already, and so never sleeps.
+        if books.barrier.is_pausing_across_hosts() {
+            self.seating.urgency.note_wait()?;
+        }
         self.seating.before_window(&self.slots, began_real_ns)?;
         self.opened += 1;
         if self.opened.is_multiple_of(WINDOWS_PER_TRAP) {
