@@ -11,3 +11,6 @@
 | **Keep them for free computing alone.** | Chosen. The rule that members be charged together went too, so lanes begin after 2 s of work. |
 
 **Cost.** By the earlier entries, on an idle machine: a [cold kubeadm boot](lanes-in-step.md#the-result) takes 1.2 times as long, etcd 1.5 times, and [seven members that hash](lanes.md) 3.3 times. We had no idle machine to time them again. A full host had no lanes before.
+
+**Our own runs did not show the difference clearly.** `benches/idle_cores.py` on 2e82ad86, with four cores that others used too, read a job as 127 to 148 µs on one core and 127 to 161 on all. Java's race showed in 10 and 8 runs of 12. We did not check that it got lanes.
+With lanes forced, while the hypervisor took a third of the time, a like job read 360 to 870 µs, against 126 to 516 on one core. Python's brief race showed in 12 of 20 either way. So the choice rests on the earlier entries' figures.

@@ -91,3 +91,27 @@ are while another host idles. With 120 clusters in place of 300 the share was 76
 between the machines used the same cores. We did not trace a host there, so the shares of these causes are not known.
 
 Fewer clusters on each core would mend the share and lose throughput. A cluster that fits one host is best not spread, and by default it is not.
+
+## A core for each part
+
+We timed each stage of every pause in `cross_host.py beats`, on four cores, with each rule behind a switch in a debug build that was not kept.
+
+- **Moves.** A part that wakes on any core must bring its members, in the pause. That was 52 to 66% of pauses with four or five clusters at once, at about 110 µs each and 2 to 3 ms at p99. With one cluster it was still a fifth. Waking on the last core made that 12 to 24%, and none.
+- **Other parts.** With several clusters, a member took 215 to 470 µs to start at p90, and about 50 with one. So a part is now admitted with as much of a core as its whole cluster uses.
+- **A part that never slept.** Beside spinning programs, about one part in forty took 2 to 3 ms in nearly all its pauses. Its members were preempted a quarter as often as others', so its thread was not urgent.
+  By our reading it waited so long for its core that each message had come already, and only a sleep made it urgent. Now a pause that crossed hosts does. We did not trace it again afterwards.
+- **The hypervisor.** It took 0 to 50% of our cores' time, changing by the second. From about 5% on, nearly every build and rule had a p99 of milliseconds, mostly before the message was read. Look at `steal` in `/proc/stat` before any such figure.
+
+Not kept: a cached list of the processes to move saved some 30 µs a move. Never moving in a pause, and never waiting awake, showed no gain through the noise.
+
+Each cell is the median cluster's p99 in µs, of eight, and then the time stolen. The builds took turns.
+
+| | before | after |
+|---|---|---|
+| debug builds, without the third rule | 3,277 (14%), 1,376 (6%), 3,146 (8%), 819 (1%), 623, 721 (0%) | 3,539 (17%), 410 (3%), 377 (2%), 197, 139, 180 (0%) |
+| a spinning program on each core: 2e82ad86 in release, against a debug build | 984, 885, 885 (0%) | 410, 279, 295 (0%) |
+
+In the second row 6 of 24 clusters were over 1 ms before, and 3 after, one of them at 3.7 ms. We did not trace those.
+
+**Cost.** A quarter as many busy clusters at spread 4 run at once. The first row's batches took 1.0 to 1.2 times as long with nothing stolen, and the second's 2.1 times. Four short profiles took 26 and 28 s, against 13 and 10.
+Sixty hosts of five cores now hold 75 such clusters, and still all 300 that are paced or unspread. Neither that farm nor the crowd of 300 was run again. A crowd of 14 read 9.4 and 3.7 ms, against 14.7 and 6.8, with 7 to 21% stolen.

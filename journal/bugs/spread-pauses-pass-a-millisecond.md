@@ -10,6 +10,8 @@ Moving parts between cores, which 5bf1586 added, was not the cause: with no move
 **What was tried.** That entry has the rules with their numbers. The best took 300 clusters to 0.49 to 0.85 ms over a minute on an idle machine, and needs a real-time priority.
 The leak of stops that made pauses grow is [mended](stepping-slows-every-warp.md).
 
-**What is left.** Cores that other work crowds, the seconds in which many clusters boot or end, and any network whose one-way delay is near 1 ms. No clock is wrong for it.
+**Fix.** [Each part of a busy cluster gets a core](../slow-pauses.md#a-core-for-each-part), wakes there, and is urgent after any wait for a peer. Beside a spinning program on each core, the median p99 fell from 0.9 ms to 0.3. That entry has the cost.
 
-**Test.** `reproducers/open/spread-pauses-pass-a-millisecond.sh`.
+**What is left.** A hypervisor that takes over a few percent of the cores' time, an agent with no real-time priority, and any network whose one-way delay is near 1 ms. Callers' clusters that outnumber the cores were not measured. No clock is wrong for it.
+
+**Test.** `room::tests::each_part_of_a_busy_spread_cluster_gets_a_core_and_those_of_paced_ones_share`, which was not seen to fail. The two rules of the agent have only `benches/cross_host.py beats`, which replaces the script, since that timed out on slow machines.
