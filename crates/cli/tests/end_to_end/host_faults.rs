@@ -6,6 +6,7 @@ use crate::support::{
     nodes::{Nodes, spawn},
     processes::guests_under,
 };
+use rustix::process::Signal;
 use std::{
     fs,
     io::{self, Read, Write},
@@ -143,9 +144,18 @@ fn a_sick_host_does_not_use_up_an_episodes_attempts() {
 #[test]
 fn nor_does_an_agent_that_dies_of_each_cluster_and_starts_again() {
     let nodes = Nodes::new(1);
-    let _running = (nodes.controller(0, &["--data", "data"]), nodes.agent("b", 1));
-    let args = ["--fsize=1000000000", "--core=0", BINARY, "agent", "--name", "a", "--data", "a"];
-    let start = || spawn(nodes.other_command("prlimit", &args));
+    let (controller, _sound) = (nodes.controller(0, &["--data", "data"]), nodes.agent("b", 1));
+    // It would refuse to start under this limit, so it gets that afterwards, and before it can join.
+    let start = || {
+        controller.signal(Signal::STOP);
+        let agent = spawn(nodes.command(&["agent", "--name", "a", "--data", "a"]));
+        let pid = agent.0.id();
+        let threads = || nodes.shell(&format!("cat /proc/{pid}/task/*/comm || true"));
+        eventually("it listens", || threads().contains("peer-listener").then_some(()));
+        nodes.shell(&format!("prlimit --pid {pid} --fsize=1000000000 --core=0"));
+        controller.signal(Signal::CONT);
+        agent
+    };
     let mut sick = start();
     nodes.await_host("a", "state", "up");
     nodes.submit("batch", &verdict_member("m", &["true"]), &[]);
