@@ -18,3 +18,5 @@
 **Cost and limits.** One more round trip in a spread cluster's move, and a new step on the agents' link.
 
 **What failed, or was rejected.** Boots still dial once: they lose nothing, and would otherwise take 150 s to try other hosts. A refusal is not taken for a death, since firewalls refuse too, and the leader notices a dead agent anyway.
+
+**Also run,** in network namespaces: a move of the first part, a cut that never ends with a fourth host, and one that outlasts a deadline of 16 s. The cluster lived each time.

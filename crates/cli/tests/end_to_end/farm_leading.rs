@@ -159,6 +159,7 @@ fn an_agent_that_leaves_a_quiet_link_closes_it_only_once_it_has_another() {
             let lines = io::BufReader::new(from).lines().map_while(Result::ok).take_while(|line| !line.is_empty());
             to.write_all((Vec::from_iter(lines).join("\r\n") + "\r\n\r\n").as_bytes()).ok()
         };
+        near.peek(&mut [0]).ok().filter(|bytes| *bytes > 0)?;
         pass_head(&near, &far).and_then(|()| pass_head(&far, &near))?;
         near.peek(&mut [0]).ok().filter(|bytes| *bytes > 0)?;
         Some(thread::spawn(move || {

@@ -193,7 +193,7 @@ fn kept_trunks_have_only_processes_that_are_not_offered_to_clusters() {
         "--map-user=1000",
         "--map-group=1000",
         "prlimit",
-        "--nproc=120",
+        "--nproc=400",
         crate::support::BINARY,
         "agent",
         "--name",
@@ -203,8 +203,8 @@ fn kept_trunks_have_only_processes_that_are_not_offered_to_clusters() {
     ];
     let (_controller, agent) =
         (nodes.controller(0, &["--data", "data"]), spawn(nodes.other_command("unshare", &agent)));
-    for nth in 0..3 {
-        let member = format!("name = 'm{nth}x'\ncount = 6\nverdict = true\ncommand = ['sleep', '2']");
+    for nth in 0..2 {
+        let member = format!("name = 'm{nth}x'\ncount = 13\nverdict = true\ncommand = ['sleep', '2']");
         nodes
             .write("e.toml", format!("name = 'e{nth}'\nfork_at = '1s'\n[[member]]\n{member}"))
             .lockstep(&["run", "e.toml"])
